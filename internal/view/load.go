@@ -1,0 +1,50 @@
+package view
+
+import "time"
+
+// LoadReport is one node's description of its own load. It is a hint: safety
+// never depends on its age.
+type LoadReport struct {
+	UsedBytes         int64 `json:"used_bytes"`
+	PeakBytes         int64 `json:"peak_bytes"`
+	MasteredBytes     int64 `json:"mastered_bytes"`
+	MasteredResources int64 `json:"mastered_resources"`
+	HeldLocks         int64 `json:"held_locks"`
+	// ClientRate and MasterRate are the operations per second that the node
+	// receives from its clients and serves as a master.
+	ClientRate int64 `json:"client_rate"`
+	MasterRate int64 `json:"master_rate"`
+	// MigrationCount is the number of groups that the node has migrated away.
+	MigrationCount int64 `json:"migration_count"`
+	// RecoveringCount is the number of shards and groups of the node's
+	// directory that are not in service. UnmasteredCount is the part of it
+	// that waits for memory.
+	RecoveringCount int64 `json:"recovering_count"`
+	UnmasteredCount int64 `json:"unmastered_count"`
+	// NeedsEpoch asks the coordinator for a new epoch, because the node's
+	// sequence counter is half used in Epoch.
+	NeedsEpoch bool   `json:"needs_epoch,omitempty"`
+	Epoch      uint32 `json:"epoch"`
+	// Unreachable lists the members that have acknowledged nothing for the
+	// failure timeout although the node has had data for them.
+	Unreachable []MemberID `json:"unreachable,omitempty"`
+}
+
+// LoadSample is the report of Member as it was Age ago.
+type LoadSample struct {
+	Member MemberID
+	Age    time.Duration
+	Report LoadReport
+}
+
+// ClusterLoad is the coordinator's summary of the latest reports. The totals
+// cover the members that have reported; CapBytes leaves out draining members.
+type ClusterLoad struct {
+	MemberCount   int
+	CapBytes      int64
+	UsedBytes     int64
+	MasteredBytes int64
+	MasterRate    int64
+	// Samples holds the reports of a few random members.
+	Samples []LoadSample
+}

@@ -1,0 +1,74 @@
+// Package view defines the cluster state that membership publishes and the
+// lock engine consumes: members, directory shards and load figures.
+package view
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// CounterBits is the width of the counter in a sequence number. The bits
+	// above it hold the epoch.
+	CounterBits = 33
+	// MaxEpoch is the largest epoch that fits in a positive 63-bit sequence number.
+	MaxEpoch = 1<<(63-CounterBits) - 1
+
+	// DefaultShardCount is the number of directory shards of a new cluster.
+	DefaultShardCount = 4096
+)
+
+// MemberID identifies one incarnation of one node. It is never zero. IDs are
+// assigned in a cycle, so one is reused only after 65,534 other joins.
+type MemberID uint16
+
+// Member is one incarnation of a node that has joined and has not been fenced.
+type Member struct {
+	ID          MemberID `json:"id"`
+	Node        uint32   `json:"node"` // the node's configured number, from 1
+	Name        string   `json:"name"`
+	Incarnation uint64   `json:"incarnation"`
+	Address     string   `json:"address"`
+	CapBytes    int64    `json:"cap_bytes"`
+	// Draining is set on a member that gives up its shards and groups in order to leave.
+	Draining bool `json:"draining,omitempty"`
+}
+
+// Shard is the assignment of one directory shard.
+type Shard struct {
+	Owner MemberID
+	// Epoch is the epoch of the view that assigned the shard to Owner.
+	Epoch uint32
+}
+
+// View is one committed membership. A published View is immutable. Every
+// change has a higher Epoch, and a node may skip views.
+type View struct {
+	Epoch       uint32
+	GroupDigits int
+	// Members is sorted by ID. A member that is declared dead stays in it until it is fenced.
+	Members []Member
+	// Shards has a power-of-two length that is fixed when the cluster is created.
+	Shards []Shard
+}
+
+// FindMember returns the member with the given id, or nil.
+func (v *View) FindMember(id MemberID) *Member {
+	index, found := slices.BinarySearchFunc(v.Members, id, func(member Member, id MemberID) int {
+		return cmp.Compare(member.ID, id)
+	})
+	if !found {
+		return nil
+	}
+	return &v.Members[index]
+}
+
+// FindNode returns the member that is the current incarnation of node, or nil.
+func (v *View) FindNode(node uint32) *Member {
+	for index := range v.Members {
+		if v.Members[index].Node == node {
+			return &v.Members[index]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package wire
+
+import "github.com/lofthouse-pictures/loftlock/internal/resource"
+
+// The commands of an AdminRequest. Drain, fence acknowledgement and remastering
+// are operator commands.
+const (
+	AdminStatus   = "status"    // answered with ClusterStatus
+	AdminNode     = "node"      // answered with NodeStatus; asks no other node
+	AdminLocks    = "locks"     // Lockspace, Name, Kind; answered with LockDump
+	AdminWatch    = "watch"     // subscribes the connection to EventMembership
+	AdminDrain    = "drain"     // drains the connected node
+	AdminFenceAck = "fence-ack" // Node
+	AdminRemaster = "remaster"  // Action, Lockspace, Name, Node
+)
+
+// The actions of AdminRemaster.
+const (
+	RemasterMove   = "move"
+	RemasterPin    = "pin"
+	RemasterUnpin  = "unpin"
+	RemasterPause  = "pause"
+	RemasterResume = "resume"
+)
+
+// AdminRequest is the payload of RequestAdmin. Names are base64 in JSON,
+// because they are opaque bytes.
+type AdminRequest struct {
+	Command   string        `json:"command"`
+	Action    string        `json:"action,omitempty"`
+	Lockspace []byte        `json:"lockspace,omitempty"`
+	Name      []byte        `json:"name,omitempty"`
+	Kind      resource.Kind `json:"kind"`
+	Node      uint32        `json:"node,omitempty"`
+}
+
+// MembershipEvent is the payload of EventMembership.
+type MembershipEvent struct {
+	// Type is "joined", "fenced" or "left".
+	Type        string `json:"type"`
+	Node        uint32 `json:"node"`
+	Name        string `json:"name"`
+	Incarnation uint64 `json:"incarnation"`
+	Epoch       uint32 `json:"epoch"`
+}
+
+// LockDump describes one resource.
+type LockDump struct {
+	// MasterNode is zero if the resource's group has no master.
+	MasterNode uint32      `json:"master_node"`
+	Pinned     bool        `json:"pinned"`
+	Granted    []LockEntry `json:"granted"`
+	// Waiting is in queue order and holds only waiters with an acknowledged ticket.
+	Waiting []LockEntry `json:"waiting"`
+	// OmittedCount is the number of entries beyond the size limit of a dump.
+	OmittedCount int `json:"omitted_count,omitempty"`
+}
+
+// LockEntry is one holder or waiter. The process fields, Sequence and
+// AgeSeconds are zero if its node did not answer in time.
+type LockEntry struct {
+	Node       uint32        `json:"node"`
+	Host       string        `json:"host"`
+	PID        int32         `json:"pid"`
+	Command    string        `json:"command"`
+	Mode       resource.Mode `json:"mode"`
+	Sequence   uint64        `json:"sequence,omitempty"`
+	Ticket     uint64        `json:"ticket,omitempty"`
+	AgeSeconds int64         `json:"age_seconds"`
+}

@@ -1,0 +1,111 @@
+// Package wire encodes the client protocol and the peer protocol. Integers are
+// little-endian. Decoders alias their input and never allocate.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed message")
+
+// Reader decodes fields from a byte slice. After the first read past the end
+// or invalid field, every read returns zero and IsValid returns false.
+type Reader struct {
+	data    []byte
+	invalid bool
+}
+
+// NewReader returns a Reader of data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// IsValid reports whether every read so far succeeded.
+func (r *Reader) IsValid() bool { return !r.invalid }
+
+// Len returns the number of unread bytes.
+func (r *Reader) Len() int { return len(r.data) }
+
+// Require marks the input invalid unless condition holds.
+func (r *Reader) Require(condition bool) {
+	if !condition {
+		r.data, r.invalid = nil, true
+	}
+}
+
+// ReadBytes returns the next length bytes.
+func (r *Reader) ReadBytes(length int) []byte {
+	if len(r.data) < length {
+		r.data, r.invalid = nil, true
+		return nil
+	}
+	field := r.data[:length:length]
+	r.data = r.data[length:]
+	return field
+}
+
+// ReadUint8 returns the next byte.
+func (r *Reader) ReadUint8() uint8 {
+	if field := r.ReadBytes(1); len(field) == 1 {
+		return field[0]
+	}
+	return 0
+}
+
+// ReadUint16 returns the next 16-bit integer.
+func (r *Reader) ReadUint16() uint16 {
+	if field := r.ReadBytes(2); len(field) == 2 {
+		return binary.LittleEndian.Uint16(field)
+	}
+	return 0
+}
+
+// ReadUint32 returns the next 32-bit integer.
+func (r *Reader) ReadUint32() uint32 {
+	if field := r.ReadBytes(4); len(field) == 4 {
+		return binary.LittleEndian.Uint32(field)
+	}
+	return 0
+}
+
+// ReadUint64 returns the next 64-bit integer.
+func (r *Reader) ReadUint64() uint64 {
+	if field := r.ReadBytes(8); len(field) == 8 {
+		return binary.LittleEndian.Uint64(field)
+	}
+	return 0
+}
+
+// readValue returns the optional value block that appendValue wrote.
+func (r *Reader) readValue() *resource.Value {
+	isPresent := r.ReadUint8()
+	r.Require(isPresent <= 1)
+	if isPresent != 1 {
+		return nil
+	}
+	if field := r.ReadBytes(resource.ValueSize); len(field) == resource.ValueSize {
+		return (*resource.Value)(field)
+	}
+	return nil
+}
+
+func appendValue(buffer []byte, value *resource.Value) []byte {
+	if value == nil {
+		return append(buffer, 0)
+	}
+	return append(append(buffer, 1), value[:]...)
+}
+
+func appendUint16(buffer []byte, value uint16) []byte {
+	return binary.LittleEndian.AppendUint16(buffer, value)
+}
+
+func appendUint32(buffer []byte, value uint32) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, value)
+}
+
+func appendUint64(buffer []byte, value uint64) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, value)
+}

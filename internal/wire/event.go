@@ -1,0 +1,145 @@
+package wire
+
+import "github.com/lofthouse-pictures/loftlock/internal/resource"
+
+// EventType is the first byte of a frame from a daemon to a client.
+type EventType uint8
+
+// The event types, each with the Event fields that it carries.
+const (
+	// EventWelcome (Version, Node, LeaseDeadline) answers RequestHello.
+	EventWelcome EventType = iota + 1
+	// EventGranted (ID, Grants) has one Grant per requested kind, in kind order.
+	EventGranted
+	// EventFailed (ID, Status, RetryMilliseconds, Payload) ends a request. A
+	// failed conversion keeps its mode. Payload is an optional message.
+	EventFailed
+	// EventQueued (ID, Kind, Ticket) reports a queue position that survives faults.
+	EventQueued
+	// EventDowngraded (Handle) confirms RequestDowngrade.
+	EventDowngraded
+	// EventReleased (Handle) confirms RequestUnlock.
+	EventReleased
+	// EventBlocking (Handle, Mode) reports that the lock blocks a waiter for
+	// Mode. It may be repeated.
+	EventBlocking
+	// EventReclaim (Handle) asks the client to release the lock if it is idle.
+	EventReclaim
+	// EventLease (LeaseDeadline) extends the time until which the locks are valid.
+	EventLease
+	// EventAdmin (ID, Payload) answers RequestAdmin with JSON.
+	EventAdmin
+	// EventMembership (Payload) carries a MembershipEvent as JSON.
+	EventMembership
+	// EventFatal (Payload) gives the reason for which the daemon closes the connection.
+	EventFatal
+)
+
+// Status is the reason for which a request failed.
+type Status uint8
+
+// The failure statuses.
+const (
+	StatusOK Status = iota
+	StatusWouldBlock
+	StatusDeadlock
+	StatusMemoryLimit
+	StatusCanceled
+	StatusInvalid
+	StatusDenied
+	StatusUnavailable
+)
+
+// Grant describes one granted lock.
+type Grant struct {
+	Handle   uint32
+	Sequence uint64
+	// Value is nil if the value block is invalid or was not asked for.
+	Value *resource.Value
+}
+
+// Event is one decoded frame from a daemon.
+type Event struct {
+	Type              EventType
+	Status            Status
+	Kind              resource.Kind
+	Mode              resource.Mode
+	GrantCount        uint8
+	Version           uint16
+	ID                uint32
+	Handle            uint32
+	Node              uint32
+	RetryMilliseconds uint32
+	Ticket            uint64
+	// LeaseDeadline is a CLOCK_BOOTTIME reading in nanoseconds. From then on
+	// the node is suspended and no lock may be used until a later EventLease.
+	LeaseDeadline int64
+	Grants        [resource.KindCount]Grant
+	Payload       []byte
+}
+
+// Append appends the event to buffer as one frame.
+func (e *Event) Append(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, 0, 0, 0, 0, byte(e.Type))
+	switch e.Type {
+	case EventWelcome:
+		buffer = appendUint64(appendUint32(appendUint16(buffer, e.Version), e.Node), uint64(e.LeaseDeadline))
+	case EventGranted:
+		buffer = append(appendUint32(buffer, e.ID), e.GrantCount)
+		for _, grant := range e.Grants[:e.GrantCount] {
+			buffer = appendValue(appendUint64(appendUint32(buffer, grant.Handle), grant.Sequence), grant.Value)
+		}
+	case EventFailed:
+		buffer = append(appendUint32(buffer, e.ID), byte(e.Status))
+		buffer = append(appendUint32(buffer, e.RetryMilliseconds), e.Payload...)
+	case EventQueued:
+		buffer = appendUint64(append(appendUint32(buffer, e.ID), byte(e.Kind)), e.Ticket)
+	case EventDowngraded, EventReleased, EventReclaim:
+		buffer = appendUint32(buffer, e.Handle)
+	case EventBlocking:
+		buffer = append(appendUint32(buffer, e.Handle), byte(e.Mode))
+	case EventLease:
+		buffer = appendUint64(buffer, uint64(e.LeaseDeadline))
+	case EventAdmin:
+		buffer = append(appendUint32(buffer, e.ID), e.Payload...)
+	case EventMembership, EventFatal:
+		buffer = append(buffer, e.Payload...)
+	}
+	return finishFrame(buffer, start)
+}
+
+// Decode fills e from a frame body.
+func (e *Event) Decode(body []byte) error {
+	reader := NewReader(body)
+	*e = Event{Type: EventType(reader.ReadUint8())}
+	switch e.Type {
+	case EventWelcome:
+		e.Version, e.Node, e.LeaseDeadline = reader.ReadUint16(), reader.ReadUint32(), int64(reader.ReadUint64())
+	case EventGranted:
+		e.ID, e.GrantCount = reader.ReadUint32(), reader.ReadUint8()
+		reader.Require(e.GrantCount >= 1 && e.GrantCount <= resource.KindCount)
+		for index := range min(e.GrantCount, resource.KindCount) {
+			e.Grants[index] = Grant{Handle: reader.ReadUint32(), Sequence: reader.ReadUint64(), Value: reader.readValue()}
+		}
+	case EventFailed:
+		e.ID, e.Status, e.RetryMilliseconds = reader.ReadUint32(), Status(reader.ReadUint8()), reader.ReadUint32()
+		e.Payload = reader.ReadBytes(reader.Len())
+	case EventQueued:
+		e.ID, e.Kind, e.Ticket = reader.ReadUint32(), resource.Kind(reader.ReadUint8()), reader.ReadUint64()
+	case EventDowngraded, EventReleased, EventReclaim:
+		e.Handle = reader.ReadUint32()
+	case EventBlocking:
+		e.Handle, e.Mode = reader.ReadUint32(), resource.Mode(reader.ReadUint8())
+	case EventLease:
+		e.LeaseDeadline = int64(reader.ReadUint64())
+	case EventAdmin:
+		e.ID = reader.ReadUint32()
+		e.Payload = reader.ReadBytes(reader.Len())
+	case EventMembership, EventFatal:
+		e.Payload = reader.ReadBytes(reader.Len())
+	default:
+		reader.Require(false)
+	}
+	return checkFrameEnd(&reader, uint8(e.Type), len(body))
+}

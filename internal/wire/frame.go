@@ -1,0 +1,51 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+const (
+	// MinClientVersion and MaxClientVersion bound the client protocol versions
+	// that this release speaks.
+	MinClientVersion = 1
+	MaxClientVersion = 1
+
+	// MaxRequestFrameLength and MaxEventFrameLength are the largest frame
+	// bodies that a client and a daemon may send.
+	MaxRequestFrameLength = 16 << 10
+	MaxEventFrameLength   = 64 << 20
+
+	// FrameHeaderLength is the size of the length prefix of a client frame.
+	FrameHeaderLength = 4
+)
+
+// SplitFrame returns the body of the first client frame in data and the bytes
+// after it. body is nil if the frame is incomplete.
+func SplitFrame(data []byte, maxLength int) (body, rest []byte, err error) {
+	if len(data) < FrameHeaderLength {
+		return nil, data, nil
+	}
+	length := int64(binary.LittleEndian.Uint32(data))
+	if length == 0 || length > int64(maxLength) {
+		return nil, data, fmt.Errorf("%w: frame length %d is outside 1 to %d", ErrMalformed, length, maxLength)
+	}
+	end := FrameHeaderLength + int(length)
+	if len(data) < end {
+		return nil, data, nil
+	}
+	return data[FrameHeaderLength:end], data[end:], nil
+}
+
+// finishFrame writes the length prefix of the frame that starts at buffer[start].
+func finishFrame(buffer []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-FrameHeaderLength))
+	return buffer
+}
+
+func checkFrameEnd(reader *Reader, messageType uint8, length int) error {
+	if !reader.IsValid() || reader.Len() != 0 {
+		return fmt.Errorf("%w: type %d is unknown or does not match the body of %d bytes", ErrMalformed, messageType, length)
+	}
+	return nil
+}

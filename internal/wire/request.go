@@ -1,0 +1,130 @@
+package wire
+
+import "github.com/lofthouse-pictures/loftlock/internal/resource"
+
+// RequestType is the first byte of a frame from a client.
+type RequestType uint8
+
+// The request types, each with the Request fields that it carries.
+const (
+	// RequestHello (MinVersion, MaxVersion) is the first frame. EventWelcome or
+	// EventFatal answers it. A client may send further requests without waiting.
+	RequestHello RequestType = iota + 1
+	// RequestLock (ID, Flags, Owner, Modes, Lockspace, Name) asks for the kinds
+	// of one file whose mode is not NoMode. Exactly one EventGranted or
+	// EventFailed answers it.
+	RequestLock
+	// RequestConvert (ID, Handle, Flags, Mode) asks for a mode that the held
+	// mode does not cover. Exactly one EventGranted or EventFailed answers it.
+	RequestConvert
+	// RequestDowngrade (Handle, Flags, Mode, Value) weakens a lock to a mode
+	// that the held mode covers. The lock must have no unanswered conversion.
+	// With FlagAcknowledge, EventDowngraded follows once the master has applied
+	// every downgrade so far, unless the lock is released first.
+	RequestDowngrade
+	// RequestUnlock (Handle, Flags, Value) releases a lock and fails its pending
+	// conversion with StatusCanceled. With FlagAcknowledge, EventReleased
+	// follows once the master has applied it. A later EventGranted may reuse Handle.
+	RequestUnlock
+	// RequestCancel (ID) withdraws a lock or conversion request. It has no
+	// answer of its own: the request still gets its one answer.
+	RequestCancel
+	// RequestAdmin (ID, Payload) carries an AdminRequest as JSON. EventAdmin or
+	// EventFailed answers it.
+	RequestAdmin
+)
+
+// Flags modifies a request.
+type Flags uint8
+
+// The request flags. FlagNotify, FlagValue and FlagReclaimable are set by
+// RequestLock and last as long as the lock.
+const (
+	FlagTry          Flags = 1 << iota // fail with StatusWouldBlock instead of waiting
+	FlagNotify                         // send EventBlocking when the lock blocks a waiter
+	FlagValue                          // return the value block with each grant
+	FlagReclaimable                    // send EventReclaim under memory pressure
+	FlagReportQueued                   // send EventQueued when the request has a ticket
+	FlagAcknowledge                    // confirm an unlock or downgrade
+	FlagInvalidate                     // a PW or EX holder's unlock or downgrade invalidates the value block
+)
+
+// Request is one decoded frame from a client.
+type Request struct {
+	Type  RequestType
+	Flags Flags
+	Mode  resource.Mode
+	Modes [resource.KindCount]resource.Mode
+	// ID is chosen by the client and is unique among its unanswered requests.
+	ID uint32
+	// Handle is the daemon's name for a granted lock.
+	Handle uint32
+	// Owner names a thread of control of this connection for deadlock
+	// detection. Zero opts out.
+	Owner                  uint32
+	MinVersion, MaxVersion uint16
+	Lockspace, Name        []byte
+	// Value is the value block to store, or nil. Only a PW or EX holder may set it.
+	Value   *resource.Value
+	Payload []byte
+}
+
+// Append appends the request to buffer as one frame.
+func (r *Request) Append(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, 0, 0, 0, 0, byte(r.Type))
+	switch r.Type {
+	case RequestHello:
+		buffer = appendUint16(appendUint16(buffer, r.MinVersion), r.MaxVersion)
+	case RequestLock:
+		buffer = appendUint32(appendUint32(buffer, r.ID), r.Owner)
+		buffer = append(buffer, byte(r.Flags), byte(r.Modes[0]), byte(r.Modes[1]), byte(r.Modes[2]), byte(len(r.Lockspace)))
+		buffer = append(append(buffer, r.Lockspace...), r.Name...)
+	case RequestConvert:
+		buffer = append(appendUint32(appendUint32(buffer, r.ID), r.Handle), byte(r.Flags), byte(r.Mode))
+	case RequestDowngrade:
+		buffer = appendValue(append(appendUint32(buffer, r.Handle), byte(r.Flags), byte(r.Mode)), r.Value)
+	case RequestUnlock:
+		buffer = appendValue(append(appendUint32(buffer, r.Handle), byte(r.Flags)), r.Value)
+	case RequestCancel:
+		buffer = appendUint32(buffer, r.ID)
+	case RequestAdmin:
+		buffer = append(appendUint32(buffer, r.ID), r.Payload...)
+	}
+	return finishFrame(buffer, start)
+}
+
+// Decode fills r from a frame body. It checks the layout only; the engine
+// checks modes, names and handles.
+func (r *Request) Decode(body []byte) error {
+	reader := NewReader(body)
+	*r = Request{Type: RequestType(reader.ReadUint8())}
+	switch r.Type {
+	case RequestHello:
+		r.MinVersion, r.MaxVersion = reader.ReadUint16(), reader.ReadUint16()
+		reader.ReadBytes(reader.Len()) // later versions may append fields
+	case RequestLock:
+		r.ID, r.Owner, r.Flags = reader.ReadUint32(), reader.ReadUint32(), Flags(reader.ReadUint8())
+		for kind := range r.Modes {
+			r.Modes[kind] = resource.Mode(reader.ReadUint8())
+		}
+		r.Lockspace = reader.ReadBytes(int(reader.ReadUint8()))
+		r.Name = reader.ReadBytes(reader.Len())
+	case RequestConvert:
+		r.ID, r.Handle = reader.ReadUint32(), reader.ReadUint32()
+		r.Flags, r.Mode = Flags(reader.ReadUint8()), resource.Mode(reader.ReadUint8())
+	case RequestDowngrade:
+		r.Handle, r.Flags, r.Mode = reader.ReadUint32(), Flags(reader.ReadUint8()), resource.Mode(reader.ReadUint8())
+		r.Value = reader.readValue()
+	case RequestUnlock:
+		r.Handle, r.Flags, r.Value = reader.ReadUint32(), Flags(reader.ReadUint8()), reader.readValue()
+	case RequestCancel:
+		r.ID = reader.ReadUint32()
+	case RequestAdmin:
+		r.ID = reader.ReadUint32()
+		r.Payload = reader.ReadBytes(reader.Len())
+	default:
+		reader.Require(false)
+	}
+	return checkFrameEnd(&reader, uint8(r.Type), len(body))
+}
