@@ -9,7 +9,7 @@ type EventType uint8
 const (
 	// EventWelcome (Version, Node, LeaseDeadline) answers RequestHello.
 	EventWelcome EventType = iota + 1
-	// EventGranted (ID, Grants) has one Grant per requested kind, in kind order.
+	// EventGranted (ID, Path, Grants) has one Grant per requested kind, in kind order.
 	EventGranted
 	// EventFailed (ID, Status, RetryMilliseconds, Payload) ends a request. A
 	// failed conversion keeps its mode. Payload is an optional message.
@@ -50,6 +50,17 @@ const (
 	StatusUnavailable
 )
 
+// Path says how a request was served. It is a diagnostic.
+type Path uint8
+
+// The path flags. A Path of zero is an immediate grant by the node itself.
+const (
+	PathRemote    Path = 1 << iota // another node is the master
+	PathFirstUse                   // the master had to be looked up in the directory
+	PathQueued                     // the request waited for a conflicting lock
+	PathForwarded                  // the lookup passed through two other nodes
+)
+
 // Grant describes one granted lock.
 type Grant struct {
 	Handle   uint32
@@ -65,6 +76,7 @@ type Event struct {
 	Kind              resource.Kind
 	Mode              resource.Mode
 	GrantCount        uint8
+	Path              Path
 	Version           uint16
 	ID                uint32
 	Handle            uint32
@@ -86,7 +98,7 @@ func (e *Event) Append(buffer []byte) []byte {
 	case EventWelcome:
 		buffer = appendUint64(appendUint32(appendUint16(buffer, e.Version), e.Node), uint64(e.LeaseDeadline))
 	case EventGranted:
-		buffer = append(appendUint32(buffer, e.ID), e.GrantCount)
+		buffer = append(appendUint32(buffer, e.ID), byte(e.Path), e.GrantCount)
 		for _, grant := range e.Grants[:e.GrantCount] {
 			buffer = appendValue(appendUint64(appendUint32(buffer, grant.Handle), grant.Sequence), grant.Value)
 		}
@@ -117,7 +129,7 @@ func (e *Event) Decode(body []byte) error {
 	case EventWelcome:
 		e.Version, e.Node, e.LeaseDeadline = reader.ReadUint16(), reader.ReadUint32(), int64(reader.ReadUint64())
 	case EventGranted:
-		e.ID, e.GrantCount = reader.ReadUint32(), reader.ReadUint8()
+		e.ID, e.Path, e.GrantCount = reader.ReadUint32(), Path(reader.ReadUint8()), reader.ReadUint8()
 		reader.Require(e.GrantCount >= 1 && e.GrantCount <= resource.KindCount)
 		for index := range min(e.GrantCount, resource.KindCount) {
 			e.Grants[index] = Grant{Handle: reader.ReadUint32(), Sequence: reader.ReadUint64(), Value: reader.readValue()}
