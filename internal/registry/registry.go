@@ -1,0 +1,205 @@
+// Package registry records in a node's data directory which processes may hold
+// its locks. A fence agent reads it to stop them, and a restarted daemon reads
+// it to prove that they are gone.
+//
+// Records are written without fsync: the page cache outlives a daemon, and a
+// reboot ends every recorded process.
+package registry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+const (
+	fileName      = "clients"
+	formatVersion = 1
+	recordLength  = 16
+	// maxIncarnationCount bounds the starts in a row, none of which joined,
+	// after which the last member's incarnation is still covered.
+	maxIncarnationCount = 1023
+)
+
+// header starts the file. Fixed-size records follow; a PID of zero is a free slot.
+type header struct {
+	Version uint64
+	Host    host
+	// Incarnations lists, newest first, the incarnations whose clients are all
+	// either recorded in the file or gone. Unused entries are zero.
+	Incarnations [maxIncarnationCount]uint64
+}
+
+var headerLength = binary.Size(header{})
+
+// Registry is the open registry of a running daemon. Add and Remove must not
+// be called concurrently.
+type Registry struct {
+	file      *os.File
+	slotCount int
+	freeSlots []int
+
+	predecessors []uint64
+	inherited    []Process
+}
+
+// Open starts the registry of incarnation in dataDirectory. It keeps the records
+// of earlier incarnations' clients that still run. The caller must hold the
+// directory's lock.
+func Open(dataDirectory string, incarnation uint64) (*Registry, error) {
+	current, err := identifyHost()
+	if err != nil {
+		return nil, fmt.Errorf("identify this boot: %w", err)
+	}
+	path := filepath.Join(dataDirectory, fileName)
+	previous, processes, err := readFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnknownFormat) {
+		return nil, err
+	}
+	registry := &Registry{}
+	isSameBoot := previous.Host.BootID == current.BootID
+	// Another machine's or namespace's records prove nothing here.
+	if previous.Host == current || !isSameBoot && previous.Host.MachineID == current.MachineID {
+		registry.predecessors = slices.DeleteFunc(previous.Incarnations[:], func(entry uint64) bool { return entry == 0 })
+	}
+	if previous.Host == current {
+		registry.inherited = selectRunning(processes)
+	}
+	registry.slotCount = len(registry.inherited)
+
+	next := header{Version: formatVersion, Host: current}
+	next.Incarnations[0] = incarnation
+	copy(next.Incarnations[1:], registry.predecessors)
+	content, err := binary.Append(nil, binary.LittleEndian, &next)
+	if err != nil {
+		return nil, err
+	}
+	for _, process := range registry.inherited {
+		record := encodeRecord(process)
+		content = append(content, record[:]...)
+	}
+	if registry.file, err = replaceFile(path, content); err != nil {
+		return nil, fmt.Errorf("write the client registry: %w", err)
+	}
+	return registry, nil
+}
+
+// replaceFile atomically replaces path and returns the new file.
+func replaceFile(path string, content []byte) (*os.File, error) {
+	file, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Add records process and returns its slot.
+func (r *Registry) Add(process Process) (slot int, err error) {
+	if len(r.freeSlots) == 0 {
+		r.freeSlots = append(r.freeSlots, r.slotCount)
+		r.slotCount++
+	}
+	slot = r.freeSlots[len(r.freeSlots)-1]
+	if err := r.writeSlot(slot, process); err != nil {
+		return 0, err
+	}
+	r.freeSlots = r.freeSlots[:len(r.freeSlots)-1]
+	return slot, nil
+}
+
+// Remove drops the record in slot.
+func (r *Registry) Remove(slot int) error {
+	r.freeSlots = append(r.freeSlots, slot)
+	return r.writeSlot(slot, Process{})
+}
+
+func (r *Registry) writeSlot(slot int, process Process) error {
+	record := encodeRecord(process)
+	_, err := r.file.WriteAt(record[:], int64(headerLength+slot*recordLength))
+	return err
+}
+
+// ListStoppedIncarnations returns the earlier incarnations of this node whose
+// clients are certainly gone. It returns none while an inherited client runs.
+// It is safe for concurrent use.
+func (r *Registry) ListStoppedIncarnations() []uint64 {
+	if len(r.ListInheritedClients()) > 0 {
+		return nil
+	}
+	return r.predecessors
+}
+
+// ListInheritedClients returns the clients of earlier incarnations that still
+// run. It is safe for concurrent use.
+func (r *Registry) ListInheritedClients() []Process { return selectRunning(r.inherited) }
+
+// Close closes the file and keeps its records.
+func (r *Registry) Close() error { return r.file.Close() }
+
+// ListClients returns the recorded clients in dataDirectory that still run, each
+// once. The list is complete only if the daemon is stopped or gone.
+func ListClients(dataDirectory string) ([]Process, error) {
+	current, err := identifyHost()
+	if err != nil {
+		return nil, fmt.Errorf("identify this boot: %w", err)
+	}
+	recorded, processes, err := readFile(filepath.Join(dataDirectory, fileName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case recorded.Host.BootID != current.BootID:
+		return nil, nil
+	case recorded.Host.PIDNamespace != current.PIDNamespace:
+		return nil, fmt.Errorf("the client registry in %s belongs to another PID namespace", dataDirectory)
+	}
+	return selectRunning(processes), nil
+}
+
+func selectRunning(processes []Process) (running []Process) {
+	isChecked := make(map[Process]bool)
+	for _, process := range processes {
+		if !isChecked[process] && process.IsRunning() {
+			running = append(running, process)
+		}
+		isChecked[process] = true
+	}
+	return running
+}
+
+func encodeRecord(process Process) (record [recordLength]byte) {
+	binary.LittleEndian.PutUint32(record[:], uint32(process.PID))
+	binary.LittleEndian.PutUint64(record[8:], process.StartTicks)
+	return record
+}
+
+var errUnknownFormat = errors.New("unknown format")
+
+func readFile(path string) (recorded header, processes []Process, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return header{}, nil, err
+	}
+	if binary.Read(bytes.NewReader(content), binary.LittleEndian, &recorded) != nil || recorded.Version != formatVersion {
+		return header{}, nil, fmt.Errorf("client registry %s: %w", path, errUnknownFormat)
+	}
+	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
+		if pid := int32(binary.LittleEndian.Uint32(records)); pid != 0 {
+			processes = append(processes, Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])})
+		}
+	}
+	return recorded, processes, nil
+}

@@ -1,0 +1,76 @@
+package wire
+
+import "github.com/lofthouse-pictures/loftlock/internal/view"
+
+// The values of NodeStatus.State.
+const (
+	NodeJoining   = "joining"   // not yet a member
+	NodeActive    = "active"    // a member that serves
+	NodeSuspended = "suspended" // a member without a valid lease
+	NodeDraining  = "draining"  // a member that is leaving
+	NodeSilent    = "silent"    // a member that did not answer the status query
+	NodeDead      = "dead"      // declared dead and not yet fenced
+)
+
+// ClusterStatus answers AdminStatus.
+type ClusterStatus struct {
+	// Node is the node that collected the status.
+	Node  uint32 `json:"node"`
+	Epoch uint32 `json:"epoch"`
+	// CoordinatorNode is zero if Node knows no coordinator.
+	CoordinatorNode uint32 `json:"coordinator_node"`
+	PolicyPaused    bool   `json:"policy_paused"`
+	// Nodes is sorted by node number.
+	Nodes []NodeStatus `json:"nodes"`
+	// Fences lists the members that are declared dead and still hold their locks.
+	Fences []FenceStatus `json:"fences"`
+}
+
+// NodeStatus answers AdminNode, and describes one member in a ClusterStatus.
+type NodeStatus struct {
+	Node        uint32 `json:"node"`
+	Name        string `json:"name"`
+	Address     string `json:"address"`
+	Incarnation uint64 `json:"incarnation"`
+	State       string `json:"state"`
+	IsVoter     bool   `json:"voter"`
+	CapBytes    int64  `json:"cap_bytes"`
+
+	// Load holds memory use, mastered resources and rates. For a node that did
+	// not answer it is the last load report, LoadAgeSeconds old, or zero if none is known.
+	Load           view.LoadReport `json:"load"`
+	LoadAgeSeconds float64         `json:"load_age_seconds"`
+
+	// Engine is nil if the node did not answer or has not joined.
+	Engine *EngineStatistics `json:"engine,omitempty"`
+	// Process is nil if the node did not answer.
+	Process *ProcessStatus `json:"process,omitempty"`
+	// Error says why the node did not answer, or why it has not joined.
+	Error string `json:"error,omitempty"`
+}
+
+// ProcessStatus describes a daemon's process as the kernel reports it.
+type ProcessStatus struct {
+	PID               int     `json:"pid"`
+	UptimeSeconds     float64 `json:"uptime_seconds"`
+	ResidentBytes     int64   `json:"resident_bytes"`
+	PeakResidentBytes int64   `json:"peak_resident_bytes"`
+	// CPUSeconds is user plus system time.
+	CPUSeconds  float64 `json:"cpu_seconds"`
+	ClientCount int     `json:"client_count"`
+	// PeerCount is the number of established lock connections to other members.
+	PeerCount int `json:"peer_count"`
+	// LeaseSeconds is the remaining time of the node's lease; zero if it has expired.
+	LeaseSeconds float64 `json:"lease_seconds"`
+}
+
+// FenceStatus is the progress of one dead member's removal.
+type FenceStatus struct {
+	Node        uint32 `json:"node"`
+	Name        string `json:"name"`
+	Incarnation uint64 `json:"incarnation"`
+	// Stage names the step that is running or waits for a retry.
+	Stage        string `json:"stage"`
+	AttemptCount int    `json:"attempt_count"`
+	LastError    string `json:"last_error,omitempty"`
+}
