@@ -7,7 +7,6 @@
 package registry
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,19 +29,21 @@ const (
 type header struct {
 	Version uint64
 	Host    host
+	Daemon  Process
+	// InheritedCount is the number of leading records that belong to earlier incarnations.
+	InheritedCount uint64
 	// Incarnations lists, newest first, the incarnations whose clients are all
 	// either recorded in the file or gone. Unused entries are zero.
 	Incarnations [maxIncarnationCount]uint64
 }
 
-var headerLength = binary.Size(header{})
-
 // Registry is the open registry of a running daemon. Add and Remove must not
 // be called concurrently.
 type Registry struct {
-	file      *os.File
-	slotCount int
-	freeSlots []int
+	file         *os.File
+	headerLength int
+	slotCount    int
+	freeSlots    []int
 
 	predecessors []uint64
 	inherited    []Process
@@ -72,13 +73,15 @@ func Open(dataDirectory string, incarnation uint64) (*Registry, error) {
 	}
 	registry.slotCount = len(registry.inherited)
 
-	next := header{Version: formatVersion, Host: current}
+	next := header{Version: formatVersion, Host: current, InheritedCount: uint64(len(registry.inherited))}
+	next.Daemon, _ = IdentifyProcess(int32(os.Getpid()))
 	next.Incarnations[0] = incarnation
 	copy(next.Incarnations[1:], registry.predecessors)
 	content, err := binary.Append(nil, binary.LittleEndian, &next)
 	if err != nil {
 		return nil, err
 	}
+	registry.headerLength = len(content)
 	for _, process := range registry.inherited {
 		record := encodeRecord(process)
 		content = append(content, record[:]...)
@@ -127,7 +130,7 @@ func (r *Registry) Remove(slot int) error {
 
 func (r *Registry) writeSlot(slot int, process Process) error {
 	record := encodeRecord(process)
-	_, err := r.file.WriteAt(record[:], int64(headerLength+slot*recordLength))
+	_, err := r.file.WriteAt(record[:], int64(r.headerLength+slot*recordLength))
 	return err
 }
 
@@ -148,25 +151,41 @@ func (r *Registry) ListInheritedClients() []Process { return selectRunning(r.inh
 // Close closes the file and keeps its records.
 func (r *Registry) Close() error { return r.file.Close() }
 
-// ListClients returns the recorded clients in dataDirectory that still run, each
-// once. The list is complete only if the daemon is stopped or gone.
-func ListClients(dataDirectory string) ([]Process, error) {
+// Snapshot is the content of a registry. It lists each running client once.
+type Snapshot struct {
+	// Incarnation and Daemon describe the latest daemon, which may be gone.
+	// Incarnation is zero if no daemon has run in the directory since the last boot.
+	Incarnation uint64
+	Daemon      Process
+	// Clients belong to Incarnation, and InheritedClients to earlier incarnations.
+	Clients, InheritedClients []Process
+}
+
+// Read returns the registry in dataDirectory. Snapshot.Clients is complete only
+// if the daemon is stopped or gone.
+func Read(dataDirectory string) (Snapshot, error) {
 	current, err := identifyHost()
 	if err != nil {
-		return nil, fmt.Errorf("identify this boot: %w", err)
+		return Snapshot{}, fmt.Errorf("identify this boot: %w", err)
 	}
 	recorded, processes, err := readFile(filepath.Join(dataDirectory, fileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil
+		return Snapshot{}, nil
 	case err != nil:
-		return nil, err
+		return Snapshot{}, err
 	case recorded.Host.BootID != current.BootID:
-		return nil, nil
+		return Snapshot{}, nil
 	case recorded.Host.PIDNamespace != current.PIDNamespace:
-		return nil, fmt.Errorf("the client registry in %s belongs to another PID namespace", dataDirectory)
+		return Snapshot{}, fmt.Errorf("the client registry in %s belongs to another PID namespace", dataDirectory)
 	}
-	return selectRunning(processes), nil
+	inheritedCount := min(recorded.InheritedCount, uint64(len(processes)))
+	return Snapshot{
+		Incarnation:      recorded.Incarnations[0],
+		Daemon:           recorded.Daemon,
+		Clients:          selectRunning(processes[inheritedCount:]),
+		InheritedClients: selectRunning(processes[:inheritedCount]),
+	}, nil
 }
 
 func selectRunning(processes []Process) (running []Process) {
@@ -193,7 +212,8 @@ func readFile(path string) (recorded header, processes []Process, err error) {
 	if err != nil {
 		return header{}, nil, err
 	}
-	if binary.Read(bytes.NewReader(content), binary.LittleEndian, &recorded) != nil || recorded.Version != formatVersion {
+	headerLength, err := binary.Decode(content, binary.LittleEndian, &recorded)
+	if err != nil || recorded.Version != formatVersion {
 		return header{}, nil, fmt.Errorf("client registry %s: %w", path, errUnknownFormat)
 	}
 	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
