@@ -1,0 +1,214 @@
+// Package config reads, checks and writes a daemon's TOML configuration and the
+// cluster key. docs/configuration.md describes every key.
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/unixsocket"
+)
+
+const (
+	// DefaultPort is the peer port of an address that names none.
+	DefaultPort = "7420"
+	// DefaultPath is the configuration file of a default installation.
+	DefaultPath = "/etc/loftlock/" + FileName
+	// FileName and KeyFileName are the usual names of a node's two files.
+	FileName    = "loftlock.toml"
+	KeyFileName = "cluster.key"
+)
+
+// Config is the configuration of one node. Start from Default.
+type Config struct {
+	// Node is the node's number, from 1, and Name its name in reports and for fence agents.
+	Node uint32 `toml:"node"`
+	Name string `toml:"name"`
+	// Address is the host and port at which other nodes reach this one.
+	Address string `toml:"address"`
+	// Listen is the local address to bind. Empty means Address's port on every
+	// interface. A specific IP address is also the source of outgoing connections.
+	Listen string `toml:"listen,omitempty"`
+	// Seeds holds addresses of members through which to find the cluster.
+	Seeds []string `toml:"seeds"`
+
+	KeyFile       string        `toml:"key_file"`
+	DataDirectory string        `toml:"data_directory"`
+	MemoryCap     bytesize.Size `toml:"memory_cap"`
+
+	FailureTimeout  time.Duration `toml:"failure_timeout"`
+	DeadlockTimeout time.Duration `toml:"deadlock_timeout"`
+	// DrainTimeout is how long a stopping daemon waits for its clients to release their locks.
+	DrainTimeout time.Duration `toml:"drain_timeout"`
+
+	// AddressOverrides maps another node's Address to the address that this node dials instead.
+	AddressOverrides map[string]string `toml:"address_overrides,omitempty"`
+
+	Socket  Socket  `toml:"socket"`
+	Fence   Fence   `toml:"fence"`
+	Metrics Metrics `toml:"metrics"`
+	Log     Log     `toml:"log"`
+}
+
+// Socket configures the clients' Unix socket. Users and groups are names or numbers.
+type Socket struct {
+	Path string `toml:"path"`
+	// Mode holds octal permission bits, such as "0660".
+	Mode  string `toml:"mode"`
+	Owner string `toml:"owner,omitempty"`
+	Group string `toml:"group,omitempty"`
+	// OperatorGroup may use the operator commands, besides root and the daemon's user.
+	OperatorGroup  string `toml:"operator_group,omitempty"`
+	MaxConnections int    `toml:"max_connections"`
+}
+
+// The values of Fence.Method.
+const (
+	FenceAgent  = "agent"
+	FenceLease  = "lease"
+	FenceManual = "manual"
+)
+
+// Fence says how this node, as the coordinator, stops a dead node's applications.
+type Fence struct {
+	Method string `toml:"method"`
+	// Timeout bounds one run of an agent or of PostFenceCommand.
+	Timeout time.Duration `toml:"timeout"`
+	// PostFenceCommand is a program and its arguments, run before the dead node's locks are released.
+	PostFenceCommand []string `toml:"post_fence_command,omitempty"`
+	// Devices are tried in order until one succeeds.
+	Devices []FenceDevice `toml:"device,omitempty"`
+}
+
+// FenceDevice is one ClusterLabs fence agent with its parameters.
+type FenceDevice struct {
+	// Agent is the program, and Arguments its command-line arguments.
+	Agent     string   `toml:"agent"`
+	Arguments []string `toml:"arguments,omitempty"`
+	// Action is "off" or "reboot". Empty means "off".
+	Action     string            `toml:"action,omitempty"`
+	Parameters map[string]string `toml:"parameters,omitempty"`
+	// Nodes holds further parameters for each node, by name or number.
+	Nodes map[string]map[string]string `toml:"nodes,omitempty"`
+}
+
+// Metrics configures the Prometheus endpoint.
+type Metrics struct {
+	// Listen is the address of the HTTP server. Empty disables it.
+	Listen string `toml:"listen"`
+}
+
+// Log configures the log on standard error.
+type Log struct {
+	Level  string `toml:"level"`
+	Format string `toml:"format"`
+}
+
+// Default returns the values of the keys that a file may omit. Node, Address
+// and Fence.Method have no default.
+func Default() *Config {
+	return &Config{
+		KeyFile:         KeyFileName,
+		DataDirectory:   "/var/lib/loftlock",
+		MemoryCap:       1500 * bytesize.MB,
+		FailureTimeout:  6 * time.Second,
+		DeadlockTimeout: 10 * time.Second,
+		DrainTimeout:    10 * time.Second,
+		Socket:          Socket{Path: unixsocket.DefaultPath, Mode: "0660", MaxConnections: 4096},
+		Fence:           Fence{Timeout: 60 * time.Second},
+		Metrics:         Metrics{Listen: "127.0.0.1:7421"},
+		Log:             Log{Level: "info", Format: "text"},
+	}
+}
+
+// Load reads and checks the file at path. Relative paths in it are resolved
+// against the file's directory.
+func Load(path string) (*Config, error) {
+	config, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	config.resolvePaths(directory)
+	return config, nil
+}
+
+// Read is Load without the resolution of relative paths.
+func Read(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	config, err := parseConfig(string(content))
+	if err != nil {
+		return nil, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+func parseConfig(content string) (*Config, error) {
+	config := Default()
+	metadata, err := toml.Decode(content, config)
+	if err != nil {
+		return nil, err
+	}
+	if unknown := metadata.Undecoded(); len(unknown) > 0 {
+		return nil, fmt.Errorf("unknown key %q", unknown[0].String())
+	}
+	// Keys match in any letter case, so two spellings would set one field in a random order.
+	spellings := make(map[string]string)
+	for _, key := range metadata.Keys() {
+		spelling := key.String()
+		if other, ok := spellings[strings.ToLower(spelling)]; ok && other != spelling {
+			return nil, fmt.Errorf("keys %q and %q differ only in letter case", other, spelling)
+		}
+		spellings[strings.ToLower(spelling)] = spelling
+	}
+	return config, config.Normalize()
+}
+
+func (c *Config) resolvePaths(directory string) {
+	paths := []*string{&c.KeyFile, &c.DataDirectory, &c.Socket.Path}
+	// A program without a slash is searched for in PATH.
+	addProgram := func(program *string) {
+		if strings.Contains(*program, "/") {
+			paths = append(paths, program)
+		}
+	}
+	for index := range c.Fence.Devices {
+		addProgram(&c.Fence.Devices[index].Agent)
+	}
+	if len(c.Fence.PostFenceCommand) > 0 {
+		addProgram(&c.Fence.PostFenceCommand[0])
+	}
+	for _, path := range paths {
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+// Write checks the configuration and stores it at path. Only the owner can read
+// a new file, because fence parameters may hold passwords.
+func (c *Config) Write(path string) error {
+	if err := c.Normalize(); err != nil {
+		return err
+	}
+	var content bytes.Buffer
+	encoder := toml.NewEncoder(&content)
+	encoder.Indent = ""
+	if err := encoder.Encode(c); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content.Bytes(), 0o600)
+}
