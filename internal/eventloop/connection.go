@@ -30,6 +30,10 @@ type Options struct {
 	MaxBacklog int
 }
 
+// ClientOptions suits a local client: a read is a few hundred requests, and a
+// client that does not read its replies holds little memory.
+var ClientOptions = Options{ReadLength: 16 << 10, MaxBacklog: chunkSize}
+
 // Connection is a buffered stream socket.
 type Connection struct {
 	loop       *Loop
