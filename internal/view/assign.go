@@ -1,0 +1,122 @@
+package view
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
+// AssignShards returns the shard table of the view with the given epoch and
+// members, moving as few shards of previous as it can. Members receive shards
+// in proportion to CapBytes; draining members own none unless all drain.
+//
+// dead lists the members that are declared dead and not yet fenced. They keep
+// their shards and receive none. A moved shard is out of service until they
+// are fenced, so while any exists only the shards without an owner move.
+func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uint32) []Shard {
+	quotas := selectOwners(members, dead)
+	byID := make(map[MemberID]*shardQuota, len(quotas))
+	for _, quota := range quotas {
+		byID[quota.id] = quota
+	}
+	for _, shard := range previous {
+		if quota := byID[shard.Owner]; quota != nil {
+			quota.count++
+		}
+	}
+	setLimits(quotas, len(previous))
+
+	shards := slices.Clone(previous)
+	var freeIndexes []int
+	for index, shard := range shards {
+		switch quota := byID[shard.Owner]; {
+		case quota == nil && !slices.Contains(dead, shard.Owner):
+			freeIndexes = append(freeIndexes, index)
+		case quota != nil && len(dead) == 0 && quota.count > quota.limit:
+			quota.count--
+			freeIndexes = append(freeIndexes, index)
+		}
+	}
+	heap.Init(&quotas)
+	for _, index := range freeIndexes {
+		shards[index] = Shard{Epoch: epoch}
+		if len(quotas) > 0 {
+			shards[index].Owner = quotas[0].id
+			quotas[0].count++
+			heap.Fix(&quotas, 0)
+		}
+	}
+	return shards
+}
+
+// shardQuota is the number of shards that one member has and should have.
+type shardQuota struct {
+	id           MemberID
+	share        float64 // the weight, until setLimits scales it to shards
+	count, limit int
+}
+
+// selectOwners returns the members of the best non-empty class: serving, then
+// draining, then dead.
+func selectOwners(members []Member, dead []MemberID) quotaHeap {
+	var classes [3]quotaHeap
+	for _, member := range members {
+		class := 0
+		if slices.Contains(dead, member.ID) {
+			class = 2
+		} else if member.Draining {
+			class = 1
+		}
+		classes[class] = append(classes[class], &shardQuota{id: member.ID, share: float64(max(member.CapBytes, 1))})
+	}
+	for _, class := range classes {
+		if len(class) > 0 {
+			return class
+		}
+	}
+	return nil
+}
+
+// setLimits rounds each share up or down so that the limits sum to shardCount.
+// It rounds up first where that saves a move.
+func setLimits(quotas []*shardQuota, shardCount int) {
+	var totalWeight float64
+	for _, quota := range quotas {
+		totalWeight += quota.share
+	}
+	remainder := shardCount
+	for _, quota := range quotas {
+		quota.share *= float64(shardCount) / totalWeight
+		quota.limit = int(quota.share)
+		remainder -= quota.limit
+	}
+	getPriority := func(quota *shardQuota) float64 {
+		fraction := quota.share - float64(quota.limit)
+		if fraction > 0 && quota.count > quota.limit {
+			return fraction + 1
+		}
+		return fraction
+	}
+	slices.SortStableFunc(quotas, func(a, b *shardQuota) int { return cmp.Compare(getPriority(b), getPriority(a)) })
+	for _, quota := range quotas[:min(max(remainder, 0), len(quotas))] {
+		quota.limit++
+	}
+}
+
+// quotaHeap has the member that lacks the most shards at its root.
+type quotaHeap []*shardQuota
+
+func (h *quotaHeap) Len() int       { return len(*h) }
+func (h *quotaHeap) Swap(i, j int)  { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *quotaHeap) Push(quota any) { *h = append(*h, quota.(*shardQuota)) }
+
+func (h *quotaHeap) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return cmp.Or(cmp.Compare(b.limit-b.count, a.limit-a.count), cmp.Compare(a.id, b.id)) < 0
+}
+
+func (h *quotaHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
