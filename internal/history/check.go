@@ -1,0 +1,209 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+// batchDuration is the span of history that is in memory at a time.
+const batchDuration = 50 * time.Millisecond
+
+// The record types that the checker inserts into each session.
+const (
+	validityEnd RecordType = recordTypeLimit + iota
+	retentionEnd
+	sessionEnd
+)
+
+// step is a record with its position in the history.
+type step struct {
+	Record
+	session, index uint32
+}
+
+// compareSteps orders steps by time. Among steps of one time, each session keeps its own order.
+func compareSteps(a, b step) int {
+	if a.Time != b.Time {
+		return cmp.Compare(a.Time, b.Time)
+	}
+	return cmp.Or(cmp.Compare(a.session, b.session), cmp.Compare(a.index, b.index))
+}
+
+// source splits one session file into batches, by shard.
+type source struct {
+	reader    *Reader
+	session   uint32
+	hasRecord bool
+	// markers holds the inserted records that are still to come, in order.
+	markers []Record
+	batches [][]step
+}
+
+// getNextTime returns the time of the next record, or a time above maxTime at the end.
+func (s *source) getNextTime() time.Duration {
+	next := time.Duration(maxTime + 1)
+	if s.hasRecord {
+		next = s.reader.Record.Time
+	}
+	if len(s.markers) > 0 {
+		next = min(next, s.markers[0].Time)
+	}
+	return next
+}
+
+// readBatch fills s.batches with the records before end.
+func (s *source) readBatch(end time.Duration) {
+	for shardIndex := range s.batches {
+		s.batches[shardIndex] = s.batches[shardIndex][:0]
+	}
+	for index := uint32(0); s.getNextTime() < end; index++ {
+		if s.hasRecord && (len(s.markers) == 0 || s.reader.Record.Time <= s.markers[0].Time) {
+			record := &s.reader.Record
+			hash := (record.Resource / pageLength * 0x9E3779B97F4A7C15) >> 32
+			batch := &s.batches[hash*uint64(len(s.batches))>>32]
+			*batch = append(*batch, step{*record, s.session, index})
+			lastTime := record.Time
+			if s.hasRecord = s.reader.Next(); !s.hasRecord {
+				s.addSessionEnd(lastTime)
+			}
+			continue
+		}
+		for shardIndex := range s.batches {
+			s.batches[shardIndex] = append(s.batches[shardIndex], step{s.markers[0], s.session, index})
+		}
+		s.markers = s.markers[1:]
+	}
+}
+
+func (s *source) addSessionEnd(lastTime time.Duration) {
+	session := &s.reader.Session
+	s.markers = append(s.markers, Record{Type: sessionEnd, Time: max(lastTime, session.ValidUntil, session.AliveUntil)})
+}
+
+// Check checks the history at path, a directory or a single session file,
+// against the seven promises. It needs memory for the live locks and 64 bytes
+// for each resource. The error reports an unreadable history, never a violation.
+func Check(ctx context.Context, path string) (_ *Report, err error) {
+	events, err := ReadEvents(path)
+	if err != nil {
+		return nil, err
+	}
+	shardCount := runtime.GOMAXPROCS(0)
+	sources, err := openSources(path, shardCount)
+	defer func() {
+		for _, source := range sources {
+			err = errors.Join(err, source.reader.Close())
+		}
+	}()
+	if err != nil {
+		return nil, err
+	}
+	report := newReport()
+	sessions := make([]Session, len(sources))
+	for index, source := range sources {
+		sessions[index] = source.reader.Session
+		report.ClockUncertainty = max(report.ClockUncertainty, sessions[index].ClockUncertainty)
+	}
+	report.SessionCount = len(sessions)
+	checkEvents(report, sessions, events)
+
+	outages := slices.DeleteFunc(events, func(event Event) bool { return event.Type != EventOutage })
+	shards := make([]*shard, shardCount)
+	for index := range shards {
+		shards[index] = newShard(sessions, outages, report.ClockUncertainty)
+	}
+	for checkBatch(sources, shards) {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+	for _, shard := range shards {
+		shard.publishGrants(2*maxTime - 1)
+		if shard.err != nil {
+			return nil, fmt.Errorf("malformed history %s: %w", path, shard.err)
+		}
+		report.merge(shard.report)
+	}
+	return report, nil
+}
+
+// openSources returns the sources that it opened, also with an error.
+func openSources(path string, shardCount int) (sources []*source, err error) {
+	paths, err := ListFiles(path, SessionSuffix)
+	if err == nil && len(paths) == 0 {
+		err = fmt.Errorf("%s contains no session file (*%s)", path, SessionSuffix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index, path := range paths {
+		reader, err := Open(path)
+		if err != nil {
+			return sources, err
+		}
+		next := &source{reader: reader, session: uint32(index), hasRecord: reader.Next(), batches: make([][]step, shardCount)}
+		next.markers = []Record{
+			{Type: validityEnd, Time: reader.Session.ValidUntil},
+			{Type: retentionEnd, Time: reader.Session.getRetentionEnd()},
+		}
+		sources = append(sources, next)
+	}
+	return sources, nil
+}
+
+// checkBatch checks the next batchDuration of history. It returns false if none is left.
+func checkBatch(sources []*source, shards []*shard) bool {
+	start := time.Duration(maxTime + 1)
+	for _, source := range sources {
+		start = min(start, source.getNextTime())
+	}
+	if start > maxTime {
+		return false
+	}
+	var group sync.WaitGroup
+	for _, source := range sources {
+		group.Go(func() { source.readBatch(min(start+batchDuration, maxTime+1)) })
+	}
+	group.Wait()
+	for shardIndex, shard := range shards {
+		group.Go(func() {
+			shard.steps = shard.steps[:0]
+			for _, source := range sources {
+				shard.steps = append(shard.steps, source.batches[shardIndex]...)
+			}
+			slices.SortFunc(shard.steps, compareSteps)
+			for index := range shard.steps {
+				shard.applyStep(&shard.steps[index])
+			}
+		})
+	}
+	group.Wait()
+	return true
+}
+
+// checkEvents checks the memory reports, and that each lost session has a cause.
+func checkEvents(report *Report, sessions []Session, events []Event) {
+	isOverCap := make(map[uint32]bool)
+	lastRemoval := make(map[uint32]time.Duration)
+	for _, event := range events {
+		switch {
+		case event.Type == EventStopped || event.Type == EventFenced:
+			lastRemoval[event.Node] = event.Time
+		case event.Type == EventMemory && event.PeakBytes > event.CapBytes && !isOverCap[event.Node]:
+			isOverCap[event.Node] = true
+			report.addViolation(Cap, event.Time, event.Node, "lock memory reached %d bytes with a cap of %d", event.PeakBytes, event.CapBytes)
+		}
+	}
+	for _, session := range sessions {
+		removal, isRemoved := lastRemoval[session.Node]
+		if session.Ending == Lost && (!isRemoved || removal+report.ClockUncertainty < session.Start) {
+			report.addViolation(Retention, session.AliveUntil, session.Node, "a client lost its locks although its node was neither stopped nor fenced")
+		}
+	}
+}

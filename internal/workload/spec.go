@@ -1,0 +1,84 @@
+// Package workload generates a studio's files, held locks and lock traffic. It
+// does no I/O, and everything follows from a Spec, so that each load process
+// computes its own part without talking to the others.
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Scenario selects the held locks and the traffic.
+type Scenario string
+
+// The scenarios. docs/benchmarks.md describes them.
+const (
+	Studio        Scenario = "studio"
+	Footprint     Scenario = "footprint"
+	HeavyMaster   Scenario = "heavy-master"
+	StaleReports  Scenario = "stale-reports"
+	MigrationRace Scenario = "migration-race"
+	Overload      Scenario = "overload"
+)
+
+// Scenarios lists all scenarios.
+var Scenarios = []Scenario{Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload}
+
+const (
+	// ResourcesPerNode and RatePerNode are the studio's proportions: 60 million
+	// resources and 250,000 operations a second on 96 nodes.
+	ResourcesPerNode = 60_000_000 / 96
+	RatePerNode      = 250_000.0 / 96
+
+	maxNodeCount        = 1000
+	minResourcesPerNode = 300
+	maxResourceCount    = 2_000_000_000
+	minHeavyNodeCount   = 4
+)
+
+// Spec determines a workload. Nodes are identified by their index, from zero.
+type Spec struct {
+	Scenario      Scenario `json:"scenario"`
+	Names         Shape    `json:"names"`
+	NodeCount     int      `json:"nodes"`
+	ResourceCount int64    `json:"resources"`
+	// Rate is the cluster's operations per second.
+	Rate float64 `json:"rate"`
+	Seed uint64  `json:"seed"`
+}
+
+// ParseChoice returns the entry of choices that equals text in any letter case.
+// noun names the value in the error.
+func ParseChoice[T ~string](noun, text string, choices []T) (T, error) {
+	choice := T(strings.ToLower(strings.TrimSpace(text)))
+	if !slices.Contains(choices, choice) {
+		return "", fmt.Errorf("unknown %s %q: expected one of %v", noun, text, choices)
+	}
+	return choice, nil
+}
+
+// Normalize checks the values and brings the keywords into lower case.
+func (s *Spec) Normalize() (err error) {
+	if s.Scenario, err = ParseChoice("scenario", string(s.Scenario), Scenarios); err != nil {
+		return err
+	}
+	if s.Names, err = ParseChoice("name shape", string(s.Names), Shapes); err != nil {
+		return err
+	}
+	minResourceCount := minResourcesPerNode * int64(s.NodeCount)
+	switch {
+	case s.NodeCount < 1 || s.NodeCount > maxNodeCount:
+		return fmt.Errorf("the node count is %d: expected 1 to %d", s.NodeCount, maxNodeCount)
+	case s.Scenario == HeavyMaster && s.NodeCount < minHeavyNodeCount:
+		return fmt.Errorf("the node count is %d: %s needs at least %d", s.NodeCount, s.Scenario, minHeavyNodeCount)
+	case s.ResourceCount < minResourceCount || s.ResourceCount > maxResourceCount:
+		return fmt.Errorf("the resource count is %d: expected %d to %d for %d nodes", s.ResourceCount, minResourceCount, maxResourceCount, s.NodeCount)
+	case !(s.Rate == 0 || s.Rate >= 1 && s.Rate <= 1e9):
+		return fmt.Errorf("the rate is %g: expected 1 to 1e9 operations a second, or 0 to saturate", s.Rate)
+	}
+	return nil
+}
+
+// GetHeavyNode returns the index of the heavy master. Nodes 0 and 1 are the main users of its groups.
+func (s *Spec) GetHeavyNode() int { return s.NodeCount - 1 }

@@ -1,0 +1,244 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// Activity says why a node asks for a lock.
+type Activity uint8
+
+// The activities of the traffic, then those of the load process itself.
+const (
+	ReadAsset       Activity = iota + 1 // reads an asset, chosen by Zipf's law
+	Playback                            // reads the frames of a sequence in order
+	WriteFrame                          // writes a new frame into a directory that several nodes share
+	UpdateDirectory                     // takes that directory's meta lock
+	EditShot                            // reads a frame of the node's hot shot, then converts to write it
+	Overwrite                           // writes a file that a few nodes cache
+	Publish                             // writes an asset that every node caches
+	TestUnused                          // tries the open lock of a file, as before a deletion
+	Bystander                           // uses a group that is pinned to a surviving node
+	Race                                // takes, converts and cancels conflicting locks
+	Preload                             // takes the node's held locks
+	Recache                             // takes a held lock again after its revocation
+	Scan                                // takes ever more locks and releases none
+	Audit                               // tests that a held lock is still in force
+)
+
+// Task is one use of one file: lock, optionally convert, release.
+type Task struct {
+	File File
+	// Hold is the time from each grant to the next step.
+	Hold time.Duration
+	// CancelAfter, if positive, is the time after which an unanswered request is canceled.
+	CancelAfter time.Duration
+	Activity    Activity
+	Modes       Modes
+	// NextMode, unless it is resource.NoMode, is the mode to which the write lock is converted.
+	NextMode resource.Mode
+	IsTry    bool
+}
+
+// mixes gives each activity's share of the operations, in percent.
+var mixes = map[Scenario][Race + 1]float64{
+	Studio:        studioMix,
+	Overload:      studioMix,
+	HeavyMaster:   {ReadAsset: 27, Playback: 25, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1, Bystander: 4},
+	StaleReports:  {ReadAsset: 15, Playback: 15, EditShot: 70},
+	MigrationRace: {Playback: 10, EditShot: 10, Overwrite: 5, Publish: 5, Race: 70},
+}
+
+var studioMix = [Race + 1]float64{ReadAsset: 29, Playback: 27, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1}
+
+const (
+	// renderTeamSize nodes write into the same renderDirectoryCount directories, for renderPeriod.
+	renderTeamSize       = 8
+	renderDirectoryCount = 4
+	renderPeriod         = 4 * time.Second
+	// ShotPeriod is the time for which a node works on one hot shot.
+	ShotPeriod = 10 * time.Second
+
+	raceFileCount  = 3
+	scanFrameCount = 400
+)
+
+// Generator produces one node's tasks. It is not safe for concurrent use.
+type Generator struct {
+	*Population
+	random *rand.Rand
+	// taskShares holds each activity's tasks per operation, and taskShare their sum.
+	taskShares [Race + 1]float64
+	taskShare  float64
+
+	playback    Range
+	frameCounts [renderDirectoryCount]int
+	scanCount   int
+}
+
+// NewGenerator returns the generator of population's node.
+func NewGenerator(population *Population) *Generator {
+	g := &Generator{Population: population, random: rand.New(rand.NewPCG(population.Seed, 1+uint64(population.node)))}
+	// A revoked holder adds two operations: it releases its lock and takes it again.
+	operationCounts := [Race + 1]float64{
+		ReadAsset: 6, Playback: 6, WriteFrame: 7, UpdateDirectory: 2, EditShot: 5, TestUnused: 1, Bystander: 2, Race: 2.8,
+		Overwrite: 2 + 2*min(holdersPerResource, float64(g.NodeCount)), Publish: 2 + 2*float64(g.NodeCount),
+	}
+	for activity := ReadAsset; activity <= Race; activity++ {
+		g.taskShares[activity] = mixes[g.Scenario][activity] / 100 / operationCounts[activity]
+		g.taskShare += g.taskShares[activity]
+	}
+	return g
+}
+
+// GenerateInterval returns the time to the node's next task, of a Poisson
+// process. The scenario must have traffic and a positive rate.
+func (g *Generator) GenerateInterval() time.Duration {
+	return time.Duration(g.random.ExpFloat64() * float64(time.Second) / (g.Rate * g.getWeight() * g.taskShare))
+}
+
+func (g *Generator) generateHold(mean time.Duration) time.Duration {
+	return time.Duration(min(g.random.ExpFloat64(), 5) * float64(mean))
+}
+
+func (g *Generator) chooseFrame(sequence int) File {
+	return makeFile(sequence, g.random.IntN(int(g.lengths[sequence])))
+}
+
+func (g *Generator) chooseRenderedSequence() int {
+	return g.firstRendered + g.random.IntN(len(g.lengths)-g.firstRendered)
+}
+
+func (g *Generator) chooseActivity() Activity {
+	remainder := g.random.Float64() * g.taskShare
+	for activity := Race; activity > ReadAsset; activity-- {
+		if remainder -= g.taskShares[activity]; remainder < 0 {
+			return activity
+		}
+	}
+	return ReadAsset
+}
+
+// GenerateTask returns the task that starts when the traffic has run for elapsed.
+func (g *Generator) GenerateTask(elapsed time.Duration) Task {
+	task := Task{Activity: g.chooseActivity(), Modes: ReadModes, NextMode: resource.NoMode}
+	switch task.Activity {
+	case ReadAsset:
+		rank := int(math.Pow(float64(g.assetCount+1), g.random.Float64()))
+		task.File, task.Hold = g.chooseFrame(min(rank, g.assetCount)-1), g.generateHold(5*time.Millisecond)
+	case Playback:
+		task.File, task.Hold = g.advancePlayback(), g.generateHold(20*time.Millisecond)
+	case WriteFrame:
+		directory := g.random.IntN(renderDirectoryCount)
+		g.frameCounts[directory]++
+		frame := g.frameCounts[directory]%(directoryFrame/renderTeamSize)*renderTeamSize + g.node%renderTeamSize
+		task.File, task.Hold = makeFile(g.getRenderSequence(elapsed, directory), frame), g.generateHold(20*time.Millisecond)
+		task.Modes, task.NextMode = Modes{resource.EX, resource.EX, resource.CW}, resource.PR
+	case UpdateDirectory:
+		task.File = makeFile(g.getRenderSequence(elapsed, g.random.IntN(renderDirectoryCount)), directoryFrame)
+		task.Modes = SelectKind(resource.Meta, resource.EX)
+	case EditShot:
+		task.File = g.chooseFrame(g.assetCount + g.GetShotSchedule(g.node).getShot(elapsed)*hotPassCount + g.random.IntN(hotPassCount))
+		task.Modes[resource.Open], task.NextMode, task.Hold = resource.NoMode, resource.EX, g.generateHold(2*time.Millisecond)
+	case Overwrite:
+		task.File, task.Hold = g.chooseFrame(g.chooseRenderedSequence()), g.generateHold(10*time.Millisecond)
+		task.Modes = SelectKind(resource.Write, resource.EX)
+	case Publish:
+		task.File, task.Hold = g.chooseFrame(g.random.IntN(g.getUniversalAssetCount())), g.generateHold(5*time.Millisecond)
+		task.Modes = SelectKind(resource.Write, resource.EX)
+	case TestUnused:
+		task.File, task.Modes, task.IsTry = g.chooseFrame(g.chooseRenderedSequence()), SelectKind(resource.Open, resource.EX), true
+	case Bystander:
+		task.File, task.Modes = makeFile(bystanderSequences+g.node, 0), SelectKind(resource.Meta, resource.PR)
+	default:
+		g.fillRace(&task)
+	}
+	return task
+}
+
+// advancePlayback returns the next frame. Half of the sequences played are ones that the node caches.
+func (g *Generator) advancePlayback() File {
+	if g.playback.Count == 0 {
+		if g.playback = g.Held[g.random.IntN(len(g.Held))]; g.playback.First < makeFile(g.firstRendered, 0) || g.random.IntN(2) == 0 {
+			sequence := g.chooseRenderedSequence()
+			g.playback = Range{First: makeFile(sequence, 0), Count: int(g.lengths[sequence])}
+		}
+	}
+	g.playback.First++
+	g.playback.Count--
+	return g.playback.First - 1
+}
+
+func (g *Generator) getRenderSequence(elapsed time.Duration, directory int) int {
+	teamCount := (g.NodeCount + renderTeamSize - 1) / renderTeamSize
+	// The directories complete at different times.
+	job := int((elapsed + renderPeriod*time.Duration(directory)/renderDirectoryCount) / renderPeriod)
+	return renderSequences + (job*teamCount+g.node/renderTeamSize)*renderDirectoryCount + directory
+}
+
+// fillRace makes task a random use of one of a few files. A task that converts
+// holds one lock, so the only deadlocks are those that the master detects.
+func (g *Generator) fillRace(task *Task) {
+	chooseMode := func() resource.Mode { return resource.Mode(g.random.IntN(int(resource.EX) + 1)) }
+	task.File = makeFile(raceSequences+g.random.IntN(g.NodeCount), g.random.IntN(raceFileCount))
+	task.Modes, task.Hold = SelectKind(resource.Write, chooseMode()), g.generateHold(500*time.Microsecond)
+	switch choice := g.random.IntN(10); {
+	case choice < 4:
+		task.NextMode = chooseMode()
+	case choice == 4:
+		task.Modes[resource.Meta], task.Modes[resource.Open] = chooseMode(), chooseMode()
+	}
+	switch g.random.IntN(10) {
+	case 0:
+		task.IsTry = true
+	case 1, 2:
+		task.CancelAfter = 1 + g.generateHold(300*time.Microsecond)
+	}
+}
+
+// GenerateScanFile returns a file that no node has used.
+func (g *Generator) GenerateScanFile() File {
+	index := g.scanCount
+	g.scanCount++
+	return makeFile(scanSequences+index/scanFrameCount*g.NodeCount+g.node, index%scanFrameCount)
+}
+
+// GenerateRecacheDelay returns the time after which a node takes a revoked lock again.
+func (g *Generator) GenerateRecacheDelay() time.Duration {
+	return 20*time.Millisecond + g.generateHold(30*time.Millisecond)
+}
+
+// ShotSchedule says when a node changes to another hot shot. The nodes of a
+// team of two or three exchange their shots at the same time.
+type ShotSchedule struct {
+	period, phase           time.Duration
+	firstNode, size, offset int
+}
+
+// GetShotSchedule returns the schedule of the node with index node.
+func (s *Spec) GetShotSchedule(node int) ShotSchedule {
+	teamCount := max(1, s.NodeCount/2)
+	team := min(node/2, teamCount-1)
+	schedule := ShotSchedule{period: ShotPeriod, firstNode: 2 * team, size: 2, offset: node - 2*team}
+	if team == teamCount-1 {
+		schedule.size = s.NodeCount - schedule.firstNode
+	}
+	if s.Scenario == StaleReports {
+		schedule.period = 250 * time.Millisecond << (team % 6)
+	}
+	schedule.phase = schedule.period * time.Duration(2*team+1) / time.Duration(2*teamCount)
+	return schedule
+}
+
+// GetTurn returns the period of work on one shot that contains elapsed.
+func (s ShotSchedule) GetTurn(elapsed time.Duration) (start, end time.Duration) {
+	start = elapsed - (elapsed+s.phase)%s.period
+	return start, start + s.period
+}
+
+func (s ShotSchedule) getShot(elapsed time.Duration) int {
+	return s.firstNode + (s.offset+int((elapsed+s.phase)/s.period))%s.size
+}
