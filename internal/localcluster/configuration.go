@@ -1,0 +1,113 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+)
+
+// drainTimeout replaces the daemon's default, so that a cluster stops promptly
+// while its clients hold locks.
+const drainTimeout = 200 * time.Millisecond
+
+// ParseSettings turns assignments such as "log.level=debug" into Options.Settings.
+// A value that is not valid TOML is a string.
+func ParseSettings(assignments []string) (map[string]any, error) {
+	settings := make(map[string]any)
+	for _, assignment := range assignments {
+		key, text, ok := strings.Cut(assignment, "=")
+		if key = strings.TrimSpace(key); !ok || key == "" {
+			return nil, fmt.Errorf("setting %q is invalid: expected KEY=VALUE", assignment)
+		}
+		var parsed struct{ Value any }
+		if _, err := toml.Decode("value = "+text, &parsed); err != nil {
+			parsed.Value = strings.TrimSpace(text)
+		}
+		settings[key] = parsed.Value
+	}
+	return settings, nil
+}
+
+// applySettings decodes settings over configuration.
+func applySettings(configuration *config.Config, settings map[string]any) error {
+	for _, key := range slices.Sorted(maps.Keys(settings)) {
+		document := settings[key]
+		for _, part := range slices.Backward(strings.Split(key, ".")) {
+			document = map[string]any{part: document}
+		}
+		text, err := toml.Marshal(document)
+		if err != nil {
+			return fmt.Errorf("setting %q: %w", key, err)
+		}
+		metadata, err := toml.Decode(string(text), configuration)
+		if err != nil {
+			return fmt.Errorf("setting %q: %w", key, err)
+		}
+		if unknown := metadata.Undecoded(); len(unknown) > 0 {
+			return fmt.Errorf("setting %q: unknown key %q", key, unknown[0].String())
+		}
+	}
+	return nil
+}
+
+// writeConfigurations writes every node's configuration, and for a new cluster
+// the key and the voters' first state.
+func (c *Cluster) writeConfigurations(isNew bool) error {
+	var configurations []*config.Config
+	for _, node := range c.nodes {
+		configuration, err := c.buildConfiguration(node)
+		if err == nil {
+			err = configuration.Write(c.GetConfigPath(node.number))
+		}
+		if err != nil {
+			return fmt.Errorf("configure node %d: %w", node.number, err)
+		}
+		configurations = append(configurations, configuration)
+	}
+	if !isNew {
+		return nil
+	}
+	if err := config.NewKey().Write(c.GetKeyPath()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return c.bootstrapVoters(configurations[:countVoters(len(c.nodes))])
+}
+
+func (c *Cluster) buildConfiguration(node *node) (*config.Config, error) {
+	configuration := config.Default()
+	configuration.Node, configuration.Name = uint32(node.number), formatNodeName(node.number)
+	configuration.Address, configuration.Listen = node.advertisedAddress.String(), node.listenAddress.String()
+	for _, seed := range c.nodes { // Any node may have become a voter.
+		configuration.Seeds = append(configuration.Seeds, seed.advertisedAddress.String())
+	}
+	// The daemon resolves relative paths against its configuration file.
+	configuration.KeyFile = filepath.Join("..", filepath.Base(c.GetKeyPath()))
+	configuration.DataDirectory = filepath.Base(c.GetDataDirectory(node.number))
+	configuration.Socket.Path = filepath.Base(c.GetSocketPath(node.number))
+	configuration.MemoryCap = bytesize.Size(c.GetMemoryCap(node.number))
+	configuration.FailureTimeout = cmp.Or(c.options.FailureTimeout, configuration.FailureTimeout)
+	configuration.DrainTimeout = drainTimeout
+	configuration.Metrics.Listen = ""
+	configuration.Fence.Method = c.options.FenceMethod
+	err := errors.Join(applySettings(configuration, c.options.Settings), applySettings(configuration, c.options.NodeSettings[node.number]))
+	if strings.EqualFold(configuration.Fence.Method, config.FenceAgent) && len(configuration.Fence.Devices) == 0 {
+		configuration.Fence.Devices = []config.FenceDevice{{
+			Agent:     c.options.Binary,
+			Arguments: []string{"cluster", "fence-agent", "--dir", c.GetDirectory()},
+		}}
+	}
+	return configuration, err
+}
+
+func (c *Cluster) bootstrapVoters([]*config.Config) error { return nil }

@@ -1,0 +1,207 @@
+package localcluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/registry"
+)
+
+const (
+	freezePollInterval = time.Millisecond
+	// uninterruptibleTimeout bounds the wait for a thread in uninterruptible
+	// sleep. It may be in the middle of a fork, which ends soon, or it may wait
+	// for a frozen child of vfork or a frozen FUSE server, which never ends.
+	uninterruptibleTimeout = 500 * time.Millisecond
+)
+
+// readTaskStat returns the state and the parent of the process or thread in
+// directory. Both are zero if it is gone.
+func readTaskStat(directory string) (state byte, parentPID int) {
+	content, _ := os.ReadFile(filepath.Join(directory, "stat"))
+	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+	if len(fields) < 2 {
+		return 0, 0
+	}
+	parentPID, _ = strconv.Atoi(string(fields[1]))
+	return fields[0][0], parentPID
+}
+
+func getParentPID(pid int) int {
+	_, parentPID := readTaskStat("/proc/" + strconv.Itoa(pid))
+	return parentPID
+}
+
+// listChildren returns the children of every process, by parent.
+func listChildren() (map[int][]int, error) {
+	entries, err := os.ReadDir("/proc")
+	children := make(map[int][]int)
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			parentPID := getParentPID(pid)
+			children[parentPID] = append(children[parentPID], pid)
+		}
+	}
+	return children, err
+}
+
+// waitUntilFrozen waits until no thread of process pid, which was sent SIGSTOP, runs.
+func waitUntilFrozen(ctx context.Context, pid int) error {
+	return waitUntilAllFrozen(ctx, []int{pid}, func(int) error { return nil })
+}
+
+// waitUntilAllFrozen waits until no thread of pids runs, and calls onRunning for
+// a process that still does.
+func waitUntilAllFrozen(ctx context.Context, pids []int, onRunning func(pid int) error) error {
+	deadline := time.Now().Add(uninterruptibleTimeout)
+	for _, pid := range pids {
+		for hasRunningThread(pid, time.Now().Before(deadline)) {
+			if err := errors.Join(onRunning(pid), sleep(ctx, freezePollInterval)); err != nil {
+				return fmt.Errorf("stop process %d: %w", pid, err)
+			}
+		}
+	}
+	return nil
+}
+
+func hasRunningThread(pid int, countsUninterruptible bool) bool {
+	directory := "/proc/" + strconv.Itoa(pid) + "/task"
+	threads, _ := os.ReadDir(directory) // It fails if the process is gone.
+	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		state, _ := readTaskStat(filepath.Join(directory, thread.Name()))
+		return state == 'R' || state == 'S' || state == 'D' && countsUninterruptible
+	})
+}
+
+// processSet collects the processes to kill. Each is held by a pidfd, so a signal
+// cannot reach a later process with the same PID.
+type processSet struct {
+	isProtected map[int]bool
+	descriptors map[int]int
+	// pids lists the members in the order of their addition.
+	pids []int
+}
+
+func newProcessSet(isProtected map[int]bool) *processSet {
+	return &processSet{isProtected: isProtected, descriptors: make(map[int]int)}
+}
+
+// add freezes process pid if isExpected holds after its pidfd is opened.
+func (s *processSet) add(pid int, isExpected func() bool) error {
+	if _, isMember := s.descriptors[pid]; isMember || s.isProtected[pid] {
+		return nil
+	}
+	descriptor, err := unix.PidfdOpen(pid, 0)
+	switch {
+	case err != nil && !isExpected():
+		return nil
+	case err != nil:
+		return fmt.Errorf("open process %d: %w", pid, err)
+	case !isExpected():
+		return unix.Close(descriptor)
+	}
+	s.descriptors[pid] = descriptor
+	s.pids = append(s.pids, pid)
+	return s.sendSignal(pid, unix.SIGSTOP)
+}
+
+// addProcess freezes process unless it is gone or protected.
+func (s *processSet) addProcess(process registry.Process) error {
+	if process.PID == registry.UnknownPID || process.StartTicks == 0 {
+		return errors.New("a client that the daemon could not identify may still run")
+	}
+	return s.add(int(process.PID), process.IsRunning)
+}
+
+func (s *processSet) sendSignal(pid int, signal unix.Signal) error {
+	if err := unix.PidfdSendSignal(s.descriptors[pid], signal, nil, 0); err != nil && !errors.Is(err, unix.ESRCH) {
+		return fmt.Errorf("send %s to process %d: %w", unix.SignalName(signal), pid, err)
+	}
+	return nil
+}
+
+// waitUntilFrozen waits until no member runs. It repeats SIGSTOP, because a
+// process that was not yet frozen may have sent SIGCONT.
+func (s *processSet) waitUntilFrozen(ctx context.Context) error {
+	return waitUntilAllFrozen(ctx, s.pids, func(pid int) error { return s.sendSignal(pid, unix.SIGSTOP) })
+}
+
+// addDescendants freezes the members' descendants. A frozen process cannot fork,
+// so the set is complete when a scan of frozen members finds nothing new.
+func (s *processSet) addDescendants(ctx context.Context) error {
+	for memberCount := 0; memberCount != len(s.pids); {
+		memberCount = len(s.pids)
+		if err := s.waitUntilFrozen(ctx); err != nil {
+			return err
+		}
+		children, err := listChildren()
+		if err != nil {
+			return err
+		}
+		for index := 0; index < len(s.pids); index++ { // The loop appends to s.pids.
+			parentPID := s.pids[index]
+			for _, pid := range children[parentPID] {
+				if err := s.add(pid, func() bool { return getParentPID(pid) == parentPID }); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// killAll kills the members, waits until each has exited and empties the set.
+func (s *processSet) killAll(ctx context.Context) error {
+	var errs []error
+	// Children go first: the kernel sends SIGCONT to a process group whose parent exits.
+	for _, pid := range slices.Backward(s.pids) {
+		errs = append(errs, s.sendSignal(pid, unix.SIGKILL))
+	}
+	for _, pid := range s.pids {
+		if errors.Join(errs...) == nil {
+			errs = append(errs, s.waitForExit(ctx, pid))
+		}
+	}
+	for _, descriptor := range s.descriptors {
+		errs = append(errs, unix.Close(descriptor))
+	}
+	s.pids = nil
+	clear(s.descriptors)
+	return errors.Join(errs...)
+}
+
+// waitForExit waits until all threads of member pid have exited, reaped or not.
+func (s *processSet) waitForExit(ctx context.Context, pid int) error {
+	for {
+		request := []unix.PollFd{{Fd: int32(s.descriptors[pid]), Events: unix.POLLIN}}
+		readyCount, err := unix.Poll(request, int(pollInterval.Milliseconds()))
+		if readyCount > 0 {
+			return nil
+		}
+		if err == nil || errors.Is(err, unix.EINTR) {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return fmt.Errorf("process %d has not exited: %w", pid, err)
+		}
+	}
+}
+
+// sleep waits for duration or until ctx ends.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
