@@ -1,0 +1,122 @@
+package loftlock
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// The results of the administrative calls. docs/commands.md describes their fields.
+type (
+	// ClusterStatus describes every member and every fence in progress.
+	ClusterStatus = wire.ClusterStatus
+	// NodeStatus describes one member.
+	NodeStatus = wire.NodeStatus
+	// FenceStatus is the progress of one dead member's removal.
+	FenceStatus = wire.FenceStatus
+	// LockDump lists the master, holders and waiters of one resource.
+	LockDump = wire.LockDump
+	// LockEntry is one holder or waiter in a LockDump.
+	LockEntry = wire.LockEntry
+)
+
+// GetStatus returns the status of every member, as collected by the connected node.
+func (c *Client) GetStatus(ctx context.Context) (status ClusterStatus, err error) {
+	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminStatus}, &status)
+	return status, err
+}
+
+// GetNodeStatus returns the status of the connected node. It asks no other node.
+func (c *Client) GetNodeStatus(ctx context.Context) (status NodeStatus, err error) {
+	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminNode}, &status)
+	return status, err
+}
+
+// GetLocks returns the master, holders and waiters of target.
+func (c *Client) GetLocks(ctx context.Context, target Resource) (dump LockDump, err error) {
+	err = c.callAdminForResource(ctx, wire.AdminRequest{Command: wire.AdminLocks}, target, &dump)
+	return dump, err
+}
+
+// Drain makes the connected node leave the cluster without a failure. The node
+// refuses new locks, and Drain returns once its holders have released theirs and
+// it has left. It is an operator command.
+func (c *Client) Drain(ctx context.Context) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminDrain}, nil)
+}
+
+// AcknowledgeFence confirms that the dead node and all its applications have
+// stopped, which releases its locks. It is an operator command.
+func (c *Client) AcknowledgeFence(ctx context.Context, node uint32) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminFenceAck, Node: node}, nil)
+}
+
+// MoveGroup makes node the master of the group that contains target. It is an operator command.
+func (c *Client) MoveGroup(ctx context.Context, target Resource, node uint32) error {
+	return c.remasterGroup(ctx, wire.RemasterMove, target, node)
+}
+
+// PinGroup is MoveGroup, after which the policy leaves the group on node.
+func (c *Client) PinGroup(ctx context.Context, target Resource, node uint32) error {
+	return c.remasterGroup(ctx, wire.RemasterPin, target, node)
+}
+
+// UnpinGroup undoes PinGroup. It is an operator command.
+func (c *Client) UnpinGroup(ctx context.Context, target Resource) error {
+	return c.remasterGroup(ctx, wire.RemasterUnpin, target, 0)
+}
+
+// PauseRemastering stops the remastering policy on all nodes. It is an operator command.
+func (c *Client) PauseRemastering(ctx context.Context) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminRemaster, Action: wire.RemasterPause}, nil)
+}
+
+// ResumeRemastering undoes PauseRemastering. It is an operator command.
+func (c *Client) ResumeRemastering(ctx context.Context) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminRemaster, Action: wire.RemasterResume}, nil)
+}
+
+func (c *Client) remasterGroup(ctx context.Context, action string, target Resource, node uint32) error {
+	return c.callAdminForResource(ctx, wire.AdminRequest{Command: wire.AdminRemaster, Action: action, Node: node}, target, nil)
+}
+
+func (c *Client) callAdminForResource(ctx context.Context, command wire.AdminRequest, target Resource, answer any) error {
+	if _, err := selectKind(target.Kind, NL); err != nil {
+		return err
+	}
+	if err := checkName(target.Lockspace, target.Name); err != nil {
+		return err
+	}
+	command.Lockspace, command.Name, command.Kind = []byte(target.Lockspace), []byte(target.Name), target.Kind
+	return c.callAdmin(ctx, command, answer)
+}
+
+// callAdmin sends command and decodes the daemon's JSON into answer, unless that is nil.
+func (c *Client) callAdmin(ctx context.Context, command wire.AdminRequest, answer any) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	payload, err := json.Marshal(command)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	if err := c.err; err != nil {
+		c.mutex.Unlock()
+		return err
+	}
+	var reply []byte
+	target := newWaiter()
+	entry := c.requests.allocateEntry(wire.RequestAdmin, target)
+	entry.answer = &reply
+	c.output.append(&wire.Request{Type: wire.RequestAdmin, ID: entry.id, Payload: payload})
+	if err := c.waitForResult(ctx, c.submitEntryAndUnlock(entry), target).Err; err != nil || answer == nil {
+		return err
+	}
+	if err := json.Unmarshal(reply, answer); err != nil {
+		return fmt.Errorf("decode the answer to %q: %w", command.Command, err)
+	}
+	return nil
+}

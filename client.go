@@ -1,0 +1,150 @@
+package loftlock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/unixsocket"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// SocketVariable is the environment variable that names the daemon's socket.
+	SocketVariable = "LOFTLOCK_SOCKET"
+	// DefaultSocketPath is the daemon's socket if SocketVariable is not set.
+	DefaultSocketPath = unixsocket.DefaultPath
+
+	// closeTimeout bounds the wait of Close for a daemon that does not read.
+	closeTimeout = time.Second
+)
+
+// Client is a connection to a daemon. It is safe for concurrent use. It never
+// reconnects, because its locks end with the connection.
+type Client struct {
+	connection io.ReadWriteCloser
+	node       uint32        // set before welcomed is closed
+	welcomed   chan struct{} // closed on EventWelcome
+	done       chan struct{} // closed when err is set
+	// leaseDeadline is a boot time in nanoseconds; zero once err is set.
+	leaseDeadline atomic.Int64
+
+	// mutex guards the fields below and the mutable fields of every Lock. It is
+	// never held across a system call or a callback.
+	mutex        sync.Mutex
+	err          error
+	output       outputQueue
+	requests     requestTable
+	notifiable   map[uint32]*Lock    // the held locks that have a notification callback, by handle
+	releases     map[uint32]*request // the requests that wait for EventReleased, by handle
+	downgrades   map[uint32]*request // the requests that wait for EventDowngraded, by handle
+	leaseChanged chan struct{}       // nil until Lease is called
+	watchers     map[*membershipWatcher]struct{}
+}
+
+// ResolveSocketPath returns socketPath, or if that is empty the value of
+// [SocketVariable], or if that is empty [DefaultSocketPath].
+func ResolveSocketPath(socketPath string) string {
+	return cmp.Or(socketPath, os.Getenv(SocketVariable), DefaultSocketPath)
+}
+
+// Dial connects to the daemon at [ResolveSocketPath](socketPath). ctx bounds
+// only the connection setup. A node that has not joined yet counts as suspended.
+func Dial(ctx context.Context, socketPath string) (*Client, error) {
+	socketPath = ResolveSocketPath(socketPath)
+	descriptor, err := unixsocket.Create()
+	if err != nil {
+		return nil, err
+	}
+	connection, err := unixsocket.ConnectToDaemon(ctx, descriptor, socketPath)
+	if err != nil {
+		return nil, err
+	}
+	client, err := NewClient(ctx, connection)
+	if err != nil {
+		return nil, fmt.Errorf("socket %q: %w", socketPath, err)
+	}
+	return client, nil
+}
+
+// NewClient returns a Client that speaks the client protocol over connection and
+// owns it, also on an error. Close on connection must interrupt Read and Write.
+// See [NonblockingWriter] for how a connection avoids a goroutine switch per write.
+func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, error) {
+	if socket, isSocket := connection.(*net.UnixConn); isSocket {
+		direct, err := unixsocket.NewDirectConn(socket)
+		if err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+		connection = direct
+	}
+	c := &Client{
+		connection: connection,
+		welcomed:   make(chan struct{}),
+		done:       make(chan struct{}),
+		notifiable: map[uint32]*Lock{},
+		releases:   map[uint32]*request{},
+		downgrades: map[uint32]*request{},
+		watchers:   map[*membershipWatcher]struct{}{},
+	}
+	c.output.nonblocking, _ = connection.(NonblockingWriter)
+	c.output.append(&wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion})
+	go c.readEvents()
+	c.mutex.Lock()
+	c.flushAndUnlock()
+	select {
+	case <-c.welcomed:
+		return c, nil
+	case <-c.done:
+		return nil, c.Err()
+	case <-ctx.Done():
+		c.terminate(ErrClosed)
+		return nil, fmt.Errorf("the daemon did not answer: %w", ctx.Err())
+	}
+}
+
+// Node returns the number of the connected node.
+func (c *Client) Node() uint32 { return c.node }
+
+// Done returns a channel that is closed when the connection has ended.
+func (c *Client) Done() <-chan struct{} { return c.done }
+
+// Err returns nil until Done is closed, and then an error that wraps
+// [ErrClosed] and names the cause.
+func (c *Client) Err() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
+}
+
+// Close sends the buffered requests and ends the connection, which releases
+// every lock and fails every unanswered request with [ErrClosed]. It does not
+// wait for the releases. The value block of a lock that is still held in PW or
+// EX becomes invalid. Close always returns nil and may be repeated.
+func (c *Client) Close() error {
+	c.drainOutput(closeTimeout)
+	c.terminate(ErrClosed)
+	return nil
+}
+
+// terminate invalidates every lock and only then closes the connection. The
+// reading goroutine then fails the unanswered requests. The first cause wins.
+func (c *Client) terminate(cause error) {
+	c.mutex.Lock()
+	if c.err != nil {
+		c.mutex.Unlock()
+		return
+	}
+	c.err = cause
+	c.setLeaseDeadline(0)
+	close(c.done)
+	c.mutex.Unlock()
+	_ = c.connection.Close() // cause is the error to report
+}

@@ -1,0 +1,147 @@
+package loftlock
+
+import (
+	"context"
+	"errors"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Convert changes the lock's mode. It accepts the options NoWait, OnQueued and
+// DemoteOnDeadlock.
+//
+// A down-conversion, to a mode that the held mode covers, takes effect at once
+// and stores a modified value block. Convert returns once a TryLock on any node
+// would see it; if ctx ends first, it still takes place.
+//
+// Any other conversion may wait, and is granted with a new sequence number. After
+// an error the lock keeps its mode. Cancellation works as in [Client.Lock], with
+// one exception: if the daemon does not confirm the cancellation of a conversion
+// between PR and CW in time, neither mode is certain, so the lock is released
+// and the error also wraps [ErrLockLost].
+func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error {
+	if err := ctx.Err(); err != nil && !l.Mode().Covers(mode) {
+		return err
+	}
+	target := newWaiter()
+	for {
+		pending, err := l.sendConversion(mode, options, target)
+		if err == nil {
+			return l.client.waitForResult(ctx, pending, target).Err
+		}
+		if !errors.Is(err, ErrConversionPending) {
+			return err
+		}
+		if err := l.waitForAbandonedConversion(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// ConvertAsync is the asynchronous form of Convert; see [Client.LockAsync].
+// callback may be nil, which for a down-conversion saves the confirmation.
+func (l *Lock) ConvertAsync(mode Mode, callback func(Result), options ...Option) (Request, error) {
+	return l.sendConversion(mode, options, completion{callback: callback})
+}
+
+func (l *Lock) sendConversion(mode Mode, options []Option, target completion) (Request, error) {
+	if !mode.IsValid() {
+		return Request{}, newModeError(mode)
+	}
+	c := l.client
+	c.mutex.Lock()
+	err := l.checkHeld()
+	if err == nil && l.hasState(stateConverting) {
+		err = ErrConversionPending
+	}
+	if err != nil {
+		c.mutex.Unlock()
+		return Request{}, err
+	}
+	if l.Mode().Covers(mode) {
+		pending := l.appendDowngrade(mode, target)
+		c.submitAndUnlock(target)
+		return pending, nil
+	}
+	entry := c.requests.allocateEntry(wire.RequestConvert, target)
+	entry.options.merge(options)
+	entry.lock, entry.mode, entry.options.tag = l, mode, l.tag
+	l.updateState(stateDemoted, stateConverting)
+	c.appendConversion(entry)
+	return c.submitEntryAndUnlock(entry), nil
+}
+
+// waitForAbandonedConversion waits for the answer to a conversion whose caller
+// has already returned. It returns ErrConversionPending if that caller still waits.
+func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
+	c := l.client
+	c.mutex.Lock()
+	for _, entry := range c.requests.entries {
+		if entry.lock != l || entry.requestType != wire.RequestConvert {
+			continue
+		}
+		if !entry.isAbandoned || entry.target.isSet() {
+			c.mutex.Unlock()
+			return ErrConversionPending
+		}
+		answered := make(chan Result, 1)
+		entry.target.waiter = answered
+		pending := Request{client: c, id: entry.id, generation: entry.generation}
+		c.mutex.Unlock()
+		select {
+		case <-answered:
+			return nil
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if pending.findEntry() != nil {
+			entry.target = completion{}
+		}
+		return errors.Join(ErrConversionPending, ctx.Err())
+	}
+	c.mutex.Unlock()
+	return nil
+}
+
+func (c *Client) appendConversion(entry *request) {
+	c.output.append(&wire.Request{
+		Type: wire.RequestConvert, ID: entry.id, Handle: entry.lock.handle, Mode: entry.mode,
+		Flags: entry.options.flags & (wire.FlagTry | wire.FlagReportQueued),
+	})
+}
+
+// appendDowngrade weakens the lock and encodes the request, whose confirmation
+// goes to target. The caller holds the mutex.
+func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
+	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.handle, Mode: mode}
+	l.attachValue(&message)
+	l.updateState(stateModeMask, lockState(mode))
+	pending := l.requestConfirmation(&message, l.client.downgrades, target)
+	l.client.output.append(&message)
+	return pending
+}
+
+// acceptConversion applies the answer to a conversion. isFinal is false if the
+// conversion has been sent again.
+func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Result, isFinal bool) {
+	lock := entry.lock
+	switch {
+	case lock.hasState(stateReleased):
+		result.Err = ErrReleased
+	case event.Type == wire.EventGranted && entry.isAbandoned:
+		// A modified value block stays with the holder: this is not its down-conversion.
+		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.handle, Mode: lock.Mode()})
+	case event.Type == wire.EventGranted:
+		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
+	case event.Status == wire.StatusDeadlock && entry.options.isDemotedOnFailure && !entry.isCanceled && lock.Mode() != NL:
+		lock.updateState(0, stateDemoted)
+		lock.appendDowngrade(NL, completion{})
+		c.appendConversion(entry)
+		return result, false
+	default:
+		result.Err = decodeFailure(event)
+	}
+	lock.updateState(stateConverting, 0)
+	return result, true
+}

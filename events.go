@@ -1,0 +1,281 @@
+package loftlock
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// readBufferBytes is the size of the read buffer unless one frame needs more.
+	readBufferBytes = 64 << 10
+	// maxEventsPerCriticalSection bounds how long the reader holds the mutex.
+	maxEventsPerCriticalSection = 64
+)
+
+// delivery is a result or a notification that is passed on outside the mutex.
+type delivery struct {
+	eventType wire.EventType // EventBlocking, EventReclaim, EventQueued or, for a result, zero
+	mode      Mode
+	target    completion
+	result    Result
+	onReclaim func(*Lock)
+	onQueued  func(QueuePosition)
+	position  QueuePosition
+}
+
+// eventReader is the state of the goroutine that reads the connection.
+type eventReader struct {
+	client     *Client
+	event      wire.Event
+	deliveries []delivery
+	// deferred holds, in order, the frames of the grants that arrived after the
+	// lease had expired and of the notifications behind them.
+	deferred     []byte
+	isSuspended  bool // as of the start of the read or the last lease event
+	isWelcomed   bool
+	wakeupCount  int // the synchronous callers that the current read has answered
+	bufferLength int
+	buffer       []byte
+}
+
+// readEvents runs until the connection ends, and then fails the unanswered requests.
+func (c *Client) readEvents() {
+	r := &eventReader{client: c, buffer: make([]byte, readBufferBytes)}
+	var err error
+	for err == nil {
+		err = r.readBatch()
+	}
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the daemon has exited or closed it")
+	}
+	c.terminate(fmt.Errorf("%w: %w", ErrClosed, err))
+
+	c.mutex.Lock()
+	for _, entry := range c.requests.entries {
+		switch {
+		case entry.lock != nil:
+			r.finishRequest(entry, Result{Err: newLossError(c.err)})
+		case entry.requestType != 0:
+			r.finishRequest(entry, Result{Err: c.err})
+		}
+	}
+	c.notifiable, c.releases, c.downgrades = nil, nil, nil
+	c.mutex.Unlock()
+	r.runDeliveries()
+}
+
+// readBatch reads once and dispatches the complete frames.
+func (r *eventReader) readBatch() error {
+	length, readErr := r.client.connection.Read(r.buffer[r.bufferLength:])
+	rest, err := r.dispatchFrames(r.buffer[:r.bufferLength+length])
+	if err != nil {
+		return err
+	}
+	switch {
+	case len(rest) == len(r.buffer):
+		r.buffer = make([]byte, 2*len(rest))
+	case len(rest) == 0 && len(r.buffer) > readBufferBytes:
+		r.buffer = make([]byte, readBufferBytes)
+	}
+	r.bufferLength = copy(r.buffer, rest)
+	return readErr
+}
+
+// dispatchFrames handles the complete frames in data and returns the rest. The
+// requests that callbacks make meanwhile form one batch.
+func (r *eventReader) dispatchFrames(data []byte) (rest []byte, err error) {
+	c := r.client
+	r.isSuspended, r.wakeupCount = c.Suspended(), 0
+	c.mutex.Lock()
+	c.output.batchDepth++
+	for hasMore := true; hasMore && err == nil; {
+		err = c.err
+		for eventCount := 0; hasMore && err == nil && eventCount < maxEventsPerCriticalSection; eventCount++ {
+			var body []byte
+			if body, rest, err = wire.SplitFrame(data, wire.MaxEventFrameLength); body != nil {
+				err = r.handleFrame(data[:len(data)-len(rest)])
+			}
+			hasMore, data = body != nil, rest
+		}
+		c.output.isCoalescing = r.wakeupCount >= minCoalescedCallers
+		if len(r.deliveries) > 0 {
+			c.mutex.Unlock()
+			r.runDeliveries()
+			c.mutex.Lock()
+		}
+	}
+	c.output.batchDepth--
+	c.flushAndUnlock()
+	return data, err
+}
+
+// handleFrame applies one event. The caller holds the mutex.
+func (r *eventReader) handleFrame(frame []byte) error {
+	c, event := r.client, &r.event
+	if err := event.Decode(frame[wire.FrameHeaderLength:]); err != nil {
+		return err
+	}
+	if event.Type != wire.EventFatal && r.isWelcomed == (event.Type == wire.EventWelcome) {
+		return fmt.Errorf("%w: event type %d is out of order", wire.ErrMalformed, event.Type)
+	}
+	isNotification := event.Type == wire.EventBlocking || event.Type == wire.EventReclaim
+	if event.Type == wire.EventGranted && r.isSuspended || isNotification && len(r.deferred) > 0 {
+		r.deferred = append(r.deferred, frame...)
+		return nil
+	}
+	switch event.Type {
+	case wire.EventWelcome:
+		return r.handleWelcome(event)
+	case wire.EventLease:
+		return r.handleLease(event.LeaseDeadline)
+	case wire.EventGranted, wire.EventFailed, wire.EventAdmin, wire.EventQueued:
+		return r.handleAnswer(event)
+	case wire.EventReleased:
+		r.handleConfirmation(c.releases, event.Handle)
+	case wire.EventDowngraded:
+		r.handleConfirmation(c.downgrades, event.Handle)
+	case wire.EventBlocking, wire.EventReclaim:
+		r.handleNotification(event)
+	case wire.EventMembership:
+		return c.publishMembershipEvent(event.Payload)
+	case wire.EventFatal:
+		return fmt.Errorf("the daemon reported: %s", event.Payload)
+	}
+	return nil
+}
+
+func (r *eventReader) handleWelcome(event *wire.Event) error {
+	if event.Version < wire.MinClientVersion || event.Version > wire.MaxClientVersion {
+		return fmt.Errorf("the daemon chose protocol version %d: expected %d to %d", event.Version, wire.MinClientVersion, wire.MaxClientVersion)
+	}
+	r.isWelcomed, r.client.node = true, event.Node
+	err := r.handleLease(event.LeaseDeadline)
+	close(r.client.welcomed)
+	return err
+}
+
+// handleLease sets the deadline and, if it lies ahead, replays the deferred frames.
+func (r *eventReader) handleLease(deadline int64) error {
+	r.client.setLeaseDeadline(deadline)
+	if r.isSuspended = r.client.Suspended(); r.isSuspended {
+		return nil
+	}
+	frames := r.deferred
+	r.deferred = nil
+	for len(frames) > 0 {
+		_, rest, err := wire.SplitFrame(frames, wire.MaxEventFrameLength)
+		if err == nil {
+			err = r.handleFrame(frames[:len(frames)-len(rest)])
+		}
+		if err != nil {
+			return err
+		}
+		frames = rest
+	}
+	return nil
+}
+
+// handleAnswer handles an event that names a request by its ID.
+func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
+	c := r.client
+	entry := c.requests.findEntry(event.ID)
+	if entry == nil {
+		return fmt.Errorf("%w: event type %d names the unknown request %d", wire.ErrMalformed, event.Type, event.ID)
+	}
+	var result Result
+	isFinal := true
+	switch {
+	case event.Type == wire.EventQueued:
+		isFinal = false
+		if entry.options.onQueued != nil && !entry.isAbandoned {
+			position := QueuePosition{Tag: entry.options.tag, Kind: event.Kind, Ticket: event.Ticket}
+			r.deliveries = append(r.deliveries, delivery{eventType: event.Type, onQueued: entry.options.onQueued, position: position})
+		}
+	case entry.requestType == wire.RequestConvert && event.Type != wire.EventAdmin:
+		result, isFinal = c.acceptConversion(entry, event)
+	case entry.requestType == wire.RequestLock && event.Type == wire.EventGranted:
+		result, err = c.acceptLocks(entry, event)
+	case entry.requestType == wire.RequestAdmin && event.Type == wire.EventAdmin:
+		*entry.answer = bytes.Clone(event.Payload)
+	case entry.lock == nil && event.Type == wire.EventFailed:
+		result.Err = decodeFailure(event)
+	default:
+		err = fmt.Errorf("%w: event type %d cannot answer request type %d", wire.ErrMalformed, event.Type, entry.requestType)
+	}
+	if isFinal && err == nil {
+		r.finishRequest(entry, result)
+	}
+	return err
+}
+
+func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, handle uint32) {
+	entry := confirmations[handle]
+	delete(confirmations, handle)
+	for entry != nil {
+		next := entry.next
+		r.finishRequest(entry, Result{})
+		entry = next
+	}
+}
+
+func (r *eventReader) handleNotification(event *wire.Event) {
+	lock := r.client.notifiable[event.Handle]
+	if lock == nil { // The notification crossed the release.
+		return
+	}
+	notification := delivery{eventType: event.Type, mode: event.Mode, result: Result{Lock: lock}}
+	if lock.extension != nil {
+		notification.onReclaim = lock.extension.onReclaim
+	}
+	if event.Type == wire.EventBlocking && lock.onBlocking != nil || event.Type == wire.EventReclaim && notification.onReclaim != nil {
+		r.deliveries = append(r.deliveries, notification)
+	}
+}
+
+// finishRequest frees entry and queues result for its receiver.
+func (r *eventReader) finishRequest(entry *request, result Result) {
+	if entry.target.isSet() {
+		result.Tag = entry.options.tag
+		if entry.lock != nil {
+			result.Lock = entry.lock
+		}
+		if entry.target.waiter != nil {
+			r.wakeupCount++
+		}
+		r.deliveries = append(r.deliveries, delivery{target: entry.target, result: result})
+	}
+	r.client.requests.freeEntry(entry)
+}
+
+func (r *eventReader) runDeliveries() {
+	for index := range r.deliveries {
+		switch next := &r.deliveries[index]; {
+		case next.target.callback != nil:
+			next.target.callback(next.result)
+		case next.target.waiter != nil:
+			next.target.waiter <- next.result
+		case next.eventType == wire.EventQueued:
+			next.onQueued(next.position)
+		case next.result.Lock.hasState(stateInline):
+			next.result.Lock.runNotification(next.eventType, next.mode, next.onReclaim)
+		default:
+			go next.result.Lock.runNotification(next.eventType, next.mode, next.onReclaim)
+		}
+	}
+	clear(r.deliveries)
+	r.deliveries = r.deliveries[:0]
+}
+
+func (l *Lock) runNotification(eventType wire.EventType, mode Mode, onReclaim func(*Lock)) {
+	switch {
+	case l.hasState(stateReleased):
+	case eventType == wire.EventBlocking:
+		l.onBlocking(l, mode)
+	default:
+		onReclaim(l)
+	}
+}

@@ -1,0 +1,186 @@
+package loftlock
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Lock is a granted lock. It is safe for concurrent use. It takes 48 bytes, has
+// no goroutine and does not store the resource's name.
+type Lock struct {
+	client     *Client
+	sequence   atomic.Uint64
+	tag        uint64
+	onBlocking func(*Lock, Mode)
+	extension  *lockExtension // nil until a field is needed
+	handle     uint32
+	// state is a lockState. It is written under the client's mutex and read without it.
+	state atomic.Uint32
+}
+
+// lockExtension holds the fields that most locks do not need.
+type lockExtension struct {
+	onReclaim func(*Lock)
+	value     *Value // nil if the value block is invalid
+}
+
+// lockState packs a lock's mode, path, kind and flags.
+type lockState uint32
+
+const (
+	stateModeMask  lockState = 0xFF
+	statePathShift           = 8
+	statePathMask  lockState = 0xFF << statePathShift
+	stateKindShift           = 16
+	stateKindMask  lockState = 0xFF << stateKindShift
+)
+
+const (
+	stateReleased      lockState = 1 << (24 + iota)
+	stateConverting              // a RequestConvert is unanswered
+	stateDemoted                 // the last conversion passed through NL
+	stateValueModified           // the next unlock or down-conversion stores or invalidates the value block
+	stateInline                  // notifications run on the reading goroutine
+	stateNotifiable              // the lock is in Client.notifiable while it is held
+)
+
+func (l *Lock) getState() lockState { return lockState(l.state.Load()) }
+
+func (l *Lock) hasState(flag lockState) bool { return l.getState()&flag != 0 }
+
+func (l *Lock) updateState(cleared, set lockState) {
+	l.state.Store(uint32(l.getState()&^cleared | set))
+}
+
+func (c *Client) newLock(kind Kind, options *Option, handle uint32) *Lock {
+	lock := &Lock{client: c, tag: options.tag, onBlocking: options.onBlocking, handle: handle}
+	state := lockState(kind) << stateKindShift
+	if options.onReclaim != nil {
+		lock.extension = &lockExtension{onReclaim: options.onReclaim}
+	}
+	if options.isInline {
+		state |= stateInline
+	}
+	if options.flags&(wire.FlagNotify|wire.FlagReclaimable) != 0 {
+		state |= stateNotifiable
+		c.notifiable[handle] = lock
+	}
+	lock.state.Store(uint32(state))
+	return lock
+}
+
+func (l *Lock) applyGrant(mode Mode, path Path, grant *wire.Grant) {
+	if !l.hasState(stateValueModified) {
+		l.storeValue(grant.Value)
+	}
+	l.sequence.Store(grant.Sequence)
+	l.updateState(stateModeMask|statePathMask, lockState(mode)|lockState(path)<<statePathShift)
+}
+
+// storeValue keeps a copy of value. nil marks the value block invalid.
+func (l *Lock) storeValue(value *Value) {
+	switch {
+	case value == nil && l.extension == nil:
+	case value == nil:
+		l.extension.value = nil
+	case l.extension == nil:
+		l.extension = &lockExtension{value: new(*value)}
+	case l.extension.value == nil:
+		l.extension.value = new(*value)
+	default:
+		*l.extension.value = *value
+	}
+}
+
+// attachValue adds a modified value block to an unlock or a down-conversion.
+func (l *Lock) attachValue(message *wire.Request) {
+	if !l.hasState(stateValueModified) {
+		return
+	}
+	l.updateState(stateValueModified, 0)
+	if l.extension != nil && l.extension.value != nil {
+		message.Value = l.extension.value
+	} else {
+		message.Flags |= wire.FlagInvalidate
+	}
+}
+
+// checkHeld returns an error if the lock is released or lost. The caller holds the mutex.
+func (l *Lock) checkHeld() error {
+	switch {
+	case l.hasState(stateReleased):
+		return ErrReleased
+	case l.client.err != nil:
+		return newLossError(l.client.err)
+	}
+	return nil
+}
+
+func newLossError(cause error) error { return fmt.Errorf("%w: %w", ErrLockLost, cause) }
+
+// Sequence returns the fencing token of the last grant. It is higher than that
+// of every earlier grant on the resource. A down-conversion keeps it.
+func (l *Lock) Sequence() uint64 { return l.sequence.Load() }
+
+// Mode returns the held mode, or after a release the last held one.
+func (l *Lock) Mode() Mode { return Mode(l.getState() & stateModeMask) }
+
+// Kind returns the kind of the locked resource.
+func (l *Lock) Kind() Kind { return Kind(l.getState() & stateKindMask >> stateKindShift) }
+
+// Path says how the last grant was served. It is a diagnostic.
+func (l *Lock) Path() Path { return Path(l.getState() & statePathMask >> statePathShift) }
+
+// Tag returns the number given to [WithTag].
+func (l *Lock) Tag() uint64 { return l.tag }
+
+// WasDemoted reports whether the last up-conversion passed through NL because of
+// [DemoteOnDeadlock], so that what the old mode protected may have changed.
+func (l *Lock) WasDemoted() bool { return l.hasState(stateDemoted) }
+
+// Valid reports whether the lock protects its resource now: it is not released
+// or lost, and the node's lease has not expired. After a suspension it can
+// become true again. It needs no answer from the daemon.
+func (l *Lock) Valid() bool { return !l.hasState(stateReleased) && !l.client.Suspended() }
+
+// Lost returns a channel that is closed when the connection ends, which is the
+// only way to lose a held lock. All locks of a Client share it, and Unlock does
+// not close it.
+func (l *Lock) Lost() <-chan struct{} { return l.client.done }
+
+// Value returns the value block as of the last grant or SetValue. It needs the
+// [WithValue] option. isValid is false if no PW or EX holder has stored a value
+// since the resource last had no locks, or if the value was invalidated or lost
+// in a failure.
+func (l *Lock) Value() (value Value, isValid bool) {
+	l.client.mutex.Lock()
+	defer l.client.mutex.Unlock()
+	if l.extension == nil || l.extension.value == nil {
+		return value, false
+	}
+	return *l.extension.value, true
+}
+
+// SetValue sets the value block that the next unlock or down-conversion stores.
+// The lock must be held in PW or EX.
+func (l *Lock) SetValue(value Value) error { return l.modifyValue(&value) }
+
+// InvalidateValue makes the next unlock or down-conversion mark the value block
+// invalid. The lock must be held in PW or EX.
+func (l *Lock) InvalidateValue() error { return l.modifyValue(nil) }
+
+func (l *Lock) modifyValue(value *Value) error {
+	l.client.mutex.Lock()
+	defer l.client.mutex.Unlock()
+	if err := l.checkHeld(); err != nil {
+		return err
+	}
+	if mode := l.Mode(); !mode.CanWriteValue() {
+		return fmt.Errorf("%w: modifying the value block needs mode PW or EX, and the lock is held in %v", ErrInvalid, mode)
+	}
+	l.storeValue(value)
+	l.updateState(0, stateValueModified)
+	return nil
+}

@@ -1,0 +1,85 @@
+package loftlock
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// MembershipEvent reports that a node has "joined", was "fenced" or has "left",
+// as its Type field says.
+type MembershipEvent = wire.MembershipEvent
+
+// membershipWatcher queues the events of one WatchMembership call, so that a
+// slow receiver neither loses one nor delays the locks.
+type membershipWatcher struct {
+	events []MembershipEvent // guarded by the client's mutex
+	wakeup chan struct{}
+}
+
+// WatchMembership returns a channel that receives every later change of
+// membership, in order. It is closed when ctx or the connection ends.
+func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, error) {
+	watcher := &membershipWatcher{wakeup: make(chan struct{}, 1)}
+	c.mutex.Lock()
+	c.watchers[watcher] = struct{}{}
+	c.mutex.Unlock()
+	if err := c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminWatch}, nil); err != nil {
+		c.removeWatcher(watcher)
+		return nil, err
+	}
+	events := make(chan MembershipEvent)
+	go func() {
+		defer close(events)
+		defer c.removeWatcher(watcher)
+		c.forwardMembershipEvents(ctx, watcher, events)
+	}()
+	return events, nil
+}
+
+func (c *Client) removeWatcher(watcher *membershipWatcher) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.watchers, watcher)
+}
+
+func (c *Client) forwardMembershipEvents(ctx context.Context, watcher *membershipWatcher, events chan<- MembershipEvent) {
+	var queue []MembershipEvent
+	for {
+		var output chan<- MembershipEvent
+		var next MembershipEvent
+		if len(queue) > 0 {
+			output, next = events, queue[0]
+		}
+		select {
+		case output <- next:
+			queue = queue[1:]
+		case <-watcher.wakeup:
+			c.mutex.Lock()
+			queue, watcher.events = append(queue, watcher.events...), nil
+			c.mutex.Unlock()
+		case <-ctx.Done():
+			return
+		case <-c.done:
+			return
+		}
+	}
+}
+
+// publishMembershipEvent queues payload for every watcher. The caller holds the mutex.
+func (c *Client) publishMembershipEvent(payload []byte) error {
+	var event MembershipEvent
+	if err := json.Unmarshal(payload, &event); err != nil {
+		return fmt.Errorf("decode a membership event: %w", err)
+	}
+	for watcher := range c.watchers {
+		watcher.events = append(watcher.events, event)
+		select {
+		case watcher.wakeup <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package loftlock
+
+import "github.com/lofthouse-pictures/loftlock/internal/wire"
+
+// Option modifies a lock or conversion request. Creating one does not allocate.
+// A conversion ignores the options that last as long as the lock.
+type Option struct {
+	flags              wire.Flags
+	isInline           bool
+	isDemotedOnFailure bool
+	owner              uint32
+	tag                uint64
+	onBlocking         func(*Lock, Mode)
+	onReclaim          func(*Lock)
+	onQueued           func(QueuePosition)
+}
+
+// QueuePosition reports that a request waits, at a position that survives faults.
+type QueuePosition struct {
+	// Tag is the request's [WithTag] value, or that of the converting lock.
+	Tag  uint64
+	Kind Kind
+	// Ticket orders the waiters of one resource: of two conflicting requests,
+	// the one with the lower ticket is granted first.
+	Ticket uint64
+}
+
+// NoWait fails the request with [ErrWouldBlock] instead of queueing it.
+func NoWait() Option { return Option{flags: wire.FlagTry} }
+
+// WithValue returns the value block with each grant; see [Lock.Value]. It lasts
+// as long as the lock.
+func WithValue() Option { return Option{flags: wire.FlagValue} }
+
+// WithOwner names the thread of control that waits for the request and holds the
+// lock, for deadlock detection. Owners are local to the Client, and zero opts
+// out. It lasts as long as the lock.
+func WithOwner(owner uint32) Option { return Option{owner: owner} }
+
+// WithTag attaches a number of the caller's choice to the request's [Result] and
+// its locks, so that many requests can share one callback. It lasts as long as the lock.
+func WithTag(tag uint64) Option { return Option{tag: tag} }
+
+// OnBlocking calls callback when the lock blocks a waiter for mode. The call may
+// be repeated, and may start before [Client.Lock] returns. It lasts as long as the lock.
+func OnBlocking(callback func(lock *Lock, mode Mode)) Option { return Option{onBlocking: callback} }
+
+// OnReclaim marks the lock as reclaimable: under memory pressure, callback is
+// asked to release it if it is idle. It lasts as long as the lock.
+func OnReclaim(callback func(lock *Lock)) Option { return Option{onReclaim: callback} }
+
+// InlineNotifications runs the lock's OnBlocking and OnReclaim callbacks like
+// completion callbacks, which must not block. This saves a goroutine per
+// notification and batches the releases. It lasts as long as the lock.
+func InlineNotifications() Option { return Option{isInline: true} }
+
+// OnQueued calls callback, which must not block, when the request has a ticket.
+func OnQueued(callback func(QueuePosition)) Option { return Option{onQueued: callback} }
+
+// DemoteOnDeadlock makes a conversion that would deadlock drop to NL and ask
+// again. The old mode protects nothing from the call on; see [Lock.WasDemoted].
+func DemoteOnDeadlock() Option { return Option{isDemotedOnFailure: true} }
+
+// merge adds options to o. A later value replaces an earlier one.
+func (o *Option) merge(options []Option) {
+	for index := range options {
+		option := &options[index]
+		o.flags |= option.flags
+		o.isInline = o.isInline || option.isInline
+		o.isDemotedOnFailure = o.isDemotedOnFailure || option.isDemotedOnFailure
+		if option.owner != 0 {
+			o.owner = option.owner
+		}
+		if option.tag != 0 {
+			o.tag = option.tag
+		}
+		if option.onBlocking != nil {
+			o.onBlocking, o.flags = option.onBlocking, o.flags|wire.FlagNotify
+		}
+		if option.onReclaim != nil {
+			o.onReclaim, o.flags = option.onReclaim, o.flags|wire.FlagReclaimable
+		}
+		if option.onQueued != nil {
+			o.onQueued, o.flags = option.onQueued, o.flags|wire.FlagReportQueued
+		}
+	}
+}

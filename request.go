@@ -1,0 +1,192 @@
+package loftlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// cancelTimeout is how long a call whose context has ended waits for the daemon
+// to confirm the cancellation. A live master answers in one round trip.
+const cancelTimeout = 250 * time.Millisecond
+
+// Result is the outcome of an asynchronous request.
+type Result struct {
+	// Lock is the granted lock, which is the first one for LockFileAsync, or
+	// nil after an error. For a conversion or a release it is always the lock concerned.
+	Lock *Lock
+	// Locks holds the newly granted locks by kind.
+	Locks FileLocks
+	// Tag is the [WithTag] value of the request or of the lock.
+	Tag uint64
+	// Err is context.Canceled after a successful [Request.Cancel].
+	Err error
+}
+
+// Request identifies an asynchronous request. The zero value identifies none.
+type Request struct {
+	client     *Client
+	id         uint32
+	generation uint32
+}
+
+// Cancel withdraws a lock request or a conversion that waits. The request's
+// callback is still called exactly once: with context.Canceled, or with the
+// outcome that came first. Cancel has no effect on a finished request.
+func (r Request) Cancel() {
+	c := r.client
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	if entry := r.findEntry(); entry != nil && entry.isCancelable() && !entry.isCanceled {
+		entry.isCanceled = true
+		c.output.append(&wire.Request{Type: wire.RequestCancel, ID: r.id})
+	}
+	c.submitAndUnlock(completion{})
+}
+
+// findEntry returns the state of the request, or nil if it has been answered.
+func (r Request) findEntry() *request {
+	if entry := r.client.requests.findEntry(r.id); entry != nil && entry.generation == r.generation {
+		return entry
+	}
+	return nil
+}
+
+// completion is the receiver of a Result: a callback, a synchronous caller or nobody.
+type completion struct {
+	callback func(Result)
+	waiter   chan Result
+}
+
+func (t completion) isSet() bool { return t.callback != nil || t.waiter != nil }
+
+var waiterPool = sync.Pool{New: func() any { return make(chan Result, 1) }}
+
+func newWaiter() completion {
+	waiter, _ := waiterPool.Get().(chan Result)
+	return completion{waiter: waiter}
+}
+
+// request is the state of one unanswered request.
+type request struct {
+	id          uint32
+	generation  uint32           // distinguishes the successive users of id
+	requestType wire.RequestType // zero while the entry is free
+	isCanceled  bool
+	// isAbandoned is set once the caller has been given an error, so a grant must be undone.
+	isAbandoned bool
+	modes       FileModes // of RequestLock
+	mode        Mode      // of RequestConvert
+	options     Option
+	target      completion
+	lock        *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock
+	answer      *[]byte  // receives the payload of EventAdmin
+	next        *request // links the free list, or the confirmations of one handle
+}
+
+func (r *request) isCancelable() bool {
+	return r.requestType == wire.RequestLock || r.requestType == wire.RequestConvert
+}
+
+// requestTable finds requests by ID, which is their index. An ID is reused as
+// soon as it is answered: a cancellation of the old request precedes the new
+// request in the stream.
+type requestTable struct {
+	entries []*request
+	free    *request
+}
+
+func (t *requestTable) findEntry(id uint32) *request {
+	if uint64(id) >= uint64(len(t.entries)) || t.entries[id].requestType == 0 {
+		return nil
+	}
+	return t.entries[id]
+}
+
+func (t *requestTable) allocateEntry(requestType wire.RequestType, target completion) *request {
+	entry := t.free
+	if entry == nil {
+		entry = &request{id: uint32(len(t.entries))}
+		t.entries = append(t.entries, entry)
+	}
+	t.free, entry.next = entry.next, nil
+	entry.requestType, entry.target = requestType, target
+	return entry
+}
+
+func (t *requestTable) freeEntry(entry *request) {
+	*entry = request{id: entry.id, generation: entry.generation + 1, next: t.free}
+	t.free = entry
+}
+
+// submitEntryAndUnlock ends a call that appended the message of entry.
+func (c *Client) submitEntryAndUnlock(entry *request) Request {
+	pending := Request{client: c, id: entry.id, generation: entry.generation}
+	c.submitAndUnlock(entry.target)
+	return pending
+}
+
+// waitForResult returns the one outcome of pending, whose receiver is target.
+func (c *Client) waitForResult(ctx context.Context, pending Request, target completion) Result {
+	var result Result
+	if ended := ctx.Done(); ended == nil {
+		result = <-target.waiter
+	} else {
+		select {
+		case result = <-target.waiter:
+		case <-ended:
+			result = c.cancelWait(ctx, pending, target)
+		}
+	}
+	waiterPool.Put(target.waiter)
+	return result
+}
+
+// cancelWait withdraws pending after ctx has ended. It returns the daemon's
+// answer if that comes within cancelTimeout, and otherwise abandons the request.
+func (c *Client) cancelWait(ctx context.Context, pending Request, target completion) Result {
+	c.BeginBatch()
+	pending.Cancel()
+	c.EndBatch()
+
+	c.mutex.Lock()
+	entry := pending.findEntry()
+	isCanceled := entry != nil && entry.isCanceled
+	c.mutex.Unlock()
+	if isCanceled {
+		select {
+		case result := <-target.waiter:
+			return replaceCancellation(ctx, result)
+		case <-time.After(cancelTimeout):
+		}
+	}
+
+	c.mutex.Lock()
+	if entry = pending.findEntry(); entry == nil {
+		c.mutex.Unlock()
+		return replaceCancellation(ctx, <-target.waiter)
+	}
+	entry.isAbandoned, entry.target = true, completion{}
+	err := ctx.Err()
+	// A late grant between PR and CW could not be undone by a down-conversion.
+	if lock := entry.lock; entry.requestType == wire.RequestConvert && lock.checkHeld() == nil && !entry.mode.Covers(lock.Mode()) {
+		err = fmt.Errorf("%w: the conversion from %v to %v has an unknown outcome: %w", ErrLockLost, lock.Mode(), entry.mode, err)
+		lock.appendUnlock(completion{})
+	}
+	c.flushAndUnlock()
+	return Result{Err: err}
+}
+
+// replaceCancellation reports a confirmed cancellation as the error of ctx.
+func replaceCancellation(ctx context.Context, result Result) Result {
+	if errors.Is(result.Err, context.Canceled) {
+		result.Err = ctx.Err()
+	}
+	return result
+}

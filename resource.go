@@ -1,0 +1,103 @@
+package loftlock
+
+import (
+	"path"
+	"strings"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Mode is a VMS lock mode. Its ConflictsWith method is the compatibility
+// matrix, and Covers reports whether a conversion is a down-conversion.
+type Mode = resource.Mode
+
+// The lock modes.
+const (
+	NL = resource.NL // null: conflicts with nothing, and keeps the value block
+	CR = resource.CR // concurrent read: conflicts with EX
+	CW = resource.CW // concurrent write: conflicts with PR, PW and EX
+	PR = resource.PR // protected read (shared): conflicts with CW, PW and EX
+	PW = resource.PW // protected write: compatible with NL and CR
+	EX = resource.EX // exclusive: compatible with NL
+
+	// NoMode omits a kind from [FileModes].
+	NoMode = resource.NoMode
+)
+
+// Kind selects one of the three independent resources that share a name.
+type Kind = resource.Kind
+
+// The resource kinds.
+const (
+	Meta  = resource.Meta  // a file's attributes, or a directory's entries
+	Write = resource.Write // a file's content; the default of `loftlock run`
+	Open  = resource.Open  // held while a file is open
+)
+
+// The size limits in bytes.
+const (
+	MaxNameLength      = resource.MaxNameLength
+	MaxLockspaceLength = resource.MaxLockspaceLength
+	ValueSize          = resource.ValueSize
+)
+
+// Value is the content of a value block.
+type Value = resource.Value
+
+// Path is a set of flags that says how a grant was served. Zero is an immediate
+// grant by the connected node.
+type Path = wire.Path
+
+// The flags of a [Path].
+const (
+	PathRemote    = wire.PathRemote    // another node is the master
+	PathFirstUse  = wire.PathFirstUse  // the master was looked up in the directory
+	PathQueued    = wire.PathQueued    // the request waited for a conflicting lock
+	PathForwarded = wire.PathForwarded // the lookup passed through two other nodes
+)
+
+// ParseMode returns the mode that text names, in any letter case.
+func ParseMode(text string) (Mode, error) { return resource.ParseMode(text) }
+
+// ParseKind returns the kind that text names, in any letter case.
+func ParseKind(text string) (Kind, error) { return resource.ParseKind(text) }
+
+// Resource names what a lock protects. Two locks interact only if all three
+// fields are equal. The client keeps no reference to the strings.
+type Resource struct {
+	// Lockspace is a namespace. The empty string selects "default".
+	Lockspace string
+	// Name is 1 to MaxNameLength opaque bytes.
+	Name string
+	// Kind is Meta if it is not set.
+	Kind Kind
+}
+
+// File names the three resources of one file. Path is cleaned lexically, so
+// "/a//b" and "/a/./b" are one file; it is not resolved on the file system.
+type File struct {
+	Lockspace string
+	Path      string
+}
+
+// Resource returns the file's resource of the given kind.
+func (f File) Resource(kind Kind) Resource {
+	return Resource{Lockspace: f.Lockspace, Name: cleanPath(f.Path), Kind: kind}
+}
+
+// FileModes holds one mode per kind, as in
+//
+//	FileModes{Meta: PR, Write: EX, Open: NoMode}
+//
+// A kind that the literal omits is locked in mode NL.
+type FileModes [resource.KindCount]Mode
+
+// cleanPath is path.Clean, except that an empty name stays empty and so invalid.
+// The vectorized searches skip Clean's byte loop for most paths.
+func cleanPath(name string) string {
+	if name == "" || name[0] != '.' && name[len(name)-1] != '/' && !strings.Contains(name, "//") && !strings.Contains(name, "/.") {
+		return name
+	}
+	return path.Clean(name)
+}

@@ -1,0 +1,127 @@
+package loftlock
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Unlock releases the lock and returns once a TryLock on any node would see the
+// release. An unanswered conversion fails with [ErrReleased]. If ctx ends first,
+// Unlock returns its error and the release still takes place.
+func (l *Lock) Unlock(ctx context.Context) error { return FileLocks{l}.Unlock(ctx) }
+
+// UnlockAsync releases the lock without waiting.
+func (l *Lock) UnlockAsync() error { return l.UnlockWithCallback(nil) }
+
+// UnlockWithCallback releases the lock without waiting. Unless it returns an
+// error, a non-nil callback is called once, when Unlock would have returned.
+func (l *Lock) UnlockWithCallback(callback func(Result)) error {
+	c := l.client
+	c.mutex.Lock()
+	err := l.checkHeld()
+	if err == nil {
+		l.appendUnlock(completion{callback: callback})
+	}
+	c.submitAndUnlock(completion{})
+	return err
+}
+
+// appendUnlock marks the lock released and encodes the request, whose
+// confirmation goes to target. The caller holds the mutex.
+func (l *Lock) appendUnlock(target completion) Request {
+	c := l.client
+	l.updateState(0, stateReleased)
+	if l.hasState(stateNotifiable) {
+		delete(c.notifiable, l.handle)
+	}
+	message := wire.Request{Type: wire.RequestUnlock, Handle: l.handle}
+	l.attachValue(&message)
+	// The daemon does not confirm a down-conversion after the release, so the
+	// confirmation of the release takes its role.
+	if downgrades := c.downgrades[l.handle]; downgrades != nil {
+		delete(c.downgrades, l.handle)
+		c.releases[l.handle] = downgrades
+		message.Flags |= wire.FlagAcknowledge
+	}
+	pending := l.requestConfirmation(&message, c.releases, target)
+	c.output.append(&message)
+	return pending
+}
+
+// requestConfirmation asks the daemon to confirm message, and adds target to the
+// lock's list in confirmations. It does nothing if target is not set.
+func (l *Lock) requestConfirmation(message *wire.Request, confirmations map[uint32]*request, target completion) Request {
+	if !target.isSet() {
+		return Request{}
+	}
+	message.Flags |= wire.FlagAcknowledge
+	entry := l.client.requests.allocateEntry(message.Type, target)
+	entry.lock, entry.options.tag = l, l.tag
+	if last := confirmations[l.handle]; last == nil {
+		confirmations[l.handle] = entry
+	} else {
+		for last.next != nil {
+			last = last.next
+		}
+		last.next = entry
+	}
+	return Request{client: l.client, id: entry.id, generation: entry.generation}
+}
+
+// FileLocks holds a file's locks by kind, all of one Client. A kind that was not
+// requested is nil. Each lock may also be converted or released by itself.
+type FileLocks [resource.KindCount]*Lock
+
+// Unlock releases the locks in one write, like [Lock.Unlock]. It skips those
+// that are released already, and returns [ErrReleased] only if all are.
+func (f FileLocks) Unlock(ctx context.Context) error {
+	var targets [resource.KindCount]completion
+	for kind, lock := range f {
+		if lock != nil {
+			targets[kind] = newWaiter()
+		}
+	}
+	requests, err := f.sendUnlocks(&targets)
+	for kind, pending := range requests {
+		if pending.client != nil {
+			err = cmp.Or(err, pending.client.waitForResult(ctx, pending, targets[kind]).Err)
+		}
+	}
+	return err
+}
+
+// UnlockAsync is Unlock without the wait.
+func (f FileLocks) UnlockAsync() error {
+	_, err := f.sendUnlocks(&[resource.KindCount]completion{})
+	return err
+}
+
+func (f FileLocks) sendUnlocks(targets *[resource.KindCount]completion) (requests [resource.KindCount]Request, err error) {
+	first := cmp.Or(f[:]...)
+	if first == nil {
+		return requests, ErrReleased
+	}
+	c := first.client
+	for _, lock := range f {
+		if lock != nil && lock.client != c {
+			panic("loftlock: FileLocks holds locks of different clients")
+		}
+	}
+	var target completion
+	err = ErrReleased
+	c.mutex.Lock()
+	for kind, lock := range f {
+		if lock == nil || lock.hasState(stateReleased) {
+			continue
+		}
+		if err = lock.checkHeld(); err == nil {
+			target = targets[kind]
+			requests[kind] = lock.appendUnlock(target)
+		}
+	}
+	c.submitAndUnlock(target)
+	return requests, err
+}
