@@ -13,6 +13,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/unixsocket"
 )
 
@@ -45,6 +46,8 @@ type Config struct {
 
 	FailureTimeout  time.Duration `toml:"failure_timeout"`
 	DeadlockTimeout time.Duration `toml:"deadlock_timeout"`
+	// RestartTimeout is membership.Config.RestartTimeout. Zero selects its default.
+	RestartTimeout time.Duration `toml:"restart_timeout,omitzero"`
 	// DrainTimeout is how long a stopping daemon waits for its clients to release their locks.
 	DrainTimeout time.Duration `toml:"drain_timeout"`
 
@@ -69,34 +72,33 @@ type Socket struct {
 	MaxConnections int    `toml:"max_connections"`
 }
 
-// The values of Fence.Method.
-const (
-	FenceAgent  = "agent"
-	FenceLease  = "lease"
-	FenceManual = "manual"
-)
-
-// Fence says how this node, as the coordinator, stops a dead node's applications.
+// Fence says how the coordinator stops this node's applications once the node is
+// declared dead. It is the TOML form of fence.Config.
 type Fence struct {
-	Method string `toml:"method"`
-	// Timeout bounds one run of an agent or of PostFenceCommand.
-	Timeout time.Duration `toml:"timeout"`
-	// PostFenceCommand is a program and its arguments, run before the dead node's locks are released.
-	PostFenceCommand []string `toml:"post_fence_command,omitempty"`
-	// Devices are tried in order until one succeeds.
-	Devices []FenceDevice `toml:"device,omitempty"`
+	Method           fence.Method  `toml:"method"`
+	PostFenceCommand []string      `toml:"post_fence_command,omitempty"`
+	PostFenceTimeout time.Duration `toml:"post_fence_timeout,omitzero"`
+	Devices          []FenceDevice `toml:"device,omitempty"`
 }
 
-// FenceDevice is one ClusterLabs fence agent with its parameters.
+// FenceDevice is the TOML form of fence.Device.
 type FenceDevice struct {
-	// Agent is the program, and Arguments its command-line arguments.
-	Agent     string   `toml:"agent"`
-	Arguments []string `toml:"arguments,omitempty"`
-	// Action is "off" or "reboot". Empty means "off".
-	Action     string            `toml:"action,omitempty"`
+	Name       string            `toml:"name,omitempty"`
+	Agent      string            `toml:"agent"`
+	Arguments  []string          `toml:"arguments,omitempty"`
 	Parameters map[string]string `toml:"parameters,omitempty"`
-	// Nodes holds further parameters for each node, by name or number.
-	Nodes map[string]map[string]string `toml:"nodes,omitempty"`
+	Action     string            `toml:"action,omitempty"`
+	Timeout    time.Duration     `toml:"timeout,omitzero"`
+	Group      string            `toml:"group,omitempty"`
+}
+
+// GetConfig returns the settings in the form of package fence.
+func (f *Fence) GetConfig() fence.Config {
+	config := fence.Config{Method: f.Method, PostFenceCommand: f.PostFenceCommand, PostFenceTimeout: f.PostFenceTimeout}
+	for _, device := range f.Devices {
+		config.Devices = append(config.Devices, fence.Device(device))
+	}
+	return config
 }
 
 // Metrics configures the Prometheus endpoint.
@@ -122,7 +124,6 @@ func Default() *Config {
 		DeadlockTimeout: 10 * time.Second,
 		DrainTimeout:    10 * time.Second,
 		Socket:          Socket{Path: unixsocket.DefaultPath, Mode: "0660", MaxConnections: 4096},
-		Fence:           Fence{Timeout: 60 * time.Second},
 		Metrics:         Metrics{Listen: "127.0.0.1:7421"},
 		Log:             Log{Level: "info", Format: "text"},
 	}

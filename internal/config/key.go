@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,6 +18,12 @@ type Key [32]byte
 func NewKey() (key Key) {
 	_, _ = rand.Read(key[:]) // never fails
 	return key
+}
+
+// GetClusterID returns the public identifier of the cluster that has this key.
+func (k Key) GetClusterID() string {
+	digest := sha256.Sum256(append([]byte("loftlock cluster ID"), k[:]...))
+	return hex.EncodeToString(digest[:8])
 }
 
 // Format implements fmt.Formatter, and keeps the key out of logs.

@@ -14,10 +14,12 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
 )
 
 const (
-	minFailureTimeout = 500 * time.Millisecond
+	minFailureTimeout = 100 * time.Millisecond
 	maxNameLength     = 253
 )
 
@@ -41,6 +43,7 @@ func (c *Config) Normalize() error {
 		checkDuration("failure_timeout", c.FailureTimeout, minFailureTimeout),
 		checkDuration("deadlock_timeout", c.DeadlockTimeout, time.Millisecond),
 		checkDuration("drain_timeout", c.DrainTimeout, time.Millisecond),
+		checkOptionalDuration("restart_timeout", c.RestartTimeout),
 		modeError,
 		c.Fence.normalize(),
 		normalizeKeyword("log.level", &c.Log.Level, "debug", "info", "warn", "error"),
@@ -129,17 +132,20 @@ func (l *Log) GetLevel() (level slog.Level) {
 }
 
 func (f *Fence) normalize() error {
-	if f.Method == "" {
-		return errors.New(`fence.method is not set: a daemon does not start without one of "agent", "lease" and "manual"`)
+	f.Method = fence.Method(strings.ToLower(strings.TrimSpace(string(f.Method))))
+	err := checkOptionalDuration("fence.post_fence_timeout", f.PostFenceTimeout)
+	for index := range f.Devices {
+		device := &f.Devices[index]
+		device.Action = strings.ToLower(strings.TrimSpace(device.Action))
+		err = cmp.Or(err, checkOptionalDuration("fence.device.timeout", device.Timeout))
 	}
-	if err := normalizeKeyword("fence.method", &f.Method, FenceAgent, FenceLease, FenceManual); err != nil {
+	if err != nil {
 		return err
 	}
-	if (f.Method == FenceAgent) != (len(f.Devices) > 0) {
-		return fmt.Errorf("fence.method is %q with %d [[fence.device]] tables: \"agent\" needs at least one, and the other methods none",
-			f.Method, len(f.Devices))
+	if err := f.GetConfig().Validate(); err != nil {
+		return fmt.Errorf("[fence]: %w", err)
 	}
-	return checkDuration("fence.timeout", f.Timeout, time.Millisecond)
+	return nil
 }
 
 func normalizeKeyword(key string, value *string, keywords ...string) error {
@@ -157,4 +163,12 @@ func checkDuration(key string, value, minimum time.Duration) error {
 		return fmt.Errorf("%s is %v: expected at least %v, as a string with a unit such as \"6s\"", key, value, minimum)
 	}
 	return nil
+}
+
+// checkOptionalDuration accepts zero, which selects a default.
+func checkOptionalDuration(key string, value time.Duration) error {
+	if value == 0 {
+		return nil
+	}
+	return checkDuration(key, value, time.Millisecond)
 }

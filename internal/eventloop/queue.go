@@ -5,7 +5,7 @@ import "golang.org/x/sys/unix"
 const (
 	chunkSize = 4096
 	// maxFreeChunkCount bounds the pool; further chunks go to the garbage collector.
-	maxFreeChunkCount = 256
+	maxFreeChunkCount = 128
 	// maxVectorLength is the number of chunks that one system call sends.
 	maxVectorLength = 32
 )
