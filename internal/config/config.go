@@ -30,10 +30,10 @@ const (
 // Config is the configuration of one node. Start from Default.
 type Config struct {
 	// Node is the node's number, from 1, and Name its name in reports and for fence agents.
-	Node uint32 `toml:"node"`
-	Name string `toml:"name"`
+	Node uint32 `toml:"node,omitzero"`
+	Name string `toml:"name,omitempty"`
 	// Address is the host and port at which other nodes reach this one.
-	Address string `toml:"address"`
+	Address string `toml:"address,omitempty"`
 	// Listen is the local address to bind. Empty means Address's port on every
 	// interface. A specific IP address is also the source of outgoing connections.
 	Listen string `toml:"listen,omitempty"`
@@ -132,9 +132,12 @@ func Default() *Config {
 // Load reads and checks the file at path. Relative paths in it are resolved
 // against the file's directory.
 func Load(path string) (*Config, error) {
-	config, err := Read(path)
+	config, err := ReadTemplate(path)
 	if err != nil {
 		return nil, err
+	}
+	if err := config.Normalize(); err != nil {
+		return nil, fmt.Errorf("configuration %s: %w", path, err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
@@ -144,8 +147,8 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
-// Read is Load without the resolution of relative paths.
-func Read(path string) (*Config, error) {
+// ReadTemplate reads a file that may be incomplete. It checks the keys and their types only.
+func ReadTemplate(path string) (*Config, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
@@ -175,7 +178,7 @@ func parseConfig(content string) (*Config, error) {
 		}
 		spellings[strings.ToLower(spelling)] = spelling
 	}
-	return config, config.Normalize()
+	return config, nil
 }
 
 func (c *Config) resolvePaths(directory string) {
@@ -205,6 +208,11 @@ func (c *Config) Write(path string) error {
 	if err := c.Normalize(); err != nil {
 		return err
 	}
+	return c.WriteTemplate(path)
+}
+
+// WriteTemplate is Write without the check.
+func (c *Config) WriteTemplate(path string) error {
 	var content bytes.Buffer
 	encoder := toml.NewEncoder(&content)
 	encoder.Indent = ""
