@@ -83,7 +83,7 @@ func findDigitOffset(name []byte, digitCount int) int {
 // SplitGroupKey returns the lockspace of key and its name without the removed
 // digits. The default lockspace is returned as an empty slice.
 func SplitGroupKey(key []byte) (lockspace, stem []byte) {
-	if len(key) < keyHeaderLength || len(key) < keyHeaderLength+int(key[0]) {
+	if !IsGroupKey(key) {
 		return nil, nil
 	}
 	end := keyHeaderLength + int(key[0])
@@ -107,3 +107,12 @@ func FormatGroupKey(key []byte, digitCount int) (lockspace, pattern string) {
 	}
 	return lockspace, string(stem[:offset]) + strings.Repeat("#", digitCount) + string(stem[offset:])
 }
+
+// IsGroupKey reports whether key has the layout that AppendGroupKey produces.
+func IsGroupKey(key []byte) bool {
+	return len(key) >= keyHeaderLength && len(key) <= MaxKeyLength && len(key) >= keyHeaderLength+int(key[0])
+}
+
+// HasDigits reports whether digits were removed from the names of the group
+// with the given key. If not, the group has one file, with index zero.
+func HasDigits(key []byte) bool { return binary.LittleEndian.Uint16(key[1:]) != noDigitOffset }

@@ -1,0 +1,232 @@
+// Package arena stores pointer-free records outside the Go heap.
+//
+// Every record is one cell of CellSize bytes, and longer data is a chain of
+// cells. Any free cell therefore serves any record, and no compaction is needed.
+package arena
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// CellSize is the size of every record in bytes.
+	CellSize = 28
+
+	// A block is the unit in which memory returns to the kernel. Its size is a
+	// multiple of every Linux page size up to 64 KiB.
+	blockShift = 14
+	blockCells = 1 << blockShift
+	blockBytes = blockCells * CellSize
+)
+
+// Cell is the index of a record. Zero is nil.
+type Cell uint32
+
+// Tag is the first byte of every record and gives its type.
+type Tag uint8
+
+// Tags below FirstUserTag belong to this package.
+const (
+	tagFree Tag = iota
+	tagChain
+	FirstUserTag
+)
+
+// Uint64 is a 64-bit field without an alignment requirement.
+type Uint64 [8]byte
+
+// Load returns the value of the field.
+func (u *Uint64) Load() uint64 { return binary.LittleEndian.Uint64(u[:]) }
+
+// Store sets the field to value.
+func (u *Uint64) Store(value uint64) { binary.LittleEndian.PutUint64(u[:], value) }
+
+type freeRecord struct {
+	tag  Tag
+	next Cell
+}
+
+type block struct {
+	freeHead     Cell
+	touchedCount uint16 // cells from this offset on are zero and not on the free list
+	liveCount    uint16
+}
+
+// Arena is a fixed-capacity pool of cells. It is not safe for concurrent use.
+type Arena struct {
+	memory       []byte
+	base         unsafe.Pointer
+	blocks       []block
+	openBlocks   []uint64 // bit set of the blocks that have a free cell
+	currentBlock int
+	capacity     int
+	liveCount    int
+}
+
+// New reserves address space for capacity cells. Pages become resident on use.
+func New(capacity int) (*Arena, error) {
+	if capacity < 1 || int64(capacity) >= 1<<32-blockCells {
+		return nil, fmt.Errorf("arena capacity of %d cells is outside the 32-bit index range", capacity)
+	}
+	blockCount := capacity/blockCells + 1
+	memory, err := mapMemory(blockCount * blockBytes)
+	if err != nil {
+		return nil, err
+	}
+	a := &Arena{
+		memory:     memory,
+		base:       unsafe.Pointer(&memory[0]),
+		blocks:     make([]block, blockCount),
+		openBlocks: make([]uint64, blockCount/64+1),
+		capacity:   capacity,
+	}
+	for index := range blockCount {
+		a.openBlocks[index/64] |= 1 << (index % 64)
+	}
+	a.blocks[0] = block{touchedCount: 1, liveCount: 1} // cell 0 is nil
+	return a, nil
+}
+
+func mapMemory(length int) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes of lock memory: %w", length, err)
+	}
+	return memory, nil
+}
+
+// Close unmaps the arena. No record may be used afterwards.
+func (a *Arena) Close() {
+	_ = unix.Munmap(a.memory) // fails only on a second Close
+	a.memory, a.base = nil, nil
+}
+
+// Len returns the number of allocated cells.
+func (a *Arena) Len() int { return a.liveCount }
+
+// Cap returns the largest number of cells that can be allocated.
+func (a *Arena) Cap() int { return a.capacity }
+
+// Allocate returns a zeroed cell with the given tag. The caller must have
+// checked that Len is below Cap.
+func (a *Arena) Allocate(tag Tag) Cell {
+	if a.liveCount >= a.capacity {
+		panic(fmt.Sprintf("arena: allocation of tag %d without reservation at capacity %d", tag, a.capacity))
+	}
+	if a.blocks[a.currentBlock].liveCount == blockCells {
+		a.currentBlock = a.findOpenBlock()
+	}
+	current := &a.blocks[a.currentBlock]
+	cell := current.freeHead
+	if cell != 0 {
+		current.freeHead = (*freeRecord)(a.getAddress(cell)).next
+	} else {
+		cell = Cell(a.currentBlock<<blockShift + int(current.touchedCount))
+		current.touchedCount++
+	}
+	if current.liveCount++; current.liveCount == blockCells {
+		a.openBlocks[a.currentBlock/64] &^= 1 << (a.currentBlock % 64)
+	}
+	a.liveCount++
+	*(*[CellSize]byte)(a.getAddress(cell)) = [CellSize]byte{byte(tag)}
+	return cell
+}
+
+// findOpenBlock prefers low blocks, so that high ones drain and can be trimmed.
+func (a *Arena) findOpenBlock() int {
+	for wordIndex, word := range a.openBlocks {
+		if word != 0 {
+			return wordIndex*64 + bits.TrailingZeros64(word)
+		}
+	}
+	panic(fmt.Sprintf("arena: no open block with %d of %d cells allocated", a.liveCount, a.capacity))
+}
+
+// Free returns cell to the arena.
+func (a *Arena) Free(cell Cell) {
+	record := (*freeRecord)(a.getAddress(cell))
+	if record.tag == tagFree {
+		panic(fmt.Sprintf("arena: cell %d is already free", cell))
+	}
+	blockIndex := int(cell >> blockShift)
+	owner := &a.blocks[blockIndex]
+	*record = freeRecord{next: owner.freeHead}
+	owner.freeHead = cell
+	owner.liveCount--
+	a.openBlocks[blockIndex/64] |= 1 << (blockIndex % 64)
+	a.liveCount--
+}
+
+// Trim returns up to blockLimit empty blocks to the kernel and reports whether
+// it stopped at that limit.
+func (a *Arena) Trim(blockLimit int) bool {
+	a.currentBlock = 0
+	for index := len(a.blocks) - 1; index > 0; index-- {
+		if candidate := &a.blocks[index]; candidate.liveCount == 0 && candidate.touchedCount != 0 {
+			if blockLimit--; blockLimit < 0 {
+				return true
+			}
+			// On failure the pages stay resident; their cells are tagged free either way.
+			_ = unix.Madvise(a.memory[index*blockBytes:(index+1)*blockBytes], unix.MADV_DONTNEED)
+			*candidate = block{}
+		}
+	}
+	return false
+}
+
+// HasTag reports whether cell, which may be any number, is a live record with the given tag.
+func (a *Arena) HasTag(cell Cell, tag Tag) bool {
+	blockIndex := int(cell >> blockShift)
+	return blockIndex < len(a.blocks) && uint16(cell%blockCells) < a.blocks[blockIndex].touchedCount &&
+		a.GetTag(cell) == tag
+}
+
+// GetTag returns the tag of an allocated cell.
+func (a *Arena) GetTag(cell Cell) Tag { return *(*Tag)(a.getAddress(cell)) }
+
+// Scan calls visit for the allocated cells of one block, starting with the
+// block at cursor zero. It returns the next cursor, or zero after the last
+// block. visit may allocate and free cells.
+func (a *Arena) Scan(cursor int, visit func(Cell, Tag)) int {
+	for offset := 0; offset < int(a.blocks[cursor].touchedCount); offset++ {
+		cell := Cell(cursor<<blockShift + offset)
+		if tag := a.GetTag(cell); tag >= FirstUserTag {
+			visit(cell, tag)
+		}
+	}
+	for cursor++; cursor < len(a.blocks); cursor++ {
+		if a.blocks[cursor].liveCount != 0 {
+			return cursor
+		}
+	}
+	return 0
+}
+
+func (a *Arena) getAddress(cell Cell) unsafe.Pointer {
+	return unsafe.Add(a.base, uintptr(cell)*CellSize)
+}
+
+type tagMismatch struct {
+	cell     Cell
+	expected Tag
+}
+
+func (m tagMismatch) Error() string {
+	return fmt.Sprintf("arena: cell %d does not have the expected tag %d", m.cell, m.expected)
+}
+
+// Get returns the record in cell. T must be pointer-free, fit in CellSize bytes
+// and start with a Tag. Get panics if the cell does not have the given tag,
+// which catches a use after free.
+func Get[T any](a *Arena, cell Cell, tag Tag) *T {
+	address := unsafe.Add(a.base, uintptr(cell)*CellSize)
+	if *(*Tag)(address) != tag {
+		panic(tagMismatch{cell, tag})
+	}
+	return (*T)(address)
+}

@@ -1,0 +1,55 @@
+package arena
+
+const chainPayloadSize = CellSize - 5
+
+type chainRecord struct {
+	tag     Tag
+	payload [chainPayloadSize]byte
+	next    Cell
+}
+
+// CountChainCells returns the number of cells that length bytes occupy.
+func CountChainCells(length int) int { return (length + chainPayloadSize - 1) / chainPayloadSize }
+
+// StoreChain copies data into a new chain of cells and returns its first cell.
+func (a *Arena) StoreChain(data []byte) (first Cell) {
+	for link := &first; len(data) > 0; {
+		*link = a.Allocate(tagChain)
+		record := Get[chainRecord](a, *link, tagChain)
+		data = data[copy(record.payload[:], data):]
+		link = &record.next
+	}
+	return first
+}
+
+// AppendChain appends the length bytes of the chain at cell to buffer.
+func (a *Arena) AppendChain(buffer []byte, cell Cell, length int) []byte {
+	for ; length > 0; length -= chainPayloadSize {
+		record := Get[chainRecord](a, cell, tagChain)
+		buffer = append(buffer, record.payload[:min(length, chainPayloadSize)]...)
+		cell = record.next
+	}
+	return buffer
+}
+
+// IsChainEqual reports whether the chain at cell, which must have the length of data, equals data.
+func (a *Arena) IsChainEqual(cell Cell, data []byte) bool {
+	for len(data) > 0 {
+		record := Get[chainRecord](a, cell, tagChain)
+		length := min(len(data), chainPayloadSize)
+		if string(record.payload[:length]) != string(data[:length]) {
+			return false
+		}
+		data, cell = data[length:], record.next
+	}
+	return true
+}
+
+// FreeChain frees the chain at cell.
+func (a *Arena) FreeChain(cell Cell) {
+	for cell != 0 {
+		next := Get[chainRecord](a, cell, tagChain).next
+		a.Free(cell)
+		cell = next
+	}
+}

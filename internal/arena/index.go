@@ -1,0 +1,129 @@
+package arena
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// IndexLinkOffset is the byte offset of the Cell field that an indexed record
+// gives to its Index.
+const IndexLinkOffset = 4
+
+// Index is an intrusive hash table with linear hashing: each insertion splits
+// at most one bucket, so there is no rehash pause and no second table. At its
+// bucket limit it stops growing and its chains get longer.
+//
+// An Index never shrinks, and a split moves records only to a higher bucket. A
+// scan in bucket order therefore sees every record that is present throughout,
+// possibly twice.
+type Index struct {
+	arena       *Arena
+	memory      []byte
+	buckets     []Cell // the length is the number of buckets in use
+	lowMask     uint32 // the largest power of two up to len(buckets), minus 1
+	recordCount int
+	computeHash func(Cell) uint32
+}
+
+// NewIndex returns an index of initialBuckets buckets, a power of two, that can
+// grow to maxBuckets. computeHash returns the hash of an indexed record.
+func NewIndex(a *Arena, initialBuckets, maxBuckets int, computeHash func(Cell) uint32) (*Index, error) {
+	maxBuckets = max(maxBuckets, initialBuckets)
+	memory, err := mapMemory(maxBuckets * int(unsafe.Sizeof(Cell(0))))
+	if err != nil {
+		return nil, err
+	}
+	return &Index{
+		arena:       a,
+		memory:      memory,
+		buckets:     unsafe.Slice((*Cell)(unsafe.Pointer(&memory[0])), maxBuckets)[:initialBuckets],
+		lowMask:     uint32(initialBuckets - 1),
+		computeHash: computeHash,
+	}, nil
+}
+
+// Close unmaps the index. It accepts a nil receiver.
+func (x *Index) Close() {
+	if x != nil {
+		_ = unix.Munmap(x.memory) // fails only on a second Close
+		x.memory, x.buckets = nil, nil
+	}
+}
+
+// Len returns the number of records.
+func (x *Index) Len() int { return x.recordCount }
+
+// CountBuckets returns the number of buckets. For every power of two n up to
+// the initial bucket count, a record's bucket equals its hash modulo n.
+func (x *Index) CountBuckets() int { return len(x.buckets) }
+
+// GetBucket returns the first record of a bucket, or zero.
+func (x *Index) GetBucket(bucketIndex int) Cell { return x.buckets[bucketIndex] }
+
+// GetFirst returns the first record of the bucket for hash, or zero.
+func (x *Index) GetFirst(hash uint32) Cell { return *x.findBucket(hash) }
+
+// GetNext returns the record after cell in its bucket, or zero.
+func (x *Index) GetNext(cell Cell) Cell { return *x.getLink(cell) }
+
+func (x *Index) getLink(cell Cell) *Cell {
+	return (*Cell)(unsafe.Add(x.arena.getAddress(cell), IndexLinkOffset))
+}
+
+func (x *Index) findBucket(hash uint32) *Cell {
+	bucketIndex := hash & (x.lowMask<<1 | 1)
+	if int(bucketIndex) >= len(x.buckets) {
+		bucketIndex &= x.lowMask
+	}
+	return &x.buckets[bucketIndex]
+}
+
+// Insert adds cell, whose key fields must be set, under hash.
+func (x *Index) Insert(hash uint32, cell Cell) {
+	x.link(hash, cell)
+	if x.recordCount++; x.recordCount > len(x.buckets) && len(x.buckets) < cap(x.buckets) {
+		x.splitBucket()
+	}
+}
+
+func (x *Index) link(hash uint32, cell Cell) {
+	bucket := x.findBucket(hash)
+	*x.getLink(cell), *bucket = *bucket, cell
+}
+
+func (x *Index) splitBucket() {
+	source := &x.buckets[uint32(len(x.buckets))&x.lowMask]
+	cell := *source
+	*source = 0
+	x.buckets = x.buckets[:len(x.buckets)+1]
+	if len(x.buckets) == 2*(int(x.lowMask)+1) {
+		x.lowMask = x.lowMask<<1 | 1
+	}
+	for cell != 0 {
+		next := x.GetNext(cell)
+		x.link(x.computeHash(cell), cell)
+		cell = next
+	}
+}
+
+// Remove takes cell out of the index.
+func (x *Index) Remove(hash uint32, cell Cell) {
+	link := x.findBucket(hash)
+	for *link != cell {
+		if *link == 0 {
+			panic(fmt.Sprintf("arena: cell %d is not indexed under hash %#x", cell, hash))
+		}
+		link = x.getLink(*link)
+	}
+	*link = x.GetNext(cell)
+	x.recordCount--
+}
+
+// HashPair mixes two integers into a hash for an Index.
+func HashPair(first, second uint32) uint32 {
+	mixed := (uint64(first)<<32 | uint64(second)) * 0x9E3779B97F4A7C15
+	mixed ^= mixed >> 32
+	return uint32(mixed * 0xD6E8FEB86659FD93 >> 32)
+}

@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// handlers maps each message type to the method that processes it. A handler
+// may change the message and send it on.
+var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
+	// master.go
+	wire.MessageAcquire:     (*Engine).handleAcquire,
+	wire.MessageUpdate:      (*Engine).handleUpdate,
+	wire.MessageRelease:     (*Engine).handleUpdate,
+	wire.MessageAcknowledge: (*Engine).handleAcknowledge,
+	wire.MessageForward:     (*Engine).handleForward,
+	wire.MessageCreate:      (*Engine).handleCreate,
+	// answer.go
+	wire.MessageAnswer:   (*Engine).handleAnswer,
+	wire.MessageGranted:  (*Engine).handleGranted,
+	wire.MessageTicket:   (*Engine).handleTicket,
+	wire.MessageBlocking: (*Engine).handleBlocking,
+	wire.MessageValue:    (*Engine).handleValue,
+	wire.MessageUpdated:  (*Engine).handleConfirmation,
+	wire.MessageReleased: (*Engine).handleConfirmation,
+	// locate.go
+	wire.MessageNotMaster:  (*Engine).handleNotMaster,
+	wire.MessageMastered:   (*Engine).handleMastered,
+	wire.MessageLocated:    (*Engine).handleLocated,
+	wire.MessageRetry:      (*Engine).handleRetry,
+	wire.MessageUnmastered: (*Engine).handleUnmastered,
+	// directory.go
+	wire.MessageLookup:  (*Engine).handleLookup,
+	wire.MessageDecline: (*Engine).handleDecline,
+	wire.MessageRemove:  (*Engine).handleRemove,
+	wire.MessageCommit:  (*Engine).handleCommit,
+	// migration.go
+	wire.MessageOffer:        (*Engine).handleOffer,
+	wire.MessageAccept:       (*Engine).handleAccept,
+	wire.MessageTransferEnd:  (*Engine).handleTransferEnd,
+	wire.MessageCommitResult: (*Engine).handleCommitResult,
+	wire.MessageMigrationEnd: (*Engine).handleMigrationEnd,
+	wire.MessageAbort:        (*Engine).handleAbort,
+	// transition.go
+	wire.MessageEntry: (*Engine).handleEntry,
+	// survey.go, report.go and assign.go
+	wire.MessageSurvey:       (*Engine).handleSurvey,
+	wire.MessageReport:       (*Engine).handleReport,
+	wire.MessageSurveyDone:   (*Engine).handleSurveyDone,
+	wire.MessageAssignResult: (*Engine).handleAssignResult,
+	// rebuild.go
+	wire.MessageAssign:     (*Engine).handleAssign,
+	wire.MessageCollect:    (*Engine).handleCollect,
+	wire.MessageCollectEnd: (*Engine).handleCollectEnd,
+	// query.go and query_serve.go
+	wire.MessageQuery:       (*Engine).handleQuery,
+	wire.MessageQueryMaster: (*Engine).handleQueryMaster,
+	wire.MessageQueryEntry:  (*Engine).handleQueryEntry,
+	wire.MessageQueryEnd:    (*Engine).handleQueryEnd,
+	wire.MessageDescribe:    (*Engine).handleDescribe,
+	wire.MessageDescription: (*Engine).handleDescription,
+	// policy.go
+	wire.MessageLoad: (*Engine).handleLoad,
+	// deadlock.go
+	wire.MessageProbeWaiter: (*Engine).handleProbeWaiter,
+	wire.MessageProbeHolder: (*Engine).handleProbeHolder,
+}
+
+func (e *Engine) dispatchAll(sender *peer, messages []byte) error {
+	message := &e.peers.received
+	for reader := wire.NewReader(messages); reader.Len() > 0; {
+		if err := message.Decode(&reader); err != nil {
+			return err
+		}
+		handlers[message.Type](e, sender.id, message)
+	}
+	return nil
+}

@@ -1,0 +1,268 @@
+// Package engine is the lock protocol of one node: requester, master and
+// directory, migration and recovery. It is a deterministic state machine. Its
+// caller supplies time, views, client requests and peer bytes, and carries away
+// events and peer bytes. An Engine is not safe for concurrent use.
+//
+// docs/architecture.md follows a request, a migration and a recovery through
+// these files.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/link"
+	"github.com/lofthouse-pictures/loftlock/internal/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// MinCapBytes and MaxCapBytes bound Config.CapBytes.
+const (
+	MinCapBytes = 256 << 10
+	MaxCapBytes = 128 << 30
+)
+
+// SessionID identifies one client connection. It is never zero.
+type SessionID uint16
+
+// Output receives what the engine has for its clients. Its methods must not call the engine.
+type Output interface {
+	// DeliverEvent passes an event that is valid only during the call.
+	DeliverEvent(SessionID, *wire.Event)
+	// CloseSession reports a protocol violation. The caller must end the
+	// connection and then call Engine.CloseSession.
+	CloseSession(session SessionID, reason error)
+}
+
+// Config holds the settings of an Engine.
+type Config struct {
+	Self     view.MemberID
+	CapBytes int64
+	// Seed determines every random choice.
+	Seed uint64
+	// FailureTimeout is how long a peer may acknowledge nothing before it is reported as unreachable.
+	FailureTimeout time.Duration
+	// DeadlockTimeout is how long a request with an owner waits before a search
+	// for a deadlock. Zero disables the search.
+	DeadlockTimeout time.Duration
+	Policy          placement.Options
+}
+
+// Engine is the lock state and protocol of one incarnation of one node.
+type Engine struct {
+	config Config
+	output Output
+	random *rand.Rand
+	view   *view.View
+
+	now           time.Duration
+	startedAt     time.Duration
+	leaseDeadline time.Duration
+	// leasedSince is the start of the present unbroken lease.
+	leasedSince time.Duration
+	// links holds the Lamport clock, which every frame carries.
+	links link.Node
+
+	cells       *arena.Arena
+	groups      *arena.Index
+	requests    *arena.Index
+	attachments arena.Attachments
+	table       *locktable.Table
+
+	memory    memoryState
+	peers     peerTable
+	sessions  sessionTable
+	directory directoryState
+	policy    policyState
+	sweep     sweepState
+	deadlock  deadlockState
+	timers    timerHeap
+	// transitions holds the migration or rebuild of each master record that has one.
+	transitions map[arena.Cell]*transition
+	queries     []*query
+	purge       purgeState
+	counters    counters
+
+	lastToken          uint32
+	nextHousekeepingAt time.Duration
+
+	// Scratch space that keeps the request path free of allocations.
+	event      wire.Event
+	keyBuffer  []byte
+	values     [resource.KindCount]resource.Value
+	cellBuffer []arena.Cell
+}
+
+// New returns the engine of config.Self, which must be a member of firstView.
+func New(config Config, firstView *view.View, output Output, now time.Duration) (*Engine, error) {
+	if config.CapBytes < MinCapBytes || config.CapBytes > MaxCapBytes {
+		return nil, fmt.Errorf("memory cap of %d bytes is outside %d to %d", config.CapBytes, MinCapBytes, int64(MaxCapBytes))
+	}
+	if firstView.FindMember(config.Self) == nil {
+		return nil, fmt.Errorf("member %d is not in the view of epoch %d", config.Self, firstView.Epoch)
+	}
+	e := &Engine{
+		config:      config,
+		output:      output,
+		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
+		view:        &view.View{Shards: make([]view.Shard, len(firstView.Shards))},
+		now:         now,
+		startedAt:   now,
+		transitions: make(map[arena.Cell]*transition),
+	}
+	if err := e.mapMemory(len(firstView.Shards)); err != nil {
+		return nil, err
+	}
+	e.policy.loads = placement.NewLoads(config.Policy, e.random)
+	e.directory.shards = make([]shardState, len(firstView.Shards))
+	e.deadlock.owners = make(map[ownerKey]*waitingOwner)
+	e.ApplyView(firstView)
+	return e, nil
+}
+
+func (e *Engine) mapMemory(shardCount int) (err error) {
+	recordBytes := placement.ComputeRecordLimit(e.config.CapBytes)
+	if e.config.Policy.Baseline == placement.BaselineMemoryBlind {
+		recordBytes *= memoryBlindOvercommit
+	}
+	if e.cells, err = arena.New(int(recordBytes / cellCost)); err != nil {
+		return err
+	}
+	var errs [4]error
+	// A survey relies on the groups of a shard sharing buckets with no other shard.
+	e.groups, errs[0] = arena.NewIndex(e.cells, shardCount, e.cells.Cap()/5, func(cell arena.Cell) uint32 {
+		return e.getGroup(cell).hash
+	})
+	e.requests, errs[1] = arena.NewIndex(e.cells, 64, e.cells.Cap()/16, e.hashRequestRecord)
+	e.attachments, errs[2] = arena.NewAttachments(e.cells, e.cells.Cap()/16)
+	e.table, errs[3] = locktable.New(e.cells, (*tableListener)(e))
+	if err = errors.Join(errs[:]...); err != nil {
+		e.Close()
+	}
+	return err
+}
+
+// Close unmaps the engine's memory.
+func (e *Engine) Close() {
+	e.groups.Close()
+	e.requests.Close()
+	e.attachments.Close()
+	if e.table != nil {
+		e.table.Close()
+	}
+	e.cells.Close()
+}
+
+// SetTime sets the clock. The caller sets it after each wake-up, before any other call.
+func (e *Engine) SetTime(now time.Duration) { e.now = max(e.now, now) }
+
+// SetLease lets the engine grant until deadline.
+func (e *Engine) SetLease(deadline time.Duration) {
+	if e.now >= e.leaseDeadline {
+		e.leasedSince, e.peers.hasDeferredInput = e.now, true
+	}
+	e.leaseDeadline = deadline
+}
+
+// Margins of the sequence counter within an epoch.
+const (
+	counterMask = 1<<view.CounterBits - 1
+	// Past counterLimit the node waits for a new epoch. The rest of the range is
+	// for what one input can still cause.
+	counterLimit = counterMask - 1<<29
+)
+
+// canServe reports whether the node may process peer messages, its own
+// included. Every grant is such a message, so a suspended node grants nothing.
+func (e *Engine) canServe() bool {
+	return e.now < e.leaseDeadline && e.links.Clock&counterMask < counterLimit
+}
+
+// advanceClock returns the first of count new values of the Lamport clock.
+func (e *Engine) advanceClock(count int) uint64 {
+	first := e.links.Clock + 1
+	e.links.Clock += uint64(count)
+	return first
+}
+
+func getEpoch(stamp uint64) uint32 { return uint32(stamp >> view.CounterBits) }
+
+// allocateToken returns a nonzero number that identifies a lookup, offer, survey or query.
+func (e *Engine) allocateToken() uint32 {
+	if e.lastToken++; e.lastToken == 0 {
+		e.lastToken++
+	}
+	return e.lastToken
+}
+
+// Run processes local messages and due timers, and does one bounded slice of
+// background work. The caller runs it after each batch of input, and again at
+// the returned time, which may be the present.
+func (e *Engine) Run() time.Duration {
+	e.resumeInput()
+	e.fireTimers()
+	if e.now >= e.nextHousekeepingAt {
+		e.runHousekeeping()
+	}
+	e.receiveLocalMessages()
+	isBusy := e.releaseClosedSessions()
+	if e.canServe() {
+		e.resumeBlockedGroups()
+		isBusy = e.runBackground() || isBusy
+		e.receiveLocalMessages()
+	}
+	e.recordPeak()
+	if isBusy || e.canServe() && e.hasUnblockedWork() {
+		return e.now
+	}
+	if len(e.timers) > 0 {
+		return min(e.timers[0].deadline, e.nextHousekeepingAt)
+	}
+	return e.nextHousekeepingAt
+}
+
+// runBackground does one slice of each long task and reports whether more can be done at once.
+func (e *Engine) runBackground() bool {
+	isBusy := e.continuePurge()
+	isBusy = e.continueSurvey() || isBusy
+	isBusy = e.continueReports() || isBusy
+	e.continuePlacement()
+	e.updateRecoveryTime()
+	return isBusy || e.continueSweep()
+}
+
+// hasUnblockedWork reports whether the last local messages enabled background work.
+func (e *Engine) hasUnblockedWork() bool {
+	return e.canPlace() || e.canAskPeers() || e.canContinueSweep() || e.canContinueReports() || e.canResumeBlockedGroups()
+}
+
+// Housekeeping runs at the first interval while the node is in use or sheds groups, and else at the second.
+const (
+	busyHousekeepingInterval = 250 * time.Millisecond
+	idleHousekeepingInterval = time.Second
+)
+
+func (e *Engine) runHousekeeping() {
+	e.updateRates()
+	e.checkLinks()
+	e.checkQueries()
+	if e.canServe() {
+		e.checkMigrations()
+		e.retrySurvey()
+		e.updatePolicy()
+		e.scheduleSweep()
+	}
+	e.memory.recentRefusals *= 0.8
+	e.cells.Trim(8)
+	e.nextHousekeepingAt = e.now + busyHousekeepingInterval
+	if e.now-e.counters.lastActiveAt > 2*time.Second && e.policy.shedding.Trigger == placement.TriggerNone {
+		e.links.Trim()
+		e.nextHousekeepingAt = e.now + idleHousekeepingInterval
+	}
+}

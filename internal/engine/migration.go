@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// A migration is: Offer, Accept, the entries, TransferEnd, the target's Commit
+// at the directory, CommitResult and MigrationEnd. The source serves the group
+// until the Accept. To abort after that, it commits to itself. The directory
+// accepts one commit per generation, so exactly one copy is activated.
+
+// migrationTimeout is how long a source waits for each step of the target.
+const migrationTimeout = 500 * time.Millisecond
+
+// startMigration offers an active group without a transition to target.
+func (e *Engine) startMigration(cell arena.Cell, target view.MemberID, trigger placement.Trigger) *transition {
+	master := e.getMaster(cell)
+	// The group may grow until the target has answered.
+	cellCount := int(master.cellCount+master.cellCount/8) + 8*locktable.RequestCells
+	state := &transition{
+		peer: target, token: e.allocateToken(), changedAt: e.now,
+		isOutgoing: true, trigger: trigger, offeredCells: cellCount,
+	}
+	e.transitions[cell] = state
+	e.policy.outgoingCount++
+	e.policy.outgoingCells += cellCount
+	e.policy.loads.AddBytes(target, e.getGroupBytes(master))
+	offer := wire.Message{
+		Type: wire.MessageOffer, Reference: e.getMasterReference(master), Key: e.loadKey(e.getGroup(master.group)),
+		Token: state.token, Code: uint8(trigger), Count: uint32(cellCount),
+	}
+	if master.usage != 0 {
+		offer.Stamp = uint64(e.getUsage(master.usage).GetRate(placement.ToTick(e.now)))
+	}
+	e.send(target, &offer)
+	return state
+}
+
+func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
+	groupCell := e.findGroup(message.Hash, message.Key)
+	hasCopy := groupCell != 0 && e.getGroup(groupCell).master != 0
+	bytes := toBytes(int(message.Count) + countGroupCells(len(message.Key)))
+	reply := wire.Message{Type: wire.MessageMigrationEnd, Reference: message.Reference, Token: message.Token}
+	if node := e.describeSelf(); !hasCopy && node.AcceptsMigration(placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
+		cell, _ := e.createMaster(message, masterIncoming)
+		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count)})
+		reply.Type, reply.Count = wire.MessageAccept, message.Count
+	}
+	e.send(sender, &reply)
+}
+
+// findOutgoing returns the source's record of the migration that a target's message belongs to.
+func (e *Engine) findOutgoing(message *wire.Message) (arena.Cell, *masterRecord, *transition) {
+	cell, master := e.findMaster(message.Reference)
+	if state := e.transitions[cell]; state != nil && state.isOutgoing && state.token == message.Token {
+		return cell, master, state
+	}
+	return 0, nil, nil
+}
+
+func (e *Engine) handleAccept(sender view.MemberID, message *wire.Message) {
+	cell, master, state := e.findOutgoing(message)
+	if master == nil {
+		// The offer was withdrawn, or the copy was discarded.
+		e.send(sender, &wire.Message{Type: wire.MessageAbort, Reference: message.Reference, Token: message.Token})
+		return
+	}
+	if master.cellCount > message.Count {
+		e.abortMigration(cell)
+		return
+	}
+	master.state, state.changedAt = masterFrozen, e.now
+	reference := message.Reference
+	e.table.Export(cell, e.getFileLimit(e.getGroup(master.group)), func(entry *locktable.Entry) { e.sendEntry(sender, reference, entry) })
+	end := wire.Message{Type: wire.MessageTransferEnd, Reference: reference, Flags: selectFlags(state.pinsGroup || master.isPinned && state.trigger == placement.TriggerOperator, wire.PeerPinned)}
+	if master.usage != 0 {
+		end.Payload = e.getUsage(master.usage).AppendTravelState(nil, e.config.Self, sender, placement.ToTick(e.now))
+	}
+	e.send(sender, &end)
+}
+
+func (e *Engine) handleTransferEnd(_ view.MemberID, message *wire.Message) {
+	cell, master := e.findMasterInState(message.Reference, masterIncoming)
+	if master == nil {
+		return // the source times out
+	}
+	master.state, master.isPinned = masterCommitting, message.Flags&wire.PeerPinned != 0
+	if len(message.Payload) > 0 && e.createUsage(master) {
+		e.getUsage(master.usage).LoadTravelState(message.Payload, placement.ToTick(e.now))
+	}
+	e.sendCommit(cell)
+}
+
+func (e *Engine) sendCommit(cell arena.Cell) {
+	state, reference := e.transitions[cell], e.getMasterReference(e.getMaster(cell))
+	state.isCommitSent, state.mustRecommit = true, false
+	e.send(e.getDirectory(reference.Hash), &wire.Message{Type: wire.MessageCommit, Reference: reference})
+}
+
+func (e *Engine) handleCommitResult(_ view.MemberID, message *wire.Message) {
+	cell, master := e.findMaster(message.Reference)
+	state := e.transitions[cell]
+	if state == nil || !state.isCommitSent {
+		return // the copy was discarded when its shard moved
+	}
+	if message.Code == commitPostponed {
+		state.mustRecommit = true
+		return
+	}
+	if master.state == masterCommitting {
+		end := wire.Message{Type: wire.MessageMigrationEnd, Reference: message.Reference, Token: state.token, Code: message.Code}
+		e.send(state.peer, &end)
+	}
+	if message.Code == commitAccepted {
+		e.activateMaster(cell, message.Stamp, nil)
+	} else {
+		e.deleteMaster(cell)
+	}
+}
+
+func (e *Engine) handleMigrationEnd(sender view.MemberID, message *wire.Message) {
+	cell, master, state := e.findOutgoing(message)
+	switch {
+	case master == nil:
+	case message.Code == commitAccepted:
+		e.counters.migrationCounts[state.trigger]++
+		e.counters.migrationPause += e.now - state.changedAt
+		e.policy.declineCount = 0
+		e.endTransition(cell, queryDone)
+		e.deleteMaster(cell)
+	case master.state == masterActive:
+		e.recordDecline(master, sender, state.trigger)
+		e.endTransition(cell, queryDeclined)
+	default:
+		e.abortMigration(cell)
+	}
+}
+
+// abortMigration ends an outgoing migration without the target's help.
+func (e *Engine) abortMigration(cell arena.Cell) {
+	master, state := e.getMaster(cell), e.transitions[cell]
+	if state.isCommitSent {
+		return
+	}
+	e.send(state.peer, &wire.Message{Type: wire.MessageAbort, Reference: e.getMasterReference(master), Token: state.token})
+	if master.state == masterFrozen {
+		e.sendCommit(cell)
+	} else {
+		e.endTransition(cell, queryRetry)
+	}
+}
+
+func (e *Engine) handleAbort(sender view.MemberID, message *wire.Message) {
+	// A copy that is committing waits for the directory's decision.
+	cell, master := e.findMasterInState(message.Reference, masterIncoming)
+	if master != nil && e.transitions[cell].peer == sender && e.transitions[cell].token == message.Token {
+		e.deleteMaster(cell)
+	}
+}
+
+// checkMigrations repeats postponed commits and aborts migrations whose target is slow.
+func (e *Engine) checkMigrations() {
+	for _, cell := range e.listTransitions() {
+		if state := e.transitions[cell]; state.mustRecommit {
+			e.sendCommit(cell)
+		} else if state.isOutgoing && e.now-state.changedAt > migrationTimeout {
+			e.policy.loads.MarkFull(state.peer, 0, e.now)
+			e.abortMigration(cell)
+		}
+	}
+}

@@ -1,0 +1,309 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/link"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// loadInterval is the least time between two load reports on one link.
+const loadInterval = 500 * time.Millisecond
+
+// peer is a member of the view, which may be the node itself.
+type peer struct {
+	engine *Engine
+	id     view.MemberID
+	link   *link.Link // nil for the node itself
+
+	isReady bool // the peer is in peerTable.ready
+	// hasLazyOutput is set while output waits for other traffic or for housekeeping.
+	hasLazyOutput bool
+	loadSentAt    time.Duration
+	// announced is the last mastership of which activateMaster told the peer.
+	announced wire.Reference
+	// inputError is an error from deferred input, for the next Receive to return.
+	inputError error
+
+	// progressAt is when the peer was last seen to have no backlog or to acknowledge up to progressOffset.
+	progressAt     time.Duration
+	progressOffset uint64
+
+	// blockedGroups holds groups whose requests wait for room on the link.
+	blockedGroups []arena.Cell
+	// Bulk traffic sends from bulkStart for one window, and then waits until bulkEnd is acknowledged.
+	bulkStart, bulkEnd uint64
+
+	surveyProgress surveyProgress // this node's survey of the peer
+	report         reportJob      // the peer's survey of this node
+}
+
+type peerTable struct {
+	byID    []*peer
+	members []*peer // in the order of the view
+	ready   []view.MemberID
+	taken   []view.MemberID
+	blocked []*peer // peers with blockedGroups
+	// reporting holds the peers with an unfinished report job, whose lists take reportBytes.
+	reporting   []*peer
+	reportBytes int
+
+	// windowBytes is the backlog of a link above which new requests wait.
+	windowBytes      int
+	hasDeferredInput bool
+
+	// localQueue holds the messages to the node itself. They take the same
+	// path as any other, so that there is one grant path and no reentrancy.
+	localQueue, localSpare []byte
+	encoded                []byte
+	received               wire.Message
+}
+
+// findPeer returns the member with the given id, or nil if it is dead.
+func (e *Engine) findPeer(id view.MemberID) *peer {
+	if int(id) < len(e.peers.byID) {
+		return e.peers.byID[id]
+	}
+	return nil
+}
+
+func (e *Engine) isAlive(id view.MemberID) bool { return e.findPeer(id) != nil }
+
+// updatePeers makes the peers match the view and reports whether one was removed.
+func (e *Engine) updatePeers() (hasRemoved bool) {
+	peers := &e.peers
+	for _, known := range peers.members {
+		if e.view.FindMember(known.id) == nil {
+			known.link.Close()
+			e.clearReportJob(known)
+			peers.byID[known.id], hasRemoved = nil, true
+		}
+	}
+	isRemoved := func(candidate *peer) bool { return !e.isAlive(candidate.id) }
+	peers.blocked = slices.DeleteFunc(peers.blocked, isRemoved)
+	peers.reporting = slices.DeleteFunc(peers.reporting, isRemoved)
+	peers.ready = slices.DeleteFunc(peers.ready, func(id view.MemberID) bool { return !e.isAlive(id) })
+	peers.members = peers.members[:0]
+	for _, member := range e.view.Members {
+		if missing := int(member.ID) + 1 - len(peers.byID); missing > 0 {
+			peers.byID = append(peers.byID, make([]*peer, missing)...)
+		}
+		if !e.isAlive(member.ID) {
+			added := &peer{engine: e, id: member.ID, progressAt: e.now}
+			if member.ID != e.config.Self {
+				added.link = link.New(&e.links, added)
+			}
+			peers.byID[member.ID] = added
+		}
+		peers.members = append(peers.members, peers.byID[member.ID])
+	}
+	// All windows together take at most 2% of the cap, if that leaves each enough to work.
+	peers.windowBytes = int(min(max(e.config.CapBytes/50/int64(len(peers.members)), 2*link.AcknowledgeBytes), 256<<10))
+	peers.hasDeferredInput = true
+	return hasRemoved
+}
+
+// send queues message for a member. A message for a dead member is dropped.
+func (e *Engine) send(id view.MemberID, message *wire.Message) {
+	if receiver := e.enqueue(id, message); receiver != nil {
+		e.markReady(receiver)
+	}
+}
+
+// sendLazily queues a message that nobody waits for. It travels with the next
+// other message, which saves the receiver a wake-up.
+func (e *Engine) sendLazily(id view.MemberID, message *wire.Message) {
+	if receiver := e.enqueue(id, message); receiver != nil {
+		receiver.hasLazyOutput = true
+	}
+}
+
+// enqueue queues message and returns the receiver if it has a link.
+func (e *Engine) enqueue(id view.MemberID, message *wire.Message) *peer {
+	if id == e.config.Self {
+		e.peers.localQueue = message.Append(e.peers.localQueue)
+		return nil
+	}
+	receiver := e.findPeer(id)
+	if receiver == nil {
+		return nil
+	}
+	e.peers.encoded = e.peers.encoded[:0]
+	if e.now-receiver.loadSentAt >= loadInterval {
+		receiver.loadSentAt = e.now
+		e.peers.encoded = e.appendLoadMessage(e.peers.encoded)
+	}
+	e.peers.encoded = message.Append(e.peers.encoded)
+	receiver.link.Append(e.peers.encoded)
+	return receiver
+}
+
+func (e *Engine) markReady(receiver *peer) {
+	if !receiver.isReady {
+		receiver.isReady = true
+		e.peers.ready = append(e.peers.ready, receiver.id)
+	}
+}
+
+// hasRoom reports whether the link to receiver takes another new request.
+func (e *Engine) hasRoom(receiver *peer) bool {
+	if receiver.link == nil {
+		return len(e.peers.localQueue) < e.peers.windowBytes
+	}
+	return receiver.link.GetBacklog() < e.peers.windowBytes
+}
+
+// hasBulkRoom reports whether the link to receiver takes more recovery traffic.
+// That traffic has its own, smaller window: it neither waits for a link that
+// requests keep full, nor puts much in front of them.
+func (e *Engine) hasBulkRoom(receiver *peer) bool {
+	if receiver.link == nil {
+		return e.hasRoom(receiver)
+	}
+	end := receiver.link.GetMessageEndOffset()
+	if end-receiver.bulkStart < uint64(min(e.peers.windowBytes/2, 32<<10)) {
+		return true
+	}
+	if receiver.bulkEnd == 0 {
+		receiver.bulkEnd = end
+	}
+	if receiver.link.GetAcknowledgedOffset()+link.AcknowledgeBytes <= receiver.bulkEnd {
+		return false
+	}
+	receiver.bulkStart, receiver.bulkEnd = end, 0
+	return true
+}
+
+// TakeReadyPeers returns the peers that have new output. The result is valid until the next call.
+func (e *Engine) TakeReadyPeers() []view.MemberID {
+	e.peers.taken, e.peers.ready = e.peers.ready, e.peers.taken[:0]
+	for _, id := range e.peers.taken {
+		e.findPeer(id).isReady, e.findPeer(id).hasLazyOutput = false, false
+	}
+	return e.peers.taken
+}
+
+func (e *Engine) findLink(id view.MemberID) *link.Link {
+	if known := e.findPeer(id); known != nil {
+		return known.link
+	}
+	return nil
+}
+
+// ReadOutput copies the next bytes for the connection to a peer into buffer,
+// which must hold at least 8 bytes, and returns their number.
+func (e *Engine) ReadOutput(id view.MemberID, buffer []byte) int {
+	if peerLink := e.findLink(id); peerLink != nil {
+		return peerLink.Read(buffer)
+	}
+	return 0
+}
+
+// HasOutput reports whether a peer has messages that it has not acknowledged.
+func (e *Engine) HasOutput(id view.MemberID) bool {
+	peerLink := e.findLink(id)
+	return peerLink != nil && peerLink.GetBacklog() > 0
+}
+
+// ResetConnection starts a new connection to a peer. From then on the caller
+// passes only that connection's bytes.
+func (e *Engine) ResetConnection(id view.MemberID) {
+	if peerLink := e.findLink(id); peerLink != nil {
+		peerLink.Reset()
+		e.markReady(e.findPeer(id))
+	}
+}
+
+// Receive processes bytes from the connection to a peer. After an error the caller closes the connection.
+func (e *Engine) Receive(id view.MemberID, data []byte) error {
+	if e.findLink(id) == nil {
+		return fmt.Errorf("member %d is not a peer in the view of epoch %d", id, e.view.Epoch)
+	}
+	sender := e.findPeer(id)
+	err := sender.inputError
+	if sender.inputError = nil; err == nil {
+		err = sender.link.Receive(data)
+	}
+	e.acknowledgeInput(sender, link.AcknowledgeBytes)
+	return err
+}
+
+// acknowledgeInput sends a frame if at least minBytes of input are unacknowledged.
+func (e *Engine) acknowledgeInput(sender *peer, minBytes int) {
+	if sender.link.CountUnadvertised() >= minBytes {
+		sender.link.Append(nil)
+		e.markReady(sender)
+	}
+}
+
+// resumeInput processes the frames that waited for a view or for the lease.
+func (e *Engine) resumeInput() {
+	if !e.peers.hasDeferredInput {
+		return
+	}
+	e.peers.hasDeferredInput = false
+	for _, sender := range e.peers.members {
+		if sender.link != nil {
+			sender.inputError = sender.link.Resume()
+			e.acknowledgeInput(sender, link.AcknowledgeBytes)
+		}
+	}
+}
+
+// CanReceive implements link.Receiver. A frame from a later epoch waits for that
+// view, so a receiver always knows every member and shard that the sender did.
+func (p *peer) CanReceive(clock uint64) bool {
+	return getEpoch(clock) <= p.engine.view.Epoch && p.engine.canServe()
+}
+
+// ReceiveFrame implements link.Receiver.
+func (p *peer) ReceiveFrame(clock uint64, body []byte) error {
+	p.engine.links.Clock = max(p.engine.links.Clock, clock)
+	return p.engine.dispatchAll(p, body)
+}
+
+func (e *Engine) receiveLocalMessages() {
+	peers := &e.peers
+	for len(peers.localQueue) > 0 && e.canServe() {
+		messages := peers.localQueue
+		peers.localQueue, peers.localSpare = peers.localSpare[:0], messages
+		if err := e.dispatchAll(e.findPeer(e.config.Self), messages); err != nil {
+			panic(fmt.Sprintf("member %d rejected its own message: %v", e.config.Self, err))
+		}
+		if cap(messages) > 2*peers.windowBytes {
+			peers.localSpare = nil
+		}
+	}
+}
+
+// checkLinks flushes lazy output and acknowledgements, and notes each peer's progress.
+func (e *Engine) checkLinks() {
+	for _, member := range e.peers.members {
+		if member.link == nil {
+			continue
+		}
+		if member.hasLazyOutput {
+			e.markReady(member)
+		}
+		e.acknowledgeInput(member, 1)
+		if offset := member.link.GetAcknowledgedOffset(); offset != member.progressOffset || member.link.GetBacklog() == 0 {
+			member.progressAt, member.progressOffset = e.now, offset
+		}
+	}
+}
+
+// findUnreachablePeers returns the peers that have acknowledged nothing for the
+// failure timeout while this node was able to receive.
+func (e *Engine) findUnreachablePeers() (unreachable []view.MemberID) {
+	for _, member := range e.peers.members {
+		if e.canServe() && e.HasOutput(member.id) && member.link.GetAcknowledgedOffset() == member.progressOffset &&
+			e.now-max(member.progressAt, e.leasedSince) > e.config.FailureTimeout+idleHousekeepingInterval {
+			unreachable = append(unreachable, member.id)
+		}
+	}
+	return unreachable
+}

@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// handleAssign reserves memory for an orphaned group and collects its locks from their holders.
+func (e *Engine) handleAssign(sender view.MemberID, message *wire.Message) {
+	if !e.isFromCurrentDirectory(message.Hash, message.Generation) {
+		return
+	}
+	if result := e.judgeAssignment(message); result != assignRebuilt {
+		e.send(sender, &wire.Message{Type: wire.MessageAssignResult, Reference: message.Reference, Code: result})
+		return
+	}
+	var holders []view.MemberID
+	for list := message.Payload; len(list) >= 2; list = list[2:] {
+		holders = append(holders, view.MemberID(binary.LittleEndian.Uint16(list)))
+	}
+	slices.Sort(holders)
+	holders = slices.Compact(holders) // a holder may have reported twice
+	cell, _ := e.createMaster(message, masterRebuilding)
+	e.startIncoming(cell, &transition{peer: sender, reservedCells: int(message.Count), holders: holders, awaitedCount: len(holders)})
+	for _, holder := range holders {
+		e.send(holder, &wire.Message{Type: wire.MessageCollect, Reference: message.Reference, Key: message.Key})
+	}
+	e.removeAwaitedHolders(cell, func(id view.MemberID) bool { return !e.isAlive(id) })
+}
+
+func (e *Engine) judgeAssignment(message *wire.Message) assignResult {
+	cellCount, limitBytes := int(message.Count)+countGroupCells(len(message.Key)), e.memory.watermarks.Rebuild
+	isForced := message.Code == 1
+	if e.config.Policy.Baseline == placement.BaselineMemoryBlind {
+		limitBytes, isForced = limitBytes*memoryBlindOvercommit, true
+	}
+	if !e.canAllocate(cellCount, limitBytes) {
+		return assignNoMemory
+	}
+	if node := e.describeSelf(); !isForced && !node.PrefersRebuild(toBytes(cellCount)) {
+		return assignUnbalanced
+	}
+	return assignRebuilt
+}
+
+// handleCollect sends the requester's granted locks and ticketed waiters to the
+// new master. From here on no message of an earlier master changes them.
+func (e *Engine) handleCollect(sender view.MemberID, message *wire.Message) {
+	if groupCell, requester := e.findRequesterByKey(message); requester != nil {
+		if !e.supersede(requester, message.Generation) {
+			return // this rebuild has been replaced, and its copy must not be activated
+		}
+		e.eachLock(requester, func(cell arena.Cell, lock *lockRecord) {
+			if entry, isDurable := e.describeLock(cell, lock); isDurable {
+				e.sendEntry(sender, message.Reference, &entry)
+			}
+		})
+		if requester.state == locationUnknown {
+			e.backOff(groupCell, maxBackoff) // in case this rebuild fails; else its announcement comes first
+		}
+	}
+	e.send(sender, &wire.Message{Type: wire.MessageCollectEnd, Reference: message.Reference})
+}
+
+// describeLock returns a requester lock as a rebuild's entry, and whether it has
+// a grant or a ticket. Any other lock is asked for again, behind all of these.
+func (e *Engine) describeLock(cell arena.Cell, lock *lockRecord) (locktable.Entry, bool) {
+	entry := locktable.Entry{
+		Holder: locktable.Holder{Owner: e.config.Self, ID: uint32(cell), Options: getLockOptions(lock.getPeerFlags())},
+		File:   lock.getFile(), Kind: lock.getKind(), Mode: lock.getMode(), RequestedMode: resource.NoMode,
+	}
+	if lock.has(lockReleasing) {
+		return entry, false
+	}
+	if e.isAwaited(lock, requestUnsent) {
+		if request := e.getRequest(lock.parent); request.ticket.Load() != 0 {
+			entry.RequestedMode, entry.Ticket = request.modes[request.position], request.ticket.Load()
+		}
+	}
+	if entry.Mode == resource.NoMode {
+		entry.Mode = resource.NL
+		return entry, entry.Ticket != 0
+	}
+	// Only a mode that excludes writers proves its copy of the value block current.
+	if entry.Mode.ConflictsWith(resource.PW) {
+		entry.Value = e.loadValueCopy(cell, 0)
+	}
+	return entry, true
+}
+
+func (e *Engine) handleCollectEnd(sender view.MemberID, message *wire.Message) {
+	if cell, master := e.findMasterInState(message.Reference, masterRebuilding); master != nil {
+		e.removeAwaitedHolders(cell, func(id view.MemberID) bool { return id == sender })
+	}
+}
+
+// removeAwaitedHolders stops waiting for the holders that match, and activates the group after the last.
+func (e *Engine) removeAwaitedHolders(cell arena.Cell, matches func(view.MemberID) bool) {
+	state := e.transitions[cell]
+	for index := state.awaitedCount - 1; index >= 0; index-- {
+		if holders := state.holders; matches(holders[index]) {
+			state.awaitedCount--
+			holders[index], holders[state.awaitedCount] = holders[state.awaitedCount], holders[index]
+		}
+	}
+	if state.awaitedCount > 0 {
+		return
+	}
+	reference := e.getMasterReference(e.getMaster(cell))
+	e.counters.rebuiltGroupCount++
+	e.send(state.peer, &wire.Message{Type: wire.MessageAssignResult, Reference: reference, Code: assignRebuilt})
+	e.activateMaster(cell, reference.Generation, state.holders)
+}

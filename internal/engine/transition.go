@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// transition is the state of a master record's migration or rebuild.
+type transition struct {
+	// peer is the other end of a migration, or the directory of a rebuild.
+	peer          view.MemberID
+	token         uint32
+	reservedCells int
+	// changedAt is when the present step began.
+	changedAt time.Duration
+	// isCommitSent and mustRecommit follow the node's commit at the directory.
+	isCommitSent, mustRecommit bool
+
+	// The source of a migration.
+	isOutgoing   bool
+	trigger      placement.Trigger
+	offeredCells int
+	queryMember  view.MemberID // the node whose operator waits for the move
+	queryToken   uint32
+	pinsGroup    bool
+
+	// A rebuild: holders[:awaitedCount] have not sent all of their records.
+	holders      []view.MemberID
+	awaitedCount int
+}
+
+// listTransitions returns the master records in transition, in a deterministic order.
+func (e *Engine) listTransitions() []arena.Cell { return slices.Sorted(maps.Keys(e.transitions)) }
+
+func (e *Engine) startIncoming(cell arena.Cell, state *transition) {
+	state.changedAt = e.now
+	e.memory.reservedCells += state.reservedCells
+	e.transitions[cell] = state
+}
+
+// endTransition drops a master record's transition, if any, and gives a waiting operator the result.
+func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
+	state := e.transitions[cell]
+	if state == nil {
+		return
+	}
+	delete(e.transitions, cell)
+	e.memory.reservedCells -= state.reservedCells
+	if state.isOutgoing {
+		e.policy.outgoingCount--
+		e.policy.outgoingCells -= state.offeredCells
+	}
+	if state.queryMember != 0 {
+		e.send(state.queryMember, &wire.Message{Type: wire.MessageQueryEnd, Token: state.queryToken, Code: result})
+	}
+}
+
+// sendEntry sends one lock of a migration or a rebuild.
+func (e *Engine) sendEntry(receiver view.MemberID, reference wire.Reference, entry *locktable.Entry) {
+	e.send(receiver, &wire.Message{
+		Type: wire.MessageEntry, Reference: reference, Member: entry.Owner, LockID: entry.ID,
+		File: entry.File, Kind: entry.Kind, Mode: entry.Mode, RequestedMode: entry.RequestedMode,
+		Stamp: entry.Ticket, Value: entry.Value,
+		Flags: selectFlags(entry.IsUnacknowledged, wire.PeerUnacknowledged) |
+			selectFlags(entry.Options&locktable.OptionNotify != 0, wire.PeerNotify) |
+			selectFlags(entry.Options&locktable.OptionValue != 0, wire.PeerValue),
+	})
+}
+
+func (e *Engine) handleEntry(_ view.MemberID, message *wire.Message) {
+	cell, master := e.findMaster(message.Reference)
+	if master == nil || master.state != masterIncoming && master.state != masterRebuilding {
+		return // the copy was discarded
+	}
+	if !e.canAllocate(locktable.ValueCells, e.memory.watermarks.Records) {
+		message.Value = nil // a holder may have set it after reporting its size
+	}
+	previousLength := e.cells.Len()
+	e.table.Import(cell, &locktable.Entry{
+		Holder: locktable.Holder{Owner: message.Member, ID: message.LockID, Options: getLockOptions(message.Flags)},
+		File:   message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: message.RequestedMode,
+		Ticket: message.Stamp, IsUnacknowledged: message.Flags&wire.PeerUnacknowledged != 0, Value: message.Value,
+	})
+	e.chargeMaster(master, previousLength)
+	state := e.transitions[cell]
+	usedCells := min(e.cells.Len()-previousLength, state.reservedCells)
+	state.reservedCells -= usedCells
+	e.memory.reservedCells -= usedCells
+}
+
+// activateMaster puts a complete copy into service. It tells interested, and
+// every node with a lock in the group, before anything else is sent to them.
+func (e *Engine) activateMaster(cell arena.Cell, generation uint64, interested []view.MemberID) {
+	master := e.getMaster(cell)
+	group := e.getGroup(master.group)
+	e.endTransition(cell, queryRetry)
+	master.state = masterActive
+	master.generation.Store(generation)
+	previousLength, fileLimit := e.cells.Len(), e.getFileLimit(group)
+	announcement := wire.Message{Type: wire.MessageMastered, Reference: e.getMasterReference(master), Key: e.loadKey(group)}
+	announce := func(id view.MemberID) bool {
+		member := e.findPeer(id)
+		if member != nil && member.announced != announcement.Reference {
+			member.announced = announcement.Reference
+			e.send(id, &announcement)
+		}
+		return member != nil
+	}
+	announce(e.config.Self)
+	for _, id := range interested {
+		announce(id)
+	}
+	e.table.Filter(cell, fileLimit, func(lock *locktable.Lock) bool { return announce(lock.Owner) })
+	e.table.Resume(cell, fileLimit)
+	e.chargeMaster(master, previousLength)
+}

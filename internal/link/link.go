@@ -1,0 +1,289 @@
+// Package link turns a sequence of unreliable connections between two node
+// incarnations into one reliable, ordered stream of frames in each direction.
+// It does no I/O.
+//
+// A connection starts with the 8-byte stream offset of its first byte. The
+// sender retains every byte until it is acknowledged and starts each connection
+// at the first retained one; the receiver skips the bytes that it already has.
+//
+// A frame is: body length (2 bytes), the sender's Lamport clock (8), the number
+// of stream bytes that the sender has processed (8), and the body.
+package link
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+const (
+	frameHeaderLength = 18
+	preambleLength    = 8
+	chunkSize         = 2 << 10
+	maxFreeChunks     = 64
+
+	// MaxMessageLength is the largest message that Append accepts.
+	MaxMessageLength = 1<<16 - 1
+	// AcknowledgeBytes is the amount of processed input that calls for an
+	// acknowledgement of its own. A send window must be larger.
+	AcknowledgeBytes = 4 << 10
+)
+
+// Node is the state that all links of one node share.
+type Node struct {
+	// Clock is the node's Lamport clock. Each frame carries its value.
+	Clock uint64
+	// BufferBytes is the memory that the links hold.
+	BufferBytes int
+	freeChunks  [][]byte
+}
+
+func (n *Node) allocateChunk(minSize int) []byte {
+	if last := len(n.freeChunks) - 1; last >= 0 && minSize <= chunkSize {
+		chunk := n.freeChunks[last]
+		n.freeChunks = n.freeChunks[:last]
+		return chunk
+	}
+	size := max(minSize, chunkSize)
+	n.BufferBytes += size
+	return make([]byte, 0, size)
+}
+
+func (n *Node) freeChunk(chunk []byte) {
+	if cap(chunk) == chunkSize && len(n.freeChunks) < maxFreeChunks {
+		n.freeChunks = append(n.freeChunks, chunk[:0])
+	} else {
+		n.BufferBytes -= cap(chunk)
+	}
+}
+
+// Trim releases the chunks that are kept for reuse.
+func (n *Node) Trim() {
+	n.BufferBytes -= len(n.freeChunks) * chunkSize
+	n.freeChunks = nil
+}
+
+// Receiver consumes the frames of a Link.
+type Receiver interface {
+	// CanReceive reports whether a frame with the given clock can be processed
+	// now. If not, it and all later frames wait for Link.Resume.
+	CanReceive(clock uint64) bool
+	// ReceiveFrame processes a body of whole messages.
+	ReceiveFrame(clock uint64, body []byte) error
+}
+
+// Link is one end of the stream pair to one peer.
+type Link struct {
+	node     *Node
+	receiver Receiver
+
+	// chunks holds the output stream from firstOffset to endOffset. No frame spans two chunks.
+	chunks             [][]byte
+	firstOffset        uint64
+	endOffset          uint64
+	messageEndOffset   uint64 // the end of the last message; acknowledgement-only frames may follow
+	acknowledgedOffset uint64
+	openFrame          []byte // the header of the frame that Append extends, or nil
+	openLength         int
+	// The next byte for the connection is chunks[readChunk][readIndex].
+	readChunk, readIndex int
+	needsPreamble        bool
+
+	input            []byte // received bytes from processedOffset on
+	processedOffset  uint64
+	advertisedOffset uint64 // the last processedOffset that a frame carried
+	hasNewMessages   bool   // a message was processed after advertisedOffset
+	preamble         []byte // the part of the connection's preamble received so far
+	duplicateCount   uint64 // bytes of the connection that are still to be skipped
+}
+
+// New returns a link whose frames go to receiver.
+func New(node *Node, receiver Receiver) *Link {
+	return &Link{node: node, receiver: receiver, needsPreamble: true}
+}
+
+// Close releases the buffers.
+func (l *Link) Close() {
+	for _, chunk := range l.chunks {
+		l.node.freeChunk(chunk)
+	}
+	l.setInput(nil)
+	l.chunks, l.openFrame, l.readChunk, l.readIndex = nil, nil, 0, 0
+}
+
+// Reset starts a new connection in both directions.
+func (l *Link) Reset() {
+	l.readChunk, l.readIndex, l.needsPreamble = 0, 0, true
+	l.preamble, l.duplicateCount = l.preamble[:0], 0
+}
+
+// GetBacklog returns the number of bytes up to the last message that the peer has not acknowledged.
+func (l *Link) GetBacklog() int {
+	return int(l.messageEndOffset - min(l.messageEndOffset, l.acknowledgedOffset))
+}
+
+// GetAcknowledgedOffset returns the number of stream bytes that the peer has processed.
+func (l *Link) GetAcknowledgedOffset() uint64 { return l.acknowledgedOffset }
+
+// GetMessageEndOffset returns the stream offset after the last message.
+func (l *Link) GetMessageEndOffset() uint64 { return l.messageEndOffset }
+
+// CountUnadvertised returns the number of processed bytes that the peer has not
+// been told of, or zero if they hold no message.
+func (l *Link) CountUnadvertised() int {
+	if !l.hasNewMessages {
+		return 0
+	}
+	return int(l.processedOffset - l.advertisedOffset)
+}
+
+// HasOpenFrame reports whether the next Append extends a frame.
+func (l *Link) HasOpenFrame() bool { return l.openFrame != nil }
+
+// Append adds message to the output. An empty message only makes sure that a
+// frame, and with it an acknowledgement, is sent.
+func (l *Link) Append(message []byte) {
+	last := len(l.chunks) - 1
+	if l.openFrame == nil || cap(l.chunks[last])-len(l.chunks[last]) < len(message) {
+		l.sealFrame()
+		if size := frameHeaderLength + len(message); last < 0 || cap(l.chunks[last])-len(l.chunks[last]) < size {
+			l.chunks = append(l.chunks, l.node.allocateChunk(size))
+			last++
+		}
+		start := len(l.chunks[last])
+		l.chunks[last] = l.chunks[last][:start+frameHeaderLength]
+		l.openFrame, l.openLength = l.chunks[last][start:], 0
+		l.endOffset += frameHeaderLength
+	}
+	if len(message) > 0 {
+		l.chunks[last] = append(l.chunks[last], message...)
+		l.openLength += len(message)
+		l.endOffset += uint64(len(message))
+		l.messageEndOffset = l.endOffset
+	}
+}
+
+func (l *Link) sealFrame() {
+	if l.openFrame == nil {
+		return
+	}
+	binary.LittleEndian.PutUint16(l.openFrame, uint16(l.openLength))
+	binary.LittleEndian.PutUint64(l.openFrame[2:], l.node.Clock)
+	binary.LittleEndian.PutUint64(l.openFrame[10:], l.processedOffset)
+	l.openFrame, l.advertisedOffset, l.hasNewMessages = nil, l.processedOffset, false
+}
+
+// Read copies the next bytes for the connection into buffer, which must hold at
+// least 8 bytes, and returns their number.
+func (l *Link) Read(buffer []byte) int {
+	l.sealFrame()
+	length := 0
+	if l.needsPreamble {
+		if len(l.chunks) == 0 {
+			return 0
+		}
+		binary.LittleEndian.PutUint64(buffer, l.firstOffset)
+		length, l.needsPreamble = preambleLength, false
+	}
+	for l.readChunk < len(l.chunks) {
+		copied := copy(buffer[length:], l.chunks[l.readChunk][l.readIndex:])
+		length += copied
+		l.readIndex += copied
+		if l.readIndex < len(l.chunks[l.readChunk]) || l.readChunk == len(l.chunks)-1 {
+			break
+		}
+		l.readChunk, l.readIndex = l.readChunk+1, 0
+	}
+	return length
+}
+
+func (l *Link) acknowledge(offset uint64) error {
+	if offset > l.endOffset {
+		return fmt.Errorf("peer acknowledged stream offset %d beyond the end %d", offset, l.endOffset)
+	}
+	l.acknowledgedOffset = max(l.acknowledgedOffset, offset)
+	freedCount := 0
+	for _, chunk := range l.chunks {
+		// A chunk that the connection is still to carry stays, or the connection would have a gap.
+		isRead := freedCount < l.readChunk || freedCount == l.readChunk && l.readIndex == len(chunk)
+		if l.firstOffset+uint64(len(chunk)) > l.acknowledgedOffset || !isRead && !l.needsPreamble {
+			break
+		}
+		l.firstOffset += uint64(len(chunk))
+		l.node.freeChunk(chunk)
+		freedCount++
+	}
+	if freedCount > 0 {
+		remaining := copy(l.chunks, l.chunks[freedCount:])
+		clear(l.chunks[remaining:])
+		l.chunks = l.chunks[:remaining]
+		if l.readChunk -= freedCount; l.readChunk < 0 {
+			l.readChunk, l.readIndex = 0, 0
+		}
+	}
+	return nil
+}
+
+// Receive processes the next bytes of the connection. It does not retain data.
+func (l *Link) Receive(data []byte) error {
+	if missing := preambleLength - len(l.preamble); missing > 0 {
+		l.preamble = append(l.preamble, data[:min(missing, len(data))]...)
+		if len(data) < missing {
+			return nil
+		}
+		data = data[missing:]
+		start, received := binary.LittleEndian.Uint64(l.preamble), l.processedOffset+uint64(len(l.input))
+		if start > received {
+			return fmt.Errorf("connection starts at stream offset %d, but only %d bytes were received", start, received)
+		}
+		l.duplicateCount = received - start
+	}
+	skipped := min(l.duplicateCount, uint64(len(data)))
+	l.duplicateCount -= skipped
+	data = data[skipped:]
+	if len(l.input) > 0 {
+		l.setInput(append(l.input, data...))
+		return l.Resume()
+	}
+	rest, err := l.processFrames(data)
+	if len(rest) > 0 {
+		l.setInput(append(l.input, rest...))
+	}
+	return err
+}
+
+// Resume processes the frames that the Receiver could not take earlier.
+func (l *Link) Resume() error {
+	rest, err := l.processFrames(l.input)
+	if len(rest) == 0 {
+		l.setInput(nil)
+	} else if len(rest) < len(l.input) {
+		l.input = l.input[:copy(l.input, rest)]
+	}
+	return err
+}
+
+func (l *Link) setInput(input []byte) {
+	l.node.BufferBytes += cap(input) - cap(l.input)
+	l.input = input
+}
+
+func (l *Link) processFrames(data []byte) (rest []byte, err error) {
+	for len(data) >= frameHeaderLength {
+		length := frameHeaderLength + int(binary.LittleEndian.Uint16(data))
+		clock := binary.LittleEndian.Uint64(data[2:])
+		if len(data) < length || !l.receiver.CanReceive(clock) {
+			break
+		}
+		frame := data[:length]
+		data = data[length:]
+		l.processedOffset += uint64(length)
+		l.hasNewMessages = l.hasNewMessages || length > frameHeaderLength
+		if err := l.acknowledge(binary.LittleEndian.Uint64(frame[10:])); err != nil {
+			return data, err
+		}
+		if err := l.receiver.ReceiveFrame(clock, frame[frameHeaderLength:]); err != nil {
+			return data, err
+		}
+	}
+	return data, nil
+}

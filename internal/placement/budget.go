@@ -1,0 +1,27 @@
+package placement
+
+import "time"
+
+// Budget is a token bucket that may be overdrawn by one withdrawal.
+type Budget struct {
+	tokens     float64
+	refilledAt time.Duration
+}
+
+// IsAvailable refills the bucket at rate tokens per second, up to burst, and
+// reports whether a token is left.
+func (b *Budget) IsAvailable(now time.Duration, rate, burst float64) bool {
+	b.tokens = min(b.tokens+rate*(now-b.refilledAt).Seconds(), burst)
+	b.refilledAt = now
+	return b.tokens >= 1
+}
+
+// Spend withdraws tokens.
+func (b *Budget) Spend(tokens float64) { b.tokens -= tokens }
+
+// ComputeAffinityBudget returns one node's rate and burst of affinity and load
+// moves, such that memberCount nodes together stay under 500 in a second over
+// any 10 seconds.
+func ComputeAffinityBudget(memberCount int) (rate, burst float64) {
+	return 180 / float64(memberCount), max(3000/float64(memberCount), 16)
+}
