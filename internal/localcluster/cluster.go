@@ -17,7 +17,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/registry"
 )
 
@@ -102,7 +102,7 @@ func (c *Cluster) applyDefaults(saved manifest) (err error) {
 	options := &c.options
 	options.NodeCount = cmp.Or(options.NodeCount, saved.NodeCount, DefaultNodeCount)
 	options.MemoryCap = cmp.Or(options.MemoryCap, saved.MemoryCap, DefaultMemoryCap)
-	options.FenceMethod = cmp.Or(options.FenceMethod, config.FenceAgent)
+	options.FenceMethod = cmp.Or(options.FenceMethod, string(fence.MethodAgent))
 	if saved.NodeCount != 0 && saved.NodeCount != options.NodeCount {
 		return fmt.Errorf("directory %s holds a cluster of %d nodes, not %d", c.layout, saved.NodeCount, options.NodeCount)
 	}

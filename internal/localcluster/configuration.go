@@ -15,6 +15,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
 )
 
 // drainTimeout replaces the daemon's default, so that a cluster stops promptly
@@ -99,11 +100,13 @@ func (c *Cluster) buildConfiguration(node *node) (*config.Config, error) {
 	configuration.FailureTimeout = cmp.Or(c.options.FailureTimeout, configuration.FailureTimeout)
 	configuration.DrainTimeout = drainTimeout
 	configuration.Metrics.Listen = ""
-	configuration.Fence.Method = c.options.FenceMethod
+	configuration.Fence.Method = fence.Method(c.options.FenceMethod)
 	err := errors.Join(applySettings(configuration, c.options.Settings), applySettings(configuration, c.options.NodeSettings[node.number]))
-	if strings.EqualFold(configuration.Fence.Method, config.FenceAgent) && len(configuration.Fence.Devices) == 0 {
+	if strings.EqualFold(string(configuration.Fence.Method), string(fence.MethodAgent)) && len(configuration.Fence.Devices) == 0 {
 		configuration.Fence.Devices = []config.FenceDevice{{
-			Agent:     c.options.Binary,
+			Name: "local",
+			// The voters store this path, and "go run" builds at a new one each time.
+			Agent:     "/proc/self/exe",
 			Arguments: []string{"cluster", "fence-agent", "--dir", c.GetDirectory()},
 		}}
 	}
