@@ -14,6 +14,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/unixsocket"
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	Fence   Fence   `toml:"fence"`
 	Metrics Metrics `toml:"metrics"`
 	Log     Log     `toml:"log"`
+
+	Remastering placement.Options `toml:"remastering,omitempty"`
 }
 
 // Socket configures the clients' Unix socket. Users and groups are names or numbers.

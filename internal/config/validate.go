@@ -16,6 +16,7 @@ import (
 	"unicode"
 
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
 )
 
 const (
@@ -36,12 +37,16 @@ func (c *Config) Normalize() error {
 	case c.Socket.MaxConnections < 1 || c.Socket.MaxConnections >= math.MaxUint16:
 		return fmt.Errorf("socket.max_connections is %d: expected 1 to %d", c.Socket.MaxConnections, math.MaxUint16-1)
 	}
+	c.Remastering.Baseline = placement.Baseline(strings.ToLower(string(c.Remastering.Baseline)))
+	if err := c.Remastering.Validate(); err != nil {
+		return fmt.Errorf("[remastering]: %w", err)
+	}
 	_, modeError := c.Socket.ParseMode()
 	return cmp.Or(
 		c.normalizeAddresses(),
 		c.normalizeName(),
 		checkDuration("failure_timeout", c.FailureTimeout, minFailureTimeout),
-		checkDuration("deadlock_timeout", c.DeadlockTimeout, time.Millisecond),
+		checkOptionalDuration("deadlock_timeout", c.DeadlockTimeout),
 		checkDuration("drain_timeout", c.DrainTimeout, time.Millisecond),
 		checkOptionalDuration("restart_timeout", c.RestartTimeout),
 		modeError,
@@ -165,7 +170,7 @@ func checkDuration(key string, value, minimum time.Duration) error {
 	return nil
 }
 
-// checkOptionalDuration accepts zero, which selects a default.
+// checkOptionalDuration also accepts zero.
 func checkOptionalDuration(key string, value time.Duration) error {
 	if value == 0 {
 		return nil

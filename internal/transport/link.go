@@ -10,6 +10,8 @@ const (
 	// maxSendLength is the most that one peer is sent in one loop iteration. It
 	// bounds the backlog of a connection whose socket is full.
 	maxSendLength = 8 * sendRecordLength
+	// minOutputLength is the smallest buffer that Endpoint.ReadOutput is given.
+	minOutputLength = 64
 	// minStableAge is the age from which a broken connection is redialed without backoff.
 	minStableAge = time.Second
 )
@@ -68,22 +70,18 @@ func (l *link) HandleClose(err error) {
 func (l *link) sendOutput() {
 	buffer := l.mesh.plaintext[:sendRecordLength]
 	for sentLength := 0; sentLength < maxSendLength && !l.connection.IsBlocked(); {
-		length := 0
-		for length < len(buffer) {
+		length, hasMore := 0, true
+		for hasMore && length <= len(buffer)-minOutputLength {
 			count := l.mesh.endpoint.ReadOutput(l.peer.member.ID, buffer[length:])
-			if count == 0 {
-				break
+			length, hasMore = length+count, count > 0
+		}
+		if length > 0 {
+			if _, err := l.conn.Write(buffer[:length]); err != nil {
+				l.HandleClose(err)
+				return
 			}
-			length += count
 		}
-		if length == 0 {
-			return
-		}
-		if _, err := l.conn.Write(buffer[:length]); err != nil {
-			l.HandleClose(err)
-			return
-		}
-		if length < len(buffer) {
+		if !hasMore {
 			return
 		}
 		sentLength += length

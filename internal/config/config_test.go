@@ -1,0 +1,137 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+)
+
+const (
+	nodeKeys   = "node = 3\naddress = \"render03\"\n"
+	fenceTable = "[fence]\nmethod = \"lease\"\n"
+)
+
+func loadText(t *testing.T, directory, text string) (*Config, error) {
+	t.Helper()
+	path := filepath.Join(directory, FileName)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func TestLoadAcceptsFilesAsPeopleSaveThem(t *testing.T) {
+	directory := t.TempDir()
+	expected, err := loadText(t, directory, nodeKeys+"memory_cap = \"64MiB\"\n"+fenceTable)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expected.Name != "render03" || expected.Address != "render03:7420" || expected.GetListenAddress() != ":7420" ||
+		expected.KeyFile != filepath.Join(directory, KeyFileName) || expected.MemoryCap != 64<<20 {
+		t.Fatalf("unexpected defaults: %+v", expected)
+	}
+	actual, err := loadText(t, directory,
+		"\ufeffNode = 3\r\n\r\nADDRESS = \"Render03\"\r\nMemory_Cap = \"64 mib\"\r\n[Fence]\r\nMethod = \"LEASE\"\r\n[log]\r\nlevel = \"Info\"")
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("Load = %+v, %v; expected %+v", actual, err, expected)
+	}
+}
+
+func TestLoadNamesTheCause(t *testing.T) {
+	for _, test := range []struct{ text, expected string }{
+		{nodeKeys + "memory_limit = 5\n" + fenceTable, `unknown key "memory_limit"`},
+		{nodeKeys + fenceTable + "[remastering]\nenabled = true\n", `unknown key "remastering.enabled"`},
+		{nodeKeys + fenceTable + "[remastering]\nbaseline = \"best\"\n", `baseline is "best"`},
+		{nodeKeys + "NODE = 4\n" + fenceTable, "differ only in letter case"},
+		{nodeKeys, "no fence method"},
+		{nodeKeys + "[fence]\nmethod = \"agent\"\n", "at least one device"},
+		{"address = \"a\"\n" + fenceTable, "node is not set"},
+		{"node = -1\n", `"node"`},
+		{"node = 1\n" + fenceTable, "address: "},
+		{nodeKeys + "seeds = [\"0.0.0.0:1\"]\n" + fenceTable, `seeds: "0.0.0.0:1"`},
+		{nodeKeys + "name = \"a\\nb\"\n" + fenceTable, `name "a\nb"`},
+		{nodeKeys + "memory_cap = \"lots\"\n" + fenceTable, "memory_cap"},
+		{nodeKeys + "failure_timeout = 6\n" + fenceTable, "failure_timeout is 6ns"},
+		{nodeKeys + "listen = \"7420\"\n" + fenceTable, `listen is "7420"`},
+		{nodeKeys + fenceTable + "[socket]\nmode = \"0999\"\n", "socket.mode"},
+		{nodeKeys + fenceTable + "[log]\nformat = \"xml\"\n", "log.format"},
+		{nodeKeys + "=\n", "line 3"},
+	} {
+		if _, err := loadText(t, t.TempDir(), test.text); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("Load(%q) = %v; expected an error with %q", test.text, err, test.expected)
+		}
+	}
+}
+
+func TestWriteThenLoadKeepsEverySetting(t *testing.T) {
+	directory := t.TempDir()
+	expected := Default()
+	expected.Node, expected.Address, expected.Listen = 7, "[::1]:9000", "[::1]:9001"
+	expected.Seeds, expected.AddressOverrides = []string{"a", "b:1"}, map[string]string{"a": "127.0.0.1:2"}
+	expected.DeadlockTimeout, expected.Metrics.Listen = 0, ""
+	expected.Remastering = placement.Options{Disabled: true, LoadReportDelay: time.Minute}
+	expected.Fence = Fence{Method: fence.MethodAgent, PostFenceCommand: []string{"replay", "a b"}, Devices: []FenceDevice{
+		{Agent: "bin/agent", Parameters: map[string]string{"ip": `"x"`}, Timeout: time.Second},
+		{Agent: "fence_dummy", Action: "reboot"},
+	}}
+	path := filepath.Join(directory, FileName)
+	if err := expected.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	expected.KeyFile, expected.Fence.Devices[0].Agent = filepath.Join(directory, KeyFileName), filepath.Join(directory, "bin/agent")
+	if actual, err := Load(path); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("Load = %+v, %v; expected %+v", actual, err, expected)
+	}
+}
+
+func TestNormalizeAddress(t *testing.T) {
+	for address, expected := range map[string]string{
+		"Host.Example": "host.example:7420", " 10.0.0.1:80 ": "10.0.0.1:80", "::1": "[::1]:7420", "[::1]": "[::1]:7420",
+		"": "", ":80": "", "a:0": "", "a:65536": "", "a:b:c": "", "a b": "", "..": "", "[::]:1": "",
+	} {
+		if actual, err := NormalizeAddress(address); actual != expected || (err != nil) != (expected == "") {
+			t.Errorf("NormalizeAddress(%q) = %q, %v; expected %q", address, actual, err, expected)
+		}
+	}
+}
+
+func TestKeyFile(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), KeyFileName), NewKey()
+	if err := key.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	if NewKey().Write(path) == nil {
+		t.Error("Write replaced a key")
+	}
+	if actual, err := ReadKey(path); err != nil || actual != key {
+		t.Errorf("ReadKey returned another key, or %v", err)
+	}
+	if text := fmt.Sprintf("%v %x", key, key); text != "(cluster key) (cluster key)" {
+		t.Errorf("a formatted key is %q", text)
+	}
+	if err := os.WriteFile(path, fmt.Appendf(nil, "\ufeff%X\r\n", key[:]), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := ReadKey(path); err != nil || actual != key {
+		t.Errorf("ReadKey with a BOM and CRLF returned another key, or %v", err)
+	}
+	if err := os.Truncate(path, 11); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadKey(path); err == nil || !strings.Contains(err.Error(), "64 hexadecimal digits") {
+		t.Errorf("ReadKey of a short key = %v", err)
+	}
+	if err := os.Chmod(path, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadKey(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
+		t.Errorf("ReadKey of a public file = %v", err)
+	}
+}

@@ -1,0 +1,219 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// testNode is a mesh with one peer. Its Endpoint sends all of output on each new connection.
+type testNode struct {
+	mesh         *Mesh
+	member       view.Member
+	peerID       view.MemberID
+	output       []byte
+	sentLength   int
+	isReady      bool
+	received     []byte
+	receiveError error
+	resetCount   int
+	refusedCount int
+}
+
+func (n *testNode) ResetConnection(view.MemberID) {
+	n.sentLength, n.received = 0, nil
+	n.resetCount++
+}
+
+func (n *testNode) Receive(_ view.MemberID, data []byte) (err error) {
+	n.received = append(n.received, data...)
+	err, n.receiveError = n.receiveError, nil
+	return err
+}
+
+func (n *testNode) TakeReadyPeers() []view.MemberID {
+	if !n.isReady {
+		return nil
+	}
+	n.isReady = false
+	return []view.MemberID{n.peerID}
+}
+
+func (n *testNode) ReadOutput(_ view.MemberID, buffer []byte) int {
+	count := copy(buffer[:1+rand.N(len(buffer))], n.output[n.sentLength:])
+	n.sentLength += count
+	return count
+}
+
+func (n *testNode) HasOutput(view.MemberID) bool { return len(n.output) > 0 }
+
+func (n *testNode) queueOutput(length int) {
+	n.output, n.isReady = make([]byte, length), true
+	_, _ = rand.NewChaCha8([32]byte{byte(n.peerID)}).Read(n.output)
+}
+
+// testPair is two meshes in one loop, which the test's goroutine runs.
+type testPair struct {
+	t             *testing.T
+	loop          *eventloop.Loop
+	lower, higher *testNode
+	view          *view.View
+}
+
+func newTestPair(t *testing.T) *testPair {
+	t.Helper()
+	loop, err := eventloop.New(false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Close)
+	newNode := func(id view.MemberID) *testNode {
+		port := listenForTest(t, Options{})
+		node := &testNode{peerID: 3 - id, member: view.Member{ID: id, Incarnation: 100 + uint64(id), Address: port.Addr().String()}}
+		node.mesh = NewMesh(MeshOptions{
+			Transport: port, Loop: loop, Logger: port.options.Logger, ReportRefused: func(view.Member) { node.refusedCount++ },
+		})
+		t.Cleanup(node.mesh.Close)
+		port.Serve(map[Channel]Handler{ChannelLock: node.mesh.HandleConnection})
+		return node
+	}
+	pair := &testPair{t: t, loop: loop, lower: newNode(1), higher: newNode(2)}
+	pair.view = &view.View{Epoch: 5, Members: []view.Member{pair.lower.member, pair.higher.member}}
+	return pair
+}
+
+func (p *testPair) startNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.mesh.Start(node, node.member.ID, p.view)
+	}
+}
+
+func (p *testPair) runUntil(condition func() bool) {
+	p.t.Helper()
+	for timeout := boottime.Now() + 20*time.Second; ; p.loop.Dispatch() {
+		for _, node := range []*testNode{p.lower, p.higher} {
+			if node.mesh.endpoint != nil {
+				node.mesh.SendOutput()
+			}
+		}
+		if p.loop.Flush(); condition() {
+			return
+		}
+		if p.loop.Wait(boottime.Now()+5*time.Millisecond) > timeout {
+			p.t.Fatal("timeout")
+		}
+	}
+}
+
+func (p *testPair) runFor(duration time.Duration) {
+	end := time.Now().Add(duration)
+	p.runUntil(func() bool { return time.Now().After(end) })
+}
+
+func (p *testPair) isDelivered() bool {
+	return bytes.Equal(p.lower.received, p.higher.output) && bytes.Equal(p.higher.received, p.lower.output)
+}
+
+func TestSimultaneousDialEndsWithOneConnection(t *testing.T) {
+	for range 20 {
+		pair := newTestPair(t)
+		pair.lower.queueOutput(100)
+		pair.higher.queueOutput(100)
+		pair.startNodes(pair.lower, pair.higher)
+		pair.runUntil(func() bool {
+			return pair.isDelivered() && pair.higher.mesh.peers[1].cancelDial == nil && pair.lower.mesh.peers[2].cancelDial == nil
+		})
+		lowerLink, higherLink := pair.lower.mesh.peers[2].link, pair.higher.mesh.peers[1].link
+		if lowerLink == nil || higherLink == nil || lowerLink.conn.LocalAddr().String() != higherLink.conn.RemoteAddr().String() ||
+			lowerLink.conn.RemoteAddr().String() != higherLink.conn.LocalAddr().String() {
+			t.Fatalf("the members use different connections: %+v and %+v", lowerLink, higherLink)
+		}
+	}
+}
+
+func TestBulkDataUsesBoundedBuffersAndSurvivesAReplacement(t *testing.T) {
+	pair := newTestPair(t)
+	pair.lower.queueOutput(8 << 20)
+	pair.higher.queueOutput(3<<20 + 1)
+	pair.startNodes(pair.lower, pair.higher)
+	pair.runUntil(func() bool { return len(pair.higher.received) > 1<<20 })
+	resetCount := pair.lower.resetCount
+	pair.higher.receiveError = errors.New("invalid frame")
+	pair.runUntil(func() bool { return pair.lower.resetCount > resetCount })
+
+	receiver := pair.higher.mesh.peers[1]
+	pair.runUntil(func() bool { return receiver.link != nil })
+	receiver.link.connection.SetPaused(true)
+	pair.runFor(200 * time.Millisecond)
+	if bufferBytes := pair.loop.GetBufferBytes(); bufferBytes > 4*maxSendLength {
+		t.Errorf("%d buffer bytes for a peer that does not read", bufferBytes)
+	}
+	receiver.link.connection.SetPaused(false)
+	pair.runUntil(pair.isDelivered)
+}
+
+func TestConnectionWaitsForTheReceiversView(t *testing.T) {
+	pair := newTestPair(t)
+	pair.startNodes(pair.higher)
+	pair.runFor(200 * time.Millisecond)
+	pair.startNodes(pair.lower)
+	pair.runUntil(pair.higher.mesh.IsComplete)
+	if failureCount := pair.higher.mesh.peers[1].failureCount; failureCount != 0 {
+		t.Fatalf("%d dials failed", failureCount)
+	}
+}
+
+func TestOtherIncarnationsAreDeclined(t *testing.T) {
+	pair := newTestPair(t)
+	pair.startNodes(pair.lower)
+	for _, message := range []hello{
+		{SenderID: 2, SenderIncarnation: 999, ReceiverID: 1, ReceiverIncarnation: 101},
+		{SenderID: 2, SenderIncarnation: 102, ReceiverID: 1, ReceiverIncarnation: 999},
+		{SenderID: 3, SenderIncarnation: 102, ReceiverID: 1, ReceiverIncarnation: 101},
+		{SenderID: 1, SenderIncarnation: 101, ReceiverID: 1, ReceiverIncarnation: 101},
+	} {
+		result := make(chan error, 1)
+		go func() {
+			_, err := pair.higher.mesh.dialMember(t.Context(), pair.lower.member.Address, message)
+			result <- err
+		}()
+		pair.runUntil(func() bool { return len(result) > 0 })
+		if err := <-result; err == nil || !strings.Contains(err.Error(), answerNotMember.String()) || pair.lower.resetCount > 0 {
+			t.Errorf("hello %+v: %v", message, err)
+		}
+	}
+}
+
+func TestRemovedMemberIsDisconnectedAndAClosedPortIsReported(t *testing.T) {
+	pair := newTestPair(t)
+	pair.startNodes(pair.lower, pair.higher)
+	pair.runUntil(func() bool { return pair.lower.mesh.IsComplete() && pair.higher.mesh.IsComplete() })
+	pair.lower.mesh.ApplyView(&view.View{Epoch: 6, Members: pair.view.Members[:1]})
+	pair.runUntil(func() bool { return pair.higher.mesh.peers[1].failureCount > 2 })
+	if pair.lower.mesh.CountLinks() != 0 || pair.higher.mesh.CountLinks() != 0 || pair.higher.refusedCount != 0 {
+		t.Fatal("a connection remains, or a live node was reported")
+	}
+	pair.lower.mesh.options.Transport.Close()
+	pair.runUntil(func() bool { return pair.higher.refusedCount > 0 })
+}
+
+func TestLargeClusterDialsOnDemand(t *testing.T) {
+	pair := newTestPair(t)
+	for id := view.MemberID(3); id <= maxEagerMemberCount+1; id++ {
+		pair.view.Members = append(pair.view.Members, view.Member{ID: id})
+	}
+	pair.startNodes(pair.lower, pair.higher)
+	pair.runFor(100 * time.Millisecond)
+	if pair.lower.resetCount != 0 {
+		t.Fatal("connected without output")
+	}
+	pair.lower.queueOutput(10)
+	pair.runUntil(pair.isDelivered)
+}
