@@ -35,7 +35,7 @@ func Open(path string) (*Reader, error) {
 		return nil, err
 	}
 	var header fileHeader
-	_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&header)), headerLength))
+	_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&header)), headerLength)) //nolint:gosec // The header holds no pointers.
 	session := &header.session
 	isValid := header.magic == sessionMagic && header.length >= headerLength &&
 		min(session.ValidUntil, session.AliveUntil, session.ClockUncertainty) >= 0 &&

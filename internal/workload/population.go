@@ -109,6 +109,9 @@ func NewPopulation(spec Spec, node int) *Population {
 	return p
 }
 
+// GetNode returns the index of the population's node.
+func (p *Population) GetNode() int { return p.node }
+
 // getWeight returns the node's share of the traffic.
 func (p *Population) getWeight() float64 {
 	if p.node == 0 {
@@ -226,7 +229,7 @@ func (p *Population) addRendered(random *rand.Rand, fileCount, totalFileCount in
 }
 
 // ListAuditedFiles returns the node's part of a sample that has a file of every
-// group of frames. Some node holds the meta and open locks of each.
+// group of frames. Some node holds each.
 func (p *Population) ListAuditedFiles() iter.Seq[File] {
 	return func(yield func(File) bool) {
 		for sequence := p.node; sequence < len(p.lengths); sequence += p.NodeCount {

@@ -26,10 +26,10 @@ const (
 var Scenarios = []Scenario{Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload}
 
 const (
-	// ResourcesPerNode and RatePerNode are the studio's proportions: 60 million
-	// resources and 250,000 operations a second on 96 nodes.
+	// ResourcesPerNode is a node's share of the studio's resources.
 	ResourcesPerNode = 60_000_000 / 96
-	RatePerNode      = 250_000.0 / 96
+	// RatePerNode is a node's share of the studio's operations per second.
+	RatePerNode = 250_000.0 / 96
 
 	maxNodeCount        = 1000
 	minResourcesPerNode = 300
@@ -82,3 +82,6 @@ func (s *Spec) Normalize() (err error) {
 
 // GetHeavyNode returns the index of the heavy master. Nodes 0 and 1 are the main users of its groups.
 func (s *Spec) GetHeavyNode() int { return s.NodeCount - 1 }
+
+// HasPlacements reports whether the scenario chooses the masters of some groups.
+func (s *Spec) HasPlacements() bool { return s.Scenario == Footprint || s.Scenario == HeavyMaster }

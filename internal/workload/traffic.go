@@ -141,7 +141,7 @@ func (g *Generator) GenerateTask(elapsed time.Duration) Task {
 		task.File = makeFile(g.getRenderSequence(elapsed, g.random.IntN(renderDirectoryCount)), directoryFrame)
 		task.Modes = SelectKind(resource.Meta, resource.EX)
 	case EditShot:
-		task.File = g.chooseFrame(g.assetCount + g.GetShotSchedule(g.node).getShot(elapsed)*hotPassCount + g.random.IntN(hotPassCount))
+		task.File = g.chooseFrame(g.getShotSequence(elapsed) + g.random.IntN(hotPassCount))
 		task.Modes[resource.Open], task.NextMode, task.Hold = resource.NoMode, resource.EX, g.generateHold(2*time.Millisecond)
 	case Overwrite:
 		task.File, task.Hold = g.chooseFrame(g.chooseRenderedSequence()), g.generateHold(10*time.Millisecond)
@@ -237,6 +237,15 @@ func (s *Spec) GetShotSchedule(node int) ShotSchedule {
 func (s ShotSchedule) GetTurn(elapsed time.Duration) (start, end time.Duration) {
 	start = elapsed - (elapsed+s.phase)%s.period
 	return start, start + s.period
+}
+
+// GetShotFile returns the first frame of the hot shot on which the node works at elapsed.
+func (p *Population) GetShotFile(elapsed time.Duration) File {
+	return makeFile(p.getShotSequence(elapsed), 0)
+}
+
+func (p *Population) getShotSequence(elapsed time.Duration) int {
+	return p.assetCount + p.GetShotSchedule(p.node).getShot(elapsed)*hotPassCount
 }
 
 func (s ShotSchedule) getShot(elapsed time.Duration) int {

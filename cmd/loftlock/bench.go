@@ -1,0 +1,202 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/lofthouse-pictures/loftlock/internal/bench"
+	"github.com/lofthouse-pictures/loftlock/internal/bench/load"
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/workload"
+)
+
+func init() { commandConstructors = append(commandConstructors, newBenchCommand, newBenchLoadCommand) }
+
+// defaultResourcesPerNode is a tenth of the studio's.
+const defaultResourcesPerNode = workload.ResourcesPerNode / 10
+
+// benchFlags holds the flags of `bench` that need conversion or select a mode.
+type benchFlags struct {
+	options          bench.Options
+	memoryCap        bytesize.Size
+	nodeCaps         map[string]string
+	settings         []string
+	isJSON           bool
+	socketPath       string
+	index            int
+	startTime        string
+	clockUncertainty time.Duration
+	schedule         load.Schedule
+	mergeDirectory   string
+	plannedFailures  []int
+}
+
+func newBenchCommand() *cobra.Command {
+	f := new(benchFlags)
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a workload, check its history and report latency, memory and recovery",
+		Long: "Run a scenario on a local cluster that it starts and stops.\n\n" +
+			"For running daemons, give each machine's `bench` the same flags with --start-time and\n" +
+			"--output, copy the output directories to one place, and run `bench --merge` there.\n\n" +
+			"The exit status is nonzero on a violation or an unplanned failure.",
+		Args: cobra.NoArgs,
+		RunE: runUntilInterrupted(f.runBench),
+	}
+	flags, options := command.Flags(), &f.options
+	flags.SortFlags = false
+	flags.StringVar((*string)(&options.Scenario), "scenario", string(workload.Studio), fmt.Sprintf("one of %v", workload.Scenarios))
+	flags.StringVar((*string)(&options.Names), "names", string(workload.Frames), fmt.Sprintf("one of %v", workload.Shapes))
+	flags.IntVar(&options.NodeCount, "nodes", 8, "number of nodes")
+	flags.Int64Var(&options.ResourceCount, "resources", 0, fmt.Sprintf("number of held resources (default %d per node)", defaultResourcesPerNode))
+	flags.Float64Var(&options.Rate, "rate", 0, fmt.Sprintf("operations per second of the cluster; 0 saturates (default %.0f per node)", workload.RatePerNode))
+	flags.IntVar(&options.Depth, "depth", 64, "concurrent requests of each node with --rate 0")
+	flags.DurationVar(&options.Duration, "duration", 0, "measured time (default 20s; 2s for footprint, 40s for overload)")
+	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "time for which the traffic runs before the measurement")
+	flags.DurationVar(&options.EchoDuration, "echo-duration", 0, "time for which the echo floor is measured; 0 skips it (default half of --duration, at most 30s)")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
+	flags.StringVar(&options.Directory, "output", "", "`directory` that keeps the history, the logs and "+bench.MemoryFileName)
+	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
+
+	flags.Var(&f.memoryCap, "memory-cap", "lock-memory cap of each node (default 1.5GB per 625,000 resources per node)")
+	flags.StringToStringVar(&f.nodeCaps, "node-cap", nil, "cap of single nodes, as `K=SIZE`,...")
+	flags.BoolVar(&options.Cluster.LimitMemory, "limit-memory", false, "let the kernel enforce each daemon's cap (needs a cgroup)")
+	flags.StringArrayVar(&f.settings, "set", nil, "set a `KEY=VALUE` in every daemon's configuration; may be repeated")
+	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent), "fence `method` of the cluster: agent or lease")
+	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill), "what happens to the heavy master: kill, freeze or none")
+	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))
+
+	flags.StringVar(&f.startTime, "start-time", "", "use running daemons, starting at this Unix or RFC 3339 `time`")
+	flags.StringVar(&f.socketPath, "socket", "", "`path` of the running daemon's socket (default $LOFTLOCK_SOCKET)")
+	flags.IntVar(&f.index, "index", -1, "this machine's part of the workload, from 0; -1 uses its node's position among the members")
+	flags.DurationVar(&f.schedule.PreloadTime, "preload-time", 30*time.Second, "time allowed for taking the held locks")
+	flags.DurationVar(&f.schedule.SettleTime, "settle-time", 10*time.Second, "time allowed for the audit, and for the echo daemons to connect")
+	flags.DurationVar(&f.clockUncertainty, "clock-uncertainty", 100*time.Millisecond, "largest difference between the machines' wall clocks")
+	flags.StringVar(&f.schedule.EchoKeyFile, "echo-key-file", "", "key `file` that all machines share; without it the echo floor is skipped")
+	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
+	flags.StringVar(&f.mergeDirectory, "merge", "", "run nothing: report on the output directories below this `directory`")
+	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
+	for _, localFlag := range []string{"memory-cap", "node-cap", "limit-memory", "set", "faults"} {
+		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
+	}
+	return command
+}
+
+func (f *benchFlags) runBench(command *cobra.Command, _ []string) (err error) {
+	f.applyDefaults(command.Flags())
+	f.options.Report = func(format string, arguments ...any) { fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...) }
+	var result *bench.Result
+	switch {
+	case f.startTime != "":
+		return f.runOnMachine(command)
+	case f.socketPath != "":
+		return errors.New("--socket needs --start-time")
+	case f.mergeDirectory != "":
+		result, err = bench.Analyze(command.Context(), f.mergeDirectory, f.plannedFailures)
+	default:
+		if err = f.parseClusterFlags(); err == nil {
+			result, err = bench.Run(command.Context(), f.options)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if f.isJSON {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return errors.Join(encoder.Encode(result), result.Err())
+	}
+	return errors.Join(result.WriteText(command.OutOrStdout()), result.Err())
+}
+
+// applyDefaults sets the defaults that depend on other flags.
+func (f *benchFlags) applyDefaults(flags *pflag.FlagSet) {
+	const maxEchoDuration = 30 * time.Second
+	options := &f.options
+	if !flags.Changed("resources") {
+		options.ResourceCount = defaultResourcesPerNode * int64(options.NodeCount)
+	}
+	if !flags.Changed("rate") {
+		options.Rate = workload.RatePerNode * float64(options.NodeCount)
+	}
+	if !flags.Changed("duration") {
+		options.Duration = bench.GetDefaultDuration(workload.Scenario(strings.ToLower(string(options.Scenario))))
+	}
+	if !flags.Changed("echo-duration") {
+		options.EchoDuration = min(options.Duration/2, maxEchoDuration)
+	}
+	options.Cluster.FenceMethod = strings.ToLower(options.Cluster.FenceMethod)
+}
+
+func (f *benchFlags) parseClusterFlags() (err error) {
+	cluster := &f.options.Cluster
+	cluster.MemoryCap, cluster.NodeMemoryCaps = int64(f.memoryCap), make(map[int]int64)
+	for nodeText, sizeText := range f.nodeCaps {
+		node, nodeErr := strconv.Atoi(nodeText)
+		size, sizeErr := bytesize.Parse(sizeText)
+		if err := errors.Join(nodeErr, sizeErr); err != nil {
+			return fmt.Errorf("--node-cap %q: %w", nodeText+"="+sizeText, err)
+		}
+		cluster.NodeMemoryCaps[node] = int64(size)
+	}
+	cluster.Settings, err = localcluster.ParseSettings(f.settings)
+	return err
+}
+
+// runOnMachine runs this machine's load process against its running daemon.
+func (f *benchFlags) runOnMachine(command *cobra.Command) (err error) {
+	if seconds, parseErr := strconv.ParseInt(f.startTime, 10, 64); parseErr == nil {
+		f.schedule.Start = time.Unix(seconds, 0)
+	} else if f.schedule.Start, err = time.Parse(time.RFC3339, f.startTime); err != nil {
+		return fmt.Errorf("--start-time %q is neither Unix seconds nor an RFC 3339 time", f.startTime)
+	}
+	if f.options.Directory == "" || f.clockUncertainty <= 0 {
+		return errors.New("--start-time needs --output and a positive --clock-uncertainty")
+	}
+	options := load.Options{Plan: f.options.Plan, Index: f.index, SocketPath: f.socketPath, Directory: f.options.Directory}
+	options.ClockUncertainty = f.clockUncertainty
+	// Only the operator knows whether the cluster has a fence that stops clients.
+	options.FenceStopsClients = command.Flags().Changed("fence-method") && f.options.Cluster.FenceMethod == string(fence.MethodAgent)
+	options.UnpinsHeavyMaster = strings.EqualFold(string(f.options.Failure), string(bench.FailureNone))
+	if err := bench.NormalizePlan(&options.Plan); err != nil {
+		return err
+	}
+	return load.RunSchedule(command.Context(), options, f.schedule, f.options.Report)
+}
+
+func newBenchLoadCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    bench.LoadCommand,
+		Short:  "Run one load process for `bench`",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return load.Serve(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
+// runUntilInterrupted gives run a context that ends on a terminating signal, so that it can clean up.
+func runUntilInterrupted(run func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		command.SetContext(ctx)
+		err := run(command, arguments)
+		if err != nil && ctx.Err() != nil {
+			return &exitError{code: 128 + int(syscall.SIGINT), cause: errors.New("interrupted")}
+		}
+		return err
+	}
+}

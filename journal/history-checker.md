@@ -1,0 +1,48 @@
+# Checking a history at studio size
+
+## Problem
+
+Every benchmark must be checked, up to 120 million held locks and 75 million operations. The fence agent kills the
+clients whose records matter most, clients are paused, and on separate machines the clocks differ by tens of
+milliseconds while most locks are held for less.
+
+## Recording
+
+| Option | Outcome |
+|---|---|
+| Buffered writes | Not built. A kill loses the buffer, and a lost release reads as a violation |
+| One `write` per record | Not built. It adds a system call to each request that is being timed |
+| Shared mapping, with the length in the header | Chosen. 101 ns per record including the clock, and 9 bytes per record with delta encoding |
+
+The header also holds the last time at which the client saw its locks valid, updated in place. The checker thus knows
+where each holding interval ends before it reads a record. The lease deadline would be the wrong end: the agent kills a
+client before it, and the next grant may follow at once. A suspension needs no record. If the client is valid again later,
+its locks were in force throughout; if not, they ended, as far as it can prove, when it last looked.
+
+After a power loss the header can be newer than the records, which would turn lost releases into violations. The reader
+cuts a killed session at the first zero record.
+
+## Exclusion
+
+| Option | Outcome |
+|---|---|
+| A linearizability search | Not built. Sequence numbers already give the order, and a search does not stream |
+| A list of holders per resource, compared at each grant | Not built. It is linear in the holders, and with a clock uncertainty it must shrink each interval, so it sees nothing of a lock held for less |
+| The highest sequence number per resource and mode | Chosen |
+
+The rule: while a lock is held, no conflicting grant with a higher number may have been received. It is tested at the
+release, in constant time. With a clock uncertainty a grant is published that much later, and a 1 ms lock inside a long
+one is still caught. Order between waiters needs no clock at all: tickets must rank as sequence numbers do.
+
+One legal case breaks the obvious form of the rule. In a conversion from PR to CW the daemon acknowledges the grant
+before the client sees it, so another CW can arrive while the client still believes in PR. During a conversion only the
+modes that conflict with both count.
+
+A history cannot show that an idle lock was dropped, since nobody asks for it. So a run ends with try-locks on a sample
+of the held locks.
+
+## Figures
+
+A synthetic history of the full studio (96 sessions, 120 million held locks, then 5 minutes at 250,000 operations a
+second on uniformly random resources) has 352 million records in 3.0 GiB. Checking it took 63 s on 12 cores of a shared
+machine, with a peak of 8.3 GiB. A small history that fits in the caches runs at 22 million records a second on 32 cores.
