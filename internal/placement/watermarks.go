@@ -24,7 +24,7 @@ type Watermarks struct {
 	Records int64
 }
 
-// ComputeRecordLimit returns Watermarks.Records, which depends only on the cap.
+// ComputeRecordLimit returns the largest Watermarks.Records of a node with capBytes.
 func ComputeRecordLimit(capBytes int64) int64 { return scale(capBytes, 0.94) }
 
 // ComputeWatermarks returns the thresholds of a node with capBytes among members.
@@ -43,7 +43,7 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 			survivingBytes += memberCap
 		}
 	}
-	records := ComputeRecordLimit(capBytes)
+	records := max(min(ComputeRecordLimit(capBytes), capBytes-linkBytes*int64(len(members)+2)), capBytes/2)
 	fraction := max(float64(survivingBytes)/float64(totalBytes)-0.05, minAdmissionFraction)
 	admission := min(scale(capBytes, 0.85), scale(records, fraction))
 	return Watermarks{
@@ -55,6 +55,9 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 		Records:   records,
 	}
 }
+
+// linkBytes is the least buffer memory that is set aside for each member. It matters only under very small caps.
+const linkBytes = 8 << 10
 
 // minAdmissionFraction keeps a cluster usable when one cap dwarfs the others.
 const minAdmissionFraction = 0.1

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// The model holds what the clients know, and checks each event against the
+// promises. A client holds a lock from the grant event until it sends the
+// release or is fenced, so a grant that breaks retention also breaks exclusion.
+
+type resourceKey struct {
+	name string
+	kind resource.Kind
+}
+
+type resourceState struct {
+	holders  []*heldLock
+	requests []*request
+	// maxSequences holds the highest sequence number granted in each mode.
+	maxSequences [resource.EX + 1]uint64
+	// value is the last value block written, or nil after a writer failed.
+	value *resource.Value
+}
+
+type heldLock struct {
+	client     *client
+	key        resourceKey
+	handle     uint32
+	mode       resource.Mode
+	flags      wire.Flags
+	conversion *request
+	isBlocking bool
+	isFiller   bool
+}
+
+type request struct {
+	client     *client
+	id         uint32
+	name       string
+	modes      [resource.KindCount]resource.Mode
+	flags      wire.Flags
+	converted  *heldLock
+	isCanceled bool
+	// sequenceFloors holds each resource's highest sequence number when the request was sent.
+	sequenceFloors [resource.KindCount]uint64
+	tickets        [resource.KindCount]uint64
+	// lostTickets holds the tickets that a master had assigned when it was fenced.
+	lostTickets [resource.KindCount]uint64
+	// predecessors holds the conflicting requests that had a ticket when this one was sent.
+	predecessors [resource.KindCount][]*request
+	// wasInCycle is set once the request has been part of a wait-for cycle.
+	wasInCycle bool
+	// cycle holds that cycle's requests until one of them fails as its victim.
+	cycle []*request
+}
+
+type model struct {
+	simulation *simulation
+	resources  map[resourceKey]*resourceState
+}
+
+func newModel(s *simulation) model {
+	return model{simulation: s, resources: make(map[resourceKey]*resourceState)}
+}
+
+func (m *model) getResource(key resourceKey) *resourceState {
+	if m.resources[key] == nil {
+		m.resources[key] = &resourceState{}
+	}
+	return m.resources[key]
+}
+
+func (m *model) eachResource(pending *request, visit func(resource.Kind, *resourceState)) {
+	for kind, mode := range pending.modes {
+		if mode != resource.NoMode {
+			visit(resource.Kind(kind), m.getResource(resourceKey{pending.name, resource.Kind(kind)}))
+		}
+	}
+}
+
+func (m *model) addRequest(added *request) {
+	m.eachResource(added, func(kind resource.Kind, state *resourceState) {
+		added.sequenceFloors[kind] = slices.Max(state.maxSequences[:])
+		for _, earlier := range state.requests {
+			if earlier.tickets[kind] != 0 && earlier.modes[kind].ConflictsWith(added.modes[kind]) {
+				added.predecessors[kind] = append(added.predecessors[kind], earlier)
+			}
+		}
+		state.requests = append(state.requests, added)
+	})
+	m.markCycle(added)
+}
+
+func (m *model) removeRequest(answered *request) {
+	m.eachResource(answered, func(_ resource.Kind, state *resourceState) {
+		state.requests = slices.DeleteFunc(state.requests, func(pending *request) bool { return pending == answered })
+	})
+}
+
+func (m *model) removeLock(lock *heldLock) {
+	state := m.getResource(lock.key)
+	state.holders = slices.DeleteFunc(state.holders, func(holder *heldLock) bool { return holder == lock })
+}
+
+// removeClient ends the locks and requests of a client that failed.
+func (m *model) removeClient(failed *client) {
+	for _, lock := range failed.locks {
+		if m.removeLock(lock); lock.mode.CanWriteValue() {
+			m.getResource(lock.key).value = nil
+		}
+	}
+	for _, pending := range failed.requests {
+		m.removeRequest(pending)
+	}
+}
+
+func (m *model) recordTicket(queued *request, kind resource.Kind, ticket uint64) {
+	if known := queued.tickets[kind]; known != 0 && known != ticket {
+		m.simulation.failf("order: request %d of %v had ticket %#x and got %#x", queued.id, queued.client, known, ticket)
+	}
+	m.simulation.result.QueuedCount++
+	queued.tickets[kind] = ticket
+}
+
+// recordQueueOrder notes the queue positions that only a failing master knows.
+func (m *model) recordQueueOrder(master *node) {
+	for _, group := range master.engine.ListGroupCopies() {
+		for _, waiter := range group.Waiters {
+			owner := m.simulation.findNode(waiter.Owner)
+			if !group.IsActive || owner == nil {
+				continue
+			}
+			session, requestID, found := owner.engine.FindRequestOfLock(waiter.LockID)
+			for _, candidate := range owner.clients {
+				for _, pending := range candidate.requests {
+					if found && candidate.session == session && pending.id == requestID && pending.converted == nil {
+						pending.lostTickets[waiter.Kind] = waiter.Ticket
+					}
+				}
+			}
+		}
+	}
+}
+
+func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode, grant wire.Grant) {
+	s, state, kind := m.simulation, m.getResource(lock.key), lock.key.kind
+	s.result.GrantCount++
+	for _, holder := range state.holders {
+		if holder != lock && holder.mode.ConflictsWith(mode) {
+			s.failf("exclusion: %v got %v on %v while %v holds %v", lock.client, mode, lock.key, holder.client, holder.mode)
+		}
+	}
+	floor := granted.sequenceFloors[kind]
+	for earlierMode, sequence := range state.maxSequences {
+		if resource.Mode(earlierMode).ConflictsWith(mode) {
+			floor = max(floor, sequence)
+		}
+	}
+	if grant.Sequence <= floor {
+		s.failf("sequence: %v got %#x on %v after %#x", lock.client, grant.Sequence, lock.key, floor)
+	}
+	state.maxSequences[mode] = max(state.maxSequences[mode], grant.Sequence)
+	m.checkOrder(granted, state, kind)
+	if grant.Value != nil && mode.ConflictsWith(resource.PW) {
+		if s.result.ValidValueCount++; state.value == nil || *state.value != *grant.Value {
+			s.failf("value block: %v got %x on %v, expected %x", lock.client, grant.Value, lock.key, state.value)
+		}
+	}
+	if lock.mode = mode; granted.converted == nil {
+		state.holders = append(state.holders, lock)
+	}
+}
+
+// checkOrder requires that no conflicting request that was queued before granted still waits.
+func (m *model) checkOrder(granted *request, state *resourceState, kind resource.Kind) {
+	for _, waiting := range state.requests {
+		if waiting.isCanceled || !waiting.modes[kind].ConflictsWith(granted.modes[kind]) || waiting.mayBeFailing(kind) {
+			continue
+		}
+		ticket := granted.tickets[kind]
+		isEarlier := ticket != 0 && (waiting.tickets[kind] != 0 && waiting.tickets[kind] < ticket ||
+			waiting.lostTickets[kind] != 0 && waiting.lostTickets[kind] < ticket && granted.lostTickets[kind] == ticket)
+		// A conversion may pass the waiters that its held mode blocks.
+		if isEarlier || granted.converted == nil && slices.Contains(granted.predecessors[kind], waiting) {
+			m.simulation.failf("order: request %d of %v was granted on %s %v before request %d of %v",
+				granted.id, granted.client, granted.name, kind, waiting.id, waiting.client)
+		}
+	}
+}
+
+// mayBeFailing reports whether the engine may be withdrawing the request without
+// the client's knowledge: as a deadlock victim, or for lack of memory.
+func (r *request) mayBeFailing(kind resource.Kind) bool {
+	hasLaterKind := slices.ContainsFunc(r.modes[kind+1:], resource.Mode.IsValid)
+	return r.wasInCycle || r.client.simulation.scenario.workload == WorkloadPressure && (hasLaterKind || r.tickets[kind] == 0)
+}
+
+func (m *model) checkFailure(failed *request, event *wire.Event) {
+	s := m.simulation
+	isJustified := false
+	switch event.Status {
+	case wire.StatusCanceled:
+		isJustified = failed.isCanceled
+	case wire.StatusWouldBlock:
+		isJustified = failed.flags&wire.FlagTry != 0
+	case wire.StatusMemoryLimit:
+		s.result.RefusedCount++
+		isJustified = s.scenario.workload == WorkloadPressure && event.RetryMilliseconds > 0
+	case wire.StatusDeadlock:
+		if isJustified = failed.converted != nil; !isJustified {
+			s.result.VictimCount++
+			isJustified = claimVictim(failed)
+		}
+	default:
+	}
+	if !isJustified {
+		s.failf("no loss: request %d of %v failed with status %d without cause", failed.id, failed.client, event.Status)
+	}
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// connection is the transport between two nodes. Direction d carries bytes from ends[d] to ends[1-d].
+type connection struct {
+	ends         [2]*node
+	isOpen       bool
+	inTransit    [2][]byte
+	stalledUntil [2]time.Duration
+}
+
+func (s *simulation) knowsPeer(observer, other *node) bool {
+	return s.views[observer.viewIndex].FindMember(other.member.ID) != nil
+}
+
+func (s *simulation) sendOutput(sender *node, receiver view.MemberID) {
+	for _, pair := range s.connections {
+		direction := slices.Index(pair.ends[:], sender)
+		if direction < 0 || pair.ends[1-direction].member.ID != receiver || !pair.isOpen {
+			continue
+		}
+		var buffer [700]byte
+		for length := 1; length > 0; {
+			length = sender.engine.ReadOutput(receiver, buffer[:])
+			pair.inTransit[direction] = append(pair.inTransit[direction], buffer[:length]...)
+		}
+	}
+}
+
+// canDeliver also holds for the bytes of a sender that has since crashed or been fenced.
+func (s *simulation) canDeliver(pair *connection, direction int) bool {
+	receiver := pair.ends[1-direction]
+	return len(pair.inTransit[direction]) > 0 && s.now >= pair.stalledUntil[direction] &&
+		s.isRunning(receiver) && s.knowsPeer(receiver, pair.ends[direction])
+}
+
+func (s *simulation) canOpen(pair *connection) bool {
+	first, second := pair.ends[0], pair.ends[1]
+	return !pair.isOpen && s.isRunning(first) && s.isRunning(second) && s.knowsPeer(first, second) && s.knowsPeer(second, first)
+}
+
+// deliverBytes opens a connection or delivers some of the bytes of one direction.
+func (s *simulation) deliverBytes() {
+	s.connections = slices.DeleteFunc(s.connections, func(pair *connection) bool {
+		return pair.ends[0].isCrashed && len(pair.inTransit[0]) == 0 || pair.ends[1].isCrashed && len(pair.inTransit[1]) == 0
+	})
+	direction := s.random.IntN(2)
+	pair := pick(s.random, s.connections, func(pair *connection) bool { return s.canOpen(pair) || s.canDeliver(pair, direction) })
+	switch {
+	case pair == nil:
+	case !pair.isOpen:
+		pair.isOpen = true
+		for index, end := range pair.ends {
+			s.enter(end)
+			end.engine.ResetConnection(pair.ends[1-index].member.ID)
+			s.runEngine(end)
+		}
+	default:
+		data := pair.inTransit[direction]
+		if s.random.IntN(3) == 0 {
+			data = data[:1+s.random.IntN(len(data))]
+		}
+		pair.inTransit[direction] = pair.inTransit[direction][len(data):]
+		sender, receiver := pair.ends[direction], pair.ends[1-direction]
+		s.tracef("%d bytes from node %d to %d", len(data), sender.member.ID, receiver.member.ID)
+		s.enter(receiver)
+		if err := receiver.engine.Receive(sender.member.ID, data); err != nil {
+			s.failf("node %d rejected the bytes of node %d: %v", receiver.member.ID, sender.member.ID, err)
+		}
+		s.runEngine(receiver)
+	}
+}
+
+// disturbConnection breaks a connection, which loses the bytes in transit, or stalls one direction.
+func (s *simulation) disturbConnection(kind action) {
+	pair := pick(s.random, s.connections, func(pair *connection) bool { return pair.isOpen })
+	if pair == nil {
+		return
+	}
+	if kind == actionBreakConnection {
+		pair.isOpen, pair.inTransit = false, [2][]byte{}
+	} else {
+		pair.stalledUntil[s.random.IntN(2)] = s.now + time.Duration(s.random.Int64N(int64(30*s.scenario.maxTimeStep)))
+	}
+}

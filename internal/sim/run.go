@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Result counts what happened in a run, so that tests can tell that it covered something.
+type Result struct {
+	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount int
+	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount          int
+	// Digest summarizes every client event, for the check that a seed replays.
+	Digest uint64
+}
+
+type simulation struct {
+	scenario scenario
+	random   *rand.Rand
+	trace    io.Writer
+	now      time.Duration
+	step     int
+
+	nodes        []*node // the members that are not fenced
+	views        []*view.View
+	lastMemberID view.MemberID
+	connections  []*connection
+	model        model
+	result       Result
+	// isFinishing is set in the liveness phase.
+	isFinishing bool
+}
+
+// violation is the panic value of a failed check.
+type violation string
+
+func (s *simulation) failf(format string, arguments ...any) {
+	panic(violation(fmt.Sprintf(format, arguments...)))
+}
+
+func (s *simulation) tracef(format string, arguments ...any) {
+	if s.trace != nil {
+		_, _ = fmt.Fprintf(s.trace, "%d %v %s\n", s.step, s.now, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Run simulates the scenario of seed and returns the first violation or engine
+// panic as an error. If trace is not nil, it receives each step.
+func Run(seed uint64, trace io.Writer) (result Result, err error) {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, now: time.Second}
+	s.scenario = drawScenario(s.random)
+	s.model = newModel(s)
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("seed %d, step %d: %s (%v)", seed, s.step, cause, s.scenario)
+		default:
+			err = fmt.Errorf("seed %d, step %d: panic: %v (%v)\n%s", seed, s.step, cause, s.scenario, debug.Stack())
+		}
+		for _, member := range s.nodes {
+			s.closeEngine(member)
+		}
+		result = s.result
+	}()
+	s.join(s.scenario.nodeCount)
+	for s.step < s.scenario.faultFreeStepCount {
+		s.takeStep(actionMigrate)
+	}
+	for s.step < s.scenario.stepCount+s.scenario.faultFreeStepCount {
+		s.takeStep(actionCount)
+	}
+	s.checkLiveness()
+	return s.result, nil
+}
+
+// pick returns a random element for which isEligible holds, or nil.
+func pick[T any](random *rand.Rand, elements []*T, isEligible func(*T) bool) (chosen *T) {
+	count := 0
+	for _, element := range elements {
+		if isEligible(element) {
+			if count++; random.IntN(count) == 0 {
+				chosen = element
+			}
+		}
+	}
+	return chosen
+}
+
+func (s *simulation) takeStep(limit action) {
+	s.step++
+	running := pick(s.random, s.nodes, s.isRunning)
+	switch kind := s.scenario.drawAction(s.random, limit); {
+	case kind == actionDeliver:
+		s.deliverBytes()
+	case kind == actionAdvanceTime:
+		s.advanceTime(time.Duration(s.random.Int64N(int64(s.scenario.maxTimeStep))))
+	case kind == actionFence:
+		s.fenceNode()
+	case kind == actionBreakConnection || kind == actionStallConnection:
+		s.disturbConnection(kind)
+	case kind == actionJoin:
+		s.join(min(1, s.scenario.nodeCount+1-len(s.nodes)))
+	case kind == actionNewEpoch:
+		s.commitView()
+	case running != nil:
+		s.actOnNode(kind, running)
+	}
+	if s.step%16 == 0 {
+		s.checkEngines()
+	}
+}
+
+func (s *simulation) actOnNode(kind action, target *node) {
+	s.enter(target)
+	switch kind {
+	case actionClient:
+		// Several requests may reach the engine before it runs.
+		for range 1 + s.random.IntN(3) {
+			target.clients[s.random.IntN(len(target.clients))].act()
+		}
+	case actionApplyView:
+		s.applyView(target)
+	case actionMigrate:
+		name, destination := s.drawName(), s.nodes[s.random.IntN(len(s.nodes))].member.Node
+		s.tracef("node %d moves %s to %d", target.member.ID, name, destination)
+		target.engine.Remaster(wire.RemasterMove, nil, []byte(name), destination, func(error) {})
+	case actionCloseSession:
+		target.clients[s.random.IntN(len(target.clients))].reconnect()
+	default:
+		s.injectNodeFault(kind, target)
+	}
+	s.runEngine(target)
+}
+
+// checkLiveness stops the faults and requires every request to be answered, and
+// all lock memory to be returned once the clients have released their locks.
+func (s *simulation) checkLiveness() {
+	s.tracef("liveness phase")
+	s.isFinishing = true
+	s.scenario.maxTimeStep = 100 * time.Millisecond
+	s.scenario.weights[actionDeliver] = 10 * s.scenario.weights[actionClient]
+	s.scenario.weights[actionAdvanceTime] = s.scenario.weights[actionClient] / 2
+	s.scenario.weights[actionApplyView], s.scenario.weights[actionFence] = s.scenario.weights[actionClient], s.scenario.weights[actionClient]/8
+	s.endFaults()
+	const livenessTimeout = 10 * time.Minute
+	for deadline := s.now + livenessTimeout; !s.areClientsDone(); s.takeStep(actionMigrate) {
+		if s.now > deadline {
+			s.failf("no loss: after %v without faults: %s", livenessTimeout, s.describeUnfinished())
+		}
+	}
+	for deadline := s.now + livenessTimeout; ; {
+		leaking := s.findLeakingNode()
+		if leaking == nil {
+			return
+		}
+		if s.now > deadline {
+			s.failf("node %d keeps lock memory %v after the last release: %+v", leaking.member.ID, livenessTimeout, leaking.engine.GetStatistics())
+		}
+		s.advanceTime(time.Second)
+		for range 200 {
+			s.takeStep(actionMigrate)
+		}
+	}
+}
+
+func (s *simulation) findLeakingNode() *node {
+	return pick(s.random, s.nodes, func(candidate *node) bool {
+		statistics := candidate.engine.GetStatistics()
+		return statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0
+	})
+}
+
+// checkEngines checks what only the engines' records show.
+func (s *simulation) checkEngines() {
+	activeOn := make(map[string]view.MemberID)
+	for _, member := range s.nodes {
+		if s.scenario.workload == WorkloadPressure && s.step%256 != 0 {
+			break
+		}
+		if err := member.engine.CheckAccounting(); err != nil {
+			s.failf("node %d: %v", member.member.ID, err)
+		}
+		for _, group := range member.engine.ListGroupCopies() {
+			if other := activeOn[group.Key]; group.IsActive && other != 0 {
+				s.failf("exclusion: nodes %d and %d both serve group %q", other, member.member.ID, group.Key)
+			} else if group.IsActive {
+				activeOn[group.Key] = member.member.ID
+			}
+		}
+		s.result.UnmasteredCount += int(member.engine.GetLoadReport().UnmasteredCount)
+	}
+}

@@ -1,0 +1,121 @@
+// Package sim runs real lock engines in one goroutine under a seeded schedule of
+// delays, broken connections, pauses, crashes, joins, drains and migrations. It
+// checks the promises after each step, from the clients' side and from inside.
+// A seed replays exactly.
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+)
+
+// Workload selects what the clients of a run do.
+type Workload uint8
+
+// The workloads.
+const (
+	// WorkloadMixed uses every operation and mode on a few resources.
+	WorkloadMixed Workload = iota
+	// WorkloadPressure adds locks on many names, under a cap that they exceed.
+	WorkloadPressure
+	// WorkloadDeadlock has owners that block while they hold exclusive locks.
+	WorkloadDeadlock
+)
+
+type action uint8
+
+const (
+	actionDeliver action = iota
+	actionClient
+	actionAdvanceTime
+	actionApplyView
+	actionFence
+	// The actions from here on are faults, which the liveness phase leaves out.
+	actionMigrate
+	actionBreakConnection
+	actionStallConnection
+	actionPauseNode
+	actionSuspendNode
+	actionCrash
+	actionIsolate
+	actionJoin
+	actionDrain
+	actionCloseSession
+	actionNewEpoch
+	actionCount
+)
+
+// scenario holds the parameters of a run. Each seed draws its own, and turns
+// some actions off, so that the runs together cover very different schedules.
+type scenario struct {
+	workload     Workload
+	nodeCount    int
+	shardCount   int
+	capBytes     int64
+	groupCount   int
+	filesInGroup int
+	stepCount    int
+	// The first protectedNodeCount nodes never fail, and only they fill the cluster, so that their locks outgrow the survivors.
+	protectedNodeCount int
+	// faultFreeStepCount is the number of steps before the first fault.
+	faultFreeStepCount int
+	// maxTimeStep bounds one advance of the clock.
+	maxTimeStep time.Duration
+	weights     [actionCount]int
+}
+
+func drawScenario(random *rand.Rand) scenario {
+	s := scenario{
+		workload:     []Workload{WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadPressure, WorkloadDeadlock}[random.IntN(8)],
+		nodeCount:    2 + random.IntN(5),
+		shardCount:   4 << random.IntN(3),
+		capBytes:     4 << 20,
+		groupCount:   1 + random.IntN(4),
+		filesInGroup: 1 + random.IntN(3),
+		stepCount:    4000,
+		maxTimeStep:  []time.Duration{time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[random.IntN(4)],
+	}
+	maxWeights := [actionCount]int{
+		actionDeliver: 6000, actionClient: 2000, actionAdvanceTime: 600, actionApplyView: 600, actionFence: 100,
+		actionMigrate: 400, actionBreakConnection: 60, actionStallConnection: 100, actionPauseNode: 20, actionSuspendNode: 10,
+		actionCrash: 30, actionIsolate: 10, actionJoin: 40, actionDrain: 5, actionCloseSession: 30, actionNewEpoch: 10,
+	}
+	for kind, maxWeight := range maxWeights {
+		if action(kind) < actionMigrate || random.IntN(4) != 0 {
+			s.weights[kind] = maxWeight/8 + 1 + random.IntN(maxWeight)
+		}
+	}
+	if s.workload == WorkloadPressure {
+		// The cluster fills first, and then loses more nodes than its reserve covers.
+		s.capBytes, s.nodeCount, s.faultFreeStepCount = engine.MinCapBytes, 3+random.IntN(6), 2500
+		s.protectedNodeCount = random.IntN(3)
+		s.weights[actionDeliver] += 2 * s.weights[actionClient]
+		s.weights[actionCrash] += 60
+		s.weights[actionFence] += 100
+		s.weights[actionJoin] /= 8
+		s.weights[actionCloseSession] /= 8
+	}
+	return s
+}
+
+func (s scenario) String() string {
+	return fmt.Sprintf("workload=%d nodes=%d shards=%d groups=%d files=%d maxTimeStep=%v weights=%v",
+		s.workload, s.nodeCount, s.shardCount, s.groupCount, s.filesInGroup, s.maxTimeStep, s.weights)
+}
+
+// drawAction returns an action below limit, by weight.
+func (s *scenario) drawAction(random *rand.Rand, limit action) action {
+	total := 0
+	for _, weight := range s.weights[:limit] {
+		total += weight
+	}
+	draw := random.IntN(total)
+	kind := action(0)
+	for ; draw >= s.weights[kind]; kind++ {
+		draw -= s.weights[kind]
+	}
+	return kind
+}
