@@ -23,8 +23,9 @@ const (
 	DefaultPort = "7420"
 	// DefaultPath is the configuration file of a default installation.
 	DefaultPath = "/etc/loftlock/" + FileName
-	// FileName and KeyFileName are the usual names of a node's two files.
-	FileName    = "loftlock.toml"
+	// FileName is the usual name of a configuration file.
+	FileName = "loftlock.toml"
+	// KeyFileName is the usual name of the key's file.
 	KeyFileName = "cluster.key"
 )
 

@@ -138,6 +138,7 @@ func (l *Loop) runPosted() {
 // Wait blocks until there is an event or until deadline, and returns the time.
 // Times are CLOCK_BOOTTIME. It may return early.
 func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
+	l.waiter.yieldIfBusy()
 	if deadline <= l.now {
 		l.pollEvents(0)
 	} else {

@@ -1,3 +1,4 @@
+//nolint:gosec // Raw system calls take their pointers through package unsafe.
 package eventloop
 
 import (

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	rateWindow          = 100 * time.Millisecond
 	enterDirectWakeRate = 500
 	leaveDirectWakeRate = 200
+
+	// yieldInterval is the longest time for which the loop runs in parked mode
+	// without entering the scheduler.
+	yieldInterval = 5 * time.Millisecond
 )
 
 // waiter blocks the loop's goroutine in the cheaper of two modes; an ordinary
@@ -38,6 +43,9 @@ type waiter struct {
 	parkedFile *os.File
 	parkedConn syscall.RawConn
 	pollOnce   func(uintptr) bool
+	hasParked  bool
+	// scheduleTime is when the goroutine last came from the scheduler.
+	scheduleTime time.Duration
 
 	windowStart time.Duration
 	wakeCount   int
@@ -56,6 +64,19 @@ func (w *waiter) waitForEvents(deadline time.Duration) {
 	w.loop.armTimer(deadline)
 	if err := w.parkedConn.Read(w.pollOnce); err != nil {
 		panic(fmt.Sprintf("wait for epoll descriptor %d: %v", w.loop.epollDescriptor, err))
+	}
+}
+
+// yieldIfBusy keeps the process's other sockets served. The thread that woke the
+// loop was the one that polled them, and raw system calls leave the runtime's
+// monitor asleep, so nothing would take over before the next Go timer.
+func (w *waiter) yieldIfBusy() {
+	switch {
+	case w.hasParked:
+		w.hasParked, w.scheduleTime = false, w.loop.now
+	case w.parkedFile != nil && w.loop.now-w.scheduleTime >= yieldInterval:
+		w.scheduleTime = w.loop.now
+		runtime.Gosched()
 	}
 }
 
@@ -87,6 +108,7 @@ func (w *waiter) enterParkedMode() error {
 	w.parkedFile, w.parkedConn = file, conn
 	w.pollOnce = func(uintptr) bool {
 		w.loop.pollEvents(0)
+		w.hasParked = w.hasParked || w.loop.eventCount == 0
 		return w.loop.eventCount > 0
 	}
 	return nil

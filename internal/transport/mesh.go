@@ -139,8 +139,14 @@ func (m *Mesh) CountLinks() int { return m.linkCount }
 // IsComplete reports whether every connection that does not wait for demand is established.
 func (m *Mesh) IsComplete() bool { return m.linkCount == len(m.peers) || !m.isEager() }
 
-// GetMemoryBytes returns the memory of the connections, apart from the loop's buffers.
-func (m *Mesh) GetMemoryBytes() int64 { return int64(m.linkCount) * linkBytes }
+// GetMemoryBytes returns the memory of the connections that were made on demand.
+// Eager connections are part of an idle daemon.
+func (m *Mesh) GetMemoryBytes() int64 {
+	if m.linkCount == 0 || m.isEager() {
+		return 0
+	}
+	return int64(m.linkCount) * linkBytes
+}
 
 // SendOutput passes the endpoint's new output to the connections. Call it once
 // per iteration, before Loop.Flush.
