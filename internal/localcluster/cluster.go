@@ -19,6 +19,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
@@ -87,7 +88,10 @@ func (c *Cluster) prepare() error {
 			return err
 		}
 	}
-	if err := c.writeConfigurations(saved.NodeCount == 0); err != nil {
+	if err = c.writeConfigurations(); err == nil && saved.NodeCount == 0 {
+		err = c.bootstrap()
+	}
+	if err != nil {
 		return err
 	}
 	saved.NodeCount, saved.MemoryCap = c.options.NodeCount, c.options.MemoryCap
@@ -103,6 +107,7 @@ func (c *Cluster) applyDefaults(saved manifest) (err error) {
 	options.NodeCount = cmp.Or(options.NodeCount, saved.NodeCount, DefaultNodeCount)
 	options.MemoryCap = cmp.Or(options.MemoryCap, saved.MemoryCap, DefaultMemoryCap)
 	options.FenceMethod = cmp.Or(options.FenceMethod, string(fence.MethodAgent))
+	options.GroupDigits = cmp.Or(options.GroupDigits, new(resource.DefaultGroupDigits))
 	if saved.NodeCount != 0 && saved.NodeCount != options.NodeCount {
 		return fmt.Errorf("directory %s holds a cluster of %d nodes, not %d", c.layout, saved.NodeCount, options.NodeCount)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
 )
 
 // drainTimeout replaces the daemon's default, so that a cluster stops promptly
@@ -62,10 +63,7 @@ func applySettings(configuration *config.Config, settings map[string]any) error 
 	return nil
 }
 
-// writeConfigurations writes every node's configuration, and for a new cluster
-// the key and the voters' first state.
-func (c *Cluster) writeConfigurations(isNew bool) error {
-	var configurations []*config.Config
+func (c *Cluster) writeConfigurations() error {
 	for _, node := range c.nodes {
 		configuration, err := c.buildConfiguration(node)
 		if err == nil {
@@ -74,15 +72,8 @@ func (c *Cluster) writeConfigurations(isNew bool) error {
 		if err != nil {
 			return fmt.Errorf("configure node %d: %w", node.number, err)
 		}
-		configurations = append(configurations, configuration)
 	}
-	if !isNew {
-		return nil
-	}
-	if err := config.NewKey().Write(c.GetKeyPath()); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return c.bootstrapVoters(configurations[:countVoters(len(c.nodes))])
+	return nil
 }
 
 func (c *Cluster) buildConfiguration(node *node) (*config.Config, error) {
@@ -113,4 +104,24 @@ func (c *Cluster) buildConfiguration(node *node) (*config.Config, error) {
 	return configuration, err
 }
 
-func (c *Cluster) bootstrapVoters([]*config.Config) error { return nil }
+// bootstrap creates the key and the voters' first state. It completes an earlier, interrupted call.
+func (c *Cluster) bootstrap() error {
+	if err := config.NewKey().Write(c.GetKeyPath()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	key, err := config.ReadKey(c.GetKeyPath())
+	if err != nil {
+		return err
+	}
+	first := membership.BootstrapConfig{ClusterID: key.GetClusterID(), GroupDigits: *c.options.GroupDigits}
+	for _, node := range c.nodes[:countVoters(len(c.nodes))] {
+		first.Voters = append(first.Voters, membership.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
+	}
+	for _, voter := range first.Voters {
+		first.Node = voter.Node
+		if err := membership.Bootstrap(c.GetDataDirectory(int(voter.Node)), first); err != nil && !errors.Is(err, membership.ErrStateExists) {
+			return fmt.Errorf("create the state of node %d: %w", voter.Node, err)
+		}
+	}
+	return nil
+}

@@ -32,6 +32,8 @@ type Options struct {
 	// SpareNodeCount leaves that many of the highest nodes stopped, so that
 	// RestartNode makes them join later. They must not be initial voters.
 	SpareNodeCount int
+	// GroupDigits, if set, is the number of digits that grouping removes in a new cluster.
+	GroupDigits *int
 	// FailureTimeout is the daemon's default if zero.
 	FailureTimeout time.Duration
 	// FenceMethod is a value of config.Fence.Method. The default, "agent", uses
