@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "loftlock",
 		Short:         "A distributed lock manager with memory-aware remastering",
+		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

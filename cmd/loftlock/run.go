@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockrun"
+)
+
+func init() { commandConstructors = append(commandConstructors, newRunCommand) }
+
+// runFlags holds the flags of `run` as they were typed.
+type runFlags struct {
+	options       lockrun.Options
+	resource      *resourceFlags
+	mode          string
+	timeout       string
+	script        string
+	isNonblocking bool
+}
+
+func newRunCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run [flags] NAME -- COMMAND...",
+		Short: "Hold a lock while a command runs",
+		Long: `Take the lock NAME, run COMMAND with LOFTLOCK_SEQUENCE set, and keep the lock until
+COMMAND and all its descendants have exited. They are stopped while the node is
+suspended, and killed if the lock is lost.
+
+The exit status is that of COMMAND, 128+N if signal N ended it, or:
+  1  conflict or timeout (see -E)   69  COMMAND cannot be executed
+  64 usage error                    71  system error
+  65 the request failed             75  memory refusal under -n
+  66 no daemon at the socket        76  the lock was lost`,
+		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := flags.parseOptions(command, arguments); err != nil {
+				return &exitError{code: lockrun.ExitUsage, cause: err}
+			}
+			if code := lockrun.Run(flags.options); code != 0 {
+				return &exitError{code: code}
+			}
+			return nil
+		},
+	}
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return &exitError{code: lockrun.ExitUsage, cause: err} })
+	addSocketFlag(command, &flags.options.SocketPath)
+	flags.resource = addResourceFlags(command, true)
+	set := command.Flags()
+	set.StringVar(&flags.mode, "mode", "EX", "lock `MODE`: NL, CR, CW, PR, PW or EX")
+	addFlagCompletions(command, "mode", "NL", "CR", "CW", "PR", "PW", "EX")
+	// As in flock(1), the last of the flags that set the mode wins.
+	set.VarPF(&modeAlias{&flags.mode, "PR"}, "shared", "s", "same as --mode PR").NoOptDefVal = "true"
+	set.VarPF(&modeAlias{&flags.mode, "EX"}, "exclusive", "x", "same as --mode EX").NoOptDefVal = "true"
+	set.BoolVarP(&flags.isNonblocking, "nonblock", "n", false, "fail instead of waiting")
+	set.StringVarP(&flags.timeout, "timeout", "w", "", "fail after `SECONDS`, which may be fractional or have a unit; 0 is -n")
+	set.StringVar(&flags.timeout, "wait", "", "same as --timeout `SECONDS`")
+	set.IntVarP(&flags.options.ConflictExitCode, "conflict-exit-code", "E", 1, "exit `CODE` after a conflict or timeout")
+	set.StringVarP(&flags.script, "command", "c", "", "run `STRING` with $SHELL -c instead of COMMAND")
+	return command
+}
+
+// modeAlias is a flag without an argument that sets *target to mode.
+type modeAlias struct {
+	target *string
+	mode   string
+}
+
+func (*modeAlias) String() string   { return "false" }
+func (*modeAlias) Type() string     { return "bool" }
+func (*modeAlias) IsBoolFlag() bool { return true }
+
+func (a *modeAlias) Set(text string) error {
+	isSet, err := strconv.ParseBool(text)
+	if isSet {
+		*a.target = a.mode
+	}
+	return err
+}
+
+// parseOptions completes f.options.
+func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err error) {
+	options := &f.options
+	hasScript, dashIndex := command.Flags().Changed("command"), command.ArgsLenAtDash()
+	switch {
+	case hasScript && len(arguments) == 1:
+		options.Command = []string{cmp.Or(os.Getenv("SHELL"), "/bin/sh"), "-c", f.script}
+	case hasScript:
+		return fmt.Errorf("-c needs NAME as the only argument, and there are %d", len(arguments))
+	case dashIndex == 1 && len(arguments) > 1:
+		options.Command = arguments[1:]
+	case dashIndex == 0 && len(arguments) > 2 && arguments[1] == "--": // NAME starts with a dash
+		options.Command = arguments[2:]
+	default:
+		return errors.New("expected one NAME, then --, then COMMAND; usage: " + command.UseLine())
+	}
+	if options.Resource, err = f.resource.parseResource(arguments[0]); err != nil {
+		return err
+	}
+	if options.Mode, err = loftlock.ParseMode(f.mode); err != nil {
+		return err
+	}
+	if code := options.ConflictExitCode; code < 0 || code > math.MaxUint8 {
+		return fmt.Errorf("conflict exit code %d is outside 0 to 255", code)
+	}
+	options.Timeout = lockrun.NoTimeout
+	if command.Flags().Changed("timeout") || command.Flags().Changed("wait") {
+		options.Timeout, err = parseSeconds(f.timeout)
+	}
+	if f.isNonblocking {
+		options.Timeout = 0
+	}
+	return err
+}
+
+// parseSeconds accepts a number of seconds or a duration with a unit.
+func parseSeconds(text string) (time.Duration, error) {
+	withUnit := text
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		withUnit += "s"
+	}
+	duration, err := time.ParseDuration(withUnit)
+	if err != nil || duration < 0 {
+		return 0, fmt.Errorf("invalid timeout %q: expected non-negative seconds such as 2.5, or a duration such as 90s", text)
+	}
+	return duration, nil
+}

@@ -1,0 +1,198 @@
+package lockrun
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// cleanPassCount passes without a change end a stop. One is not enough,
+	// because a process that is reparented during a pass can be missed by it.
+	cleanPassCount  = 2
+	minKillInterval = time.Millisecond
+	maxKillInterval = 100 * time.Millisecond
+)
+
+// process identifies a process even if its PID is reused.
+type process struct {
+	pid        int
+	startTicks string
+}
+
+// processStat is the part of /proc/PID/stat that the tree needs.
+type processStat struct {
+	process
+	parentPID int
+	isStopped bool
+}
+
+func readProcessStat(pid int) (stat processStat, exists bool) {
+	const stateField, parentField, startField = 0, 1, 19 // counted from the end of the command name
+	content, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	fields := strings.Fields(string(content[bytes.LastIndexByte(content, ')')+1:]))
+	if len(fields) <= startField {
+		return stat, false
+	}
+	parentPID, _ := strconv.Atoi(fields[parentField])
+	return processStat{process{pid, fields[startField]}, parentPID, fields[stateField] == "T"}, true
+}
+
+// sendSignal does nothing if the process is gone.
+func (p process) sendSignal(number syscall.Signal) {
+	handle, err := os.FindProcess(p.pid) // a pidfd, which makes the check below final
+	if err != nil {
+		return
+	}
+	if stat, exists := readProcessStat(p.pid); exists && stat.process == p {
+		_ = handle.Signal(number)
+	}
+	_ = handle.Release()
+}
+
+// processTree is the set of descendants of this process, which is a subreaper.
+type processTree struct {
+	rootPID int
+	// hasChildLists is true if the kernel has /proc/PID/task/TID/children.
+	// Otherwise each pass reads the parent of every process into scannedChildren.
+	hasChildLists   bool
+	scannedChildren map[int][]int
+	excluded        []process
+	// stopped lists the processes that stopAll has stopped, parents first.
+	stopped   []process
+	isStopped map[process]bool
+}
+
+func newProcessTree() *processTree {
+	pid := os.Getpid()
+	err := unix.Access("/proc/self/task/"+strconv.Itoa(pid)+"/children", unix.R_OK)
+	return &processTree{rootPID: pid, hasChildLists: err == nil, isStopped: map[process]bool{}}
+}
+
+// excludeChildren removes the current children other than keptPID from the tree.
+func (t *processTree) excludeChildren(keptPID int) {
+	for _, pid := range t.listChildren(t.rootPID) {
+		if pid == keptPID {
+			continue
+		}
+		if stat, exists := readProcessStat(pid); exists {
+			t.excluded = append(t.excluded, stat.process)
+		}
+	}
+}
+
+func (t *processTree) listChildren(parentPID int) (pids []int) {
+	if t.hasChildLists {
+		pids = readChildLists(parentPID)
+	} else {
+		if parentPID == t.rootPID {
+			t.scannedChildren = scanChildren()
+		}
+		pids = t.scannedChildren[parentPID]
+	}
+	for _, excluded := range t.excluded {
+		if stat, _ := readProcessStat(excluded.pid); stat.process == excluded {
+			pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == excluded.pid })
+		}
+	}
+	return pids
+}
+
+func readChildLists(parentPID int) (pids []int) {
+	directory := "/proc/" + strconv.Itoa(parentPID) + "/task/"
+	threads, _ := os.ReadDir(directory) // It fails if the process is gone.
+	for _, thread := range threads {
+		content, _ := os.ReadFile(directory + thread.Name() + "/children")
+		for field := range strings.FieldsSeq(string(content)) {
+			if pid, err := strconv.Atoi(field); err == nil {
+				pids = append(pids, pid)
+			}
+		}
+	}
+	return pids
+}
+
+func scanChildren() map[int][]int {
+	children := map[int][]int{}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if stat, exists := readProcessStat(pid); exists {
+				children[stat.parentPID] = append(children[stat.parentPID], pid)
+			}
+		}
+	}
+	return children
+}
+
+// visitAll calls visit for each descendant before it lists that one's children.
+// isComplete is false if a listed process had exited or been reparented.
+func (t *processTree) visitAll(visit func(processStat)) (isComplete bool) {
+	isComplete = true
+	for parents := []int{t.rootPID}; len(parents) > 0; parents = parents[1:] {
+		for _, pid := range t.listChildren(parents[0]) {
+			stat, exists := readProcessStat(pid)
+			if !exists || stat.parentPID != parents[0] {
+				// A process of another user that /proc hides would be listed forever.
+				isComplete = isComplete && !exists && unix.Kill(pid, 0) == unix.EPERM //nolint:errorlint // Kill returns a bare errno.
+				continue
+			}
+			visit(stat)
+			parents = append(parents, pid)
+		}
+	}
+	return isComplete
+}
+
+// stopAll sends SIGSTOP to every descendant that is not stopped. A process with
+// that signal pending cannot fork, so passes repeat until they find no new one.
+// Parents stop first, so that a shell does not see its job stop.
+func (t *processTree) stopAll() {
+	isVisited := map[process]bool{}
+	for cleanCount := 0; cleanCount < cleanPassCount; {
+		visitedCount := len(isVisited)
+		isComplete := t.visitAll(func(stat processStat) {
+			if !stat.isStopped && !isVisited[stat.process] {
+				stat.sendSignal(unix.SIGSTOP)
+				if !t.isStopped[stat.process] {
+					t.isStopped[stat.process], t.stopped = true, append(t.stopped, stat.process)
+				}
+			}
+			isVisited[stat.process] = true
+		})
+		if cleanCount++; !isComplete || len(isVisited) != visitedCount {
+			cleanCount = 0
+		}
+	}
+}
+
+// continueAll continues the processes that stopAll has stopped, children first.
+// Those that job control had stopped stay stopped.
+func (t *processTree) continueAll() {
+	for _, member := range slices.Backward(t.stopped) {
+		member.sendSignal(unix.SIGCONT)
+	}
+	t.stopped = nil
+	clear(t.isStopped)
+}
+
+// killAll kills descendants until isEmpty returns true. All are stopped first,
+// so that none reacts to the death of another.
+func (t *processTree) killAll(isEmpty func() bool) {
+	for interval := minKillInterval; !isEmpty(); interval = min(2*interval, maxKillInterval) {
+		t.stopAll()
+		var members []process
+		t.visitAll(func(stat processStat) { members = append(members, stat.process) })
+		// Children go first: the kernel continues a stopped process group whose parent exits.
+		for _, member := range slices.Backward(members) {
+			member.sendSignal(unix.SIGKILL)
+		}
+		time.Sleep(interval)
+	}
+}

@@ -1,0 +1,67 @@
+package report
+
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// KindDump is the dump of one kind of a name.
+type KindDump struct {
+	Kind resource.Kind
+	wire.LockDump
+}
+
+// FormatLocks lists the holders and waiters in dumps, which has at least one element.
+func FormatLocks(lockspace, name string, dumps []KindDump) string {
+	master := "no master"
+	entries := newTable("KIND", "STATE", "MODE", ">NODE", "HOST", ">PID", ">SEQUENCE", ">AGE", "COMMAND")
+	omittedCount := 0
+	for _, dump := range dumps {
+		if dump.MasterNode != 0 {
+			if master = fmt.Sprintf("master node %d", dump.MasterNode); dump.Pinned {
+				master += " (pinned)"
+			}
+		}
+		for _, holder := range dump.Granted {
+			state := "granted"
+			if blocksWaiter(holder, dump.Waiting) {
+				state = "granted, blocking"
+			}
+			addLockRow(entries, dump.Kind, state, holder)
+		}
+		for index, waiter := range dump.Waiting {
+			addLockRow(entries, dump.Kind, fmt.Sprintf("waiting #%d", index+1), waiter)
+		}
+		omittedCount += dump.OmittedCount
+	}
+	lines := []string{fmt.Sprintf("%s in lockspace %s: %s", Escape(name), Escape(lockspace), master)}
+	if len(entries.rows) == 1 {
+		return joinLines(append(lines, "no holders and no waiters"))
+	}
+	lines = append(lines, entries.formatLines()...)
+	if omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("and %s more", formatCount(omittedCount)))
+	}
+	return joinLines(lines)
+}
+
+// blocksWaiter reports whether holder conflicts with a waiter of another process.
+func blocksWaiter(holder wire.LockEntry, waiters []wire.LockEntry) bool {
+	for _, waiter := range waiters {
+		if holder.Mode.ConflictsWith(waiter.Mode) && (holder.Node != waiter.Node || holder.PID != waiter.PID) {
+			return true
+		}
+	}
+	return false
+}
+
+func addLockRow(entries *table, kind resource.Kind, state string, entry wire.LockEntry) {
+	var age string
+	if entry.PID != 0 {
+		age = formatSeconds(entry.AgeSeconds)
+	}
+	entries.addRow(kind.String(), state, entry.Mode.String(), formatIdentifier(entry.Node), entry.Host,
+		formatIdentifier(entry.PID), formatIdentifier(entry.Sequence), age, entry.Command)
+}
