@@ -22,6 +22,8 @@ const (
 	blockShift = 14
 	blockCells = 1 << blockShift
 	blockBytes = blockCells * CellSize
+
+	hugePageSize = 2 << 20
 )
 
 // Cell is the index of a record. Zero is nil.
@@ -74,7 +76,7 @@ func New(capacity int) (*Arena, error) {
 		return nil, fmt.Errorf("arena capacity of %d cells is outside the 32-bit index range", capacity)
 	}
 	blockCount := capacity/blockCells + 1
-	memory, err := mapMemory(blockCount * blockBytes)
+	memory, err := mapMemory(blockCount*blockBytes, 4*hugePageSize)
 	if err != nil {
 		return nil, err
 	}
@@ -92,10 +94,16 @@ func New(capacity int) (*Arena, error) {
 	return a, nil
 }
 
-func mapMemory(length int) ([]byte, error) {
+// mapMemory maps length bytes that are used from the start on. Past the first
+// smallPageLength bytes it asks for huge pages, which save page-table walks but
+// make up to hugePageSize unused bytes resident.
+func mapMemory(length, smallPageLength int) ([]byte, error) {
 	memory, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes of lock memory: %w", length, err)
+	}
+	if length > smallPageLength+hugePageSize {
+		_ = unix.Madvise(memory[smallPageLength:], unix.MADV_HUGEPAGE) // fails only without kernel support
 	}
 	return memory, nil
 }

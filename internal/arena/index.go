@@ -31,7 +31,7 @@ type Index struct {
 // grow to maxBuckets. computeHash returns the hash of an indexed record.
 func NewIndex(a *Arena, initialBuckets, maxBuckets int, computeHash func(Cell) uint32) (*Index, error) {
 	maxBuckets = max(maxBuckets, initialBuckets)
-	memory, err := mapMemory(maxBuckets * int(unsafe.Sizeof(Cell(0))))
+	memory, err := mapMemory(maxBuckets*int(unsafe.Sizeof(Cell(0))), 2*hugePageSize)
 	if err != nil {
 		return nil, err
 	}
