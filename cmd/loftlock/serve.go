@@ -1,0 +1,82 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	systemd "github.com/coreos/go-systemd/v22/daemon"
+	"github.com/spf13/cobra"
+
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon"
+	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+)
+
+func init() { commandConstructors = append(commandConstructors, newServeCommand) }
+
+func newServeCommand() *cobra.Command {
+	var configPath string
+	var isCheck bool
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run this machine's daemon",
+		Long: `Run this machine's daemon in the foreground. It logs to standard error.
+
+SIGTERM or SIGINT drains the node: it refuses new locks, waits up to
+drain_timeout for the clients to release theirs, and leaves the cluster.
+The exit status is nonzero if the node was declared dead, or had to stop while a
+client held a lock.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			if isCheck {
+				if _, err := config.ReadKey(settings.KeyFile); err != nil {
+					return err
+				}
+				return daemon.CheckConfig(settings)
+			}
+			return serveDaemon(settings, daemon.NewLogger(command.ErrOrStderr(), settings.Log))
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
+	command.Flags().BoolVar(&isCheck, "check", false, "check the configuration and the key, and exit")
+	return command
+}
+
+func serveDaemon(settings *config.Config, logger *slog.Logger) error {
+	eventloop.DedicateProcess()
+	// A closed terminal or log pipe must not kill the daemon, which would get the
+	// machine fenced. Unlike signal.Ignore, this is not inherited by fence agents.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+
+	node, err := daemon.Start(settings, daemon.Options{Logger: logger, IsDedicated: true})
+	if err != nil {
+		return err
+	}
+	notifySystemd := func(state string) {
+		if _, err := systemd.SdNotify(false, state); err != nil {
+			logger.Warn("cannot notify systemd", "state", state, "error", err)
+		}
+	}
+	notifySystemd("STATUS=Joining the cluster")
+	for ready := node.Ready(); ; {
+		select {
+		case <-ready:
+			ready = nil
+			notifySystemd(systemd.SdNotifyReady + "\nSTATUS=Serving")
+		case <-signals:
+			ready = nil
+			notifySystemd(systemd.SdNotifyStopping + "\nSTATUS=Draining")
+			node.Shutdown()
+		case <-node.Done():
+			return node.Wait()
+		}
+	}
+}

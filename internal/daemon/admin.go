@@ -1,0 +1,157 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// maxAdminCallCount is the number of unanswered admin requests of one client.
+	maxAdminCallCount = 64
+	// coordinatorTimeout bounds an operator command that the coordinator commits.
+	coordinatorTimeout = 15 * time.Second
+)
+
+var (
+	operatorCommands = []string{wire.AdminDrain, wire.AdminFenceAck, wire.AdminRemaster}
+
+	errNotOperator = errors.New("this command needs root, the daemon's user or a member of socket.operator_group")
+	errNotJoined   = errors.New("the node has not joined the cluster")
+)
+
+// adminCall is an admin request that awaits its one answer.
+type adminCall struct {
+	client *client
+	id     uint32
+}
+
+func (a adminCall) fail(status wire.Status, reason error) {
+	a.client.adminCallCount--
+	a.client.failRequest(a.id, status, reason)
+}
+
+// finish answers with payload, or with err if that is not nil.
+func (a adminCall) finish(payload []byte, err error) {
+	if err != nil {
+		a.fail(wire.StatusUnavailable, err)
+		return
+	}
+	a.client.adminCallCount--
+	a.client.sendEvent(&wire.Event{Type: wire.EventAdmin, ID: a.id, Payload: payload})
+}
+
+// finishEmpty is finish for a command without a result.
+func (a adminCall) finishEmpty(err error) { a.finish([]byte("{}"), err) }
+
+// finishAsync calls compute and encodes its result outside the loop, and answers with it.
+func (a adminCall) finishAsync(compute func(ctx context.Context) (any, error)) {
+	d := a.client.daemon
+	d.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(d.ctx, coordinatorTimeout)
+		defer cancel()
+		var payload []byte
+		result, err := compute(ctx)
+		if err == nil {
+			payload, err = json.Marshal(result)
+		}
+		d.post(func() { a.finish(payload, err) })
+	})
+}
+
+func (c *client) handleAdminRequest(frame *wire.Request) {
+	d, call := c.daemon, adminCall{client: c, id: frame.ID}
+	if c.adminCallCount++; c.adminCallCount > maxAdminCallCount {
+		call.fail(wire.StatusUnavailable, fmt.Errorf("more than %d admin requests are unanswered", maxAdminCallCount))
+		return
+	}
+	var request wire.AdminRequest
+	if err := json.Unmarshal(frame.Payload, &request); err != nil {
+		call.fail(wire.StatusInvalid, fmt.Errorf("invalid admin request: %w", err))
+		return
+	}
+	if slices.Contains(operatorCommands, request.Command) {
+		d.logger.Info("operator command", "command", request.Command, "action", request.Action, "name", string(request.Name),
+			"target", request.Node, "pid", c.pid, "allowed", c.isOperator)
+		if !c.isOperator {
+			call.fail(wire.StatusDenied, errNotOperator)
+			return
+		}
+	}
+	switch request.Command {
+	case wire.AdminStatus:
+		d.requestClusterStatus(call)
+	case wire.AdminNode:
+		call.finishAsync(func(context.Context) (any, error) { return d.GetNodeStatus() })
+	case wire.AdminLocks:
+		d.dumpLocks(call, &request)
+	case wire.AdminWatch:
+		c.isWatching = true
+		call.finishEmpty(nil)
+	case wire.AdminDrain:
+		d.drain.calls = append(d.drain.calls, call)
+		d.startDrain()
+	case wire.AdminFenceAck:
+		call.finishAsync(func(ctx context.Context) (any, error) {
+			return struct{}{}, d.runner.AcknowledgeFence(ctx, request.Node)
+		})
+	case wire.AdminRemaster:
+		d.remaster(call, &request)
+	default:
+		call.fail(wire.StatusInvalid, fmt.Errorf("unknown admin command %q", request.Command))
+	}
+}
+
+// checkResource reports whether the engine can be asked about the resource of
+// request. If not, it has failed call.
+func (d *Daemon) checkResource(call adminCall, request *wire.AdminRequest) bool {
+	if err := resource.CheckName(len(request.Lockspace), len(request.Name)); err != nil {
+		call.fail(wire.StatusInvalid, err)
+		return false
+	}
+	if d.engine == nil {
+		call.fail(wire.StatusUnavailable, errNotJoined)
+		return false
+	}
+	return true
+}
+
+func (d *Daemon) dumpLocks(call adminCall, request *wire.AdminRequest) {
+	if d.checkResource(call, request) {
+		d.engine.DumpLocks(request.Lockspace, request.Name, request.Kind, func(dump wire.LockDump, err error) {
+			call.finishAsync(func(context.Context) (any, error) { return dump, err })
+		})
+	}
+}
+
+func (d *Daemon) remaster(call adminCall, request *wire.AdminRequest) {
+	switch request.Action {
+	case wire.RemasterPause, wire.RemasterResume:
+		isPaused := request.Action == wire.RemasterPause
+		call.finishAsync(func(ctx context.Context) (any, error) { return struct{}{}, d.runner.SetPolicyPaused(ctx, isPaused) })
+	case wire.RemasterMove, wire.RemasterPin, wire.RemasterUnpin:
+		if d.checkResource(call, request) {
+			d.engine.Remaster(request.Action, request.Lockspace, request.Name, request.Node, call.finishEmpty)
+		}
+	default:
+		call.fail(wire.StatusInvalid, fmt.Errorf("unknown remaster action %q", request.Action))
+	}
+}
+
+func (d *Daemon) notifyWatchers(event wire.MembershipEvent) {
+	payload, err := json.Marshal(event)
+	if err != nil {
+		panic(fmt.Sprintf("encode membership event %+v: %v", event, err))
+	}
+	for client := range d.clients {
+		if client.isWatching {
+			client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload})
+		}
+	}
+}

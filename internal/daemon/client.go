@@ -1,0 +1,196 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// clientBytes is the Go heap that one client takes, apart from its buffers.
+const clientBytes = 640
+
+// client is one connection, or one LocalSession. It gets an engine session with
+// its first lock request; see session.go.
+type client struct {
+	daemon *Daemon
+	// connection is nil for a LocalSession, whose events go to deliverLocal.
+	connection   *eventloop.Connection
+	deliverLocal func(*wire.Event)
+	pid          int32
+	isOperator   bool
+
+	hasHello   bool
+	isWatching bool
+	// isDisconnected says that no more is read or sent. The session may outlive that.
+	isDisconnected bool
+	isClosed       bool
+	adminCallCount int
+
+	registration registration
+	process      registry.Process
+	command      string
+	registrySlot int
+	// deferredRequests holds lock requests until there is a session.
+	deferredRequests []wire.Request
+	deferredLength   int
+
+	hasSession bool
+	session    engine.SessionID
+	// heldCount is the number of locks that the client may consider its own.
+	// conversionIDs tells the grants that add none.
+	heldCount     int
+	conversionIDs map[uint32]struct{}
+
+	// needsLease and notifications hold events until the socket has room.
+	needsLease    bool
+	notifications map[uint32]notification
+}
+
+func (c *client) handleRequest(request *wire.Request) {
+	switch {
+	case request.Type == wire.RequestHello || !c.hasHello:
+		c.handleHello(request)
+	case request.Type == wire.RequestAdmin:
+		c.handleAdminRequest(request)
+	case request.Type == wire.RequestLock && c.daemon.drain.isDraining:
+		c.failRequest(request.ID, wire.StatusUnavailable, errDraining)
+	case !c.hasSession:
+		c.deferRequest(request)
+	default:
+		c.trackRequest(request)
+		c.daemon.engine.HandleRequest(c.session, request)
+	}
+}
+
+func (c *client) handleHello(request *wire.Request) {
+	version := min(request.MaxVersion, wire.MaxClientVersion)
+	switch {
+	case c.hasHello || request.Type != wire.RequestHello:
+		c.closeWithError(errors.New("expected exactly one hello, as the first frame"))
+	case version < max(request.MinVersion, wire.MinClientVersion):
+		c.closeWithError(fmt.Errorf("the client speaks protocol versions %d to %d, and the daemon %d to %d",
+			request.MinVersion, request.MaxVersion, wire.MinClientVersion, wire.MaxClientVersion))
+	default:
+		c.hasHello = true
+		c.sendEvent(&wire.Event{
+			Type: wire.EventWelcome, Version: version, Node: c.daemon.config.Node, LeaseDeadline: int64(c.daemon.leaseDeadline),
+		})
+	}
+}
+
+func (c *client) trackRequest(request *wire.Request) {
+	switch request.Type {
+	case wire.RequestConvert:
+		if c.conversionIDs == nil {
+			c.conversionIDs = make(map[uint32]struct{})
+		}
+		c.conversionIDs[request.ID] = struct{}{}
+	case wire.RequestUnlock:
+		c.heldCount--
+		c.dropNotification(request.Handle)
+	}
+}
+
+func (c *client) trackEvent(event *wire.Event) {
+	if event.Type != wire.EventGranted && event.Type != wire.EventFailed {
+		return
+	}
+	if _, isConversion := c.conversionIDs[event.ID]; isConversion {
+		delete(c.conversionIDs, event.ID)
+	} else if event.Type == wire.EventGranted {
+		c.heldCount += int(event.GrantCount)
+	}
+}
+
+// sendLease sends at once, so that one buffer serves all clients in turn.
+func (c *client) sendLease() {
+	if !c.hasHello {
+		return
+	}
+	c.sendEvent(&wire.Event{Type: wire.EventLease, LeaseDeadline: int64(c.daemon.leaseDeadline)})
+	if c.connection != nil {
+		c.connection.Flush()
+	}
+}
+
+func (c *client) failRequest(id uint32, status wire.Status, reason error) {
+	c.sendEvent(&wire.Event{Type: wire.EventFailed, ID: id, Status: status, Payload: []byte(reason.Error())})
+}
+
+// disconnect sends reason, if there is one, and closes the socket. The client's
+// locks and its registry record stay.
+func (c *client) disconnect(reason error) {
+	if reason != nil {
+		c.sendEvent(&wire.Event{Type: wire.EventFatal, Payload: []byte(reason.Error())})
+	}
+	c.isDisconnected = true
+	if c.connection != nil {
+		c.connection.Close()
+	}
+}
+
+func (c *client) closeWithError(reason error) {
+	c.daemon.logger.Warn("closing a client's connection", "pid", c.pid, "command", c.command, "error", reason)
+	c.disconnect(reason)
+	c.close()
+}
+
+// close releases the client's locks. It must not run during an engine call.
+func (c *client) close() {
+	if c.isClosed {
+		return
+	}
+	d := c.daemon
+	c.isClosed = true
+	c.disconnect(nil)
+	c.takeDeferredRequests()
+	d.deferredBytes -= int64(len(c.notifications)) * notificationBytes
+	delete(d.clients, c)
+	if c.hasSession {
+		d.sessions[c.session] = nil
+		d.engine.CloseSession(c.session)
+	}
+	if c.registration == registered {
+		d.removeRecord(c.registrySlot)
+	}
+}
+
+func (d *Daemon) closeFailedClients() {
+	for len(d.failedClients) > 0 {
+		failed := d.failedClients[0]
+		d.failedClients = slices.Delete(d.failedClients, 0, 1)
+		failed.close()
+	}
+}
+
+// disconnectClients runs when the daemon stops. Records stay for the fence.
+func (d *Daemon) disconnectClients() {
+	for client := range d.clients {
+		client.disconnect(context.Cause(d.ctx))
+	}
+}
+
+// engineOutput is the Daemon as an engine.Output.
+type engineOutput Daemon
+
+func (o *engineOutput) DeliverEvent(session engine.SessionID, event *wire.Event) {
+	// A node that is leaving must not create a holder from a grant that was in transit.
+	if client := o.sessions[session]; client != nil && !o.drain.isLeaving {
+		client.trackEvent(event)
+		client.sendEvent(event)
+	}
+}
+
+func (o *engineOutput) CloseSession(session engine.SessionID, reason error) {
+	if client := o.sessions[session]; client != nil {
+		o.logger.Warn("closing a client's connection", "pid", client.pid, "command", client.command, "error", reason)
+		client.disconnect(reason)
+		o.failedClients = append(o.failedClients, client)
+	}
+}

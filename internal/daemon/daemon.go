@@ -1,0 +1,337 @@
+// Package daemon runs one node: it connects the lock engine to client sockets,
+// peer connections and membership.
+//
+// One goroutine runs the event loop. The engine, the mesh and the clients are
+// guarded by Daemon.mutex, which that goroutine holds except while it waits.
+// Other goroutines reach them through Loop.Post, or take the mutex with runInline.
+// Nothing that can block, such as a disk or membership's runner, is called under it.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/transport"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// ErrStopped reports a call on a daemon that has stopped.
+var ErrStopped = errors.New("the daemon has stopped")
+
+// Options holds what a Config does not say.
+type Options struct {
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// IsDedicated says that the process has called eventloop.DedicateProcess for this daemon.
+	IsDedicated bool
+}
+
+// Daemon is one running incarnation of a node.
+type Daemon struct {
+	config      *config.Config
+	logger      *slog.Logger
+	incarnation uint64
+	startTime   time.Time
+	access      accessPolicy
+
+	loop          *eventloop.Loop
+	transport     *transport.Transport
+	runner        *membership.Runner
+	statusPool    statusPool
+	registry      *registry.Registry
+	registryMutex sync.Mutex
+
+	// ctx ends, with the reason for stopping as its cause, when the loop is to exit.
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// cleanups releases what Start acquired, in reverse order.
+	cleanups    []func()
+	ready, done chan struct{}
+
+	// busySince is the start of the loop's current iteration, or zero while it waits.
+	busySince  atomic.Int64
+	loadReport atomic.Pointer[view.LoadReport]
+
+	mutex sync.Mutex
+	loopState
+}
+
+// loopState is guarded by Daemon.mutex.
+type loopState struct {
+	// engine and view are nil until the node has joined.
+	engine *engine.Engine
+	view   *view.View
+	mesh   *transport.Mesh
+
+	now            time.Duration
+	leaseDeadline  time.Duration
+	waitDeadline   time.Duration
+	isPolicyPaused bool
+	isReady        bool
+	isStopped      bool
+	drain          drainState
+
+	clients map[*client]struct{}
+	// sessions is indexed by engine.SessionID.
+	sessions []*client
+	// failedClients broke the protocol during an engine call, and are closed after it.
+	failedClients []*client
+	// deferredBytes is the memory of all clients' deferred requests and notifications.
+	deferredBytes int64
+	externalBytes int64
+
+	statusRequests     []adminCall
+	isCollectingStatus bool
+
+	// request and frame are reused for every message.
+	request wire.Request
+	frame   []byte
+}
+
+// Start starts a daemon and returns without waiting for it to join the cluster.
+// The daemon keeps settings, which the caller must not change.
+func Start(settings *config.Config, options Options) (*Daemon, error) {
+	if err := CheckConfig(settings); err != nil {
+		return nil, err
+	}
+	d := &Daemon{
+		config: settings,
+		logger: cmp.Or(options.Logger, slog.Default()).With("node", settings.Node),
+		// Programs that hold JSON numbers as doubles can represent it.
+		incarnation: 1 + rand.Uint64N(1<<53-1),
+		startTime:   time.Now(),
+		ready:       make(chan struct{}),
+		done:        make(chan struct{}),
+	}
+	d.clients = make(map[*client]struct{})
+	d.loadReport.Store(&view.LoadReport{})
+	d.ctx, d.stop = context.WithCancelCause(context.Background())
+	if err := d.openResources(options); err != nil {
+		d.stop(err)
+		d.releaseResources()
+		return nil, err
+	}
+	d.logger.Info("daemon started", "name", settings.Name, "incarnation", d.incarnation, "address", settings.Address,
+		"socket", settings.Socket.Path, "memory_cap", settings.MemoryCap.String())
+	context.AfterFunc(d.ctx, func() { d.loop.Post(func() { d.isStopped = true }) })
+	go d.runLoop()
+	return d, nil
+}
+
+// CheckConfig normalizes settings and checks them against the engine's limits.
+func CheckConfig(settings *config.Config) error {
+	if err := settings.Normalize(); err != nil {
+		return err
+	}
+	if settings.MemoryCap < engine.MinCapBytes || settings.MemoryCap > engine.MaxCapBytes {
+		return fmt.Errorf("memory_cap is %v: expected %v to %v",
+			settings.MemoryCap, bytesize.Size(engine.MinCapBytes), bytesize.Size(engine.MaxCapBytes))
+	}
+	return nil
+}
+
+func (d *Daemon) openResources(options Options) (err error) {
+	key, err := config.ReadKey(d.config.KeyFile)
+	if err != nil {
+		return err
+	}
+	if d.access, err = newAccessPolicy(d.config.Socket); err != nil {
+		return err
+	}
+	directoryLock, err := LockDataDirectory(d.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	d.addCleanup(func() { d.logCloseError(directoryLock.Close()) })
+	if d.registry, err = registry.Open(d.config.DataDirectory, d.incarnation); err != nil {
+		return err
+	}
+	d.addCleanup(func() { d.logCloseError(d.registry.Close()) })
+	if inherited := d.registry.ListInheritedClients(); len(inherited) > 0 {
+		d.logger.Warn("clients of the previous daemon still run; it must be fenced unless they exit", "processes", inherited)
+	}
+
+	d.transport, err = transport.Listen(transport.Options{
+		ClusterKey:       key[:],
+		ListenAddress:    d.config.GetListenAddress(),
+		AddressOverrides: d.config.AddressOverrides,
+		// Early enough to replace the connection before its peer is reported unreachable.
+		AcknowledgeTimeout: max(d.config.FailureTimeout/3, time.Second),
+		Logger:             d.logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.addCleanup(d.transport.Close)
+	d.statusPool.transport = d.transport
+	d.addCleanup(d.statusPool.closeConnections)
+	d.addCleanup(d.goroutines.Wait)
+
+	if d.loop, err = eventloop.New(options.IsDedicated); err != nil {
+		return err
+	}
+	d.mesh = transport.NewMesh(transport.MeshOptions{
+		Transport: d.transport, Loop: d.loop, Logger: d.logger,
+		ReportRefused: func(member view.Member) { d.goroutines.Go(func() { d.runner.ReportRefused(member.Node) }) },
+	})
+	d.addCleanup(d.closeLoop)
+	if err := d.listenForClients(); err != nil {
+		return err
+	}
+	serveMetrics, err := d.listenForMetrics()
+	if err != nil {
+		return err
+	}
+	// Last, because a node that joins and then fails to start has to be fenced.
+	if err := d.startMembership(key); err != nil {
+		return err
+	}
+	d.transport.Serve(map[transport.Channel]transport.Handler{
+		transport.ChannelLock:       d.mesh.HandleConnection,
+		transport.ChannelMembership: d.serveMembership,
+		transport.ChannelAdmin:      d.serveStatusQueries,
+	})
+	serveMetrics()
+	return nil
+}
+
+func (d *Daemon) addCleanup(cleanup func()) { d.cleanups = append(d.cleanups, cleanup) }
+
+func (d *Daemon) releaseResources() {
+	for _, cleanup := range slices.Backward(d.cleanups) {
+		cleanup()
+	}
+}
+
+func (d *Daemon) logCloseError(err error) {
+	if err != nil {
+		d.logger.Warn("cannot close a resource", "error", err)
+	}
+}
+
+// Ready is closed once the node is a member and has its first lease.
+func (d *Daemon) Ready() <-chan struct{} { return d.ready }
+
+// Done is closed once the daemon has stopped and released its resources.
+func (d *Daemon) Done() <-chan struct{} { return d.done }
+
+// Wait waits for Done. It returns nil after Close, and after a drain or Shutdown
+// that left no lock holder behind.
+func (d *Daemon) Wait() error {
+	<-d.done
+	if cause := context.Cause(d.ctx); !errors.Is(cause, ErrStopped) {
+		return cause
+	}
+	return nil
+}
+
+// Close stops the daemon at once and waits for Done. The cluster treats that as
+// the node's failure; Shutdown is the orderly way.
+func (d *Daemon) Close() {
+	d.stop(ErrStopped)
+	<-d.done
+}
+
+func (d *Daemon) runLoop() {
+	for deadline, isStopped := eventloop.NoDeadline, false; !isStopped; {
+		now := d.loop.Wait(deadline)
+		d.busySince.Store(int64(now))
+		d.mutex.Lock()
+		d.setEngineTime(now)
+		d.loop.Dispatch()
+		d.waitDeadline = d.runEngine()
+		deadline, isStopped = d.waitDeadline, d.isStopped
+		d.mutex.Unlock()
+		d.busySince.Store(0)
+	}
+	// Clients hear first, since the other steps may wait for a disk.
+	d.mutex.Lock()
+	d.disconnectClients()
+	d.mutex.Unlock()
+	d.releaseResources()
+	d.logger.Info("daemon stopped")
+	close(d.done)
+}
+
+// setEngineTime keeps the engine's clock monotonic: a reading may be older than
+// that of a goroutine which got the mutex first.
+func (d *Daemon) setEngineTime(now time.Duration) {
+	if d.now = max(d.now, now); d.engine != nil {
+		d.engine.SetTime(d.now)
+	}
+}
+
+// runEngine finishes a batch of input, sends the output and returns the time of the next run.
+func (d *Daemon) runEngine() (deadline time.Duration) {
+	deadline = eventloop.NoDeadline
+	if d.engine != nil {
+		d.closeFailedClients()
+		deadline = d.engine.Run()
+		d.mesh.SendOutput()
+	}
+	d.loop.Flush()
+	if len(d.failedClients) > 0 {
+		deadline = 0
+	}
+	externalBytes := d.loop.GetBufferBytes() + d.mesh.GetMemoryBytes() + int64(len(d.clients))*clientBytes + d.deferredBytes
+	if d.engine != nil && externalBytes != d.externalBytes {
+		d.externalBytes = externalBytes
+		d.engine.SetExternalBytes(externalBytes)
+	}
+	return deadline
+}
+
+// runInline calls function as one iteration of the loop, on the calling
+// goroutine. It returns ErrStopped instead once the loop has ended.
+func (d *Daemon) runInline(function func()) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isStopped {
+		return ErrStopped
+	}
+	d.setEngineTime(boottime.Now())
+	function()
+	if deadline := d.runEngine(); deadline < d.waitDeadline {
+		d.waitDeadline = deadline
+		d.loop.Post(func() {})
+	}
+	return nil
+}
+
+// post makes the loop call function, unless the daemon stops first.
+func (d *Daemon) post(function func()) {
+	d.loop.Post(func() {
+		if !d.isStopped {
+			function()
+		}
+	})
+}
+
+func (d *Daemon) closeLoop() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isStopped = true
+	d.mesh.Close()
+	d.loop.Close()
+	if d.engine != nil {
+		d.engine.Close()
+		d.engine = nil
+	}
+}

@@ -1,0 +1,175 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// A drain refuses new locks, waits for the clients to release theirs, hands the
+// node's groups to other members and leaves the cluster without a fence.
+//
+// It never takes a lock from a running process. An operator's drain waits
+// without limit. Shutdown has timeouts: after drain_timeout it disconnects the
+// holders and releases a holder's locks only once its process has exited. If
+// one keeps running, the daemon exits without leaving, and the fence stops it.
+
+const (
+	drainPollInterval = 10 * time.Millisecond
+	// holderExitTimeout is how long a disconnected holder has to exit.
+	holderExitTimeout = 3 * time.Second
+	// handoverTimeout is how long Shutdown waits for the next group to be handed
+	// over. The other members rebuild the groups that remain.
+	handoverTimeout = 2 * time.Second
+	leaveTimeout    = 3 * time.Second
+)
+
+var (
+	errDraining = errors.New("the node is draining")
+	errStopping = errors.New("the daemon is stopping")
+)
+
+type drainState struct {
+	isDraining bool
+	// isLeaving is set once the node holds no lock and grants none.
+	isLeaving bool
+	// calls are the operators' requests, answered once the node has left.
+	calls []adminCall
+	// releaseDeadline is the end of drain_timeout, or zero before Shutdown.
+	releaseDeadline time.Duration
+	// groupCount is the lowest number of mastered groups so far, reached at progressTime.
+	groupCount   int64
+	progressTime time.Duration
+}
+
+// Shutdown starts a drain that ends in bounded time, and returns at once. Use Wait.
+func (d *Daemon) Shutdown() {
+	d.post(func() {
+		if d.drain.releaseDeadline == 0 {
+			d.drain.releaseDeadline = d.now + d.config.DrainTimeout
+			d.startDrain()
+		}
+	})
+}
+
+func (d *Daemon) startDrain() {
+	if d.drain.isDraining {
+		return
+	}
+	d.logger.Info("draining", "holder_count", len(d.listHolders()))
+	d.drain.isDraining, d.drain.progressTime = true, d.now
+	for client := range d.clients {
+		client.failDeferredRequests(wire.StatusUnavailable, errDraining)
+	}
+	d.goroutines.Go(func() { d.stop(d.runDrain()) })
+}
+
+// runDrain runs outside the loop, and returns the reason for stopping.
+func (d *Daemon) runDrain() error {
+	d.runner.Drain()
+	for isLeaving := false; !isLeaving; {
+		var failure error
+		if err := d.runInline(func() { failure = d.advanceDrain(); isLeaving = d.drain.isLeaving }); err != nil {
+			return err
+		}
+		if failure != nil {
+			return failure
+		}
+		time.Sleep(drainPollInterval)
+	}
+	for isFinished := false; !isFinished; {
+		ctx, cancel := context.WithTimeout(d.ctx, leaveTimeout)
+		leaveError := d.runner.Leave(ctx)
+		cancel()
+		if leaveError != nil {
+			d.logger.Warn("cannot leave the cluster", "error", leaveError)
+			time.Sleep(drainPollInterval)
+		}
+		err := d.runInline(func() {
+			if isFinished = leaveError == nil || d.drain.releaseDeadline != 0; isFinished {
+				d.finishDrain(leaveError)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return ErrStopped
+}
+
+// advanceDrain sets isLeaving once the node may leave. An error ends the drain without leaving.
+func (d *Daemon) advanceDrain() error {
+	drain := &d.drain
+	if d.engine == nil {
+		drain.isLeaving = true
+		return nil
+	}
+	isShutdown := drain.releaseDeadline != 0
+	isOverdue := isShutdown && d.now >= drain.releaseDeadline
+	if isOverdue {
+		d.disconnectSessions()
+	}
+	if holders := d.listHolders(); len(holders) > 0 {
+		if isShutdown && d.now >= drain.releaseDeadline+holderExitTimeout {
+			return fmt.Errorf("stopped without leaving, so the node will be fenced: processes %v still hold locks after drain_timeout %v",
+				holders, d.config.DrainTimeout)
+		}
+		drain.progressTime = d.now
+		return nil
+	}
+
+	statistics := d.engine.GetStatistics()
+	if statistics.MasteredGroups < drain.groupCount || drain.groupCount == 0 && statistics.MasteredGroups > 0 {
+		drain.groupCount, drain.progressTime = statistics.MasteredGroups, d.now
+	}
+	hasSuccessor := slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
+		return !member.Draining && member.Node != d.config.Node
+	})
+	hasWaiters := statistics.PendingRequests > 0 && !isOverdue
+	isStuck := isShutdown && (statistics.Suspended || !hasWaiters && d.now-drain.progressTime >= handoverTimeout)
+	if d.engine.IsDrained() || isStuck || !hasSuccessor && !hasWaiters {
+		drain.isLeaving, d.leaseDeadline = true, 0
+		d.engine.SetLease(0)
+	}
+	return nil
+}
+
+// listHolders returns the process IDs of the clients that hold locks.
+func (d *Daemon) listHolders() (pids []int32) {
+	for client := range d.clients {
+		if client.heldCount > 0 {
+			pids = append(pids, client.pid)
+		}
+	}
+	slices.Sort(pids)
+	return slices.Compact(pids)
+}
+
+// disconnectSessions ends the sessions that hold nothing or whose process has
+// exited. The others learn that their locks are lost, and keep them.
+func (d *Daemon) disconnectSessions() {
+	for client := range d.clients {
+		if client.hasSession {
+			if client.disconnect(errStopping); client.heldCount == 0 || !client.process.IsRunning() {
+				client.close()
+			}
+		}
+	}
+}
+
+// finishDrain answers the operators and closes the clients, which hold no
+// locks, so that the registry keeps no record of them.
+func (d *Daemon) finishDrain(leaveError error) {
+	for _, call := range d.drain.calls {
+		call.finishEmpty(leaveError)
+	}
+	for client := range d.clients {
+		client.disconnect(errStopping)
+		client.close()
+	}
+}

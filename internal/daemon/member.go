@@ -1,0 +1,155 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/transport"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+func (d *Daemon) startMembership(key config.Key) (err error) {
+	d.runner, err = membership.Start(membership.RunnerConfig{
+		Config: membership.Config{
+			ClusterID:               key.GetClusterID(),
+			Node:                    d.config.Node,
+			Name:                    d.config.Name,
+			Incarnation:             d.incarnation,
+			Address:                 d.config.Address,
+			CapBytes:                int64(d.config.MemoryCap),
+			Seeds:                   d.config.Seeds,
+			FailureTimeout:          d.config.FailureTimeout,
+			RestartTimeout:          d.config.RestartTimeout,
+			Fence:                   d.config.Fence.GetConfig(),
+			Logger:                  d.logger,
+			GetLoadReport:           d.getLoadReport,
+			GetStallDuration:        d.getStallDuration,
+			ListStoppedIncarnations: d.registry.ListStoppedIncarnations,
+		},
+		DataDirectory:  d.config.DataDirectory,
+		Dial:           d.dialMembership,
+		OnView:         func(next *view.View) { d.post(func() { d.applyView(next) }) },
+		OnLease:        func(deadline time.Duration) { d.post(func() { d.applyLease(deadline) }) },
+		OnClusterLoad:  func(load view.ClusterLoad) { d.post(func() { d.applyClusterLoad(load) }) },
+		OnPolicyPaused: func(isPaused bool) { d.post(func() { d.applyPolicyPaused(isPaused) }) },
+		OnEvent:        func(event wire.MembershipEvent) { d.post(func() { d.notifyWatchers(event) }) },
+		OnDead:         d.stop,
+	})
+	if err != nil {
+		return fmt.Errorf("start membership: %w", err)
+	}
+	d.addCleanup(func() { d.logCloseError(d.runner.Close()) })
+	return nil
+}
+
+func (d *Daemon) dialMembership(ctx context.Context, _ uint32, address string) (net.Conn, error) {
+	conn, err := d.transport.Dial(ctx, address, transport.ChannelMembership)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (d *Daemon) serveMembership(ctx context.Context, conn *transport.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	d.runner.ServeConn(conn)
+}
+
+// getLoadReport never waits for the loop: while that is busy, it returns the
+// report from the last lease renewal.
+func (d *Daemon) getLoadReport() view.LoadReport {
+	if d.mutex.TryLock() {
+		defer d.mutex.Unlock()
+		d.setEngineTime(boottime.Now())
+		d.refreshLoadReport()
+	}
+	return *d.loadReport.Load()
+}
+
+func (d *Daemon) refreshLoadReport() {
+	if d.engine != nil {
+		report := d.engine.GetLoadReport()
+		d.loadReport.Store(&report)
+	}
+}
+
+func (d *Daemon) getStallDuration() time.Duration {
+	if start := d.busySince.Load(); start != 0 {
+		return boottime.Now() - time.Duration(start)
+	}
+	return 0
+}
+
+func (d *Daemon) applyView(next *view.View) {
+	d.logger.Debug("applying a view", "epoch", next.Epoch, "member_count", len(next.Members))
+	if d.engine != nil {
+		d.view = next
+		d.engine.ApplyView(next)
+		d.mesh.ApplyView(next)
+		return
+	}
+	self := next.FindNode(d.config.Node).ID
+	created, err := engine.New(engine.Config{
+		Self:            self,
+		CapBytes:        int64(d.config.MemoryCap),
+		Seed:            rand.Uint64(),
+		FailureTimeout:  d.config.FailureTimeout,
+		DeadlockTimeout: d.config.DeadlockTimeout,
+		Policy:          d.config.Remastering,
+	}, next, (*engineOutput)(d), d.now)
+	if err != nil {
+		d.stop(fmt.Errorf("start the lock engine: %w", err))
+		return
+	}
+	d.engine, d.view = created, next
+	d.engine.SetPolicyPaused(d.isPolicyPaused)
+	d.mesh.Start(d.engine, self, next)
+}
+
+func (d *Daemon) applyLease(deadline time.Duration) {
+	if d.engine == nil || d.drain.isLeaving {
+		return
+	}
+	if d.isReady && d.leaseDeadline <= d.now && deadline > d.now {
+		d.logger.Warn("resumed after a suspension", "duration", d.now-d.leaseDeadline)
+	}
+	isExtended := deadline > d.leaseDeadline
+	d.leaseDeadline = deadline
+	d.engine.SetLease(deadline)
+	d.refreshLoadReport()
+	if !isExtended {
+		return
+	}
+	for client := range d.clients {
+		client.sendLease()
+	}
+	if !d.isReady {
+		d.isReady = true
+		d.logger.Info("ready", "epoch", d.view.Epoch, "member_count", len(d.view.Members))
+		close(d.ready)
+		for client := range d.clients {
+			client.openSession()
+		}
+	}
+}
+
+func (d *Daemon) applyClusterLoad(load view.ClusterLoad) {
+	if d.engine != nil {
+		d.engine.SetClusterLoad(load)
+	}
+}
+
+func (d *Daemon) applyPolicyPaused(isPaused bool) {
+	if d.isPolicyPaused = isPaused; d.engine != nil {
+		d.engine.SetPolicyPaused(isPaused)
+	}
+}

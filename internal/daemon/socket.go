@@ -1,0 +1,160 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/unixsocket"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// notificationBytes is the memory of one entry of client.notifications.
+const notificationBytes = 24
+
+// notification is what a client that does not read has missed about one lock.
+type notification struct {
+	blockedModes resource.ModeSet
+	isReclaimed  bool
+}
+
+func (d *Daemon) listenForClients() error {
+	descriptor, err := unixsocket.Listen(d.config.Socket.Path, d.access.permissions)
+	if err != nil {
+		return fmt.Errorf("create the client socket: %w", err)
+	}
+	listener, err := d.loop.Listen(descriptor, d.logger, d.acceptClient)
+	if err != nil {
+		return err
+	}
+	d.addCleanup(func() {
+		d.logCloseError(os.Remove(d.config.Socket.Path))
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		listener.Close()
+	})
+	return nil
+}
+
+func (d *Daemon) acceptClient(descriptor int) {
+	accepted := &client{daemon: d}
+	credentials, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		eventloop.CloseDescriptor(descriptor)
+	} else {
+		accepted.pid, accepted.isOperator = credentials.Pid, d.access.isOperator(descriptor, credentials)
+		accepted.connection, err = d.loop.Attach(descriptor, accepted, eventloop.ClientOptions)
+	}
+	if err != nil {
+		d.logger.Warn("cannot accept a client", "error", err)
+		return
+	}
+	if d.clients[accepted] = struct{}{}; len(d.clients) > d.config.Socket.MaxConnections {
+		accepted.closeWithError(fmt.Errorf("too many connections: socket.max_connections is %d", d.config.Socket.MaxConnections))
+	}
+}
+
+// HandleInput implements eventloop.Handler.
+func (c *client) HandleInput(data []byte) (consumedLength int) {
+	request, rest := &c.daemon.request, data
+	for !c.isDisconnected {
+		var body []byte
+		var err error
+		if body, rest, err = wire.SplitFrame(rest, wire.MaxRequestFrameLength); body != nil {
+			err = request.Decode(body)
+		}
+		if err != nil {
+			c.closeWithError(err)
+		}
+		if err != nil || body == nil {
+			break
+		}
+		c.handleRequest(request)
+	}
+	return len(data) - len(rest)
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *client) HandleClose(error) { c.close() }
+
+// sendEvent passes event to the client. While its socket is full, the events
+// that it has not asked for are merged, so that they take bounded memory.
+func (c *client) sendEvent(event *wire.Event) {
+	switch {
+	case c.isDisconnected:
+	case c.connection == nil:
+		c.deliverLocal(event)
+	case c.connection.IsBlocked() && c.deferEvent(event):
+		c.connection.NotifyWritable()
+	default:
+		// A large payload is not copied into the shared buffer, which would keep its size.
+		if len(event.Payload) > 0 {
+			c.connection.Send(event.Append(nil))
+			return
+		}
+		c.daemon.frame = event.Append(c.daemon.frame[:0])
+		c.connection.Send(c.daemon.frame)
+	}
+}
+
+func (c *client) deferEvent(event *wire.Event) (isDeferred bool) {
+	if event.Type == wire.EventLease {
+		c.needsLease = true
+		return true
+	}
+	if event.Type != wire.EventBlocking && event.Type != wire.EventReclaim {
+		return false
+	}
+	if c.notifications == nil {
+		c.notifications = make(map[uint32]notification)
+	}
+	missed, isKnown := c.notifications[event.Handle]
+	if !isKnown {
+		c.daemon.deferredBytes += notificationBytes
+	}
+	if event.Type == wire.EventBlocking {
+		missed.blockedModes.Add(event.Mode)
+	} else {
+		missed.isReclaimed = true
+	}
+	c.notifications[event.Handle] = missed
+	return true
+}
+
+// dropNotification forgets what is deferred about handle, which a later grant may reuse.
+func (c *client) dropNotification(handle uint32) {
+	if _, isKnown := c.notifications[handle]; isKnown {
+		c.daemon.deferredBytes -= notificationBytes
+		if delete(c.notifications, handle); len(c.notifications) == 0 {
+			c.notifications = nil
+		}
+	}
+}
+
+// HandleWritable implements eventloop.Handler. It sends deferred events.
+func (c *client) HandleWritable() {
+	const batchLength = 256
+	if c.needsLease {
+		c.needsLease = false
+		c.sendEvent(&wire.Event{Type: wire.EventLease, LeaseDeadline: int64(c.daemon.leaseDeadline)})
+	}
+	count := 0
+	for handle, missed := range c.notifications {
+		if count++; count > batchLength {
+			c.connection.NotifyWritable()
+			return
+		}
+		c.dropNotification(handle)
+		for mode := resource.NL; mode <= resource.EX; mode++ {
+			if missed.blockedModes.Contains(mode) {
+				c.sendEvent(&wire.Event{Type: wire.EventBlocking, Handle: handle, Mode: mode})
+			}
+		}
+		if missed.isReclaimed {
+			c.sendEvent(&wire.Event{Type: wire.EventReclaim, Handle: handle})
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package daemon
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// statusTimeout is how long a status query waits for the other nodes.
+	statusTimeout = time.Second
+	// maxConcurrentQueryCount bounds the memory of one status query's handshakes.
+	maxConcurrentQueryCount = 48
+)
+
+// GetNodeStatus describes this node. It asks no other node.
+func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
+	local := d.runner.GetLocalStatus()
+	status := wire.NodeStatus{
+		Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
+		IsVoter: local.IsVoter, CapBytes: int64(d.config.MemoryCap), Error: local.WaitReason,
+		Process: readProcessStatus(d.startTime),
+	}
+	err := d.runInline(func() {
+		status.State = d.getState()
+		status.Process.ClientCount, status.Process.PeerCount = len(d.clients), d.mesh.CountLinks()
+		status.Process.LeaseSeconds = max(d.leaseDeadline-d.now, 0).Seconds()
+		if d.engine != nil {
+			statistics := d.engine.GetStatistics()
+			status.Engine, status.Load = &statistics, d.engine.GetLoadReport()
+		}
+	})
+	return status, err
+}
+
+func (d *Daemon) getState() string {
+	switch {
+	case !d.isReady:
+		return wire.NodeJoining
+	case d.drain.isDraining:
+		return wire.NodeDraining
+	case d.leaseDeadline <= d.now:
+		return wire.NodeSuspended
+	}
+	return wire.NodeActive
+}
+
+// readProcessStatus leaves a figure zero if the kernel does not report it.
+func readProcessStatus(startTime time.Time) *wire.ProcessStatus {
+	status := &wire.ProcessStatus{PID: os.Getpid(), UptimeSeconds: time.Since(startTime).Seconds()}
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
+		status.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	content, _ := os.ReadFile("/proc/self/status")
+	readBytes := func(field string) (kibibytes int64) {
+		_, value, _ := bytes.Cut(content, []byte("\n"+field+":"))
+		_, _ = fmt.Fscan(bytes.NewReader(value), &kibibytes)
+		return kibibytes << 10
+	}
+	status.ResidentBytes, status.PeakResidentBytes = readBytes("VmRSS"), readBytes("VmHWM")
+	return status
+}
+
+// requestClusterStatus answers call from a collection that starts after it. One
+// collection runs at a time and serves all calls that waited for it.
+func (d *Daemon) requestClusterStatus(call adminCall) {
+	d.statusRequests = append(d.statusRequests, call)
+	d.startStatusCollection()
+}
+
+func (d *Daemon) startStatusCollection() {
+	if d.isCollectingStatus || len(d.statusRequests) == 0 {
+		return
+	}
+	calls := d.statusRequests
+	d.statusRequests, d.isCollectingStatus = nil, true
+	var members []view.Member
+	if d.view != nil {
+		members = d.view.Members
+	}
+	d.goroutines.Go(func() {
+		var payload []byte
+		status, err := d.collectClusterStatus(members)
+		if err == nil {
+			payload, err = json.Marshal(status)
+		}
+		d.post(func() {
+			for _, call := range calls {
+				call.finish(payload, err)
+			}
+			d.isCollectingStatus = false
+			d.startStatusCollection()
+		})
+	})
+}
+
+// collectClusterStatus asks the coordinator and members at the same time.
+func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus, error) {
+	var queries sync.WaitGroup
+	var summary membership.Status
+	queries.Go(func() { summary = d.runner.GetStatus(d.ctx) })
+
+	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
+	defer cancel()
+	answers := make([]wire.NodeStatus, len(members))
+	slots := make(chan struct{}, maxConcurrentQueryCount)
+	for index, member := range members {
+		if member.Node == d.config.Node {
+			continue
+		}
+		slots <- struct{}{}
+		queries.Go(func() {
+			defer func() { <-slots }()
+			answer, err := d.statusPool.queryNode(ctx, member.Address)
+			if err == nil && answer.Incarnation != member.Incarnation {
+				err = errors.New("another incarnation of the node has started")
+			}
+			if err != nil {
+				answer = wire.NodeStatus{Node: member.Node, Incarnation: member.Incarnation, Error: err.Error()}
+			}
+			answers[index] = answer
+		})
+	}
+	queries.Wait()
+	own, err := d.GetNodeStatus()
+	summary.Node = d.config.Node
+	return mergeStatus(summary.ClusterStatus, own, answers), err
+}
+
+// mergeStatus replaces the coordinator's description of each node that answered.
+func mergeStatus(status wire.ClusterStatus, own wire.NodeStatus, answers []wire.NodeStatus) wire.ClusterStatus {
+	type nodeIncarnation struct {
+		node        uint32
+		incarnation uint64
+	}
+	unlisted := make(map[nodeIncarnation]wire.NodeStatus)
+	for _, answer := range append(answers, own) {
+		unlisted[nodeIncarnation{answer.Node, answer.Incarnation}] = answer
+	}
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		key := nodeIncarnation{node.Node, node.Incarnation}
+		answer, isAsked := unlisted[key]
+		delete(unlisted, key)
+		switch {
+		case !isAsked:
+		case node.State == wire.NodeDead:
+			node.Error = answer.Error
+		case answer.Process == nil:
+			node.State, node.Error = wire.NodeSilent, answer.Error
+		default:
+			answer.IsVoter = node.IsVoter
+			*node = answer
+		}
+	}
+	if _, isUnlisted := unlisted[nodeIncarnation{own.Node, own.Incarnation}]; isUnlisted {
+		status.Nodes = append(status.Nodes, own)
+	}
+	slices.SortStableFunc(status.Nodes, func(a, b wire.NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
+	if status.Fences == nil {
+		status.Fences = []wire.FenceStatus{} // an empty array in JSON
+	}
+	return status
+}

@@ -1,0 +1,38 @@
+package provision
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+)
+
+// RecoverOptions describes the cluster that Recover starts again.
+type RecoverOptions struct {
+	VoterCount, GroupDigits int
+	// MinEpoch is a lower bound for the new epoch, besides the wall clock and any state that is left.
+	MinEpoch uint32
+}
+
+// Recover makes the stopped node of settings the only voter of a cluster without
+// members, and returns its epoch. Every daemon and lock holder must be stopped.
+func Recover(settings *config.Config, options RecoverOptions) (epoch uint32, err error) {
+	if err := checkClusterShape(options.VoterCount, options.GroupDigits); err != nil {
+		return 0, err
+	}
+	key, err := config.ReadKey(settings.KeyFile)
+	if err != nil {
+		return 0, err
+	}
+	lock, err := daemon.LockDataDirectory(settings.DataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	return membership.Recover(settings.DataDirectory, membership.RecoverConfig{
+		ClusterID:   key.GetClusterID(),
+		Self:        membership.Peer{Node: settings.Node, Address: settings.Address},
+		VoterCount:  options.VoterCount,
+		GroupDigits: options.GroupDigits,
+		MinEpoch:    options.MinEpoch,
+	})
+}
