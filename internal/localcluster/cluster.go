@@ -19,7 +19,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/registry"
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
@@ -107,7 +106,6 @@ func (c *Cluster) applyDefaults(saved manifest) (err error) {
 	options.NodeCount = cmp.Or(options.NodeCount, saved.NodeCount, DefaultNodeCount)
 	options.MemoryCap = cmp.Or(options.MemoryCap, saved.MemoryCap, DefaultMemoryCap)
 	options.FenceMethod = cmp.Or(options.FenceMethod, string(fence.MethodAgent))
-	options.GroupDigits = cmp.Or(options.GroupDigits, new(resource.DefaultGroupDigits))
 	if saved.NodeCount != 0 && saved.NodeCount != options.NodeCount {
 		return fmt.Errorf("directory %s holds a cluster of %d nodes, not %d", c.layout, saved.NodeCount, options.NodeCount)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // drainTimeout replaces the daemon's default, so that a cluster stops promptly
@@ -41,8 +42,14 @@ func ParseSettings(assignments []string) (map[string]any, error) {
 	return settings, nil
 }
 
+// nodeSettings holds everything that Options.Settings can set.
+type nodeSettings struct {
+	config.Config
+	GroupDigits int `toml:"group_digits"`
+}
+
 // applySettings decodes settings over configuration.
-func applySettings(configuration *config.Config, settings map[string]any) error {
+func applySettings(configuration *nodeSettings, settings map[string]any) error {
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		document := settings[key]
 		for _, part := range slices.Backward(strings.Split(key, ".")) {
@@ -76,8 +83,8 @@ func (c *Cluster) writeConfigurations() error {
 	return nil
 }
 
-func (c *Cluster) buildConfiguration(node *node) (*config.Config, error) {
-	configuration := config.Default()
+func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
+	configuration := &nodeSettings{*config.Default(), resource.DefaultGroupDigits}
 	configuration.Node, configuration.Name = uint32(node.number), formatNodeName(node.number)
 	configuration.Address, configuration.Listen = node.advertisedAddress.String(), node.listenAddress.String()
 	for _, seed := range c.nodes { // Any node may have become a voter.
@@ -113,7 +120,11 @@ func (c *Cluster) bootstrap() error {
 	if err != nil {
 		return err
 	}
-	first := membership.BootstrapConfig{ClusterID: key.GetClusterID(), GroupDigits: *c.options.GroupDigits}
+	settings, err := c.buildConfiguration(c.nodes[0])
+	if err != nil {
+		return err
+	}
+	first := membership.BootstrapConfig{ClusterID: key.GetClusterID(), GroupDigits: settings.GroupDigits}
 	for _, node := range c.nodes[:countVoters(len(c.nodes))] {
 		first.Voters = append(first.Voters, membership.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
 	}

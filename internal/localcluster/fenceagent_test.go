@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 func runFakeDaemon(incarnation uint64, dataDirectory string, clientPIDs []string) {
 	clients, err := registry.Open(dataDirectory, incarnation)
 	for _, text := range clientPIDs {
-		pid, _ := strconv.Atoi(text)
+		pid, _ := strconv.ParseInt(text, 10, 32)
 		if client, _ := registry.IdentifyProcess(int32(pid)); err == nil {
 			_, err = clients.Add(client)
 		}

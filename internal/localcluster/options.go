@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// DefaultNodeCount and DefaultMemoryCap apply to a new cluster.
+	// DefaultNodeCount is the size of a new cluster.
 	DefaultNodeCount = 3
+	// DefaultMemoryCap is the cap of each node of a new cluster.
 	DefaultMemoryCap = 256 << 20
 	// MaxNodeCount bounds Options.NodeCount.
 	MaxNodeCount = 1000
@@ -32,15 +33,14 @@ type Options struct {
 	// SpareNodeCount leaves that many of the highest nodes stopped, so that
 	// RestartNode makes them join later. They must not be initial voters.
 	SpareNodeCount int
-	// GroupDigits, if set, is the number of digits that grouping removes in a new cluster.
-	GroupDigits *int
 	// FailureTimeout is the daemon's default if zero.
 	FailureTimeout time.Duration
 	// FenceMethod is a value of config.Fence.Method. The default, "agent", uses
 	// the local fence agent unless Settings has "fence.device".
 	FenceMethod string
 	// Settings adds or replaces keys of every configuration file. A key in a
-	// table is written with dots, as in "log.level". See ParseSettings.
+	// table is written with dots, as in "log.level". See ParseSettings. The
+	// further key "group_digits" takes effect when the cluster is created.
 	Settings map[string]any
 	// NodeSettings does the same by node number, after Settings.
 	NodeSettings map[int]map[string]any

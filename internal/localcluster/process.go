@@ -147,7 +147,7 @@ func (s *processSet) addDescendants(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for index := 0; index < len(s.pids); index++ { // The loop appends to s.pids.
+		for index := 0; index < len(s.pids); index++ { //nolint:intrange // The loop appends to s.pids.
 			parentPID := s.pids[index]
 			for _, pid := range children[parentPID] {
 				if err := s.add(pid, func() bool { return getParentPID(pid) == parentPID }); err != nil {
