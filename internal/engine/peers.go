@@ -11,8 +11,12 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// loadInterval is the least time between two load reports on one link.
-const loadInterval = 500 * time.Millisecond
+const (
+	// loadInterval is the least time between two load reports on one link.
+	loadInterval = 500 * time.Millisecond
+	// maxLazyDelay is how long a link is silent before lazy output gets a write of its own.
+	maxLazyDelay = time.Second
+)
 
 // peer is a member of the view, which may be the node itself.
 type peer struct {
@@ -23,6 +27,7 @@ type peer struct {
 	isReady bool // the peer is in peerTable.ready
 	// hasLazyOutput is set while output waits for other traffic or for housekeeping.
 	hasLazyOutput bool
+	flushedAt     time.Duration
 	loadSentAt    time.Duration
 	// announced is the last mastership of which activateMaster told the peer.
 	announced wire.Reference
@@ -182,7 +187,8 @@ func (e *Engine) hasBulkRoom(receiver *peer) bool {
 func (e *Engine) TakeReadyPeers() []view.MemberID {
 	e.peers.taken, e.peers.ready = e.peers.ready, e.peers.taken[:0]
 	for _, id := range e.peers.taken {
-		e.findPeer(id).isReady, e.findPeer(id).hasLazyOutput = false, false
+		receiver := e.findPeer(id)
+		receiver.isReady, receiver.hasLazyOutput, receiver.flushedAt = false, false, e.now
 	}
 	return e.peers.taken
 }
@@ -280,16 +286,18 @@ func (e *Engine) receiveLocalMessages() {
 	}
 }
 
-// checkLinks flushes lazy output and acknowledgements, and notes each peer's progress.
+// checkLinks flushes the lazy output and the acknowledgements of silent links, and notes each peer's progress.
 func (e *Engine) checkLinks() {
 	for _, member := range e.peers.members {
 		if member.link == nil {
 			continue
 		}
-		if member.hasLazyOutput {
-			e.markReady(member)
+		if e.now-member.flushedAt >= min(e.config.FailureTimeout/4, maxLazyDelay) {
+			if member.hasLazyOutput {
+				e.markReady(member)
+			}
+			e.acknowledgeInput(member, 1)
 		}
-		e.acknowledgeInput(member, 1)
 		if offset := member.link.GetAcknowledgedOffset(); offset != member.progressOffset || member.link.GetBacklog() == 0 {
 			member.progressAt, member.progressOffset = e.now, offset
 		}
