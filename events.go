@@ -35,7 +35,7 @@ type eventReader struct {
 	// deferred holds, in order, the frames of the grants that arrived after the
 	// lease had expired and of the notifications behind them.
 	deferred     []byte
-	isSuspended  bool // as of the start of the read or the last lease event
+	isSuspended  bool // as of the start of the critical section or the last lease event
 	isWelcomed   bool
 	wakeupCount  int // the synchronous callers that the current read has answered
 	bufferLength int
@@ -89,11 +89,11 @@ func (r *eventReader) readBatch() error {
 // requests that callbacks make meanwhile form one batch.
 func (r *eventReader) dispatchFrames(data []byte) (rest []byte, err error) {
 	c := r.client
-	r.isSuspended, r.wakeupCount = c.Suspended(), 0
+	r.wakeupCount = 0
 	c.mutex.Lock()
 	c.output.batchDepth++
 	for hasMore := true; hasMore && err == nil; {
-		err = c.err
+		err, r.isSuspended = c.err, c.Suspended()
 		for eventCount := 0; hasMore && err == nil && eventCount < maxEventsPerCriticalSection; eventCount++ {
 			var body []byte
 			if body, rest, err = wire.SplitFrame(data, wire.MaxEventFrameLength); body != nil {

@@ -1,0 +1,125 @@
+package loftlock_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+func TestConvertUpAndDownWithValue(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PR, loftlock.WithValue())
+	requireError(t, lock.SetValue(loftlock.Value{1}), loftlock.ErrInvalid)
+
+	converted := startCall(func() error { return lock.Convert(t.Context(), loftlock.EX) })
+	request := f.ExpectRequest(wire.RequestConvert)
+	requireError(t, lock.Convert(t.Context(), loftlock.NL), loftlock.ErrConversionPending)
+	requireEqual(t, "mode while converting", lock.Mode(), loftlock.PR)
+	f.grantRequest(request, testSequence+1)
+	requireError(t, receiveValue(t, converted), nil)
+	requireEqual(t, "mode", lock.Mode(), loftlock.EX)
+
+	requireError(t, lock.SetValue(loftlock.Value{7}), nil)
+	converted = startCall(func() error { return lock.Convert(t.Context(), loftlock.PW) })
+	request = f.ExpectRequest(wire.RequestDowngrade)
+	requireEqual(t, "stored value", *request.Value, loftlock.Value{7})
+	requireEqual(t, "mode before the confirmation", lock.Mode(), loftlock.PW)
+	requireNoValue(t, converted)
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle})
+	requireError(t, receiveValue(t, converted), nil)
+	requireEqual(t, "sequence", lock.Sequence(), testSequence+1)
+
+	requireError(t, lock.InvalidateValue(), nil)
+	requireError(t, lock.UnlockAsync(), nil)
+	requireEqual(t, "unlock flags", f.ExpectRequest(wire.RequestUnlock).Flags, wire.FlagInvalidate)
+}
+
+func TestGrantKeepsModifiedValue(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PW, loftlock.WithValue())
+	requireError(t, lock.SetValue(loftlock.Value{7}), nil)
+	converted := startCall(func() error { return lock.Convert(t.Context(), loftlock.EX) })
+	f.SendEvents(fakedaemon.NewGrant(f.ExpectRequest(wire.RequestConvert), wire.Grant{Handle: testHandle, Sequence: 2000, Value: &loftlock.Value{1}}))
+	requireError(t, receiveValue(t, converted), nil)
+	requireError(t, lock.UnlockAsync(), nil)
+	requireEqual(t, "stored value", *f.ExpectRequest(wire.RequestUnlock).Value, loftlock.Value{7})
+}
+
+func TestDeadlockKeepsModeOrDemotes(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PR)
+	converted := startCall(func() error { return lock.Convert(t.Context(), loftlock.EX) })
+	f.SendEvents(fakedaemon.NewFailure(f.ExpectRequest(wire.RequestConvert), wire.StatusDeadlock))
+	requireError(t, receiveValue(t, converted), loftlock.ErrDeadlock)
+	requireEqual(t, "mode", lock.Mode(), loftlock.PR)
+
+	converted = startCall(func() error { return lock.Convert(t.Context(), loftlock.EX, loftlock.DemoteOnDeadlock()) })
+	f.SendEvents(fakedaemon.NewFailure(f.ExpectRequest(wire.RequestConvert), wire.StatusDeadlock))
+	requireEqual(t, "demoted mode", f.ExpectRequest(wire.RequestDowngrade).Mode, loftlock.NL)
+	requireEqual(t, "mode while demoted", lock.Mode(), loftlock.NL)
+	f.grantRequest(f.ExpectRequest(wire.RequestConvert), testSequence+1)
+	requireError(t, receiveValue(t, converted), nil)
+	requireEqual(t, "mode", lock.Mode(), loftlock.EX)
+	requireEqual(t, "WasDemoted", lock.WasDemoted(), true)
+}
+
+func TestUnlockEndsConversions(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.EX)
+	callback, results := newCollector[loftlock.Result]()
+	_, err := lock.ConvertAsync(loftlock.PR, callback)
+	requireError(t, err, nil)
+	_, err = lock.ConvertAsync(loftlock.EX, callback)
+	requireError(t, err, nil)
+	requireError(t, lock.UnlockAsync(), nil)
+	f.ExpectRequest(wire.RequestDowngrade)
+	conversion := f.ExpectRequest(wire.RequestConvert)
+	requireEqual(t, "unlock flags", f.ExpectRequest(wire.RequestUnlock).Flags, wire.FlagAcknowledge)
+
+	f.grantRequest(conversion, testSequence+1) // crosses the unlock
+	requireError(t, receiveValue(t, results).Err, loftlock.ErrReleased)
+	f.SendEvents(wire.Event{Type: wire.EventReleased, Handle: testHandle})
+	requireEqual(t, "result of the down-conversion", receiveValue(t, results), loftlock.Result{Lock: lock})
+	requireEqual(t, "Valid", lock.Valid(), false)
+}
+
+// abandonConversion cancels a conversion that the daemon does not answer.
+func (f *fixture) abandonConversion(lock *loftlock.Lock, mode loftlock.Mode) (wire.Request, error) {
+	f.t.Helper()
+	ctx, cancel := context.WithCancel(f.t.Context())
+	converted := startCall(func() error { return lock.Convert(ctx, mode) })
+	request := f.ExpectRequest(wire.RequestConvert)
+	cancel()
+	f.ExpectRequest(wire.RequestCancel)
+	return request, receiveValue(f.t, converted)
+}
+
+func TestLateConversionGrantIsUndoneBeforeNextConversion(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PR)
+	request, err := f.abandonConversion(lock, loftlock.EX)
+	requireError(t, err, context.Canceled)
+	converted := startCall(func() error { return lock.Convert(t.Context(), loftlock.PW) })
+	f.ExpectSilence(silenceDuration)
+
+	f.grantRequest(request, testSequence+1)
+	requireEqual(t, "restored mode", f.ExpectRequest(wire.RequestDowngrade).Mode, loftlock.PR)
+	request = f.ExpectRequest(wire.RequestConvert)
+	requireEqual(t, "mode", lock.Mode(), loftlock.PR)
+	f.grantRequest(request, testSequence+2)
+	requireError(t, receiveValue(t, converted), nil)
+	requireEqual(t, "mode", lock.Mode(), loftlock.PW)
+}
+
+func TestAbandonedConversionFromPRToCWReleasesLock(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PR)
+	_, err := f.abandonConversion(lock, loftlock.CW)
+	requireError(t, err, context.Canceled)
+	requireError(t, err, loftlock.ErrLockLost)
+	f.ExpectRequest(wire.RequestUnlock)
+	requireEqual(t, "Valid", lock.Valid(), false)
+}
