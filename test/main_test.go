@@ -1,0 +1,111 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+)
+
+const (
+	// holderVariable makes the test binary act as a client process.
+	holderVariable = "LOFTLOCK_TEST_HOLDER"
+	// longTestsVariable enables the tests that take a minute or more.
+	longTestsVariable = "LOFTLOCK_LONG_TESTS"
+
+	// The tests mostly wait for timeouts, so several can share a core.
+	minParallelTestCount = 4
+	maxParallelTestCount = 16
+)
+
+func TestMain(m *testing.M) {
+	if name := os.Getenv(holderVariable); name != "" {
+		if err := runHolder(name); err != nil {
+			fmt.Println("error:", err)
+		}
+		return
+	}
+	parallelCount := min(max(runtime.GOMAXPROCS(0), minParallelTestCount), maxParallelTestCount)
+	if err := flag.Set("test.parallel", strconv.Itoa(parallelCount)); err != nil { // The command line overrides it.
+		panic(err)
+	}
+	m.Run()
+}
+
+// runHolder locks name in EX, prints the sequence number, and then answers each
+// line of input with the lock's validity.
+func runHolder(name string) error {
+	client, err := loftlock.Dial(context.Background(), "")
+	if err != nil {
+		return err
+	}
+	lock, err := client.Lock(context.Background(), newResource(name), loftlock.EX)
+	if err != nil {
+		return err
+	}
+	fmt.Println(lock.Sequence())
+	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+		fmt.Println(lock.Valid())
+	}
+	return client.Close()
+}
+
+// holderProcess is a client in its own process, which a fence kills.
+type holderProcess struct {
+	t       *testing.T
+	command *exec.Cmd
+	input   io.Writer
+	output  *bufio.Reader
+}
+
+// startHolder starts a process that asks node for an EX lock on target.
+func (c *testCluster) startHolder(node int, target loftlock.Resource) *holderProcess {
+	c.t.Helper()
+	command := exec.CommandContext(clustertest.NewContext(c.t), os.Args[0])
+	command.Env = append(os.Environ(), holderVariable+"="+target.Name, loftlock.SocketVariable+"="+c.GetSocketPath(node))
+	input, err := command.StdinPipe()
+	requireNoError(c.t, err)
+	output, err := command.StdoutPipe()
+	requireNoError(c.t, err)
+	requireNoError(c.t, command.Start())
+	c.t.Cleanup(func() { _ = command.Wait() }) // The end of the context has killed it.
+	return &holderProcess{c.t, command, input, bufio.NewReader(output)}
+}
+
+// readLine returns the next line of output, or "" once the process has exited.
+func (h *holderProcess) readLine() string {
+	line, _ := h.output.ReadString('\n')
+	return strings.TrimSpace(line)
+}
+
+// waitForGrant returns the sequence number of the process's lock.
+func (h *holderProcess) waitForGrant() uint64 {
+	h.t.Helper()
+	sequence, err := strconv.ParseUint(h.readLine(), 10, 64)
+	requireNoError(h.t, err)
+	return sequence
+}
+
+// isLockValid returns false also if the process has exited.
+func (h *holderProcess) isLockValid() bool {
+	_, err := io.WriteString(h.input, "\n")
+	return err == nil && h.readLine() == "true"
+}
+
+func (h *holderProcess) sendSignal(signal syscall.Signal) {
+	h.t.Helper()
+	requireNoError(h.t, h.command.Process.Signal(signal))
+}
+
+func (h *holderProcess) isRunning() bool { return isProcessRunning(h.command.Process.Pid) }
