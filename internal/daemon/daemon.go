@@ -24,6 +24,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/logqueue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
@@ -46,6 +47,7 @@ type Options struct {
 type Daemon struct {
 	config      *config.Config
 	logger      *slog.Logger
+	logs        logqueue.Queue
 	incarnation uint64
 	startTime   time.Time
 	access      accessPolicy
@@ -113,13 +115,14 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	}
 	d := &Daemon{
 		config: settings,
-		logger: cmp.Or(options.Logger, slog.Default()).With("node", settings.Node),
 		// Programs that hold JSON numbers as doubles can represent it.
 		incarnation: 1 + rand.Uint64N(1<<53-1),
 		startTime:   time.Now(),
 		ready:       make(chan struct{}),
 		done:        make(chan struct{}),
 	}
+	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default())).With("node", settings.Node)
+	d.addCleanup(d.logs.Flush)
 	d.clients = make(map[*client]struct{})
 	d.loadReport.Store(&view.LoadReport{})
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
@@ -265,8 +268,8 @@ func (d *Daemon) runLoop() {
 	d.mutex.Lock()
 	d.disconnectClients()
 	d.mutex.Unlock()
+	d.logger.Info("stopping", "reason", context.Cause(d.ctx))
 	d.releaseResources()
-	d.logger.Info("daemon stopped")
 	close(d.done)
 }
 
