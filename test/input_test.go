@@ -128,7 +128,7 @@ func checkConfiguration(c *testCluster, _ loftlock.Resource) {
 	path := filepath.Join(filepath.Dir(c.GetConfigPath(1)), "changed.toml")
 	for expected, changed := range map[string]string{
 		"memory_capp":  "memory_capp = 1\n" + string(content),
-		"fence.method": strings.Replace(string(content), `method = "agent"`, "", 1),
+		"fence method": strings.Replace(string(content), `method = "agent"`, "", 1),
 		// The unchanged file names the data directory of a running daemon.
 		c.GetDataDirectory(1): string(content),
 	} {

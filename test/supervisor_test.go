@@ -132,10 +132,10 @@ func TestClusterUpRejectsBadArguments(t *testing.T) {
 		"--nodes":      {"--nodes", "0"},
 		"-1":           {"--nodes", "-1"},
 		"parsecs":      {"--memory-cap", "3parsecs"},
-		"memory_cap":   {"--memory-cap", "1kB"},
+		"memory cap":   {"--memory-cap", "1kB"},
 		"log.levell":   {"--set", "log.levell=debug"},
 		"KEY=VALUE":    {"--set", "debug"},
-		"fence.method": {"--fence-method", "hope"},
+		"fence method": {"--fence-method", "hope"},
 	} {
 		requireFailure(t, expected, append([]string{"cluster", "up", "--dir", directory}, arguments...)...)
 	}

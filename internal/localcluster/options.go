@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
 )
 
 const (
@@ -76,6 +79,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("spare node count %d is outside 0 to %d", o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
 	}
 	var errs []error
+	if o.MemoryCap < engine.MinCapBytes || o.MemoryCap > engine.MaxCapBytes {
+		errs = append(errs, fmt.Errorf("memory cap %s is outside %s to %s",
+			bytesize.Size(o.MemoryCap), bytesize.Size(engine.MinCapBytes), bytesize.Size(engine.MaxCapBytes)))
+	}
 	for number := range o.NodeMemoryCaps {
 		errs = append(errs, checkNodeNumber(number, o.NodeCount))
 	}
