@@ -94,6 +94,7 @@ func (d Device) formatInput(target Target) string {
 	if target.Name != "" && !strings.ContainsAny(target.Name, "\r\n") {
 		fmt.Fprintf(&input, "nodename=%s\n", target.Name)
 	}
+	fmt.Fprintf(&input, "node=%d\nincarnation=%d\n", target.Node, target.Incarnation)
 	for _, key := range slices.Sorted(maps.Keys(d.Parameters)) {
 		fmt.Fprintf(&input, "%s=%s\n", key, d.Parameters[key])
 	}

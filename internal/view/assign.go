@@ -2,7 +2,6 @@ package view
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
 )
 
@@ -37,13 +36,13 @@ func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uin
 			freeIndexes = append(freeIndexes, index)
 		}
 	}
-	heap.Init(&quotas)
+	slices.SortStableFunc(quotas, func(a, b *shardQuota) int { return cmp.Compare(a.id, b.id) })
 	for _, index := range freeIndexes {
 		shards[index] = Shard{Epoch: epoch}
 		if len(quotas) > 0 {
-			shards[index].Owner = quotas[0].id
-			quotas[0].count++
-			heap.Fix(&quotas, 0)
+			owner := slices.MaxFunc(quotas, func(a, b *shardQuota) int { return (a.limit - a.count) - (b.limit - b.count) })
+			shards[index].Owner = owner.id
+			owner.count++
 		}
 	}
 	return shards
@@ -58,8 +57,8 @@ type shardQuota struct {
 
 // selectOwners returns the members of the best non-empty class: serving, then
 // draining, then dead.
-func selectOwners(members []Member, dead []MemberID) quotaHeap {
-	var classes [3]quotaHeap
+func selectOwners(members []Member, dead []MemberID) []*shardQuota {
+	var classes [3][]*shardQuota
 	for _, member := range members {
 		class := 0
 		if slices.Contains(dead, member.ID) {
@@ -101,22 +100,4 @@ func setLimits(quotas []*shardQuota, shardCount int) {
 	for _, quota := range quotas[:min(max(remainder, 0), len(quotas))] {
 		quota.limit++
 	}
-}
-
-// quotaHeap has the member that lacks the most shards at its root.
-type quotaHeap []*shardQuota
-
-func (h *quotaHeap) Len() int       { return len(*h) }
-func (h *quotaHeap) Swap(i, j int)  { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *quotaHeap) Push(quota any) { *h = append(*h, quota.(*shardQuota)) }
-
-func (h *quotaHeap) Less(i, j int) bool {
-	a, b := (*h)[i], (*h)[j]
-	return cmp.Or(cmp.Compare(b.limit-b.count, a.limit-a.count), cmp.Compare(a.id, b.id)) < 0
-}
-
-func (h *quotaHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

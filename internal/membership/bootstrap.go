@@ -1,0 +1,154 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// recoveryEpochMargin covers a lost cluster whose epoch ran ahead of the wall
+// clock, and a recovering node whose clock is up to three days slow.
+const recoveryEpochMargin = 1 << 16
+
+// ErrStateExists is returned by Bootstrap for a data directory that already belongs to a cluster.
+var ErrStateExists = errors.New("the data directory already holds cluster state")
+
+// BootstrapConfig describes a new cluster. Except for Node, it must be the same on every initial voter.
+type BootstrapConfig struct {
+	ClusterID string
+	// Node owns the data directory.
+	Node   uint32
+	Voters []Peer
+	// VoterCount is 1, 3 or 5; the default is len(Voters). If it is higher,
+	// the coordinator appoints further voters as members join.
+	VoterCount  int
+	GroupDigits int
+	// ShardCount is a power of two; the default is view.DefaultShardCount.
+	ShardCount int
+}
+
+// NewInitialState returns the disk contents with which config.Node starts. It
+// returns nil for a node that is not one of config.Voters.
+func NewInitialState(config BootstrapConfig) (*StoredState, error) {
+	return newStoredState(config, 1, 0)
+}
+
+func newStoredState(config BootstrapConfig, generation, epoch uint32) (*StoredState, error) {
+	shardCount := cmp.Or(config.ShardCount, view.DefaultShardCount)
+	if err := checkShardCount(shardCount); err != nil {
+		return nil, err
+	}
+	peers := slices.SortedFunc(slices.Values(config.Voters), func(a, b Peer) int { return cmp.Compare(a.Node, b.Node) })
+	initial := &state{
+		header: header{Version: 1, Epoch: epoch, GroupDigits: config.GroupDigits, VoterCount: cmp.Or(config.VoterCount, len(peers))},
+		Shards: make(shardTable, shardCount),
+	}
+	for _, peer := range peers {
+		initial.Voters = append(initial.Voters, voter{Peer: peer, ID: newVoterID(initial.Version, peer.Node)})
+	}
+	switch err := initial.validate(); {
+	case err != nil:
+		return nil, err
+	case config.ClusterID == "":
+		return nil, errors.New("cluster ID is empty")
+	case len(peers) > initial.VoterCount:
+		return nil, fmt.Errorf("%d initial voters exceed the voter count of %d", len(peers), initial.VoterCount)
+	}
+	self := findVoterOfNode(initial.Voters, config.Node)
+	if self == nil {
+		return nil, nil
+	}
+	return &StoredState{
+		ClusterID: config.ClusterID, Node: config.Node, Generation: generation, Epoch: epoch, Voters: peers,
+		Log: &raftLog{VoterID: self.ID, Term: 1, Commit: 1, Index: 1, IndexTerm: 1, State: initial},
+	}, nil
+}
+
+// Bootstrap creates the state of an initial voter in dataDirectory. Nothing
+// else creates a cluster. It does nothing for a node that is not a voter.
+func Bootstrap(dataDirectory string, config BootstrapConfig) error {
+	initial, err := NewInitialState(config)
+	if initial == nil {
+		return err
+	}
+	return replaceStoredState(dataDirectory, func(stored *StoredState) (*StoredState, error) {
+		if stored != nil {
+			return nil, fmt.Errorf("%s: %w", dataDirectory, ErrStateExists)
+		}
+		return initial, nil
+	})
+}
+
+// RecoverConfig describes the cluster that Recover creates.
+type RecoverConfig struct {
+	ClusterID string
+	// Self becomes the only voter. Further ones are appointed up to VoterCount, which defaults to 3.
+	Self        Peer
+	VoterCount  int
+	GroupDigits int
+	ShardCount  int
+	// MinEpoch is an epoch that the new one must exceed, if the operator knows one.
+	MinEpoch uint32
+}
+
+// NewRecoveredState returns the disk contents with which config.Self starts a
+// new generation of the cluster. stored is the node's present state, or nil.
+func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.Time) (*StoredState, error) {
+	floor, isPlausible := getEpochFloor(wallTime)
+	if !isPlausible {
+		return nil, fmt.Errorf("the wall clock reads %s, which gives no safe epoch: set it first", wallTime.Format(time.RFC3339))
+	}
+	epoch := max(floor, config.MinEpoch)
+	if stored != nil {
+		if err := stored.checkOwner(config.ClusterID, config.Self.Node); err != nil {
+			return nil, err
+		}
+		epoch = max(epoch, stored.Epoch, stored.Generation)
+		if stored.Log != nil && stored.Log.State != nil {
+			epoch = max(epoch, stored.Log.State.Epoch)
+		}
+	}
+	if epoch >= view.MaxEpoch-2*recoveryEpochMargin {
+		return nil, fmt.Errorf("epoch %d is too close to the limit of %d", epoch, view.MaxEpoch)
+	}
+	epoch += recoveryEpochMargin
+	return newStoredState(BootstrapConfig{
+		ClusterID: config.ClusterID, Node: config.Self.Node, Voters: []Peer{config.Self},
+		VoterCount: cmp.Or(config.VoterCount, 3), GroupDigits: config.GroupDigits, ShardCount: config.ShardCount,
+	}, epoch, epoch)
+}
+
+// Recover restores service after the voters' state is lost for good. It makes
+// the stopped node in dataDirectory the only voter of a cluster without
+// members, and returns the epoch that all new views exceed. It fences nobody:
+// the operator must have stopped every daemon and every lock holder.
+func Recover(dataDirectory string, config RecoverConfig) (epoch uint32, err error) {
+	err = replaceStoredState(dataDirectory, func(stored *StoredState) (*StoredState, error) {
+		recovered, err := NewRecoveredState(stored, config, time.Now())
+		if err == nil {
+			epoch = recovered.Epoch
+		}
+		return recovered, err
+	})
+	return epoch, err
+}
+
+func replaceStoredState(dataDirectory string, replace func(*StoredState) (*StoredState, error)) (err error) {
+	storage, err := openFileStorage(dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, storage.Close()) }()
+	stored, err := storage.Load()
+	if err != nil {
+		return err
+	}
+	if stored, err = replace(stored); err != nil {
+		return err
+	}
+	return storage.Save(stored)
+}

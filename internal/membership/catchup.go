@@ -1,0 +1,260 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// catchUp brings a restarted voter up to date. The voter cannot tell whether
+// its disk is old, so it neither votes nor acknowledges until it has:
+//
+//  1. asked enough other voters to meet every quorum that it can have been
+//     part of. If M is their highest term, it acted in no term above M+1,
+//     because of the rule for MsgPreVote in replica.stepMessage;
+//  2. had as many of them store a term of at least M+2, which ends every
+//     election and commit that could still count its forgotten messages;
+//  3. adopted that term and the best of their logs.
+type catchUp struct {
+	*Machine
+	// self is the latest known appointment of this node.
+	self voter
+	// best is the best log so far, or nil. headers is its listHeaders.
+	best    *raftLog
+	headers []header
+	// contacts are queried while there is no log that names the voters.
+	contacts []voter
+	// terms has the highest term that each voter ID has reported.
+	terms   map[uint64]uint64
+	maxTerm uint64
+	// minTerm is M+2, computed from the reports of minTermSources.
+	minTerm        uint64
+	minTermSources map[uint64]uint64
+
+	startTime    time.Duration
+	queryTime    time.Duration
+	queryBackoff backoff
+}
+
+// considerAppointment starts a replica or a catch-up if v is an appointment of
+// this node that is newer than the one it serves. contacts are v's fellow voters.
+func (m *Machine) considerAppointment(v *voter, contacts []voter) {
+	switch {
+	case v == nil || m.replica != nil && v.ID <= m.replica.id || m.idleLog != nil && v.ID < m.idleLog.VoterID:
+	case m.member.state != nil && m.member.state.hasRetired(v.ID):
+	case v.Incarnation == m.config.Incarnation:
+		m.startReplica(&raftLog{VoterID: v.ID})
+	case m.replica != nil || m.catchUp != nil || v.ID <= m.retiredVoterID:
+	case m.canServeAs(v):
+		m.startCatchUp(*v, contacts)
+	}
+}
+
+// canServeAs keeps a second daemon that was given the same node number by
+// mistake from acting as v beside the real one.
+func (m *Machine) canServeAs(v *voter) bool {
+	return m.idleLog != nil || v.Address == m.config.Address || slices.Contains(m.config.Seeds, m.config.Address)
+}
+
+func (m *Machine) startReplica(log *raftLog) {
+	m.stopCoordinator()
+	m.replica, m.catchUp, m.idleLog = newReplica(m, log), nil, nil
+	m.disk.requestWrite()
+	m.logger.Info("serving as a voter", "term", log.Term, "log_index", log.getLastIndex())
+}
+
+func (m *Machine) startCatchUp(self voter, contacts []voter) {
+	m.catchUp = &catchUp{Machine: m, self: self, contacts: contacts, startTime: m.now, terms: map[uint64]uint64{}}
+	if m.idleLog != nil {
+		m.catchUp.considerLog(m.idleLog)
+	}
+	m.catchUp.advance()
+}
+
+func (c *catchUp) considerLog(log *raftLog) {
+	c.maxTerm = max(c.maxTerm, log.Term)
+	if log.State == nil || c.best != nil && !log.isAheadOf(c.best) {
+		return
+	}
+	headers, err := log.listHeaders()
+	requireSuccess(err) // The log was validated when it was decoded.
+	previousVoters := c.listVoters()
+	c.best, c.headers = log, headers
+	if !slices.Equal(previousVoters, c.listVoters()) {
+		c.queryNow()
+	}
+}
+
+func (c *catchUp) queryNow() { c.queryTime, c.queryBackoff = c.now, backoff{} }
+
+// listConfigurations returns every list of voters that may be in use according to the best log.
+func (c *catchUp) listConfigurations() [][]voter {
+	var configurations [][]voter
+	for _, h := range c.headers {
+		if len(h.PreviousVoters) > 0 {
+			configurations = append(configurations, h.PreviousVoters)
+		}
+		configurations = append(configurations, h.Voters)
+	}
+	return configurations
+}
+
+func (c *catchUp) listVoters() []voter {
+	var voters []voter
+	for _, v := range slices.Concat(c.listConfigurations()...) {
+		if findVoter(voters, v.ID) == nil {
+			voters = append(voters, v)
+		}
+	}
+	return voters
+}
+
+// meetsEveryQuorum reports whether the other voters that have at least minTerm
+// in terms include a member of every quorum of every configuration.
+func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64) bool {
+	for _, voters := range c.listConfigurations() {
+		var otherCount, answeredCount int
+		for _, v := range voters {
+			if v.Node == c.config.Node {
+				continue
+			}
+			otherCount++
+			if term, exists := terms[v.ID]; exists && term >= minTerm {
+				answeredCount++
+			}
+		}
+		if answeredCount < min(otherCount, len(voters)-getQuorumSize(len(voters))+1) {
+			return false
+		}
+	}
+	return true
+}
+
+func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+
+// handleReport counts a report under the voter ID on the sender's disk. So a
+// disk that is empty, or is from an earlier appointment, does not count.
+func (c *catchUp) handleReport(from Peer, log *raftLog) {
+	if log == nil {
+		return
+	}
+	c.voterRoutes[log.VoterID] = from
+	c.terms[log.VoterID] = max(c.terms[log.VoterID], log.Term)
+	c.considerLog(log)
+	c.advance()
+}
+
+func (c *catchUp) advance() {
+	if c.best == nil {
+		return
+	}
+	voters := c.listVoters()
+	if latest := findVoterOfNode(voters, c.config.Node); latest != nil && latest.ID >= c.self.ID {
+		c.self = *latest
+	} else if latest == nil && c.headers[0].hasRetired(c.self.ID) {
+		c.retire()
+		return
+	}
+	if findVoter(voters, c.self.ID) == nil {
+		return // The best log so far precedes the appointment.
+	}
+	if c.self.Incarnation == c.config.Incarnation {
+		c.startReplica(&raftLog{VoterID: c.self.ID})
+		return
+	}
+	if len(voters) == 1 && c.mayHaveOtherVoters() {
+		return
+	}
+	if c.minTerm == 0 || !c.meetsEveryQuorum(c.minTermSources, 0) {
+		if !c.meetsEveryQuorum(c.terms, 0) {
+			return
+		}
+		c.minTerm, c.minTermSources = c.maxTerm+2, maps.Clone(c.terms)
+		c.queryNow()
+	}
+	if c.meetsEveryQuorum(c.terms, c.minTerm) {
+		adopted := *c.best
+		adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
+		c.startReplica(&adopted)
+	}
+}
+
+// mayHaveOtherVoters delays a node whose disk says that it is the only voter.
+// It has to trust that disk, but first lets the seeds show that the cluster has moved on.
+func (c *catchUp) mayHaveOtherVoters() bool {
+	return len(c.member.listSearchTargets()) > 0 && (c.now < c.startTime+c.timing.heartbeat || c.member.hasCoordinator())
+}
+
+// retire ends the catch-up of a voter that has been replaced.
+func (c *catchUp) retire() {
+	c.retiredVoterID, c.catchUp = c.self.ID, nil
+}
+
+func (c *catchUp) runTimers() {
+	if c.member.state != nil && c.member.state.hasRetired(c.self.ID) {
+		c.retire()
+		return
+	}
+	if c.now >= c.queryTime {
+		if c.advance(); c.catchUp != c {
+			return
+		}
+		c.queryTime = c.now + c.queryBackoff.takeDelay(c.timing.retry, c.timing.renewal)
+		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters()}
+		for _, v := range slices.Concat(query.Voters, c.contacts) {
+			if v.Node != c.config.Node {
+				c.sendToNode(v.Peer, Message{LogQuery: query})
+			}
+		}
+		if len(query.Voters) == 1 || findVoter(query.Voters, c.self.ID) == nil {
+			for _, peer := range c.member.listSearchTargets() {
+				c.send(&Message{To: peer, LogQuery: query})
+			}
+		}
+	}
+	c.wakeAt(c.queryTime)
+}
+
+func (c *catchUp) describeWait() string {
+	var nodes []uint32
+	for _, v := range c.listVoters() {
+		if term, exists := c.terms[v.ID]; v.Node != c.config.Node && (!exists || term < c.minTerm) {
+			nodes = append(nodes, v.Node)
+		}
+	}
+	return fmt.Sprintf("this voter has restarted and waits for the stored state of the voters on nodes %v", nodes)
+}
+
+// handleLogQuery raises the term as asked. answerLogQueries replies once that is durable.
+func (m *Machine) handleLogQuery(message *Message) {
+	query := message.LogQuery
+	if _, isKnown := m.voterRoutes[query.VoterID]; !isKnown && m.catchUp != nil {
+		m.catchUp.queryNow() // The sender has only just started, and has missed the earlier queries.
+	}
+	m.voterRoutes[query.VoterID] = message.From
+	m.considerAppointment(findVoterOfNode(query.Voters, m.config.Node), query.Voters)
+	if m.replica != nil {
+		m.replica.raiseTerm(query.MinTerm)
+	} else if m.idleLog != nil && m.idleLog.Term < query.MinTerm {
+		raised := *m.idleLog
+		raised.Term, raised.Vote = query.MinTerm, 0
+		m.idleLog = &raised
+		m.disk.requestWrite()
+		if m.catchUp != nil {
+			m.catchUp.considerLog(m.idleLog)
+		}
+	}
+	m.logQueries[message.From.Node] = message
+}
+
+func (m *Machine) answerLogQueries() {
+	if len(m.logQueries) == 0 || !m.disk.isClean() {
+		return
+	}
+	report := &logReport{Log: m.exportLog()}
+	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
+		m.reply(m.logQueries[node], &Message{LogReport: report})
+	}
+	clear(m.logQueries)
+}

@@ -1,0 +1,163 @@
+// Package membership maintains the view: it admits nodes, renews their leases,
+// declares them dead, has them fenced and removes them.
+//
+// Machine is the whole protocol as a deterministic state machine without I/O.
+// Runner drives a Machine with connections, a disk, timers and fence agents.
+// docs/membership.md describes the protocol and its assumptions.
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+const (
+	// DefaultFailureTimeout is the FailureTimeout of a Config that sets none.
+	DefaultFailureTimeout = 6 * time.Second
+	// MinFailureTimeout and MaxFailureTimeout bound Config.FailureTimeout.
+	MinFailureTimeout = 100 * time.Millisecond
+	MaxFailureTimeout = time.Hour
+	// MaxMemberCount is the largest number of members in a view.
+	MaxMemberCount = 4096
+
+	maxLabelLength = 300
+)
+
+// Peer is a node and the address at which it accepts connections.
+type Peer struct {
+	// Node is zero if only the address is known.
+	Node    uint32 `json:"node"`
+	Address string `json:"address"`
+}
+
+// Config describes one incarnation of a node. Its functions are called
+// synchronously by the Machine and must not block. Each of them may be nil.
+type Config struct {
+	ClusterID string
+	Node      uint32
+	Name      string
+	// Incarnation is not zero and differs at every start. Its order does not matter.
+	Incarnation uint64
+	// Address is the advertised address. The node must listen on it from before
+	// it starts until it exits: a refused connection counts as its death.
+	Address  string
+	CapBytes int64
+	// Seeds are the addresses of nodes that can name the coordinator. They may include Address.
+	Seeds []string
+	// FailureTimeout is the silence after which this node is declared dead.
+	FailureTimeout time.Duration
+	// RestartTimeout is how long, after a restart of the whole cluster, this
+	// node as the coordinator waits for the others before it runs their fence
+	// agents. The default is three times FailureTimeout.
+	RestartTimeout time.Duration
+	// Fence says how the coordinator fences this node.
+	Fence  fence.Config
+	Logger *slog.Logger
+
+	// GetLoadReport returns the node's latest load report.
+	GetLoadReport func() view.LoadReport
+	// GetStallDuration returns the time for which the event loop has had work
+	// and has made no progress. It returns zero for an idle loop.
+	GetStallDuration func() time.Duration
+	// ListStoppedIncarnations returns the earlier incarnations of this node
+	// whose daemon and clients are certainly gone. They need no other fence.
+	// It is called for each join request.
+	ListStoppedIncarnations func() []uint64
+	// GetWallTime returns the time that the epoch floor is computed from. The default is time.Now.
+	GetWallTime func() time.Time
+}
+
+func (c Config) applyDefaults() Config {
+	if c.FailureTimeout == 0 {
+		c.FailureTimeout = DefaultFailureTimeout
+	}
+	if c.RestartTimeout == 0 {
+		c.RestartTimeout = 3 * c.FailureTimeout
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.GetLoadReport == nil {
+		c.GetLoadReport = func() view.LoadReport { return view.LoadReport{} }
+	}
+	if c.GetStallDuration == nil {
+		c.GetStallDuration = func() time.Duration { return 0 }
+	}
+	if c.ListStoppedIncarnations == nil {
+		c.ListStoppedIncarnations = func() []uint64 { return nil }
+	}
+	if c.GetWallTime == nil {
+		c.GetWallTime = time.Now
+	}
+	return c
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.ClusterID == "":
+		return errors.New("cluster ID is empty")
+	case c.Node == 0:
+		return errors.New("node number is 0: numbers start at 1")
+	case c.Incarnation == 0:
+		return errors.New("incarnation is 0")
+	case c.Address == "":
+		return errors.New("advertised address is empty")
+	}
+	return errors.Join(checkLabel("address", c.Address), c.newJoinRequest().validate())
+}
+
+func (c *Config) newJoinRequest() *joinRequest {
+	return &joinRequest{Name: c.Name, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence}
+}
+
+func checkLabel(field, value string) error {
+	if len(value) > maxLabelLength || strings.ContainsFunc(value, unicode.IsControl) {
+		return fmt.Errorf("%s %.40q has a control character or more than %d bytes", field, value, maxLabelLength)
+	}
+	return nil
+}
+
+// timing holds the intervals that derive from a failure timeout. The comments
+// give their values at the default of 6 s.
+type timing struct {
+	// lease (5.4 s) is shorter than the failure timeout that the coordinator
+	// waits, which covers clock drift and the time that clients need to stop.
+	lease time.Duration
+	// renewal (1 s) is the interval between a member's renewals.
+	renewal time.Duration
+	// heartbeat (0.5 s) is the longest interval between quorum checks.
+	heartbeat time.Duration
+	// election (1.5 s) is the leader's silence after which a voter campaigns,
+	// plus a random part of heartbeat.
+	election time.Duration
+	// quorum (2 s) is the time without a quorum after which a leader steps down.
+	quorum time.Duration
+	// retry (20 ms) is the first delay of each exponential backoff.
+	retry time.Duration
+}
+
+func newTiming(failureTimeout time.Duration) timing {
+	return timing{
+		lease:     failureTimeout / 10 * 9,
+		renewal:   failureTimeout / 6,
+		heartbeat: failureTimeout / 12,
+		election:  failureTimeout / 4,
+		quorum:    failureTimeout / 3,
+		retry:     min(20*time.Millisecond, failureTimeout/50),
+	}
+}
+
+// backoff is a delay that grows with each use.
+type backoff struct{ delay time.Duration }
+
+func (b *backoff) takeDelay(first, limit time.Duration) time.Duration {
+	b.delay = min(max(first, b.delay*3/2), limit)
+	return b.delay
+}

@@ -1,0 +1,130 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// joinDelayPerMember spaces views that admit nodes, since every member must apply each one.
+const joinDelayPerMember = time.Millisecond
+
+type pendingJoin struct {
+	*Message
+	receiptTime time.Duration
+}
+
+func (c *coordinator) handleJoin(message *Message) {
+	current, node := c.getState(), message.From.Node
+	member := current.findNode(node)
+	if member != nil && member.Incarnation == message.Incarnation || current.findDeparture(node, message.Incarnation) != nil {
+		c.reply(message, &Message{Update: c.newUpdate(0)})
+		return
+	}
+	c.joins[node] = &pendingJoin{Message: message, receiptTime: c.now}
+	answer := &joinReply{Term: c.term, Reason: c.findJoinObstacle(current, node)}
+	if member != nil {
+		answer.Predecessor = member.Incarnation
+		c.examinePredecessor(member, message)
+	}
+	c.joinTime = max(c.joinTime, c.startTime+c.timing.retry)
+	c.planSoon(c.joinTime)
+	c.reply(message, &Message{JoinReply: answer})
+}
+
+// examinePredecessor draws conclusions about member from a join request with its node number.
+func (c *coordinator) examinePredecessor(member *record, message *Message) {
+	const cause = "its node has restarted"
+	switch {
+	case slices.Contains(message.Join.Stopped, member.Incarnation):
+		c.sessions[member.ID].hasRestartProof = true
+		c.decideDeath(member, cause)
+	case message.Join.Predecessor == member.Incarnation && message.From.Address == member.Address:
+		c.decideDeath(member, cause)
+	default:
+		// The sender may be a second daemon with the same node number. It must not evict a live member.
+		c.scheduleProbe(member)
+	}
+}
+
+// findJoinObstacle returns why node cannot be added to s now, or "".
+func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
+	switch member := s.findNode(node); {
+	case member != nil && member.Stage == stageAlive:
+		return fmt.Sprintf("node number %d belongs to the live member at %s", node, member.Address)
+	case member != nil:
+		return fmt.Sprintf("the previous incarnation of node %d has not been fenced yet", node)
+	case len(s.Members) >= MaxMemberCount:
+		return fmt.Sprintf("the cluster has reached its limit of %d members", MaxMemberCount)
+	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
+		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
+	}
+	return ""
+}
+
+// mayHaveUnreportedAgent reports whether a member that has not renewed in this
+// term can, as an earlier coordinator, still be running an agent against node.
+func (c *coordinator) mayHaveUnreportedAgent(s *state, node uint32) bool {
+	for _, departed := range slices.Backward(s.Departures) {
+		if departed.Node != node {
+			continue
+		}
+		return c.now < c.startTime+departed.AgentTimeout && slices.ContainsFunc(s.Members, func(member record) bool {
+			other := c.sessions[member.ID]
+			return other != nil && other.createTime == c.startTime && (other.renewal == nil || other.renewal.Term != c.term)
+		})
+	}
+	return false
+}
+
+func (c *coordinator) planJoins(d *draft) {
+	maps.DeleteFunc(c.joins, func(_ uint32, join *pendingJoin) bool {
+		member := d.findNode(join.From.Node)
+		isAdmitted := member != nil && member.Incarnation == join.Incarnation
+		return isAdmitted || c.now-join.receiptTime > 2*newTiming(join.Join.FailureTimeout).renewal
+	})
+	if len(c.joins) == 0 {
+		return
+	}
+	if c.now < c.joinTime {
+		c.planSoon(c.joinTime)
+		return
+	}
+	d.Departures = slices.Concat(d.Departures, d.departed)
+	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
+		if join := c.joins[node]; d.findDeparture(node, join.Incarnation) == nil && c.findJoinObstacle(&d.state, node) == "" {
+			c.admitNode(d, join)
+			delete(c.joins, node)
+		}
+	}
+}
+
+func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
+	if len(d.Members) == 0 || !c.hasSurvivor && c.member.id == 0 {
+		// The whole cluster was down, so the disks may be all that remembers earlier epochs.
+		wallTime := c.config.GetWallTime()
+		floor, isPlausible := getEpochFloor(wallTime)
+		if !isPlausible {
+			c.logger.Warn("the wall clock is implausible and does not raise the epoch", "wall_time", wallTime)
+		}
+		d.minEpoch, d.RestartVersion = max(d.minEpoch, floor+1), d.Version
+	}
+	d.minEpoch = max(d.minEpoch, join.Join.SavedEpoch+1)
+	c.hasSurvivor = true
+	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember
+
+	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().findMember(d.LastMemberID) != nil; {
+		d.LastMemberID++
+	}
+	index, _ := searchMember(d.Members, d.LastMemberID)
+	d.Members = slices.Insert(d.Members, index, record{
+		Member: view.Member{
+			ID: d.LastMemberID, Node: join.From.Node, Name: join.Join.Name, Incarnation: join.Incarnation,
+			Address: join.From.Address, CapBytes: join.Join.CapBytes,
+		},
+		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
+	})
+}

@@ -1,0 +1,322 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// ErrDeclaredDead is wrapped by the error with which an incarnation ends.
+var ErrDeclaredDead = errors.New("this incarnation was declared dead")
+
+// Output is what the caller of Machine.Run must do and publish, in the order of the fields.
+type Output struct {
+	Messages []*Message
+	// Write must be stored durably, and be answered with Machine.FinishWrite.
+	Write *StoredState
+	// StartedJobs must each be run and answered with Machine.FinishJob, also
+	// after their Target.Incarnation has appeared in CanceledJobs.
+	StartedJobs  []FenceJob
+	CanceledJobs []uint64
+
+	// View is a new view that contains this incarnation, or nil.
+	View   *view.View
+	Events []wire.MembershipEvent
+	// Lease is the new lease deadline, or nil. It is zero once the lease has ended for good.
+	Lease        *time.Duration
+	Load         *view.ClusterLoad
+	PolicyPaused *bool
+	Responses    []Response
+	// HasLeft is set once, when the removal that Leave asked for is committed.
+	HasLeft bool
+	// Death is set once, when this incarnation learns that it was declared dead.
+	Death error
+
+	// Deadline is the time at which Run must be called again, if no input comes first.
+	Deadline time.Duration
+}
+
+// Machine is the membership protocol of one incarnation. It is deterministic
+// and is not safe for concurrent use. For each input the caller reads the
+// clock after the input has arrived, then calls SetTime, the input's method
+// and Run.
+//
+// Every Machine is a member. It may also be a voter: a restarted one is in
+// catchUp, and then becomes a replica. The leading replica is the coordinator.
+type Machine struct {
+	config     Config
+	timing     timing
+	logger     *slog.Logger
+	random     *rand.Rand
+	now        time.Duration
+	generation uint32
+	output     Output
+	loopback   []*Message
+	disk       diskState
+
+	member      member
+	catchUp     *catchUp
+	replica     *replica
+	coordinator *coordinator
+
+	// idleLog is the log on disk while there is no replica.
+	idleLog        *raftLog
+	retiredVoterID uint64
+	logQueries     map[uint32]*Message
+	// addresses and voterRoutes hold the latest addresses heard for nodes and
+	// voter IDs. They supersede the stored ones, which a restart can outdate.
+	addresses   map[uint32]string
+	voterRoutes map[uint64]Peer
+	// runningJobs has the node of each incarnation for which a FenceJob is unanswered.
+	runningJobs map[uint64]uint32
+}
+
+// NewMachine returns the machine of a node whose disk holds stored, which is
+// nil for an empty disk. seed determines all of its random choices.
+func NewMachine(config Config, stored *StoredState, seed uint64, now time.Duration) (*Machine, error) {
+	config = config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if stored == nil {
+		stored = &StoredState{ClusterID: config.ClusterID, Node: config.Node}
+	}
+	if err := stored.checkOwner(config.ClusterID, config.Node); err != nil {
+		return nil, err
+	}
+	m := &Machine{
+		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
+		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now,
+		generation: stored.Generation, idleLog: stored.Log,
+		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
+		voterRoutes: map[uint64]Peer{}, runningJobs: map[uint64]uint32{},
+	}
+	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters}
+	if stored.Log != nil {
+		m.startCatchUp(voter{Peer: m.getPeer(), ID: stored.Log.VoterID}, nil)
+	}
+	return m, nil
+}
+
+// SetTime advances the machine's clock to now.
+func (m *Machine) SetTime(now time.Duration) { m.now = max(m.now, now) }
+
+// Receive handles a message from another node.
+func (m *Machine) Receive(message *Message) {
+	isSelf := message.From.Node == m.config.Node && message.Incarnation == m.config.Incarnation
+	if !isSelf { // A seed can be another name of this node's own address.
+		m.dispatch(message)
+	}
+}
+
+// HandleDisconnect reports that a connection to address broke or could not be made.
+func (m *Machine) HandleDisconnect(address string) {
+	m.member.handleDisconnect(address)
+	if m.coordinator != nil {
+		m.coordinator.handleDisconnect(address)
+	}
+}
+
+// HandleRefusal reports that address refused a connection attempt that began at dialTime.
+func (m *Machine) HandleRefusal(address string, dialTime time.Duration) {
+	if m.replica != nil {
+		m.replica.handleRefusal(address)
+	}
+	if m.coordinator != nil {
+		m.coordinator.handleRefusal(address, dialTime)
+	}
+}
+
+// Run does the work that is due and returns everything that is new since the last call.
+func (m *Machine) Run() Output {
+	for isActive := true; isActive; {
+		m.output.Deadline = math.MaxInt64
+		if m.catchUp != nil {
+			m.catchUp.runTimers()
+		}
+		if m.replica != nil {
+			m.replica.runTimers()
+		}
+		if m.coordinator != nil {
+			m.coordinator.runTimers()
+		}
+		m.member.runTimers()
+
+		isActive = len(m.loopback) > 0
+		for len(m.loopback) > 0 {
+			message := m.loopback[0]
+			m.loopback = m.loopback[1:]
+			m.dispatch(message)
+		}
+		for m.replica != nil && m.replica.processReady() {
+			isActive = true
+		}
+	}
+	m.answerLogQueries()
+	m.startWrite()
+	output := m.output
+	m.output = Output{}
+	return output
+}
+
+func (m *Machine) dispatch(message *Message) {
+	if message.To.Node != 0 && message.To.Node != m.config.Node ||
+		message.ToIncarnation != 0 && message.ToIncarnation != m.config.Incarnation {
+		return
+	}
+	if message.Generation > m.generation {
+		m.adoptGeneration(message.Generation)
+	}
+	if message.From.Node != m.config.Node {
+		m.addresses[message.From.Node] = message.From.Address
+	}
+	switch {
+	case message.Generation < m.generation:
+		m.member.sendRedirect(message)
+	case message.Raft != nil:
+		m.handleRaftMessage(message)
+	case message.LogQuery != nil:
+		m.handleLogQuery(message)
+	case message.LogReport != nil:
+		if m.catchUp != nil && message.ToIncarnation != 0 {
+			m.catchUp.handleReport(message.From, message.LogReport.Log)
+		}
+	case message.Join == nil && message.Renewal == nil && message.Request == nil:
+		m.member.handleMessage(message)
+	case m.coordinator != nil:
+		m.coordinator.handleMessage(message)
+	default:
+		m.member.sendRedirect(message)
+	}
+}
+
+func (m *Machine) handleRaftMessage(message *Message) {
+	decoded, err := decodeRaftMessage(message.Raft.Data)
+	if err != nil {
+		m.logger.Warn("dropped a malformed Raft message", "from_node", message.From.Node, "error", err)
+		return
+	}
+	m.voterRoutes[decoded.GetFrom()] = message.From
+	if message.Raft.Appointee == m.config.Incarnation {
+		m.considerAppointment(&voter{Peer: m.getPeer(), ID: decoded.GetTo(), Incarnation: m.config.Incarnation}, nil)
+	}
+	if m.replica != nil && m.replica.id == decoded.GetTo() {
+		m.replica.stepMessage(decoded, message.Incarnation)
+	}
+}
+
+// adoptGeneration discards everything from before a recovery of the cluster, except the saved epoch.
+func (m *Machine) adoptGeneration(generation uint32) {
+	m.stopCoordinator()
+	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVoterID = generation, nil, nil, nil, 0
+	clear(m.voterRoutes)
+	m.member.resetGeneration()
+	m.disk.requestWrite()
+}
+
+func (m *Machine) getPeer() Peer { return Peer{Node: m.config.Node, Address: m.config.Address} }
+
+func (m *Machine) send(message *Message) {
+	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
+	switch message.To.Address {
+	case "":
+	case m.config.Address:
+		m.loopback = append(m.loopback, message)
+	default:
+		m.output.Messages = append(m.output.Messages, message)
+	}
+}
+
+// sendToNode sends message to the stored address of peer and to the one last heard.
+func (m *Machine) sendToNode(peer Peer, message Message) {
+	if heard := m.addresses[peer.Node]; heard != "" && heard != peer.Address {
+		duplicate := message
+		duplicate.To = Peer{Node: peer.Node, Address: heard}
+		m.send(&duplicate)
+	}
+	message.To = peer
+	m.send(&message)
+}
+
+func (m *Machine) reply(request, response *Message) {
+	response.To, response.ToIncarnation = request.From, request.Incarnation
+	m.send(response)
+}
+
+// wakeAt may be called only from runTimers, which Run repeats until nothing changes.
+func (m *Machine) wakeAt(deadline time.Duration) {
+	m.output.Deadline = min(m.output.Deadline, deadline)
+}
+
+func (m *Machine) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(m.random.Int64N(int64(limit)))
+}
+
+func (m *Machine) exportLog() *raftLog {
+	if m.replica != nil {
+		return m.replica.storage.exportLog(m.replica.id)
+	}
+	return m.idleLog
+}
+
+// diskState tracks the writes of the StoredState, of which one is in progress at most.
+type diskState struct {
+	requestedSerial, startedSerial, durableSerial uint64
+
+	isWriting bool
+	startTime time.Duration
+	retryTime time.Duration
+	lastError error
+}
+
+// requestWrite returns the value of durableSerial from which the present state is durable.
+func (d *diskState) requestWrite() uint64 {
+	d.requestedSerial++
+	return d.requestedSerial
+}
+
+func (d *diskState) isClean() bool { return d.durableSerial == d.requestedSerial }
+
+func (m *Machine) startWrite() {
+	d := &m.disk
+	if d.isClean() || d.isWriting {
+		return
+	}
+	if m.now < d.retryTime {
+		m.wakeAt(d.retryTime)
+		return
+	}
+	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
+	m.output.Write = &StoredState{
+		ClusterID: m.config.ClusterID, Node: m.config.Node, Generation: m.generation,
+		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, Log: m.exportLog(),
+	}
+}
+
+// FinishWrite reports the result of Output.Write. A failed write is retried.
+func (m *Machine) FinishWrite(err error) {
+	d := &m.disk
+	if err == nil {
+		d.durableSerial = d.startedSerial
+	} else {
+		d.retryTime = m.now + m.timing.renewal
+	}
+	if err != nil && d.lastError == nil {
+		m.logger.Error("cannot store the membership state; retrying", "error", err)
+	}
+	d.isWriting, d.lastError = false, err
+}
+
+// getDiskFault returns an error if the disk is failing or stalled.
+func (m *Machine) getDiskFault() error {
+	if duration := m.now - m.disk.startTime; m.disk.isWriting && duration > m.timing.election {
+		return fmt.Errorf("a write has not finished after %v", duration.Round(time.Millisecond))
+	}
+	return m.disk.lastError
+}

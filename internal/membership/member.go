@@ -1,0 +1,395 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// The values of wire.MembershipEvent.Type.
+const (
+	EventJoined = "joined"
+	EventFenced = "fenced"
+	EventLeft   = "left"
+)
+
+// member is the role of every node: it joins, renews its lease and follows the state.
+type member struct {
+	*Machine
+	// state is the latest committed state that a coordinator has sent, or nil.
+	state *state
+	// id is zero until the node has joined.
+	id            view.MemberID
+	view          *view.View
+	leaseDeadline time.Duration
+	policyPaused  bool
+
+	isDraining, isLeaving bool
+	// hasEnded is set once the incarnation is dead or has left.
+	hasEnded bool
+
+	// savedEpoch and voterHints are kept on disk.
+	savedEpoch uint32
+	voterHints []Peer
+
+	// target is the presumed coordinator. A coordinator was last heard at
+	// contactTime, and first heard at firstContactTime, if hasContact.
+	target                        Peer
+	targetTerm                    uint64
+	hasContact                    bool
+	contactTime, firstContactTime time.Duration
+
+	sendTime    time.Duration
+	sendBackoff backoff
+	predecessor uint64
+	joinWait    string
+
+	requests      []*Request
+	lastRequestID uint64
+}
+
+// Drain asks for a view in which this member is draining.
+func (m *Machine) Drain() {
+	m.member.isDraining = true
+	m.member.sendNow()
+}
+
+// Leave ends the lease and asks for removal without a fence. The node must hold no lock.
+func (m *Machine) Leave() {
+	m.member.isLeaving = true
+	m.member.setLease(0)
+	m.Drain()
+}
+
+// Submit sends request to the coordinator, and repeats it until Output.Responses
+// has the returned ID or CancelRequest is called.
+func (m *Machine) Submit(request Request) (id uint64) {
+	m.member.lastRequestID++
+	request.ID, request.Incarnation = m.member.lastRequestID, 0
+	if known := m.member.state; known != nil {
+		if target := known.findNode(request.Node); target != nil && target.Stage != stageAlive {
+			request.Incarnation = target.Incarnation
+		}
+	}
+	m.member.requests = append(m.member.requests, &request)
+	m.send(&Message{To: m.member.target, Request: &request})
+	return request.ID
+}
+
+// CancelRequest stops repeating the request with the given id, and reports whether it was pending.
+func (m *Machine) CancelRequest(id uint64) bool {
+	count := len(m.member.requests)
+	m.member.requests = slices.DeleteFunc(m.member.requests, func(r *Request) bool { return r.ID == id })
+	return len(m.member.requests) < count
+}
+
+// ReportRefused tells the coordinator that node refused a connection. The
+// coordinator acts only on a refusal that it sees itself.
+func (m *Machine) ReportRefused(node uint32) {
+	m.send(&Message{To: m.member.target, Request: &Request{Kind: requestProbe, Node: node}})
+}
+
+func (m *member) sendNow() { m.sendTime = m.now }
+
+// hasCoordinator reports whether a coordinator has been heard recently.
+func (m *member) hasCoordinator() bool {
+	return m.hasContact && m.now-m.contactTime < m.timing.lease/2
+}
+
+func (m *member) runTimers() {
+	if m.hasEnded {
+		return
+	}
+	if m.now >= m.sendTime {
+		m.sendTime = m.now + m.timing.renewal
+		if m.id == 0 {
+			m.sendTime = m.now + m.sendBackoff.takeDelay(m.timing.retry, m.timing.renewal)
+			m.sendToCoordinator(Message{Join: m.newJoinRequest()})
+		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
+			m.sendToCoordinator(Message{Renewal: m.newRenewal(stallDuration)})
+		}
+		for _, request := range m.requests {
+			m.send(&Message{To: m.target, Request: request})
+		}
+	}
+	m.wakeAt(m.sendTime)
+}
+
+func (m *member) newJoinRequest() *joinRequest {
+	join := m.config.newJoinRequest()
+	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
+	for _, peer := range m.listVoterPeers() {
+		join.Lookups = append(join.Lookups, peer.Node)
+	}
+	return join
+}
+
+func (m *member) newRenewal(stallDuration time.Duration) *renewal {
+	return &renewal{
+		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
+		Term: m.targetTerm, Version: m.state.Version, Report: m.config.GetLoadReport(),
+		IsDraining: m.isDraining, IsLeaving: m.isLeaving,
+		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
+		FencingNodes: slices.Sorted(maps.Values(m.runningJobs)),
+	}
+}
+
+// sendToCoordinator also sends message to every node that may know a newer
+// coordinator, if the presumed one is silent.
+func (m *member) sendToCoordinator(message Message) {
+	targets := []Peer{m.target}
+	if !m.hasCoordinator() {
+		targets = append(targets, m.listSearchTargets()...)
+	}
+	for index, peer := range targets {
+		if !slices.ContainsFunc(targets[:index], func(p Peer) bool { return p.Address == peer.Address }) {
+			addressed := message
+			addressed.To = Peer{Address: peer.Address}
+			m.send(&addressed)
+		}
+	}
+}
+
+func (m *member) listVoterPeers() []Peer {
+	peers := slices.Clone(m.voterHints)
+	if m.catchUp != nil {
+		for _, v := range m.catchUp.listVoters() {
+			if !slices.Contains(peers, v.Peer) {
+				peers = append(peers, v.Peer)
+			}
+		}
+	}
+	return peers
+}
+
+// listSearchTargets returns the voters and the seeds, without this node.
+func (m *member) listSearchTargets() []Peer {
+	var targets []Peer
+	add := func(address string) {
+		if peer := (Peer{Address: address}); address != "" && address != m.config.Address && !slices.Contains(targets, peer) {
+			targets = append(targets, peer)
+		}
+	}
+	for _, peer := range m.listVoterPeers() {
+		add(peer.Address)
+		add(m.addresses[peer.Node])
+	}
+	for _, address := range m.config.Seeds {
+		add(address)
+	}
+	return targets
+}
+
+func (m *member) handleDisconnect(address string) {
+	if address == m.target.Address && m.id != 0 {
+		// The attempt to send shows whether the coordinator's process is gone.
+		m.sendTime = min(m.sendTime, m.now+m.sendBackoff.takeDelay(m.timing.retry/4, m.timing.renewal))
+	}
+}
+
+func (m *member) sendRedirect(request *Message) {
+	answer := &redirect{}
+	if m.coordinator != nil {
+		answer.Term, answer.Coordinator = m.coordinator.term, m.getPeer()
+	} else if m.hasCoordinator() && m.target.Address != m.config.Address {
+		answer.Term, answer.Coordinator = m.targetTerm, m.target
+	}
+	if request.Join != nil {
+		for _, node := range request.Join.Lookups {
+			if address, exists := m.addresses[node]; exists {
+				answer.Peers = append(answer.Peers, Peer{Node: node, Address: address})
+			}
+		}
+	}
+	m.reply(request, &Message{Redirect: answer})
+}
+
+func (m *member) handleMessage(message *Message) {
+	switch {
+	case m.hasEnded:
+	case message.Redirect != nil:
+		m.handleRedirect(message.Redirect)
+	case message.JoinReply != nil:
+		m.noteContact(message.From, message.JoinReply.Term)
+		m.joinWait = message.JoinReply.Reason
+		if m.predecessor != message.JoinReply.Predecessor && message.JoinReply.Predecessor != 0 {
+			m.predecessor = message.JoinReply.Predecessor
+			m.sendNow()
+		}
+	case message.Update != nil:
+		m.noteContact(message.From, message.Update.Term)
+		m.handleUpdate(message.Update, message.ToIncarnation != 0)
+	case message.Response != nil:
+		if m.CancelRequest(message.Response.ID) {
+			m.output.Responses = append(m.output.Responses, *message.Response)
+		}
+	}
+}
+
+func (m *member) handleRedirect(answer *redirect) {
+	for _, peer := range answer.Peers {
+		if _, exists := m.addresses[peer.Node]; !exists && peer.Node != m.config.Node {
+			m.addresses[peer.Node] = peer.Address
+			m.sendNow()
+			if m.catchUp != nil {
+				m.catchUp.queryNow()
+			}
+		}
+	}
+	if answer.Coordinator.Address != "" && answer.Term > m.targetTerm {
+		m.setTarget(answer.Coordinator, answer.Term)
+	} else if answer.Coordinator.Address != "" && !m.hasCoordinator() {
+		m.target = answer.Coordinator // Terms start again if the only voter loses its latest state.
+	}
+}
+
+func (m *member) setTarget(peer Peer, term uint64) {
+	m.target, m.targetTerm, m.sendBackoff = peer, term, backoff{}
+	m.sendNow()
+}
+
+func (m *member) noteContact(from Peer, term uint64) {
+	if term < m.targetTerm && m.hasCoordinator() {
+		return
+	}
+	if term != m.targetTerm || from != m.target {
+		m.setTarget(from, term)
+	}
+	if !m.hasContact {
+		m.firstContactTime = m.now
+	}
+	m.hasContact, m.contactTime = true, m.now
+}
+
+// handleUpdate accepts state from a coordinator of any term, because all of it is committed.
+func (m *member) handleUpdate(u *update, isAddressed bool) {
+	next := m.state
+	if u.State != nil && (next == nil || u.State.Version > next.Version) {
+		next = u.State
+	}
+	for _, c := range u.Changes {
+		if next != nil && c.Version <= next.Version {
+			continue
+		}
+		if next == nil || c.Version > next.Version+1 {
+			m.sendNow() // The renewal tells the coordinator which changes are missing.
+			break
+		}
+		applied, err := next.applyChange(c)
+		if err != nil {
+			m.logger.Error("dropped a malformed change", "error", err)
+			break
+		}
+		next = applied
+	}
+	if next != m.state {
+		m.adoptState(next)
+	}
+	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && !m.isLeaving {
+		m.sendBackoff = backoff{}
+		m.output.Load = &u.Grant.Load
+		if deadline := min(u.Grant.SendTime, m.now) + m.timing.lease; deadline > m.leaseDeadline {
+			m.setLease(deadline)
+		}
+	}
+}
+
+func (m *member) setLease(deadline time.Duration) {
+	m.leaseDeadline, m.output.Lease = deadline, &deadline
+}
+
+func (m *member) adoptState(next *state) {
+	m.state = next
+	m.saveHints()
+	m.considerAppointment(findVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters), m.config.Node), next.Voters)
+
+	self := next.findNode(m.config.Node)
+	if self != nil && (self.Incarnation != m.config.Incarnation || m.id != 0 && self.ID != m.id) {
+		self = nil
+	}
+	departed := next.findDeparture(m.config.Node, m.config.Incarnation)
+	switch {
+	case self != nil && self.Stage != stageAlive:
+		m.endIncarnation(self.Cause)
+	case self != nil:
+		m.publishState(self.ID)
+	case departed != nil:
+		m.endIncarnation(departed.Cause)
+	case m.id != 0:
+		m.endIncarnation("it is no longer a member")
+	}
+}
+
+func (m *member) saveHints() {
+	var hints []Peer
+	for _, v := range m.state.Voters {
+		hints = append(hints, v.Peer)
+	}
+	if m.state.Epoch > m.savedEpoch || !slices.Equal(hints, m.voterHints) {
+		m.savedEpoch, m.voterHints = max(m.savedEpoch, m.state.Epoch), hints
+		m.disk.requestWrite()
+	}
+}
+
+func (m *member) publishState(id view.MemberID) {
+	if m.id == 0 {
+		m.id, m.joinWait, m.sendBackoff = id, "", backoff{}
+		m.sendNow()
+		m.logger.Info("joined the cluster", "epoch", m.state.Epoch, "member_id", id)
+	}
+	if m.policyPaused != m.state.PolicyPaused {
+		m.policyPaused, m.output.PolicyPaused = m.state.PolicyPaused, new(m.state.PolicyPaused)
+	}
+	if m.view != nil && m.view.Epoch == m.state.Epoch {
+		return
+	}
+	previous := m.view
+	m.view = m.state.newView()
+	m.output.View = m.view
+	if previous == nil {
+		return
+	}
+	m.reportMissing(previous, m.view, func(member *view.Member) string {
+		if departed := m.state.findDeparture(member.Node, member.Incarnation); departed != nil && departed.Cause == "" {
+			return EventLeft
+		}
+		return EventFenced
+	})
+	m.reportMissing(m.view, previous, func(*view.Member) string { return EventJoined })
+}
+
+// reportMissing adds an event for each member of present that absent lacks.
+func (m *member) reportMissing(present, absent *view.View, getType func(*view.Member) string) {
+	for index := range present.Members {
+		member := &present.Members[index]
+		if other := absent.FindMember(member.ID); other == nil || other.Incarnation != member.Incarnation {
+			m.output.Events = append(m.output.Events, wire.MembershipEvent{
+				Type: getType(member), Node: member.Node, Name: member.Name, Incarnation: member.Incarnation, Epoch: m.view.Epoch,
+			})
+		}
+	}
+}
+
+// endIncarnation takes an empty cause for a member that has left.
+func (m *member) endIncarnation(cause string) {
+	m.hasEnded = true
+	m.setLease(0)
+	if cause == "" && m.isLeaving {
+		m.output.HasLeft = true
+	} else {
+		m.output.Death = fmt.Errorf("%w: %s", ErrDeclaredDead, cmp.Or(cause, "it was removed"))
+	}
+}
+
+func (m *member) resetGeneration() {
+	if m.id != 0 && !m.hasEnded {
+		m.endIncarnation("an operator has recovered the cluster without it")
+	}
+	m.state, m.target, m.targetTerm, m.hasContact = nil, Peer{}, 0, false
+	m.sendNow()
+}

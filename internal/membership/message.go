@@ -1,0 +1,223 @@
+package membership
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// Message is one datagram of the protocol. It may be lost, delayed, reordered
+// or duplicated. It is immutable once a Machine has returned it. Exactly one
+// of its bodies is set; a receiver ignores a body that it does not know.
+type Message struct {
+	// Generation rises when Recover replaces the voters' state. Nodes of
+	// different generations do not cooperate.
+	Generation  uint32 `json:"generation"`
+	From        Peer   `json:"from"`
+	Incarnation uint64 `json:"incarnation"`
+	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.
+	To            Peer   `json:"to"`
+	ToIncarnation uint64 `json:"to_incarnation,omitempty"`
+
+	Raft      *raftMessage `json:"raft,omitempty"`
+	LogQuery  *logQuery    `json:"log_query,omitempty"`
+	LogReport *logReport   `json:"log_report,omitempty"`
+	Join      *joinRequest `json:"join,omitempty"`
+	JoinReply *joinReply   `json:"join_reply,omitempty"`
+	Renewal   *renewal     `json:"renewal,omitempty"`
+	Update    *update      `json:"update,omitempty"`
+	Redirect  *redirect    `json:"redirect,omitempty"`
+	Request   *Request     `json:"request,omitempty"`
+	Response  *Response    `json:"response,omitempty"`
+}
+
+// raftMessage carries an encoded raftpb.Message.
+type raftMessage struct {
+	Data []byte `json:"data"`
+	// Appointee is the voter.Incarnation of the addressed voter, if the sender knows it.
+	Appointee uint64 `json:"appointee,omitempty"`
+}
+
+// logQuery is sent by a restarted voter. The receiver raises its term to at
+// least MinTerm and answers with what is on its disk afterwards.
+type logQuery struct {
+	VoterID uint64  `json:"voter_id"`
+	MinTerm uint64  `json:"min_term"`
+	Voters  []voter `json:"voters"`
+}
+
+type logReport struct {
+	// Log is nil if the disk holds none.
+	Log *raftLog `json:"log"`
+}
+
+type joinRequest struct {
+	Name           string        `json:"name"`
+	CapBytes       int64         `json:"cap_bytes"`
+	FailureTimeout time.Duration `json:"failure_timeout"`
+	Fence          fence.Config  `json:"fence"`
+	// SavedEpoch is the highest epoch on the node's disk.
+	SavedEpoch uint32 `json:"saved_epoch"`
+	// Stopped is the result of Config.ListStoppedIncarnations.
+	Stopped []uint64 `json:"stopped,omitempty"`
+	// Predecessor echoes joinReply.Predecessor. It proves that the sender is
+	// the later incarnation, and that the request is not a delayed one.
+	Predecessor uint64 `json:"predecessor,omitempty"`
+	// Lookups lists the nodes whose current addresses the sender asks for.
+	Lookups []uint32 `json:"lookups,omitempty"`
+}
+
+// joinReply says that the coordinator has the request and cannot admit the node yet.
+type joinReply struct {
+	Term        uint64 `json:"term"`
+	Predecessor uint64 `json:"predecessor,omitempty"`
+	Reason      string `json:"reason"`
+}
+
+type renewal struct {
+	ID view.MemberID `json:"id"`
+	// SendTime is a reading of the member's clock, from which the lease runs.
+	SendTime  time.Duration `json:"send_time"`
+	LeaseLeft time.Duration `json:"lease_left"`
+	// Term is the highest coordinator term that the member has heard of.
+	Term    uint64          `json:"term"`
+	Version uint64          `json:"version"`
+	Report  view.LoadReport `json:"report"`
+
+	IsDraining   bool `json:"draining,omitempty"`
+	IsLeaving    bool `json:"leaving,omitempty"`
+	IsStalled    bool `json:"stalled,omitempty"` // the event loop is behind
+	HasDiskFault bool `json:"disk_fault,omitempty"`
+	// FencingNodes lists the nodes against which the member still runs a program.
+	FencingNodes []uint32 `json:"fencing_nodes,omitempty"`
+}
+
+// update is sent by the coordinator. An empty one announces it or probes a member.
+type update struct {
+	Term    uint64    `json:"term"`
+	State   *state    `json:"state,omitempty"`
+	Changes []*change `json:"changes,omitempty"`
+	Grant   *grant    `json:"grant,omitempty"`
+}
+
+type grant struct {
+	SendTime time.Duration    `json:"send_time"`
+	Load     view.ClusterLoad `json:"load"`
+}
+
+// redirect names the coordinator, if the sender knows one, and answers joinRequest.Lookups.
+type redirect struct {
+	Term        uint64 `json:"term"`
+	Coordinator Peer   `json:"coordinator"`
+	Peers       []Peer `json:"peers,omitempty"`
+}
+
+// RequestKind selects the operation of a Request.
+type RequestKind string
+
+// The kinds of Request.
+const (
+	RequestStatus       RequestKind = "status"
+	RequestFenceAck     RequestKind = "fence-ack" // confirms that Node is fenced
+	RequestPausePolicy  RequestKind = "pause-policy"
+	RequestResumePolicy RequestKind = "resume-policy"
+
+	requestProbe RequestKind = "probe" // Node refused a connection; has no response
+)
+
+// Request is an operation that the coordinator performs for any node.
+type Request struct {
+	Kind RequestKind `json:"kind"`
+	Node uint32      `json:"node,omitempty"`
+	// ID and Incarnation, the one of Node, are set by Machine.Submit.
+	ID          uint64 `json:"id,omitempty"`
+	Incarnation uint64 `json:"incarnation,omitempty"`
+}
+
+// Response answers the Request with the same ID.
+type Response struct {
+	ID     uint64  `json:"id"`
+	Error  string  `json:"error,omitempty"`
+	Status *Status `json:"status,omitempty"`
+}
+
+// decodeMessage returns the message that encodeJSON wrote to data.
+func decodeMessage(data []byte) (*Message, error) {
+	message, err := decodeJSON[Message](data)
+	if err != nil {
+		return nil, fmt.Errorf("malformed membership message: %w", err)
+	}
+	return message, nil
+}
+
+// decodeJSON decodes and validates a T.
+func decodeJSON[T any, P interface {
+	*T
+	validate() error
+}](data []byte) (*T, error) {
+	value := new(T)
+	if err := json.Unmarshal(data, value); err != nil {
+		return nil, err
+	}
+	if err := P(value).validate(); err != nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+// encodeJSON encodes one of this package's types, none of which can fail to encode.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}
+
+func (m *Message) validate() error {
+	if m.From.Node == 0 || m.From.Address == "" || m.Incarnation == 0 {
+		return fmt.Errorf("sender with node number %d and incarnation %d is incomplete", m.From.Node, m.Incarnation)
+	}
+	errs := []error{checkLabel("address", m.From.Address)}
+	if m.Join != nil {
+		errs = append(errs, m.Join.validate())
+	}
+	if m.LogReport != nil && m.LogReport.Log != nil {
+		errs = append(errs, m.LogReport.Log.validate())
+	}
+	if m.Update != nil {
+		errs = append(errs, m.Update.validate())
+	}
+	return errors.Join(errs...)
+}
+
+func (j *joinRequest) validate() error {
+	switch {
+	case j.CapBytes <= 0:
+		return fmt.Errorf("memory cap of %d bytes is not positive", j.CapBytes)
+	case j.FailureTimeout < MinFailureTimeout || j.FailureTimeout > MaxFailureTimeout:
+		return fmt.Errorf("failure timeout %v is outside %v to %v", j.FailureTimeout, MinFailureTimeout, MaxFailureTimeout)
+	case j.SavedEpoch >= view.MaxEpoch:
+		return fmt.Errorf("saved epoch %d is not below %d", j.SavedEpoch, view.MaxEpoch)
+	}
+	return errors.Join(checkLabel("name", j.Name), j.Fence.Validate())
+}
+
+func (u *update) validate() error {
+	for _, c := range u.Changes {
+		if c == nil {
+			return errors.New("update has a null change")
+		}
+		if err := c.validate(); err != nil {
+			return err
+		}
+	}
+	if u.State != nil {
+		return u.State.validate()
+	}
+	return nil
+}

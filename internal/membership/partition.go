@@ -1,0 +1,123 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// linkGraph has, for each member, the members that it cannot exchange messages with.
+type linkGraph map[view.MemberID]map[view.MemberID]bool
+
+func (g linkGraph) addLink(a, b view.MemberID) {
+	for _, pair := range [][2]view.MemberID{{a, b}, {b, a}} {
+		if g[pair[0]] == nil {
+			g[pair[0]] = map[view.MemberID]bool{}
+		}
+		g[pair[0]][pair[1]] = true
+	}
+}
+
+func (g linkGraph) removeMember(id view.MemberID) {
+	for other := range g[id] {
+		if delete(g[other], id); len(g[other]) == 0 {
+			delete(g, other)
+		}
+	}
+	delete(g, id)
+}
+
+// takeCover empties g and returns members whose removal leaves no broken link.
+// It takes the only neighbor of a member if there is one, which is optimal,
+// and otherwise the member with the most links. compareCost breaks ties.
+func (g linkGraph) takeCover(compareCost func(a, b view.MemberID) int) []view.MemberID {
+	var cover []view.MemberID
+	for len(g) > 0 {
+		var candidates []view.MemberID
+		for _, neighbors := range g {
+			if len(neighbors) == 1 {
+				candidates = slices.AppendSeq(candidates, maps.Keys(neighbors))
+			}
+		}
+		if len(candidates) == 0 {
+			candidates = slices.Collect(maps.Keys(g))
+		}
+		chosen := slices.MinFunc(candidates, func(a, b view.MemberID) int {
+			return cmp.Or(cmp.Compare(len(g[b]), len(g[a])), compareCost(a, b), cmp.Compare(b, a))
+		})
+		cover = append(cover, chosen)
+		g.removeMember(chosen)
+	}
+	return cover
+}
+
+// listBrokenLinks counts a report only between members that have both renewed
+// without a gap for its whole period. A stalled or suspended peer also stops acknowledging.
+func (c *coordinator) listBrokenLinks() linkGraph {
+	current := c.getState()
+	isSteady := func(member *record, period time.Duration) bool {
+		s := c.sessions[member.ID]
+		return s.deathCause == "" && s.isRenewing(c.now, member.FailureTimeout) && s.renewalTime-s.steadyTime >= period
+	}
+	graph := linkGraph{}
+	for index := range current.Members {
+		reporter := &current.Members[index]
+		if !isSteady(reporter, reporter.FailureTimeout) {
+			continue
+		}
+		for _, id := range c.sessions[reporter.ID].renewal.Report.Unreachable {
+			if peer := current.findMember(id); peer != nil && peer != reporter && isSteady(peer, reporter.FailureTimeout) {
+				graph.addLink(reporter.ID, id)
+			}
+		}
+	}
+	return graph
+}
+
+// detectPartition decides the death of the fewest members that restores connectivity among the rest.
+func (c *coordinator) detectPartition() {
+	graph := c.listBrokenLinks()
+	if len(graph) == 0 || !c.hasRecentQuorum() {
+		c.partitionTime = 0
+		return
+	}
+	if c.partitionTime == 0 {
+		c.partitionTime = c.now + c.timing.renewal + c.timing.heartbeat // Every member reports once more.
+	}
+	if c.now < c.partitionTime {
+		return
+	}
+	c.partitionTime = 0
+
+	current := c.getState()
+	var cover []view.MemberID
+	if len(current.Voters) == 1 { // The only voter cannot be spared.
+		cover = slices.Sorted(maps.Keys(graph[c.member.id]))
+		for _, id := range cover {
+			graph.removeMember(id)
+		}
+	}
+	getRank := func(id view.MemberID) int {
+		if id == c.member.id {
+			return 2
+		} else if findVoterOfNode(current.Voters, current.findMember(id).Node) != nil {
+			return 1
+		}
+		return 0
+	}
+	cover = append(cover, graph.takeCover(func(a, b view.MemberID) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)),
+			cmp.Compare(c.sessions[a].renewal.Report.HeldLocks, c.sessions[b].renewal.Report.HeldLocks))
+	})...)
+	// One voter at a time, so that each is replaced before the next one exits.
+	hasVoter := false
+	for _, id := range cover {
+		if isVoter := getRank(id) > 0; !isVoter || !hasVoter {
+			hasVoter = hasVoter || isVoter
+			c.decideDeath(current.findMember(id), "it cannot exchange messages with other members")
+		}
+	}
+}

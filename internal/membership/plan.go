@@ -1,0 +1,114 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// epochOrigin and epochPeriod define the wall-clock floor of the epoch.
+var epochOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+const (
+	epochPeriod = 4 * time.Second
+	// maxEpochFloor is reached in 2094. A later time counts as a wrong clock,
+	// since an epoch that is too high can never be taken back.
+	maxEpochFloor = view.MaxEpoch / 2
+)
+
+// getEpochFloor returns the floor at wallTime, and false if the clock is implausible.
+func getEpochFloor(wallTime time.Time) (floor uint32, isPlausible bool) {
+	periodCount := wallTime.Sub(epochOrigin) / epochPeriod
+	if wallTime.Before(epochOrigin) || periodCount > maxEpochFloor {
+		return 0, false
+	}
+	return uint32(periodCount), true
+}
+
+// draft is the state that the coordinator's next change will produce. One
+// change is proposed at a time, so everything that became due meanwhile shares it.
+type draft struct {
+	state
+	// departed lists the members that the draft removes.
+	departed []departure
+	// minEpoch is above every epoch that the draft's joiners have saved.
+	minEpoch uint32
+}
+
+func (d *draft) removeMember(member record) {
+	index, _ := searchMember(d.Members, member.ID)
+	d.Members = slices.Delete(d.Members, index, index+1)
+	d.departed = append(d.departed, departure{
+		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Cause: member.Cause, AgentTimeout: member.AgentTimeout,
+	})
+}
+
+func (c *coordinator) proposeNextChange() {
+	current := c.getState()
+	d := &draft{state: *current}
+	d.Version++
+	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
+
+	c.detectFailures()
+	c.detectPartition()
+	c.planRemovals(d)
+	c.planDrains(d)
+	c.planJoins(d)
+	c.planVoters(d)
+
+	next := &change{Departures: d.departed}
+	changesView := len(d.departed) > 0 || c.needsEpoch
+	for _, member := range d.Members {
+		if old := current.findMember(member.ID); old == nil || *old != member {
+			next.Members = append(next.Members, member)
+			changesView = changesView || old == nil || old.Member != member.Member
+		}
+	}
+	if changesView {
+		if d.Epoch = max(d.Epoch+1, d.minEpoch); d.Epoch > view.MaxEpoch {
+			c.logger.Error("cannot change the view: the epochs are exhausted", "epoch", current.Epoch)
+			return
+		}
+		next.Moves = d.listShardMoves()
+	} else if len(next.Members) == 0 && d.PolicyPaused == current.PolicyPaused &&
+		slices.Equal(d.Voters, current.Voters) && slices.Equal(d.PreviousVoters, current.PreviousVoters) {
+		return
+	}
+	next.header = d.header
+	c.isProposing, c.needsEpoch = true, false
+	c.replica.proposeChange(next)
+}
+
+func (d *draft) listShardMoves() [][2]uint16 {
+	var dead []view.MemberID
+	for index := range d.Members {
+		if d.Members[index].Stage != stageAlive {
+			dead = append(dead, d.Members[index].ID)
+		}
+	}
+	var moves [][2]uint16
+	for index, shard := range view.AssignShards(d.Shards, listViewMembers(d.Members), dead, d.Epoch) {
+		if shard.Owner != d.Shards[index].Owner {
+			moves = append(moves, [2]uint16{uint16(index), uint16(shard.Owner)})
+		}
+	}
+	return moves
+}
+
+// planDrains marks draining members, and removes those that ask to leave once
+// the Raft group no longer needs them. The last voter leaves last and stays a voter.
+func (c *coordinator) planDrains(d *draft) {
+	for _, member := range c.getState().Members {
+		s := c.sessions[member.ID]
+		if s.deathCause != "" || s.renewal == nil || !s.renewal.IsDraining {
+			continue
+		}
+		isNeeded := findVoterOfNode(d.Voters, member.Node) != nil && (len(d.Voters) > 1 || len(d.Members) > 1)
+		if member.Draining && s.renewal.IsLeaving && !isNeeded {
+			d.removeMember(member)
+		} else {
+			d.findMember(member.ID).Draining = true
+		}
+	}
+}

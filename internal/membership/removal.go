@@ -1,0 +1,193 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+)
+
+// FenceJob is one attempt to run a dead member's fence agents or the post-fence command.
+type FenceJob struct {
+	// IsPostFence selects the post-fence command instead of the agents.
+	IsPostFence bool
+	Config      fence.Config
+	Target      fence.Target
+}
+
+// Run runs the job's programs, and kills them if ctx ends.
+func (j FenceJob) Run(ctx context.Context) error {
+	if j.IsPostFence {
+		return fence.RunPostFenceCommand(ctx, j.Config, j.Target)
+	}
+	return fence.RunAgents(ctx, j.Config, j.Target)
+}
+
+// fenceProgress is the uncommitted progress of one removal. A new coordinator repeats the step.
+type fenceProgress struct {
+	hasRestartProof, isAcknowledged, isAgentDone, isPostFenceDone bool
+
+	attemptCount int
+	retryTime    time.Duration
+	retryBackoff backoff
+	lastError    string
+}
+
+func (p *fenceProgress) needsAgent() bool {
+	return !p.hasRestartProof && !p.isAcknowledged && !p.isAgentDone
+}
+
+// FinishJob reports the result of a job from Output.StartedJobs.
+func (m *Machine) FinishJob(job FenceJob, err error) {
+	delete(m.runningJobs, job.Target.Incarnation)
+	c := m.coordinator
+	if c == nil {
+		m.member.sendNow() // The new coordinator waits to hear that the job has ended.
+		return
+	}
+	member := c.getState().findNode(job.Target.Node)
+	if member == nil || member.Incarnation != job.Target.Incarnation {
+		return
+	}
+	c.planSoon(c.now)
+	switch s := c.sessions[member.ID]; {
+	case err != nil:
+		s.lastError = err.Error()
+		s.retryTime = c.now + s.retryBackoff.takeDelay(c.timing.heartbeat, c.config.FailureTimeout)
+		c.logger.Error("cannot remove a dead member; its locks stay", "dead_node", member.Node, "attempt", s.attemptCount, "error", err)
+	case job.IsPostFence:
+		s.isPostFenceDone = true
+	default:
+		s.fenceProgress = fenceProgress{isAgentDone: true}
+		delete(c.joins, member.Node) // The agent may have stopped the sender.
+	}
+}
+
+func (c *coordinator) decideDeath(member *record, cause string) {
+	if s := c.sessions[member.ID]; s.deathCause == "" {
+		s.deathCause = cause
+		c.planSoon(max(c.now, c.startTime+c.timing.retry))
+	}
+}
+
+// getRestartDeadline returns the time until which member's silence is
+// expected. After a restart of the whole cluster the machines come up one by
+// one, and an agent would turn off those that are still booting.
+func (c *coordinator) getRestartDeadline(member *record) time.Duration {
+	isRestart := member.JoinVersion < c.getState().RestartVersion || !c.hasSurvivor && c.member.id == 0
+	if !isRestart || c.sessions[member.ID].renewal != nil || member.Fence.Method != fence.MethodAgent {
+		return 0
+	}
+	if !c.member.hasContact {
+		return c.startTime + c.config.RestartTimeout
+	}
+	return c.member.firstContactTime + c.config.RestartTimeout
+}
+
+func (c *coordinator) detectFailures() {
+	if !c.hasRecentQuorum() {
+		return
+	}
+	for index := range c.getState().Members {
+		member := &c.getState().Members[index]
+		s := c.sessions[member.ID]
+		deadline := max(s.heardTime+member.FailureTimeout, c.getRestartDeadline(member))
+		switch {
+		case s.deathCause != "":
+		case c.now >= deadline:
+			c.decideDeath(member, fmt.Sprintf("it has not renewed its lease for %v", member.FailureTimeout))
+		case s.renewal != nil && s.renewal.LeaseLeft == 0 && !s.renewal.IsLeaving && s.renewalTime-s.suspendedTime >= member.FailureTimeout:
+			c.decideDeath(member, fmt.Sprintf("it has received no lease for %v", member.FailureTimeout))
+		default:
+			c.planSoon(deadline)
+		}
+	}
+}
+
+// getFenceConfig falls back on the coordinator's post-fence command for a member that has none.
+func (c *coordinator) getFenceConfig(member *record) fence.Config {
+	config := *member.Fence
+	if len(config.PostFenceCommand) == 0 {
+		config.PostFenceCommand, config.PostFenceTimeout = c.config.Fence.PostFenceCommand, c.config.Fence.PostFenceTimeout
+	}
+	return config
+}
+
+// isFenced reports whether member, whose death is decided, can no longer use its locks.
+func (c *coordinator) isFenced(member *record) bool {
+	s := c.sessions[member.ID]
+	if member.Stage == stageFenced || !s.needsAgent() {
+		return true
+	}
+	if member.Stage != stageDead || member.Fence.Method != fence.MethodLease {
+		return false
+	}
+	expiryTime := s.grantTime + member.FailureTimeout
+	if c.now < expiryTime {
+		c.planSoon(expiryTime)
+	}
+	return c.now >= expiryTime
+}
+
+// isJobReported reports whether a member says that it still runs a program against node.
+func (c *coordinator) isJobReported(node uint32) bool {
+	for id, s := range c.sessions {
+		if id != c.member.id && s.renewal != nil && slices.Contains(s.renewal.FencingNodes, node) && s.deathCause == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// planRemovals advances each dead member as far as it can go: dead, fenced, removed.
+func (c *coordinator) planRemovals(d *draft) {
+	for _, member := range c.getState().Members {
+		s := c.sessions[member.ID]
+		if _, isRunning := c.runningJobs[member.Incarnation]; s.deathCause == "" || isRunning {
+			continue
+		}
+		isFenced := c.isFenced(&member)
+		if member.Stage == stageAlive {
+			member.Stage, member.Cause = stageDead, s.deathCause
+			if !isFenced {
+				member.AgentTimeout = member.Fence.GetAgentTimeout()
+			}
+		}
+		if isFenced {
+			member.Stage = stageFenced
+		}
+		needsPostFence := len(c.getFenceConfig(&member).PostFenceCommand) > 0
+		if isFenced && (!needsPostFence || s.isPostFenceDone && !c.isJobReported(member.Node)) {
+			d.removeMember(member)
+		} else {
+			*d.findMember(member.ID) = member
+		}
+	}
+}
+
+// startJobs runs the next step of each removal whose previous step is committed.
+func (c *coordinator) startJobs() {
+	for index := range c.getState().Members {
+		member := &c.getState().Members[index]
+		if _, isRunning := c.runningJobs[member.Incarnation]; member.Stage == stageAlive || isRunning {
+			continue
+		}
+		s, config := c.sessions[member.ID], c.getFenceConfig(member)
+		needsAgent := member.Stage == stageDead && config.Method == fence.MethodAgent && s.needsAgent()
+		needsPostFence := member.Stage == stageFenced && len(config.PostFenceCommand) > 0 && !s.isPostFenceDone
+		switch {
+		case !needsAgent && !needsPostFence || member.Incarnation == c.config.Incarnation:
+		case c.now < s.retryTime:
+			c.planSoon(s.retryTime)
+		default:
+			s.attemptCount++
+			c.runningJobs[member.Incarnation] = member.Node
+			c.output.StartedJobs = append(c.output.StartedJobs, FenceJob{
+				IsPostFence: needsPostFence, Config: config,
+				Target: fence.Target{Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation},
+			})
+		}
+	}
+}

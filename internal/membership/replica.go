@@ -1,0 +1,340 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	maxAppendBytes     = 1 << 20
+	maxInflightAppends = 16
+)
+
+// silentLogger discards Raft's log lines; its Panic methods still panic.
+var silentLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// replica is a voter whose log is known to be current, so that it may vote and
+// acknowledge. It keeps its own timers, because Raft's draw on a global random
+// source: only a leader is ever ticked, to send heartbeats.
+type replica struct {
+	*Machine
+	id      uint64
+	node    *raft.RawNode
+	storage *logStorage
+
+	// ready waits for the disk write with the serial number readySerial.
+	ready       *raft.Ready
+	readySerial uint64
+	readyTime   time.Duration
+
+	// leaderID was last heard at leaderTime. It is zero if no leader is presumed alive.
+	leaderID        uint64
+	leaderTime      time.Duration
+	electionTime    time.Duration
+	electionBackoff backoff
+
+	// leaderTerm is not zero while this replica leads.
+	leaderTerm    uint64
+	heartbeatTime time.Duration
+	// quorumDeadline is the time at which a leader that no quorum has answered steps down.
+	quorumDeadline time.Duration
+}
+
+func newReplica(m *Machine, stored *raftLog) *replica {
+	r := &replica{Machine: m, id: stored.VoterID, storage: newLogStorage(stored)}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: r.storage, Applied: stored.Index, Logger: silentLogger,
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: maxInflightAppends,
+		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	requireSuccess(err)
+	r.node = node
+	r.scheduleElection()
+	return r
+}
+
+// decodeRaftMessage accepts only the messages that replicas send, with payloads that can be applied.
+func decodeRaftMessage(data []byte) (*raftpb.Message, error) {
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(data, message); err != nil {
+		return nil, err
+	}
+	if message.GetTerm() == 0 || message.GetTo() == 0 || message.GetFrom() == message.GetTo() {
+		return nil, errors.New("term, sender or receiver is invalid")
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		for _, entry := range message.GetEntries() {
+			if _, _, err := newLogEntry(entry).decode(); err != nil {
+				return nil, err
+			}
+		}
+	case raftpb.MsgSnap:
+		if _, err := decodeJSON[state](message.GetSnapshot().GetData()); err != nil {
+			return nil, err
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	default:
+		return nil, fmt.Errorf("type %v is not used", message.GetType())
+	}
+	return message, nil
+}
+
+func (r *replica) getTerm() uint64 { return r.node.BasicStatus().GetTerm() }
+
+func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64) {
+	if r.ready != nil && r.now-r.readyTime > r.timing.quorum {
+		return // Responses would accumulate behind the stalled disk.
+	}
+	isCurrent := message.GetTerm() >= r.getTerm()
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if isCurrent {
+			r.leaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), r.now, backoff{}
+			r.electionTime = r.now + r.timing.election + r.drawDuration(r.timing.heartbeat)
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.coordinator != nil {
+			r.coordinator.noteVoterResponse(message.GetFrom(), senderIncarnation)
+		}
+	case raftpb.MsgPreVote:
+		hasLeader := r.leaderID != 0 && r.leaderID != message.GetFrom() && r.now-r.leaderTime < r.timing.election
+		if hasLeader || r.leaderTerm != 0 {
+			return
+		}
+		// Nobody votes in a term before a quorum has stored the preceding one.
+		// That bounds the terms in which a restarted voter can have voted.
+		r.raiseTerm(message.GetTerm() - 1)
+	case raftpb.MsgVote:
+		if isCurrent {
+			r.scheduleElection()
+		}
+	}
+	// Step fails only for a response from a voter that has been removed.
+	_ = r.node.Step(message)
+	r.updateRole()
+}
+
+// raiseTerm makes the replica a follower in term, unless its term is already as high.
+func (r *replica) raiseTerm(term uint64) {
+	if term <= r.getTerm() {
+		return
+	}
+	requireSuccess(r.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)}))
+	if r.leaderID != 0 {
+		r.forgetLeader()
+	}
+	r.updateRole()
+}
+
+// forgetLeader starts an election without waiting for the leader's silence.
+func (r *replica) forgetLeader() {
+	r.leaderID, r.electionBackoff = 0, backoff{}
+	r.scheduleElection()
+}
+
+func (r *replica) scheduleElection() {
+	delay := r.electionBackoff.takeDelay(r.timing.retry, r.timing.election/2)
+	r.electionTime = r.now + delay + r.drawDuration(2*delay)
+}
+
+// updateRole follows Raft's changes of leadership. It runs after every input,
+// so that the coordinator never acts in a term that has ended.
+func (r *replica) updateRole() {
+	status := r.node.BasicStatus()
+	isLeader := status.RaftState == raft.StateLeader
+	if r.leaderTerm != 0 && (!isLeader || r.leaderTerm != status.GetTerm()) {
+		r.leaderTerm = 0
+		r.stopCoordinator()
+		if r.leaderID == 0 {
+			r.forgetLeader()
+		}
+	}
+	if isLeader && r.leaderTerm == 0 {
+		r.leaderTerm, r.leaderID = status.GetTerm(), 0
+		r.heartbeatTime = r.now + r.timing.heartbeat
+		r.quorumDeadline = r.now + 2*r.timing.quorum // The first commit includes disk writes.
+	}
+}
+
+func (r *replica) runTimers() {
+	if r.leaderTerm != 0 && r.now >= r.quorumDeadline {
+		r.logger.Warn("stepping down as the coordinator: no quorum has answered", "term", r.leaderTerm)
+		r.raiseTerm(r.leaderTerm + 1)
+	}
+	switch {
+	case r.leaderTerm != 0:
+		r.wakeAt(r.quorumDeadline)
+		if r.coordinator != nil {
+			return // Its quorum checks are the heartbeats.
+		}
+		if r.now >= r.heartbeatTime {
+			r.heartbeatTime = r.now + r.timing.heartbeat
+			r.node.Tick()
+		}
+		r.wakeAt(r.heartbeatTime)
+	case r.ready == nil && r.canCampaign():
+		if r.now >= r.electionTime {
+			r.leaderID = 0
+			r.scheduleElection()
+			requireSuccess(r.node.Campaign())
+		}
+		r.wakeAt(r.electionTime)
+	}
+}
+
+func (r *replica) canCampaign() bool {
+	isRetired := r.member.state != nil && r.member.state.hasRetired(r.id)
+	return r.storage.state != nil && findVoter(r.storage.state.Voters, r.id) != nil && !isRetired
+}
+
+// processReady handles one batch of Raft's output, and reports whether it made progress.
+func (r *replica) processReady() bool {
+	if r.ready != nil {
+		if r.disk.durableSerial < r.readySerial {
+			return false
+		}
+		r.finishReady()
+		return true
+	}
+	if !r.node.HasReady() {
+		if r.leaderTerm == 0 || r.coordinator != nil || r.storage.appliedTerm != r.leaderTerm {
+			return false
+		}
+		r.startCoordinator() // Every entry of an earlier term is applied.
+		return true
+	}
+
+	ready := r.node.Ready()
+	r.ready, r.readyTime, r.readySerial = &ready, r.now, 0
+	isSameTerm := ready.HardState == nil || ready.GetTerm() == r.storage.hardState.GetTerm()
+	hasSnapshot := !raft.IsEmptySnap(ready.Snapshot)
+	if hasSnapshot {
+		restored, err := decodeJSON[state](ready.Snapshot.GetData())
+		requireSuccess(err)
+		r.storage.restoreState(restored, ready.Snapshot.GetMetadata().GetIndex(), ready.Snapshot.GetMetadata().GetTerm())
+	}
+	requireSuccess(r.storage.Append(ready.Entries))
+	if !raft.IsEmptyHardState(ready.HardState) {
+		r.storage.setHardState(ready.HardState)
+		r.disk.requestWrite() // Nothing waits for a new commit index.
+	}
+	if ready.MustSync || hasSnapshot {
+		r.readySerial = r.disk.requestWrite()
+	}
+	if r.leaderTerm != 0 && isSameTerm {
+		r.sendLeaderMessages()
+	}
+	for _, entry := range ready.CommittedEntries {
+		r.applyEntry(entry)
+	}
+	for _, readState := range ready.ReadStates {
+		if r.coordinator != nil {
+			r.coordinator.finishQuorumCheck(readState.RequestCtx)
+		}
+	}
+	return true
+}
+
+// sendLeaderMessages sends the messages that need not wait for the leader's
+// own disk, so that it writes in parallel with the followers.
+func (r *replica) sendLeaderMessages() {
+	var remaining []*raftpb.Message
+	for _, message := range r.ready.Messages {
+		if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat {
+			r.sendRaftMessage(message)
+		} else {
+			remaining = append(remaining, message)
+		}
+	}
+	r.ready.Messages = remaining
+}
+
+func (r *replica) finishReady() {
+	ready := r.ready
+	r.ready = nil
+	r.node.Advance(*ready)
+	for _, message := range ready.Messages {
+		r.sendRaftMessage(message)
+		if message.GetType() == raftpb.MsgSnap {
+			// If the snapshot is lost, the next probe is rejected and it is sent again.
+			r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+		}
+	}
+	r.storage.compactLog()
+	r.updateRole()
+}
+
+func (r *replica) applyEntry(entry *raftpb.Entry) {
+	c, confChange, err := newLogEntry(entry).decode()
+	requireSuccess(err)
+	r.storage.appliedIndex, r.storage.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	if c == nil {
+		return
+	}
+	previous := r.storage.state
+	r.storage.state, err = previous.applyChange(c)
+	requireSuccess(err)
+	if r.coordinator != nil {
+		r.coordinator.publishChange(previous, c)
+	}
+	if confChange != nil {
+		r.node.ApplyConfChange(confChange)
+		if confChange.GetType() == raftpb.ConfChangeRemoveNode && confChange.GetNodeId() == r.leaderID {
+			r.forgetLeader()
+		}
+		r.updateRole()
+	}
+}
+
+// proposeChange appends c, which adds or removes at most one voter, to the leader's log.
+func (r *replica) proposeChange(c *change) {
+	data := encodeJSON(c)
+	propose := func(changeType raftpb.ConfChangeType, voterID uint64) {
+		requireSuccess(r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(voterID), Context: data}))
+	}
+	current := r.storage.state.Voters
+	if added := findFirst(c.Voters, func(v *voter) bool { return findVoter(current, v.ID) == nil }); added != nil {
+		propose(raftpb.ConfChangeAddNode, added.ID)
+	} else if removed := findFirst(current, func(v *voter) bool { return findVoter(c.Voters, v.ID) == nil }); removed != nil {
+		propose(raftpb.ConfChangeRemoveNode, removed.ID)
+	} else {
+		requireSuccess(r.node.Propose(data))
+	}
+}
+
+// findRoute returns where voterID is, and the incarnation that was appointed as it.
+func (r *replica) findRoute(voterID uint64) (peer Peer, appointee uint64) {
+	if r.storage.state != nil {
+		if v := findVoter(r.storage.state.Voters, voterID); v != nil {
+			peer, appointee = v.Peer, v.Incarnation
+		}
+	}
+	if heard, exists := r.voterRoutes[voterID]; exists {
+		peer = heard
+	}
+	return peer, appointee
+}
+
+func (r *replica) sendRaftMessage(message *raftpb.Message) {
+	peer, appointee := r.findRoute(message.GetTo())
+	data, err := proto.Marshal(message)
+	requireSuccess(err)
+	r.send(&Message{To: peer, Raft: &raftMessage{Data: data, Appointee: appointee}})
+}
+
+func (r *replica) handleRefusal(address string) {
+	if leader, _ := r.findRoute(r.leaderID); r.leaderID != 0 && leader.Address == address {
+		r.forgetLeader()
+	}
+}

@@ -1,0 +1,86 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+)
+
+// pendingRequest is a request that is answered once its effect is committed.
+type pendingRequest struct {
+	message *Message
+	// incarnation is the target of a fence acknowledgement.
+	incarnation uint64
+}
+
+func (c *coordinator) handleRequest(message *Message) {
+	request, current := message.Request, c.getState()
+	if slices.ContainsFunc(c.requests, func(p pendingRequest) bool {
+		return p.message.Incarnation == message.Incarnation && p.message.Request.ID == request.ID
+	}) {
+		return
+	}
+	pending := pendingRequest{message: message, incarnation: request.Incarnation}
+	switch request.Kind {
+	case requestProbe:
+		c.scheduleProbe(current.findNode(request.Node))
+		return
+	case RequestStatus:
+		c.respond(message, Response{Status: new(c.newStatus(current, c))})
+		return
+	case RequestPausePolicy, RequestResumePolicy:
+		c.policyPaused = request.Kind == RequestPausePolicy
+	case RequestFenceAck:
+		if err := c.acknowledgeFence(&pending); err != nil {
+			c.respond(message, Response{Error: err.Error()})
+			return
+		}
+	default:
+		c.respond(message, Response{Error: fmt.Sprintf("the coordinator does not know request kind %q", request.Kind)})
+		return
+	}
+	c.requests = append(c.requests, pending)
+	c.planSoon(c.now)
+	c.answerRequests()
+}
+
+func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
+	node := pending.message.Request.Node
+	member := c.getState().findNode(node)
+	switch {
+	case pending.incarnation != 0 && (member == nil || member.Incarnation != pending.incarnation):
+		return nil // That incarnation has been removed meanwhile.
+	case member == nil:
+		return fmt.Errorf("node %d is not a member, so it needs no fence", node)
+	case member.Stage == stageAlive:
+		return fmt.Errorf("node %d has not been declared dead", node)
+	}
+	pending.incarnation = member.Incarnation
+	if s := c.sessions[member.ID]; member.Stage == stageDead && !s.isAcknowledged {
+		c.logger.Warn("an operator has confirmed a fence", "dead_node", node, "operator_node", pending.message.From.Node)
+		s.fenceProgress = fenceProgress{isAcknowledged: true}
+		if _, isRunning := c.runningJobs[member.Incarnation]; isRunning {
+			c.output.CanceledJobs = append(c.output.CanceledJobs, member.Incarnation)
+		}
+	}
+	return nil
+}
+
+func (c *coordinator) answerRequests() {
+	current := c.getState()
+	c.requests = slices.DeleteFunc(c.requests, func(pending pendingRequest) bool {
+		isDone := !c.isProposing && current.PolicyPaused == c.policyPaused
+		if request := pending.message.Request; request.Kind == RequestFenceAck {
+			member := current.findNode(request.Node)
+			isDone = member == nil || member.Incarnation != pending.incarnation || member.Stage == stageFenced
+		}
+		if isDone {
+			c.respond(pending.message, Response{})
+		}
+		return isDone
+	})
+}
+
+func (c *coordinator) respond(request *Message, response Response) {
+	response.ID = request.Request.ID
+	c.reply(request, &Message{Response: &response})
+}

@@ -1,0 +1,295 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// statusTimeout is how long GetStatus waits for the coordinator.
+	statusTimeout = time.Second
+	// maxConcurrentJobs bounds the fence programs that run at the same time.
+	maxConcurrentJobs = 64
+)
+
+// ErrClosed is returned by the methods of a closed Runner.
+var ErrClosed = errors.New("membership has stopped")
+
+// RunnerConfig connects a Machine to its node.
+type RunnerConfig struct {
+	Config
+	// DataDirectory holds the file FileName. It is not used if Storage is set.
+	DataDirectory string
+	Storage       Storage
+	// Now is a monotonic clock that counts suspend time. The default is boottime.Now.
+	Now func() time.Duration
+	// Dial returns an authenticated connection that the peer passes to
+	// ServeConn. node is zero if it is unknown. The error of a refused
+	// connection must match syscall.ECONNREFUSED.
+	Dial func(ctx context.Context, node uint32, address string) (net.Conn, error)
+
+	// The callbacks publish the fields of Output. They are called under the
+	// runner's mutex, so they must not block or call the Runner. Each may be nil.
+	OnView         func(*view.View)
+	OnEvent        func(wire.MembershipEvent)
+	OnLease        func(deadline time.Duration)
+	OnClusterLoad  func(view.ClusterLoad)
+	OnPolicyPaused func(bool)
+	OnDead         func(error)
+}
+
+// Runner runs a Machine. It has no goroutine of its own: the goroutine that
+// has an input runs the machine, and nothing that can block holds the mutex.
+type Runner struct {
+	config  RunnerConfig
+	network *network
+	logs    *logQueue
+	// stopped ends with Close. tasks counts the disk write and the fence jobs.
+	stopped  context.Context
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+	jobSlots chan struct{}
+	// ended is closed once the incarnation has left, or death is set.
+	ended chan struct{}
+	death error
+
+	mutex      sync.Mutex
+	machine    *Machine
+	isClosed   bool
+	timer      *time.Timer
+	deadline   time.Duration
+	cancelJobs map[uint64]context.CancelFunc
+	responses  map[uint64]chan Response
+}
+
+// Start opens the node's storage and begins to join the cluster.
+func Start(config RunnerConfig) (*Runner, error) {
+	config.Config = config.applyDefaults()
+	if config.Now == nil {
+		config.Now = boottime.Now
+	}
+	if config.Dial == nil {
+		return nil, errors.New("RunnerConfig.Dial is nil")
+	}
+	if config.Storage == nil {
+		storage, err := openFileStorage(config.DataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		config.Storage = storage
+	}
+	r := &Runner{
+		config: config, logs: &logQueue{}, jobSlots: make(chan struct{}, maxConcurrentJobs), ended: make(chan struct{}),
+		cancelJobs: map[uint64]context.CancelFunc{}, responses: map[uint64]chan Response{},
+	}
+	r.config.Logger = r.logs.wrapLogger(config.Logger)
+	stored, err := config.Storage.Load()
+	if err == nil {
+		r.machine, err = NewMachine(r.config.Config, stored, rand.Uint64(), config.Now())
+	}
+	if err != nil {
+		return nil, errors.Join(err, config.Storage.Close())
+	}
+	r.stopped, r.stop = context.WithCancel(context.Background())
+	r.network = newNetwork(r)
+	r.timer = time.AfterFunc(time.Hour, func() { r.step(func(*Machine) { r.deadline = 0 }) })
+	r.step(func(*Machine) {})
+	return r, nil
+}
+
+// ServeConn handles a connection that a peer's Dial made, and returns once it is closed.
+func (r *Runner) ServeConn(conn net.Conn) { r.network.serve(conn) }
+
+// Close stops the runner without leaving the cluster. It kills running fence programs.
+func (r *Runner) Close() error {
+	r.mutex.Lock()
+	wasClosed := r.isClosed
+	r.isClosed = true
+	r.timer.Stop()
+	r.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	r.network.flush()
+	r.stop()
+	r.network.close()
+	r.tasks.Wait()
+	r.logs.flush()
+	return r.config.Storage.Close()
+}
+
+// ReportRefused passes on the hint that node refused a connection.
+func (r *Runner) ReportRefused(node uint32) { r.step(func(m *Machine) { m.ReportRefused(node) }) }
+
+// Drain asks for a view in which this member is draining.
+func (r *Runner) Drain() { r.step((*Machine).Drain) }
+
+// Leave ends the lease and returns once this member has been removed without a
+// fence. The node must hold no lock. The lease stays ended if ctx ends first.
+func (r *Runner) Leave(ctx context.Context) error {
+	r.step((*Machine).Leave)
+	select {
+	case <-r.ended:
+		return r.death
+	case <-r.stopped.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return fmt.Errorf("the coordinator has not removed this member: %w", ctx.Err())
+	}
+}
+
+// AcknowledgeFence confirms, on an operator's word, that the dead member with
+// the given node number is fenced. It returns once that is committed.
+func (r *Runner) AcknowledgeFence(ctx context.Context, node uint32) error {
+	_, err := r.submit(ctx, Request{Kind: RequestFenceAck, Node: node})
+	return err
+}
+
+// SetPolicyPaused sets the cluster-wide flag, and returns once it is committed.
+func (r *Runner) SetPolicyPaused(ctx context.Context, isPaused bool) error {
+	request := Request{Kind: RequestResumePolicy}
+	if isPaused {
+		request.Kind = RequestPausePolicy
+	}
+	_, err := r.submit(ctx, request)
+	return err
+}
+
+// GetStatus returns the coordinator's status, or the local one if no coordinator answers in time.
+func (r *Runner) GetStatus(ctx context.Context) Status {
+	local := r.GetLocalStatus()
+	if local.CoordinatorNode == 0 || local.CoordinatorNode == local.Node {
+		return local
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	response, err := r.submit(ctx, Request{Kind: RequestStatus})
+	if err != nil || response.Status == nil {
+		return r.GetLocalStatus()
+	}
+	status := *response.Status
+	r.step(func(m *Machine) { m.describeLocalNode(&status) })
+	return status
+}
+
+// GetLocalStatus returns what this node knows without asking another.
+func (r *Runner) GetLocalStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.machine.SetTime(r.config.Now())
+	return r.machine.GetStatus()
+}
+
+func (r *Runner) submit(ctx context.Context, request Request) (Response, error) {
+	var id uint64
+	responses := make(chan Response, 1)
+	r.step(func(m *Machine) {
+		id = m.Submit(request)
+		r.responses[id] = responses
+	})
+	defer r.step(func(m *Machine) {
+		m.CancelRequest(id)
+		delete(r.responses, id)
+	})
+	select {
+	case response := <-responses:
+		if response.Error != "" {
+			return response, errors.New(response.Error)
+		}
+		return response, nil
+	case <-r.stopped.Done():
+		return Response{}, ErrClosed
+	case <-ctx.Done():
+		reason := cmp.Or(r.GetLocalStatus().WaitReason, "the coordinator has not answered")
+		return Response{}, fmt.Errorf("%s: %w", reason, ctx.Err())
+	}
+}
+
+// step gives the machine one input and carries out its output.
+func (r *Runner) step(input func(*Machine)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return
+	}
+	now := r.config.Now()
+	r.machine.SetTime(now)
+	input(r.machine)
+	output := r.machine.Run()
+
+	for _, message := range output.Messages {
+		r.network.send(message)
+	}
+	if stored := output.Write; stored != nil {
+		r.tasks.Go(func() {
+			err := r.config.Storage.Save(stored)
+			r.step(func(m *Machine) { m.FinishWrite(err) })
+		})
+	}
+	for _, job := range output.StartedJobs {
+		r.startJob(job)
+	}
+	for _, incarnation := range output.CanceledJobs {
+		if cancel := r.cancelJobs[incarnation]; cancel != nil {
+			cancel()
+		}
+	}
+	r.publish(&output)
+	if output.Deadline != r.deadline {
+		r.deadline = output.Deadline
+		r.timer.Reset(output.Deadline - now)
+	}
+}
+
+func (r *Runner) startJob(job FenceJob) {
+	ctx, cancel := context.WithCancel(r.stopped)
+	r.cancelJobs[job.Target.Incarnation] = cancel
+	r.tasks.Go(func() {
+		defer cancel()
+		r.jobSlots <- struct{}{}
+		err := job.Run(ctx)
+		<-r.jobSlots
+		r.step(func(m *Machine) {
+			delete(r.cancelJobs, job.Target.Incarnation)
+			m.FinishJob(job, err)
+		})
+	})
+}
+
+func (r *Runner) publish(output *Output) {
+	if output.View != nil && r.config.OnView != nil {
+		r.config.OnView(output.View)
+	}
+	for index := range output.Events {
+		notify(r.config.OnEvent, &output.Events[index])
+	}
+	notify(r.config.OnLease, output.Lease)
+	notify(r.config.OnClusterLoad, output.Load)
+	notify(r.config.OnPolicyPaused, output.PolicyPaused)
+	for _, response := range output.Responses {
+		r.responses[response.ID] <- response
+	}
+	if output.HasLeft || output.Death != nil {
+		r.death = output.Death
+		close(r.ended)
+	}
+	if output.Death != nil {
+		notify(r.config.OnDead, &output.Death)
+	}
+}
+
+func notify[T any](callback func(T), value *T) {
+	if callback != nil && value != nil {
+		callback(*value)
+	}
+}

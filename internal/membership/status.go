@@ -1,0 +1,119 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// The values of wire.FenceStatus.Stage.
+const (
+	StageFence     = "fence" // the method is known only to the coordinator
+	StageAgent     = "agent"
+	StageLease     = "lease"
+	StagePostFence = "post_fence_command"
+)
+
+// Status describes the cluster. Load reports, suspension and fence attempts
+// are present only if the coordinator supplied them.
+type Status struct {
+	wire.ClusterStatus
+	Voters []uint32 `json:"voters"`
+	// IsVoter and WaitReason describe the local node. WaitReason says why it
+	// has not joined or has no coordinator, and is otherwise empty.
+	IsVoter    bool   `json:"is_voter"`
+	WaitReason string `json:"wait_reason,omitempty"`
+}
+
+// GetStatus returns what this node knows without asking another. RequestStatus asks the coordinator.
+func (m *Machine) GetStatus() Status {
+	var status Status
+	if m.coordinator != nil {
+		status = m.newStatus(m.coordinator.getState(), m.coordinator)
+	} else if m.member.state != nil {
+		status = m.newStatus(m.member.state, nil)
+	}
+	if m.coordinator == nil && m.member.hasCoordinator() && m.member.target.Node != m.config.Node {
+		status.CoordinatorNode = m.member.target.Node
+	}
+	m.describeLocalNode(&status)
+	return status
+}
+
+func (m *Machine) describeLocalNode(status *Status) {
+	status.Node, status.IsVoter, status.WaitReason = m.config.Node, slices.Contains(status.Voters, m.config.Node), ""
+	switch {
+	case m.member.hasCoordinator():
+		status.WaitReason = m.member.joinWait
+	case m.catchUp != nil:
+		status.WaitReason = m.catchUp.describeWait()
+	case m.generation == 0:
+		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state and none of the seeds %q has any; "+
+			"a new cluster needs `loftlock init`", m.config.Seeds)
+	default:
+		status.WaitReason = "no coordinator answers: a majority of the voters is down or unreachable"
+	}
+	if err := m.getDiskFault(); err != nil && status.WaitReason != "" {
+		status.WaitReason += fmt.Sprintf("; this node's disk fails: %v", err)
+	}
+}
+
+// newStatus describes s, with the details that c knows unless c is nil.
+func (m *Machine) newStatus(s *state, c *coordinator) Status {
+	status := Status{Voters: listVoterNodes(s.Voters)}
+	status.Epoch, status.PolicyPaused, status.Fences = s.Epoch, s.PolicyPaused, []wire.FenceStatus{}
+	if c != nil {
+		status.CoordinatorNode = m.config.Node
+	}
+	for index := range s.Members {
+		member := &s.Members[index]
+		node := wire.NodeStatus{
+			Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
+			State: wire.NodeActive, IsVoter: slices.Contains(status.Voters, member.Node), CapBytes: member.CapBytes,
+		}
+		if member.Draining {
+			node.State = wire.NodeDraining
+		}
+		if c != nil {
+			c.describeSession(member, &node)
+		}
+		if member.Stage != stageAlive {
+			node.State, node.Error = wire.NodeDead, member.Cause
+			status.Fences = append(status.Fences, newFenceStatus(member, c))
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	slices.SortFunc(status.Nodes, func(a, b wire.NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
+	return status
+}
+
+func (c *coordinator) describeSession(member *record, node *wire.NodeStatus) {
+	s := c.sessions[member.ID]
+	if s.renewal != nil {
+		node.Load, node.LoadAgeSeconds = s.renewal.Report, (c.now - s.renewalTime).Seconds()
+	}
+	if c.now >= s.grantTime+newTiming(member.FailureTimeout).lease && !member.Draining {
+		node.State = wire.NodeSuspended
+	}
+}
+
+func newFenceStatus(member *record, c *coordinator) wire.FenceStatus {
+	status := wire.FenceStatus{Node: member.Node, Name: member.Name, Incarnation: member.Incarnation}
+	switch {
+	case member.Stage == stageFenced:
+		status.Stage = StagePostFence
+	case c == nil:
+		status.Stage = StageFence
+	case member.Fence.Method == fence.MethodLease:
+		status.Stage = StageLease
+	default:
+		status.Stage = StageAgent
+	}
+	if c != nil {
+		status.AttemptCount, status.LastError = c.sessions[member.ID].attemptCount, c.sessions[member.ID].lastError
+	}
+	return status
+}
