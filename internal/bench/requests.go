@@ -80,6 +80,7 @@ func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *
 	s.session = reader.Session
 	start, end := s.GetTime(0), s.GetTime(1)
 	pending := make(map[uint64]request)
+	// The records of one answer are consecutive, so current also describes those after the first.
 	var current request
 	for reader.Next() {
 		record, isOperation := &reader.Record, false
@@ -89,15 +90,16 @@ func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *
 				pending[record.Lock] = request{tag: record.Tag, scheduled: record.Time - time.Duration(record.Value), sent: record.Time}
 			}
 		case history.Granted, history.Failed:
-			isOperation = record.Type == history.Granted || record.Tag != history.FailureRefused && record.Tag != history.FailureOther
-			var isFirst bool
-			if current, isFirst = pending[record.Lock]; isFirst {
+			if answered, isFirst := pending[record.Lock]; isFirst {
 				delete(pending, record.Lock)
+				current = answered
 				current.answer = *record
 				handle(s, &current)
 			}
+			isOperation = workload.Activity(current.tag).IsTraffic() &&
+				(record.Type == history.Granted || record.Tag != history.FailureRefused && record.Tag != history.FailureOther)
 		case history.Downgrade, history.Release:
-			isOperation = true
+			isOperation = workload.Activity(record.Tag).IsTraffic()
 		}
 		if isOperation && record.Time >= start && record.Time < end {
 			s.operationCount++
@@ -121,7 +123,7 @@ func (s *sessionSummary) addRequest(current *request) {
 	isRefused := answer.Type == history.Failed && answer.Tag == history.FailureRefused
 	if isRefused {
 		s.refusedCount++
-		if s.lastRefusalTime = answer.Time; answer.Time < s.GetTime(load.OverloadFillStart) {
+		if s.lastRefusalTime = answer.Time; answer.Time >= s.GetTime(0) && answer.Time < s.GetTime(load.OverloadFillStart) {
 			s.scanRefusedCount++
 		}
 	}
@@ -133,8 +135,7 @@ func (s *sessionSummary) addRequest(current *request) {
 			s.backlogEnds[index] = max(s.backlogEnds[index], answer.Time)
 		}
 	}
-	isMeasured := current.scheduled >= s.GetTime(0) && current.scheduled < s.GetTime(1) &&
-		activity != workload.Preload && activity != workload.Scan && activity != workload.Audit
+	isMeasured := current.scheduled >= s.GetTime(0) && current.scheduled < s.GetTime(1) && activity.IsTraffic()
 	switch {
 	case !isMeasured:
 	case answer.Type == history.Granted:

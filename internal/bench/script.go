@@ -83,9 +83,8 @@ func (r *runner) recordStop(node int) {
 
 // killNodesInTurn kills nearly half of the nodes, which is more than the recovery reserve covers.
 func (r *runner) killNodesInTurn(ctx context.Context) error {
-	const firstSpareNode = 4 // Three of five voters stay.
-	killCount := (r.NodeCount - 1) / 2
-	for index := 0; index < killCount && r.NodeCount-index >= min(firstSpareNode, r.NodeCount); index++ {
+	killCount := r.NodeCount - r.GetOverloadSurvivorCount()
+	for index := range killCount {
 		fraction := load.OverloadFailureStart + (load.OverloadReleaseStart-load.OverloadFailureStart)*float64(index)/float64(killCount)
 		if err := sleepUntil(ctx, r.timeline.GetTime(fraction)); err != nil {
 			return err

@@ -10,6 +10,13 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 )
 
+func formatLatency(microseconds float64) string {
+	if microseconds >= float64(missLatency.Microseconds()) {
+		return "miss"
+	}
+	return fmt.Sprintf("%.0f", microseconds)
+}
+
 // WriteText writes the main figures for a terminal.
 func (r *Result) WriteText(output io.Writer) error {
 	var text strings.Builder
@@ -42,7 +49,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	for _, class := range slices.Sorted(maps.Keys(r.Latency)) {
 		latency := r.Latency[class]
-		fmt.Fprintf(&text, "%-29s %9d %10.0f %10.0f %10.0f %10.0f\n", class, latency.Count, latency.P50, latency.P99, latency.P999, latency.Max)
+		fmt.Fprintf(&text, "%-29s %9d %10s %10s %10s %10s\n", class, latency.Count,
+			formatLatency(latency.P50), formatLatency(latency.P99), formatLatency(latency.P999), formatLatency(latency.Max))
 	}
 	if _, err := io.WriteString(output, text.String()+"\n"); err != nil {
 		return err

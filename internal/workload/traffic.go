@@ -29,6 +29,12 @@ const (
 	Audit                               // tests that a held lock is still in force
 )
 
+// IsTraffic reports whether the activity counts toward the measured load.
+func (a Activity) IsTraffic() bool { return a != Preload && a != Scan && a != Audit }
+
+// IsSerial reports whether the activity takes one of a few exclusive locks that many nodes share.
+func (a Activity) IsSerial() bool { return a == UpdateDirectory || a == Publish }
+
 // Task is one use of one file: lock, optionally convert, release.
 type Task struct {
 	File File

@@ -41,7 +41,9 @@ type driver struct {
 	generator *workload.Generator
 	jobs      map[uint64]*job
 	jobCount  uint64
-	name      []byte
+	// serialJobCount counts the jobs whose activity is serial.
+	serialJobCount int
+	name           []byte
 
 	// The callbacks are created once, so that a lock costs no closure.
 	onAnswer             func(loftlock.Result)
@@ -113,7 +115,9 @@ func (d *driver) startJob(task workload.Task, scheduled time.Duration, onFinish 
 	case workload.Recache:
 		current.tag = cachedTag | uint64(task.File)<<2 | uint64(getFirstKind(task.Modes))
 	}
-	d.jobs[current.tag] = current
+	if d.jobs[current.tag] = current; task.Activity.IsSerial() {
+		d.serialJobCount++
+	}
 	d.sendLock(current, scheduled)
 }
 
@@ -257,16 +261,16 @@ func (d *driver) advanceJob(current *job, scheduled time.Duration) {
 func (d *driver) releaseJob(current *job, now time.Duration) {
 	if current.locks != (loftlock.FileLocks{}) {
 		d.messages.countRelease(current.locks[getFirstKind(current.Modes)])
-		d.releaseLocks(current.tag, current.File, current.locks)
+		d.releaseLocks(current.tag, current.File, current.locks, current.Activity)
 	}
 	d.finishJob(current, now)
 }
 
-func (d *driver) releaseLocks(tag uint64, file workload.File, locks loftlock.FileLocks) {
+func (d *driver) releaseLocks(tag uint64, file workload.File, locks loftlock.FileLocks, activity workload.Activity) {
 	now := d.clock.Now()
 	for kind, lock := range locks {
 		if lock != nil {
-			d.record(now, tag, file, resource.Kind(kind), history.Record{Type: history.Release})
+			d.record(now, tag, file, resource.Kind(kind), history.Record{Type: history.Release, Tag: uint8(activity)})
 		}
 	}
 	if err := locks.UnlockAsync(); err != nil {
@@ -275,7 +279,9 @@ func (d *driver) releaseLocks(tag uint64, file workload.File, locks loftlock.Fil
 }
 
 func (d *driver) finishJob(current *job, now time.Duration) {
-	delete(d.jobs, current.tag)
+	if delete(d.jobs, current.tag); current.Activity.IsSerial() {
+		d.serialJobCount--
+	}
 	if current.onFinish != nil {
 		current.onFinish(now)
 	}

@@ -25,6 +25,9 @@ const (
 	// waiting. The checker reports the requests that are then unanswered.
 	answerTimeout = history.ResumptionLimit + 5*time.Second
 	pollInterval  = 20 * time.Millisecond
+	// maxSerialJobCount keeps a saturating node's whole pipeline from queueing
+	// for a few exclusive locks, which would measure their handoff time.
+	maxSerialJobCount = 2
 	// scanReleaseCount scanned files are released each millisecond.
 	scanReleaseCount = 200
 )
@@ -213,7 +216,12 @@ func (d *driver) scheduleTraffic(timeline *Timeline) {
 		d.isSaturating = true
 		d.schedule(start, func(time.Duration) {
 			d.startClosedLoop(timeline.Depth, func(now time.Duration) (workload.Task, bool) {
-				return d.generator.GenerateTask(max(0, now-timeline.TrafficStart)), now < end
+				for {
+					task := d.generator.GenerateTask(max(0, now-timeline.TrafficStart))
+					if !task.Activity.IsSerial() || d.serialJobCount < maxSerialJobCount {
+						return task, now < end
+					}
+				}
 			})
 		})
 	default:
@@ -232,6 +240,9 @@ func (d *driver) scheduleScan(timeline *Timeline) {
 	if d.generator.GetNode() == 0 {
 		start = timeline.GetTime(0)
 	}
+	if d.generator.GetNode() >= timeline.GetOverloadSurvivorCount() {
+		releaseStart = timeline.GetTime(OverloadHandoverStart)
+	}
 	d.schedule(start, func(time.Duration) {
 		d.startClosedLoop(scanDepth, func(now time.Duration) (workload.Task, bool) {
 			return workload.Task{Activity: workload.Scan, File: d.generator.GenerateScanFile(), Modes: workload.ReadModes}, now < releaseStart
@@ -240,7 +251,7 @@ func (d *driver) scheduleScan(timeline *Timeline) {
 	d.scheduleSeries(releaseStart, timeline.GetTime(1), func(time.Duration) time.Duration {
 		remainingCount := max(0, len(d.scannedFiles)-scanReleaseCount)
 		for _, scanned := range d.scannedFiles[remainingCount:] {
-			d.releaseLocks(scanned.tag, scanned.file, scanned.locks)
+			d.releaseLocks(scanned.tag, scanned.file, scanned.locks, workload.Scan)
 		}
 		d.scannedFiles = d.scannedFiles[:remainingCount]
 		return time.Millisecond

@@ -44,10 +44,19 @@ type Plan struct {
 // The stages of the overload scenario start at these fractions of Plan.Duration.
 // Before them, the first node alone scans.
 const (
-	OverloadFillStart    = 0.25
-	OverloadFailureStart = 0.5
+	// OverloadFillStart is when all nodes start to scan.
+	OverloadFillStart = 0.2
+	// OverloadHandoverStart is when the nodes that will die release their scans, so that they fill with
+	// the survivors' groups. Otherwise each death would free as much memory as it takes away.
+	OverloadHandoverStart = 0.35
+	// OverloadFailureStart is when the first node dies.
+	OverloadFailureStart = 0.6
+	// OverloadReleaseStart is when the survivors release their scans.
 	OverloadReleaseStart = 0.8
 )
+
+// GetOverloadSurvivorCount returns the number of nodes, the lowest, that survive the overload scenario.
+func (p *Plan) GetOverloadSurvivorCount() int { return p.NodeCount/2 + 1 }
 
 // Timeline places a Plan on the history's clock.
 type Timeline struct {
