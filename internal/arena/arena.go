@@ -197,19 +197,24 @@ func (a *Arena) HasTag(cell Cell, tag Tag) bool {
 // GetTag returns the tag of an allocated cell.
 func (a *Arena) GetTag(cell Cell) Tag { return *(*Tag)(a.getAddress(cell)) }
 
-// Scan calls visit for the allocated cells of one block, starting with the
-// block at cursor zero. It returns the next cursor, or zero after the last
-// block. visit may allocate and free cells.
+// Scan calls visit for the allocated cells among the next few from cursor, which
+// starts at zero. It returns the next cursor, or zero after the last cell. visit
+// may allocate and free cells.
 func (a *Arena) Scan(cursor int, visit func(Cell, Tag)) int {
-	for offset := 0; offset < int(a.blocks[cursor].touchedCount); offset++ {
-		cell := Cell(cursor<<blockShift + offset)
-		if tag := a.GetTag(cell); tag >= FirstUserTag {
-			visit(cell, tag)
+	const stepCells = 4096
+	current := &a.blocks[cursor>>blockShift]
+	end := cursor + stepCells
+	for ; cursor < end && cursor%blockCells < int(current.touchedCount); cursor++ {
+		if tag := a.GetTag(Cell(cursor)); tag >= FirstUserTag {
+			visit(Cell(cursor), tag)
 		}
 	}
-	for cursor++; cursor < len(a.blocks); cursor++ {
-		if a.blocks[cursor].liveCount != 0 {
-			return cursor
+	if cursor == end && cursor%blockCells != 0 {
+		return cursor
+	}
+	for blockIndex := (end-1)>>blockShift + 1; blockIndex < len(a.blocks); blockIndex++ {
+		if a.blocks[blockIndex].liveCount != 0 {
+			return blockIndex << blockShift
 		}
 	}
 	return 0

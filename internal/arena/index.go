@@ -25,6 +25,7 @@ type Index struct {
 	lowMask     uint32 // the largest power of two up to len(buckets), minus 1
 	recordCount int
 	computeHash func(Cell) uint32
+	prefetchSum byte // keeps the compiler from removing the loads of Prefetch
 }
 
 // NewIndex returns an index of initialBuckets buckets, a power of two, that can
@@ -67,6 +68,24 @@ func (x *Index) GetFirst(hash uint32) Cell { return *x.findBucket(hash) }
 
 // GetNext returns the record after cell in its bucket, or zero.
 func (x *Index) GetNext(cell Cell) Cell { return *x.getLink(cell) }
+
+// Prefetch loads the first record for each hash into the processor's cache, with
+// the cells that follow it, which were often allocated with it. The loads do not
+// depend on each other, so their latencies overlap.
+func (x *Index) Prefetch(hashes []uint32) {
+	const lineLength, lineCount = 64, 6
+	memory, sum := x.arena.memory, byte(0)
+	for _, hash := range hashes {
+		sum += byte(x.GetFirst(hash))
+	}
+	for _, hash := range hashes {
+		start := int(x.GetFirst(hash)) * CellSize
+		for offset := start; offset < min(start+lineCount*lineLength, len(memory)); offset += lineLength {
+			sum += memory[offset]
+		}
+	}
+	x.prefetchSum = sum
+}
 
 func (x *Index) getLink(cell Cell) *Cell {
 	return (*Cell)(unsafe.Add(x.arena.getAddress(cell), IndexLinkOffset))

@@ -25,11 +25,13 @@ const (
 	// alone: its main user, and then nodes chosen by their load.
 	balancedAttempts = 4
 	// maxAssignedGroups bounds one directory's concurrent rebuilds.
-	maxAssignedGroups = 256
+	maxAssignedGroups = 512
 )
 
-// addHolder records that a node has records for cellCount cells in an orphaned group.
-func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, cellCount uint32) {
+// addHolder records that a node has reported records in an orphaned group.
+func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, report *wire.Message) {
+	cellCount := report.Count
+	entry.flags |= selectFlags(report.Flags&wire.PeerAcknowledge != 0, entryHasRequests)
 	if entry.holders == 0 || int(e.getHolders(entry.holders).count) == len(holdersRecord{}.members) {
 		if !e.canAllocate(1, e.memory.watermarks.Records) {
 			entry.flags |= entryIncomplete
@@ -85,7 +87,7 @@ func (e *Engine) canPlace() bool {
 
 func (e *Engine) continuePlacement() {
 	directory := &e.directory
-	for budget := maxAssignedGroups; budget > 0 && e.canPlace(); budget-- {
+	for budget := backgroundSlice / 4; budget > 0 && e.canPlace(); budget-- {
 		cell := directory.ready[0]
 		if directory.ready = directory.ready[1:]; len(directory.ready) == 0 {
 			directory.ready = nil
@@ -103,7 +105,7 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 	target, isForced := entry.mainUser, entry.attemptCount >= balancedAttempts
 	if isForced {
 		target = e.policy.loads.ChooseTarget(placement.GoalFreeMemory, bytes, 0, e.now)
-	} else if entry.attemptCount > 0 || !e.isAlive(target) {
+	} else if entry.attemptCount > 0 || !e.isAlive(target) || e.now < e.findPeer(target).unbalancedUntil {
 		target = e.policy.loads.ChooseTarget(placement.GoalBalance, bytes, 0, e.now)
 	}
 	if target == 0 || entry.attemptCount == maxAssignAttempts {
@@ -153,6 +155,7 @@ func (e *Engine) handleAssignResult(sender view.MemberID, message *wire.Message)
 	if message.Code == assignNoMemory {
 		e.policy.loads.MarkFull(sender, bytes, e.now)
 	}
+	e.findPeer(sender).unbalancedUntil = e.now + surveyRetryInterval
 	e.setEntryState(entry, entryReady)
 	if e.getShard(message.Hash).isComplete {
 		e.assignGroup(groupCell)

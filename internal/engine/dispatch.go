@@ -26,6 +26,7 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 	// locate.go
 	wire.MessageNotMaster:  (*Engine).handleNotMaster,
 	wire.MessageMastered:   (*Engine).handleMastered,
+	wire.MessageRebuilt:    (*Engine).handleRebuilt,
 	wire.MessageLocated:    (*Engine).handleLocated,
 	wire.MessageRetry:      (*Engine).handleRetry,
 	wire.MessageUnmastered: (*Engine).handleUnmastered,
@@ -42,13 +43,14 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 	wire.MessageMigrationEnd: (*Engine).handleMigrationEnd,
 	wire.MessageAbort:        (*Engine).handleAbort,
 	// transition.go
-	wire.MessageEntry: (*Engine).handleEntry,
+	wire.MessageEntries: (*Engine).handleEntries,
 	// survey.go, report.go and assign.go
 	wire.MessageSurvey:       (*Engine).handleSurvey,
 	wire.MessageReport:       (*Engine).handleReport,
+	wire.MessageHolding:      (*Engine).handleHolding,
 	wire.MessageSurveyDone:   (*Engine).handleSurveyDone,
 	wire.MessageAssignResult: (*Engine).handleAssignResult,
-	// rebuild.go
+	// rebuild.go and collect.go
 	wire.MessageAssign:     (*Engine).handleAssign,
 	wire.MessageCollect:    (*Engine).handleCollect,
 	wire.MessageCollectEnd: (*Engine).handleCollectEnd,

@@ -93,10 +93,11 @@ type Engine struct {
 	nextHousekeepingAt time.Duration
 
 	// Scratch space that keeps the request path free of allocations.
-	event      wire.Event
-	keyBuffer  []byte
-	values     [resource.KindCount]resource.Value
-	cellBuffer []arena.Cell
+	event       wire.Event
+	keyBuffer   []byte
+	entryBuffer []byte
+	values      [resource.KindCount]resource.Value
+	cellBuffer  []arena.Cell
 }
 
 // New returns the engine of config.Self, which must be a member of firstView.
@@ -231,15 +232,15 @@ func (e *Engine) Run() time.Duration {
 func (e *Engine) runBackground() bool {
 	isBusy := e.continuePurge()
 	isBusy = e.continueSurvey() || isBusy
-	isBusy = e.continueReports() || isBusy
+	e.continueJobs()
 	e.continuePlacement()
 	e.updateRecoveryTime()
-	return isBusy || e.continueSweep()
+	return isBusy || len(e.peers.scheduled) == 0 && e.continueSweep()
 }
 
 // hasUnblockedWork reports whether the last local messages enabled background work.
 func (e *Engine) hasUnblockedWork() bool {
-	return e.canPlace() || e.canAskPeers() || e.canContinueSweep() || e.canContinueReports() || e.canResumeBlockedGroups()
+	return e.canPlace() || e.canAskPeers() || len(e.peers.scheduled) == 0 && e.canContinueSweep() || e.canContinueJobs() || e.canResumeBlockedGroups()
 }
 
 // Housekeeping runs at the first interval while the node is in use or sheds groups, and else at the second.

@@ -41,9 +41,9 @@ func (e *Engine) deleteRequester(groupCell arena.Cell) {
 	e.deleteGroupIfUnused(groupCell)
 }
 
-// findRequesterByKey returns the group that a message names by key, if the node has a requester record of it.
-func (e *Engine) findRequesterByKey(message *wire.Message) (arena.Cell, *requesterRecord) {
-	if cell := e.findGroup(message.Hash, message.Key); cell != 0 && e.getGroup(cell).requester != 0 {
+// findRequesterByKey returns the group with the given hash and key, if the node has a requester record of it.
+func (e *Engine) findRequesterByKey(hash uint32, key []byte) (arena.Cell, *requesterRecord) {
+	if cell := e.findGroup(hash, key); cell != 0 && e.getGroup(cell).requester != 0 {
 		return cell, e.getRequester(cell)
 	}
 	return 0, nil
@@ -154,12 +154,24 @@ func (e *Engine) adoptMaster(groupCell arena.Cell, master view.MemberID) {
 }
 
 func (e *Engine) handleMastered(sender view.MemberID, message *wire.Message) {
-	groupCell, requester := e.findRequesterByKey(message)
-	if requester == nil || !e.supersede(requester, message.Generation) {
-		return
+	if groupCell, requester := e.findRequesterByKey(message.Hash, message.Key); requester != nil && e.supersede(requester, message.Generation) {
+		e.followAnnouncement(groupCell, sender)
 	}
-	if requester.flags&requesterVerified != 0 {
-		e.adoptMaster(groupCell, sender)
+}
+
+// handleRebuilt needs no key, because the collection has given the requester the generation.
+func (e *Engine) handleRebuilt(sender view.MemberID, message *wire.Message) {
+	groupCell, requester := e.findRequesterWhere(message.Hash, func(requester *requesterRecord) bool {
+		return requester.generation.Load() == message.Generation
+	})
+	if requester != nil {
+		e.followAnnouncement(groupCell, sender)
+	}
+}
+
+func (e *Engine) followAnnouncement(groupCell arena.Cell, master view.MemberID) {
+	if requester := e.getRequester(groupCell); requester.flags&requesterVerified != 0 {
+		e.adoptMaster(groupCell, master)
 	} else {
 		e.endBackoff(groupCell, requester.token)
 	}

@@ -78,6 +78,7 @@ func (e *Engine) handleAccept(sender view.MemberID, message *wire.Message) {
 	master.state, state.changedAt = masterFrozen, e.now
 	reference := message.Reference
 	e.table.Export(cell, e.getFileLimit(e.getGroup(master.group)), func(entry *locktable.Entry) { e.sendEntry(sender, reference, entry) })
+	e.flushEntries(sender, reference)
 	end := wire.Message{Type: wire.MessageTransferEnd, Reference: reference, Flags: selectFlags(state.pinsGroup || master.isPinned && state.trigger == placement.TriggerOperator, wire.PeerPinned)}
 	if master.usage != 0 {
 		end.Payload = e.getUsage(master.usage).AppendTravelState(nil, e.config.Self, sender, placement.ToTick(e.now))

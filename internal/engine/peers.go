@@ -45,6 +45,10 @@ type peer struct {
 
 	surveyProgress surveyProgress // this node's survey of the peer
 	report         reportJob      // the peer's survey of this node
+	collect        collectJob
+	isScheduled    bool // the peer is in peerTable.scheduled
+	// Until unbalancedUntil the peer is not offered orphans for being their main user.
+	unbalancedUntil time.Duration
 }
 
 type peerTable struct {
@@ -53,9 +57,9 @@ type peerTable struct {
 	ready   []view.MemberID
 	taken   []view.MemberID
 	blocked []*peer // peers with blockedGroups
-	// reporting holds the peers with an unfinished report job, whose lists take reportBytes.
-	reporting   []*peer
-	reportBytes int
+	// scheduled holds the peers with unfinished jobs, whose lists take jobBytes.
+	scheduled []*peer
+	jobBytes  int
 
 	// windowBytes is the backlog of a link above which new requests wait.
 	windowBytes      int
@@ -84,13 +88,13 @@ func (e *Engine) updatePeers() (hasRemoved bool) {
 	for _, known := range peers.members {
 		if e.view.FindMember(known.id) == nil {
 			known.link.Close()
-			e.clearReportJob(known)
+			e.clearJobs(known)
 			peers.byID[known.id], hasRemoved = nil, true
 		}
 	}
 	isRemoved := func(candidate *peer) bool { return !e.isAlive(candidate.id) }
 	peers.blocked = slices.DeleteFunc(peers.blocked, isRemoved)
-	peers.reporting = slices.DeleteFunc(peers.reporting, isRemoved)
+	peers.scheduled = slices.DeleteFunc(peers.scheduled, isRemoved)
 	peers.ready = slices.DeleteFunc(peers.ready, func(id view.MemberID) bool { return !e.isAlive(id) })
 	peers.members = peers.members[:0]
 	for _, member := range e.view.Members {

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -48,51 +46,6 @@ func (e *Engine) judgeAssignment(message *wire.Message) assignResult {
 		return assignUnbalanced
 	}
 	return assignRebuilt
-}
-
-// handleCollect sends the requester's granted locks and ticketed waiters to the
-// new master. From here on no message of an earlier master changes them.
-func (e *Engine) handleCollect(sender view.MemberID, message *wire.Message) {
-	if groupCell, requester := e.findRequesterByKey(message); requester != nil {
-		if !e.supersede(requester, message.Generation) {
-			return // this rebuild has been replaced, and its copy must not be activated
-		}
-		e.eachLock(requester, func(cell arena.Cell, lock *lockRecord) {
-			if entry, isDurable := e.describeLock(cell, lock); isDurable {
-				e.sendEntry(sender, message.Reference, &entry)
-			}
-		})
-		if requester.state == locationUnknown {
-			e.backOff(groupCell, maxBackoff) // in case this rebuild fails; else its announcement comes first
-		}
-	}
-	e.send(sender, &wire.Message{Type: wire.MessageCollectEnd, Reference: message.Reference})
-}
-
-// describeLock returns a requester lock as a rebuild's entry, and whether it has
-// a grant or a ticket. Any other lock is asked for again, behind all of these.
-func (e *Engine) describeLock(cell arena.Cell, lock *lockRecord) (locktable.Entry, bool) {
-	entry := locktable.Entry{
-		Holder: locktable.Holder{Owner: e.config.Self, ID: uint32(cell), Options: getLockOptions(lock.getPeerFlags())},
-		File:   lock.getFile(), Kind: lock.getKind(), Mode: lock.getMode(), RequestedMode: resource.NoMode,
-	}
-	if lock.has(lockReleasing) {
-		return entry, false
-	}
-	if e.isAwaited(lock, requestUnsent) {
-		if request := e.getRequest(lock.parent); request.ticket.Load() != 0 {
-			entry.RequestedMode, entry.Ticket = request.modes[request.position], request.ticket.Load()
-		}
-	}
-	if entry.Mode == resource.NoMode {
-		entry.Mode = resource.NL
-		return entry, entry.Ticket != 0
-	}
-	// Only a mode that excludes writers proves its copy of the value block current.
-	if entry.Mode.ConflictsWith(resource.PW) {
-		entry.Value = e.loadValueCopy(cell, 0)
-	}
-	return entry, true
 }
 
 func (e *Engine) handleCollectEnd(sender view.MemberID, message *wire.Message) {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/locktable"
@@ -23,7 +22,7 @@ type reportJob struct {
 func (j *reportJob) hasWork() bool { return len(j.shards) > 0 || len(j.hashes) > 0 || j.hasEnd }
 
 func (e *Engine) clearReportJob(directory *peer) {
-	e.peers.reportBytes -= len(directory.report.shards) + len(directory.report.hashes)
+	e.peers.jobBytes -= len(directory.report.shards) + len(directory.report.hashes)
 	directory.report = reportJob{}
 }
 
@@ -43,89 +42,95 @@ func (e *Engine) handleSurvey(sender view.MemberID, message *wire.Message) {
 	default:
 		job.hasEnd, items = true, nil
 	}
-	e.peers.reportBytes += len(items)
-	if !slices.Contains(e.peers.reporting, directory) {
-		e.peers.reporting = append(e.peers.reporting, directory)
-	}
+	e.peers.jobBytes += len(items)
+	e.scheduleJobs(directory)
 }
 
-func (e *Engine) canContinueReports() bool {
-	return slices.ContainsFunc(e.peers.reporting, e.hasBulkRoom)
-}
-
-// continueReports does one slice of the report jobs and reports whether more can be done at once.
-func (e *Engine) continueReports() bool {
-	if len(e.peers.reporting) == 0 {
-		return false
-	}
-	budget := scanSlice
-	for _, directory := range e.peers.reporting {
-		for budget > 0 && directory.report.hasWork() && e.hasBulkRoom(directory) {
-			budget -= e.reportNextItem(directory)
-		}
-	}
-	e.peers.reporting = slices.DeleteFunc(e.peers.reporting, func(directory *peer) bool { return !directory.report.hasWork() })
-	return budget <= 0
-}
-
-// reportNextItem reports one bucket or hash, or ends the job. It returns the cost in budget units.
-func (e *Engine) reportNextItem(directory *peer) int {
-	job, cost := &directory.report, 1
-	switch {
+// reportNextItems reports one bucket or a few hashes, or ends the job. It returns the cost in budget units.
+func (e *Engine) reportNextItems(directory *peer) (cost int) {
+	switch job := &directory.report; {
 	case len(job.shards) > 0:
-		bucketIndex := e.getShardIndex(binary.LittleEndian.Uint32(job.shards)) + job.bucketOffset
-		if bucketIndex < e.groups.CountBuckets() {
-			e.eachGroupInBucket(bucketIndex, func(cell arena.Cell) { cost += e.reportGroup(directory, cell) })
-			job.bucketOffset += len(e.view.Shards)
-			return cost
-		}
-		job.shards, job.bucketOffset = job.shards[surveyItemLength:], 0
+		return e.reportNextBucket(directory)
 	case len(job.hashes) > 0:
-		hash := binary.LittleEndian.Uint32(job.hashes)
-		for cell := e.groups.GetFirst(hash); cell != 0; cell = e.groups.GetNext(cell) {
-			if e.getGroup(cell).hash == hash {
-				cost += e.reportGroup(directory, cell)
-			}
-		}
-		job.hashes = job.hashes[surveyItemLength:]
+		return e.reportNextHashes(directory)
 	default:
 		e.send(directory.id, &wire.Message{Type: wire.MessageSurveyDone, Token: job.token})
 		e.clearReportJob(directory)
+		return 1
+	}
+}
+
+// reportNextBucket reports the master copies and the records in one bucket of an incomplete shard.
+func (e *Engine) reportNextBucket(directory *peer) int {
+	job, cost := &directory.report, 1
+	bucketIndex := e.getShardIndex(binary.LittleEndian.Uint32(job.shards)) + job.bucketOffset
+	if bucketIndex >= e.groups.CountBuckets() {
+		job.shards, job.bucketOffset = job.shards[surveyItemLength:], 0
+		e.peers.jobBytes -= surveyItemLength
 		return cost
 	}
-	e.peers.reportBytes -= surveyItemLength
+	job.bucketOffset += len(e.view.Shards)
+	e.eachGroupInBucket(bucketIndex, func(cell arena.Cell) {
+		report, group := wire.Message{Type: wire.MessageReport, Token: job.token}, e.getGroup(cell)
+		cost += 2 + e.measureRecords(cell, &report)
+		if group.master != 0 {
+			// A copy that was frozen before the shard moved is gone, so no other copy of this one is active.
+			if master := e.getMaster(group.master); master.state == masterActive || master.state == masterFrozen {
+				report.Generation = master.generation.Load()
+			}
+		}
+		if report.Generation != 0 || report.Count > 0 {
+			report.Key = e.loadKey(group)
+			e.send(directory.id, &report)
+		}
+	})
 	return cost
 }
 
-// reportGroup reports the node's master copy of a group and the most cells that
-// its records need at a new master. It returns the cost in budget units.
-func (e *Engine) reportGroup(directory *peer, cell arena.Cell) int {
-	group := e.getGroup(cell)
-	report := wire.Message{Type: wire.MessageReport, Token: directory.report.token}
-	report.Hash = group.hash
-	if group.master != 0 {
-		// A copy that was frozen before the shard moved is gone, so no other copy of this one is active.
-		if master := e.getMaster(group.master); master.state == masterActive || master.state == masterFrozen {
-			report.Generation = master.generation.Load()
+// reportNextHashes reports the records in a few orphaned groups.
+func (e *Engine) reportNextHashes(directory *peer) (cost int) {
+	job := &directory.report
+	var hashes [prefetchCount]uint32
+	count := min(len(job.hashes)/surveyItemLength, len(hashes))
+	for index := range count {
+		hashes[index] = binary.LittleEndian.Uint32(job.hashes[index*surveyItemLength:])
+	}
+	job.hashes = job.hashes[count*surveyItemLength:]
+	e.peers.jobBytes -= count * surveyItemLength
+	e.groups.Prefetch(hashes[:count])
+	for _, hash := range hashes[:count] {
+		for cell := e.groups.GetFirst(hash); cell != 0; cell = e.groups.GetNext(cell) {
+			if e.getGroup(cell).hash == hash {
+				report := wire.Message{Type: wire.MessageHolding, Token: job.token}
+				if cost += 1 + e.measureRecords(cell, &report); report.Count > 0 {
+					e.send(directory.id, &report)
+				}
+			}
 		}
 	}
+	return cost + 1 + count/4
+}
+
+// measureRecords puts into report the most cells that the node's records in a
+// group need at a new master, and whether a client waits for the group. It
+// returns the cost in budget units.
+func (e *Engine) measureRecords(cell arena.Cell, report *wire.Message) int {
+	group := e.getGroup(cell)
+	if report.Hash = group.hash; group.requester == 0 {
+		return 0
+	}
+	requester := e.getRequester(cell)
 	lockCount, extraCells := 0, 0
-	if group.requester != 0 {
-		requester := e.getRequester(cell)
-		report.Flags = selectFlags(requester.hasWork(), wire.PeerAcknowledge)
-		e.eachLock(requester, func(_ arena.Cell, lock *lockRecord) {
-			lockCount++
-			if lock.has(lockHasRequest) {
-				extraCells += locktable.WaitCells
-			}
-			if lock.has(lockReadsValue | lockHasValue) {
-				extraCells += locktable.ValueCells
-			}
-		})
-	}
-	if report.Generation != 0 || lockCount > 0 {
-		report.Count, report.Key = uint32(lockCount+extraCells+min(lockCount, e.getFileLimit(group))), e.loadKey(group)
-		e.send(directory.id, &report)
-	}
-	return 1 + lockCount/8
+	e.eachLock(requester, func(_ arena.Cell, lock *lockRecord) {
+		lockCount++
+		if lock.has(lockHasRequest) {
+			extraCells += locktable.WaitCells
+		}
+		if lock.has(lockReadsValue | lockHasValue) {
+			extraCells += locktable.ValueCells
+		}
+	})
+	report.Flags = selectFlags(requester.hasWork(), wire.PeerAcknowledge)
+	report.Count = uint32(lockCount + extraCells + min(lockCount, e.getFileLimit(group)))
+	return lockCount / 16
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,60 +13,81 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// speedPair is a requester and a master, which may be one engine, joined by memory copies.
-type speedPair struct {
+const speedNamePrefix = "/mnt/studio/projects/feature/sequences/sq0420/shots/sh0170/lighting/renders/v012/beauty_main/sq0420_sh0170_lighting_beauty"
+
+// speedCluster is a set of engines that exchange bytes by memory copies. Each has one session, with ID 1.
+type speedCluster struct {
+	view    *view.View
 	engines []*Engine
-	session SessionID
 	handles []uint32
 	buffer  []byte
+	// busyTimes holds each engine's time in Run and Receive, if it is not nil.
+	busyTimes []time.Duration
+	stepTimes []time.Duration
 }
 
-func (p *speedPair) DeliverEvent(_ SessionID, event *wire.Event) {
+func (c *speedCluster) DeliverEvent(_ SessionID, event *wire.Event) {
 	if event.Type != wire.EventGranted {
 		panic(fmt.Sprintf("unexpected event %+v", *event))
 	}
-	p.handles = append(p.handles, event.Grants[0].Handle)
+	c.handles = append(c.handles, event.Grants[0].Handle)
 }
 
-func (p *speedPair) CloseSession(_ SessionID, reason error) { panic(reason) }
+func (c *speedCluster) CloseSession(_ SessionID, reason error) { panic(reason) }
 
-// newSpeedPair returns nodeCount engines, of which the last masters every group.
-func newSpeedPair(b *testing.B, nodeCount int) *speedPair {
+// newSpeedCluster returns nodeCount engines. With isHashed the last one masters
+// every group, and else the first user does.
+func newSpeedCluster(b *testing.B, nodeCount int, isHashed bool) *speedCluster {
 	b.Helper()
 	const capBytes = 1_500_000_000
-	cluster := &view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits, Shards: make([]view.Shard, view.DefaultShardCount)}
+	c := &speedCluster{view: &view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}, buffer: make([]byte, 32<<10)}
 	for id := 1; id <= nodeCount; id++ {
-		cluster.Members = append(cluster.Members, view.Member{ID: view.MemberID(id), CapBytes: capBytes})
+		c.view.Members = append(c.view.Members, view.Member{ID: view.MemberID(id), CapBytes: capBytes})
 	}
-	for index := range cluster.Shards {
-		cluster.Shards[index] = view.Shard{Owner: view.MemberID(nodeCount), Epoch: 1}
+	owners, baseline := c.view.Members, placement.BaselineFirstUser
+	if isHashed {
+		owners, baseline = owners[nodeCount-1:], placement.BaselineHashed
 	}
-	pair := &speedPair{buffer: make([]byte, 64<<10)}
-	for _, member := range cluster.Members {
-		config := Config{Self: member.ID, CapBytes: capBytes, Policy: placement.Options{Baseline: placement.BaselineHashed}}
-		added, err := New(config, cluster, pair, time.Second)
+	c.view.Shards = view.AssignShards(make([]view.Shard, view.DefaultShardCount), owners, nil, 1)
+	for _, member := range c.view.Members {
+		added, err := New(Config{Self: member.ID, CapBytes: capBytes, Policy: placement.Options{Baseline: baseline}}, c.view, c, time.Second)
 		if err != nil {
 			b.Fatal(err)
 		}
 		b.Cleanup(added.Close)
 		added.SetLease(time.Hour)
-		pair.engines = append(pair.engines, added)
+		_, _ = added.OpenSession(0, "")
+		c.engines = append(c.engines, added)
 	}
-	pair.session, _ = pair.engines[0].OpenSession(0, "")
-	pair.exchange()
-	return pair
+	c.exchange()
+	return c
 }
 
-func (p *speedPair) exchange() {
+func (c *speedCluster) timeStep(target *Engine, step func()) {
+	if c.busyTimes == nil {
+		step()
+		return
+	}
+	start := time.Now()
+	step()
+	if elapsed := time.Since(start); elapsed > 5*time.Microsecond { // an idle daemon would not have run
+		c.busyTimes[target.config.Self-1] += elapsed
+		c.stepTimes = append(c.stepTimes, elapsed)
+	}
+}
+
+func (c *speedCluster) exchange() {
 	for isBusy := true; isBusy; {
 		isBusy = false
-		for _, sender := range p.engines {
-			isBusy = sender.Run() <= sender.now || isBusy
+		for _, sender := range c.engines {
+			c.timeStep(sender, func() { isBusy = sender.Run() <= sender.now || isBusy })
 			for _, id := range sender.TakeReadyPeers() {
-				for length := sender.ReadOutput(id, p.buffer); length > 0; length = sender.ReadOutput(id, p.buffer) {
-					if err := p.engines[id-1].Receive(sender.config.Self, p.buffer[:length]); err != nil {
-						panic(err)
-					}
+				for length := sender.ReadOutput(id, c.buffer); length > 0; length = sender.ReadOutput(id, c.buffer) {
+					c.timeStep(c.engines[id-1], func() {
+						if err := c.engines[id-1].Receive(sender.config.Self, c.buffer[:length]); err != nil {
+							panic(err)
+						}
+					})
 					isBusy = true
 				}
 			}
@@ -73,40 +95,89 @@ func (p *speedPair) exchange() {
 	}
 }
 
-func (p *speedPair) lock(id uint32, name []byte) {
+func (c *speedCluster) lock(id uint32, name []byte) {
 	modes := [resource.KindCount]resource.Mode{resource.NoMode, resource.PR, resource.NoMode}
-	p.engines[0].HandleRequest(p.session, &wire.Request{Type: wire.RequestLock, ID: id, Name: name, Modes: modes})
+	c.engines[0].HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: id, Name: name, Modes: modes})
 }
 
 // BenchmarkLockUnlock reports the time of one lock and one release, on all engines together.
 func BenchmarkLockUnlock(b *testing.B) {
-	const prefix = "/mnt/studio/projects/feature/sequences/sq0420/shots/sh0170/lighting/renders/v012/beauty_main/sq0420_sh0170_lighting_beauty"
+	const prefix = speedNamePrefix
 	for _, test := range []struct{ nodeCount, heldCount, batchSize int }{
 		{1, 1000, 1}, {1, 1000, 64}, {1, 2_000_000, 64}, {2, 1000, 1}, {2, 1000, 64}, {2, 2_000_000, 64},
 	} {
 		b.Run(fmt.Sprintf("nodes=%d/held=%d/batch=%d", test.nodeCount, test.heldCount, test.batchSize), func(b *testing.B) {
-			pair := newSpeedPair(b, test.nodeCount)
+			cluster := newSpeedCluster(b, test.nodeCount, true)
 			for index := range test.heldCount {
-				if pair.lock(uint32(index), fmt.Appendf(nil, "%s.%07d.exr", prefix, index)); index%500 == 499 {
-					pair.exchange()
+				if cluster.lock(uint32(index), fmt.Appendf(nil, "%s.%07d.exr", prefix, index)); index%500 == 499 {
+					cluster.exchange()
 				}
 			}
 			random := rand.New(rand.NewPCG(1, 1))
 			name := fmt.Appendf(nil, "%s.%07d.exr", prefix, 0)
-			pair.handles = pair.handles[:0]
+			cluster.handles = cluster.handles[:0]
 			for count := 1; b.Loop(); count++ {
 				for index, digit := random.IntN(test.heldCount), len(prefix)+7; digit > len(prefix); index, digit = index/10, digit-1 {
 					name[digit] = byte('0' + index%10)
 				}
-				if pair.lock(uint32(count), name); count%test.batchSize == 0 {
-					pair.exchange()
-					for _, handle := range pair.handles {
-						pair.engines[0].HandleRequest(pair.session, &wire.Request{Type: wire.RequestUnlock, Handle: handle})
+				if cluster.lock(uint32(count), name); count%test.batchSize == 0 {
+					cluster.exchange()
+					for _, handle := range cluster.handles {
+						cluster.engines[0].HandleRequest(1, &wire.Request{Type: wire.RequestUnlock, Handle: handle})
 					}
-					pair.handles = pair.handles[:0]
-					pair.exchange()
+					cluster.handles = cluster.handles[:0]
+					cluster.exchange()
 				}
 			}
 		})
 	}
+}
+
+// BenchmarkRecovery removes a master of 3 million resources that two other nodes
+// hold. It reports the processor time of the busiest survivor, which bounds the
+// recovery on separate machines, and the length of the steps that delay requests.
+func BenchmarkRecovery(b *testing.B) {
+	const nodeCount, fileCount = 24, 1_000_000
+	for shape, format := range map[string]string{"frames": "%s.%07d.exr", "opaque": "%s.%07d/x"} {
+		b.Run(shape, func(b *testing.B) {
+			for b.Loop() {
+				c := newSpeedCluster(b, nodeCount, false)
+				for _, holder := range []*Engine{c.engines[nodeCount-1], c.engines[0], c.engines[1]} {
+					holder.memory.watermarks.Shed = holder.config.CapBytes
+					for index := range fileCount {
+						name := fmt.Appendf(nil, format, speedNamePrefix, index)
+						holder.HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: uint32(index), Name: name, Modes: [resource.KindCount]resource.Mode{resource.PR, resource.PR, resource.CR}})
+						if index%100 == 99 {
+							c.exchange()
+						}
+					}
+				}
+				load := view.ClusterLoad{MemberCount: nodeCount, CapBytes: nodeCount * c.engines[0].config.CapBytes, MasteredBytes: c.engines[nodeCount-1].GetLoadReport().MasteredBytes}
+				next := &view.View{Epoch: 2, GroupDigits: c.view.GroupDigits, Members: c.view.Members[:nodeCount-1]}
+				next.Shards = view.AssignShards(c.view.Shards, next.Members, nil, 2)
+				c.engines, c.busyTimes = c.engines[:nodeCount-1], make([]time.Duration, nodeCount)
+				for _, survivor := range c.engines {
+					survivor.SetClusterLoad(load)
+					survivor.ApplyView(next)
+				}
+				c.recover(b, fileCount)
+			}
+		})
+	}
+}
+
+func (c *speedCluster) recover(b *testing.B, fileCount int64) {
+	c.exchange()
+	var resourceCount int64
+	for _, survivor := range c.engines {
+		resourceCount += survivor.GetLoadReport().MasteredResources
+	}
+	if resourceCount != fileCount*resource.KindCount {
+		b.Fatalf("the survivors master %d resources of %d files", resourceCount, fileCount)
+	}
+	slices.Sort(c.stepTimes)
+	b.ReportMetric(slices.Max(c.busyTimes).Seconds(), "holder-s")
+	b.ReportMetric(slices.Max(c.busyTimes[2:]).Seconds(), "other-s")
+	b.ReportMetric(float64(c.stepTimes[len(c.stepTimes)*99/100].Microseconds()), "p99-step-us")
+	b.ReportMetric(float64(len(c.stepTimes)), "steps")
 }

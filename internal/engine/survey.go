@@ -37,8 +37,6 @@ const (
 	maxSurveyPartLength = 1024
 	// surveyRetryInterval is the time between attempts to place what did not fit.
 	surveyRetryInterval = 500 * time.Millisecond
-	// scanSlice is the number of index buckets or hashes that one background step visits.
-	scanSlice = 1024
 )
 
 type survey struct {
@@ -119,7 +117,7 @@ func (e *Engine) canAskPeer(member *peer) bool {
 // complete ones. It reports whether it has finished.
 func (e *Engine) scanEntries() bool {
 	current, shardCount := &e.directory.survey, len(e.directory.shards)
-	for budget := scanSlice; current.shardIndex < shardCount; {
+	for budget := backgroundSlice; current.shardIndex < shardCount; {
 		shard := &e.directory.shards[current.shardIndex]
 		if shard.entryCount == 0 || current.bucketIndex >= e.groups.CountBuckets() {
 			current.shardIndex++
@@ -173,14 +171,11 @@ func (e *Engine) isCurrentSurvey(message *wire.Message) bool {
 }
 
 func (e *Engine) handleReport(sender view.MemberID, message *wire.Message) {
-	if !e.isCurrentSurvey(message) || e.getDirectory(message.Hash) != e.config.Self {
+	if !e.isCurrentSurvey(message) || e.getDirectory(message.Hash) != e.config.Self || e.getShard(message.Hash).isComplete {
 		return
 	}
 	shard, groupCell := e.getShard(message.Hash), e.findEntryByKey(message)
 	if groupCell == 0 {
-		if shard.isComplete {
-			return // another group has the same hash as an orphan
-		}
 		if !e.canAllocate(countGroupCells(len(message.Key)), e.memory.watermarks.Records) {
 			shard.hasOverflowed = true
 			return
@@ -193,13 +188,25 @@ func (e *Engine) handleReport(sender view.MemberID, message *wire.Message) {
 	}
 	switch entry := e.getEntry(groupCell); {
 	case entry.state != entryOrphaned:
-	case message.Generation != 0 && !shard.isComplete:
+	case message.Generation != 0:
 		e.setEntryState(entry, entryMastered)
 		entry.master = sender
 		entry.generation.Store(message.Generation)
 	case message.Count > 0:
-		e.addHolder(entry, sender, message.Count)
-		entry.flags |= selectFlags(message.Flags&wire.PeerAcknowledge != 0, entryHasRequests)
+		e.addHolder(entry, sender, message)
+	}
+}
+
+// handleHolding adds the sender to every orphan with the hash. A node that is
+// listed for a group in which it has no record only answers an empty collection.
+func (e *Engine) handleHolding(sender view.MemberID, message *wire.Message) {
+	if !e.isCurrentSurvey(message) {
+		return
+	}
+	for cell := e.groups.GetFirst(message.Hash); cell != 0; cell = e.groups.GetNext(cell) {
+		if e.getGroup(cell).hash == message.Hash && e.hasEntryInState(cell, entryOrphaned) {
+			e.addHolder(e.getEntry(cell), sender, message)
+		}
 	}
 }
 

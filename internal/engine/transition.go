@@ -62,49 +62,63 @@ func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
 	}
 }
 
-// sendEntry sends one lock of a migration or a rebuild.
+// maxEntriesLength is the payload length from which entries are sent, so that a message fits a link's chunk.
+const maxEntriesLength = 1800
+
+// sendEntry adds one lock to the entries of a migration or a rebuild. flushEntries sends the last ones.
 func (e *Engine) sendEntry(receiver view.MemberID, reference wire.Reference, entry *locktable.Entry) {
-	e.send(receiver, &wire.Message{
-		Type: wire.MessageEntry, Reference: reference, Member: entry.Owner, LockID: entry.ID,
-		File: entry.File, Kind: entry.Kind, Mode: entry.Mode, RequestedMode: entry.RequestedMode,
-		Stamp: entry.Ticket, Value: entry.Value,
-		Flags: selectFlags(entry.IsUnacknowledged, wire.PeerUnacknowledged) |
-			selectFlags(entry.Options&locktable.OptionNotify != 0, wire.PeerNotify) |
-			selectFlags(entry.Options&locktable.OptionValue != 0, wire.PeerValue),
-	})
+	encoded := wire.Entry{
+		Owner: entry.Owner, LockID: entry.ID, Options: uint8(entry.Options), File: entry.File, Kind: entry.Kind,
+		Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket,
+		IsUnacknowledged: entry.IsUnacknowledged, Value: entry.Value,
+	}
+	if e.entryBuffer = encoded.Append(e.entryBuffer); len(e.entryBuffer) >= maxEntriesLength {
+		e.flushEntries(receiver, reference)
+	}
 }
 
-func (e *Engine) handleEntry(_ view.MemberID, message *wire.Message) {
+func (e *Engine) flushEntries(receiver view.MemberID, reference wire.Reference) {
+	if len(e.entryBuffer) > 0 {
+		e.send(receiver, &wire.Message{Type: wire.MessageEntries, Reference: reference, Payload: e.entryBuffer})
+		e.entryBuffer = e.entryBuffer[:0]
+	}
+}
+
+func (e *Engine) handleEntries(_ view.MemberID, message *wire.Message) {
 	cell, master := e.findMaster(message.Reference)
 	if master == nil || master.state != masterIncoming && master.state != masterRebuilding {
 		return // the copy was discarded
 	}
-	if !e.canAllocate(locktable.ValueCells, e.memory.watermarks.Records) {
-		message.Value = nil // a holder may have set it after reporting its size
+	state, fileLimit := e.transitions[cell], e.getFileLimit(e.getGroup(master.group))
+	var entry wire.Entry
+	for reader := wire.NewReader(message.Payload); entry.Decode(&reader) && int(entry.File) < fileLimit; {
+		if entry.Value != nil && !e.canAllocate(locktable.ValueCells, e.memory.watermarks.Records) {
+			entry.Value = nil // a holder may have set it after reporting its size
+		}
+		previousLength := e.cells.Len()
+		e.table.Import(cell, &locktable.Entry{
+			Holder: locktable.Holder{Owner: entry.Owner, ID: entry.LockID, Options: locktable.Options(entry.Options)},
+			File:   entry.File, Kind: entry.Kind, Mode: entry.Mode, RequestedMode: entry.RequestedMode,
+			Ticket: entry.Ticket, IsUnacknowledged: entry.IsUnacknowledged, Value: entry.Value,
+		})
+		e.chargeMaster(master, previousLength)
+		usedCells := min(e.cells.Len()-previousLength, state.reservedCells)
+		state.reservedCells -= usedCells
+		e.memory.reservedCells -= usedCells
 	}
-	previousLength := e.cells.Len()
-	e.table.Import(cell, &locktable.Entry{
-		Holder: locktable.Holder{Owner: message.Member, ID: message.LockID, Options: getLockOptions(message.Flags)},
-		File:   message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: message.RequestedMode,
-		Ticket: message.Stamp, IsUnacknowledged: message.Flags&wire.PeerUnacknowledged != 0, Value: message.Value,
-	})
-	e.chargeMaster(master, previousLength)
-	state := e.transitions[cell]
-	usedCells := min(e.cells.Len()-previousLength, state.reservedCells)
-	state.reservedCells -= usedCells
-	e.memory.reservedCells -= usedCells
 }
 
-// activateMaster puts a complete copy into service. It tells interested, and
-// every node with a lock in the group, before anything else is sent to them.
-func (e *Engine) activateMaster(cell arena.Cell, generation uint64, interested []view.MemberID) {
+// activateMaster puts a complete copy into service. It tells the holders that a
+// rebuild has collected, and every other node with a lock in the group, before
+// anything else is sent to them.
+func (e *Engine) activateMaster(cell arena.Cell, generation uint64, collected []view.MemberID) {
 	master := e.getMaster(cell)
 	group := e.getGroup(master.group)
 	e.endTransition(cell, queryRetry)
 	master.state = masterActive
 	master.generation.Store(generation)
 	previousLength, fileLimit := e.cells.Len(), e.getFileLimit(group)
-	announcement := wire.Message{Type: wire.MessageMastered, Reference: e.getMasterReference(master), Key: e.loadKey(group)}
+	announcement := wire.Message{Type: wire.MessageRebuilt, Reference: e.getMasterReference(master)}
 	announce := func(id view.MemberID) bool {
 		member := e.findPeer(id)
 		if member != nil && member.announced != announcement.Reference {
@@ -113,10 +127,11 @@ func (e *Engine) activateMaster(cell arena.Cell, generation uint64, interested [
 		}
 		return member != nil
 	}
-	announce(e.config.Self)
-	for _, id := range interested {
+	for _, id := range collected {
 		announce(id)
 	}
+	announcement.Type, announcement.Key = wire.MessageMastered, e.loadKey(group)
+	announce(e.config.Self)
 	e.table.Filter(cell, fileLimit, func(lock *locktable.Lock) bool { return announce(lock.Owner) })
 	e.table.Resume(cell, fileLimit)
 	e.chargeMaster(master, previousLength)

@@ -85,7 +85,7 @@ func (e *Engine) updateShards(previous *view.View) (hasMoved bool) {
 	return hasMoved
 }
 
-// continuePurge visits one block of records and reports whether more remain.
+// continuePurge visits one slice of the records and reports whether more remain.
 func (e *Engine) continuePurge() bool {
 	if e.purge.isRunning {
 		e.purge.cursor = e.cells.Scan(e.purge.cursor, func(cell arena.Cell, tag arena.Tag) {

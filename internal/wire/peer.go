@@ -13,14 +13,13 @@ type PeerFlags uint8
 
 // The peer flags.
 const (
-	PeerTry            PeerFlags = 1 << iota // fail instead of waiting
-	PeerNotify                               // the lock takes blocking notifications
-	PeerValue                                // the lock reads the value block
-	PeerSetValue                             // store Value, or invalidate the value block if it is nil
-	PeerAcknowledge                          // the receiver answers without delay
-	PeerUnacknowledged                       // the entry's ticket or grant is not acknowledged
-	PeerWilling                              // the requester offers to master a new group
-	PeerPinned                               // the group is pinned
+	PeerTry         PeerFlags = 1 << iota // fail instead of waiting
+	PeerNotify                            // the lock takes blocking notifications
+	PeerValue                             // the lock reads the value block
+	PeerSetValue                          // store Value, or invalidate the value block if it is nil
+	PeerAcknowledge                       // the receiver answers without delay
+	PeerWilling                           // the requester offers to master a new group
+	PeerPinned                            // the group is pinned
 )
 
 // Reference names one mastership of one group. Groups with equal hashes have the

@@ -39,7 +39,7 @@ const (
 
 	MessageOffer        // source to target: reserve Count cells, for the trigger in Code
 	MessageAccept       // target to source: Count cells are reserved
-	MessageEntry        // one lock; also part of a rebuild
+	MessageEntries      // Payload is a list of locks; also part of a rebuild
 	MessageTransferEnd  // source to target: all entries are sent; Payload is the policy state
 	MessageCommit       // to the directory: make the sender the master if Generation is current
 	MessageCommitResult // Code is a commitResult; Stamp is the new generation
@@ -50,11 +50,13 @@ const (
 
 	MessageSurvey       // directory to every member: Code is a surveyPart
 	MessageReport       // the sender masters the group (Generation), or has Count cells of records in it
+	MessageHolding      // the sender has Count cells of records in a group with this hash
 	MessageSurveyDone   // all reports are sent
 	MessageAssign       // directory to new master: rebuild from the holders in Payload; Code is 1 to ignore balance
 	MessageAssignResult // Code is an assignResult
 	MessageCollect      // new master to holder: send all entries
 	MessageCollectEnd   // holder to new master: all entries are sent
+	MessageRebuilt      // new master to holder: the collected generation is served
 
 	// Administration and diagnosis. Member is the asking node.
 
@@ -106,7 +108,7 @@ var layouts = [...]fieldSet{
 
 	MessageOffer:        fieldReference | fieldCode | fieldCount | fieldStamp | fieldToken | fieldKey, // Stamp is the group's rate
 	MessageAccept:       fieldReference | fieldCount | fieldToken,
-	MessageEntry:        lockFields | fieldFlags | fieldMode | fieldFile | fieldMember | fieldStamp | fieldValue,
+	MessageEntries:      fieldReference | fieldPayload,
 	MessageTransferEnd:  fieldReference | fieldFlags | fieldPayload,
 	MessageCommit:       fieldReference,
 	MessageCommitResult: fieldReference | fieldCode | fieldStamp,
@@ -115,11 +117,13 @@ var layouts = [...]fieldSet{
 
 	MessageSurvey:       fieldCode | fieldToken | fieldPayload,
 	MessageReport:       fieldReference | fieldToken | fieldCount | fieldFlags | fieldKey,
+	MessageHolding:      fieldReference | fieldToken | fieldCount | fieldFlags,
 	MessageSurveyDone:   fieldToken,
 	MessageAssign:       fieldReference | fieldCode | fieldCount | fieldKey | fieldPayload,
 	MessageAssignResult: fieldReference | fieldCode,
 	MessageCollect:      fieldReference | fieldKey,
 	MessageCollectEnd:   fieldReference,
+	MessageRebuilt:      fieldReference,
 
 	MessageQuery:       queryFields,
 	MessageQueryMaster: queryFields,
