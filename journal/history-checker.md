@@ -46,3 +46,7 @@ of the held locks.
 A synthetic history of the full studio (96 sessions, 120 million held locks, then 5 minutes at 250,000 operations a
 second on uniformly random resources) has 352 million records in 3.0 GiB. Checking it took 63 s on 12 cores of a shared
 machine, with a peak of 8.3 GiB. A small history that fits in the caches runs at 22 million records a second on 32 cores.
+
+Two deliberately broken builds ran as real clusters. With rebuilds that drop one lock in 50, a 3 s `heavy-master` run
+reported 3 exclusion violations; the audit samples one frame in 50, and a second holder hides most drops. With new locks
+allowed to pass waiters, a 3 s `migration-race` run reported 15 order violations.

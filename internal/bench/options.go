@@ -22,7 +22,7 @@ const (
 	// minDefaultCapBytes keeps a small run's cap above a daemon's fixed needs.
 	minDefaultCapBytes = 16 << 20
 	// overloadCapDivisor lowers the default cap so that the scans fill it within seconds.
-	overloadCapDivisor = 8
+	overloadCapDivisor = 4
 	maxDepth           = 1 << 16
 	groupDigitsKey     = "group_digits"
 )
