@@ -15,6 +15,14 @@ import (
 const (
 	// maxAdminCallCount is the number of unanswered admin requests of one client.
 	maxAdminCallCount = 64
+	// A dump can have thousands of entries, so few run at a time: that bounds
+	// their memory and the length of a loop iteration.
+	maxRunningDumpCount = 4
+	maxQueuedDumpCount  = 256
+	// An answer above maxSmallAnswerLength is refused while buffers hold more
+	// than the memory cap divided by answerCapDivisor.
+	maxSmallAnswerLength = 256
+	answerCapDivisor     = 16
 	// coordinatorTimeout bounds an operator command that the coordinator commits.
 	coordinatorTimeout = 15 * time.Second
 )
@@ -39,6 +47,10 @@ func (a adminCall) fail(status wire.Status, reason error) {
 
 // finish answers with payload, or with err if that is not nil.
 func (a adminCall) finish(payload []byte, err error) {
+	d := a.client.daemon
+	if len(payload) > maxSmallAnswerLength && d.loop.GetBufferBytes() > int64(d.config.MemoryCap)/answerCapDivisor {
+		err = errors.New("unread replies fill the daemon's buffers: try again")
+	}
 	if err != nil {
 		a.fail(wire.StatusUnavailable, err)
 		return
@@ -50,9 +62,13 @@ func (a adminCall) finish(payload []byte, err error) {
 // finishEmpty is finish for a command without a result.
 func (a adminCall) finishEmpty(err error) { a.finish([]byte("{}"), err) }
 
-// finishAsync calls compute and encodes its result outside the loop, and answers with it.
+// finishAsync answers with the result of compute, which may block.
 func (a adminCall) finishAsync(compute func(ctx context.Context) (any, error)) {
-	d := a.client.daemon
+	a.client.daemon.computeAnswer(compute, a.finish)
+}
+
+// computeAnswer calls compute and encodes its result outside the loop, and then calls finish in the loop.
+func (d *Daemon) computeAnswer(compute func(ctx context.Context) (any, error), finish func(payload []byte, err error)) {
 	d.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(d.ctx, coordinatorTimeout)
 		defer cancel()
@@ -61,7 +77,7 @@ func (a adminCall) finishAsync(compute func(ctx context.Context) (any, error)) {
 		if err == nil {
 			payload, err = json.Marshal(result)
 		}
-		d.post(func() { a.finish(payload, err) })
+		d.post(func() { finish(payload, err) })
 	})
 }
 
@@ -122,10 +138,34 @@ func (d *Daemon) checkResource(call adminCall, request *wire.AdminRequest) bool 
 	return true
 }
 
+// queuedDump is an AdminLocks request that waits for its turn.
+type queuedDump struct {
+	call    adminCall
+	request *wire.AdminRequest
+}
+
 func (d *Daemon) dumpLocks(call adminCall, request *wire.AdminRequest) {
-	if d.checkResource(call, request) {
+	switch {
+	case !d.checkResource(call, request):
+	case len(d.queuedDumps) == maxQueuedDumpCount:
+		call.fail(wire.StatusUnavailable, fmt.Errorf("more than %d lock dumps are waiting: try again", maxQueuedDumpCount))
+	default:
+		d.queuedDumps = append(d.queuedDumps, queuedDump{call, request})
+		d.startDumps()
+	}
+}
+
+func (d *Daemon) startDumps() {
+	for d.runningDumpCount < maxRunningDumpCount && len(d.queuedDumps) > 0 {
+		call, request := d.queuedDumps[0].call, d.queuedDumps[0].request
+		d.queuedDumps = slices.Delete(d.queuedDumps, 0, 1)
+		d.runningDumpCount++
 		d.engine.DumpLocks(request.Lockspace, request.Name, request.Kind, func(dump wire.LockDump, err error) {
-			call.finishAsync(func(context.Context) (any, error) { return dump, err })
+			d.computeAnswer(func(context.Context) (any, error) { return dump, err }, func(payload []byte, err error) {
+				call.finish(payload, err)
+				d.runningDumpCount--
+				d.startDumps()
+			})
 		})
 	}
 }

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -227,4 +229,54 @@ func TestLocalSessionGrantsWithinSubmitWithoutAllocation(t *testing.T) {
 	client.expectEvent(wire.EventQueued)
 	checkError(t, session.Close())
 	client.expectEvent(wire.EventGranted)
+}
+
+func TestUnreadAdminAnswersStayFarBelowTheCap(t *testing.T) {
+	t.Parallel()
+	configs := createConfigs(t, 1)
+	configs[0].MemoryCap = bytesize.MiB
+	node := startDaemons(t, configs)[0]
+	holder, stalled := connectClient(t, node), connectClient(t, node)
+	for range 300 {
+		request := newLockRequest(1, "name", 0)
+		request.Modes[resource.Write] = resource.PR
+		holder.sendRequest(request)
+		holder.expectEvent(wire.EventGranted)
+	}
+	for range maxAdminCallCount {
+		stalled.sendAdmin(wire.AdminRequest{Command: wire.AdminLocks, Name: []byte("name"), Kind: resource.Write})
+	}
+	checkError(t, stalled.conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	_, err := stalled.reader.Peek(1)
+	checkError(t, err)
+	time.Sleep(500 * time.Millisecond) // for the answers to accumulate
+	for count := 0; count < maxAdminCallCount; {
+		if stalled.readEvent().Type != wire.EventLease {
+			count++
+		}
+	}
+	if peakBytes := getStatus(t, node).Engine.PeakBytes; peakBytes > int64(configs[0].MemoryCap)/2 {
+		t.Errorf("lock memory peaked at %d bytes", peakBytes)
+	}
+}
+
+func BenchmarkLocalSession(b *testing.B) {
+	node := startDaemon(b, createConfigs(b, 1)[0])
+	granted, unlock := make(chan struct{}), wire.Request{Type: wire.RequestUnlock}
+	notifyGranted := sync.OnceFunc(func() { close(granted) })
+	session, err := node.OpenLocalSession(func(event *wire.Event) {
+		if event.Type == wire.EventGranted {
+			unlock.Handle = event.Grants[0].Handle
+			notifyGranted()
+		}
+	})
+	checkError(b, err)
+	lock := newLockRequest(1, "/show/shot/beauty.1001.exr", 0)
+	checkError(b, session.Submit(&wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 1}, &lock))
+	<-granted
+	for b.Loop() {
+		if session.Submit(&unlock) != nil || session.Submit(&lock) != nil {
+			b.Fatal("the daemon stopped")
+		}
+	}
 }

@@ -101,6 +101,8 @@ type loopState struct {
 
 	statusRequests     []adminCall
 	isCollectingStatus bool
+	queuedDumps        []queuedDump
+	runningDumpCount   int
 
 	// request and frame are reused for every message.
 	request wire.Request
@@ -133,6 +135,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	}
 	d.logger.Info("daemon started", "name", settings.Name, "incarnation", d.incarnation, "address", settings.Address,
 		"socket", settings.Socket.Path, "memory_cap", settings.MemoryCap.String())
+	d.checkFencePrograms()
 	context.AfterFunc(d.ctx, func() { d.loop.Post(func() { d.isStopped = true }) })
 	go d.runLoop()
 	return d, nil
@@ -268,7 +271,11 @@ func (d *Daemon) runLoop() {
 	d.mutex.Lock()
 	d.disconnectClients()
 	d.mutex.Unlock()
-	d.logger.Info("stopping", "reason", context.Cause(d.ctx))
+	if cause := context.Cause(d.ctx); errors.Is(cause, ErrStopped) {
+		d.logger.Info("daemon stopped")
+	} else {
+		d.logger.Error("daemon stopped", "error", cause)
+	}
 	d.releaseResources()
 	close(d.done)
 }

@@ -27,7 +27,7 @@ const testTimeout = 30 * time.Second
 
 // reserveAddress returns a free port of a random loopback address, which no
 // other test and no outgoing connection is likely to take.
-func reserveAddress(t *testing.T) string {
+func reserveAddress(t testing.TB) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
 	checkError(t, err)
@@ -35,7 +35,7 @@ func reserveAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func checkError(t *testing.T, err error) {
+func checkError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -62,7 +62,7 @@ func waitForClose(t *testing.T, description string, channel <-chan struct{}) {
 
 // createConfigs prepares a cluster whose nodes are all voters. Its fence agent
 // always fails, so that no test passes by way of an unexpected fence.
-func createConfigs(t *testing.T, nodeCount int) []*config.Config {
+func createConfigs(t testing.TB, nodeCount int) []*config.Config {
 	t.Helper()
 	directory, key := t.TempDir(), config.NewKey()
 	keyFile := filepath.Join(directory, config.KeyFileName)
@@ -89,7 +89,7 @@ func createConfigs(t *testing.T, nodeCount int) []*config.Config {
 	return configs
 }
 
-func startDaemon(t *testing.T, settings *config.Config) *Daemon {
+func startDaemon(t testing.TB, settings *config.Config) *Daemon {
 	t.Helper()
 	node, err := Start(settings, Options{Logger: NewLogger(t.Output(), settings.Log)})
 	checkError(t, err)

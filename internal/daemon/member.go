@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/boottime"
@@ -48,6 +50,20 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 	}
 	d.addCleanup(func() { d.logCloseError(d.runner.Close()) })
 	return nil
+}
+
+// checkFencePrograms warns now about what would otherwise show only after a
+// node has died. It is no error, because the coordinator runs the programs.
+func (d *Daemon) checkFencePrograms() {
+	programs := slices.Clone(d.config.Fence.PostFenceCommand[:min(1, len(d.config.Fence.PostFenceCommand))])
+	for _, device := range d.config.Fence.Devices {
+		programs = append(programs, device.Agent)
+	}
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			d.logger.Warn("a fence program cannot run on this machine", "error", err)
+		}
+	}
 }
 
 func (d *Daemon) dialMembership(ctx context.Context, _ uint32, address string) (net.Conn, error) {

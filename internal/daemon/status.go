@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -92,19 +91,12 @@ func (d *Daemon) startStatusCollection() {
 	if d.view != nil {
 		members = d.view.Members
 	}
-	d.goroutines.Go(func() {
-		var payload []byte
-		status, err := d.collectClusterStatus(members)
-		if err == nil {
-			payload, err = json.Marshal(status)
+	d.computeAnswer(func(context.Context) (any, error) { return d.collectClusterStatus(members) }, func(payload []byte, err error) {
+		for _, call := range calls {
+			call.finish(payload, err)
 		}
-		d.post(func() {
-			for _, call := range calls {
-				call.finish(payload, err)
-			}
-			d.isCollectingStatus = false
-			d.startStatusCollection()
-		})
+		d.isCollectingStatus = false
+		d.startStatusCollection()
 	})
 }
 

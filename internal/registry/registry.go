@@ -14,15 +14,21 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	fileName      = "clients"
 	formatVersion = 1
-	recordLength  = 16
+	recordLength  = 32
 	// maxIncarnationCount bounds the starts in a row, none of which joined,
 	// after which the last member's incarnation is still covered.
 	maxIncarnationCount = 1023
+	// maxWriteDelay is the most by which the file's change time may follow the
+	// time in its newest record, if only a daemon has written the file.
+	maxWriteDelay = 2 * time.Second
 )
 
 // header starts the file. Fixed-size records follow; a PID of zero is a free slot.
@@ -30,6 +36,10 @@ type header struct {
 	Version uint64
 	Host    host
 	Daemon  Process
+	// Inode and WriteTime, with the time in each record, expose a restored copy,
+	// which lacks the clients that came after it was made.
+	Inode     uint64
+	WriteTime int64
 	// InheritedCount is the number of leading records that belong to earlier incarnations.
 	InheritedCount uint64
 	// Incarnations lists, newest first, the incarnations whose clients are all
@@ -64,8 +74,8 @@ func Open(dataDirectory string, incarnation uint64) (*Registry, error) {
 	}
 	registry := &Registry{}
 	isSameBoot := previous.Host.BootID == current.BootID
-	// Another machine's or namespace's records prove nothing here.
-	if previous.Host == current || !isSameBoot && previous.Host.MachineID == current.MachineID {
+	// Another machine's or namespace's records prove nothing here, nor does a copy from this boot.
+	if previous.Host == current && isOriginal(path, &previous) || !isSameBoot && previous.Host.MachineID == current.MachineID {
 		registry.predecessors = slices.DeleteFunc(previous.Incarnations[:], func(entry uint64) bool { return entry == 0 })
 	}
 	if previous.Host == current {
@@ -77,35 +87,56 @@ func Open(dataDirectory string, incarnation uint64) (*Registry, error) {
 	next.Daemon, _ = IdentifyProcess(int32(os.Getpid()))
 	next.Incarnations[0] = incarnation
 	copy(next.Incarnations[1:], registry.predecessors)
-	content, err := binary.Append(nil, binary.LittleEndian, &next)
-	if err != nil {
-		return nil, err
-	}
-	registry.headerLength = len(content)
-	for _, process := range registry.inherited {
-		record := encodeRecord(process)
-		content = append(content, record[:]...)
-	}
-	if registry.file, err = replaceFile(path, content); err != nil {
+	registry.headerLength = binary.Size(&next)
+	if registry.file, err = replaceFile(path, &next, registry.inherited); err != nil {
 		return nil, fmt.Errorf("write the client registry: %w", err)
 	}
 	return registry, nil
 }
 
+// isOriginal reports whether the file at path is the one that recorded describes.
+func isOriginal(path string, recorded *header) bool {
+	var stat unix.Stat_t
+	return unix.Stat(path, &stat) == nil && stat.Ino == recorded.Inode &&
+		time.Duration(stat.Ctim.Nano()-recorded.WriteTime) <= maxWriteDelay
+}
+
 // replaceFile atomically replaces path and returns the new file.
-func replaceFile(path string, content []byte) (*os.File, error) {
+func replaceFile(path string, next *header, processes []Process) (_ *os.File, err error) {
 	file, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync()); err == nil {
-		err = os.Rename(file.Name(), path)
+	defer func() {
+		if err != nil {
+			_ = file.Close()
+		}
+	}()
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	next.Inode = stat.Ino
+	writeContent := func() error {
+		next.WriteTime = time.Now().UnixNano()
+		content, err := binary.Append(nil, binary.LittleEndian, next)
+		for _, process := range processes {
+			record := encodeRecord(process)
+			content = append(content, record[:]...)
+		}
+		if err == nil {
+			_, err = file.WriteAt(content, 0)
+		}
+		return err
 	}
-	return file, nil
+	if err := errors.Join(writeContent(), file.Sync()); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return nil, err
+	}
+	// The rename has set the change time, possibly long after the first write.
+	return file, writeContent()
 }
 
 // Add records process and returns its slot.
@@ -202,11 +233,13 @@ func selectRunning(processes []Process) (running []Process) {
 func encodeRecord(process Process) (record [recordLength]byte) {
 	binary.LittleEndian.PutUint32(record[:], uint32(process.PID))
 	binary.LittleEndian.PutUint64(record[8:], process.StartTicks)
+	binary.LittleEndian.PutUint64(record[16:], uint64(time.Now().UnixNano()))
 	return record
 }
 
 var errUnknownFormat = errors.New("unknown format")
 
+// readFile returns the header with the newest WriteTime of the whole file.
 func readFile(path string) (recorded header, processes []Process, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -217,6 +250,7 @@ func readFile(path string) (recorded header, processes []Process, err error) {
 		return header{}, nil, fmt.Errorf("client registry %s: %w", path, errUnknownFormat)
 	}
 	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
+		recorded.WriteTime = max(recorded.WriteTime, int64(binary.LittleEndian.Uint64(records[16:])))
 		if pid := int32(binary.LittleEndian.Uint32(records)); pid != 0 {
 			processes = append(processes, Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])})
 		}

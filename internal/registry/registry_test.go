@@ -93,17 +93,39 @@ func TestOnlyARebootProvesThatAnUnknownClientIsGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			unknown, _ := IdentifyProcess(0)
-			first := openRegistry(t, directory, 10, unknown)
-			recorded, _, err := readFile(filepath.Join(directory, fileName))
-			if err != nil {
-				t.Fatal(err)
-			}
-			test.change(&recorded)
-			content, _ := binary.Append(nil, binary.LittleEndian, &recorded)
-			if _, err := first.file.WriteAt(content, 0); err != nil {
-				t.Fatal(err)
-			}
+			changeHeader(t, directory, openRegistry(t, directory, 10, unknown), test.change)
 			checkStopped(t, openRegistry(t, directory, 20), test.expected...)
 		})
+	}
+}
+
+func TestRestoredCopyProvesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*header)
+		expected []uint64
+	}{
+		"original":          {func(*header) {}, []uint64{10}},
+		"new file":          {func(h *header) { h.Inode++ }, nil},
+		"copied over it":    {func(h *header) { h.WriteTime -= int64(2 * maxWriteDelay) }, nil},
+		"copy of last boot": {func(h *header) { h.Inode++; h.Host.BootID[0]++ }, []uint64{10}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			changeHeader(t, directory, openRegistry(t, directory, 10), test.change)
+			checkStopped(t, openRegistry(t, directory, 20), test.expected...)
+		})
+	}
+}
+
+func changeHeader(t *testing.T, directory string, registry *Registry, change func(*header)) {
+	t.Helper()
+	recorded, _, err := readFile(filepath.Join(directory, fileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	change(&recorded)
+	content, _ := binary.Append(nil, binary.LittleEndian, &recorded)
+	if _, err := registry.file.WriteAt(content, 0); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"strconv"
@@ -164,6 +165,10 @@ func (t *Transport) Serve(handlers map[Channel]Handler) {
 }
 
 func (t *Transport) logRefusal(address net.Addr, err error) {
+	// A peer that stops, or a port check, closes its connection without a TLS alert.
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return
+	}
 	t.logMutex.Lock()
 	defer t.logMutex.Unlock()
 	if t.ctx.Err() == nil && time.Since(t.lastRefusalTime) >= refusalLogInterval {
