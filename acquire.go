@@ -89,7 +89,7 @@ func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Fl
 }
 
 // aliasBytes returns the bytes of text without a copy. They must not be modified.
-func aliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+func aliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) } //nolint:gosec // Request.Append only reads them.
 
 // selectKind returns the FileModes that ask for only kind, in mode.
 func selectKind(kind Kind, mode Mode) (FileModes, error) {

@@ -21,7 +21,7 @@ NODE is a number or a name. A subcommand prints nothing if it succeeds.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	daemon := addDaemonFlags(command, defaultAdminTimeout)
-	unpinGroup := func(client *loftlock.Client, ctx context.Context, target loftlock.Resource, _ uint32) error { //nolint:revive // It matches the method expressions.
+	unpinGroup := func(client *loftlock.Client, ctx context.Context, target loftlock.Resource, _ uint32) error {
 		return client.UnpinGroup(ctx, target)
 	}
 	command.AddCommand(

@@ -11,10 +11,10 @@ import (
 
 func TestParse(t *testing.T) {
 	for text, expected := range map[string]Size{
-		"1.5GB": 1_500_000_000, "64MiB": 64 << 20, "64mib": 64 << 20, " 2 kb\r\n": 2000, "0": 0, "010": 10,
+		"1.5GB": 1_500_000_000, "64MiB": 64 << 20, "64mib": 64 << 20, "2 kb": 2000, "0": 0, "010": 10,
 		"4096": 4096, "17B": 17, ".5KiB": 512, "1.1GB": 1_100_000_000, "0.1KiB": 102, "9223372036854775807": math.MaxInt64,
 	} {
-		if actual, err := Parse(text); err != nil || actual != expected {
+		if actual, err := Parse(" " + text + "\r\n"); err != nil || actual != expected {
 			t.Errorf("Parse(%q) = %d, %v; expected %d", text, actual, err, expected)
 		}
 	}

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
-	"github.com/lofthouse-pictures/loftlock/internal/lockrun"
 )
 
 const testFailureTimeout = 3 * time.Second
@@ -77,7 +77,7 @@ func TestFrozenDaemonStopsCommandBeforeNextGrant(t *testing.T) {
 			if fenceMethod == "lease" {
 				requireSuccess(t, cluster.ResumeNode(4))
 			}
-			j.expectExit(lockrun.ExitLockLost, "lock lost")
+			j.expectExit(launcher.ExitLockLost, "lock lost")
 			requireGone(t, pids)
 			if size := len(j.readFile("writes")); size != sizeAtGrant {
 				t.Fatalf("the file of writes grew from %d to %d bytes after the next grant", sizeAtGrant, size)

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/launcher"
 )
 
 // childEvent reports a change among the supervisor's children.
@@ -16,7 +18,7 @@ type childEvent struct {
 	// commandPID is set once, when the command has started.
 	commandPID int
 	// outcome is set once, when the command has exited or could not start.
-	outcome *controlPacket
+	outcome *launcher.Packet
 	// isLast is set when no descendant is left.
 	isLast bool
 }
@@ -42,12 +44,12 @@ func newExecError(name string, cause error) error {
 func runCommand(path string, arguments []string, processGroup int, events chan<- childEvent) {
 	// Pdeathsig covers the command if the launcher and the supervisor are both killed.
 	attributes := &syscall.SysProcAttr{Setpgid: true, Pgid: processGroup, Pdeathsig: unix.SIGKILL}
-	commandPID, err := startProcess(path, arguments, os.Environ(), attributes)
+	commandPID, err := launcher.StartProcess(path, arguments, attributes)
 	if errors.Is(err, unix.ENOEXEC) { // As in execvp(3), a file without a header is a shell script.
-		commandPID, err = startProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...), os.Environ(), attributes)
+		commandPID, err = launcher.StartProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...), attributes)
 	}
 	if err != nil {
-		events <- childEvent{outcome: &controlPacket{exitCode: ExitExecFailure, message: newExecError(arguments[0], err).Error()}, isLast: true}
+		events <- childEvent{outcome: &launcher.Packet{ExitCode: launcher.ExitExecFailure, Message: newExecError(arguments[0], err).Error()}, isLast: true}
 		return
 	}
 	events <- childEvent{commandPID: commandPID}
@@ -72,15 +74,11 @@ func runCommand(path string, arguments []string, processGroup int, events chan<-
 	}
 }
 
-func newStatusOutcome(status unix.WaitStatus) *controlPacket {
+func newStatusOutcome(status unix.WaitStatus) *launcher.Packet {
 	if status.Signaled() {
-		return newSignalOutcome(status.Signal())
+		return launcher.NewSignalOutcome(status.Signal())
 	}
-	return &controlPacket{exitCode: status.ExitStatus()}
-}
-
-func newSignalOutcome(number syscall.Signal) *controlPacket {
-	return &controlPacket{exitCode: signalExitBase + int(number), signal: number}
+	return &launcher.Packet{ExitCode: status.ExitStatus()}
 }
 
 // releaseInheritedDescriptors closes what this process inherited, other than

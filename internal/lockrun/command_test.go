@@ -3,7 +3,6 @@ package lockrun_test
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
-	"github.com/lofthouse-pictures/loftlock/internal/lockrun"
+	"github.com/lofthouse-pictures/loftlock/internal/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/ptytest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -48,9 +48,9 @@ func TestBadInputIsRefusedWithFlockExitCodes(t *testing.T) {
 		"unknown shorthand flag":     {"-q", "a", "--", "true"},
 		"-c needs NAME as the only ": {"-c", "true", "a", "--", "true"},
 	} {
-		newRunJob(t, socketPath, arguments...).start().expectExit(lockrun.ExitUsage, expectedMessage)
+		newRunJob(t, socketPath, arguments...).start().expectExit(launcher.ExitUsage, expectedMessage)
 	}
-	newRunJob(t, socketPath, "a", "--", "true").start().expectExit(lockrun.ExitNoDaemon, socketPath)
+	newRunJob(t, socketPath, "a", "--", "true").start().expectExit(launcher.ExitNoDaemon, socketPath)
 }
 
 func TestProgramIsFoundAsByExecvp(t *testing.T) {
@@ -59,7 +59,7 @@ func TestProgramIsFoundAsByExecvp(t *testing.T) {
 	j := newRunJob(t, daemon.SocketPath, "a", "--", "no-such-program").start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
-	j.expectExit(lockrun.ExitExecFailure, `cannot execute "no-such-program"`)
+	j.expectExit(launcher.ExitExecFailure, `cannot execute "no-such-program"`)
 
 	j = newRunJob(t, daemon.SocketPath, "--", "-a", "--", "./script", "9")
 	if err := os.WriteFile(filepath.Join(j.Dir, "script"), []byte("exit $1\n"), 0o755); err != nil {
@@ -82,8 +82,8 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 	}{
 		{"-n", wire.StatusWouldBlock, 1, ""},
 		{"-nE42", wire.StatusWouldBlock, 42, ""},
-		{"-w0", wire.StatusMemoryLimit, lockrun.ExitMemoryLimit, "memory limit"},
-		{"-n", wire.StatusUnavailable, lockrun.ExitLockError, "unavailable"},
+		{"-w0", wire.StatusMemoryLimit, launcher.ExitMemoryLimit, "memory limit"},
+		{"-n", wire.StatusUnavailable, launcher.ExitLockError, "unavailable"},
 	} {
 		j := newRunJob(t, daemon.SocketPath, testCase.flag, "a", "--", "false").start()
 		session := daemon.AcceptWithLease(time.Hour)
@@ -156,32 +156,10 @@ func TestIgnoredHangupStaysIgnored(t *testing.T) {
 	j.expectExit(5, "")
 }
 
-// openTerminal returns the two ends of a new pseudoterminal.
-func openTerminal(t *testing.T) (keyboard, terminal *os.File) {
-	t.Helper()
-	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = keyboard.Close() })
-	number, err := unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCGPTN)
-	if err == nil {
-		err = unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0)
-	}
-	if err == nil {
-		terminal, err = os.OpenFile("/dev/pts/"+strconv.Itoa(int(number)), os.O_RDWR|unix.O_NOCTTY, 0)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = terminal.Close() })
-	return keyboard, terminal
-}
-
 func TestCommandReadsTerminalAndGetsOneInterrupt(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	keyboard, terminal := openTerminal(t)
+	keyboard, terminal := ptytest.Open(t)
 	j := newRunJob(t, daemon.SocketPath, "a", "-c", `trap 'echo interrupt' INT; read -r line; echo "$line"; until read -r line; do :; done`)
 	j.Stdin, j.SysProcAttr.Setctty = terminal, true
 	j.start()

@@ -14,39 +14,17 @@
 package lockrun
 
 import (
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lofthouse-pictures/loftlock"
-)
-
-// The exit codes for the failures of `run` itself. All but the last two are those of flock(1).
-const (
-	ExitUsage       = 64
-	ExitLockError   = 65
-	ExitNoDaemon    = 66
-	ExitExecFailure = 69
-	ExitSystemError = 71
-	ExitMemoryLimit = 75
-	ExitLockLost    = 76
-
-	signalExitBase = 128
+	"github.com/lofthouse-pictures/loftlock/internal/launcher"
 )
 
 // NoTimeout makes Run wait for the lock without limit.
 const NoTimeout time.Duration = -1
 
-const (
-	// sequenceVariable passes the grant's sequence number to the command.
-	sequenceVariable = "LOFTLOCK_SEQUENCE"
-	// supervisorVariable marks the supervisor and names its two descriptors.
-	supervisorVariable = "LOFTLOCK_SUPERVISOR"
-)
+// sequenceVariable passes the grant's sequence number to the command.
+const sequenceVariable = "LOFTLOCK_SEQUENCE"
 
 // Options describes one run.
 type Options struct {
@@ -61,40 +39,17 @@ type Options struct {
 	Command []string
 }
 
-// Run runs the command under the lock and returns the exit code. It starts the
-// supervisor by executing the running program again with the same arguments,
-// which must lead to the same call. Messages go to standard error.
-func Run(options Options) int {
-	if descriptors := os.Getenv(supervisorVariable); descriptors != "" {
-		return runSupervisor(options, descriptors)
+// Run runs the command under the lock and returns the process's exit code. The
+// launcher executes the program again with the same arguments, which must lead
+// to the same call in the supervisor.
+func Run(options Options) (exitCode int, err error) {
+	if !launcher.IsSupervisor() {
+		return launcher.Run(), nil
 	}
-	exitCode, err := runLauncher()
+	socket, control, err := launcher.TakeDescriptors()
 	if err != nil {
-		printMessage(err.Error())
+		return launcher.ExitUsage, err
 	}
-	return exitCode
-}
-
-func printMessage(message string) { fmt.Fprintln(os.Stderr, "loftlock:", message) }
-
-// catchSignals returns a channel for the signals that are meant for the command.
-// A signal that the caller ignores, as under nohup, stays ignored for the command.
-func catchSignals() <-chan os.Signal {
-	signals := make(chan os.Signal, 16)
-	for _, number := range []syscall.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2} {
-		if !signal.Ignored(number) {
-			signal.Notify(signals, number)
-		}
-	}
-	return signals
-}
-
-func becomeSubreaper() error {
-	return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
-}
-
-// startProcess starts a child that has every descriptor of this process that is
-// not closed on exec, under the same number.
-func startProcess(path string, arguments, environment []string, attributes *syscall.SysProcAttr) (pid int, err error) {
-	return syscall.ForkExec(path, arguments, &syscall.ProcAttr{Env: environment, Files: []uintptr{0, 1, 2}, Sys: attributes})
+	runSupervisor(options, socket, control)
+	return 0, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"time"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/processtree"
 )
 
 const (
@@ -29,44 +32,40 @@ const (
 	terminationTimeout = 2 * time.Second
 	// unlockTimeout bounds the wait for the confirmation of the release.
 	unlockTimeout = 10 * time.Second
-	// supervisorName differs from the launcher's, so that killing by name leaves the supervisor.
-	supervisorName = "lock-supervisor"
+	// signalHandlerDelay keeps the threads that signal handling starts out of a
+	// short run. Until then a signal ends the supervisor, and the launcher kills the command.
+	signalHandlerDelay = 20 * time.Millisecond
 )
 
 // supervisor is the process that owns the lock and the descendants.
 type supervisor struct {
 	socket  int
-	control controlSocket
+	control launcher.ControlSocket
 	// signals carries the signals that this process or the launcher received.
-	signals        chan controlPacket
+	signals        chan launcher.Packet
 	launcherExited chan struct{}
-	hasHandlers    chan struct{}
 
 	client       *loftlock.Client
 	lock         *loftlock.Lock
 	longestLease time.Duration
 
-	tree        *processTree
+	tree        *processtree.Tree
 	children    chan childEvent
 	commandPID  int // zero before its start and after its exit
-	outcome     *controlPacket
+	outcome     *launcher.Packet
 	isEmpty     bool // no descendant is left
 	isSuspended bool
 }
 
-func runSupervisor(options Options, descriptors string) int {
+// runSupervisor reports the outcome of the run on control.
+func runSupervisor(options Options, socket int, control launcher.ControlSocket) {
 	s := &supervisor{
-		signals: make(chan controlPacket), launcherExited: make(chan struct{}), hasHandlers: make(chan struct{}),
-		children: make(chan childEvent, 1),
+		socket: socket, control: control,
+		signals: make(chan launcher.Packet), launcherExited: make(chan struct{}), children: make(chan childEvent, 1),
 	}
-	if _, err := fmt.Sscanf(descriptors, "%d,%d", &s.socket, &s.control); err != nil {
-		printMessage(fmt.Sprintf("the variable %s is reserved, and has the value %q", supervisorVariable, descriptors))
-		return ExitUsage
-	}
-	unix.CloseOnExec(int(s.control))
-	_ = os.Unsetenv(supervisorVariable)
-	_ = os.WriteFile("/proc/self/comm", []byte(supervisorName), 0) // The name is only a label.
-	go s.receiveOwnSignals()
+	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
+	_ = os.WriteFile("/proc/self/comm", []byte("run:"+filepath.Base(options.Command[0])), 0)
+	time.AfterFunc(signalHandlerDelay, s.receiveOwnSignals)
 	go s.receiveRelayedSignals()
 
 	outcome := s.waitForLock(options)
@@ -76,24 +75,21 @@ func runSupervisor(options Options, descriptors string) int {
 	if s.lock != nil {
 		s.releaseLock()
 	}
-	outcome.packetType = controlExit
-	s.control.sendPacket(*outcome)
-	return 0
+	outcome.Type = launcher.PacketExit
+	s.control.SendPacket(*outcome)
 }
 
 func (s *supervisor) receiveOwnSignals() {
-	signals := catchSignals()
-	close(s.hasHandlers)
-	for received := range signals {
+	for received := range launcher.CatchSignals() {
 		number, _ := received.(syscall.Signal)
-		s.signals <- controlPacket{packetType: controlSignal, signal: number}
+		s.signals <- launcher.Packet{Type: launcher.PacketSignal, Signal: number}
 	}
 }
 
 func (s *supervisor) receiveRelayedSignals() {
 	defer close(s.launcherExited)
 	for {
-		packet, isOpen := s.control.receivePacket()
+		packet, isOpen := s.control.ReceivePacket()
 		if !isOpen {
 			return
 		}
@@ -101,18 +97,18 @@ func (s *supervisor) receiveRelayedSignals() {
 	}
 }
 
-func newFailureOutcome(failed failure) *controlPacket {
-	outcome := &controlPacket{exitCode: failed.exitCode}
+func newFailureOutcome(failed failure) *launcher.Packet {
+	outcome := &launcher.Packet{ExitCode: failed.exitCode}
 	if failed.cause != nil {
-		outcome.message = failed.cause.Error()
+		outcome.Message = failed.cause.Error()
 	}
 	return outcome
 }
 
 // waitForLock returns nil once the lock is held. A signal or the launcher's death ends the wait.
-func (s *supervisor) waitForLock(options Options) *controlPacket {
+func (s *supervisor) waitForLock(options Options) *launcher.Packet {
 	ctx, cancel := context.WithCancel(context.Background())
-	interruption := make(chan *controlPacket, 1)
+	interruption := make(chan *launcher.Packet, 1)
 	go func() {
 		defer cancel()
 		interruption <- s.waitForInterruption(ctx.Done())
@@ -127,12 +123,12 @@ func (s *supervisor) waitForLock(options Options) *controlPacket {
 }
 
 // waitForInterruption returns nil if done is closed before a signal arrives or the launcher dies.
-func (s *supervisor) waitForInterruption(done <-chan struct{}) *controlPacket {
+func (s *supervisor) waitForInterruption(done <-chan struct{}) *launcher.Packet {
 	select {
 	case packet := <-s.signals:
-		return newSignalOutcome(packet.signal)
+		return launcher.NewSignalOutcome(packet.Signal)
 	case <-s.launcherExited:
-		return newSignalOutcome(unix.SIGKILL)
+		return launcher.NewSignalOutcome(unix.SIGKILL)
 	case <-done:
 		return nil
 	}
@@ -146,21 +142,20 @@ func (s *supervisor) getRunTime() (runTime time.Duration, leaseChanged <-chan st
 }
 
 // superviseCommand runs arguments and returns once no descendant is left.
-func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
+func (s *supervisor) superviseCommand(arguments []string) *launcher.Packet {
 	path, err := findProgram(arguments[0])
 	if err != nil {
-		return newFailureOutcome(failure{ExitExecFailure, err})
+		return newFailureOutcome(failure{launcher.ExitExecFailure, err})
 	}
 	alarm, err := boottime.NewAlarm()
-	err = errors.Join(err, becomeSubreaper(), os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
+	err = errors.Join(err, processtree.BecomeSubreaper(), os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
 	if err != nil {
-		return newFailureOutcome(failure{ExitSystemError, err})
+		return newFailureOutcome(failure{launcher.ExitSystemError, err})
 	}
-	s.tree = newProcessTree()
-	<-s.hasHandlers
+	s.tree = processtree.New()
 	for runTime, leaseChanged := s.getRunTime(); runTime <= 0; runTime, leaseChanged = s.getRunTime() {
 		if err := s.client.Err(); err != nil {
-			return newFailureOutcome(failure{ExitLockLost, fmt.Errorf("%w: %w", loftlock.ErrLockLost, err)})
+			return newFailureOutcome(failure{launcher.ExitLockLost, fmt.Errorf("%w: %w", loftlock.ErrLockLost, err)})
 		}
 		if outcome := s.waitForInterruption(leaseChanged); outcome != nil {
 			return outcome
@@ -168,19 +163,19 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 	}
 	jobGroup := unix.Getpgrp()
 	if err := unix.Setpgid(0, 0); err != nil {
-		return newFailureOutcome(failure{ExitSystemError, os.NewSyscallError("setpgid", err)})
+		return newFailureOutcome(failure{launcher.ExitSystemError, os.NewSyscallError("setpgid", err)})
 	}
 	go runCommand(path, arguments, jobGroup, s.children)
 	return s.enforceLease(alarm)
 }
 
 // enforceLease is the event loop while descendants exist.
-func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
+func (s *supervisor) enforceLease(alarm *boottime.Alarm) *launcher.Packet {
 	var terminationSignal syscall.Signal
 	var terminationTimer <-chan time.Time
 	for !s.isEmpty {
 		if err := s.client.Err(); err != nil {
-			return s.killDescendants(newFailureOutcome(failure{ExitLockLost, fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)}))
+			return s.killDescendants(newFailureOutcome(failure{launcher.ExitLockLost, fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)}))
 		}
 		runTime, leaseChanged := s.getRunTime()
 		s.setSuspended(runTime <= 0)
@@ -201,12 +196,12 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 			s.handleChildEvent(event)
 		case packet := <-signals:
 			s.forwardSignal(packet)
-			isTermination := packet.signal == unix.SIGTERM || packet.signal == unix.SIGINT || packet.signal == unix.SIGQUIT
+			isTermination := packet.Signal == unix.SIGTERM || packet.Signal == unix.SIGINT || packet.Signal == unix.SIGQUIT
 			if isTermination && terminationTimer == nil {
-				terminationSignal, terminationTimer = packet.signal, time.After(terminationTimeout)
+				terminationSignal, terminationTimer = packet.Signal, time.After(terminationTimeout)
 			}
 		case <-terminationTimer:
-			return s.killDescendants(newSignalOutcome(terminationSignal))
+			return s.killDescendants(launcher.NewSignalOutcome(terminationSignal))
 		}
 	}
 	return s.outcome
@@ -216,13 +211,13 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 func (s *supervisor) setSuspended(isSuspended bool) {
 	notice := "the node's lease was renewed: the command continues"
 	if isSuspended {
-		s.tree.stopAll()
+		s.tree.StopAll()
 		notice = "the node's lease is expiring: the command is stopped until it is renewed"
 	} else {
-		s.tree.continueAll()
+		s.tree.ContinueAll()
 	}
 	if isSuspended != s.isSuspended {
-		s.control.sendPacket(controlPacket{packetType: controlNotice, message: notice})
+		s.control.SendPacket(launcher.Packet{Type: launcher.PacketNotice, Message: notice})
 	}
 	s.isSuspended = isSuspended
 }
@@ -238,26 +233,21 @@ func (s *supervisor) handleChildEvent(event childEvent) {
 	s.outcome, s.commandPID = event.outcome, 0
 	if !s.isEmpty { // As with flock(1), the launcher exits and the descendants keep the lock.
 		releaseInheritedDescriptors(s.socket)
-		s.outcome.packetType = controlDetach
-		s.control.sendPacket(*s.outcome)
+		s.outcome.Type = launcher.PacketDetach
+		s.control.SendPacket(*s.outcome)
 	}
 }
 
 // forwardSignal signals the command, or after its exit all descendants.
-func (s *supervisor) forwardSignal(packet controlPacket) {
-	if packet.packetType == controlTerminalSignal {
-		return
+func (s *supervisor) forwardSignal(packet launcher.Packet) {
+	if packet.Type != launcher.PacketTerminalSignal {
+		s.tree.SendSignal(s.commandPID, packet.Signal)
 	}
-	s.tree.visitAll(func(stat processStat) {
-		if s.commandPID == 0 || stat.pid == s.commandPID {
-			stat.sendSignal(packet.signal)
-		}
-	})
 }
 
 // killDescendants returns outcome once no descendant is left.
-func (s *supervisor) killDescendants(outcome *controlPacket) *controlPacket {
-	s.tree.killAll(func() bool {
+func (s *supervisor) killDescendants(outcome *launcher.Packet) *launcher.Packet {
+	s.tree.KillAll(func() bool {
 		for !s.isEmpty {
 			select {
 			case event := <-s.children:

@@ -12,8 +12,8 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
-	"github.com/lofthouse-pictures/loftlock/internal/lockrun"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -31,7 +31,7 @@ func TestDescendantsStopBeforeDeadlineAndContinueOnRenewal(t *testing.T) {
 	// A process that someone else continues is stopped again. A shell that waits
 	// in vfork for its stopped child is in state D.
 	_ = unix.Kill(pids[0], unix.SIGCONT)
-	clustertest.WaitUntil(t, "the process is stopped again", func() bool { return strings.Contains("TD", getProcessState(pids[0])) })
+	clustertest.WaitUntil(t, "the process is stopped again", func() bool { return strings.ContainsAny(getProcessState(pids[0]), "TD") })
 
 	session.SetLease(time.Hour)
 	j.waitForWrites()
@@ -59,7 +59,7 @@ func TestLossKillsDescendants(t *testing.T) {
 	j, session := startScript(t, "trap '' TERM HUP INT;"+writerScript)
 	pids := j.waitForWriters()
 	_ = session.Connection.Close()
-	j.expectExit(lockrun.ExitLockLost, "lock lost")
+	j.expectExit(launcher.ExitLockLost, "lock lost")
 	requireGone(t, pids)
 }
 
@@ -68,7 +68,7 @@ func TestLossKillsDescendantsThatKeepForking(t *testing.T) {
 	j.waitForWrites()
 	j.waitForWrites()
 	_ = session.Connection.Close()
-	j.expectExit(lockrun.ExitLockLost, "lock lost")
+	j.expectExit(launcher.ExitLockLost, "lock lost")
 	j.expectNoWrites()
 }
 
@@ -96,7 +96,7 @@ func TestSupervisorCoversDescendantsOfStoppedLauncher(t *testing.T) {
 	j.expectNoWrites()
 	_ = session.Connection.Close()
 	_ = j.Process.Signal(unix.SIGCONT)
-	j.expectExit(lockrun.ExitLockLost, "lock lost")
+	j.expectExit(launcher.ExitLockLost, "lock lost")
 }
 
 func TestLauncherKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testing.T) {
@@ -115,7 +115,7 @@ func TestLauncherKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testi
 	_ = unix.Kill(getPeerPID(t, session), unix.SIGKILL)
 	session.ExpectClose()
 	requireGone(t, pids)
-	j.expectExit(lockrun.ExitLockLost, "the supervisor process was killed")
+	j.expectExit(launcher.ExitLockLost, "the supervisor process was killed")
 	if state := getProcessState(unrelatedPID); state != "S" {
 		t.Fatalf("the unrelated process is in state %s", state)
 	}

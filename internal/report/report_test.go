@@ -101,7 +101,7 @@ func TestFormatTopFitsHeight(t *testing.T) {
 	}
 	for height := 1; height < 130; height++ {
 		lines := FormatTop(TopFrame{Current: status, Height: height})
-		if text := joinLines(lines); len(lines) > height || height == 24 && !(strings.Contains(text, "more nodes") && strings.Contains(text, "HOTTEST")) {
+		if text := joinLines(lines); len(lines) > height || height == 24 && (!strings.Contains(text, "more nodes") || !strings.Contains(text, "HOTTEST")) {
 			t.Fatalf("for height %d the text is:\n%s", height, text)
 		}
 	}

@@ -20,7 +20,7 @@ func Create() (int, error) {
 	return descriptor, os.NewSyscallError("socket", err)
 }
 
-// ConnectToDaemon connects a socket from Create to the daemon at path, waiting
+// ConnectToDaemon connects a socket like that of Create to the daemon at path, waiting
 // while its listen queue is full. The calling process becomes the peer that the
 // daemon sees. It closes descriptor; the connection has its own.
 func ConnectToDaemon(ctx context.Context, descriptor int, path string) (net.Conn, error) {

@@ -49,7 +49,7 @@ func NewDirectConn(connection *net.UnixConn) (*DirectConn, error) {
 
 func (t *transfer) invokeSystemCall(descriptor uintptr) {
 	for {
-		length, _, errno := syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)))
+		length, _, errno := syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer))) //nolint:gosec // The kernel accesses only t.buffer.
 		if errno != syscall.EINTR {
 			t.length, t.errno = int(length), errno
 			return

@@ -1,4 +1,4 @@
-package lockrun
+package processtree
 
 import (
 	"os/exec"
@@ -23,9 +23,9 @@ func waitForStopState(t *testing.T, pid int, expected bool) {
 
 func TestTreeContinuesOnlyWhatItStopped(t *testing.T) {
 	for _, usesScan := range []bool{false, true} {
-		tree := newProcessTree()
+		tree := New()
 		tree.hasChildLists = tree.hasChildLists && !usesScan
-		tree.excludeChildren(0)
+		tree.ExcludeChildren(0)
 		var pids []int
 		for range 2 {
 			child := exec.Command("sleep", "100")
@@ -41,12 +41,12 @@ func TestTreeContinuesOnlyWhatItStopped(t *testing.T) {
 		runningPID, suspendedPID := pids[0], pids[1]
 		_ = unix.Kill(suspendedPID, unix.SIGSTOP)
 		waitForStopState(t, suspendedPID, true)
-		tree.stopAll()
+		tree.StopAll()
 		waitForStopState(t, runningPID, true)
-		tree.continueAll()
+		tree.ContinueAll()
 		waitForStopState(t, runningPID, false)
 		if stat, _ := readProcessStat(suspendedPID); !stat.isStopped {
-			t.Fatal("continueAll continued a process that job control had stopped")
+			t.Fatal("ContinueAll continued a process that job control had stopped")
 		}
 	}
 }

@@ -1,15 +1,14 @@
-package lockrun
+// Package processtree stops, continues and kills all descendants of the calling
+// process, without root or cgroups. Its imports are limited as in package launcher.
+package processtree
 
 import (
-	"bytes"
+	"errors"
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -33,10 +32,29 @@ type processStat struct {
 	isStopped bool
 }
 
+// readFields returns the space-terminated fields of the file at path that follow
+// its last ')', which ends the command name in a stat file. It returns none if
+// the process is gone.
+func readFields(path string) (fields []string) {
+	content, _ := os.ReadFile(path)
+	start := 0
+	for index, character := range content {
+		switch character {
+		case ')':
+			fields, start = fields[:0], index+1
+		case ' ':
+			if index > start {
+				fields = append(fields, string(content[start:index]))
+			}
+			start = index + 1
+		}
+	}
+	return fields
+}
+
 func readProcessStat(pid int) (stat processStat, exists bool) {
 	const stateField, parentField, startField = 0, 1, 19 // counted from the end of the command name
-	content, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
-	fields := strings.Fields(string(content[bytes.LastIndexByte(content, ')')+1:]))
+	fields := readFields("/proc/" + strconv.Itoa(pid) + "/stat")
 	if len(fields) <= startField {
 		return stat, false
 	}
@@ -56,27 +74,38 @@ func (p process) sendSignal(number syscall.Signal) {
 	_ = handle.Release()
 }
 
-// processTree is the set of descendants of this process, which is a subreaper.
-type processTree struct {
+// Tree is the set of descendants of this process.
+type Tree struct {
 	rootPID int
 	// hasChildLists is true if the kernel has /proc/PID/task/TID/children.
 	// Otherwise each pass reads the parent of every process into scannedChildren.
 	hasChildLists   bool
 	scannedChildren map[int][]int
 	excluded        []process
-	// stopped lists the processes that stopAll has stopped, parents first.
+	// stopped lists the processes that StopAll has stopped, parents first.
 	stopped   []process
 	isStopped map[process]bool
 }
 
-func newProcessTree() *processTree {
-	pid := os.Getpid()
-	err := unix.Access("/proc/self/task/"+strconv.Itoa(pid)+"/children", unix.R_OK)
-	return &processTree{rootPID: pid, hasChildLists: err == nil, isStopped: map[process]bool{}}
+// BecomeSubreaper makes orphaned descendants children of this process, so that
+// none can leave the tree. It must precede the start of the first one.
+func BecomeSubreaper() error {
+	const setChildSubreaper = 36 // PR_SET_CHILD_SUBREAPER
+	if _, _, errno := syscall.RawSyscall(syscall.SYS_PRCTL, setChildSubreaper, 1, 0); errno != 0 {
+		return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", errno)
+	}
+	return nil
 }
 
-// excludeChildren removes the current children other than keptPID from the tree.
-func (t *processTree) excludeChildren(keptPID int) {
+// New returns the tree of the calling process.
+func New() *Tree {
+	pid := os.Getpid()
+	err := syscall.Access("/proc/self/task/"+strconv.Itoa(pid)+"/children", syscall.F_OK)
+	return &Tree{rootPID: pid, hasChildLists: err == nil, isStopped: map[process]bool{}}
+}
+
+// ExcludeChildren removes the current children other than keptPID from the tree.
+func (t *Tree) ExcludeChildren(keptPID int) {
 	for _, pid := range t.listChildren(t.rootPID) {
 		if pid == keptPID {
 			continue
@@ -87,7 +116,7 @@ func (t *processTree) excludeChildren(keptPID int) {
 	}
 }
 
-func (t *processTree) listChildren(parentPID int) (pids []int) {
+func (t *Tree) listChildren(parentPID int) (pids []int) {
 	if t.hasChildLists {
 		pids = readChildLists(parentPID)
 	} else {
@@ -108,8 +137,7 @@ func readChildLists(parentPID int) (pids []int) {
 	directory := "/proc/" + strconv.Itoa(parentPID) + "/task/"
 	threads, _ := os.ReadDir(directory) // It fails if the process is gone.
 	for _, thread := range threads {
-		content, _ := os.ReadFile(directory + thread.Name() + "/children")
-		for field := range strings.FieldsSeq(string(content)) {
+		for _, field := range readFields(directory + thread.Name() + "/children") {
 			if pid, err := strconv.Atoi(field); err == nil {
 				pids = append(pids, pid)
 			}
@@ -133,14 +161,14 @@ func scanChildren() map[int][]int {
 
 // visitAll calls visit for each descendant before it lists that one's children.
 // isComplete is false if a listed process had exited or been reparented.
-func (t *processTree) visitAll(visit func(processStat)) (isComplete bool) {
+func (t *Tree) visitAll(visit func(processStat)) (isComplete bool) {
 	isComplete = true
 	for parents := []int{t.rootPID}; len(parents) > 0; parents = parents[1:] {
 		for _, pid := range t.listChildren(parents[0]) {
 			stat, exists := readProcessStat(pid)
 			if !exists || stat.parentPID != parents[0] {
 				// A process of another user that /proc hides would be listed forever.
-				isComplete = isComplete && !exists && unix.Kill(pid, 0) == unix.EPERM //nolint:errorlint // Kill returns a bare errno.
+				isComplete = isComplete && !exists && errors.Is(syscall.Kill(pid, 0), syscall.EPERM)
 				continue
 			}
 			visit(stat)
@@ -150,16 +178,28 @@ func (t *processTree) visitAll(visit func(processStat)) (isComplete bool) {
 	return isComplete
 }
 
-// stopAll sends SIGSTOP to every descendant that is not stopped. A process with
+// HasChildren reports whether the root has a child, even an unreaped one.
+func (t *Tree) HasChildren() bool { return len(t.listChildren(t.rootPID)) > 0 }
+
+// SendSignal signals the descendant pid, or every descendant if pid is zero.
+func (t *Tree) SendSignal(pid int, number syscall.Signal) {
+	t.visitAll(func(stat processStat) {
+		if pid == 0 || stat.pid == pid {
+			stat.sendSignal(number)
+		}
+	})
+}
+
+// StopAll sends SIGSTOP to every descendant that is not stopped. A process with
 // that signal pending cannot fork, so passes repeat until they find no new one.
 // Parents stop first, so that a shell does not see its job stop.
-func (t *processTree) stopAll() {
+func (t *Tree) StopAll() {
 	isVisited := map[process]bool{}
 	for cleanCount := 0; cleanCount < cleanPassCount; {
 		visitedCount := len(isVisited)
 		isComplete := t.visitAll(func(stat processStat) {
 			if !stat.isStopped && !isVisited[stat.process] {
-				stat.sendSignal(unix.SIGSTOP)
+				stat.sendSignal(syscall.SIGSTOP)
 				if !t.isStopped[stat.process] {
 					t.isStopped[stat.process], t.stopped = true, append(t.stopped, stat.process)
 				}
@@ -172,26 +212,26 @@ func (t *processTree) stopAll() {
 	}
 }
 
-// continueAll continues the processes that stopAll has stopped, children first.
+// ContinueAll continues the processes that StopAll has stopped, children first.
 // Those that job control had stopped stay stopped.
-func (t *processTree) continueAll() {
+func (t *Tree) ContinueAll() {
 	for _, member := range slices.Backward(t.stopped) {
-		member.sendSignal(unix.SIGCONT)
+		member.sendSignal(syscall.SIGCONT)
 	}
 	t.stopped = nil
 	clear(t.isStopped)
 }
 
-// killAll kills descendants until isEmpty returns true. All are stopped first,
+// KillAll kills descendants until isEmpty returns true. All are stopped first,
 // so that none reacts to the death of another.
-func (t *processTree) killAll(isEmpty func() bool) {
+func (t *Tree) KillAll(isEmpty func() bool) {
 	for interval := minKillInterval; !isEmpty(); interval = min(2*interval, maxKillInterval) {
-		t.stopAll()
+		t.StopAll()
 		var members []process
 		t.visitAll(func(stat processStat) { members = append(members, stat.process) })
 		// Children go first: the kernel continues a stopped process group whose parent exits.
 		for _, member := range slices.Backward(members) {
-			member.sendSignal(unix.SIGKILL)
+			member.sendSignal(syscall.SIGKILL)
 		}
 		time.Sleep(interval)
 	}
