@@ -1,0 +1,43 @@
+"""Client of Loftlock, a distributed lock manager.
+
+with loftlock.FileLock("/shots/sh010/beauty.1001.exr", timeout=10) as lock:
+    write_frame(fencing_token=lock.sequence)
+"""
+
+from ._client import Client, get_default_client
+from ._errors import (
+    ConnectionClosedError,
+    DeadlockError,
+    LockLostError,
+    LoftlockError,
+    MemoryLimitError,
+    NotHeldError,
+    SuspendedError,
+    Timeout,
+    UnavailableError,
+)
+from ._grant import Grant
+from ._lock import FileLock, Lock
+from ._resource import Kind, Mode, clean_path
+
+__version__ = "0.1.0"
+
+__all__ = [
+    "Client",
+    "ConnectionClosedError",
+    "DeadlockError",
+    "FileLock",
+    "Grant",
+    "Kind",
+    "Lock",
+    "LockLostError",
+    "LoftlockError",
+    "MemoryLimitError",
+    "Mode",
+    "NotHeldError",
+    "SuspendedError",
+    "Timeout",
+    "UnavailableError",
+    "clean_path",
+    "get_default_client",
+]

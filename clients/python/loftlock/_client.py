@@ -1,0 +1,136 @@
+"""The client: one connection to the daemon of this machine."""
+
+from __future__ import annotations
+
+import base64
+import json
+import os
+import threading
+from typing import Any
+
+from . import _wire
+from ._connection import Connection, Request, compute_deadline
+from ._errors import UnavailableError
+from ._resource import Kind, Name, encode_lockspace, encode_name
+
+SOCKET_VARIABLE = "LOFTLOCK_SOCKET"
+DEFAULT_SOCKET_PATH = "/run/loftlock/loftlock.sock"
+_DEFAULT_TIMEOUT = 30.0
+
+
+class Client:
+    """A connection to a daemon, for any number of threads. Its locks end with it.
+
+    It never reconnects. In a forked child, it opens a connection of its own on first use.
+    """
+
+    def __init__(
+        self, socket_path: Name | None = None, *, timeout: float | None = _DEFAULT_TIMEOUT
+    ) -> None:
+        """Connect to `socket_path`, $LOFTLOCK_SOCKET or /run/loftlock/loftlock.sock.
+
+        Raise ConnectionClosedError if that fails or takes more than `timeout` seconds.
+        """
+        path = socket_path or os.environ.get(SOCKET_VARIABLE) or DEFAULT_SOCKET_PATH
+        self._socket_path = os.fsdecode(path)
+        if not os.path.isabs(self._socket_path):  # A forked child may change its directory.
+            self._socket_path = os.path.join(os.getcwd(), self._socket_path)
+        self._timeout = timeout
+        self._is_closed = False
+        self._connection = Connection(self._socket_path, timeout)
+
+    def _get_connection(self) -> Connection:
+        if self._connection.is_inherited and not self._is_closed:
+            with _connect_mutex:
+                if self._connection.is_inherited:
+                    self._connection = Connection(self._socket_path, self._timeout)
+        return self._connection
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """End the connection. Locks that are still held are lost, and PW and EX values invalid."""
+        self._is_closed = True
+        self._connection.close()
+
+    @property
+    def node(self) -> int:
+        """The number of the connected node."""
+        return self._connection.node
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether the connection has ended, and with it every lock."""
+        connection = self._connection
+        return self._is_closed or (bool(connection.close_reason) and not connection.is_inherited)
+
+    @property
+    def is_suspended(self) -> bool:
+        """Whether the node's lease has expired or the connection has ended."""
+        return not self._get_connection().refresh_lease()
+
+    def get_status(self, timeout: float | None = _DEFAULT_TIMEOUT) -> dict[str, Any]:
+        """Return what `loftlock status --json` prints."""
+        return self._call_admin({"command": "status"}, timeout)
+
+    def get_locks(
+        self,
+        name: Name,
+        kind: Kind | str = Kind.WRITE,
+        *,
+        lockspace: str | bytes = "",
+        timeout: float | None = _DEFAULT_TIMEOUT,
+    ) -> dict[str, Any]:
+        """Return what `loftlock locks --json` prints: `master_node`, `granted` and `waiting`."""
+        command = {
+            "command": "locks",
+            "lockspace": base64.b64encode(encode_lockspace(lockspace)).decode(),
+            "name": base64.b64encode(encode_name(name)).decode(),
+            "kind": Kind.parse(kind).name.lower(),
+        }
+        dump = self._call_admin(command, timeout)
+        return dump | {key: dump.get(key) or [] for key in ("granted", "waiting")}
+
+    def _call_admin(self, command: dict[str, str], timeout: float | None) -> dict[str, Any]:
+        connection, request = self._get_connection(), Request()
+        connection.check_not_nested()
+        deadline = compute_deadline(timeout)
+        with connection.mutex:
+            connection.check_open()
+            request.id = connection.allocate_id()
+            frame = _wire.encode_admin(request.id, json.dumps(command).encode())
+            connection.requests[request.id] = request  # Atomic.
+            connection.output.append(frame)
+        if not connection.wait_for_answer(request, deadline):
+            raise UnavailableError(f"{command['command']} got no answer in {timeout} s")
+        if not request.answer:
+            connection.check_open()
+        if request.answer[0] == _wire.EVENT_FAILED:
+            raise _wire.decode_failure(request.answer, command["command"])
+        answer: dict[str, Any] = json.loads(request.answer[5:])
+        return answer
+
+
+_connect_mutex = threading.RLock()
+_default_client: Client | None = None
+
+
+def get_default_client() -> Client:
+    """Return the client of locks that name none. It is replaced if its connection has ended."""
+    global _default_client
+    with _connect_mutex:
+        if _default_client is None or _default_client.is_closed:
+            _default_client = Client()
+        return _default_client
+
+
+def _reset_connect_mutex() -> None:
+    global _connect_mutex
+    _connect_mutex = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_reset_connect_mutex)

@@ -1,0 +1,53 @@
+"""The exceptions. All can be pickled, so that a process pool can return them."""
+
+
+class LoftlockError(Exception):
+    """Base class of the exceptions of this package."""
+
+
+class Timeout(LoftlockError, TimeoutError):  # noqa: N818 - filelock's name
+    """A request was not answered within its timeout, or may not wait and conflicts."""
+
+    def __init__(self, lock_file: str) -> None:
+        """Keep the resource's name in `lock_file`, as filelock does."""
+        super().__init__(lock_file)
+        self.lock_file = lock_file
+
+    def __str__(self) -> str:
+        return f"the request for lock {self.lock_file!r} timed out or would block"
+
+
+class MemoryLimitError(LoftlockError):
+    """A node near its memory cap refused a new lock. The request left no state."""
+
+    def __init__(self, retry_after: float) -> None:
+        """Keep the daemon's hint of how many seconds to wait in `retry_after`."""
+        super().__init__(retry_after)
+        self.retry_after = retry_after
+
+    def __str__(self) -> str:
+        return f"lock memory limit reached: retry after {self.retry_after:g} s"
+
+
+class DeadlockError(LoftlockError):
+    """The request would close a wait-for cycle. A conversion keeps its mode."""
+
+
+class NotHeldError(LoftlockError):
+    """The operation needs a lock that is released or was never acquired."""
+
+
+class SuspendedError(LoftlockError):
+    """The node's lease has expired. Its locks may not be used until it is renewed."""
+
+
+class UnavailableError(LoftlockError):
+    """The daemon cannot serve the request now, for example because it is draining."""
+
+
+class LockLostError(LoftlockError):
+    """A lock ended without a call to release."""
+
+
+class ConnectionClosedError(LoftlockError, ConnectionError):
+    """The connection to the daemon could not be opened, or has ended."""

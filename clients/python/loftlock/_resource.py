@@ -1,0 +1,85 @@
+"""Modes, kinds and names."""
+
+from __future__ import annotations
+
+import enum
+import os
+import posixpath
+from typing import AnyStr, TypeAlias, TypeVar
+
+MAX_NAME_LENGTH = 4096
+MAX_LOCKSPACE_LENGTH = 64
+
+Name: TypeAlias = "str | bytes | os.PathLike[str] | os.PathLike[bytes]"
+_EnumT = TypeVar("_EnumT", bound="_NamedEnum")
+
+
+class _NamedEnum(enum.IntEnum):
+    @classmethod
+    def parse(cls: type[_EnumT], value: _EnumT | str) -> _EnumT:
+        """Return the member that `value` is, or names in any letter case."""
+        if isinstance(value, cls):
+            return value
+        if isinstance(value, str) and value.upper() in cls.__members__:
+            return cls[value.upper()]
+        raise ValueError(
+            f"{cls.__name__.lower()} is {value!r}: expected {', '.join(cls.__members__)}"
+        )
+
+
+class Mode(_NamedEnum):
+    """A VMS lock mode."""
+
+    NL = 0
+    """Null: conflicts with nothing, and keeps the value block."""
+    CR = 1
+    """Concurrent read: conflicts with EX."""
+    CW = 2
+    """Concurrent write: conflicts with PR, PW and EX."""
+    PR = 3
+    """Protected read (shared): conflicts with CW, PW and EX."""
+    PW = 4
+    """Protected write: compatible with NL and CR."""
+    EX = 5
+    """Exclusive: compatible with NL."""
+
+    def covers(self, other: Mode) -> bool:
+        """Return whether a conversion from this mode to `other` is a down-conversion."""
+        return self >= other and (self, other) != (Mode.PR, Mode.CW)
+
+
+class Kind(_NamedEnum):
+    """One of the three independent resources that share a name."""
+
+    META = 0
+    """A file's attributes, or a directory's entries."""
+    WRITE = 1
+    """A file's content."""
+    OPEN = 2
+    """Held while a file is open."""
+
+
+def clean_path(path: AnyStr) -> AnyStr:
+    """Clean `path` lexically as Go's path.Clean does, but keep an empty path empty."""
+    if not path:
+        return path
+    cleaned = posixpath.normpath(path)
+    # POSIX preserves exactly two leading slashes, and Go does not.
+    return cleaned[1:] if cleaned[:2] == ("//" if isinstance(path, str) else b"//") else cleaned
+
+
+def encode_name(name: Name) -> bytes:
+    """Return `name` in the file system's encoding, or raise ValueError for its length."""
+    return _encode_field("name", name, 1, MAX_NAME_LENGTH)
+
+
+def encode_lockspace(lockspace: str | bytes) -> bytes:
+    """Return `lockspace` in the file system's encoding, or raise ValueError for its length."""
+    return _encode_field("lockspace", lockspace, 0, MAX_LOCKSPACE_LENGTH)
+
+
+def _encode_field(label: str, text: Name, min_length: int, max_length: int) -> bytes:
+    encoded = os.fsencode(text)
+    if not min_length <= len(encoded) <= max_length:
+        raise ValueError(f"{label} has {len(encoded)} bytes: expected {min_length} to {max_length}")
+    return encoded

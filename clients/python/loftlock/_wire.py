@@ -1,0 +1,113 @@
+"""Frame layouts and constants of the client protocol; see docs/protocol.md."""
+
+from __future__ import annotations
+
+import struct
+
+from ._errors import DeadlockError, LoftlockError, MemoryLimitError, Timeout, UnavailableError
+
+VERSION = 1
+VALUE_SIZE = 64
+NO_MODE = 7
+MAX_ID = 0xFFFFFFFF
+MAX_EVENT_LENGTH = 64 << 20
+
+FLAG_TRY = 0x01
+FLAG_NOTIFY = 0x02
+FLAG_VALUE = 0x04
+FLAG_RECLAIMABLE = 0x08
+FLAG_ACKNOWLEDGE = 0x20
+FLAG_INVALIDATE = 0x40
+
+PATH_REMOTE = 0x01
+
+EVENT_WELCOME = 1
+EVENT_GRANTED = 2
+EVENT_FAILED = 3
+EVENT_DOWNGRADED = 5
+EVENT_RELEASED = 6
+EVENT_BLOCKING = 7
+EVENT_RECLAIM = 8
+EVENT_LEASE = 9
+EVENT_ADMIN = 10
+EVENT_FATAL = 12
+
+_STATUS_WOULD_BLOCK = 1
+_STATUS_MEMORY_LIMIT = 3
+_STATUS_CANCELED = 4
+_STATUS_ERRORS: dict[int, tuple[type[Exception], str]] = {
+    2: (DeadlockError, "would deadlock"),
+    5: (ValueError, "is invalid"),
+    7: (UnavailableError, "cannot be served now"),
+}
+
+# The layouts of events start after the type. Those of requests include the length and the type.
+UINT32 = struct.Struct("<I")
+WELCOME = struct.Struct("<HIq")
+LEASE = struct.Struct("<q")
+_GRANT = struct.Struct("<IQB")
+_VALUE = struct.Struct(f"{VALUE_SIZE}s")
+_FAILURE = struct.Struct("<IBI")
+_HEADER = struct.Struct("<IBI")
+_LOCK = struct.Struct("<IBIIB")
+_CONVERT = struct.Struct("<IBIIBB")
+_DOWNGRADE = struct.Struct("<IBIBBB")
+_UNLOCK = struct.Struct("<IBIBB")
+
+GrantFields = tuple[int, int, bytes | None, int]  # handle, sequence number, value block, path
+
+HELLO = struct.pack("<IBHH", 5, 1, VERSION, VERSION)
+
+
+def encode_lock(request_id: int, owner: int, flags: int, target: bytes) -> bytes:
+    """Encode Lock. `target` is the modes, the lockspace with its length, and the name."""
+    return _LOCK.pack(10 + len(target), 2, request_id, owner, flags) + target
+
+
+def encode_convert(request_id: int, handle: int, flags: int, mode: int) -> bytes:
+    """Encode Convert."""
+    return _CONVERT.pack(11, 3, request_id, handle, flags, mode)
+
+
+def encode_downgrade(handle: int, flags: int, mode: int, value: bytes) -> bytes:
+    """Encode Downgrade. An empty `value` leaves the value block as it is."""
+    return _DOWNGRADE.pack(8 + len(value), 4, handle, flags, mode, bool(value)) + value
+
+
+def encode_unlock(handle: int, flags: int, value: bytes) -> bytes:
+    """Encode Unlock. An empty `value` leaves the value block as it is."""
+    return _UNLOCK.pack(7 + len(value), 5, handle, flags, bool(value)) + value
+
+
+def encode_cancel(request_id: int) -> bytes:
+    """Encode Cancel."""
+    return _HEADER.pack(5, 6, request_id)
+
+
+def encode_admin(request_id: int, payload: bytes) -> bytes:
+    """Encode Admin."""
+    return _HEADER.pack(5 + len(payload), 7, request_id) + payload
+
+
+def decode_grants(body: bytes) -> list[GrantFields]:
+    """Return the locks of a Granted event."""
+    grants, offset = [], 7
+    for _ in range(body[6]):
+        handle, sequence, has_value = _GRANT.unpack_from(body, offset)
+        offset += _GRANT.size
+        value = _VALUE.unpack_from(body, offset)[0] if has_value else None
+        offset += has_value * VALUE_SIZE
+        grants.append((handle, sequence, value, body[5]))
+    return grants
+
+
+def decode_failure(body: bytes, name: str) -> Exception:
+    """Return the exception for a Failed event of a request about the resource `name`."""
+    _, status, retry_milliseconds = _FAILURE.unpack_from(body, 1)
+    if status in (_STATUS_WOULD_BLOCK, _STATUS_CANCELED):
+        return Timeout(name)
+    if status == _STATUS_MEMORY_LIMIT:
+        return MemoryLimitError(retry_milliseconds / 1000)
+    error_type, reason = _STATUS_ERRORS.get(status, (LoftlockError, f"failed with status {status}"))
+    detail = body[1 + _FAILURE.size :].decode(errors="replace")
+    return error_type(f"the request for {name!r} {reason}" + (f": {detail}" if detail else ""))

@@ -1,0 +1,78 @@
+import contextlib
+import os
+import queue
+import signal
+
+import loftlock
+from loftlock import Lock, Mode, Timeout
+
+from .cluster import Cluster
+from .support import TIMEOUT, ClusterTestCase, wait_until
+
+
+class FaultTest(ClusterTestCase):
+    """The fence agent spares this process, which is an ancestor of the cluster's supervisor."""
+
+    def get_cluster(self):
+        cluster = Cluster("--failure-timeout=3s")
+        self.addCleanup(cluster.close)
+        return cluster
+
+    @contextlib.contextmanager
+    def pause_nodes(self, *nodes):
+        pids = [self.cluster.get_pid(node) for node in nodes]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+                wait_until(lambda pid=pid: is_stopped(pid), f"process {pid} is stopped")
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    def test_killed_daemon_loses_locks_and_fails_waiters(self):
+        lost_grants = queue.SimpleQueue()
+        lock = Lock(self.name, client=self.first, on_lost=lost_grants.put)
+        with self.assertRaises(loftlock.LockLostError), lock:
+            waiter = self.executor.submit(self.acquire_grant, self.first)
+            self.wait_for_entries(1, 1)
+            os.kill(self.cluster.get_pid(1), signal.SIGKILL)
+            grant = lost_grants.get(timeout=TIMEOUT)
+            self.assertTrue(grant.is_lost)
+            self.assertRaises(loftlock.LockLostError, grant.check_valid)
+            self.assertRaises(loftlock.LockLostError, lock.acquire)
+            self.assertRaises(loftlock.ConnectionClosedError, waiter.result, TIMEOUT)
+        self.assertGreater(self.acquire_grant(self.second).sequence, grant.sequence)
+
+    def test_frozen_daemons_suspend_locks_until_they_resume(self):
+        grant = self.acquire_grant(self.first)
+        with self.pause_nodes(1, 2, 3):
+            wait_until(lambda: not grant.is_valid, "the lease has expired")
+            self.assertRaises(loftlock.SuspendedError, grant.check_valid)
+        wait_until(lambda: grant.is_valid, "the lease is renewed")
+        self.assertFalse(self.is_available())
+
+    def test_late_grants_are_undone(self):
+        upgraded = self.acquire_grant(self.first, mode=Mode.PR, kind="meta")
+        sideways = self.acquire_grant(self.first, mode=Mode.PR, kind="open")
+        with self.pause_nodes(1):
+            self.assertRaises(Timeout, Lock(self.name, 0.01, client=self.first).acquire)
+            self.assertRaises(Timeout, upgraded.convert, Mode.EX, 0.01)
+            self.assertRaises(loftlock.LockLostError, sideways.convert, Mode.CW, 0.01)
+        upgraded.convert(Mode.PR, TIMEOUT)
+        self.assertTrue(self.is_available(mode=Mode.PR, kind="meta"))
+        self.assertFalse(self.is_available(kind="meta"))
+        wait_until(lambda: self.is_available(kind="open"), "the open lock is free")
+        self.wait_for_entries(0, 0)
+
+    def test_releases_beyond_socket_buffer_are_sent_later(self):
+        grants = [self.acquire_grant(self.first, mode=Mode.PR) for _ in range(2000)]
+        with self.pause_nodes(1):
+            for grant in grants:
+                grant.release(confirm=False)
+        self.wait_for_entries(0, 0)
+
+
+def is_stopped(pid):
+    with open(f"/proc/{pid}/stat") as stat:
+        return stat.read().rpartition(")")[2].split()[0] == "T"

@@ -1,0 +1,85 @@
+"""Event sequences that a real daemon does not produce on demand."""
+
+import os
+import queue
+import socket
+import struct
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import loftlock
+
+from .support import TIMEOUT
+
+FAR_DEADLINE = 1 << 62
+
+
+class ScriptedDaemonTest(unittest.TestCase):
+    def setUp(self):
+        self.executor = ThreadPoolExecutor(1)
+        self.addCleanup(self.executor.shutdown)
+        with tempfile.TemporaryDirectory() as directory, socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(os.path.join(directory, "socket"))
+            listener.listen()
+            client = self.executor.submit(loftlock.Client, listener.getsockname())
+            self.daemon, _ = listener.accept()
+        self.addCleanup(self.daemon.close)
+        self.daemon.settimeout(TIMEOUT)
+        self.assertEqual(self.read_request(), bytes([1, 1, 0, 1, 0]))
+        self.send_event("BHIq", 1, 1, 3, FAR_DEADLINE)
+        self.client = client.result(TIMEOUT)
+
+    def read_request(self):
+        return self.daemon.recv(struct.unpack("<I", self.daemon.recv(4))[0])
+
+    def send_event(self, layout, *fields):
+        body = struct.pack("<" + layout, *fields)
+        for byte in struct.pack("<I", len(body)) + body:
+            self.daemon.send(bytes([byte]))
+
+    def start_acquisition(self, **options):
+        return self.executor.submit(loftlock.Lock("/a", client=self.client, **options).acquire)
+
+    def grant_request(self):
+        self.send_event("B4sBBIQB", 2, self.read_request()[1:5], 0, 1, 42, 7, 0)
+
+    def refuse_request(self, retry_milliseconds):
+        self.send_event("B4sBI", 3, self.read_request()[1:5], 3, retry_milliseconds)
+
+    def test_grant_and_notification_wait_for_lease(self):
+        reclaimed_grants = queue.SimpleQueue()
+        self.send_event("Bq", 9, 1)
+        acquisition = self.start_acquisition(on_reclaim=reclaimed_grants.put)
+        self.grant_request()
+        self.send_event("BI", 8, 42)
+        time.sleep(0.1)
+        self.assertTrue(self.client.is_suspended)
+        self.assertFalse(acquisition.done())
+        self.send_event("Bq", 9, FAR_DEADLINE)
+        acquisition.result(TIMEOUT)
+        self.assertEqual(reclaimed_grants.get(timeout=TIMEOUT).sequence, 7)
+
+    def test_memory_refusal_is_retried_after_hint(self):
+        acquisition, start = self.start_acquisition(), time.monotonic()
+        self.refuse_request(50)
+        self.grant_request()
+        acquisition.result(TIMEOUT)
+        self.assertGreaterEqual(time.monotonic() - start, 0.05)
+
+    def test_memory_refusal_is_raised_if_hint_exceeds_timeout(self):
+        acquisition = self.start_acquisition(timeout=TIMEOUT)
+        self.refuse_request(60_000)
+        self.assertEqual(acquisition.exception(TIMEOUT).retry_after, 60)
+
+    def test_fatal_event_gives_reason(self):
+        acquisition = self.start_acquisition()
+        self.send_event("B10s", 12, b"bad handle")
+        self.assertIn("bad handle", str(acquisition.exception(TIMEOUT)))
+
+    def test_truncated_event_ends_connection(self):
+        acquisition = self.start_acquisition()
+        self.send_event("B4sBB", 2, self.read_request()[1:5], 0, 1)
+        self.assertIn("malformed", str(acquisition.exception(TIMEOUT)))
+        self.assertTrue(self.client.is_closed)
