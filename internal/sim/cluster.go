@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
@@ -13,18 +14,25 @@ import (
 // node is fenced before a view omits it, and is otherwise as hostile as it can
 // be: views arrive late, are skipped, and an isolated node runs until its fence.
 
-const deadlockTimeout = 200 * time.Millisecond
+const (
+	deadlockTimeout = 200 * time.Millisecond
+	failureTimeout  = 6 * time.Second
+	// maxBusyRunCount is the number of consecutive calls of Run after which an engine is taken to spin.
+	maxBusyRunCount = 5000
+)
 
 type node struct {
-	member    view.Member
-	engine    *engine.Engine
-	clients   []*client
-	viewIndex int
-	runAt     time.Duration
-	leasedAt  time.Duration // the last instant for which the node had a lease
+	member  view.Member
+	engine  *engine.Engine
+	clients []*client
+	view    *view.View
+	// runAt and leaseDeadline are readings of the node's own clock, which gains drift seconds per second.
+	runAt, leaseDeadline time.Duration
+	drift                float64
 
-	pausedUntil, suspendedUntil time.Duration
-	isCrashed                   bool
+	pausedUntil, suspendedUntil, squeezedUntil time.Duration
+	externalBytes                              int64
+	isCrashed                                  bool
 	// isDoomed is set once the node will be fenced. Until then it may still run.
 	isDoomed bool
 }
@@ -67,35 +75,61 @@ func (s *simulation) join(count int) {
 	for range count {
 		s.lastMemberID++
 		capBytes := s.scenario.capBytes + s.random.Int64N(s.scenario.capBytes/2)
-		added := &node{member: view.Member{ID: s.lastMemberID, Node: uint32(s.lastMemberID), CapBytes: capBytes}, viewIndex: len(s.views)}
-		for _, other := range s.nodes {
-			s.connections = append(s.connections, &connection{ends: [2]*node{other, added}})
-		}
-		s.nodes = append(s.nodes, added)
+		s.addNode(&node{member: view.Member{ID: s.lastMemberID, Node: uint32(s.lastMemberID), CapBytes: capBytes}})
 	}
 	s.commitView()
 	for _, added := range s.nodes[firstIndex:] {
-		config := engine.Config{
-			Self: added.member.ID, CapBytes: added.member.CapBytes, Seed: s.random.Uint64(),
-			FailureTimeout: 6 * time.Second, DeadlockTimeout: deadlockTimeout,
-		}
-		var err error
-		if added.engine, err = engine.New(config, s.views[added.viewIndex], added, s.now); err != nil {
-			s.failf("start node %d: %v", added.member.ID, err)
-		}
-		for range 3 {
-			added.clients = append(added.clients, newClient(s, added))
-		}
+		s.startEngine(added, s.views[len(s.views)-1])
 	}
+}
+
+func (s *simulation) addNode(added *node) {
+	for _, other := range s.nodes {
+		s.connections = append(s.connections, &connection{ends: [2]*node{other, added}})
+	}
+	s.nodes = append(s.nodes, added)
+}
+
+func (s *simulation) startEngine(added *node, firstView *view.View) {
+	config := engine.Config{
+		Self: added.member.ID, CapBytes: added.member.CapBytes, Seed: s.random.Uint64(),
+		FailureTimeout: failureTimeout, DeadlockTimeout: deadlockTimeout, Policy: s.scenario.policy,
+	}
+	var err error
+	if added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added)); err != nil {
+		s.failf("start node %d: %v", added.member.ID, err)
+	}
+	added.view = firstView
+	for range 3 {
+		added.clients = append(added.clients, newClient(s, added))
+	}
+}
+
+func (s *simulation) getLocalTime(target *node) time.Duration {
+	return s.now + time.Duration(float64(s.now)*target.drift)
 }
 
 // enter prepares a node's engine for input.
 func (s *simulation) enter(target *node) {
-	target.engine.SetTime(s.now)
+	now := s.getLocalTime(target)
+	target.engine.SetTime(now)
 	if s.now >= target.suspendedUntil {
-		target.leasedAt = s.now
-		target.engine.SetLease(s.now + 1)
+		target.leaseDeadline = now + 1
+		target.engine.SetLease(target.leaseDeadline)
 	}
+	if s.now >= target.squeezedUntil {
+		target.externalBytes = 0
+		target.engine.SetExternalBytes(0)
+	}
+}
+
+// squeeze has the node's other buffers take all memory up to about one of its watermarks.
+func (s *simulation) squeeze(target *node) {
+	marks := placement.ComputeWatermarks(target.member.CapBytes, target.view.Members)
+	limitBytes := drawElement(s.random, marks.Shed, marks.Admission, marks.Rebuild, marks.Records, marks.Records) - s.random.Int64N(600)
+	target.externalBytes = max(limitBytes-(target.engine.GetLoadReport().UsedBytes-target.externalBytes), 0)
+	target.squeezedUntil = s.now + time.Duration(s.random.Int64N(int64(60*s.scenario.maxTimeStep)))
+	target.engine.SetExternalBytes(target.externalBytes)
 }
 
 // runEngine runs a node's engine, perhaps leaving background work for later, and sends its output.
@@ -103,8 +137,12 @@ func (s *simulation) runEngine(target *node) {
 	if target.isCrashed {
 		return
 	}
+	mustFinish := s.isScripted || s.random.IntN(4) == 0
 	target.runAt = target.engine.Run()
-	for target.runAt <= s.now && s.random.IntN(4) != 0 {
+	for count := 0; target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0); count++ {
+		if count == maxBusyRunCount {
+			s.failf("node %d is still busy after %d runs without input", target.member.ID, count)
+		}
 		target.runAt = target.engine.Run()
 	}
 	for _, id := range target.engine.TakeReadyPeers() {
@@ -126,7 +164,7 @@ func (s *simulation) advanceTime(duration time.Duration) {
 		load.MasteredBytes += report.MasteredBytes
 	}
 	for _, member := range s.nodes {
-		if s.isRunning(member) && member.runAt <= s.now {
+		if s.isRunning(member) && member.runAt <= s.getLocalTime(member) {
 			s.enter(member)
 			if s.random.IntN(4) == 0 {
 				member.engine.SetClusterLoad(load)
@@ -138,11 +176,15 @@ func (s *simulation) advanceTime(duration time.Duration) {
 
 // applyView gives a node a later view, not necessarily the next or the last.
 func (s *simulation) applyView(target *node) {
-	if behindCount := len(s.views) - 1 - target.viewIndex; behindCount > 0 {
-		target.viewIndex += 1 + s.random.IntN(behindCount)
-		s.tracef("node %d applies view %d", target.member.ID, target.viewIndex+1)
-		target.engine.ApplyView(s.views[target.viewIndex])
+	if behindCount := len(s.views) - int(target.view.Epoch); behindCount > 0 {
+		s.setView(target, s.views[len(s.views)-1-s.random.IntN(behindCount)])
 	}
+}
+
+func (s *simulation) setView(target *node, next *view.View) {
+	s.tracef("node %d applies view %d", target.member.ID, next.Epoch)
+	target.view = next
+	target.engine.ApplyView(next)
 }
 
 func (s *simulation) injectNodeFault(kind action, target *node) {
@@ -168,9 +210,14 @@ func (s *simulation) fenceNode() {
 	target := pick(s.random, s.nodes, func(candidate *node) bool {
 		return candidate.isDoomed || candidate.member.Draining && candidate.engine.IsDrained()
 	})
-	if target == nil {
-		return
+	if target != nil {
+		s.stopNode(target)
+		s.commitView()
 	}
+}
+
+// stopNode is the fence: it ends a node's engine and its clients' locks.
+func (s *simulation) stopNode(target *node) {
 	s.tracef("node %d is fenced", target.member.ID)
 	s.result.FencedCount++
 	s.model.recordQueueOrder(target)
@@ -180,7 +227,6 @@ func (s *simulation) fenceNode() {
 	s.closeEngine(target)
 	target.isCrashed = true
 	s.nodes = slices.DeleteFunc(s.nodes, func(member *node) bool { return member == target })
-	s.commitView()
 }
 
 func (s *simulation) closeEngine(target *node) {
@@ -197,7 +243,7 @@ func (s *simulation) closeEngine(target *node) {
 
 func (s *simulation) endFaults() {
 	for _, member := range s.nodes {
-		member.pausedUntil, member.suspendedUntil = 0, 0
+		member.pausedUntil, member.suspendedUntil, member.squeezedUntil = 0, 0, 0
 	}
 	for _, pair := range s.connections {
 		pair.stalledUntil = [2]time.Duration{}

@@ -1,14 +1,18 @@
 package sim
 
-import "github.com/lofthouse-pictures/loftlock/internal/resource"
+import (
+	"slices"
 
-// In WorkloadDeadlock each client has at most one request, and each resource at
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// In workloadDeadlock each client has at most one request, and each resource at
 // most one holder. A request therefore waits for at most one other, cycles are
 // disjoint, and only a new request can close one.
 
 // markCycle marks the requests of the wait-for cycle that added closes, if any.
 func (m *model) markCycle(added *request) {
-	if m.simulation.scenario.workload != WorkloadDeadlock {
+	if m.simulation.scenario.workload != workloadDeadlock {
 		return
 	}
 	var path []*request
@@ -36,4 +40,53 @@ func claimVictim(victim *request) bool {
 		}
 	}
 	return cycle != nil
+}
+
+// markMixedCycles marks each request of workloadMixedDeadlock that waits for
+// itself. Only requests with a ticket count, so only a ticket can close a cycle.
+func (m *model) markMixedCycles() {
+	if m.simulation.scenario.workload != workloadMixedDeadlock {
+		return
+	}
+	for _, owner := range m.simulation.listClients() {
+		for _, start := range owner.requests {
+			awaited := m.appendAwaited(nil, start)
+			for index := 0; index < len(awaited); index++ {
+				awaited = m.appendAwaited(awaited, awaited[index])
+			}
+			start.wasInCycle = start.wasInCycle || slices.Contains(awaited, start)
+		}
+	}
+}
+
+// appendAwaited appends the requests that waiter waits for and that are not yet
+// in awaited: conflicting earlier waiters, and the requests of conflicting holders.
+func (m *model) appendAwaited(awaited []*request, waiter *request) []*request {
+	const kind = resource.Write
+	ticket, mode := waiter.tickets[kind], waiter.getQueuedMode(kind)
+	add := func(other *request) {
+		if ticket != 0 && other.tickets[kind] != 0 && !slices.Contains(awaited, other) {
+			awaited = append(awaited, other)
+		}
+	}
+	state := m.getResource(resourceKey{waiter.name, kind})
+	for _, other := range state.requests {
+		if other.tickets[kind] < ticket && other.getQueuedMode(kind).ConflictsWith(mode) {
+			add(other)
+		}
+	}
+	for _, holder := range state.holders {
+		if holder != waiter.converted && holder.mode.ConflictsWith(mode) && len(holder.client.requests) > 0 {
+			add(holder.client.requests[0])
+		}
+	}
+	return awaited
+}
+
+// getQueuedMode returns the mode for which the request waits at the master.
+func (r *request) getQueuedMode(kind resource.Kind) resource.Mode {
+	if r.converted != nil {
+		return r.converted.mode.Join(r.modes[kind])
+	}
+	return r.modes[kind]
 }

@@ -123,6 +123,7 @@ func (m *model) recordTicket(queued *request, kind resource.Kind, ticket uint64)
 	}
 	m.simulation.result.QueuedCount++
 	queued.tickets[kind] = ticket
+	m.markMixedCycles()
 }
 
 // recordQueueOrder notes the queue positions that only a failing master knows.
@@ -195,7 +196,7 @@ func (m *model) checkOrder(granted *request, state *resourceState, kind resource
 // the client's knowledge: as a deadlock victim, or for lack of memory.
 func (r *request) mayBeFailing(kind resource.Kind) bool {
 	hasLaterKind := slices.ContainsFunc(r.modes[kind+1:], resource.Mode.IsValid)
-	return r.wasInCycle || r.client.simulation.scenario.workload == WorkloadPressure && (hasLaterKind || r.tickets[kind] == 0)
+	return r.wasInCycle || r.client.simulation.scenario.workload.lacksMemory() && (hasLaterKind || r.tickets[kind] == 0)
 }
 
 func (m *model) checkFailure(failed *request, event *wire.Event) {
@@ -208,11 +209,11 @@ func (m *model) checkFailure(failed *request, event *wire.Event) {
 		isJustified = failed.flags&wire.FlagTry != 0
 	case wire.StatusMemoryLimit:
 		s.result.RefusedCount++
-		isJustified = s.scenario.workload == WorkloadPressure && event.RetryMilliseconds > 0
+		isJustified = s.scenario.workload.lacksMemory() && event.RetryMilliseconds > 0
 	case wire.StatusDeadlock:
 		if isJustified = failed.converted != nil; !isJustified {
 			s.result.VictimCount++
-			isJustified = claimVictim(failed)
+			isJustified = claimVictim(failed) || s.scenario.workload == workloadMixedDeadlock && failed.wasInCycle
 		}
 	default:
 	}

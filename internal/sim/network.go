@@ -16,7 +16,7 @@ type connection struct {
 }
 
 func (s *simulation) knowsPeer(observer, other *node) bool {
-	return s.views[observer.viewIndex].FindMember(other.member.ID) != nil
+	return observer.view.FindMember(other.member.ID) != nil
 }
 
 func (s *simulation) sendOutput(sender *node, receiver view.MemberID) {
@@ -55,27 +55,73 @@ func (s *simulation) deliverBytes() {
 	switch {
 	case pair == nil:
 	case !pair.isOpen:
-		pair.isOpen = true
-		for index, end := range pair.ends {
-			s.enter(end)
-			end.engine.ResetConnection(pair.ends[1-index].member.ID)
-			s.runEngine(end)
-		}
+		s.openConnection(pair)
+	case s.random.IntN(3) == 0:
+		s.deliver(pair, direction, 1+s.random.IntN(len(pair.inTransit[direction])))
 	default:
-		data := pair.inTransit[direction]
-		if s.random.IntN(3) == 0 {
-			data = data[:1+s.random.IntN(len(data))]
-		}
-		pair.inTransit[direction] = pair.inTransit[direction][len(data):]
-		sender, receiver := pair.ends[direction], pair.ends[1-direction]
-		s.tracef("%d bytes from node %d to %d", len(data), sender.member.ID, receiver.member.ID)
-		s.enter(receiver)
-		if err := receiver.engine.Receive(sender.member.ID, data); err != nil {
-			s.failf("node %d rejected the bytes of node %d: %v", receiver.member.ID, sender.member.ID, err)
-		}
-		s.runEngine(receiver)
+		s.deliver(pair, direction, len(pair.inTransit[direction]))
 	}
 }
+
+func (s *simulation) openConnection(pair *connection) {
+	pair.isOpen = true
+	for index, end := range pair.ends {
+		s.enter(end)
+		end.engine.ResetConnection(pair.ends[1-index].member.ID)
+		s.runEngine(end)
+	}
+}
+
+// deliver passes the next length bytes of one direction to their receiver.
+func (s *simulation) deliver(pair *connection, direction, length int) {
+	data := pair.inTransit[direction][:length]
+	pair.inTransit[direction] = pair.inTransit[direction][length:]
+	sender, receiver := pair.ends[direction], pair.ends[1-direction]
+	s.tracef("%d bytes from node %d to %d", length, sender.member.ID, receiver.member.ID)
+	s.enter(receiver)
+	if err := receiver.engine.Receive(sender.member.ID, data); err != nil {
+		s.failf("node %d rejected the bytes of node %d: %v", receiver.member.ID, sender.member.ID, err)
+	}
+	s.runEngine(receiver)
+}
+
+// listEnabledSteps returns a function for each connection that can be opened,
+// each direction that can be delivered and each node that lacks the last view.
+func (s *simulation) listEnabledSteps() (steps []func()) {
+	for _, member := range s.nodes {
+		if last := s.views[len(s.views)-1]; s.isRunning(member) && member.view != last {
+			steps = append(steps, func() {
+				s.enter(member)
+				s.setView(member, last)
+				s.runEngine(member)
+			})
+		}
+	}
+	for _, pair := range s.connections {
+		if s.canOpen(pair) {
+			steps = append(steps, func() { s.openConnection(pair) })
+		}
+		for direction := range pair.ends {
+			if s.canDeliver(pair, direction) {
+				steps = append(steps, func() { s.deliver(pair, direction, len(pair.inTransit[direction])) })
+			}
+		}
+	}
+	return steps
+}
+
+// settle takes enabled steps, in a fixed order, until there is none. No time passes.
+func (s *simulation) settle() {
+	for steps := s.listEnabledSteps(); len(steps) > 0; steps = s.listEnabledSteps() {
+		if s.step++; s.step > maxScriptedStepCount {
+			s.failf("messages are still in transit after %d steps", s.step)
+		}
+		steps[0]()
+		s.checkEngines()
+	}
+}
+
+const maxScriptedStepCount = 100_000
 
 // disturbConnection breaks a connection, which loses the bytes in transit, or stalls one direction.
 func (s *simulation) disturbConnection(kind action) {

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -34,6 +35,10 @@ type simulation struct {
 	result       Result
 	// isFinishing is set in the liveness phase.
 	isFinishing bool
+	// isScripted makes each engine finish its background work at once.
+	isScripted bool
+	// queryCount is the number of unanswered dumps and moves of each node.
+	queryCounts map[*node]int
 }
 
 // violation is the panic value of a failed check.
@@ -51,9 +56,23 @@ func (s *simulation) tracef(format string, arguments ...any) {
 
 // Run simulates the scenario of seed and returns the first violation or engine
 // panic as an error. If trace is not nil, it receives each step.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, now: time.Second}
-	s.scenario = drawScenario(s.random)
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, func(s *simulation) {
+		s.scenario = drawScenario(s.random)
+		s.join(s.scenario.nodeCount)
+		for s.step < s.scenario.faultFreeStepCount {
+			s.takeStep(actionMigrate)
+		}
+		for s.step < s.scenario.stepCount+s.scenario.faultFreeStepCount {
+			s.takeStep(actionCount)
+		}
+		s.checkLiveness()
+	})
+}
+
+// simulate calls run with an empty cluster, and turns a failed check or a panic into an error.
+func simulate(seed uint64, trace io.Writer, run func(*simulation)) (result Result, err error) {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, now: time.Second, queryCounts: map[*node]int{}}
 	s.model = newModel(s)
 	defer func() {
 		switch cause := recover().(type) {
@@ -68,14 +87,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		}
 		result = s.result
 	}()
-	s.join(s.scenario.nodeCount)
-	for s.step < s.scenario.faultFreeStepCount {
-		s.takeStep(actionMigrate)
-	}
-	for s.step < s.scenario.stepCount+s.scenario.faultFreeStepCount {
-		s.takeStep(actionCount)
-	}
-	s.checkLiveness()
+	run(s)
 	return s.result, nil
 }
 
@@ -127,9 +139,15 @@ func (s *simulation) actOnNode(kind action, target *node) {
 	case actionApplyView:
 		s.applyView(target)
 	case actionMigrate:
-		name, destination := s.drawName(), s.nodes[s.random.IntN(len(s.nodes))].member.Node
+		name, destination := s.drawName(), drawElement(s.random, s.nodes...).member.Node
 		s.tracef("node %d moves %s to %d", target.member.ID, name, destination)
-		target.engine.Remaster(wire.RemasterMove, nil, []byte(name), destination, func(error) {})
+		s.queryCounts[target]++
+		target.engine.Remaster(wire.RemasterMove, nil, []byte(name), destination, func(error) { s.queryCounts[target]-- })
+	case actionDump:
+		s.queryCounts[target]++
+		target.engine.DumpLocks(nil, []byte(s.drawName()), resource.Write, func(wire.LockDump, error) { s.queryCounts[target]-- })
+	case actionSqueeze:
+		s.squeeze(target)
 	case actionCloseSession:
 		target.clients[s.random.IntN(len(target.clients))].reconnect()
 	default:
@@ -138,9 +156,10 @@ func (s *simulation) actOnNode(kind action, target *node) {
 	s.runEngine(target)
 }
 
-// checkLiveness stops the faults and requires every request to be answered, and
-// all lock memory to be returned once the clients have released their locks.
-func (s *simulation) checkLiveness() {
+const livenessTimeout = 10 * time.Minute
+
+// checkClientsFinish stops the faults and requires every request to be answered.
+func (s *simulation) checkClientsFinish() {
 	s.tracef("liveness phase")
 	s.isFinishing = true
 	s.scenario.maxTimeStep = 100 * time.Millisecond
@@ -148,22 +167,26 @@ func (s *simulation) checkLiveness() {
 	s.scenario.weights[actionAdvanceTime] = s.scenario.weights[actionClient] / 2
 	s.scenario.weights[actionApplyView], s.scenario.weights[actionFence] = s.scenario.weights[actionClient], s.scenario.weights[actionClient]/8
 	s.endFaults()
-	const livenessTimeout = 10 * time.Minute
 	for deadline := s.now + livenessTimeout; !s.areClientsDone(); s.takeStep(actionMigrate) {
 		if s.now > deadline {
 			s.failf("no loss: after %v without faults: %s", livenessTimeout, s.describeUnfinished())
 		}
 	}
+}
+
+// checkLiveness also requires all lock memory to be returned once the clients have released their locks.
+func (s *simulation) checkLiveness() {
+	s.checkClientsFinish()
 	for deadline := s.now + livenessTimeout; ; {
 		leaking := s.findLeakingNode()
 		if leaking == nil {
 			return
 		}
 		if s.now > deadline {
-			s.failf("node %d keeps lock memory %v after the last release: %+v", leaking.member.ID, livenessTimeout, leaking.engine.GetStatistics())
+			s.failf("node %d keeps lock memory or a query %v after the last release: %+v", leaking.member.ID, livenessTimeout, leaking.engine.GetStatistics())
 		}
-		s.advanceTime(time.Second)
-		for range 200 {
+		s.advanceTime(3 * time.Second)
+		for range 100 {
 			s.takeStep(actionMigrate)
 		}
 	}
@@ -172,7 +195,7 @@ func (s *simulation) checkLiveness() {
 func (s *simulation) findLeakingNode() *node {
 	return pick(s.random, s.nodes, func(candidate *node) bool {
 		statistics := candidate.engine.GetStatistics()
-		return statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0
+		return statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0 || s.queryCounts[candidate] != 0
 	})
 }
 
@@ -180,7 +203,7 @@ func (s *simulation) findLeakingNode() *node {
 func (s *simulation) checkEngines() {
 	activeOn := make(map[string]view.MemberID)
 	for _, member := range s.nodes {
-		if s.scenario.workload == WorkloadPressure && s.step%256 != 0 {
+		if s.scenario.workload == workloadPressure && s.step%256 != 0 {
 			break
 		}
 		if err := member.engine.CheckAccounting(); err != nil {

@@ -10,20 +10,28 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
 )
 
-// Workload selects what the clients of a run do.
-type Workload uint8
+// workload selects what the clients of a run do.
+type workload uint8
 
-// The workloads.
 const (
-	// WorkloadMixed uses every operation and mode on a few resources.
-	WorkloadMixed Workload = iota
-	// WorkloadPressure adds locks on many names, under a cap that they exceed.
-	WorkloadPressure
-	// WorkloadDeadlock has owners that block while they hold exclusive locks.
-	WorkloadDeadlock
+	// workloadMixed uses every operation and mode on a few resources.
+	workloadMixed workload = iota
+	// workloadSqueezed is workloadMixed on nodes whose other buffers take nearly all of the cap at times.
+	workloadSqueezed
+	// workloadPressure adds locks on many names, under a cap that they exceed.
+	workloadPressure
+	// workloadDeadlock has owners that block while they hold exclusive locks.
+	workloadDeadlock
+	// workloadMixedDeadlock has owners that also share, convert and cancel.
+	workloadMixedDeadlock
 )
+
+func (w workload) hasOwners() bool { return w == workloadDeadlock || w == workloadMixedDeadlock }
+
+func (w workload) lacksMemory() bool { return w == workloadSqueezed || w == workloadPressure }
 
 type action uint8
 
@@ -45,13 +53,15 @@ const (
 	actionDrain
 	actionCloseSession
 	actionNewEpoch
+	actionSqueeze
+	actionDump
 	actionCount
 )
 
 // scenario holds the parameters of a run. Each seed draws its own, and turns
 // some actions off, so that the runs together cover very different schedules.
 type scenario struct {
-	workload     Workload
+	workload     workload
 	nodeCount    int
 	shardCount   int
 	capBytes     int64
@@ -62,6 +72,11 @@ type scenario struct {
 	protectedNodeCount int
 	// faultFreeStepCount is the number of steps before the first fault.
 	faultFreeStepCount int
+	// The groups that fill the cluster have fillerFileCount files and fillerNameLength bytes of padding in their names.
+	fillerFileCount, fillerNameLength int
+	// hasHashCollision gives the first two groups the same hash.
+	hasHashCollision bool
+	policy           placement.Options
 	// maxTimeStep bounds one advance of the clock.
 	maxTimeStep time.Duration
 	weights     [actionCount]int
@@ -69,29 +84,37 @@ type scenario struct {
 
 func drawScenario(random *rand.Rand) scenario {
 	s := scenario{
-		workload:     []Workload{WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadMixed, WorkloadPressure, WorkloadDeadlock}[random.IntN(8)],
-		nodeCount:    2 + random.IntN(5),
-		shardCount:   4 << random.IntN(3),
-		capBytes:     4 << 20,
-		groupCount:   1 + random.IntN(4),
-		filesInGroup: 1 + random.IntN(3),
-		stepCount:    4000,
-		maxTimeStep:  []time.Duration{time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[random.IntN(4)],
+		workload: drawElement(random, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed,
+			workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadPressure, workloadDeadlock, workloadMixedDeadlock, workloadMixedDeadlock),
+		hasHashCollision: random.IntN(3) == 0,
+		policy:           drawElement(random, placement.Options{}, placement.Options{}, placement.Options{Baseline: placement.BaselineUndamped}, placement.Options{ForcedMigrationRate: 5}),
+		nodeCount:        2 + random.IntN(5),
+		shardCount:       4 << random.IntN(3),
+		capBytes:         4 << 20,
+		groupCount:       1 + random.IntN(4),
+		filesInGroup:     1 + random.IntN(3),
+		stepCount:        4000,
+		maxTimeStep:      drawElement(random, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second),
 	}
 	maxWeights := [actionCount]int{
 		actionDeliver: 6000, actionClient: 2000, actionAdvanceTime: 600, actionApplyView: 600, actionFence: 100,
 		actionMigrate: 400, actionBreakConnection: 60, actionStallConnection: 100, actionPauseNode: 20, actionSuspendNode: 10,
 		actionCrash: 30, actionIsolate: 10, actionJoin: 40, actionDrain: 5, actionCloseSession: 30, actionNewEpoch: 10,
+		actionDump: 20,
 	}
 	for kind, maxWeight := range maxWeights {
-		if action(kind) < actionMigrate || random.IntN(4) != 0 {
+		if maxWeight > 0 && (action(kind) < actionMigrate || random.IntN(4) != 0) {
 			s.weights[kind] = maxWeight/8 + 1 + random.IntN(maxWeight)
 		}
 	}
-	if s.workload == WorkloadPressure {
+	if s.workload == workloadSqueezed {
+		s.capBytes, s.weights[actionSqueeze] = engine.MinCapBytes, 20+random.IntN(200)
+	}
+	if s.workload == workloadPressure {
 		// The cluster fills first, and then loses more nodes than its reserve covers.
-		s.capBytes, s.nodeCount, s.faultFreeStepCount = engine.MinCapBytes, 3+random.IntN(6), 2500
-		s.protectedNodeCount = random.IntN(3)
+		s.capBytes, s.nodeCount, s.faultFreeStepCount = engine.MinCapBytes, 3+random.IntN(6), 2000
+		s.protectedNodeCount, s.stepCount = random.IntN(4), 3000
+		s.fillerFileCount, s.fillerNameLength = drawElement(random, 1, 4, 100, 100), drawElement(random, 1, 200, 3000)
 		s.weights[actionDeliver] += 2 * s.weights[actionClient]
 		s.weights[actionCrash] += 60
 		s.weights[actionFence] += 100
@@ -99,6 +122,10 @@ func drawScenario(random *rand.Rand) scenario {
 		s.weights[actionCloseSession] /= 8
 	}
 	return s
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
 }
 
 func (s scenario) String() string {

@@ -10,39 +10,47 @@ import (
 )
 
 var (
-	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount  = flag.Uint64("seed-count", 400, "number of seeds of TestSeeds")
-	tracedSeed = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay prints")
+	firstSeed          = flag.Uint64("first-seed", 1, "first seed of each seeded test")
+	seedCount          = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds")
+	injectionSeedCount = flag.Uint64("injection-seed-count", 1, "number of seeds of TestInjectAtEveryStep")
+	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay prints")
 )
 
-func TestSeeds(t *testing.T) {
+// runSeeds calls run for count seeds on all processors, and stops after a few failures.
+func runSeeds(t *testing.T, count uint64, run func(seed uint64) error) {
+	t.Helper()
+	const maxFailureCount = 5
 	var (
 		workers      sync.WaitGroup
-		mutex        sync.Mutex
-		total        Result
 		startedCount atomic.Uint64
 		failureCount atomic.Int32
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < 5; offset = startedCount.Add(1) - 1 {
-				result, err := Run(*firstSeed+offset, nil)
-				if err != nil {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxFailureCount; offset = startedCount.Add(1) - 1 {
+				if err := run(*firstSeed + offset); err != nil {
 					failureCount.Add(1)
 					t.Error(err)
 				}
-				mutex.Lock()
-				total.add(result)
-				mutex.Unlock()
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("%+v", total)
-	if *seedCount >= 400 && min(total.GrantCount, total.QueuedCount, total.RefusedCount, total.VictimCount, total.ValidValueCount,
-		total.MigrationCount, total.RebuiltCount, total.UnmasteredCount, total.FencedCount) == 0 {
-		t.Errorf("some kind of event never happened: %+v", total)
-	}
+}
+
+// sumResults returns the sum of run's results for count seeds.
+func sumResults(t *testing.T, count uint64, run func(seed uint64) (Result, error)) (total Result) {
+	t.Helper()
+	var mutex sync.Mutex
+	runSeeds(t, count, func(seed uint64) error {
+		result, err := run(seed)
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.add(result)
+		return err
+	})
+	t.Logf("%d seeds: %+v", count, total)
+	return total
 }
 
 func (r *Result) add(other Result) {
@@ -55,6 +63,29 @@ func (r *Result) add(other Result) {
 	r.RebuiltCount += other.RebuiltCount
 	r.UnmasteredCount += other.UnmasteredCount
 	r.FencedCount += other.FencedCount
+}
+
+func TestSeeds(t *testing.T) {
+	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return Run(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.QueuedCount, total.RefusedCount, total.VictimCount, total.ValidValueCount,
+		total.MigrationCount, total.RebuiltCount, total.UnmasteredCount, total.FencedCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
+
+func TestInjectAtEveryStep(t *testing.T) {
+	var totalStepCount, totalRunCount atomic.Int64
+	const procedureCount = uint64(ProcedureCount)
+	runSeeds(t, *injectionSeedCount*procedureCount, func(seed uint64) error {
+		stepCount, runCount, err := InjectAtEveryStep(seed, Procedure(seed%procedureCount))
+		if err == nil && stepCount < 5 {
+			t.Errorf("seed %d: the procedure has only %d steps", seed, stepCount)
+		}
+		totalStepCount.Add(int64(stepCount))
+		totalRunCount.Add(int64(runCount))
+		return err
+	})
+	t.Logf("%d steps, %d runs", totalStepCount.Load(), totalRunCount.Load())
 }
 
 func TestReplay(t *testing.T) {

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// This file holds the clients' random behavior.
+
+// getCollidingStems returns the stems of two groups whose keys have the same 32-bit hash.
+var getCollidingStems = sync.OnceValue(func() [2]string {
+	stems := make(map[uint32]string)
+	for index := 0; ; index++ {
+		stem := fmt.Sprintf("/shot/%d/c", index)
+		hash := hashName(stem + ".00")
+		if other, exists := stems[hash]; exists {
+			return [2]string{other, stem}
+		}
+		stems[hash] = stem
+	}
+})
+
+// hashName returns the hash by which the engines find the directory of a name's group.
+func hashName(name string) uint32 {
+	key, _ := resource.AppendGroupKey(nil, nil, []byte(name), resource.DefaultGroupDigits)
+	return uint32(xxh3.Hash(key))
+}
+
+func (s *simulation) drawName() string {
+	group := s.random.IntN(s.scenario.groupCount)
+	stem := "/shot/" + string(rune('a'+group))
+	if s.scenario.hasHashCollision && group < 2 {
+		stem = getCollidingStems()[group]
+	}
+	return fmt.Sprintf("%s.%02d", stem, s.random.IntN(s.scenario.filesInGroup))
+}
+
+func (s *simulation) drawFlags(flags ...wire.Flags) (drawn wire.Flags) {
+	for _, flag := range flags {
+		if s.random.IntN(3) == 0 {
+			drawn |= flag
+		}
+	}
+	return drawn
+}
+
+func (s *simulation) drawMode() resource.Mode {
+	return resource.Mode(s.random.IntN(int(resource.EX) + 1))
+}
+
+func (s *simulation) drawReleaseOptions(lock *heldLock) releaseOptions {
+	options := releaseOptions{flags: s.drawFlags(wire.FlagAcknowledge)}
+	switch draw := s.random.IntN(16); {
+	case !lock.mode.CanWriteValue():
+	case draw == 0:
+		options.flags |= wire.FlagInvalidate
+	case draw < 10:
+		options.value = new(resource.Value)
+		binary.LittleEndian.PutUint64(options.value[resource.ValueSize-8:], s.random.Uint64())
+	}
+	return options
+}
+
+// selectWrite returns the modes of a request for the write kind alone.
+func selectWrite(mode resource.Mode) [resource.KindCount]resource.Mode {
+	return [resource.KindCount]resource.Mode{resource.NoMode, mode, resource.NoMode}
+}
+
+func (c *client) act() {
+	s := c.simulation
+	if s.isFinishing || c.node.member.Draining {
+		c.finish()
+		return
+	}
+	lock := pick(s.random, c.locks, func(lock *heldLock) bool { return !lock.isFiller })
+	switch draw := s.random.IntN(100); {
+	case s.scenario.workload.hasOwners():
+		c.actAsOwner(lock, draw)
+	case s.scenario.workload == workloadPressure && draw%3 == 0:
+		c.changeFillerLocks()
+	case draw < 35 && len(c.requests) < 3:
+		modes := selectWrite(s.drawMode())
+		if draw < 10 {
+			modes[0], modes[2] = s.drawMode(), drawElement(s.random, resource.NoMode, s.drawMode())
+		}
+		c.lock(s.drawName(), modes, s.drawFlags(wire.FlagTry, wire.FlagNotify, wire.FlagValue, wire.FlagValue, wire.FlagReclaimable), 0)
+	case draw < 40:
+		if pending := pick(s.random, c.requests, func(pending *request) bool { return !pending.isCanceled }); pending != nil {
+			c.cancel(pending)
+		}
+	case lock == nil:
+	case draw < 70 && lock.conversion == nil:
+		c.changeMode(lock, s.drawMode())
+	case lock.conversion == nil || draw > 95:
+		c.unlock(lock, s.drawReleaseOptions(lock))
+	}
+}
+
+func (c *client) changeMode(lock *heldLock, mode resource.Mode) {
+	if s := c.simulation; lock.mode.Covers(mode) {
+		c.downgrade(lock, mode, s.drawReleaseOptions(lock))
+	} else {
+		c.convert(lock, mode, s.drawFlags(wire.FlagTry))
+	}
+}
+
+// actAsOwner takes up to three locks in any order. While it waits, it can only cancel.
+func (c *client) actAsOwner(lock *heldLock, draw int) {
+	s := c.simulation
+	mode, isMixed := resource.EX, s.scenario.workload == workloadMixedDeadlock
+	if isMixed {
+		mode = drawElement(s.random, resource.PR, resource.PR, resource.EX, s.drawMode())
+	}
+	switch {
+	case len(c.requests) > 0:
+		if isMixed && draw < 4 && !c.requests[0].isCanceled {
+			c.cancel(c.requests[0])
+		}
+	case len(c.locks) < 3 && draw < 60:
+		c.lock(s.drawName(), selectWrite(mode), 0, 1)
+	case lock == nil:
+	case isMixed && draw%4 == 0:
+		c.changeMode(lock, mode)
+	default:
+		c.unlock(lock, s.drawReleaseOptions(lock))
+	}
+}
+
+// changeFillerLocks takes or releases a burst of shared locks whose purpose is to
+// use memory. Try-locks on their names show whether they are still in force.
+func (c *client) changeFillerLocks() {
+	s := c.simulation
+	stem := fmt.Sprintf("/filler/%s/%d", strings.Repeat("x", s.scenario.fillerNameLength), s.random.IntN(100+2000/s.scenario.fillerFileCount))
+	switch draw := s.random.IntN(200); {
+	case draw == 0:
+		for _, neighbor := range c.node.clients {
+			neighbor.unlockWhere(func(lock *heldLock) bool { return lock.isFiller })
+		}
+	case draw < 10:
+		c.unlockWhere(func(lock *heldLock) bool { return lock.isFiller && s.random.IntN(8) == 0 })
+	case draw < 30:
+		c.lock(stem+".00", selectWrite(resource.EX), wire.FlagTry, 0)
+	case s.scenario.protectedNodeCount == 0 || s.isProtected(c.node):
+		flags, refusedCount := wire.FlagTry|s.drawFlags(wire.FlagValue), s.result.RefusedCount
+		for file := 0; file < s.scenario.fillerFileCount && s.result.RefusedCount == refusedCount; file++ {
+			c.lock(fmt.Sprintf("%s.%02d", stem, file), selectWrite(resource.PR), flags, 0)
+		}
+	}
+}
+
+// finish releases what the client may release. A lock that takes blocking
+// notifications is kept until it gets one, for as long as anybody waits.
+func (c *client) finish() {
+	s := c.simulation
+	if len(c.locks) == 0 || s.scenario.workload.hasOwners() && len(c.requests) > 0 {
+		return
+	}
+	mustWait := s.isFinishing && s.scenario.workload != workloadPressure &&
+		slices.ContainsFunc(s.listClients(), func(other *client) bool { return len(other.requests) > 0 })
+	c.unlockWhere(func(lock *heldLock) bool {
+		return lock.conversion == nil && (!mustWait || lock.flags&wire.FlagNotify == 0 || lock.isBlocking)
+	})
+}
+
+func (c *client) unlockWhere(matches func(*heldLock) bool) {
+	for _, lock := range slices.Clone(c.locks) {
+		if matches(lock) {
+			c.unlock(lock, c.simulation.drawReleaseOptions(lock))
+		}
+	}
+}
