@@ -33,7 +33,7 @@ func TestNodeFailure(t *testing.T) {
 		"Isolate":            {false, isolate},
 		"IsolateCoordinator": {true, isolate},
 		"PauseDaemonAndClient": {false, func(c *testCluster, node int, holder *holderProcess) {
-			holder.sendSignal(syscall.SIGSTOP)
+			holder.pause()
 			c.require(c.PauseNode(node))
 		}},
 		"BlockOutgoingTraffic": {false, func(c *testCluster, node int, _ *holderProcess) {
@@ -90,7 +90,7 @@ func TestPausedClientKeepsItsLock(t *testing.T) {
 	holder := c.startHolder(1, target)
 	holder.waitForGrant()
 	next := c.enqueue(2, target, loftlock.EX)
-	holder.sendSignal(syscall.SIGSTOP)
+	holder.pause()
 	next.requireWaiting(shortFailureTimeout + observationTime)
 	holder.sendSignal(syscall.SIGCONT)
 	c.waitUntil("the resumed client's lock is valid", holder.isLockValid)

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
 )
 
@@ -106,6 +107,11 @@ func (h *holderProcess) isLockValid() bool {
 func (h *holderProcess) sendSignal(signal syscall.Signal) {
 	h.t.Helper()
 	requireNoError(h.t, h.command.Process.Signal(signal))
+}
+
+func (h *holderProcess) pause() {
+	h.t.Helper()
+	requireNoError(h.t, localcluster.PauseProcess(h.command.Process.Pid))
 }
 
 func (h *holderProcess) isRunning() bool { return isProcessRunning(h.command.Process.Pid) }

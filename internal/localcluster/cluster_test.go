@@ -2,11 +2,14 @@ package localcluster_test
 
 import (
 	"errors"
+	"net"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func TestOptionsReachTheDaemons(t *testing.T) {
@@ -45,6 +48,32 @@ func TestStartReportsTheOutputOfAFailedDaemon(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "node 3 exited") || !strings.Contains(err.Error(), "missing.key") {
 		t.Errorf("error = %v, expected node 3's own message", err)
 	}
+}
+
+func TestRestartWithNewAddressesFindsVotersThatAreNoSeeds(t *testing.T) {
+	t.Parallel()
+	ctx, options := clustertest.NewContext(t), localcluster.Options{Directory: t.TempDir(), NodeCount: 10}
+	cluster := clustertest.Start(t, options)
+	for node := 1; node <= 5; node++ { // Nodes 6 to 10 become the voters.
+		if err := cluster.StopNode(node); err != nil {
+			t.Fatal(err)
+		}
+	}
+	status, err := cluster.GetClusterStatus(ctx, 10)
+	if err != nil || len(status.Nodes) != 5 || slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return !node.IsVoter }) {
+		t.Fatalf("status = %+v with error %v, expected five voters", status, err)
+	}
+	if err := cluster.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for node := 1; node <= options.NodeCount; node++ {
+		listener, err := net.Listen("tcp", cluster.GetListenAddress(node))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+	}
+	clustertest.Start(t, options)
 }
 
 func TestKernelMemoryLimit(t *testing.T) {

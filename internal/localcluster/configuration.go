@@ -20,9 +20,13 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
-// drainTimeout replaces the daemon's default, so that a cluster stops promptly
-// while its clients hold locks.
-const drainTimeout = 200 * time.Millisecond
+const (
+	// drainTimeout replaces the daemon's default, so that a cluster stops promptly
+	// while its clients hold locks.
+	drainTimeout = 200 * time.Millisecond
+	// seedCount is the number of nodes through which the others find the cluster.
+	seedCount = 5
+)
 
 // ParseSettings turns assignments such as "log.level=debug" into Options.Settings.
 // A value that is not valid TOML is a string.
@@ -87,8 +91,12 @@ func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
 	configuration := &nodeSettings{*config.Default(), resource.DefaultGroupDigits}
 	configuration.Node, configuration.Name = uint32(node.number), formatNodeName(node.number)
 	configuration.Address, configuration.Listen = node.advertisedAddress.String(), node.listenAddress.String()
-	for _, seed := range c.nodes { // Any node may have become a voter.
-		configuration.Seeds = append(configuration.Seeds, seed.advertisedAddress.String())
+	// A joining node connects to every seed, so the list is short. A voter whose
+	// address has changed may serve only if that is among its own seeds.
+	for _, seed := range c.nodes {
+		if seed.number <= seedCount || seed == node {
+			configuration.Seeds = append(configuration.Seeds, seed.advertisedAddress.String())
+		}
 	}
 	// The daemon resolves relative paths against its configuration file.
 	configuration.KeyFile = filepath.Join("..", filepath.Base(c.GetKeyPath()))

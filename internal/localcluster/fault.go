@@ -27,9 +27,12 @@ func (c *Cluster) StopNode(number int) error {
 	return c.getNode(number).getProcess().terminate(syscall.SIGTERM)
 }
 
-// PauseNode stops the daemon of node number with SIGSTOP. Its clients keep running.
+// PauseNode is PauseProcess for the daemon of node number. Its clients keep running.
 func (c *Cluster) PauseNode(number int) error {
-	return c.getNode(number).getProcess().sendSignal(syscall.SIGSTOP)
+	if pid := c.GetPID(number); pid != 0 {
+		return PauseProcess(pid)
+	}
+	return nil
 }
 
 // ResumeNode undoes PauseNode. It does nothing if the daemon was fenced meanwhile.
@@ -55,14 +58,12 @@ func (c *Cluster) RestartCluster(ctx context.Context) error {
 
 // SaveDisk copies the data directory of node number for RestoreDisk. It pauses
 // a running daemon during the copy and then resumes it.
-func (c *Cluster) SaveDisk(ctx context.Context, number int) (err error) {
-	if pid := c.GetPID(number); pid != 0 {
-		defer func() { err = errors.Join(err, c.ResumeNode(number)) }()
-		if err := errors.Join(c.PauseNode(number), waitUntilFrozen(ctx, pid)); err != nil {
-			return err
-		}
+func (c *Cluster) SaveDisk(ctx context.Context, number int) error {
+	err := errors.Join(c.PauseNode(number), ctx.Err())
+	if err == nil {
+		err = replaceDirectory(c.getSavedDiskPath(number), c.GetDataDirectory(number))
 	}
-	return replaceDirectory(c.getSavedDiskPath(number), c.GetDataDirectory(number))
+	return errors.Join(err, c.ResumeNode(number))
 }
 
 // RestoreDisk crashes node number and replaces its data directory with the copy

@@ -54,23 +54,17 @@ func listChildren() (map[int][]int, error) {
 	return children, err
 }
 
-// waitUntilFrozen waits until no thread of process pid, which was sent SIGSTOP, runs.
-func waitUntilFrozen(ctx context.Context, pid int) error {
-	return waitUntilAllFrozen(ctx, []int{pid}, func(int) error { return nil })
-}
-
-// waitUntilAllFrozen waits until no thread of pids runs, and calls onRunning for
-// a process that still does.
-func waitUntilAllFrozen(ctx context.Context, pids []int, onRunning func(pid int) error) error {
-	deadline := time.Now().Add(uninterruptibleTimeout)
-	for _, pid := range pids {
-		for hasRunningThread(pid, time.Now().Before(deadline)) {
-			if err := errors.Join(onRunning(pid), sleep(ctx, freezePollInterval)); err != nil {
-				return fmt.Errorf("stop process %d: %w", pid, err)
-			}
-		}
+// PauseProcess sends SIGSTOP to process pid and waits until its threads have
+// stopped, which takes milliseconds on a busy machine.
+func PauseProcess(pid int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), fenceTimeout)
+	defer cancel()
+	process, _ := registry.IdentifyProcess(int32(pid))
+	if process.PID == registry.UnknownPID {
+		return nil // It has exited.
 	}
-	return nil
+	paused := newProcessSet(nil)
+	return errors.Join(paused.addProcess(process), paused.waitUntilFrozen(ctx), paused.close())
 }
 
 func hasRunningThread(pid int, countsUninterruptible bool) bool {
@@ -82,7 +76,7 @@ func hasRunningThread(pid int, countsUninterruptible bool) bool {
 	})
 }
 
-// processSet collects the processes to kill. Each is held by a pidfd, so a signal
+// processSet collects frozen processes. Each is held by a pidfd, so a signal
 // cannot reach a later process with the same PID.
 type processSet struct {
 	isProtected map[int]bool
@@ -132,7 +126,15 @@ func (s *processSet) sendSignal(pid int, signal unix.Signal) error {
 // waitUntilFrozen waits until no member runs. It repeats SIGSTOP, because a
 // process that was not yet frozen may have sent SIGCONT.
 func (s *processSet) waitUntilFrozen(ctx context.Context) error {
-	return waitUntilAllFrozen(ctx, s.pids, func(pid int) error { return s.sendSignal(pid, unix.SIGSTOP) })
+	deadline := time.Now().Add(uninterruptibleTimeout)
+	for _, pid := range s.pids {
+		for hasRunningThread(pid, time.Now().Before(deadline)) {
+			if err := errors.Join(s.sendSignal(pid, unix.SIGSTOP), sleep(ctx, freezePollInterval)); err != nil {
+				return fmt.Errorf("stop process %d: %w", pid, err)
+			}
+		}
+	}
+	return nil
 }
 
 // addDescendants freezes the members' descendants. A frozen process cannot fork,
@@ -159,7 +161,7 @@ func (s *processSet) addDescendants(ctx context.Context) error {
 	return nil
 }
 
-// killAll kills the members, waits until each has exited and empties the set.
+// killAll kills the members, waits until each has exited and closes the set.
 func (s *processSet) killAll(ctx context.Context) error {
 	var errs []error
 	// Children go first: the kernel sends SIGCONT to a process group whose parent exits.
@@ -171,12 +173,14 @@ func (s *processSet) killAll(ctx context.Context) error {
 			errs = append(errs, s.waitForExit(ctx, pid))
 		}
 	}
+	return errors.Join(append(errs, s.close())...)
+}
+
+func (s *processSet) close() (err error) {
 	for _, descriptor := range s.descriptors {
-		errs = append(errs, unix.Close(descriptor))
+		err = errors.Join(err, unix.Close(descriptor))
 	}
-	s.pids = nil
-	clear(s.descriptors)
-	return errors.Join(errs...)
+	return err
 }
 
 // waitForExit waits until all threads of member pid have exited, reaped or not.
