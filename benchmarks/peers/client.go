@@ -1,0 +1,201 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+)
+
+// heldLockCount is the number of its latest grants that a client keeps. A lock
+// that was released at once could not be seen to overlap with another.
+const heldLockCount = 4
+
+var errExclusion = errors.New("exclusion is violated")
+
+// connection sends one client's requests to a system. It passes each answer to
+// client.complete, on another goroutine.
+type connection interface {
+	// send starts an exclusive try-lock or a release. Calls are serialized.
+	send(*request) error
+	// BeginBatch and EndBatch enclose requests that one write may carry.
+	BeginBatch()
+	EndBatch()
+	Close() error
+}
+
+// lock is one acquisition of a name.
+type lock struct {
+	nameIndex int32
+	token     uint64         // unique within a measurement
+	grant     *loftlock.Lock // only for Loftlock
+}
+
+// request is one slot of a client's pipeline.
+type request struct {
+	lock
+	slot      int
+	isRelease bool
+	scheduled time.Duration // the open-loop send time of an acquire
+}
+
+// counters count answers. A refusal is not an operation.
+type counters struct{ grants, releases, refusals, remoteOperations int64 }
+
+// client keeps up to options.Depth requests unanswered on one connection. Each
+// grant is followed, in the same slot, by the release of the oldest held lock.
+type client struct {
+	index int
+	trial *trial
+
+	mutex      sync.Mutex
+	connection connection
+	sequence   []int32
+	drawCount  uint64
+	freeSlots  []*request
+	held       []lock
+	// isClaimed marks the names that this client holds or has requested. It is
+	// nil unless the system is reentrant, and so cannot refuse those.
+	isClaimed []bool
+	// arrivals holds the scheduled times of the acquires that wait for a slot.
+	arrivals []time.Duration
+	// isSaturating fills every free slot; isDraining releases the held locks at the end.
+	isSaturating, isDraining bool
+	drained                  chan struct{}
+	counters                 counters
+	latencies                *hdrhistogram.Histogram
+}
+
+// trial is the state that the clients of one measurement share.
+type trial struct {
+	system *system
+	// holders has the index plus 1 of the client that holds each name, or 0.
+	holders []atomic.Int32
+	// Acquires that are scheduled from start until end are measured.
+	start, end time.Duration
+	fail       func(error)
+}
+
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(100, int64(time.Hour), 3)
+}
+
+func newClient(t *trial, index int, sequence []int32) *client {
+	c := &client{index: index, trial: t, sequence: sequence, drained: make(chan struct{}), latencies: newHistogram()}
+	for slot := range t.system.options.Depth {
+		c.freeSlots = append(c.freeSlots, &request{slot: slot})
+	}
+	if t.system.isReentrant {
+		c.isClaimed = make([]bool, len(t.system.names))
+	}
+	return c
+}
+
+func (c *client) getName(r *request) *lockName { return &c.trial.system.names[r.nameIndex] }
+
+// update applies change and sends the requests that it allows, in one batch.
+func (c *client) update(change func()) {
+	c.connection.BeginBatch()
+	c.mutex.Lock()
+	change()
+	c.fillSlots()
+	c.mutex.Unlock()
+	c.connection.EndBatch()
+}
+
+// complete handles the answer to r. isAccepted is false if the server refused it.
+func (c *client) complete(r *request, isAccepted bool, err error) {
+	if err == nil && r.isRelease && !isAccepted {
+		err = fmt.Errorf("%w: client %d no longer held %s at its release", errExclusion, c.index, c.getName(r).text)
+	}
+	if err != nil {
+		c.trial.fail(err)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isAccepted && r.grant != nil && r.grant.Path()&loftlock.PathRemote != 0 {
+		c.counters.remoteOperations++
+	}
+	switch {
+	case r.isRelease:
+		c.counters.releases++
+	case isAccepted:
+		c.recordGrant(r)
+	default:
+		c.counters.refusals++
+		c.setClaimed(r.nameIndex, false)
+	}
+	c.freeSlots = append(c.freeSlots, r)
+	c.fillSlots()
+}
+
+func (c *client) recordGrant(r *request) {
+	t := c.trial
+	if holder := t.holders[r.nameIndex].Swap(int32(c.index + 1)); holder != 0 {
+		t.fail(fmt.Errorf("%w: client %d was granted %s, which client %d holds", errExclusion, c.index, c.getName(r).text, holder-1))
+	}
+	c.counters.grants++
+	c.held = append(c.held, r.lock)
+	if r.scheduled >= t.start {
+		if err := c.latencies.RecordValue(int64(boottime.Now() - r.scheduled)); err != nil {
+			t.fail(err)
+		}
+	}
+}
+
+func (c *client) setClaimed(nameIndex int32, isClaimed bool) {
+	if c.isClaimed != nil {
+		c.isClaimed[nameIndex] = isClaimed
+	}
+}
+
+// fillSlots sends the due releases and then the due acquires. The caller holds the mutex.
+func (c *client) fillSlots() {
+	for len(c.freeSlots) > 0 {
+		r := c.freeSlots[len(c.freeSlots)-1]
+		switch {
+		case len(c.held) > heldLockCount || len(c.held) > 0 && c.isDraining:
+			r.lock, r.isRelease = c.held[0], true
+			c.held = c.held[:copy(c.held, c.held[1:])]
+			c.trial.holders[r.nameIndex].Store(0)
+			c.setClaimed(r.nameIndex, false) // A reentrant server answers in order.
+		case c.isSaturating || len(c.arrivals) > 0:
+			if !c.prepareAcquire(r) {
+				continue
+			}
+		default:
+			if c.isDraining && len(c.freeSlots) == c.trial.system.options.Depth {
+				close(c.drained)
+			}
+			return
+		}
+		c.freeSlots = c.freeSlots[:len(c.freeSlots)-1]
+		if err := c.connection.send(r); err != nil {
+			c.trial.fail(err)
+			return
+		}
+	}
+}
+
+// prepareAcquire draws the next name into r. It returns false if the client refuses it by itself.
+func (c *client) prepareAcquire(r *request) bool {
+	r.lock = lock{nameIndex: c.sequence[c.drawCount%uint64(len(c.sequence))], token: uint64(c.index)<<40 | c.drawCount}
+	r.isRelease, r.scheduled = false, 0
+	c.drawCount++
+	if len(c.arrivals) > 0 {
+		r.scheduled, c.arrivals = c.arrivals[0], c.arrivals[1:]
+	}
+	if c.isClaimed != nil && c.isClaimed[r.nameIndex] {
+		c.counters.refusals++
+		return false
+	}
+	c.setClaimed(r.nameIndex, true)
+	return true
+}

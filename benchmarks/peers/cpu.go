@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultServerCPUCount = 4
+	defaultClientCPUCount = 8
+)
+
+// assignCPUs fills in the default CPU lists and moves this process to the clients' CPUs.
+func assignCPUs(o *options) error {
+	allowed, err := listAllowedCPUs()
+	if err != nil {
+		return err
+	}
+	serverCount := min(defaultServerCPUCount, max(1, len(allowed)/2))
+	remaining := allowed[min(serverCount, len(allowed)-1):]
+	o.ServerCPUs = cmp.Or(o.ServerCPUs, strings.Join(allowed[:serverCount], ","))
+	o.ClientCPUs = cmp.Or(o.ClientCPUs, strings.Join(remaining[:min(defaultClientCPUCount, len(remaining))], ","))
+	output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", o.ClientCPUs, strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("taskset for -client-cpus %s: %w: %s", o.ClientCPUs, err, output)
+	}
+	runtime.SetDefaultGOMAXPROCS()
+	return nil
+}
+
+func listAllowedCPUs() ([]string, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, fmt.Errorf("sched_getaffinity: %w", err)
+	}
+	var allowed []string
+	for cpu := 0; len(allowed) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			allowed = append(allowed, strconv.Itoa(cpu))
+		}
+	}
+	return allowed, nil
+}
+
+// getCPUTime returns the user and system time of process pid, or 0 if it has exited.
+func getCPUTime(pid int) time.Duration {
+	const schedulerClock = 2 // The clock ID is encoded as by clock_getcpuclockid(3).
+	var reading unix.Timespec
+	if unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading) != nil {
+		return 0
+	}
+	return time.Duration(reading.Nano())
+}
+
+// getTreeCPUTime returns the CPU time of process pid and its running descendants.
+func getTreeCPUTime(pid int) time.Duration {
+	total := getCPUTime(pid)
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // The pattern is valid.
+	for _, path := range paths {
+		children, _ := os.ReadFile(path) // A thread that has exited has none.
+		for field := range strings.FieldsSeq(string(children)) {
+			if child, err := strconv.Atoi(field); err == nil {
+				total += getTreeCPUTime(child)
+			}
+		}
+	}
+	return total
+}
+
+// describeMachine returns the CPU model and the load average, as far as they can be read.
+func describeMachine() string {
+	cpuInfo, _ := os.ReadFile("/proc/cpuinfo")
+	_, model, _ := strings.Cut(string(cpuInfo), "model name\t: ")
+	model, _, _ = strings.Cut(model, "\n")
+	loadAverages, _ := os.ReadFile("/proc/loadavg")
+	load, _, _ := strings.Cut(string(loadAverages), " ")
+	return fmt.Sprintf("%s, %d CPUs, load average %s at the start, %s", model, runtime.NumCPU(), load, runtime.Version())
+}
