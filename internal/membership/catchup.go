@@ -163,7 +163,7 @@ func (c *catchUp) advance() {
 		c.startReplica(&raftLog{VoterID: c.self.ID})
 		return
 	}
-	if len(voters) == 1 && c.mayHaveOtherVoters() {
+	if c.wasOnlyVoter() && !c.canTrustOwnDisk() {
 		return
 	}
 	if c.minTerm == 0 || !c.meetsEveryQuorum(c.minTermSources, 0) {
@@ -180,10 +180,18 @@ func (c *catchUp) advance() {
 	}
 }
 
-// mayHaveOtherVoters delays a node whose disk says that it is the only voter.
-// It has to trust that disk, but first lets the seeds show that the cluster has moved on.
-func (c *catchUp) mayHaveOtherVoters() bool {
-	return len(c.member.listSearchTargets()) > 0 && (c.now < c.startTime+c.timing.heartbeat || c.member.hasCoordinator())
+// wasOnlyVoter reports whether this node can have committed changes that no other disk has.
+func (c *catchUp) wasOnlyVoter() bool {
+	return slices.ContainsFunc(c.headers, func(h header) bool { return len(h.Voters) == 1 && h.Voters[0].Node == c.config.Node })
+}
+
+func (c *catchUp) hasOwnLog() bool { return c.idleLog != nil && c.idleLog.VoterID == c.self.ID }
+
+// canTrustOwnDisk decides for a node that was the only voter. It has to rely on
+// its own log, but first lets the seeds show that the cluster has moved on.
+func (c *catchUp) canTrustOwnDisk() bool {
+	hasAskedSeeds := len(c.member.listSearchTargets()) == 0 || c.now >= c.startTime+c.timing.heartbeat
+	return c.hasOwnLog() && hasAskedSeeds && !c.member.hasCoordinator()
 }
 
 // retire ends the catch-up of a voter that has been replaced.
@@ -207,7 +215,7 @@ func (c *catchUp) runTimers() {
 				c.sendToNode(v.Peer, Message{LogQuery: query})
 			}
 		}
-		if len(query.Voters) == 1 || findVoter(query.Voters, c.self.ID) == nil {
+		if c.wasOnlyVoter() || findVoter(query.Voters, c.self.ID) == nil {
 			for _, peer := range c.member.listSearchTargets() {
 				c.send(&Message{To: peer, LogQuery: query})
 			}
@@ -217,6 +225,9 @@ func (c *catchUp) runTimers() {
 }
 
 func (c *catchUp) describeWait() string {
+	if c.wasOnlyVoter() && !c.hasOwnLog() {
+		return "this node was the only voter and has lost its state"
+	}
 	var nodes []uint32
 	for _, v := range c.listVoters() {
 		if term, exists := c.terms[v.ID]; v.Node != c.config.Node && (!exists || term < c.minTerm) {

@@ -58,7 +58,8 @@ type Config struct {
 	// agents. The default is three times FailureTimeout.
 	RestartTimeout time.Duration
 	// Fence says how the coordinator fences this node.
-	Fence  fence.Config
+	Fence fence.Config
+	// Logger must not block; see package logqueue.
 	Logger *slog.Logger
 
 	// GetLoadReport returns the node's latest load report.

@@ -67,6 +67,8 @@ type session struct {
 	// suspendedTime its period of renewals without a lease.
 	steadyTime, suspendedTime time.Duration
 	sentVersion               uint64
+	// leaveTime is when the member first asked to leave.
+	leaveTime time.Duration
 
 	probeTime    time.Duration // zero if no probe is due
 	probeBackoff backoff
@@ -99,6 +101,11 @@ func (m *Machine) startCoordinator() {
 	current := c.getState()
 	c.policyPaused = current.PolicyPaused
 	c.createSessions(current.Members, current.Version)
+	for _, member := range current.Members {
+		if member.Stage == stageDead { // A successor that has a restart proof needs time to present it.
+			c.sessions[member.ID].retryTime = c.now + c.timing.heartbeat
+		}
+	}
 
 	announced := map[string]bool{}
 	announce := func(address string) {
@@ -186,8 +193,15 @@ func (s *session) noteRenewal(r *renewal, now, failureTimeout time.Duration) {
 	if !s.isRenewing(now, failureTimeout) || s.renewal.LeaseLeft > 0 {
 		s.suspendedTime = now
 	}
+	if !s.isLeaving() {
+		s.leaveTime = now
+	}
 	s.renewal, s.renewalTime, s.heardTime = r, now, now
 	s.probeTime, s.probeBackoff = 0, backoff{}
+}
+
+func (s *session) isLeaving() bool {
+	return s.renewal != nil && s.renewal.IsLeaving && s.deathCause == ""
 }
 
 // isRenewing reports whether the member's next renewal is not overdue.

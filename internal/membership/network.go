@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -42,8 +45,8 @@ type link struct {
 	conn      *connection
 	queue     []*Message
 	isWriting bool
-	// lastError keeps a repeated failure out of the log.
-	lastError string
+	// dialError is the failure of the last dial, unless that was refused.
+	dialError error
 }
 
 type connection struct {
@@ -154,21 +157,38 @@ func (n *network) dial(l *link, node uint32) *connection {
 	if err == nil {
 		conn, _, err = n.openConnection(raw, true)
 	}
+	isRefused := errors.Is(err, syscall.ECONNREFUSED)
+	n.mutex.Lock()
+	isNewFailure := l.dialError == nil && n.runner.stopped.Err() == nil
+	if l.dialError = err; isRefused {
+		l.dialError = nil
+	}
+	n.mutex.Unlock()
 	switch {
 	case err == nil:
-		l.lastError = ""
 		n.attachConnection(l.address, conn)
 		go n.readMessages(l, conn)
-	case errors.Is(err, syscall.ECONNREFUSED):
+	case isRefused:
 		n.runner.step(func(m *Machine) { m.HandleRefusal(l.address, dialTime) })
 	default:
-		if l.lastError == "" && n.runner.stopped.Err() == nil {
+		if isNewFailure {
 			n.runner.config.Logger.Warn("cannot connect for membership", "address", l.address, "error", err)
 		}
-		l.lastError = err.Error()
 		n.runner.step(func(m *Machine) { m.HandleDisconnect(l.address) })
 	}
 	return conn
+}
+
+// getDialFailure describes one address that cannot be dialed, or returns "".
+func (n *network) getDialFailure() string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, address := range slices.Sorted(maps.Keys(n.links)) {
+		if l := n.links[address]; l.dialError != nil && l.conn == nil {
+			return fmt.Sprintf("cannot connect to %s: %v", address, l.dialError)
+		}
+	}
+	return ""
 }
 
 func (n *network) serve(raw net.Conn) {

@@ -97,17 +97,18 @@ func (d *draft) listShardMoves() [][2]uint16 {
 }
 
 // planDrains marks draining members, and removes those that ask to leave once
-// the Raft group no longer needs them. The last voter leaves last and stays a voter.
+// the Raft group no longer needs them. If all members leave, the voters go in
+// one change and stay voters, so that a stopped cluster keeps its redundancy.
 func (c *coordinator) planDrains(d *draft) {
-	for _, member := range c.getState().Members {
-		s := c.sessions[member.ID]
-		if s.deathCause != "" || s.renewal == nil || !s.renewal.IsDraining {
-			continue
-		}
-		isNeeded := findVoterOfNode(d.Voters, member.Node) != nil && (len(d.Voters) > 1 || len(d.Members) > 1)
-		if member.Draining && s.renewal.IsLeaving && !isNeeded {
-			d.removeMember(member)
-		} else {
+	members := c.getState().Members
+	canLeave := func(member *record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
+	isShutdown := findFirst(members, func(member *record) bool { return !canLeave(member) }) == nil
+	for index := range members {
+		member := &members[index]
+		switch s := c.sessions[member.ID]; {
+		case canLeave(member) && (isShutdown || findVoterOfNode(d.Voters, member.Node) == nil):
+			d.removeMember(*member)
+		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining:
 			d.findMember(member.ID).Draining = true
 		}
 	}

@@ -177,10 +177,14 @@ func (c *coordinator) startJobs() {
 		s, config := c.sessions[member.ID], c.getFenceConfig(member)
 		needsAgent := member.Stage == stageDead && config.Method == fence.MethodAgent && s.needsAgent()
 		needsPostFence := member.Stage == stageFenced && len(config.PostFenceCommand) > 0 && !s.isPostFenceDone
+		startTime := s.retryTime
+		if needsAgent && c.joins[member.Node] == nil {
+			startTime = max(startTime, c.getRestartDeadline(member))
+		}
 		switch {
 		case !needsAgent && !needsPostFence || member.Incarnation == c.config.Incarnation:
-		case c.now < s.retryTime:
-			c.planSoon(s.retryTime)
+		case c.now < startTime:
+			c.planSoon(startTime)
 		default:
 			s.attemptCount++
 			c.runningJobs[member.Incarnation] = member.Node

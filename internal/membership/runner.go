@@ -53,7 +53,6 @@ type RunnerConfig struct {
 type Runner struct {
 	config  RunnerConfig
 	network *network
-	logs    *logQueue
 	// stopped ends with Close. tasks counts the disk write and the fence jobs.
 	stopped  context.Context
 	stop     context.CancelFunc
@@ -89,10 +88,9 @@ func Start(config RunnerConfig) (*Runner, error) {
 		config.Storage = storage
 	}
 	r := &Runner{
-		config: config, logs: &logQueue{}, jobSlots: make(chan struct{}, maxConcurrentJobs), ended: make(chan struct{}),
+		config: config, jobSlots: make(chan struct{}, maxConcurrentJobs), ended: make(chan struct{}),
 		cancelJobs: map[uint64]context.CancelFunc{}, responses: map[uint64]chan Response{},
 	}
-	r.config.Logger = r.logs.wrapLogger(config.Logger)
 	stored, err := config.Storage.Load()
 	if err == nil {
 		r.machine, err = NewMachine(r.config.Config, stored, rand.Uint64(), config.Now())
@@ -124,7 +122,6 @@ func (r *Runner) Close() error {
 	r.stop()
 	r.network.close()
 	r.tasks.Wait()
-	r.logs.flush()
 	return r.config.Storage.Close()
 }
 
@@ -187,7 +184,11 @@ func (r *Runner) GetLocalStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.machine.SetTime(r.config.Now())
-	return r.machine.GetStatus()
+	status := r.machine.GetStatus()
+	if failure := r.network.getDialFailure(); status.WaitReason != "" && status.CoordinatorNode == 0 && failure != "" {
+		status.WaitReason += "; " + failure
+	}
+	return status
 }
 
 func (r *Runner) submit(ctx context.Context, request Request) (Response, error) {

@@ -51,8 +51,7 @@ func (m *Machine) describeLocalNode(status *Status) {
 	case m.catchUp != nil:
 		status.WaitReason = m.catchUp.describeWait()
 	case m.generation == 0:
-		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state and none of the seeds %q has any; "+
-			"a new cluster needs `loftlock init`", m.config.Seeds)
+		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster", m.config.Seeds)
 	default:
 		status.WaitReason = "no coordinator answers: a majority of the voters is down or unreachable"
 	}

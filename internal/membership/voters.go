@@ -61,30 +61,54 @@ func (c *coordinator) planVoters(d *draft) {
 		return
 	}
 
-	var draining []voter
+	// A failure never leaves one voter, whose disk nothing could check.
 	for _, v := range d.Voters {
-		if c.hasFailed(v) && c.removeVoter(d, v) {
-			return
-		}
-		if member := d.findNode(v.Node); member != nil && member.Draining {
-			draining = append(draining, v)
-		}
-	}
-	if len(d.Voters)-len(draining) < d.VoterCount && len(d.Voters) <= d.VoterCount && c.addVoter(d, len(draining) > 0) {
-		return
-	}
-	// The coordinator goes last, because its removal causes an election.
-	for _, isSelf := range []bool{false, true} {
-		for _, v := range draining {
-			if (v.ID == c.replica.id) == isSelf && c.removeVoter(d, v) {
+		if len(d.Voters) > 2 && c.hasFailed(v) {
+			if c.removeVoter(d, v); len(d.PreviousVoters) > 0 {
 				return
 			}
 		}
 	}
+	// The coordinator goes last, because its removal causes an election.
+	voters := slices.Clone(d.Voters)
+	if index := slices.IndexFunc(voters, func(v voter) bool { return v.ID == c.replica.id }); index >= 0 {
+		voters = append(slices.Delete(voters, index, index+1), d.Voters[index])
+	}
+	draining := slices.DeleteFunc(slices.Clone(voters), func(v voter) bool {
+		member := d.findNode(v.Node)
+		return member == nil || !member.Draining
+	})
+	isOverfull := len(voters) > d.VoterCount
+	if len(voters) == d.VoterCount && len(draining) == 0 {
+		return
+	}
+	// Planned changes wait until every voter, a new one too, has stored its log.
+	if slices.ContainsFunc(voters, func(v voter) bool { return !c.isResponsive(v) }) {
+		c.planSoon(c.now + 4*c.timing.retry)
+		return
+	}
+	if isOverfull {
+		c.removeVoter(d, append(draining, voters...)[0])
+	} else if !c.addVoter(d, len(draining) > 0) {
+		if leaving := findFirst(draining, func(v *voter) bool { return c.mustShrinkFor(d, *v) }); leaving != nil {
+			c.removeVoter(d, *leaving)
+		}
+	}
+}
+
+// mustShrinkFor reports whether the draining voter v, which has no replacement,
+// has waited long enough for the other members to leave together with it.
+func (c *coordinator) mustShrinkFor(d *draft, v voter) bool {
+	delay := c.config.FailureTimeout / 2
+	if slices.ContainsFunc(d.Members, func(member record) bool { return !member.Draining }) {
+		delay = c.timing.heartbeat
+	}
+	s := c.sessions[d.findNode(v.Node).ID]
+	return s.isLeaving() && c.now-s.leaveTime >= delay
 }
 
 // removeVoter does nothing unless the remaining voters have a responsive quorum.
-func (c *coordinator) removeVoter(d *draft, removed voter) bool {
+func (c *coordinator) removeVoter(d *draft, removed voter) {
 	remaining := slices.DeleteFunc(slices.Clone(d.Voters), func(v voter) bool { return v.ID == removed.ID })
 	responsiveCount := 0
 	for _, v := range remaining {
@@ -92,11 +116,9 @@ func (c *coordinator) removeVoter(d *draft, removed voter) bool {
 			responsiveCount++
 		}
 	}
-	if responsiveCount < getQuorumSize(len(remaining)) {
-		return false
+	if responsiveCount >= getQuorumSize(len(remaining)) {
+		d.PreviousVoters, d.Voters = d.Voters, remaining
 	}
-	d.PreviousVoters, d.Voters = d.Voters, remaining
-	return true
 }
 
 func (c *coordinator) addVoter(d *draft, isReplacement bool) bool {
@@ -111,10 +133,6 @@ func (c *coordinator) addVoter(d *draft, isReplacement bool) bool {
 	}
 	// Two voters stop at either one's failure, so they are only a step toward three.
 	if len(candidates) == 0 || len(d.Voters) == 1 && len(candidates) == 1 && !isReplacement {
-		return false
-	}
-	if slices.ContainsFunc(d.Voters, func(v voter) bool { return !c.isResponsive(v) }) {
-		c.planSoon(c.now + 4*c.timing.retry)
 		return false
 	}
 	chosen := slices.MinFunc(candidates, func(a, b *record) int { return cmp.Compare(a.Node, b.Node) })

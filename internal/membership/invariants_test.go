@@ -1,0 +1,163 @@
+package membership
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// invariantChecker verifies the safety properties after each step of a simulator.
+type invariantChecker struct {
+	*simulator
+	processes map[uint64]*simProcess
+	// latest is the newest state that any replica has applied.
+	latest  *state
+	states  map[uint64]*state
+	views   map[uint32]*view.View
+	leaders map[uint64]*simProcess
+	// leaseEnded lists the incarnations that must never again hold a lease.
+	leaseEnded []*simProcess
+	checked    map[*simProcess]*state
+}
+
+func newInvariantChecker(s *simulator) *invariantChecker {
+	c := &invariantChecker{simulator: s, processes: map[uint64]*simProcess{}, views: map[uint32]*view.View{}}
+	c.startGeneration()
+	return c
+}
+
+// startGeneration forgets the history of Raft. Epochs must still rise.
+func (c *invariantChecker) startGeneration() {
+	c.latest, c.states, c.leaders, c.checked = nil, map[uint64]*state{}, map[uint64]*simProcess{}, map[*simProcess]*state{}
+}
+
+func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
+	if r := p.machine.replica; r != nil {
+		if other := c.leaders[r.leaderTerm]; r.leaderTerm != 0 && other != nil && other != p {
+			c.failf("nodes %d and %d both lead term %d", other.host.node, p.host.node, r.leaderTerm)
+		}
+		c.leaders[r.leaderTerm] = p
+		if applied := r.storage.state; applied != nil && applied != c.checked[p] {
+			c.checked[p] = applied
+			c.checkState(applied)
+		}
+	}
+	if output.View != nil {
+		c.checkView(p, output.View)
+	}
+	if output.Lease != nil && *output.Lease > c.readClock(p.host) && slices.Contains(c.leaseEnded, p) {
+		c.failf("node %d received a lease after it was fenced", p.host.node)
+	}
+	for _, job := range output.StartedJobs {
+		c.checkJob(job)
+	}
+	for _, message := range output.Messages {
+		if u := message.Update; u != nil && (u.State != nil || len(u.Changes) > 0) && c.nodeCount < 20 && bytes.Contains(encodeJSON(u), []byte(testSecret)) {
+			c.failf("an update contains a fence secret")
+		}
+	}
+}
+
+func (c *invariantChecker) checkState(applied *state) {
+	if other := c.states[applied.Version]; other != nil {
+		if !bytes.Equal(encodeJSON(other), encodeJSON(applied)) {
+			c.failf("version %d has two states:\n%s\n%s", applied.Version, encodeJSON(other), encodeJSON(applied))
+		}
+		return
+	}
+	c.states[applied.Version] = applied
+	c.requireSuccess(applied.validate())
+	previous := c.latest
+	if previous != nil && applied.Version < previous.Version {
+		return
+	}
+	c.latest = applied
+	c.tracef("version %d: epoch %d, %d members, voters %v", applied.Version, applied.Epoch, len(applied.Members), listVoterNodes(applied.Voters))
+	if previous == nil {
+		return
+	}
+	for index := range previous.Members {
+		old := &previous.Members[index]
+		c.checkProgress(old, applied.findMember(old.ID), applied.findDeparture(old.Node, old.Incarnation))
+	}
+	for index := range applied.Members {
+		if member := &applied.Members[index]; previous.findMember(member.ID) == nil {
+			c.checkAdmission(applied, member)
+		}
+	}
+	for index, shard := range applied.Shards {
+		if old := previous.Shards[index]; shard.Owner != old.Owner && shard.Epoch <= old.Epoch || shard.Epoch > applied.Epoch {
+			c.failf("shard %d went from %+v to %+v in epoch %d", index, old, shard, applied.Epoch)
+		}
+	}
+}
+
+// checkProgress compares a member's records in two states. current is nil if it was removed.
+func (c *invariantChecker) checkProgress(old, current *record, departed *departure) {
+	p := c.processes[old.Incarnation]
+	if current != nil && current.Stage < old.Stage {
+		c.failf("node %d went back from stage %d to %d", old.Node, old.Stage, current.Stage)
+	}
+	if current != nil && current.Stage != stageFenced {
+		return
+	}
+	hasLeft := departed != nil && departed.Cause == ""
+	switch {
+	case hasLeft && !p.machine.member.isLeaving:
+		c.failf("node %d was removed without a fence and did not ask to leave", old.Node)
+	case !hasLeft && c.method == fence.MethodAgent && p.hasClients && !p.isAcknowledged:
+		c.failf("node %d counts as fenced while its clients run", old.Node)
+	case !hasLeft && current == nil && c.hasPostFence && !p.isPostFenceDone:
+		c.failf("node %d was removed before post_fence_command finished", old.Node)
+	case p.hasClients && !p.isAcknowledged:
+		if c.leaseEnded = append(c.leaseEnded, p); c.hasLease(p) {
+			c.failf("node %d counts as fenced while its lease is valid", old.Node)
+		}
+	}
+}
+
+func (c *invariantChecker) checkAdmission(applied *state, member *record) {
+	if applied.findNode(member.Node) != member {
+		c.failf("node %d has two members", member.Node)
+	}
+	for _, host := range c.hosts {
+		if host.process == nil {
+			continue
+		}
+		for _, job := range host.process.jobs {
+			if !job.hasEnded && !job.IsPostFence && job.Target.Node == member.Node && !host.process.isAcknowledged {
+				c.failf("node %d joined while node %d runs an agent against it", member.Node, host.node)
+			}
+		}
+	}
+}
+
+func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
+	if self := published.FindNode(p.host.node); self == nil || self.Incarnation != p.incarnation {
+		c.failf("node %d published epoch %d, which does not contain it", p.host.node, published.Epoch)
+	}
+	for _, earlier := range p.host.processes {
+		if earlier.view != nil && published.Epoch <= earlier.view.Epoch {
+			c.failf("node %d published epoch %d after %d", p.host.node, published.Epoch, earlier.view.Epoch)
+		}
+	}
+	other := c.views[published.Epoch]
+	if other == nil {
+		c.views[published.Epoch] = published
+	} else if !slices.Equal(other.Members, published.Members) || !slices.Equal(other.Shards, published.Shards) {
+		c.failf("epoch %d has two views: %+v and %+v", published.Epoch, other.Members, published.Members)
+	}
+}
+
+// checkJob requires that the step before job is committed.
+func (c *invariantChecker) checkJob(job FenceJob) {
+	expectedStage := stageDead
+	if job.IsPostFence {
+		expectedStage = stageFenced
+	}
+	if member := c.latest.findNode(job.Target.Node); member != nil && member.Incarnation == job.Target.Incarnation && member.Stage < expectedStage {
+		c.failf("a job started against node %d at stage %d, before stage %d", member.Node, member.Stage, expectedStage)
+	}
+}
