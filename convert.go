@@ -15,10 +15,11 @@ import (
 // would see it; if ctx ends first, it still takes place.
 //
 // Any other conversion may wait, and is granted with a new sequence number. After
-// an error the lock keeps its mode. Cancellation works as in [Client.Lock], with
-// one exception: if the daemon does not confirm the cancellation of a conversion
-// between PR and CW in time, neither mode is certain, so the lock is released
-// and the error also wraps [ErrLockLost].
+// an error the lock keeps its mode, unless [DemoteOnDeadlock] has made that NL.
+//
+// Cancellation works as in [Client.Lock], with one exception: if the daemon does
+// not confirm the cancellation of a conversion between PR and CW in time, neither
+// mode is certain, so the lock is released and the error also wraps [ErrLockLost].
 func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error {
 	if err := ctx.Err(); err != nil && !l.Mode().Covers(mode) {
 		return err

@@ -45,10 +45,7 @@ show all three kinds of NAME.`,
 				}
 			}
 			if *isJSON {
-				dump := dumps[0].LockDump
-				// An empty list is printed as [], not null.
-				dump.Granted, dump.Waiting = append([]loftlock.LockEntry{}, dump.Granted...), append([]loftlock.LockEntry{}, dump.Waiting...)
-				return writeIndentedJSON(command.OutOrStdout(), dump)
+				return writeIndentedJSON(command.OutOrStdout(), dumps[0].LockDump)
 			}
 			_, err := io.WriteString(command.OutOrStdout(), report.FormatLocks(target.Lockspace, target.Name, dumps))
 			return err

@@ -3,7 +3,7 @@
 //
 // Two processes share one connection to the daemon:
 //
-//	launcher      the process that the user started; relays signals and the exit status
+//	launcher      the process that the user started (package launcher); relays signals and the exit status
 //	└ supervisor  connects, locks, and stops, continues or kills its descendants
 //	  └ command   in the launcher's process group, so that the terminal treats them as one job
 //

@@ -121,6 +121,18 @@ func TestLauncherKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testi
 	}
 }
 
+func TestInheritedSocketKeepsLockIfLauncherAndSupervisorAreKilled(t *testing.T) {
+	j, session := startScript(t, writerScript)
+	j.waitForWriters()
+	supervisorPID := getPeerPID(t, session)
+	_ = j.Process.Kill()
+	j.expectExit(-1, "")
+	_ = unix.Kill(supervisorPID, unix.SIGKILL)
+	session.ExpectSilence(silenceDuration)
+	j.createFile("finish")
+	session.ExpectClose()
+}
+
 func TestBackgroundDescendantKeepsLockButNotOutput(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)

@@ -59,7 +59,7 @@ func blocksWaiter(holder wire.LockEntry, waiters []wire.LockEntry) bool {
 
 func addLockRow(entries *table, kind resource.Kind, state string, entry wire.LockEntry) {
 	var age string
-	if entry.PID != 0 {
+	if entry.Sequence != 0 { // Only a holder whose node has answered has an age.
 		age = formatSeconds(entry.AgeSeconds)
 	}
 	entries.addRow(kind.String(), state, entry.Mode.String(), formatIdentifier(entry.Node), entry.Host,

@@ -34,14 +34,14 @@ func TestFormatLocksNamesBlocker(t *testing.T) {
 			{Node: 1, Host: "render01", PID: 410, Command: "nuke\n", Mode: resource.PR, Sequence: 77, AgeSeconds: 75},
 			{Node: 4, Host: "render04", Mode: resource.NL},
 		},
-		Waiting: []wire.LockEntry{{Node: 3, Host: "edit03", PID: 9, Command: "cp", Mode: resource.EX, Ticket: 80, AgeSeconds: 2}},
+		Waiting: []wire.LockEntry{{Node: 3, Host: "edit03", PID: 9, Command: "cp", Mode: resource.EX, Ticket: 80}},
 	}
 	requireText(t, FormatLocks("default", "/a\t", []KindDump{{Kind: resource.Meta}, {resource.Write, dump}}), `
 "/a\t" in lockspace default: master node 2 (pinned)
 KIND   STATE              MODE  NODE  HOST      PID  SEQUENCE    AGE  COMMAND
 write  granted, blocking  PR       1  render01  410        77  1m15s  "nuke\n"
 write  granted            NL       4  render04    -         -      -  -
-write  waiting #1         EX       3  edit03      9         -     2s  cp
+write  waiting #1         EX       3  edit03      9         -      -  cp
 and 1,200 more
 `)
 }

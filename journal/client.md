@@ -1,0 +1,67 @@
+# The Go client's request path
+
+**Problem.** A load generator drives millions of operations a second and holds 1.25 million locks through one client,
+while an ordinary caller waits for one answer at a time, on a machine where a wake-up costs tens of microseconds.
+
+All figures are for one lock and its release against a process that grants everything (`benchmark_test.go`), on a
+32-vCPU AMD EPYC KVM guest with other load. Repeats differed by up to 2×.
+
+## Who reads
+
+| Option | Outcome |
+|---|---|
+| One reading goroutine that wakes callers through a channel | Chosen |
+| The waiting caller reads the socket itself | Not built |
+
+The guess was that the hand-off would cost one more thread wake-up. It does not: the woken goroutine runs on the reader's
+thread once the reader parks. The client took 176 to 179 µs, and one goroutine on a bare `net.Conn` 213 to 218 µs. So the
+second option has nothing to gain, and it would delay blocking notifications whenever no caller is reading.
+
+Skipping the final `read` that returns `EAGAIN` was rejected without a measurement: with edge-triggered polling it can
+miss an end of file that arrives together with data, which is how a client learns that its locks are lost.
+
+## Who writes
+
+The caller writes, without blocking; what does not fit goes to a temporary goroutine. So a frozen daemon hangs no caller,
+and a callback cannot deadlock with a daemon that has stopped reading.
+
+| Change, by itself | Without | With |
+|---|---|---|
+| `RawSyscall` on the non-blocking socket, one goroutine | 179, 205, 297 µs | 177, 217, 170 µs |
+| Delay the write by one `Gosched` when the last read woke four or more callers; 256 goroutines, 1 CPU | 7.3, 6.2, 7.0 µs | 2.0, 2.4, 2.3 µs |
+| The same, 4 CPUs | 4.0, 4.1, 4.4 µs | 3.5, 4.2, 3.7 µs |
+
+`RawSyscall` avoids waking the runtime's monitor thread. Its gain in latency is within this machine's noise; it is kept
+because the non-blocking write needs the raw descriptor anyway. The delay matters most on one CPU, where no write ever
+overlaps another, so that nothing is combined otherwise.
+
+The asynchronous form takes 0.56 to 0.58 µs with one allocation. Its profile is flat, with 18% in system calls.
+
+## Memory
+
+1.25 million held locks took 48.3 bytes each, and 78.6 with a blocking callback, which needs a map from handle to lock.
+A lock stores no name, and `Lost` returns the connection's channel, since locks are only ever lost together.
+
+## Cancellation
+
+Returning at once would break "an error and no queue entry" in the common case, and waiting without limit would hang on
+a dead master. The call waits 250 ms and then undoes a late grant. The case that the first design overlooked is PR to CW:
+neither covers the other, so no down-conversion restores the old mode. That lock is released and reported lost.
+
+## Grants during a suspension
+
+The reader keeps their frames, and the notifications behind them, and replays them on the next lease. The first version
+read the clock once per `read`, so a slow callback could let later grants pass after the deadline. It now reads it once
+per 64 events.
+
+## Notifications
+
+The natural blocking callback calls `Unlock`, which would deadlock on the reading goroutine. So notifications get their
+own goroutine by default, and running them inline is an option.
+
+## The clock
+
+`clock_gettime(CLOCK_BOOTTIME)` is a system call in Go without cgo: 420 ns here. `time.Now` reads the monotonic and the
+wall clock from the vDSO, and only a suspend or a step of the wall clock moves those apart, so a cached offset that is
+measured again on such a change gives the same clock in 88 ns. Calling the vDSO from assembly was not tried: it depends
+on runtime internals.

@@ -1,0 +1,51 @@
+# Covering a command's descendants
+
+**Problem.** Under `loftlock run`, no descendant may run without the lock: not after `setsid` or a double fork, not with
+a frozen daemon, and not after `run` is killed. There is no root and no cgroup, and a run should take at most 10 ms.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Signal the process group | `setsid` leaves it, and a group of its own takes the command off the terminal |
+| One process as subreaper | After SIGKILL, nothing stops the descendants |
+| A watchdog beside the command | It is not an ancestor, so it cannot find orphans |
+| PID and user namespaces | They change what the command sees, and many hosts forbid them |
+| `ptrace` with `PTRACE_O_EXITKILL` | It breaks debuggers and setuid programs |
+| Two subreapers in a chain that share one socket | Chosen |
+
+Only the last was built. The inner process, the supervisor, calls `connect`, because a fence kills that process and its
+descendants. The outer one creates the socket, so its descriptor keeps the lock if the supervisor dies.
+
+Details that the design needed:
+
+- The launcher does not continue a stopped supervisor. That looked like a safeguard, but the local fence agent stops
+  the process tree before it kills it, and the two would race.
+- A shell's process substitutions are children of the launcher from before `exec`, and must survive its cleanup.
+- The supervisor's first name was `lock-supervisor`, which made `loftlock locks` useless. It is now `run:COMMAND`.
+- Go cannot see who sent a signal, so the launcher drops SIGINT when it is the terminal's foreground job. Always passing
+  it on would interrupt a command's cleanup after Ctrl-C.
+
+## Start time
+
+Means of 200 runs of `loftlock run x -- true` with hyperfine on an AMD EPYC KVM guest with other load, in one session.
+
+| Version | 2 vCPUs | 32 vCPUs |
+|---|---|---|
+| Both processes start normally | 15.1 ms | 16.3 ms |
+| The launcher runs from `init`; the supervisor catches signals only after 20 ms | 14.5 ms | 16.0 ms |
+| The launcher also imports nothing that depends on `unicode` | 12.6 ms | 14.4 ms |
+| For comparison: `loftlock --version` | 5.2 ms | 6.7 ms |
+| An empty Go program | 2.1 ms | 3.2 ms |
+| `true` | 1.2 ms | 1.4 ms |
+| `flock f true` | 3.0 ms | 4.0 ms |
+
+The wrong guess was that a package with few imports is initialized early. Go takes ready packages in the order of their
+import paths, and `strings` sorts late, so importing it put the launcher behind protobuf, the crypto packages and
+`cpuid`. `GOMAXPROCS=2` for both processes gained 0.6 ms of 16.6 and was not kept, since the command would inherit it.
+
+The 10 ms are missed: the best single run took 9.2 ms, and two later series had means of 14.2 and 15.0 ms. Starting the
+two processes and `true` alone takes 8.5 ms. Medians of the rest, from timestamps: 0.5 ms to build the command tree, 0.5
+each for the greeting and the lock, 0.3 for the release, and 1 to 2.4 for the two exits. A large further gain needs a
+supervisor that skips the daemon's initialization too (`cpuid` alone takes 0.54 ms): a second, small executable, or a
+second client without `net` and `fmt`.
