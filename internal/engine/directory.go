@@ -131,13 +131,15 @@ func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 	}
 	groupCell := e.findEntryByKey(message)
 	if groupCell == 0 {
-		if !e.createGroup(message, e.chooseFirstMaster(message)) {
+		if master := e.chooseFirstMaster(message); master != 0 && !e.hasSpareRoom(e.findPeer(master)) {
+			e.sendRetry(message, retryInTransition)
+		} else if !e.createGroup(message, master) {
 			e.sendUnmastered(message, e.advanceClock(2))
 		}
 		return
 	}
 	switch entry := e.getEntry(groupCell); {
-	case entry.state == entryMastered && e.isAlive(entry.master):
+	case entry.state == entryMastered && e.isAlive(entry.master) && e.hasSpareRoom(e.findPeer(entry.master)):
 		message.Type, message.Generation = wire.MessageForward, entry.generation.Load()
 		e.send(entry.master, message)
 	case entry.flags&entryUnmastered != 0 && entry.state != entryAssigned:

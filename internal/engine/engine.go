@@ -120,6 +120,7 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 	if err := e.mapMemory(len(firstView.Shards)); err != nil {
 		return nil, err
 	}
+	e.links.MaxFreeBytes = int(min(config.CapBytes/200, 128<<10))
 	e.policy.loads = placement.NewLoads(config.Policy, e.random)
 	e.directory.shards = make([]shardState, len(firstView.Shards))
 	e.deadlock.owners = make(map[ownerKey]*waitingOwner)
@@ -219,7 +220,8 @@ func (e *Engine) Run() time.Duration {
 		e.receiveLocalMessages()
 	}
 	e.recordPeak()
-	if isBusy || e.canServe() && e.hasUnblockedWork() {
+	isBusy = isBusy || e.canServe() && e.hasUnblockedWork()
+	if e.flushBulkOutput(isBusy); isBusy {
 		return e.now
 	}
 	if len(e.timers) > 0 {

@@ -12,7 +12,7 @@ import (
 type retryReason = uint8
 
 const (
-	retryInTransition retryReason = iota // the group or its shard is migrating or being recovered
+	retryInTransition retryReason = iota // the group or its shard is migrating or being recovered, or the link to its master is full
 	retryNoMemory                        // the shard does not fit in its directory's memory
 )
 
@@ -150,6 +150,7 @@ func (e *Engine) handleLocated(sender view.MemberID, message *wire.Message) {
 func (e *Engine) adoptMaster(groupCell arena.Cell, master view.MemberID) {
 	requester := e.getRequester(groupCell)
 	requester.state, requester.master, requester.attemptCount = locationKnown, master, 0
+	requester.flags &^= requesterBlocked
 	e.flushGroup(groupCell)
 }
 

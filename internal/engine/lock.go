@@ -84,12 +84,13 @@ func (e *Engine) releaseLock(cell arena.Cell) {
 	e.markDirty(cell)
 }
 
-// markDirty sends the lock's weakened state to the master, now or once it is located.
+// markDirty sends the lock's weakened state to the master, now or once it is located and its link has room.
 func (e *Engine) markDirty(cell arena.Cell) {
 	lock := e.getLock(cell)
 	lock.flags |= lockDirty
 	groupCell := e.getLockBinding(lock).group
-	if requester := e.getRequester(groupCell); e.findKnownMaster(requester) != nil {
+	requester := e.getRequester(groupCell)
+	if master := e.findKnownMaster(requester); master != nil && e.hasSpareRoom(master) {
 		e.sendUpdate(groupCell, cell)
 	} else {
 		requester.flags |= requesterHasDirtyLocks

@@ -25,11 +25,11 @@ func (e *Engine) startMigration(cell arena.Cell, target view.MemberID, trigger p
 	cellCount := int(master.cellCount+master.cellCount/8) + 8*locktable.RequestCells
 	state := &transition{
 		peer: target, token: e.allocateToken(), changedAt: e.now,
-		isOutgoing: true, trigger: trigger, offeredCells: cellCount,
+		isOutgoing: true, trigger: trigger, offeredCells: cellCount + countGroupCells(int(e.getGroup(master.group).keyLength)),
 	}
 	e.transitions[cell] = state
 	e.policy.outgoingCount++
-	e.policy.outgoingCells += cellCount
+	e.policy.outgoingCells += state.offeredCells
 	e.policy.loads.AddBytes(target, e.getGroupBytes(master))
 	offer := wire.Message{
 		Type: wire.MessageOffer, Reference: e.getMasterReference(master), Key: e.loadKey(e.getGroup(master.group)),

@@ -16,6 +16,8 @@ const (
 	loadInterval = 500 * time.Millisecond
 	// maxLazyDelay is how long a link is silent before lazy output gets a write of its own.
 	maxLazyDelay = time.Second
+	// maxBulkDelay is how long a busy node collects recovery messages.
+	maxBulkDelay = 4 * time.Millisecond
 )
 
 // peer is a member of the view, which may be the node itself.
@@ -27,6 +29,7 @@ type peer struct {
 	isReady bool // the peer is in peerTable.ready
 	// hasLazyOutput is set while output waits for other traffic or for housekeeping.
 	hasLazyOutput bool
+	hasBulkOutput bool // the peer is in peerTable.bulkReceivers
 	flushedAt     time.Duration
 	loadSentAt    time.Duration
 	// announced is the last mastership of which activateMaster told the peer.
@@ -52,11 +55,13 @@ type peer struct {
 }
 
 type peerTable struct {
-	byID    []*peer
-	members []*peer // in the order of the view
-	ready   []view.MemberID
-	taken   []view.MemberID
-	blocked []*peer // peers with blockedGroups
+	byID          []*peer
+	members       []*peer // in the order of the view
+	ready         []view.MemberID
+	taken         []view.MemberID
+	blocked       []*peer // peers with blockedGroups
+	bulkReceivers []*peer
+	bulkFlushedAt time.Duration
 	// scheduled holds the peers with unfinished jobs, whose lists take jobBytes.
 	scheduled []*peer
 	jobBytes  int
@@ -118,9 +123,31 @@ func (e *Engine) updatePeers() (hasRemoved bool) {
 
 // send queues message for a member. A message for a dead member is dropped.
 func (e *Engine) send(id view.MemberID, message *wire.Message) {
-	if receiver := e.enqueue(id, message); receiver != nil {
+	switch receiver := e.enqueue(id, message); {
+	case receiver == nil:
+	case !message.Type.IsBulk():
 		e.markReady(receiver)
+	case !receiver.hasBulkOutput:
+		receiver.hasBulkOutput = true
+		e.peers.bulkReceivers = append(e.peers.bulkReceivers, receiver)
 	}
+}
+
+// flushBulkOutput releases the recovery messages for writing. A node that has
+// more background work collects them for a while, since a write to each peer
+// would cost more than the slice of work that filled it.
+func (e *Engine) flushBulkOutput(isBusy bool) {
+	peers := &e.peers
+	if isBusy && e.now-peers.bulkFlushedAt < maxBulkDelay {
+		return
+	}
+	for _, receiver := range peers.bulkReceivers {
+		if e.isAlive(receiver.id) {
+			e.markReady(receiver)
+		}
+		receiver.hasBulkOutput = false
+	}
+	peers.bulkReceivers, peers.bulkFlushedAt = peers.bulkReceivers[:0], e.now
 }
 
 // sendLazily queues a message that nobody waits for. It travels with the next
@@ -159,11 +186,19 @@ func (e *Engine) markReady(receiver *peer) {
 }
 
 // hasRoom reports whether the link to receiver takes another new request.
-func (e *Engine) hasRoom(receiver *peer) bool {
+func (e *Engine) hasRoom(receiver *peer) bool { return e.getBacklog(receiver) < e.peers.windowBytes }
+
+// hasSpareRoom reports whether the link to receiver takes a release or a
+// forwarded lookup. Those can use room that the node's own requests cannot.
+func (e *Engine) hasSpareRoom(receiver *peer) bool {
+	return e.getBacklog(receiver) < e.peers.windowBytes+e.peers.windowBytes/2
+}
+
+func (e *Engine) getBacklog(receiver *peer) int {
 	if receiver.link == nil {
-		return len(e.peers.localQueue) < e.peers.windowBytes
+		return len(e.peers.localQueue)
 	}
-	return receiver.link.GetBacklog() < e.peers.windowBytes
+	return receiver.link.GetBacklog()
 }
 
 // hasBulkRoom reports whether the link to receiver takes more recovery traffic.

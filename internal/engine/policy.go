@@ -129,7 +129,7 @@ func (e *Engine) recordAccess(cell arena.Cell, master *masterRecord, user view.M
 	master.usedAt = now
 	if rate := float64(e.config.Policy.ForcedMigrationRate); rate > 0 && e.policy.forcedBudget.IsAvailable(e.now, rate, max(rate/10, 1)) {
 		target := e.peers.members[e.random.IntN(len(e.peers.members))].id
-		if target != e.config.Self && e.canMigrate(cell, master) {
+		if target != e.config.Self && e.canMigrate(cell, master) && e.hasSpareRoom(e.findPeer(target)) {
 			e.policy.forcedBudget.Spend(1)
 			e.startMigration(cell, target, placement.TriggerOperator)
 		}
@@ -164,7 +164,7 @@ func (e *Engine) considerMove(cell arena.Cell, master *masterRecord, dominant vi
 		target, trigger = e.policy.loads.ChooseTarget(placement.GoalLowRate, 0, e.config.Self, e.now), placement.TriggerLoad
 		e.policy.isOverloaded = false // one move for each new measurement of the rate
 	}
-	if e.isAlive(target) {
+	if e.isAlive(target) && e.hasSpareRoom(e.findPeer(target)) {
 		e.policy.moveBudget.Spend(1)
 		e.startMigration(cell, target, trigger)
 	}
@@ -206,7 +206,7 @@ func (e *Engine) considerShedding(cell arena.Cell, master *masterRecord) bool {
 		goal = placement.GoalBalance
 	}
 	target := policy.loads.ChooseTarget(goal, bytes, e.config.Self, e.now)
-	if target == 0 {
+	if target == 0 || !e.hasSpareRoom(e.findPeer(target)) {
 		policy.declineCount++
 		return false
 	}

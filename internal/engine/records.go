@@ -72,7 +72,7 @@ const (
 	// group, whose lock IDs have been reused, and is not adopted.
 	requesterVerified requesterFlags = 1 << iota
 	requesterHasDirtyLocks
-	requesterBlocked // the group is on the blocked list of its master's link
+	requesterBlocked // the group is on the blocked list of its master's or its directory's link
 )
 
 // bindingRecord holds the locks of one session and owner in one group.

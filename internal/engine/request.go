@@ -71,11 +71,16 @@ func (e *Engine) flushGroup(groupCell arena.Cell) {
 			e.forgetMaster(requester)
 		}
 		if requester.state == locationUnknown && requester.hasWork() {
-			e.sendLookup(groupCell)
+			if directory := e.findPeer(e.getDirectory(e.getGroup(groupCell).hash)); !e.waitForRoom(directory, groupCell) {
+				e.sendLookup(groupCell)
+			}
 		}
 		return
 	}
 	if requester.flags&requesterHasDirtyLocks != 0 {
+		if e.waitForRoom(master, groupCell) {
+			return
+		}
 		requester.flags &^= requesterHasDirtyLocks
 		e.eachLock(requester, func(cell arena.Cell, _ *lockRecord) { e.sendUpdate(groupCell, cell) })
 	}
@@ -83,8 +88,7 @@ func (e *Engine) flushGroup(groupCell arena.Cell) {
 		return
 	}
 	for cell := e.findFirstUnsent(requester); cell != 0; cell = requestList.GetNext(e.cells, requester.requests, cell) {
-		if !e.hasRoom(master) {
-			e.blockGroup(master, groupCell)
+		if e.waitForRoom(master, groupCell) {
 			return
 		}
 		message := wire.Message{Type: wire.MessageAcquire, Reference: e.getRequesterReference(groupCell)}
@@ -130,12 +134,17 @@ func (l *lockRecord) getPeerFlags() wire.PeerFlags {
 	return selectFlags(l.has(lockNotify), wire.PeerNotify) | selectFlags(l.has(lockReadsValue), wire.PeerValue)
 }
 
-func (e *Engine) blockGroup(master *peer, groupCell arena.Cell) {
-	e.getRequester(groupCell).flags |= requesterBlocked
-	if len(master.blockedGroups) == 0 {
-		e.peers.blocked = append(e.peers.blocked, master)
+// waitForRoom reports whether the group is blocked, and blocks it if the link to receiver is full.
+func (e *Engine) waitForRoom(receiver *peer, groupCell arena.Cell) bool {
+	requester := e.getRequester(groupCell)
+	if requester.flags&requesterBlocked == 0 && !e.hasRoom(receiver) {
+		requester.flags |= requesterBlocked
+		if len(receiver.blockedGroups) == 0 {
+			e.peers.blocked = append(e.peers.blocked, receiver)
+		}
+		receiver.blockedGroups = append(receiver.blockedGroups, groupCell)
 	}
-	master.blockedGroups = append(master.blockedGroups, groupCell)
+	return requester.flags&requesterBlocked != 0
 }
 
 func (e *Engine) canResumeBlockedGroups() bool {

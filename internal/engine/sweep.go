@@ -36,8 +36,10 @@ type sweepState struct {
 	fruitlessCount int
 	// reclaimCells is the number of cells that clients are still to be asked for.
 	reclaimCells int
-	reclaimedAt  time.Duration
-	hasShed      bool // in this pass
+	// reclaimBuckets limits the asking to one pass, so that no lock is asked for twice.
+	reclaimBuckets int
+	reclaimedAt    time.Duration
+	hasShed        bool // in this pass
 
 	hotGroups, nextHotGroups []wire.HotGroup
 }
@@ -60,7 +62,7 @@ func (e *Engine) scheduleSweep() {
 	if !e.isUnderPressure() && !isClusterFull && e.memory.recentRefusals < 1 {
 		sweep.reclaimCells = 0
 	} else if e.now-sweep.reclaimedAt >= busyHousekeepingInterval {
-		sweep.reclaimCells, sweep.reclaimedAt = e.memory.requesterCells/8+1, e.now
+		sweep.reclaimCells, sweep.reclaimBuckets, sweep.reclaimedAt = e.memory.requesterCells/8+1, e.groups.CountBuckets(), e.now
 	}
 }
 
@@ -89,6 +91,9 @@ func (e *Engine) continueSweep() bool {
 				sweep.fruitlessCount = 0
 			}
 		})
+		if sweep.reclaimBuckets--; sweep.reclaimBuckets <= 0 {
+			sweep.reclaimCells = 0
+		}
 		if sweep.cursor++; sweep.cursor == e.groups.CountBuckets() {
 			e.policy.shedsBusyGroups = e.policy.shedding.Trigger == placement.TriggerMemory && (e.policy.shedsBusyGroups || !sweep.hasShed)
 			sweep.cursor, sweep.hasShed = 0, false

@@ -39,6 +39,9 @@ func (e *Engine) ApplyView(next *view.View) {
 	e.policy.viewChangedAt, e.counters.lastActiveAt, e.nextHousekeepingAt = e.now, e.now, e.now
 	if hasRemoved {
 		e.purge = purgeState{isRunning: true, lastToken: e.lastToken, removedAt: e.now, isRecovering: true}
+	} else if previous.Epoch != 0 && next.Epoch > previous.Epoch+1 {
+		// A member may have joined and died in the skipped views, with a lookup that was forwarded to it.
+		e.purge.isRunning, e.purge.cursor, e.purge.lastToken = true, 0, e.lastToken
 	}
 	e.reviewTransitions(previous)
 	if hasMovedShards := e.updateShards(previous); hasMovedShards || hasRemoved {
@@ -122,6 +125,7 @@ func (e *Engine) relocateGroup(groupCell arena.Cell) {
 		requester.state = locationUnknown
 	}
 	if e.findKnownMaster(requester) == nil {
+		requester.flags &^= requesterBlocked // the list may have been that of a dead member
 		e.flushGroup(groupCell)
 	}
 }

@@ -19,7 +19,6 @@ const (
 	frameHeaderLength = 18
 	preambleLength    = 8
 	chunkSize         = 2 << 10
-	maxFreeChunks     = 64
 
 	// MaxMessageLength is the largest message that Append accepts.
 	MaxMessageLength = 1<<16 - 1
@@ -34,7 +33,9 @@ type Node struct {
 	Clock uint64
 	// BufferBytes is the memory that the links hold.
 	BufferBytes int
-	freeChunks  [][]byte
+	// MaxFreeBytes bounds the part of BufferBytes that is kept for reuse.
+	MaxFreeBytes int
+	freeChunks   [][]byte
 }
 
 func (n *Node) allocateChunk(minSize int) []byte {
@@ -49,7 +50,7 @@ func (n *Node) allocateChunk(minSize int) []byte {
 }
 
 func (n *Node) freeChunk(chunk []byte) {
-	if cap(chunk) == chunkSize && len(n.freeChunks) < maxFreeChunks {
+	if cap(chunk) == chunkSize && len(n.freeChunks)*chunkSize < n.MaxFreeBytes {
 		n.freeChunks = append(n.freeChunks, chunk[:0])
 	} else {
 		n.BufferBytes -= cap(chunk)

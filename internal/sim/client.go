@@ -222,5 +222,8 @@ func (s *simulation) describeUnfinished() string {
 			fmt.Fprintf(&text, "%v waits for %d confirmations; ", c, len(c.unconfirmed))
 		}
 	}
+	for _, member := range s.nodes {
+		fmt.Fprintf(&text, "\nnode %d: %+v", member.member.ID, member.engine.GetStatistics())
+	}
 	return text.String()
 }

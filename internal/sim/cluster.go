@@ -149,7 +149,7 @@ func (s *simulation) runEngine(target *node) {
 		s.sendOutput(target, id)
 	}
 	if report := target.engine.GetLoadReport(); report.PeakBytes > target.member.CapBytes {
-		s.failf("cap: node %d used %d bytes of %d", target.member.ID, report.PeakBytes, target.member.CapBytes)
+		s.failf("cap: node %d used %d bytes of %d: %+v", target.member.ID, report.PeakBytes, target.member.CapBytes, target.engine.GetStatistics())
 	}
 }
 

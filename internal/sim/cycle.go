@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -48,6 +49,9 @@ func (m *model) markMixedCycles() {
 	if m.simulation.scenario.workload != workloadMixedDeadlock {
 		return
 	}
+	for _, state := range m.resources {
+		state.abandoned = slices.DeleteFunc(state.abandoned, func(abandoned *request) bool { return !m.isQueuedAtMaster(abandoned) })
+	}
 	for _, owner := range m.simulation.listClients() {
 		for _, start := range owner.requests {
 			awaited := m.appendAwaited(nil, start)
@@ -70,7 +74,7 @@ func (m *model) appendAwaited(awaited []*request, waiter *request) []*request {
 		}
 	}
 	state := m.getResource(resourceKey{waiter.name, kind})
-	for _, other := range state.requests {
+	for _, other := range slices.Concat(state.requests, state.abandoned) {
 		if other.tickets[kind] < ticket && other.getQueuedMode(kind).ConflictsWith(mode) {
 			add(other)
 		}
@@ -89,4 +93,15 @@ func (r *request) getQueuedMode(kind resource.Kind) resource.Mode {
 		return r.converted.mode.Join(r.modes[kind])
 	}
 	return r.modes[kind]
+}
+
+func (m *model) isQueuedAtMaster(waiter *request) bool {
+	for _, member := range m.simulation.nodes {
+		for _, group := range member.engine.ListGroupCopies() {
+			if slices.ContainsFunc(group.Waiters, func(queued engine.Waiter) bool { return queued.Ticket == waiter.tickets[resource.Write] }) {
+				return true
+			}
+		}
+	}
+	return false
 }

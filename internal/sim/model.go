@@ -19,6 +19,8 @@ type resourceKey struct {
 type resourceState struct {
 	holders  []*heldLock
 	requests []*request
+	// abandoned holds the ticketed requests of failed clients, which a master may still have.
+	abandoned []*request
 	// maxSequences holds the highest sequence number granted in each mode.
 	maxSequences [resource.EX + 1]uint64
 	// value is the last value block written, or nil after a writer failed.
@@ -114,6 +116,10 @@ func (m *model) removeClient(failed *client) {
 	}
 	for _, pending := range failed.requests {
 		m.removeRequest(pending)
+		if m.simulation.scenario.workload == workloadMixedDeadlock && pending.tickets[resource.Write] != 0 {
+			state := m.getResource(resourceKey{pending.name, resource.Write})
+			state.abandoned = append(state.abandoned, pending)
+		}
 	}
 }
 
