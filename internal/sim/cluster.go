@@ -106,14 +106,22 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 }
 
 func (s *simulation) getLocalTime(target *node) time.Duration {
-	return s.now + time.Duration(float64(s.now)*target.drift)
+	return applyDrift(s.now, target.drift)
+}
+
+func applyDrift(now time.Duration, drift float64) time.Duration {
+	return now + time.Duration(float64(now)*drift)
+}
+
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
 // enter prepares a node's engine for input.
 func (s *simulation) enter(target *node) {
 	now := s.getLocalTime(target)
 	target.engine.SetTime(now)
-	if s.now >= target.suspendedUntil {
+	if s.hosted == nil && s.now >= target.suspendedUntil {
 		target.leaseDeadline = now + 1
 		target.engine.SetLease(target.leaseDeadline)
 	}
@@ -128,7 +136,7 @@ func (s *simulation) squeeze(target *node) {
 	marks := placement.ComputeWatermarks(target.member.CapBytes, target.view.Members)
 	limitBytes := drawElement(s.random, marks.Shed, marks.Admission, marks.Rebuild, marks.Records, marks.Records) - s.random.Int64N(600)
 	target.externalBytes = max(limitBytes-(target.engine.GetLoadReport().UsedBytes-target.externalBytes), 0)
-	target.squeezedUntil = s.now + time.Duration(s.random.Int64N(int64(60*s.scenario.maxTimeStep)))
+	target.squeezedUntil = s.now + s.drawDuration(60*s.scenario.maxTimeStep)
 	target.engine.SetExternalBytes(target.externalBytes)
 }
 
@@ -154,7 +162,12 @@ func (s *simulation) runEngine(target *node) {
 }
 
 func (s *simulation) advanceTime(duration time.Duration) {
-	s.now += duration + 1
+	end := s.now + duration + 1
+	for s.hosted != nil && s.now < end {
+		s.now = min(s.now+membershipTimeStep, end)
+		s.hosted.runHosts()
+	}
+	s.now = end
 	var load view.ClusterLoad
 	for _, member := range s.nodes {
 		report := member.engine.GetLoadReport()
@@ -166,7 +179,7 @@ func (s *simulation) advanceTime(duration time.Duration) {
 	for _, member := range s.nodes {
 		if s.isRunning(member) && member.runAt <= s.getLocalTime(member) {
 			s.enter(member)
-			if s.random.IntN(4) == 0 {
+			if s.hosted == nil && s.random.IntN(4) == 0 {
 				member.engine.SetClusterLoad(load)
 			}
 			s.runEngine(member)
@@ -188,7 +201,7 @@ func (s *simulation) setView(target *node, next *view.View) {
 }
 
 func (s *simulation) injectNodeFault(kind action, target *node) {
-	duration := time.Duration(s.random.Int64N(int64(20 * s.scenario.maxTimeStep)))
+	duration := s.drawDuration(20 * s.scenario.maxTimeStep)
 	hasSuccessor := slices.ContainsFunc(s.nodes, func(other *node) bool { return other != target && !other.isDoomed && !other.member.Draining })
 	s.tracef("fault %d on node %d", kind, target.member.ID)
 	switch {

@@ -132,6 +132,6 @@ func (s *simulation) disturbConnection(kind action) {
 	if kind == actionBreakConnection {
 		pair.isOpen, pair.inTransit = false, [2][]byte{}
 	} else {
-		pair.stalledUntil[s.random.IntN(2)] = s.now + time.Duration(s.random.Int64N(int64(30*s.scenario.maxTimeStep)))
+		pair.stalledUntil[s.random.IntN(2)] = s.now + s.drawDuration(30*s.scenario.maxTimeStep)
 	}
 }

@@ -31,8 +31,10 @@ type simulation struct {
 	views        []*view.View
 	lastMemberID view.MemberID
 	connections  []*connection
-	model        model
-	result       Result
+	// hosted is nil unless the real membership protocol runs.
+	hosted *hostedCluster
+	model  model
+	result Result
 	// isFinishing is set in the liveness phase.
 	isFinishing bool
 	// isScripted makes each engine finish its background work at once.
@@ -108,10 +110,11 @@ func (s *simulation) takeStep(limit action) {
 	s.step++
 	running := pick(s.random, s.nodes, s.isRunning)
 	switch kind := s.scenario.drawAction(s.random, limit); {
+	case s.hosted != nil && s.hosted.takeAction(kind):
 	case kind == actionDeliver:
 		s.deliverBytes()
 	case kind == actionAdvanceTime:
-		s.advanceTime(time.Duration(s.random.Int64N(int64(s.scenario.maxTimeStep))))
+		s.advanceTime(s.drawDuration(s.scenario.maxTimeStep))
 	case kind == actionFence:
 		s.fenceNode()
 	case kind == actionBreakConnection || kind == actionStallConnection:

@@ -11,7 +11,7 @@ import (
 
 var (
 	firstSeed          = flag.Uint64("first-seed", 1, "first seed of each seeded test")
-	seedCount          = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds")
+	seedCount          = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds; TestSeedsWithMembership runs a tenth")
 	injectionSeedCount = flag.Uint64("injection-seed-count", 1, "number of seeds of TestInjectAtEveryStep")
 	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay prints")
 )
@@ -69,6 +69,13 @@ func TestSeeds(t *testing.T) {
 	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return Run(seed, nil) })
 	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.QueuedCount, total.RefusedCount, total.VictimCount, total.ValidValueCount,
 		total.MigrationCount, total.RebuiltCount, total.UnmasteredCount, total.FencedCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
+
+func TestSeedsWithMembership(t *testing.T) {
+	total := sumResults(t, *seedCount/10, func(seed uint64) (Result, error) { return RunWithMembership(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.MigrationCount, total.RebuiltCount, total.FencedCount) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"fmt"
+	"hash/maphash"
+	"strings"
+)
+
+// Configuration describes one exhaustive search over three real engines, of
+// which node 0 is the directory. Each has one client that takes one resource in
+// EX and then releases it.
+//
+// At the start Holder has the lock at Master, Waiter has a ticket, and a move to
+// Target has been asked for. The search then takes every order of the
+// deliveries, the releases, the changes of view and the optional steps below.
+// Other timers fire only when no other step is possible.
+type Configuration struct {
+	Master, Target, Holder, Waiter int
+	// HasLateRequest lets the third client send its request at any point.
+	HasLateRequest bool
+	// MayCrash lets any one node be fenced at any point. Its bytes in transit may still arrive.
+	MayCrash bool
+	// MayTimeOut lets the migration's timeout expire at Master at any point.
+	MayTimeOut bool
+	// MayCancel lets Waiter cancel at any point.
+	MayCancel bool
+}
+
+// Exploration counts what a search visited.
+type Exploration struct {
+	// StateCount counts global states, FinalCount those in which every client
+	// has finished, and LocalStateCount the distinct states of single engines.
+	StateCount, FinalCount, LocalStateCount int
+}
+
+// maxTickCount is the number of ticks within which every client must finish.
+const maxTickCount = 8
+
+// channel is an immutable queue of writes. Equal queues are one object.
+type channel struct {
+	first    string
+	rest     *channel
+	appended map[string]*channel
+}
+
+func (c *channel) append(data string) *channel {
+	if c.appended[data] == nil {
+		longer := &channel{first: data, rest: c, appended: map[string]*channel{}}
+		if c.rest != nil {
+			longer.first, longer.rest = c.first, c.rest.append(data)
+		}
+		c.appended[data] = longer
+	}
+	return c.appended[data]
+}
+
+type globalState struct {
+	// nodes has nil for the fenced node.
+	nodes [exploredNodeCount]*localState
+	// channels is indexed by sender and receiver.
+	channels     [exploredNodeCount][exploredNodeCount]*channel
+	maxSequence  uint64
+	crashedIndex int
+}
+
+type explorer struct {
+	Configuration
+	automata     [exploredNodeCount]automaton
+	emptyChannel *channel
+	seed         maphash.Seed
+	visited      map[uint64]struct{}
+	finalCount   int
+	path         []exploredStep
+}
+
+type exploredStep struct {
+	index int
+	input input
+}
+
+// Explore visits every state that configuration allows and returns the first
+// violation, with the steps that lead to it, as an error.
+func Explore(configuration Configuration) (result Exploration, err error) {
+	x := &explorer{
+		Configuration: configuration, emptyChannel: &channel{appended: map[string]*channel{}},
+		seed: maphash.MakeSeed(), visited: make(map[uint64]struct{}),
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v in %+v after%s", cause, configuration, x.formatPath())
+		}
+		result = Exploration{StateCount: len(x.visited), FinalCount: x.finalCount}
+		for index := range x.automata {
+			result.LocalStateCount += x.automata[index].stateCount
+			x.automata[index].close()
+		}
+	}()
+	x.visit(x.buildInitialState())
+	return result, nil
+}
+
+func (x *explorer) formatPath() string {
+	var text strings.Builder
+	for _, step := range x.path {
+		name := [...]string{"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock"}[step.input.kind]
+		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind <= inputMove {
+			fmt.Fprintf(&text, " node %d", step.input.peer)
+		}
+	}
+	return text.String()
+}
+
+func (x *explorer) buildInitialState() globalState {
+	state := globalState{crashedIndex: -1}
+	for index := range exploredNodeCount {
+		x.automata[index].index = index
+		state.nodes[index] = &localState{}
+		for receiver := range exploredNodeCount {
+			state.channels[index][receiver] = x.emptyChannel
+		}
+	}
+	for index := range exploredNodeCount {
+		state = x.takeStep(state, exploredStep{index, input{kind: inputTick}})
+	}
+	for _, step := range []exploredStep{{0, input{kind: inputMove, peer: x.Master}}, {x.Holder, input{kind: inputLock}}, {x.Waiter, input{kind: inputLock}}} {
+		state = x.deliverAll(x.takeStep(x.deliverAll(state), step))
+	}
+	if !state.nodes[x.Master].isMaster || state.nodes[x.Holder].phase != phaseHolding || state.nodes[x.Waiter].ticket == 0 {
+		panic(violation("the initial state was not reached"))
+	}
+	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: x.Target}})
+}
+
+func (x *explorer) deliverAll(state globalState) globalState {
+	for steps := x.listDeliveries(&state); len(steps) > 0; steps = x.listDeliveries(&state) {
+		state = x.takeStep(state, steps[0])
+	}
+	return state
+}
+
+func (x *explorer) listDeliveries(state *globalState) (steps []exploredStep) {
+	for sender, channels := range &state.channels {
+		for receiver, queue := range channels {
+			// A node defers the frames of a later epoch, so their delivery
+			// before the view would add no order.
+			if queue != x.emptyChannel && getSenderEpoch(queue.first) <= state.nodes[receiver].epoch {
+				steps = append(steps, exploredStep{receiver, input{kind: inputBytes, peer: sender, data: queue.first[1:]}})
+			}
+		}
+	}
+	return steps
+}
+
+// getSenderEpoch returns the sender's epoch, which takeStep puts before each write.
+func getSenderEpoch(write string) uint32 { return uint32(write[0]) }
+
+// listRequiredSteps returns the steps that must eventually be taken.
+func (x *explorer) listRequiredSteps(state *globalState) []exploredStep {
+	steps := x.listDeliveries(state)
+	for index, local := range state.nodes {
+		if local == nil {
+			continue
+		}
+		if state.crashedIndex >= 0 && local.epoch == 1 {
+			steps = append(steps, exploredStep{index, input{kind: inputView, peer: state.crashedIndex}})
+		}
+		if local.phase == phaseHolding {
+			steps = append(steps, exploredStep{index, input{kind: inputUnlock}})
+		} else if local.phase == phaseIdle && x.HasLateRequest {
+			steps = append(steps, exploredStep{index, input{kind: inputLock}})
+		}
+	}
+	return steps
+}
+
+func (x *explorer) visit(state globalState) {
+	fingerprint := maphash.Comparable(x.seed, state)
+	if _, isVisited := x.visited[fingerprint]; isVisited {
+		return
+	}
+	x.visited[fingerprint] = struct{}{}
+	steps := x.listRequiredSteps(&state)
+	if len(steps) == 0 {
+		x.visitAfterTimers(state)
+	}
+	if master := state.nodes[x.Master]; x.MayTimeOut && master != nil && master.tickCount == 1 {
+		steps = append(steps, exploredStep{x.Master, input{kind: inputTick}})
+	}
+	if waiter := state.nodes[x.Waiter]; x.MayCancel && waiter != nil && waiter.phase == phaseWaiting {
+		steps = append(steps, exploredStep{x.Waiter, input{kind: inputCancel}})
+	}
+	depth := len(x.path)
+	for _, step := range steps {
+		x.visit(x.takeStep(state, step))
+		x.path = x.path[:depth]
+	}
+	for index := 0; x.MayCrash && state.crashedIndex < 0 && index < exploredNodeCount; index++ {
+		next := state
+		next.nodes[index], next.crashedIndex = nil, index
+		for sender := range next.channels {
+			next.channels[sender][index] = x.emptyChannel
+		}
+		x.visit(next)
+	}
+}
+
+// visitAfterTimers continues from a state without a required step, unless every client has finished.
+func (x *explorer) visitAfterTimers(state globalState) {
+	isFinal := true
+	for _, local := range state.nodes {
+		isFinal = isFinal && (local == nil || local.phase == phaseDone || local.phase == phaseIdle)
+	}
+	if isFinal {
+		x.finalCount++
+		return
+	}
+	depth := len(x.path)
+	for index, local := range state.nodes {
+		if local == nil {
+			continue
+		}
+		if local.tickCount > maxTickCount {
+			panic(violation("no loss: a request is never answered"))
+		}
+		state = x.takeStep(state, exploredStep{index, input{kind: inputTick}})
+	}
+	x.visit(state)
+	x.path = x.path[:depth]
+}
+
+// takeStep returns the checked successor of state.
+func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
+	x.path = append(x.path, step)
+	previous := state.nodes[step.index]
+	local := x.automata[step.index].apply(previous, step.input)
+	state.nodes[step.index] = local
+	if incoming := &state.channels[step.input.peer][step.index]; step.input.kind == inputBytes {
+		*incoming = (*incoming).rest
+	} else if step.input.kind == inputView {
+		*incoming = x.emptyChannel
+	}
+	for receiver, data := range local.output {
+		if outgoing := &state.channels[step.index][receiver]; data != "" && receiver != state.crashedIndex {
+			*outgoing = (*outgoing).append(string(rune(local.epoch)) + data)
+		}
+	}
+	isGranted := local.phase == phaseHolding && previous.phase != phaseHolding
+	for index, other := range state.nodes {
+		switch {
+		case other == nil || other == local:
+		case local.isMaster && other.isMaster:
+			panic(violation("exclusion: two nodes serve the group"))
+		case isGranted && other.phase == phaseHolding:
+			panic(violation("exclusion: two clients hold EX"))
+		case isGranted && index == x.Waiter && other.phase == phaseWaiting:
+			panic(violation("order: the late request passed the waiter"))
+		}
+	}
+	if isGranted && local.sequence <= state.maxSequence {
+		panic(violation(fmt.Sprintf("sequence: %#x after %#x", local.sequence, state.maxSequence)))
+	}
+	state.maxSequence = max(state.maxSequence, local.sequence)
+	return state
+}

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+)
+
+var explorationLevel = flag.Int("exploration-level", 0, "size of TestExplore's configurations, from 0 to 2")
+
+func TestExplore(t *testing.T) {
+	optionsByLevel := [][]Configuration{
+		{{MayCrash: true}, {MayTimeOut: true}, {HasLateRequest: true}, {MayCancel: true}},
+		{{MayCrash: true, MayTimeOut: true}, {MayCrash: true, MayCancel: true}, {HasLateRequest: true, MayTimeOut: true}},
+		{{MayCrash: true, HasLateRequest: true}},
+	}
+	// The directory is neither end of the migration, its source, and its target.
+	roles := []Configuration{{Master: 1, Target: 2, Holder: 2, Waiter: 0}, {Master: 0, Target: 1, Holder: 1, Waiter: 2}, {Master: 1, Target: 0, Holder: 1, Waiter: 2}}
+	for _, options := range optionsByLevel[*explorationLevel] {
+		for _, role := range roles {
+			configuration := options
+			configuration.Master, configuration.Target, configuration.Holder, configuration.Waiter = role.Master, role.Target, role.Holder, role.Waiter
+			t.Run(fmt.Sprint(configuration), func(t *testing.T) {
+				t.Parallel()
+				result, err := Explore(configuration)
+				if t.Logf("%+v", result); err != nil || result.FinalCount == 0 {
+					t.Fatalf("search ended with %d final states: %v", result.FinalCount, err)
+				}
+			})
+		}
+	}
+}
