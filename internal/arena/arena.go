@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"math/bits"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -22,8 +20,6 @@ const (
 	blockShift = 14
 	blockCells = 1 << blockShift
 	blockBytes = blockCells * CellSize
-
-	hugePageSize = 2 << 20
 )
 
 // Cell is the index of a record. Zero is nil.
@@ -61,7 +57,7 @@ type block struct {
 
 // Arena is a fixed-capacity pool of cells. It is not safe for concurrent use.
 type Arena struct {
-	memory       []byte
+	region
 	base         unsafe.Pointer
 	blocks       []block
 	openBlocks   []uint64 // bit set of the blocks that have a free cell
@@ -76,17 +72,11 @@ func New(capacity int) (*Arena, error) {
 		return nil, fmt.Errorf("arena capacity of %d cells is outside the 32-bit index range", capacity)
 	}
 	blockCount := capacity/blockCells + 1
-	memory, err := mapMemory(blockCount*blockBytes, 4*hugePageSize)
-	if err != nil {
+	a := &Arena{blocks: make([]block, blockCount), openBlocks: make([]uint64, blockCount/64+1), capacity: capacity}
+	if err := a.mapMemory(blockCount*blockBytes, 4*hugePageSize); err != nil {
 		return nil, err
 	}
-	a := &Arena{
-		memory:     memory,
-		base:       unsafe.Pointer(&memory[0]),
-		blocks:     make([]block, blockCount),
-		openBlocks: make([]uint64, blockCount/64+1),
-		capacity:   capacity,
-	}
+	a.base = unsafe.Pointer(&a.memory[0])
 	for index := range blockCount {
 		a.openBlocks[index/64] |= 1 << (index % 64)
 	}
@@ -94,24 +84,10 @@ func New(capacity int) (*Arena, error) {
 	return a, nil
 }
 
-// mapMemory maps length bytes that are used from the start on. Past the first
-// smallPageLength bytes it asks for huge pages, which save page-table walks but
-// make up to hugePageSize unused bytes resident.
-func mapMemory(length, smallPageLength int) ([]byte, error) {
-	memory, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
-	if err != nil {
-		return nil, fmt.Errorf("map %d bytes of lock memory: %w", length, err)
-	}
-	if length > smallPageLength+hugePageSize {
-		_ = unix.Madvise(memory[smallPageLength:], unix.MADV_HUGEPAGE) // fails only without kernel support
-	}
-	return memory, nil
-}
-
 // Close unmaps the arena. No record may be used afterwards.
 func (a *Arena) Close() {
-	_ = unix.Munmap(a.memory) // fails only on a second Close
-	a.memory, a.base = nil, nil
+	a.unmapMemory()
+	a.base = nil
 }
 
 // Len returns the number of allocated cells.
@@ -136,6 +112,7 @@ func (a *Arena) Allocate(tag Tag) Cell {
 	} else {
 		cell = Cell(a.currentBlock<<blockShift + int(current.touchedCount))
 		current.touchedCount++
+		a.extendTo(int(cell) * CellSize)
 	}
 	if current.liveCount++; current.liveCount == blockCells {
 		a.openBlocks[a.currentBlock/64] &^= 1 << (a.currentBlock % 64)
@@ -174,13 +151,14 @@ func (a *Arena) Free(cell Cell) {
 // it stopped at that limit.
 func (a *Arena) Trim(blockLimit int) bool {
 	a.currentBlock = 0
+	isTail := true
 	for index := len(a.blocks) - 1; index > 0; index-- {
-		if candidate := &a.blocks[index]; candidate.liveCount == 0 && candidate.touchedCount != 0 {
+		candidate := &a.blocks[index]
+		if isTail = isTail && candidate.liveCount == 0; candidate.liveCount == 0 && candidate.touchedCount != 0 {
 			if blockLimit--; blockLimit < 0 {
 				return true
 			}
-			// On failure the pages stay resident; their cells are tagged free either way.
-			_ = unix.Madvise(a.memory[index*blockBytes:(index+1)*blockBytes], unix.MADV_DONTNEED)
+			a.discard(index*blockBytes, (index+1)*blockBytes, isTail)
 			*candidate = block{}
 		}
 	}

@@ -3,13 +3,13 @@ package arena
 import (
 	"fmt"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // IndexLinkOffset is the byte offset of the Cell field that an indexed record
 // gives to its Index.
 const IndexLinkOffset = 4
+
+const bucketSize = int(unsafe.Sizeof(Cell(0)))
 
 // Index is an intrusive hash table with linear hashing: each insertion splits
 // at most one bucket, so there is no rehash pause and no second table. At its
@@ -19,8 +19,8 @@ const IndexLinkOffset = 4
 // scan in bucket order therefore sees every record that is present throughout,
 // possibly twice.
 type Index struct {
-	arena       *Arena
-	memory      []byte
+	arena *Arena
+	region
 	buckets     []Cell // the length is the number of buckets in use
 	lowMask     uint32 // the largest power of two up to len(buckets), minus 1
 	recordCount int
@@ -32,24 +32,19 @@ type Index struct {
 // grow to maxBuckets. computeHash returns the hash of an indexed record.
 func NewIndex(a *Arena, initialBuckets, maxBuckets int, computeHash func(Cell) uint32) (*Index, error) {
 	maxBuckets = max(maxBuckets, initialBuckets)
-	memory, err := mapMemory(maxBuckets*int(unsafe.Sizeof(Cell(0))), 2*hugePageSize)
-	if err != nil {
+	x := &Index{arena: a, lowMask: uint32(initialBuckets - 1), computeHash: computeHash}
+	if err := x.mapMemory(maxBuckets*bucketSize, 2*hugePageSize); err != nil {
 		return nil, err
 	}
-	return &Index{
-		arena:       a,
-		memory:      memory,
-		buckets:     unsafe.Slice((*Cell)(unsafe.Pointer(&memory[0])), maxBuckets)[:initialBuckets],
-		lowMask:     uint32(initialBuckets - 1),
-		computeHash: computeHash,
-	}, nil
+	x.buckets = unsafe.Slice((*Cell)(unsafe.Pointer(&x.memory[0])), maxBuckets)[:initialBuckets]
+	return x, nil
 }
 
 // Close unmaps the index. It accepts a nil receiver.
 func (x *Index) Close() {
 	if x != nil {
-		_ = unix.Munmap(x.memory) // fails only on a second Close
-		x.memory, x.buckets = nil, nil
+		x.unmapMemory()
+		x.buckets = nil
 	}
 }
 
@@ -69,17 +64,32 @@ func (x *Index) GetFirst(hash uint32) Cell { return *x.findBucket(hash) }
 // GetNext returns the record after cell in its bucket, or zero.
 func (x *Index) GetNext(cell Cell) Cell { return *x.getLink(cell) }
 
-// Prefetch loads the first record for each hash into the processor's cache, with
-// the cells that follow it, which were often allocated with it. The loads do not
-// depend on each other, so their latencies overlap.
-func (x *Index) Prefetch(hashes []uint32) {
-	const lineLength, lineCount = 64, 6
-	memory, sum := x.arena.memory, byte(0)
-	for _, hash := range hashes {
-		sum += byte(x.GetFirst(hash))
+// PrefetchCount is the largest number of hashes that Prefetch takes.
+const PrefetchCount = 16
+
+// Prefetch loads the first records for each hash into the processor's cache. Of
+// those whose 32-bit field at hashOffset equals the hash, it also loads the
+// following cells, which were often allocated with them. The loads of one round
+// do not depend on each other, so their latencies overlap.
+func (x *Index) Prefetch(hashes []uint32, hashOffset uintptr) {
+	const roundCount, lineLength, lineCount = 4, 64, 7
+	var cells [PrefetchCount]Cell
+	for index, hash := range hashes {
+		cells[index] = x.GetFirst(hash)
 	}
-	for _, hash := range hashes {
-		start := int(x.GetFirst(hash)) * CellSize
+	for range roundCount {
+		for index, hash := range hashes {
+			// Cell 0 has no successor, so a finished chain needs no branch of its own.
+			next := x.GetNext(cells[index])
+			if *(*uint32)(unsafe.Add(x.arena.getAddress(cells[index]), hashOffset)) == hash {
+				next = cells[index]
+			}
+			cells[index] = next
+		}
+	}
+	memory, sum := x.arena.memory, byte(0)
+	for _, cell := range cells[:len(hashes)] {
+		start := int(cell) * CellSize
 		for offset := start; offset < min(start+lineCount*lineLength, len(memory)); offset += lineLength {
 			sum += memory[offset]
 		}
@@ -117,6 +127,7 @@ func (x *Index) splitBucket() {
 	cell := *source
 	*source = 0
 	x.buckets = x.buckets[:len(x.buckets)+1]
+	x.extendTo(len(x.buckets) * bucketSize)
 	if len(x.buckets) == 2*(int(x.lowMask)+1) {
 		x.lowMask = x.lowMask<<1 | 1
 	}

@@ -119,6 +119,7 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 		Type: wire.MessageAssign, Reference: wire.Reference{Hash: group.hash, Generation: e.setEntryMaster(entry, target)},
 		Key: e.loadKey(group), Count: entry.cellCount, Code: selectFlags(isForced, uint8(1)),
 	}
+	message.Payload = e.entryBuffer
 	for cell := entry.holders; cell != 0; cell = e.getHolders(cell).next {
 		holders := e.getHolders(cell)
 		for _, id := range holders.members[:holders.count] {
@@ -126,6 +127,7 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 		}
 	}
 	e.send(target, &message)
+	e.entryBuffer = message.Payload[:0]
 }
 
 const maxAssignAttempts = 255

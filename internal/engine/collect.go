@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -13,6 +15,8 @@ import (
 type collectJob struct {
 	groups []collectedGroup
 	keys   []byte // the groups' keys, concatenated
+	// The first doneCount groups, with doneKeyLength bytes of keys, have been sent.
+	doneCount, doneKeyLength int
 }
 
 type collectedGroup struct {
@@ -23,33 +27,37 @@ type collectedGroup struct {
 // collectedGroupCost is the memory that a collectedGroup is charged, apart from its key.
 const collectedGroupCost = 24
 
-func (j *collectJob) countBytes() int { return len(j.groups)*collectedGroupCost + len(j.keys) }
+func (j *collectJob) countBytes() int { return cap(j.groups)*collectedGroupCost + cap(j.keys) }
+
+func (j *collectJob) hasWork() bool { return j.doneCount < len(j.groups) }
 
 func (e *Engine) handleCollect(sender view.MemberID, message *wire.Message) {
 	master := e.findPeer(sender)
-	master.collect.groups = append(master.collect.groups, collectedGroup{message.Reference, len(message.Key)})
-	master.collect.keys = append(master.collect.keys, message.Key...)
-	e.peers.jobBytes += collectedGroupCost + len(message.Key)
+	job := &master.collect
+	e.peers.jobBytes -= job.countBytes()
+	if job.doneCount > len(job.groups)/2 {
+		job.groups, job.keys = slices.Delete(job.groups, 0, job.doneCount), slices.Delete(job.keys, 0, job.doneKeyLength)
+		job.doneCount, job.doneKeyLength = 0, 0
+	}
+	job.groups = append(job.groups, collectedGroup{message.Reference, len(message.Key)})
+	job.keys = append(job.keys, message.Key...)
+	e.peers.jobBytes += job.countBytes()
 	e.scheduleJobs(master)
 }
 
 // collectNextGroups sends the records of a few groups and returns the cost in budget units.
 func (e *Engine) collectNextGroups(master *peer) (cost int) {
 	job := &master.collect
-	var hashes [prefetchCount]uint32
-	count := min(len(job.groups), len(hashes))
-	for index := range count {
-		hashes[index] = job.groups[index].Hash
+	var hashes [arena.PrefetchCount]uint32
+	groups := job.groups[job.doneCount:min(job.doneCount+len(hashes), len(job.groups))]
+	for index, group := range groups {
+		hashes[index] = group.Hash
 	}
-	e.groups.Prefetch(hashes[:count])
-	e.peers.jobBytes -= job.countBytes()
-	for ; count > 0 && cost < backgroundSlice; count-- {
-		group := job.groups[0]
-		cost += 2 + e.collectGroup(master.id, group.Reference, job.keys[:group.keyLength])/4
-		job.groups, job.keys = job.groups[1:], job.keys[group.keyLength:]
-	}
-	if e.peers.jobBytes += job.countBytes(); len(job.groups) == 0 {
-		*job = collectJob{}
+	e.prefetchGroups(hashes[:len(groups)])
+	for index := 0; index < len(groups) && cost < backgroundSlice; index++ {
+		key := job.keys[job.doneKeyLength:][:groups[index].keyLength]
+		cost += 2 + e.collectGroup(master.id, groups[index].Reference, key)/4
+		job.doneCount, job.doneKeyLength = job.doneCount+1, job.doneKeyLength+len(key)
 	}
 	return cost
 }

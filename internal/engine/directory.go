@@ -146,6 +146,9 @@ func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 		e.sendUnmastered(message, entry.generation.Load())
 	default:
 		e.sendRetry(message, retryInTransition)
+		if entry.state == entryReady {
+			e.assignGroup(groupCell) // somebody waits for it, so it does not wait for its turn
+		}
 	}
 }
 

@@ -5,15 +5,11 @@ import "slices"
 // This file schedules the bulk work that a node does for its peers during a
 // recovery: answering surveys (report.go) and sending records (collect.go).
 
-const (
-	// backgroundSlice is the work of one background step, in units of about one
-	// cache miss. A request waits for at most one step.
-	backgroundSlice = 256
-	// prefetchCount is the number of groups whose cache misses are overlapped.
-	prefetchCount = 16
-)
+// backgroundSlice is the work of one background step, in units of about one
+// cache miss. A request waits for at most one step.
+const backgroundSlice = 256
 
-func (p *peer) hasJobs() bool { return len(p.collect.groups) > 0 || p.report.hasWork() }
+func (p *peer) hasJobs() bool { return p.collect.hasWork() || p.report.hasWork() }
 
 func (e *Engine) scheduleJobs(receiver *peer) {
 	if !receiver.isScheduled {
@@ -24,6 +20,10 @@ func (e *Engine) scheduleJobs(receiver *peer) {
 
 func (e *Engine) clearJobs(receiver *peer) {
 	e.clearReportJob(receiver)
+	e.clearCollectJob(receiver)
+}
+
+func (e *Engine) clearCollectJob(receiver *peer) {
 	e.peers.jobBytes -= receiver.collect.countBytes()
 	receiver.collect = collectJob{}
 }
@@ -44,7 +44,7 @@ func (e *Engine) continueJobs() {
 				budget -= e.collectNextGroups(receiver)
 			}
 		}
-		peers.scheduled, receiver.isScheduled = peers.scheduled[1:], false
+		peers.scheduled, receiver.isScheduled = slices.Delete(peers.scheduled, 0, 1), false
 		if receiver.hasJobs() {
 			e.scheduleJobs(receiver)
 		}

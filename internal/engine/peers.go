@@ -74,7 +74,7 @@ type peerTable struct {
 	// path as any other, so that there is one grant path and no reentrancy.
 	localQueue, localSpare []byte
 	encoded                []byte
-	received               wire.Message
+	received               [arena.PrefetchCount]wire.Message
 }
 
 // findPeer returns the member with the given id, or nil if it is dead.
@@ -328,6 +328,9 @@ func (e *Engine) receiveLocalMessages() {
 // checkLinks flushes the lazy output and the acknowledgements of silent links, and notes each peer's progress.
 func (e *Engine) checkLinks() {
 	for _, member := range e.peers.members {
+		if !member.collect.hasWork() {
+			e.clearCollectJob(member)
+		}
 		if member.link == nil {
 			continue
 		}

@@ -19,7 +19,7 @@ func (e *Engine) handleAssign(sender view.MemberID, message *wire.Message) {
 		e.send(sender, &wire.Message{Type: wire.MessageAssignResult, Reference: message.Reference, Code: result})
 		return
 	}
-	var holders []view.MemberID
+	holders := make([]view.MemberID, 0, len(message.Payload)/2)
 	for list := message.Payload; len(list) >= 2; list = list[2:] {
 		holders = append(holders, view.MemberID(binary.LittleEndian.Uint16(list)))
 	}

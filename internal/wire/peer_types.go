@@ -74,6 +74,11 @@ const (
 	MessageProbeHolder // master to a blocking holder's node
 )
 
+// IsBulk reports whether messages of the type come in large numbers during a recovery.
+func (t MessageType) IsBulk() bool {
+	return t == MessageEntries || t >= MessageSurvey && t <= MessageRebuilt
+}
+
 const (
 	lockFields   = fieldReference | fieldLockID
 	lookupFields = fieldReference | fieldFlags | fieldCode | fieldFile | fieldMember | fieldToken | fieldEpoch | fieldItems | fieldKey
