@@ -16,7 +16,7 @@ import (
 
 const (
 	demoNodeCount = 5
-	// demoEditor is the index of the node whose hot shot the demo shows. It gets another shot after 7.5 s.
+	// demoEditor is the index of the node whose hot shot the demo shows. It gets another shot after 5 s.
 	demoEditor     = 1
 	memoryBarWidth = 30
 )

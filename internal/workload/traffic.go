@@ -66,7 +66,8 @@ const (
 	renderDirectoryCount = 4
 	renderPeriod         = 4 * time.Second
 	// ShotPeriod is the time for which a node works on one hot shot.
-	ShotPeriod = 10 * time.Second
+	ShotPeriod   = 10 * time.Second
+	shotTeamSize = 8
 
 	raceFileCount  = 3
 	scanFrameCount = 400
@@ -218,7 +219,8 @@ func (g *Generator) GenerateRecacheDelay() time.Duration {
 }
 
 // ShotSchedule says when a node changes to another hot shot. The nodes of a
-// team of two or three exchange their shots at the same time.
+// team pass their shots on at the same time. In StaleReports a team has two or
+// three nodes, so a shot alternates; otherwise it has at least shotTeamSize.
 type ShotSchedule struct {
 	period, phase           time.Duration
 	firstNode, size, offset int
@@ -226,9 +228,13 @@ type ShotSchedule struct {
 
 // GetShotSchedule returns the schedule of the node with index node.
 func (s *Spec) GetShotSchedule(node int) ShotSchedule {
-	teamCount := max(1, s.NodeCount/2)
-	team := min(node/2, teamCount-1)
-	schedule := ShotSchedule{period: ShotPeriod, firstNode: 2 * team, size: 2, offset: node - 2*team}
+	size := shotTeamSize
+	if s.Scenario == StaleReports {
+		size = 2
+	}
+	teamCount := max(1, s.NodeCount/size)
+	team := min(node/size, teamCount-1)
+	schedule := ShotSchedule{period: ShotPeriod, firstNode: size * team, size: size, offset: node - size*team}
 	if team == teamCount-1 {
 		schedule.size = s.NodeCount - schedule.firstNode
 	}
