@@ -16,7 +16,7 @@ import (
 
 const (
 	demoNodeCount = 5
-	// demoEditor is the index of the node whose hot shot the demo shows. It gets another shot after 5 s.
+	// demoEditor is the index of the node that takes over the next node's hot shot after 5 s.
 	demoEditor     = 1
 	memoryBarWidth = 30
 )
@@ -78,7 +78,7 @@ func (d *demo) runSteps(ctx context.Context, r *runner) error {
 	}{
 		{2 * time.Second, func() error { return d.showMemory(ctx, r) }},
 		{moveTime - time.Second, func() error {
-			d.report("Node %d is editing a hot shot, with frames such as\n           %s", demoEditor, shot.Name)
+			d.report("Node %d is editing a hot shot, with frames such as\n           %s", demoEditor+2, shot.Name)
 			return showMaster("The shot's master is node %d")
 		}},
 		{moveTime, func() error { d.report("The artist moves to node %d", demoEditor+1); return nil }},
