@@ -23,7 +23,7 @@ type catchUp struct {
 	// best is the best log so far, or nil. headers is its listHeaders.
 	best    *raftLog
 	headers []header
-	// contacts are queried while there is no log that names the voters.
+	// contacts are queried beside the voters of the best log, which may be obsolete.
 	contacts []voter
 	// terms has the highest term that each voter ID has reported.
 	terms   map[uint64]uint64
@@ -45,7 +45,9 @@ func (m *Machine) considerAppointment(v *voter, contacts []voter) {
 	case m.member.state != nil && m.member.state.hasRetired(v.ID):
 	case v.Incarnation == m.config.Incarnation:
 		m.startReplica(&raftLog{VoterID: v.ID})
-	case m.replica != nil || m.catchUp != nil || v.ID <= m.retiredVoterID:
+	case m.replica != nil || v.ID <= m.retiredVoterID:
+	case m.catchUp != nil:
+		m.catchUp.addContacts(contacts)
 	case m.canServeAs(v):
 		m.startCatchUp(*v, contacts)
 	}
@@ -83,6 +85,14 @@ func (c *catchUp) considerLog(log *raftLog) {
 	c.best, c.headers = log, headers
 	if !slices.Equal(previousVoters, c.listVoters()) {
 		c.queryNow()
+	}
+}
+
+func (c *catchUp) addContacts(contacts []voter) {
+	for _, v := range contacts {
+		if findVoter(c.contacts, v.ID) == nil {
+			c.contacts = append(slices.Clip(c.contacts), v)
+		}
 	}
 }
 
@@ -210,8 +220,10 @@ func (c *catchUp) runTimers() {
 		}
 		c.queryTime = c.now + c.queryBackoff.takeDelay(c.timing.retry, c.timing.renewal)
 		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters()}
+		queried := []Peer{}
 		for _, v := range slices.Concat(query.Voters, c.contacts) {
-			if v.Node != c.config.Node {
+			if v.Node != c.config.Node && !slices.Contains(queried, v.Peer) {
+				queried = append(queried, v.Peer)
 				c.sendToNode(v.Peer, Message{LogQuery: query})
 			}
 		}

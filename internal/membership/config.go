@@ -21,8 +21,9 @@ import (
 const (
 	// DefaultFailureTimeout is the FailureTimeout of a Config that sets none.
 	DefaultFailureTimeout = 6 * time.Second
-	// MinFailureTimeout and MaxFailureTimeout bound Config.FailureTimeout.
+	// MinFailureTimeout is the lowest Config.FailureTimeout.
 	MinFailureTimeout = 100 * time.Millisecond
+	// MaxFailureTimeout is the highest Config.FailureTimeout.
 	MaxFailureTimeout = time.Hour
 	// MaxMemberCount is the largest number of members in a view.
 	MaxMemberCount = 4096

@@ -19,7 +19,7 @@ var (
 )
 
 // regressionSeeds have each exposed a bug.
-var regressionSeeds = []uint64{35, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317}
+var regressionSeeds = []uint64{35, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317, 478, 763, 885, 1052, 1369}
 
 const (
 	faultPhaseDuration = 90 * time.Second
@@ -160,6 +160,14 @@ func (f *faultInjector) canLoseDisk(host *simHost) bool {
 	if latest == nil || f.staleHost != nil && f.staleHost != host || isOnlyVoter(&latest.header, host.node) {
 		return false
 	}
+	for _, other := range f.hosts { // The change that makes host the only voter may be about to commit.
+		if p := other.process; p != nil && namesOnlyVoter(p.machine.exportLog(), host.node) {
+			return false
+		}
+		if stored := other.disk.state.Load(); stored != nil && getVersion(stored.Log)+1 >= latest.Version && namesOnlyVoter(stored.Log, host.node) {
+			return false
+		}
+	}
 	// A new voter that has stored nothing yet counts as one with an empty disk.
 	return !slices.ContainsFunc(latest.Voters, func(v voter) bool {
 		stored := f.hosts[v.Node-1].disk.state.Load()
@@ -178,10 +186,18 @@ func (f *faultInjector) wasOnlyVoterSince(node uint32, version uint64) bool {
 }
 
 func getVersion(log *raftLog) uint64 {
-	if log.State == nil {
+	if log == nil || log.State == nil {
 		return 0
 	}
 	return log.State.Version
+}
+
+func namesOnlyVoter(log *raftLog, node uint32) bool {
+	if log == nil {
+		return false
+	}
+	headers, err := log.listHeaders()
+	return err == nil && slices.ContainsFunc(headers, func(h header) bool { return isOnlyVoter(&h, node) })
 }
 
 func isOnlyVoter(h *header, node uint32) bool {

@@ -203,8 +203,9 @@ func (m *Machine) handleRaftMessage(message *Message) {
 		return
 	}
 	m.voterRoutes[decoded.GetFrom()] = message.From
-	if message.Raft.Appointee == m.config.Incarnation {
-		m.considerAppointment(&voter{Peer: m.getPeer(), ID: decoded.GetTo(), Incarnation: m.config.Incarnation}, nil)
+	if m.replica == nil || m.replica.id != decoded.GetTo() {
+		addressed := &voter{Peer: message.To, ID: decoded.GetTo(), Incarnation: message.Raft.Appointee}
+		m.considerAppointment(addressed, []voter{{Peer: message.From, ID: decoded.GetFrom()}})
 	}
 	if m.replica != nil && m.replica.id == decoded.GetTo() {
 		m.replica.stepMessage(decoded, message.Incarnation)

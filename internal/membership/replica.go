@@ -99,7 +99,7 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	isCurrent := message.GetTerm() >= r.getTerm()
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if isCurrent {
+		if isCurrent && !r.hasRemovedItself(message) {
 			r.leaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), r.now, backoff{}
 			r.electionTime = r.now + r.timing.election + r.drawDuration(r.timing.heartbeat)
 		}
@@ -123,6 +123,12 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	// Step fails only for a response from a voter that has been removed.
 	_ = r.node.Step(message)
 	r.updateRole()
+}
+
+// hasRemovedItself reports whether message is a late one from a leader that has stepped down on its removal.
+func (r *replica) hasRemovedItself(message *raftpb.Message) bool {
+	applied := r.storage.state
+	return applied != nil && findVoter(applied.PreviousVoters, message.GetFrom()) != nil && findVoter(applied.Voters, message.GetFrom()) == nil
 }
 
 // raiseTerm makes the replica a follower in term, unless its term is already as high.

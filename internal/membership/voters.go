@@ -34,7 +34,8 @@ func (c *coordinator) hasFailed(v voter) bool {
 	}
 	member := c.getState().findNode(v.Node)
 	if member == nil {
-		return contact.incarnation != 0 && c.getState().findDeparture(v.Node, contact.incarnation) != nil
+		departed := c.getState().findDeparture(v.Node, contact.incarnation)
+		return departed != nil && departed.Cause != ""
 	}
 	s := c.sessions[member.ID]
 	hasSuccessor := s.hasRestartProof || c.joins[v.Node] != nil
@@ -104,7 +105,11 @@ func (c *coordinator) mustShrinkFor(d *draft, v voter) bool {
 		delay = c.timing.heartbeat
 	}
 	s := c.sessions[d.findNode(v.Node).ID]
-	return s.isLeaving() && c.now-s.leaveTime >= delay
+	if s.isLeaving() && c.now < s.leaveTime+delay {
+		c.planSoon(s.leaveTime + delay)
+		return false
+	}
+	return s.isLeaving()
 }
 
 // removeVoter does nothing unless the remaining voters have a responsive quorum.

@@ -1,0 +1,71 @@
+package membership
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+)
+
+// listSampleMessages returns the first message of each kind from a simulated cluster.
+func listSampleMessages(f *testing.F) [][]byte {
+	var samples [][]byte
+	isSampled := map[string]bool{}
+	s := newSimulator(f, simOptions{nodeCount: 4, voterCount: 3, shardCount: 2})
+	s.observeSend = func(_ *simProcess, message *Message) {
+		var kind string
+		for field, value := range reflect.ValueOf(*message).Fields() {
+			if value.Kind() == reflect.Pointer && !value.IsNil() {
+				kind = field.Name
+			}
+		}
+		if u := message.Update; u != nil {
+			kind += fmt.Sprint(u.State != nil, u.Grant != nil, len(u.Changes) > 0)
+		} else if message.Raft != nil {
+			kind += fmt.Sprint(message.Raft.Data[1])
+		}
+		if !isSampled[kind] {
+			isSampled[kind], samples = true, append(samples, appendFrame(nil, message)[frameHeaderLength:])
+		}
+	}
+	s.startStoppedHosts()
+	s.waitUntilHealthy(5 * time.Second)
+	s.submitRequest(s.getLastHost().process, Request{Kind: RequestStatus})
+	s.killProcess(s.hosts[0])
+	s.waitUntilHealthy(5 * time.Second)
+	return samples
+}
+
+// FuzzDecodeMessage requires that whatever is accepted survives a round trip,
+// and does not crash a joining node or a restarted voter.
+func FuzzDecodeMessage(f *testing.F) {
+	for _, sample := range listSampleMessages(f) {
+		f.Add(sample)
+	}
+	bootstrap := newBootstrapConfig()
+	bootstrap.ShardCount = 2
+	initial, err := NewInitialState(bootstrap)
+	requireNoError(f, err)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if body, err := readFrame(bytes.NewReader(data), maxHelloLength); err == nil && !bytes.HasPrefix(data[frameHeaderLength:], body) {
+			t.Fatalf("frame body %q is not part of the input", body)
+		}
+		message, err := decodeMessage(data)
+		if err != nil {
+			return
+		}
+		encoded := encodeJSON(message)
+		if again, err := decodeMessage(encoded); err != nil || !bytes.Equal(encodeJSON(again), encoded) {
+			t.Fatalf("%s does not survive a round trip: %v", encoded, err)
+		}
+		message.To.Node, message.ToIncarnation = 0, 1
+		for _, stored := range []*StoredState{nil, initial} {
+			machine, err := NewMachine(newValidConfig(), stored, 0, 0)
+			requireNoError(t, err)
+			machine.Receive(message)
+			machine.Run()
+			machine.GetStatus()
+		}
+	})
+}

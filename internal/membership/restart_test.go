@@ -1,0 +1,215 @@
+package membership
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+)
+
+func (s *simulator) powerOffAll() {
+	for _, host := range s.hosts {
+		s.powerOff(host)
+	}
+}
+
+func (s *simulator) requireNoCoordinator(duration time.Duration) {
+	s.t.Helper()
+	if s.runUntil(duration, func() bool { return s.findCoordinator() != nil }) {
+		s.failf("node %d became the coordinator", s.findCoordinator().node)
+	}
+}
+
+func TestEmptyDisksCreateNoCluster(t *testing.T) {
+	s := newSimulator(t, simOptions{nodeCount: 3, voterCount: 3})
+	for _, host := range s.hosts {
+		s.writeDisk(host, nil)
+	}
+	s.startStoppedHosts()
+	s.requireNoCoordinator(time.Minute)
+	if reason := s.hosts[0].process.machine.GetStatus().WaitReason; !strings.Contains(reason, "no cluster state") {
+		s.failf("wait reason = %q", reason)
+	}
+}
+
+func TestFullRestartRaisesEpochAboveWallClockFloor(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		runSeeds(t, simOptions{nodeCount: 16, voterCount: voterCount, hasPostFence: true}, func(s *simulator) {
+			s.powerOffAll()
+			s.runFor(time.Hour)
+			floor, _ := getEpochFloor(simStartTime.Add(s.now))
+			s.startStoppedHosts()
+			s.waitUntilHealthy(1500 * time.Millisecond)
+			if epoch := s.hosts[0].process.view.Epoch; epoch <= floor {
+				s.failf("epoch %d is not above the floor %d", epoch, floor)
+			}
+		})
+	}
+}
+
+func TestJoinRaisesEpochAboveSavedEpoch(t *testing.T) {
+	s := newSimulator(t, simOptions{nodeCount: 4, voterCount: 3})
+	s.writeDisk(s.getLastHost(), &StoredState{ClusterID: testClusterID, Node: 4, Generation: 1, Epoch: 50_000_000})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(2 * time.Second)
+	if epoch := s.checks.latest.Epoch; epoch <= 50_000_000 {
+		s.failf("epoch %d is not above the saved one", epoch)
+	}
+}
+
+func TestEpochFloorIgnoresImplausibleClocks(t *testing.T) {
+	for year, isExpected := range map[int]bool{1970: false, 2025: false, 2027: true, 2090: true, 2100: false, 9999: false} {
+		if floor, isPlausible := getEpochFloor(time.Date(year, 6, 1, 0, 0, 0, 0, time.UTC)); isPlausible != isExpected || (floor > 0) != isExpected {
+			t.Errorf("year %d gives floor %d and plausible %t", year, floor, isPlausible)
+		}
+	}
+}
+
+func TestFullRestartWaitsForSlowMachines(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 6, voterCount: 3}, func(s *simulator) {
+		missing, slow := s.hosts[4].process, s.hosts[5]
+		s.powerOffAll()
+		slow.isOff = false // It refuses connections while it boots.
+		for _, host := range s.hosts[:4] {
+			s.startProcess(host)
+		}
+		s.runFor(15 * time.Second)
+		if slow.isOff {
+			s.failf("the booting machine was fenced")
+		}
+		s.startProcess(slow)
+		s.requireBetween("the removal of the missing node", s.measureRemoval(missing), 2*time.Second, 4*time.Second)
+	})
+}
+
+func TestFullRestartWithNewAddresses(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 6, voterCount: 3}, func(s *simulator) {
+		for _, host := range s.hosts[:3] { // Afterwards no seed is a voter.
+			s.powerOff(host)
+			s.waitUntilHealthy(15 * time.Second)
+		}
+		s.startStoppedHosts()
+		s.waitUntilHealthy(2 * time.Second)
+		s.powerOffAll()
+		for _, host := range s.hosts {
+			host.address += "-new"
+		}
+		s.startStoppedHosts()
+		s.waitUntilHealthy(3 * time.Second)
+	})
+}
+
+func TestTwoOfThreeVotersRestart(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		survivor := s.hosts[2].process
+		s.powerOff(s.hosts[0])
+		s.powerOff(s.hosts[1])
+		s.runFor(time.Minute)
+		s.startStoppedHosts()
+		s.waitUntilHealthy(3 * time.Second)
+		if !s.isMember(survivor) {
+			s.failf("the surviving voter was removed")
+		}
+	})
+}
+
+// The returning voter and the lagging one are a majority, and neither knows the last change.
+func TestStaleVoterWaitsWhileAnotherIsDown(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+			leader := s.findCoordinator()
+			others := slices.DeleteFunc(slices.Clone(s.hosts[:3]), func(host *simHost) bool { return host == leader })
+			stale, lagging := others[0], others[1]
+			oldDisk := stale.disk.state.Load()
+			if isEmpty {
+				oldDisk = nil
+			}
+			s.isolateHosts(lagging)
+			s.submitRequest(leader.process, Request{Kind: RequestPausePolicy})
+			s.powerOff(leader)
+			s.powerOff(stale)
+			clear(s.cuts)
+			s.writeDisk(stale, oldDisk)
+			s.startProcess(stale)
+			s.requireNoCoordinator(time.Minute)
+
+			s.startProcess(leader)
+			s.waitUntilHealthy(5 * time.Second)
+			if !s.checks.latest.PolicyPaused {
+				s.failf("the committed change was lost")
+			}
+		})
+	}
+}
+
+// With five voters, a restarted one need not reach the leader. The leader must
+// not go on to commit with an acknowledgement that the voter has forgotten.
+func TestForgottenAcknowledgementCommitsNothing(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 5}, func(s *simulator) {
+		leader := s.findCoordinator()
+		others := slices.DeleteFunc(slices.Clone(s.hosts), func(host *simHost) bool { return host == leader })
+		forgetful, late := others[0], others[1]
+		oldDisk, version := forgetful.disk.state.Load(), s.checks.latest.Version
+
+		var held []*Message
+		s.holdMessage = func(message *Message) bool {
+			if message.From.Node == leader.node && message.To.Node == late.node && message.Raft != nil {
+				held = append(held, message)
+			}
+			return message.From.Node == leader.node && message.To.Address != forgetful.address
+		}
+		s.step(leader.process, func(m *Machine) { m.Submit(Request{Kind: RequestPausePolicy}) })
+		s.runFor(50 * time.Millisecond)
+
+		s.holdMessage = func(message *Message) bool { // Only late's acknowledgements reach the leader, and nobody campaigns.
+			if message.Raft == nil {
+				return message.From.Node == leader.node || message.To.Address == leader.address
+			}
+			decoded, err := decodeRaftMessage(message.Raft.Data)
+			return err != nil || decoded.GetType() != raftpb.MsgAppResp || message.From.Node != late.node
+		}
+		s.powerOff(forgetful)
+		s.writeDisk(forgetful, oldDisk)
+		restarted := s.startProcess(forgetful)
+		s.waitUntil(time.Second, "the catch-up", func() bool { return restarted.machine.replica != nil })
+		for _, message := range held {
+			s.deliverMessage(message)
+		}
+		s.runFor(50 * time.Millisecond)
+		if s.checks.latest.Version != version {
+			s.failf("the leader committed a change that only two disks hold")
+		}
+	})
+}
+
+func TestRecoverStartsNewGeneration(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
+		survivor, oldEpoch := s.getLastHost().process, s.checks.latest.Epoch
+		for _, host := range s.hosts[:4] {
+			s.powerOff(host)
+		}
+		s.writeDisk(s.hosts[0], nil)
+		s.writeDisk(s.hosts[1], nil)
+		s.startStoppedHosts()
+		s.requireNoCoordinator(time.Minute)
+
+		s.powerOff(s.hosts[0])
+		config := RecoverConfig{ClusterID: testClusterID, Self: Peer{Node: 1, Address: "host-1"}, ShardCount: 64}
+		recovered, err := NewRecoveredState(s.hosts[0].disk.state.Load(), config, simStartTime.Add(s.now-24*time.Hour))
+		s.requireSuccess(err)
+		s.writeDisk(s.hosts[0], recovered)
+		s.checks.startGeneration()
+		s.waitUntil(10*time.Second, "a healthy cluster", func() bool {
+			s.startStoppedHosts()
+			return s.isHealthy()
+		})
+		if s.checks.latest.Epoch <= oldEpoch || !errors.Is(survivor.death, ErrDeclaredDead) {
+			s.failf("the epoch went from %d to %d, and the old member's death is %v", oldEpoch, s.checks.latest.Epoch, survivor.death)
+		}
+	})
+}

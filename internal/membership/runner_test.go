@@ -1,0 +1,346 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+const waitTimeout = 30 * time.Second
+
+// testCluster runs Runners over loopback, with real files and fence programs.
+type testCluster struct {
+	t         *testing.T
+	directory string
+	nodes     []*testNode
+	// configure adjusts each node's configuration before it starts.
+	configure func(*RunnerConfig)
+}
+
+type testNode struct {
+	node          uint32
+	address       string
+	listener      net.Listener
+	runner        *Runner
+	incarnations  []uint64
+	view          atomic.Pointer[view.View]
+	leaseDeadline atomic.Int64
+	isPaused      atomic.Bool
+	isDead        atomic.Bool
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newTestCluster bootstraps three voters. The fence agent fails while the file "fail" exists.
+func newTestCluster(t *testing.T, nodeCount int) *testCluster {
+	c := &testCluster{t: t, directory: t.TempDir(), configure: func(*RunnerConfig) {}}
+	var voters []Peer
+	for index := range nodeCount {
+		// A random loopback address keeps a stopped node's port from being given to another test.
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+index))
+		requireNoError(t, err)
+		n := &testNode{node: uint32(index + 1), address: listener.Addr().String(), listener: listener}
+		c.nodes = append(c.nodes, n)
+		if index < 3 {
+			voters = append(voters, Peer{Node: n.node, Address: n.address})
+		}
+	}
+	for _, n := range c.nodes {
+		requireNoError(t, Bootstrap(c.getDataDirectory(n), BootstrapConfig{ClusterID: testClusterID, Node: n.node, Voters: voters}))
+	}
+	t.Cleanup(c.stopAll)
+	return c
+}
+
+func (c *testCluster) getDataDirectory(n *testNode) string {
+	return filepath.Join(c.directory, fmt.Sprint("node-", n.node))
+}
+
+func (c *testCluster) startNode(n *testNode) {
+	c.t.Helper()
+	if n.listener == nil {
+		var err error
+		n.listener, err = net.Listen("tcp", n.address)
+		requireNoError(c.t, err)
+	}
+	n.view.Store(nil)
+	n.leaseDeadline.Store(0)
+	stopped := slices.Clone(n.incarnations)
+	n.incarnations = append(n.incarnations, rand.Uint64()|1)
+	config := RunnerConfig{
+		Config: Config{
+			ClusterID: testClusterID, Node: n.node, Incarnation: n.incarnations[len(stopped)], Address: n.address, CapBytes: 1 << 20,
+			Seeds: []string{c.nodes[0].address, c.nodes[1].address, c.nodes[2].address}, FailureTimeout: 3 * time.Second,
+			ListStoppedIncarnations: func() []uint64 { return stopped },
+			Fence: fence.Config{
+				Method: fence.MethodAgent,
+				Devices: []fence.Device{{
+					Agent: "sh", Arguments: []string{"-c", `cat; cd "$0" && test ! -e fail && echo "fence $LOFTLOCK_NODE" >>log`, c.directory},
+					Parameters: map[string]string{"passwd": testSecret},
+				}},
+				PostFenceCommand: []string{"sh", "-c", `echo "replay $LOFTLOCK_NODE" >>"$0/log"`, c.directory},
+			},
+		},
+		DataDirectory: c.getDataDirectory(n),
+		Dial: func(ctx context.Context, _ uint32, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+		OnView:         n.view.Store,
+		OnLease:        func(deadline time.Duration) { n.leaseDeadline.Store(int64(deadline)) },
+		OnPolicyPaused: n.isPaused.Store,
+		OnDead:         func(error) { n.isDead.Store(true) },
+	}
+	c.configure(&config)
+	runner, err := Start(config)
+	requireNoError(c.t, err)
+	n.runner = runner
+	go func(listener net.Listener) {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go runner.ServeConn(conn)
+		}
+	}(n.listener)
+}
+
+func (c *testCluster) startAll() {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		if n.runner == nil {
+			c.startNode(n)
+		}
+	}
+	c.waitUntilServing()
+}
+
+func (c *testCluster) stopNode(n *testNode) {
+	if n.listener != nil {
+		requireNoError(c.t, n.listener.Close())
+	}
+	if n.runner != nil {
+		requireNoError(c.t, n.runner.Close())
+	}
+	n.listener, n.runner = nil, nil
+}
+
+func (c *testCluster) stopAll() {
+	for _, n := range c.nodes {
+		c.stopNode(n)
+	}
+}
+
+func (c *testCluster) waitUntil(description string, isDone func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for _, n := range c.listRunning() {
+				c.t.Logf("node %d: %+v", n.node, n.runner.GetLocalStatus())
+			}
+			c.t.Fatalf("expected within %v: %s", waitTimeout, description)
+		}
+	}
+}
+
+func (c *testCluster) listRunning() []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n.runner == nil })
+}
+
+func (c *testCluster) waitUntilServing() {
+	c.t.Helper()
+	running := c.listRunning()
+	c.waitUntil("exactly the running nodes have leases in one view, with three voters", func() bool {
+		first := running[0].view.Load()
+		return first != nil && !slices.ContainsFunc(running, func(n *testNode) bool {
+			v, voters := n.view.Load(), n.runner.GetLocalStatus().Voters
+			return v == nil || v.Epoch != first.Epoch || len(v.Members) != len(running) || n.leaseDeadline.Load() < int64(boottime.Now()) ||
+				len(voters) != 3 || slices.ContainsFunc(voters, func(node uint32) bool { return v.FindNode(node) == nil })
+		})
+	})
+}
+
+func (c *testCluster) findCoordinator() *testNode {
+	var node uint32
+	c.waitUntil("a coordinator", func() bool {
+		node = c.listRunning()[0].runner.GetLocalStatus().CoordinatorNode
+		return node != 0 && c.nodes[node-1].runner != nil
+	})
+	return c.nodes[node-1]
+}
+
+func TestRunnerFencesCoordinatorAndReadmitsIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5)
+	c.startAll()
+	coordinator := c.findCoordinator()
+	c.stopNode(coordinator)
+	c.waitUntilServing()
+	log, err := os.ReadFile(filepath.Join(c.directory, "log"))
+	requireNoError(t, err)
+	fenceLine, replayLine := fmt.Sprintln("fence", coordinator.node), fmt.Sprintln("replay", coordinator.node)
+	if !strings.HasPrefix(string(log), fenceLine) || !strings.HasSuffix(string(log), replayLine) {
+		t.Errorf("log = %q, expected %q and then %q", log, fenceLine, replayLine)
+	}
+	c.startAll()
+}
+
+func TestRunnerRestartsWholeClusterWithOneEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.startAll()
+	requireNoError(t, c.nodes[1].runner.SetPolicyPaused(t.Context(), true))
+	epoch := c.nodes[0].view.Load().Epoch
+	var stopping sync.WaitGroup
+	for _, n := range c.nodes {
+		stopping.Go(func() { c.stopNode(n) })
+	}
+	stopping.Wait()
+	requireNoError(t, os.RemoveAll(c.getDataDirectory(c.nodes[1])))
+	c.nodes[1].isPaused.Store(false)
+	c.startAll()
+	if actual := c.nodes[1].view.Load().Epoch; actual <= epoch || !c.nodes[1].isPaused.Load() {
+		t.Errorf("the epoch went from %d to %d, and policy paused is %t", epoch, actual, c.nodes[1].isPaused.Load())
+	}
+}
+
+func TestRunnerReportsFailedFenceUntilAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5)
+	c.startAll()
+	requireNoError(t, os.WriteFile(filepath.Join(c.directory, "fail"), nil, 0o600))
+	c.stopNode(c.nodes[4])
+	operator := c.nodes[3].runner
+	var status Status
+	c.waitUntil("a failed attempt in the status", func() bool {
+		status = operator.GetStatus(t.Context())
+		return len(status.Fences) == 1 && status.Fences[0].LastError != ""
+	})
+	if text := string(encodeJSON(status)); strings.Contains(text, testSecret) || !strings.Contains(text, "passwd=[redacted]") || status.Node != 4 {
+		t.Errorf("status = %s, expected node 4's with the secret redacted", text)
+	}
+	if c.nodes[3].view.Load().FindNode(5) == nil {
+		t.Error("node 5 was removed without a fence")
+	}
+	if err := operator.AcknowledgeFence(t.Context(), 9); err == nil || !strings.Contains(err.Error(), "node 9 is not a member") {
+		t.Errorf("acknowledgement for an unknown node: %v", err)
+	}
+	requireNoError(t, operator.AcknowledgeFence(t.Context(), 5))
+	c.waitUntilServing()
+}
+
+func TestRunnerLeavesWithoutFence(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	c.startAll()
+	leaving := c.findCoordinator()
+	requireNoError(t, leaving.runner.Leave(t.Context()))
+	c.stopNode(leaving)
+	c.waitUntilServing()
+	if _, err := os.Stat(filepath.Join(c.directory, "log")); !errors.Is(err, os.ErrNotExist) || leaving.leaseDeadline.Load() != 0 {
+		t.Errorf("a fence program ran (%v), or the lease did not end", err)
+	}
+}
+
+// stallingStorage blocks in Save while its mutex is held.
+type stallingStorage struct {
+	Storage
+	sync.Mutex
+}
+
+func (s *stallingStorage) Save(stored *StoredState) error {
+	s.Lock()
+	defer s.Unlock()
+	return s.Storage.Save(stored)
+}
+
+func TestRunnerSurvivesStalledDiskOfCoordinator(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	storages := map[uint32]*stallingStorage{}
+	c.configure = func(config *RunnerConfig) {
+		storage, err := openFileStorage(config.DataDirectory)
+		requireNoError(t, err)
+		storages[config.Node] = &stallingStorage{Storage: storage}
+		config.Storage = storages[config.Node]
+	}
+	c.startAll()
+	stalled := c.findCoordinator()
+	storages[stalled.node].Lock()
+	defer storages[stalled.node].Unlock()
+	requireNoError(t, c.nodes[3].runner.SetPolicyPaused(t.Context(), true))
+	c.waitUntil("the replacement of the stalled voter", func() bool { return !stalled.runner.GetLocalStatus().IsVoter })
+	c.waitUntilServing()
+}
+
+func TestRunnerLearnsOfItsDeath(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	var stallDuration atomic.Int64
+	c.configure = func(config *RunnerConfig) {
+		if config.Node == 4 {
+			config.GetStallDuration = func() time.Duration { return time.Duration(stallDuration.Load()) }
+		}
+	}
+	c.startAll()
+	stallDuration.Store(int64(time.Hour))
+	c.waitUntil("the call of OnDead", c.nodes[3].isDead.Load)
+	if err := c.nodes[3].runner.Leave(t.Context()); !errors.Is(err, ErrDeclaredDead) {
+		t.Errorf("Leave = %v, expected ErrDeclaredDead", err)
+	}
+}
+
+func TestRunnerRejectsBadConnections(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	c.configure = func(config *RunnerConfig) {
+		if config.Node == 4 {
+			config.ClusterID = "other"
+		}
+	}
+	for _, n := range c.nodes {
+		c.startNode(n)
+	}
+	c.waitUntil("the cause in the wait reason", func() bool {
+		return strings.Contains(c.nodes[3].runner.GetLocalStatus().WaitReason, `belongs to cluster "test", not to "other"`)
+	})
+	c.stopNode(c.nodes[3])
+
+	valid := hello{MinVersion: 1, MaxVersion: 9, ClusterID: testClusterID, From: Peer{Node: 9, Address: "client"}}
+	future := valid
+	future.MinVersion = maxProtocolVersion + 1
+	for name, input := range map[string][]byte{
+		"other protocol":    []byte("GET / HTTP/1.1\r\n\r\n"),
+		"no common version": appendFrame(nil, future),
+		"malformed message": appendFrame(appendFrame(nil, valid), []int{1}),
+		"oversized frame":   append(appendFrame(nil, valid), 0xFF, 0xFF, 0xFF, 0xFF),
+	} {
+		conn, err := net.Dial("tcp", c.nodes[0].address)
+		requireNoError(t, err)
+		requireNoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+		_, err = conn.Write(input)
+		for err == nil {
+			_, err = readFrame(conn, maxFrameLength)
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: the connection stayed open", name)
+		}
+		requireNoError(t, conn.Close())
+	}
+	c.waitUntilServing()
+}
