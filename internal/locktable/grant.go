@@ -73,8 +73,8 @@ func (t *Table) canGrantNewLock(fileCell arena.Cell, kind resource.Kind, mode re
 func (t *Table) convert(cell arena.Cell, request *Request) Outcome {
 	lock := t.GetLock(cell)
 	if lock.state == lockWaiting {
-		if waiter := t.findWaiter(cell); waiter.getState() == ticketImported {
-			waiter.setState(ticketUnsent)
+		if waiter := t.findWaiter(cell); waiter.getState() != ticketAcknowledged {
+			waiter.setState(ticketUnsent) // the requester ignored a ticket that preceded this answer
 		}
 		return Queued
 	}
