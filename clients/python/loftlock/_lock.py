@@ -203,7 +203,7 @@ class Lock(contextlib.ContextDecorator):
     def release(self, force: bool = False) -> None:
         """Undo one `acquire` of this thread, or with `force` all. Do nothing if there is none.
 
-        With `confirm_release`, return once a non-blocking request on any node would see the release.
+        With `confirm_release`, return once a non-blocking request on any node would see that.
         Raise LockLostError if the lock was lost while it was held.
         """
         state = self._state
