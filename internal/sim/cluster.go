@@ -31,8 +31,10 @@ type node struct {
 	drift                float64
 
 	pausedUntil, suspendedUntil, squeezedUntil time.Duration
-	externalBytes                              int64
-	isCrashed                                  bool
+	// isLagging keeps listEnabledSteps from giving the node a later view.
+	isLagging     bool
+	externalBytes int64
+	isCrashed     bool
 	// isDoomed is set once the node will be fenced. Until then it may still run.
 	isDoomed bool
 }

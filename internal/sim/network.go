@@ -89,7 +89,7 @@ func (s *simulation) deliver(pair *connection, direction, length int) {
 // each direction that can be delivered and each node that lacks the last view.
 func (s *simulation) listEnabledSteps() (steps []func()) {
 	for _, member := range s.nodes {
-		if last := s.views[len(s.views)-1]; s.isRunning(member) && member.view != last {
+		if last := s.views[len(s.views)-1]; s.isRunning(member) && !member.isLagging && member.view != last {
 			steps = append(steps, func() {
 				s.enter(member)
 				s.setView(member, last)

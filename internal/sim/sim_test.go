@@ -13,21 +13,21 @@ var (
 	firstSeed          = flag.Uint64("first-seed", 1, "first seed of each seeded test")
 	seedCount          = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds; TestSeedsWithMembership runs a tenth")
 	injectionSeedCount = flag.Uint64("injection-seed-count", 1, "number of seeds of TestInjectAtEveryStep")
+	maxFailureCount    = flag.Int64("max-failure-count", 5, "number of failed seeds at which a test stops")
 	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay prints")
 )
 
-// runSeeds calls run for count seeds on all processors, and stops after a few failures.
+// runSeeds calls run for count seeds on all processors, and stops after maxFailureCount failures.
 func runSeeds(t *testing.T, count uint64, run func(seed uint64) error) {
 	t.Helper()
-	const maxFailureCount = 5
 	var (
 		workers      sync.WaitGroup
 		startedCount atomic.Uint64
-		failureCount atomic.Int32
+		failureCount atomic.Int64
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxFailureCount; offset = startedCount.Add(1) - 1 {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailureCount; offset = startedCount.Add(1) - 1 {
 				if err := run(*firstSeed + offset); err != nil {
 					failureCount.Add(1)
 					t.Error(err)

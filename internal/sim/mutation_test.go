@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutation removes one safeguard by replacing the only occurrence of original in file.
+type mutation struct {
+	name, file, original, replacement string
+}
+
+var mutations = []mutation{
+	{"generation check", "engine/answer.go", " && e.getRequesterReference(groupCell) == message.Reference", ""},
+	{"superseding at collection", "engine/collect.go", "if !e.supersede(requester, reference.Generation) {", "if false {"},
+	{"ticket sort", "locktable/snapshot.go", "cmp.Compare(t.getWaiter(first).ticket.Load(), t.getWaiter(second).ticket.Load())", "cmp.Compare(first, second)"},
+	{"ticket disclosure rule", "locktable/queue.go", "otherModes.ConflictsWith(mode) || !isFirstOwner && firstOwnerModes.ConflictsWith(mode)", "false"},
+	{"unacknowledged grant delays tickets", "locktable/queue.go", " || queue.unacknowledgedGrantCount != 0 {", " {"},
+	{"repeated ticket", "locktable/grant.go", "waiter.getState() != ticketAcknowledged {\n\t\t\twaiter.setState(ticketUnsent)", "waiter.getState() == ticketImported {\n\t\t\twaiter.setState(ticketUnsent)"},
+	{"new request behind waiters", "locktable/grant.go", "return mode == resource.NL || mode == resource.CR && queue.exclusiveCount == 0", "return true"},
+	{"conversion deadlock check", "locktable/grant.go", "case conflictsWithBlocked:", "case conflictsWithBlocked && false:"},
+	{"both modes between PR and CW", "engine/client.go", "lock.getMode().Join(request.Mode), request.Mode", "request.Mode, request.Mode"},
+	{"epoch in sequence numbers", "engine/lock.go", "lock.sequence.Store(sequence)", "lock.sequence.Store(sequence & counterMask)"},
+	{"epoch increase", "engine/viewchange.go", "e.links.Clock = uint64(next.Epoch) << view.CounterBits", "e.links.Clock = max(e.links.Clock, 1<<view.CounterBits)"},
+	{"Lamport clock", "engine/peers.go", "p.engine.links.Clock = max(p.engine.links.Clock, clock)", ""},
+	{"frames wait for their view", "engine/peers.go", "getEpoch(clock) <= p.engine.view.Epoch && ", ""},
+	{"lease check", "engine/engine.go", "e.now < e.leaseDeadline && ", ""},
+	{"duplicate skipping", "link/link.go", "l.duplicateCount = received - start", "l.duplicateCount = 0"},
+	{"verified flag", "engine/locate.go", "requester.flags&requesterVerified != 0 {", "requester != nil {"},
+	{"epoch check of a forward", "engine/master.go", " && message.Epoch == e.view.Epoch", ""},
+	{"current directory check", "engine/groups.go", "return getEpoch(generation) >= e.view.Shards[e.getShardIndex(hash)].Epoch", "return true"},
+	{"discard on shard move", "engine/viewchange.go", "case hasShardMoved && master.state != masterActive:", "case hasShardMoved && false:"},
+	{"commit compare-and-swap", "engine/directory.go", "e.findEntry(message.Reference, entryMastered); groupCell != 0 {\n\t\tresult.Code", "e.findGroupWhere(message.Hash, func(group *groupRecord) bool { return group.entry != 0 }); groupCell != 0 {\n\t\tresult.Code"},
+	{"freeze of the source", "engine/master.go", "e.findMasterInState(message.Reference, masterActive)\n\tif master == nil {\n\t\te.send(sender", "e.findMaster(message.Reference)\n\tif master == nil {\n\t\te.send(sender"},
+	{"dead owner filter", "engine/transition.go", "return member != nil", "return true"},
+	{"lookups after skipped views", "engine/viewchange.go", "next.Epoch > previous.Epoch+1", "false"},
+	{"value invalidation at a death", "engine/viewchange.go", "e.table.SetValue(lock, nil)", ""},
+	{"value proof in a rebuild", "engine/collect.go", "if entry.Mode.ConflictsWith(resource.PW) {", "if true {"},
+	{"second deadlock round", "engine/deadlock.go", "probe.Payload, probe.Count = slices.Concat(probe.Payload, hop), 1", "e.cancelRequest(waiting.request, wire.StatusDeadlock, 0)\n\t\treturn"},
+	{"single victim", "engine/deadlock.go", "case order < 0 && ", "case "},
+	{"memory check of a rebuild", "engine/rebuild.go", "if !e.canAllocate(cellCount, limitBytes) {", "if limitBytes < 0 {"},
+	{"memory reservation", "engine/memory.go", "toBytes(e.memory.reservedCells+cellCount)", "toBytes(cellCount)"},
+	{"admission of new locks", "engine/client.go", "if !e.canAdmit(", "if false && !e.canAdmit("},
+	{"link window", "engine/request.go", "requester.flags&requesterBlocked == 0 && !e.hasRoom(receiver)", "false"},
+}
+
+// detectors lists the tests that may catch a mutation, in the order of trial.
+var detectors = []string{"TestSeeds", "TestExplore", "TestInjectAtEveryStep", "TestScripts"}
+
+var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}`)
+
+// TestMutations builds this package's tests with each safeguard removed in turn, and requires one of them to fail.
+func TestMutations(t *testing.T) {
+	if os.Getenv("LOFTLOCK_MUTATION_TESTS") == "" {
+		t.Skip("set LOFTLOCK_MUTATION_TESTS=1 to run this test, which takes minutes")
+	}
+	for _, tested := range mutations {
+		t.Run(tested.name, func(t *testing.T) {
+			t.Parallel()
+			binary := buildMutant(t, tested)
+			for _, detector := range detectors {
+				command := exec.CommandContext(t.Context(), binary, "-test.run=^"+detector+"$", "-test.failfast", "-test.cpu=1", "-seed-count=2000", "-max-failure-count=1")
+				output, _ := command.CombinedOutput() // a violation is recognized by its message
+				if found := violationPattern.Find(output); found != nil {
+					t.Logf("caught by %s: %s", detector, found)
+					return
+				}
+			}
+			t.Error("no check reported a violation")
+		})
+	}
+}
+
+// buildMutant returns the path of a test binary with the mutation. No source file changes.
+func buildMutant(t *testing.T, tested mutation) string {
+	t.Helper()
+	path := requireValue(filepath.Abs(filepath.Join("..", tested.file)))
+	source := string(requireValue(os.ReadFile(path)))
+	if count := strings.Count(source, tested.original); count != 1 {
+		t.Fatalf("%s contains %q %d times: update the mutation", tested.file, tested.original, count)
+	}
+	directory := t.TempDir()
+	mutant, overlay, binary := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "sim.test")
+	for name, content := range map[string][]byte{
+		mutant:  []byte(strings.Replace(source, tested.original, tested.replacement, 1)),
+		overlay: requireValue(json.Marshal(map[string]map[string]string{"Replace": {path: mutant}})),
+	} {
+		if err := os.WriteFile(name, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("build the mutant: %v\n%s", err, output)
+	}
+	return binary
+}
