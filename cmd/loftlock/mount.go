@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs"
+)
+
+func init() { commandConstructors = append(commandConstructors, newMountCommand) }
+
+func newMountCommand() *cobra.Command {
+	var (
+		options    lockfs.Options
+		socketPath string
+		hasNoLocks bool
+	)
+	command := &cobra.Command{
+		Use:   "mount [flags] SOURCE MOUNTPOINT",
+		Short: "Mount a shared directory so that unmodified programs take locks",
+		Long: `Serve the shared directory SOURCE at MOUNTPOINT through FUSE, and take the meta, write
+and open locks for every access. flock(2) and whole-file fcntl locks work across nodes.
+
+The command stays in the foreground, prints a line that starts with "ready", and
+unmounts on SIGINT or SIGTERM. If the locks are lost it exits with status 1, and
+MOUNTPOINT fails every access until it is mounted again or unmounted.`,
+		Example: "  loftlock mount --allow-other --lockspace shows /san/shows /shows",
+		Args:    requireArguments("SOURCE", "MOUNTPOINT"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+			defer stop()
+			options.Source, options.Mountpoint = arguments[0], arguments[1]
+			options.OnReady = func() { fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1]) }
+			if !hasNoLocks {
+				dialContext, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
+				defer cancel()
+				client, err := loftlock.Dial(dialContext, socketPath)
+				if err != nil {
+					return err
+				}
+				// The connection ends with the process, so the locks outlast every operation in progress.
+				options.Client = client
+			}
+			return lockfs.Serve(ctx, options)
+		},
+	}
+	addSocketFlag(command, &socketPath)
+	set := command.Flags()
+	set.StringVar(&options.Lockspace, "lockspace", lockfs.DefaultLockspace, "`NAME` of the lockspace: the same on every node, and one per shared file system")
+	set.BoolVar(&options.AllowOther, "allow-other", false, "let every user access the mount; needs root")
+	set.IntVar(&options.MaxCachedFiles, "max-cached-files", lockfs.DefaultMaxCachedFiles, "`COUNT` of idle files and directories that keep their locks")
+	// --no-locks saves the lock requests and gives up all coherence. It is only the
+	// baseline of BenchmarkFrameSequence; see journal/mount.md.
+	set.BoolVar(&hasNoLocks, "no-locks", false, "take no locks")
+	set.Lookup("no-locks").Hidden = true
+	return command
+}

@@ -1,0 +1,93 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+)
+
+const benchmarkReadBytes = 1 << 20
+
+// BenchmarkFrameSequence reads a frame sequence through a mount with locks and
+// through one without. An iteration is one pair of runs, in alternating order.
+// Each run has a new mount process, which reads the sequence twice: first
+// without any cached lock, and then with all. The source is in the page cache,
+// so no storage latency hides the cost of the locks.
+func BenchmarkFrameSequence(b *testing.B) {
+	skipWithoutFUSE(b)
+	for _, sequence := range []struct{ frameBytes, frameCount int }{{12 << 20, 100}, {2 << 20, 400}, {128 << 10, 2000}} {
+		b.Run(fmt.Sprintf("%dKiB", sequence.frameBytes>>10), func(b *testing.B) {
+			f := &fixture{TB: b, cluster: clustertest.Start(b, localcluster.Options{NodeCount: nodeCount}), source: b.TempDir()}
+			frame := make([]byte, sequence.frameBytes)
+			_, err := rand.NewChaCha8([32]byte{}).Read(frame)
+			f.check(errors.Join(err, os.MkdirAll(filepath.Dir(getFramePath(f.source, 0)), 0o755)))
+			for index := range sequence.frameCount {
+				f.check(os.WriteFile(getFramePath(f.source, index), frame, 0o644))
+			}
+			// Microseconds per frame, by run.
+			var source []float64
+			var locked, unlocked [2][]float64
+			measureMount := func(samples *[2][]float64, flags ...string) {
+				mount := f.startMount(1, b.TempDir(), flags...)
+				for pass := range samples {
+					samples[pass] = append(samples[pass], f.readFrames(mount.mountpoint, sequence.frameCount, sequence.frameBytes))
+				}
+				f.check(mount.command.Process.Signal(syscall.SIGTERM))
+				f.waitForExit(mount)
+			}
+			for b.Loop() {
+				source = append(source, f.readFrames(f.source, sequence.frameCount, sequence.frameBytes))
+				if len(source)%2 == 0 {
+					measureMount(&unlocked, "--no-locks")
+				}
+				measureMount(&locked)
+				if len(source)%2 == 1 {
+					measureMount(&unlocked, "--no-locks")
+				}
+			}
+			b.Logf("source, µs per frame: %.0f", source)
+			for pass, name := range []string{"first", "second"} {
+				b.Logf("%s pass with locks: %.0f", name, locked[pass])
+				b.Logf("%s pass without:    %.0f", name, unlocked[pass])
+				b.ReportMetric(100*(getMedian(locked[pass])/getMedian(unlocked[pass])-1), "%overhead-"+name)
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func getFramePath(root string, index int) string {
+	return filepath.Join(root, "show", "shot", fmt.Sprintf("beauty.%04d.exr", 1001+index))
+}
+
+func getMedian(samples []float64) float64 {
+	sorted := slices.Sorted(slices.Values(samples))
+	return (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
+}
+
+// readFrames returns the microseconds per frame for open, fstat, reading to the end and close.
+func (f *fixture) readFrames(root string, frameCount, frameBytes int) float64 {
+	buffer := make([]byte, benchmarkReadBytes)
+	start := time.Now()
+	for index := range frameCount {
+		file, err := os.Open(getFramePath(root, index))
+		f.check(err)
+		_, statErr := file.Stat()
+		// The wrappers hide the methods that would bypass buffer.
+		length, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{file}, buffer)
+		if f.check(errors.Join(statErr, err, file.Close())); length != int64(frameBytes) {
+			f.Fatalf("frame %d has %d bytes: expected %d", index, length, frameBytes)
+		}
+	}
+	return float64(time.Since(start).Microseconds()) / float64(frameCount)
+}

@@ -1,0 +1,206 @@
+package lockfs
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+const (
+	// forwardedOpenFlags omits O_APPEND, which fcntl can change and each write
+	// carries, and O_DIRECT, whose alignment the request buffers do not have.
+	forwardedOpenFlags = unix.O_ACCMODE | unix.O_SYNC | unix.O_DSYNC | unix.O_NOATIME
+	// syncDataOnly is FUSE_FSYNC_FDATASYNC.
+	syncDataOnly = 1
+)
+
+// handle is an open file or directory. It has a reference to its node, and a
+// file's handle pins an open lock.
+type handle struct {
+	node       *node
+	descriptor int
+	accessMode uint32
+}
+
+func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
+
+func (fs *fileSystem) addHandle(opened *handle) uint64 {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.addReference(opened.node)
+	fs.lastID++
+	fs.handles[fs.lastID] = opened
+	return fs.lastID
+}
+
+func (fs *fileSystem) getHandle(id uint64) *handle {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.handles[id]
+}
+
+// Open implements fuse.RawFileSystem.
+func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return fs.withNode(in.NodeId, func(target *node) error {
+		descriptor, err := reopenFile(target, in.Flags)
+		if err != nil {
+			return err
+		}
+		return fs.finishOpen(newCaller(cancel, &in.InHeader), target, descriptor, in.Flags, out)
+	})
+}
+
+func reopenFile(target *node, flags uint32) (int, error) {
+	return unix.Open(target.getPath(), int(flags&forwardedOpenFlags)|unix.O_CLOEXEC, 0)
+}
+
+// finishOpen pins the open lock and creates the handle of descriptor, which it owns.
+func (fs *fileSystem) finishOpen(from caller, target *node, descriptor int, flags uint32, out *fuse.OpenOut) error {
+	opened := &handle{node: target, descriptor: descriptor, accessMode: flags & unix.O_ACCMODE}
+	openClaim, dataClaim := claimOpen(target, opened.isWritable()), claimData(target, loftlock.PR)
+	if opened.accessMode == unix.O_WRONLY {
+		dataClaim.mode = loftlock.EX
+	}
+	fs.mutex.Lock()
+	fs.requestLocks([]claim{dataClaim, openClaim}, loftlock.Option{})
+	if !target.wasOpened && !opened.isWritable() && fs.client != nil {
+		go fs.prefetchNextFrames(target.parent, target.name)
+	}
+	target.wasOpened = true
+	fs.mutex.Unlock()
+	if err := fs.pinLocks(from, openClaim); err != nil {
+		closeDescriptor(descriptor)
+		return err
+	}
+	// The page cache would split appends and cut reads at an outdated size.
+	out.Fh, out.OpenFlags = fs.addHandle(opened), fuse.FOPEN_DIRECT_IO|fuse.FOPEN_KEEP_CACHE
+	if opened.accessMode == unix.O_RDWR {
+		if err := fs.prepareWritableMapping(from, target); err != nil {
+			fs.releaseHandle(out.Fh)
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareWritableMapping counts a new read-write handle. The kernel reports no
+// store to a mapped page, so from now on it may have pages only under EX.
+func (fs *fileSystem) prepareWritableMapping(from caller, target *node) error {
+	fs.mutex.Lock()
+	target.cache.readWriteCount++
+	hasPages := target.cache.hasPages
+	fs.mutex.Unlock()
+	if !hasPages {
+		return nil
+	}
+	return fs.withLocks(from, func() error { return nil }, claimData(target, loftlock.EX))
+}
+
+// Create implements fuse.RawFileSystem.
+func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	var (
+		stat      unix.Statx_t
+		child     *node
+		isCreated bool
+	)
+	descriptor := noDescriptor
+	status := fs.withMetaLock(cancel, &in.InHeader, loftlock.EX, func(parent *node) error {
+		err := fs.runAsOwner(in.Owner, func() (err error) {
+			flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | unix.O_CLOEXEC
+			descriptor, err = unix.Openat(parent.descriptor, name, flags, applyUmask(parent, in.Mode, in.Umask))
+			return err
+		})
+		if isCreated = err == nil; isCreated || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {
+			child, err = fs.findChild(parent, name, &stat)
+		}
+		return err
+	})
+	if !status.Ok() {
+		if isCreated {
+			closeDescriptor(descriptor)
+		}
+		return status
+	}
+	defer fs.dropReference(child)
+	from := newCaller(cancel, &in.InHeader)
+	var err error
+	if !isCreated {
+		descriptor, err = fs.openExistingFile(from, in, child, &stat)
+	}
+	if err == nil {
+		err = fs.finishOpen(from, child, descriptor, in.Flags, &out.OpenOut)
+	}
+	if err == nil {
+		fs.reportEntry(child, &stat, false, &out.EntryOut)
+	}
+	return toStatus(err)
+}
+
+// openExistingFile opens a file that another node created after the kernel's
+// lookup. The kernel then neither checks permission nor truncates. For any user
+// but the mount's, whom the source checks, ESTALE makes it repeat the lookup.
+func (fs *fileSystem) openExistingFile(from caller, in *fuse.CreateIn, target *node, stat *unix.Statx_t) (int, error) {
+	if !target.isRegular() || in.Uid != fs.owner.Uid {
+		return noDescriptor, unix.ESTALE
+	}
+	if in.Flags&unix.O_TRUNC != 0 {
+		truncate := func() error { return unix.Truncate(target.getPath(), 0) }
+		if err := fs.withLocks(from, truncate, claimData(target, loftlock.EX)); err != nil {
+			return noDescriptor, err
+		}
+		stat.Size = 0
+	}
+	return reopenFile(target, in.Flags)
+}
+
+// Flush implements fuse.RawFileSystem. The kernel sends it on every close.
+func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	opened := fs.getHandle(in.Fh)
+	var err error
+	if opened.isWritable() {
+		fs.endAppendHold(opened.node, func(hold *appendHold) bool { return hold.threadID == in.Pid })
+		// A network file system reports write errors on close.
+		var duplicate int
+		if duplicate, err = unix.FcntlInt(uintptr(opened.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			err = unix.Close(duplicate)
+		}
+	}
+	fs.releaseAdvisoryLocks(opened.node, func(owner advisoryOwner, _ *advisoryLock) bool {
+		return owner == advisoryOwner{id: in.LockOwner}
+	})
+	return toStatus(err)
+}
+
+// Release implements fuse.RawFileSystem. The kernel sends it after the last close and unmap.
+func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { fs.releaseHandle(in.Fh) }
+
+func (fs *fileSystem) releaseHandle(id uint64) {
+	opened := fs.getHandle(id)
+	fs.releaseAdvisoryLocks(opened.node, func(_ advisoryOwner, held *advisoryLock) bool { return held.handleID == id })
+	closeDescriptor(opened.descriptor)
+	fs.mutex.Lock()
+	delete(fs.handles, id)
+	if opened.accessMode == unix.O_RDWR {
+		opened.node.cache.readWriteCount--
+	}
+	if opened.node.isRegular() {
+		fs.unpin(claimOpen(opened.node, opened.isWritable()))
+	}
+	fs.mutex.Unlock()
+	fs.dropReference(opened.node)
+}
+
+// Fsync implements fuse.RawFileSystem.
+func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if err := fs.waitUntilActive(newCaller(cancel, &in.InHeader)); err != nil {
+		return toStatus(err)
+	}
+	descriptor := fs.getHandle(in.Fh).descriptor
+	if in.FsyncFlags&syncDataOnly != 0 {
+		return toStatus(unix.Fdatasync(descriptor))
+	}
+	return toStatus(unix.Fsync(descriptor))
+}

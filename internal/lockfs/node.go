@@ -1,0 +1,285 @@
+package lockfs
+
+import (
+	"container/list"
+	"strconv"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	noDescriptor = -1
+	// descriptorTimeout is how long an idle file keeps its descriptor, which
+	// keeps its disk space allocated if another node unlinks it.
+	descriptorTimeout = 2 * time.Second
+	// maxReopenDepth ends a cycle of outdated parent pointers.
+	maxReopenDepth = unix.PathMax / 2
+	pathFlags      = unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC
+)
+
+// identity distinguishes the successive files that have one inode number.
+type identity struct {
+	inode     uint64
+	birthTime unix.StatxTimestamp // zero if the source does not record it
+	fileType  uint16
+}
+
+func getIdentity(stat *unix.Statx_t) identity {
+	return identity{inode: stat.Ino, birthTime: stat.Btime, fileType: stat.Mode & unix.S_IFMT}
+}
+
+// node is one inode of the source.
+type node struct {
+	identity
+	id uint64
+	// descriptor has O_PATH. It is valid and constant for a caller that has a reference.
+	descriptor int
+	// parent and name are from the last lookup, and serve to reopen descriptor.
+	parent *node
+	name   string
+
+	lookupCount    uint64 // the kernel's references
+	referenceCount int    // operations and open handles
+	idleElement    *list.Element
+	idleSince      time.Time
+	isPrefetched   bool // kept until the first lookup
+	wasOpened      bool
+
+	locks [slotCount]cachedLock
+	cache kernelCache
+	// appendHold is set while a large append may have further requests.
+	appendHold *appendHold
+}
+
+func (n *node) isRegular() bool   { return n.fileType == unix.S_IFREG }
+func (n *node) isDirectory() bool { return n.fileType == unix.S_IFDIR }
+
+// getPath returns a path for the system calls that reject an O_PATH descriptor.
+func (n *node) getPath() string { return "/proc/self/fd/" + strconv.Itoa(n.descriptor) }
+
+// readStat reads the attributes of name in directory, or of directory itself if name is empty.
+func readStat(directory int, name string, stat *unix.Statx_t) error {
+	flags := unix.AT_EMPTY_PATH | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
+	return unix.Statx(directory, name, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, stat)
+}
+
+// openPath returns an O_PATH descriptor of name in parent and fills stat. Inode
+// numbers identify locks, so a file on another device is refused.
+func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (int, error) {
+	descriptor, err := unix.Openat(parent.descriptor, name, pathFlags, 0)
+	if err != nil {
+		return noDescriptor, err
+	}
+	if err = readStat(descriptor, "", stat); err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) != fs.device {
+		err = unix.EXDEV
+	}
+	if err != nil {
+		closeDescriptor(descriptor)
+		return noDescriptor, err
+	}
+	return descriptor, nil
+}
+
+// findChild returns a reference to the node of name in parent and fills stat.
+func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (*node, error) {
+	descriptor, err := fs.openPath(parent, name, stat)
+	if err != nil {
+		return nil, err
+	}
+	fs.mutex.Lock()
+	child := fs.nodesByInode[stat.Ino]
+	if child == nil || child.identity != getIdentity(stat) {
+		child = fs.addNode(stat)
+	}
+	if child.descriptor == noDescriptor {
+		child.descriptor, descriptor = descriptor, noDescriptor
+	}
+	child.parent, child.name = parent, name
+	fs.addReference(child)
+	fs.mutex.Unlock()
+	if descriptor != noDescriptor {
+		closeDescriptor(descriptor)
+	}
+	return child, nil
+}
+
+// addNode creates the node of stat. The caller holds the mutex.
+func (fs *fileSystem) addNode(stat *unix.Statx_t) *node {
+	fs.lastID++
+	created := &node{identity: getIdentity(stat), id: fs.lastID, descriptor: noDescriptor}
+	fs.nodesByID[created.id], fs.nodesByInode[created.inode] = created, created
+	return created
+}
+
+// addReference needs the mutex.
+func (fs *fileSystem) addReference(target *node) {
+	target.referenceCount++
+	fs.removeFromIdleList(target)
+}
+
+func (fs *fileSystem) removeFromIdleList(target *node) {
+	if target.idleElement != nil {
+		fs.idleNodes.Remove(target.idleElement)
+		target.idleElement = nil
+	}
+}
+
+// referenceNode returns a reference to the node that the kernel knows as id.
+func (fs *fileSystem) referenceNode(id uint64) (*node, error) {
+	fs.mutex.Lock()
+	target := fs.nodesByID[id]
+	fs.mutex.Unlock()
+	if target == nil {
+		return nil, unix.ESTALE
+	}
+	return target, fs.referenceWithDescriptor(target, 0)
+}
+
+// referenceWithDescriptor adds a reference to target and reopens its descriptor
+// if necessary. After an error the caller has no reference.
+func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
+	fs.mutex.Lock()
+	parent, name, isOpen := target.parent, target.name, target.descriptor != noDescriptor
+	if isOpen {
+		fs.addReference(target)
+	}
+	fs.mutex.Unlock()
+	if isOpen {
+		return nil
+	}
+	if depth == maxReopenDepth {
+		return unix.ESTALE
+	}
+	if err := fs.referenceWithDescriptor(parent, depth+1); err != nil {
+		return err
+	}
+	defer fs.dropReference(parent)
+	var stat unix.Statx_t
+	descriptor, err := fs.openPath(parent, name, &stat)
+	if err != nil {
+		if toStatus(err) == fuse.ENOENT {
+			return unix.ESTALE
+		}
+		return err
+	}
+	fs.mutex.Lock()
+	if getIdentity(&stat) != target.identity {
+		err = unix.ESTALE
+	} else {
+		fs.addReference(target)
+		if target.descriptor == noDescriptor {
+			target.descriptor, descriptor = descriptor, noDescriptor
+		}
+	}
+	fs.mutex.Unlock()
+	if descriptor != noDescriptor {
+		closeDescriptor(descriptor)
+	}
+	return err
+}
+
+// withNode runs operation with a reference to the node id.
+func (fs *fileSystem) withNode(id uint64, operation func(*node) error) fuse.Status {
+	target, err := fs.referenceNode(id)
+	if err != nil {
+		return toStatus(err)
+	}
+	defer fs.dropReference(target)
+	return toStatus(operation(target))
+}
+
+func (fs *fileSystem) dropReference(target *node) {
+	var evicted *node
+	descriptor := noDescriptor
+	fs.mutex.Lock()
+	target.referenceCount--
+	switch {
+	case target.referenceCount > 0:
+	case target.lookupCount == 0 && !target.isPrefetched:
+		descriptor = fs.evictNode(target)
+	default:
+		target.idleElement, target.idleSince = fs.idleNodes.PushFront(target), time.Now()
+		if fs.idleNodes.Len() > fs.maxIdleCount {
+			evicted, _ = fs.idleNodes.Back().Value.(*node)
+			descriptor = fs.evictNode(evicted)
+		}
+	}
+	fs.mutex.Unlock()
+	if descriptor != noDescriptor {
+		closeDescriptor(descriptor)
+	}
+	if evicted != nil {
+		// Linux 6.18 and later then forget the node. Earlier ones do so under memory pressure.
+		go fs.server.PruneNotify([]uint64{evicted.id})
+	}
+}
+
+// evictNode revokes the locks of target, which has no reference, and deletes it
+// unless the kernel knows it. The caller holds the mutex and closes descriptor.
+func (fs *fileSystem) evictNode(target *node) (descriptor int) {
+	fs.removeFromIdleList(target)
+	fs.revokeLocks(target)
+	target.isPrefetched = false
+	if target.lookupCount == 0 {
+		delete(fs.nodesByID, target.id)
+		if fs.nodesByInode[target.inode] == target {
+			delete(fs.nodesByInode, target.inode)
+		}
+	}
+	descriptor, target.descriptor = target.descriptor, noDescriptor
+	return descriptor
+}
+
+// Forget implements fuse.RawFileSystem.
+func (fs *fileSystem) Forget(id, lookupCount uint64) {
+	fs.mutex.Lock()
+	target := fs.nodesByID[id]
+	if target == nil {
+		fs.mutex.Unlock()
+		return
+	}
+	target.lookupCount -= lookupCount
+	fs.addReference(target)
+	fs.mutex.Unlock()
+	fs.dropReference(target)
+}
+
+// closeIdleDescriptors closes the descriptors of the files that became idle
+// between start and end. Directories keep theirs, so that a working directory
+// survives a rename on another node.
+func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
+	var descriptors []int
+	fs.mutex.Lock()
+	for element := fs.idleNodes.Front(); element != nil; element = element.Next() {
+		target, _ := element.Value.(*node)
+		if target.idleSince.Before(start) {
+			break
+		}
+		if target.idleSince.Before(end) && !target.isDirectory() && target.descriptor != noDescriptor {
+			descriptors = append(descriptors, target.descriptor)
+			target.descriptor = noDescriptor
+		}
+	}
+	fs.mutex.Unlock()
+	for _, descriptor := range descriptors {
+		closeDescriptor(descriptor)
+	}
+}
+
+// expireDescriptors applies descriptorTimeout until the mount stops.
+func (fs *fileSystem) expireDescriptors() {
+	ticker := time.NewTicker(descriptorTimeout / 2)
+	defer ticker.Stop()
+	for start := (time.Time{}); ; {
+		select {
+		case <-fs.lifetime.Done():
+			return
+		case <-ticker.C:
+		}
+		end := time.Now().Add(-descriptorTimeout)
+		fs.closeIdleDescriptors(start, end)
+		start = end
+	}
+}
