@@ -123,7 +123,7 @@ func (l *load) check(failedNodes ...int) {
 	c.require(l.events.Close())
 	report, err := history.Check(c.newContext(), l.directory)
 	c.require(err)
-	if report.ViolationCount > 0 {
+	if report.ViolationCount > 0 || report.GrantCount == 0 {
 		var text strings.Builder
 		c.require(report.WriteText(&text))
 		c.t.Fatal(text.String())
