@@ -80,6 +80,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.startTime, "start-time", "", "use running daemons, starting at this Unix or RFC 3339 `time`")
 	flags.StringVar(&f.socketPath, "socket", "", "`path` of the running daemon's socket (default $LOFTLOCK_SOCKET)")
 	flags.IntVar(&f.index, "index", -1, "this machine's part of the workload, from 0; -1 uses its node's position among the members")
+	flags.BoolVar(&f.schedule.IsRejoining, "rejoin", false, "replace this machine's load process after its node failed, with the same flags and --index")
 	flags.DurationVar(&f.schedule.PreloadTime, "preload-time", 30*time.Second, "time allowed for taking the held locks")
 	flags.DurationVar(&f.schedule.SettleTime, "settle-time", 10*time.Second, "time allowed for the audit, and for the echo daemons to connect")
 	flags.DurationVar(&f.clockUncertainty, "clock-uncertainty", 100*time.Millisecond, "largest difference between the machines' wall clocks")

@@ -65,12 +65,23 @@ type Schedule struct {
 	// EchoKeyFile enables the echo floor. Its daemons listen on EchoPort plus their index.
 	EchoKeyFile string
 	EchoPort    int
+	// IsRejoining is set for a process that replaces one whose node failed. It may
+	// start late, places no group, and runs what is left of the traffic.
+	IsRejoining bool
 }
 
 // RunSchedule runs one machine's load process on a running cluster.
 func RunSchedule(ctx context.Context, options Options, schedule Schedule, report func(format string, arguments ...any)) (err error) {
-	if delay := time.Since(schedule.Start); delay > 0 {
-		return fmt.Errorf("the start time passed %v ago", delay.Round(time.Millisecond))
+	placementTime := time.Duration(0)
+	if options.HasPlacements() {
+		placementTime = schedule.PreloadTime
+	}
+	latestStart := schedule.Start
+	if schedule.IsRejoining {
+		latestStart = latestStart.Add(schedule.PreloadTime + placementTime + options.Warmup + options.Duration)
+	}
+	if delay := time.Since(latestStart); delay > 0 {
+		return fmt.Errorf("the latest time to start passed %v ago", delay.Round(time.Millisecond))
 	}
 	p, err := Start(ctx, options)
 	if err != nil {
@@ -91,10 +102,11 @@ func RunSchedule(ctx context.Context, options Options, schedule Schedule, report
 		now += duration
 	}
 	runPhase(Command{Phase: Preload}, schedule.PreloadTime)
-	if options.HasPlacements() {
-		runPhase(Command{Phase: Place}, schedule.PreloadTime)
+	if options.HasPlacements() && !schedule.IsRejoining {
+		runPhase(Command{Phase: Place}, 0)
 	}
-	if delay := p.clock.Now() - now; err == nil && delay > 0 {
+	now += placementTime
+	if delay := p.clock.Now() - now; err == nil && delay > 0 && !schedule.IsRejoining {
 		return fmt.Errorf("the preload ended %v after its allowed time of %v", delay.Round(time.Millisecond), schedule.PreloadTime)
 	}
 	runPhase(Command{Phase: Traffic}, options.Warmup+options.Duration)
