@@ -37,10 +37,11 @@ type Client struct {
 	leaseDeadline atomic.Int64
 
 	// mutex guards the fields below and the mutable fields of every Lock. It is
-	// never held across a system call or a callback.
+	// never held across a callback or, except by an inlineConnection, a system call.
 	mutex        sync.Mutex
 	err          error
 	output       outputQueue
+	reader       eventReader
 	requests     requestTable
 	notifiable   map[uint32]*Lock    // the held locks that have a notification callback, by handle
 	releases     map[uint32]*request // the requests that wait for EventReleased, by handle
@@ -95,6 +96,8 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 		watchers:   map[*membershipWatcher]struct{}{},
 	}
 	c.output.nonblocking, _ = connection.(NonblockingWriter)
+	c.output.inline, _ = connection.(inlineConnection)
+	c.reader = eventReader{client: c, buffer: make([]byte, readBufferBytes)}
 	c.output.append(&wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion})
 	go c.readEvents()
 	c.mutex.Lock()

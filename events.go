@@ -2,6 +2,7 @@ package loftlock
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,8 @@ type delivery struct {
 	position  QueuePosition
 }
 
-// eventReader is the state of the goroutine that reads the connection.
+// eventReader is the state of the goroutine that reads the connection. While
+// that waits in an inlineConnection's Read, the holder of the mutex may use it.
 type eventReader struct {
 	client     *Client
 	event      wire.Event
@@ -37,14 +39,15 @@ type eventReader struct {
 	deferred     []byte
 	isSuspended  bool // as of the start of the critical section or the last lease event
 	isWelcomed   bool
-	wakeupCount  int // the synchronous callers that the current read has answered
+	wakeupCount  int   // the synchronous callers that the current read has answered
+	inlineError  error // the failure of dispatchInline
 	bufferLength int
 	buffer       []byte
 }
 
 // readEvents runs until the connection ends, and then fails the unanswered requests.
 func (c *Client) readEvents() {
-	r := &eventReader{client: c, buffer: make([]byte, readBufferBytes)}
+	r := &c.reader
 	var err error
 	for err == nil {
 		err = r.readBatch()
@@ -89,11 +92,11 @@ func (r *eventReader) readBatch() error {
 // requests that callbacks make meanwhile form one batch.
 func (r *eventReader) dispatchFrames(data []byte) (rest []byte, err error) {
 	c := r.client
-	r.wakeupCount = 0
 	c.mutex.Lock()
+	r.wakeupCount = 0
 	c.output.batchDepth++
 	for hasMore := true; hasMore && err == nil; {
-		err, r.isSuspended = c.err, c.Suspended()
+		err, r.isSuspended = cmp.Or(c.err, r.inlineError), c.Suspended()
 		for eventCount := 0; hasMore && err == nil && eventCount < maxEventsPerCriticalSection; eventCount++ {
 			var body []byte
 			if body, rest, err = wire.SplitFrame(data, wire.MaxEventFrameLength); body != nil {

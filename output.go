@@ -35,6 +35,7 @@ type NonblockingWriter interface {
 // time, and it also writes what the others append meanwhile.
 type outputQueue struct {
 	nonblocking NonblockingWriter // nil if the connection has none
+	inline      inlineConnection  // nil unless the daemon is in this process
 	pending     []byte
 	spare       []byte // the buffer to swap in; owned by the writer while isWriting
 	isWriting   bool
@@ -108,6 +109,10 @@ func (c *Client) flushAndUnlock() {
 		c.mutex.Unlock()
 		return
 	}
+	if q.inline != nil {
+		c.exchangeAndUnlock()
+		return
+	}
 	q.isWriting = true
 	for writeCount := 0; len(q.pending) > 0; writeCount++ {
 		data := q.takePending()
@@ -130,6 +135,11 @@ func (c *Client) writeInBackground(data []byte) {
 	q := &c.output
 	if len(data) == 0 {
 		runtime.Gosched() // lets the other runnable callers append their requests
+	}
+	if q.inline != nil {
+		c.mutex.Lock()
+		c.exchangeAndUnlock()
+		return
 	}
 	for {
 		if len(data) > 0 && q.nonblocking != nil {

@@ -135,7 +135,7 @@ func (c *Client) submitEntryAndUnlock(entry *request) Request {
 // waitForResult returns the one outcome of pending, whose receiver is target.
 func (c *Client) waitForResult(ctx context.Context, pending Request, target completion) Result {
 	var result Result
-	if ended := ctx.Done(); ended == nil {
+	if ended := ctx.Done(); ended == nil || len(target.waiter) > 0 {
 		result = <-target.waiter
 	} else {
 		select {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -212,10 +211,14 @@ func TestLocalSessionGrantsWithinSubmitWithoutAllocation(t *testing.T) {
 	})
 	checkError(t, err)
 	lock, unlock := newLockRequest(1, "name", 0), wire.Request{Type: wire.RequestUnlock}
-	checkError(t, session.Submit(&wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 1}, &lock))
+	hello := wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 1}
+	frames := lock.Append(hello.Append(nil))
+	_, err = session.Submit(frames)
+	checkError(t, err)
 	unlock.Handle = (<-grants).Handle
 	allocationCount := testing.AllocsPerRun(1000, func() {
-		if session.Submit(&unlock, &lock) != nil || len(grants) == 0 {
+		frames = lock.Append(unlock.Append(frames[:0]))
+		if _, err := session.Submit(frames); err != nil || len(grants) == 0 {
 			t.Fatal("Submit returned without a grant")
 		}
 		unlock.Handle = (<-grants).Handle
@@ -257,26 +260,5 @@ func TestUnreadAdminAnswersStayFarBelowTheCap(t *testing.T) {
 	}
 	if peakBytes := getStatus(t, node).Engine.PeakBytes; peakBytes > int64(configs[0].MemoryCap)/2 {
 		t.Errorf("lock memory peaked at %d bytes", peakBytes)
-	}
-}
-
-func BenchmarkLocalSession(b *testing.B) {
-	node := startDaemon(b, createConfigs(b, 1)[0])
-	granted, unlock := make(chan struct{}), wire.Request{Type: wire.RequestUnlock}
-	notifyGranted := sync.OnceFunc(func() { close(granted) })
-	session, err := node.OpenLocalSession(func(event *wire.Event) {
-		if event.Type == wire.EventGranted {
-			unlock.Handle = event.Grants[0].Handle
-			notifyGranted()
-		}
-	})
-	checkError(b, err)
-	lock := newLockRequest(1, "/show/shot/beauty.1001.exr", 0)
-	checkError(b, session.Submit(&wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 1}, &lock))
-	<-granted
-	for b.Loop() {
-		if session.Submit(&unlock) != nil || session.Submit(&lock) != nil {
-			b.Fatal("the daemon stopped")
-		}
 	}
 }

@@ -2,12 +2,13 @@ package daemon
 
 import (
 	"os"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // LocalSession is a client in the daemon's own process. It speaks the client
-// protocol as values, from RequestHello on, and is safe for concurrent use.
+// protocol, from RequestHello on, and is safe for concurrent use.
 type LocalSession struct{ client *client }
 
 // OpenLocalSession returns a session whose events go to deliver. deliver runs
@@ -21,17 +22,16 @@ func (d *Daemon) OpenLocalSession(deliver func(*wire.Event)) (*LocalSession, err
 	return &LocalSession{client: opened}, nil
 }
 
-// Submit runs requests through the engine on the calling goroutine, and keeps
-// none of them. A locally mastered lock is granted before it returns, without a
-// system call. Requests after EventFatal or Close are dropped.
-func (s *LocalSession) Submit(requests ...*wire.Request) error {
-	return s.client.daemon.runInline(func() {
-		for _, request := range requests {
-			if !s.client.isDisconnected {
-				s.client.handleRequest(request)
-			}
-		}
+// Submit runs whole request frames through the engine on the calling goroutine,
+// and returns the engine's time. A locally mastered lock is granted before it
+// returns, without a system call. Requests after EventFatal or Close are dropped.
+func (s *LocalSession) Submit(frames []byte) (now time.Duration, err error) {
+	d := s.client.daemon
+	err = d.runInline(func() {
+		now = d.now
+		s.client.HandleInput(frames)
 	})
+	return now, err
 }
 
 // Close releases the session's locks. deliver is not called after it returns.
