@@ -64,6 +64,7 @@ type Arena struct {
 	currentBlock int
 	capacity     int
 	liveCount    int
+	prefetchSum  byte // keeps the compiler from removing the loads of Prefetch
 }
 
 // New reserves address space for capacity cells. Pages become resident on use.
@@ -196,6 +197,18 @@ func (a *Arena) Scan(cursor int, visit func(Cell, Tag)) int {
 		}
 	}
 	return 0
+}
+
+// Prefetch loads cellCount cells from cell on, which may be free or zero, into the processor's cache.
+func (a *Arena) Prefetch(cell Cell, cellCount int) {
+	const lineLength = 64
+	start := int(cell) * CellSize
+	last := min(start+cellCount*CellSize, len(a.memory)) - 1
+	sum := a.memory[last]
+	for offset := start; offset < last; offset += lineLength {
+		sum += a.memory[offset]
+	}
+	a.prefetchSum = sum
 }
 
 func (a *Arena) getAddress(cell Cell) unsafe.Pointer {

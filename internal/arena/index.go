@@ -25,7 +25,6 @@ type Index struct {
 	lowMask     uint32 // the largest power of two up to len(buckets), minus 1
 	recordCount int
 	computeHash func(Cell) uint32
-	prefetchSum byte // keeps the compiler from removing the loads of Prefetch
 }
 
 // NewIndex returns an index of initialBuckets buckets, a power of two, that can
@@ -64,16 +63,11 @@ func (x *Index) GetFirst(hash uint32) Cell { return *x.findBucket(hash) }
 // GetNext returns the record after cell in its bucket, or zero.
 func (x *Index) GetNext(cell Cell) Cell { return *x.getLink(cell) }
 
-// PrefetchCount is the largest number of hashes that Prefetch takes.
-const PrefetchCount = 16
-
-// Prefetch loads the first records for each hash into the processor's cache. Of
-// those whose 32-bit field at hashOffset equals the hash, it also loads the
-// following cells, which were often allocated with them. The loads of one round
-// do not depend on each other, so their latencies overlap.
-func (x *Index) Prefetch(hashes []uint32, hashOffset uintptr) {
-	const roundCount, lineLength, lineCount = 4, 64, 7
-	var cells [PrefetchCount]Cell
+// FindCandidates sets cells[i] to a record among the first few of its bucket
+// whose 32-bit field at hashOffset equals hashes[i], or to another cell or zero.
+// It walks all chains in step, so that their cache misses overlap.
+func (x *Index) FindCandidates(cells []Cell, hashes []uint32, hashOffset uintptr) {
+	const roundCount = 3
 	for index, hash := range hashes {
 		cells[index] = x.GetFirst(hash)
 	}
@@ -87,14 +81,6 @@ func (x *Index) Prefetch(hashes []uint32, hashOffset uintptr) {
 			cells[index] = next
 		}
 	}
-	memory, sum := x.arena.memory, byte(0)
-	for _, cell := range cells[:len(hashes)] {
-		start := int(cell) * CellSize
-		for offset := start; offset < min(start+lineCount*lineLength, len(memory)); offset += lineLength {
-			sum += memory[offset]
-		}
-	}
-	x.prefetchSum = sum
 }
 
 func (x *Index) getLink(cell Cell) *Cell {

@@ -105,8 +105,8 @@ type loopState struct {
 	runningDumpCount   int
 
 	// request and frame are reused for every message.
-	request wire.Request
-	frame   []byte
+	requests [engine.BatchLength]wire.Request
+	frame    []byte
 }
 
 // Start starts a daemon and returns without waiting for it to join the cluster.

@@ -59,22 +59,39 @@ func (d *Daemon) acceptClient(descriptor int) {
 
 // HandleInput implements eventloop.Handler.
 func (c *client) HandleInput(data []byte) (consumedLength int) {
-	request, rest := &c.daemon.request, data
-	for !c.isDisconnected {
-		var body []byte
+	for rest := data; !c.isDisconnected; {
+		var requests []wire.Request
 		var err error
-		if body, rest, err = wire.SplitFrame(rest, wire.MaxRequestFrameLength); body != nil {
-			err = request.Decode(body)
+		requests, rest, err = decodeRequests(c.daemon.requests[:0], rest)
+		consumedLength = len(data) - len(rest)
+		if c.hasSession {
+			c.daemon.engine.PrefetchRequests(requests)
 		}
-		if err != nil {
+		for index := 0; index < len(requests) && !c.isDisconnected; index++ {
+			c.handleRequest(&requests[index])
+		}
+		if err != nil && !c.isDisconnected {
 			c.closeWithError(err)
+		}
+		if len(requests) < cap(requests) {
+			break
+		}
+	}
+	return consumedLength
+}
+
+// decodeRequests fills the capacity of requests from the complete frames of data, up to the first malformed one.
+func decodeRequests(requests []wire.Request, data []byte) (_ []wire.Request, rest []byte, err error) {
+	for rest = data; len(requests) < cap(requests); requests = requests[:len(requests)+1] {
+		var body []byte
+		if body, rest, err = wire.SplitFrame(rest, wire.MaxRequestFrameLength); body != nil {
+			err = requests[:len(requests)+1][len(requests)].Decode(body)
 		}
 		if err != nil || body == nil {
 			break
 		}
-		c.handleRequest(request)
 	}
-	return len(data) - len(rest)
+	return requests, rest, err
 }
 
 // HandleClose implements eventloop.Handler.

@@ -48,12 +48,12 @@ func (e *Engine) handleCollect(sender view.MemberID, message *wire.Message) {
 // collectNextGroups sends the records of a few groups and returns the cost in budget units.
 func (e *Engine) collectNextGroups(master *peer) (cost int) {
 	job := &master.collect
-	var hashes [arena.PrefetchCount]uint32
+	var hashes [BatchLength]uint32
 	groups := job.groups[job.doneCount:min(job.doneCount+len(hashes), len(job.groups))]
 	for index, group := range groups {
 		hashes[index] = group.Hash
 	}
-	e.prefetchGroups(hashes[:len(groups)])
+	e.prefetchGroups(hashes[:len(groups)], partKey|partLocks)
 	for index := 0; index < len(groups) && cost < backgroundSlice; index++ {
 		key := job.keys[job.doneKeyLength:][:groups[index].keyLength]
 		cost += 2 + e.collectGroup(master.id, groups[index].Reference, key)/4

@@ -71,20 +71,16 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 // dispatchAll processes messages in batches. A batch is decoded first, so that
 // the cache misses for its groups can overlap.
 func (e *Engine) dispatchAll(sender *peer, messages []byte) (err error) {
-	// A few groups, or a table that fits in the cache, do not repay a prefetch.
-	const minBatchLength, minGroupCount = 3, 4096
 	batch := &e.peers.received
 	for reader := wire.NewReader(messages); reader.Len() > 0 && err == nil; {
-		var hashes [len(batch)]uint32
 		count := 0
 		for ; count < len(batch) && reader.Len() > 0; count++ {
 			if err = batch[count].Decode(&reader); err != nil {
 				break
 			}
-			hashes[count] = batch[count].Hash
 		}
-		if count >= minBatchLength && e.groups.Len() >= minGroupCount && batch[count/2].Type.IsBulk() {
-			e.prefetchGroups(hashes[:count])
+		if count >= minPrefetchLength {
+			e.prefetchMessages(batch[:count])
 		}
 		for index := range count {
 			handlers[batch[index].Type](e, sender.id, &batch[index])

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"unsafe"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
@@ -31,10 +29,6 @@ func (e *Engine) findGroupWhere(hash uint32, matches func(*groupRecord) bool) ar
 		}
 	}
 	return cell
-}
-
-func (e *Engine) prefetchGroups(hashes []uint32) {
-	e.groups.Prefetch(hashes, unsafe.Offsetof(groupRecord{}.hash))
 }
 
 // findOrCreateGroup returns the group with the given hash and key. The caller

@@ -74,7 +74,7 @@ type peerTable struct {
 	// path as any other, so that there is one grant path and no reentrancy.
 	localQueue, localSpare []byte
 	encoded                []byte
-	received               [arena.PrefetchCount]wire.Message
+	received               [BatchLength]wire.Message
 }
 
 // findPeer returns the member with the given id, or nil if it is dead.

@@ -90,14 +90,14 @@ func (e *Engine) reportNextBucket(directory *peer) int {
 // reportNextHashes reports the records in a few orphaned groups.
 func (e *Engine) reportNextHashes(directory *peer) (cost int) {
 	job := &directory.report
-	var hashes [arena.PrefetchCount]uint32
+	var hashes [BatchLength]uint32
 	count := min(len(job.hashes)/surveyItemLength, len(hashes))
 	for index := range count {
 		hashes[index] = binary.LittleEndian.Uint32(job.hashes[index*surveyItemLength:])
 	}
 	job.hashes = job.hashes[count*surveyItemLength:]
 	e.peers.jobBytes -= count * surveyItemLength
-	e.prefetchGroups(hashes[:count])
+	e.prefetchGroups(hashes[:count], partLocks)
 	for _, hash := range hashes[:count] {
 		for cell := e.groups.GetFirst(hash); cell != 0; cell = e.groups.GetNext(cell) {
 			if e.getGroup(cell).hash == hash {
