@@ -61,7 +61,9 @@ func (fs *fileSystem) pinForPages(from caller, target *node, read *pageRead) (er
 	}
 	index := slices.Index(cache.pendingReads, read)
 	cache.pendingReads = slices.Delete(cache.pendingReads, index, index+1)
-	cache.hasPages = cache.hasPages || err == nil
+	if err == nil {
+		cache.hasPages, cache.lastPageRead = true, time.Now()
+	}
 	return err
 }
 

@@ -17,6 +17,8 @@ const (
 	leaseMargin = 50 * time.Millisecond
 	// notifyRetryInterval separates notifications for an inode that the kernel is creating or evicting.
 	notifyRetryInterval = 200 * time.Microsecond
+	// minPageLifetime lets a thread that faulted use its page before it is dropped again.
+	minPageLifetime = time.Millisecond
 	// forceInterval is how long an invalidation pass runs before it is assumed to wait for a read.
 	forceInterval = 10 * time.Millisecond
 	// attributesOnly is the offset of a notification that keeps the pages.
@@ -40,6 +42,7 @@ type kernelCache struct {
 	hasAttributes [writeSlot + 1]bool
 	hasPages      bool
 	reportedSize  uint64
+	lastPageRead  time.Time
 	lastConflict  time.Time
 	// readWriteCount is the number of handles that permit a writable shared mapping.
 	readWriteCount int
@@ -71,7 +74,7 @@ func (fs *fileSystem) startInvalidation(target *node, index slot) bool {
 	cache := &target.cache
 	switch {
 	case index == writeSlot && cache.hasPages:
-		go fs.invalidatePages(target)
+		go fs.invalidatePages(target, minPageLifetime-time.Since(cache.lastPageRead))
 	case !index.isOpenLock() && cache.hasAttributes[index]:
 		go func() {
 			fs.notifyKernel(target, attributesOnly, 0)
@@ -98,7 +101,8 @@ func (fs *fileSystem) finishInvalidation(target *node, index slot) {
 // waiting for them would deadlock. A read that arrives later can still block the
 // pass. It is then served under the old lock, and another pass follows. Skipped
 // reads keep waiting, so a program that faults continuously cannot prevent the end.
-func (fs *fileSystem) invalidatePages(target *node) {
+func (fs *fileSystem) invalidatePages(target *node, delay time.Duration) {
+	time.Sleep(delay)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for isComplete := false; !isComplete; {
