@@ -186,19 +186,22 @@ func (e *Engine) markReady(receiver *peer) {
 }
 
 // hasRoom reports whether the link to receiver takes another new request.
-func (e *Engine) hasRoom(receiver *peer) bool { return e.getBacklog(receiver) < e.peers.windowBytes }
+func (e *Engine) hasRoom(receiver *peer) bool { return e.isBacklogBelow(receiver, e.peers.windowBytes) }
 
 // hasSpareRoom reports whether the link to receiver takes a release or a
 // forwarded lookup. Those can use room that the node's own requests cannot.
 func (e *Engine) hasSpareRoom(receiver *peer) bool {
-	return e.getBacklog(receiver) < e.peers.windowBytes+e.peers.windowBytes/2
+	return e.isBacklogBelow(receiver, e.peers.windowBytes+e.peers.windowBytes/2)
 }
 
-func (e *Engine) getBacklog(receiver *peer) int {
-	if receiver.link == nil {
-		return len(e.peers.localQueue)
+// isBacklogBelow compares the backlog with limitBytes or, once buffers reach into
+// the last part of the cap, with the least amount that is acknowledged at once.
+func (e *Engine) isBacklogBelow(receiver *peer, limitBytes int) bool {
+	backlog := len(e.peers.localQueue)
+	if receiver.link != nil {
+		backlog = receiver.link.GetBacklog()
 	}
-	return receiver.link.GetBacklog()
+	return backlog < link.AcknowledgeBytes || backlog < limitBytes && e.canAllocate(0, e.memory.watermarks.Records)
 }
 
 // hasBulkRoom reports whether the link to receiver takes more recovery traffic.

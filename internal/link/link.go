@@ -198,8 +198,12 @@ func (l *Link) Read(buffer []byte) int {
 }
 
 func (l *Link) acknowledge(offset uint64) error {
-	if offset > l.endOffset {
-		return fmt.Errorf("peer acknowledged stream offset %d beyond the end %d", offset, l.endOffset)
+	sealedOffset := l.endOffset
+	if l.openFrame != nil {
+		sealedOffset -= uint64(frameHeaderLength + l.openLength)
+	}
+	if offset > sealedOffset {
+		return fmt.Errorf("peer acknowledged stream offset %d beyond the end %d", offset, sealedOffset)
 	}
 	l.acknowledgedOffset = max(l.acknowledgedOffset, offset)
 	freedCount := 0

@@ -201,8 +201,13 @@ func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now
 func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
 	var draining *nodeLoad
 	areAllDraining := true
-	start := l.random.IntN(len(l.nodes))
-	for offset := range l.nodes {
+	// A scan alone would favor the node that follows a run of full ones.
+	const randomProbeCount = 8
+	start := 0
+	for offset := range randomProbeCount + len(l.nodes) {
+		if offset <= randomProbeCount {
+			start = l.random.IntN(len(l.nodes))
+		}
 		node := &l.nodes[(start+offset)%len(l.nodes)]
 		areAllDraining = areAllDraining && node.member.Draining
 		if node.member.ID == excluded || now < node.fullUntil && bytes >= node.declinedBytes {

@@ -52,7 +52,7 @@ var mutations = []mutation{
 // detectors lists the tests that may catch a mutation, in the order of trial.
 var detectors = []string{"TestSeeds", "TestExplore", "TestInjectAtEveryStep", "TestScripts"}
 
-var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}`)
+var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 
 // TestMutations builds this package's tests with each safeguard removed in turn, and requires one of them to fail.
 func TestMutations(t *testing.T) {
@@ -67,7 +67,7 @@ func TestMutations(t *testing.T) {
 				command := exec.CommandContext(t.Context(), binary, "-test.run=^"+detector+"$", "-test.failfast", "-test.cpu=1", "-seed-count=2000", "-max-failure-count=1")
 				output, _ := command.CombinedOutput() // a violation is recognized by its message
 				if found := violationPattern.Find(output); found != nil {
-					t.Logf("caught by %s: %s", detector, found)
+					t.Logf("caught by %s: %s", detector, strings.Fields(string(found)))
 					return
 				}
 			}

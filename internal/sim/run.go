@@ -62,10 +62,10 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	return simulate(seed, trace, func(s *simulation) {
 		s.scenario = drawScenario(s.random)
 		s.join(s.scenario.nodeCount)
-		for s.step < s.scenario.faultFreeStepCount {
-			s.takeStep(actionMigrate)
+		if s.scenario.workload == workloadPressure {
+			s.fillCluster()
 		}
-		for s.step < s.scenario.stepCount+s.scenario.faultFreeStepCount {
+		for range s.scenario.stepCount {
 			s.takeStep(actionCount)
 		}
 		s.checkLiveness()

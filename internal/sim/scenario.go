@@ -70,8 +70,6 @@ type scenario struct {
 	stepCount    int
 	// The first protectedNodeCount nodes never fail, and only they fill the cluster, so that their locks outgrow the survivors.
 	protectedNodeCount int
-	// faultFreeStepCount is the number of steps before the first fault.
-	faultFreeStepCount int
 	// The groups that fill the cluster have fillerFileCount files and fillerNameLength bytes of padding in their names.
 	fillerFileCount, fillerNameLength int
 	// hasHashCollision gives the first two groups the same hash.
@@ -112,13 +110,13 @@ func drawScenario(random *rand.Rand) scenario {
 	}
 	if s.workload == workloadPressure {
 		// The cluster fills first, and then loses more nodes than its reserve covers.
-		s.capBytes, s.nodeCount, s.faultFreeStepCount = engine.MinCapBytes, 3+random.IntN(6), 2000
+		s.capBytes, s.nodeCount = engine.MinCapBytes, 3+random.IntN(6)
 		s.protectedNodeCount, s.stepCount = random.IntN(4), 3000
 		s.fillerFileCount, s.fillerNameLength = drawElement(random, 1, 4, 100, 100), drawElement(random, 1, 200, 3000)
 		s.weights[actionDeliver] += 2 * s.weights[actionClient]
 		s.weights[actionCrash] += 60
 		s.weights[actionFence] += 100
-		s.weights[actionJoin] /= 8
+		s.weights[actionJoin] = random.IntN(2)
 		s.weights[actionCloseSession] /= 8
 	}
 	return s

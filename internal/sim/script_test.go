@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"os"
@@ -32,7 +34,9 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
 //	move|pin NAME NODE; unpin|dump NAME
 //	stall|resume FROM TO; reset FROM TO   reset loses the bytes in transit
-//	fill|empty NODE                       other buffers take all memory for records
+//	step FROM TO                          delivers one stalled frame
+//	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
+//	empty NODE
 //	lag|catch-up NODE                     the node gets no view in between
 //	suspend|renew NODE; fence NODE; drain NODE; join; wait DURATION
 //	batch COMMAND, COMMAND...             no delivery between the commands
@@ -128,7 +132,7 @@ func (i *interpreter) execute(words []string) {
 		}
 	case "fence":
 		i.removeNode(i.parseNode(words[1]))
-	case "stall", "resume", "reset":
+	case "stall", "resume", "reset", "step":
 		i.executeLinkCommand(words[0], i.parseNode(words[1]), i.parseNode(words[2]))
 	case "move", "pin", "unpin", "dump":
 		i.executeQuery(words)
@@ -136,7 +140,7 @@ func (i *interpreter) execute(words []string) {
 		target := i.parseNode(words[1])
 		i.enter(target)
 		if len(words[1]) == 1 {
-			i.executeNodeCommand(words[0], target)
+			i.executeNodeCommand(words, target)
 		} else {
 			i.executeClientCommand(target.clients[words[1][1]-'a'], words)
 		}
@@ -184,6 +188,9 @@ func (i *interpreter) executeLinkCommand(command string, sender, receiver *node)
 		case direction < 0 || pair.ends[1-direction] != receiver:
 		case command == "stall":
 			pair.stalledUntil[direction] = forever
+		case command == "step":
+			const frameHeaderLength = 18
+			i.deliver(pair, direction, frameHeaderLength+int(binary.LittleEndian.Uint16(pair.inTransit[direction])))
 		case command == "resume":
 			pair.stalledUntil[direction] = 0
 		default:
@@ -217,11 +224,14 @@ func formatEntries(entries []wire.LockEntry) (texts []string) {
 	return texts
 }
 
-func (i *interpreter) executeNodeCommand(command string, target *node) {
-	switch command {
+func (i *interpreter) executeNodeCommand(words []string, target *node) {
+	switch command := words[0]; command {
 	case "fill":
 		target.squeezedUntil = forever
-		target.engine.SetExternalBytes(placement.ComputeWatermarks(target.member.CapBytes, i.views[len(i.views)-1].Members).Records - target.engine.GetLoadReport().UsedBytes)
+		const requestBytes = 800 // room for one request, and less than any reservation
+		marks := placement.ComputeWatermarks(target.member.CapBytes, i.views[len(i.views)-1].Members)
+		limits := map[string]int64{"admission": marks.Admission - requestBytes, "rebuild": (marks.Rebuild + marks.Records) / 2}
+		target.engine.SetExternalBytes(cmp.Or(limits[words[len(words)-1]], marks.Records) - target.engine.GetLoadReport().UsedBytes)
 	case "empty":
 		target.squeezedUntil = 0
 	case "suspend":

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -138,7 +139,6 @@ func (c *client) actAsOwner(lock *heldLock, draw int) {
 // use memory. Try-locks on their names show whether they are still in force.
 func (c *client) changeFillerLocks() {
 	s := c.simulation
-	stem := fmt.Sprintf("/filler/%s/%d", strings.Repeat("x", s.scenario.fillerNameLength), s.random.IntN(100+2000/s.scenario.fillerFileCount))
 	switch draw := s.random.IntN(200); {
 	case draw == 0:
 		for _, neighbor := range c.node.clients {
@@ -147,12 +147,39 @@ func (c *client) changeFillerLocks() {
 	case draw < 10:
 		c.unlockWhere(func(lock *heldLock) bool { return lock.isFiller && s.random.IntN(8) == 0 })
 	case draw < 30:
-		c.lock(stem+".00", selectWrite(resource.EX), wire.FlagTry, 0)
-	case s.scenario.protectedNodeCount == 0 || s.isProtected(c.node):
-		flags, refusedCount := wire.FlagTry|s.drawFlags(wire.FlagValue), s.result.RefusedCount
-		for file := 0; file < s.scenario.fillerFileCount && s.result.RefusedCount == refusedCount; file++ {
-			c.lock(fmt.Sprintf("%s.%02d", stem, file), selectWrite(resource.PR), flags, 0)
+		c.lock(s.drawFillerStem()+".00", selectWrite(resource.EX), wire.FlagTry, 0)
+	default:
+		c.lockFillerGroup()
+	}
+}
+
+func (s *simulation) drawFillerStem() string {
+	return fmt.Sprintf("/filler/%s/%d", strings.Repeat("x", s.scenario.fillerNameLength), s.random.IntN(100+2000/s.scenario.fillerFileCount))
+}
+
+func (c *client) lockFillerGroup() {
+	s := c.simulation
+	if s.scenario.protectedNodeCount != 0 && !s.isProtected(c.node) {
+		return
+	}
+	stem, flags, refusedCount := s.drawFillerStem(), wire.FlagTry|s.drawFlags(wire.FlagValue)&s.drawFlags(wire.FlagValue), s.result.RefusedCount
+	for file := 0; file < s.scenario.fillerFileCount && s.result.RefusedCount == refusedCount; file++ {
+		c.lock(fmt.Sprintf("%s.%02d", stem, file), selectWrite(resource.PR), flags, 0)
+	}
+}
+
+// fillCluster takes filler locks, without faults, until many have been refused.
+func (s *simulation) fillCluster() {
+	for s.result.RefusedCount < 200 {
+		for _, member := range s.nodes {
+			s.enter(member)
+			for range 1 + 8/s.scenario.fillerFileCount {
+				drawElement(s.random, member.clients...).lockFillerGroup()
+			}
+			s.runEngine(member)
 		}
+		s.settle()
+		s.advanceTime(10 * time.Millisecond)
 	}
 }
 

@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+func buildMembers(caps ...int64) (members []view.Member) {
+	for index, capBytes := range caps {
+		members = append(members, view.Member{ID: view.MemberID(index + 1), CapBytes: capBytes})
+	}
+	return members
+}
+
+func TestReservesHoldTheLargestFailedNodes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		caps := rapid.SliceOfN(rapid.Int64Range(256<<20, 1<<30), 2, 64).Draw(t, "caps")
+		slices.Sort(caps)
+		members, survivorCount := buildMembers(caps...), len(caps)-min(max(len(caps)/4, 1), 2)
+		var admittedBytes, rebuildBytes int64
+		for index, capBytes := range caps {
+			marks := ComputeWatermarks(capBytes, members)
+			if !slices.IsSorted([]int64{1, marks.Requester, marks.Shed, marks.Admission, marks.Rebuild, marks.Records, ComputeRecordLimit(capBytes), capBytes}) {
+				t.Fatalf("watermarks of %d bytes are out of order: %+v", capBytes, marks)
+			}
+			if admittedBytes += marks.Admission; index < survivorCount {
+				rebuildBytes += ComputeWatermarks(capBytes, members[:survivorCount]).Rebuild
+			}
+		}
+		if admittedBytes > rebuildBytes {
+			t.Fatalf("the cluster admits %d bytes, and the survivors hold %d", admittedBytes, rebuildBytes)
+		}
+	})
+}
+
+func TestAcceptedGroupStartsNoShedding(t *testing.T) {
+	const capBytes = 1 << 30
+	rapid.Check(t, func(t *rapid.T) {
+		node := Node{Watermarks: ComputeWatermarks(capBytes, buildMembers(capBytes, capBytes, capBytes, capBytes))}
+		node.FairShare = rapid.Int64Range(1, 500).Draw(t, "fairShare") << 20
+		node.MasteredBytes = node.FairShare * rapid.Int64Range(80, 130).Draw(t, "percent") / 100
+		node.UsedBytes = node.MasteredBytes + rapid.Int64Range(0, 500).Draw(t, "otherMiB")<<20
+		for _, trigger := range []Trigger{TriggerAffinity, TriggerMemory, TriggerBalance, TriggerLoad} {
+			bytes, after := rapid.Int64Range(1, 40<<20).Draw(t, "bytes"), node
+			after.UsedBytes, after.MasteredBytes = node.UsedBytes+bytes, node.MasteredBytes+bytes
+			if next := after.DecideShedding(TriggerNone).Trigger; node.AcceptsMigration(trigger, bytes, 0) && (next == TriggerMemory || next == trigger) {
+				t.Fatalf("%+v accepts %d bytes for %v and then sheds for %v", node, bytes, trigger, next)
+			}
+		}
+	})
+}
+
+func TestDominanceNeedsALargeMajority(t *testing.T) {
+	for period, expected := range map[int]view.MemberID{2: 0, 3: 0, 10: 1} {
+		var usage Usage
+		for index := range 1000 {
+			user := view.MemberID(1)
+			if index%period == 0 {
+				user = 2
+			}
+			usage.Record(user, Tick(index/100), 10)
+		}
+		if actual := usage.GetDominantNode(10); actual != expected {
+			t.Errorf("with one request in %d from node 2, the dominant node is %d, expected %d", period, actual, expected)
+		}
+	}
+}
+
+func TestCooldownLimitsAReturningGroup(t *testing.T) {
+	var usage Usage
+	master, moveCount := view.MemberID(1), 0
+	for now := Tick(1); now < ToTick(10*time.Minute); now++ {
+		if usage.IsMovable(now) {
+			usage.LoadTravelState(usage.AppendTravelState(nil, master, 3-master, now), now)
+			master, moveCount = 3-master, moveCount+1
+		}
+	}
+	if moveCount < 2 || moveCount > 10 {
+		t.Errorf("a group that two nodes want in turn moved %d times in 10 minutes", moveCount)
+	}
+}
+
+func TestBudgetLimitsRate(t *testing.T) {
+	var budget Budget
+	count := 0
+	for now := time.Minute; now <= time.Minute+10*time.Second; now += time.Millisecond {
+		for ; budget.IsAvailable(now, 100, 50); count++ {
+			budget.Spend(1)
+		}
+	}
+	if count < 1049 || count > 1050 {
+		t.Errorf("%d tokens in 10 s at 100 per second with a burst of 50", count)
+	}
+}
+
+func TestChooseTarget(t *testing.T) {
+	const now = time.Minute
+	loads, members := NewLoads(Options{}, rand.New(rand.NewPCG(1, 1))), buildMembers(100, 100, 100, 100, 100)
+	members[2].Draining = true
+	loads.SetMembers(members)
+	loads.SetFigures(1, Figures{UsedBytes: 90}, now)
+	loads.SetFigures(2, Figures{UsedBytes: 10}, now)
+	loads.MarkFull(4, 10, now)
+	var counts [6]int
+	for range 1000 {
+		counts[loads.ChooseTarget(GoalFreeMemory, 10, 5, now)]++
+	}
+	if counts[1]+counts[2] != 1000 {
+		t.Errorf("a draining, full or excluded node was chosen: %v", counts)
+	}
+	// The better of two: the emptier node usually wins, but does not get everything.
+	if counts[2] < 2*counts[1] || counts[1] == 0 {
+		t.Errorf("the nodes at 90%% and 10%% were chosen %d and %d times", counts[1], counts[2])
+	}
+}
+
+func TestValidateOptions(t *testing.T) {
+	for options, isValid := range map[Options]bool{
+		{}: true, {Baseline: BaselineHashed}: true, {Baseline: "other"}: false, {LoadReportDelay: -1}: false, {ForcedMigrationRate: -1}: false,
+	} {
+		if err := options.Validate(); (err == nil) != isValid {
+			t.Errorf("%+v: %v", options, err)
+		}
+	}
+}
