@@ -5,6 +5,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -34,6 +35,8 @@ type policyState struct {
 	// shedsBusyGroups is set when a pass over all groups found no cold one to shed.
 	shedsBusyGroups bool
 	declineCount    int
+	// parents counts requests by parent directory. Directories that share a slot only blur each other's counts.
+	parents [1024]placement.Usage
 
 	outgoingCount, outgoingCells         int
 	moveBudget, shedBudget, forcedBudget placement.Budget
@@ -117,6 +120,9 @@ func (e *Engine) createUsage(master *masterRecord) bool {
 		return false
 	}
 	master.usage = e.cells.Allocate(tagUsage)
+	key := e.loadKey(e.getGroup(master.group))
+	slot := hashKey(resource.GetParent(key)) % uint32(len(e.policy.parents))
+	arena.Get[usageRecord](e.cells, master.usage, tagUsage).parentSlot = uint16(slot)
 	return true
 }
 
@@ -142,7 +148,13 @@ func (e *Engine) recordAccess(cell arena.Cell, master *masterRecord, user view.M
 	}
 	usage := e.getUsage(master.usage)
 	usage.Record(user, now, master.cellCount)
-	if dominant := usage.GetDominantNode(master.cellCount); dominant != e.config.Self && (dominant != 0 || e.policy.isOverloaded) {
+	parent := &e.policy.parents[arena.Get[usageRecord](e.cells, master.usage, tagUsage).parentSlot]
+	parent.Record(user, now, master.cellCount)
+	dominant := usage.GetDominantNode(master.cellCount)
+	if dominant == 0 && parent.GetDominantNode(master.cellCount) == user && usage.IsLedBy(user) {
+		dominant = user
+	}
+	if dominant != e.config.Self && (dominant != 0 || e.policy.isOverloaded) {
 		e.considerMove(cell, master, dominant)
 	}
 }

@@ -213,6 +213,8 @@ type masterRecord struct {
 
 type usageRecord struct {
 	tag arena.Tag
+	// parentSlot selects the usage of the group's parent directory in policyState.parents.
+	parentSlot uint16
 	placement.Usage
 }
 

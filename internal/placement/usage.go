@@ -88,6 +88,9 @@ func (u *Usage) GetDominantNode(cellCount uint32) view.MemberID {
 	return u.candidate
 }
 
+// IsLedBy reports whether node has made most of the latest requests.
+func (u *Usage) IsLedBy(node view.MemberID) bool { return u.candidate == node }
+
 // GetRate returns the recent requests per second.
 func (u *Usage) GetRate(now Tick) float64 {
 	const meanLifeSeconds = halfLifeTicks * float64(TickDuration) / float64(time.Second) / math.Ln2

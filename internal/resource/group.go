@@ -1,6 +1,7 @@
 package resource
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -116,3 +117,9 @@ func IsGroupKey(key []byte) bool {
 // HasDigits reports whether digits were removed from the names of the group
 // with the given key. If not, the group has one file, with index zero.
 func HasDigits(key []byte) bool { return binary.LittleEndian.Uint16(key[1:]) != noDigitOffset }
+
+// GetParent returns the directory part of the name in key.
+func GetParent(key []byte) []byte {
+	_, stem := SplitGroupKey(key)
+	return stem[:max(bytes.LastIndexByte(stem, '/'), 0)]
+}
