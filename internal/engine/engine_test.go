@@ -145,7 +145,7 @@ func (c *testCluster) expectNoRecords() {
 	c.t.Helper()
 	c.advanceTime(time.Minute)
 	for _, e := range c.engines {
-		if err := e.CheckAccounting(); err != nil || e.cells.Len() != 0 {
+		if err := e.CheckAccounting(); e != c.stalled && (err != nil || e.cells.Len() != 0) {
 			c.t.Fatalf("node %d keeps %d cells: %v", e.config.Self, e.cells.Len(), err)
 		}
 	}
@@ -197,6 +197,25 @@ func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 	c.exchange()
 	c.stalled = nil
 	c.transfer(requester, c.engines[0])
+	c.expectNoRecords()
+}
+
+// No master can confirm a release in a shard that does not fit, so the releases themselves must make it fit.
+func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
+	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
+	handles, directory := c.fill(2, strings.Repeat("long", 100)+"%d/x"), c.engines[1]
+	directory.SetExternalBytes(directory.memory.watermarks.Admission)
+	c.stalled = c.engines[0]
+	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
+	for _, survivor := range c.engines[1:] {
+		survivor.ApplyView(&c.view)
+	}
+	if c.advanceTime(time.Second); !directory.directory.shards[0].wasTooLarge {
+		t.Fatalf("the entries of %d groups fit in the directory", len(handles))
+	}
+	for _, handle := range handles {
+		c.unlock(2, handle)
+	}
 	c.expectNoRecords()
 }
 

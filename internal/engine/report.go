@@ -122,6 +122,9 @@ func (e *Engine) measureRecords(cell arena.Cell, report *wire.Message) int {
 	requester := e.getRequester(cell)
 	lockCount, extraCells := 0, 0
 	e.eachLock(requester, func(_ arena.Cell, lock *lockRecord) {
+		if lock.has(lockReleasing) {
+			return // if these counted, no release could make room for a shard that does not fit
+		}
 		lockCount++
 		if lock.has(lockHasRequest) {
 			extraCells += locktable.WaitCells

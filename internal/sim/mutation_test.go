@@ -50,28 +50,35 @@ var mutations = []mutation{
 }
 
 // detectors lists the tests that may catch a mutation, in the order of trial.
-var detectors = []string{"TestSeeds", "TestExplore", "TestInjectAtEveryStep", "TestScripts"}
+var detectors = []string{"TestScripts", "TestSeeds", "TestInjectAtEveryStep", "TestExplore"}
 
 var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 
-// TestMutations builds this package's tests with each safeguard removed in turn, and requires one of them to fail.
+// TestMutations builds this package's tests with each safeguard removed in turn, and requires
+// one of them to fail. The result means something only if they all pass unchanged.
 func TestMutations(t *testing.T) {
-	if os.Getenv("LOFTLOCK_MUTATION_TESTS") == "" {
-		t.Skip("set LOFTLOCK_MUTATION_TESTS=1 to run this test, which takes minutes")
+	mode := os.Getenv("LOFTLOCK_MUTATION_TESTS")
+	if mode == "" {
+		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
 	for _, tested := range mutations {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
-			binary := buildMutant(t, tested)
+			binary, isCaught := buildMutant(t, tested), false
 			for _, detector := range detectors {
+				if isCaught && mode != "all" {
+					break
+				}
 				command := exec.CommandContext(t.Context(), binary, "-test.run=^"+detector+"$", "-test.failfast", "-test.cpu=1", "-seed-count=2000", "-max-failure-count=1")
 				output, _ := command.CombinedOutput() // a violation is recognized by its message
 				if found := violationPattern.Find(output); found != nil {
-					t.Logf("caught by %s: %s", detector, strings.Fields(string(found)))
-					return
+					isCaught = true
+					t.Logf("%s: caught by %s: %s", tested.name, detector, strings.Join(strings.Fields(string(found)), " "))
 				}
 			}
-			t.Error("no check reported a violation")
+			if !isCaught {
+				t.Error("no check reported a violation")
+			}
 		})
 	}
 }
