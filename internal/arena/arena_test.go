@@ -147,7 +147,7 @@ func TestIndexScanDuringGrowth(t *testing.T) {
 	for range 100 {
 		unseen[insert()] = true
 	}
-	for bucket := 0; bucket < index.CountBuckets(); bucket++ {
+	for bucket := 0; bucket < index.CountBuckets(); bucket++ { //nolint:intrange // The count grows during the loop.
 		for cell := index.GetBucket(bucket); cell != 0; cell = index.GetNext(cell) {
 			if delete(unseen, cell); int(hashRecord(cell)%initialBuckets) != bucket%initialBuckets {
 				t.Fatalf("hash %#x is in bucket %d", hashRecord(cell), bucket)

@@ -198,11 +198,12 @@ func (c *hostedCluster) handleOutput(h *host, output membership.Output) {
 	if output.View != nil {
 		c.checkRemovals(output.View)
 	}
-	if output.Death != nil || output.HasLeft {
+	switch {
+	case output.Death != nil || output.HasLeft:
 		c.stopDaemon(h)
-	} else if !h.isRemoved {
+	case !h.isRemoved:
 		c.updateEngine(h, &output)
-	} else if output.Lease != nil && *output.Lease > c.readClock(h) {
+	case output.Lease != nil && *output.Lease > c.readClock(h):
 		c.failf("retention: node %d got a lease after its removal", h.peer.Node)
 	}
 }

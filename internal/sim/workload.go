@@ -162,9 +162,10 @@ func (c *client) lockFillerGroup() {
 	if s.scenario.protectedNodeCount != 0 && !s.isProtected(c.node) {
 		return
 	}
-	stem, flags, refusedCount := s.drawFillerStem(), wire.FlagTry|s.drawFlags(wire.FlagValue)&s.drawFlags(wire.FlagValue), s.result.RefusedCount
+	stem, flags, refusedCount := s.drawFillerStem(), s.drawFlags(wire.FlagValue), s.result.RefusedCount
+	flags &= s.drawFlags(wire.FlagValue) // value copies would hide how much larger a master's records are
 	for file := 0; file < s.scenario.fillerFileCount && s.result.RefusedCount == refusedCount; file++ {
-		c.lock(fmt.Sprintf("%s.%02d", stem, file), selectWrite(resource.PR), flags, 0)
+		c.lock(fmt.Sprintf("%s.%02d", stem, file), selectWrite(resource.PR), flags|wire.FlagTry, 0)
 	}
 }
 
