@@ -42,10 +42,10 @@ type catchUp struct {
 func (m *Machine) considerAppointment(v *voter, contacts []voter) {
 	switch {
 	case v == nil || m.replica != nil && v.ID <= m.replica.id || m.idleLog != nil && v.ID < m.idleLog.VoterID:
-	case m.member.state != nil && m.member.state.hasRetired(v.ID):
+	case m.hasRetired(v.ID):
 	case v.Incarnation == m.config.Incarnation:
 		m.startReplica(&raftLog{VoterID: v.ID})
-	case m.replica != nil || v.ID <= m.retiredVoterID:
+	case m.replica != nil:
 	case m.catchUp != nil:
 		m.catchUp.addContacts(contacts)
 	case m.canServeAs(v):
@@ -57,6 +57,26 @@ func (m *Machine) considerAppointment(v *voter, contacts []voter) {
 // mistake from acting as v beside the real one.
 func (m *Machine) canServeAs(v *voter) bool {
 	return m.idleLog != nil || v.Address == m.config.Address || slices.Contains(m.config.Seeds, m.config.Address)
+}
+
+// retireVoter records that the committed state with the given version has no
+// use for this node as a voter. The log goes with the next such state, by which
+// time the voters' disks know that they do not need it. Old logs that stayed
+// could help a stale voter to revive an obsolete group.
+func (m *Machine) retireVoter(version uint64) {
+	if log := m.exportLog(); log != nil {
+		if m.hasRetired(log.VoterID) && version > m.retiredVersion {
+			m.stopCoordinator()
+			m.replica, m.catchUp, m.idleLog = nil, nil, nil
+		}
+		m.disk.requestWrite()
+	}
+	m.retiredVersion = max(m.retiredVersion, version)
+}
+
+// hasRetired reports whether this node must never again serve as voterID.
+func (m *Machine) hasRetired(voterID uint64) bool {
+	return getAppointmentVersion(voterID) <= m.retiredVersion || m.member.state != nil && m.member.state.hasRetired(voterID)
 }
 
 func (m *Machine) startReplica(log *raftLog) {
@@ -163,7 +183,7 @@ func (c *catchUp) advance() {
 	if latest := findVoterOfNode(voters, c.config.Node); latest != nil && latest.ID >= c.self.ID {
 		c.self = *latest
 	} else if latest == nil && c.headers[0].hasRetired(c.self.ID) {
-		c.retire()
+		c.retiredVersion, c.catchUp = max(c.retiredVersion, c.headers[0].Version), nil
 		return
 	}
 	if findVoter(voters, c.self.ID) == nil {
@@ -204,14 +224,9 @@ func (c *catchUp) canTrustOwnDisk() bool {
 	return c.hasOwnLog() && hasAskedSeeds && !c.member.hasCoordinator()
 }
 
-// retire ends the catch-up of a voter that has been replaced.
-func (c *catchUp) retire() {
-	c.retiredVoterID, c.catchUp = c.self.ID, nil
-}
-
 func (c *catchUp) runTimers() {
-	if c.member.state != nil && c.member.state.hasRetired(c.self.ID) {
-		c.retire()
+	if c.hasRetired(c.self.ID) {
+		c.catchUp = nil
 		return
 	}
 	if c.now >= c.queryTime {

@@ -19,7 +19,7 @@ var (
 )
 
 // regressionSeeds have each exposed a bug.
-var regressionSeeds = []uint64{35, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317, 478, 763, 885, 1052, 1369}
+var regressionSeeds = []uint64{35, 42, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317, 478, 763, 885, 1052, 1369, 1541, 2362}
 
 const (
 	faultPhaseDuration = 90 * time.Second
@@ -54,7 +54,6 @@ type faultInjector struct {
 	// staleHost has an old or empty disk that has not caught up. staleVoterID was on that disk before.
 	staleHost    *simHost
 	staleVoterID uint64
-	isStaleEmpty bool
 	// amnesiaRate is the chance that a voter loses a vote or an acknowledgement right after sending it.
 	amnesiaRate float64
 }
@@ -153,26 +152,42 @@ func (f *faultInjector) canLoseDisk(host *simHost) bool {
 	if stale := f.staleHost; stale != nil {
 		p := stale.process
 		hasCaughtUp := p != nil && p.machine.replica != nil && p.machine.replica.id >= f.staleVoterID && p.machine.disk.isClean()
-		if hasCaughtUp || f.isStaleEmpty && latest.hasRetired(f.staleVoterID) {
+		stored := stale.disk.state.Load()
+		if hasCaughtUp || stored != nil && stored.Log == nil && stored.RetiredVersion >= getAppointmentVersion(f.staleVoterID) {
 			f.staleHost = nil
 		}
 	}
-	if latest == nil || f.staleHost != nil && f.staleHost != host || isOnlyVoter(&latest.header, host.node) {
+	if latest == nil || f.staleHost != nil && f.staleHost != host {
 		return false
 	}
-	for _, other := range f.hosts { // The change that makes host the only voter may be about to commit.
-		if p := other.process; p != nil && namesOnlyVoter(p.machine.exportLog(), host.node) {
-			return false
-		}
-		if stored := other.disk.state.Load(); stored != nil && getVersion(stored.Log)+1 >= latest.Version && namesOnlyVoter(stored.Log, host.node) {
-			return false
-		}
-	}
 	// A new voter that has stored nothing yet counts as one with an empty disk.
-	return !slices.ContainsFunc(latest.Voters, func(v voter) bool {
+	hasEmptyDisk := func(v voter) bool {
 		stored := f.hosts[v.Node-1].disk.state.Load()
 		return v.Node != host.node && (stored == nil || stored.Log == nil || stored.Log.VoterID != v.ID)
+	}
+	return !slices.ContainsFunc(f.listLiveHeaders(), func(h header) bool {
+		isTakingOver := f.voterCount == 1 && findVoterOfNode(h.Voters, host.node) != nil
+		return isTakingOver || isOnlyVoter(&h, host.node) || slices.ContainsFunc(h.Voters, hasEmptyDisk)
 	})
+}
+
+// listLiveHeaders returns the latest committed header, and those of the changes that may yet commit.
+func (f *faultInjector) listLiveHeaders() []header {
+	live := []header{f.checks.latest.header}
+	for _, host := range f.hosts {
+		var log *raftLog
+		if p := host.process; p != nil {
+			log = p.machine.exportLog()
+		} else if stored := host.disk.state.Load(); stored != nil {
+			log = stored.Log
+		}
+		if log != nil {
+			headers, err := log.listHeaders()
+			f.requireSuccess(err)
+			live = append(live, slices.DeleteFunc(headers, func(h header) bool { return h.Version <= live[0].Version })...)
+		}
+	}
+	return live
 }
 
 // wasOnlyVoterSince reports whether node has been the only voter in version or a later one.
@@ -186,18 +201,10 @@ func (f *faultInjector) wasOnlyVoterSince(node uint32, version uint64) bool {
 }
 
 func getVersion(log *raftLog) uint64 {
-	if log == nil || log.State == nil {
+	if log.State == nil {
 		return 0
 	}
 	return log.State.Version
-}
-
-func namesOnlyVoter(log *raftLog, node uint32) bool {
-	if log == nil {
-		return false
-	}
-	headers, err := log.listHeaders()
-	return err == nil && slices.ContainsFunc(headers, func(h header) bool { return isOnlyVoter(&h, node) })
 }
 
 func isOnlyVoter(h *header, node uint32) bool {
@@ -231,7 +238,7 @@ func (f *faultInjector) restartOnDisk(host *simHost, stored *StoredState) {
 		}
 	}
 	if f.staleVoterID != 0 {
-		f.staleHost, f.isStaleEmpty = host, isEmpty
+		f.staleHost = host
 	}
 	f.tracef("node %d gets a stale disk, empty %t", host.node, isEmpty)
 	f.writeDisk(host, stored)

@@ -65,17 +65,22 @@ func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
 	return ""
 }
 
-// mayHaveUnreportedAgent reports whether a member that has not renewed in this
+// mayHaveUnreportedAgent reports whether a node that has not been heard in this
 // term can, as an earlier coordinator, still be running an agent against node.
 func (c *coordinator) mayHaveUnreportedAgent(s *state, node uint32) bool {
+	isUnheardMember := func(member record) bool {
+		other := c.sessions[member.ID]
+		return other != nil && other.createTime == c.startTime && (other.renewal == nil || other.renewal.Term != c.term)
+	}
+	isUnheardVoter := func(v voter) bool {
+		return v.ID != c.replica.id && v.Node != node && c.voterContacts[v.ID].incarnation == 0
+	}
 	for _, departed := range slices.Backward(s.Departures) {
 		if departed.Node != node {
 			continue
 		}
-		return c.now < c.startTime+departed.AgentTimeout && slices.ContainsFunc(s.Members, func(member record) bool {
-			other := c.sessions[member.ID]
-			return other != nil && other.createTime == c.startTime && (other.renewal == nil || other.renewal.Term != c.term)
-		})
+		return c.now < c.startTime+departed.AgentTimeout &&
+			(slices.ContainsFunc(s.Members, isUnheardMember) || slices.ContainsFunc(s.Voters, isUnheardVoter))
 	}
 	return false
 }

@@ -67,7 +67,7 @@ type Machine struct {
 
 	// idleLog is the log on disk while there is no replica.
 	idleLog        *raftLog
-	retiredVoterID uint64
+	retiredVersion uint64
 	logQueries     map[uint32]*Message
 	// addresses and voterRoutes hold the latest addresses heard for nodes and
 	// voter IDs. They supersede the stored ones, which a restart can outdate.
@@ -93,12 +93,12 @@ func NewMachine(config Config, stored *StoredState, seed uint64, now time.Durati
 	m := &Machine{
 		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
 		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now,
-		generation: stored.Generation, idleLog: stored.Log,
+		generation: stored.Generation, idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]Peer{}, runningJobs: map[uint64]uint32{},
 	}
 	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters}
-	if stored.Log != nil {
+	if stored.Log != nil && !m.hasRetired(stored.Log.VoterID) {
 		m.startCatchUp(voter{Peer: m.getPeer(), ID: stored.Log.VoterID}, nil)
 	}
 	return m, nil
@@ -215,7 +215,7 @@ func (m *Machine) handleRaftMessage(message *Message) {
 // adoptGeneration discards everything from before a recovery of the cluster, except the saved epoch.
 func (m *Machine) adoptGeneration(generation uint32) {
 	m.stopCoordinator()
-	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVoterID = generation, nil, nil, nil, 0
+	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
 	clear(m.voterRoutes)
 	m.member.resetGeneration()
 	m.disk.requestWrite()
@@ -296,7 +296,7 @@ func (m *Machine) startWrite() {
 	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
 	m.output.Write = &StoredState{
 		ClusterID: m.config.ClusterID, Node: m.config.Node, Generation: m.generation,
-		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, Log: m.exportLog(),
+		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion, Log: m.exportLog(),
 	}
 }
 

@@ -292,10 +292,25 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 	}
 	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && !m.isLeaving {
 		m.sendBackoff = backoff{}
+		m.alignRenewal()
 		m.output.Load = &u.Grant.Load
 		if deadline := min(u.Grant.SendTime, m.now) + m.timing.lease; deadline > m.leaseDeadline {
 			m.setLease(deadline)
 		}
+	}
+}
+
+// alignRenewal moves the next renewal to shortly before a quorum check, whose
+// phase the grant has just shown. The coordinator then receives the renewals in
+// a few bursts instead of waking for each, and answers them without delay.
+func (m *member) alignRenewal() {
+	lead := m.timing.heartbeat / 5
+	aligned := m.now + m.timing.renewal - lead
+	for aligned > m.sendTime+lead {
+		aligned -= m.timing.heartbeat
+	}
+	if m.sendTime > m.now && aligned > m.now {
+		m.sendTime = aligned
 	}
 }
 
@@ -306,7 +321,11 @@ func (m *member) setLease(deadline time.Duration) {
 func (m *member) adoptState(next *state) {
 	m.state = next
 	m.saveHints()
-	m.considerAppointment(findVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters), m.config.Node), next.Voters)
+	if appointment := findVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters), m.config.Node); appointment != nil {
+		m.considerAppointment(appointment, next.Voters)
+	} else {
+		m.retireVoter(next.Version)
+	}
 
 	self := next.findNode(m.config.Node)
 	if self != nil && (self.Incarnation != m.config.Incarnation || m.id != 0 && self.ID != m.id) {

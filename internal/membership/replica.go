@@ -200,8 +200,7 @@ func (r *replica) runTimers() {
 }
 
 func (r *replica) canCampaign() bool {
-	isRetired := r.member.state != nil && r.member.state.hasRetired(r.id)
-	return r.storage.state != nil && findVoter(r.storage.state.Voters, r.id) != nil && !isRetired
+	return r.storage.state != nil && findVoter(r.storage.state.Voters, r.id) != nil && !r.hasRetired(r.id)
 }
 
 // processReady handles one batch of Raft's output, and reports whether it made progress.

@@ -187,6 +187,69 @@ func TestForgottenAcknowledgementCommitsNothing(t *testing.T) {
 	})
 }
 
+func TestEmptyDiskDoesNotReplaceTheOnlyVoter(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
+		former, only := s.hosts[0], s.hosts[1]
+		s.step(former.process, (*Machine).Drain)
+		s.runFor(time.Second)
+		s.powerOffAll()
+		// The former voter stopped when it had just handed over.
+		s.writeDisk(former, former.diskHistory[slices.IndexFunc(former.diskHistory, func(stored *StoredState) bool {
+			return stored.Log.State.Voters[0].Node == only.node
+		})])
+		s.writeDisk(only, nil)
+		s.startStoppedHosts()
+		s.requireNoCoordinator(time.Minute)
+		if reason := only.process.machine.GetStatus().WaitReason; !strings.Contains(reason, "has lost its state") {
+			s.failf("wait reason = %q", reason)
+		}
+	})
+}
+
+// The removed voter may not know of its removal, and can lead with the restarted voter's forgotten vote.
+func TestCatchUpAsksTheVoterThatWasJustRemoved(t *testing.T) {
+	stored, err := NewInitialState(newBootstrapConfig())
+	requireNoError(t, err)
+	voters := stored.Log.State.Voters
+	stored.Log.State.Voters, stored.Log.State.PreviousVoters = voters[:2], voters
+	machine, err := NewMachine(newValidConfig(), stored, 0, 0)
+	requireNoError(t, err)
+	for _, v := range voters[1:] {
+		if machine.replica != nil {
+			t.Fatalf("the voter serves before node %d has answered", v.Node)
+		}
+		log := *stored.Log
+		log.VoterID = v.ID
+		for _, log.Term = range []uint64{1, 3} {
+			machine.Receive(&Message{Generation: 1, From: v.Peer, Incarnation: 9, ToIncarnation: 1, LogReport: &logReport{Log: new(log)}})
+		}
+	}
+	for _, v := range voters[1:] {
+		log := *stored.Log
+		log.VoterID, log.Term = v.ID, 5
+		machine.Receive(&Message{Generation: 1, From: v.Peer, Incarnation: 9, ToIncarnation: 1, LogReport: &logReport{Log: &log}})
+	}
+	if machine.replica == nil {
+		t.Error("the voter does not serve after both others have raised their terms")
+	}
+}
+
+func TestSuccessorWaitsForAgentOfEarlierCoordinator(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		s.minJobDuration, s.failingAgents[5] = 4*time.Second, true
+		coordinator := s.findCoordinator()
+		s.killProcess(s.getLastHost())
+		s.waitUntil(time.Second, "a running agent", func() bool { return len(coordinator.process.jobs) > 0 })
+		s.pauseProcess(coordinator, 4500*time.Millisecond)
+		s.stopClients(s.getLastHost())
+		successor := s.startProcess(s.getLastHost())
+		if s.runFor(4 * time.Second); successor.view != nil || s.findCoordinator() == coordinator {
+			s.failf("expected a new coordinator that does not admit node 5 yet")
+		}
+		s.waitUntilHealthy(3 * time.Second)
+	})
+}
+
 func TestRecoverStartsNewGeneration(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
 		survivor, oldEpoch := s.getLastHost().process, s.checks.latest.Epoch

@@ -113,11 +113,13 @@ func (c *testCluster) startNode(n *testNode) {
 	runner, err := Start(config)
 	requireNoError(c.t, err)
 	n.runner = runner
-	go func(listener net.Listener) {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go runner.ServeConn(conn)
-		}
-	}(n.listener)
+	go serveListener(n.listener, runner)
+}
+
+func serveListener(listener net.Listener, runner *Runner) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		go runner.ServeConn(conn)
+	}
 }
 
 func (c *testCluster) startAll() {

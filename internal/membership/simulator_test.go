@@ -53,6 +53,7 @@ type simulator struct {
 	maxDelay                          time.Duration
 	cuts                              map[[2]uint32]bool
 	jobFailureRate                    float64
+	minJobDuration                    time.Duration
 	failingAgents                     map[uint32]bool
 	// holdMessage can withhold a message, and observeSend sees each one.
 	holdMessage func(*Message) bool
@@ -489,7 +490,7 @@ func (s *simulator) startWrite(p *simProcess, stored *StoredState) {
 func (s *simulator) startJob(p *simProcess, started FenceJob) {
 	job := &simJob{FenceJob: started}
 	p.jobs[job.Target.Incarnation] = job
-	duration := s.drawDuration(100 * time.Millisecond)
+	duration := s.minJobDuration + s.drawDuration(100*time.Millisecond)
 	if s.drawChance(s.jobFailureRate) {
 		duration = s.drawDuration(simAgentTimeout * 9 / 10)
 	}

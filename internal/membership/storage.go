@@ -30,8 +30,6 @@ var (
 	formatKey   = []byte("format")
 	stateKey    = []byte("state")
 	checksumKey = []byte("checksum")
-
-	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // StoredState is everything that a node keeps on disk. It is immutable and is always replaced as a whole.
@@ -43,7 +41,9 @@ type StoredState struct {
 	Epoch uint32 `json:"epoch"`
 	// Voters are the last known voters, which the node contacts beside the seeds.
 	Voters []Peer `json:"voters"`
-	// Log is nil on a node that has never been a voter.
+	// RetiredVersion is the latest state version known to have no use for the node as a voter.
+	RetiredVersion uint64 `json:"retired_version,omitempty"`
+	// Log is nil on a node that is not a voter and has not recently been one.
 	Log *raftLog `json:"log,omitempty"`
 }
 
@@ -119,7 +119,8 @@ func syncDirectory(path string) error {
 }
 
 func computeChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, checksumTable))
+	// MakeTable builds the table once, on first use, so that no other command pays for it.
+	return binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))
 }
 
 func (s *fileStorage) Load() (stored *StoredState, err error) {

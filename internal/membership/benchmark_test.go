@@ -1,0 +1,116 @@
+package membership
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+const (
+	benchmarkNodeCount = 1000
+	// coordinatorVariable passes the coordinator's address to the process that runs the members.
+	coordinatorVariable = "LOFTLOCK_BENCHMARK_COORDINATOR"
+)
+
+// BenchmarkCoordinator reports the CPU use of a coordinator whose idle members
+// run in a child process and connect over TLS. One iteration lasts a second.
+func BenchmarkCoordinator(b *testing.B) {
+	tlsConfig := newBenchmarkTLSConfig(b)
+	if address := os.Getenv(coordinatorVariable); address != "" {
+		for node := uint32(2); node <= benchmarkNodeCount; node++ {
+			startBenchmarkNode(b, tlsConfig, node, address)
+		}
+		select {}
+	}
+	coordinator := startBenchmarkNode(b, tlsConfig, 1, "")
+	members := exec.CommandContext(b.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkCoordinator$")
+	members.Env, members.Stderr = append(os.Environ(), coordinatorVariable+"="+coordinator.config.Address), os.Stderr
+	members.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	joinStart := time.Now()
+	requireNoError(b, members.Start())
+	b.Cleanup(func() { _ = members.Wait() }) // The end of the context kills it.
+	for len(coordinator.GetLocalStatus().Nodes) < benchmarkNodeCount {
+		time.Sleep(100 * time.Millisecond)
+	}
+	joinDuration := time.Since(joinStart)
+	time.Sleep(5 * time.Second)
+
+	before := readCPUTime(b)
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(100*float64(readCPUTime(b)-before)/float64(b.Elapsed()), "%core")
+	b.ReportMetric(joinDuration.Seconds(), "join-seconds")
+	if status := coordinator.GetLocalStatus(); status.CoordinatorNode != 1 || len(status.Nodes) != benchmarkNodeCount {
+		b.Fatalf("node %d coordinates %d members", status.CoordinatorNode, len(status.Nodes))
+	}
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func newBenchmarkTLSConfig(b *testing.B) *tls.Config {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{ // Both processes create the same certificate.
+		SerialNumber: big.NewInt(1), DNSNames: []string{"node"}, NotAfter: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC),
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	requireNoError(b, err)
+	certificate, err := x509.ParseCertificate(encoded)
+	requireNoError(b, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
+		RootCAs:      roots, ServerName: "node", MinVersion: tls.VersionTLS13,
+	}
+}
+
+// startBenchmarkNode bootstraps a cluster of five voters if seed is empty.
+func startBenchmarkNode(b *testing.B, tlsConfig *tls.Config, node uint32, seed string) *Runner {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
+	requireNoError(b, err)
+	address, storage := listener.Addr().String(), &MemoryStorage{}
+	var seeds []string
+	if seed == "" {
+		initial, err := NewInitialState(BootstrapConfig{ClusterID: testClusterID, Node: node, Voters: []Peer{{node, address}}, VoterCount: 5})
+		requireNoError(b, err)
+		requireNoError(b, storage.Save(initial))
+	} else {
+		seeds = []string{seed}
+	}
+	runner, err := Start(RunnerConfig{
+		Config: Config{
+			ClusterID: testClusterID, Node: node, Name: fmt.Sprint("render-", node), Incarnation: 1<<63 + uint64(node),
+			Address: address, CapBytes: 1_500_000_000, Seeds: seeds, Fence: fence.Config{Method: fence.MethodLease},
+			GetLoadReport: func() view.LoadReport {
+				return view.LoadReport{UsedBytes: 9e8, PeakBytes: 1e9, MasteredBytes: 5e8, MasteredResources: 6e5, HeldLocks: 12e5, ClientRate: 2600}
+			},
+		},
+		Storage: storage,
+		Dial: func(ctx context.Context, _ uint32, address string) (net.Conn, error) {
+			return (&tls.Dialer{Config: tlsConfig}).DialContext(ctx, "tcp", address)
+		},
+	})
+	requireNoError(b, err)
+	go serveListener(listener, runner)
+	b.Cleanup(func() { requireNoError(b, errors.Join(listener.Close(), runner.Close())) })
+	return runner
+}
