@@ -215,12 +215,12 @@ func (a *Arena) getAddress(cell Cell) unsafe.Pointer {
 	return unsafe.Add(a.base, uintptr(cell)*CellSize)
 }
 
-type tagMismatch struct {
+type tagMismatchError struct {
 	cell     Cell
 	expected Tag
 }
 
-func (m tagMismatch) Error() string {
+func (m tagMismatchError) Error() string {
 	return fmt.Sprintf("arena: cell %d does not have the expected tag %d", m.cell, m.expected)
 }
 
@@ -230,7 +230,7 @@ func (m tagMismatch) Error() string {
 func Get[T any](a *Arena, cell Cell, tag Tag) *T {
 	address := unsafe.Add(a.base, uintptr(cell)*CellSize)
 	if *(*Tag)(address) != tag {
-		panic(tagMismatch{cell, tag})
+		panic(tagMismatchError{cell, tag})
 	}
 	return (*T)(address)
 }

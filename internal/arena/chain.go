@@ -3,7 +3,7 @@ package arena
 const chainPayloadSize = CellSize - 5
 
 type chainRecord struct {
-	tag     Tag
+	_       Tag
 	payload [chainPayloadSize]byte
 	next    Cell
 }

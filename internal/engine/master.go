@@ -45,7 +45,7 @@ func (e *Engine) getMasterReference(master *masterRecord) wire.Reference {
 
 // createMaster adds an empty master record for the group and generation of
 // message. Any copy that the node has is of an older generation, and is discarded.
-func (e *Engine) createMaster(message *wire.Message, state masterState) (arena.Cell, *masterRecord) {
+func (e *Engine) createMaster(message *wire.Message, state masterState) arena.Cell {
 	if groupCell := e.findGroup(message.Hash, message.Key); groupCell != 0 && e.getGroup(groupCell).master != 0 {
 		e.deleteMaster(e.getGroup(groupCell).master)
 	}
@@ -57,7 +57,7 @@ func (e *Engine) createMaster(message *wire.Message, state masterState) (arena.C
 	master.generation.Store(message.Generation)
 	e.memory.masteredCells += countGroupCells(len(message.Key))
 	e.counters.masteredGroups++
-	return cell, master
+	return cell
 }
 
 // deleteMaster frees a master record with all of its locks.

@@ -47,8 +47,10 @@ func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
 	hasCopy := groupCell != 0 && e.getGroup(groupCell).master != 0
 	bytes := toBytes(int(message.Count) + countGroupCells(len(message.Key)))
 	reply := wire.Message{Type: wire.MessageMigrationEnd, Reference: message.Reference, Token: message.Token}
-	if node := e.describeSelf(); !hasCopy && node.AcceptsMigration(placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
-		cell, _ := e.createMaster(message, masterIncoming)
+	if hasCopy {
+		reply.Code = commitPostponed // the copy of an earlier migration is about to be discarded
+	} else if node := e.describeSelf(); node.AcceptsMigration(placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
+		cell := e.createMaster(message, masterIncoming)
 		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count)})
 		reply.Type, reply.Count = wire.MessageAccept, message.Count
 	}
@@ -135,7 +137,7 @@ func (e *Engine) handleMigrationEnd(sender view.MemberID, message *wire.Message)
 		e.policy.declineCount = 0
 		e.endTransition(cell, queryDone)
 		e.deleteMaster(cell)
-	case master.state == masterActive:
+	case master.state == masterActive && message.Code != commitPostponed:
 		e.recordDecline(master, sender, state.trigger)
 		e.endTransition(cell, queryDeclined)
 	default:

@@ -25,7 +25,7 @@ func (e *Engine) handleAssign(sender view.MemberID, message *wire.Message) {
 	}
 	slices.Sort(holders)
 	holders = slices.Compact(holders) // a holder may have reported twice
-	cell, _ := e.createMaster(message, masterRebuilding)
+	cell := e.createMaster(message, masterRebuilding)
 	e.startIncoming(cell, &transition{peer: sender, reservedCells: int(message.Count), holders: holders, awaitedCount: len(holders)})
 	for _, holder := range holders {
 		e.send(holder, &wire.Message{Type: wire.MessageCollect, Reference: message.Reference, Key: message.Key})

@@ -28,7 +28,7 @@ const (
 
 // groupRecord holds a group's key once for the three roles of the node.
 type groupRecord struct {
-	tag       arena.Tag
+	_         arena.Tag
 	hasDigits bool
 	keyLength uint16
 	_         arena.Cell // index link
@@ -50,7 +50,7 @@ const (
 
 // requesterRecord is the requester's part of a group.
 type requesterRecord struct {
-	tag          arena.Tag
+	_            arena.Tag
 	state        locationState
 	flags        requesterFlags
 	attemptCount uint8
@@ -77,7 +77,7 @@ const (
 
 // bindingRecord holds the locks of one session and owner in one group.
 type bindingRecord struct {
-	tag          arena.Tag
+	_            arena.Tag
 	flags        bindingFlags
 	session      SessionID
 	group        arena.Cell
@@ -101,7 +101,7 @@ type ownerRecord struct {
 // lockRecord is the requester's record of one lock. Its cell is the lock ID for
 // the master and the handle for the client.
 type lockRecord struct {
-	tag             arena.Tag
+	_               arena.Tag
 	grantedAtSecond [3]byte
 	flags           lockFlags
 	// packed holds the file index (10 bits), the kind (2) and the mode (3), which is NoMode before the first grant.
@@ -152,7 +152,7 @@ const (
 
 // requestRecord is a client's unanswered lock or conversion request.
 type requestRecord struct {
-	tag   arena.Tag
+	_     arena.Tag
 	state requestState
 	flags requestFlags
 	// position is the index of the first lock that is not granted. It holds the wire.Status of a failing request.
@@ -179,7 +179,7 @@ const (
 
 // requestDetail is the second cell of a request. It is indexed by session and ID.
 type requestDetail struct {
-	tag arena.Tag
+	_ arena.Tag
 	// blockedModes holds the blocking notifications that wait for the client to learn the handles.
 	blockedModes [resource.KindCount]resource.Mode
 	_            arena.Cell // index link
@@ -200,7 +200,7 @@ const (
 
 // masterRecord is the master's part of a group. Its cell is the group for the lock table.
 type masterRecord struct {
-	tag          arena.Tag
+	_            arena.Tag
 	state        masterState
 	isPinned     bool
 	requestCount uint8 // recent requests, counted until the group has a usage record
@@ -212,7 +212,7 @@ type masterRecord struct {
 }
 
 type usageRecord struct {
-	tag arena.Tag
+	_ arena.Tag
 	// parentSlot selects the usage of the group's parent directory in policyState.parents.
 	parentSlot uint16
 	placement.Usage
@@ -231,7 +231,7 @@ const (
 // entryRecord is the directory's part of a group. The fields from holders on
 // are used only while the group is being recovered.
 type entryRecord struct {
-	tag           arena.Tag
+	_             arena.Tag
 	state         entryState
 	master        view.MemberID
 	generation    arena.Uint64
@@ -253,7 +253,7 @@ const (
 
 // holdersRecord is one cell of the list of nodes that have records in an orphaned group.
 type holdersRecord struct {
-	tag     arena.Tag
+	_       arena.Tag
 	count   uint8
 	next    arena.Cell
 	members [10]view.MemberID

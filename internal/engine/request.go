@@ -153,7 +153,7 @@ func (e *Engine) canResumeBlockedGroups() bool {
 
 func (e *Engine) resumeBlockedGroups() {
 	// A flush may append to both lists. A stale entry only causes a needless flush.
-	for index := 0; index < len(e.peers.blocked); index++ {
+	for index := 0; index < len(e.peers.blocked); index++ { //nolint:intrange // the length may grow
 		for master := e.peers.blocked[index]; len(master.blockedGroups) > 0 && e.hasRoom(master); {
 			if cell := master.blockedGroups[0]; e.cells.HasTag(cell, tagGroup) && e.getGroup(cell).requester != 0 {
 				e.getRequester(cell).flags &^= requesterBlocked
@@ -245,10 +245,12 @@ func (e *Engine) startFailing(cell arena.Cell, status wire.Status, retryMillisec
 	e.unlistRequest(cell)
 	request.state, request.position = requestFailing, uint8(status)
 	request.ticket.Store(retryMilliseconds)
-	if status == wire.StatusMemoryLimit {
+	switch status {
+	case wire.StatusMemoryLimit:
 		e.counters.refusedCount++
-	} else if status == wire.StatusDeadlock {
+	case wire.StatusDeadlock:
 		e.counters.deadlockCount++
+	default:
 	}
 }
 

@@ -46,10 +46,12 @@ func (t *Table) enqueue(lockCell arena.Cell, mode resource.Mode, ticket uint64, 
 	if queue.firstUnacknowledged == 0 {
 		queue.firstUnacknowledged = cell
 	}
-	if mode == resource.EX {
+	switch mode {
+	case resource.EX:
 		queue.exclusiveCount++
-	} else if mode == resource.CR {
+	case resource.CR:
 		queue.Data[queueMayUnblockReaders] = 1
+	default:
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 
 // fileRecord holds the three resources of one file.
 type fileRecord struct {
-	tag arena.Tag
+	_ arena.Tag
 	// queueKinds and valueKinds have a bit for each kind with an attached queue or value.
 	queueKinds uint8
 	index      uint16
@@ -47,7 +47,7 @@ const (
 // Lock is the master's record of one lock. A new request that waits holds NL.
 // Only the Table changes it.
 type Lock struct {
-	tag     arena.Tag
+	_       arena.Tag
 	Mode    resource.Mode
 	Kind    resource.Kind
 	Options Options

@@ -23,5 +23,5 @@ func (b *Budget) Spend(tokens float64) { b.tokens -= tokens }
 // moves, such that memberCount nodes together stay under 500 in a second over
 // any 10 seconds.
 func ComputeAffinityBudget(memberCount int) (rate, burst float64) {
-	return 180 / float64(memberCount), max(3000/float64(memberCount), 16)
+	return 380 / float64(memberCount), max(1100/float64(memberCount), 1)
 }

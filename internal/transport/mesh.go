@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,11 @@ const (
 	maxEagerMemberCount = 256
 	// eagerDialSpacing spreads the handshakes of a new view over time.
 	eagerDialSpacing = 4 * time.Millisecond
+
+	// maxFirstDialCount bounds the first attempts that run at once. A survey writes
+	// to every member, and unbounded handshakes would starve the lease renewals.
+	// Redials are not counted, so an unreachable member delays the others only once.
+	maxFirstDialCount = 4
 
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 400 * time.Millisecond
@@ -63,6 +69,9 @@ type Mesh struct {
 	peers     map[view.MemberID]*peer
 	linkCount int
 	dials     sync.WaitGroup
+	// deferredPeers wait until firstDialCount is below maxFirstDialCount.
+	deferredPeers  []*peer
+	firstDialCount int
 
 	// readyPeers have output to send in this iteration.
 	readyPeers []*peer
@@ -77,6 +86,7 @@ type peer struct {
 	cancelDial   context.CancelFunc
 	redialTimer  *time.Timer
 	failureCount int
+	isDeferred   bool
 	isReady      bool
 	isRemoved    bool
 }
@@ -223,10 +233,17 @@ func (m *Mesh) scheduleRedial(peer *peer) {
 }
 
 func (m *Mesh) startDial(peer *peer) {
-	if peer.link != nil || peer.cancelDial != nil || peer.isRemoved {
+	if peer.link != nil || peer.cancelDial != nil || peer.isRemoved || peer.isDeferred {
 		return
 	}
 	peer.stopRedialTimer()
+	isFirst := peer.failureCount == 0
+	if isFirst && m.firstDialCount == maxFirstDialCount {
+		peer.isDeferred, m.deferredPeers = true, append(m.deferredPeers, peer)
+		return
+	} else if isFirst {
+		m.firstDialCount++
+	}
 	current := m.published.Load()
 	message := hello{
 		SenderID: current.self, SenderIncarnation: current.view.FindMember(current.self).Incarnation,
@@ -238,10 +255,27 @@ func (m *Mesh) startDial(peer *peer) {
 	m.dials.Go(func() {
 		defer cancel()
 		detached, err := m.dialMember(ctx, peer.member.Address, message)
-		if !m.options.Loop.Post(func() { m.finishDial(peer, detached, err) }) && err == nil {
+		finish := func() {
+			m.finishDial(peer, detached, err)
+			if isFirst {
+				m.firstDialCount--
+				m.startDeferredDials()
+			}
+		}
+		if !m.options.Loop.Post(finish) && err == nil {
 			eventloop.CloseDescriptor(detached.descriptor)
 		}
 	})
+}
+
+// startDeferredDials picks peers at random, so that two members rarely dial each other at once.
+func (m *Mesh) startDeferredDials() {
+	for len(m.deferredPeers) > 0 && m.firstDialCount < maxFirstDialCount {
+		index := rand.N(len(m.deferredPeers))
+		next := m.deferredPeers[index]
+		m.deferredPeers, next.isDeferred = slices.Delete(m.deferredPeers, index, index+1), false
+		m.startDial(next)
+	}
 }
 
 // finishDial uses an accepted connection even if the peer has one already: the

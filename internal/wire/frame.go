@@ -5,12 +5,14 @@ import (
 	"fmt"
 )
 
+// The client protocol versions that this release speaks.
 const (
-	// MinClientVersion and MaxClientVersion bound the client protocol versions
-	// that this release speaks.
 	MinClientVersion = 1
 	MaxClientVersion = 1
+)
 
+// The limits of a client frame.
+const (
 	// MaxRequestFrameLength and MaxEventFrameLength are the largest frame
 	// bodies that a client and a daemon may send.
 	MaxRequestFrameLength = 16 << 10
