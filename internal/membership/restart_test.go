@@ -18,9 +18,9 @@ func (s *simulator) powerOffAll() {
 	}
 }
 
-func (s *simulator) requireNoCoordinator(duration time.Duration) {
+func (s *simulator) requireNoCoordinator() {
 	s.t.Helper()
-	if s.runUntil(duration, func() bool { return s.findCoordinator() != nil }) {
+	if s.runUntil(time.Minute, func() bool { return s.findCoordinator() != nil }) {
 		s.failf("node %d became the coordinator", s.findCoordinator().node)
 	}
 }
@@ -31,7 +31,7 @@ func TestEmptyDisksCreateNoCluster(t *testing.T) {
 		s.writeDisk(host, nil)
 	}
 	s.startStoppedHosts()
-	s.requireNoCoordinator(time.Minute)
+	s.requireNoCoordinator()
 	if reason := s.hosts[0].process.machine.GetStatus().WaitReason; !strings.Contains(reason, "no cluster state") {
 		s.failf("wait reason = %q", reason)
 	}
@@ -136,7 +136,7 @@ func TestStaleVoterWaitsWhileAnotherIsDown(t *testing.T) {
 			clear(s.cuts)
 			s.writeDisk(stale, oldDisk)
 			s.startProcess(stale)
-			s.requireNoCoordinator(time.Minute)
+			s.requireNoCoordinator()
 
 			s.startProcess(leader)
 			s.waitUntilHealthy(5 * time.Second)
@@ -199,7 +199,7 @@ func TestEmptyDiskDoesNotReplaceTheOnlyVoter(t *testing.T) {
 		})])
 		s.writeDisk(only, nil)
 		s.startStoppedHosts()
-		s.requireNoCoordinator(time.Minute)
+		s.requireNoCoordinator()
 		if reason := only.process.machine.GetStatus().WaitReason; !strings.Contains(reason, "has lost its state") {
 			s.failf("wait reason = %q", reason)
 		}
@@ -259,7 +259,7 @@ func TestRecoverStartsNewGeneration(t *testing.T) {
 		s.writeDisk(s.hosts[0], nil)
 		s.writeDisk(s.hosts[1], nil)
 		s.startStoppedHosts()
-		s.requireNoCoordinator(time.Minute)
+		s.requireNoCoordinator()
 
 		s.powerOff(s.hosts[0])
 		config := RecoverConfig{ClusterID: testClusterID, Self: Peer{Node: 1, Address: "host-1"}, ShardCount: 64}

@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// This file holds the simulator's disks, fence programs and network.
+
+func (s *simulator) writeDisk(host *simHost, stored *StoredState) {
+	s.requireSuccess(host.disk.Save(stored))
+	host.diskHistory = append(host.diskHistory, stored)
+}
+
+func (s *simulator) startWrite(p *simProcess, stored *StoredState) {
+	p.pendingWrite = stored
+	s.schedule(max(0, p.host.diskResumeTime-s.now)+s.drawDuration(5*time.Millisecond), func() {
+		if p.host.process != p {
+			return
+		}
+		var err error
+		if p.pendingWrite = nil; p.host.isDiskFull {
+			err = errors.New("no space left on device")
+		} else {
+			s.writeDisk(p.host, stored)
+		}
+		s.step(p, func(m *Machine) { m.FinishWrite(err) })
+	})
+}
+
+func (s *simulator) startJob(p *simProcess, started FenceJob) {
+	job := &simJob{FenceJob: started}
+	p.jobs[job.Target.Incarnation] = job
+	duration := s.minJobDuration + s.drawDuration(100*time.Millisecond)
+	if s.drawChance(s.jobFailureRate) {
+		duration = s.drawDuration(simAgentTimeout * 9 / 10)
+	}
+	s.schedule(duration, func() {
+		switch {
+		case job.hasEnded:
+		case s.drawChance(s.jobFailureRate) || !job.IsPostFence && s.failingAgents[job.Target.Node]:
+			s.finishJob(p, job, errors.New("exit status 1"))
+		case job.IsPostFence:
+			s.checks.processes[job.Target.Incarnation].isPostFenceDone = true
+			s.finishJob(p, job, nil)
+		default:
+			s.powerOff(s.hosts[job.Target.Node-1])
+			s.finishJob(p, job, nil)
+		}
+	})
+}
+
+func (s *simulator) finishJob(p *simProcess, job *simJob, err error) {
+	if !job.hasEnded {
+		job.hasEnded = true
+		s.schedule(0, func() { s.step(p, func(m *Machine) { m.FinishJob(job.FenceJob, err) }) })
+	}
+}
+
+func (s *simulator) findHost(address string) *simHost {
+	var node int
+	if _, err := fmt.Sscanf(address, "host-%d", &node); err != nil || s.hosts[node-1].address != address {
+		return nil
+	}
+	return s.hosts[node-1]
+}
+
+func (s *simulator) sendMessage(p *simProcess, message *Message) {
+	if s.observeSend != nil {
+		s.observeSend(p, message)
+	}
+	target, dialTime := s.findHost(message.To.Address), s.readClock(p.host)
+	if target == nil || s.isCut(p.host, target) || s.drawChance(s.lossRate) || s.holdMessage != nil && s.holdMessage(message) {
+		return
+	}
+	if s.drawChance(0.02) { // The wire format must preserve everything.
+		var err error
+		message, err = decodeMessage(encodeJSON(message))
+		s.requireSuccess(err)
+	}
+	for isFirst := true; isFirst || s.drawChance(s.duplicateRate); isFirst = false {
+		delay := s.drawDuration(2 * time.Millisecond)
+		if s.drawChance(s.slowRate) {
+			delay = s.drawDuration(s.maxDelay)
+		}
+		s.schedule(delay, func() {
+			if target.process != nil {
+				s.deliverMessage(message)
+			} else if !target.isOff && !s.isCut(target, p.host) {
+				s.step(p, func(m *Machine) { m.HandleRefusal(message.To.Address, dialTime) })
+			}
+		})
+	}
+}
+
+func (s *simulator) deliverMessage(message *Message) {
+	s.step(s.findHost(message.To.Address).process, func(m *Machine) { m.Receive(message) })
+}

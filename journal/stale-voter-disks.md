@@ -1,0 +1,54 @@
+# Voters that restart on stale disks
+
+**Problem.** Raft assumes that a disk never forgets. A machine restored from a snapshot, or with a new disk, forgets
+votes and acknowledgements, and cannot tell. A lost view could release the locks of a node that was never fenced.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Rejoin under a new Raft ID if there is a leader, otherwise adopt the best log | Two paths, and the first adds no availability: a leader without this voter has a quorum of the others, which is all that adoption needs |
+| Adopt the highest term and best log of a majority of the others | Enough for three voters, where that is everyone. **Unsafe for five** |
+| The same, with vectors of incarnations on every message | Not built: more stored state, and a check on every message |
+| The same, after making those voters raise their term | Chosen. It costs one election for each restart of a voter that has not been replaced yet |
+
+With five voters, V acknowledges an entry to leader L, forgets it, and catches up from the three others, none of which
+has it. L then gets one more acknowledgement and commits an entry that two disks hold. A forgotten vote gives two leaders
+in one term in the same way.
+
+Raising the term ends whatever still counts V's old messages, if the new term is above every term in which V acted. Raft's
+pre-vote gives no such bound, because granting one changes no state. So a voter here stores term T−1 before it grants a
+pre-vote for T. Then V acted in no term above M+1, where M is the highest term reported, and M+2 is enough.
+
+A newly appointed voter gets a new Raft ID that is tied to its incarnation, and needs no catch-up. A change of voters is
+followed by one more committed change, and until then a catch-up needs answers under the previous list too: the removed
+voter may not know that it was removed.
+
+## What the simulation found
+
+The guess was that the races above would be the hard part. The failures came from changes of voters instead.
+
+| Seeds | Failure | Fix |
+|---|---|---|
+| 120, 283 | Failures shrank the group through one voter, whose old disk later forked the history | A failure never leaves fewer than two |
+| 48 | An empty disk adopted a former voter's log, which named it as the only voter | An only voter needs its own log |
+| 1541 | An empty disk and an old one revived a group that had been replaced long before | Each node stores the version at which it was no voter, and retired voters delete their logs |
+| 53 | A draining voter was removed before its replacement had stored anything | Planned changes wait until every voter has answered |
+| 763, 1052 | An empty disk never learned that it was a voter while there was no leader | Any Raft message starts the catch-up |
+| 885 | A catch-up kept asking the voters of an obsolete log | It also asks whoever has queried it |
+| 79, 169, 228 | A replacement for a draining voter stayed after that voter restarted | Surplus voters are removed |
+
+Some failing seeds were outside what the protocol can tolerate, and the simulator no longer draws those faults.
+`docs/membership.md` states them as limits: an old disk from a node's time as the only voter (a fork); the loss of the
+disk that is about to become the only voter's (198, 206, 234); and a stale disk while a new voter has stored nothing
+(2362). The last two stop the cluster until `recover`, and lose nothing.
+
+## Safeguards removed one at a time
+
+| Removed | Caught by, of 300 seeds and the regression seeds |
+|---|---|
+| Waiting for other voters | The random faults, as a panic |
+| Raising the term | The random faults, as a panic; `TestForgottenAcknowledgementCommitsNothing` |
+| Storing T−1 before a pre-vote | 1 seed |
+| Answers under the previous list | No seed; `TestCatchUpAsksTheVoterThatWasJustRemoved` was written for it |
+| An only voter needs its own log | No seed, once retired logs were deleted; `TestEmptyDiskDoesNotReplaceTheOnlyVoter` was written for it |
