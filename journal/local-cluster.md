@@ -32,7 +32,7 @@ mesh of lock connections anyway, and both ends of a pair dial at once. On 16 cor
 |---|---|---|---|
 | 96 | | 2.3 to 3.2 s (5 runs) | 27 to 31 s (2 runs) |
 | 300 | | 28 s; under more foreign load, not within 25 s (2 runs) | 402 s |
-| 300 | At most 4 first dials at a time per node | 21 s | 295 s |
+| 300 | At most 4 first dials at a time per node (chosen) | 21 s | 295 s |
 | 300 | The same with `GOMAXPROCS=2` | 15 s | 231 s |
 
 All 300-node starts that completed lost leases for a moment, and all ended with 300 members that answered. The foreign load differed
