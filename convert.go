@@ -86,7 +86,7 @@ func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
 			return ErrConversionPending
 		}
 		answered := make(chan Result, 1)
-		entry.target.waiter = answered
+		entry.target.waiter = &waiter{results: answered}
 		pending := Request{client: c, id: entry.id, generation: entry.generation}
 		c.mutex.Unlock()
 		select {

@@ -260,7 +260,7 @@ func (r *eventReader) runDeliveries() {
 		case next.target.callback != nil:
 			next.target.callback(next.result)
 		case next.target.waiter != nil:
-			next.target.waiter <- next.result
+			next.target.waiter.results <- next.result
 		case next.eventType == wire.EventQueued:
 			next.onQueued(next.position)
 		case next.result.Lock.hasState(stateInline):

@@ -19,12 +19,13 @@ type inlineConnection interface {
 	WakeReader()
 }
 
-// exchangeAndUnlock is flushAndUnlock for an inlineConnection.
-func (c *Client) exchangeAndUnlock() {
+// exchangeAndUnlock is flushAndUnlock for an inlineConnection. caller is the
+// waiter of the calling goroutine, or nil.
+func (c *Client) exchangeAndUnlock(caller *waiter) {
 	q := &c.output
 	if len(q.pending) > 0 && c.err == nil {
 		if events, now := q.inline.Exchange(q.takePending()); len(events) > 0 {
-			c.reader.dispatchInline(events, now)
+			c.reader.dispatchInline(events, now, caller)
 		}
 	}
 	q.finishWriting()
@@ -34,7 +35,7 @@ func (c *Client) exchangeAndUnlock() {
 // dispatchInline applies events in place of the idle reading goroutine, and
 // answers the synchronous callers. It leaves callbacks, and all that follows
 // one, to that goroutine: the caller may hold a mutex that a callback takes.
-func (r *eventReader) dispatchInline(events []byte, now time.Duration) {
+func (r *eventReader) dispatchInline(events []byte, now time.Duration, caller *waiter) {
 	c := r.client
 	r.wakeupCount, r.isSuspended = 0, time.Duration(c.leaseDeadline.Load()) <= now
 	for len(events) > 0 && r.inlineError == nil {
@@ -45,10 +46,15 @@ func (r *eventReader) dispatchInline(events []byte, now time.Duration) {
 		events, r.inlineError = rest, err
 	}
 	c.output.isCoalescing = r.wakeupCount >= minCoalescedCallers
+	switch {
 	// An event can also cause a request, such as the release of an abandoned grant.
-	if r.inlineError == nil && r.wakeupCount == len(r.deliveries) && len(c.output.pending) == 0 {
-		r.runDeliveries()
-	} else {
+	case r.inlineError != nil || r.wakeupCount < len(r.deliveries) || len(c.output.pending) > 0:
 		c.output.inline.WakeReader()
+	case len(r.deliveries) == 1 && r.deliveries[0].target.waiter == caller:
+		caller.inlineResult, caller.hasInlineResult = r.deliveries[0].result, true
+		clear(r.deliveries)
+		r.deliveries = r.deliveries[:0]
+	default:
+		r.runDeliveries()
 	}
 }

@@ -96,6 +96,8 @@ func (c *Client) submitAndUnlock(target completion) {
 		q.isWriting = true
 		c.mutex.Unlock()
 		go c.writeInBackground(nil)
+	case q.inline != nil && !q.isWriting:
+		c.exchangeAndUnlock(target.waiter)
 	default:
 		c.flushAndUnlock()
 	}
@@ -110,7 +112,7 @@ func (c *Client) flushAndUnlock() {
 		return
 	}
 	if q.inline != nil {
-		c.exchangeAndUnlock()
+		c.exchangeAndUnlock(nil)
 		return
 	}
 	q.isWriting = true
@@ -138,7 +140,7 @@ func (c *Client) writeInBackground(data []byte) {
 	}
 	if q.inline != nil {
 		c.mutex.Lock()
-		c.exchangeAndUnlock()
+		c.exchangeAndUnlock(nil)
 		return
 	}
 	for {

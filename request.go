@@ -61,16 +61,24 @@ func (r Request) findEntry() *request {
 // completion is the receiver of a Result: a callback, a synchronous caller or nobody.
 type completion struct {
 	callback func(Result)
-	waiter   chan Result
+	waiter   *waiter
 }
 
 func (t completion) isSet() bool { return t.callback != nil || t.waiter != nil }
 
-var waiterPool = sync.Pool{New: func() any { return make(chan Result, 1) }}
+// waiter is a synchronous caller.
+type waiter struct {
+	results chan Result
+	// inlineResult replaces results if the caller's own goroutine has applied the answer.
+	inlineResult    Result
+	hasInlineResult bool
+}
+
+var waiterPool = sync.Pool{New: func() any { return &waiter{results: make(chan Result, 1)} }}
 
 func newWaiter() completion {
-	waiter, _ := waiterPool.Get().(chan Result)
-	return completion{waiter: waiter}
+	pooled, _ := waiterPool.Get().(*waiter)
+	return completion{waiter: pooled}
 }
 
 // request is the state of one unanswered request.
@@ -135,11 +143,13 @@ func (c *Client) submitEntryAndUnlock(entry *request) Request {
 // waitForResult returns the one outcome of pending, whose receiver is target.
 func (c *Client) waitForResult(ctx context.Context, pending Request, target completion) Result {
 	var result Result
-	if ended := ctx.Done(); ended == nil || len(target.waiter) > 0 {
-		result = <-target.waiter
+	if w := target.waiter; w.hasInlineResult {
+		result, w.inlineResult, w.hasInlineResult = w.inlineResult, Result{}, false
+	} else if ended := ctx.Done(); ended == nil {
+		result = <-target.waiter.results
 	} else {
 		select {
-		case result = <-target.waiter:
+		case result = <-target.waiter.results:
 		case <-ended:
 			result = c.cancelWait(ctx, pending, target)
 		}
@@ -161,7 +171,7 @@ func (c *Client) cancelWait(ctx context.Context, pending Request, target complet
 	c.mutex.Unlock()
 	if isCanceled {
 		select {
-		case result := <-target.waiter:
+		case result := <-target.waiter.results:
 			return replaceCancellation(ctx, result)
 		case <-time.After(cancelTimeout):
 		}
@@ -170,7 +180,7 @@ func (c *Client) cancelWait(ctx context.Context, pending Request, target complet
 	c.mutex.Lock()
 	if entry = pending.findEntry(); entry == nil {
 		c.mutex.Unlock()
-		return replaceCancellation(ctx, <-target.waiter)
+		return replaceCancellation(ctx, <-target.waiter.results)
 	}
 	entry.isAbandoned, entry.target = true, completion{}
 	err := ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
@@ -18,18 +19,18 @@ const maxIdleBufferBytes = 256 << 10
 // daemon's, this one.
 type connection struct {
 	session *daemon.LocalSession
+	// isReaderIdle says that Read waits, and that nothing has woken it. It is written under mutex.
+	isReaderIdle atomic.Bool
+	// inlineEvents collects the events of one Exchange while isInline is set.
+	// The daemon's mutex guards isInline.
+	inlineEvents []byte
+	isInline     bool
 
 	mutex sync.Mutex
 	// events holds frames, of which Read has returned the first readOffset bytes.
-	events     []byte
-	readOffset int
-	// spare is the buffer that Exchange returned last.
-	spare []byte
-	// isReaderIdle says that Read waits, and that nothing has woken it.
-	isReaderIdle bool
+	events       []byte
+	readOffset   int
 	readerWakeup sync.Cond
-	// isExchanging says that Exchange takes the events, so they do not wake Read.
-	isExchanging bool
 	// needsEmptyRead makes Read return without data.
 	needsEmptyRead bool
 	isClosed       bool
@@ -38,40 +39,38 @@ type connection struct {
 func openConnection(node *daemon.Daemon) (c *connection, err error) {
 	c = &connection{}
 	c.readerWakeup.L = &c.mutex
-	c.session, err = node.OpenLocalSession(c.appendEvent)
+	c.session, err = node.OpenLocalSession(c)
 	return c, err
 }
 
-func (c *connection) appendEvent(event *wire.Event) {
-	c.mutex.Lock()
-	if c.events = event.Append(c.events); !c.isExchanging {
-		c.signalReader()
+// BeginSubmit implements daemon.LocalReceiver.
+func (c *connection) BeginSubmit() { c.isInline = c.isReaderIdle.Load() }
+
+// EndSubmit implements daemon.LocalReceiver.
+func (c *connection) EndSubmit() { c.isInline = false }
+
+// DeliverEvent implements daemon.LocalReceiver.
+func (c *connection) DeliverEvent(event *wire.Event) {
+	if c.isInline {
+		c.inlineEvents = event.Append(c.inlineEvents)
+		return
 	}
-	c.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.events = event.Append(c.events)
+	c.signalReader()
 }
 
 func (c *connection) signalReader() {
-	c.isReaderIdle = false
+	c.isReaderIdle.Store(false)
 	c.readerWakeup.Signal()
 }
 
 // Exchange runs requests and, if the reader is idle, returns their events.
 func (c *connection) Exchange(requests []byte) (events []byte, now time.Duration) {
-	c.mutex.Lock()
-	c.isExchanging = c.isReaderIdle
-	c.mutex.Unlock()
-	now, err := c.session.Submit(requests)
-	c.mutex.Lock()
-	// A stopped daemon sends EventFatal, which is left to the reader.
-	if c.isExchanging && c.isReaderIdle && err == nil {
-		events = c.events
-		c.events, c.spare = resetBuffer(c.spare), events
-	} else if len(c.events) > 0 {
-		c.signalReader()
-	}
-	c.isExchanging = false
-	c.mutex.Unlock()
-	return events, now
+	c.inlineEvents = resetBuffer(c.inlineEvents)
+	now, _ = c.session.Submit(requests) // A daemon that has stopped sends EventFatal to Read.
+	return c.inlineEvents, now
 }
 
 // WakeReader makes Read return, even without data.
@@ -87,7 +86,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.events) == 0 && !c.needsEmptyRead && !c.isClosed {
-		c.isReaderIdle = true
+		c.isReaderIdle.Store(true)
 		c.readerWakeup.Wait()
 	}
 	if c.isClosed {

@@ -19,11 +19,11 @@ const clientBytes = 640
 // its first lock request; see session.go.
 type client struct {
 	daemon *Daemon
-	// connection is nil for a LocalSession, whose events go to deliverLocal.
-	connection   *eventloop.Connection
-	deliverLocal func(*wire.Event)
-	pid          int32
-	isOperator   bool
+	// connection is nil for a LocalSession, whose events go to receiver.
+	connection *eventloop.Connection
+	receiver   LocalReceiver
+	pid        int32
+	isOperator bool
 
 	hasHello   bool
 	isWatching bool

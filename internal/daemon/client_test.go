@@ -201,14 +201,21 @@ func TestOperatorCommandsNeedCredentials(t *testing.T) {
 	client.acquireLock("name")
 }
 
+type grantReceiver chan wire.Grant
+
+func (grantReceiver) BeginSubmit() {}
+func (grantReceiver) EndSubmit()   {}
+
+func (r grantReceiver) DeliverEvent(event *wire.Event) {
+	if event.Type == wire.EventGranted {
+		r <- event.Grants[0]
+	}
+}
+
 func TestLocalSessionGrantsWithinSubmitWithoutAllocation(t *testing.T) {
 	node := startDaemons(t, createConfigs(t, 1))[0]
-	grants := make(chan wire.Grant, 1)
-	session, err := node.OpenLocalSession(func(event *wire.Event) {
-		if event.Type == wire.EventGranted {
-			grants <- event.Grants[0]
-		}
-	})
+	grants := make(grantReceiver, 1)
+	session, err := node.OpenLocalSession(grants)
 	checkError(t, err)
 	lock, unlock := newLockRequest(1, "name", 0), wire.Request{Type: wire.RequestUnlock}
 	hello := wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 1}

@@ -313,6 +313,11 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 func (d *Daemon) runInline(function func()) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	return d.runIteration(function)
+}
+
+// runIteration is runInline for a caller that holds the mutex.
+func (d *Daemon) runIteration(function func()) error {
 	if d.isStopped {
 		return ErrStopped
 	}

@@ -7,15 +7,22 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
+// LocalReceiver takes the events of a LocalSession. Its methods run with the
+// daemon's mutex held: they must not block, call the daemon or keep the event.
+type LocalReceiver interface {
+	DeliverEvent(event *wire.Event)
+	// BeginSubmit and EndSubmit enclose the events that one Submit delivers on its own goroutine.
+	BeginSubmit()
+	EndSubmit()
+}
+
 // LocalSession is a client in the daemon's own process. It speaks the client
 // protocol, from RequestHello on, and is safe for concurrent use.
 type LocalSession struct{ client *client }
 
-// OpenLocalSession returns a session whose events go to deliver. deliver runs
-// with the daemon's mutex held, often within Submit: it must not block, call the
-// daemon or keep the event.
-func (d *Daemon) OpenLocalSession(deliver func(*wire.Event)) (*LocalSession, error) {
-	opened := &client{daemon: d, deliverLocal: deliver, pid: int32(os.Getpid()), isOperator: true}
+// OpenLocalSession returns a session whose events go to receiver.
+func (d *Daemon) OpenLocalSession(receiver LocalReceiver) (*LocalSession, error) {
+	opened := &client{daemon: d, receiver: receiver, pid: int32(os.Getpid()), isOperator: true}
 	if err := d.runInline(func() { d.clients[opened] = struct{}{} }); err != nil {
 		return nil, err
 	}
@@ -26,13 +33,14 @@ func (d *Daemon) OpenLocalSession(deliver func(*wire.Event)) (*LocalSession, err
 // and returns the engine's time. A locally mastered lock is granted before it
 // returns, without a system call. Requests after EventFatal or Close are dropped.
 func (s *LocalSession) Submit(frames []byte) (now time.Duration, err error) {
-	d := s.client.daemon
-	err = d.runInline(func() {
-		now = d.now
-		s.client.HandleInput(frames)
-	})
-	return now, err
+	c, d := s.client, s.client.daemon
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	c.receiver.BeginSubmit()
+	err = d.runIteration(func() { c.HandleInput(frames) })
+	c.receiver.EndSubmit()
+	return d.now, err
 }
 
-// Close releases the session's locks. deliver is not called after it returns.
+// Close releases the session's locks. No event is delivered after it returns.
 func (s *LocalSession) Close() error { return s.client.daemon.runInline(s.client.close) }

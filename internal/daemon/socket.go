@@ -103,7 +103,7 @@ func (c *client) sendEvent(event *wire.Event) {
 	switch {
 	case c.isDisconnected:
 	case c.connection == nil:
-		c.deliverLocal(event)
+		c.receiver.DeliverEvent(event)
 	case c.connection.IsBlocked() && c.deferEvent(event):
 		c.connection.NotifyWritable()
 	default:
