@@ -25,6 +25,13 @@ const (
 	supervisorVariable = "LOFTLOCK_SUPERVISOR"
 	// socketVariable holds the descriptor that the supervisor connects to the daemon.
 	socketVariable = "LOFTLOCK_SUPERVISOR_SOCKET"
+	// processorVariable limits the supervisor to processorCount, since the Go
+	// runtime takes about five page faults to set up each processor. One of the
+	// two can block in the command's exec. savedProcessorVariable holds the
+	// caller's own value, if there is one, for the command.
+	processorVariable      = "GOMAXPROCS"
+	processorCount         = "2"
+	savedProcessorVariable = "LOFTLOCK_SUPERVISOR_GOMAXPROCS"
 
 	packetHeaderLength = 3
 	maxPacketLength    = 16 << 10
@@ -98,5 +105,14 @@ func TakeDescriptors() (socket int, control ControlSocket, err error) {
 		return 0, control, errors.New("the environment variable " + supervisorVariable + " is reserved: unset it")
 	}
 	syscall.CloseOnExec(descriptor)
-	return socket, newControlSocket(descriptor), errors.Join(os.Unsetenv(supervisorVariable), os.Unsetenv(socketVariable))
+	return socket, newControlSocket(descriptor), errors.Join(os.Unsetenv(supervisorVariable), os.Unsetenv(socketVariable),
+		copyVariable(processorVariable, savedProcessorVariable), os.Unsetenv(savedProcessorVariable))
+}
+
+// copyVariable gives the environment variable target the value of source, or unsets it if source is unset.
+func copyVariable(target, source string) error {
+	if value, isSet := os.LookupEnv(source); isSet {
+		return os.Setenv(target, value)
+	}
+	return os.Unsetenv(target)
 }

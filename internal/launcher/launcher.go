@@ -89,7 +89,8 @@ func startSupervisor() (control ControlSocket, pid int, err error) {
 	}
 	socket, socketErr = makeInheritable(socket)
 	supervisorEnd, pairErr := makeInheritable(pair[1])
-	err = errors.Join(socketErr, pairErr, os.Setenv(socketVariable, strconv.Itoa(socket)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)))
+	err = errors.Join(socketErr, pairErr, os.Setenv(socketVariable, strconv.Itoa(socket)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)),
+		copyVariable(savedProcessorVariable, processorVariable), os.Setenv(processorVariable, processorCount))
 	if err != nil {
 		return control, 0, err
 	}

@@ -3,6 +3,7 @@ package lockrun_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,22 @@ func TestCommandGetsInputDescriptorsAndSequence(t *testing.T) {
 	j.expectExit(7, "")
 	if actual := j.readFile("stdout") + j.readFile("extra"); actual != "input 77 -n\nextra\n" {
 		t.Fatalf("output is %q", actual)
+	}
+}
+
+func TestCommandGetsCallersGOMAXPROCS(t *testing.T) {
+	t.Parallel()
+	for expected, assignments := range map[string][]string{"unset": nil, "": {"GOMAXPROCS="}, "7": {"GOMAXPROCS=7"}} {
+		daemon := fakedaemon.Listen(t)
+		j := newRunJob(t, daemon.SocketPath, "a", "--", "sh", "-c", `printf %s "${GOMAXPROCS-unset}$LOFTLOCK_SUPERVISOR_GOMAXPROCS"`)
+		j.Env = append(slices.DeleteFunc(j.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "GOMAXPROCS=") }), assignments...)
+		j.start()
+		session, _ := grantLock(daemon)
+		confirmUnlock(session)
+		j.expectExit(0, "")
+		if actual := j.readFile("stdout"); actual != expected {
+			t.Errorf("the command's GOMAXPROCS is %q; expected %q", actual, expected)
+		}
 	}
 }
 
