@@ -1,0 +1,219 @@
+package independent
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// clientSettings is the argument of a client process.
+//
+// A client reads one line for each audit: the number of a failed node whose resident lock
+// it must take, or 0. It prints a line once its earlier requests are answered. At the end
+// of its input it releases its locks and exits.
+type clientSettings struct {
+	Name, Interface           string
+	Binary, Socket, Directory string
+	Node, NodeCount, Daemon   int
+	Seed                      uint64
+	// ExitDelay is how long the client keeps writing under its resident lock after the connection has ended.
+	ExitDelay time.Duration
+	HasChurn  bool
+	Resources []string // for client.py
+}
+
+// clientProcess is the harness's side of a client.
+type clientProcess struct {
+	*process
+	settings clientSettings
+	input    io.WriteCloser
+	replies  chan struct{}
+}
+
+// listClients returns the running clients of the machines.
+func listClients(machines ...*machine) (clients []*clientProcess) {
+	for _, m := range machines {
+		m.mutex.Lock()
+		m.clients = slices.DeleteFunc(m.clients, func(client *clientProcess) bool { return !client.isRunning() })
+		clients = append(clients, m.clients...)
+		m.mutex.Unlock()
+	}
+	return clients
+}
+
+func signalClients(m *machine, signal syscall.Signal) {
+	for _, client := range listClients(m) {
+		client.sendSignal(signal)
+	}
+}
+
+// startClient does nothing if the machine's current daemon has a client of that interface.
+func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	daemonID := m.daemon.command.Process.Pid
+	for _, client := range m.clients {
+		if client.isRunning() && client.settings.Daemon == daemonID && client.settings.Interface == clientInterface {
+			return client
+		}
+	}
+	c.clientCount++
+	settings := clientSettings{
+		Name: fmt.Sprintf("n%dc%d", m.number, c.clientCount), Interface: clientInterface,
+		Binary: *binaryPath, Socket: m.getSocketPath(), Directory: c.recorder.Load().directory,
+		Node: m.number, NodeCount: nodeCount, Daemon: daemonID, Seed: *seed + uint64(c.clientCount), HasChurn: c.isSoak,
+		Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
+	}
+	if settings.Seed%3 != 0 {
+		settings.ExitDelay = 2 * c.failureTimeout
+	}
+	argument, err := json.Marshal(settings)
+	c.requireNoError(err)
+	command := exec.Command(testExecutable, "role=client", string(argument))
+	if clientInterface == "python" {
+		command = exec.Command("python3", "-B", "client.py", string(argument))
+	}
+	command.Env = append(os.Environ(), "GOMAXPROCS=2", "LOFTLOCK_SOCKET="+settings.Socket, "PYTHONPATH=../../clients/python")
+	input, err := command.StdinPipe()
+	c.requireNoError(err)
+	output, err := command.StdoutPipe()
+	c.requireNoError(err)
+	logPath := filepath.Join(settings.Directory, settings.Name+".log")
+	started, err := startProcess(command, logPath, func() {
+		if command.ProcessState.ExitCode() > 0 {
+			log, _ := os.ReadFile(logPath)
+			c.t.Errorf("client %s: %v: %s", settings.Name, command.ProcessState, log)
+		}
+	})
+	c.requireNoError(err)
+	client := &clientProcess{started, settings, input, make(chan struct{}, 16)}
+	go func() {
+		defer close(client.replies)
+		for scanner := bufio.NewScanner(output); scanner.Scan(); {
+			client.replies <- struct{}{}
+		}
+	}()
+	m.clients = append(m.clients, client)
+	return client
+}
+
+func (c *cluster) killClient(client *clientProcess) {
+	if client.isRunning() {
+		c.recordEvent(event{Type: eventKill, Client: client.settings.Name})
+		client.killTree()
+	}
+}
+
+// waitForAnswers reports whether each client replied or exited within recoveryTimeout.
+func waitForAnswers(clients []*clientProcess, failedNode int) bool {
+	for _, client := range clients {
+		fmt.Fprintln(client.input, failedNode)
+	}
+	timeout := time.After(recoveryTimeout)
+	for _, client := range clients {
+		select {
+		case <-client.replies:
+		case <-timeout:
+			return false
+		}
+	}
+	return true
+}
+
+// restoreCluster restarts what has stopped and then audits, until one audit has found the cluster whole throughout.
+func (c *cluster) restoreCluster() clusterStatus {
+	for range 10 {
+		status := c.restoreDaemons()
+		var clients []*clientProcess
+		for _, m := range c.machines {
+			for _, clientInterface := range listInterfaces() {
+				clients = append(clients, c.startClient(m, clientInterface))
+			}
+		}
+		// A client of an earlier daemon has had its chance to write after the regrant.
+		for _, client := range listClients(c.machines...) {
+			if !slices.Contains(clients, client) {
+				c.killClient(client)
+			}
+		}
+		startTime := readClock()
+		isAnswered := c.waitWhileWhole(clients, func() bool { return waitForAnswers(clients, 0) })
+		if c.isWhole(clients) {
+			c.recordEvent(event{Type: eventAudit, Start: startTime})
+			if !isAnswered {
+				c.failWithDumps()
+			}
+			return status
+		}
+		for _, client := range clients {
+			c.killClient(client)
+		}
+	}
+	c.t.Fatal("a daemon or a client exited in each of 10 audits")
+	return clusterStatus{}
+}
+
+func (c *cluster) isWhole(clients []*clientProcess) bool {
+	return !slices.ContainsFunc(clients, func(client *clientProcess) bool {
+		return !client.isRunning() || !c.machines[client.settings.Node-1].getDaemon().isRunning()
+	})
+}
+
+// waitWhileWhole returns the result of wait, or false once a daemon or one of the clients has exited.
+func (c *cluster) waitWhileWhole(clients []*clientProcess, wait func() bool) bool {
+	result := make(chan bool, 1)
+	go func() { result <- wait() }()
+	for c.isWhole(clients) {
+		select {
+		case isDone := <-result:
+			return isDone
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+	return false
+}
+
+// failWithDumps ends the test with the queues of the resources that have unanswered requests.
+func (c *cluster) failWithDumps() {
+	isPrinted := map[string]bool{}
+	reporter := c.machines[max(0, slices.IndexFunc(c.machines, func(m *machine) bool { return len(c.getStatus(m).Nodes) > 1 }))]
+	for _, r := range findUnanswered(c.loadHistory(), readClock()-int64(recoveryTimeout/2), readClock()) {
+		if !isPrinted[r.Resource] {
+			isPrinted[r.Resource] = true
+			output, _ := reporter.buildCommand("locks", parseResource(r.Resource).Name, "--timeout", "2s").CombinedOutput()
+			c.t.Logf("%s", output)
+		}
+	}
+	output, _ := reporter.buildCommand("status", "--timeout", "5s").CombinedOutput()
+	c.t.Fatalf("requests have no answer after %v:\n%s", recoveryTimeout, output)
+}
+
+// stopClients ends the clients' input and waits for them to release their locks and exit.
+func (c *cluster) stopClients(clients []*clientProcess) {
+	var group sync.WaitGroup
+	for _, client := range clients {
+		client.input.Close()
+		group.Go(func() { client.waitForExit(recoveryTimeout) })
+	}
+	group.Wait()
+	if slices.ContainsFunc(clients, (*clientProcess).isRunning) {
+		c.failWithDumps()
+	}
+}
+
+// listInterfaces returns the kinds of client process that a node runs.
+var listInterfaces = sync.OnceValue(func() []string {
+	interfaces := []string{"go", "run"}
+	if _, err := exec.LookPath("python3"); err == nil {
+		interfaces = append(interfaces, "python")
+	}
+	return interfaces
+})

@@ -1,0 +1,259 @@
+package independent
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// targets are distinct machines for one fault, except that the roles may coincide with first and second.
+type targets struct {
+	first, second     *machine
+	coordinator       *machine
+	voter, otherVoter *machine
+}
+
+// fault injects a failure and ends it. restoreCluster then restarts what has stopped.
+type fault struct {
+	name string
+	// isHarmless is set if the fault must revoke no lock under the default failure_timeout.
+	isHarmless bool
+	inject     func(*cluster, targets)
+}
+
+var faults = []fault{
+	{"migrate", true, func(c *cluster, _ targets) { time.Sleep(c.failureTimeout) }},
+	{"kill-daemon", false, func(c *cluster, t targets) { c.failNode(t.first, t.first.killDaemon) }},
+	{"kill-coordinator", false, func(c *cluster, t targets) { c.failNode(t.coordinator, t.coordinator.killDaemon) }},
+	{"power-off", false, func(c *cluster, t targets) { c.failNode(t.first, func() { c.powerOff(t.first, "killed") }) }},
+	{"kill-two", false, func(c *cluster, t targets) {
+		t.first.killDaemon()
+		sleepRandomly(c.random, drawElement(c.random, []time.Duration{time.Millisecond, c.failureTimeout * 3 / 2}))
+		t.second.killDaemon()
+		time.Sleep(c.failureTimeout * 3 / 2)
+	}},
+	{"kill-clients", false, func(c *cluster, t targets) {
+		for _, client := range listClients(t.first) {
+			c.killClient(client)
+		}
+	}},
+	{"pause-daemon", false, func(c *cluster, t targets) {
+		c.failNode(t.first, func() { t.first.signalDaemon(syscall.SIGSTOP, "") })
+		t.first.signalDaemon(syscall.SIGCONT, "")
+	}},
+	{"pause-clients", true, func(c *cluster, t targets) {
+		signalClients(t.first, syscall.SIGSTOP)
+		time.Sleep(c.failureTimeout * 3 / 2)
+		signalClients(t.first, syscall.SIGCONT)
+	}},
+	{"pause-both", false, func(c *cluster, t targets) {
+		c.failNode(t.first, func() {
+			signalClients(t.first, syscall.SIGSTOP)
+			t.first.signalDaemon(syscall.SIGSTOP, "")
+		})
+		signalClients(t.first, syscall.SIGCONT)
+		time.Sleep(300 * time.Millisecond)
+		t.first.signalDaemon(syscall.SIGCONT, "")
+	}},
+	{"stall-daemon", true, func(c *cluster, t targets) { pauseDaemon(t.first, c.failureTimeout/2) }},
+	{"stall-coordinator", true, func(c *cluster, t targets) { pauseDaemon(t.coordinator, c.failureTimeout/2) }},
+	{"pause-near-timeout", false, func(c *cluster, t targets) {
+		pauseDaemon(t.first, c.failureTimeout*3/4+drawDuration(c.random, c.failureTimeout/2))
+	}},
+	{"isolate", false, func(c *cluster, t targets) { c.isolateNode(t.first) }},
+	{"isolate-coordinator", false, func(c *cluster, t targets) { c.isolateNode(t.coordinator) }},
+	{"partition-two", false, func(c *cluster, t targets) {
+		minority := []int{t.first.number, t.second.number}
+		c.holdPartition(2*c.failureTimeout, func(sender, receiver int) bool {
+			return slices.Contains(minority, sender) != slices.Contains(minority, receiver)
+		})
+	}},
+	{"block-outbound", false, func(c *cluster, t targets) {
+		c.holdPartition(2*c.failureTimeout, func(sender, _ int) bool { return sender == t.first.number })
+	}},
+	{"block-inbound", false, func(c *cluster, t targets) {
+		c.holdPartition(2*c.failureTimeout, func(_, receiver int) bool { return receiver == t.first.number })
+	}},
+	{"partial-partition", false, func(c *cluster, t targets) {
+		pair := []int{t.first.number, t.second.number}
+		c.holdPartition(2*c.failureTimeout, func(sender, receiver int) bool {
+			return slices.Contains(pair, sender) && slices.Contains(pair, receiver)
+		})
+	}},
+	{"lose-quorum", true, func(c *cluster, _ targets) {
+		c.holdPartition(10*c.failureTimeout, func(int, int) bool { return true })
+	}},
+	{"reset-connections", true, func(c *cluster, _ targets) {
+		for range 8 {
+			c.network.resetConnections()
+			sleepRandomly(c.random, 500*time.Millisecond)
+		}
+	}},
+	{"restart-quickly", false, func(_ *cluster, t targets) { t.first.killDaemon() }},
+	{"reboot-quickly", false, func(c *cluster, t targets) { c.powerOff(t.first, "killed") }},
+	{"old-disk", false, func(c *cluster, t targets) { c.replaceDisk(t.voter, true) }},
+	{"empty-disk", false, func(c *cluster, t targets) { c.replaceDisk(t.voter, false) }},
+	{"old-disk-voter-down", false, func(c *cluster, t targets) { c.replaceDiskWithoutVoter(t, true) }},
+	{"empty-disk-voter-down", false, func(c *cluster, t targets) { c.replaceDiskWithoutVoter(t, false) }},
+	{"restart-cluster", false, func(c *cluster, _ targets) {
+		for _, m := range c.machines {
+			m.killDaemon()
+		}
+	}},
+	{"reboot-cluster", false, func(c *cluster, _ targets) {
+		for _, m := range c.machines {
+			c.powerOff(m, "killed")
+		}
+	}},
+	{"terminate", false, func(c *cluster, t targets) {
+		if !t.first.signalDaemon(syscall.SIGTERM, "terminated").waitForExit(recoveryTimeout) {
+			c.t.Fatalf("node %d runs %v after SIGTERM", t.first.number, recoveryTimeout)
+		}
+	}},
+	{"drain", false, func(c *cluster, t targets) { c.drainNode(t.first) }},
+	{"failing-fence", false, func(c *cluster, t targets) {
+		c.isFenceFailing.Store(true)
+		t.first.killDaemon()
+		time.Sleep(c.failureTimeout * 2)
+		c.isFenceFailing.Store(false)
+	}},
+	{"memory-pressure", false, func(c *cluster, _ targets) { c.applyPressure(func() { time.Sleep(c.failureTimeout / 2) }) }},
+	{"kill-under-pressure", false, func(c *cluster, t targets) {
+		c.applyPressure(func() {
+			t.first.killDaemon()
+			time.Sleep(c.failureTimeout * 2)
+		})
+	}},
+}
+
+func (c *cluster) chooseTargets(status clusterStatus) targets {
+	order := c.random.Perm(nodeCount)
+	if c.isSoak {
+		order[0] = nodeCount - 1 // The other daemons run throughout, so that a leak accumulates.
+	}
+	var voters []*machine
+	for _, index := range c.random.Perm(nodeCount) {
+		if status.Nodes[index].Voter {
+			voters = append(voters, c.machines[status.Nodes[index].Node-1])
+		}
+	}
+	return targets{c.machines[order[0]], c.machines[order[1]], c.machines[status.Coordinator-1], voters[0], voters[len(voters)-1]}
+}
+
+// failNode calls fail, and returns once the survivors have taken over m's resident lock.
+func (c *cluster) failNode(m *machine, fail func()) {
+	survivors := listClients(slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return other == m })...)
+	startTime := readClock()
+	fail()
+	isAnswered := c.waitWhileWhole(survivors, func() bool { return waitForAnswers(survivors, m.number) })
+	if !c.isWhole(survivors) {
+		// The promise covers a single failure. An overloaded machine can cause a second one.
+		c.t.Logf("a second node failed after node %d; resumption is not checked", m.number)
+		for _, client := range survivors {
+			c.killClient(client)
+		}
+		return
+	}
+	c.recordEvent(event{Type: eventResumption, Start: startTime, Node: m.number})
+	if !isAnswered {
+		c.failWithDumps()
+	}
+	time.Sleep(200 * time.Millisecond) // The probes take the node's other resident locks.
+}
+
+func pauseDaemon(m *machine, duration time.Duration) {
+	daemon := m.signalDaemon(syscall.SIGSTOP, "")
+	time.Sleep(duration)
+	daemon.sendSignal(syscall.SIGCONT)
+}
+
+func (c *cluster) isolateNode(m *machine) {
+	c.failNode(m, func() {
+		c.network.setPartition(func(sender, receiver int) bool { return sender == m.number || receiver == m.number })
+	})
+	c.network.setPartition(nil)
+}
+
+func (c *cluster) holdPartition(duration time.Duration, isBlocked func(sender, receiver int) bool) {
+	c.network.setPartition(isBlocked)
+	time.Sleep(duration)
+	c.network.setPartition(nil)
+}
+
+// replaceDisk kills the daemon, and empties its data directory or restores the copy from the cluster's start.
+func (c *cluster) replaceDisk(m *machine, isOld bool) {
+	m.killDaemon()
+	c.requireNoError(os.RemoveAll(m.getDataPath()))
+	if isOld {
+		c.requireNoError(os.CopyFS(m.getDataPath(), os.DirFS(m.getDataPath()+".old")))
+	}
+}
+
+func (c *cluster) replaceDiskWithoutVoter(t targets, isOld bool) {
+	t.otherVoter.killDaemon()
+	c.replaceDisk(t.voter, isOld)
+	c.startDaemon(t.voter)
+	time.Sleep(2 * c.failureTimeout)
+}
+
+func (c *cluster) drainNode(m *machine) {
+	daemon := m.signalDaemon(0, "drained")
+	command := m.buildCommand("drain", "--timeout", recoveryTimeout.String())
+	var output []byte
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = command.CombinedOutput()
+		result <- err
+	}()
+	time.Sleep(time.Second) // The resident locks are still held, and must not be released.
+	c.stopClients(listClients(m))
+	if err := <-result; err != nil || !daemon.waitForExit(recoveryTimeout) {
+		c.t.Fatalf("drain of node %d: error %v, daemon running %t: %s", m.number, err, daemon.isRunning(), output)
+	}
+}
+
+// applyPressure fills every node until it refuses requests, and calls during before it frees the memory.
+func (c *cluster) applyPressure(during func()) {
+	var clients []*clientProcess
+	for _, m := range c.machines {
+		clients = append(clients, c.startClient(m, "pressure"))
+	}
+	if !waitForAnswers(clients, 0) {
+		c.t.Fatalf("a node refused no request within %v of memory pressure", recoveryTimeout)
+	}
+	during()
+	for _, m := range c.machines {
+		c.getStatus(m)
+	}
+	for _, client := range clients {
+		c.killClient(client)
+	}
+}
+
+// moveGroups forces migrations of the workload's groups until ctx ends, also during faults.
+func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		if client, err := loftlock.Dial(attempt, drawElement(random, c.machines).getSocketPath()); err == nil {
+			resource := drawElement(random, drawElement(random, [][]string{allResources, hotResources,
+				{formatResidentResource("go", 1+random.IntN(nodeCount))}}))
+			// A move may fail during a fault. The test's summary counts those that took place.
+			_ = client.MoveGroup(attempt, parseResource(resource), uint32(1+random.IntN(nodeCount)))
+			client.Close()
+		}
+		cancel()
+		sleepRandomly(random, 60*time.Millisecond)
+	}
+}
+
+func (t targets) String() string {
+	return "first=" + strconv.Itoa(t.first.number) + " second=" + strconv.Itoa(t.second.number) + " coordinator=" +
+		strconv.Itoa(t.coordinator.number) + " voters=" + strconv.Itoa(t.voter.number) + "," + strconv.Itoa(t.otherVoter.number)
+}

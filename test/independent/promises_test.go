@@ -1,0 +1,199 @@
+package independent
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	defaultFailureTimeout = 6 * time.Second
+	shortFailureTimeout   = 2 * time.Second
+)
+
+var shortFaults = map[string]string{
+	"agent": "migrate,kill-coordinator,restart-quickly,block-outbound,kill-under-pressure,empty-disk,drain",
+	"lease": "reset-connections,pause-both,isolate,kill-clients,old-disk,restart-cluster",
+}
+
+func selectFaults(t *testing.T, names string) (selected []fault) {
+	for name := range strings.SplitSeq(names, ",") {
+		index := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+		if index < 0 {
+			t.Fatalf("unknown fault %q", name)
+		}
+		selected = append(selected, faults[index])
+	}
+	return selected
+}
+
+func shuffleFaults(random *rand.Rand, schedule []fault) []fault {
+	random.Shuffle(len(schedule), func(a, b int) { schedule[a], schedule[b] = schedule[b], schedule[a] })
+	return schedule
+}
+
+func TestPromises(t *testing.T) {
+	for index, fenceMethod := range []string{"agent", "lease"} {
+		t.Run(fenceMethod, func(t *testing.T) {
+			t.Parallel()
+			c := &cluster{t: t, random: rand.New(rand.NewPCG(*seed, uint64(index))), fenceMethod: fenceMethod, failureTimeout: shortFailureTimeout}
+			schedule := shuffleFaults(c.random, selectFaults(t, shortFaults[fenceMethod]))
+			if *isLong {
+				c.failureTimeout, schedule = defaultFailureTimeout, shuffleFaults(c.random, slices.Clone(faults))
+			}
+			if *faultNames != "" {
+				schedule = selectFaults(t, *faultNames)
+			}
+			c.start()
+			c.runRound(schedule)
+		})
+	}
+}
+
+// TestSoak runs checked rounds on one cluster, in which only the last node is ever restarted.
+func TestSoak(t *testing.T) {
+	if *soakDuration == 0 {
+		t.Skip("needs -soak DURATION")
+	}
+	c := &cluster{t: t, random: rand.New(rand.NewPCG(*seed, 0)), fenceMethod: "agent", failureTimeout: defaultFailureTimeout, isSoak: true}
+	c.start()
+	var daemons []*process
+	for _, m := range c.machines[:nodeCount-1] {
+		daemons = append(daemons, m.getDaemon())
+	}
+	samples := make([][]int64, len(daemons))
+	stopSampling := startBackground(func(ctx context.Context) {
+		for startTime := time.Now(); ctx.Err() == nil; time.Sleep(time.Second) {
+			report := ""
+			for index, daemon := range daemons {
+				residentBytes := readResidentBytes(daemon.command.Process.Pid)
+				samples[index] = append(samples[index], residentBytes)
+				report += fmt.Sprintf(" node%d=%d", index+1, residentBytes>>10)
+			}
+			if len(samples[0])%30 == 0 {
+				t.Logf("resident KiB after %v:%s", time.Since(startTime).Round(time.Second), report)
+			}
+		}
+	})
+	defer stopSampling()
+	schedule := selectFaults(t, "migrate,kill-daemon,kill-clients,reset-connections,memory-pressure,isolate,drain,restart-quickly")
+	for endTime := time.Now().Add(*soakDuration); time.Now().Before(endTime) && !t.Failed(); {
+		c.runRound(shuffleFaults(c.random, schedule))
+		if previous := c.recorder.Load().directory; !t.Failed() {
+			c.startRecord()
+			c.requireNoError(os.RemoveAll(previous))
+		}
+	}
+	stopSampling()
+	for index, daemon := range daemons {
+		growth := computeGrowth(samples[index])
+		t.Logf("node %d: resident memory grew by %d KiB from the second quarter to the last", index+1, growth>>10)
+		if !daemon.isRunning() || growth > residentGrowthLimit {
+			t.Errorf("node %d: running %t, growth %d bytes; expected true and at most %d", index+1, daemon.isRunning(), growth, residentGrowthLimit)
+		}
+	}
+}
+
+// startBackground runs task until the returned function is called, which waits for it.
+func startBackground(task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { task(ctx) })
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// runRound starts the clients, injects the faults, stops the clients and checks the record, also after a fatal error.
+func (c *cluster) runRound(schedule []fault) {
+	defer c.checkRecord()
+	migrationRandom := rand.New(rand.NewPCG(c.random.Uint64(), 0))
+	defer startBackground(func(ctx context.Context) { c.moveGroups(ctx, migrationRandom) })()
+	status := c.restoreCluster()
+	for _, next := range schedule {
+		sleepRandomly(c.random, time.Second)
+		chosen, startTime := c.chooseTargets(status), readClock()
+		// A shorter failure_timeout leaves an overloaded machine too little margin.
+		c.recordEvent(event{Type: eventFault, Detail: next.name, Harmless: next.isHarmless && c.failureTimeout == defaultFailureTimeout})
+		c.t.Logf("%s at %d, %s: %v", next.name, startTime, time.Now().Format("15:04:05.000"), chosen)
+		next.inject(c, chosen)
+		status = c.restoreCluster()
+	}
+	c.stopClients(listClients(c.machines...))
+	c.recordLeftovers()
+}
+
+// recordLeftovers records the locks and requests that remain after every client has exited.
+func (c *cluster) recordLeftovers() {
+	var status clusterStatus
+	entryCount := 0
+	waitUntil(recoveryTimeout, 200*time.Millisecond, func() bool {
+		status, entryCount = c.restoreDaemons(), 0
+		for _, node := range status.Nodes {
+			entryCount += node.Engine.HeldLocks + node.Engine.PendingRequests
+		}
+		return entryCount == 0
+	})
+	c.recordEvent(event{Type: eventDump, Resource: "the cluster", Count: entryCount, Detail: fmt.Sprintf("%+v", status.Nodes)})
+	for _, resource := range allResources {
+		output, err := c.machines[0].buildCommand("locks", resource, "--json").Output()
+		c.requireNoError(err)
+		var dump struct{ Granted, Waiting []json.RawMessage }
+		c.requireNoError(json.Unmarshal(output, &dump))
+		c.recordEvent(event{Type: eventDump, Resource: resource, Count: len(dump.Granted) + len(dump.Waiting), Detail: string(output)})
+	}
+	var usedBytes []int64
+	moveCount := 0
+	for _, node := range status.Nodes {
+		usedBytes = append(usedBytes, node.Engine.UsedBytes)
+		moveCount += node.Engine.Migrations["operator"]
+	}
+	c.t.Logf("idle lock memory in bytes %v; %d forced migrations by the running daemons", usedBytes, moveCount)
+}
+
+func (c *cluster) loadHistory() *history {
+	h := newHistory(c.fenceMethod == "agent")
+	c.requireNoError(readEvents(c.recorder.Load().directory, h.addEvent))
+	h.buildIndexes()
+	return h
+}
+
+func (c *cluster) checkRecord() {
+	h := c.loadHistory()
+	for name, violations := range runChecks(h) {
+		c.t.Errorf("-seed %d: %d violations of %s:\n%s", *seed, len(violations), name, strings.Join(violations[:min(5, len(violations))], "\n"))
+	}
+	counts := map[string]int{"shared-file writes": len(h.writes), "dumps": len(h.events[eventDump])}
+	for _, r := range h.requests {
+		for name, isCounted := range map[string]bool{
+			r.Interface + " grants": r.grantTime != 0, r.Error: r.Error != "", "tickets": r.Ticket != 0,
+			"valid values": r.Value != 0, "conversions": r.parent != nil, "owner victims": r.Error == errorDeadlock && r.parent == nil,
+		} {
+			if isCounted {
+				counts[name]++
+			}
+		}
+	}
+	var takeoverDelays []time.Duration
+	for _, failure := range h.events[eventResumption] {
+		takeoverDelays = append(takeoverDelays, time.Duration(findTakeoverTime(h, failure)-failure.Start).Round(100*time.Millisecond))
+	}
+	c.t.Logf("checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
+	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled}
+	for _, clientInterface := range listInterfaces() {
+		expectedNames = append(expectedNames, clientInterface+" grants")
+	}
+	for _, name := range expectedNames {
+		if counts[name] == 0 {
+			c.t.Errorf("the record has no %s, so a check had no input", name)
+		}
+	}
+}

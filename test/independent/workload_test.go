@@ -1,0 +1,246 @@
+package independent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// listResources returns count names, of which each two share a group.
+func listResources(prefix string, count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprintf("/%s/frame.%d.exr", prefix, 1000+50*index))
+	}
+	return names
+}
+
+var (
+	hotResources     = listResources("hot", 4)     // every mode, conversions and value blocks
+	sparseResources  = listResources("sparse", 12) // mostly free, so that a false ErrWouldBlock has no excuse
+	commonResources  = listResources("common", 3)  // used through every interface
+	cancelResources  = listResources("cancel", 1)
+	fileResources    = listResources("file", 3)
+	orderedResources = listResources("ordered", 4) // owners lock in ascending order, so no request may be a victim
+	cyclicResources  = []string{"/cyclic/left", "/cyclic/right"}
+
+	allResources = slices.Concat(hotResources, sparseResources, commonResources, cancelResources, fileResources, orderedResources, cyclicResources)
+)
+
+// formatResidentResource names the lock that a node's client holds in EX for its whole life.
+func formatResidentResource(clientInterface string, node int) string {
+	return fmt.Sprintf("/resident/%s/node%d/lock", clientInterface, node)
+}
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawWait returns a try-lock, a short timeout or, most often, neither.
+func drawWait(random *rand.Rand) (isTry bool, timeout time.Duration) {
+	switch random.IntN(8) {
+	case 0:
+		return true, 0
+	case 1:
+		return false, drawDuration(random, 10*time.Millisecond)
+	}
+	return false, 0
+}
+
+func (w *worker) startGoLoops() {
+	w.startResident(w.holdResidentLocks)
+	for range 3 {
+		w.startLoop(40*time.Millisecond, w.useHotResource)
+	}
+	w.startLoop(40*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, sparseResources, true) })
+	w.startLoop(80*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, commonResources, false) })
+	w.startLoop(40*time.Millisecond, w.probeResidentLock)
+	w.startLoop(80*time.Millisecond, w.lockFile)
+	w.startLoop(300*time.Millisecond, func(random *rand.Rand) {
+		index := random.IntN(len(orderedResources) - 1)
+		// The hold may exceed deadlock_timeout, so that waiters start searches.
+		w.lockPair(random, 1, orderedResources[index], drawElement(random, orderedResources[index+1:]), 150*time.Millisecond)
+	})
+	w.startLoop(400*time.Millisecond, func(random *rand.Rand) {
+		index := random.IntN(2)
+		w.lockPair(random, 2, cyclicResources[index], cyclicResources[1-index], 40*time.Millisecond)
+	})
+	isSettled := true
+	w.startLoop(30*time.Millisecond, func(random *rand.Rand) { isSettled = w.cancelRequest(random, isSettled) })
+	if w.HasChurn {
+		w.startLoop(40*time.Millisecond, func(*rand.Rand) {
+			locks, _ := w.lockNewNames(100)
+			for _, lock := range locks {
+				_ = lock.UnlockAsync() // It fails only if the connection has ended.
+			}
+		})
+	}
+}
+
+// holdResidentLocks holds the node's resident lock, and the NL locks that retain the value blocks.
+// It keeps writing for ExitDelay after the connection has ended, like an application that ignores Lost.
+func (w *worker) holdResidentLocks(onAnswered func()) {
+	calls := []event{{Resource: formatResidentResource("go", w.Node), Mode: "EX"}}
+	for _, resource := range hotResources {
+		calls = append(calls, event{Resource: resource, Mode: "NL", WithValue: true})
+	}
+	var locks []*heldLock
+	for _, call := range calls {
+		if held := w.acquireLock(call, 0); held != nil {
+			locks = append(locks, held)
+		}
+	}
+	onAnswered()
+	useLocks := func() {
+		for _, held := range locks {
+			w.useLock(held)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	for w.stopped.Err() == nil {
+		useLocks()
+	}
+	for exitTime := time.Now().Add(w.ExitDelay); w.client.Err() != nil && time.Now().Before(exitTime); {
+		useLocks()
+	}
+	for _, held := range locks {
+		w.releaseLock(held)
+	}
+}
+
+func (w *worker) useHotResource(random *rand.Rand) {
+	isTry, timeout := drawWait(random)
+	held := w.acquireLock(event{Resource: drawElement(random, hotResources), Mode: drawMode(random), Try: isTry, WithValue: true}, timeout)
+	if held == nil {
+		return
+	}
+	sleepRandomly(random, 8*time.Millisecond)
+	for random.IntN(3) == 0 {
+		mode := drawMode(random)
+		isTry, timeout = drawWait(random)
+		if mode != held.call.Mode && !w.convertLock(held, mode, isTry, timeout) {
+			return
+		}
+		sleepRandomly(random, 4*time.Millisecond)
+	}
+	w.releaseLock(held)
+}
+
+func (w *worker) useBriefly(random *rand.Rand, resources []string, isTry bool) {
+	if held := w.acquireLock(event{Resource: drawElement(random, resources), Mode: drawMode(random), Try: isTry}, 0); held != nil {
+		sleepRandomly(random, 4*time.Millisecond)
+		w.releaseLock(held)
+	}
+}
+
+// probeResidentLock tries another node's resident lock, and so gets it as soon as it is wrongly released.
+func (w *worker) probeResidentLock(random *rand.Rand) {
+	node := 1 + (w.Node+random.IntN(w.NodeCount-1))%w.NodeCount
+	resource := formatResidentResource(drawElement(random, listInterfaces()), node)
+	if held := w.acquireLock(event{Resource: resource, Mode: "EX", Try: true}, 0); held != nil {
+		w.releaseLock(held)
+	}
+}
+
+func (w *worker) lockPair(random *rand.Rand, owner uint32, first, second string, maximumHold time.Duration) {
+	outer := w.acquireLock(event{Resource: first, Mode: "EX"}, 0, loftlock.WithOwner(owner))
+	if outer == nil {
+		return
+	}
+	defer w.releaseLock(outer)
+	sleepRandomly(random, maximumHold)
+	if inner := w.acquireLock(event{Resource: second, Mode: "EX", Holding: first}, 0, loftlock.WithOwner(owner)); inner != nil {
+		w.releaseLock(inner)
+	}
+}
+
+// lockFile records one LockFile call as three requests.
+func (w *worker) lockFile(random *rand.Rand) {
+	path := drawElement(random, fileResources)
+	_, timeout := drawWait(random)
+	var template event
+	ctx, cancel := createContext(&template, timeout)
+	defer cancel()
+	var modes loftlock.FileModes
+	calls := map[loftlock.Kind]event{}
+	for _, suffix := range []string{"#meta", "", "#open"} {
+		template.Resource, template.Mode = path+suffix, drawMode(random)
+		kind := parseResource(template.Resource).Kind
+		calls[kind], modes[kind] = w.recordCall(template), parseMode(template.Mode)
+	}
+	locks, err := w.client.LockFile(ctx, loftlock.File{Path: path}, modes, loftlock.OnQueued(func(position loftlock.QueuePosition) {
+		w.recordEvent(event{Type: eventQueued, ID: calls[position.Kind].ID, Ticket: position.Ticket})
+	}))
+	for kind, call := range calls {
+		if err != nil {
+			w.recordFailure(call, err)
+			continue
+		}
+		held := &heldLock{locks[kind], call}
+		w.recordGrant(held)
+		defer w.releaseLock(held)
+	}
+	sleepRandomly(random, 20*time.Millisecond)
+}
+
+// cancelRequest races a cancellation with the grant, and then looks for the process in the queue.
+// isSettled, which it also returns, is false while an unconfirmed cancellation may have left an entry.
+func (w *worker) cancelRequest(random *rand.Rand, isSettled bool) bool {
+	resource, timeout := cancelResources[0], drawDuration(random, 6*time.Millisecond)
+	deadline := readClock() + int64(timeout)
+	if held := w.acquireLock(event{Resource: resource, Mode: "EX"}, timeout); held != nil {
+		sleepRandomly(random, 12*time.Millisecond)
+		return w.releaseLock(held)
+	}
+	if !isSettled || readClock() >= deadline+cancelTimeout {
+		return false
+	}
+	if dump, err := w.client.GetLocks(context.Background(), parseResource(resource)); err == nil {
+		entries := slices.DeleteFunc(slices.Concat(dump.Granted, dump.Waiting), func(entry loftlock.LockEntry) bool {
+			return int(entry.PID) != os.Getpid()
+		})
+		w.recordEvent(event{Type: eventDump, Client: w.Name, Resource: resource, Count: len(entries), Detail: fmt.Sprintf("%+v", entries)})
+	}
+	return true
+}
+
+// lockNewNames pipelines count unrecorded requests for names that are never used again.
+func (w *worker) lockNewNames(count int) (locks []*loftlock.Lock, refusal error) {
+	var answers sync.WaitGroup
+	for range count {
+		answers.Add(1)
+		name := fmt.Sprintf("/new/%s/%s/frame.%d.exr", w.Name, strings.Repeat("x", 80), 10*w.requestCount.Add(1))
+		if _, err := w.client.LockAsync(parseResource(name), loftlock.EX, func(result loftlock.Result) {
+			if result.Err == nil {
+				locks = append(locks, result.Lock)
+			} else if errors.As(result.Err, new(*loftlock.MemoryLimitError)) {
+				refusal = result.Err
+			}
+			answers.Done()
+		}); err != nil {
+			answers.Done()
+		}
+	}
+	answers.Wait()
+	return locks, refusal
+}
+
+// startPressureLoop takes locks without releasing any. An audit waits for its first refusal.
+func (w *worker) startPressureLoop() {
+	w.startResident(func(onAnswered func()) {
+		for w.stopped.Err() == nil {
+			if _, refusal := w.lockNewNames(500); refusal != nil {
+				w.recordFailure(w.recordCall(event{Resource: "/new", Mode: "EX"}), refusal)
+				onAnswered()
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	})
+}
