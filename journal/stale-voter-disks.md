@@ -33,6 +33,7 @@ The guess was that the races above would be the hard part. The failures came fro
 | 120, 283 | Failures shrank the group through one voter, whose old disk later forked the history | A failure never leaves fewer than two |
 | 48 | An empty disk adopted a former voter's log, which named it as the only voter | An only voter needs its own log |
 | 1541 | An empty disk and an old one revived a group that had been replaced long before | Each node stores the version at which it was no voter, and retired voters delete their logs |
+| 4475 | A retired voter deleted its log before the voters had stored that they no longer need it | It waits for one more change |
 | 53 | A draining voter was removed before its replacement had stored anything | Planned changes wait until every voter has answered |
 | 763, 1052 | An empty disk never learned that it was a voter while there was no leader | Any Raft message starts the catch-up |
 | 885 | A catch-up kept asking the voters of an obsolete log | It also asks whoever has queried it |

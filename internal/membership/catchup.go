@@ -65,7 +65,7 @@ func (m *Machine) canServeAs(v *voter) bool {
 // could help a stale voter to revive an obsolete group.
 func (m *Machine) retireVoter(version uint64) {
 	if log := m.exportLog(); log != nil {
-		if m.hasRetired(log.VoterID) && version > m.retiredVersion {
+		if getAppointmentVersion(log.VoterID) <= m.retiredVersion && version > m.retiredVersion {
 			m.stopCoordinator()
 			m.replica, m.catchUp, m.idleLog = nil, nil, nil
 		}

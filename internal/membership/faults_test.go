@@ -19,7 +19,7 @@ var (
 )
 
 // regressionSeeds have each exposed a bug.
-var regressionSeeds = []uint64{35, 42, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317, 478, 763, 885, 1052, 1369, 1541, 2362}
+var regressionSeeds = []uint64{35, 42, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317, 478, 763, 885, 1052, 1369, 1541, 2362, 4475}
 
 const (
 	faultPhaseDuration = 90 * time.Second
