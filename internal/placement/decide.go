@@ -99,7 +99,7 @@ func (n *Node) DecideShedding(previous Trigger) Shedding {
 	}
 	excess := n.MasteredBytes - n.computeBalanceLimit(balanceStopLimit)
 	if n.FairShare > 0 && (!n.isBalancedWith(0, balanceStartLimit) || previous == TriggerBalance && excess > 0) {
-		return Shedding{TriggerBalance, excess, max(excess/10, n.FairShare/20, minPace)}
+		return Shedding{TriggerBalance, excess, max(excess/16, n.FairShare/20, minPace)}
 	}
 	return Shedding{}
 }
