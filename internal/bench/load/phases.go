@@ -18,7 +18,7 @@ import (
 const (
 	// The depths are the numbers of concurrent requests of each node.
 	preloadDepth   = 256
-	placementDepth = 16
+	placementDepth = 56 // below the limit of 64 unanswered admin requests
 	auditDepth     = 64
 	scanDepth      = 64
 	// answerTimeout is the time without any grant after which a phase stops
