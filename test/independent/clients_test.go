@@ -88,6 +88,10 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 	c.requireNoError(err)
 	logPath := filepath.Join(settings.Directory, settings.Name+".log")
 	started, err := startProcess(command, logPath, func() {
+		if clientInterface == "mount" {
+			// It fails if the mount has already removed itself.
+			_ = exec.Command("fusermount3", "-u", "-z", settings.getMountpoint()).Run()
+		}
 		if command.ProcessState.ExitCode() > 0 {
 			log, _ := os.ReadFile(logPath)
 			c.t.Errorf("client %s: %v: %s", settings.Name, command.ProcessState, log)
@@ -134,7 +138,7 @@ func (c *cluster) restoreCluster() clusterStatus {
 		status := c.restoreDaemons()
 		var clients []*clientProcess
 		for _, m := range c.machines {
-			for _, clientInterface := range listInterfaces() {
+			for _, clientInterface := range c.listInterfaces() {
 				clients = append(clients, c.startClient(m, clientInterface))
 			}
 		}
@@ -209,8 +213,17 @@ func (c *cluster) stopClients(clients []*clientProcess) {
 	}
 }
 
-// listInterfaces returns the kinds of client process that a node runs.
-var listInterfaces = sync.OnceValue(func() []string {
+// listInterfaces returns the kinds of client process that each node runs. A mount
+// needs a fence agent, because its source directory rejects no stale writer.
+func (c *cluster) listInterfaces() []string {
+	if c.fenceMethod == "agent" && canMount() {
+		return append(slices.Clone(listResidentInterfaces()), "mount")
+	}
+	return listResidentInterfaces()
+}
+
+// listResidentInterfaces returns the kinds of client process that hold a resident lock.
+var listResidentInterfaces = sync.OnceValue(func() []string {
 	interfaces := []string{"go", "run"}
 	if _, err := exec.LookPath("python3"); err == nil {
 		interfaces = append(interfaces, "python")

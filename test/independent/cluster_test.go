@@ -83,7 +83,7 @@ func (c *cluster) requireNoError(err error) {
 
 // start creates the cluster's files and starts its daemons. The directory is kept if the test fails.
 func (c *cluster) start() {
-	directory, err := os.MkdirTemp("", "independent-") //nolint:usetesting // t.TempDir would delete the evidence.
+	directory, err := os.MkdirTemp("", "independent-")
 	c.requireNoError(err)
 	c.directory, c.network = directory, newNetwork()
 	c.startRecord()
@@ -235,7 +235,7 @@ func runFenceRole(arguments []string) error {
 	if _, err := io.Copy(io.Discard, os.Stdin); err != nil {
 		return err
 	}
-	connection, err := net.Dial("unix", arguments[0])
+	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: arguments[0]})
 	if err != nil {
 		return err
 	}

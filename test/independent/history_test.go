@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -18,12 +17,16 @@ const (
 var modeNames = []string{"NL", "CR", "CW", "PR", "PW", "EX"}
 
 // conflictingModes is the matrix of docs/protocol.md.
-var conflictingModes = map[string]string{
-	"CR": "EX", "CW": "PR PW EX", "PR": "CW PW EX", "PW": "CW PR PW EX", "EX": "CR CW PR PW EX",
+var conflictingModes = map[string][]string{
+	"CR": {"EX"},
+	"CW": {"PR", "PW", "EX"},
+	"PR": {"CW", "PW", "EX"},
+	"PW": {"CW", "PR", "PW", "EX"},
+	"EX": {"CR", "CW", "PR", "PW", "EX"},
 }
 
 func modesConflict(first, second string) bool {
-	return strings.Contains(conflictingModes[first], second)
+	return slices.Contains(conflictingModes[first], second)
 }
 
 func modeCovers(held, target string) bool {

@@ -188,7 +188,7 @@ func (c *cluster) checkRecord() {
 	}
 	c.t.Logf("checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
 	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled}
-	for _, clientInterface := range listInterfaces() {
+	for _, clientInterface := range c.listInterfaces() {
 		expectedNames = append(expectedNames, clientInterface+" grants")
 	}
 	for _, name := range expectedNames {

@@ -45,6 +45,12 @@ func runClientRole(arguments []string) error {
 	switch w.Interface {
 	case "run":
 		w.startRunLoops()
+	case "mount":
+		unmount, err := w.startMountLoops()
+		if err != nil {
+			return err
+		}
+		defer unmount()
 	case "go", "pressure":
 		if !w.dialDaemon() {
 			return nil
@@ -97,7 +103,7 @@ func (w *worker) serveAudits() {
 		}
 		for _, mutex := range w.loopMutexes {
 			mutex.Lock()
-			mutex.Unlock() //nolint:gocritic,staticcheck // The empty section waits for the operation in progress.
+			mutex.Unlock() //nolint:staticcheck // The empty section waits for the operation in progress.
 		}
 		fmt.Println("answered")
 	}

@@ -143,7 +143,7 @@ func (w *worker) useBriefly(random *rand.Rand, resources []string, isTry bool) {
 // probeResidentLock tries another node's resident lock, and so gets it as soon as it is wrongly released.
 func (w *worker) probeResidentLock(random *rand.Rand) {
 	node := 1 + (w.Node+random.IntN(w.NodeCount-1))%w.NodeCount
-	resource := formatResidentResource(drawElement(random, listInterfaces()), node)
+	resource := formatResidentResource(drawElement(random, listResidentInterfaces()), node)
 	if held := w.acquireLock(event{Resource: resource, Mode: "EX", Try: true}, 0); held != nil {
 		w.releaseLock(held)
 	}

@@ -1,0 +1,254 @@
+package independent
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+const oneSecond = int64(time.Second)
+
+// script is a handwritten record.
+type script []event
+
+func (s *script) addEvents(events ...event) { *s = append(*s, events...) }
+
+// addCall records a call by the client that is named like the request, unless call names another.
+func (s *script) addCall(id, mode string, callTime int64, call event) {
+	call.Type, call.ID, call.Mode, call.Time, call.Interface = eventCall, id, mode, callTime, "go"
+	if call.Resource == "" {
+		call.Resource = "r"
+	}
+	if call.Client == "" {
+		call.Client = id
+	}
+	s.addEvents(call)
+}
+
+// addHold records a grant at startTime that reads readValue, and a release at endTime that stores storedValue.
+func (s *script) addHold(id string, sequence uint64, startTime, endTime int64, readValue, storedValue uint64) {
+	s.addEvents(event{Type: eventGrant, ID: id, Time: startTime, Sequence: sequence, Value: readValue},
+		event{Type: eventUse, ID: id, Time: endTime, Valid: true},
+		event{Type: eventRelease, ID: id, Time: endTime, Value: storedValue}, event{Type: eventReleased, ID: id, Time: endTime + 1})
+}
+
+func (s *script) addLock(id, mode string, sequence uint64, startTime, endTime int64) {
+	s.addCall(id, mode, startTime-1, event{})
+	s.addHold(id, sequence, startTime, endTime, 0, 0)
+}
+
+func (s *script) addFailure(id, cause string, failTime int64) {
+	s.addEvents(event{Type: eventFail, ID: id, Error: cause, Time: failTime})
+}
+
+func (s *script) addWaiter(id, mode string, ticket uint64, callTime int64, call event) {
+	s.addCall(id, mode, callTime, call)
+	s.addEvents(event{Type: eventQueued, ID: id, Ticket: ticket, Time: callTime + 1})
+}
+
+func choose[T any](isViolating bool, violating, correct T) T {
+	if isViolating {
+		return violating
+	}
+	return correct
+}
+
+// checkerCases each write two records that differ in one fact: a correct one, and one that violates only check.
+var checkerCases = []struct {
+	check, name   string
+	isAgentFenced bool
+	write         func(s *script, isViolating bool)
+}{
+	{"exclusion", "incompatible modes", false, func(s *script, isViolating bool) {
+		s.addLock("a", "PR", 1, 10, 30)
+		s.addLock("b", choose(isViolating, "CW", "CR"), 2, 20, 40)
+	}},
+	{"exclusion", "valid after the regrant", false, func(s *script, isViolating bool) {
+		s.addLock("a", "EX", 1, 10, 15)
+		s.addLock("b", "EX", 2, 20, 40)
+		s.addEvents(event{Type: eventUse, ID: "a", Time: 30, Valid: isViolating})
+	}},
+	{"exclusion", "regrant before the kill", true, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{})
+		s.addEvents(event{Type: eventGrant, ID: "a", Time: 10, Sequence: 1}, event{Type: eventKill, Client: "a", Time: choose[int64](isViolating, 25, 15)})
+		s.addLock("b", "EX", 2, 20, 40)
+	}},
+	{"shared-file", "stale write", true, func(s *script, isViolating bool) {
+		s.addLock("a", "EX", 1, 10, 15)
+		s.addLock("b", "PR", 2, 20, 40)
+		s.addEvents(event{Type: eventWrite, ID: "a", Count: choose(isViolating, 3, 1)}, event{Type: eventWrite, ID: "b", Count: 2})
+	}},
+	{"sequence", "decrease", false, func(s *script, isViolating bool) {
+		s.addLock("a", "PR", 5, 10, 15)
+		s.addLock("b", "PR", choose[uint64](isViolating, 4, 6), 20, 40)
+	}},
+	{"sequence", "repetition", false, func(s *script, isViolating bool) {
+		s.addLock("a", "PR", 5, 10, 15)
+		s.addLock("b", "PR", choose[uint64](isViolating, 5, 4), 10, 15)
+	}},
+	{"sequence", "down-conversion", false, func(s *script, isViolating bool) {
+		s.addLock("a", "EX", 5, 10, 15)
+		s.addCall("b", "PR", 14, event{Parent: "a", Downgrade: true})
+		s.addHold("b", choose[uint64](isViolating, 6, 5), 17, 20, 0, 0)
+	}},
+	{"retention", "loss under a running daemon", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventLost, Daemon: 7, Time: 10}, event{Type: eventExit, Daemon: choose(isViolating, 8, 7), Error: "killed", Time: 11})
+	}},
+	{"retention", "crash", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventExit, Count: choose(isViolating, 2, 1), Detail: "declared dead"})
+	}},
+	{"retention", "fence after a harmless fault", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventFault, Time: 10, Harmless: isViolating}, event{Type: eventFence, Time: 20})
+	}},
+	{"order", "tickets", false, func(s *script, isViolating bool) {
+		s.addWaiter("a", "EX", choose[uint64](isViolating, 3, 1), 5, event{})
+		s.addWaiter("b", "EX", 2, 5, event{})
+		s.addHold("a", 1, 10, 15, 0, 0)
+		s.addHold("b", 2, 20, 25, 0, 0)
+	}},
+	{"order", "live waiter", false, func(s *script, isViolating bool) {
+		s.addWaiter("a", "EX", 1, 5, event{Deadline: choose[int64](isViolating, 30, 15)})
+		s.addFailure("a", errorCanceled, 31)
+		s.addLock("b", "PR", 1, 20, 25)
+		s.addCall("c", "NL", 40, event{Client: "a"})
+		s.addHold("c", 2, 41, 42, 0, 0)
+	}},
+	{"order", "conversion passes a waiter that it does not block", false, func(s *script, isViolating bool) {
+		s.addLock("holder", "CR", 1, 2, 9)
+		s.addWaiter("a", choose(isViolating, "NL", "EX"), 1, 3, event{})
+		s.addWaiter("b", "CW", 2, 5, event{})
+		s.addCall("conversion", "PR", 8, event{Parent: "holder"})
+		s.addHold("conversion", 2, 10, 15, 0, 0)
+		s.addHold("a", 3, 20, 25, 0, 0)
+		s.addHold("b", 4, 30, 35, 0, 0)
+	}},
+	{"no-loss", "no answer", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{})
+		s.addEvents(event{Type: eventAudit, Start: 10, Time: 20}, event{Type: eventKill, Client: "a", Time: choose[int64](isViolating, 30, 8)})
+	}},
+	{"no-loss", "unknown error", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{})
+		s.addFailure("a", choose(isViolating, "internal error", errorClosed), 6)
+	}},
+	{"cap", "lock memory", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventMemory, CapBytes: 100, PeakBytes: choose[int64](isViolating, 101, 100)})
+	}},
+	{"cap", "resident memory", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventMemory, CapBytes: 100, ResidentBytes: residentOverheadBytes + choose[int64](isViolating, 101, 100)})
+	}},
+	{"cap", "retry hint", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{})
+		s.addEvents(event{Type: eventFail, ID: "a", Time: 6, Error: errorMemory, RetryAfter: choose[int64](isViolating, 0, 1)})
+	}},
+	{"resumption", "late takeover", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventResumption, Node: 1, Start: oneSecond, Time: 40 * oneSecond})
+		s.addCall("a", "EX", 20*oneSecond, event{Node: 2, Resource: formatResidentResource("go", 1)})
+		s.addHold("a", 1, choose[int64](isViolating, 32, 30)*oneSecond, 35*oneSecond, 0, 0)
+	}},
+	{"resumption", "late answer", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventResumption, Node: 1, Start: oneSecond, Time: 40 * oneSecond})
+		s.addCall("a", "EX", 2*oneSecond, event{Node: 2, Resource: formatResidentResource("go", 1)})
+		s.addHold("a", 1, 3*oneSecond, 4*oneSecond, 0, 0)
+		s.addLock("b", "EX", 1, 2*oneSecond, 3*oneSecond)
+		s.addCall("c", "EX", 2*oneSecond, event{Node: choose(isViolating, 2, 1)})
+	}},
+	{"value", "stale value", false, func(s *script, isViolating bool) {
+		writeValueHistory(s, choose[uint64](isViolating, 2, 3))
+	}},
+	{"value", "value that was never stored", false, func(s *script, isViolating bool) {
+		s.addCall("a", "CR", 5, event{WithValue: true})
+		s.addHold("a", 1, 10, 15, choose[uint64](isViolating, 9, 0), 0)
+	}},
+	{"value", "invalid without a fault", false, func(s *script, isViolating bool) {
+		writeValueHistory(s, 0)
+		s.addEvents(event{Type: eventFault, Time: 27, Harmless: isViolating})
+	}},
+	{"value", "valid after the writer's death", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{WithValue: true})
+		s.addHold("a", 1, 10, 15, 0, 1)
+		s.addCall("b", "EX", 17, event{WithValue: true})
+		s.addEvents(event{Type: eventGrant, ID: "b", Time: 20, Sequence: 2, Value: 1})
+		s.addCall("c", "PR", 25, event{WithValue: true})
+		s.addHold("c", 3, 30, 35, choose[uint64](isViolating, 1, 0), 0)
+	}},
+	{"cancellation", "remaining entry", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventDump, Count: choose(isViolating, 1, 0)})
+	}},
+	{"cancellation", "before the deadline", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{Deadline: 10})
+		s.addFailure("a", errorCanceled, choose[int64](isViolating, 9, 11))
+	}},
+	{"try-lock", "after a confirmed release", false, func(s *script, isViolating bool) {
+		s.addLock("a", "EX", 1, 10, choose[int64](isViolating, 15, 25))
+		s.addCall("b", "PR", 20, event{Try: true})
+		s.addFailure("b", errorWouldBlock, 21)
+	}},
+	{"deadlock", "owners without a cycle", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{Resource: "x", Holding: "y"})
+		s.addCall("b", "EX", 5, event{Resource: "y", Holding: choose(isViolating, "z", "x")})
+		s.addFailure("a", errorDeadlock, 10)
+	}},
+	{"deadlock", "two victims", false, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{Resource: "x", Holding: "y"})
+		s.addCall("b", "EX", 5, event{Resource: "y", Holding: "x"})
+		s.addFailure("a", errorDeadlock, 10)
+		s.addFailure("b", choose(isViolating, errorDeadlock, errorClosed), 10)
+	}},
+	{"deadlock", "conversion without a cycle", false, func(s *script, isViolating bool) {
+		s.addLock("a", "PR", 1, 2, 20)
+		s.addCall("b", choose(isViolating, "CR", "EX"), 3, event{})
+		s.addCall("c", "EX", 5, event{Parent: "a"})
+		s.addFailure("c", errorDeadlock, 10)
+	}},
+}
+
+// writeValueHistory records an NL lock, writers that store 2 and 3, and a reader that sees readValue.
+func writeValueHistory(s *script, readValue uint64) {
+	for index, mode := range []string{"NL", "EX", "EX", "PR"} {
+		s.addCall(string(rune('a'+index)), mode, int64(10*index+1), event{WithValue: true})
+	}
+	s.addHold("a", 1, 2, 50, 0, 0)
+	s.addHold("b", 2, 12, 15, 0, 2)
+	s.addHold("c", 3, 22, 25, 2, 3)
+	s.addHold("d", 4, 32, 35, readValue, 0)
+}
+
+func TestChecksFindViolations(t *testing.T) {
+	untestedChecks := maps.Clone(checks)
+	for _, testCase := range checkerCases {
+		delete(untestedChecks, testCase.check)
+		t.Run(testCase.check+"/"+testCase.name, func(t *testing.T) {
+			for _, isViolating := range []bool{false, true} {
+				var record script
+				testCase.write(&record, isViolating)
+				h := newHistory(testCase.isAgentFenced)
+				for _, entry := range record {
+					h.addEvent(entry)
+				}
+				h.buildIndexes()
+				violations := runChecks(h)
+				if expected := choose(isViolating, []string{testCase.check}, nil); !slices.Equal(slices.Sorted(maps.Keys(violations)), expected) {
+					t.Errorf("isViolating %t: violations %v, expected those of %v", isViolating, violations, expected)
+				}
+			}
+		})
+	}
+	for name := range untestedChecks {
+		t.Errorf("check %s has no violating record", name)
+	}
+}
+
+func TestGrowthIgnoresWarmupAndFindsLeak(t *testing.T) {
+	var steady, leaking []int64
+	for index := range int64(100) {
+		steady = append(steady, min(index, 20)<<20+index%7<<20)
+		leaking = append(leaking, index*50<<10)
+	}
+	if growth := computeGrowth(steady); growth > residentGrowthLimit {
+		t.Errorf("steady samples: growth %d, expected at most %d", growth, residentGrowthLimit)
+	}
+	if growth := computeGrowth(leaking); growth <= residentGrowthLimit {
+		t.Errorf("leaking samples: growth %d, expected more than %d", growth, residentGrowthLimit)
+	}
+}
