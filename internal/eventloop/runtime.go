@@ -4,6 +4,11 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
+	"time"
+	_ "unsafe" // for go:linkname
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -12,13 +17,38 @@ const (
 	processorCount = 3
 	// gcPercent keeps the Go heap's slack, which no memory cap counts, near 1 MiB.
 	gcPercent = 25
+	// timeSlice is shorter than the kernel's default, so that a woken daemon
+	// preempts other work. Its share of the CPU stays the same (journal/daemon-speed.md).
+	timeSlice = 100 * time.Microsecond
 )
 
-// DedicateProcess sets up the Go runtime of a process whose main work is one
-// dedicated Loop. GOGC in the environment takes precedence.
+// DedicateProcess sets up the Go runtime and the threads of a process whose main
+// work is one dedicated Loop. GOGC in the environment takes precedence.
 func DedicateProcess() {
 	runtime.GOMAXPROCS(processorCount)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	shortenTimeSlice()
 }
+
+// shortenTimeSlice sets the time slice of every thread that has the default
+// scheduling policy, and keeps its nice value. New threads inherit it. It needs
+// no privilege. Linux before 6.12 ignores it, and a failure costs only latency.
+func shortenTimeSlice() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name())
+		if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+			attributes.Runtime = uint64(timeSlice)
+			_ = unix.SchedSetAttr(threadID, attributes, 0)
+		}
+	}
+}
+
+// yieldLocally is runtime.Gosched, except that the goroutine stays on its
+// processor and no other thread is woken. The runtime keeps this name and
+// signature for outside users; see https://go.dev/issue/67401.
+//
+//go:linkname yieldLocally runtime.goyield
+func yieldLocally()

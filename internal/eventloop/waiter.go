@@ -18,9 +18,9 @@ const (
 	enterDirectWakeRate = 500
 	leaveDirectWakeRate = 200
 
-	// yieldInterval is the longest time for which the loop runs in parked mode
-	// without entering the scheduler.
-	yieldInterval = 5 * time.Millisecond
+	// yieldInterval is the longest time for which the loop runs without entering
+	// the scheduler. It is well below the 10 ms after which the runtime preempts.
+	yieldInterval = 4 * time.Millisecond
 )
 
 // waiter blocks the loop's goroutine in the cheaper of two modes; an ordinary
@@ -32,8 +32,8 @@ const (
 //
 // In direct mode it blocks in a raw epoll_wait and keeps its scheduler
 // processor. A wake-up is then one system call, but the runtime sees a running
-// goroutine and preempts it every 10 to 20 ms. The same signal interrupts the
-// wait for the garbage collector.
+// goroutine, and preempts it with a signal if it has not yielded for 10 ms. The
+// same signal interrupts the wait for the garbage collector.
 type waiter struct {
 	loop        *Loop
 	isDedicated bool
@@ -67,14 +67,21 @@ func (w *waiter) waitForEvents(deadline time.Duration) {
 	}
 }
 
-// yieldIfBusy keeps the process's other sockets served. The thread that woke the
-// loop was the one that polled them, and raw system calls leave the runtime's
-// monitor asleep, so nothing would take over before the next Go timer.
+// yieldIfBusy enters the scheduler every yieldInterval.
+//
+// In parked mode that keeps the process's other sockets served. The thread that
+// woke the loop was the one that polled them, and raw system calls leave the
+// runtime's monitor asleep, so nothing would take over before the next Go timer.
+// In direct mode it prevents the preemption, which would wake another thread.
 func (w *waiter) yieldIfBusy() {
 	switch {
 	case w.hasParked:
 		w.hasParked, w.scheduleTime = false, w.loop.now
-	case w.parkedFile != nil && w.loop.now-w.scheduleTime >= yieldInterval:
+	case w.loop.now-w.scheduleTime < yieldInterval:
+	case w.parkedFile == nil:
+		w.scheduleTime = w.loop.now
+		yieldLocally()
+	default:
 		w.scheduleTime = w.loop.now
 		runtime.Gosched()
 	}
