@@ -123,6 +123,7 @@ var faults = []fault{
 		time.Sleep(c.failureTimeout * 2)
 		c.isFenceFailing.Store(false)
 	}},
+	{"overlapping-faults", false, func(c *cluster, _ targets) { c.overlapFaults() }},
 	{"memory-pressure", false, func(c *cluster, _ targets) { c.applyPressure(func() { time.Sleep(c.failureTimeout / 2) }) }},
 	{"kill-under-pressure", false, func(c *cluster, t targets) {
 		c.applyPressure(func() {
@@ -165,6 +166,42 @@ func (c *cluster) failNode(m *machine, fail func()) {
 		c.failWithDumps()
 	}
 	time.Sleep(200 * time.Millisecond) // The probes take the node's other resident locks.
+}
+
+// overlapFaults starts and ends 40 faults without waiting for the recovery from any.
+func (c *cluster) overlapFaults() {
+	actions := []func(*machine){
+		(*machine).killDaemon,
+		func(m *machine) { c.powerOff(m, "killed") },
+		func(m *machine) { m.signalDaemon(syscall.SIGSTOP, "") },
+		func(m *machine) { signalClients(m, syscall.SIGSTOP) },
+		func(*machine) { c.network.resetConnections() },
+		func(*machine) {
+			blockedLinks := c.random.Uint32() & c.random.Uint32() & c.random.Uint32()
+			c.network.setPartition(func(sender, receiver int) bool { return blockedLinks>>(nodeCount*(sender-1)+receiver)&1 == 1 })
+		},
+	}
+	endFaults := func() {
+		c.network.setPartition(nil)
+		for _, m := range c.machines {
+			m.signalDaemon(syscall.SIGCONT, "")
+			signalClients(m, syscall.SIGCONT)
+			c.startDaemon(m)
+		}
+	}
+	defer endFaults()
+	for range 40 {
+		if c.random.IntN(3) == 0 {
+			endFaults()
+			sleepRandomly(c.random, c.failureTimeout/4)
+			for _, m := range c.machines {
+				c.startClient(m, "go")
+			}
+		} else {
+			drawElement(c.random, actions)(drawElement(c.random, c.machines))
+		}
+		sleepRandomly(c.random, c.failureTimeout/4)
+	}
 }
 
 func pauseDaemon(m *machine, duration time.Duration) {

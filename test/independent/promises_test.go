@@ -16,6 +16,8 @@ import (
 const (
 	defaultFailureTimeout = 6 * time.Second
 	shortFailureTimeout   = 2 * time.Second
+	// idleMemoryLimit bounds the lock memory of a node without clients, which is then only buffers.
+	idleMemoryLimit = 64 << 10
 )
 
 var shortFaults = map[string]string{
@@ -53,6 +55,9 @@ func TestPromises(t *testing.T) {
 			}
 			c.start()
 			c.runRound(schedule)
+			if *isLong {
+				c.requireIdleMemory()
+			}
 		})
 	}
 }
@@ -92,6 +97,7 @@ func TestSoak(t *testing.T) {
 		}
 	}
 	stopSampling()
+	c.requireIdleMemory()
 	for index, daemon := range daemons {
 		growth := computeGrowth(samples[index])
 		t.Logf("node %d: resident memory grew by %d KiB from the second quarter to the last", index+1, growth>>10)
@@ -156,7 +162,18 @@ func (c *cluster) recordLeftovers() {
 		usedBytes = append(usedBytes, node.Engine.UsedBytes)
 		moveCount += node.Engine.Migrations["operator"]
 	}
-	c.t.Logf("idle lock memory in bytes %v; %d forced migrations by the running daemons", usedBytes, moveCount)
+	c.t.Logf("lock memory in bytes %v; %d forced migrations by the running daemons", usedBytes, moveCount)
+}
+
+// requireIdleMemory waits until the daemons have dropped their unused groups, which takes about 30 s.
+func (c *cluster) requireIdleMemory() {
+	var nodes []nodeStatus
+	if !waitUntil(recoveryTimeout, time.Second, func() bool {
+		nodes = c.restoreDaemons().Nodes
+		return !slices.ContainsFunc(nodes, func(node nodeStatus) bool { return node.Engine.UsedBytes > idleMemoryLimit })
+	}) {
+		c.t.Errorf("used_bytes exceeds %d, %v after the last client exited: %+v", idleMemoryLimit, recoveryTimeout, nodes)
+	}
 }
 
 func (c *cluster) loadHistory() *history {

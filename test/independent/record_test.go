@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -90,6 +91,25 @@ func readClock() int64 {
 	return now.Nano()
 }
 
+var (
+	openFiles      = map[string]*os.File{}
+	openFilesMutex sync.Mutex
+)
+
+// openForAppend returns a file that stays open until the process exits.
+func openForAppend(path string) *os.File {
+	openFilesMutex.Lock()
+	defer openFilesMutex.Unlock()
+	if openFiles[path] == nil {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		if err != nil {
+			panic(err)
+		}
+		openFiles[path] = file
+	}
+	return openFiles[path]
+}
+
 // appendEvent adds entry to the file at path with one write, so that it survives SIGKILL.
 func appendEvent(path string, entry event) {
 	if entry.Time == 0 {
@@ -99,13 +119,8 @@ func appendEvent(path string, entry event) {
 	if err != nil {
 		panic(err)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		panic(err)
-	}
-	defer file.Close()
 	// The leading newline separates this line from one that SIGKILL has cut at a page boundary.
-	if _, err := fmt.Fprintf(file, "\n%s", line); err != nil {
+	if _, err := fmt.Fprintf(openForAppend(path), "\n%s", line); err != nil {
 		panic(err)
 	}
 }
