@@ -208,3 +208,25 @@ func TestInvalidOptions(t *testing.T) {
 		}
 	}
 }
+
+// The kill is likely to find a thread of the mount in a page invalidation.
+func TestKilledDuringPageInvalidation(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.check(os.WriteFile(filepath.Join(f.source, "mapped"), make([]byte, 16<<20), 0o644))
+	for range 3 {
+		victim := f.mounts[0]
+		writers := f.newScript(`for mount in "$1" "$1" "$1" "$2"; do python3 -c '
+import mmap, random, sys, time
+file = open(sys.argv[1], "r+b")
+pages, deadline = mmap.mmap(file.fileno(), 0), time.monotonic() + 1.5
+while time.monotonic() < deadline:
+    pages[random.randrange(len(pages))] = 1' "$mount/mapped" & done; wait`, "python3")
+		f.check(writers.Start())
+		time.Sleep(time.Second)
+		f.check(victim.command.Process.Kill())
+		f.waitForExit(victim)
+		f.check(f.waitForResult(startOperation(writers.Wait)))
+		f.mounts[0] = f.startMount(1, victim.mountpoint)
+	}
+}

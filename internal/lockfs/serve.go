@@ -64,6 +64,10 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("source %q: %w", options.Source, err)
 	}
+	watchdog, err := startWatchdog(options.Mountpoint)
+	if err != nil {
+		return fmt.Errorf("start the watchdog: %w", err)
+	}
 	unix.Umask(0)
 	server, err := fuse.NewServer(fs, options.Mountpoint, &fuse.MountOptions{
 		Name: "loftlock", FsName: options.Source, DirectMount: true,
@@ -81,7 +85,7 @@ func Serve(ctx context.Context, options Options) error {
 		close(unmounted)
 	}()
 	go fs.expireDescriptors()
-	if err := server.WaitMount(); err != nil {
+	if err := errors.Join(server.WaitMount(), armWatchdog(watchdog, options.Mountpoint)); err != nil {
 		return errors.Join(fmt.Errorf("mount on %q: %w", options.Mountpoint, err), detachMount(options.Mountpoint))
 	}
 	options.OnReady()

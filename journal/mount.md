@@ -1,0 +1,43 @@
+# What the mount lets the kernel cache
+
+A reader must never see stale data or sizes, and FUSE tells a server neither when the kernel has applied an answer nor
+where a system call ends. All experiments ran on Linux 7.3 with three mounts, on a machine with a load average of 30 to 140.
+
+| Option | Result | Chosen |
+|---|---|---|
+| Page cache for writes | 5,000-byte appends interleaved in 3 of 3 runs: the kernel splits them at pages | No |
+| Page cache for read-only handles | Passed 5 of 5 runs with one reader per mount. With three more threads calling `stat`, `pread` missed the last byte in 1 of 5: the kernel discards an answer that crosses another, and cuts reads at the older size | No |
+| Direct I/O, each append by itself | 2 and 3 MiB appends interleaved in 3 of 3 runs | No |
+| Direct I/O, keeping the lock after a large append | No interleaving | Yes |
+| Always caching attributes under the lock | `SEEK_END` was stale in 3 of 3 runs examined: the invalidation discards the answer in transit | No |
+| Caching attributes only for a known size, and not for 1 s after a conflict | No stale size, also in 5 runs with the three extra threads. The crossing of two answers remains possible for `SEEK_END` | Yes |
+| Caching directory entries | Not built. Invalidation takes the directory's kernel lock, which a local `mkdir` holds while it waits for the cluster | No |
+| Splicing reads, 512 KiB each | 1,826 µs per 2 MiB frame against 1,702 µs with a copy (medians of 3) | No |
+
+Direct I/O has a price: the mount reads about 1.7 GB/s where the cached source reads 17 GB/s.
+
+## Mapped pages
+
+Dropping pages at once on a conflict often dropped a page before the faulting thread had used it. The mapping test took 11
+to 31 s; with a minimum page lifetime of 1 ms it takes 2.8 s.
+
+A thread that invalidates pages waits uninterruptibly. The wrong guess was that bounding this wait, by serving a blocking read
+after 10 ms, made SIGKILL safe. The first kill under random mapped writes left the process unable to exit, with its locks
+held and the other node blocked. Hence the watchdog, which aborts the connection from outside.
+
+## Overhead
+
+Microseconds per frame, with locks and then without. The first method alternated whole runs, and load dominated it: the
+second pass sends no request, and still differed by 15%.
+
+| Method | Frames | First pass | Second pass |
+|---|---|---|---|
+| Whole runs | 12 MiB | 8107 7352 7806 7411 7382 / 7280 6070 6003 6401 7017 | 7003 7293 5749 7365 6844 / 5705 6688 5549 7524 7587 |
+| Whole runs | 2 MiB | 2427 2349 2418 2455 2480 / 1928 2072 2248 2143 2325 | 2241 1900 2121 2148 2127 / 1818 1855 1945 1822 2230 |
+| Whole runs | 2 MiB | 2368 2504 2406 / 1916 2394 1892 | 1951 1975 1895 / 1702 1808 1594 |
+| Whole runs | 128 KiB | 1263 1215 957 827 1264 / 1174 1132 652 470 1321 | 1020 963 622 542 945 / 1095 986 366 360 1136 |
+| 25 frames | 12 MiB | 7475 8092 8275 8683 7997 / 6692 7428 7995 7228 8173 | 7338 8021 7629 6926 6871 / 7251 6862 7146 6493 7073 |
+| 25 frames | 2 MiB | 2230 2741 2624 2678 2787 / 2323 2761 2645 2233 2515 | 2223 2746 2339 2201 2180 / 2183 2689 2319 2200 1946 |
+| 25 frames | 128 KiB | 1461 1327 1336 1362 1226 / 1338 1148 1261 1304 1098 | 1130 1093 1081 712 1285 / 1105 1059 1101 793 1269 |
+
+The gain of prefetching the next frames' locks was not measured by itself.
