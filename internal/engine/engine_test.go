@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -153,6 +154,9 @@ func (c *testCluster) expectNoRecords() {
 
 // Any step that took time in proportion to the queue would keep this test from ending.
 func TestMillionWaiters(t *testing.T) {
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector would take minutes over one goroutine")
+	}
 	const waiterCount = 1_000_000
 	c, name := newTestCluster(t, 2, 2<<30, firstNodeMasters), []byte("name")
 	for id := range waiterCount + 1 {

@@ -106,8 +106,10 @@ func (e *Engine) startQuery(lockspace, name []byte, message wire.Message, done f
 
 func (e *Engine) sendQuery(pending *query) {
 	pending.message.Token, pending.message.Epoch = e.allocateToken(), e.view.Epoch
-	pending.mustResend, pending.entries = false, nil
-	e.send(e.getDirectory(pending.message.Hash), &pending.message)
+	directory := e.findPeer(e.getDirectory(pending.message.Hash))
+	if pending.mustResend, pending.entries = !e.hasSpareRoom(directory), nil; !pending.mustResend {
+		e.send(directory.id, &pending.message)
+	}
 }
 
 func (e *Engine) findQuery(token uint32) *query {

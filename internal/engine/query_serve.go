@@ -44,7 +44,8 @@ func (e *Engine) handleQuery(_ view.MemberID, message *wire.Message) {
 		e.endQuery(message, queryDeclined)
 	case groupCell == 0 || e.getEntry(groupCell).flags&entryUnmastered != 0 && message.Code == actionDump:
 		e.endQuery(message, queryNoMaster)
-	case e.getEntry(groupCell).state != entryMastered || !e.isAlive(e.getEntry(groupCell).master):
+	case e.getEntry(groupCell).state != entryMastered || !e.isAlive(e.getEntry(groupCell).master) ||
+		!e.hasSpareRoom(e.findPeer(e.getEntry(groupCell).master)):
 		e.endQuery(message, queryRetry)
 	default:
 		entry := e.getEntry(groupCell)

@@ -69,7 +69,7 @@ func TestMutations(t *testing.T) {
 				if isCaught && mode != "all" {
 					break
 				}
-				command := exec.CommandContext(t.Context(), binary, "-test.run=^"+detector+"$", "-test.failfast", "-test.cpu=1", "-seed-count=2000", "-max-failure-count=1")
+				command := exec.CommandContext(t.Context(), binary, "-test.run=^"+detector+"$", "-test.failfast", "-test.cpu=1", "-seed-count=3000", "-max-failure-count=1")
 				output, _ := command.CombinedOutput() // a violation is recognized by its message
 				if found := violationPattern.Find(output); found != nil {
 					isCaught = true
