@@ -50,6 +50,9 @@ client held a lock.`,
 
 func serveDaemon(settings *config.Config, logger *slog.Logger) error {
 	eventloop.DedicateProcess()
+	if settings.ShortTimeSlice {
+		eventloop.ShortenTimeSlice()
+	}
 	// A closed terminal or log pipe must not kill the daemon, which would get the
 	// machine fenced. Unlike signal.Ignore, this is not inherited by fence agents.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)

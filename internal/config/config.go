@@ -53,6 +53,12 @@ type Config struct {
 	// DrainTimeout is how long a stopping daemon waits for its clients to release their locks.
 	DrainTimeout time.Duration `toml:"drain_timeout"`
 
+	// ShortTimeSlice makes `loftlock serve` call eventloop.ShortenTimeSlice. With one
+	// busy thread per core, that lowers the p99 acquire wait by 17 to 41%. It is off
+	// because on oversubscribed cores it costs up to half of the saturated throughput.
+	// Turn it on for render nodes that run one thread per core (journal/daemon-speed.md).
+	ShortTimeSlice bool `toml:"short_time_slice,omitempty"`
+
 	// AddressOverrides maps another node's Address to the address that this node dials instead.
 	AddressOverrides map[string]string `toml:"address_overrides,omitempty"`
 

@@ -17,25 +17,24 @@ const (
 	processorCount = 3
 	// gcPercent keeps the Go heap's slack, which no memory cap counts, near 1 MiB.
 	gcPercent = 25
-	// timeSlice is shorter than the kernel's default, so that a woken daemon
-	// preempts other work. Its share of the CPU stays the same (journal/daemon-speed.md).
+	// timeSlice is the shortest that the kernel accepts.
 	timeSlice = 100 * time.Microsecond
 )
 
-// DedicateProcess sets up the Go runtime and the threads of a process whose main
-// work is one dedicated Loop. GOGC in the environment takes precedence.
+// DedicateProcess sets up the Go runtime of a process whose main work is one
+// dedicated Loop. GOGC in the environment takes precedence.
 func DedicateProcess() {
 	runtime.GOMAXPROCS(processorCount)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	shortenTimeSlice()
 }
 
-// shortenTimeSlice sets the time slice of every thread that has the default
-// scheduling policy, and keeps its nice value. New threads inherit it. It needs
-// no privilege. Linux before 6.12 ignores it, and a failure costs only latency.
-func shortenTimeSlice() {
+// ShortenTimeSlice lets the process's threads preempt other work when they wake,
+// without a larger share of the CPU. It keeps their nice values and skips those
+// with another scheduling policy; new threads inherit it. It needs no privilege.
+// Linux before 6.12 ignores it, and a failure costs only latency.
+func ShortenTimeSlice() {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		threadID, _ := strconv.Atoi(thread.Name())

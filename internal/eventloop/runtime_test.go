@@ -13,7 +13,7 @@ func TestShortenTimeSliceKeepsNiceValue(t *testing.T) {
 	if err := unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceValue); err != nil {
 		t.Fatal(err)
 	}
-	shortenTimeSlice()
+	ShortenTimeSlice()
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		t.Fatal(err)
