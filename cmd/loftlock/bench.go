@@ -70,6 +70,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 
 	flags.Var(&f.memoryCap, "memory-cap", "lock-memory cap of each node (default 1.5GB per 625,000 resources per node)")
+	flags.Float64Var(&f.options.Fill, "fill", 0, "size each node's cap so that the held locks take about this `fraction` of it")
 	flags.StringToStringVar(&f.nodeCaps, "node-cap", nil, "cap of single nodes, as `K=SIZE`,...")
 	flags.BoolVar(&options.Cluster.LimitMemory, "limit-memory", false, "let the kernel enforce each daemon's cap (needs a cgroup)")
 	flags.StringArrayVar(&f.settings, "set", nil, "set a `KEY=VALUE` in every daemon's configuration; may be repeated")
@@ -88,7 +89,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
 	flags.StringVar(&f.mergeDirectory, "merge", "", "run nothing: report on the output directories below this `directory`")
 	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
-	for _, localFlag := range []string{"memory-cap", "node-cap", "limit-memory", "set", "faults"} {
+	for _, localFlag := range []string{"memory-cap", "node-cap", "fill", "limit-memory", "set", "faults"} {
 		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
 	}
 	return command

@@ -46,6 +46,8 @@ type Options struct {
 	// directory. It must be empty or absent. The default is a temporary
 	// directory, which is removed unless the run fails.
 	Directory string
+	// Fill, if positive, replaces the caps with unequal ones of which the held locks take about this fraction.
+	Fill float64
 	// Failure applies to the heavy-master scenario.
 	Failure Failure
 	// Faults names the faults to inject, in random order, while the traffic runs.
@@ -100,6 +102,12 @@ func (o *Options) normalize() (err error) {
 			cluster.MemoryCap /= overloadCapDivisor
 		}
 		cluster.MemoryCap = max(cluster.MemoryCap, minDefaultCapBytes)
+	}
+	if o.Fill != 0 {
+		if !(o.Fill >= 0.01 && o.Fill < 1) {
+			return fmt.Errorf("the fill is %g: expected a fraction from 0.01 to below 1", o.Fill)
+		}
+		cluster.NodeMemoryCaps = computeTightCaps(o.Spec, o.Fill)
 	}
 	settings := make(map[string]any)
 	maps.Copy(settings, scenarioSettings[o.Scenario])

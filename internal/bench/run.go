@@ -101,7 +101,11 @@ func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Co
 	}
 	defer func() { err = errors.Join(err, r.faultLog.Close()) }()
 
-	r.Report("Starting %d nodes with a cap of %s", r.NodeCount, bytesize.Format(r.Cluster.MemoryCap))
+	if len(r.Cluster.NodeMemoryCaps) > 0 {
+		r.Report("Starting %d nodes with unequal caps", r.NodeCount)
+	} else {
+		r.Report("Starting %d nodes with a cap of %s", r.NodeCount, bytesize.Format(r.Cluster.MemoryCap))
+	}
 	r.Cluster.Directory = filepath.Join(r.Directory, "cluster")
 	startContext, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()

@@ -91,7 +91,8 @@ func (e *Engine) handleCreate(sender view.MemberID, message *wire.Message) {
 		e.sendRetry(message, retryInTransition)
 		return
 	}
-	limitBytes := e.memory.watermarks.Shed
+	node := e.describeSelf()
+	limitBytes := node.GetShedLevel()
 	if message.Code >= maxCreateAttempts/2 {
 		limitBytes = e.memory.watermarks.Admission // the other nodes are no emptier
 	}

@@ -65,11 +65,15 @@ func (e *Engine) getFigures() placement.Figures {
 	}
 }
 
+func (e *Engine) getMeanUsedBytes() int64 {
+	return int64(e.policy.loads.GetMeanUsage() * float64(e.config.CapBytes))
+}
+
 func (e *Engine) describeSelf() placement.Node {
 	return placement.Node{
 		Figures: e.getFigures(), Watermarks: e.memory.watermarks, IsDraining: e.policy.isDraining,
 		FairShare: e.policy.loads.GetFairShare(e.config.CapBytes), MeanRate: e.policy.loads.GetMeanRate(),
-		Baseline: e.config.Policy.Baseline,
+		MeanUsedBytes: e.getMeanUsedBytes(), Baseline: e.config.Policy.Baseline,
 	}
 }
 

@@ -58,7 +58,7 @@ func (e *Engine) scheduleSweep() {
 		sweep.hotGroups = nil
 	}
 	// The node's locks also take memory at other masters, so a full cluster counts as pressure.
-	isClusterFull := e.policy.loads.GetMeanUsage()*float64(e.config.CapBytes) > float64(e.memory.watermarks.Shed)
+	isClusterFull := e.getMeanUsedBytes() > e.memory.watermarks.Shed
 	if !e.isUnderPressure() && !isClusterFull && e.memory.recentRefusals < 1 {
 		sweep.reclaimCells = 0
 	} else if e.now-sweep.reclaimedAt >= busyHousekeepingInterval {

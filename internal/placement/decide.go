@@ -16,7 +16,7 @@ const (
 	balanceSlackBytes = 128 << 10
 
 	// memoryAcceptFraction and memoryStopFraction are fractions of the shed
-	// watermark: up to the first a node accepts groups, down to the second it sheds.
+	// level: up to the first a node accepts groups, down to the second it sheds.
 	memoryAcceptFraction = 0.95
 	memoryStopFraction   = 0.97
 
@@ -29,10 +29,18 @@ const (
 type Node struct {
 	Figures
 	Watermarks Watermarks
-	FairShare  int64
-	MeanRate   int64
-	IsDraining bool
-	Baseline   Baseline
+	// FairShare and MeanUsedBytes are the mastered and used bytes of an average node with this cap.
+	FairShare, MeanUsedBytes int64
+	MeanRate                 int64
+	IsDraining               bool
+	Baseline                 Baseline
+}
+
+// GetShedLevel returns the usage above which the node sheds groups. It follows
+// the mean from the shed watermark up, so that the last room of a nearly full
+// cluster is shared out before any node refuses a lock.
+func (n *Node) GetShedLevel() int64 {
+	return max(n.Watermarks.Shed, min(scale(n.MeanUsedBytes, 1.08), scale(n.Watermarks.Admission, 0.99)))
 }
 
 func (n *Node) computeBalanceLimit(factor float64) int64 {
@@ -45,7 +53,7 @@ func (n *Node) isBalancedWith(bytes int64, factor float64) bool {
 
 // OffersFirstUse reports whether the node wants to master a new group that it uses first.
 func (n *Node) OffersFirstUse() bool {
-	return !n.IsDraining && n.UsedBytes < scale(n.Watermarks.Shed, memoryAcceptFraction) &&
+	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) &&
 		(n.Baseline == BaselineFirstUser || n.isBalancedWith(0, firstUseLimit))
 }
 
@@ -58,7 +66,7 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, rate int64) bool {
 		return n.UsedBytes+bytes <= n.Watermarks.Rebuild
 	case trigger == TriggerOperator:
 		return n.UsedBytes+bytes <= n.Watermarks.Admission
-	case n.UsedBytes+bytes > scale(n.Watermarks.Shed, memoryAcceptFraction):
+	case n.UsedBytes+bytes > scale(n.GetShedLevel(), memoryAcceptFraction):
 		return false
 	case trigger == TriggerMemory || n.Baseline == BaselineUndamped:
 		return true
@@ -73,7 +81,7 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, rate int64) bool {
 // PrefersRebuild reports whether a dead node's group of the given size keeps the
 // node balanced and open to new locks.
 func (n *Node) PrefersRebuild(bytes int64) bool {
-	return !n.IsDraining && n.UsedBytes+bytes <= n.Watermarks.Shed && n.isBalancedWith(bytes, rebuildLimit)
+	return !n.IsDraining && n.UsedBytes+bytes <= n.GetShedLevel() && n.isBalancedWith(bytes, rebuildLimit)
 }
 
 // IsOverloaded reports whether the node should move busy shared groups away.
@@ -92,8 +100,8 @@ type Shedding struct {
 // of the last decision; a node that sheds continues to a lower limit.
 func (n *Node) DecideShedding(previous Trigger) Shedding {
 	const minPace = 512 << 10
-	memoryTarget := scale(n.Watermarks.Shed, memoryStopFraction)
-	if n.UsedBytes > n.Watermarks.Shed || previous == TriggerMemory && n.UsedBytes > memoryTarget {
+	memoryTarget := scale(n.GetShedLevel(), memoryStopFraction)
+	if n.UsedBytes > n.GetShedLevel() || previous == TriggerMemory && n.UsedBytes > memoryTarget {
 		excess := n.UsedBytes - memoryTarget
 		return Shedding{TriggerMemory, excess, max(8*excess, minPace)}
 	}
