@@ -20,7 +20,7 @@ const (
 	emptyGroupLinger = 20 * time.Second
 	locationLinger   = 20 * time.Second
 	// An unhurried pass takes passHousekeepingCount housekeeping intervals, or more with over maxIdleBuckets in each.
-	passHousekeepingCount = 8
+	passHousekeepingCount = 16
 	maxIdleBuckets        = 4096
 	sweepSlice            = 256
 	maxHotGroups          = 8
@@ -52,7 +52,8 @@ func (e *Engine) isUnderPressure() bool {
 func (e *Engine) scheduleSweep() {
 	sweep := &e.sweep
 	sweep.fruitlessCount = 0
-	if e.now-e.counters.lastActiveAt < quietTime && e.groups.Len() > 0 {
+	passTime := time.Duration(e.groups.CountBuckets()/maxIdleBuckets) * idleHousekeepingInterval
+	if e.now-e.counters.lastActiveAt < quietTime+passTime && e.groups.Len() > 0 {
 		sweep.budget = min(e.groups.CountBuckets()/passHousekeepingCount+1, maxIdleBuckets)
 	} else {
 		sweep.hotGroups = nil

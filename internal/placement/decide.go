@@ -81,7 +81,7 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, rate int64) bool {
 // PrefersRebuild reports whether a dead node's group of the given size keeps the
 // node balanced and open to new locks.
 func (n *Node) PrefersRebuild(bytes int64) bool {
-	return !n.IsDraining && n.UsedBytes+bytes <= n.GetShedLevel() && n.isBalancedWith(bytes, rebuildLimit)
+	return !n.IsDraining && n.UsedBytes+bytes <= scale(n.GetShedLevel(), memoryAcceptFraction) && n.isBalancedWith(bytes, rebuildLimit)
 }
 
 // IsOverloaded reports whether the node should move busy shared groups away.
