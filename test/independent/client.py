@@ -123,7 +123,7 @@ def hold_resident_lock(client, mutex):
 
 def run_loop(client, mutex, seed):
     generator = random.Random(seed)
-    while not stopped.wait(generator.uniform(0, 0.06)):
+    while not stopped.wait(generator.uniform(0, 0.06 * SETTINGS["DelayFactor"])):
         timeout = generator.choice([0, generator.uniform(0.001, 0.01), -1, -1, -1])
         with mutex:
             request = Request(client, generator.choice(SETTINGS["Resources"]), generator.choice(MODES), timeout)
@@ -151,8 +151,7 @@ def main():
     threading.excepthook = exit_on_exception
     try:
         client = loftlock.Client(SETTINGS["Socket"])
-    except loftlock.ConnectionClosedError as error:
-        record_loss(str(error))
+    except loftlock.ConnectionClosedError:
         return
     mutexes = [threading.Lock() for _ in range(3)]
     mutexes[0].acquire()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -26,8 +27,10 @@ type clientSettings struct {
 	Seed                      uint64
 	// ExitDelay is how long the client keeps writing under its resident lock after the connection has ended.
 	ExitDelay time.Duration
-	HasChurn  bool
-	Resources []string // for client.py
+	// DelayFactor multiplies the delays between operations, so that the short form fits two cores.
+	DelayFactor int
+	HasChurn    bool
+	Resources   []string // for client.py
 }
 
 // clientProcess is the harness's side of a client.
@@ -36,7 +39,21 @@ type clientProcess struct {
 	settings clientSettings
 	input    io.WriteCloser
 	replies  chan struct{}
+	isKilled *atomic.Bool
 }
+
+func getDelayFactor() int {
+	if *isLong || *soakDuration != 0 || *faultNames != "" {
+		return 1
+	}
+	return 4
+}
+
+// findPython returns the interpreter behind python3, which may be a slow wrapper script, or "" if there is none.
+var findPython = sync.OnceValue(func() string {
+	path, _ := exec.Command("python3", "-c", "import sys; print(sys.executable, end='')").Output()
+	return string(path)
+})
 
 // listClients returns the running clients of the machines.
 func listClients(machines ...*machine) (clients []*clientProcess) {
@@ -70,7 +87,7 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 		Name: fmt.Sprintf("n%dc%d", m.number, c.clientCount), Interface: clientInterface,
 		Binary: *binaryPath, Socket: m.getSocketPath(), Directory: c.recorder.Load().directory,
 		Node: m.number, NodeCount: nodeCount, Daemon: daemonID, Seed: *seed + uint64(c.clientCount), HasChurn: c.isSoak,
-		Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
+		DelayFactor: getDelayFactor(), Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
 	}
 	if settings.Seed%3 != 0 {
 		settings.ExitDelay = 2 * c.failureTimeout
@@ -79,7 +96,7 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 	c.requireNoError(err)
 	command := exec.Command(testExecutable, "role=client", string(argument))
 	if clientInterface == "python" {
-		command = exec.Command("python3", "-B", "client.py", string(argument))
+		command = exec.Command(findPython(), "-B", "-S", "client.py", string(argument))
 	}
 	command.Env = append(os.Environ(), "GOMAXPROCS=2", "LOFTLOCK_SOCKET="+settings.Socket, "PYTHONPATH=../../clients/python")
 	input, err := command.StdinPipe()
@@ -87,18 +104,16 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 	output, err := command.StdoutPipe()
 	c.requireNoError(err)
 	logPath := filepath.Join(settings.Directory, settings.Name+".log")
+	isKilled := &atomic.Bool{}
 	started, err := startProcess(command, logPath, func() {
-		if clientInterface == "mount" {
-			// It fails if the mount has already removed itself.
-			_ = exec.Command("fusermount3", "-u", "-z", settings.getMountpoint()).Run()
-		}
-		if command.ProcessState.ExitCode() > 0 {
+		settings.removeMount()
+		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !isKilled.Load()) {
 			log, _ := os.ReadFile(logPath)
-			c.t.Errorf("client %s: %v: %s", settings.Name, command.ProcessState, log)
+			c.t.Errorf("client %s, process %d: %v: %s", settings.Name, command.Process.Pid, command.ProcessState, log)
 		}
 	})
 	c.requireNoError(err)
-	client := &clientProcess{started, settings, input, make(chan struct{}, 16)}
+	client := &clientProcess{started, settings, input, make(chan struct{}, 16), isKilled}
 	go func() {
 		defer close(client.replies)
 		for scanner := bufio.NewScanner(output); scanner.Scan(); {
@@ -112,6 +127,8 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 func (c *cluster) killClient(client *clientProcess) {
 	if client.isRunning() {
 		c.recordEvent(event{Type: eventKill, Client: client.settings.Name})
+		client.isKilled.Store(true)
+		defer time.AfterFunc(2*time.Second, client.settings.removeMount).Stop()
 		client.killTree()
 	}
 }
@@ -225,7 +242,7 @@ func (c *cluster) listInterfaces() []string {
 // listResidentInterfaces returns the kinds of client process that hold a resident lock.
 var listResidentInterfaces = sync.OnceValue(func() []string {
 	interfaces := []string{"go", "run"}
-	if _, err := exec.LookPath("python3"); err == nil {
+	if findPython() != "" {
 		interfaces = append(interfaces, "python")
 	}
 	return interfaces

@@ -286,7 +286,7 @@ func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
 			client.Close()
 		}
 		cancel()
-		sleepRandomly(random, 60*time.Millisecond)
+		sleepRandomly(random, time.Duration(60*getDelayFactor())*time.Millisecond)
 	}
 }
 

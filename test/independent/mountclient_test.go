@@ -14,16 +14,22 @@ import (
 	"time"
 )
 
-// canMount reports whether this user can create a FUSE mount.
+// canMount reports whether this process can create a FUSE mount, and force its removal after a kill.
 var canMount = sync.OnceValue(func() bool {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		return false
 	}
 	device.Close()
-	_, err = exec.LookPath("fusermount3")
-	return err == nil
+	return os.Geteuid() == 0
 })
+
+// removeMount aborts the FUSE connection, without which a killed mount may be unable to exit (docs/mount.md).
+func (s clientSettings) removeMount() {
+	if s.Interface == "mount" {
+		_ = syscall.Unmount(s.getMountpoint(), syscall.MNT_FORCE|syscall.MNT_DETACH) // It may be unmounted already.
+	}
+}
 
 func (s clientSettings) getMountpoint() string { return filepath.Join(s.Directory, s.Name+".mount") }
 

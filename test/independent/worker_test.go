@@ -68,11 +68,10 @@ func runClientRole(arguments []string) error {
 	return nil
 }
 
-// dialDaemon returns false if the daemon has exited since the harness saw it.
+// dialDaemon returns false if the daemon has exited or does not listen yet. No lock is lost then.
 func (w *worker) dialDaemon() bool {
 	client, err := loftlock.Dial(context.Background(), w.Socket)
 	if err != nil {
-		w.recordLoss(err)
 		return false
 	}
 	w.client = client
@@ -119,7 +118,10 @@ func (w *worker) startLoop(maximumDelay time.Duration, operation func(*rand.Rand
 			mutex.Lock()
 			operation(random)
 			mutex.Unlock()
-			sleepRandomly(random, maximumDelay)
+			select {
+			case <-w.stopped.Done():
+			case <-time.After(drawDuration(random, maximumDelay*time.Duration(w.DelayFactor))):
+			}
 		}
 	})
 }
