@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/registry"
 )
 
@@ -109,8 +110,8 @@ func requireStates(t *testing.T, gone, running []int) {
 		}
 	}
 	for _, pid := range running {
-		if state, _ := readTaskStat("/proc/" + strconv.Itoa(pid)); !strings.ContainsRune("RSD", rune(state)) {
-			t.Errorf("process %d has state %q, expected it to run", pid, state)
+		if stat, _ := procfs.ReadStat(pid); !strings.ContainsRune("RSD", rune(stat.State)) {
+			t.Errorf("process %d has state %q, expected it to run", pid, stat.State)
 		}
 	}
 }
@@ -157,7 +158,7 @@ func TestAgentKillsClientThatKeepsForking(t *testing.T) {
 	startFakeDaemon(t, l, 1, 10, client)
 	requireNoError(t, runAgent(t, l, "action=off\nnode=1"))
 
-	children, err := listChildren()
+	children, err := procfs.ScanChildren()
 	requireNoError(t, err)
 	for _, pids := range children {
 		for _, pid := range pids {

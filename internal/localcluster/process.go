@@ -1,18 +1,15 @@
 package localcluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/registry"
 )
 
@@ -24,34 +21,10 @@ const (
 	uninterruptibleTimeout = 500 * time.Millisecond
 )
 
-// readTaskStat returns the state and the parent of the process or thread in
-// directory. Both are zero if it is gone.
-func readTaskStat(directory string) (state byte, parentPID int) {
-	content, _ := os.ReadFile(filepath.Join(directory, "stat"))
-	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
-	if len(fields) < 2 {
-		return 0, 0
-	}
-	parentPID, _ = strconv.Atoi(string(fields[1]))
-	return fields[0][0], parentPID
-}
-
+// getParentPID returns zero if process pid is gone.
 func getParentPID(pid int) int {
-	_, parentPID := readTaskStat("/proc/" + strconv.Itoa(pid))
-	return parentPID
-}
-
-// listChildren returns the children of every process, by parent.
-func listChildren() (map[int][]int, error) {
-	entries, err := os.ReadDir("/proc")
-	children := make(map[int][]int)
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			parentPID := getParentPID(pid)
-			children[parentPID] = append(children[parentPID], pid)
-		}
-	}
-	return children, err
+	stat, _ := procfs.ReadStat(pid)
+	return stat.ParentPID
 }
 
 // PauseProcess sends SIGSTOP to process pid and waits until its threads have
@@ -68,11 +41,8 @@ func PauseProcess(pid int) error {
 }
 
 func hasRunningThread(pid int, countsUninterruptible bool) bool {
-	directory := "/proc/" + strconv.Itoa(pid) + "/task"
-	threads, _ := os.ReadDir(directory) // It fails if the process is gone.
-	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
-		state, _ := readTaskStat(filepath.Join(directory, thread.Name()))
-		return state == 'R' || state == 'S' || state == 'D' && countsUninterruptible
+	return slices.ContainsFunc(procfs.ReadThreadStats(pid), func(thread procfs.Stat) bool {
+		return thread.State == 'R' || thread.State == 'S' || thread.State == 'D' && countsUninterruptible
 	})
 }
 
@@ -145,7 +115,7 @@ func (s *processSet) addDescendants(ctx context.Context) error {
 		if err := s.waitUntilFrozen(ctx); err != nil {
 			return err
 		}
-		children, err := listChildren()
+		children, err := procfs.ScanChildren()
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package lockrun_test
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -134,9 +134,8 @@ func (j *job) waitForWrites() {
 
 // getProcessState returns the state letter of pid; "Z" also if it does not exist.
 func getProcessState(pid int) string {
-	content, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
-	if fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:]); len(fields) > 0 {
-		return string(fields[0])
+	if stat, err := procfs.ReadStat(pid); err == nil {
+		return string(stat.State)
 	}
 	return "Z"
 }

@@ -6,9 +6,10 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/procfs"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // process identifies a process even if its PID is reused.
 type process struct {
 	pid        int
-	startTicks string
+	startTicks uint64
 }
 
 // processStat is the part of /proc/PID/stat that the tree needs.
@@ -32,34 +33,12 @@ type processStat struct {
 	isStopped bool
 }
 
-// readFields returns the space-terminated fields of the file at path that follow
-// its last ')', which ends the command name in a stat file. It returns none if
-// the process is gone.
-func readFields(path string) (fields []string) {
-	content, _ := os.ReadFile(path)
-	start := 0
-	for index, character := range content {
-		switch character {
-		case ')':
-			fields, start = fields[:0], index+1
-		case ' ':
-			if index > start {
-				fields = append(fields, string(content[start:index]))
-			}
-			start = index + 1
-		}
-	}
-	return fields
-}
-
 func readProcessStat(pid int) (stat processStat, exists bool) {
-	const stateField, parentField, startField = 0, 1, 19 // counted from the end of the command name
-	fields := readFields("/proc/" + strconv.Itoa(pid) + "/stat")
-	if len(fields) <= startField {
+	read, err := procfs.ReadStat(pid)
+	if err != nil {
 		return stat, false
 	}
-	parentPID, _ := strconv.Atoi(fields[parentField])
-	return processStat{process{pid, fields[startField]}, parentPID, fields[stateField] == "T"}, true
+	return processStat{process{pid, read.StartTicks}, read.ParentPID, read.State == 'T'}, true
 }
 
 // sendSignal does nothing if the process is gone.
@@ -99,9 +78,7 @@ func BecomeSubreaper() error {
 
 // New returns the tree of the calling process.
 func New() *Tree {
-	pid := os.Getpid()
-	err := syscall.Access("/proc/self/task/"+strconv.Itoa(pid)+"/children", syscall.F_OK)
-	return &Tree{rootPID: pid, hasChildLists: err == nil, isStopped: map[process]bool{}}
+	return &Tree{rootPID: os.Getpid(), hasChildLists: procfs.HasChildLists(), isStopped: map[process]bool{}}
 }
 
 // ExcludeChildren removes the current children other than keptPID from the tree.
@@ -118,10 +95,10 @@ func (t *Tree) ExcludeChildren(keptPID int) {
 
 func (t *Tree) listChildren(parentPID int) (pids []int) {
 	if t.hasChildLists {
-		pids = readChildLists(parentPID)
+		pids = procfs.ReadChildren(parentPID)
 	} else {
 		if parentPID == t.rootPID {
-			t.scannedChildren = scanChildren()
+			t.scannedChildren, _ = procfs.ScanChildren()
 		}
 		pids = t.scannedChildren[parentPID]
 	}
@@ -131,32 +108,6 @@ func (t *Tree) listChildren(parentPID int) (pids []int) {
 		}
 	}
 	return pids
-}
-
-func readChildLists(parentPID int) (pids []int) {
-	directory := "/proc/" + strconv.Itoa(parentPID) + "/task/"
-	threads, _ := os.ReadDir(directory) // It fails if the process is gone.
-	for _, thread := range threads {
-		for _, field := range readFields(directory + thread.Name() + "/children") {
-			if pid, err := strconv.Atoi(field); err == nil {
-				pids = append(pids, pid)
-			}
-		}
-	}
-	return pids
-}
-
-func scanChildren() map[int][]int {
-	children := map[int][]int{}
-	entries, _ := os.ReadDir("/proc")
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if stat, exists := readProcessStat(pid); exists {
-				children[stat.parentPID] = append(children[stat.parentPID], pid)
-			}
-		}
-	}
-	return children
 }
 
 // visitAll calls visit for each descendant before it lists that one's children.

@@ -1,0 +1,144 @@
+// Package procfs reads the state and the children of processes from /proc. Its
+// imports are limited as in package launcher.
+package procfs
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+)
+
+// The indexes of the fields of a stat file, counted after the command name.
+const (
+	stateField       = 0
+	parentField      = 1
+	threadCountField = 17
+	startTimeField   = 19
+)
+
+var errUnknownFormat = errors.New("unknown format")
+
+// Stat is a part of /proc/PID/stat.
+type Stat struct {
+	Command string
+	// State is the letter of proc(5), such as 'T' for a stopped process.
+	State       byte
+	ParentPID   int
+	ThreadCount int
+	// StartTicks is the start time in clock ticks since boot. It distinguishes
+	// processes that had the same PID.
+	StartTicks uint64
+}
+
+// HasExited reports whether the process is a zombie or dead. A zombie main
+// thread can leave other threads running; that process has not exited.
+func (s Stat) HasExited() bool { return s.State == 'X' || s.State == 'Z' && s.ThreadCount == 1 }
+
+func getDirectory(pid int) string { return "/proc/" + strconv.Itoa(pid) }
+
+// ReadStat returns the state of process pid. It returns the zero Stat and an
+// error if the process is gone or /proc hides it.
+func ReadStat(pid int) (Stat, error) { return readStatFile(getDirectory(pid) + "/stat") }
+
+// ReadThreadStats returns the state of each thread of process pid that still exists.
+func ReadThreadStats(pid int) (stats []Stat) {
+	for _, directory := range listThreadDirectories(pid) {
+		if stat, err := readStatFile(directory + "/stat"); err == nil {
+			stats = append(stats, stat)
+		}
+	}
+	return stats
+}
+
+// HasChildLists reports whether the kernel has the files that ReadChildren reads.
+func HasChildLists() bool {
+	return syscall.Access("/proc/self/task/"+strconv.Itoa(os.Getpid())+"/children", syscall.F_OK) == nil
+}
+
+// ReadChildren returns the children of process pid; see HasChildLists.
+func ReadChildren(pid int) (pids []int) {
+	for _, directory := range listThreadDirectories(pid) {
+		content, _ := os.ReadFile(directory + "/children") // It fails if the thread is gone.
+		for _, field := range splitFields(content) {
+			if childPID, err := strconv.Atoi(string(field)); err == nil {
+				pids = append(pids, childPID)
+			}
+		}
+	}
+	return pids
+}
+
+// ScanChildren reads the parent of every process, and returns the children by parent.
+func ScanChildren() (map[int][]int, error) {
+	entries, err := os.ReadDir("/proc")
+	children := map[int][]int{}
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if stat, err := ReadStat(pid); err == nil {
+				children[stat.ParentPID] = append(children[stat.ParentPID], pid)
+			}
+		}
+	}
+	return children, err
+}
+
+func listThreadDirectories(pid int) (directories []string) {
+	parent := getDirectory(pid) + "/task/"
+	threads, _ := os.ReadDir(parent) // It fails if the process is gone.
+	for _, thread := range threads {
+		directories = append(directories, parent+thread.Name())
+	}
+	return directories
+}
+
+// readStatFile makes three system calls, since the daemon's event loop calls it for each client.
+func readStatFile(path string) (Stat, error) {
+	descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return Stat{}, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	var buffer [1024]byte
+	length, err := syscall.Read(descriptor, buffer[:])
+	if err = errors.Join(err, syscall.Close(descriptor)); err != nil {
+		return Stat{}, &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	stat, isValid := parseStat(buffer[:length])
+	if !isValid {
+		return Stat{}, &os.PathError{Op: "parse", Path: path, Err: errUnknownFormat}
+	}
+	return stat, nil
+}
+
+func parseStat(content []byte) (stat Stat, isValid bool) {
+	// The command name may contain any byte, so it ends at the last parenthesis.
+	start, end := slices.Index(content, '('), len(content)-1
+	for end > start && content[end] != ')' {
+		end--
+	}
+	fields := splitFields(content[end+1:])
+	if start < 0 || end <= start || len(fields) <= startTimeField {
+		return Stat{}, false
+	}
+	stat = Stat{Command: string(content[start+1 : end]), State: fields[stateField][0]}
+	var errs [3]error
+	stat.ParentPID, errs[0] = strconv.Atoi(string(fields[parentField]))
+	stat.ThreadCount, errs[1] = strconv.Atoi(string(fields[threadCountField]))
+	stat.StartTicks, errs[2] = strconv.ParseUint(string(fields[startTimeField]), 10, 64)
+	return stat, errors.Join(errs[:]...) == nil
+}
+
+// splitFields returns the space-terminated fields of content. bytes.Fields would import unicode.
+func splitFields(content []byte) (fields [][]byte) {
+	for {
+		length := slices.Index(content, ' ')
+		if length < 0 {
+			return fields
+		}
+		if length > 0 {
+			fields = append(fields, content[:length])
+		}
+		content = content[length+1:]
+	}
+}
