@@ -83,6 +83,7 @@ func startResponder(t testing.TB) net.Conn {
 func newResponderClient(t testing.TB) *loftlock.Client {
 	client, err := loftlock.NewClient(t.Context(), startResponder(t))
 	requireError(t, err, nil)
+	t.Cleanup(func() { _ = client.Close() })
 	return client
 }
 

@@ -3,7 +3,6 @@ package loftlock
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -77,12 +76,13 @@ func Dial(ctx context.Context, socketPath string) (*Client, error) {
 
 // NewClient returns a Client that speaks the client protocol over connection and
 // owns it, also on an error. Close on connection must interrupt Read and Write.
+// A *net.UnixConn is replaced by a duplicate, which only [Client.Close] closes.
 // See [NonblockingWriter] for how a connection avoids a goroutine switch per write.
 func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, error) {
 	if socket, isSocket := connection.(*net.UnixConn); isSocket {
 		direct, err := unixsocket.NewDirectConn(socket)
 		if err != nil {
-			return nil, errors.Join(err, socket.Close())
+			return nil, err
 		}
 		connection = direct
 	}

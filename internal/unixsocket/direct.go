@@ -1,82 +1,183 @@
 package unixsocket
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// DirectConn is a Unix connection whose Read and TryWrite bypass the
-// scheduler's system call bookkeeping. The socket is non-blocking, so the calls
-// are short, and the bookkeeping would wake the runtime's monitor thread on
-// every request of an otherwise idle process. It supports one reader and one
-// writer at a time.
+// DirectConn is a Unix connection with the fewest wake-ups. It supports one
+// reader and one writer at a time.
+//
+// The socket is not in the Go runtime's poller, which always asks for EPOLLOUT:
+// the kernel would then wake this process each time the other side reads. The
+// poller watches one epoll instance per direction instead.
+//
+// Transfers bypass the scheduler's system call bookkeeping. They do not block,
+// and the bookkeeping would wake the runtime's monitor thread on every request
+// of an otherwise idle process.
 type DirectConn struct {
-	*net.UnixConn
-	raw         syscall.RawConn
-	read, write transfer
+	// socket is used only in a callback of input or output, which Close waits for.
+	socket        int
+	input, output direction
+	closeOnce     sync.Once
 }
 
-// transfer holds the arguments and results of one system call, so that the
-// callback for syscall.RawConn is allocated only once.
-type transfer struct {
-	trap     uintptr
-	buffer   []byte
-	length   int
-	errno    syscall.Errno
-	callback func(descriptor uintptr) (isDone bool)
+// direction holds the arguments and results of the transfers one way, so that
+// the callback for syscall.RawConn is allocated only once.
+type direction struct {
+	epollFile *os.File
+	epoll     syscall.RawConn
+	callback  func(epoll uintptr) (isDone bool)
+	buffer    []byte
+	length    int
+	errno     syscall.Errno
+	// isWoken says that the callback runs after a wait.
+	isWoken bool
 }
 
-// NewDirectConn wraps connection.
+// NewDirectConn replaces connection, which it closes, also on an error.
 func NewDirectConn(connection *net.UnixConn) (*DirectConn, error) {
+	defer connection.Close()
+	c := &DirectConn{socket: -1}
 	raw, err := connection.SyscallConn()
+	if err == nil {
+		controlError := raw.Control(func(original uintptr) { c.socket, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+		err = cmp.Or(controlError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err))
+	}
 	if err != nil {
 		return nil, err
 	}
-	c := &DirectConn{UnixConn: connection, raw: raw}
-	c.read = transfer{trap: syscall.SYS_READ, callback: func(descriptor uintptr) bool {
-		c.read.invokeSystemCall(descriptor)
-		return c.read.errno != syscall.EAGAIN
-	}}
-	c.write = transfer{trap: syscall.SYS_WRITE, callback: func(descriptor uintptr) bool {
-		c.write.invokeSystemCall(descriptor)
-		return true
-	}}
+	if err = errors.Join(c.input.open(c.receiveBytes), c.output.open(c.sendBytes)); err == nil {
+		err = c.controlEpoll(&c.input, unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	return c, nil
 }
 
-func (t *transfer) invokeSystemCall(descriptor uintptr) {
-	for {
-		length, _, errno := syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer))) //nolint:gosec // The kernel accesses only t.buffer.
-		if errno != syscall.EINTR {
-			t.length, t.errno = int(length), errno
-			return
+func (d *direction) open(callback func(uintptr) bool) error {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("epoll_create1", err)
+	}
+	// NewFile registers only a non-blocking descriptor with the runtime's
+	// poller, and only a registered file accepts a deadline.
+	nonblockError := unix.SetNonblock(epoll, true)
+	d.epollFile, d.callback = os.NewFile(uintptr(epoll), "socket"), callback
+	d.epoll, err = d.epollFile.SyscallConn()
+	return errors.Join(nonblockError, err, d.epollFile.SetDeadline(time.Time{}))
+}
+
+func (c *DirectConn) controlEpoll(d *direction, operation int, events uint32) (err error) {
+	controlError := d.epoll.Control(func(epoll uintptr) {
+		err = unix.EpollCtl(int(epoll), operation, c.socket, &unix.EpollEvent{Events: events})
+	})
+	return cmp.Or(controlError, os.NewSyscallError("epoll_ctl", err))
+}
+
+// isReady reports whether the socket in epoll has an event. If not, the next one wakes the runtime's poller.
+func isReady(epoll uintptr) bool {
+	var event unix.EpollEvent
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0) //nolint:gosec // The kernel writes one event.
+	return count > 0 || errno != 0
+}
+
+// transferBytes returns false if the socket is not ready.
+func (d *direction) transferBytes(trap uintptr, socket int) bool {
+	length, _, errno := unix.RawSyscall6(trap, uintptr(socket), uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))), uintptr(len(d.buffer)), //nolint:gosec // The kernel accesses only d.buffer.
+		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	d.length, d.errno = int(length), errno
+	return errno != unix.EAGAIN && errno != unix.EINTR
+}
+
+// receiveBytes makes two system calls for a message: one that finds nothing, and the read after the wait.
+func (c *DirectConn) receiveBytes(epoll uintptr) bool {
+	for d := &c.input; d.isWoken || isReady(epoll); d.isWoken = false {
+		if d.transferBytes(unix.SYS_RECVFROM, c.socket) {
+			return true
 		}
 	}
+	c.input.isWoken = true
+	return false
+}
+
+func (c *DirectConn) sendBytes(uintptr) bool {
+	c.output.transferBytes(unix.SYS_SENDTO, c.socket)
+	return true
 }
 
 // Read implements io.Reader.
 func (c *DirectConn) Read(buffer []byte) (int, error) {
-	c.read.buffer = buffer
-	switch err := c.raw.Read(c.read.callback); {
+	d := &c.input
+	d.buffer, d.isWoken = buffer, false
+	switch err := d.epoll.Read(d.callback); {
 	case err != nil:
 		return 0, err
-	case c.read.errno != 0:
-		return 0, os.NewSyscallError("read", c.read.errno)
-	case c.read.length == 0 && len(buffer) > 0:
+	case d.errno != 0:
+		return 0, os.NewSyscallError("read", d.errno)
+	case d.length == 0 && len(buffer) > 0:
 		return 0, io.EOF
 	}
-	return c.read.length, nil
+	return d.length, nil
 }
 
 // TryWrite writes the prefix of data that fits in the socket buffer and returns
 // its length. After an error it returns zero, and Write reports the error.
 func (c *DirectConn) TryWrite(data []byte) int {
-	c.write.buffer = data
-	if err := c.raw.Write(c.write.callback); err != nil || c.write.errno != 0 {
-		return 0
+	length, _ := c.writeOnce(data)
+	return length
+}
+
+func (c *DirectConn) writeOnce(data []byte) (int, error) {
+	d := &c.output
+	d.buffer = data
+	switch err := d.epoll.Write(d.callback); {
+	case err != nil || d.errno == unix.EAGAIN || d.errno == unix.EINTR:
+		return 0, err
+	case d.errno != 0:
+		return 0, os.NewSyscallError("write", d.errno)
 	}
-	return c.write.length
+	return d.length, nil
+}
+
+// Write implements io.Writer.
+func (c *DirectConn) Write(data []byte) (writtenLength int, err error) {
+	for err == nil && writtenLength < len(data) {
+		var length int
+		length, err = c.writeOnce(data[writtenLength:])
+		if writtenLength += length; err == nil && writtenLength < len(data) {
+			err = c.waitUntilWritable()
+		}
+	}
+	return writtenLength, err
+}
+
+func (c *DirectConn) waitUntilWritable() error {
+	if err := c.controlEpoll(&c.output, unix.EPOLL_CTL_ADD, unix.EPOLLOUT); err != nil {
+		return err
+	}
+	return cmp.Or(c.output.epoll.Read(isReady), c.controlEpoll(&c.output, unix.EPOLL_CTL_DEL, 0))
+}
+
+// SetDeadline makes Read and Write fail from deadline on.
+func (c *DirectConn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.input.epollFile.SetDeadline(deadline), c.output.epollFile.SetDeadline(deadline))
+}
+
+// Close interrupts Read and Write and closes the socket. It may be repeated.
+func (c *DirectConn) Close() (err error) {
+	c.closeOnce.Do(func() {
+		err = errors.Join(c.input.epollFile.Close(), c.output.epollFile.Close(), os.NewSyscallError("close", unix.Close(c.socket)))
+	})
+	return err
 }

@@ -79,7 +79,7 @@ type EchoDaemon struct {
 
 type echoProcess struct {
 	command    *exec.Cmd
-	connection *net.UnixConn
+	connection *unixsocket.DirectConn
 }
 
 // startEchoProcess starts an echo daemon, waits until it has reached its peers, and connects to it.
@@ -104,8 +104,12 @@ func startEchoProcess(ctx context.Context, daemon EchoDaemon) (*echoProcess, err
 	ctx, cancel := context.WithTimeout(ctx, echoStartTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })() // Kill fails only if it has exited.
+	var socket *net.UnixConn
 	if _, err = bufio.NewReader(output).ReadString('\n'); err == nil {
-		process.connection, err = unixsocket.Dial(ctx, socketPath)
+		socket, err = unixsocket.Dial(ctx, socketPath)
+	}
+	if err == nil { // The floor uses the same kind of connection as the client.
+		process.connection, err = unixsocket.NewDirectConn(socket)
 	}
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		process.stop()
@@ -212,7 +216,7 @@ func (c *echoClient) isAnswered() bool {
 }
 
 // readReplies records replies until the connection's deadline passes.
-func (c *echoClient) readReplies(connection net.Conn) error {
+func (c *echoClient) readReplies(connection *unixsocket.DirectConn) error {
 	scanner := bufio.NewScanner(connection)
 	scanner.Buffer(make([]byte, 64<<10), 64<<10)
 	scanner.Split(func(data []byte, _ bool) (int, []byte, error) {
