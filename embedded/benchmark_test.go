@@ -35,16 +35,20 @@ func BenchmarkLocalMaster(b *testing.B) {
 	ctx := b.Context()
 	for _, groupCount := range []int{1, 1000} {
 		targets := f.createFrames(b, groupCount)
-		b.Run(fmt.Sprintf("LockUnlock/files=%d", len(targets)), func(b *testing.B) {
-			b.ReportAllocs()
-			for index := 0; b.Loop(); index++ {
-				lock, err := f.local.Lock(ctx, targets[index%len(targets)], loftlock.EX)
-				if err != nil || lock.Path() != 0 || lock.Unlock(ctx) != nil {
-					b.Fatalf("expected a local grant and its release; the lock's error is %v", err)
+		runLocks := func(name string, release func(*loftlock.Lock) error) {
+			b.Run(fmt.Sprintf("%s/files=%d", name, len(targets)), func(b *testing.B) {
+				b.ReportAllocs()
+				for index := 0; b.Loop(); index++ {
+					lock, err := f.local.Lock(ctx, targets[index%len(targets)], loftlock.EX)
+					if err != nil || lock.Path() != 0 || release(lock) != nil {
+						b.Fatalf("expected a local grant and its release; the lock's error is %v", err)
+					}
 				}
-			}
-			reportOperations(b)
-		})
+				reportOperations(b)
+			})
+		}
+		runLocks("Unlock", func(lock *loftlock.Lock) error { return lock.Unlock(ctx) })
+		runLocks("UnlockAsync", (*loftlock.Lock).UnlockAsync)
 	}
 	lock := f.acquireLock(b, f.local, f.createResource(b, "/converted", embeddedNode), loftlock.NL)
 	b.Run("Convert", func(b *testing.B) {

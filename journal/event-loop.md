@@ -91,5 +91,5 @@ The daemon sets `GOMAXPROCS` to 3 and `GOGC` to 25; neither value was tuned by m
 daemons had 19 to 27 MB resident. Over 10 s two plain members used 0.13% of a core, four voters 0.16 to 0.20% and the
 coordinator 4.2%.
 
-`BenchmarkLocalSession` takes 0.77 to 0.93 µs per lock or release, without an allocation. About 80% of that is the engine
-and 12% the clock.
+A `LocalSession` alone took 0.77 to 0.93 µs per lock or release, without an allocation. About 80% of that was the engine
+and 12% the clock. Later work is in [embedded.md](embedded.md) and [daemon-speed.md](daemon-speed.md).

@@ -49,3 +49,20 @@ two processes and `true` alone takes 8.5 ms. Medians of the rest, from timestamp
 each for the greeting and the lock, 0.3 for the release, and 1 to 2.4 for the two exits. A large further gain needs a
 supervisor that skips the daemon's initialization too (`cpuid` alone takes 0.54 ms): a second, small executable, or a
 second client without `net` and `fmt`.
+
+## Page faults
+
+A run took about 1,300 page faults, and the runtime's setup of 32 processors caused about 150 in each process. Medians of
+150 interleaved runs on 32 vCPUs, at a load average near 145:
+
+| Change | Time |
+|---|---|
+| None | 16.4 ms |
+| The supervisor builds only the `run` command, by itself | 16.0 ms |
+| That, `GOMAXPROCS=2` for the supervisor (restored for the command) and a CRC table built on first use: kept | 15.3 ms, 1,086 faults |
+| No `CPUID` instructions (`-tags noasm`), by itself; they trap in a virtual machine | 15.3 ms |
+| An empty Go program | 3.6 ms |
+
+Two later series went from 22.9 to 19.5 ms, and on 2 vCPUs from 19.7 to 17.3 ms. `CPUID` stays, because it comes with the
+hash library that assigns directory shards. `MADV_POPULATE` of the heap or the executable, and not waiting for the
+supervisor's exit, gained nothing. Linking with cgo, Go's default where a C compiler exists, costs about 5 ms.

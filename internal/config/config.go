@@ -54,7 +54,7 @@ type Config struct {
 	DrainTimeout time.Duration `toml:"drain_timeout"`
 
 	// ShortTimeSlice makes `loftlock serve` call eventloop.ShortenTimeSlice. With one
-	// busy thread per core, that lowers the p99 acquire wait by 17 to 41%. It is off
+	// busy thread per core, that lowers the p99 acquire wait by 9 to 41%. It is off
 	// because on oversubscribed cores it costs up to half of the saturated throughput.
 	// Turn it on for render nodes that run one thread per core (journal/daemon-speed.md).
 	ShortTimeSlice bool `toml:"short_time_slice,omitempty"`
