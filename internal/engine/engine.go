@@ -216,6 +216,7 @@ func (e *Engine) Run() time.Duration {
 	isBusy := e.releaseClosedSessions()
 	if e.canServe() {
 		e.resumeBlockedGroups()
+		e.reactToGrowth()
 		isBusy = e.runBackground() || isBusy
 		e.receiveLocalMessages()
 	}

@@ -124,7 +124,7 @@ func (e *Engine) sendUpdate(groupCell, cell arena.Cell) {
 func (e *Engine) settleLock(cell arena.Cell) {
 	lock := e.getLock(cell)
 	if lock.has(lockConfirm) {
-		e.event = wire.Event{Type: wire.EventDowngraded, Handle: uint32(cell)}
+		e.event = wire.Event{Type: wire.EventDowngraded, Handle: uint32(cell), Mode: lock.getMode()}
 		if lock.has(lockReleasing) {
 			e.event.Type = wire.EventReleased
 		}

@@ -35,7 +35,10 @@ func (e *Engine) startMigration(cell arena.Cell, target view.MemberID, trigger p
 		Type: wire.MessageOffer, Reference: e.getMasterReference(master), Key: e.loadKey(e.getGroup(master.group)),
 		Token: state.token, Code: uint8(trigger), Count: uint32(cellCount),
 	}
-	if master.usage != 0 {
+	if trigger == placement.TriggerMemory {
+		node := e.describeSelf()
+		offer.Stamp = uint64(node.GetFill())
+	} else if master.usage != 0 {
 		offer.Stamp = uint64(e.getUsage(master.usage).GetRate(placement.ToTick(e.now)))
 	}
 	e.send(target, &offer)
@@ -49,12 +52,18 @@ func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
 	reply := wire.Message{Type: wire.MessageMigrationEnd, Reference: message.Reference, Token: message.Token}
 	if hasCopy {
 		reply.Code = commitPostponed // the copy of an earlier migration is about to be discarded
-	} else if node := e.describeSelf(); node.AcceptsMigration(placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
+	} else if e.acceptsOffer(placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
 		cell := e.createMaster(message, masterIncoming)
 		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count)})
 		reply.Type, reply.Count = wire.MessageAccept, message.Count
 	}
 	e.send(sender, &reply)
+}
+
+// acceptsOffer is the target's veto. figure is the source's fill for TriggerMemory, and else the group's rate.
+func (e *Engine) acceptsOffer(trigger placement.Trigger, bytes, figure int64) bool {
+	node := e.describeSelf()
+	return node.AcceptsMigration(trigger, bytes, figure) || trigger == placement.TriggerMemory && node.Relieves(bytes, figure)
 }
 
 // findOutgoing returns the source's record of the migration that a target's message belongs to.

@@ -32,6 +32,8 @@ type policyState struct {
 	isOverloaded  bool
 	viewChangedAt time.Duration
 	shedding      placement.Shedding
+	// decidedAtBytes is the node's usage when shedding was decided.
+	decidedAtBytes int64
 	// shedsBusyGroups is set when a pass over all groups found no cold one to shed.
 	shedsBusyGroups bool
 	declineCount    int
@@ -107,6 +109,20 @@ func (e *Engine) updatePolicy() {
 	policy.loads.ApplyDelayed(e.now)
 	node := e.describeSelf()
 	policy.isOverloaded, policy.declineCount = node.IsOverloaded(), 0
+	e.updateShedding()
+}
+
+// reactToGrowth renews the decision to shed between two housekeepings, in which
+// a fast client could fill the room between the shed level and refusal.
+func (e *Engine) reactToGrowth() {
+	if e.getUsedBytes() > max(e.memory.watermarks.Shed, e.policy.decidedAtBytes+e.config.CapBytes/256) {
+		e.updateShedding()
+	}
+}
+
+func (e *Engine) updateShedding() {
+	policy, node := &e.policy, e.describeSelf()
+	policy.decidedAtBytes = e.getUsedBytes()
 	switch {
 	case policy.isDraining && e.counters.masteredGroups > 0:
 		policy.shedding = placement.Shedding{Trigger: placement.TriggerDrain, ExcessBytes: e.config.CapBytes, BytesPerSecond: e.config.CapBytes}

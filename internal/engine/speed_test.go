@@ -137,9 +137,13 @@ func BenchmarkLockUnlock(b *testing.B) {
 // hold. It reports the processor time of the busiest survivor, which bounds the
 // recovery on separate machines, and the length of the steps that delay requests.
 func BenchmarkRecovery(b *testing.B) {
-	const nodeCount, fileCount = 24, 1_000_000
-	for shape, format := range map[string]string{"frames": "%s.%07d.exr", "opaque": "%s.%07d/x"} {
-		b.Run(shape, func(b *testing.B) {
+	const fileCount, frames, opaque = 1_000_000, "%s.%07d.exr", "%s.%07d/x"
+	for _, test := range []struct {
+		shape, format string
+		nodeCount     int
+	}{{"frames", frames, 24}, {"frames", frames, 96}, {"frames", frames, 1000}, {"opaque", opaque, 24}} {
+		nodeCount, format := test.nodeCount, test.format
+		b.Run(fmt.Sprintf("%s/nodes=%d", test.shape, nodeCount), func(b *testing.B) {
 			for b.Loop() {
 				c := newSpeedCluster(b, nodeCount, false)
 				for _, holder := range []*Engine{c.engines[nodeCount-1], c.engines[0], c.engines[1]} {
@@ -152,7 +156,7 @@ func BenchmarkRecovery(b *testing.B) {
 						}
 					}
 				}
-				load := view.ClusterLoad{MemberCount: nodeCount, CapBytes: nodeCount * c.engines[0].config.CapBytes, MasteredBytes: c.engines[nodeCount-1].GetLoadReport().MasteredBytes}
+				load := view.ClusterLoad{MemberCount: nodeCount, CapBytes: int64(nodeCount) * c.engines[0].config.CapBytes, MasteredBytes: c.engines[nodeCount-1].GetLoadReport().MasteredBytes}
 				next := &view.View{Epoch: 2, GroupDigits: c.view.GroupDigits, Members: c.view.Members[:nodeCount-1]}
 				next.Shards = view.AssignShards(c.view.Shards, next.Members, nil, 2)
 				c.engines, c.busyTimes = c.engines[:nodeCount-1], make([]time.Duration, nodeCount)

@@ -40,7 +40,7 @@ type Node struct {
 // the mean from the shed watermark up, so that the last room of a nearly full
 // cluster is shared out before any node refuses a lock.
 func (n *Node) GetShedLevel() int64 {
-	return max(n.Watermarks.Shed, min(scale(n.MeanUsedBytes, 1.08), scale(n.Watermarks.Admission, 0.99)))
+	return max(n.Watermarks.Shed, min(scale(n.MeanUsedBytes, 1.08), scale(n.Watermarks.Admission, 0.98)))
 }
 
 func (n *Node) computeBalanceLimit(factor float64) int64 {
@@ -55,6 +55,18 @@ func (n *Node) isBalancedWith(bytes int64, factor float64) bool {
 func (n *Node) OffersFirstUse() bool {
 	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) &&
 		(n.Baseline == BaselineFirstUser || n.isBalancedWith(0, firstUseLimit))
+}
+
+// GetFill returns the node's usage in thousandths of its admission watermark.
+func (n *Node) GetFill() int64 { return 1000 * n.UsedBytes / n.Watermarks.Admission }
+
+// Relieves reports whether the node takes a group from a source that sheds at
+// sourceFill, even above its own limits. Both figures are current, and the
+// margin keeps the group from returning.
+func (n *Node) Relieves(bytes, sourceFill int64) bool {
+	const marginFill, maxFill = 30, 950
+	fill := n.GetFill() + 1000*bytes/n.Watermarks.Admission
+	return !n.IsDraining && fill <= min(sourceFill-marginFill, maxFill)
 }
 
 // AcceptsMigration is the target's veto on a group of the given size and rate.
@@ -103,7 +115,7 @@ func (n *Node) DecideShedding(previous Trigger) Shedding {
 	memoryTarget := scale(n.GetShedLevel(), memoryStopFraction)
 	if n.UsedBytes > n.GetShedLevel() || previous == TriggerMemory && n.UsedBytes > memoryTarget {
 		excess := n.UsedBytes - memoryTarget
-		return Shedding{TriggerMemory, excess, max(8*excess, minPace)}
+		return Shedding{TriggerMemory, excess, max(32*excess, minPace)}
 	}
 	excess := n.MasteredBytes - n.computeBalanceLimit(balanceStopLimit)
 	if n.FairShare > 0 && (!n.isBalancedWith(0, balanceStartLimit) || previous == TriggerBalance && excess > 0) {

@@ -12,8 +12,8 @@ import (
 type Options struct {
 	// Disabled stops automatic remastering. New groups and recovery are still
 	// placed by memory, and draining still works. It saves the cost of moves
-	// but keeps every remote group remote; it serves as the reference of
-	// targets T8 and T9. See journal/remastering-policy.md.
+	// but keeps every remote group remote; it is the reference for
+	// measuring the policy. See journal/remastering-policy.md.
 	Disabled bool `toml:"disabled,omitempty"`
 
 	// The remaining options exist so that benchmarks can reproduce known

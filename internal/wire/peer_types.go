@@ -111,7 +111,7 @@ var layouts = [...]fieldSet{
 	MessageUnmastered: fieldReference | fieldToken,
 	MessageRemove:     fieldReference,
 
-	MessageOffer:        fieldReference | fieldCode | fieldCount | fieldStamp | fieldToken | fieldKey, // Stamp is the group's rate
+	MessageOffer:        fieldReference | fieldCode | fieldCount | fieldStamp | fieldToken | fieldKey, // Stamp is the group's rate or the source's fill
 	MessageAccept:       fieldReference | fieldCount | fieldToken,
 	MessageEntries:      fieldReference | fieldPayload,
 	MessageTransferEnd:  fieldReference | fieldFlags | fieldPayload,
