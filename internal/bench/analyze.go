@@ -22,6 +22,8 @@ const evictionSlack = 2 * time.Second
 
 // recovery is the removal of one incarnation of a node.
 type recovery struct {
+	node        uint32
+	incarnation uint64
 	// failureTime is the start of the fault that caused it, or else fenceTime.
 	// endTime is the time at which the last survivor finished its part.
 	failureTime, fenceTime, endTime time.Duration
@@ -61,6 +63,7 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 		a.faults = append(a.faults, FaultRecord{End: forever, EvictableNodes: plannedFailures})
 	}
 	a.findRecoveries(events)
+	a.dropFencedSamples()
 	a.summarizeNodes()
 	sessions, err := a.summarizeRequests(directory)
 	if err != nil {
@@ -101,10 +104,19 @@ func (a *analysis) findRecoveries(events []history.Event) {
 	}
 }
 
+// dropFencedSamples drops the samples of daemons that outlived their fence, as a lease allows.
+func (a *analysis) dropFencedSamples() {
+	a.samples = slices.DeleteFunc(a.samples, func(sample load.Sample) bool {
+		return slices.ContainsFunc(a.recoveries, func(current recovery) bool {
+			return current.node == sample.Node && current.incarnation == sample.Incarnation && sample.Time > current.fenceTime
+		})
+	})
+}
+
 // startRecovery describes the removal that event reports first. agentTime is
 // the fence agent's last confirmation for the node, or zero.
 func (a *analysis) startRecovery(event history.Event, agentTime time.Duration) recovery {
-	current := recovery{failureTime: event.Time, fenceTime: event.Time}
+	current := recovery{node: event.Node, incarnation: event.Incarnation, failureTime: event.Time, fenceTime: event.Time}
 	for _, fault := range a.faults {
 		if fault.Start > 0 && fault.Start <= event.Time && event.Time <= fault.End && slices.Contains(fault.EvictableNodes, int(event.Node)) {
 			if current.failureTime = fault.Start; agentTime > fault.Start {

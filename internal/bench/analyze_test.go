@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -117,6 +118,25 @@ func TestAnalyzeComputesKnownFigures(t *testing.T) {
 		if math.Abs(values[0]-values[1]) > values[1]/100 {
 			t.Errorf("%s = %g, expected %g", name, values[0], values[1])
 		}
+	}
+}
+
+func TestNodeThatOutlivesItsFenceIsNoSurvivor(t *testing.T) {
+	directory := writeRun(t, history.Record{Type: history.Granted})
+	requireNoError(t, errors.Join(
+		os.Remove(filepath.Join(directory, "3"+history.SessionSuffix)), os.Remove(filepath.Join(directory, "3"+load.SampleSuffix))))
+	writer, err := history.Create(filepath.Join(directory, "3"+history.SessionSuffix), history.Session{Node: 3, Start: 100 * time.Second})
+	requireNoError(t, err)
+	writer.Append(112*time.Second, history.Record{Type: history.Request, Lock: 1, Resource: 3, Mode: resource.PR, Tag: uint8(workload.Playback)})
+	writer.Append(123*time.Second, history.Record{Type: history.Failed, Lock: 1, Resource: 3, Tag: history.FailureOther})
+	writer.MarkAlive(123*time.Second, false)
+	requireNoError(t, writer.Close(history.Lost))
+	writeSamples(t, directory, 3, 123*time.Second, 9000)
+
+	result, err := Analyze(t.Context(), directory, []int{3})
+	requireNoError(t, err)
+	if result.RecoverySeconds > 0.3 || result.MasteryMaxOverMean > 1.51 {
+		t.Errorf("recovery_seconds = %g and mastery_max_over_mean = %g, expected the survivors' 0.25 and 1.5", result.RecoverySeconds, result.MasteryMaxOverMean)
 	}
 }
 

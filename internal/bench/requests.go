@@ -131,7 +131,8 @@ func (s *sessionSummary) addRequest(current *request) {
 		s.preloadStart, s.preloadEnd = cmp.Or(s.preloadStart, current.sent), max(s.preloadEnd, answer.Time)
 	}
 	for index, recovered := range s.recoveries {
-		if current.sent <= recovered.fenceTime && s.session.AliveUntil > recovered.endTime {
+		isSurvivor := s.session.Node != recovered.node && s.session.AliveUntil > recovered.endTime
+		if isSurvivor && current.sent <= recovered.fenceTime {
 			s.backlogEnds[index] = max(s.backlogEnds[index], answer.Time)
 		}
 	}
