@@ -28,13 +28,28 @@ func TestConvertUpAndDownWithValue(t *testing.T) {
 	requireEqual(t, "stored value", *request.Value, loftlock.Value{7})
 	requireEqual(t, "mode before the confirmation", lock.Mode(), loftlock.PW)
 	requireNoValue(t, converted)
-	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle})
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: loftlock.PW})
 	requireError(t, receiveValue(t, converted), nil)
 	requireEqual(t, "sequence", lock.Sequence(), testSequence+1)
 
 	requireError(t, lock.InvalidateValue(), nil)
 	requireError(t, lock.UnlockAsync(), nil)
 	requireEqual(t, "unlock flags", f.ExpectRequest(wire.RequestUnlock).Flags, wire.FlagInvalidate)
+}
+
+func TestConfirmationDoesNotFinishLaterDowngrade(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.EX)
+	first := startCall(func() error { return lock.Convert(t.Context(), loftlock.PR) })
+	f.ExpectRequest(wire.RequestDowngrade)
+	second := startCall(func() error { return lock.Convert(t.Context(), loftlock.NL) })
+	f.ExpectRequest(wire.RequestDowngrade)
+
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: loftlock.PR})
+	requireError(t, receiveValue(t, first), nil)
+	requireNoValue(t, second)
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: loftlock.NL})
+	requireError(t, receiveValue(t, second), nil)
 }
 
 func TestGrantKeepsModifiedValue(t *testing.T) {

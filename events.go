@@ -138,9 +138,9 @@ func (r *eventReader) handleFrame(frame []byte) error {
 	case wire.EventGranted, wire.EventFailed, wire.EventAdmin, wire.EventQueued:
 		return r.handleAnswer(event)
 	case wire.EventReleased:
-		r.handleConfirmation(c.releases, event.Handle)
+		r.handleConfirmation(c.releases, event.Handle, NL)
 	case wire.EventDowngraded:
-		r.handleConfirmation(c.downgrades, event.Handle)
+		r.handleConfirmation(c.downgrades, event.Handle, event.Mode)
 	case wire.EventBlocking, wire.EventReclaim:
 		r.handleNotification(event)
 	case wire.EventMembership:
@@ -215,13 +215,19 @@ func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
 	return err
 }
 
-func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, handle uint32) {
+// handleConfirmation finishes the requests of handle that the master has applied
+// by weakening the lock to appliedMode. The others were sent after that.
+func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, handle uint32, appliedMode Mode) {
 	entry := confirmations[handle]
-	delete(confirmations, handle)
-	for entry != nil {
+	for entry != nil && entry.mode.Covers(appliedMode) {
 		next := entry.next
 		r.finishRequest(entry, Result{})
 		entry = next
+	}
+	if entry == nil {
+		delete(confirmations, handle)
+	} else {
+		confirmations[handle] = entry
 	}
 }
 

@@ -90,7 +90,7 @@ type request struct {
 	// isAbandoned is set once the caller has been given an error, so a grant must be undone.
 	isAbandoned bool
 	modes       FileModes // of RequestLock
-	mode        Mode      // of RequestConvert
+	mode        Mode      // of RequestConvert and RequestDowngrade
 	options     Option
 	target      completion
 	lock        *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock

@@ -59,7 +59,7 @@ func (l *Lock) requestConfirmation(message *wire.Request, confirmations map[uint
 	}
 	message.Flags |= wire.FlagAcknowledge
 	entry := l.client.requests.allocateEntry(message.Type, target)
-	entry.lock, entry.options.tag = l, l.tag
+	entry.lock, entry.mode, entry.options.tag = l, message.Mode, l.tag
 	if last := confirmations[l.handle]; last == nil {
 		confirmations[l.handle] = entry
 	} else {

@@ -16,7 +16,8 @@ const (
 	EventFailed
 	// EventQueued (ID, Kind, Ticket) reports a queue position that survives faults.
 	EventQueued
-	// EventDowngraded (Handle) confirms RequestDowngrade.
+	// EventDowngraded (Handle, Mode) confirms each RequestDowngrade to a mode that
+	// covers Mode. One to a weaker mode has crossed it, and gets a later event.
 	EventDowngraded
 	// EventReleased (Handle) confirms RequestUnlock.
 	EventReleased
@@ -107,9 +108,9 @@ func (e *Event) Append(buffer []byte) []byte {
 		buffer = append(appendUint32(buffer, e.RetryMilliseconds), e.Payload...)
 	case EventQueued:
 		buffer = appendUint64(append(appendUint32(buffer, e.ID), byte(e.Kind)), e.Ticket)
-	case EventDowngraded, EventReleased, EventReclaim:
+	case EventReleased, EventReclaim:
 		buffer = appendUint32(buffer, e.Handle)
-	case EventBlocking:
+	case EventDowngraded, EventBlocking:
 		buffer = append(appendUint32(buffer, e.Handle), byte(e.Mode))
 	case EventLease:
 		buffer = appendUint64(buffer, uint64(e.LeaseDeadline))
@@ -139,9 +140,9 @@ func (e *Event) Decode(body []byte) error {
 		e.Payload = reader.ReadBytes(reader.Len())
 	case EventQueued:
 		e.ID, e.Kind, e.Ticket = reader.ReadUint32(), resource.Kind(reader.ReadUint8()), reader.ReadUint64()
-	case EventDowngraded, EventReleased, EventReclaim:
+	case EventReleased, EventReclaim:
 		e.Handle = reader.ReadUint32()
-	case EventBlocking:
+	case EventDowngraded, EventBlocking:
 		e.Handle, e.Mode = reader.ReadUint32(), resource.Mode(reader.ReadUint8())
 	case EventLease:
 		e.LeaseDeadline = int64(reader.ReadUint64())

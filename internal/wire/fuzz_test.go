@@ -26,7 +26,7 @@ var testEvents = []Event{
 	{Type: EventGranted, ID: 1, Path: PathRemote, GrantCount: 2, Grants: [3]Grant{{2, 3, testValue}, {4, 1 << 62, nil}}},
 	{Type: EventFailed, ID: 1, Status: StatusMemoryLimit, RetryMilliseconds: 2, Payload: []byte("reason")},
 	{Type: EventQueued, ID: 1, Kind: resource.Open, Ticket: 2},
-	{Type: EventDowngraded, Handle: 1},
+	{Type: EventDowngraded, Handle: 1, Mode: resource.PR},
 	{Type: EventReleased, Handle: 1},
 	{Type: EventBlocking, Handle: 1, Mode: resource.EX},
 	{Type: EventReclaim, Handle: 1},

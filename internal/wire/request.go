@@ -20,7 +20,7 @@ const (
 	// RequestDowngrade (Handle, Flags, Mode, Value) weakens a lock to a mode
 	// that the held mode covers. The lock must have no unanswered conversion.
 	// With FlagAcknowledge, EventDowngraded follows once the master has applied
-	// every downgrade so far, unless the lock is released first.
+	// every downgrade received so far, unless the lock is released first.
 	RequestDowngrade
 	// RequestUnlock (Handle, Flags, Value) releases a lock and fails its pending
 	// conversion with StatusCanceled. With FlagAcknowledge, EventReleased

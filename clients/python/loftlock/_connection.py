@@ -58,13 +58,14 @@ def compute_deadline(timeout: float | None) -> float:
 class Request:
     """A request that waits for one event."""
 
-    __slots__ = ("answer", "id", "is_abandoned", "is_done", "waiter")
+    __slots__ = ("answer", "id", "is_abandoned", "is_done", "waiter", "weakest_mode")
 
     def __init__(self) -> None:
         self.id = 0
         self.answer = b""  # the event's body; stays empty if the connection ends first
         self.is_abandoned = False
         self.is_done = False
+        self.weakest_mode = 0  # of the down-conversions that wait for it
         self.waiter = threading.Lock()
         self.waiter.acquire()
 
@@ -286,7 +287,7 @@ class Connection:
         elif event_type == _wire.EVENT_RELEASED:
             _finish_request(self.releases, _read_key(body), body)
         elif event_type == _wire.EVENT_DOWNGRADED:
-            _finish_request(self.downgrades, _read_key(body), body)
+            self._apply_downgrade(body)
         elif event_type in (_wire.EVENT_FAILED, _wire.EVENT_ADMIN):
             _finish_request(self.requests, _read_key(body), body)
         elif event_type in (_wire.EVENT_BLOCKING, _wire.EVENT_RECLAIM):
@@ -315,6 +316,13 @@ class Connection:
             else:
                 self._queue_notification(body)
             del self._deferred[0]
+
+    def _apply_downgrade(self, body: bytes) -> None:
+        handle, applied_mode = _read_key(body), body[-1]
+        request = self.downgrades.get(handle)
+        # A down-conversion to a weaker mode has crossed the event, and gets a later one.
+        if request is not None and applied_mode <= request.weakest_mode:
+            _finish_request(self.downgrades, handle, body)
 
     def _apply_grant(self, body: bytes) -> None:
         request = self.requests.get(_read_key(body))

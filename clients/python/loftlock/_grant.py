@@ -179,7 +179,7 @@ class Grant:
         request = connection.downgrades.get(self._handle) or Request()
         flags, value = self._get_value_change()
         frame = _wire.encode_downgrade(self._handle, flags | _wire.FLAG_ACKNOWLEDGE, mode, value)
-        self._mode = mode  # Atomic.
+        self._mode = request.weakest_mode = mode  # Atomic.
         self._is_value_modified = False
         connection.downgrades[self._handle] = request
         connection.output.append(frame)

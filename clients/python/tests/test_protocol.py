@@ -61,6 +61,22 @@ class ScriptedDaemonTest(unittest.TestCase):
         acquisition.result(TIMEOUT)
         self.assertEqual(reclaimed_grants.get(timeout=TIMEOUT).sequence, 7)
 
+    def test_confirmation_does_not_finish_later_down_conversion(self):
+        lock = loftlock.Lock("/a", client=self.client)
+        acquisition = self.executor.submit(lock.acquire)
+        self.grant_request()
+        acquisition.result(TIMEOUT)
+        grant = self.executor.submit(lambda: lock.grant).result(TIMEOUT)
+        self.assertRaises(loftlock.Timeout, grant.convert, "PR", 0.01)
+        conversion = self.executor.submit(grant.convert, "NL", TIMEOUT)
+        self.read_request()
+        self.read_request()
+        self.send_event("BIB", 5, 42, loftlock.Mode.PR)
+        time.sleep(0.1)
+        self.assertFalse(conversion.done())
+        self.send_event("BIB", 5, 42, loftlock.Mode.NL)
+        conversion.result(TIMEOUT)
+
     def test_memory_refusal_is_retried_after_hint(self):
         acquisition, start = self.start_acquisition(), time.monotonic()
         self.refuse_request(50)
