@@ -126,6 +126,14 @@ func TestPostFenceCommand(t *testing.T) {
 	}
 }
 
+func TestPostFenceCommandNamesTarget(t *testing.T) {
+	config := Config{PostFenceCommand: []string{"sh", "-c", `echo "$@"; false`, "sh", "--journal={node}", "{name}", "{host}"}}
+	for name, address := range map[string]string{"first": "10.0.0.7:7420", "second": "10.0.0.7:99"} {
+		err := RunPostFenceCommand(t.Context(), config, Target{Node: 7, Name: name, Address: address})
+		checkErrorText(t, err, `"--journal=7 `+name+` 10.0.0.7"`)
+	}
+}
+
 func TestValidateRejectsUnsafeConfig(t *testing.T) {
 	newConfig := func(devices ...Device) Config { return Config{Method: MethodAgent, Devices: devices} }
 	for expected, config := range map[string]Config{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"regexp"
@@ -42,6 +43,12 @@ type Target struct {
 	Incarnation uint64
 }
 
+// ExpandPlaceholders replaces {node}, {name} and {host} in text with the target's.
+func (t Target) ExpandPlaceholders(text string) string {
+	host, _, _ := net.SplitHostPort(t.Address)
+	return strings.NewReplacer("{node}", fmt.Sprint(t.Node), "{name}", t.Name, "{host}", host).Replace(text)
+}
+
 // RunAgents makes one attempt to fence target. It returns nil once one device,
 // or every device of one group, has confirmed the fence.
 func RunAgents(ctx context.Context, config Config, target Target) error {
@@ -64,13 +71,18 @@ func RunAgents(ctx context.Context, config Config, target Target) error {
 	return errors.New(strings.Join(failures, "; "))
 }
 
-// RunPostFenceCommand runs config.PostFenceCommand once for target.
+// RunPostFenceCommand runs config.PostFenceCommand once for target. It expands
+// the placeholders only now, because config may be the coordinator's own.
 func RunPostFenceCommand(ctx context.Context, config Config, target Target) error {
 	if len(config.PostFenceCommand) == 0 {
 		return nil
 	}
 	timeout := cmp.Or(config.PostFenceTimeout, DefaultPostFenceTimeout)
-	if output, err := runProgram(ctx, config.PostFenceCommand, "", target, timeout); err != nil {
+	arguments := make([]string, len(config.PostFenceCommand))
+	for index, argument := range config.PostFenceCommand {
+		arguments[index] = target.ExpandPlaceholders(argument)
+	}
+	if output, err := runProgram(ctx, arguments, "", target, timeout); err != nil {
 		return fmt.Errorf("post_fence_command %q: %w%s", config.PostFenceCommand[0], err, quoteOutput(output))
 	}
 	return nil

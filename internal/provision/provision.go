@@ -8,15 +8,14 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
@@ -185,16 +184,15 @@ func newNodeConfig(template *config.Config, number uint32, specifier string) (*c
 		settings.Name == config.KeyFileName || settings.Name == TemplateFileName {
 		return nil, fmt.Errorf("name %q cannot name the node's directory", settings.Name)
 	}
-	host, _, _ := net.SplitHostPort(settings.Address)
-	replacer := strings.NewReplacer("{node}", strconv.Itoa(int(number)), "{name}", settings.Name, "{host}", host)
+	target := fence.Target{Node: number, Name: settings.Name, Address: settings.Address}
 	for index := range settings.Fence.Devices {
 		device := &settings.Fence.Devices[index]
 		device.Arguments, device.Parameters = slices.Clone(device.Arguments), maps.Clone(device.Parameters)
 		for position, argument := range device.Arguments {
-			device.Arguments[position] = replacer.Replace(argument)
+			device.Arguments[position] = target.ExpandPlaceholders(argument)
 		}
 		for key, value := range device.Parameters {
-			device.Parameters[key] = replacer.Replace(value)
+			device.Parameters[key] = target.ExpandPlaceholders(value)
 		}
 	}
 	return &settings, nil
