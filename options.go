@@ -21,7 +21,9 @@ type QueuePosition struct {
 	Tag  uint64
 	Kind Kind
 	// Ticket orders the waiters of one resource: of two conflicting requests,
-	// the one with the lower ticket is granted first.
+	// the one with the lower ticket is granted first. A conversion that need not
+	// wait has no ticket. It passes the waiters that its held mode blocks,
+	// directly or behind other waiters.
 	Ticket uint64
 }
 
