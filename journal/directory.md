@@ -6,7 +6,7 @@ A requester must get exactly one outcome for each operation while groups migrate
 starting design gave every operation an (incarnation, lock ID, operation number), never reused lock IDs, and had
 masters drop requests below a low-water mark. Laying out the records showed what that costs: a 64-bit ID and an
 operation number on both sides, plus an index from ID to record at the requester. That is about 20 of the 64 bytes
-that target T4 allows for a further lock. It also leaves phantom locks, which exist until a release answers them.
+that the memory target allows for a further lock. It also leaves phantom locks, which exist until a release answers them.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A directory entry, a master record and three copies of a 130-byte name for each file cost more than the 88 bytes a
-resource that target T4 allows. And each first use of a file costs a directory lookup, so playing back a shot would pay
+resource that the memory target allows. And each first use of a file costs a directory lookup, so playing back a shot would pay
 one for every frame.
 
 ## Options

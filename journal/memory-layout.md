@@ -2,7 +2,7 @@
 
 ## Problem
 
-T4 allows 64 bytes for a further lock, requester and master together, with indexes. Memory must not be stranded when
+The memory target allows 64 bytes for a further lock, requester and master together, with indexes. Memory must not be stranded when
 short and long names alternate, and no index may pause to rehash.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first `heavy-master` runs (12 nodes, 3 million resources on the dead master, two holders) missed T6 widely: service
+The first `heavy-master` runs (12 nodes, 3 million resources on the dead master, two holders) missed the recovery target widely: service
 was back 2.7 s after the fence for frames and 19.7 s for ungroupable names, against 1 s and 3 s. Other groups' p99 rose
 from 2.4 ms to 70 ms, and to 296 ms.
 

@@ -58,11 +58,11 @@ an idle node CPU time.
 
 Without brakes the rate does not fall, and at 96 nodes it would be about 2,300 a second. But a move is so cheap that
 following even a 250 ms alternation gives more local grants and uses less CPU time here. The brakes buy a bound, not
-speed. I kept them because T9 asks for that bound, and because each move freezes a group for two round trips, which on
+speed. I kept them because the stability target asks for that bound, and because each move freezes a group for two round trips, which on
 a real network is a latency outlier for every other user of the group.
 
 ## Ungroupable names
 
 A shot of 600 ungroupable files is 600 groups, each used about once in a turn of 10 s. No move repays itself, and moving
-them anyway would take 5,800 migrations a second at 96 nodes, against T9's 500. The policy leaves them, so T8 is not met
+them anyway would take 5,800 migrations a second at 96 nodes, against that bound of 500. The policy leaves them, so the hot-shot target is not met
 for those names.
