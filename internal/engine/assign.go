@@ -71,18 +71,18 @@ func (e *Engine) setUnmastered(entry *entryRecord, isUnmastered bool) {
 }
 
 // canPlace reports whether a group is ready and the placement window has room.
-// The window paces the rebuilds: even if one node holds the records of every
-// directory's groups, its messages for them stay under about 2% of its cap.
+// Even if one node holds the records of every directory's groups, the requests
+// for them that it queues stay under about 2% of its cap. The reservations of all
+// directories, which overestimate, add up to about a third of one cap.
 func (e *Engine) canPlace() bool {
 	directory := &e.directory
 	if len(directory.ready) == 0 {
 		return false
 	}
-	assignedCount := directory.stateCounts[entryAssigned]
-	windowBytes := e.memory.watermarks.Group / 2 / int64(len(e.peers.members))
+	assignedCount, shareBytes := directory.stateCounts[entryAssigned], e.memory.watermarks.Group/int64(len(e.peers.members))
 	const groupOverheadCells = 16
 	return assignedCount == 0 || assignedCount < maxAssignedGroups &&
-		toBytes(directory.assignedCells+assignedCount*groupOverheadCells) < min(windowBytes, 256<<10)
+		toBytes(assignedCount*groupOverheadCells) < shareBytes/2 && toBytes(directory.assignedCells) < 8*shareBytes
 }
 
 func (e *Engine) continuePlacement() {
