@@ -87,7 +87,7 @@ func newBenchmarkTLSConfig(b *testing.B) *tls.Config {
 func startBenchmarkNode(b *testing.B, tlsConfig *tls.Config, node uint32, seed string) *Runner {
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
 	requireNoError(b, err)
-	address, storage := listener.Addr().String(), &MemoryStorage{}
+	address, storage := listener.Addr().String(), &memoryStorage{}
 	var seeds []string
 	if seed == "" {
 		initial, err := NewInitialState(BootstrapConfig{ClusterID: testClusterID, Node: node, Voters: []Peer{{node, address}}, VoterCount: 5})

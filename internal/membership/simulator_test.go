@@ -70,7 +70,7 @@ type simHost struct {
 	// processes lists every incarnation so far.
 	processes []*simProcess
 
-	disk           MemoryStorage
+	disk           memoryStorage
 	diskHistory    []*StoredState
 	diskResumeTime time.Duration
 	isDiskFull     bool

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -70,21 +69,6 @@ type Storage interface {
 	Save(*StoredState) error
 	Close() error
 }
-
-// MemoryStorage is a Storage for simulations and tests. Its zero value is an empty disk.
-type MemoryStorage struct{ state atomic.Pointer[StoredState] }
-
-// Load implements Storage.
-func (s *MemoryStorage) Load() (*StoredState, error) { return s.state.Load(), nil }
-
-// Save implements Storage. Saving nil empties the disk.
-func (s *MemoryStorage) Save(stored *StoredState) error {
-	s.state.Store(stored)
-	return nil
-}
-
-// Close implements Storage. The state stays available.
-func (s *MemoryStorage) Close() error { return nil }
 
 // fileStorage is the Storage in a data directory. It holds a lock on its file.
 type fileStorage struct{ database *bbolt.DB }

@@ -29,11 +29,6 @@ func (f File) GetResource(kind resource.Kind) uint64 {
 	return uint64(f)*resource.KindCount + uint64(kind)
 }
 
-// SplitResource is the inverse of File.GetResource.
-func SplitResource(number uint64) (File, resource.Kind) {
-	return File(number / resource.KindCount), resource.Kind(number % resource.KindCount)
-}
-
 // Shape is a way to name files.
 type Shape string
 

@@ -1,0 +1,18 @@
+package membership
+
+import "sync/atomic"
+
+// memoryStorage is a Storage for simulations and tests. Its zero value is an empty disk.
+type memoryStorage struct{ state atomic.Pointer[StoredState] }
+
+// Load implements Storage.
+func (s *memoryStorage) Load() (*StoredState, error) { return s.state.Load(), nil }
+
+// Save implements Storage. Saving nil empties the disk.
+func (s *memoryStorage) Save(stored *StoredState) error {
+	s.state.Store(stored)
+	return nil
+}
+
+// Close implements Storage. The state stays available.
+func (s *memoryStorage) Close() error { return nil }
