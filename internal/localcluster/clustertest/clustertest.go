@@ -55,7 +55,9 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, "loftlock")
-	build := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(IsRaceEnabled()), "-o", path, mainPackage)
+	// Unlike "go build", "go run" caches the executable, so the test packages link it only once.
+	build := exec.Command("go", "run", "-buildvcs=false", "-race="+strconv.FormatBool(IsRaceEnabled()),
+		"-exec", `install -m 755 -t "`+directory+`"`, mainPackage)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)
 	}
