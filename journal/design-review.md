@@ -50,3 +50,7 @@ Reading `membership` found no bug. All 29 generated variants of the sample confi
 Nine test packages each linked the executable, at 1.8 s on two cores. `go run` caches its executable where `go build`
 does not, so each one after the first now takes 0.3 s. Omitting DWARF from the link gained nothing measurable. The
 fault tests' parallelism was left alone, because it changes their timing on two cores.
+
+With only that change, `go test ./...` took 6 min 42 s from a cold cache on two cores of a loaded machine, and used
+11.5 min of CPU. So the suite is bound by computation, and shorter sleeps would gain little. The membership simulator
+then spent much of its time on garbage collection: a GC percentage of 800 took its seeds from 53 to 32 s of CPU (one run each).

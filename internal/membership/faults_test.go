@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +28,9 @@ const (
 )
 
 func TestRandomFaults(t *testing.T) {
+	// The live heap is small, so the default collects very often. Time is simulated, so no schedule changes.
+	previousPercent := debug.SetGCPercent(800)
+	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
 	seeds := slices.Clone(regressionSeeds)
 	for offset := range *seedCount {
 		seeds = append(seeds, *firstSeed+offset)
