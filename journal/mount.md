@@ -41,3 +41,11 @@ second pass sends no request, and still differed by 15%.
 | 25 frames | 128 KiB | 1461 1327 1336 1362 1226 / 1338 1148 1261 1304 1098 | 1130 1093 1081 712 1285 / 1105 1059 1101 793 1269 |
 
 The gain of prefetching the next frames' locks was not measured by itself.
+
+## A mount that opened the wrong files
+
+Two runs of `TestCoherence` on a loaded machine each had one mount that read 0 bytes from an open file and then found no
+file at all. I first suspected a stray SIGTERM. The cause was the watchdog's thread with a private descriptor table. If
+its goroutine happened to be on the main thread, `/proc/self/fd` showed that frozen table, and the mount reopens files
+through that directory. It happened in 1 of 180 starts, and in 0 of 180 once the goroutine avoids the main thread. The
+tests now check the table of every mount that they start.

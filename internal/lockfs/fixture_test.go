@@ -121,7 +121,22 @@ func (f *fixture) startMount(number int, mountpoint string, flags ...string) *mo
 	if !strings.HasPrefix(line, "ready") {
 		f.Fatalf("the mount on node %d exited with status %d:\n%s", number, f.waitForExit(mount), &mount.stderr)
 	}
+	f.expectCurrentDescriptorTable(mount)
 	return mount
+}
+
+// expectCurrentDescriptorTable fails if the mount's /proc/self/fd, through which
+// it opens files, is a copy from before it opened /dev/fuse.
+func (f *fixture) expectCurrentDescriptorTable(mount *mountProcess) {
+	f.Helper()
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", mount.command.Process.Pid))
+	f.check(err)
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); target == "/dev/fuse" {
+			return
+		}
+	}
+	f.Fatalf("none of the mount's %d descriptors is /dev/fuse", len(paths))
 }
 
 func isClosed(channel <-chan struct{}) bool {

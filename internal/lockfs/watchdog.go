@@ -42,11 +42,7 @@ func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 	}
 	defer reader.Close()
 	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		result <- unix.Unshare(unix.CLONE_FILES)
-		select {}
-	}()
+	go keepPrivateDescriptorTable(result)
 	command := exec.Command("/bin/sh", "-c", watchdogScript, "loftlock-mount-watchdog", strconv.Itoa(os.Getpid()), mountpoint)
 	command.Dir, command.ExtraFiles = "/", []*os.File{reader}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -54,6 +50,24 @@ func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 		return nil, errors.Join(err, writer.Close())
 	}
 	return writer, nil
+}
+
+// keepPrivateDescriptorTable gives a thread its own copy of the descriptor table
+// for the life of the process, and sends the outcome to result. It must not be
+// the main thread, whose table is the one that /proc/self/fd shows.
+func keepPrivateDescriptorTable(result chan<- error) {
+	runtime.LockOSThread()
+	if unix.Gettid() == os.Getpid() {
+		// While this goroutine holds the main thread, the next one cannot get it.
+		otherResult := make(chan error)
+		go keepPrivateDescriptorTable(otherResult)
+		err := <-otherResult
+		runtime.UnlockOSThread()
+		result <- err
+		return
+	}
+	result <- unix.Unshare(unix.CLONE_FILES)
+	select {}
 }
 
 // armWatchdog sends the watchdog the number of the connection, and closes pipe.
