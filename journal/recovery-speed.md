@@ -44,3 +44,17 @@ of frames from 2.7 to 1.1 s. A lookup for an orphan also moves it to the front o
 A profile of a filling node had 14% of its time in zeroing huge pages, about 5 ms for each, in the event loop: the host
 backs a guest's memory on first touch. A goroutine now makes the next huge page resident when use comes within 512 KiB
 of it.
+
+## What is left
+
+On a quiet 32-core machine with 16 nodes, service is back 0.71 to 0.81 s after the fence, but other groups' p99 is 5 to
+8 ms during that time, against 0.8 ms before. Two more guesses, three alternating runs each:
+
+| Change | Other groups' p99, ms | Decision |
+|---|---|---|
+| None | 5.8, 6.2, 5.2 | |
+| Fault in all reserved memory ahead of the import (d5d48d2) | 8.5, 5.3, 7.3 | Reverted |
+| That, and a link window of 8 KiB for recovery instead of 32 | 7.0, 4.7, 4.3 | Not kept: it needs more packets, and packets are the limit on separate machines |
+
+Imports still run in the foreground, 32 KiB or 3,000 locks for each read. Making them a background job as well is the
+next thing to try. It needs the entries queued in order with the messages that follow them.

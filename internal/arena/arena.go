@@ -123,9 +123,6 @@ func (a *Arena) Allocate(tag Tag) Cell {
 	return cell
 }
 
-// Expect prepares memory for cellCount cells that will soon be allocated in a burst.
-func (a *Arena) Expect(cellCount int) { a.extendTo(min(a.liveCount+cellCount, a.capacity) * CellSize) }
-
 // findOpenBlock prefers low blocks, so that high ones drain and can be trimmed.
 func (a *Arena) findOpenBlock() int {
 	for wordIndex, word := range a.openBlocks {

@@ -42,7 +42,6 @@ func (e *Engine) listTransitions() []arena.Cell { return slices.Sorted(maps.Keys
 func (e *Engine) startIncoming(cell arena.Cell, state *transition) {
 	state.changedAt = e.now
 	e.memory.reservedCells += state.reservedCells
-	e.cells.Expect(e.memory.reservedCells)
 	e.transitions[cell] = state
 }
 
