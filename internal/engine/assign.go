@@ -21,6 +21,8 @@ const (
 )
 
 const (
+	// assignForced is the code of an assignment that only a lack of memory may decline.
+	assignForced uint8 = 1
 	// balancedAttempts is the number of nodes that may decline a group for balance
 	// alone: its main user, and then nodes chosen by their load.
 	balancedAttempts = 4
@@ -117,7 +119,7 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 	e.policy.loads.AddBytes(target, bytes)
 	message := wire.Message{
 		Type: wire.MessageAssign, Reference: wire.Reference{Hash: group.hash, Generation: e.setEntryMaster(entry, target)},
-		Key: e.loadKey(group), Count: entry.cellCount, Code: selectFlags(isForced, uint8(1)),
+		Key: e.loadKey(group), Count: entry.cellCount, Code: selectFlags(isForced, assignForced),
 	}
 	message.Payload = e.entryBuffer
 	for cell := entry.holders; cell != 0; cell = e.getHolders(cell).next {

@@ -127,13 +127,20 @@ func (e *Engine) sendLookup(groupCell arena.Cell) {
 	e.send(e.getDirectory(group.hash), &message)
 }
 
-func (e *Engine) handleLocated(sender view.MemberID, message *wire.Message) {
+// acceptLookupAnswer is findLookup for an answer with a generation, which it
+// adopts. If the requester knows a later one, it asks again and returns nil.
+func (e *Engine) acceptLookupAnswer(message *wire.Message) (arena.Cell, *requesterRecord) {
 	groupCell, requester := e.findLookup(message)
-	if requester == nil {
-		return
-	}
-	if !e.supersede(requester, message.Generation) {
+	if requester != nil && !e.supersede(requester, message.Generation) {
 		e.backOff(groupCell, 0)
+		return 0, nil
+	}
+	return groupCell, requester
+}
+
+func (e *Engine) handleLocated(sender view.MemberID, message *wire.Message) {
+	groupCell, requester := e.acceptLookupAnswer(message)
+	if requester == nil {
 		return
 	}
 	if requester.requests != 0 && message.Code == 1 {
@@ -205,12 +212,8 @@ func (e *Engine) handleRetry(_ view.MemberID, message *wire.Message) {
 // handleUnmastered completes releases and downgrades locally: no master has a
 // copy of the group, and a rebuild starts from these records.
 func (e *Engine) handleUnmastered(_ view.MemberID, message *wire.Message) {
-	groupCell, requester := e.findLookup(message)
+	groupCell, requester := e.acceptLookupAnswer(message)
 	if requester == nil {
-		return
-	}
-	if !e.supersede(requester, message.Generation) {
-		e.backOff(groupCell, 0)
 		return
 	}
 	e.refuseUnticketedRequests(requester)

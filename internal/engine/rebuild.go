@@ -35,7 +35,7 @@ func (e *Engine) handleAssign(sender view.MemberID, message *wire.Message) {
 
 func (e *Engine) judgeAssignment(message *wire.Message) assignResult {
 	cellCount, limitBytes := int(message.Count)+countGroupCells(len(message.Key)), e.memory.watermarks.Rebuild
-	isForced := message.Code == 1
+	isForced := message.Code == assignForced
 	if e.config.Policy.Baseline == placement.BaselineMemoryBlind {
 		limitBytes, isForced = limitBytes*memoryBlindOvercommit, true
 	}
