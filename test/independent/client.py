@@ -23,7 +23,11 @@ stopped = threading.Event()
 
 def append_event(file_name, **fields):
     fields.setdefault("Time", time.monotonic_ns())
-    descriptor = os.open(os.path.join(SETTINGS["Directory"], file_name), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+    descriptor = os.open(
+        os.path.join(SETTINGS["Directory"], file_name),
+        os.O_WRONLY | os.O_APPEND | os.O_CREAT,
+        0o644,
+    )
     os.write(descriptor, ("\n" + json.dumps(fields)).encode())
     os.close(descriptor)
 
@@ -33,7 +37,13 @@ def record_event(event_type, **fields):
 
 
 def record_loss(cause):
-    record_event("lost", Client=SETTINGS["Name"], Node=SETTINGS["Node"], Daemon=SETTINGS["Daemon"], Detail=cause)
+    record_event(
+        "lost",
+        Client=SETTINGS["Name"],
+        Node=SETTINGS["Node"],
+        Daemon=SETTINGS["Daemon"],
+        Detail=cause,
+    )
 
 
 def encode_value(number):
@@ -54,7 +64,13 @@ class Request:
         self.id = f"{SETTINGS['Name']}.{next(request_numbers)}"
         self.resource, self.mode, self.timeout = resource, mode, timeout
         self.has_value = resource.startswith("/hot/")
-        self.lock = loftlock.FileLock(resource, timeout=timeout, mode=mode, read_value=self.has_value, client=client)
+        self.lock = loftlock.FileLock(
+            resource,
+            timeout=timeout,
+            mode=mode,
+            read_value=self.has_value,
+            client=client,
+        )
         self.grant = None
 
     def acquire(self):
@@ -67,17 +83,31 @@ class Request:
         try:
             self.lock.acquire()
         except loftlock.Timeout:
-            is_conflict = self.timeout == 0 and time.monotonic_ns() - start_time < TRY_TIMEOUT_NS
-            record_event("fail", ID=self.id, Error="would-block" if is_conflict else "canceled")
+            is_conflict = (
+                self.timeout == 0 and time.monotonic_ns() - start_time < TRY_TIMEOUT_NS
+            )
+            record_event(
+                "fail", ID=self.id, Error="would-block" if is_conflict else "canceled"
+            )
         except loftlock.MemoryLimitError as error:
-            record_event("fail", ID=self.id, Error="memory", RetryAfter=int(error.retry_after * 1e9))
+            record_event(
+                "fail",
+                ID=self.id,
+                Error="memory",
+                RetryAfter=int(error.retry_after * 1e9),
+            )
         except loftlock.UnavailableError:
             record_event("fail", ID=self.id, Error="unavailable")
         except (loftlock.ConnectionClosedError, loftlock.LockLostError):
             record_event("fail", ID=self.id, Error="closed")
         else:
             self.grant = self.lock.grant
-            record_event("grant", ID=self.id, Sequence=self.grant.sequence, Value=self.read_value())
+            record_event(
+                "grant",
+                ID=self.id,
+                Sequence=self.grant.sequence,
+                Value=self.read_value(),
+            )
             self.record_use()
         return self.grant is not None
 
@@ -89,12 +119,19 @@ class Request:
 
     def record_use(self):
         now = time.monotonic_ns()
-        append_event(urllib.parse.quote_plus(self.resource) + ".shared", Type="write", Time=now, ID=self.id)
+        append_event(
+            urllib.parse.quote_plus(self.resource) + ".shared",
+            Type="write",
+            Time=now,
+            ID=self.id,
+        )
         record_event("use", Time=now, ID=self.id, Valid=self.grant.is_valid)
 
     def release(self):
         self.record_use()
-        value = self.grant.sequence if self.has_value and self.mode in ("PW", "EX") else 0
+        value = (
+            self.grant.sequence if self.has_value and self.mode in ("PW", "EX") else 0
+        )
         record_event("release", ID=self.id, Value=value)
         try:
             if value:
@@ -126,7 +163,12 @@ def run_loop(client, mutex, seed):
     while not stopped.wait(generator.uniform(0, 0.06 * SETTINGS["DelayFactor"])):
         timeout = generator.choice([0, generator.uniform(0.001, 0.01), -1, -1, -1])
         with mutex:
-            request = Request(client, generator.choice(SETTINGS["Resources"]), generator.choice(MODES), timeout)
+            request = Request(
+                client,
+                generator.choice(SETTINGS["Resources"]),
+                generator.choice(MODES),
+                timeout,
+            )
             if request.acquire():
                 time.sleep(generator.uniform(0, 0.005))
                 request.release()
@@ -156,8 +198,16 @@ def main():
     mutexes = [threading.Lock() for _ in range(3)]
     mutexes[0].acquire()
     threads = [threading.Thread(target=hold_resident_lock, args=(client, mutexes[0]))]
-    threads += [threading.Thread(target=run_loop, args=(client, mutexes[index], 3 * SETTINGS["Seed"] + index)) for index in (1, 2)]
-    for thread in [*threads, threading.Thread(target=serve_audits, args=(mutexes,), daemon=True)]:
+    threads += [
+        threading.Thread(
+            target=run_loop, args=(client, mutexes[index], 3 * SETTINGS["Seed"] + index)
+        )
+        for index in (1, 2)
+    ]
+    for thread in [
+        *threads,
+        threading.Thread(target=serve_audits, args=(mutexes,), daemon=True),
+    ]:
         thread.start()
     while not stopped.wait(0.05):
         if client.is_closed:
