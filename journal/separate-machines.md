@@ -121,3 +121,27 @@ one, which cost two packets for each of 21,000 groups. Holding writes back (H4) 
 node with the largest share was refused 41,611 times during the preload, at 66% of its cap, and its load process quit.
 Eight nodes reserve 30% of each cap for recovery, where 96 reserve 15%. The other seven held 80 million locks within 63%
 of their caps. A master of 6.1 million resources was recovered 2.4 s after its fence. 99,198,881 grants, no violation.
+
+## Growth to 1,000 machines
+
+45ed966, 150 MB caps, 999 machines with one vCPU and one with four. Above 256 machines the tunnel opens each pair's link
+on first use, which can take seconds. **Both attempts failed before any load ran**, so loaded CPU, memory and recovery
+time at this size are not measured.
+
+1. All 1,000 daemons started within seconds, with five voters on one-vCPU machines. After 50 s there were 17 members.
+   TLS handshakes with the voters timed out, and coordinators stepped down for lack of a quorum. The voter that was examined
+   was saturated, mostly by the tunnel and the host.
+2. One voter on the four-vCPU machine, and the others started in three waves:
+
+| Members | Time to join | Coordinator when idle | Its resident memory | Evictions |
+|---|---|---|---|---|
+| 96 (S1, five voters) | Under 6 s | 1.2% of a core | 23 MB | 0 |
+| 250 | About 10 s | 4% | 31 MB | 0 |
+| 500 | About 10 s | 7% | 43 MB | 4, for unreachable peers |
+| 992 | Not stable after 60 s | Over 150% while nodes rejoined | 149 MB | 448: 375 for leases, 73 for unreachable peers |
+
+In the last wave the tunnel had lost links on about 24 machines, so the network's share of the failure is unknown. The
+product's share is that the first survey connects every pair of nodes, about half a million TLS connections here, and
+that each eviction and rejoin starts further surveys. Memory per member also takes the coordinator past the 32 MiB of an
+idle daemon somewhere between 250 and 500 members. A design for 1,000 nodes needs surveys that do not fan out from every
+directory to every member, and joins that back off under overload.
