@@ -58,3 +58,13 @@ not happened in any later run, including one of the same seed.
 - The first long runs of seeds 373114412 and 716080224 failed because client.py was edited while they ran.
 - The short form first took 98 s on two contended cores, which its load saturated. It now waits four times as long between
   operations. The long form keeps the full load.
+
+## The check on the final code
+
+| Form | Commit | Seed | Result |
+|---|---|---|---|
+| Long, both fence methods | 52b0e11 | 69804297 | 551,285 requests, no violation |
+| Soak of 30 minutes | e7e5649 | 654671473 | No violation. Resident memory of 20 to 22 MiB grew by 196 to 288 KiB from the second quarter to the last |
+
+The soak began before the last changes: the wider placement window, the mode in a down-conversion's confirmation, and
+the mount's descriptor table. The long form ran after them.
