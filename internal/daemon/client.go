@@ -40,6 +40,8 @@ type client struct {
 	deferredRequests []wire.Request
 	deferredLength   int
 
+	isThrottled bool
+
 	hasSession bool
 	session    engine.SessionID
 	// heldCount is the number of locks that the client may consider its own.

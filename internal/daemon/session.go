@@ -58,7 +58,7 @@ func (c *client) addDeferredLength(length int) {
 	c.deferredLength += length
 	c.daemon.deferredBytes += int64(length)
 	if c.connection != nil {
-		c.connection.SetPaused(c.deferredLength > maxDeferredLength)
+		c.updatePause()
 	}
 }
 

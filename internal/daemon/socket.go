@@ -77,6 +77,9 @@ func (c *client) HandleInput(data []byte) (consumedLength int) {
 			break
 		}
 	}
+	if consumedLength >= minBurstLength && c.hasSession && c.connection != nil && !c.isThrottled {
+		c.throttle(maxThrottleSteps)
+	}
 	return consumedLength
 }
 

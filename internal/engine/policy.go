@@ -57,6 +57,12 @@ func (e *Engine) IsDrained() bool {
 		(e.counters.masteredGroups == 0 || !hasSuccessor)
 }
 
+// IsMakingRoom reports whether the node is close to refusing locks while other nodes are taking its groups.
+func (e *Engine) IsMakingRoom() bool {
+	return e.policy.shedding.Trigger == placement.TriggerMemory && e.policy.declineCount < maxDeclineCount &&
+		e.counters.masteredGroups > 0 && !e.canAllocate(0, e.memory.watermarks.Admission-e.config.CapBytes/100)
+}
+
 // getFigures returns the node's load, with its reservations.
 func (e *Engine) getFigures() placement.Figures {
 	reservedBytes := toBytes(e.memory.reservedCells)
