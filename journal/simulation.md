@@ -87,4 +87,4 @@ script, where "transcript" means that only the expected transcript differs. An e
 | Memory check of a rebuild | seed 345: panic |  |  | transcript |
 | Memory reservation |  |  |  | transcript |
 | Admission of new locks | seed 17: panic |  |  | transcript |
-| Link window | seed 351: cap |  |  |  |
+| Link window | seed 351: cap. After later policy changes no seed of 3,000 did; `TestLookupsAtStalledDirectoryStayUnderCap` was written for it |  |  |  |

@@ -204,6 +204,23 @@ func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 	c.expectNoRecords()
 }
 
+// Each release needs a lookup, which carries a long name.
+func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
+	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
+	handles, requester := c.fill(2, strings.Repeat("long", 250)+"%d/x"), c.engines[2]
+	requester.SetExternalBytes(requester.memory.watermarks.Rebuild - requester.getUsedBytes())
+	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
+	requester.ApplyView(&c.view)
+	c.stalled = c.engines[1]
+	for _, handle := range handles {
+		c.unlock(2, handle)
+	}
+	c.exchange()
+	if !requester.HasOutput(2) {
+		t.Fatal("no lookup waits for the directory")
+	}
+}
+
 // No master can confirm a release in a shard that does not fit, so the releases themselves must make it fit.
 func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)

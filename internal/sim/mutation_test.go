@@ -64,7 +64,7 @@ func TestMutations(t *testing.T) {
 	for _, tested := range mutations {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
-			binary, isCaught := buildMutant(t, tested), false
+			binary, isCaught := buildMutant(t, tested, "."), false
 			for _, detector := range detectors {
 				if isCaught && mode != "all" {
 					break
@@ -76,15 +76,27 @@ func TestMutations(t *testing.T) {
 					t.Logf("%s: caught by %s: %s", tested.name, detector, strings.Join(strings.Fields(string(found)), " "))
 				}
 			}
-			if !isCaught {
+			if !isCaught && !isCaughtAtSize(t, tested) {
 				t.Error("no check reported a violation")
 			}
 		})
 	}
 }
 
-// buildMutant returns the path of a test binary with the mutation. No source file changes.
-func buildMutant(t *testing.T, tested mutation) string {
+var capViolationPattern = regexp.MustCompile(`node \d+ used \d+ bytes of \d+`)
+
+// isCaughtAtSize reports whether the engine's tests with a stalled peer exceed a
+// cap. They hold far more locks than a seed, few of which come near the cap.
+func isCaughtAtSize(t *testing.T, tested mutation) bool {
+	t.Helper()
+	output, _ := exec.CommandContext(t.Context(), buildMutant(t, tested, "../engine"), "-test.run=StayUnderCap$").CombinedOutput()
+	found := capViolationPattern.Find(output)
+	t.Logf("%s: the engine's tests report %q", tested.name, found)
+	return found != nil
+}
+
+// buildMutant returns the path of the test binary of packagePath with the mutation. No source file changes.
+func buildMutant(t *testing.T, tested mutation, packagePath string) string {
 	t.Helper()
 	path := requireValue(filepath.Abs(filepath.Join("..", tested.file)))
 	source := string(requireValue(os.ReadFile(path)))
@@ -101,7 +113,7 @@ func buildMutant(t *testing.T, tested mutation) string {
 			t.Fatal(err)
 		}
 	}
-	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, packagePath).CombinedOutput(); err != nil {
 		t.Fatalf("build the mutant: %v\n%s", err, output)
 	}
 	return binary
