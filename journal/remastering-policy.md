@@ -41,7 +41,7 @@ an idle node CPU time.
 | Own clients limited to 65% of the admission watermark | Nodes differ fourfold; the busiest was refused with half of its cap free | 80% |
 | A target accepts groups only below 95% of its shed watermark | With the cluster at 67% and the watermark at 69%, nobody accepted. Two nodes filled to 78% and refused 154,000 requests | The shed level follows the mean |
 | A rebuild is welcome up to the shed level | In that nearly full cluster the main holder took groups up to its admission watermark, and refused 445 of its own requests | 95% of the level |
-| The shed level alone | The mean is a second old while a cluster fills, so nobody accepted yet: 2,416 refusals. Deciding on each growth of 0.4% of the cap, not four times a second, left 1,629 | The offer carries the source's fill, and a node 3% emptier accepts: 0 refusals in one run on a loaded machine. I took that for a fix, but on a quieter one the clients fill faster, and two runs had 1,871 and 1,622 while taking their held locks. Holding a request back while shedding makes progress, instead of refusing it, is the next thing to try |
+| The shed level alone | The mean is a second old while a cluster fills, so nobody accepted yet: 2,416 refusals. Deciding on each growth of 0.4% of the cap, not four times a second, left 1,629 | The offer carries the source's fill, and a node 3% emptier accepts: 0 refusals in one run on a loaded machine. I took that for a fix, but on a quieter one the clients fill faster, and two runs had 1,871 and 1,622 while taking their held locks. The daemon now pauses a pipelining client while shedding makes progress: 0 refusals in three runs |
 | Refusing own clients 3% before other nodes' requests | It made a node's capacity depend on its buffers at that moment, and broke the test that churn strands no memory | Reverted |
 | Balancing a tenth of the excess each second | A 3-million skew leveled in 26.5 s, but at 678 moves a second | A sixteenth |
 | Two random candidates, each the first eligible node after a random index | The node after a run of full nodes won 63% of draws against a much emptier one | Random probes first |
@@ -63,7 +63,8 @@ a real network is a latency outlier for every other user of the group.
 
 With `--fill 0.6` as well, where affinity pulls groups toward nodes that memory pushes them away from, the shipped policy
 fell from 54 to 28 moves a second in 60 s, and the one without brakes from 140 to 104. Both had refusals (4,149 and
-1,798), none of them during the measured traffic.
+1,798), none of them during the measured traffic. With the pause of pipelining clients the shipped policy still had 987
+while it took its held locks: at 12 nodes that fill is within 6% of the admission watermark, and the mean is a minute old.
 
 ## Ungroupable names
 
