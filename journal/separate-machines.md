@@ -1,9 +1,43 @@
 # Runs on separate machines
 
 All runs used separate Firecracker virtual machines with 2 vCPUs (AMD EPYC) and 8 GiB, Linux 7.3, TLS, default settings
-and `lease` fencing. The network is a user-space tunnel that runs on the same vCPUs. Its shortest round trip is 2 ms, it
+and `lease` fencing. The network is a user-space tunnel that runs on the same vCPUs. Its shortest round trip is 2 to 4 ms, it
 saturates a machine at about 6,000 packets a second each way, and processor speeds differ by up to a factor of 2. So
 absolute latencies say little, and each line below is a single run. Clocks agreed within the assumed 100 ms.
+
+## The latest full-size run
+
+H5: 52b0e11, 96 machines whose shortest round trip was reported as 4 ms, and SIGKILL to the master of 3,000,203 resources
+after 200 s.
+
+```sh
+loftlock bench --scenario heavy-master --nodes 96 --resources 60000000 --duration 300s --warmup 5s --echo-duration 30s \
+    --preload-time 65s --settle-time 6s --echo-key-file KEY --start-time T --index K --output DIR
+```
+
+It held 120 million locks and ran 248,828 operations a second. 158,327,122 grants were checked, with no violation, no
+refusal and no second failure.
+
+| Target | Measured | Met |
+|---|---|---|
+| T1, before the failure | p99 11.8 ms against the floor's 10.7 (1.10); p99.9 24.1 against 24.2 | Yes; the peers were not run here |
+| T2, revoking every reader | p50 18.6 ms. The p99 was 56 ms in S2, which had no failure | No |
+| T4 | 140 resident bytes per resource with two holders | Within 88 + 64 |
+| T5 | Peak 17% of the cap; largest idle daemon 28.2 MB | Yes |
+| T6 | Service back 3.4 s after the fence and 8.7 s after the kill. Other groups' p99 14.2 ms before and 27.0 during | No for the time; yes for other groups |
+| T7 | 4.84 while pinned, 1.12 after the recovery, 1.15 at the end | Yes |
+| T8 | Median 0.45 s; 2,803 of 2,822 moves became local | For the median |
+| T10 | 12.4 cores against the echo daemons' 8.9 (1.40) | No |
+
+| Class, including the failure | p50 / p99 / p99.9, ms |
+|---|---|
+| Non-conflicting | 1.56 / 12.0 / 27.1 |
+| Local (47% of the grants) | 0.26 / 4.5 / 12.8 |
+| Remote | 2.5 / 14.0 / 28.4 |
+| First use | 3.9 / 20.4 / 4,496 |
+| Conflicting | 6.6 / 2,097 / 5,234 |
+| Worst node | 2.7 / 34.1 / 109 |
+| Echo floor | 1.65 / 10.7 / 24.2 |
 
 ## Following the operations guide
 
@@ -51,7 +85,7 @@ directories were on a disk that drops unsynchronized writes at a power loss; the
 | 2 | Disk full on the coordinator and another voter, and a member killed | The view was committed. bbolt reused its pages, so this did not test a failing write |
 | 3 | SIGTERM, new binary and start on each node in turn, while its client held locks | No fence, and no other node lost a lock. Each stop took the 10 s `drain_timeout`. p99 9.8 ms, longest non-conflicting acquire 99 ms |
 
-## Full size on 96 machines
+## Earlier full-size runs on 96 machines
 
 `bench --nodes 96 --resources 60000000 --start-time T --index K --echo-key-file KEY`: 120 million held locks, 1.5 GB
 caps, five voters, fresh daemons for each run. The results were copied to an 8-core machine for `bench --merge`, which
@@ -109,11 +143,25 @@ user time and 76 and 63 ms of system time a second. No Loftlock function had ove
 | H2 | Silent failure | 5.9 | 7.0 | 13.5; 26.3 |
 | H3 | b67e797, with a placement window that counts groups and not their records | 5.2 | 4.9 | 18.0; 37.2 |
 | H4 | H3, and at most one write of recovery messages per 0.6 ms | 5.9 | 5.4 | 16.4; 31.7 |
+| H5 | The wider window as committed, later changes, and other machines | 5.3 | 3.4 | 14.2; 27.0 |
 
 H3 and H4 ran for 22 s with SIGKILL at 5 s. The two nodes that hold the dead master's locks are the limit. Each sent about
 37 MB in 6,000 packets a second, and its machine was saturated: the daemon had 0.4 core and waited for one, the kernel
 and the tunnel had 1.0, and the host took 0.3. The window had admitted 12 groups per directory and refilled them one by
 one, which cost two packets for each of 21,000 groups. Holding writes back (H4) did not lower the packet rate, so it was dropped.
+
+### Ungroupable names
+
+| Run | Outcome |
+|---|---|
+| 2d8dd5c with H3's window, `--names opaque`, full size | Abandoned in the preload: taking the locks and pinning a million groups would not have fit into the 300 s allowed. The daemons counted 456 bytes per resource with two holders. An ordinary master of 178,000 groups, killed without traffic, was rebuilt 1.1 s after the fence. The history was not checked |
+| 52b0e11, `--scenario heavy-master --names opaque --resources 20000000 --duration 45s --preload-time 200s`, SIGKILL at 8 s | 247,691 operations a second and 45,881,242 checked grants, with no violation or refusal. p99 17.4 ms before the failure. 435 resident bytes per resource with two holders |
+
+The second run misses several targets at a third of the size. A master of one million resources took 9.2 s after the
+fence, and other groups' p99 rose from 15.5 to 83 ms. None of 380 hot shot moves became local, and migrations peaked at
+2,350 a second. It had no echo floor.
+
+Two more launches, of the first opaque run and of H5, did not start because the script's start time was too early.
 
 ## Ten times the resources per node
 
