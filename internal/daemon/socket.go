@@ -59,6 +59,7 @@ func (d *Daemon) acceptClient(descriptor int) {
 
 // HandleInput implements eventloop.Handler.
 func (c *client) HandleInput(data []byte) (consumedLength int) {
+	lockCount := 0
 	for rest := data; !c.isDisconnected; {
 		var requests []wire.Request
 		var err error
@@ -68,6 +69,9 @@ func (c *client) HandleInput(data []byte) (consumedLength int) {
 			c.daemon.engine.PrefetchRequests(requests)
 		}
 		for index := 0; index < len(requests) && !c.isDisconnected; index++ {
+			if requests[index].Type == wire.RequestLock {
+				lockCount++
+			}
 			c.handleRequest(&requests[index])
 		}
 		if err != nil && !c.isDisconnected {
@@ -77,7 +81,7 @@ func (c *client) HandleInput(data []byte) (consumedLength int) {
 			break
 		}
 	}
-	if consumedLength >= minBurstLength && c.hasSession && c.connection != nil && !c.isThrottled {
+	if lockCount >= minBurstCount && c.hasSession && c.connection != nil && !c.isThrottled {
 		c.throttle(maxThrottleSteps)
 	}
 	return consumedLength

@@ -3,8 +3,8 @@ package daemon
 import "time"
 
 const (
-	// A client whose single read had minBurstLength bytes is pipelining; others are never slowed.
-	minBurstLength = 2 << 10
+	// Only a read with minBurstCount new lock requests is a burst. Releases free memory and never count.
+	minBurstCount = 12
 	// A burst is followed by a pause of up to maxThrottleSteps times throttleStep.
 	throttleStep     = 2 * time.Millisecond
 	maxThrottleSteps = 50
