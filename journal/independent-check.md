@@ -65,6 +65,7 @@ not happened in any later run, including one of the same seed.
 |---|---|---|---|
 | Long, both fence methods | 52b0e11 | 69804297 | 551,285 requests, no violation |
 | Long, both fence methods | db7e947 | 615541527 | 540,628 requests, no violation |
+| Long, both fence methods | 64c64dc | 918190005 | 501,873 requests, no violation |
 | Soak of 30 minutes | e7e5649 | 654671473 | No violation. Resident memory of 20 to 22 MiB grew by 196 to 288 KiB from the second quarter to the last |
 
 The soak began before the last changes: the wider placement window, the mode in a down-conversion's confirmation, the
