@@ -18,6 +18,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/workload"
 )
 
@@ -74,6 +75,9 @@ func newBenchCommand() *cobra.Command {
 	flags.StringToStringVar(&f.nodeCaps, "node-cap", nil, "cap of single nodes, as `K=SIZE`,...")
 	flags.BoolVar(&options.Cluster.LimitMemory, "limit-memory", false, "let the kernel enforce each daemon's cap (needs a cgroup)")
 	flags.StringArrayVar(&f.settings, "set", nil, "set a `KEY=VALUE` in every daemon's configuration; may be repeated")
+	flags.StringVar((*string)(&options.Variant.Baseline), "baseline", "", fmt.Sprintf("run a naive placement `policy`: one of %v", experiment.ListBaselines()))
+	flags.DurationVar(&options.Variant.LoadReportDelay, "load-report-delay", 0, "delay each load report by up to this time (default 1m for stale-reports)")
+	flags.IntVar(&options.Variant.ForcedMigrationRate, "forced-migrations", 0, "migrations that each node forces per second (default 1000 for migration-race)")
 	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent), "fence `method` of the cluster: agent or lease")
 	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill), "what happens to the heavy master: kill, freeze or none")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))
@@ -89,7 +93,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
 	flags.StringVar(&f.mergeDirectory, "merge", "", "run nothing: report on the output directories below this `directory`")
 	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
-	for _, localFlag := range []string{"memory-cap", "node-cap", "fill", "limit-memory", "set", "faults"} {
+	for _, localFlag := range []string{"memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "baseline", "load-report-delay", "forced-migrations"} {
 		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
 	}
 	return command

@@ -4,14 +4,16 @@ package bench
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
+	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/workload"
 )
@@ -48,6 +50,8 @@ type Options struct {
 	Directory string
 	// Fill, if positive, replaces the caps with unequal ones of which the held locks take about this fraction.
 	Fill float64
+	// Variant changes the daemons' placement policy. A scenario fills in the fields that it needs, if they are zero.
+	Variant experiment.Variant
 	// Failure applies to the heavy-master scenario.
 	Failure Failure
 	// Faults names the faults to inject, in random order, while the traffic runs.
@@ -56,10 +60,25 @@ type Options struct {
 	Report func(format string, arguments ...any)
 }
 
-// scenarioSettings holds the configuration that is part of a scenario. Options.Cluster.Settings overrides it.
-var scenarioSettings = map[workload.Scenario]map[string]any{
-	workload.StaleReports:  {"remastering.load_report_delay": "60s"},
-	workload.MigrationRace: {"remastering.forced_migration_rate": 1000},
+// ServeCommand is the subcommand that runs a daemon with an experiment.Variant, given as JSON.
+const ServeCommand = "bench-serve"
+
+// applyVariant makes the daemons run Options.Variant, with the scenario's part of it.
+func (o *Options) applyVariant() error {
+	variant := &o.Variant
+	variant.Baseline = experiment.Baseline(strings.ToLower(string(variant.Baseline)))
+	if o.Scenario == workload.StaleReports {
+		variant.LoadReportDelay = cmp.Or(variant.LoadReportDelay, time.Minute)
+	}
+	if o.Scenario == workload.MigrationRace {
+		variant.ForcedMigrationRate = cmp.Or(variant.ForcedMigrationRate, 1000)
+	}
+	if *variant == (experiment.Variant{}) {
+		return nil
+	}
+	encoded, err := json.Marshal(variant)
+	o.Cluster.ServeArguments = []string{ServeCommand, string(encoded)}
+	return cmp.Or(variant.Validate(), err)
 }
 
 // NormalizePlan checks plan and brings its keywords into lower case.
@@ -109,19 +128,16 @@ func (o *Options) normalize() (err error) {
 		}
 		cluster.NodeMemoryCaps = computeTightCaps(o.Spec, o.Fill)
 	}
-	settings := make(map[string]any)
-	maps.Copy(settings, scenarioSettings[o.Scenario])
-	maps.Copy(settings, cluster.Settings)
-	if digitCount, isSet := settings[groupDigitsKey].(int64); isSet {
+	if digitCount, isSet := cluster.Settings[groupDigitsKey].(int64); isSet {
 		o.GroupDigits = int(digitCount)
 	}
-	cluster.Settings, cluster.NodeCount = settings, o.NodeCount
+	cluster.NodeCount = o.NodeCount
 	for _, name := range o.Faults {
 		cluster.UseProxies = cluster.UseProxies || faults[name].needsProxies
 	}
 	o.FenceStopsClients = cluster.FenceMethod != string(fence.MethodLease)
 	o.UnpinsHeavyMaster = o.Scenario == workload.HeavyMaster && o.Failure == FailureNone
-	return nil
+	return o.applyVariant()
 }
 
 // GetDefaultDuration returns the time for which scenario is measured by default.

@@ -7,13 +7,15 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/history"
+	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
 )
 
 // Result holds the figures of one run. docs/benchmarks.md defines them. A figure
 // that the run could not measure is zero.
 type Result struct {
 	load.Plan
-	Settings map[string]any `json:"settings,omitempty"`
+	Settings map[string]any     `json:"settings,omitempty"`
+	Variant  experiment.Variant `json:"variant,omitzero"`
 
 	OpsPerSecond       float64 `json:"ops_per_second"`
 	AcquireP50         float64 `json:"acquire_p50_us"`

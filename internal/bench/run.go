@@ -79,7 +79,7 @@ func runScript(ctx context.Context, options Options, script func(*runner, contex
 	}
 	options.Report("Checking the history")
 	if result, err = Analyze(ctx, options.Directory, nil); err == nil {
-		result.Settings = options.Cluster.Settings
+		result.Settings, result.Variant = options.Cluster.Settings, options.Variant
 	}
 	return result, err
 }

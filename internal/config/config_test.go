@@ -48,7 +48,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ text, expected string }{
 		{nodeKeys + "memory_limit = 5\n" + fenceTable, `unknown key "memory_limit"`},
 		{nodeKeys + fenceTable + "[remastering]\nenabled = true\n", `unknown key "remastering.enabled"`},
-		{nodeKeys + fenceTable + "[remastering]\nbaseline = \"best\"\n", `baseline is "best"`},
+		{nodeKeys + fenceTable + "[remastering]\nbaseline = \"hashed\"\n", `unknown key "remastering.baseline"`},
 		{nodeKeys + "NODE = 4\n" + fenceTable, "differ only in letter case"},
 		{nodeKeys, "no fence method"},
 		{nodeKeys + "[fence]\nmethod = \"agent\"\n", "at least one device"},
@@ -76,7 +76,7 @@ func TestWriteThenLoadKeepsEverySetting(t *testing.T) {
 	expected.Node, expected.Address, expected.Listen = 7, "[::1]:9000", "[::1]:9001"
 	expected.Seeds, expected.AddressOverrides = []string{"a", "b:1"}, map[string]string{"a": "127.0.0.1:2"}
 	expected.DeadlockTimeout, expected.Metrics.Listen = 0, ""
-	expected.Remastering = placement.Options{Disabled: true, LoadReportDelay: time.Minute}
+	expected.Remastering = placement.Options{Disabled: true}
 	expected.Fence = Fence{Method: fence.MethodAgent, PostFenceCommand: []string{"replay", "a b"}, Devices: []FenceDevice{
 		{Agent: "bin/agent", Parameters: map[string]string{"ip": `"x"`}, Timeout: time.Second},
 		{Agent: "fence_dummy", Action: "reboot"},

@@ -16,7 +16,6 @@ import (
 	"unicode"
 
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/placement"
 )
 
 const (
@@ -36,10 +35,6 @@ func (c *Config) Normalize() error {
 		return fmt.Errorf("memory_cap is %d: expected a size such as \"1.5GB\"", c.MemoryCap)
 	case c.Socket.MaxConnections < 1 || c.Socket.MaxConnections >= math.MaxUint16:
 		return fmt.Errorf("socket.max_connections is %d: expected 1 to %d", c.Socket.MaxConnections, math.MaxUint16-1)
-	}
-	c.Remastering.Baseline = placement.Baseline(strings.ToLower(string(c.Remastering.Baseline)))
-	if err := c.Remastering.Validate(); err != nil {
-		return fmt.Errorf("[remastering]: %w", err)
 	}
 	_, modeError := c.Socket.ParseMode()
 	return cmp.Or(

@@ -154,18 +154,17 @@ func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 
 // chooseFirstMaster returns the node to offer a new group to, or zero after too many attempts.
 func (e *Engine) chooseFirstMaster(lookup *wire.Message) view.MemberID {
-	isFirstAttempt := lookup.Code == 0
 	switch {
 	case lookup.Code >= maxCreateAttempts:
 		return 0
-	case isFirstAttempt && e.config.Policy.Baseline == placement.BaselineHashed:
-		return e.config.Self
-	case isFirstAttempt && lookup.Flags&wire.PeerWilling != 0 && e.isAlive(lookup.Member):
-		return lookup.Member
-	case isFirstAttempt:
-		return e.policy.loads.ChooseTarget(placement.GoalBalance, 0, 0, e.now)
+	case lookup.Code > 0:
+		return e.policy.loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, e.now)
 	}
-	return e.policy.loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, e.now)
+	use := placement.FirstUse{Directory: e.config.Self}
+	if e.isAlive(lookup.Member) {
+		use.User, use.IsUserWilling = lookup.Member, lookup.Flags&wire.PeerWilling != 0
+	}
+	return e.policy.ChooseFirstMaster(use, e.now)
 }
 
 // createGroup enters a new group with the given master, which may be zero, and

@@ -117,11 +117,12 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 		startedAt:   now,
 		transitions: make(map[arena.Cell]*transition),
 	}
+	e.policy.loads = placement.NewLoads(e.random)
+	e.policy.Policy = placement.NewPolicy(config.Policy, e.policy.loads)
 	if err := e.mapMemory(len(firstView.Shards)); err != nil {
 		return nil, err
 	}
 	e.links.MaxFreeBytes = int(min(config.CapBytes/200, 128<<10))
-	e.policy.loads = placement.NewLoads(config.Policy, e.random)
 	e.directory.shards = make([]shardState, len(firstView.Shards))
 	e.deadlock.owners = make(map[ownerKey]*waitingOwner)
 	e.ApplyView(firstView)
@@ -129,10 +130,7 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 }
 
 func (e *Engine) mapMemory(shardCount int) (err error) {
-	recordBytes := placement.ComputeRecordLimit(e.config.CapBytes)
-	if e.config.Policy.Baseline == placement.BaselineMemoryBlind {
-		recordBytes *= memoryBlindOvercommit
-	}
+	recordBytes := placement.ComputeRecordLimit(e.config.CapBytes) * e.policy.GetRebuildOvercommit()
 	if e.cells, err = arena.New(int(recordBytes / cellCost)); err != nil {
 		return err
 	}

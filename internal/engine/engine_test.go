@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -54,7 +55,7 @@ func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placemen
 }
 
 // firstNodeMasters keeps every group on the directory node.
-var firstNodeMasters = placement.Options{Baseline: placement.BaselineHashed}
+var firstNodeMasters = placement.Options{Variant: experiment.Variant{Baseline: experiment.Hashed}}
 
 func (c *testCluster) DeliverEvent(_ SessionID, event *wire.Event) {
 	c.events = append(c.events, *event)
@@ -319,7 +320,7 @@ func TestRemasteringKeepsGrantOrder(t *testing.T) {
 		return grantedIDs, migrationCount
 	}
 	expected, _ := run(placement.Options{Disabled: true})
-	for _, policy := range []placement.Options{{Baseline: placement.BaselineUndamped}, {ForcedMigrationRate: 1}} {
+	for _, policy := range []placement.Options{{Variant: experiment.Variant{Baseline: experiment.Undamped}}, {Variant: experiment.Variant{ForcedMigrationRate: 1}}} {
 		if actual, migrationCount := run(policy); !slices.Equal(actual, expected) || migrationCount == 0 {
 			t.Errorf("%+v: %d grants with %d migrations differ from the %d without", policy, len(actual), migrationCount, len(expected))
 		}

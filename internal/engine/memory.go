@@ -16,9 +16,6 @@ const (
 	timerCost      = 32
 	transitionCost = 192
 	ownerCost      = 96
-
-	// memoryBlindOvercommit is how far placement.BaselineMemoryBlind can exceed the cap.
-	memoryBlindOvercommit = 4
 )
 
 type memoryState struct {

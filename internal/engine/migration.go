@@ -63,7 +63,7 @@ func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
 // acceptsOffer is the target's veto. figure is the source's fill for TriggerMemory, and else the group's rate.
 func (e *Engine) acceptsOffer(trigger placement.Trigger, bytes, figure int64) bool {
 	node := e.describeSelf()
-	return node.AcceptsMigration(trigger, bytes, figure) || trigger == placement.TriggerMemory && node.Relieves(bytes, figure)
+	return e.policy.AcceptsMigration(node, trigger, bytes, figure) || trigger == placement.TriggerMemory && node.Relieves(bytes, figure)
 }
 
 // findOutgoing returns the source's record of the migration that a target's message belongs to.

@@ -26,6 +26,7 @@ const (
 )
 
 type policyState struct {
+	placement.Policy
 	loads         *placement.Loads
 	isPaused      bool
 	isDraining    bool
@@ -40,12 +41,12 @@ type policyState struct {
 	// parents counts requests by parent directory. Directories that share a slot only blur each other's counts.
 	parents [1024]placement.Usage
 
-	outgoingCount, outgoingCells         int
-	moveBudget, shedBudget, forcedBudget placement.Budget
+	outgoingCount, outgoingCells int
+	shedBudget                   placement.Budget
 }
 
 // SetClusterLoad records the coordinator's summary of the load reports.
-func (e *Engine) SetClusterLoad(load view.ClusterLoad) { e.policy.loads.SetCluster(load, e.now) }
+func (e *Engine) SetClusterLoad(load view.ClusterLoad) { e.policy.ReceiveSummary(load, e.now) }
 
 // SetPolicyPaused stops or resumes automatic migrations. Draining and operators' moves continue.
 func (e *Engine) SetPolicyPaused(isPaused bool) { e.policy.isPaused = isPaused }
@@ -81,7 +82,7 @@ func (e *Engine) describeSelf() placement.Node {
 	return placement.Node{
 		Figures: e.getFigures(), Watermarks: e.memory.watermarks, IsDraining: e.policy.isDraining,
 		FairShare: e.policy.loads.GetFairShare(e.config.CapBytes), MeanRate: e.policy.loads.GetMeanRate(),
-		MeanUsedBytes: e.getMeanUsedBytes(), Baseline: e.config.Policy.Baseline,
+		MeanUsedBytes: e.getMeanUsedBytes(),
 	}
 }
 
@@ -95,7 +96,7 @@ func (e *Engine) appendLoadMessage(buffer []byte) []byte {
 }
 
 func (e *Engine) handleLoad(sender view.MemberID, message *wire.Message) {
-	e.policy.loads.SetFigures(sender, placement.Figures{
+	e.policy.ReceiveFigures(sender, placement.Figures{
 		UsedBytes: int64(message.Stamp>>32) << 10, MasteredBytes: int64(uint32(message.Stamp)) << 10, MasterRate: int64(message.Count),
 	}, e.now)
 }
@@ -105,14 +106,13 @@ func (e *Engine) getGroupBytes(master *masterRecord) int64 {
 }
 
 func (e *Engine) isRemastering() bool {
-	return e.config.Policy.IsRemastering() && !e.policy.isPaused && e.now-e.policy.viewChangedAt >= settleTime
+	return !e.config.Policy.Disabled && e.policy.IsRemastering() && !e.policy.isPaused && e.now-e.policy.viewChangedAt >= settleTime
 }
 
 // updatePolicy renews the decisions that depend on the whole node.
 func (e *Engine) updatePolicy() {
 	policy := &e.policy
-	policy.loads.SetFigures(e.config.Self, e.getFigures(), e.now)
-	policy.loads.ApplyDelayed(e.now)
+	policy.ReceiveFigures(e.config.Self, e.getFigures(), e.now)
 	node := e.describeSelf()
 	policy.isOverloaded, policy.declineCount = node.IsOverloaded(), 0
 	e.updateShedding()
@@ -159,12 +159,8 @@ func (e *Engine) recordAccess(cell arena.Cell, master *masterRecord, user view.M
 		master.requestCount = 0
 	}
 	master.usedAt = now
-	if rate := float64(e.config.Policy.ForcedMigrationRate); rate > 0 && e.policy.forcedBudget.IsAvailable(e.now, rate, max(rate/10, 1)) {
-		target := e.peers.members[e.random.IntN(len(e.peers.members))].id
-		if target != e.config.Self && e.canMigrate(cell, master) && e.hasSpareRoom(e.findPeer(target)) {
-			e.policy.forcedBudget.Spend(1)
-			e.startMigration(cell, target, placement.TriggerOperator)
-		}
+	if target := e.policy.ProposeMove(e.now); target != 0 && target != e.config.Self && e.canMigrate(cell, master) {
+		e.offerBusyGroup(cell, target, placement.TriggerOperator)
 	}
 	if master.usage == 0 {
 		master.requestCount = min(master.requestCount+1, usageThreshold)
@@ -188,10 +184,7 @@ func (e *Engine) recordAccess(cell arena.Cell, master *masterRecord, user view.M
 // considerMove moves a busy group to the node that dominates it or, if there is none, away from an overloaded master.
 func (e *Engine) considerMove(cell arena.Cell, master *masterRecord, dominant view.MemberID) {
 	usage, now := e.getUsage(master.usage), placement.ToTick(e.now)
-	rate, burst := placement.ComputeAffinityBudget(len(e.peers.members))
-	isDamped := e.config.Policy.Baseline != placement.BaselineUndamped
-	if isDamped && !(usage.IsMovable(now) && e.policy.moveBudget.IsAvailable(e.now, rate, burst)) ||
-		!e.isRemastering() || !e.canMigrate(cell, master) {
+	if !e.policy.MayMove(usage, e.now) || !e.isRemastering() || !e.canMigrate(cell, master) {
 		return
 	}
 	target, trigger := dominant, placement.TriggerAffinity
@@ -202,8 +195,12 @@ func (e *Engine) considerMove(cell arena.Cell, master *masterRecord, dominant vi
 		target, trigger = e.policy.loads.ChooseTarget(placement.GoalLowRate, 0, e.config.Self, e.now), placement.TriggerLoad
 		e.policy.isOverloaded = false // one move for each new measurement of the rate
 	}
+	e.offerBusyGroup(cell, target, trigger)
+}
+
+func (e *Engine) offerBusyGroup(cell arena.Cell, target view.MemberID, trigger placement.Trigger) {
 	if e.isAlive(target) && e.hasSpareRoom(e.findPeer(target)) {
-		e.policy.moveBudget.Spend(1)
+		e.policy.RecordOffer(trigger)
 		e.startMigration(cell, target, trigger)
 	}
 }
@@ -228,22 +225,19 @@ func (e *Engine) canShed() bool {
 
 // considerShedding offers a group to another node if the node sheds, and reports whether it did.
 func (e *Engine) considerShedding(cell arena.Cell, master *masterRecord) bool {
-	policy, now := &e.policy, placement.ToTick(e.now)
+	policy := &e.policy
 	trigger := policy.shedding.Trigger
 	if !e.canShed() || !e.canMigrate(cell, master) {
 		return false
 	}
-	if master.usage != 0 && trigger != placement.TriggerDrain && e.config.Policy.Baseline != placement.BaselineUndamped {
-		usage := e.getUsage(master.usage)
-		if isBusy := usage.GetRate(now) >= placement.BusyRate; !usage.IsMovable(now) || isBusy && !policy.shedsBusyGroups {
-			return false
-		}
+	if master.usage != 0 && trigger != placement.TriggerDrain && !policy.MayShed(e.getUsage(master.usage), policy.shedsBusyGroups, e.now) {
+		return false
 	}
 	goal, bytes := placement.GoalFreeMemory, e.getGroupBytes(master)
 	if trigger == placement.TriggerBalance {
 		goal = placement.GoalBalance
 	}
-	target := policy.loads.ChooseTarget(goal, bytes, e.config.Self, e.now)
+	target := policy.ChooseShedTarget(goal, bytes, e.config.Self, e.now)
 	if target == 0 || !e.hasSpareRoom(e.findPeer(target)) {
 		policy.declineCount++
 		return false

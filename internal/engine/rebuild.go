@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -34,15 +33,11 @@ func (e *Engine) handleAssign(sender view.MemberID, message *wire.Message) {
 }
 
 func (e *Engine) judgeAssignment(message *wire.Message) assignResult {
-	cellCount, limitBytes := int(message.Count)+countGroupCells(len(message.Key)), e.memory.watermarks.Rebuild
-	isForced := message.Code == assignForced
-	if e.config.Policy.Baseline == placement.BaselineMemoryBlind {
-		limitBytes, isForced = limitBytes*memoryBlindOvercommit, true
-	}
-	if !e.canAllocate(cellCount, limitBytes) {
+	cellCount := int(message.Count) + countGroupCells(len(message.Key))
+	if !e.canAllocate(cellCount, e.memory.watermarks.Rebuild*e.policy.GetRebuildOvercommit()) {
 		return assignNoMemory
 	}
-	if node := e.describeSelf(); !isForced && !node.PrefersRebuild(toBytes(cellCount)) {
+	if message.Code != assignForced && !e.policy.PrefersRebuild(e.describeSelf(), toBytes(cellCount)) {
 		return assignUnbalanced
 	}
 	return assignRebuilt

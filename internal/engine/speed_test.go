@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -44,13 +45,13 @@ func newSpeedCluster(b *testing.B, nodeCount int, isHashed bool) *speedCluster {
 	for id := 1; id <= nodeCount; id++ {
 		c.view.Members = append(c.view.Members, view.Member{ID: view.MemberID(id), CapBytes: capBytes})
 	}
-	owners, baseline := c.view.Members, placement.BaselineFirstUser
+	owners, baseline := c.view.Members, experiment.FirstUser
 	if isHashed {
-		owners, baseline = owners[nodeCount-1:], placement.BaselineHashed
+		owners, baseline = owners[nodeCount-1:], experiment.Hashed
 	}
 	c.view.Shards = view.AssignShards(make([]view.Shard, view.DefaultShardCount), owners, nil, 1)
 	for _, member := range c.view.Members {
-		added, err := New(Config{Self: member.ID, CapBytes: capBytes, Policy: placement.Options{Baseline: baseline}}, c.view, c, time.Second)
+		added, err := New(Config{Self: member.ID, CapBytes: capBytes, Policy: placement.Options{Variant: experiment.Variant{Baseline: baseline}}}, c.view, c, time.Second)
 		if err != nil {
 			b.Fatal(err)
 		}

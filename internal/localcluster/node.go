@@ -125,7 +125,11 @@ func (n *node) startProcess() error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command(cluster.options.Binary, "serve", "--config", cluster.GetConfigPath(n.number))
+	arguments := cluster.options.ServeArguments
+	if arguments == nil {
+		arguments = []string{"serve"}
+	}
+	command := exec.Command(cluster.options.Binary, slices.Concat(arguments, []string{"--config", cluster.GetConfigPath(n.number)})...)
 	command.Stdout, command.Stderr = log, log
 	// A daemon must not report readiness to the supervisor's service manager.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "NOTIFY_SOCKET=") })

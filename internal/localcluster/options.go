@@ -47,6 +47,8 @@ type Options struct {
 	Settings map[string]any
 	// NodeSettings does the same by node number, after Settings.
 	NodeSettings map[int]map[string]any
+	// ServeArguments, if set, replaces the argument "serve" of the daemons.
+	ServeArguments []string
 	// Environment adds NAME=VALUE entries to the daemons' environment.
 	Environment []string
 	// LimitMemory makes the kernel kill a daemon that uses more than its cap

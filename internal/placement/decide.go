@@ -33,7 +33,6 @@ type Node struct {
 	FairShare, MeanUsedBytes int64
 	MeanRate                 int64
 	IsDraining               bool
-	Baseline                 Baseline
 }
 
 // GetShedLevel returns the usage above which the node sheds groups. It follows
@@ -53,8 +52,7 @@ func (n *Node) isBalancedWith(bytes int64, factor float64) bool {
 
 // OffersFirstUse reports whether the node wants to master a new group that it uses first.
 func (n *Node) OffersFirstUse() bool {
-	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) &&
-		(n.Baseline == BaselineFirstUser || n.isBalancedWith(0, firstUseLimit))
+	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) && n.isBalancedWith(0, firstUseLimit)
 }
 
 // GetFill returns the node's usage in thousandths of its admission watermark.
@@ -80,7 +78,7 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, rate int64) bool {
 		return n.UsedBytes+bytes <= n.Watermarks.Admission
 	case n.UsedBytes+bytes > scale(n.GetShedLevel(), memoryAcceptFraction):
 		return false
-	case trigger == TriggerMemory || n.Baseline == BaselineUndamped:
+	case trigger == TriggerMemory:
 		return true
 	case trigger == TriggerBalance:
 		return n.MasteredBytes < scale(n.FairShare, balanceAcceptLimit) && n.isBalancedWith(bytes, balanceStartLimit)

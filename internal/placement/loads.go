@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,33 +18,35 @@ type Figures struct {
 	UsedBytes, MasteredBytes, MasterRate int64
 }
 
+// ToFigures extracts the Figures of report.
+func ToFigures(report view.LoadReport) Figures {
+	return Figures{report.UsedBytes, report.MasteredBytes, report.MasterRate}
+}
+
 type nodeLoad struct {
-	Figures
-	member     view.Member
+	member   view.Member
+	reported Figures
+	// sentBytes have been sent to the node since its report.
+	sentBytes  int64
 	reportedAt time.Duration
 	// The node is not offered declinedBytes or more until fullUntil.
 	fullUntil     time.Duration
 	declinedBytes int64
 }
 
-type delayedUpdate struct {
-	dueAt time.Duration
-	apply func()
+func (n *nodeLoad) mayAccept(bytes int64, now time.Duration) bool {
+	return now >= n.fullUntil || bytes < n.declinedBytes
 }
 
 // Loads is one node's possibly stale knowledge of all nodes' load.
 type Loads struct {
-	options Options
 	random  *rand.Rand
 	nodes   []nodeLoad // sorted by member ID
 	cluster view.ClusterLoad
-	delayed []delayedUpdate
 }
 
 // NewLoads returns an empty table that draws its choices from random.
-func NewLoads(options Options, random *rand.Rand) *Loads {
-	return &Loads{options: options, random: random}
-}
+func NewLoads(random *rand.Rand) *Loads { return &Loads{random: random} }
 
 // SetMembers replaces the members and keeps what is known of those that remain.
 func (l *Loads) SetMembers(members []view.Member) {
@@ -69,54 +72,24 @@ func (l *Loads) find(id view.MemberID) *nodeLoad {
 
 // SetFigures records what a member reported at the given time.
 func (l *Loads) SetFigures(id view.MemberID, figures Figures, reportedAt time.Duration) {
-	if l.options.LoadReportDelay > 0 {
-		// A delayed report carries no sign of its delay, so it counts as new.
-		dueAt := l.drawDueTime(reportedAt)
-		l.delayed = append(l.delayed, delayedUpdate{dueAt, func() { l.storeFigures(id, figures, dueAt) }})
-		return
-	}
-	l.storeFigures(id, figures, reportedAt)
-}
-
-func (l *Loads) storeFigures(id view.MemberID, figures Figures, reportedAt time.Duration) {
 	if node := l.find(id); node != nil && reportedAt >= node.reportedAt {
-		node.Figures, node.reportedAt = figures, reportedAt
+		node.reported, node.sentBytes, node.reportedAt = figures, 0, reportedAt
 	}
 }
 
 // SetCluster records the coordinator's summary.
 func (l *Loads) SetCluster(cluster view.ClusterLoad, now time.Duration) {
 	for _, sample := range cluster.Samples {
-		report := sample.Report
-		l.SetFigures(sample.Member, Figures{report.UsedBytes, report.MasteredBytes, report.MasterRate}, now-sample.Age)
+		l.SetFigures(sample.Member, ToFigures(sample.Report), now-sample.Age)
 	}
 	cluster.Samples = nil
-	if l.options.LoadReportDelay > 0 {
-		l.delayed = append(l.delayed, delayedUpdate{l.drawDueTime(now), func() { l.cluster = cluster }})
-		return
-	}
 	l.cluster = cluster
-}
-
-func (l *Loads) drawDueTime(now time.Duration) time.Duration {
-	return now + time.Duration(l.random.Int64N(int64(l.options.LoadReportDelay)))
-}
-
-// ApplyDelayed applies the reports whose Options.LoadReportDelay has passed.
-func (l *Loads) ApplyDelayed(now time.Duration) {
-	l.delayed = slices.DeleteFunc(l.delayed, func(update delayedUpdate) bool {
-		if update.dueAt <= now {
-			update.apply()
-		}
-		return update.dueAt <= now
-	})
 }
 
 // AddBytes adjusts a member's figures for bytes that were sent to it since its report.
 func (l *Loads) AddBytes(id view.MemberID, bytes int64) {
-	if node := l.find(id); node != nil && l.options.Baseline != BaselineUndamped {
-		node.UsedBytes += bytes
-		node.MasteredBytes += bytes
+	if node := l.find(id); node != nil {
+		node.sentBytes += bytes
 	}
 }
 
@@ -147,11 +120,6 @@ func (l *Loads) GetMeanRate() int64 {
 	return l.cluster.MasterRate / int64(max(l.cluster.MemberCount, 1))
 }
 
-// estimate moves a reported value toward the mean as the report ages.
-func estimate(reported, mean float64, age time.Duration) float64 {
-	return mean + (reported-mean)*math.Exp2(-float64(age)/float64(reportHalfLife))
-}
-
 // Goal says which figure a target should have low.
 type Goal uint8
 
@@ -162,36 +130,40 @@ const (
 	GoalLowRate
 )
 
-func (l *Loads) computeScore(node *nodeLoad, goal Goal, now time.Duration) float64 {
-	age, capBytes := now-node.reportedAt, float64(node.member.CapBytes)
-	if l.options.Baseline == BaselineUndamped {
-		age = 0
-	}
-	switch goal {
+// ComputeScore returns the figure of a node with capBytes that g wants low.
+func (g Goal) ComputeScore(figures Figures, capBytes int64) float64 {
+	switch g {
 	case GoalFreeMemory:
-		return estimate(float64(node.UsedBytes)/capBytes, l.GetMeanUsage(), age)
+		return float64(figures.UsedBytes) / float64(max(capBytes, 1))
 	case GoalBalance:
-		return estimate(float64(node.MasteredBytes)/capBytes, l.computeFraction(l.cluster.MasteredBytes), age)
+		return float64(figures.MasteredBytes) / float64(max(capBytes, 1))
 	default:
-		return estimate(float64(node.MasterRate), float64(l.GetMeanRate()), age)
+		return float64(figures.MasterRate)
 	}
+}
+
+// estimateScore adds the bytes sent since the node's report, and moves the result toward the mean as the report ages.
+func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) float64 {
+	figures := node.reported
+	figures.UsedBytes += node.sentBytes
+	figures.MasteredBytes += node.sentBytes
+	mean := goal.ComputeScore(Figures{l.cluster.UsedBytes, l.cluster.MasteredBytes, l.GetMeanRate()}, l.cluster.CapBytes)
+	weight := math.Exp2(-float64(now-node.reportedAt) / float64(reportHalfLife))
+	return mean + (goal.ComputeScore(figures, node.member.CapBytes)-mean)*weight
 }
 
 // ChooseTarget returns the better of two random members that may take a group
 // of the given size, or zero if there is none. It never returns excluded, and
 // returns a draining member only if all members drain and excluded is zero.
 func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
-	candidateCount := 2
-	if l.options.Baseline == BaselineUndamped {
-		candidateCount = 4 * len(l.nodes)
-	}
+	const candidateCount = 2
 	var best *nodeLoad
 	for range candidateCount {
 		node := l.drawCandidate(bytes, excluded, now)
 		if node == nil {
 			return 0
 		}
-		if best == nil || l.computeScore(node, goal, now) < l.computeScore(best, goal, now) {
+		if best == nil || l.estimateScore(node, goal, now) < l.estimateScore(best, goal, now) {
 			best = node
 		}
 	}
@@ -210,7 +182,7 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 		}
 		node := &l.nodes[(start+offset)%len(l.nodes)]
 		areAllDraining = areAllDraining && node.member.Draining
-		if node.member.ID == excluded || now < node.fullUntil && bytes >= node.declinedBytes {
+		if node.member.ID == excluded || !node.mayAccept(bytes, now) {
 			continue
 		}
 		if !node.member.Draining {
@@ -223,6 +195,21 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 	}
 	return nil
 }
+
+// EachCandidate yields the members that ChooseTarget draws from, with their last reports.
+func (l *Loads) EachCandidate(bytes int64, excluded view.MemberID, now time.Duration) iter.Seq2[view.Member, Figures] {
+	return func(yield func(view.Member, Figures) bool) {
+		for index := range l.nodes {
+			node := &l.nodes[index]
+			if node.member.ID != excluded && !node.member.Draining && node.mayAccept(bytes, now) && !yield(node.member, node.reported) {
+				return
+			}
+		}
+	}
+}
+
+// DrawMember returns a random member.
+func (l *Loads) DrawMember() view.MemberID { return l.nodes[l.random.IntN(len(l.nodes))].member.ID }
 
 // HasActiveMember reports whether some member is not draining.
 func (l *Loads) HasActiveMember() bool {

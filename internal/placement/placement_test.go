@@ -101,7 +101,7 @@ func TestBudgetLimitsRate(t *testing.T) {
 
 func TestChooseTarget(t *testing.T) {
 	const now = time.Minute
-	loads, members := NewLoads(Options{}, rand.New(rand.NewPCG(1, 1))), buildMembers(100, 100, 100, 100, 100)
+	loads, members := NewLoads(rand.New(rand.NewPCG(1, 1))), buildMembers(100, 100, 100, 100, 100)
 	members[2].Draining = true
 	loads.SetMembers(members)
 	loads.SetFigures(1, Figures{UsedBytes: 90}, now)
@@ -117,16 +117,6 @@ func TestChooseTarget(t *testing.T) {
 	// The better of two: the emptier node usually wins, but does not get everything.
 	if counts[2] < 2*counts[1] || counts[1] == 0 {
 		t.Errorf("the nodes at 90%% and 10%% were chosen %d and %d times", counts[1], counts[2])
-	}
-}
-
-func TestValidateOptions(t *testing.T) {
-	for options, isValid := range map[Options]bool{
-		{}: true, {Baseline: BaselineHashed}: true, {Baseline: "other"}: false, {LoadReportDelay: -1}: false, {ForcedMigrationRate: -1}: false,
-	} {
-		if err := options.Validate(); (err == nil) != isValid {
-			t.Errorf("%+v: %v", options, err)
-		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
 )
 
 // workload selects what the clients of a run do.
@@ -85,7 +86,7 @@ func drawScenario(random *rand.Rand) scenario {
 		workload: drawElement(random, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed,
 			workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadPressure, workloadDeadlock, workloadMixedDeadlock, workloadMixedDeadlock),
 		hasHashCollision: random.IntN(3) == 0,
-		policy:           drawElement(random, placement.Options{}, placement.Options{}, placement.Options{Baseline: placement.BaselineUndamped}, placement.Options{ForcedMigrationRate: 5}),
+		policy:           drawElement(random, placement.Options{}, placement.Options{}, placement.Options{Variant: experiment.Variant{Baseline: experiment.Undamped}}, placement.Options{Variant: experiment.Variant{ForcedMigrationRate: 5}}),
 		nodeCount:        2 + random.IntN(5),
 		shardCount:       4 << random.IntN(3),
 		capBytes:         4 << 20,

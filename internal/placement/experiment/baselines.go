@@ -1,0 +1,76 @@
+package experiment
+
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// Baseline names a policy against which the shipped one is compared.
+type Baseline string
+
+// The baselines.
+const (
+	// Hashed masters each group on its directory node and never moves it.
+	Hashed Baseline = "hashed"
+	// FirstUser masters each group on its first user and never moves it.
+	FirstUser Baseline = "first-user"
+	// MemoryBlind rebuilds each orphaned group on its main user, whatever that node's cap.
+	MemoryBlind Baseline = "memory-blind"
+	// Undamped moves groups without cooldown, budget or the target's balance
+	// veto, and sheds to the node whose last report is the lowest.
+	Undamped Baseline = "undamped"
+)
+
+var baselineConstructors = map[Baseline]func(*placement.Standard) placement.Policy{
+	Hashed:      func(standard *placement.Standard) placement.Policy { return hashed{static{standard}} },
+	FirstUser:   func(standard *placement.Standard) placement.Policy { return firstUser{static{standard}} },
+	MemoryBlind: func(standard *placement.Standard) placement.Policy { return memoryBlind{standard} },
+	Undamped:    func(standard *placement.Standard) placement.Policy { return undamped{standard} },
+}
+
+type static struct{ *placement.Standard }
+
+func (static) IsRemastering() bool { return false }
+
+type hashed struct{ static }
+
+func (hashed) ChooseFirstMaster(use placement.FirstUse, _ time.Duration) view.MemberID {
+	return use.Directory
+}
+
+type firstUser struct{ static }
+
+func (p firstUser) ChooseFirstMaster(use placement.FirstUse, now time.Duration) view.MemberID {
+	use.IsUserWilling = use.User != 0
+	return p.Standard.ChooseFirstMaster(use, now)
+}
+
+type memoryBlind struct{ *placement.Standard }
+
+func (memoryBlind) RebuildsAtDirectory() bool                 { return false }
+func (memoryBlind) PrefersRebuild(placement.Node, int64) bool { return true }
+func (memoryBlind) GetRebuildOvercommit() int64               { return 4 }
+
+type undamped struct{ *placement.Standard }
+
+func (undamped) MayMove(*placement.Usage, time.Duration) bool       { return true }
+func (undamped) MayShed(*placement.Usage, bool, time.Duration) bool { return true }
+
+func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger, bytes, rate int64) bool {
+	if trigger != placement.TriggerDrain && trigger != placement.TriggerOperator {
+		trigger = placement.TriggerMemory // whose veto ignores balance
+	}
+	return node.AcceptsMigration(trigger, bytes, rate)
+}
+
+func (p undamped) ChooseShedTarget(goal placement.Goal, bytes int64, source view.MemberID, now time.Duration) (target view.MemberID) {
+	var lowestScore float64
+	for member, reported := range p.Loads.EachCandidate(bytes, source, now) {
+		if score := goal.ComputeScore(reported, member.CapBytes); target == 0 || score < lowestScore {
+			target, lowestScore = member.ID, score
+		}
+	}
+	return target
+}
