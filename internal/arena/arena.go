@@ -64,7 +64,6 @@ type Arena struct {
 	currentBlock int
 	capacity     int
 	liveCount    int
-	prefetchSum  byte // keeps the compiler from removing the loads of Prefetch
 }
 
 // New reserves address space for capacity cells. Pages become resident on use.
@@ -166,12 +165,14 @@ func (a *Arena) Trim(blockLimit int) bool {
 	return false
 }
 
-// HasTag reports whether cell, which may be any number, is a live record with the given tag.
-func (a *Arena) HasTag(cell Cell, tag Tag) bool {
+// IsInRange reports whether cell, which may be any number, is a live or a freed record.
+func (a *Arena) IsInRange(cell Cell) bool {
 	blockIndex := int(cell >> blockShift)
-	return blockIndex < len(a.blocks) && uint16(cell%blockCells) < a.blocks[blockIndex].touchedCount &&
-		a.GetTag(cell) == tag
+	return blockIndex < len(a.blocks) && uint16(cell%blockCells) < a.blocks[blockIndex].touchedCount
 }
+
+// HasTag reports whether cell, which may be any number, is a live record with the given tag.
+func (a *Arena) HasTag(cell Cell, tag Tag) bool { return a.IsInRange(cell) && a.GetTag(cell) == tag }
 
 // GetTag returns the tag of an allocated cell.
 func (a *Arena) GetTag(cell Cell) Tag { return *(*Tag)(a.getAddress(cell)) }
@@ -199,16 +200,12 @@ func (a *Arena) Scan(cursor int, visit func(Cell, Tag)) int {
 	return 0
 }
 
-// Prefetch loads cellCount cells from cell on, which may be free or zero, into the processor's cache.
+// Prefetch starts to load cellCount cells from cell on, which may be free, into
+// the processor's cache. It does nothing for cell zero.
 func (a *Arena) Prefetch(cell Cell, cellCount int) {
-	const lineLength = 64
-	start := int(cell) * CellSize
-	last := min(start+cellCount*CellSize, len(a.memory)) - 1
-	sum := a.memory[last]
-	for offset := start; offset < last; offset += lineLength {
-		sum += a.memory[offset]
+	if cell != 0 {
+		prefetchBytes(a.getAddress(cell), cellCount*CellSize)
 	}
-	a.prefetchSum = sum
 }
 
 func (a *Arena) getAddress(cell Cell) unsafe.Pointer {

@@ -63,22 +63,29 @@ func (x *Index) GetFirst(hash uint32) Cell { return *x.findBucket(hash) }
 // GetNext returns the record after cell in its bucket, or zero.
 func (x *Index) GetNext(cell Cell) Cell { return *x.getLink(cell) }
 
+// PrefetchBucket starts to load the bucket for hash into the processor's cache.
+func (x *Index) PrefetchBucket(hash uint32) {
+	prefetchBytes(unsafe.Pointer(x.findBucket(hash)), bucketSize)
+}
+
 // FindCandidates sets cells[i] to a record among the first few of its bucket
 // whose 32-bit field at hashOffset equals hashes[i], or to another cell or zero.
 // It walks all chains in step, so that their cache misses overlap.
 func (x *Index) FindCandidates(cells []Cell, hashes []uint32, hashOffset uintptr) {
-	const roundCount = 3
+	const maxRoundCount = 4
 	for index, hash := range hashes {
 		cells[index] = x.GetFirst(hash)
 	}
-	for range roundCount {
-		for index, hash := range hashes {
-			// Cell 0 has no successor, so a finished chain needs no branch of its own.
-			next := x.GetNext(cells[index])
-			if *(*uint32)(unsafe.Add(x.arena.getAddress(cells[index]), hashOffset)) == hash {
-				next = cells[index]
+	for _, cell := range cells {
+		x.arena.Prefetch(cell, 1)
+	}
+	for round, hasAdvanced := 0, true; hasAdvanced && round < maxRoundCount; round++ {
+		hasAdvanced = false
+		for index, cell := range cells {
+			if cell != 0 && *(*uint32)(unsafe.Add(x.arena.getAddress(cell), hashOffset)) != hashes[index] {
+				cells[index], hasAdvanced = x.GetNext(cell), true
+				x.arena.Prefetch(cells[index], 1)
 			}
-			cells[index] = next
 		}
 	}
 }

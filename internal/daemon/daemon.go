@@ -105,7 +105,7 @@ type loopState struct {
 	runningDumpCount   int
 
 	// request and frame are reused for every message.
-	requests [engine.BatchLength]wire.Request
+	requests [engine.InputBatchLength]wire.Request
 	frame    []byte
 }
 

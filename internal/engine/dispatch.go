@@ -79,9 +79,7 @@ func (e *Engine) dispatchAll(sender *peer, messages []byte) (err error) {
 				break
 			}
 		}
-		if count >= minPrefetchLength {
-			e.prefetchMessages(batch[:count])
-		}
+		e.prefetchMessages(sender.id, batch[:count])
 		for index := range count {
 			handlers[batch[index].Type](e, sender.id, &batch[index])
 		}

@@ -98,6 +98,7 @@ type Engine struct {
 	entryBuffer []byte
 	values      [resource.KindCount]resource.Value
 	cellBuffer  []arena.Cell
+	prefetch    prefetchState
 }
 
 // New returns the engine of config.Self, which must be a member of firstView.

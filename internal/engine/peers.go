@@ -74,7 +74,7 @@ type peerTable struct {
 	// path as any other, so that there is one grant path and no reentrancy.
 	localQueue, localSpare []byte
 	encoded                []byte
-	received               [BatchLength]wire.Message
+	received               [InputBatchLength]wire.Message
 }
 
 // findPeer returns the member with the given id, or nil if it is dead.

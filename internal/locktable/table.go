@@ -234,3 +234,23 @@ func (t *Table) storeValue(fileCell arena.Cell, kind resource.Kind, value *resou
 		file.valueKinds |= 1 << kind
 	}
 }
+
+// PrefetchLock starts to load the bucket that FindLock reads for owner and id.
+func (t *Table) PrefetchLock(owner view.MemberID, id uint32) {
+	t.locks.PrefetchBucket(hashLock(owner, id))
+}
+
+// PrefetchFile starts to load the bucket that Acquire reads for a file of group.
+func (t *Table) PrefetchFile(group arena.Cell, fileIndex uint16) {
+	t.files.PrefetchBucket(hashFile(group, fileIndex))
+}
+
+// GetLockCandidate returns the first record that FindLock reads for owner and id, or zero.
+func (t *Table) GetLockCandidate(owner view.MemberID, id uint32) arena.Cell {
+	return t.locks.GetFirst(hashLock(owner, id))
+}
+
+// GetFileCandidate returns the first record that Acquire reads for a file of group, or zero.
+func (t *Table) GetFileCandidate(group arena.Cell, fileIndex uint16) arena.Cell {
+	return t.files.GetFirst(hashFile(group, fileIndex))
+}
