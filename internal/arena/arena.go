@@ -20,6 +20,9 @@ const (
 	blockShift = 14
 	blockCells = 1 << blockShift
 	blockBytes = blockCells * CellSize
+
+	// maxSkippedCells bounds the freed cells that AllocateAdjacent leaves resident and unused.
+	maxSkippedCells = blockCells / 2
 )
 
 // Cell is the index of a record. Zero is nil.
@@ -64,6 +67,9 @@ type Arena struct {
 	currentBlock int
 	capacity     int
 	liveCount    int
+	// touchedCount is the sum over all blocks. No block below frontierBlock has an untouched cell.
+	touchedCount  int
+	frontierBlock int
 }
 
 // New reserves address space for capacity cells. Pages become resident on use.
@@ -99,9 +105,6 @@ func (a *Arena) Cap() int { return a.capacity }
 // Allocate returns a zeroed cell with the given tag. The caller must have
 // checked that Len is below Cap.
 func (a *Arena) Allocate(tag Tag) Cell {
-	if a.liveCount >= a.capacity {
-		panic(fmt.Sprintf("arena: allocation of tag %d without reservation at capacity %d", tag, a.capacity))
-	}
 	if a.blocks[a.currentBlock].liveCount == blockCells {
 		a.currentBlock = a.findOpenBlock()
 	}
@@ -110,16 +113,50 @@ func (a *Arena) Allocate(tag Tag) Cell {
 	if cell != 0 {
 		current.freeHead = (*freeRecord)(a.getAddress(cell)).next
 	} else {
-		cell = Cell(a.currentBlock<<blockShift + int(current.touchedCount))
-		current.touchedCount++
-		a.extendTo(int(cell) * CellSize)
+		cell = a.touchCell(a.currentBlock)
 	}
-	if current.liveCount++; current.liveCount == blockCells {
-		a.openBlocks[a.currentBlock/64] &^= 1 << (a.currentBlock % 64)
+	a.initializeCell(cell, tag)
+	return cell
+}
+
+// AllocateAdjacent is Allocate for long-lived records that are read together.
+// While few freed cells wait for reuse, successive calls return adjacent cells,
+// which share cache lines, and leave the freed ones to short-lived records.
+func (a *Arena) AllocateAdjacent(tag Tag) Cell {
+	if a.touchedCount-a.liveCount < min(maxSkippedCells, a.capacity/64) {
+		for ; a.frontierBlock < len(a.blocks); a.frontierBlock++ {
+			if a.blocks[a.frontierBlock].touchedCount < blockCells {
+				cell := a.touchCell(a.frontierBlock)
+				a.initializeCell(cell, tag)
+				return cell
+			}
+		}
+	}
+	return a.Allocate(tag)
+}
+
+// touchCell returns the first cell of a block that has never been allocated.
+func (a *Arena) touchCell(blockIndex int) Cell {
+	cell := Cell(blockIndex<<blockShift + int(a.blocks[blockIndex].touchedCount))
+	a.blocks[blockIndex].touchedCount++
+	a.touchedCount++
+	a.extendTo(int(cell) * CellSize)
+	return cell
+}
+
+func (a *Arena) initializeCell(cell Cell, tag Tag) {
+	if a.liveCount >= a.capacity {
+		panic(fmt.Sprintf("arena: allocation of tag %d without reservation at capacity %d", tag, a.capacity))
+	}
+	blockIndex := cell >> blockShift
+	owner := &a.blocks[blockIndex]
+	if owner.liveCount++; owner.liveCount == blockCells {
+		a.openBlocks[blockIndex/64] &^= 1 << (blockIndex % 64)
 	}
 	a.liveCount++
-	*(*[CellSize]byte)(a.getAddress(cell)) = [CellSize]byte{byte(tag)}
-	return cell
+	record := (*[CellSize]byte)(a.getAddress(cell))
+	clear(record[:])
+	record[0] = byte(tag)
 }
 
 // findOpenBlock prefers low blocks, so that high ones drain and can be trimmed.
@@ -159,6 +196,7 @@ func (a *Arena) Trim(blockLimit int) bool {
 				return true
 			}
 			a.discard(index*blockBytes, (index+1)*blockBytes, isTail)
+			a.touchedCount, a.frontierBlock = a.touchedCount-int(candidate.touchedCount), min(a.frontierBlock, index)
 			*candidate = block{}
 		}
 	}

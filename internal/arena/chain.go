@@ -14,7 +14,7 @@ func CountChainCells(length int) int { return (length + chainPayloadSize - 1) / 
 // StoreChain copies data into a new chain of cells and returns its first cell.
 func (a *Arena) StoreChain(data []byte) (first Cell) {
 	for link := &first; len(data) > 0; {
-		*link = a.Allocate(tagChain)
+		*link = a.AllocateAdjacent(tagChain)
 		record := Get[chainRecord](a, *link, tagChain)
 		data = data[copy(record.payload[:], data):]
 		link = &record.next

@@ -15,6 +15,8 @@ func countGroupCells(keyLength int) int { return 2 + arena.CountChainCells(keyLe
 
 // findGroup returns the group with the given hash and key, or zero.
 func (e *Engine) findGroup(hash uint32, key []byte) arena.Cell {
+	// The key and a role's part usually follow the group record.
+	e.cells.Prefetch(e.groups.GetFirst(hash), min(countGroupCells(len(key)), 2+maxPrefetchedKeyCells))
 	return e.findGroupWhere(hash, func(group *groupRecord) bool {
 		return int(group.keyLength) == len(key) && e.cells.IsChainEqual(group.key, key)
 	})
@@ -37,7 +39,7 @@ func (e *Engine) findOrCreateGroup(hash uint32, key []byte) arena.Cell {
 	if cell := e.findGroup(hash, key); cell != 0 {
 		return cell
 	}
-	cell := e.cells.Allocate(tagGroup)
+	cell := e.cells.AllocateAdjacent(tagGroup)
 	group := e.getGroup(cell)
 	group.hash, group.hasDigits = hash, resource.HasDigits(key)
 	group.key, group.keyLength = e.cells.StoreChain(key), uint16(len(key))

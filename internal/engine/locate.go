@@ -26,7 +26,7 @@ const (
 func (e *Engine) findOrCreateRequester(key []byte) arena.Cell {
 	cell := e.findOrCreateGroup(hashKey(key), key)
 	if group := e.getGroup(cell); group.requester == 0 {
-		group.requester = e.cells.Allocate(tagRequester)
+		group.requester = e.cells.AllocateAdjacent(tagRequester)
 		e.memory.requesterCells += countGroupCells(len(key))
 	}
 	return cell

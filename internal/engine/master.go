@@ -50,7 +50,7 @@ func (e *Engine) createMaster(message *wire.Message, state masterState) arena.Ce
 		e.deleteMaster(e.getGroup(groupCell).master)
 	}
 	groupCell := e.findOrCreateGroup(message.Hash, message.Key)
-	cell := e.cells.Allocate(tagMaster)
+	cell := e.cells.AllocateAdjacent(tagMaster)
 	e.getGroup(groupCell).master = cell
 	master := e.getMaster(cell)
 	master.state, master.group, master.usedAt = state, groupCell, placement.ToTick(e.now)
