@@ -39,10 +39,38 @@ The guess was that the races above would be the hard part. The failures came fro
 | 885 | A catch-up kept asking the voters of an obsolete log | It also asks whoever has queried it |
 | 79, 169, 228 | A replacement for a draining voter stayed after that voter restarted | Surplus voters are removed |
 
-Some failing seeds were outside what the protocol can tolerate, and the simulator no longer draws those faults.
-`docs/membership.md` states them as limits: an old disk from a node's time as the only voter (a fork); the loss of the
-disk that is about to become the only voter's (198, 206, 234); and a stale disk while a new voter has stored nothing
-(2362). The last two stop the cluster until `recover`, and lose nothing.
+Three faults were at first taken out of the simulator after seeds failed on them, which was a mistake: an old disk from a
+node's time as the only voter (a fork); the loss of the disk that is about to become the only voter's (198, 206, 234);
+and a stale disk while a new voter has stored nothing (2362). All three are drawn again.
+
+## The only voter
+
+An only voter that starts sees its disk, its configuration and whoever answers. If it may start with no answer, then an
+old disk behind a partition does too, and grants locks beside the cluster that has moved on. So it must wait for somebody,
+and the disk cannot say for whom, because it may precede every join.
+
+| Option | Outcome |
+|---|---|
+| Ask the seeds for 0.5 s, then trust the disk | The first design. It forks whenever the seeds are slow or cut off |
+| Wait one `failure_timeout` | Covers `lease` members of a voter that stayed alone. Not agents, and not a group that has grown |
+| Never fewer than two voters | Simple, but a cluster of two would stop at the death of either node |
+| An operator confirms every start | A restart of all nodes must need none |
+| Compare the file's inode and change time | Misses every block-level snapshot |
+| The other seeds witness admissions, and are read back at each start | Chosen. Removals need no witness, so one node of two still survives the other |
+
+Changes that admit nobody can still be lost undetected, if only the voter's dead incarnation saw them. The worst is the
+removal of a `lease` member that still runs: it would resume with locks that had been granted again. Such a member has no
+lease, so the voter removes every `lease` member that answers without one. It also skips the epochs and terms that it may
+have used, and has the witnesses store the new ones first, or a second restore of the same disk would reuse them.
+
+What remains cannot be fixed by a protocol:
+
+- If the only copy of a committed change is gone and somebody has seen it, or a catch-up lacks the disks to meet every
+  quorum, going on could revive a removed member. The cluster stops. The simulator accepts that only while such a disk is
+  outstanding, requires a status that names `recover`, runs it, and requires service at higher epochs.
+- A cluster of one node computes its epoch from the disk and the wall clock. Two starts from one disk within one 4 s period
+  are identical. Making every start wait for a new period was rejected: it costs up to 4 s for each view. The simulator
+  advances the wall clock past the lost epochs when it restores that disk.
 
 ## Safeguards removed one at a time
 

@@ -129,6 +129,10 @@ func printInitResult(output io.Writer, nodes []provision.Node) error {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", node.Config.Node, node.Config.Address, role, node.Directory)
 	}
 	first := nodes[0]
+	if seeds := first.Config.Seeds; len(seeds) == 1 && seeds[0] != first.Config.Address {
+		fmt.Fprintf(table, "\nThe cluster was created with one node, which admits no other until its seeds name one.\n"+
+			"Add %q to seeds on %s and in %s, and restart that node.\n", first.Config.Address, seeds[0], provision.TemplateFileName)
+	}
 	if !filepath.IsAbs(first.Config.DataDirectory) {
 		fmt.Fprintf(table, "\nStart each node like this:\n  loftlock serve --config %s\n", filepath.Join(first.Directory, config.FileName))
 		return table.Flush()

@@ -26,7 +26,7 @@ it when they start, and voters are added from them.
 
 Nobody is fenced, so first stop every daemon and every process that holds a lock,
 on every node. Run this command on one node only, one of the configured seeds,
-and start that node first.`,
+and first remove lost machines from its seeds: it waits for the others.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isConfirmed {
@@ -40,7 +40,7 @@ and start that node first.`,
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Node %d is the only voter, at epoch %d. Start it, then the other nodes.\n", settings.Node, epoch)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Node %d is the only voter, at epoch %d. Start it and the other nodes.\n", settings.Node, epoch)
 			return err
 		},
 	}

@@ -32,7 +32,9 @@ type catchUp struct {
 	minTerm        uint64
 	minTermSources map[uint64]uint64
 
-	startTime    time.Duration
+	// diskCheck is set while the best log says that this node was the only voter.
+	diskCheck *diskCheck
+
 	queryTime    time.Duration
 	queryBackoff backoff
 }
@@ -87,7 +89,7 @@ func (m *Machine) startReplica(log *raftLog) {
 }
 
 func (m *Machine) startCatchUp(self voter, contacts []voter) {
-	m.catchUp = &catchUp{Machine: m, self: self, contacts: contacts, startTime: m.now, terms: map[uint64]uint64{}}
+	m.catchUp = &catchUp{Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}}
 	if m.idleLog != nil {
 		m.catchUp.considerLog(m.idleLog)
 	}
@@ -102,7 +104,10 @@ func (c *catchUp) considerLog(log *raftLog) {
 	headers, err := log.listHeaders()
 	requireSuccess(err) // The log was validated when it was decoded.
 	previousVoters := c.listVoters()
-	c.best, c.headers = log, headers
+	c.best, c.headers, c.diskCheck = log, headers, nil
+	if c.wasOnlyVoter() {
+		c.diskCheck = newDiskCheck(c.Machine, log)
+	}
 	if !slices.Equal(previousVoters, c.listVoters()) {
 		c.queryNow()
 	}
@@ -193,8 +198,11 @@ func (c *catchUp) advance() {
 		c.startReplica(&raftLog{VoterID: c.self.ID})
 		return
 	}
-	if c.wasOnlyVoter() && !c.canTrustOwnDisk() {
-		return
+	if c.diskCheck != nil {
+		if c.diskCheck.advance(); !c.hasOwnLog() || !c.diskCheck.hasPassed() {
+			return
+		}
+		c.maxTerm, c.resumption = max(c.maxTerm, c.diskCheck.query.Record.ReservedTerm), c.diskCheck.newResumption()
 	}
 	if c.minTerm == 0 || !c.meetsEveryQuorum(c.minTermSources, 0) {
 		if !c.meetsEveryQuorum(c.terms, 0) {
@@ -217,13 +225,6 @@ func (c *catchUp) wasOnlyVoter() bool {
 
 func (c *catchUp) hasOwnLog() bool { return c.idleLog != nil && c.idleLog.VoterID == c.self.ID }
 
-// canTrustOwnDisk decides for a node that was the only voter. It has to rely on
-// its own log, but first lets the seeds show that the cluster has moved on.
-func (c *catchUp) canTrustOwnDisk() bool {
-	hasAskedSeeds := len(c.member.listSearchTargets()) == 0 || c.now >= c.startTime+c.timing.heartbeat
-	return c.hasOwnLog() && hasAskedSeeds && !c.member.hasCoordinator()
-}
-
 func (c *catchUp) runTimers() {
 	if c.hasRetired(c.self.ID) {
 		c.catchUp = nil
@@ -242,7 +243,10 @@ func (c *catchUp) runTimers() {
 				c.sendToNode(v.Peer, Message{LogQuery: query})
 			}
 		}
-		if c.wasOnlyVoter() || findVoter(query.Voters, c.self.ID) == nil {
+		if c.diskCheck != nil && c.hasOwnLog() {
+			c.diskCheck.sendQueries()
+		}
+		if c.diskCheck != nil || findVoter(query.Voters, c.self.ID) == nil {
 			for _, peer := range c.member.listSearchTargets() {
 				c.send(&Message{To: peer, LogQuery: query})
 			}
@@ -252,8 +256,10 @@ func (c *catchUp) runTimers() {
 }
 
 func (c *catchUp) describeWait() string {
-	if c.wasOnlyVoter() && !c.hasOwnLog() {
-		return "this node was the only voter and has lost its state"
+	if c.diskCheck != nil && !c.hasOwnLog() {
+		return "this node was the only voter and has lost its state" + recoveryHint
+	} else if c.diskCheck != nil && !c.diskCheck.hasPassed() {
+		return c.diskCheck.describeWait()
 	}
 	var nodes []uint32
 	for _, v := range c.listVoters() {
@@ -261,7 +267,7 @@ func (c *catchUp) describeWait() string {
 			nodes = append(nodes, v.Node)
 		}
 	}
-	return fmt.Sprintf("this voter has restarted and waits for the stored state of the voters on nodes %v", nodes)
+	return fmt.Sprintf("this voter has restarted and waits for the stored state of the voters on nodes %v"+recoveryHint, nodes)
 }
 
 // handleLogQuery raises the term as asked. answerLogQueries replies once that is durable.

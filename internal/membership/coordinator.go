@@ -28,6 +28,11 @@ type coordinator struct {
 	voterContacts map[uint64]voterContact
 	requests      []pendingRequest
 
+	// witnessContacts is indexed by node. The last query was for witnessQueryVersion.
+	witnessContacts     map[uint32]witnessContact
+	witnessQueryTime    time.Duration
+	witnessQueryVersion uint64
+
 	// checks are the quorum checks in progress, oldest first. waiting are the
 	// renewals that arrived after the last of them began.
 	checks      []quorumCheck
@@ -94,6 +99,7 @@ func (m *Machine) startCoordinator() {
 	c := &coordinator{
 		Machine: m, term: m.replica.leaderTerm, startTime: m.now, confirmedTime: m.now,
 		sessions: map[view.MemberID]*session{}, joins: map[uint32]*pendingJoin{}, voterContacts: map[uint64]voterContact{},
+		witnessContacts: map[uint32]witnessContact{},
 	}
 	m.coordinator = c
 	m.replica.quorumDeadline = m.now + m.timing.quorum
@@ -106,6 +112,7 @@ func (m *Machine) startCoordinator() {
 			c.sessions[member.ID].retryTime = c.now + c.timing.heartbeat
 		}
 	}
+	c.applyResumption()
 
 	announced := map[string]bool{}
 	announce := func(address string) {
@@ -226,6 +233,7 @@ func (c *coordinator) runTimers() {
 		c.planTime = c.now + c.timing.renewal // Each quorum check makes it earlier.
 		c.sendProbes()
 		c.announceToSeeds()
+		c.queryWitnesses()
 		c.startJobs()
 		c.proposeNextChange()
 	}
@@ -344,6 +352,9 @@ func (c *coordinator) newUpdate(version uint64) *update {
 }
 
 func (c *coordinator) sendUpdate(member *record, lease *grant) {
+	if member.Stage == stageAlive && !c.isWitnessed(member) {
+		return
+	}
 	s := c.sessions[member.ID]
 	u := c.newUpdate(s.sentVersion)
 	u.Grant, s.sentVersion = lease, c.getState().Version

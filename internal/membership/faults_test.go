@@ -6,10 +6,9 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lofthouse-pictures/loftlock/internal/fence"
 )
@@ -20,7 +19,7 @@ var (
 )
 
 // regressionSeeds have each exposed a bug.
-var regressionSeeds = []uint64{35, 42, 48, 50, 53, 79, 120, 169, 228, 271, 283, 317, 478, 763, 885, 1052, 1369, 1541, 2362, 4475}
+var regressionSeeds = []uint64{35, 42, 48, 50, 53, 79, 120, 169, 198, 206, 228, 234, 271, 283, 317, 478, 763, 885, 1052, 1369, 1541, 2362, 4475}
 
 const (
 	faultPhaseDuration = 90 * time.Second
@@ -28,24 +27,33 @@ const (
 )
 
 func TestRandomFaults(t *testing.T) {
+	runEachSeed(t, regressionSeeds, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, false) })
+}
+
+// Every cluster starts with one voter, and about every fourth fault is a stale disk.
+func TestRandomFaultsFromOneVoter(t *testing.T) {
+	runEachSeed(t, nil, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
+}
+
+func runEachSeed(t *testing.T, fixedSeeds []uint64, run func(*testing.T, uint64)) {
 	// The live heap is small, so the default collects very often. Time is simulated, so no schedule changes.
 	previousPercent := debug.SetGCPercent(800)
 	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
-	seeds := slices.Clone(regressionSeeds)
+	seeds := slices.Clone(fixedSeeds)
 	for offset := range *seedCount {
 		seeds = append(seeds, *firstSeed+offset)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			run(t, seed)
 		})
 	}
 }
 
 func TestSeedReplays(t *testing.T) {
 	for seed := range uint64(5) {
-		first, second := runRandomFaults(t, seed), runRandomFaults(t, seed)
+		first, second := runRandomFaults(t, seed, false), runRandomFaults(t, seed, false)
 		if first.eventCount != second.eventCount || first.random.Uint64() != second.random.Uint64() {
 			t.Errorf("seed %d ran %d events, then %d", seed, first.eventCount, second.eventCount)
 		}
@@ -58,18 +66,20 @@ type faultInjector struct {
 	// staleHost has an old or empty disk that has not caught up. staleVoterID was on that disk before.
 	staleHost    *simHost
 	staleVoterID uint64
+	// mayNeedRecovery is set while the stale disk is one that isIrreplaceable.
+	mayNeedRecovery bool
 	// amnesiaRate is the chance that a voter loses a vote or an acknowledgement right after sending it.
 	amnesiaRate float64
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *simulator {
+func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool) *simulator {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := simOptions{
 		seed: seed, voterCount: []int{1, 3, 3, 3, 5, 5, 5}[random.IntN(7)], hasDrift: true,
 		method: []fence.Method{fence.MethodAgent, fence.MethodLease}[random.IntN(2)], hasPostFence: random.IntN(3) == 0,
 	}
 	options.nodeCount = options.voterCount + random.IntN(4)
-	if random.IntN(8) == 0 {
+	if random.IntN(8) == 0 || isFromOneVoter {
 		options.initialVoterCount = 1
 	}
 	f := &faultInjector{simulator: newSimulator(t, options)}
@@ -87,6 +97,9 @@ func runRandomFaults(t *testing.T, seed uint64) *simulator {
 		}
 	}
 	faults = append(faults, f.injectPartition)
+	if isFromOneVoter {
+		faults = append(faults, f.restartOnStaleDisk, f.restartOnStaleDisk, f.restartOnStaleDisk, f.injectDrain)
+	}
 	f.jobFailureRate, f.amnesiaRate = []float64{0, 0.3}[random.IntN(2)], []float64{0, 0.05, 0.5}[random.IntN(3)]
 	maxGap := []time.Duration{500 * time.Millisecond, 3 * time.Second, 10 * time.Second}[random.IntN(3)]
 	for f.now < faultPhaseDuration {
@@ -106,7 +119,8 @@ func runRandomFaults(t *testing.T, seed uint64) *simulator {
 	return f.simulator
 }
 
-// checkLiveness ends all faults and requires a healthy cluster that stays so.
+// checkLiveness ends all faults and requires a healthy cluster that stays so. After
+// the loss of an irreplaceable disk the cluster may instead stop and ask for a recovery.
 func (f *faultInjector) checkLiveness() {
 	f.tracef("faults end")
 	f.lossRate, f.duplicateRate, f.slowRate, f.jobFailureRate, f.amnesiaRate = 0, 0, 0, 0, 0
@@ -119,7 +133,7 @@ func (f *faultInjector) checkLiveness() {
 	}
 	var epoch uint32
 	healthyTime := f.now
-	f.waitUntil(livenessTimeout, "all nodes serve for 15 s in one view", func() bool {
+	isStable := func() bool {
 		f.startStoppedHosts()
 		if !f.isHealthy() || f.checks.latest.Epoch != epoch {
 			if healthyTime = f.now; f.checks.latest != nil {
@@ -127,7 +141,20 @@ func (f *faultInjector) checkLiveness() {
 			}
 		}
 		return f.now-healthyTime > 15*time.Second
-	})
+	}
+	if f.runUntil(livenessTimeout, isStable) {
+		return
+	}
+	if f.updateStaleHost(); !f.mayNeedRecovery || f.findCoordinator() != nil {
+		f.failf("expected within %v: all nodes serve for 15 s in one view", livenessTimeout)
+	}
+	if !slices.ContainsFunc(f.hosts, func(host *simHost) bool {
+		return strings.Contains(host.process.machine.GetStatus().WaitReason, "loftlock recover")
+	}) {
+		f.failf("the cluster has stopped, and no node's status names the recover command")
+	}
+	f.recoverCluster(f.hosts[f.random.IntN(min(len(f.hosts), simSeedCount))])
+	f.waitUntil(livenessTimeout, "all nodes serve for 15 s in one view after the recovery", isStable)
 }
 
 func (f *faultInjector) restartProcess(host *simHost) {
@@ -147,118 +174,6 @@ func (f *faultInjector) restartCluster(*simHost) {
 				f.startProcess(host)
 			}
 		})
-	}
-}
-
-// canLoseDisk reports whether no other disk is stale and host is not the only voter.
-func (f *faultInjector) canLoseDisk(host *simHost) bool {
-	latest := f.checks.latest
-	if stale := f.staleHost; stale != nil {
-		p := stale.process
-		hasCaughtUp := p != nil && p.machine.replica != nil && p.machine.replica.id >= f.staleVoterID && p.machine.disk.isClean()
-		stored := stale.disk.state.Load()
-		if hasCaughtUp || stored != nil && stored.Log == nil && stored.RetiredVersion >= getAppointmentVersion(f.staleVoterID) {
-			f.staleHost = nil
-		}
-	}
-	if latest == nil || f.staleHost != nil && f.staleHost != host {
-		return false
-	}
-	// A new voter that has stored nothing yet counts as one with an empty disk.
-	hasEmptyDisk := func(v voter) bool {
-		stored := f.hosts[v.Node-1].disk.state.Load()
-		return v.Node != host.node && (stored == nil || stored.Log == nil || stored.Log.VoterID != v.ID)
-	}
-	return !slices.ContainsFunc(f.listLiveHeaders(), func(h header) bool {
-		isTakingOver := f.voterCount == 1 && findVoterOfNode(h.Voters, host.node) != nil
-		return isTakingOver || isOnlyVoter(&h, host.node) || slices.ContainsFunc(h.Voters, hasEmptyDisk)
-	})
-}
-
-// listLiveHeaders returns the latest committed header, and those of the changes that may yet commit.
-func (f *faultInjector) listLiveHeaders() []header {
-	live := []header{f.checks.latest.header}
-	for _, host := range f.hosts {
-		var log *raftLog
-		if p := host.process; p != nil {
-			log = p.machine.exportLog()
-		} else if stored := host.disk.state.Load(); stored != nil {
-			log = stored.Log
-		}
-		if log != nil {
-			headers, err := log.listHeaders()
-			f.requireSuccess(err)
-			live = append(live, slices.DeleteFunc(headers, func(h header) bool { return h.Version <= live[0].Version })...)
-		}
-	}
-	return live
-}
-
-// wasOnlyVoterSince reports whether node has been the only voter in version or a later one.
-func (f *faultInjector) wasOnlyVoterSince(node uint32, version uint64) bool {
-	for _, s := range f.checks.states {
-		if s.Version >= version && isOnlyVoter(&s.header, node) {
-			return true
-		}
-	}
-	return false
-}
-
-func getVersion(log *raftLog) uint64 {
-	if log.State == nil {
-		return 0
-	}
-	return log.State.Version
-}
-
-func isOnlyVoter(h *header, node uint32) bool {
-	return len(h.Voters) == 1 && h.Voters[0].Node == node || len(h.PreviousVoters) == 1 && h.PreviousVoters[0].Node == node
-}
-
-func (f *faultInjector) restartOnStaleDisk(host *simHost) {
-	var stored *StoredState
-	if f.drawChance(0.7) {
-		stored = host.diskHistory[f.random.IntN(len(host.diskHistory))]
-	}
-	f.restartOnDisk(host, stored)
-}
-
-func (f *faultInjector) restartOnDisk(host *simHost, stored *StoredState) {
-	if !f.canLoseDisk(host) {
-		return
-	}
-	isEmpty := stored == nil || stored.Log == nil
-	if !isEmpty && f.wasOnlyVoterSince(host.node, getVersion(stored.Log)) {
-		return
-	}
-	f.killProcess(host)
-	f.stopClients(host)
-	if f.staleHost == nil {
-		f.staleVoterID = 0
-	}
-	for _, earlier := range host.diskHistory {
-		if earlier != nil && earlier.Log != nil {
-			f.staleVoterID = max(f.staleVoterID, earlier.Log.VoterID)
-		}
-	}
-	if f.staleVoterID != 0 {
-		f.staleHost = host
-	}
-	f.tracef("node %d gets a stale disk, empty %t", host.node, isEmpty)
-	f.writeDisk(host, stored)
-	f.startProcess(host)
-}
-
-// injectAmnesia restarts a voter on a disk from just before the vote or acknowledgement in message.
-func (f *faultInjector) injectAmnesia(p *simProcess, message *Message) {
-	if message.Raft == nil || !f.drawChance(f.amnesiaRate) {
-		return
-	}
-	decoded, err := decodeRaftMessage(message.Raft.Data)
-	f.requireSuccess(err)
-	if history := p.host.diskHistory; decoded.GetType() == raftpb.MsgVoteResp || decoded.GetType() == raftpb.MsgAppResp && f.drawChance(0.2) {
-		stored := history[max(0, len(history)-2-f.random.IntN(3))]
-		f.schedule(0, func() { f.restartOnDisk(p.host, stored) })
 	}
 }
 

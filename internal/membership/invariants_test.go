@@ -20,6 +20,8 @@ type invariantChecker struct {
 	// leaseEnded lists the incarnations that must never again hold a lease.
 	leaseEnded []*simProcess
 	checked    map[*simProcess]*state
+	// Each new epoch must exceed lostEpoch, which was maxPublishedEpoch when history was last lost.
+	maxPublishedEpoch, lostEpoch uint32
 }
 
 func newInvariantChecker(s *simulator) *invariantChecker {
@@ -31,10 +33,55 @@ func newInvariantChecker(s *simulator) *invariantChecker {
 // startGeneration forgets the history of Raft. Epochs must still rise.
 func (c *invariantChecker) startGeneration() {
 	c.latest, c.states, c.leaders, c.checked = nil, map[uint64]*state{}, map[uint64]*simProcess{}, map[*simProcess]*state{}
+	c.lostEpoch = c.maxPublishedEpoch
+}
+
+// checkResumption is called when p begins to serve on a restored disk. An only voter cannot
+// detect the loss of changes that no other node remembers, so the history may go back to its log.
+// That must forget no incarnation that can hold a lock, and no state that a member still uses.
+func (c *invariantChecker) checkResumption(p *simProcess) {
+	log := p.machine.exportLog()
+	if log.State == nil || c.latest == nil {
+		return
+	}
+	resumed, err := log.getLastState()
+	c.requireSuccess(err)
+	if len(c.hosts) == 1 { // Nothing else has seen the history, and the disk may be from any branch of it.
+		c.startGeneration()
+		c.latest, c.states[resumed.Version] = resumed, resumed
+		return
+	}
+	if len(resumed.Voters) > 1 || resumed.Version >= c.latest.Version {
+		return
+	}
+	c.tracef("node %d resumes at version %d and loses the changes up to %d", p.host.node, resumed.Version, c.latest.Version)
+	for version := resumed.Version + 1; version <= c.latest.Version; version++ {
+		if len(c.states[version].PreviousVoters) == 0 && len(c.states[version].Voters) > 1 {
+			c.failf("node %d resumed alone at version %d, although several voters have committed %d", p.host.node, resumed.Version, version)
+		}
+		for _, member := range c.states[version].Members {
+			other := c.processes[member.Incarnation]
+			if resumed.findMember(member.ID) == nil && other.view != nil {
+				c.failf("node %d resumed without node %d, which has had a view", p.host.node, member.Node)
+			}
+		}
+		delete(c.states, version)
+	}
+	for _, member := range resumed.Members {
+		other := c.processes[member.Incarnation]
+		if m := &other.machine.member; other.host.process == other && member.Stage == stageAlive && m.state != nil && m.state.Version > resumed.Version {
+			c.failf("node %d resumed at version %d, and member %d has version %d", p.host.node, resumed.Version, member.Node, m.state.Version)
+		}
+	}
+	c.latest, c.lostEpoch = resumed, c.maxPublishedEpoch
 }
 
 func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 	if r := p.machine.replica; r != nil {
+		if p.host.hasRestoredDisk {
+			p.host.hasRestoredDisk = false
+			c.checkResumption(p)
+		}
 		if other := c.leaders[r.leaderTerm]; r.leaderTerm != 0 && other != nil && other != p {
 			c.failf("nodes %d and %d both lead term %d", other.host.node, p.host.node, r.leaderTerm)
 		}
@@ -77,6 +124,9 @@ func (c *invariantChecker) checkState(applied *state) {
 	c.tracef("version %d: epoch %d, %d members, voters %v", applied.Version, applied.Epoch, len(applied.Members), listVoterNodes(applied.Voters))
 	if previous == nil {
 		return
+	}
+	if applied.Epoch != previous.Epoch && applied.Epoch <= c.lostEpoch {
+		c.failf("epoch %d is not above %d, which was published before history was lost", applied.Epoch, c.lostEpoch)
 	}
 	for index := range previous.Members {
 		old := &previous.Members[index]
@@ -143,6 +193,7 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 			c.failf("node %d published epoch %d after %d", p.host.node, published.Epoch, earlier.view.Epoch)
 		}
 	}
+	c.maxPublishedEpoch = max(c.maxPublishedEpoch, published.Epoch)
 	other := c.views[published.Epoch]
 	if other == nil {
 		c.views[published.Epoch] = published

@@ -20,7 +20,12 @@ type pendingJoin struct {
 func (c *coordinator) handleJoin(message *Message) {
 	current, node := c.getState(), message.From.Node
 	member := current.findNode(node)
-	if member != nil && member.Incarnation == message.Incarnation || current.findDeparture(node, message.Incarnation) != nil {
+	isAdmitted := member != nil && member.Incarnation == message.Incarnation
+	if isAdmitted && member.Stage == stageAlive && !c.isWitnessed(member) {
+		c.reply(message, &Message{JoinReply: &joinReply{Term: c.term, Reason: c.findWitnessObstacle(node)}})
+		return
+	}
+	if isAdmitted || current.findDeparture(node, message.Incarnation) != nil {
 		c.reply(message, &Message{Update: c.newUpdate(0)})
 		return
 	}
@@ -62,7 +67,7 @@ func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
 	}
-	return ""
+	return c.findWitnessObstacle(node)
 }
 
 // mayHaveUnreportedAgent reports whether a node that has not been heard in this

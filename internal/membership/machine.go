@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/view"
@@ -69,6 +70,17 @@ type Machine struct {
 	idleLog        *raftLog
 	retiredVersion uint64
 	logQueries     map[uint32]*Message
+
+	witness witnessRecord
+	// witnessQueries are unanswered, by their sender and the address that it used. termLimits is indexed by node.
+	witnessQueries map[Peer]*Message
+	termLimits     map[uint32]termLimit
+	// ownAddresses has the advertised address and the seeds that have led to this node.
+	ownAddresses map[string]bool
+	// witnessedVersion is the latest version whose loss from this voter's disk would be detected.
+	witnessedVersion uint64
+	resumption       resumption
+
 	// addresses and voterRoutes hold the latest addresses heard for nodes and
 	// voter IDs. They supersede the stored ones, which a restart can outdate.
 	addresses   map[uint32]string
@@ -96,6 +108,8 @@ func NewMachine(config Config, stored *StoredState, seed uint64, now time.Durati
 		generation: stored.Generation, idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]Peer{}, runningJobs: map[uint64]uint32{},
+		witness: stored.Witness, witnessQueries: map[Peer]*Message{}, termLimits: map[uint32]termLimit{},
+		ownAddresses: map[string]bool{config.Address: true},
 	}
 	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters}
 	if stored.Log != nil && !m.hasRetired(stored.Log.VoterID) {
@@ -109,9 +123,10 @@ func (m *Machine) SetTime(now time.Duration) { m.now = max(m.now, now) }
 
 // Receive handles a message from another node.
 func (m *Machine) Receive(message *Message) {
-	isSelf := message.From.Node == m.config.Node && message.Incarnation == m.config.Incarnation
-	if !isSelf { // A seed can be another name of this node's own address.
+	if message.From.Node != m.config.Node || message.Incarnation != m.config.Incarnation {
 		m.dispatch(message)
+	} else if slices.Contains(m.config.Seeds, message.To.Address) { // It is another name of this node.
+		m.ownAddresses[message.To.Address] = true
 	}
 }
 
@@ -159,6 +174,7 @@ func (m *Machine) Run() Output {
 		}
 	}
 	m.answerLogQueries()
+	m.answerWitnessQueries()
 	m.startWrite()
 	output := m.output
 	m.output = Output{}
@@ -187,6 +203,11 @@ func (m *Machine) dispatch(message *Message) {
 		if m.catchUp != nil && message.ToIncarnation != 0 {
 			m.catchUp.handleReport(message.From, message.LogReport.Log)
 		}
+	case message.WitnessQuery != nil:
+		m.handleWitnessQuery(message)
+	case message.WitnessReport != nil:
+		m.handleWitnessReport(message)
+	case message.Update != nil && m.isSuperseded(message, message.Update.Term):
 	case message.Join == nil && message.Renewal == nil && message.Request == nil:
 		m.member.handleMessage(message)
 	case m.coordinator != nil:
@@ -200,6 +221,9 @@ func (m *Machine) handleRaftMessage(message *Message) {
 	decoded, err := decodeRaftMessage(message.Raft.Data)
 	if err != nil {
 		m.logger.Warn("dropped a malformed Raft message", "from_node", message.From.Node, "error", err)
+		return
+	}
+	if m.isSuperseded(message, decoded.GetTerm()) {
 		return
 	}
 	m.voterRoutes[decoded.GetFrom()] = message.From
@@ -216,7 +240,10 @@ func (m *Machine) handleRaftMessage(message *Message) {
 func (m *Machine) adoptGeneration(generation uint32) {
 	m.stopCoordinator()
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
+	m.witness, m.resumption = witnessRecord{}, resumption{}
 	clear(m.voterRoutes)
+	clear(m.termLimits)
+	clear(m.witnessQueries)
 	m.member.resetGeneration()
 	m.disk.requestWrite()
 }
@@ -296,7 +323,8 @@ func (m *Machine) startWrite() {
 	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
 	m.output.Write = &StoredState{
 		ClusterID: m.config.ClusterID, Node: m.config.Node, Generation: m.generation,
-		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion, Log: m.exportLog(),
+		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
+		Witness: m.witness, Log: m.exportLog(),
 	}
 }
 

@@ -288,6 +288,7 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 		next = applied
 	}
 	if next != m.state {
+		m.raiseWitnessRecord(witnessRecord{Position: position{Term: u.Term, Version: next.Version}})
 		m.adoptState(next)
 	}
 	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && !m.isLeaving {

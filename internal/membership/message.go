@@ -26,6 +26,10 @@ type Message struct {
 	Raft      *raftMessage `json:"raft,omitempty"`
 	LogQuery  *logQuery    `json:"log_query,omitempty"`
 	LogReport *logReport   `json:"log_report,omitempty"`
+
+	WitnessQuery  *witnessQuery  `json:"witness_query,omitempty"`
+	WitnessReport *witnessReport `json:"witness_report,omitempty"`
+
 	Join      *joinRequest `json:"join,omitempty"`
 	JoinReply *joinReply   `json:"join_reply,omitempty"`
 	Renewal   *renewal     `json:"renewal,omitempty"`
@@ -188,6 +192,9 @@ func (m *Message) validate() error {
 	}
 	if m.LogReport != nil && m.LogReport.Log != nil {
 		errs = append(errs, m.LogReport.Log.validate())
+	}
+	if m.WitnessQuery != nil && m.WitnessQuery.Epoch >= view.MaxEpoch || m.WitnessReport != nil && m.WitnessReport.Epoch >= view.MaxEpoch {
+		errs = append(errs, fmt.Errorf("the epoch of a witness message is not below %d", view.MaxEpoch))
 	}
 	if m.Update != nil {
 		errs = append(errs, m.Update.validate())

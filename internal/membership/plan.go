@@ -32,7 +32,7 @@ type draft struct {
 	state
 	// departed lists the members that the draft removes.
 	departed []departure
-	// minEpoch is above every epoch that the draft's joiners have saved.
+	// minEpoch is above every epoch that the draft's joiners have saved, or that the disk may have lost.
 	minEpoch uint32
 }
 
@@ -46,7 +46,7 @@ func (d *draft) removeMember(member record) {
 
 func (c *coordinator) proposeNextChange() {
 	current := c.getState()
-	d := &draft{state: *current}
+	d := &draft{state: *current, minEpoch: c.resumption.minEpoch}
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 

@@ -62,6 +62,28 @@ func (l *raftLog) getLastTerm() uint64 {
 	return l.Entries[len(l.Entries)-1].Term
 }
 
+// getPosition returns the position of the last entry. The log must have a state.
+func (l *raftLog) getPosition() position {
+	headers, err := l.listHeaders()
+	requireSuccess(err) // The log was validated when it was decoded.
+	return position{Term: l.getLastTerm(), Version: headers[len(headers)-1].Version}
+}
+
+// getLastState returns the result of all entries, committed or not.
+func (l *raftLog) getLastState() (*state, error) {
+	last := l.State
+	for offset, entry := range l.Entries {
+		c, _, err := entry.decode()
+		if err == nil && c != nil {
+			last, err = last.applyChange(c)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("log entry %d: %w", l.Index+1+uint64(offset), err)
+		}
+	}
+	return last, nil
+}
+
 // isAheadOf is Raft's comparison of logs, with the commit index as a tiebreaker.
 func (l *raftLog) isAheadOf(other *raftLog) bool {
 	return cmp.Or(
@@ -102,10 +124,11 @@ func (l *raftLog) validate() error {
 	if isEmpty {
 		return nil
 	}
-	if _, err := l.listHeaders(); err != nil {
+	if err := l.State.validate(); err != nil {
 		return err
 	}
-	return l.State.validate()
+	_, err := l.getLastState()
+	return err
 }
 
 // retainedEntryCount applied entries stay in memory, so that a follower that

@@ -57,7 +57,10 @@ func newReplica(m *Machine, stored *raftLog) *replica {
 		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 	})
 	requireSuccess(err)
-	r.node = node
+	r.node, r.witnessedVersion = node, 0
+	if stored.State != nil {
+		r.witnessedVersion = stored.getPosition().Version
+	}
 	r.scheduleElection()
 	return r
 }
@@ -227,6 +230,7 @@ func (r *replica) processReady() bool {
 	if hasSnapshot {
 		restored, err := decodeJSON[state](ready.Snapshot.GetData())
 		requireSuccess(err)
+		r.witnessedVersion = restored.Version
 		r.storage.restoreState(restored, ready.Snapshot.GetMetadata().GetIndex(), ready.Snapshot.GetMetadata().GetTerm())
 	}
 	requireSuccess(r.storage.Append(ready.Entries))
@@ -290,6 +294,9 @@ func (r *replica) applyEntry(entry *raftpb.Entry) {
 	previous := r.storage.state
 	r.storage.state, err = previous.applyChange(c)
 	requireSuccess(err)
+	if len(previous.Voters) > 1 {
+		r.witnessedVersion = c.Version
+	}
 	if r.coordinator != nil {
 		r.coordinator.publishChange(previous, c)
 	}

@@ -22,6 +22,7 @@ var isTracing = flag.Bool("membership.trace", false, "log the faults and the mac
 const (
 	testClusterID   = "test"
 	testSecret      = "hunter2-secret"
+	simSeedCount    = 3
 	simAgentTimeout = 5 * time.Second
 )
 
@@ -47,6 +48,7 @@ type simulator struct {
 	checks *invariantChecker
 
 	eventCount uint64
+	wallOffset time.Duration
 	// lossRate is the fraction of messages that are lost, duplicateRate of those
 	// sent twice and slowRate of those delayed by up to maxDelay.
 	lossRate, duplicateRate, slowRate float64
@@ -74,6 +76,8 @@ type simHost struct {
 	diskHistory    []*StoredState
 	diskResumeTime time.Duration
 	isDiskFull     bool
+	// hasRestoredDisk is set from restoreDisk until the node serves as a voter.
+	hasRestoredDisk bool
 }
 
 // simProcess is one incarnation and its clients.
@@ -265,6 +269,8 @@ func (s *simulator) readClock(host *simHost) time.Duration {
 	return time.Duration(host.node)*time.Hour + time.Duration(float64(s.now)*host.clockRate)
 }
 
+func (s *simulator) getWallTime() time.Time { return simStartTime.Add(s.now + s.wallOffset) }
+
 func (s *simulator) hasLease(p *simProcess) bool { return p.leaseDeadline > s.readClock(p.host) }
 
 func (s *simulator) findCoordinator() *simHost {
@@ -300,7 +306,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		ClusterID: testClusterID, Node: host.node, Name: fmt.Sprint("name-", host.node), Incarnation: p.incarnation,
 		Address: host.address, CapBytes: 1 << 30, Fence: fence.Config{Method: s.method},
 		GetLoadReport: func() view.LoadReport { return p.report },
-		GetWallTime:   func() time.Time { return simStartTime.Add(s.now) },
+		GetWallTime:   s.getWallTime,
 		GetStallDuration: func() time.Duration {
 			if p.stallTime == 0 {
 				return 0
@@ -316,7 +322,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 			return stopped
 		},
 	}
-	for _, seed := range s.hosts[:min(len(s.hosts), 3)] {
+	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
 	if s.method == fence.MethodAgent {

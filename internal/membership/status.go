@@ -17,6 +17,9 @@ const (
 	StagePostFence = "post_fence_command"
 )
 
+// recoveryHint ends the wait reasons that a lost disk can make permanent.
+const recoveryHint = "; if the voters' state is lost for good, see `loftlock recover`"
+
 // Status describes the cluster. Load reports, suspension and fence attempts
 // are present only if the coordinator supplied them.
 type Status struct {
@@ -51,9 +54,9 @@ func (m *Machine) describeLocalNode(status *Status) {
 	case m.catchUp != nil:
 		status.WaitReason = m.catchUp.describeWait()
 	case m.generation == 0:
-		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster", m.config.Seeds)
+		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster"+recoveryHint, m.config.Seeds)
 	default:
-		status.WaitReason = "no coordinator answers: a majority of the voters is down or unreachable"
+		status.WaitReason = "no coordinator answers: a majority of the voters is down or unreachable" + recoveryHint
 	}
 	if err := m.getDiskFault(); err != nil && status.WaitReason != "" {
 		status.WaitReason += fmt.Sprintf("; this node's disk fails: %v", err)

@@ -42,6 +42,8 @@ type StoredState struct {
 	Voters []Peer `json:"voters"`
 	// RetiredVersion is the latest state version known to have no use for the node as a voter.
 	RetiredVersion uint64 `json:"retired_version,omitempty"`
+	// Witness lets an only voter check its disk against this one.
+	Witness witnessRecord `json:"witness,omitzero"`
 	// Log is nil on a node that is not a voter and has not recently been one.
 	Log *raftLog `json:"log,omitempty"`
 }

@@ -132,7 +132,7 @@ func (c *coordinator) addVoter(d *draft, isReplacement bool) bool {
 		member := &d.Members[index]
 		s := c.sessions[member.ID]
 		if s != nil && s.deathCause == "" && s.isRenewing(c.now, member.FailureTimeout) && !s.renewal.HasDiskFault &&
-			!member.Draining && findVoterOfNode(d.Voters, member.Node) == nil {
+			!member.Draining && c.isWitnessed(member) && findVoterOfNode(d.Voters, member.Node) == nil {
 			candidates = append(candidates, member)
 		}
 	}

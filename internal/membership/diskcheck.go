@@ -1,0 +1,165 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/fence"
+)
+
+const (
+	// resumeTermMargin exceeds the terms that an only voter can have started without any node hearing of them.
+	resumeTermMargin = 1 << 10
+	// resumeEpochMargin, plus two for each member, exceeds the epochs that it can have lost undetected.
+	resumeEpochMargin = 1 << 8
+)
+
+// diskCheck is the part of a catch-up that decides whether an only voter may resume from its log:
+//
+//  1. A read quorum of its witnesses and every live member in the log report
+//     their positions. A later one than the log's shows that the disk is old.
+//  2. The same nodes store the log's position, and a term and an epoch above
+//     all reported ones, and reject late messages from lower terms.
+//
+// The log may still lack changes that no surviving node has seen. None of those
+// admitted a node that has learned of it, and resumption covers the others.
+type diskCheck struct {
+	*Machine
+	log      *raftLog
+	position position
+	// state is the result of all of log's entries.
+	state *state
+	// reports has the latest report from each node, and seedNodes the node at each address.
+	reports   map[uint32]*Message
+	seedNodes map[string]uint32
+	// query is empty in step 1.
+	query witnessQuery
+	// laterNode has reported a later position, if it is not zero.
+	laterNode uint32
+}
+
+// resumption is what the first change after a diskCheck must do about lost changes.
+type resumption struct {
+	// minEpoch is above every lost epoch.
+	minEpoch uint32
+	// expiredIncarnations had no lease, so a lost change may have released their locks.
+	expiredIncarnations []uint64
+}
+
+func newDiskCheck(m *Machine, log *raftLog) *diskCheck {
+	last, err := log.getLastState()
+	requireSuccess(err) // The log was validated when it was decoded.
+	return &diskCheck{
+		Machine: m, log: log, position: log.getPosition(), state: last, reports: map[uint32]*Message{}, seedNodes: map[string]uint32{},
+	}
+}
+
+func (d *diskCheck) handleReport(message *Message) {
+	report := message.WitnessReport
+	if report.Record.Position.compare(d.position) > 0 {
+		d.laterNode = message.From.Node
+	}
+	if earlier := d.reports[message.From.Node]; earlier == nil || report.Record.ReservedTerm >= earlier.WitnessReport.Record.ReservedTerm {
+		d.reports[message.From.Node] = message
+	}
+	d.seedNodes[report.Address] = message.From.Node
+}
+
+func (d *diskCheck) hasAnswered(node uint32) bool {
+	return d.reports[node] != nil && d.reports[node].WitnessReport.Record.ReservedTerm >= d.query.Record.ReservedTerm
+}
+
+// listMissing returns the live members and the witnesses that have not answered in the current step.
+func (d *diskCheck) listMissing() (members []Peer, witnesses []string) {
+	for index := range d.state.Members {
+		if member := &d.state.Members[index]; member.Stage == stageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) {
+			members = append(members, member.getPeer())
+		}
+	}
+	return members, slices.DeleteFunc(d.listWitnesses(), func(address string) bool { return d.hasAnswered(d.seedNodes[address]) })
+}
+
+func (d *diskCheck) sendQueries() {
+	members, witnesses := d.listMissing()
+	query := d.query
+	for _, peer := range members {
+		d.sendToNode(peer, Message{WitnessQuery: &query})
+	}
+	for _, address := range witnesses {
+		d.send(&Message{To: Peer{Address: address}, WitnessQuery: &query})
+	}
+}
+
+func (d *diskCheck) hasReadQuorum() bool {
+	members, witnesses := d.listMissing()
+	return d.laterNode == 0 && len(members) == 0 && len(witnesses) < getWitnessQuorumSize(len(d.listWitnesses()))
+}
+
+// hasPassed needs no step 2 in a cluster that has no other node.
+func (d *diskCheck) hasPassed() bool {
+	return d.hasReadQuorum() && (len(d.reports) == 0 || d.query.Record.ReservedTerm != 0 && d.hasWriteQuorum())
+}
+
+// advance starts step 2 once step 1 is complete.
+func (d *diskCheck) advance() {
+	if d.query.Record.ReservedTerm != 0 || len(d.reports) == 0 || !d.hasReadQuorum() {
+		return
+	}
+	floor, _ := getEpochFloor(d.config.GetWallTime())
+	term, epoch := d.log.Term, max(d.state.Epoch, floor)
+	for _, message := range d.reports {
+		term, epoch = max(term, message.WitnessReport.Record.ReservedTerm), max(epoch, message.WitnessReport.Epoch)
+	}
+	d.query = witnessQuery{
+		Record: witnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin},
+		Epoch:  epoch + resumeEpochMargin + 2*uint32(len(d.state.Members)),
+	}
+	d.sendQueries()
+}
+
+// hasWriteQuorum counts nodes, since several seeds can be names of one.
+func (d *diskCheck) hasWriteQuorum() bool {
+	witnesses, nodes := d.listWitnesses(), map[uint32]bool{}
+	for _, address := range witnesses {
+		if node := d.seedNodes[address]; d.hasAnswered(node) {
+			nodes[node] = true
+		}
+	}
+	return len(witnesses) == 0 || len(nodes) >= getWitnessQuorumSize(len(witnesses))
+}
+
+func (d *diskCheck) newResumption() resumption {
+	floor, _ := getEpochFloor(d.config.GetWallTime())
+	result := resumption{minEpoch: max(d.query.Epoch, floor) + 1}
+	for _, node := range slices.Sorted(maps.Keys(d.reports)) {
+		member, message := d.state.findNode(node), d.reports[node]
+		if member != nil && member.Fence.Method == fence.MethodLease && (member.Incarnation != message.Incarnation || !message.WitnessReport.HasLease) {
+			result.expiredIncarnations = append(result.expiredIncarnations, member.Incarnation)
+		}
+	}
+	return result
+}
+
+func (d *diskCheck) describeWait() string {
+	if d.laterNode != 0 {
+		return fmt.Sprintf("this node was the only voter and its disk is older than what node %d has seen"+recoveryHint, d.laterNode)
+	}
+	members, witnesses := d.listMissing()
+	nodes := make([]uint32, len(members))
+	for index, peer := range members {
+		nodes[index] = peer.Node
+	}
+	slices.Sort(nodes)
+	return fmt.Sprintf("this node is the only voter and waits for the members on nodes %v and the seeds %q to confirm its disk; "+
+		"if one is lost for good, see `loftlock recover`", nodes, witnesses)
+}
+
+// applyResumption decides the deaths that the check before this coordinator's term has made necessary.
+func (c *coordinator) applyResumption() {
+	for index := range c.getState().Members {
+		if member := &c.getState().Members[index]; slices.Contains(c.resumption.expiredIncarnations, member.Incarnation) {
+			c.decideDeath(member, "its lease expired while the only voter was down")
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// This file holds the faults that give a node an old or empty disk.
+
+// updateStaleHost forgets the stale host once it has caught up.
+func (f *faultInjector) updateStaleHost() {
+	if stale := f.staleHost; stale != nil {
+		p := stale.process
+		hasCaughtUp := p != nil && p.machine.replica != nil && p.machine.replica.id >= f.staleVoterID && p.machine.disk.isClean()
+		stored := stale.disk.state.Load()
+		if hasCaughtUp || stored != nil && stored.Log == nil && stored.RetiredVersion >= getAppointmentVersion(f.staleVoterID) {
+			f.staleHost, f.mayNeedRecovery = nil, false
+		}
+	}
+}
+
+// canLoseDisk reports whether stored would be the only stale disk. A disk
+// from an only voter is checked by the other nodes, so then their disks count too.
+func (f *faultInjector) canLoseDisk(host *simHost, stored *StoredState) bool {
+	if f.updateStaleHost(); f.checks.latest == nil || f.staleHost != nil && f.staleHost != host {
+		return false
+	}
+	isFromOnlyVoter := stored != nil && stored.Log != nil && f.wasOnlyVoterSince(host.node, getVersion(stored.Log))
+	return !isFromOnlyVoter || !slices.ContainsFunc(f.hosts, func(other *simHost) bool { return other != host && hasOldWitnessRecord(other) })
+}
+
+func hasOldWitnessRecord(host *simHost) bool {
+	var current witnessRecord
+	if stored := host.disk.state.Load(); stored != nil {
+		current = stored.Witness
+	}
+	return slices.ContainsFunc(host.diskHistory, func(earlier *StoredState) bool {
+		return earlier != nil && current.merge(earlier.Witness) != current
+	})
+}
+
+// isIrreplaceable reports whether the loss of host's disk may stop the cluster: it is
+// the only voter, is about to become that, or another voter has stored nothing yet.
+func (f *faultInjector) isIrreplaceable(host *simHost) bool {
+	hasEmptyDisk := func(v voter) bool {
+		stored := f.hosts[v.Node-1].disk.state.Load()
+		return v.Node != host.node && (stored == nil || stored.Log == nil || stored.Log.VoterID != v.ID)
+	}
+	return slices.ContainsFunc(f.listLiveHeaders(), func(h header) bool {
+		isTakingOver := f.voterCount == 1 && findVoterOfNode(h.Voters, host.node) != nil
+		return isTakingOver || isOnlyVoter(&h, host.node) || slices.ContainsFunc(h.Voters, hasEmptyDisk)
+	})
+}
+
+// listLiveHeaders returns the latest committed header, and those of the changes that may yet commit.
+func (f *faultInjector) listLiveHeaders() []header {
+	live := []header{f.checks.latest.header}
+	for _, host := range f.hosts {
+		var log *raftLog
+		if p := host.process; p != nil {
+			log = p.machine.exportLog()
+		} else if stored := host.disk.state.Load(); stored != nil {
+			log = stored.Log
+		}
+		if log != nil {
+			headers, err := log.listHeaders()
+			f.requireSuccess(err)
+			live = append(live, slices.DeleteFunc(headers, func(h header) bool { return h.Version <= live[0].Version })...)
+		}
+	}
+	return live
+}
+
+// wasOnlyVoterSince reports whether node has been the only voter in version or a later one.
+func (f *faultInjector) wasOnlyVoterSince(node uint32, version uint64) bool {
+	for _, s := range f.checks.states {
+		if s.Version >= version && isOnlyVoter(&s.header, node) {
+			return true
+		}
+	}
+	return false
+}
+
+func getVersion(log *raftLog) uint64 {
+	if log.State == nil {
+		return 0
+	}
+	return log.State.Version
+}
+
+func isOnlyVoter(h *header, node uint32) bool {
+	return len(h.Voters) == 1 && h.Voters[0].Node == node || len(h.PreviousVoters) == 1 && h.PreviousVoters[0].Node == node
+}
+
+func (f *faultInjector) restartOnStaleDisk(host *simHost) {
+	var stored *StoredState
+	if f.drawChance(0.7) {
+		stored = host.diskHistory[f.random.IntN(len(host.diskHistory))]
+	}
+	f.restartOnDisk(host, stored)
+}
+
+func (f *faultInjector) restartOnDisk(host *simHost, stored *StoredState) {
+	if !f.canLoseDisk(host, stored) {
+		return
+	}
+	isIrreplaceable := f.isIrreplaceable(host)
+	f.killProcess(host)
+	f.stopClients(host)
+	if f.staleHost == nil {
+		f.staleVoterID = 0
+	}
+	for _, earlier := range host.diskHistory {
+		if earlier != nil && earlier.Log != nil {
+			f.staleVoterID = max(f.staleVoterID, earlier.Log.VoterID)
+		}
+	}
+	if f.staleVoterID != 0 {
+		f.staleHost, f.mayNeedRecovery = host, f.mayNeedRecovery || isIrreplaceable
+	}
+	f.tracef("node %d gets a stale disk, empty %t, irreplaceable %t", host.node, stored == nil || stored.Log == nil, isIrreplaceable)
+	f.restoreDisk(host, stored)
+	f.startProcess(host)
+}
+
+// restoreDisk gives the stopped host an earlier disk. A cluster of one node has only the
+// wall clock to order its epochs, so there the restore lasts until the floor has passed them.
+func (s *simulator) restoreDisk(host *simHost, stored *StoredState) {
+	s.writeDisk(host, stored)
+	host.hasRestoredDisk = true
+	for len(s.hosts) == 1 {
+		if floor, _ := getEpochFloor(s.getWallTime()); floor >= s.checks.maxPublishedEpoch {
+			return
+		}
+		s.wallOffset += epochPeriod
+	}
+}
+
+// injectAmnesia restarts a voter on a disk from just before the vote or acknowledgement in message.
+func (f *faultInjector) injectAmnesia(p *simProcess, message *Message) {
+	if message.Raft == nil || !f.drawChance(f.amnesiaRate) {
+		return
+	}
+	decoded, err := decodeRaftMessage(message.Raft.Data)
+	f.requireSuccess(err)
+	if history := p.host.diskHistory; decoded.GetType() == raftpb.MsgVoteResp || decoded.GetType() == raftpb.MsgAppResp && f.drawChance(0.2) {
+		stored := history[max(0, len(history)-2-f.random.IntN(3))]
+		f.schedule(0, func() { f.restartOnDisk(p.host, stored) })
+	}
+}
+
+// recoverCluster follows the operator's steps for lost voter state, except for the start of the nodes.
+func (s *simulator) recoverCluster(host *simHost) {
+	s.tracef("recover on node %d", host.node)
+	s.powerOffAll()
+	s.runFor(time.Second)
+	config := RecoverConfig{ClusterID: testClusterID, Self: Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount, ShardCount: 64}
+	recovered, err := NewRecoveredState(host.disk.state.Load(), config, s.getWallTime())
+	s.requireSuccess(err)
+	s.writeDisk(host, recovered)
+	s.checks.startGeneration()
+}

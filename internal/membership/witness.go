@@ -1,0 +1,208 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// An only voter commits with one disk, so no other voter can show that this
+// disk is old. Its seeds are therefore its witnesses: a node learns of its
+// admission only after a write quorum of them has stored the position of that
+// change. diskCheck reads them back after a restart.
+
+// position orders the states of one generation, also across a lost part of the history.
+type position struct {
+	Term    uint64 `json:"term"`
+	Version uint64 `json:"version"`
+}
+
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Version, other.Version))
+}
+
+// witnessRecord is what every node stores about the history. Its fields only rise.
+type witnessRecord struct {
+	// Position is the latest that the node has seen committed.
+	Position position `json:"position"`
+	// ReservedTerm is the highest term with which a restarted only voter may have resumed.
+	ReservedTerm uint64 `json:"reserved_term,omitempty"`
+}
+
+func (r witnessRecord) merge(other witnessRecord) witnessRecord {
+	if other.Position.compare(r.Position) > 0 {
+		r.Position = other.Position
+	}
+	r.ReservedTerm = max(r.ReservedTerm, other.ReservedTerm)
+	return r
+}
+
+// witnessQuery has the receiver raise its stored values to those given, and report them.
+type witnessQuery struct {
+	Record witnessRecord `json:"record"`
+	Epoch  uint32        `json:"epoch,omitempty"`
+}
+
+type witnessReport struct {
+	// Address is the one to which the query was sent.
+	Address string        `json:"address"`
+	Record  witnessRecord `json:"record"`
+	Epoch   uint32        `json:"epoch"`
+	// HasLease proves that the sender had not been fenced by the expiry of its lease.
+	HasLease bool `json:"has_lease,omitempty"`
+}
+
+// termLimit rejects the messages of a node's other incarnations below a term.
+type termLimit struct{ incarnation, term uint64 }
+
+func (m *Machine) raiseWitnessRecord(record witnessRecord) {
+	if merged := m.witness.merge(record); merged != m.witness {
+		m.witness = merged
+		m.disk.requestWrite()
+	}
+}
+
+func (m *Machine) handleWitnessQuery(message *Message) {
+	query := message.WitnessQuery
+	m.raiseWitnessRecord(query.Record)
+	if query.Epoch > m.member.savedEpoch {
+		m.member.savedEpoch = query.Epoch
+		m.disk.requestWrite()
+	}
+	if query.Record.ReservedTerm > m.termLimits[message.From.Node].term {
+		m.termLimits[message.From.Node] = termLimit{incarnation: message.Incarnation, term: query.Record.ReservedTerm}
+	}
+	m.witnessQueries[Peer{Node: message.From.Node, Address: message.To.Address}] = message
+}
+
+// isSuperseded reports whether message, which has the given term, is a late one
+// from before its sender's disk was checked. It may carry a change that was lost.
+func (m *Machine) isSuperseded(message *Message, term uint64) bool {
+	limit := m.termLimits[message.From.Node]
+	return term < limit.term && message.Incarnation != limit.incarnation
+}
+
+func (m *Machine) answerWitnessQueries() {
+	if len(m.witnessQueries) == 0 || !m.disk.isClean() {
+		return
+	}
+	record := m.witness
+	if log := m.exportLog(); log != nil && log.State != nil {
+		record = record.merge(witnessRecord{Position: log.getPosition()})
+	}
+	comparePeers := func(a, b Peer) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Address, b.Address)) }
+	for _, key := range slices.SortedFunc(maps.Keys(m.witnessQueries), comparePeers) {
+		m.reply(m.witnessQueries[key], &Message{WitnessReport: &witnessReport{
+			Address: key.Address, Record: record, Epoch: m.member.savedEpoch, HasLease: m.member.leaseDeadline > m.now,
+		}})
+	}
+	clear(m.witnessQueries)
+}
+
+func (m *Machine) handleWitnessReport(message *Message) {
+	switch {
+	case message.ToIncarnation == 0 || message.From.Node == m.config.Node:
+	case m.coordinator != nil:
+		m.coordinator.noteWitnessReport(message)
+	case m.catchUp != nil && m.catchUp.diskCheck != nil:
+		m.catchUp.diskCheck.handleReport(message)
+		m.catchUp.advance()
+	}
+}
+
+// listWitnesses returns the seeds other than this node.
+func (m *Machine) listWitnesses() []string {
+	witnesses := slices.Compact(slices.Sorted(slices.Values(m.config.Seeds)))
+	return slices.DeleteFunc(witnesses, func(address string) bool { return m.ownAddresses[address] })
+}
+
+// getWitnessQuorumSize returns how many of the witnesses must store a position.
+// A reader must therefore miss fewer than that many.
+func getWitnessQuorumSize(witnessCount int) int { return max(1, witnessCount/2) }
+
+// witnessContact is the latest report of a witness to the coordinator.
+type witnessContact struct {
+	time    time.Duration
+	version uint64
+}
+
+func (c *coordinator) isOnlyVoter() bool { return len(c.getState().Voters) == 1 }
+
+// isWitnessed reports whether member may learn of its admission.
+func (c *coordinator) isWitnessed(member *record) bool {
+	return member.JoinVersion <= c.witnessedVersion || c.isOnlyVoter() && len(c.listWitnesses()) == 0
+}
+
+// queryWitnesses asks for the current position to be stored, if an admission or a join waits for that.
+func (c *coordinator) queryWitnesses() {
+	if !c.isOnlyVoter() {
+		return
+	}
+	current := c.getState()
+	needsWitness := func(member record) bool { return member.Stage == stageAlive && !c.isWitnessed(&member) }
+	if len(c.joins) == 0 && !slices.ContainsFunc(current.Members, needsWitness) {
+		return
+	}
+	if c.now >= c.witnessQueryTime || current.Version != c.witnessQueryVersion {
+		c.witnessQueryTime, c.witnessQueryVersion = c.now+c.timing.heartbeat/2, current.Version
+		query := &witnessQuery{Record: witnessRecord{Position: position{Term: c.term, Version: current.Version}}}
+		for _, address := range c.listWitnesses() {
+			c.send(&Message{To: Peer{Address: address}, WitnessQuery: query})
+		}
+	}
+	c.planSoon(c.witnessQueryTime)
+}
+
+func (c *coordinator) noteWitnessReport(message *Message) {
+	stored := message.WitnessReport.Record.Position
+	if stored.Term != c.term || !slices.Contains(c.config.Seeds, message.WitnessReport.Address) {
+		return
+	}
+	c.witnessContacts[message.From.Node] = witnessContact{time: c.now, version: stored.Version}
+	c.planSoon(c.now)
+
+	var versions []uint64
+	for _, contact := range c.witnessContacts {
+		versions = append(versions, contact.version)
+	}
+	slices.Sort(versions)
+	if index := len(versions) - getWitnessQuorumSize(len(c.listWitnesses())); index >= 0 {
+		c.releaseAdmissions(versions[index])
+	}
+}
+
+// releaseAdmissions informs the members that joined up to version, which is now on enough other disks.
+func (c *coordinator) releaseAdmissions(version uint64) {
+	previous := c.witnessedVersion
+	c.witnessedVersion = max(previous, version)
+	for index := range c.getState().Members {
+		if member := &c.getState().Members[index]; member.JoinVersion > previous {
+			c.sendUpdate(member, nil)
+		}
+	}
+}
+
+// findWitnessObstacle returns why an admission of node could not be witnessed now, or "".
+func (c *coordinator) findWitnessObstacle(node uint32) string {
+	if !c.isOnlyVoter() {
+		return ""
+	}
+	witnesses := c.listWitnesses()
+	if len(witnesses) == 0 && node == c.config.Node {
+		return ""
+	} else if len(witnesses) == 0 {
+		return fmt.Sprintf("node %d is the only voter and its seeds name no other node: add one to its seeds and restart it", c.config.Node)
+	}
+	missingCount := getWitnessQuorumSize(len(witnesses))
+	for _, contact := range c.witnessContacts {
+		if c.now-contact.time < c.timing.renewal {
+			missingCount--
+		}
+	}
+	if missingCount > 0 {
+		return fmt.Sprintf("node %d is the only voter and waits for %d more of its seeds %q to answer", c.config.Node, missingCount, witnesses)
+	}
+	return ""
+}
