@@ -16,6 +16,7 @@ var ErrMalformed = errors.New("malformed message")
 // or invalid field, every read returns zero and IsValid returns false.
 type Reader struct {
 	data    []byte
+	offset  int
 	invalid bool
 }
 
@@ -26,54 +27,60 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 func (r *Reader) IsValid() bool { return !r.invalid }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) }
+func (r *Reader) Len() int { return len(r.data) - r.offset }
 
 // Require marks the input invalid unless condition holds.
 func (r *Reader) Require(condition bool) {
 	if !condition {
-		r.data, r.invalid = nil, true
+		r.offset, r.invalid = len(r.data), true
 	}
+}
+
+// skipBytes advances by length bytes and reports whether they exist.
+func (r *Reader) skipBytes(length int) bool {
+	if r.offset += length; r.offset > len(r.data) {
+		r.offset, r.invalid = len(r.data), true
+		return false
+	}
+	return true
 }
 
 // ReadBytes returns the next length bytes.
 func (r *Reader) ReadBytes(length int) []byte {
-	if len(r.data) < length {
-		r.data, r.invalid = nil, true
-		return nil
+	if start := r.offset; r.skipBytes(length) {
+		return r.data[start:r.offset:r.offset]
 	}
-	field := r.data[:length:length]
-	r.data = r.data[length:]
-	return field
+	return nil
 }
 
 // ReadUint8 returns the next byte.
 func (r *Reader) ReadUint8() uint8 {
-	if field := r.ReadBytes(1); len(field) == 1 {
-		return field[0]
+	if start := r.offset; r.skipBytes(1) {
+		return r.data[start]
 	}
 	return 0
 }
 
 // ReadUint16 returns the next 16-bit integer.
 func (r *Reader) ReadUint16() uint16 {
-	if field := r.ReadBytes(2); len(field) == 2 {
-		return binary.LittleEndian.Uint16(field)
+	if start := r.offset; r.skipBytes(2) {
+		return binary.LittleEndian.Uint16(r.data[start : start+2])
 	}
 	return 0
 }
 
 // ReadUint32 returns the next 32-bit integer.
 func (r *Reader) ReadUint32() uint32 {
-	if field := r.ReadBytes(4); len(field) == 4 {
-		return binary.LittleEndian.Uint32(field)
+	if start := r.offset; r.skipBytes(4) {
+		return binary.LittleEndian.Uint32(r.data[start : start+4])
 	}
 	return 0
 }
 
 // ReadUint64 returns the next 64-bit integer.
 func (r *Reader) ReadUint64() uint64 {
-	if field := r.ReadBytes(8); len(field) == 8 {
-		return binary.LittleEndian.Uint64(field)
+	if start := r.offset; r.skipBytes(8) {
+		return binary.LittleEndian.Uint64(r.data[start : start+8])
 	}
 	return 0
 }

@@ -125,7 +125,8 @@ func (e *Event) Append(buffer []byte) []byte {
 // Decode fills e from a frame body.
 func (e *Event) Decode(body []byte) error {
 	reader := NewReader(body)
-	*e = Event{Type: EventType(reader.ReadUint8())}
+	*e = Event{}
+	e.Type = EventType(reader.ReadUint8())
 	switch e.Type {
 	case EventWelcome:
 		e.Version, e.Node, e.LeaseDeadline = reader.ReadUint16(), reader.ReadUint32(), int64(reader.ReadUint64())

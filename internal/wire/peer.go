@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
@@ -78,100 +77,142 @@ const (
 	fieldValue
 	fieldKey
 	fieldPayload
+
+	// rareFields are not in the messages of an uncontended lock. They follow the others, in code of their own.
+	rareFields = fieldMode | fieldMember | fieldToken | fieldEpoch | fieldCount | fieldKey | fieldPayload
 )
 
 // Append appends the encoded message to buffer.
 func (m *Message) Append(buffer []byte) []byte {
+	fields := layouts[m.Type]
 	buffer = append(buffer, byte(m.Type))
-	for fields := layouts[m.Type]; fields != 0; fields &= fields - 1 {
-		switch fieldSet(1) << bits.TrailingZeros16(uint16(fields)) {
-		case fieldReference:
-			buffer = appendUint64(appendUint32(buffer, m.Hash), m.Generation)
-		case fieldLockID:
-			buffer = appendUint32(buffer, m.LockID)
-		case fieldFlags:
-			buffer = append(buffer, byte(m.Flags))
-		case fieldCode:
-			buffer = append(buffer, m.Code)
-		case fieldMode:
-			buffer = append(buffer, byte(m.Mode)|byte(m.RequestedMode)<<4)
-		case fieldFile:
-			buffer = appendUint16(buffer, m.File<<2|uint16(m.Kind))
-		case fieldMember:
-			buffer = appendUint16(buffer, uint16(m.Member))
-		case fieldToken:
-			buffer = appendUint32(buffer, m.Token)
-		case fieldEpoch:
-			buffer = appendUint32(buffer, m.Epoch)
-		case fieldCount:
-			buffer = appendUint32(buffer, m.Count)
-		case fieldStamp:
-			buffer = appendUint64(buffer, m.Stamp)
-		case fieldItems:
-			buffer = append(buffer, m.ItemCount)
-			for _, item := range m.Items[:m.ItemCount] {
-				buffer = append(appendUint32(buffer, item.LockID), byte(item.Mode)|byte(item.Kind)<<4)
-			}
-		case fieldValue:
-			buffer = appendValue(buffer, m.Value)
-		case fieldKey:
-			buffer = append(appendUint16(buffer, uint16(len(m.Key))), m.Key...)
-		case fieldPayload:
-			buffer = append(appendUint16(buffer, uint16(len(m.Payload))), m.Payload...)
+	if fields&fieldReference != 0 {
+		buffer = appendUint64(appendUint32(buffer, m.Hash), m.Generation)
+	}
+	if fields&fieldLockID != 0 {
+		buffer = appendUint32(buffer, m.LockID)
+	}
+	if fields&fieldFlags != 0 {
+		buffer = append(buffer, byte(m.Flags))
+	}
+	if fields&fieldCode != 0 {
+		buffer = append(buffer, m.Code)
+	}
+	if fields&fieldFile != 0 {
+		buffer = appendUint16(buffer, m.File<<2|uint16(m.Kind))
+	}
+	if fields&fieldStamp != 0 {
+		buffer = appendUint64(buffer, m.Stamp)
+	}
+	if fields&fieldItems != 0 {
+		buffer = append(buffer, m.ItemCount)
+		for _, item := range m.Items[:m.ItemCount] {
+			buffer = append(appendUint32(buffer, item.LockID), byte(item.Mode)|byte(item.Kind)<<4)
 		}
+	}
+	if fields&fieldValue != 0 {
+		buffer = appendValue(buffer, m.Value)
+	}
+	if fields&rareFields != 0 {
+		buffer = m.appendRareFields(buffer, fields)
+	}
+	return buffer
+}
+
+func (m *Message) appendRareFields(buffer []byte, fields fieldSet) []byte {
+	if fields&fieldMode != 0 {
+		buffer = append(buffer, byte(m.Mode)|byte(m.RequestedMode)<<4)
+	}
+	if fields&fieldMember != 0 {
+		buffer = appendUint16(buffer, uint16(m.Member))
+	}
+	if fields&fieldToken != 0 {
+		buffer = appendUint32(buffer, m.Token)
+	}
+	if fields&fieldEpoch != 0 {
+		buffer = appendUint32(buffer, m.Epoch)
+	}
+	if fields&fieldCount != 0 {
+		buffer = appendUint32(buffer, m.Count)
+	}
+	if fields&fieldKey != 0 {
+		buffer = append(appendUint16(buffer, uint16(len(m.Key))), m.Key...)
+	}
+	if fields&fieldPayload != 0 {
+		buffer = append(appendUint16(buffer, uint16(len(m.Payload))), m.Payload...)
 	}
 	return buffer
 }
 
 // Decode fills m with the next message of reader.
 func (m *Message) Decode(reader *Reader) error {
-	*m = Message{Type: MessageType(reader.ReadUint8())}
+	*m = Message{}
+	m.Type = MessageType(reader.ReadUint8())
 	if int(m.Type) >= len(layouts) || layouts[m.Type] == 0 {
 		return fmt.Errorf("%w: unknown peer message type %d", ErrMalformed, m.Type)
 	}
-	for fields := layouts[m.Type]; fields != 0; fields &= fields - 1 {
-		switch fieldSet(1) << bits.TrailingZeros16(uint16(fields)) {
-		case fieldReference:
-			m.Hash, m.Generation = reader.ReadUint32(), reader.ReadUint64()
-		case fieldLockID:
-			m.LockID = reader.ReadUint32()
-		case fieldFlags:
-			m.Flags = PeerFlags(reader.ReadUint8())
-		case fieldCode:
-			m.Code = reader.ReadUint8()
-		case fieldMode:
-			modes := resource.Mode(reader.ReadUint8())
-			m.Mode, m.RequestedMode = modes&15, modes>>4
-			reader.Require(m.Mode.IsValid() && (m.RequestedMode.IsValid() || m.RequestedMode == resource.NoMode))
-		case fieldFile:
-			position := reader.ReadUint16()
-			m.File, m.Kind = position>>2, resource.Kind(position&3)
-			reader.Require(m.Kind.IsValid())
-		case fieldMember:
-			m.Member = view.MemberID(reader.ReadUint16())
-		case fieldToken:
-			m.Token = reader.ReadUint32()
-		case fieldEpoch:
-			m.Epoch = reader.ReadUint32()
-		case fieldCount:
-			m.Count = reader.ReadUint32()
-		case fieldStamp:
-			m.Stamp = reader.ReadUint64()
-		case fieldItems:
-			m.decodeItems(reader)
-		case fieldValue:
-			m.Value = reader.readValue()
-		case fieldKey:
-			m.Key = reader.ReadBytes(int(reader.ReadUint16()))
-			reader.Require(resource.IsGroupKey(m.Key))
-		case fieldPayload:
-			m.Payload = reader.ReadBytes(int(reader.ReadUint16()))
-		}
+	fields := layouts[m.Type]
+	if fields&fieldReference != 0 {
+		m.Hash = reader.ReadUint32()
+		m.Generation = reader.ReadUint64()
+	}
+	if fields&fieldLockID != 0 {
+		m.LockID = reader.ReadUint32()
+	}
+	if fields&fieldFlags != 0 {
+		m.Flags = PeerFlags(reader.ReadUint8())
+	}
+	if fields&fieldCode != 0 {
+		m.Code = reader.ReadUint8()
+	}
+	if fields&fieldFile != 0 {
+		position := reader.ReadUint16()
+		m.File, m.Kind = position>>2, resource.Kind(position&3)
+		reader.Require(m.Kind.IsValid())
+	}
+	if fields&fieldStamp != 0 {
+		m.Stamp = reader.ReadUint64()
+	}
+	if fields&fieldItems != 0 {
+		m.decodeItems(reader)
+	}
+	if fields&fieldValue != 0 {
+		m.Value = reader.readValue()
+	}
+	if fields&rareFields != 0 {
+		m.decodeRareFields(reader, fields)
 	}
 	if !reader.IsValid() {
 		return fmt.Errorf("%w: peer message of type %d is truncated or has an invalid field", ErrMalformed, m.Type)
 	}
 	return nil
+}
+
+func (m *Message) decodeRareFields(reader *Reader, fields fieldSet) {
+	if fields&fieldMode != 0 {
+		modes := resource.Mode(reader.ReadUint8())
+		m.Mode, m.RequestedMode = modes&15, modes>>4
+		reader.Require(m.Mode.IsValid() && (m.RequestedMode.IsValid() || m.RequestedMode == resource.NoMode))
+	}
+	if fields&fieldMember != 0 {
+		m.Member = view.MemberID(reader.ReadUint16())
+	}
+	if fields&fieldToken != 0 {
+		m.Token = reader.ReadUint32()
+	}
+	if fields&fieldEpoch != 0 {
+		m.Epoch = reader.ReadUint32()
+	}
+	if fields&fieldCount != 0 {
+		m.Count = reader.ReadUint32()
+	}
+	if fields&fieldKey != 0 {
+		m.Key = reader.ReadBytes(int(reader.ReadUint16()))
+		reader.Require(resource.IsGroupKey(m.Key))
+	}
+	if fields&fieldPayload != 0 {
+		m.Payload = reader.ReadBytes(int(reader.ReadUint16()))
+	}
 }
 
 func (m *Message) decodeItems(reader *Reader) {

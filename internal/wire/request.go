@@ -98,7 +98,8 @@ func (r *Request) Append(buffer []byte) []byte {
 // checks modes, names and handles.
 func (r *Request) Decode(body []byte) error {
 	reader := NewReader(body)
-	*r = Request{Type: RequestType(reader.ReadUint8())}
+	*r = Request{}
+	r.Type = RequestType(reader.ReadUint8())
 	switch r.Type {
 	case RequestHello:
 		r.MinVersion, r.MaxVersion = reader.ReadUint16(), reader.ReadUint16()
