@@ -34,15 +34,20 @@ func (a *Arena) AppendChain(buffer []byte, cell Cell, length int) []byte {
 
 // IsChainEqual reports whether the chain at cell, which must have the length of data, equals data.
 func (a *Arena) IsChainEqual(cell Cell, data []byte) bool {
-	for len(data) > 0 {
+	for ; len(data) > chainPayloadSize; data = data[chainPayloadSize:] {
 		record := Get[chainRecord](a, cell, tagChain)
-		length := min(len(data), chainPayloadSize)
-		if string(record.payload[:length]) != string(data[:length]) {
+		if !isPayloadEqual(&record.payload, (*[chainPayloadSize]byte)(data)) {
 			return false
 		}
-		data, cell = data[length:], record.next
+		cell = record.next
 	}
-	return true
+	return len(data) == 0 || string(Get[chainRecord](a, cell, tagChain).payload[:len(data)]) == string(data)
+}
+
+// isPayloadEqual compares three overlapping words, where the == operator would call the runtime.
+func isPayloadEqual(first, second *[chainPayloadSize]byte) bool {
+	const last = chainPayloadSize - 8
+	return [8]byte(first[:]) == [8]byte(second[:]) && [8]byte(first[8:]) == [8]byte(second[8:]) && [8]byte(first[last:]) == [8]byte(second[last:])
 }
 
 // FreeChain frees the chain at cell.

@@ -15,11 +15,15 @@ func countGroupCells(keyLength int) int { return 2 + arena.CountChainCells(keyLe
 
 // findGroup returns the group with the given hash and key, or zero.
 func (e *Engine) findGroup(hash uint32, key []byte) arena.Cell {
+	cell := e.groups.GetFirst(hash)
 	// The key and a role's part usually follow the group record.
-	e.cells.Prefetch(e.groups.GetFirst(hash), min(countGroupCells(len(key)), 2+maxPrefetchedKeyCells))
-	return e.findGroupWhere(hash, func(group *groupRecord) bool {
-		return int(group.keyLength) == len(key) && e.cells.IsChainEqual(group.key, key)
-	})
+	e.cells.Prefetch(cell, min(countGroupCells(len(key)), 2+maxPrefetchedKeyCells))
+	for ; cell != 0; cell = e.groups.GetNext(cell) {
+		if group := e.getGroup(cell); group.hash == hash && int(group.keyLength) == len(key) && e.cells.IsChainEqual(group.key, key) {
+			break
+		}
+	}
+	return cell
 }
 
 // findGroupWhere returns the first group with the given hash that matches, or zero.

@@ -11,14 +11,14 @@ import (
 
 // findMaster returns the master record of a reference, in any state, or nil.
 func (e *Engine) findMaster(reference wire.Reference) (arena.Cell, *masterRecord) {
-	groupCell := e.findGroupWhere(reference.Hash, func(group *groupRecord) bool {
-		return group.master != 0 && e.getMaster(group.master).generation.Load() == reference.Generation
-	})
-	if groupCell == 0 {
-		return 0, nil
+	for cell := e.groups.GetFirst(reference.Hash); cell != 0; cell = e.groups.GetNext(cell) {
+		if group := e.getGroup(cell); group.hash == reference.Hash && group.master != 0 {
+			if master := e.getMaster(group.master); master.generation.Load() == reference.Generation {
+				return group.master, master
+			}
+		}
 	}
-	cell := e.getGroup(groupCell).master
-	return cell, e.getMaster(cell)
+	return 0, nil
 }
 
 // findMasterInState returns the master record of a reference if it has the given state, or nil.

@@ -143,24 +143,31 @@ func (l *Link) HasOpenFrame() bool { return l.openFrame != nil }
 // Append adds message to the output. An empty message only makes sure that a
 // frame, and with it an acknowledgement, is sent.
 func (l *Link) Append(message []byte) {
-	last := len(l.chunks) - 1
-	if l.openFrame == nil || cap(l.chunks[last])-len(l.chunks[last]) < len(message) {
-		l.sealFrame()
-		if size := frameHeaderLength + len(message); last < 0 || cap(l.chunks[last])-len(l.chunks[last]) < size {
-			l.chunks = append(l.chunks, l.node.allocateChunk(size))
-			last++
-		}
-		start := len(l.chunks[last])
-		l.chunks[last] = l.chunks[last][:start+frameHeaderLength]
-		l.openFrame, l.openLength = l.chunks[last][start:], 0
-		l.endOffset += frameHeaderLength
+	// The open frame ends its chunk, and so has the chunk's spare capacity.
+	if l.openFrame == nil || cap(l.openFrame)-frameHeaderLength-l.openLength < len(message) {
+		l.startFrame(len(message))
 	}
 	if len(message) > 0 {
-		l.chunks[last] = append(l.chunks[last], message...)
 		l.openLength += len(message)
 		l.endOffset += uint64(len(message))
 		l.messageEndOffset = l.endOffset
+		chunk := &l.chunks[len(l.chunks)-1]
+		*chunk = append(*chunk, message...)
 	}
+}
+
+// startFrame opens a frame with room for messageLength bytes.
+func (l *Link) startFrame(messageLength int) {
+	l.sealFrame()
+	last := len(l.chunks) - 1
+	if size := frameHeaderLength + messageLength; last < 0 || cap(l.chunks[last])-len(l.chunks[last]) < size {
+		l.chunks = append(l.chunks, l.node.allocateChunk(size))
+		last++
+	}
+	start := len(l.chunks[last])
+	l.chunks[last] = l.chunks[last][:start+frameHeaderLength]
+	l.openFrame, l.openLength = l.chunks[last][start:], 0
+	l.endOffset += frameHeaderLength
 }
 
 func (l *Link) sealFrame() {
