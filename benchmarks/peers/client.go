@@ -6,11 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/cpucache"
 )
 
 // heldLockCount is the number of its latest grants that a client keeps. A lock
@@ -186,7 +188,8 @@ func (c *client) fillSlots() {
 
 // prepareAcquire draws the next name into r. It returns false if the client refuses it by itself.
 func (c *client) prepareAcquire(r *request) bool {
-	r.lock = lock{nameIndex: c.sequence[c.drawCount%uint64(len(c.sequence))], token: uint64(c.index)<<40 | c.drawCount}
+	c.prefetchNames()
+	r.lock = lock{nameIndex: c.getNameIndex(c.drawCount), token: uint64(c.index)<<40 | c.drawCount}
 	r.isRelease, r.scheduled = false, 0
 	c.drawCount++
 	if len(c.arrivals) > 0 {
@@ -198,4 +201,21 @@ func (c *client) prepareAcquire(r *request) bool {
 	}
 	c.setClaimed(r.nameIndex, true)
 	return true
+}
+
+func (c *client) getNameIndex(drawCount uint64) int32 {
+	return c.sequence[drawCount%uint64(len(c.sequence))]
+}
+
+// prefetchNames loads what later acquires will read. Those cache misses would
+// otherwise be the largest part of the load generator's time.
+//
+//nolint:gosec // A prefetch accesses no memory.
+func (c *client) prefetchNames() {
+	const distance = 4
+	names := c.trial.system.names
+	cpucache.Prefetch(unsafe.Pointer(&names[c.getNameIndex(c.drawCount+2*distance)]), int(unsafe.Sizeof(lockName{})))
+	nameIndex := c.getNameIndex(c.drawCount + distance)
+	cpucache.Prefetch(unsafe.Pointer(unsafe.StringData(names[nameIndex].text)), len(names[nameIndex].text))
+	cpucache.Prefetch(unsafe.Pointer(&c.trial.holders[nameIndex]), 1)
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"math/bits"
 	"unsafe"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cpucache"
 )
 
 const (
@@ -242,7 +244,7 @@ func (a *Arena) Scan(cursor int, visit func(Cell, Tag)) int {
 // the processor's cache. It does nothing for cell zero.
 func (a *Arena) Prefetch(cell Cell, cellCount int) {
 	if cell != 0 {
-		prefetchBytes(a.getAddress(cell), cellCount*CellSize)
+		cpucache.Prefetch(a.getAddress(cell), cellCount*CellSize)
 	}
 }
 

@@ -3,6 +3,8 @@ package arena
 import (
 	"fmt"
 	"unsafe"
+
+	"github.com/lofthouse-pictures/loftlock/internal/cpucache"
 )
 
 // IndexLinkOffset is the byte offset of the Cell field that an indexed record
@@ -65,7 +67,7 @@ func (x *Index) GetNext(cell Cell) Cell { return *x.getLink(cell) }
 
 // PrefetchBucket starts to load the bucket for hash into the processor's cache.
 func (x *Index) PrefetchBucket(hash uint32) {
-	prefetchBytes(unsafe.Pointer(x.findBucket(hash)), bucketSize)
+	cpucache.Prefetch(unsafe.Pointer(x.findBucket(hash)), bucketSize)
 }
 
 // FindCandidates sets cells[i] to a record among the first few of its bucket

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchBytes(address unsafe.Pointer, length int)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+// func Prefetch(address unsafe.Pointer, length int)
+TEXT ·Prefetch(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD length+8(FP), R1
 	ADD  R0, R1

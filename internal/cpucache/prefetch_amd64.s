@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchBytes(address unsafe.Pointer, length int)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+// func Prefetch(address unsafe.Pointer, length int)
+TEXT ·Prefetch(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ length+8(FP), BX
 	ADDQ AX, BX

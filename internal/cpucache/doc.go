@@ -1,0 +1,2 @@
+// Package cpucache gives access to the processor's prefetch instruction.
+package cpucache
