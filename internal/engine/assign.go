@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
@@ -30,37 +31,6 @@ const (
 	maxAssignedGroups = 512
 )
 
-// addHolder records that a node has reported records in an orphaned group.
-func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, report *wire.Message) {
-	cellCount := report.Count
-	entry.flags |= selectFlags(report.Flags&wire.PeerAcknowledge != 0, entryHasRequests)
-	if entry.holders == 0 || int(e.getHolders(entry.holders).count) == len(holdersRecord{}.members) {
-		if !e.canAllocate(1, e.memory.watermarks.Records) {
-			entry.flags |= entryIncomplete
-			return
-		}
-		cell := e.cells.Allocate(tagHolders)
-		e.getHolders(cell).next, entry.holders = entry.holders, cell
-	}
-	holders := e.getHolders(entry.holders)
-	holders.members[holders.count] = holder
-	holders.count++
-	entry.cellCount += cellCount
-	if cellCount > entry.mainUserCells {
-		entry.mainUser, entry.mainUserCells = holder, cellCount
-	}
-}
-
-func (e *Engine) clearHolders(entry *entryRecord) {
-	for entry.holders != 0 {
-		cell := entry.holders
-		entry.holders = e.getHolders(cell).next
-		e.cells.Free(cell)
-	}
-	entry.cellCount, entry.mainUser, entry.mainUserCells, entry.attemptCount = 0, 0, 0, 0
-	entry.flags &= entryUnmastered
-}
-
 func (e *Engine) setUnmastered(entry *entryRecord, isUnmastered bool) {
 	if wasUnmastered := entry.flags&entryUnmastered != 0; wasUnmastered != isUnmastered {
 		entry.flags ^= entryUnmastered
@@ -72,7 +42,8 @@ func (e *Engine) setUnmastered(entry *entryRecord, isUnmastered bool) {
 	}
 }
 
-// canPlace reports whether a group is ready and the placement window has room.
+// canPlace reports whether a group is ready and the placement window has room or,
+// for a gathered group, the links that will carry its announcement have.
 // Even if one node holds the records of every directory's groups, the requests
 // for them that it queues stay under about 2% of its cap. The reservations of all
 // directories, which overestimate, add up to about a third of one cap.
@@ -80,6 +51,9 @@ func (e *Engine) canPlace() bool {
 	directory := &e.directory
 	if len(directory.ready) == 0 {
 		return false
+	}
+	if cell := directory.ready[0]; e.hasEntryInState(cell, entryReady) && e.findGatheredCopy(e.getGroup(cell)) != 0 {
+		return !slices.ContainsFunc(e.listHolders(e.getEntry(cell)), func(id view.MemberID) bool { return e.isAlive(id) && !e.hasBulkRoom(e.findPeer(id)) })
 	}
 	assignedCount, shareBytes := directory.stateCounts[entryAssigned], e.memory.watermarks.Group/int64(len(e.peers.members))
 	const groupOverheadCells = 16
@@ -89,20 +63,29 @@ func (e *Engine) canPlace() bool {
 
 func (e *Engine) continuePlacement() {
 	directory := &e.directory
-	for budget := backgroundSlice / 4; budget > 0 && e.canPlace(); budget-- {
+	for budget := backgroundSlice; budget > 0 && e.canPlace(); budget -= 4 {
 		cell := directory.ready[0]
 		if directory.ready = directory.ready[1:]; len(directory.ready) == 0 {
 			directory.ready = nil
 		}
 		if e.hasEntryInState(cell, entryReady) && e.getShard(e.getGroup(cell).hash).isComplete {
+			budget -= int(e.getEntry(cell).cellCount) / 16
 			e.assignGroup(cell)
 		}
 	}
 }
 
-// assignGroup asks the next candidate to rebuild a group, or leaves it unmastered if none is left.
+// assignGroup activates the directory's own copy of a group. Without one, it asks
+// the next candidate to rebuild the group, or leaves it unmastered if none is left.
 func (e *Engine) assignGroup(groupCell arena.Cell) {
 	group, entry := e.getGroup(groupCell), e.getEntry(groupCell)
+	if cell := e.findGatheredCopy(group); cell != 0 {
+		holders := e.listHolders(entry)
+		e.setEntryState(entry, entryMastered)
+		e.counters.rebuiltGroupCount++
+		e.activateMaster(cell, e.setEntryMaster(entry, e.config.Self), holders)
+		return
+	}
 	bytes := toBytes(int(entry.cellCount))
 	target, isForced := entry.mainUser, entry.attemptCount >= balancedAttempts
 	if isForced {
@@ -122,11 +105,8 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 		Key: e.loadKey(group), Count: entry.cellCount, Code: selectFlags(isForced, assignForced),
 	}
 	message.Payload = e.entryBuffer
-	for cell := entry.holders; cell != 0; cell = e.getHolders(cell).next {
-		holders := e.getHolders(cell)
-		for _, id := range holders.members[:holders.count] {
-			message.Payload = binary.LittleEndian.AppendUint16(message.Payload, uint16(id))
-		}
+	for _, id := range e.listHolders(entry) {
+		message.Payload = binary.LittleEndian.AppendUint16(message.Payload, uint16(id))
 	}
 	e.send(target, &message)
 	e.entryBuffer = message.Payload[:0]
@@ -137,11 +117,10 @@ const maxAssignAttempts = 255
 // leaveUnmastered gives up on a group until the next survey, which measures it again.
 func (e *Engine) leaveUnmastered(groupCell arena.Cell) {
 	entry := e.getEntry(groupCell)
-	e.orphanEntry(entry)
+	e.discardGatheredCopy(e.getGroup(groupCell))
+	e.setEntryState(entry, entryOrphaned)
 	e.setUnmastered(entry, true)
-	// A running survey that did not ask for this group must not take a report
-	// of another group with the same hash as its complete list of holders.
-	entry.flags |= entryIncomplete
+	e.setEntryMaster(entry, 0)
 }
 
 func (e *Engine) handleAssignResult(sender view.MemberID, message *wire.Message) {

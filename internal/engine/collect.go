@@ -42,7 +42,39 @@ func (e *Engine) handleCollect(sender view.MemberID, message *wire.Message) {
 	job.groups = append(job.groups, collectedGroup{message.Reference, len(message.Key)})
 	job.keys = append(job.keys, message.Key...)
 	e.peers.jobBytes += job.countBytes()
-	e.scheduleJobs(master)
+	e.scheduleCollection(master)
+}
+
+func (e *Engine) scheduleCollection(master *peer) {
+	if !master.isScheduled {
+		master.isScheduled = true
+		e.peers.scheduled = append(e.peers.scheduled, master)
+	}
+}
+
+func (e *Engine) clearCollectJob(master *peer) {
+	e.peers.jobBytes -= master.collect.countBytes()
+	master.collect = collectJob{}
+}
+
+func (e *Engine) canContinueCollections() bool {
+	return slices.ContainsFunc(e.peers.scheduled, e.hasBulkRoom)
+}
+
+// continueCollections does one slice of work for the first masters that have room on their links, which then go last.
+func (e *Engine) continueCollections() {
+	peers := &e.peers
+	budget := backgroundSlice
+	for remaining := len(peers.scheduled); remaining > 0 && budget > 0; remaining-- {
+		master := peers.scheduled[0]
+		for budget > 0 && master.collect.hasWork() && e.hasBulkRoom(master) {
+			budget -= e.collectNextGroups(master)
+		}
+		peers.scheduled, master.isScheduled = slices.Delete(peers.scheduled, 0, 1), false
+		if master.collect.hasWork() {
+			e.scheduleCollection(master)
+		}
+	}
 }
 
 // collectNextGroups sends the records of a few groups and returns the cost in budget units.
@@ -62,26 +94,33 @@ func (e *Engine) collectNextGroups(master *peer) (cost int) {
 	return cost
 }
 
-// collectGroup sends the requester's granted locks and ticketed waiters to the
-// new master, and returns the number of locks that it examined. From here on no
-// message of an earlier master changes them.
+// collectGroup sends a group's records to its new master, and returns the number
+// of locks that it examined. From here on no message of an earlier master changes them.
 func (e *Engine) collectGroup(master view.MemberID, reference wire.Reference, key []byte) (lockCount int) {
 	if groupCell, requester := e.findRequesterByKey(reference.Hash, key); requester != nil {
 		if !e.supersede(requester, reference.Generation) {
 			return 0 // this rebuild has been replaced, and its copy must not be activated
 		}
-		e.eachLock(requester, func(cell arena.Cell, lock *lockRecord) {
-			lockCount++
-			if entry, isDurable := e.describeLock(cell, lock); isDurable {
-				e.sendEntry(master, reference, &entry)
-			}
-		})
-		e.flushEntries(master, reference)
+		entries := wire.Message{Type: wire.MessageEntries, Reference: reference}
+		lockCount = e.sendRecords(master, &entries, requester)
+		e.flushEntries(master, &entries)
 		if requester.state == locationUnknown {
 			e.backOff(groupCell, maxBackoff) // in case this rebuild fails; else its announcement comes first
 		}
 	}
 	e.send(master, &wire.Message{Type: wire.MessageCollectEnd, Reference: reference})
+	return lockCount
+}
+
+// sendRecords passes the requester's granted locks and ticketed waiters to
+// sendEntry, and returns the number of locks that it examined.
+func (e *Engine) sendRecords(receiver view.MemberID, message *wire.Message, requester *requesterRecord) (lockCount int) {
+	e.eachLock(requester, func(cell arena.Cell, lock *lockRecord) {
+		lockCount++
+		if entry, isDurable := e.describeLock(cell, lock); isDurable {
+			e.sendEntry(receiver, message, &entry)
+		}
+	})
 	return lockCount
 }
 

@@ -24,13 +24,15 @@ type directoryState struct {
 	stateCounts     [entryStateCount]int
 	unmasteredCount int
 	assignedCells   int
-	survey          survey
+	// orphans and discovered hold the groups that the running survey found without a master, in complete and in incomplete shards.
+	orphans, discovered []arena.Cell
 	// ready holds the groups that became entryReady, in the order of placement.
-	ready []arena.Cell
+	ready        []arena.Cell
+	holderBuffer []view.MemberID
 }
 
 func (d *directoryState) countBytes() int {
-	return cap(d.survey.items) + 4*(cap(d.survey.orphans)+cap(d.ready))
+	return 4 * (cap(d.orphans) + cap(d.discovered) + cap(d.ready))
 }
 
 func (d *directoryState) countEntries() (total int) {
@@ -53,6 +55,7 @@ func (e *Engine) createEntry(hash uint32, key []byte, state entryState) arena.Ce
 
 func (e *Engine) deleteEntry(groupCell arena.Cell) {
 	group := e.getGroup(groupCell)
+	e.discardGatheredCopy(group)
 	e.setEntryState(e.getEntry(groupCell), entryMastered)
 	e.directory.stateCounts[entryMastered]--
 	e.getShard(group.hash).entryCount--

@@ -44,12 +44,15 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 	wire.MessageAbort:        (*Engine).handleAbort,
 	// transition.go
 	wire.MessageEntries: (*Engine).handleEntries,
-	// survey.go, report.go and assign.go
-	wire.MessageSurvey:       (*Engine).handleSurvey,
-	wire.MessageReport:       (*Engine).handleReport,
-	wire.MessageHolding:      (*Engine).handleHolding,
-	wire.MessageSurveyDone:   (*Engine).handleSurveyDone,
-	wire.MessageAssignResult: (*Engine).handleAssignResult,
+	// barrier.go
+	wire.MessageArrived: (*Engine).handleArrived,
+	wire.MessageReached: (*Engine).handleReached,
+	wire.MessageFlush:   (*Engine).handleFlush,
+	// survey.go, orphans.go and assign.go
+	wire.MessageSurveyRequest: (*Engine).handleSurveyRequest,
+	wire.MessageReport:        (*Engine).handleReport,
+	wire.MessageHolding:       (*Engine).handleHolding,
+	wire.MessageAssignResult:  (*Engine).handleAssignResult,
 	// rebuild.go and collect.go
 	wire.MessageAssign:     (*Engine).handleAssign,
 	wire.MessageCollect:    (*Engine).handleCollect,

@@ -79,6 +79,8 @@ type Engine struct {
 	peers     peerTable
 	sessions  sessionTable
 	directory directoryState
+	survey    surveyState
+	barrier   barrierState
 	policy    policyState
 	sweep     sweepState
 	deadlock  deadlockState
@@ -194,7 +196,7 @@ func (e *Engine) advanceClock(count int) uint64 {
 
 func getEpoch(stamp uint64) uint32 { return uint32(stamp >> view.CounterBits) }
 
-// allocateToken returns a nonzero number that identifies a lookup, offer, survey or query.
+// allocateToken returns a nonzero number that identifies a lookup, offer or query.
 func (e *Engine) allocateToken() uint32 {
 	if e.lastToken++; e.lastToken == 0 {
 		e.lastToken++
@@ -230,11 +232,15 @@ func (e *Engine) Run() time.Duration {
 	return e.nextHousekeepingAt
 }
 
+// backgroundSlice is the work of one background step, in units of about one
+// cache miss. A request waits for at most one step of each task.
+const backgroundSlice = 256
+
 // runBackground does one slice of each long task and reports whether more can be done at once.
 func (e *Engine) runBackground() bool {
 	isBusy := e.continuePurge()
-	isBusy = e.continueSurvey() || isBusy
-	e.continueJobs()
+	e.continueSurvey()
+	e.continueCollections()
 	e.continuePlacement()
 	e.updateRecoveryTime()
 	return isBusy || len(e.peers.scheduled) == 0 && e.continueSweep()
@@ -242,7 +248,7 @@ func (e *Engine) runBackground() bool {
 
 // hasUnblockedWork reports whether the last local messages enabled background work.
 func (e *Engine) hasUnblockedWork() bool {
-	return e.canPlace() || e.canAskPeers() || len(e.peers.scheduled) == 0 && e.canContinueSweep() || e.canContinueJobs() || e.canResumeBlockedGroups()
+	return e.canPlace() || e.canContinueSurvey() || len(e.peers.scheduled) == 0 && e.canContinueSweep() || e.canContinueCollections() || e.canResumeBlockedGroups()
 }
 
 // Housekeeping runs at the first interval while the node is in use or sheds groups, and else at the second.

@@ -89,6 +89,26 @@ func (e *Engine) eachGroupInBucket(bucketIndex int, visit func(arena.Cell)) {
 	}
 }
 
+// shardCursor is the position of a pass over some shards' buckets. It survives growth of the index.
+type shardCursor struct{ shardIndex, bucketIndex int }
+
+// seekBucket moves cursor on, if needed, to a bucket of a shard that matches, and reports whether there is one.
+func (e *Engine) seekBucket(cursor *shardCursor, matches func(shardIndex int) bool) bool {
+	for ; cursor.shardIndex < len(e.view.Shards); cursor.bucketIndex = cursor.shardIndex {
+		if cursor.bucketIndex < e.groups.CountBuckets() && matches(cursor.shardIndex) {
+			return true
+		}
+		cursor.shardIndex++
+	}
+	return false
+}
+
+// visitBucket is eachGroupInBucket for the bucket at cursor, which it advances.
+func (e *Engine) visitBucket(cursor *shardCursor, visit func(arena.Cell)) {
+	e.eachGroupInBucket(cursor.bucketIndex, visit)
+	cursor.bucketIndex += len(e.view.Shards)
+}
+
 func (e *Engine) getShardIndex(hash uint32) int { return int(hash) & (len(e.view.Shards) - 1) }
 
 // getDirectory returns the member that holds the directory entries for hash.

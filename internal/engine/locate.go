@@ -100,6 +100,7 @@ func (e *Engine) supersede(requester *requesterRecord, generation uint64) bool {
 			e.forgetMaster(requester)
 		}
 		requester.generation.Store(generation)
+		requester.master = 0
 	}
 	return generation >= known
 }
@@ -167,12 +168,13 @@ func (e *Engine) handleMastered(sender view.MemberID, message *wire.Message) {
 	}
 }
 
-// handleRebuilt needs no key, because the collection has given the requester the generation.
+// handleRebuilt needs no key, because the requester has the generation under which it sent its records.
 func (e *Engine) handleRebuilt(sender view.MemberID, message *wire.Message) {
 	groupCell, requester := e.findRequesterWhere(message.Hash, func(requester *requesterRecord) bool {
 		return requester.generation.Load() == message.Generation
 	})
 	if requester != nil {
+		e.supersede(requester, message.Stamp)
 		e.followAnnouncement(groupCell, sender)
 	}
 }

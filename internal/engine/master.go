@@ -49,13 +49,17 @@ func (e *Engine) createMaster(message *wire.Message, state masterState) arena.Ce
 	if groupCell := e.findGroup(message.Hash, message.Key); groupCell != 0 && e.getGroup(groupCell).master != 0 {
 		e.deleteMaster(e.getGroup(groupCell).master)
 	}
-	groupCell := e.findOrCreateGroup(message.Hash, message.Key)
-	cell := e.cells.AllocateAdjacent(tagMaster)
-	e.getGroup(groupCell).master = cell
+	return e.addMaster(e.findOrCreateGroup(message.Hash, message.Key), message.Generation, state)
+}
+
+// addMaster adds an empty master record to a group that has none.
+func (e *Engine) addMaster(groupCell arena.Cell, generation uint64, state masterState) arena.Cell {
+	cell, group := e.cells.AllocateAdjacent(tagMaster), e.getGroup(groupCell)
+	group.master = cell
 	master := e.getMaster(cell)
 	master.state, master.group, master.usedAt = state, groupCell, placement.ToTick(e.now)
-	master.generation.Store(message.Generation)
-	e.memory.masteredCells += countGroupCells(len(message.Key))
+	master.generation.Store(generation)
+	e.memory.masteredCells += countGroupCells(int(group.keyLength))
 	e.counters.masteredGroups++
 	return cell
 }

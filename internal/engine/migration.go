@@ -88,13 +88,28 @@ func (e *Engine) handleAccept(sender view.MemberID, message *wire.Message) {
 	}
 	master.state, state.changedAt = masterFrozen, e.now
 	reference := message.Reference
-	e.table.Export(cell, e.getFileLimit(e.getGroup(master.group)), func(entry *locktable.Entry) { e.sendEntry(sender, reference, entry) })
-	e.flushEntries(sender, reference)
+	entries := wire.Message{Type: wire.MessageEntries, Reference: reference}
+	e.table.Export(cell, e.getFileLimit(e.getGroup(master.group)), func(entry *locktable.Entry) {
+		e.withdrawMastership(entry.Owner, reference)
+		e.sendEntry(sender, &entries, entry)
+	})
+	e.flushEntries(sender, &entries)
 	end := wire.Message{Type: wire.MessageTransferEnd, Reference: reference, Flags: selectFlags(state.pinsGroup || master.isPinned && state.trigger == placement.TriggerOperator, wire.PeerPinned)}
 	if master.usage != 0 {
 		end.Payload = e.getUsage(master.usage).AppendTravelState(nil, e.config.Self, sender, placement.ToTick(e.now))
 	}
 	e.send(sender, &end)
+}
+
+// withdrawMastership tells a node with a lock, once, that a generation is no
+// longer served. The next master may die before it announces itself, and a
+// holder reports to a survey only the groups for which it knows no live master.
+func (e *Engine) withdrawMastership(owner view.MemberID, reference wire.Reference) {
+	if holder := e.findPeer(owner); holder != nil && holder.withdrawn != reference {
+		holder.withdrawn = reference
+		e.sendLazily(owner, &wire.Message{Type: wire.MessageNotMaster, Reference: reference})
+		holder.markCritical()
+	}
 }
 
 func (e *Engine) handleTransferEnd(_ view.MemberID, message *wire.Message) {

@@ -16,8 +16,9 @@ const (
 	loadInterval = 500 * time.Millisecond
 	// maxLazyDelay is how long a link is silent before lazy output gets a write of its own.
 	maxLazyDelay = time.Second
-	// maxBulkDelay is how long a busy node collects recovery messages.
-	maxBulkDelay = 4 * time.Millisecond
+	// A busy node collects recovery messages until a link has bulkWriteBytes, or for bulkDelayPerMember for each member.
+	bulkWriteBytes     = 8 << 10
+	bulkDelayPerMember = 250 * time.Microsecond
 )
 
 // peer is a member of the view, which may be the node itself.
@@ -32,8 +33,9 @@ type peer struct {
 	hasBulkOutput bool // the peer is in peerTable.bulkReceivers
 	flushedAt     time.Duration
 	loadSentAt    time.Duration
-	// announced is the last mastership of which activateMaster told the peer.
-	announced wire.Reference
+	flushedOffset uint64
+	// announced and withdrawn are the last masterships of whose start and of whose end the peer was told.
+	announced, withdrawn wire.Reference
 	// inputError is an error from deferred input, for the next Receive to return.
 	inputError error
 
@@ -46,10 +48,11 @@ type peer struct {
 	// Bulk traffic sends from bulkStart for one window, and then waits until bulkEnd is acknowledged.
 	bulkStart, bulkEnd uint64
 
-	surveyProgress surveyProgress // this node's survey of the peer
-	report         reportJob      // the peer's survey of this node
-	collect        collectJob
-	isScheduled    bool // the peer is in peerTable.scheduled
+	// criticalOffset is the end of the last message that the peer must process before the node finishes a survey's step.
+	criticalOffset uint64
+
+	collect     collectJob
+	isScheduled bool // the peer is in peerTable.scheduled
 	// Until unbalancedUntil the peer is not offered orphans for being their main user.
 	unbalancedUntil time.Duration
 }
@@ -93,7 +96,7 @@ func (e *Engine) updatePeers() (hasRemoved bool) {
 	for _, known := range peers.members {
 		if e.view.FindMember(known.id) == nil {
 			known.link.Close()
-			e.clearJobs(known)
+			e.clearCollectJob(known)
 			peers.byID[known.id], hasRemoved = nil, true
 		}
 	}
@@ -125,7 +128,7 @@ func (e *Engine) updatePeers() (hasRemoved bool) {
 func (e *Engine) send(id view.MemberID, message *wire.Message) {
 	switch receiver := e.enqueue(id, message); {
 	case receiver == nil:
-	case !message.Type.IsBulk():
+	case !message.Type.IsBulk() || receiver.link.GetMessageEndOffset()-receiver.flushedOffset >= bulkWriteBytes:
 		e.markReady(receiver)
 	case !receiver.hasBulkOutput:
 		receiver.hasBulkOutput = true
@@ -138,7 +141,7 @@ func (e *Engine) send(id view.MemberID, message *wire.Message) {
 // would cost more than the slice of work that filled it.
 func (e *Engine) flushBulkOutput(isBusy bool) {
 	peers := &e.peers
-	if isBusy && e.now-peers.bulkFlushedAt < maxBulkDelay {
+	if isBusy && e.now-peers.bulkFlushedAt < time.Duration(len(peers.members))*bulkDelayPerMember {
 		return
 	}
 	for _, receiver := range peers.bulkReceivers {
@@ -231,6 +234,7 @@ func (e *Engine) TakeReadyPeers() []view.MemberID {
 	for _, id := range e.peers.taken {
 		receiver := e.findPeer(id)
 		receiver.isReady, receiver.hasLazyOutput, receiver.flushedAt = false, false, e.now
+		receiver.flushedOffset = receiver.link.GetMessageEndOffset()
 	}
 	return e.peers.taken
 }
@@ -283,9 +287,13 @@ func (e *Engine) Receive(id view.MemberID, data []byte) error {
 // acknowledgeInput sends a frame if at least minBytes of input are unacknowledged.
 func (e *Engine) acknowledgeInput(sender *peer, minBytes int) {
 	if sender.link.CountUnadvertised() >= minBytes {
-		sender.link.Append(nil)
-		e.markReady(sender)
+		e.sendAcknowledgement(sender)
 	}
+}
+
+func (e *Engine) sendAcknowledgement(sender *peer) {
+	sender.link.Append(nil)
+	e.markReady(sender)
 }
 
 // resumeInput processes the frames that waited for a view or for the lease.

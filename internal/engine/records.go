@@ -54,6 +54,7 @@ type requesterRecord struct {
 	state        locationState
 	flags        requesterFlags
 	attemptCount uint8
+	// master is the node that serves or served generation, or zero if none has been followed in it.
 	master       view.MemberID
 	usedAtSecond uint16
 	// generation only rises. Messages of any other generation are ignored.
@@ -195,7 +196,8 @@ const (
 	masterFrozen                 // the source of a migration, after the transfer
 	masterIncoming               // the target of a migration, until the transfer ends
 	masterCommitting             // the target, until the directory answers
-	masterRebuilding
+	masterRebuilding             // the target of an assignment, until all holders have sent their records
+	masterGathering              // the directory's copy of an orphan, from the records in a survey's reports
 )
 
 // masterRecord is the master's part of a group. Its cell is the group for the lock table.
@@ -246,9 +248,10 @@ type entryRecord struct {
 type entryFlags uint8
 
 const (
-	entryHasRequests entryFlags = 1 << iota // a holder waits for the group
-	entryUnmastered                         // the last placement found no memory
-	entryIncomplete                         // a holder could not be recorded
+	entryHasRequests     entryFlags = 1 << iota // a holder waits for the group
+	entryUnmastered                             // the last placement found no memory
+	entryIncomplete                             // a holder could not be recorded
+	entryNeedsCollection                        // the directory has not gathered the records of every holder
 )
 
 // holdersRecord is one cell of the list of nodes that have records in an orphaned group.

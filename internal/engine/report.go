@@ -1,114 +1,118 @@
 package engine
 
 import (
-	"encoding/binary"
-
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/locktable"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// reportJob is the unanswered part of one directory's survey. Reporting changes
-// nothing, so a report that is repeated or not needed does no harm.
-type reportJob struct {
-	token          uint32
-	shards, hashes []byte
-	// bucketOffset is the next bucket of the first shard, minus the shard's index.
-	bucketOffset int
-	hasEnd       bool
+// This file holds a member's side of a survey. It runs in slices, so that a large
+// holder keeps serving its clients. Reporting binds the node to nothing, so a
+// report that is not needed does no harm.
+
+// findDirectoryWithRoom returns the owner of a shard, or nil if the task must wait for room on its link.
+func (e *Engine) findDirectoryWithRoom(shardIndex int) *peer {
+	directory := e.findPeer(e.view.Shards[shardIndex].Owner)
+	if !e.hasBulkRoom(directory) {
+		e.survey.blockedOn = directory
+		return nil
+	}
+	e.survey.blockedOn = nil
+	return directory
 }
 
-func (j *reportJob) hasWork() bool { return len(j.shards) > 0 || len(j.hashes) > 0 || j.hasEnd }
-
-func (e *Engine) clearReportJob(directory *peer) {
-	e.peers.jobBytes -= len(directory.report.shards) + len(directory.report.hashes)
-	directory.report = reportJob{}
-}
-
-func (e *Engine) handleSurvey(sender view.MemberID, message *wire.Message) {
-	directory := e.findPeer(sender)
-	job := &directory.report
-	if job.token != message.Token {
-		e.clearReportJob(directory)
-		job.token = message.Token
-	}
-	items := message.Payload[:len(message.Payload)/surveyItemLength*surveyItemLength]
-	switch message.Code {
-	case surveyShards:
-		job.shards = append(job.shards, items...)
-	case surveyHashes:
-		job.hashes = append(job.hashes, items...)
-	default:
-		job.hasEnd, items = true, nil
-	}
-	e.peers.jobBytes += len(items)
-	e.scheduleJobs(directory)
-}
-
-// reportNextItems reports one bucket or a few hashes, or ends the job. It returns the cost in budget units.
-func (e *Engine) reportNextItems(directory *peer) (cost int) {
-	switch job := &directory.report; {
-	case len(job.shards) > 0:
-		return e.reportNextBucket(directory)
-	case len(job.hashes) > 0:
-		return e.reportNextHashes(directory)
-	default:
-		e.send(directory.id, &wire.Message{Type: wire.MessageSurveyDone, Token: job.token})
-		e.clearReportJob(directory)
-		return 1
-	}
-}
-
-// reportNextBucket reports the master copies and the records in one bucket of an incomplete shard.
-func (e *Engine) reportNextBucket(directory *peer) int {
-	job, cost := &directory.report, 1
-	bucketIndex := e.getShardIndex(binary.LittleEndian.Uint32(job.shards)) + job.bucketOffset
-	if bucketIndex >= e.groups.CountBuckets() {
-		job.shards, job.bucketOffset = job.shards[surveyItemLength:], 0
-		e.peers.jobBytes -= surveyItemLength
-		return cost
-	}
-	job.bucketOffset += len(e.view.Shards)
-	e.eachGroupInBucket(bucketIndex, func(cell arena.Cell) {
-		report, group := wire.Message{Type: wire.MessageReport, Token: job.token}, e.getGroup(cell)
-		cost += 2 + e.measureRecords(cell, &report)
-		if group.master != 0 {
-			// A copy that was frozen before the shard moved is gone, so no other copy of this one is active.
-			if master := e.getMaster(group.master); master.state == masterActive || master.state == masterFrozen {
-				report.Generation = master.generation.Load()
-			}
+// reportShards reports a slice of the master copies and records in the incomplete shards, and whether it has finished.
+func (e *Engine) reportShards() bool {
+	survey := &e.survey
+	for budget := backgroundSlice; budget > 0; budget-- {
+		if !e.seekBucket(&survey.cursor, survey.agenda.hasShard) {
+			return true
 		}
-		if report.Generation != 0 || report.Count > 0 {
-			report.Key = e.loadKey(group)
-			e.send(directory.id, &report)
+		directory := e.findDirectoryWithRoom(survey.cursor.shardIndex)
+		if directory == nil {
+			break
 		}
-	})
+		e.visitBucket(&survey.cursor, func(cell arena.Cell) { budget -= 2 + e.reportGroup(directory, cell) })
+	}
+	return false
+}
+
+// reportGroup reports one group of an incomplete shard, and returns the cost in budget units.
+func (e *Engine) reportGroup(directory *peer, cell arena.Cell) int {
+	report, group := wire.Message{Type: wire.MessageReport, Epoch: e.view.Epoch}, e.getGroup(cell)
+	cost := e.measureRecords(cell, &report)
+	if group.master != 0 {
+		// A copy that was frozen before the shard moved is gone, so no other copy of this one is active.
+		if master := e.getMaster(group.master); master.state == masterActive || master.state == masterFrozen {
+			report.Generation = master.generation.Load()
+		}
+	}
+	if report.Generation != 0 || report.Count > 0 {
+		report.Key = e.loadKey(group)
+		e.send(directory.id, &report)
+		directory.markCritical()
+	}
 	return cost
 }
 
-// reportNextHashes reports the records in a few orphaned groups.
-func (e *Engine) reportNextHashes(directory *peer) (cost int) {
-	job := &directory.report
-	var hashes [BatchLength]uint32
-	count := min(len(job.hashes)/surveyItemLength, len(hashes))
-	for index := range count {
-		hashes[index] = binary.LittleEndian.Uint32(job.hashes[index*surveyItemLength:])
-	}
-	job.hashes = job.hashes[count*surveyItemLength:]
-	e.peers.jobBytes -= count * surveyItemLength
-	e.prefetchGroups(hashes[:count], partLocks)
-	for _, hash := range hashes[:count] {
-		for cell := e.groups.GetFirst(hash); cell != 0; cell = e.groups.GetNext(cell) {
-			if e.getGroup(cell).hash == hash {
-				report := wire.Message{Type: wire.MessageHolding, Token: job.token}
-				if cost += 1 + e.measureRecords(cell, &report); report.Count > 0 {
-					e.send(directory.id, &report)
-				}
+// reportRecords reports a slice of the groups for which the node knows no live
+// master, and whether it has finished. It visits them in memory order, which
+// for a million groups is several times faster than by hash.
+func (e *Engine) reportRecords() bool {
+	survey := &e.survey
+	if len(survey.candidates) == 0 && !survey.hasScanned {
+		survey.cellCursor = e.cells.Scan(survey.cellCursor, func(cell arena.Cell, tag arena.Tag) {
+			if tag == tagGroup && e.mayHoldOrphan(cell) {
+				survey.candidates = append(survey.candidates, cell)
 			}
-		}
+		})
+		survey.hasScanned = survey.cellCursor == 0
 	}
-	return cost + 1 + count/4
+	for budget := backgroundSlice; budget > 0 && len(survey.candidates) > 0; budget-- {
+		last := len(survey.candidates) - 1
+		if cell := survey.candidates[last]; e.cells.HasTag(cell, tagGroup) && e.mayHoldOrphan(cell) {
+			directory := e.findDirectoryWithRoom(e.getShardIndex(e.getGroup(cell).hash))
+			if directory == nil {
+				return false
+			}
+			budget -= e.reportHolding(directory, cell)
+		}
+		survey.candidates = survey.candidates[:last]
+	}
+	return survey.hasScanned && len(survey.candidates) == 0
+}
+
+// mayHoldOrphan reports whether the node has locks, and no live master, in a group that reportShards does not cover.
+// A live master that gave the group up has said so before the survey was prepared (withdrawMastership).
+func (e *Engine) mayHoldOrphan(cell arena.Cell) bool {
+	group := e.getGroup(cell)
+	if group.requester == 0 {
+		return false
+	}
+	requester := e.getRequester(cell)
+	return requester.bindings != 0 && e.findKnownMaster(requester) == nil && !e.survey.agenda.hasShard(e.getShardIndex(group.hash))
+}
+
+// reportHolding reports the size of the node's records in one group and, if it
+// followed a master that has died, the records. It returns the cost in budget units.
+func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
+	report, requester := wire.Message{Type: wire.MessageHolding, Epoch: e.view.Epoch}, e.getRequester(cell)
+	cost := e.measureRecords(cell, &report)
+	if report.Count == 0 {
+		return cost
+	}
+	// A later survey of the same view is for groups that did not fit.
+	if requester.master != 0 && !e.isAlive(requester.master) && e.survey.firstStep == 0 {
+		if requester.state == locationKnown {
+			e.forgetMaster(requester)
+		}
+		report.Generation = requester.generation.Load()
+		part := wire.Message{Type: report.Type, Reference: report.Reference, Epoch: report.Epoch}
+		cost += e.sendRecords(directory.id, &part, requester) / 8
+	}
+	e.flushEntries(directory.id, &report)
+	directory.markCritical()
+	return cost
 }
 
 // measureRecords puts into report the most cells that the node's records in a

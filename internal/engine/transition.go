@@ -65,23 +65,24 @@ func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
 // maxEntriesLength is the payload length from which entries are sent, so that a message fits a link's chunk.
 const maxEntriesLength = 1800
 
-// sendEntry adds one lock to the entries of a migration or a rebuild. flushEntries sends the last ones.
-func (e *Engine) sendEntry(receiver view.MemberID, reference wire.Reference, entry *locktable.Entry) {
+// sendEntry adds one lock to the entries of a migration or a rebuild, which travel
+// as the payloads of copies of message. flushEntries sends the last ones.
+func (e *Engine) sendEntry(receiver view.MemberID, message *wire.Message, entry *locktable.Entry) {
+	if len(e.entryBuffer) >= maxEntriesLength {
+		e.flushEntries(receiver, message)
+	}
 	encoded := wire.Entry{
 		Owner: entry.Owner, LockID: entry.ID, Options: uint8(entry.Options), File: entry.File, Kind: entry.Kind,
 		Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket,
 		IsUnacknowledged: entry.IsUnacknowledged, Value: entry.Value,
 	}
-	if e.entryBuffer = encoded.Append(e.entryBuffer); len(e.entryBuffer) >= maxEntriesLength {
-		e.flushEntries(receiver, reference)
-	}
+	e.entryBuffer = encoded.Append(e.entryBuffer)
 }
 
-func (e *Engine) flushEntries(receiver view.MemberID, reference wire.Reference) {
-	if len(e.entryBuffer) > 0 {
-		e.send(receiver, &wire.Message{Type: wire.MessageEntries, Reference: reference, Payload: e.entryBuffer})
-		e.entryBuffer = e.entryBuffer[:0]
-	}
+func (e *Engine) flushEntries(receiver view.MemberID, message *wire.Message) {
+	message.Payload = e.entryBuffer
+	e.send(receiver, message)
+	e.entryBuffer = e.entryBuffer[:0]
 }
 
 func (e *Engine) handleEntries(_ view.MemberID, message *wire.Message) {
@@ -89,23 +90,29 @@ func (e *Engine) handleEntries(_ view.MemberID, message *wire.Message) {
 	if master == nil || master.state != masterIncoming && master.state != masterRebuilding {
 		return // the copy was discarded
 	}
-	state, fileLimit := e.transitions[cell], e.getFileLimit(e.getGroup(master.group))
+	state := e.transitions[cell]
+	usedCells := min(e.importEntries(cell, message.Payload), state.reservedCells)
+	state.reservedCells -= usedCells
+	e.memory.reservedCells -= usedCells
+}
+
+// importEntries adds the locks in payload to a copy that is not active, and returns the number of cells that they take.
+func (e *Engine) importEntries(cell arena.Cell, payload []byte) int {
+	master, previousLength := e.getMaster(cell), e.cells.Len()
+	fileLimit := e.getFileLimit(e.getGroup(master.group))
 	var entry wire.Entry
-	for reader := wire.NewReader(message.Payload); entry.Decode(&reader) && int(entry.File) < fileLimit; {
+	for reader := wire.NewReader(payload); entry.Decode(&reader) && int(entry.File) < fileLimit; {
 		if entry.Value != nil && !e.canAllocate(locktable.ValueCells, e.memory.watermarks.Records) {
 			entry.Value = nil // a holder may have set it after reporting its size
 		}
-		previousLength := e.cells.Len()
 		e.table.Import(cell, &locktable.Entry{
 			Holder: locktable.Holder{Owner: entry.Owner, ID: entry.LockID, Options: locktable.Options(entry.Options)},
 			File:   entry.File, Kind: entry.Kind, Mode: entry.Mode, RequestedMode: entry.RequestedMode,
 			Ticket: entry.Ticket, IsUnacknowledged: entry.IsUnacknowledged, Value: entry.Value,
 		})
-		e.chargeMaster(master, previousLength)
-		usedCells := min(e.cells.Len()-previousLength, state.reservedCells)
-		state.reservedCells -= usedCells
-		e.memory.reservedCells -= usedCells
 	}
+	e.chargeMaster(master, previousLength)
+	return e.cells.Len() - previousLength
 }
 
 // activateMaster puts a complete copy into service. It tells the holders that a
@@ -115,14 +122,14 @@ func (e *Engine) activateMaster(cell arena.Cell, generation uint64, collected []
 	master := e.getMaster(cell)
 	group := e.getGroup(master.group)
 	e.endTransition(cell, queryRetry)
+	announcement := wire.Message{Type: wire.MessageRebuilt, Reference: e.getMasterReference(master), Stamp: generation}
 	master.state = masterActive
 	master.generation.Store(generation)
-	previousLength, fileLimit := e.cells.Len(), e.getFileLimit(group)
-	announcement := wire.Message{Type: wire.MessageRebuilt, Reference: e.getMasterReference(master)}
+	previousLength, fileLimit, served := e.cells.Len(), e.getFileLimit(group), e.getMasterReference(master)
 	announce := func(id view.MemberID) bool {
 		member := e.findPeer(id)
-		if member != nil && member.announced != announcement.Reference {
-			member.announced = announcement.Reference
+		if member != nil && member.announced != served {
+			member.announced = served
 			e.send(id, &announcement)
 		}
 		return member != nil
@@ -130,8 +137,10 @@ func (e *Engine) activateMaster(cell arena.Cell, generation uint64, collected []
 	for _, id := range collected {
 		announce(id)
 	}
-	announcement.Type, announcement.Key = wire.MessageMastered, e.loadKey(group)
-	announce(e.config.Self)
+	announcement = wire.Message{Type: wire.MessageMastered, Reference: served, Key: e.loadKey(group)}
+	if group.requester != 0 {
+		announce(e.config.Self)
+	}
 	e.table.Filter(cell, fileLimit, func(lock *locktable.Lock) bool { return announce(lock.Owner) })
 	e.table.Resume(cell, fileLimit)
 	e.chargeMaster(master, previousLength)

@@ -44,9 +44,9 @@ func (e *Engine) ApplyView(next *view.View) {
 		e.purge.isRunning, e.purge.cursor, e.purge.lastToken = true, 0, e.lastToken
 	}
 	e.reviewTransitions(previous)
-	if hasMovedShards := e.updateShards(previous); hasMovedShards || hasRemoved {
-		e.startSurvey()
-	}
+	e.updateShards(previous)
+	e.resetBarrier()
+	e.startSurvey(0)
 }
 
 // reviewTransitions ends the migrations and rebuilds that the new view affects.
@@ -73,19 +73,18 @@ func (e *Engine) reviewTransitions(previous *view.View) {
 	}
 }
 
-// updateShards marks reassigned shards incomplete and reports whether the node gained or lost one.
-func (e *Engine) updateShards(previous *view.View) (hasMoved bool) {
+// updateShards marks reassigned shards incomplete.
+func (e *Engine) updateShards(previous *view.View) {
 	e.directory.incompleteCount = 0
 	for index, shard := range e.view.Shards {
 		state, isOwner := &e.directory.shards[index], shard.Owner == e.config.Self
 		if shard != previous.Shards[index] && (isOwner || previous.Shards[index].Owner == e.config.Self) {
-			state.isComplete, state.wasTooLarge, hasMoved = false, false, true
+			state.isComplete, state.wasTooLarge = false, false
 		}
 		if isOwner && !state.isComplete {
 			e.directory.incompleteCount++
 		}
 	}
-	return hasMoved
 }
 
 // continuePurge visits one slice of the records and reports whether more remain.
@@ -134,7 +133,7 @@ func (e *Engine) relocateGroup(groupCell arena.Cell) {
 func (e *Engine) countRecovering() int {
 	counts := &e.directory.stateCounts
 	count := e.directory.incompleteCount + counts[entryOrphaned] + counts[entryReady] + counts[entryAssigned]
-	if count == 0 && (e.directory.survey.phase != surveyIdle || e.purge.isRunning) {
+	if count == 0 && (e.survey.isRunning || e.purge.isRunning) {
 		return 1
 	}
 	return count

@@ -23,6 +23,9 @@ type Entry struct {
 	Value *resource.Value
 }
 
+// MinEntryLength is the encoded size of a granted lock without a value block.
+const MinEntryLength = 10
+
 // The bits of an entry's last fixed byte above its options.
 const (
 	entryOptionMask     = 1<<6 - 1
@@ -30,7 +33,7 @@ const (
 	entryHasValue       = 1 << 7
 )
 
-// Append appends the entry to the payload of a MessageEntries. A granted lock takes 10 bytes.
+// Append appends the entry to the payload of a MessageEntries or MessageHolding.
 func (e *Entry) Append(buffer []byte) []byte {
 	flags := e.Options
 	if e.IsUnacknowledged {

@@ -19,6 +19,7 @@ const (
 	PeerAcknowledge                       // the receiver answers without delay
 	PeerWilling                           // the requester offers to master a new group
 	PeerPinned                            // the group is pinned
+	PeerOrphans                           // some directory has a group without a master
 )
 
 // Reference names one mastership of one group. Groups with equal hashes have the

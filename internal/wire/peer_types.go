@@ -46,17 +46,22 @@ const (
 	MessageMigrationEnd // target to source: Code is 1 if the target is now the master
 	MessageAbort        // source to target: drop the reservation
 
-	// Recovery. Token identifies a survey.
+	// The barrier of a survey in Epoch. Count is a step; Payload and Flags are the agenda.
 
-	MessageSurvey       // directory to every member: Code is a surveyPart
-	MessageReport       // the sender masters the group (Generation), or has Count cells of records in it
-	MessageHolding      // the sender has Count cells of records in a group with this hash
-	MessageSurveyDone   // all reports are sent
+	MessageArrived       // child to parent: the sender's subtree has finished the step
+	MessageReached       // parent to child: all members have finished the step
+	MessageSurveyRequest // to the root: start the survey that follows the step
+	MessageFlush         // acknowledge the link's input without delay
+
+	// Recovery.
+
+	MessageReport       // to a shard's new directory: the sender masters the group (Generation), or has Count cells of records in it
+	MessageHolding      // to the directory: the sender has Count cells of records without a live master; with a Generation, Payload lists them
 	MessageAssign       // directory to new master: rebuild from the holders in Payload; Code is 1 to ignore balance
 	MessageAssignResult // Code is an assignResult
 	MessageCollect      // new master to holder: send all entries
 	MessageCollectEnd   // holder to new master: all entries are sent
-	MessageRebuilt      // new master to holder: the collected generation is served
+	MessageRebuilt      // new master to holder: the records sent under Generation are served under Stamp
 
 	// Administration and diagnosis. Member is the asking node.
 
@@ -76,14 +81,16 @@ const (
 
 // IsBulk reports whether messages of the type come in large numbers during a recovery.
 func (t MessageType) IsBulk() bool {
-	return t == MessageEntries || t >= MessageSurvey && t <= MessageRebuilt
+	return t == MessageEntries || t >= MessageReport && t <= MessageRebuilt
 }
 
 const (
-	lockFields   = fieldReference | fieldLockID
-	lookupFields = fieldReference | fieldFlags | fieldCode | fieldFile | fieldMember | fieldToken | fieldEpoch | fieldItems | fieldKey
-	queryFields  = fieldReference | fieldCode | fieldFile | fieldMember | fieldToken | fieldCount | fieldKey
-	probeFields  = lockFields | fieldMode | fieldMember | fieldToken | fieldEpoch | fieldCount | fieldStamp | fieldPayload
+	lockFields    = fieldReference | fieldLockID
+	lookupFields  = fieldReference | fieldFlags | fieldCode | fieldFile | fieldMember | fieldToken | fieldEpoch | fieldItems | fieldKey
+	barrierFields = fieldEpoch | fieldCount | fieldFlags | fieldPayload
+	reportFields  = fieldReference | fieldEpoch | fieldCount | fieldFlags
+	queryFields   = fieldReference | fieldCode | fieldFile | fieldMember | fieldToken | fieldCount | fieldKey
+	probeFields   = lockFields | fieldMode | fieldMember | fieldToken | fieldEpoch | fieldCount | fieldStamp | fieldPayload
 )
 
 var layouts = [...]fieldSet{
@@ -120,15 +127,18 @@ var layouts = [...]fieldSet{
 	MessageMigrationEnd: fieldReference | fieldCode | fieldToken,
 	MessageAbort:        fieldReference | fieldToken,
 
-	MessageSurvey:       fieldCode | fieldToken | fieldPayload,
-	MessageReport:       fieldReference | fieldToken | fieldCount | fieldFlags | fieldKey,
-	MessageHolding:      fieldReference | fieldToken | fieldCount | fieldFlags,
-	MessageSurveyDone:   fieldToken,
+	MessageArrived:       barrierFields,
+	MessageReached:       barrierFields,
+	MessageSurveyRequest: fieldEpoch | fieldCount,
+	MessageFlush:         fieldEpoch,
+
+	MessageReport:       reportFields | fieldKey,
+	MessageHolding:      reportFields | fieldPayload,
 	MessageAssign:       fieldReference | fieldCode | fieldCount | fieldKey | fieldPayload,
 	MessageAssignResult: fieldReference | fieldCode,
 	MessageCollect:      fieldReference | fieldKey,
 	MessageCollectEnd:   fieldReference,
-	MessageRebuilt:      fieldReference,
+	MessageRebuilt:      fieldReference | fieldStamp,
 
 	MessageQuery:       queryFields,
 	MessageQueryMaster: queryFields,
