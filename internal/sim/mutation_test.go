@@ -51,7 +51,7 @@ var mutations = []mutation{
 	{"value proof in a rebuild", "engine/collect.go", "if entry.Mode.ConflictsWith(resource.PW) {", "if true {"},
 	{"second deadlock round", "engine/deadlock.go", "probe.Payload, probe.Count = slices.Concat(probe.Payload, hop), 1", "e.cancelRequest(waiting.request, wire.StatusDeadlock, 0)\n\t\treturn"},
 	{"single victim", "engine/deadlock.go", "case order < 0 && ", "case "},
-	{"memory check of a rebuild", "engine/rebuild.go", "if !e.canAllocate(cellCount, limitBytes) {", "if limitBytes < 0 {"},
+	{"memory check of a rebuild", "engine/rebuild.go", "if !e.canAllocate(cellCount, e.memory", "if false && !e.canAllocate(cellCount, e.memory"},
 	{"memory reservation", "engine/memory.go", "toBytes(e.memory.reservedCells+cellCount)", "toBytes(cellCount)"},
 	{"admission of new locks", "engine/client.go", "if !e.canAdmit(", "if false && !e.canAdmit("},
 	{"link window", "engine/request.go", "requester.flags&requesterBlocked == 0 && !e.hasRoom(receiver)", "false"},
