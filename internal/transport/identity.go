@@ -30,6 +30,7 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
+		CurvePreferences:   []tls.CurveID{tls.X25519},
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection pins the key, and the handshake proves its possession.

@@ -9,7 +9,7 @@ import (
 const (
 	// maxSendLength is the most that one peer is sent in one loop iteration. It
 	// bounds the backlog of a connection whose socket is full.
-	maxSendLength = 8 * sendRecordLength
+	maxSendLength = 32 * sendRecordLength
 	// minOutputLength is the smallest buffer that Endpoint.ReadOutput is given.
 	minOutputLength = 64
 	// minStableAge is the age from which a broken connection is redialed without backoff.

@@ -18,7 +18,7 @@ const (
 	// sendRecordLength is the most plaintext that the mesh puts in one record.
 	// crypto/tls keeps a receive buffer for the largest record that a connection
 	// has carried, so small records keep connections small.
-	sendRecordLength = 4000
+	sendRecordLength = 1000
 )
 
 // recordConn is the net.Conn under crypto/tls. It never hands over bytes beyond
@@ -91,4 +91,14 @@ func (c *Conn) decryptRecord(plaintext, data []byte) (plaintextLength, recordLen
 		err = nil
 	}
 	return plaintextLength, recordLength, err
+}
+
+// Write sends data in records of at most sendRecordLength bytes.
+func (c *Conn) Write(data []byte) (writtenLength int, err error) {
+	for writtenLength < len(data) && err == nil {
+		var count int
+		count, err = c.Conn.Write(data[writtenLength:min(len(data), writtenLength+sendRecordLength)])
+		writtenLength += count
+	}
+	return writtenLength, err
 }

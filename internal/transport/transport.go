@@ -145,7 +145,8 @@ func (t *Transport) Serve(handlers map[Channel]Handler) {
 		}
 		channel := channels[conn.ConnectionState().NegotiatedProtocol]
 		conn.records.isPassThrough = channel != ChannelLock
-		handlers[channel](t.ctx, conn)
+		// A new goroutine, because the handshake has grown this one's stack.
+		t.goroutines.Go(func() { handlers[channel](t.ctx, conn) })
 	}
 	t.goroutines.Go(func() {
 		for {
