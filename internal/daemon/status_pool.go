@@ -51,12 +51,12 @@ func (p *statusPool) queryNode(ctx context.Context, address string) (wire.NodeSt
 
 // exchangeQuery keeps conn for the next query, or closes it.
 func (p *statusPool) exchangeQuery(ctx context.Context, address string, conn *transport.Conn) (status wire.NodeStatus, err error) {
-	stopClosing := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	stopClosing := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	if _, err = conn.Write([]byte{statusQuery}); err == nil {
 		err = json.NewDecoder(io.LimitReader(conn, maxStatusAnswerLength)).Decode(&status)
 	}
 	if !stopClosing() || err != nil || !p.keepConnection(address, conn) {
-		_ = conn.NetConn().Close()
+		_ = conn.Close()
 	}
 	return status, err
 }
@@ -82,7 +82,7 @@ func (p *statusPool) closeConnections() {
 		return
 	}
 	for _, conn := range p.idle {
-		_ = conn.NetConn().Close()
+		_ = conn.Close()
 	}
 	p.idle = nil
 	p.idleTimer.Stop()

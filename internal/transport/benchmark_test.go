@@ -114,7 +114,7 @@ func runSubject() {
 	mesh, endpoint := NewMesh(MeshOptions{Transport: port, Loop: loop, Logger: slog.Default()}), newCountingEndpoint(true, new(int))
 	mesh.Start(endpoint, settings.Self, settings.View)
 	port.Serve(map[Channel]Handler{ChannelLock: mesh.HandleConnection, ChannelMembership: func(_ context.Context, conn *Conn) {
-		_, _ = io.CopyBuffer(conn, struct{ io.Reader }{conn}, make([]byte, 4*messageLength))
+		_, _ = io.CopyBuffer(conn, conn, make([]byte, 4*messageLength))
 	}})
 	fmt.Println("ready")
 	go func() {

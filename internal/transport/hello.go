@@ -3,8 +3,9 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
+	"net"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
@@ -20,6 +21,11 @@ type hello struct {
 	SenderID, ReceiverID                   view.MemberID
 	SenderIncarnation, ReceiverIncarnation uint64
 	Epoch                                  uint32
+}
+
+func encodeHello(message hello) []byte {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, message) // fails only for a type without a fixed size
+	return encoded
 }
 
 // helloAnswer is the one-byte answer to hello.
@@ -61,47 +67,31 @@ func (p *publishedView) matchesHello(message hello) bool {
 
 // detachedConn is a connection on its way from a goroutine to the loop.
 type detachedConn struct {
-	*Conn
+	records    recordLayer
 	descriptor int
 }
 
 // detachConn runs exchange, which may block on conn, and then takes the socket
 // from the Go runtime. It closes conn on failure.
 func detachConn(ctx context.Context, conn *Conn, exchange func() error) (*detachedConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, otherLimits.timeout)
 	defer cancel()
-	socket := conn.records.socket
+	socket, _ := conn.Conn.(*net.TCPConn)
+	defer conn.releaseCharge()
 	defer socket.Close()
+	conn.isDetaching = true
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	if err := exchange(); err != nil {
 		return nil, err
+	}
+	if len(conn.unread) > 0 || len(conn.partialRecord) > 0 || conn.readError != nil {
+		return nil, errors.Join(errors.New("more input follows the hello or its answer"), conn.readError)
 	}
 	descriptor, err := eventloop.TakeDescriptor(socket)
 	if err != nil {
 		return nil, err
 	}
-	return &detachedConn{Conn: conn, descriptor: descriptor}, nil
-}
-
-// dialMember opens a lock connection. It runs outside the loop.
-func (m *Mesh) dialMember(ctx context.Context, address string, message hello) (*detachedConn, error) {
-	conn, err := m.options.Transport.Dial(ctx, address, ChannelLock)
-	if err != nil {
-		return nil, err
-	}
-	return detachConn(ctx, conn, func() error {
-		if err := binary.Write(conn, binary.LittleEndian, message); err != nil {
-			return err
-		}
-		var answer [1]byte
-		if _, err := io.ReadFull(conn, answer[:]); err != nil {
-			return fmt.Errorf("read the answer to the hello: %w", err)
-		}
-		if helloAnswer(answer[0]) != answerAccepted {
-			return fmt.Errorf("the peer declined the connection: %v", helloAnswer(answer[0]))
-		}
-		return nil
-	})
+	return &detachedConn{records: conn.records, descriptor: descriptor}, nil
 }
 
 // HandleConnection is the Handler of ChannelLock. It is safe for concurrent use.

@@ -29,7 +29,8 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
+		MinVersion: tls.VersionTLS13,
+		// The default, a hybrid with ML-KEM, needs a ClientHello of two packets and more CPU.
 		CurvePreferences:   []tls.CurveID{tls.X25519},
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -42,7 +43,7 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 			}
 			return ErrWrongKey
 		},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
+		// recordLayer depends on this. Resumption would also save little, and use the wall clock.
+		SessionTicketsDisabled: true,
 	}, nil
 }

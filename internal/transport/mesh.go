@@ -1,14 +1,9 @@
 package transport
 
 import (
-	"context"
-	"errors"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
@@ -21,19 +16,8 @@ const (
 	maxEagerMemberCount = 256
 	// eagerDialSpacing spreads the handshakes of a new view over time.
 	eagerDialSpacing = 4 * time.Millisecond
-
-	// maxFirstDialCount bounds the first attempts that run at once. A survey writes
-	// to every member, and unbounded handshakes would starve the lease renewals.
-	// Redials are not counted, so an unreachable member delays the others only once.
-	maxFirstDialCount = 4
-
-	minRedialDelay = 10 * time.Millisecond
-	maxRedialDelay = 400 * time.Millisecond
-	// failureLogCount is the number of failed dials in a row that is logged as a warning.
-	failureLogCount = 8
-
-	// linkBytes is the Go heap that one connection keeps, mostly in crypto/tls.
-	linkBytes = 16 << 10
+	// firstAcknowledgementTime is the time that a new connection gets for its first acknowledgement.
+	firstAcknowledgementTime = 2 * time.Second
 )
 
 // Endpoint is the user of the lock channel. It retransmits by itself, so a
@@ -68,32 +52,40 @@ type Mesh struct {
 	published atomic.Pointer[publishedView]
 	peers     map[view.MemberID]*peer
 	linkCount int
-	dials     sync.WaitGroup
-	// deferredPeers wait until firstDialCount is below maxFirstDialCount.
-	deferredPeers  []*peer
-	firstDialCount int
+	isEager   bool
+
+	dials sync.WaitGroup
+	// Dials that have failed before have their own queue, so that they delay no others.
+	firstDials, repeatedDials *taskQueue
+	redialTimerCount          int
 
 	// readyPeers have output to send in this iteration.
 	readyPeers []*peer
-	plaintext  []byte
+	sendBuffer [sendRecordLength + recordOverhead]byte
 }
 
 // peer is the connection state of one other member.
 type peer struct {
 	member view.Member
 	link   *link
-	// cancelDial is set while a dial runs, and redialTimer while one is scheduled.
-	cancelDial   context.CancelFunc
-	redialTimer  *time.Timer
+	// dial is set while a dial waits or runs, and redialTimer while one is scheduled.
+	dial        *dial
+	redialTimer *time.Timer
+	// failureCount counts failed dials and broken connections since the last stable one.
 	failureCount int
-	isDeferred   bool
-	isReady      bool
-	isRemoved    bool
+	// hasFailed is never reset.
+	hasFailed bool
+	isReady   bool
+	isRemoved bool
 }
 
 // NewMesh returns a Mesh that declines all connections until Start.
 func NewMesh(options MeshOptions) *Mesh {
-	mesh := &Mesh{options: options, peers: make(map[view.MemberID]*peer), plaintext: make([]byte, maxRecordBodyLength)}
+	compute := options.Transport.otherHandshakes.compute
+	mesh := &Mesh{
+		options: options, peers: make(map[view.MemberID]*peer), isEager: true,
+		firstDials: newUnboundedQueue(compute), repeatedDials: newUnboundedQueue(compute),
+	}
 	mesh.published.Store(&publishedView{replaced: make(chan struct{})})
 	return mesh
 }
@@ -109,6 +101,7 @@ func (m *Mesh) ApplyView(next *view.View) { m.applyView(next, m.published.Load()
 
 func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 	m.publishView(next, self)
+	m.isEager = len(next.Members) <= maxEagerMemberCount
 	for id, peer := range m.peers {
 		if member := next.FindMember(id); member == nil || member.Incarnation != peer.member.Incarnation {
 			m.removePeer(peer)
@@ -121,7 +114,7 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 		}
 		added := &peer{member: member}
 		m.peers[member.ID] = added
-		if m.isEager() && self > member.ID {
+		if m.isEager && self > member.ID {
 			m.scheduleDial(added, delay)
 			delay += eagerDialSpacing
 		}
@@ -131,8 +124,6 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 func (m *Mesh) publishView(next *view.View, self view.MemberID) {
 	close(m.published.Swap(&publishedView{view: next, self: self, replaced: make(chan struct{})}).replaced)
 }
-
-func (m *Mesh) isEager() bool { return len(m.published.Load().view.Members) <= maxEagerMemberCount }
 
 // Close closes every connection and declines new ones.
 func (m *Mesh) Close() {
@@ -147,15 +138,17 @@ func (m *Mesh) Close() {
 func (m *Mesh) CountLinks() int { return m.linkCount }
 
 // IsComplete reports whether every connection that does not wait for demand is established.
-func (m *Mesh) IsComplete() bool { return m.linkCount == len(m.peers) || !m.isEager() }
+func (m *Mesh) IsComplete() bool { return m.linkCount == len(m.peers) || !m.isEager }
 
-// GetMemoryBytes returns the memory of the connections that were made on demand.
-// Eager connections are part of an idle daemon.
-func (m *Mesh) GetMemoryBytes() int64 {
-	if m.linkCount == 0 || m.isEager() {
-		return 0
+// IsConnecting reports whether the first connection on demand to member id is
+// still being opened, or has just been. Its silence is then no sign of a
+// partition: the dial may have waited behind those to a thousand others.
+func (m *Mesh) IsConnecting(id view.MemberID) bool {
+	peer := m.peers[id]
+	if m.isEager || peer == nil || peer.hasFailed {
+		return false
 	}
-	return int64(m.linkCount) * linkBytes
+	return peer.dial != nil || peer.link != nil && time.Since(peer.link.startTime) < firstAcknowledgementTime
 }
 
 // SendOutput passes the endpoint's new output to the connections. Call it once
@@ -188,126 +181,23 @@ func (m *Mesh) markReady(peer *peer) {
 func (m *Mesh) removePeer(peer *peer) {
 	peer.isRemoved = true
 	delete(m.peers, peer.member.ID)
-	m.closeLink(peer)
-	peer.stopRedialTimer()
-	if peer.cancelDial != nil {
-		peer.cancelDial()
+	m.closeLink(peer, nil)
+	m.stopRedialTimer(peer)
+	if peer.dial != nil {
+		peer.dial.cancel()
 	}
 }
 
-func (m *Mesh) closeLink(peer *peer) {
+func (m *Mesh) closeLink(peer *peer, cause error) {
 	if peer.link != nil {
-		peer.link.connection.Close()
+		peer.link.closeConnection(cause)
 		peer.link = nil
 		m.linkCount--
 	}
 }
 
-func (p *peer) stopRedialTimer() {
-	if p.redialTimer != nil {
-		p.redialTimer.Stop()
-		p.redialTimer = nil
-	}
-}
-
-func (m *Mesh) scheduleDial(peer *peer, delay time.Duration) {
-	peer.stopRedialTimer()
-	var timer *time.Timer
-	timer = m.options.Loop.PostAfter(delay, func() {
-		if peer.redialTimer != timer {
-			return
-		}
-		peer.redialTimer = nil
-		if m.isEager() || m.endpoint.HasOutput(peer.member.ID) {
-			m.startDial(peer)
-		}
-	})
-	peer.redialTimer = timer
-}
-
-// scheduleRedial applies exponential backoff with jitter.
-func (m *Mesh) scheduleRedial(peer *peer) {
-	delay := min(minRedialDelay<<min(peer.failureCount, 16), maxRedialDelay)
-	peer.failureCount++
-	m.scheduleDial(peer, delay/2+rand.N(delay/2))
-}
-
-func (m *Mesh) startDial(peer *peer) {
-	if peer.link != nil || peer.cancelDial != nil || peer.isRemoved || peer.isDeferred {
-		return
-	}
-	peer.stopRedialTimer()
-	isFirst := peer.failureCount == 0
-	if isFirst && m.firstDialCount == maxFirstDialCount {
-		peer.isDeferred, m.deferredPeers = true, append(m.deferredPeers, peer)
-		return
-	} else if isFirst {
-		m.firstDialCount++
-	}
-	current := m.published.Load()
-	message := hello{
-		SenderID: current.self, SenderIncarnation: current.view.FindMember(current.self).Incarnation,
-		ReceiverID: peer.member.ID, ReceiverIncarnation: peer.member.Incarnation,
-		Epoch: current.view.Epoch,
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	peer.cancelDial = cancel
-	m.dials.Go(func() {
-		defer cancel()
-		detached, err := m.dialMember(ctx, peer.member.Address, message)
-		finish := func() {
-			m.finishDial(peer, detached, err)
-			if isFirst {
-				m.firstDialCount--
-				m.startDeferredDials()
-			}
-		}
-		if !m.options.Loop.Post(finish) && err == nil {
-			eventloop.CloseDescriptor(detached.descriptor)
-		}
-	})
-}
-
-// startDeferredDials picks peers at random, so that two members rarely dial each other at once.
-func (m *Mesh) startDeferredDials() {
-	for len(m.deferredPeers) > 0 && m.firstDialCount < maxFirstDialCount {
-		index := rand.N(len(m.deferredPeers))
-		next := m.deferredPeers[index]
-		m.deferredPeers, next.isDeferred = slices.Delete(m.deferredPeers, index, index+1), false
-		m.startDial(next)
-	}
-}
-
-// finishDial uses an accepted connection even if the peer has one already: the
-// other side has made the same replacement.
-func (m *Mesh) finishDial(peer *peer, detached *detachedConn, err error) {
-	peer.cancelDial = nil
-	if peer.isRemoved {
-		if err == nil {
-			eventloop.CloseDescriptor(detached.descriptor)
-		}
-		return
-	}
-	if err == nil {
-		var dialed *link
-		if dialed, err = m.newLink(detached); err == nil {
-			m.installLink(peer, dialed)
-		}
-	}
-	if peer.link != nil {
-		return
-	}
-	if errors.Is(err, syscall.ECONNREFUSED) && m.options.ReportRefused != nil {
-		m.options.ReportRefused(peer.member)
-	}
-	if peer.failureCount == failureLogCount {
-		m.options.Logger.Warn("cannot connect to a member", "peer", peer.member.Node, "address", peer.member.Address, "error", err)
-	}
-	m.scheduleRedial(peer)
-}
-
 // acceptConnection answers message. When both members dial at once, the
-// connection of the one with the lower ID wins.
+// connection that is ahead wins, or else that of the member with the lower ID.
 func (m *Mesh) acceptConnection(detached *detachedConn, message hello) {
 	accepted, err := m.newLink(detached)
 	if err != nil {
@@ -317,19 +207,20 @@ func (m *Mesh) acceptConnection(detached *detachedConn, message hello) {
 	peer, answer := m.peers[message.SenderID], answerAccepted
 	if !m.published.Load().matchesHello(message) {
 		answer = answerNotMember
-	} else if peer.cancelDial != nil && message.ReceiverID < message.SenderID {
+	} else if peer.withdrawDial(); peer.dial != nil && message.ReceiverID < message.SenderID {
 		answer = answerDialing
 	}
-	if _, err := accepted.conn.Write([]byte{byte(answer)}); err != nil || answer != answerAccepted {
-		accepted.connection.Close()
+	accepted.connection.Send(accepted.records.appendData(nil, []byte{byte(answer)}))
+	if answer != answerAccepted {
+		accepted.closeConnection(nil)
 		return
 	}
 	m.installLink(peer, accepted)
 }
 
 func (m *Mesh) installLink(peer *peer, installed *link) {
-	m.closeLink(peer)
-	peer.stopRedialTimer()
+	m.closeLink(peer, nil)
+	m.stopRedialTimer(peer)
 	installed.peer, peer.link = peer, installed
 	m.linkCount++
 	m.endpoint.ResetConnection(peer.member.ID)

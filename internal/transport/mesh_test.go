@@ -128,11 +128,10 @@ func TestSimultaneousDialEndsWithOneConnection(t *testing.T) {
 		pair.higher.queueOutput(100)
 		pair.startNodes(pair.lower, pair.higher)
 		pair.runUntil(func() bool {
-			return pair.isDelivered() && pair.higher.mesh.peers[1].cancelDial == nil && pair.lower.mesh.peers[2].cancelDial == nil
+			return pair.isDelivered() && pair.higher.mesh.peers[1].dial == nil && pair.lower.mesh.peers[2].dial == nil
 		})
 		lowerLink, higherLink := pair.lower.mesh.peers[2].link, pair.higher.mesh.peers[1].link
-		if lowerLink == nil || higherLink == nil || lowerLink.conn.LocalAddr().String() != higherLink.conn.RemoteAddr().String() ||
-			lowerLink.conn.RemoteAddr().String() != higherLink.conn.LocalAddr().String() {
+		if lowerLink == nil || higherLink == nil || !bytes.Equal(lowerLink.records.input.traffic.secret, higherLink.records.output.traffic.secret) {
 			t.Fatalf("the members use different connections: %+v and %+v", lowerLink, higherLink)
 		}
 	}
@@ -181,7 +180,7 @@ func TestOtherIncarnationsAreDeclined(t *testing.T) {
 	} {
 		result := make(chan error, 1)
 		go func() {
-			_, err := pair.higher.mesh.dialMember(t.Context(), pair.lower.member.Address, message)
+			_, err := pair.higher.mesh.dialMember(t.Context(), new(dial), pair.lower.member.Address, connectTimeout, message)
 			result <- err
 		}()
 		pair.runUntil(func() bool { return len(result) > 0 })
@@ -204,16 +203,30 @@ func TestRemovedMemberIsDisconnectedAndAClosedPortIsReported(t *testing.T) {
 	pair.runUntil(func() bool { return pair.higher.refusedCount > 0 })
 }
 
-func TestLargeClusterDialsOnDemand(t *testing.T) {
+func TestLinkUpdatesItsKeyAtTheLimit(t *testing.T) {
 	pair := newTestPair(t)
-	for id := view.MemberID(3); id <= maxEagerMemberCount+1; id++ {
-		pair.view.Members = append(pair.view.Members, view.Member{ID: id})
-	}
 	pair.startNodes(pair.lower, pair.higher)
-	pair.runFor(100 * time.Millisecond)
-	if pair.lower.resetCount != 0 {
-		t.Fatal("connected without output")
+	pair.runUntil(func() bool { return pair.lower.mesh.IsComplete() && pair.higher.mesh.IsComplete() })
+	output := &pair.lower.mesh.peers[2].link.records.output
+	output.sequence = maxKeyRecordCount
+	pair.lower.queueOutput(100_000)
+	if pair.runUntil(pair.isDelivered); output.sequence >= maxKeyRecordCount || pair.higher.resetCount != 1 {
+		t.Fatalf("sequence %d after %d connections", output.sequence, pair.higher.resetCount)
 	}
-	pair.lower.queueOutput(10)
-	pair.runUntil(pair.isDelivered)
+}
+
+func TestModifiedRecordReplacesTheLink(t *testing.T) {
+	pair := newTestPair(t)
+	pair.startNodes(pair.lower, pair.higher)
+	pair.runUntil(func() bool { return pair.lower.mesh.IsComplete() && pair.higher.mesh.IsComplete() })
+	sender := pair.lower.mesh.peers[2].link
+	record := sender.records.appendData(nil, []byte("text"))
+	record[recordHeaderLength] ^= 1
+	sender.connection.Send(record)
+	pair.runUntil(func() bool {
+		if len(pair.higher.received) > 0 {
+			t.Fatalf("received %q", pair.higher.received)
+		}
+		return pair.higher.resetCount > 1
+	})
 }

@@ -7,13 +7,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,12 +37,7 @@ const (
 
 	// connectTimeout ends an attempt before the kernel's SYN backoff grows, so
 	// that a healed network is noticed soon.
-	connectTimeout   = 2 * time.Second
-	handshakeTimeout = 5 * time.Second
-	// maxHandshakeCount bounds the memory of connections that are not yet authenticated.
-	maxHandshakeCount  = 128
-	acceptRetryDelay   = 100 * time.Millisecond
-	refusalLogInterval = 10 * time.Second
+	connectTimeout = 2 * time.Second
 )
 
 // Options configures a Transport.
@@ -54,15 +48,11 @@ type Options struct {
 	ListenAddress string
 	// AddressOverrides maps a node's address to the one that is dialed instead.
 	AddressOverrides map[string]string
-	// AcknowledgeTimeout breaks a connection whose data stays unacknowledged for this long.
+	// AcknowledgeTimeout breaks a connection whose data stays unacknowledged for
+	// this long. A membership connection gets 1.5 times as long, so that congestion
+	// does not make every member redial the coordinator.
 	AcknowledgeTimeout time.Duration
 	Logger             *slog.Logger
-}
-
-// Conn is an authenticated connection.
-type Conn struct {
-	*tls.Conn
-	records *recordConn
 }
 
 // Transport is one node's peer port. It is safe for concurrent use.
@@ -71,6 +61,12 @@ type Transport struct {
 	tlsConfig *tls.Config
 	listener  *net.TCPListener
 	sourceIP  net.IP
+
+	// Membership's handshakes never wait for those of the other channels, since
+	// a node whose lease renewal is late is declared dead.
+	membershipHandshakes, otherHandshakes *handshakeScheduler
+	// usedBytes is the charge for dials, handshakes and open Conns.
+	usedBytes atomic.Int64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -90,7 +86,10 @@ func Listen(options Options) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	transport := &Transport{options: options, tlsConfig: tlsConfig}
+	transport := &Transport{
+		options: options, tlsConfig: tlsConfig,
+		membershipHandshakes: newHandshakeScheduler(membershipLimits), otherHandshakes: newHandshakeScheduler(otherLimits),
+	}
 	if transport.listener, err = listenTCP(address); err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
@@ -101,13 +100,11 @@ func Listen(options Options) (*Transport, error) {
 	return transport, nil
 }
 
-func listenTCP(address *net.TCPAddr) (*net.TCPListener, error) {
-	// Go's default listener is Multipath TCP, which lacks TCP_USER_TIMEOUT.
-	var config net.ListenConfig
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address.String())
-	tcpListener, _ := listener.(*net.TCPListener)
-	return tcpListener, err
+func (t *Transport) selectScheduler(isMembership bool) *handshakeScheduler {
+	if isMembership {
+		return t.membershipHandshakes
+	}
+	return t.otherHandshakes
 }
 
 // Addr returns the bound address.
@@ -121,67 +118,18 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// Handler takes ownership of an accepted connection. It runs in the
-// connection's own goroutine and must return once ctx is done.
-type Handler func(ctx context.Context, conn *Conn)
-
-// Serve starts to accept connections for the channels in handlers.
-func (t *Transport) Serve(handlers map[Channel]Handler) {
-	config := t.tlsConfig.Clone()
-	channels := make(map[string]Channel)
-	for channel := range handlers {
-		for _, protocol := range listProtocols(channel) {
-			config.NextProtos = append(config.NextProtos, protocol)
-			channels[protocol] = channel
-		}
-	}
-	slots := make(chan struct{}, maxHandshakeCount)
-	serveConnection := func(socket *net.TCPConn) {
-		conn, err := t.runHandshake(t.ctx, socket, tls.Server, config)
-		<-slots
-		if err != nil {
-			t.logRefusal(socket.RemoteAddr(), err)
-			return
-		}
-		channel := channels[conn.ConnectionState().NegotiatedProtocol]
-		conn.records.isPassThrough = channel != ChannelLock
-		// A new goroutine, because the handshake has grown this one's stack.
-		t.goroutines.Go(func() { handlers[channel](t.ctx, conn) })
-	}
-	t.goroutines.Go(func() {
-		for {
-			socket, err := t.listener.AcceptTCP()
-			switch {
-			case errors.Is(err, net.ErrClosed):
-				return
-			case err != nil:
-				t.logRefusal(t.Addr(), err)
-				time.Sleep(acceptRetryDelay)
-			default:
-				slots <- struct{}{}
-				t.goroutines.Go(func() { serveConnection(socket) })
-			}
-		}
-	})
-}
-
-func (t *Transport) logRefusal(address net.Addr, err error) {
-	// A peer that stops, or a port check, closes its connection without a TLS alert.
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
-		return
-	}
-	t.logMutex.Lock()
-	defer t.logMutex.Unlock()
-	if t.ctx.Err() == nil && time.Since(t.lastRefusalTime) >= refusalLogInterval {
-		t.lastRefusalTime = time.Now()
-		t.options.Logger.Warn("incoming peer connection failed", "address", address, "error", err)
-	}
-}
-
 // Dial connects to channel of the node at address. The error wraps
 // syscall.ECONNREFUSED if nothing listens there.
 func (t *Transport) Dial(ctx context.Context, address string, channel Channel) (*Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
+	socket, err := t.connectSocket(ctx, address, connectTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return t.runClientHandshake(ctx, socket, channel, nil)
+}
+
+func (t *Transport) connectSocket(ctx context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
 	if t.sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: t.sourceIP}
 		dialer.Control = func(_, _ string, conn syscall.RawConn) error {
@@ -190,49 +138,46 @@ func (t *Transport) Dial(ctx context.Context, address string, channel Channel) (
 		}
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", cmp.Or(t.options.AddressOverrides[address], address))
-	if err != nil {
-		return nil, err
-	}
-	config := t.tlsConfig.Clone()
-	config.NextProtos = listProtocols(channel)
 	tcpSocket, _ := socket.(*net.TCPConn)
-	conn, err := t.runHandshake(ctx, tcpSocket, tls.Client, config)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
-	}
-	conn.records.isPassThrough = channel != ChannelLock
-	return conn, nil
+	return tcpSocket, err
 }
 
-// runHandshake closes socket on failure.
-func (t *Transport) runHandshake(
-	ctx context.Context, socket *net.TCPConn, newConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
-) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	records := &recordConn{Conn: socket, socket: socket}
-	conn := &Conn{Conn: newConn(records, config), records: records}
-	rawConn, err := socket.SyscallConn()
-	if err == nil {
-		err = setSocketOption(rawConn, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(t.options.AcknowledgeTimeout.Milliseconds()))
-	}
-	if err == nil {
-		err = conn.HandshakeContext(ctx)
-	}
-	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
-		err = errors.New("the peer named no channel")
-	}
-	if err != nil {
+// runClientHandshake waits for its turn in the channel's queue. It closes socket on failure.
+func (t *Transport) runClientHandshake(ctx context.Context, socket *net.TCPConn, channel Channel, greeting []byte) (*Conn, error) {
+	conns, failures := make(chan *Conn), make(chan error, 1)
+	scheduler := t.selectScheduler(channel == ChannelMembership)
+	scheduler.outbound.submitTask(ctx, func(taskContext context.Context) {
+		conn, _, err := t.runHandshake(taskContext, handshake{
+			socket: socket, scheduler: scheduler, isClient: true, protocols: listProtocols(channel), greeting: greeting,
+		})
+		if err != nil {
+			failures <- err
+			return
+		}
+		select {
+		case conns <- conn:
+		case <-ctx.Done():
+			_ = conn.Close()
+		}
+	})
+	var err error
+	select {
+	case conn := <-conns:
+		return conn, nil
+	case err = <-failures:
+	case <-ctx.Done():
+		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 		_ = socket.Close()
-		return nil, fmt.Errorf("TLS handshake for peer protocol versions %d to %d: %w", minVersion, maxVersion, err)
 	}
-	return conn, nil
+	return nil, fmt.Errorf("connect to %s: %w", socket.RemoteAddr(), err)
 }
+
+func getProtocolPrefix(channel Channel) string { return "loftlock-" + string(channel) + "/" }
 
 // listProtocols returns the ALPN names of channel, newest version first.
 func listProtocols(channel Channel) (protocols []string) {
 	for version := maxVersion; version >= minVersion; version-- {
-		protocols = append(protocols, "loftlock-"+string(channel)+"/"+strconv.Itoa(version))
+		protocols = append(protocols, getProtocolPrefix(channel)+strconv.Itoa(version))
 	}
 	return protocols
 }

@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+)
+
+const (
+	// firstConnectTimeout is for a peer that was never dialed. The first packet to
+	// an address can take seconds, for address resolution or to open a tunnel.
+	firstConnectTimeout = 5 * time.Second
+
+	minRedialDelay = 10 * time.Millisecond
+	// The longest redial delay is maxRedialDelay, or redialSpacing for each peer
+	// that waits for a redial if that is more.
+	maxRedialDelay = 400 * time.Millisecond
+	redialSpacing  = 4 * time.Millisecond
+	// failureLogCount is the number of failed dials in a row that is logged as a warning.
+	failureLogCount = 8
+)
+
+// dial is one attempt to connect to a peer.
+type dial struct {
+	cancel context.CancelFunc
+	// isDecided is set by whichever comes first: the dial's goroutine before the
+	// TLS handshake, or the loop, which thereby withdraws the dial.
+	isDecided atomic.Bool
+}
+
+// withdrawDial ends the peer's dial, unless its hello may already be on the way.
+func (p *peer) withdrawDial() {
+	if p.dial != nil && !p.dial.isDecided.Swap(true) {
+		p.dial.cancel()
+		p.dial = nil
+	}
+}
+
+func (m *Mesh) stopRedialTimer(peer *peer) {
+	if peer.redialTimer != nil {
+		peer.redialTimer.Stop()
+		peer.redialTimer = nil
+		m.redialTimerCount--
+	}
+}
+
+func (m *Mesh) scheduleDial(peer *peer, delay time.Duration) {
+	m.stopRedialTimer(peer)
+	var timer *time.Timer
+	timer = m.options.Loop.PostAfter(delay, func() {
+		if peer.redialTimer != timer {
+			return
+		}
+		m.stopRedialTimer(peer)
+		if m.isEager || m.endpoint.HasOutput(peer.member.ID) {
+			m.startDial(peer)
+		}
+	})
+	peer.redialTimer = timer
+	m.redialTimerCount++
+}
+
+func (m *Mesh) scheduleRedial(peer *peer) {
+	delay := computeRedialDelay(peer.failureCount, m.redialTimerCount)
+	peer.failureCount++
+	peer.hasFailed = true
+	m.scheduleDial(peer, delay)
+}
+
+// computeRedialDelay is exponential backoff with jitter. waitingCount is the
+// number of other peers that wait for a redial.
+func computeRedialDelay(failureCount, waitingCount int) time.Duration {
+	delay := min(minRedialDelay<<min(failureCount, 16), max(maxRedialDelay, time.Duration(waitingCount)*redialSpacing))
+	return delay/2 + rand.N(delay/2)
+}
+
+func (m *Mesh) startDial(peer *peer) {
+	if peer.link != nil || peer.dial != nil || peer.isRemoved {
+		return
+	}
+	m.stopRedialTimer(peer)
+	current := m.published.Load()
+	message := hello{
+		SenderID: current.self, SenderIncarnation: current.view.FindMember(current.self).Incarnation,
+		ReceiverID: peer.member.ID, ReceiverIncarnation: peer.member.Incarnation,
+		Epoch: current.view.Epoch,
+	}
+	queue, timeout := m.firstDials, firstConnectTimeout
+	if peer.hasFailed {
+		timeout = connectTimeout
+	}
+	if peer.failureCount > 1 { // The first failure may be the end of a working connection.
+		queue = m.repeatedDials
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &dial{cancel: cancel}
+	peer.dial = started
+	m.dials.Add(1)
+	queue.submitTask(ctx, func(ctx context.Context) {
+		defer m.dials.Done()
+		defer cancel()
+		detached, err := m.dialMember(ctx, started, peer.member.Address, timeout, message)
+		if !m.options.Loop.Post(func() { m.finishDial(peer, started, detached, err) }) && err == nil {
+			eventloop.CloseDescriptor(detached.descriptor)
+		}
+	})
+}
+
+// dialMember opens a lock connection. It runs outside the loop.
+func (m *Mesh) dialMember(ctx context.Context, attempt *dial, address string, timeout time.Duration, message hello) (*detachedConn, error) {
+	transport := m.options.Transport
+	transport.usedBytes.Add(dialBytes)
+	defer transport.usedBytes.Add(-dialBytes)
+	socket, err := transport.connectSocket(ctx, address, timeout)
+	if err != nil {
+		return nil, err
+	}
+	if attempt.isDecided.Swap(true) {
+		_ = socket.Close()
+		return nil, context.Canceled
+	}
+	conn, err := transport.runClientHandshake(ctx, socket, ChannelLock, encodeHello(message))
+	if err != nil {
+		return nil, err
+	}
+	return detachConn(ctx, conn, func() error {
+		var answer [1]byte
+		if _, err := io.ReadFull(conn, answer[:]); err != nil {
+			return fmt.Errorf("read the answer to the hello: %w", err)
+		}
+		if helloAnswer(answer[0]) != answerAccepted {
+			return fmt.Errorf("the peer declined the connection: %v", helloAnswer(answer[0]))
+		}
+		return nil
+	})
+}
+
+// finishDial uses an accepted connection even if the peer has one already: the
+// other side has made the same replacement.
+func (m *Mesh) finishDial(peer *peer, finished *dial, detached *detachedConn, err error) {
+	if peer.dial != finished || peer.isRemoved {
+		if err == nil {
+			eventloop.CloseDescriptor(detached.descriptor)
+		}
+		return
+	}
+	peer.dial = nil
+	if err == nil {
+		var dialed *link
+		if dialed, err = m.newLink(detached); err == nil {
+			m.installLink(peer, dialed)
+		}
+	}
+	if peer.link != nil {
+		return
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) && m.options.ReportRefused != nil {
+		m.options.ReportRefused(peer.member)
+	}
+	if peer.failureCount == failureLogCount {
+		m.options.Logger.Warn("cannot connect to a member", "peer", peer.member.Node, "address", peer.member.Address, "error", err)
+	}
+	m.scheduleRedial(peer)
+}

@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+)
+
+// addAbsentMembers makes the cluster too large to connect eagerly.
+func (p *testPair) addAbsentMembers(address string) {
+	for id := view.MemberID(3); id <= maxEagerMemberCount+1; id++ {
+		p.view.Members = append(p.view.Members, view.Member{ID: id, Address: address})
+	}
+}
+
+func TestLargeClusterDialsOnDemandAndChargesTheConnection(t *testing.T) {
+	pair := newTestPair(t)
+	pair.addAbsentMembers("")
+	pair.startNodes(pair.lower, pair.higher)
+	pair.runFor(100 * time.Millisecond)
+	if pair.lower.resetCount != 0 || pair.lower.mesh.IsConnecting(2) {
+		t.Fatal("connected without output")
+	}
+	pair.lower.queueOutput(10)
+	pair.runUntil(pair.isDelivered)
+	pair.runUntil(func() bool {
+		return pair.lower.mesh.GetMemoryBytes() == linkBytes && pair.higher.mesh.GetMemoryBytes() == linkBytes
+	})
+	pair.runUntil(func() bool { return !pair.lower.mesh.IsConnecting(2) })
+}
+
+func TestFrozenPeersDoNotBlockALiveOne(t *testing.T) {
+	// The kernel completes connections to a listener that never accepts, as for a stopped process.
+	frozen := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	defer frozen.Close()
+	pair := newTestPair(t)
+	pair.addAbsentMembers(frozen.Addr().String())
+	pair.startNodes(pair.lower, pair.higher)
+	mesh := pair.lower.mesh
+	const frozenCount = 5 * maxActiveCount
+	for id := range view.MemberID(frozenCount) {
+		mesh.startDial(mesh.peers[3+id])
+	}
+	pair.runUntil(func() bool { return mesh.GetMemoryBytes() == frozenCount*(dialBytes+handshakeBytes) })
+	pair.lower.queueOutput(10)
+	pair.runUntil(pair.isDelivered)
+	for id := range view.MemberID(frozenCount) {
+		if !mesh.IsConnecting(3 + id) {
+			t.Fatalf("the live peer waited for the dial to member %d to fail", 3+id)
+		}
+	}
+	checkError(t, frozen.Close())
+	pair.runUntil(func() bool { return !mesh.IsConnecting(3) })
+}
+
+func TestIncomingConnectionReplacesAWaitingDial(t *testing.T) {
+	pair := newTestPair(t)
+	pair.addAbsentMembers("")
+	pair.startNodes(pair.lower, pair.higher)
+	mesh := pair.lower.mesh
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	mesh.firstDials.maxRunningCount = 1
+	new(blockedTasks).submitTasks(ctx, mesh.firstDials, 1)
+	pair.lower.queueOutput(10)
+	pair.runUntil(func() bool { return mesh.IsConnecting(2) })
+	pair.higher.queueOutput(10)
+	pair.runUntil(pair.isDelivered)
+	cancel()
+	pair.runFor(100 * time.Millisecond)
+	if pair.lower.resetCount != 1 || pair.higher.resetCount != 1 || mesh.peers[2].hasFailed || pair.higher.mesh.peers[1].hasFailed {
+		t.Fatalf("%d and %d connections, or a failed dial", pair.lower.resetCount, pair.higher.resetCount)
+	}
+}
+
+func TestRedialDelay(t *testing.T) {
+	for _, test := range []struct {
+		failureCount, waitingCount int
+		limit                      time.Duration
+	}{{0, 0, 10 * time.Millisecond}, {0, 1000, 10 * time.Millisecond}, {99, 95, 400 * time.Millisecond}, {99, 1000, 4 * time.Second}} {
+		delays := make(map[time.Duration]bool)
+		for range 100 {
+			delay := computeRedialDelay(test.failureCount, test.waitingCount)
+			if delays[delay] = true; delay < test.limit/2 || delay >= test.limit {
+				t.Fatalf("%+v: delay %v", test, delay)
+			}
+		}
+		if len(delays) < 50 {
+			t.Errorf("%+v: %d different delays of 100", test, len(delays))
+		}
+	}
+}

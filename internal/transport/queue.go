@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// maxActiveCount keeps one processor busy at a round trip of a few milliseconds.
+	maxActiveCount = 8
+	// stallAge is the age from which a task is assumed to wait for its peer. With
+	// maxActiveCount it lets 400 tasks start each second, however slow the peers are.
+	stallAge = 20 * time.Millisecond
+	// evictionCheckInterval is how often a task above evictionAge looks for waiting ones.
+	evictionCheckInterval = 100 * time.Millisecond
+)
+
+var errEvicted = errors.New("the peer was too slow while other connections waited")
+
+// taskQueue paces dials or handshakes. It runs maxActiveCount tasks at once, not
+// counting those above stallAge, so that dead or slow peers do not block live
+// ones. Waiting tasks have no goroutine, and start in random order: nodes that
+// all have the same list of peers then neither converge on one nor dial each other.
+//
+// It is safe for concurrent use.
+type taskQueue struct {
+	// While compute is overloaded, the delay is this node's own and no task counts as stalled.
+	compute *computeLock
+	// maxRunningCount bounds the memory of all running tasks. While it makes
+	// others wait, tasks above evictionAge are canceled.
+	maxRunningCount int
+	evictionAge     time.Duration
+
+	mutex                     sync.Mutex
+	waiting                   []task
+	activeCount, runningCount int
+}
+
+type task struct {
+	ctx context.Context
+	run func(ctx context.Context)
+}
+
+// newUnboundedQueue returns a queue for tasks whose number the caller bounds.
+func newUnboundedQueue(compute *computeLock) *taskQueue {
+	return &taskQueue{compute: compute, maxRunningCount: math.MaxInt, evictionAge: math.MaxInt64}
+}
+
+// submitTask calls run exactly once, in another goroutine, with a context derived from ctx.
+func (q *taskQueue) submitTask(ctx context.Context, run func(ctx context.Context)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiting = append(q.waiting, task{ctx: ctx, run: run})
+	q.startWorker()
+}
+
+func (q *taskQueue) countWaitingTasks() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.waiting)
+}
+
+// takeTask requires q.mutex. It returns false if no task can start.
+func (q *taskQueue) takeTask() (task, bool) {
+	if len(q.waiting) == 0 || q.activeCount == maxActiveCount || q.runningCount == q.maxRunningCount {
+		return task{}, false
+	}
+	index, last := rand.N(len(q.waiting)), len(q.waiting)-1
+	taken := q.waiting[index]
+	q.waiting[index], q.waiting[last] = q.waiting[last], task{}
+	if q.waiting = q.waiting[:last]; last == 0 {
+		q.waiting = nil
+	}
+	q.activeCount++
+	q.runningCount++
+	return taken, true
+}
+
+// startWorker requires q.mutex. A worker runs tasks in turn, which saves growing a stack for each.
+func (q *taskQueue) startWorker() {
+	if next, ok := q.takeTask(); ok {
+		go func() {
+			for ok {
+				next, ok = q.runTask(next)
+			}
+		}()
+	}
+}
+
+// runTask returns the task that takes the place of current.
+func (q *taskQueue) runTask(current task) (next task, ok bool) {
+	ctx, cancel := context.WithCancelCause(current.ctx)
+	defer cancel(nil)
+	var timer *time.Timer
+	var isStalled, isFinished bool
+	q.mutex.Lock()
+	timer = time.AfterFunc(stallAge, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		switch {
+		case isFinished:
+		case q.compute.isOverloaded():
+			timer.Reset(stallAge)
+		case !isStalled:
+			isStalled = true
+			q.activeCount--
+			q.startWorker()
+			timer.Reset(q.evictionAge - stallAge)
+		case len(q.waiting) > 0 && q.runningCount == q.maxRunningCount:
+			cancel(errEvicted)
+		default:
+			timer.Reset(evictionCheckInterval)
+		}
+	})
+	q.mutex.Unlock()
+
+	current.run(ctx)
+
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	timer.Stop()
+	if isFinished = true; !isStalled {
+		q.activeCount--
+	}
+	q.runningCount--
+	return q.takeTask()
+}
