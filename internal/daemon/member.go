@@ -94,6 +94,7 @@ func (d *Daemon) getLoadReport() view.LoadReport {
 func (d *Daemon) refreshLoadReport() {
 	if d.engine != nil {
 		report := d.engine.GetLoadReport()
+		report.Unreachable = slices.DeleteFunc(report.Unreachable, d.mesh.IsConnecting)
 		d.loadReport.Store(&report)
 	}
 }
