@@ -24,16 +24,12 @@ type directoryState struct {
 	stateCounts     [entryStateCount]int
 	unmasteredCount int
 	assignedCells   int
-	// orphans and discovered hold the groups that the running survey found without a master, in complete and in incomplete shards.
-	orphans, discovered []arena.Cell
 	// ready holds the groups that became entryReady, in the order of placement.
 	ready        []arena.Cell
 	holderBuffer []view.MemberID
 }
 
-func (d *directoryState) countBytes() int {
-	return 4 * (cap(d.orphans) + cap(d.discovered) + cap(d.ready))
-}
+func (d *directoryState) countBytes() int { return 4 * cap(d.ready) }
 
 func (d *directoryState) countEntries() (total int) {
 	for _, count := range d.stateCounts {

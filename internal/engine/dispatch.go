@@ -48,7 +48,7 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 	wire.MessageArrived: (*Engine).handleArrived,
 	wire.MessageReached: (*Engine).handleReached,
 	wire.MessageFlush:   (*Engine).handleFlush,
-	// survey.go, orphans.go and assign.go
+	// survey.go, orphans.go, gather.go and assign.go
 	wire.MessageSurveyRequest: (*Engine).handleSurveyRequest,
 	wire.MessageReport:        (*Engine).handleReport,
 	wire.MessageHolding:       (*Engine).handleHolding,

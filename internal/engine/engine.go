@@ -86,10 +86,11 @@ type Engine struct {
 	deadlock  deadlockState
 	timers    timerHeap
 	// transitions holds the migration or rebuild of each master record that has one.
-	transitions map[arena.Cell]*transition
-	queries     []*query
-	purge       purgeState
-	counters    counters
+	transitions   map[arena.Cell]*transition
+	queries       []*query
+	purge         purgeState
+	lastTaskIndex int // in recoveryTasks
+	counters      counters
 
 	lastToken          uint32
 	nextHousekeepingAt time.Duration
@@ -218,7 +219,7 @@ func (e *Engine) Run() time.Duration {
 	if e.canServe() {
 		e.resumeBlockedGroups()
 		e.reactToGrowth()
-		isBusy = e.runBackground() || isBusy
+		e.runBackground()
 		e.receiveLocalMessages()
 	}
 	e.recordPeak()
@@ -230,25 +231,6 @@ func (e *Engine) Run() time.Duration {
 		return min(e.timers[0].deadline, e.nextHousekeepingAt)
 	}
 	return e.nextHousekeepingAt
-}
-
-// backgroundSlice is the work of one background step, in units of about one
-// cache miss. A request waits for at most one step of each task.
-const backgroundSlice = 256
-
-// runBackground does one slice of each long task and reports whether more can be done at once.
-func (e *Engine) runBackground() bool {
-	isBusy := e.continuePurge()
-	e.continueSurvey()
-	e.continueCollections()
-	e.continuePlacement()
-	e.updateRecoveryTime()
-	return isBusy || len(e.peers.scheduled) == 0 && e.continueSweep()
-}
-
-// hasUnblockedWork reports whether the last local messages enabled background work.
-func (e *Engine) hasUnblockedWork() bool {
-	return e.canPlace() || e.canContinueSurvey() || len(e.peers.scheduled) == 0 && e.canContinueSweep() || e.canContinueCollections() || e.canResumeBlockedGroups()
 }
 
 // Housekeeping runs at the first interval while the node is in use or sheds groups, and else at the second.

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -30,7 +29,7 @@ func (e *Engine) scanEntries() bool {
 				// The generation stays, since holders report under it. The state fails any commit of a frozen copy.
 				e.discardGatheredCopy(e.getGroup(cell))
 				e.setEntryState(entry, entryOrphaned)
-				directory.orphans = append(directory.orphans, cell)
+				e.survey.orphans = append(e.survey.orphans, cell)
 			}
 		})
 	}
@@ -50,7 +49,7 @@ func (e *Engine) handleReport(sender view.MemberID, message *wire.Message) {
 		}
 		groupCell = e.createEntry(message.Hash, message.Key, entryOrphaned)
 		if message.Generation == 0 {
-			e.directory.discovered = append(e.directory.discovered, groupCell)
+			e.survey.discovered = append(e.survey.discovered, groupCell)
 		}
 	}
 	switch entry := e.getEntry(groupCell); {
@@ -64,70 +63,12 @@ func (e *Engine) handleReport(sender view.MemberID, message *wire.Message) {
 	}
 }
 
-// handleHolding notes a holder of an orphan. A report under the orphan's last
-// generation is exact, and no message of an earlier master can change the records
-// in it, so the directory gathers them. Any other report counts for every orphan
-// with its hash: a node that is listed wrongly only answers an empty collection.
-func (e *Engine) handleHolding(sender view.MemberID, message *wire.Message) {
-	if message.Epoch != e.view.Epoch {
-		return
-	}
-	if groupCell := e.findEntry(message.Reference, entryOrphaned); groupCell != 0 && message.Generation != 0 {
-		e.gatherRecords(groupCell, message)
-		e.addHolder(e.getEntry(groupCell), sender, message)
-		return
-	}
-	for cell := e.groups.GetFirst(message.Hash); cell != 0; cell = e.groups.GetNext(cell) {
-		if e.getGroup(cell).hash == message.Hash && e.hasEntryInState(cell, entryOrphaned) {
-			e.requireCollection(cell)
-			e.addHolder(e.getEntry(cell), sender, message)
-		}
-	}
-}
-
-// gatherRecords adds a holder's records to the directory's own copy of an orphan, if it has memory to spare.
-func (e *Engine) gatherRecords(groupCell arena.Cell, message *wire.Message) {
-	group, node := e.getGroup(groupCell), e.describeSelf()
-	cell, cellCount := e.findGatheredCopy(group), 1+len(message.Payload)/wire.MinEntryLength*locktable.RequestCells
-	// The holders of an unmastered group complete their releases by themselves, which a copy would miss.
-	if e.getEntry(groupCell).flags&(entryNeedsCollection|entryUnmastered) != 0 || cell != group.master ||
-		!e.policy.RebuildsAtDirectory() || !node.GathersOrphan(toBytes(cellCount)) {
-		e.requireCollection(groupCell)
-		return
-	}
-	if cell == 0 {
-		cell = e.addMaster(groupCell, message.Generation, masterGathering)
-	}
-	e.importEntries(cell, message.Payload)
-}
-
-// requireCollection makes an orphan wait for an assignment, whose target asks every holder.
-func (e *Engine) requireCollection(groupCell arena.Cell) {
-	e.getEntry(groupCell).flags |= entryNeedsCollection
-	e.discardGatheredCopy(e.getGroup(groupCell))
-}
-
-// findGatheredCopy returns the master record that the directory has built from reports, or zero.
-func (e *Engine) findGatheredCopy(group *groupRecord) arena.Cell {
-	if group.master != 0 && e.getMaster(group.master).state == masterGathering {
-		return group.master
-	}
-	return 0
-}
-
-func (e *Engine) discardGatheredCopy(group *groupRecord) {
-	if cell := e.findGatheredCopy(group); cell != 0 {
-		e.deleteMaster(cell)
-	}
-}
-
 // addHolder records that a node has reported records in an orphaned group.
 func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, report *wire.Message) {
 	cellCount := report.Count
 	if cellCount == 0 {
 		return // the holder's last message for the group has its size
 	}
-	entry.flags |= selectFlags(report.Flags&wire.PeerAcknowledge != 0, entryHasRequests)
 	if entry.holders == 0 || int(e.getHolders(entry.holders).count) == len(holdersRecord{}.members) {
 		if !e.canAllocate(1, e.memory.watermarks.Records) {
 			entry.flags |= entryIncomplete
@@ -178,10 +119,10 @@ func (e *Engine) completeShards() {
 	}
 }
 
-// queueOrphans makes the orphans whose holders have all reported ready for placement, those with waiters first.
-func (e *Engine) queueOrphans(orphans []arena.Cell) {
-	directory, idleGroups := &e.directory, orphans[:0]
-	for _, cell := range orphans {
+// queueOrphans makes one slice of the orphans, whose holders have all reported, ready for placement, and returns the rest.
+func (e *Engine) queueOrphans(orphans []arena.Cell) []arena.Cell {
+	count := min(len(orphans), backgroundSlice)
+	for _, cell := range orphans[:count] {
 		if !e.hasEntryInState(cell, entryOrphaned) || !e.getShard(e.getGroup(cell).hash).isComplete {
 			continue
 		}
@@ -190,13 +131,10 @@ func (e *Engine) queueOrphans(orphans []arena.Cell) {
 			e.leaveUnmastered(cell)
 		case entry.holders == 0:
 			e.deleteEntry(cell)
-		case entry.flags&entryHasRequests != 0:
-			e.setEntryState(entry, entryReady)
-			directory.ready = append(directory.ready, cell)
 		default:
 			e.setEntryState(entry, entryReady)
-			idleGroups = append(idleGroups, cell)
+			e.directory.ready = append(e.directory.ready, cell)
 		}
 	}
-	directory.ready = append(directory.ready, idleGroups...)
+	return orphans[count:]
 }

@@ -40,8 +40,8 @@ const (
 var prefetchedParts = [256]groupParts{
 	wire.MessageEntries: partMaster, wire.MessageCollectEnd: partMaster,
 	wire.MessageLookup: partKey | partEntry, wire.MessageReport: partKey | partEntry,
-	wire.MessageHolding: partEntry, wire.MessageAssignResult: partEntry,
-	wire.MessageAssign: partKey, wire.MessageRebuilt: partRequester,
+	wire.MessageAssignResult: partEntry,
+	wire.MessageAssign:       partKey, wire.MessageRebuilt: partRequester,
 }
 
 // prefetchState lists the items of a batch by what is prefetched for them.

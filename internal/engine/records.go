@@ -248,8 +248,7 @@ type entryRecord struct {
 type entryFlags uint8
 
 const (
-	entryHasRequests     entryFlags = 1 << iota // a holder waits for the group
-	entryUnmastered                             // the last placement found no memory
+	entryUnmastered      entryFlags = 1 << iota // the last placement found no memory
 	entryIncomplete                             // a holder could not be recorded
 	entryNeedsCollection                        // the directory has not gathered the records of every holder
 )

@@ -96,7 +96,7 @@ func (e *Engine) mayHoldOrphan(cell arena.Cell) bool {
 // reportHolding reports the size of the node's records in one group and, if it
 // followed a master that has died, the records. It returns the cost in budget units.
 func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
-	report, requester := wire.Message{Type: wire.MessageHolding, Epoch: e.view.Epoch}, e.getRequester(cell)
+	report, requester := wire.Message{Type: wire.MessageHolding, Member: e.config.Self, Epoch: e.view.Epoch}, e.getRequester(cell)
 	cost := e.measureRecords(cell, &report)
 	if report.Count == 0 {
 		return cost
@@ -107,7 +107,8 @@ func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
 			e.forgetMaster(requester)
 		}
 		report.Generation = requester.generation.Load()
-		part := wire.Message{Type: report.Type, Reference: report.Reference, Epoch: report.Epoch}
+		part := report
+		part.Count = 0
 		cost += e.sendRecords(directory.id, &part, requester) / 8
 	}
 	e.flushEntries(directory.id, &report)
@@ -116,8 +117,7 @@ func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
 }
 
 // measureRecords puts into report the most cells that the node's records in a
-// group need at a new master, and whether a client waits for the group. It
-// returns the cost in budget units.
+// group need at a new master. It returns the cost in budget units.
 func (e *Engine) measureRecords(cell arena.Cell, report *wire.Message) int {
 	group := e.getGroup(cell)
 	if report.Hash = group.hash; group.requester == 0 {
@@ -137,7 +137,6 @@ func (e *Engine) measureRecords(cell arena.Cell, report *wire.Message) int {
 			extraCells += locktable.ValueCells
 		}
 	})
-	report.Flags = selectFlags(requester.hasWork(), wire.PeerAcknowledge)
 	report.Count = uint32(lockCount + extraCells + min(lockCount, e.getFileLimit(group)))
 	return lockCount / 16
 }

@@ -41,6 +41,7 @@ const (
 	taskScanEntries
 	taskReportShards
 	taskReportRecords
+	taskQueueOrphans
 )
 
 type surveyState struct {
@@ -57,15 +58,20 @@ type surveyState struct {
 	// blockedOn is the directory on whose link the task last found no room.
 	blockedOn *peer
 
+	// orphans and discovered hold the directory's groups without a master, in complete and in incomplete shards.
+	orphans, discovered []arena.Cell
+	holdings            holdingQueue
+
 	endedAt         time.Duration
 	isNextRequested bool
 }
 
-func (s *surveyState) countBytes() int { return 4 * cap(s.candidates) }
+func (s *surveyState) countBytes() int {
+	return 4*(cap(s.candidates)+cap(s.orphans)+cap(s.discovered)) + cap(s.holdings.messages)
+}
 
 func (e *Engine) startSurvey(firstStep uint32) {
 	e.survey = surveyState{isRunning: true, firstStep: firstStep, task: taskScanEntries}
-	e.directory.orphans, e.directory.discovered = nil, nil
 	for index, shard := range e.view.Shards {
 		if state := &e.directory.shards[index]; shard.Owner == e.config.Self && !state.isComplete {
 			state.hasOverflowed = false
@@ -81,17 +87,18 @@ func (e *Engine) canContinueSurvey() bool {
 // continueSurvey does one slice of the node's task.
 func (e *Engine) continueSurvey() {
 	switch survey := &e.survey; {
-	case !survey.isRunning:
-		return
 	case survey.task == taskScanEntries && e.scanEntries():
-		survey.agenda.hasOrphans = survey.agenda.hasOrphans || len(e.directory.orphans) > 0
+		survey.agenda.hasOrphans = survey.agenda.hasOrphans || len(survey.orphans) > 0
 		e.finishTask(stepPrepared, taskNone)
 	case survey.task == taskReportShards && e.reportShards():
 		e.finishTask(stepShardsReported, taskReportRecords)
 	case survey.task == taskReportRecords && (!survey.agenda.hasOrphans || e.reportRecords()):
 		e.finishTask(stepRecordsReported, taskNone)
+	case survey.task == taskQueueOrphans && !e.canContinueGathering():
+		if survey.orphans = e.queueOrphans(survey.orphans); len(survey.orphans) == 0 {
+			*survey = surveyState{endedAt: e.now}
+		}
 	}
-	e.checkPendingStep()
 }
 
 func (e *Engine) finishTask(step uint32, next surveyTask) {
@@ -102,7 +109,6 @@ func (e *Engine) finishTask(step uint32, next surveyTask) {
 
 // advanceSurvey acts on the news that all members have finished a step.
 func (e *Engine) advanceSurvey(step uint32) {
-	directory := &e.directory
 	switch step % stepsPerSurvey {
 	case stepStarted:
 		e.startSurvey(step)
@@ -110,11 +116,11 @@ func (e *Engine) advanceSurvey(step uint32) {
 		e.survey.task = taskReportShards
 	case stepShardsReported:
 		e.completeShards()
-		e.queueOrphans(directory.discovered)
-		directory.discovered = nil
+		for len(e.survey.discovered) > 0 {
+			e.survey.discovered = e.queueOrphans(e.survey.discovered)
+		}
 	case stepRecordsReported:
-		e.queueOrphans(directory.orphans)
-		directory.orphans, e.survey = nil, surveyState{endedAt: e.now}
+		e.survey.task = taskQueueOrphans
 	}
 }
 

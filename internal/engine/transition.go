@@ -62,8 +62,8 @@ func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
 	}
 }
 
-// maxEntriesLength is the payload length from which entries are sent, so that a message fits a link's chunk.
-const maxEntriesLength = 1800
+// maxEntriesLength is the payload length from which entries are sent, so that a message is a short step for its receiver.
+const maxEntriesLength = 950
 
 // sendEntry adds one lock to the entries of a migration or a rebuild, which travel
 // as the payloads of copies of message. flushEntries sends the last ones.

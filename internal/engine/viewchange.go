@@ -87,19 +87,18 @@ func (e *Engine) updateShards(previous *view.View) {
 	}
 }
 
-// continuePurge visits one slice of the records and reports whether more remain.
-func (e *Engine) continuePurge() bool {
-	if e.purge.isRunning {
-		e.purge.cursor = e.cells.Scan(e.purge.cursor, func(cell arena.Cell, tag arena.Tag) {
-			if tag == locktable.TagLock {
-				e.purgeLock(cell)
-			} else if tag == tagGroup && e.getGroup(cell).requester != 0 {
-				e.relocateGroup(cell)
-			}
-		})
-		e.purge.isRunning = e.purge.cursor != 0
-	}
-	return e.purge.isRunning
+func (e *Engine) canContinuePurge() bool { return e.purge.isRunning }
+
+// continuePurge visits one slice of the records.
+func (e *Engine) continuePurge() {
+	e.purge.cursor = e.cells.Scan(e.purge.cursor, func(cell arena.Cell, tag arena.Tag) {
+		if tag == locktable.TagLock {
+			e.purgeLock(cell)
+		} else if tag == tagGroup && e.getGroup(cell).requester != 0 {
+			e.relocateGroup(cell)
+		}
+	})
+	e.purge.isRunning = e.purge.cursor != 0
 }
 
 // purgeLock releases a mastered lock if its node is dead. A group that is not

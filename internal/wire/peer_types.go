@@ -56,7 +56,7 @@ const (
 	// Recovery.
 
 	MessageReport       // to a shard's new directory: the sender masters the group (Generation), or has Count cells of records in it
-	MessageHolding      // to the directory: the sender has Count cells of records without a live master; with a Generation, Payload lists them
+	MessageHolding      // to the directory: Member has Count cells of records without a live master; with a Generation, Payload lists them
 	MessageAssign       // directory to new master: rebuild from the holders in Payload; Code is 1 to ignore balance
 	MessageAssignResult // Code is an assignResult
 	MessageCollect      // new master to holder: send all entries
@@ -88,7 +88,7 @@ const (
 	lockFields    = fieldReference | fieldLockID
 	lookupFields  = fieldReference | fieldFlags | fieldCode | fieldFile | fieldMember | fieldToken | fieldEpoch | fieldItems | fieldKey
 	barrierFields = fieldEpoch | fieldCount | fieldFlags | fieldPayload
-	reportFields  = fieldReference | fieldEpoch | fieldCount | fieldFlags
+	reportFields  = fieldReference | fieldEpoch | fieldCount
 	queryFields   = fieldReference | fieldCode | fieldFile | fieldMember | fieldToken | fieldCount | fieldKey
 	probeFields   = lockFields | fieldMode | fieldMember | fieldToken | fieldEpoch | fieldCount | fieldStamp | fieldPayload
 )
@@ -133,7 +133,7 @@ var layouts = [...]fieldSet{
 	MessageFlush:         fieldEpoch,
 
 	MessageReport:       reportFields | fieldKey,
-	MessageHolding:      reportFields | fieldPayload,
+	MessageHolding:      reportFields | fieldMember | fieldPayload,
 	MessageAssign:       fieldReference | fieldCode | fieldCount | fieldKey | fieldPayload,
 	MessageAssignResult: fieldReference | fieldCode,
 	MessageCollect:      fieldReference | fieldKey,
