@@ -24,9 +24,6 @@ const (
 const (
 	// assignForced is the code of an assignment that only a lack of memory may decline.
 	assignForced uint8 = 1
-	// balancedAttempts is the number of nodes that may decline a group for balance
-	// alone: its main user, and then nodes chosen by their load.
-	balancedAttempts = 4
 	// maxAssignedGroups bounds one directory's concurrent rebuilds.
 	maxAssignedGroups = 512
 )
@@ -79,20 +76,15 @@ func (e *Engine) continuePlacement() {
 // the next candidate to rebuild the group, or leaves it unmastered if none is left.
 func (e *Engine) assignGroup(groupCell arena.Cell) {
 	group, entry := e.getGroup(groupCell), e.getEntry(groupCell)
+	holders := slices.DeleteFunc(e.listHolders(entry), func(id view.MemberID) bool { return !e.isAlive(id) })
 	if cell := e.findGatheredCopy(group); cell != 0 {
-		holders := e.listHolders(entry)
 		e.setEntryState(entry, entryMastered)
 		e.counters.rebuiltGroupCount++
 		e.activateMaster(cell, e.setEntryMaster(entry, e.config.Self), holders)
 		return
 	}
-	bytes := toBytes(int(entry.cellCount))
-	target, isForced := entry.mainUser, entry.attemptCount >= balancedAttempts
-	if isForced {
-		target = e.policy.loads.ChooseTarget(placement.GoalFreeMemory, bytes, 0, e.now)
-	} else if entry.attemptCount > 0 || !e.isAlive(target) || e.now < e.findPeer(target).unbalancedUntil {
-		target = e.policy.loads.ChooseTarget(placement.GoalBalance, bytes, 0, e.now)
-	}
+	bytes, isForced := toBytes(int(entry.cellCount)), entry.attemptCount >= placement.BalancedRebuildAttempts
+	target := e.policy.ChooseRebuildTarget(holders, bytes, int(entry.attemptCount), e.now)
 	if target == 0 || entry.attemptCount == maxAssignAttempts {
 		e.leaveUnmastered(groupCell)
 		return
@@ -105,7 +97,7 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 		Key: e.loadKey(group), Count: entry.cellCount, Code: selectFlags(isForced, assignForced),
 	}
 	message.Payload = e.entryBuffer
-	for _, id := range e.listHolders(entry) {
+	for _, id := range holders {
 		message.Payload = binary.LittleEndian.AppendUint16(message.Payload, uint16(id))
 	}
 	e.send(target, &message)
@@ -138,7 +130,6 @@ func (e *Engine) handleAssignResult(sender view.MemberID, message *wire.Message)
 	if message.Code == assignNoMemory {
 		e.policy.loads.MarkFull(sender, bytes, e.now)
 	}
-	e.findPeer(sender).unbalancedUntil = e.now + surveyRetryInterval
 	e.setEntryState(entry, entryReady)
 	if e.getShard(message.Hash).isComplete {
 		e.assignGroup(groupCell)

@@ -68,24 +68,24 @@ func (e *Engine) continueGathering() {
 func (e *Engine) applyHolding(message *wire.Message) {
 	if groupCell := e.findEntry(message.Reference, entryOrphaned); groupCell != 0 && message.Generation != 0 {
 		e.gatherRecords(groupCell, message)
-		e.addHolder(e.getEntry(groupCell), message.Member, message)
+		e.addHolder(e.getEntry(groupCell), message.Member, message.Count)
 		return
 	}
 	for cell := e.groups.GetFirst(message.Hash); cell != 0; cell = e.groups.GetNext(cell) {
 		if e.getGroup(cell).hash == message.Hash && e.hasEntryInState(cell, entryOrphaned) {
 			e.requireCollection(cell)
-			e.addHolder(e.getEntry(cell), message.Member, message)
+			e.addHolder(e.getEntry(cell), message.Member, message.Count)
 		}
 	}
 }
 
 // gatherRecords adds a holder's records to the directory's own copy of an orphan, if it has memory to spare.
 func (e *Engine) gatherRecords(groupCell arena.Cell, message *wire.Message) {
-	group, node := e.getGroup(groupCell), e.describeSelf()
+	group := e.getGroup(groupCell)
 	cell, cellCount := e.findGatheredCopy(group), 1+len(message.Payload)/wire.MinEntryLength*locktable.RequestCells
 	// The holders of an unmastered group complete their releases by themselves, which a copy would miss.
 	if e.getEntry(groupCell).flags&(entryNeedsCollection|entryUnmastered) != 0 || cell != group.master ||
-		!e.policy.RebuildsAtDirectory() || !node.GathersOrphan(toBytes(cellCount)) {
+		!e.policy.GathersOrphan(e.describeSelf(), toBytes(cellCount)) {
 		e.requireCollection(groupCell)
 		return
 	}

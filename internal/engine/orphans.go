@@ -58,14 +58,13 @@ func (e *Engine) handleReport(sender view.MemberID, message *wire.Message) {
 		e.setEntryState(entry, entryMastered)
 		entry.master = sender
 		entry.generation.Store(message.Generation)
-	case message.Count > 0:
-		e.addHolder(entry, sender, message)
+	default:
+		e.addHolder(entry, sender, message.Count)
 	}
 }
 
 // addHolder records that a node has reported records in an orphaned group.
-func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, report *wire.Message) {
-	cellCount := report.Count
+func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, cellCount uint32) {
 	if cellCount == 0 {
 		return // the holder's last message for the group has its size
 	}
@@ -81,9 +80,6 @@ func (e *Engine) addHolder(entry *entryRecord, holder view.MemberID, report *wir
 	holders.members[holders.count] = holder
 	holders.count++
 	entry.cellCount += cellCount
-	if cellCount > entry.mainUserCells {
-		entry.mainUser, entry.mainUserCells = holder, cellCount
-	}
 }
 
 // listHolders returns the nodes that have reported records in an orphan. The next call overwrites the result.
@@ -103,7 +99,7 @@ func (e *Engine) clearHolders(entry *entryRecord) {
 		entry.holders = e.getHolders(cell).next
 		e.cells.Free(cell)
 	}
-	entry.cellCount, entry.mainUser, entry.mainUserCells, entry.attemptCount = 0, 0, 0, 0
+	entry.cellCount, entry.attemptCount = 0, 0
 	entry.flags &= entryUnmastered
 }
 

@@ -53,8 +53,6 @@ type peer struct {
 
 	collect     collectJob
 	isScheduled bool // the peer is in peerTable.scheduled
-	// Until unbalancedUntil the peer is not offered orphans for being their main user.
-	unbalancedUntil time.Duration
 }
 
 type peerTable struct {

@@ -233,16 +233,14 @@ const (
 // entryRecord is the directory's part of a group. The fields from holders on
 // are used only while the group is being recovered.
 type entryRecord struct {
-	_             arena.Tag
-	state         entryState
-	master        view.MemberID
-	generation    arena.Uint64
-	holders       arena.Cell
-	cellCount     uint32
-	mainUserCells uint32
-	mainUser      view.MemberID
-	attemptCount  uint8
-	flags         entryFlags
+	_            arena.Tag
+	state        entryState
+	master       view.MemberID
+	generation   arena.Uint64
+	holders      arena.Cell
+	cellCount    uint32
+	attemptCount uint8
+	flags        entryFlags
 }
 
 type entryFlags uint8

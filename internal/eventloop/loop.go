@@ -140,6 +140,7 @@ func (l *Loop) runPosted() {
 func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 	l.waiter.yieldIfBusy()
 	if deadline <= l.now {
+		l.waiter.yieldProcessor()
 		l.pollEvents(0)
 	} else {
 		l.waiter.waitForEvents(deadline)

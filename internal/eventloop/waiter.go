@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/boottime"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	// yieldInterval is the longest time for which the loop runs without entering
 	// the scheduler. It is well below the 10 ms after which the runtime preempts.
 	yieldInterval = 4 * time.Millisecond
+	// slowYieldTime is more than a woken client or daemon runs before it sleeps again.
+	slowYieldTime = time.Millisecond
 )
 
 // waiter blocks the loop's goroutine in the cheaper of two modes; an ordinary
@@ -46,6 +50,9 @@ type waiter struct {
 	hasParked  bool
 	// scheduleTime is when the goroutine last came from the scheduler.
 	scheduleTime time.Duration
+
+	// nextYieldTime is when yieldProcessor may next give up the processor.
+	nextYieldTime time.Duration
 
 	windowStart time.Duration
 	wakeCount   int
@@ -84,6 +91,21 @@ func (w *waiter) yieldIfBusy() {
 	default:
 		w.scheduleTime = w.loop.now
 		runtime.Gosched()
+	}
+}
+
+// yieldProcessor lets other threads run between two slices of background work.
+// The kernel often queues a process that the loop wakes on the loop's own core,
+// where it would wait for a whole time slice. Beside busy processes a yield
+// costs the loop such a slice, so a slow one suspends yielding for ten times as long.
+func (w *waiter) yieldProcessor() {
+	if w.loop.now < w.nextYieldTime {
+		return
+	}
+	start := boottime.Now()
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // cannot fail
+	if elapsed := boottime.Now() - start; elapsed > slowYieldTime {
+		w.nextYieldTime = start + 10*min(elapsed, yieldInterval)
 	}
 }
 

@@ -94,12 +94,6 @@ func (n *Node) PrefersRebuild(bytes int64) bool {
 	return !n.IsDraining && n.UsedBytes+bytes <= scale(n.GetShedLevel(), memoryAcceptFraction) && n.isBalancedWith(bytes, rebuildLimit)
 }
 
-// GathersOrphan reports whether a directory adds bytes to its own copy of a dead
-// node's group. Shards are shared out by cap, so that needs no check of balance.
-func (n *Node) GathersOrphan(bytes int64) bool {
-	return !n.IsDraining && n.UsedBytes+bytes <= n.GetShedLevel()
-}
-
 // IsOverloaded reports whether the node should move busy shared groups away.
 func (n *Node) IsOverloaded() bool {
 	return n.MasterRate > minOverloadRate && n.MasterRate > overloadFactor*n.MeanRate && n.MeanRate > 0

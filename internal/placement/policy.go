@@ -18,9 +18,10 @@ type Policy interface {
 	// ChooseFirstMaster returns the node to which a directory first offers a new group, or zero.
 	ChooseFirstMaster(use FirstUse, now time.Duration) view.MemberID
 
-	// RebuildsAtDirectory reports whether a directory may master an orphaned
-	// group itself, without first offering it to the group's main user.
-	RebuildsAtDirectory() bool
+	// GathersOrphan reports whether node, a directory, adds bytes to its own copy of an orphaned group.
+	GathersOrphan(node Node, bytes int64) bool
+	// ChooseRebuildTarget returns the node to assign an orphaned group to, or zero. Nodes have declined it declineCount times.
+	ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID
 	// PrefersRebuild reports whether node takes an orphaned group that other nodes may have room for.
 	PrefersRebuild(node Node, bytes int64) bool
 	// GetRebuildOvercommit returns the factor by which rebuilds may exceed their memory limit.
@@ -90,8 +91,21 @@ func (s *Standard) ChooseFirstMaster(use FirstUse, now time.Duration) view.Membe
 	return s.Loads.ChooseTarget(GoalBalance, 0, 0, now)
 }
 
-// RebuildsAtDirectory returns true: the hash spreads a dead node's groups over all survivors.
-func (*Standard) RebuildsAtDirectory() bool { return true }
+// GathersOrphan looks only at memory: shards are shared out by cap, and so are a dead node's groups.
+func (*Standard) GathersOrphan(node Node, bytes int64) bool {
+	return !node.IsDraining && node.UsedBytes+bytes <= node.GetShedLevel()
+}
+
+// BalancedRebuildAttempts is the number of nodes that may decline an orphaned group for balance alone.
+const BalancedRebuildAttempts = 3
+
+// ChooseRebuildTarget returns the better of two random nodes: by mastered bytes at first, and then by free memory.
+func (s *Standard) ChooseRebuildTarget(_ []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID {
+	if declineCount < BalancedRebuildAttempts {
+		return s.Loads.ChooseTarget(GoalBalance, bytes, 0, now)
+	}
+	return s.Loads.ChooseTarget(GoalFreeMemory, bytes, 0, now)
+}
 
 // PrefersRebuild returns Node.PrefersRebuild.
 func (*Standard) PrefersRebuild(node Node, bytes int64) bool { return node.PrefersRebuild(bytes) }

@@ -25,7 +25,7 @@ var mutations = []mutation{
 	{"epoch of a holding", "engine/gather.go", "if message.Epoch != e.view.Epoch {", "if false {"},
 	{"collection after an inexact report", "engine/gather.go", "e.requireCollection(cell)", ""},
 	{"no gathering of an unmastered group", "engine/gather.go", "(entryNeedsCollection|entryUnmastered)", "entryNeedsCollection"},
-	{"memory check of gathering", "engine/gather.go", "!node.GathersOrphan(toBytes(cellCount))", "node.UsedBytes < toBytes(-cellCount)"},
+	{"memory check of gathering", "engine/gather.go", "!e.policy.GathersOrphan(e.describeSelf(), toBytes(cellCount))", "cellCount < 0"},
 	{"reports before placement", "engine/survey.go", " && !e.canContinueGathering():", ":"},
 	{"ticket sort", "locktable/snapshot.go", "cmp.Compare(t.getWaiter(first).ticket.Load(), t.getWaiter(second).ticket.Load())", "cmp.Compare(first, second)"},
 	{"ticket disclosure rule", "locktable/queue.go", "otherModes.ConflictsWith(mode) || !isFirstOwner && firstOwnerModes.ConflictsWith(mode)", "false"},

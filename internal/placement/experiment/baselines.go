@@ -16,7 +16,7 @@ const (
 	Hashed Baseline = "hashed"
 	// FirstUser masters each group on its first user and never moves it.
 	FirstUser Baseline = "first-user"
-	// MemoryBlind rebuilds each orphaned group on its main user, whatever that node's cap.
+	// MemoryBlind rebuilds each orphaned group on one of its holders, whatever that node's cap.
 	MemoryBlind Baseline = "memory-blind"
 	// Undamped moves groups without cooldown, budget or the target's balance
 	// veto, and sheds to the node whose last report is the lowest.
@@ -26,7 +26,7 @@ const (
 var baselineConstructors = map[Baseline]func(*placement.Standard) placement.Policy{
 	Hashed:      func(standard *placement.Standard) placement.Policy { return hashed{static{standard}} },
 	FirstUser:   func(standard *placement.Standard) placement.Policy { return firstUser{static{standard}} },
-	MemoryBlind: func(standard *placement.Standard) placement.Policy { return memoryBlind{standard} },
+	MemoryBlind: func(standard *placement.Standard) placement.Policy { return &memoryBlind{Standard: standard} },
 	Undamped:    func(standard *placement.Standard) placement.Policy { return undamped{standard} },
 }
 
@@ -47,11 +47,21 @@ func (p firstUser) ChooseFirstMaster(use placement.FirstUse, now time.Duration) 
 	return p.Standard.ChooseFirstMaster(use, now)
 }
 
-type memoryBlind struct{ *placement.Standard }
+type memoryBlind struct {
+	*placement.Standard
+	choiceCount int
+}
 
-func (memoryBlind) RebuildsAtDirectory() bool                 { return false }
-func (memoryBlind) PrefersRebuild(placement.Node, int64) bool { return true }
-func (memoryBlind) GetRebuildOvercommit() int64               { return 4 }
+func (*memoryBlind) GathersOrphan(placement.Node, int64) bool  { return false }
+func (*memoryBlind) PrefersRebuild(placement.Node, int64) bool { return true }
+func (*memoryBlind) GetRebuildOvercommit() int64               { return 4 }
+
+func (p *memoryBlind) ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID {
+	if p.choiceCount++; declineCount == 0 && len(holders) > 0 {
+		return holders[p.choiceCount%len(holders)]
+	}
+	return p.Standard.ChooseRebuildTarget(holders, bytes, declineCount, now)
+}
 
 type undamped struct{ *placement.Standard }
 
