@@ -74,11 +74,7 @@ func (d *Daemon) dialMembership(ctx context.Context, _ uint32, address string) (
 	return conn, nil
 }
 
-func (d *Daemon) serveMembership(ctx context.Context, conn *transport.Conn) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	d.runner.ServeConn(conn)
-}
+func (d *Daemon) serveMembership(_ context.Context, conn *transport.Conn) { d.runner.ServeConn(conn) }
 
 // getLoadReport never waits for the loop: while that is busy, it returns the
 // report from the last lease renewal.

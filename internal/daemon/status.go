@@ -21,6 +21,10 @@ import (
 const (
 	// statusTimeout is how long a status query waits for the other nodes.
 	statusTimeout = time.Second
+	// Above maxFullStatusCount members, a query waits statusTimePerMember longer for each further
+	// one. It may still not reach all, and the coordinator's reports then stand for the rest.
+	maxFullStatusCount  = 128
+	statusTimePerMember = 3 * time.Millisecond
 	// maxConcurrentQueryCount bounds the memory of one status query's handshakes.
 	maxConcurrentQueryCount = 48
 )
@@ -106,7 +110,8 @@ func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus
 	var summary membership.Status
 	queries.Go(func() { summary = d.runner.GetStatus(d.ctx) })
 
-	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
+	excessCount := max(0, len(members)-maxFullStatusCount)
+	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout+time.Duration(excessCount)*statusTimePerMember)
 	defer cancel()
 	answers := make([]wire.NodeStatus, len(members))
 	slots := make(chan struct{}, maxConcurrentQueryCount)
@@ -118,6 +123,9 @@ func (d *Daemon) collectClusterStatus(members []view.Member) (wire.ClusterStatus
 		queries.Go(func() {
 			defer func() { <-slots }()
 			answer, err := d.statusPool.queryNode(ctx, member.Address)
+			if err != nil && excessCount > 0 && (ctx.Err() != nil || os.IsTimeout(err)) {
+				return
+			}
 			if err == nil && answer.Incarnation != member.Incarnation {
 				err = errors.New("another incarnation of the node has started")
 			}

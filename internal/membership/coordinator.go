@@ -9,21 +9,18 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
-const (
-	// retainedChangeCount changes are kept for members that lag; others get the whole state.
-	retainedChangeCount = 64
-	// loadSampleCount is the number of other members' reports in a grant.
-	loadSampleCount = 4
-)
+// loadSampleCount is the number of other members' reports in a grant.
+const loadSampleCount = 4
 
 // coordinator is the role of the Raft leader once it has applied the entries
 // of all earlier terms. Nothing in it outlives its term.
 type coordinator struct {
 	*Machine
-	term      uint64
-	startTime time.Duration
-	sessions  map[view.MemberID]*session
-	joins     map[uint32]*pendingJoin
+	term             uint64
+	startTime        time.Duration
+	startMemberCount int
+	sessions         map[view.MemberID]*session
+	joins            map[uint32]*pendingJoin
 	// voterContacts has the last Raft response of each voter ID.
 	voterContacts map[uint64]voterContact
 	requests      []pendingRequest
@@ -45,18 +42,26 @@ type coordinator struct {
 
 	// isProposing is set while a change is in the log and not yet applied.
 	isProposing bool
-	planTime    time.Duration
-	joinTime    time.Duration
+	// The next plan is due at planTime, and is not made before minPlanTime.
+	planTime, minPlanTime time.Duration
+	changeLimiter         rateLimiter
+	joinTime              time.Duration
+	// admissionVersion was the last change that admitted nodes. It was planned at admissionTime.
+	admissionVersion uint64
+	admissionTime    time.Duration
+	// overloadTime is the latest evidence that lateness is not the members' fault, or zero.
+	overloadTime time.Duration
 	// hasSurvivor is set once a member from before this term has renewed, or a node has joined.
-	hasSurvivor   bool
-	needsEpoch    bool
-	policyPaused  bool
-	partitionTime time.Duration
-	announceTime  time.Duration
+	hasSurvivor  bool
+	needsEpoch   bool
+	policyPaused bool
+	announceTime time.Duration
+	announcement announcement
 
-	// changes and publicState are without secrets. publicState is built on demand.
-	changes     []*change
-	publicState *state
+	// changes and deltas are without secrets. deltas is indexed by the
+	// number of changes that a delta has, which is zero for the whole state.
+	changes []*change
+	deltas  map[uint64]*sharedDelta
 }
 
 // session is what the coordinator knows about one member.
@@ -71,7 +76,15 @@ type session struct {
 	// steadyTime starts the member's period of renewals without a gap, and
 	// suspendedTime its period of renewals without a lease.
 	steadyTime, suspendedTime time.Duration
-	sentVersion               uint64
+	// sentVersion was first sent at stateSendTime, which is zero if it may have been lost.
+	sentVersion   uint64
+	stateSendTime time.Duration
+	// These stay set until the member has a lease again; see markMassLateness.
+	isLateWithOthers, isLateWithMany bool
+	// formerLeaderID is the member's voter ID if it led the previous term.
+	formerLeaderID uint64
+	// unreachableTimes has the first of the member's consecutive reports of each peer.
+	unreachableTimes map[view.MemberID]time.Duration
 	// leaveTime is when the member first asked to leave.
 	leaveTime time.Duration
 
@@ -99,35 +112,24 @@ func (m *Machine) startCoordinator() {
 	c := &coordinator{
 		Machine: m, term: m.replica.leaderTerm, startTime: m.now, confirmedTime: m.now,
 		sessions: map[view.MemberID]*session{}, joins: map[uint32]*pendingJoin{}, voterContacts: map[uint64]voterContact{},
-		witnessContacts: map[uint32]witnessContact{},
+		witnessContacts: map[uint32]witnessContact{}, deltas: map[uint64]*sharedDelta{},
 	}
 	m.coordinator = c
-	m.replica.quorumDeadline = m.now + m.timing.quorum
+	m.replica.quorumDeadline = m.now + m.replica.getQuorumTimeout()
 	m.logger.Info("became the coordinator", "term", c.term)
 	current := c.getState()
-	c.policyPaused = current.PolicyPaused
+	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
 	c.createSessions(current.Members, current.Version)
 	for _, member := range current.Members {
 		if member.Stage == stageDead { // A successor that has a restart proof needs time to present it.
 			c.sessions[member.ID].retryTime = c.now + c.timing.heartbeat
 		}
-	}
-	c.applyResumption()
-
-	announced := map[string]bool{}
-	announce := func(address string) {
-		if !announced[address] {
-			announced[address] = true
-			c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
+		if v := findVoterOfNode(current.Voters, member.Node); v != nil && v.ID == m.replica.lastLeaderID {
+			c.sessions[member.ID].formerLeaderID = v.ID
 		}
 	}
-	announce(c.config.Address)
-	for index := range current.Members {
-		announce(current.Members[index].Address)
-	}
-	for _, node := range slices.Sorted(maps.Keys(c.addresses)) {
-		announce(c.addresses[node])
-	}
+	c.applyResumption()
+	c.startAnnouncement()
 }
 
 func (m *Machine) stopCoordinator() {
@@ -178,7 +180,9 @@ func (c *coordinator) handleRenewal(message *Message) {
 	if s.renewal != nil && r.SendTime < s.renewal.SendTime {
 		return
 	}
-	s.sentVersion = r.Version
+	if r.Version > s.sentVersion || c.canResend(s) {
+		s.sentVersion = r.Version
+	}
 	if s.deathCause != "" {
 		c.sendUpdate(member, nil)
 		return
@@ -188,7 +192,10 @@ func (c *coordinator) handleRenewal(message *Message) {
 		c.planSoon(c.now + c.timing.retry)
 	}
 	c.needsEpoch, c.hasSurvivor = c.needsEpoch || needsEpoch, true
+	c.announcement.noteAnswer(member.Address)
+	c.noteReturn(s, r, member.FailureTimeout)
 	s.noteRenewal(r, c.now, member.FailureTimeout)
+	s.noteUnreachablePeers()
 	c.waiting = append(c.waiting, waitingRenewal{id: r.ID, renewal: r, receiptTime: c.now})
 	c.needsCheck = c.needsCheck || r.LeaseLeft < member.FailureTimeout/2
 }
@@ -226,18 +233,20 @@ func (c *coordinator) runTimers() {
 		c.startQuorumCheck()
 	}
 	c.wakeAt(c.checkTime)
+	c.continueAnnouncement()
 	if c.isProposing {
 		return
 	}
-	if c.now >= c.planTime {
-		c.planTime = c.now + c.timing.renewal // Each quorum check makes it earlier.
+	if c.now >= max(c.planTime, c.minPlanTime) {
+		c.planTime = c.now + c.timing.renewal                                  // Each quorum check makes it earlier.
+		c.minPlanTime = c.now + scaleInterval(c.timing.retry, len(c.sessions)) // A plan visits every member.
 		c.sendProbes()
 		c.announceToSeeds()
 		c.queryWitnesses()
 		c.startJobs()
 		c.proposeNextChange()
 	}
-	c.wakeAt(c.planTime)
+	c.wakeAt(max(c.planTime, c.minPlanTime))
 }
 
 // startQuorumCheck sends heartbeats. A quorum's responses prove that no later
@@ -263,8 +272,9 @@ func (c *coordinator) finishQuorumCheck(token []byte) {
 		if gap := check.startTime - c.confirmedTime; gap > 2*c.timing.heartbeat {
 			c.excuseSilence(gap)
 		}
+		c.replica.noteDelay(c.now - c.confirmedTime)
 		c.confirmedTime = check.startTime
-		c.replica.quorumDeadline = check.startTime + c.timing.quorum
+		c.replica.quorumDeadline = check.startTime + c.replica.getQuorumTimeout()
 		c.grantLeases(check.renewals)
 	}
 }
@@ -275,6 +285,7 @@ func (c *coordinator) hasRecentQuorum() bool { return c.now-c.confirmedTime <= 2
 
 // excuseSilence discounts a period in which the coordinator itself was stalled or cut off.
 func (c *coordinator) excuseSilence(duration time.Duration) {
+	c.overloadTime = c.now
 	for _, s := range c.sessions {
 		s.heardTime, s.suspendedTime, s.steadyTime = min(c.now, s.heardTime+duration), c.now, c.now
 	}
@@ -334,124 +345,4 @@ func (c *coordinator) sampleLoad(receiver view.MemberID) []view.LoadSample {
 		}
 	}
 	return samples
-}
-
-// newUpdate returns the update that brings a node from version to the current state.
-func (c *coordinator) newUpdate(version uint64) *update {
-	current, u := c.getState(), &update{Term: c.term}
-	if missingCount := current.Version - version; version != 0 && missingCount <= uint64(len(c.changes)) {
-		u.Changes = slices.Clip(c.changes[len(c.changes)-int(missingCount):])
-		return u
-	}
-	if c.publicState == nil {
-		c.publicState = new(*current)
-		c.publicState.Members = removeSecrets(current.Members)
-	}
-	u.State = c.publicState
-	return u
-}
-
-func (c *coordinator) sendUpdate(member *record, lease *grant) {
-	if member.Stage == stageAlive && !c.isWitnessed(member) {
-		return
-	}
-	s := c.sessions[member.ID]
-	u := c.newUpdate(s.sentVersion)
-	u.Grant, s.sentVersion = lease, c.getState().Version
-	c.send(&Message{To: member.getPeer(), ToIncarnation: member.Incarnation, Update: u})
-}
-
-// publishChange sends the change that led from previous to the current state to all members.
-func (c *coordinator) publishChange(previous *state, applied *change) {
-	c.isProposing, c.publicState = false, nil
-	c.planSoon(c.now)
-	c.logChange(previous, applied)
-	public := *applied
-	public.Members = removeSecrets(applied.Members)
-	c.changes = append(c.changes[max(0, len(c.changes)-retainedChangeCount):], &public)
-
-	for _, departed := range applied.Departures {
-		if member := previous.findMember(departed.ID); member.Stage == stageAlive && departed.Cause == "" {
-			c.sendUpdate(member, nil)
-		}
-		delete(c.sessions, departed.ID)
-	}
-	c.createSessions(applied.Members, 0)
-	for index := range c.getState().Members {
-		c.sendUpdate(&c.getState().Members[index], nil)
-	}
-	c.answerRequests()
-}
-
-func (c *coordinator) logChange(previous *state, applied *change) {
-	for _, member := range applied.Members {
-		if old := previous.findMember(member.ID); old != nil && old.Stage == stageAlive && member.Stage != stageAlive {
-			c.logger.Warn("declared a member dead", "dead_node", member.Node, "cause", member.Cause)
-		}
-	}
-	for _, departed := range applied.Departures {
-		c.logger.Info("removed a member", "removed_node", departed.Node, "fenced", departed.Cause != "", "epoch", applied.Epoch)
-	}
-	if len(applied.Voters) != len(previous.Voters) {
-		c.logger.Info("changed the voters", "voters", listVoterNodes(applied.Voters))
-	}
-}
-
-func (c *coordinator) findMemberAt(address string) *record {
-	return findFirst(c.getState().Members, func(r *record) bool { return r.Address == address && r.Stage == stageAlive })
-}
-
-func (c *coordinator) handleDisconnect(address string) { c.scheduleProbe(c.findMemberAt(address)) }
-
-// scheduleProbe has a message sent to member, which shows whether its address refuses connections.
-func (c *coordinator) scheduleProbe(member *record) {
-	if member == nil {
-		return
-	}
-	if s := c.sessions[member.ID]; s.probeTime == 0 {
-		s.probeTime = c.now + s.probeBackoff.takeDelay(c.timing.retry/4, c.timing.renewal)
-		c.planSoon(s.probeTime)
-	}
-}
-
-func (c *coordinator) sendProbes() {
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
-		if s := c.sessions[member.ID]; s.probeTime > c.now {
-			c.planSoon(s.probeTime)
-		} else if s.probeTime != 0 {
-			s.probeTime = 0
-			c.sendUpdate(member, nil)
-		}
-	}
-}
-
-func (c *coordinator) handleRefusal(address string, dialTime time.Duration) {
-	member := c.findMemberAt(address)
-	if member == nil {
-		return
-	}
-	// An attempt from before the session may have preceded the member's start.
-	if s := c.sessions[member.ID]; dialTime < s.createTime {
-		c.scheduleProbe(member)
-	} else if c.now >= c.getRestartDeadline(member) {
-		c.decideDeath(member, "its address refuses connections")
-	}
-}
-
-// announceToSeeds lets joining nodes find a coordinator that none of the seeds knows.
-func (c *coordinator) announceToSeeds() {
-	if c.now < c.announceTime {
-		return
-	}
-	c.announceTime = c.now + c.timing.renewal
-	isInformed := func(address string) bool {
-		member := c.findMemberAt(address)
-		return address == c.config.Address || member != nil && c.sessions[member.ID].isRenewing(c.now, member.FailureTimeout)
-	}
-	if !slices.ContainsFunc(c.config.Seeds, isInformed) {
-		for _, address := range c.config.Seeds {
-			c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
-		}
-	}
 }

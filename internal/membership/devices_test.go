@@ -76,21 +76,26 @@ func (s *simulator) sendMessage(p *simProcess, message *Message) {
 	}
 	if s.drawChance(0.02) { // The wire format must preserve everything.
 		var err error
-		message, err = decodeMessage(encodeJSON(message))
+		message, err = decodeMessage(appendMessage(nil, message))
 		s.requireSuccess(err)
+	}
+	arrive := func() {
+		if target.process != nil {
+			s.deliverMessage(message)
+		} else if !target.isOff && !s.isCut(target, p.host) {
+			s.step(p, func(m *Machine) { m.HandleRefusal(message.To.Address, dialTime) })
+		}
+	}
+	if s.congestion != nil {
+		s.congestion.carryMessage(p.host, target, message, arrive)
+		return
 	}
 	for isFirst := true; isFirst || s.drawChance(s.duplicateRate); isFirst = false {
 		delay := s.drawDuration(2 * time.Millisecond)
 		if s.drawChance(s.slowRate) {
 			delay = s.drawDuration(s.maxDelay)
 		}
-		s.schedule(delay, func() {
-			if target.process != nil {
-				s.deliverMessage(message)
-			} else if !target.isOff && !s.isCut(target, p.host) {
-				s.step(p, func(m *Machine) { m.HandleRefusal(message.To.Address, dialTime) })
-			}
-		})
+		s.schedule(delay, arrive)
 	}
 }
 

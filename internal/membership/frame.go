@@ -46,10 +46,17 @@ func (h *hello) checkPeer(peer *hello) error {
 	return nil
 }
 
-// appendFrame appends the length and the JSON encoding of value to buffer.
+// appendFrame appends the length and the encoding of value to buffer.
 func appendFrame(buffer []byte, value any) []byte {
-	body := encodeJSON(value)
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(body))), body...)
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, frameHeaderLength)...)
+	if message, isMessage := value.(*Message); isMessage {
+		buffer = appendMessage(buffer, message)
+	} else {
+		buffer = appendJSON(buffer, value)
+	}
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-frameHeaderLength))
+	return buffer
 }
 
 // readFrame returns the body of the next frame. It allocates only as the bytes arrive.
@@ -62,8 +69,12 @@ func readFrame(reader io.Reader, maxLength uint32) ([]byte, error) {
 	if length > maxLength {
 		return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxLength)
 	}
+	if length <= maxHelloLength {
+		body := make([]byte, length)
+		_, err := io.ReadFull(reader, body)
+		return body, err
+	}
 	var body bytes.Buffer
-	body.Grow(int(min(length, maxHelloLength)) + bytes.MinRead)
 	if _, err := io.CopyN(&body, reader, int64(length)); err != nil {
 		return nil, err
 	}

@@ -19,13 +19,21 @@ type pendingJoin struct {
 
 func (c *coordinator) handleJoin(message *Message) {
 	current, node := c.getState(), message.From.Node
+	c.announcement.noteAnswer(message.From.Address)
 	member := current.findNode(node)
 	isAdmitted := member != nil && member.Incarnation == message.Incarnation
 	if isAdmitted && member.Stage == stageAlive && !c.isWitnessed(member) {
 		c.reply(message, &Message{JoinReply: &joinReply{Term: c.term, Reason: c.findWitnessObstacle(node)}})
 		return
 	}
-	if isAdmitted || current.findDeparture(node, message.Incarnation) != nil {
+	if isAdmitted {
+		if s := c.sessions[member.ID]; c.canResend(s) {
+			s.sentVersion = 0
+			c.sendUpdate(member, nil)
+		}
+		return
+	}
+	if current.findDeparture(node, message.Incarnation) != nil {
 		c.reply(message, &Message{Update: c.newUpdate(0)})
 		return
 	}
@@ -99,13 +107,18 @@ func (c *coordinator) planJoins(d *draft) {
 	if len(c.joins) == 0 {
 		return
 	}
+	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
+		c.joinTime = c.now + c.timing.heartbeat/2
+	}
 	if c.now < c.joinTime {
 		c.planSoon(c.joinTime)
 		return
 	}
 	d.Departures = slices.Concat(d.Departures, d.departed)
+	maxMemberCount := len(d.Members) + maxAdmissionCount
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
-		if join := c.joins[node]; d.findDeparture(node, join.Incarnation) == nil && c.findJoinObstacle(&d.state, node) == "" {
+		join := c.joins[node]
+		if len(d.Members) < maxMemberCount && d.findDeparture(node, join.Incarnation) == nil && c.findJoinObstacle(&d.state, node) == "" {
 			c.admitNode(d, join)
 			delete(c.joins, node)
 		}
@@ -123,8 +136,9 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 		d.minEpoch, d.RestartVersion = max(d.minEpoch, floor+1), d.Version
 	}
 	d.minEpoch = max(d.minEpoch, join.Join.SavedEpoch+1)
-	c.hasSurvivor = true
-	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember
+	c.hasSurvivor, c.admissionVersion, c.admissionTime = true, d.Version, c.now
+	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember +
+		scaleInterval(c.timing.renewal, min(c.estimateClusterSize(), referenceClusterSize))
 
 	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().findMember(d.LastMemberID) != nil; {
 		d.LastMemberID++

@@ -85,6 +85,9 @@ type Machine struct {
 	// voter IDs. They supersede the stored ones, which a restart can outdate.
 	addresses   map[uint32]string
 	voterRoutes map[uint64]Peer
+	// maxJoinerNode is the highest node number in the join requests of the period that ends at joinerDeadline.
+	maxJoinerNode  int
+	joinerDeadline time.Duration
 	// runningJobs has the node of each incarnation for which a FenceJob is unanswered.
 	runningJobs map[uint64]uint32
 }
@@ -111,7 +114,14 @@ func NewMachine(config Config, stored *StoredState, seed uint64, now time.Durati
 		witness: stored.Witness, witnessQueries: map[Peer]*Message{}, termLimits: map[uint32]termLimit{},
 		ownAddresses: map[string]bool{config.Address: true},
 	}
-	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters}
+	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters, redirects: redirectQueue{deadlines: map[uint32]time.Duration{}}}
+	if stored.Log == nil { // The nodes of a large cluster start together, above all when it is new.
+		spread := m.timing.renewal
+		if stored.Generation == 0 {
+			spread *= 4
+		}
+		m.member.sendTime = now + m.drawDuration(scaleInterval(spread, m.estimateClusterSize()))
+	}
 	if stored.Log != nil && !m.hasRetired(stored.Log.VoterID) {
 		m.startCatchUp(voter{Peer: m.getPeer(), ID: stored.Log.VoterID}, nil)
 	}
@@ -140,6 +150,7 @@ func (m *Machine) HandleDisconnect(address string) {
 
 // HandleRefusal reports that address refused a connection attempt that began at dialTime.
 func (m *Machine) HandleRefusal(address string, dialTime time.Duration) {
+	m.member.skipSearchTarget(address)
 	if m.replica != nil {
 		m.replica.handleRefusal(address)
 	}
@@ -191,6 +202,9 @@ func (m *Machine) dispatch(message *Message) {
 	}
 	if message.From.Node != m.config.Node {
 		m.addresses[message.From.Node] = message.From.Address
+		if message.Join != nil {
+			m.noteJoiner(message.From.Node)
+		}
 	}
 	switch {
 	case message.Generation < m.generation:
@@ -283,6 +297,9 @@ func (m *Machine) wakeAt(deadline time.Duration) {
 }
 
 func (m *Machine) drawDuration(limit time.Duration) time.Duration {
+	if limit == 0 {
+		return 0
+	}
 	return time.Duration(m.random.Int64N(int64(limit)))
 }
 

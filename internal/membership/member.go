@@ -48,6 +48,8 @@ type member struct {
 	sendBackoff backoff
 	predecessor uint64
 	joinWait    string
+	search      search
+	redirects   redirectQueue
 
 	requests      []*Request
 	lastRequestID uint64
@@ -105,10 +107,12 @@ func (m *member) runTimers() {
 	if m.hasEnded {
 		return
 	}
+	m.releaseRedirects()
 	if m.now >= m.sendTime {
 		m.sendTime = m.now + m.timing.renewal
 		if m.id == 0 {
-			m.sendTime = m.now + m.sendBackoff.takeDelay(m.timing.retry, m.timing.renewal)
+			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.estimateClusterSize())
+			m.sendTime = m.now + m.sendBackoff.takeDelay(firstDelay, m.timing.renewal)
 			m.sendToCoordinator(Message{Join: m.newJoinRequest()})
 		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
 			m.sendToCoordinator(Message{Renewal: m.newRenewal(stallDuration)})
@@ -130,59 +134,15 @@ func (m *member) newJoinRequest() *joinRequest {
 }
 
 func (m *member) newRenewal(stallDuration time.Duration) *renewal {
+	report := m.config.GetLoadReport()
+	report.Unreachable = report.Unreachable[:min(len(report.Unreachable), maxUnreachableCount)]
 	return &renewal{
 		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
-		Term: m.targetTerm, Version: m.state.Version, Report: m.config.GetLoadReport(),
+		Term: m.targetTerm, Version: m.state.Version, Report: report,
 		IsDraining: m.isDraining, IsLeaving: m.isLeaving,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		FencingNodes: slices.Sorted(maps.Values(m.runningJobs)),
 	}
-}
-
-// sendToCoordinator also sends message to every node that may know a newer
-// coordinator, if the presumed one is silent.
-func (m *member) sendToCoordinator(message Message) {
-	targets := []Peer{m.target}
-	if !m.hasCoordinator() {
-		targets = append(targets, m.listSearchTargets()...)
-	}
-	for index, peer := range targets {
-		if !slices.ContainsFunc(targets[:index], func(p Peer) bool { return p.Address == peer.Address }) {
-			addressed := message
-			addressed.To = Peer{Address: peer.Address}
-			m.send(&addressed)
-		}
-	}
-}
-
-func (m *member) listVoterPeers() []Peer {
-	peers := slices.Clone(m.voterHints)
-	if m.catchUp != nil {
-		for _, v := range m.catchUp.listVoters() {
-			if !slices.Contains(peers, v.Peer) {
-				peers = append(peers, v.Peer)
-			}
-		}
-	}
-	return peers
-}
-
-// listSearchTargets returns the voters and the seeds, without this node.
-func (m *member) listSearchTargets() []Peer {
-	var targets []Peer
-	add := func(address string) {
-		if peer := (Peer{Address: address}); address != "" && address != m.config.Address && !slices.Contains(targets, peer) {
-			targets = append(targets, peer)
-		}
-	}
-	for _, peer := range m.listVoterPeers() {
-		add(peer.Address)
-		add(m.addresses[peer.Node])
-	}
-	for _, address := range m.config.Seeds {
-		add(address)
-	}
-	return targets
 }
 
 func (m *member) handleDisconnect(address string) {
@@ -192,28 +152,13 @@ func (m *member) handleDisconnect(address string) {
 	}
 }
 
-func (m *member) sendRedirect(request *Message) {
-	answer := &redirect{}
-	if m.coordinator != nil {
-		answer.Term, answer.Coordinator = m.coordinator.term, m.getPeer()
-	} else if m.hasCoordinator() && m.target.Address != m.config.Address {
-		answer.Term, answer.Coordinator = m.targetTerm, m.target
-	}
-	if request.Join != nil {
-		for _, node := range request.Join.Lookups {
-			if address, exists := m.addresses[node]; exists {
-				answer.Peers = append(answer.Peers, Peer{Node: node, Address: address})
-			}
-		}
-	}
-	m.reply(request, &Message{Redirect: answer})
-}
-
 func (m *member) handleMessage(message *Message) {
 	switch {
 	case m.hasEnded:
 	case message.Redirect != nil:
 		m.handleRedirect(message.Redirect)
+	case message.Arrival != nil:
+		delete(m.redirects.deadlines, message.From.Node)
 	case message.JoinReply != nil:
 		m.noteContact(message.From, message.JoinReply.Term)
 		m.joinWait = message.JoinReply.Reason
@@ -228,23 +173,6 @@ func (m *member) handleMessage(message *Message) {
 		if m.CancelRequest(message.Response.ID) {
 			m.output.Responses = append(m.output.Responses, *message.Response)
 		}
-	}
-}
-
-func (m *member) handleRedirect(answer *redirect) {
-	for _, peer := range answer.Peers {
-		if _, exists := m.addresses[peer.Node]; !exists && peer.Node != m.config.Node {
-			m.addresses[peer.Node] = peer.Address
-			m.sendNow()
-			if m.catchUp != nil {
-				m.catchUp.queryNow()
-			}
-		}
-	}
-	if answer.Coordinator.Address != "" && answer.Term > m.targetTerm {
-		m.setTarget(answer.Coordinator, answer.Term)
-	} else if answer.Coordinator.Address != "" && !m.hasCoordinator() {
-		m.target = answer.Coordinator // Terms start again if the only voter loses its latest state.
 	}
 }
 
@@ -263,7 +191,10 @@ func (m *member) noteContact(from Peer, term uint64) {
 	if !m.hasContact {
 		m.firstContactTime = m.now
 	}
-	m.hasContact, m.contactTime = true, m.now
+	if m.search.address != "" && m.search.address != from.Address {
+		m.send(&Message{To: Peer{Address: m.search.address}, Arrival: &struct{}{}})
+	}
+	m.hasContact, m.contactTime, m.search = true, m.now, search{}
 }
 
 // handleUpdate accepts state from a coordinator of any term, because all of it is committed.

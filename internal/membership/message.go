@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,9 +35,21 @@ type Message struct {
 	JoinReply *joinReply   `json:"join_reply,omitempty"`
 	Renewal   *renewal     `json:"renewal,omitempty"`
 	Update    *update      `json:"update,omitempty"`
-	Redirect  *redirect    `json:"redirect,omitempty"`
-	Request   *Request     `json:"request,omitempty"`
-	Response  *Response    `json:"response,omitempty"`
+	// Arrival tells the node that has named the coordinator that the joiner has reached it.
+	Arrival  *struct{} `json:"arrival,omitempty"`
+	Redirect *redirect `json:"redirect,omitempty"`
+	Request  *Request  `json:"request,omitempty"`
+	Response *Response `json:"response,omitempty"`
+}
+
+func (m *Message) isBetweenVoters() bool {
+	return m.Raft != nil || m.LogQuery != nil || m.LogReport != nil
+}
+
+// replaces reports whether m makes earlier, which has the same receiver, useless.
+func (m *Message) replaces(earlier *Message) bool {
+	isAnnouncement := earlier.Update != nil && earlier.Update.State == nil && len(earlier.Update.Changes) == 0 && earlier.Update.Grant == nil
+	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil || m.Update != nil && isAnnouncement
 }
 
 // raftMessage carries an encoded raftpb.Message.
@@ -106,6 +119,8 @@ type update struct {
 	State   *state    `json:"state,omitempty"`
 	Changes []*change `json:"changes,omitempty"`
 	Grant   *grant    `json:"grant,omitempty"`
+	// shared, if set, has the same State and Changes.
+	shared *sharedDelta
 }
 
 type grant struct {
@@ -118,6 +133,8 @@ type redirect struct {
 	Term        uint64 `json:"term"`
 	Coordinator Peer   `json:"coordinator"`
 	Peers       []Peer `json:"peers,omitempty"`
+	// IsQueued says that the sender knows a coordinator and will name it in the joiner's turn.
+	IsQueued bool `json:"queued,omitempty"`
 }
 
 // RequestKind selects the operation of a Request.
@@ -149,15 +166,6 @@ type Response struct {
 	Status *Status `json:"status,omitempty"`
 }
 
-// decodeMessage returns the message that encodeJSON wrote to data.
-func decodeMessage(data []byte) (*Message, error) {
-	message, err := decodeJSON[Message](data)
-	if err != nil {
-		return nil, fmt.Errorf("malformed membership message: %w", err)
-	}
-	return message, nil
-}
-
 // decodeJSON decodes and validates a T.
 func decodeJSON[T any, P interface {
 	*T
@@ -173,14 +181,16 @@ func decodeJSON[T any, P interface {
 	return value, nil
 }
 
-// encodeJSON encodes one of this package's types, none of which can fail to encode.
-func encodeJSON(value any) []byte {
-	data, err := json.Marshal(value)
-	if err != nil {
+// appendJSON encodes one of this package's types, none of which can fail to encode.
+func appendJSON(buffer []byte, value any) []byte {
+	output := bytes.NewBuffer(buffer)
+	if err := json.NewEncoder(output).Encode(value); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
-	return data
+	return bytes.TrimSuffix(output.Bytes(), []byte("\n"))
 }
+
+func encodeJSON(value any) []byte { return appendJSON(nil, value) }
 
 func (m *Message) validate() error {
 	if m.From.Node == 0 || m.From.Address == "" || m.Incarnation == 0 {

@@ -1,16 +1,10 @@
 package membership
 
 import (
-	"bufio"
-	"context"
-	"errors"
-	"fmt"
-	"io"
-	"maps"
-	"net"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,51 +13,71 @@ const (
 	maxQueuedMessages = 64
 	// flushTimeout bounds the time for which Close sends the remaining messages.
 	flushTimeout = 200 * time.Millisecond
-	// readBufferLength holds a grant, and is small because a coordinator has one for each member.
-	readBufferLength = 2 << 10
+	// sharedWriterCount goroutines write for all links of a large cluster.
+	// Another starts if none has taken a link for blockedWriteDelay.
+	sharedWriterCount = 2
+	blockedWriteDelay = 10 * time.Millisecond
+	// maxPooledBufferLength holds the compressed state of a thousand members.
+	maxPooledBufferLength = 128 << 10
 )
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // network sends messages on a best-effort basis. It uses the newest connection
 // to an address, whichever side made it, and dials when there is none.
 type network struct {
 	runner *Runner
 	hello  hello
-	// timeout bounds a dial, and the time for which a peer may answer nothing.
-	timeout time.Duration
+	// timeout bounds a write. In a small cluster it also bounds a dial, and the time for which a peer may answer nothing.
+	timeout     time.Duration
+	clusterSize atomic.Int64
+	dialSlots   chan struct{}
+	frames      chan receivedFrame
 
 	mutex    sync.Mutex
 	isClosed bool
 	links    map[string]*link
-	conns    map[net.Conn]bool
-	writers  sync.WaitGroup
-	readers  sync.WaitGroup
+	conns    map[*connection]bool
+	// ready lists the links that wait for a writer. One was last taken at progressTime.
+	ready        []*link
+	writerCount  int
+	progressTime time.Duration
+	// writers counts the dialing goroutines too.
+	writers sync.WaitGroup
+	readers sync.WaitGroup
 }
 
 // link is the outgoing queue of one address.
 type link struct {
-	address   string
-	conn      *connection
-	queue     []*Message
-	isWriting bool
+	address string
+	conn    *connection
+	queue   []*Message
+	// isWriting is set while the link is ready or has a writer.
+	isWriting, isDialing bool
+	// isVoter is set once the link has carried a message between voters.
+	isVoter bool
 	// dialError is the failure of the last dial, unless that was refused.
-	dialError error
-}
-
-type connection struct {
-	net.Conn
-	reader *bufio.Reader
-	// unansweredTime is the time of the first write after the last read, or zero.
-	unansweredTime time.Duration
+	dialError   error
+	dialBackoff backoff
 }
 
 func newNetwork(r *Runner) *network {
-	return &network{
-		runner: r, timeout: r.config.FailureTimeout / 2, links: map[string]*link{}, conns: map[net.Conn]bool{},
+	n := &network{
+		runner: r, timeout: r.config.FailureTimeout / 2, links: map[string]*link{}, conns: map[*connection]bool{},
+		dialSlots: make(chan struct{}, maxDialCount), frames: make(chan receivedFrame, maxQueuedFrames),
 		hello: hello{
 			MinVersion: minProtocolVersion, MaxVersion: maxProtocolVersion,
 			ClusterID: r.config.ClusterID, From: Peer{Node: r.config.Node, Address: r.config.Address},
 		},
 	}
+	n.readers.Go(n.runDispatcher)
+	return n
+}
+
+func (n *network) isLarge() bool { return n.clusterSize.Load() > smallClusterSize }
+
+func (n *network) scaleInterval(interval time.Duration) time.Duration {
+	return scaleInterval(interval, int(min(n.clusterSize.Load(), referenceClusterSize)))
 }
 
 // getLink requires n.mutex.
@@ -79,224 +93,85 @@ func (n *network) send(message *Message) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	l := n.getLink(message.To.Address)
+	l.isVoter = l.isVoter || message.isBetweenVoters()
+	l.queue = slices.DeleteFunc(l.queue, message.replaces)
 	l.queue = append(l.queue[max(0, len(l.queue)+1-maxQueuedMessages):], message)
-	if !l.isWriting {
-		l.isWriting = true
-		n.writers.Go(func() { n.writeQueue(l) })
+	n.scheduleLink(l)
+}
+
+// scheduleLink has the queue of l written, after a dial if necessary. It requires n.mutex.
+func (n *network) scheduleLink(l *link) {
+	if len(l.queue) == 0 || l.isWriting || n.isClosed {
+		return
+	}
+	now := n.runner.config.Now()
+	// After a partition TCP's retransmission backoff can outlast a lease, so a
+	// connection on which the peer has gone silent is replaced.
+	if conn := l.conn; conn != nil && conn.answerDeadline == 0 {
+		conn.answerDeadline = now + n.timeout + n.scaleInterval(n.timeout+rand.N(4*n.timeout))
+	} else if conn != nil && now > conn.answerDeadline {
+		abortConnection(conn)
+		l.conn = nil
+	}
+	if l.conn == nil {
+		if !l.isDialing {
+			l.isDialing = true
+			n.writers.Go(func() { n.runDialer(l) })
+		}
+		return
+	}
+	l.isWriting = true
+	if l.isVoter {
+		n.ready = slices.Insert(n.ready, 0, l)
+	} else {
+		n.ready = append(n.ready, l)
+	}
+	if l.isVoter || !n.isLarge() || n.writerCount < sharedWriterCount || now-n.progressTime > blockedWriteDelay {
+		n.writerCount, n.progressTime = n.writerCount+1, now
+		n.writers.Go(n.runWriter)
 	}
 }
 
-func (n *network) writeQueue(l *link) {
-	for {
-		conn, messages := n.takeQueue(l)
-		if len(messages) == 0 {
-			return
-		}
+func (n *network) runWriter() {
+	buffer, _ := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	for l, conn, messages := n.takeQueue(nil); l != nil; l, conn, messages = n.takeQueue(l) {
 		if conn == nil {
-			if conn = n.dial(l, messages[0].To.Node); conn == nil {
-				continue
-			}
+			continue
 		}
-		var buffer []byte
+		data := (*buffer)[:0]
 		for _, message := range messages {
-			buffer = appendFrame(buffer, message)
+			data = appendFrame(data, message)
 		}
-		_ = conn.SetWriteDeadline(time.Now().Add(n.timeout)) // If it fails, so does Write.
-		if _, err := conn.Write(buffer); err != nil {
+		if cap(data) <= maxPooledBufferLength {
+			*buffer = data
+		}
+		// If it fails, so does Write.
+		_ = conn.SetWriteDeadline(time.Now().Add(n.timeout + n.scaleInterval(3*n.timeout)))
+		if _, err := conn.Write(data); err != nil {
 			n.dropConnection(l, conn)
 		}
 	}
 }
 
-// takeQueue returns the queued messages, and the connection for them or nil.
-func (n *network) takeQueue(l *link) (*connection, []*Message) {
+// takeQueue releases finished, unless that is nil, and returns the next ready link or nil.
+// If the link has a connection, it also returns that and the queued messages.
+func (n *network) takeQueue(finished *link) (l *link, conn *connection, messages []*Message) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	messages := l.queue
-	if l.queue = nil; len(messages) == 0 || n.isClosed {
-		l.isWriting = false
-		return nil, nil
+	if finished != nil {
+		finished.isWriting = false
+		n.scheduleLink(finished)
 	}
-	if l.conn == nil {
-		return nil, messages
+	if len(n.ready) == 0 || n.isClosed {
+		n.writerCount--
+		return nil, nil, nil
 	}
-	// After a partition TCP's retransmission backoff can outlast a lease, so a
-	// connection on which the peer has gone silent is replaced.
-	if now := n.runner.config.Now(); l.conn.unansweredTime == 0 {
-		l.conn.unansweredTime = now
-	} else if now-l.conn.unansweredTime > n.timeout {
-		abortConnection(l.conn)
-		l.conn = nil
+	l, n.ready, n.progressTime = n.ready[0], n.ready[1:], n.runner.config.Now()
+	if l.conn != nil {
+		messages, l.queue, l.conn.isIdle = l.queue, nil, false
 	}
-	return l.conn, messages
-}
-
-// abortConnection makes the reader of conn close it. Close itself can block on a TLS alert.
-func abortConnection(conn net.Conn) { _ = conn.SetDeadline(time.Unix(1, 0)) }
-
-func (n *network) dropConnection(l *link, conn *connection) {
-	n.mutex.Lock()
-	wasCurrent := l.conn == conn
-	if wasCurrent {
-		l.conn = nil
-	}
-	n.mutex.Unlock()
-	abortConnection(conn)
-	if wasCurrent {
-		n.runner.step(func(m *Machine) { m.HandleDisconnect(l.address) })
-	}
-}
-
-// dial returns nil after it has reported a failure to the machine.
-func (n *network) dial(l *link, node uint32) *connection {
-	dialTime := n.runner.config.Now()
-	ctx, cancel := context.WithTimeout(n.runner.stopped, n.timeout)
-	defer cancel()
-	var conn *connection
-	raw, err := n.runner.config.Dial(ctx, node, l.address)
-	if err == nil {
-		conn, _, err = n.openConnection(raw, true)
-	}
-	isRefused := errors.Is(err, syscall.ECONNREFUSED)
-	n.mutex.Lock()
-	isNewFailure := l.dialError == nil && n.runner.stopped.Err() == nil
-	if l.dialError = err; isRefused {
-		l.dialError = nil
-	}
-	n.mutex.Unlock()
-	switch {
-	case err == nil:
-		n.attachConnection(l.address, conn)
-		go n.readMessages(l, conn)
-	case isRefused:
-		n.runner.step(func(m *Machine) { m.HandleRefusal(l.address, dialTime) })
-	default:
-		if isNewFailure {
-			n.runner.config.Logger.Warn("cannot connect for membership", "address", l.address, "error", err)
-		}
-		n.runner.step(func(m *Machine) { m.HandleDisconnect(l.address) })
-	}
-	return conn
-}
-
-// getDialFailure describes one address that cannot be dialed, or returns "".
-func (n *network) getDialFailure() string {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for _, address := range slices.Sorted(maps.Keys(n.links)) {
-		if l := n.links[address]; l.dialError != nil && l.conn == nil {
-			return fmt.Sprintf("cannot connect to %s: %v", address, l.dialError)
-		}
-	}
-	return ""
-}
-
-func (n *network) serve(raw net.Conn) {
-	conn, peer, err := n.openConnection(raw, false)
-	if err != nil {
-		if !isConnectionError(err) {
-			n.runner.config.Logger.Warn("rejected a membership connection", "remote_address", raw.RemoteAddr(), "error", err)
-		}
-		return
-	}
-	n.readMessages(n.attachConnection(peer.From.Address, conn), conn)
-}
-
-func isConnectionError(err error) bool {
-	var networkError net.Error
-	return errors.As(err, &networkError) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrClosed)
-}
-
-// openConnection exchanges hellos. It closes raw on failure; otherwise readMessages must follow.
-func (n *network) openConnection(raw net.Conn, isDialer bool) (*connection, *hello, error) {
-	n.mutex.Lock()
-	if n.isClosed {
-		n.mutex.Unlock()
-		return nil, nil, errors.Join(ErrClosed, raw.Close())
-	}
-	n.conns[raw] = true
-	n.readers.Add(1)
-	err := raw.SetDeadline(time.Now().Add(n.timeout))
-	n.mutex.Unlock()
-
-	conn := &connection{Conn: raw, reader: bufio.NewReaderSize(raw, readBufferLength)}
-	var peer *hello
-	if err == nil {
-		peer, err = n.exchangeHellos(conn, isDialer)
-	}
-	n.mutex.Lock()
-	if err == nil && !n.isClosed { // Otherwise close has set a deadline that must stay.
-		err = raw.SetDeadline(time.Time{})
-	}
-	n.mutex.Unlock()
-	if err != nil {
-		n.closeConnection(conn)
-		return nil, nil, err
-	}
-	return conn, peer, nil
-}
-
-// exchangeHellos answers even an incompatible dialer, so that both sides can name the cause.
-func (n *network) exchangeHellos(conn *connection, isDialer bool) (*hello, error) {
-	frame := appendFrame(nil, &n.hello)
-	if isDialer {
-		if _, err := conn.Write(frame); err != nil {
-			return nil, err
-		}
-	}
-	body, err := readFrame(conn.reader, maxHelloLength)
-	if err != nil {
-		return nil, err
-	}
-	if !isDialer {
-		if _, err := conn.Write(frame); err != nil {
-			return nil, err
-		}
-	}
-	peer, err := decodeJSON[hello](body)
-	if err != nil {
-		return nil, err
-	}
-	return peer, n.hello.checkPeer(peer)
-}
-
-func (n *network) attachConnection(address string, conn *connection) *link {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	l := n.getLink(address)
-	l.conn = conn // The peer may still send on the previous one, which ends when either side drops it.
-	return l
-}
-
-func (n *network) readMessages(l *link, conn *connection) {
-	defer n.closeConnection(conn)
-	defer n.dropConnection(l, conn)
-	for {
-		var message *Message
-		body, err := readFrame(conn.reader, maxFrameLength)
-		if err == nil {
-			message, err = decodeMessage(body)
-		}
-		if err != nil {
-			if !isConnectionError(err) {
-				n.runner.config.Logger.Warn("closed a membership connection", "address", l.address, "error", err)
-			}
-			return
-		}
-		n.mutex.Lock()
-		// Replies take the connection on which the peer was last heard.
-		conn.unansweredTime, l.conn = 0, conn
-		n.mutex.Unlock()
-		n.runner.step(func(m *Machine) { m.Receive(message) })
-	}
-}
-
-func (n *network) closeConnection(conn *connection) {
-	_ = conn.Close() // Nothing depends on delivery.
-	n.mutex.Lock()
-	delete(n.conns, conn.Conn)
-	n.mutex.Unlock()
-	n.readers.Done()
+	return l, l.conn, messages
 }
 
 // flush waits briefly for the queued messages. No send may follow.

@@ -9,6 +9,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
+// maxUnreachableCount bounds the peers in one report. Those that cannot reach its sender report that too.
+const maxUnreachableCount = 64
+
 // linkGraph has, for each member, the members that it cannot exchange messages with.
 type linkGraph map[view.MemberID]map[view.MemberID]bool
 
@@ -54,9 +57,47 @@ func (g linkGraph) takeCover(compareCost func(a, b view.MemberID) int) []view.Me
 	return cover
 }
 
+// countDisjointLinks returns a lower bound on the size of a cover, which is at least half of it.
+func (g linkGraph) countDisjointLinks() int {
+	isTaken := map[view.MemberID]bool{}
+	for _, id := range slices.Sorted(maps.Keys(g)) {
+		for _, other := range slices.Sorted(maps.Keys(g[id])) {
+			if !isTaken[id] && !isTaken[other] {
+				isTaken[id], isTaken[other] = true, true
+			}
+		}
+	}
+	return len(isTaken) / 2
+}
+
+// noteUnreachablePeers follows the renewal that s has just taken.
+func (s *session) noteUnreachablePeers() {
+	previous := s.unreachableTimes
+	s.unreachableTimes = nil
+	for _, id := range s.renewal.Report.Unreachable {
+		if s.unreachableTimes == nil {
+			s.unreachableTimes = map[view.MemberID]time.Duration{}
+		}
+		s.unreachableTimes[id] = cmp.Or(previous[id], s.renewalTime)
+	}
+}
+
+// getPartitionDelay returns for how long a link must have been reported. Every member reports once
+// more. Links that are only slow recover meanwhile, and are likelier in a large cluster, under
+// overload, and where no single member explains the reports.
+func (c *coordinator) getPartitionDelay(reported linkGraph) time.Duration {
+	timeout := c.config.FailureTimeout
+	delay := c.timing.renewal + c.timing.heartbeat + scaleInterval(2*timeout, min(len(c.sessions), referenceClusterSize))
+	if len(c.sessions) > smallClusterSize && (c.isOverloaded() || reported.countDisjointLinks() > 1) {
+		delay += maxExtensionFactor * timeout
+	}
+	return delay
+}
+
 // listBrokenLinks counts a report only between members that have both renewed
 // without a gap for its whole period. A stalled or suspended peer also stops acknowledging.
-func (c *coordinator) listBrokenLinks() linkGraph {
+// It leaves out the links that have been reported for less than minAge.
+func (c *coordinator) listBrokenLinks(minAge time.Duration) linkGraph {
 	current := c.getState()
 	isSteady := func(member *record, period time.Duration) bool {
 		s := c.sessions[member.ID]
@@ -65,11 +106,12 @@ func (c *coordinator) listBrokenLinks() linkGraph {
 	graph := linkGraph{}
 	for index := range current.Members {
 		reporter := &current.Members[index]
-		if !isSteady(reporter, reporter.FailureTimeout) {
-			continue
-		}
-		for _, id := range c.sessions[reporter.ID].renewal.Report.Unreachable {
-			if peer := current.findMember(id); peer != nil && peer != reporter && isSteady(peer, reporter.FailureTimeout) {
+		s := c.sessions[reporter.ID]
+		for id, reportTime := range s.unreachableTimes {
+			peer := current.findMember(id)
+			if peer == nil || peer == reporter || !isSteady(reporter, reporter.FailureTimeout) || !isSteady(peer, reporter.FailureTimeout) {
+				s.unreachableTimes[id] = c.now
+			} else if c.now-reportTime >= minAge {
 				graph.addLink(reporter.ID, id)
 			}
 		}
@@ -79,18 +121,16 @@ func (c *coordinator) listBrokenLinks() linkGraph {
 
 // detectPartition decides the death of the fewest members that restores connectivity among the rest.
 func (c *coordinator) detectPartition() {
-	graph := c.listBrokenLinks()
+	graph := c.listBrokenLinks(0)
 	if len(graph) == 0 || !c.hasRecentQuorum() {
-		c.partitionTime = 0
 		return
 	}
-	if c.partitionTime == 0 {
-		c.partitionTime = c.now + c.timing.renewal + c.timing.heartbeat // Every member reports once more.
-	}
-	if c.now < c.partitionTime {
+	delay := c.getPartitionDelay(graph)
+	if len(c.listBrokenLinks(delay)) == 0 {
 		return
 	}
-	c.partitionTime = 0
+	// The other members have reported the same fault up to one renewal interval later.
+	graph = c.listBrokenLinks(delay - c.timing.renewal - c.timing.heartbeat)
 
 	current := c.getState()
 	var cover []view.MemberID

@@ -77,6 +77,7 @@ func (c *coordinator) proposeNextChange() {
 	}
 	next.header = d.header
 	c.isProposing, c.needsEpoch = true, false
+	c.paceChange()
 	c.replica.proposeChange(next)
 }
 

@@ -80,25 +80,28 @@ func (c *coordinator) getRestartDeadline(member *record) time.Duration {
 	if !isRestart || c.sessions[member.ID].renewal != nil || member.Fence.Method != fence.MethodAgent {
 		return 0
 	}
+	// The seeds send the joiners of a large cluster on at a limited rate.
+	timeout := c.config.RestartTimeout + scaleInterval(3*c.config.FailureTimeout, max(c.startMemberCount, len(c.sessions)))
 	if !c.member.hasContact {
-		return c.startTime + c.config.RestartTimeout
+		return c.startTime + timeout
 	}
-	return c.member.firstContactTime + c.config.RestartTimeout
+	return c.member.firstContactTime + timeout
 }
 
 func (c *coordinator) detectFailures() {
+	c.markMassLateness()
 	if !c.hasRecentQuorum() {
 		return
 	}
 	for index := range c.getState().Members {
 		member := &c.getState().Members[index]
 		s := c.sessions[member.ID]
-		deadline := max(s.heardTime+member.FailureTimeout, c.getRestartDeadline(member))
+		deadline := max(c.extendDeadline(s, s.heardTime+member.FailureTimeout, member.FailureTimeout), c.getRestartDeadline(member))
 		switch {
-		case s.deathCause != "":
+		case s.deathCause != "" || c.announcement.isPending[member.Address]:
 		case c.now >= deadline:
 			c.decideDeath(member, fmt.Sprintf("it has not renewed its lease for %v", member.FailureTimeout))
-		case s.renewal != nil && s.renewal.LeaseLeft == 0 && !s.renewal.IsLeaving && s.renewalTime-s.suspendedTime >= member.FailureTimeout:
+		case s.getSuspendedDuration() > 0 && s.renewalTime >= c.extendDeadline(s, s.suspendedTime+member.FailureTimeout, member.FailureTimeout):
 			c.decideDeath(member, fmt.Sprintf("it has received no lease for %v", member.FailureTimeout))
 		default:
 			c.planSoon(deadline)

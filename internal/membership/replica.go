@@ -40,6 +40,9 @@ type replica struct {
 	leaderTime      time.Duration
 	electionTime    time.Duration
 	electionBackoff backoff
+	lastLeaderID    uint64
+	// maxDelay is the longest recent gap in a live leader's exchanges. It was seen at maxDelayTime.
+	maxDelay, maxDelayTime time.Duration
 
 	// leaderTerm is not zero while this replica leads.
 	leaderTerm    uint64
@@ -103,15 +106,18 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if isCurrent && !r.hasRemovedItself(message) {
-			r.leaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), r.now, backoff{}
-			r.electionTime = r.now + r.timing.election + r.drawDuration(r.timing.heartbeat)
+			if message.GetFrom() == r.lastLeaderID && message.GetTerm() == r.getTerm() {
+				r.noteDelay(r.now - r.leaderTime)
+			}
+			r.leaderID, r.lastLeaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), message.GetFrom(), r.now, backoff{}
+			r.electionTime = r.now + r.getElectionTimeout() + r.drawDuration(r.timing.heartbeat)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.coordinator != nil {
 			r.coordinator.noteVoterResponse(message.GetFrom(), senderIncarnation)
 		}
 	case raftpb.MsgPreVote:
-		hasLeader := r.leaderID != 0 && r.leaderID != message.GetFrom() && r.now-r.leaderTime < r.timing.election
+		hasLeader := r.leaderID != 0 && r.leaderID != message.GetFrom() && r.now-r.leaderTime < r.getElectionTimeout()
 		if hasLeader || r.leaderTerm != 0 {
 			return
 		}
@@ -172,11 +178,14 @@ func (r *replica) updateRole() {
 	if isLeader && r.leaderTerm == 0 {
 		r.leaderTerm, r.leaderID = status.GetTerm(), 0
 		r.heartbeatTime = r.now + r.timing.heartbeat
-		r.quorumDeadline = r.now + 2*r.timing.quorum // The first commit includes disk writes.
+		r.quorumDeadline = r.now + 2*r.getQuorumTimeout() // The first commit includes disk writes.
 	}
 }
 
 func (r *replica) runTimers() {
+	if r.leaderTerm != 0 && r.now >= r.quorumDeadline && len(r.storage.state.Voters) == 1 {
+		r.quorumDeadline = r.now + r.timing.quorum // It was stalled, and no other node can lead.
+	}
 	if r.leaderTerm != 0 && r.now >= r.quorumDeadline {
 		r.logger.Warn("stepping down as the coordinator: no quorum has answered", "term", r.leaderTerm)
 		r.raiseTerm(r.leaderTerm + 1)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// statusTimeout is how long GetStatus waits for the coordinator.
+	// statusTimeout is how long GetStatus waits for the coordinator of a small cluster.
 	statusTimeout = time.Second
 	// maxConcurrentJobs bounds the fence programs that run at the same time.
 	maxConcurrentJobs = 64
@@ -48,7 +48,7 @@ type RunnerConfig struct {
 	OnDead         func(error)
 }
 
-// Runner runs a Machine. It has no goroutine of its own: the goroutine that
+// Runner runs a Machine. The goroutine that
 // has an input runs the machine, and nothing that can block holds the mutex.
 type Runner struct {
 	config  RunnerConfig
@@ -105,7 +105,7 @@ func Start(config RunnerConfig) (*Runner, error) {
 	return r, nil
 }
 
-// ServeConn handles a connection that a peer's Dial made, and returns once it is closed.
+// ServeConn handles a connection that a peer's Dial made, which the runner closes. It returns after the hellos.
 func (r *Runner) ServeConn(conn net.Conn) { r.network.serve(conn) }
 
 // Close stops the runner without leaving the cluster. It kills running fence programs.
@@ -168,7 +168,7 @@ func (r *Runner) GetStatus(ctx context.Context) Status {
 	if local.CoordinatorNode == 0 || local.CoordinatorNode == local.Node {
 		return local
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout+scaleInterval(2*statusTimeout, len(local.Nodes)))
 	defer cancel()
 	response, err := r.submit(ctx, Request{Kind: RequestStatus})
 	if err != nil || response.Status == nil {
@@ -228,6 +228,7 @@ func (r *Runner) step(input func(*Machine)) {
 	input(r.machine)
 	output := r.machine.Run()
 
+	r.network.clusterSize.Store(int64(r.machine.estimateClusterSize()))
 	for _, message := range output.Messages {
 		r.network.send(message)
 	}

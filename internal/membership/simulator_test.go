@@ -60,6 +60,8 @@ type simulator struct {
 	// holdMessage can withhold a message, and observeSend sees each one.
 	holdMessage func(*Message) bool
 	observeSend func(*simProcess, *Message)
+	// congestion, if set, replaces the random delays of messages.
+	congestion *congestion
 }
 
 // simHost is a machine. It outlives its daemons.

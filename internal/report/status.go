@@ -53,6 +53,7 @@ func formatPercent(part, whole int64) string {
 func formatSummary(status *wire.ClusterStatus) []string {
 	var usedBytes, capBytes, resourceCount, lockCount, operationRate, pendingCount int64
 	var localCount, remoteCount, refusedCount, deadlockCount uint64
+	unreportedCount := 0
 	stateCounts, migrationCounts := map[string]uint64{}, map[string]uint64{}
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
@@ -67,6 +68,8 @@ func formatSummary(status *wire.ClusterStatus) []string {
 			for trigger, count := range engine.Migrations {
 				migrationCounts[trigger] += count
 			}
+		} else if node.State == wire.NodeActive {
+			unreportedCount++
 		}
 	}
 	coordinator, policy := "no coordinator", "on"
@@ -76,7 +79,7 @@ func formatSummary(status *wire.ClusterStatus) []string {
 	if status.PolicyPaused {
 		policy = "paused"
 	}
-	return []string{
+	lines := []string{
 		fmt.Sprintf("Cluster      epoch %d, %s; members: %s", status.Epoch, coordinator, formatCounts(stateCounts)),
 		fmt.Sprintf("Memory       %s of %s (%s); %s resources, %s locks, %s pending", bytesize.Format(usedBytes), bytesize.Format(capBytes),
 			formatPercent(usedBytes, capBytes), formatCount(resourceCount), formatCount(lockCount), formatCount(pendingCount)),
@@ -84,6 +87,10 @@ func formatSummary(status *wire.ClusterStatus) []string {
 			formatPercent(int64(localCount), int64(localCount+remoteCount)), formatCount(refusedCount), formatCount(deadlockCount)),
 		fmt.Sprintf("Remastering  %s; groups moved: %s", policy, formatCounts(migrationCounts)),
 	}
+	if unreportedCount > 0 {
+		lines = append(lines, fmt.Sprintf("Partial      pending requests and counts since start leave out %d nodes that were not queried in time", unreportedCount))
+	}
+	return lines
 }
 
 // formatCounts lists the nonzero counts, ordered by name.

@@ -1,0 +1,88 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// maxAnnouncementCount announcements may be unanswered at a time. Each may cost a
+// handshake, and all at once would delay the heartbeats into the next election.
+const maxAnnouncementCount = 160
+
+// announcement is a new coordinator's progress in calling every node that it knows.
+type announcement struct {
+	// queue has the addresses that are still to be called, unless isPending has lost them.
+	// They are sent nothing else either.
+	queue     []string
+	isPending map[string]bool
+	// deadlines has the time at which each unanswered call stops counting.
+	deadlines map[string]time.Duration
+}
+
+func (a *announcement) noteAnswer(address string) {
+	delete(a.isPending, address)
+	delete(a.deadlines, address)
+}
+
+func (c *coordinator) startAnnouncement() {
+	a := announcement{isPending: map[string]bool{}, deadlines: map[string]time.Duration{}}
+	add := func(address string) {
+		if !a.isPending[address] {
+			a.queue, a.isPending[address] = append(a.queue, address), true
+		}
+	}
+	add(c.config.Address)
+	for _, v := range c.getState().Voters {
+		add(v.Address)
+	}
+	for index := range c.getState().Members {
+		add(c.getState().Members[index].Address)
+	}
+	for _, node := range slices.Sorted(maps.Keys(c.addresses)) {
+		add(c.addresses[node])
+	}
+	c.announcement = a
+}
+
+// continueAnnouncement runs at least once for each quorum check, and slows down while those are slow.
+func (c *coordinator) continueAnnouncement() {
+	a := &c.announcement
+	if len(a.queue) == 0 {
+		return
+	}
+	windowSize := maxAnnouncementCount
+	if len(c.checks) > 0 && c.now-c.checks[0].startTime > c.timing.heartbeat/2 {
+		windowSize /= 4
+	}
+	maps.DeleteFunc(a.deadlines, func(_ string, deadline time.Duration) bool { return c.now >= deadline })
+	for ; len(a.queue) > 0 && len(a.deadlines) < windowSize; a.queue = a.queue[1:] {
+		address := a.queue[0]
+		if !a.isPending[address] {
+			continue
+		}
+		delete(a.isPending, address)
+		a.deadlines[address] = c.now + 2*c.timing.renewal
+		c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
+		if member := c.findMemberAt(address); member != nil {
+			c.sessions[member.ID].heardTime = c.now
+		}
+	}
+}
+
+// announceToSeeds lets joining nodes find a coordinator that none of the seeds knows.
+func (c *coordinator) announceToSeeds() {
+	if c.now < c.announceTime {
+		return
+	}
+	c.announceTime = c.now + c.timing.renewal
+	isInformed := func(address string) bool {
+		member := c.findMemberAt(address)
+		return address == c.config.Address || member != nil && c.sessions[member.ID].isRenewing(c.now, member.FailureTimeout)
+	}
+	if !slices.ContainsFunc(c.config.Seeds, isInformed) {
+		for _, address := range c.config.Seeds {
+			c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package membership
+
+import (
+	"bytes"
+	"compress/flate"
+	"fmt"
+	"io"
+	"sync"
+)
+
+// deltaSeparator ends a frame's JSON object if a compressed delta follows. JSON text cannot contain it.
+const deltaSeparator = 0
+
+// sharedDelta is the state or the changes of an update that many members receive.
+// It is encoded once, by the first writer that needs it.
+type sharedDelta struct {
+	update     update
+	once       sync.Once
+	compressed []byte
+}
+
+func (d *sharedDelta) getCompressed() []byte {
+	d.once.Do(func() {
+		var buffer bytes.Buffer
+		writer, err := flate.NewWriter(&buffer, flate.BestSpeed)
+		requireSuccess(err)
+		_, err = writer.Write(encodeJSON(&d.update))
+		requireSuccess(err)
+		requireSuccess(writer.Close())
+		d.compressed = buffer.Bytes()
+	})
+	return d.compressed
+}
+
+// appendMessage appends the body of message's frame to buffer.
+func appendMessage(buffer []byte, message *Message) []byte {
+	u := message.Update
+	if u == nil || u.shared == nil {
+		return appendJSON(buffer, message)
+	}
+	envelope := *message
+	envelope.Update = &update{Term: u.Term, Grant: u.Grant}
+	return append(append(appendJSON(buffer, &envelope), deltaSeparator), u.shared.getCompressed()...)
+}
+
+// decodeMessage returns the message that appendMessage wrote to data.
+func decodeMessage(data []byte) (*Message, error) {
+	text, compressed, hasDelta := bytes.Cut(data, []byte{deltaSeparator})
+	message, err := decodeJSON[Message](text)
+	if err == nil && hasDelta && message.Update != nil {
+		err = message.Update.addDelta(compressed)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("malformed membership message: %w", err)
+	}
+	return message, nil
+}
+
+func (u *update) addDelta(compressed []byte) error {
+	text, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxFrameLength))
+	if err != nil {
+		return err
+	}
+	delta, err := decodeJSON[update](text)
+	if err == nil {
+		u.State, u.Changes = delta.State, delta.Changes
+	}
+	return err
+}

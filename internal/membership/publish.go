@@ -1,0 +1,82 @@
+package membership
+
+import "slices"
+
+// retainedChangeCount changes are kept for members that lag; others get the whole state.
+const retainedChangeCount = 64
+
+// newUpdate returns the update that brings a node from version to the current state.
+func (c *coordinator) newUpdate(version uint64) *update {
+	current := c.getState()
+	changeCount := current.Version - version
+	if changeCount == 0 {
+		return &update{Term: c.term}
+	}
+	if version == 0 || changeCount > uint64(len(c.changes)) {
+		changeCount = 0
+	}
+	delta := c.deltas[changeCount]
+	if delta == nil {
+		delta = &sharedDelta{update: update{Changes: slices.Clip(c.changes[len(c.changes)-int(changeCount):])}}
+		if changeCount == 0 {
+			delta.update = update{State: new(*current)}
+			delta.update.State.Members = removeSecrets(current.Members)
+		}
+		c.deltas[changeCount] = delta
+	}
+	u := &update{Term: c.term, State: delta.update.State, Changes: delta.update.Changes}
+	if len(current.Members) > smallClusterSize {
+		u.shared = delta
+	}
+	return u
+}
+
+func (c *coordinator) sendUpdate(member *record, lease *grant) {
+	if member.Stage == stageAlive && !c.isWitnessed(member) || c.announcement.isPending[member.Address] {
+		return
+	}
+	s := c.sessions[member.ID]
+	u := c.newUpdate(s.sentVersion)
+	if s.sentVersion != c.getState().Version {
+		s.sentVersion, s.stateSendTime = c.getState().Version, c.now
+	}
+	u.Grant = lease
+	c.send(&Message{To: member.getPeer(), ToIncarnation: member.Incarnation, Update: u})
+}
+
+// publishChange sends the change that led from previous to the current state to all members.
+func (c *coordinator) publishChange(previous *state, applied *change) {
+	c.isProposing = false
+	clear(c.deltas)
+	c.planSoon(c.now)
+	c.logChange(previous, applied)
+	public := *applied
+	public.Members = removeSecrets(applied.Members)
+	c.changes = append(c.changes[max(0, len(c.changes)-retainedChangeCount):], &public)
+
+	for _, departed := range applied.Departures {
+		if member := previous.findMember(departed.ID); member.Stage == stageAlive && departed.Cause == "" {
+			c.sendUpdate(member, nil)
+		}
+		delete(c.sessions, departed.ID)
+	}
+	c.createSessions(applied.Members, 0)
+	for index := range c.getState().Members {
+		c.sendUpdate(&c.getState().Members[index], nil)
+	}
+	c.answerRequests()
+}
+
+func (c *coordinator) logChange(previous *state, applied *change) {
+	for _, member := range applied.Members {
+		if old := previous.findMember(member.ID); old != nil && old.Stage == stageAlive && member.Stage != stageAlive {
+			c.logger.Warn("declared a member dead", "dead_node", member.Node, "cause", member.Cause)
+		}
+	}
+	for _, departed := range applied.Departures {
+		c.logger.Info("removed a member", "removed_node", departed.Node, "fenced", departed.Cause != "", "epoch", applied.Epoch)
+	}
+	if len(applied.Voters) != len(previous.Voters) {
+		c.logger.Info("changed the voters", "voters", listVoterNodes(applied.Voters))
+	}
+}

@@ -1,0 +1,125 @@
+package membership
+
+import (
+	"slices"
+	"time"
+)
+
+// search is a node's way to a coordinator that it does not hear. In a small
+// cluster it asks all voters and seeds at once. In a large one it asks one at a
+// time, since each costs that voter a TLS handshake, and mostly waits to be
+// called: a new coordinator announces itself to every member.
+type search struct {
+	// address is being asked until nextTime. nextTime is zero while there is no search.
+	address  string
+	nextTime time.Duration
+	// pauseTime ends the time for which the node tries only the coordinator that it was told of.
+	pauseTime time.Duration
+	index     int
+	backoff   backoff
+}
+
+// sendToCoordinator also sends message to nodes that may know a newer
+// coordinator, if the presumed one is silent.
+func (m *member) sendToCoordinator(message Message) {
+	targets := []Peer{m.target}
+	if !m.hasCoordinator() {
+		targets = append(targets, m.selectSearchTargets()...)
+	}
+	for index, peer := range targets {
+		if !slices.ContainsFunc(targets[:index], func(p Peer) bool { return p.Address == peer.Address }) {
+			addressed := message
+			addressed.To = Peer{Address: peer.Address}
+			m.send(&addressed)
+		}
+	}
+}
+
+func (m *member) selectSearchTargets() []Peer {
+	targets, clusterSize, s := m.listSearchTargets(), m.estimateClusterSize(), &m.search
+	if clusterSize <= smallClusterSize || len(targets) == 0 || m.replica != nil || m.catchUp != nil || m.id == 0 && m.config.Node <= smallClusterSize {
+		return targets
+	}
+	if s.nextTime == 0 {
+		s.index, s.nextTime = m.random.IntN(len(targets)), m.now
+		if m.id != 0 {
+			delay := scaleInterval(2*m.config.FailureTimeout, min(clusterSize, referenceClusterSize))
+			s.nextTime += delay + m.drawDuration(delay)
+		}
+	}
+	if m.now >= s.nextTime {
+		s.index++
+		s.address = targets[s.index%len(targets)].Address
+		if s.address == m.target.Address {
+			s.index++
+			s.address = targets[s.index%len(targets)].Address
+		}
+		delay := s.backoff.takeDelay(m.config.FailureTimeout/2, m.config.FailureTimeout) // A connection may be slow.
+		s.nextTime = m.now + delay + m.drawDuration(delay)
+	}
+	if m.now < s.pauseTime {
+		return nil
+	}
+	return []Peer{{Address: s.address}}
+}
+
+// skipSearchTarget moves on from an address that cannot help.
+func (m *member) skipSearchTarget(address string) {
+	if m.search.address == address && address != "" {
+		m.search.nextTime = m.now
+	}
+}
+
+func (m *member) listVoterPeers() []Peer {
+	peers := slices.Clone(m.voterHints)
+	if m.catchUp != nil {
+		for _, v := range m.catchUp.listVoters() {
+			if !slices.Contains(peers, v.Peer) {
+				peers = append(peers, v.Peer)
+			}
+		}
+	}
+	return peers
+}
+
+// listSearchTargets returns the voters and the seeds, without this node.
+func (m *member) listSearchTargets() []Peer {
+	var targets []Peer
+	add := func(address string) {
+		if peer := (Peer{Address: address}); address != "" && !m.ownAddresses[address] && !slices.Contains(targets, peer) {
+			targets = append(targets, peer)
+		}
+	}
+	for _, peer := range m.listVoterPeers() {
+		add(peer.Address)
+		add(m.addresses[peer.Node])
+	}
+	for _, address := range m.config.Seeds {
+		add(address)
+	}
+	return targets
+}
+
+func (m *member) handleRedirect(answer *redirect) {
+	for _, peer := range answer.Peers {
+		if _, exists := m.addresses[peer.Node]; !exists && peer.Node != m.config.Node {
+			m.addresses[peer.Node] = peer.Address
+			m.sendNow()
+			if m.catchUp != nil {
+				m.catchUp.queryNow()
+			}
+		}
+	}
+	if answer.Coordinator.Address != "" && answer.Term > m.targetTerm {
+		m.setTarget(answer.Coordinator, answer.Term)
+	} else if answer.Coordinator.Address != "" && !m.hasCoordinator() {
+		m.target = answer.Coordinator // Terms start again if the only voter loses its latest state.
+	}
+	isNamed := answer.Coordinator.Address != "" && answer.Term >= m.targetTerm
+	if m.search.address != "" && (answer.IsQueued || isNamed) { // Another node would give the same answer.
+		m.search.nextTime = max(m.search.nextTime, m.now+m.config.FailureTimeout)
+		if isNamed {
+			m.search.pauseTime = m.now + m.config.FailureTimeout/2
+		}
+	}
+}
