@@ -47,6 +47,8 @@ the group index that exists anyway, and is exact. A release is 19 bytes.
 
 ## Discovery after a death
 
+This was the first design. [survey.md](survey.md) says why it was replaced.
+
 The directory must find every holder of an orphaned group without trusting cached locations. Broadcasting the names
 of 1 million ungroupable orphans to 95 nodes is 12 GB. Broadcasting 32-bit hashes is 380 MB, but a hash can match
 another group, so a report must be harmless. The starting design superseded generations in the report. I moved that to
