@@ -252,9 +252,20 @@ func (l *Link) Receive(data []byte) error {
 	skipped := min(l.duplicateCount, uint64(len(data)))
 	l.duplicateCount -= skipped
 	data = data[skipped:]
-	if len(l.input) > 0 {
-		l.setInput(append(l.input, data...))
-		return l.Resume()
+	// Only the rest of an incomplete frame is copied, unless that frame has to wait.
+	for len(l.input) > 0 && len(data) > 0 {
+		missing := frameHeaderLength - len(l.input)
+		if missing <= 0 {
+			missing += int(binary.LittleEndian.Uint16(l.input))
+		}
+		if missing <= 0 || missing > len(data) {
+			missing = len(data)
+		}
+		l.setInput(append(l.input, data[:missing]...))
+		data = data[missing:]
+		if err := l.Resume(); err != nil {
+			return err
+		}
 	}
 	rest, err := l.processFrames(data)
 	if len(rest) > 0 {
