@@ -41,21 +41,35 @@ func (e *Engine) setUnmastered(entry *entryRecord, isUnmastered bool) {
 
 // canPlace reports whether a group is ready and the placement window has room or,
 // for a gathered group, the links that will carry its announcement have.
-// Even if one node holds the records of every directory's groups, the requests
-// for them that it queues stay under about 2% of its cap. The reservations of all
-// directories, which overestimate, add up to about a third of one cap.
 func (e *Engine) canPlace() bool {
-	directory := &e.directory
-	if len(directory.ready) == 0 {
+	if len(e.directory.ready) == 0 {
 		return false
 	}
-	if cell := directory.ready[0]; e.hasEntryInState(cell, entryReady) && e.findGatheredCopy(e.getGroup(cell)) != 0 {
+	if cell := e.directory.ready[0]; e.hasEntryInState(cell, entryReady) && e.findGatheredCopy(e.getGroup(cell)) != 0 {
 		return !slices.ContainsFunc(e.listHolders(e.getEntry(cell)), func(id view.MemberID) bool { return e.isAlive(id) && !e.hasBulkRoom(e.findPeer(id)) })
 	}
-	assignedCount, shareBytes := directory.stateCounts[entryAssigned], e.memory.watermarks.Group/int64(len(e.peers.members))
-	const groupOverheadCells = 16
-	return assignedCount == 0 || assignedCount < maxAssignedGroups &&
-		toBytes(assignedCount*groupOverheadCells) < shareBytes/2 && toBytes(directory.assignedCells) < 8*shareBytes
+	return e.hasAssignmentRoom(1)
+}
+
+// hasAssignmentRoom reports whether the assigned groups fill less than windowCount
+// placement windows. Even if one node holds the records of every directory's groups,
+// the requests of one window each stay under about 2% of its cap. The reservations
+// of all directories, which overestimate, add up to about a third of one cap.
+func (e *Engine) hasAssignmentRoom(windowCount int) bool {
+	directory := &e.directory
+	shareBytes := int64(windowCount) * e.memory.watermarks.Group / int64(len(e.peers.members))
+	return directory.stateCounts[entryAssigned] < windowCount*maxAssignedGroups &&
+		int64(directory.assignedRequestBytes) <= shareBytes/2 && toBytes(directory.assignedCells) <= 8*shareBytes
+}
+
+// getRequestBytes bounds the buffers that the messages of a group's assignment take on one node.
+func (r *entryRecord) getRequestBytes() int { return max(4*int(r.keyLength), 512) }
+
+// hurryPlacement places a ready group that a requester waits for ahead of its turn, within a second window.
+func (e *Engine) hurryPlacement(groupCell arena.Cell) {
+	if e.findGatheredCopy(e.getGroup(groupCell)) != 0 || e.hasAssignmentRoom(2) {
+		e.assignGroup(groupCell)
+	}
 }
 
 func (e *Engine) continuePlacement() {

@@ -23,7 +23,8 @@ type directoryState struct {
 	incompleteCount int // owned shards that are not complete
 	stateCounts     [entryStateCount]int
 	unmasteredCount int
-	assignedCells   int
+	// assignedCells and assignedRequestBytes are sums over the assigned groups.
+	assignedCells, assignedRequestBytes int
 	// ready holds the groups that became entryReady, in the order of placement.
 	ready        []arena.Cell
 	holderBuffer []view.MemberID
@@ -43,7 +44,8 @@ func (e *Engine) getShard(hash uint32) *shardState { return &e.directory.shards[
 func (e *Engine) createEntry(hash uint32, key []byte, state entryState) arena.Cell {
 	cell := e.findOrCreateGroup(hash, key)
 	e.getGroup(cell).entry = e.cells.Allocate(tagEntry)
-	e.getEntry(cell).state = state
+	entry := e.getEntry(cell)
+	entry.state, entry.keyLength = state, uint16(len(key))
 	e.directory.stateCounts[state]++
 	e.getShard(hash).entryCount++
 	return cell
@@ -65,6 +67,7 @@ func (e *Engine) setEntryState(entry *entryRecord, state entryState) {
 	directory := &e.directory
 	if entry.state == entryAssigned {
 		directory.assignedCells -= int(entry.cellCount)
+		directory.assignedRequestBytes -= entry.getRequestBytes()
 	}
 	directory.stateCounts[entry.state]--
 	directory.stateCounts[state]++
@@ -72,6 +75,7 @@ func (e *Engine) setEntryState(entry *entryRecord, state entryState) {
 	switch state {
 	case entryAssigned:
 		directory.assignedCells += int(entry.cellCount)
+		directory.assignedRequestBytes += entry.getRequestBytes()
 	case entryMastered:
 		e.setUnmastered(entry, false)
 		e.clearHolders(entry)
@@ -146,7 +150,7 @@ func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 	default:
 		e.sendRetry(message, retryInTransition)
 		if entry.state == entryReady {
-			e.assignGroup(groupCell) // somebody waits for it, so it does not wait for its turn
+			e.hurryPlacement(groupCell)
 		}
 	}
 }

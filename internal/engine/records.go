@@ -239,6 +239,7 @@ type entryRecord struct {
 	generation   arena.Uint64
 	holders      arena.Cell
 	cellCount    uint32
+	keyLength    uint16
 	attemptCount uint8
 	flags        entryFlags
 }
