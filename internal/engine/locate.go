@@ -83,6 +83,10 @@ func (e *Engine) forgetMaster(requester *requesterRecord) {
 	requester.state = locationUnknown
 	requester.flags &^= requesterBlocked
 	requestList.Each(e.cells, requester.requests, func(cell arena.Cell) { e.getRequest(cell).state = requestUnsent })
+	if requester.flags&requesterHasSentUpdates == 0 {
+		return // most groups of a dead master are idle, and their locks need no visit
+	}
+	requester.flags &^= requesterHasSentUpdates
 	e.eachLock(requester, func(_ arena.Cell, lock *lockRecord) {
 		if lock.has(lockUnsettled) {
 			lock.flags = lock.flags&^lockUpdating | lockDirty

@@ -106,6 +106,7 @@ func (e *Engine) sendUpdate(groupCell, cell arena.Cell) {
 	}
 	lock.flags ^= lockUnsettled
 	requester := e.getRequester(groupCell)
+	requester.flags |= requesterHasSentUpdates
 	message := wire.Message{Type: wire.MessageRelease, Reference: e.getRequesterReference(groupCell), LockID: uint32(cell)}
 	if !lock.has(lockReleasing) {
 		message.Type, message.Mode = wire.MessageUpdate, lock.getMode()

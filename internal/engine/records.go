@@ -73,7 +73,8 @@ const (
 	// group, whose lock IDs have been reused, and is not adopted.
 	requesterVerified requesterFlags = 1 << iota
 	requesterHasDirtyLocks
-	requesterBlocked // the group is on the blocked list of its master's or its directory's link
+	requesterHasSentUpdates // the known master has been sent an update or a release
+	requesterBlocked        // the group is on the blocked list of its master's or its directory's link
 )
 
 // bindingRecord holds the locks of one session and owner in one group.
