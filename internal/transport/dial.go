@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// firstConnectTimeout is for a peer that was never dialed. The first packet to
+	// firstConnectTimeout is for the first dial to a peer. The first packet to
 	// an address can take seconds, for address resolution or to open a tunnel.
 	firstConnectTimeout = 5 * time.Second
 
@@ -86,6 +86,9 @@ func (m *Mesh) startDial(peer *peer) {
 		return
 	}
 	m.stopRedialTimer(peer)
+	if peer.connectingDeadline.IsZero() {
+		peer.connectingDeadline = time.Now().Add(firstConnectionTime)
+	}
 	current := m.published.Load()
 	message := hello{
 		SenderID: current.self, SenderIncarnation: current.view.FindMember(current.self).Incarnation,

@@ -48,12 +48,17 @@ func TestFrozenPeersDoNotBlockALiveOne(t *testing.T) {
 	pair.lower.queueOutput(10)
 	pair.runUntil(pair.isDelivered)
 	for id := range view.MemberID(frozenCount) {
-		if !mesh.IsConnecting(3 + id) {
+		if mesh.peers[3+id].hasFailed {
 			t.Fatalf("the live peer waited for the dial to member %d to fail", 3+id)
 		}
 	}
 	checkError(t, frozen.Close())
-	pair.runUntil(func() bool { return !mesh.IsConnecting(3) })
+	unreachable := mesh.peers[3]
+	deadline := unreachable.connectingDeadline
+	pair.runUntil(func() bool { return unreachable.hasFailed })
+	if mesh.startDial(unreachable); !mesh.IsConnecting(3) || !unreachable.connectingDeadline.Equal(deadline) {
+		t.Fatalf("a redial moved connectingDeadline from %v to %v", deadline, unreachable.connectingDeadline)
+	}
 }
 
 func TestIncomingConnectionReplacesAWaitingDial(t *testing.T) {

@@ -3,11 +3,11 @@ package transport
 // The memory that connections are charged to the cap. BenchmarkPeers measures the resident part.
 const (
 	// socketBytes is the kernel's state of an idle socket. It is not resident, but a cgroup counts it.
-	socketBytes = 5 << 10
-	// linkBytes is for a lock connection: two ciphers and the event loop's state.
-	linkBytes = socketBytes + 3<<10
+	socketBytes = 4 << 10
+	// linkBytes is for a lock connection: two ciphers, the event loop's state and the garbage collector's slack.
+	linkBytes = socketBytes + 6<<10
 	// connBytes is for a Conn and the stack of the goroutine that reads it.
-	connBytes = socketBytes + 8<<10
+	connBytes = socketBytes + 12<<10
 	// dialBytes and handshakeBytes are charged while a dial or a handshake runs.
 	dialBytes      = socketBytes + 10<<10
 	handshakeBytes = 48 << 10

@@ -16,7 +16,9 @@ const (
 	maxEagerMemberCount = 256
 	// eagerDialSpacing spreads the handshakes of a new view over time.
 	eagerDialSpacing = 4 * time.Millisecond
-	// firstAcknowledgementTime is the time that a new connection gets for its first acknowledgement.
+	// IsConnecting holds for at most firstConnectionTime from the first dial, and
+	// then for firstAcknowledgementTime from the first connection.
+	firstConnectionTime      = 12 * time.Second
 	firstAcknowledgementTime = 2 * time.Second
 )
 
@@ -73,10 +75,12 @@ type peer struct {
 	redialTimer *time.Timer
 	// failureCount counts failed dials and broken connections since the last stable one.
 	failureCount int
-	// hasFailed is never reset.
-	hasFailed bool
-	isReady   bool
-	isRemoved bool
+	// connectingDeadline is zero until the first dial or connection.
+	connectingDeadline time.Time
+	// hasFailed and hasConnected are never reset.
+	hasFailed, hasConnected bool
+	isReady                 bool
+	isRemoved               bool
 }
 
 // NewMesh returns a Mesh that declines all connections until Start.
@@ -142,13 +146,10 @@ func (m *Mesh) IsComplete() bool { return m.linkCount == len(m.peers) || !m.isEa
 
 // IsConnecting reports whether the first connection on demand to member id is
 // still being opened, or has just been. Its silence is then no sign of a
-// partition: the dial may have waited behind those to a thousand others.
+// partition: either side may have a thousand other handshakes to do.
 func (m *Mesh) IsConnecting(id view.MemberID) bool {
 	peer := m.peers[id]
-	if m.isEager || peer == nil || peer.hasFailed {
-		return false
-	}
-	return peer.dial != nil || peer.link != nil && time.Since(peer.link.startTime) < firstAcknowledgementTime
+	return !m.isEager && peer != nil && time.Now().Before(peer.connectingDeadline)
 }
 
 // SendOutput passes the endpoint's new output to the connections. Call it once
@@ -223,6 +224,9 @@ func (m *Mesh) installLink(peer *peer, installed *link) {
 	m.stopRedialTimer(peer)
 	installed.peer, peer.link = peer, installed
 	m.linkCount++
+	if !peer.hasConnected {
+		peer.hasConnected, peer.connectingDeadline = true, installed.startTime.Add(firstAcknowledgementTime)
+	}
 	m.endpoint.ResetConnection(peer.member.ID)
 	m.markReady(peer)
 }

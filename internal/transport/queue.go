@@ -31,13 +31,14 @@ type taskQueue struct {
 	// While compute is overloaded, the delay is this node's own and no task counts as stalled.
 	compute *computeLock
 	// maxRunningCount bounds the memory of all running tasks. While it makes
-	// others wait, tasks above evictionAge are canceled.
+	// others wait, tasks above evictionAge are canceled. Half of the slots are
+	// exempt, or no task would finish on a network that is slower than evictionAge.
 	maxRunningCount int
 	evictionAge     time.Duration
 
-	mutex                     sync.Mutex
-	waiting                   []task
-	activeCount, runningCount int
+	mutex                                  sync.Mutex
+	waiting                                []task
+	activeCount, runningCount, exemptCount int
 }
 
 type task struct {
@@ -47,7 +48,7 @@ type task struct {
 
 // newUnboundedQueue returns a queue for tasks whose number the caller bounds.
 func newUnboundedQueue(compute *computeLock) *taskQueue {
-	return &taskQueue{compute: compute, maxRunningCount: math.MaxInt, evictionAge: math.MaxInt64}
+	return &taskQueue{compute: compute, maxRunningCount: math.MaxInt}
 }
 
 // submitTask calls run exactly once, in another goroutine, with a context derived from ctx.
@@ -91,13 +92,17 @@ func (q *taskQueue) startWorker() {
 	}
 }
 
-// runTask returns the task that takes the place of current.
+// runTask returns the task that follows current.
 func (q *taskQueue) runTask(current task) (next task, ok bool) {
 	ctx, cancel := context.WithCancelCause(current.ctx)
 	defer cancel(nil)
 	var timer *time.Timer
 	var isStalled, isFinished bool
 	q.mutex.Lock()
+	isExempt := q.exemptCount < q.maxRunningCount/2
+	if isExempt {
+		q.exemptCount++
+	}
 	timer = time.AfterFunc(stallAge, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
@@ -109,7 +114,9 @@ func (q *taskQueue) runTask(current task) (next task, ok bool) {
 			isStalled = true
 			q.activeCount--
 			q.startWorker()
-			timer.Reset(q.evictionAge - stallAge)
+			if !isExempt {
+				timer.Reset(q.evictionAge - stallAge)
+			}
 		case len(q.waiting) > 0 && q.runningCount == q.maxRunningCount:
 			cancel(errEvicted)
 		default:
@@ -125,6 +132,9 @@ func (q *taskQueue) runTask(current task) (next task, ok bool) {
 	timer.Stop()
 	if isFinished = true; !isStalled {
 		q.activeCount--
+	}
+	if isExempt {
+		q.exemptCount--
 	}
 	q.runningCount--
 	return q.takeTask()

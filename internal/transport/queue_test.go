@@ -65,6 +65,26 @@ func TestTasksAreEvictedOnlyWhileOthersWait(t *testing.T) {
 	waitUntil(t, "the second task starts", func() bool { return tasks.startedCount.Load() == 2 && tasks.evictedCount.Load() == 1 })
 }
 
+func TestSlowTasksFinishDespiteEvictions(t *testing.T) {
+	queue := &taskQueue{compute: new(computeLock), maxRunningCount: 4, evictionAge: stallAge}
+	var finishedCount atomic.Int32
+	var run func(ctx context.Context)
+	run = func(ctx context.Context) {
+		select {
+		case <-time.After(3 * evictionCheckInterval):
+			finishedCount.Add(1)
+		case <-ctx.Done():
+			if t.Context().Err() == nil {
+				queue.submitTask(t.Context(), run)
+			}
+		}
+	}
+	for range 8 {
+		queue.submitTask(t.Context(), run)
+	}
+	waitUntil(t, "all tasks finish", func() bool { return finishedCount.Load() == 8 })
+}
+
 func startClosingServer(t *testing.T) *Transport {
 	t.Helper()
 	server := listenForTest(t, Options{})
@@ -106,12 +126,12 @@ func TestMembershipDoesNotWaitForOtherHandshakes(t *testing.T) {
 
 func TestStalledClientsDoNotExcludeOthers(t *testing.T) {
 	server, client := startClosingServer(t), listenForTest(t, Options{})
-	for range otherLimits.maxRunningCount {
+	for range maxHandshakeCount {
 		socket := mustSucceed(net.Dial("tcp", server.Addr().String()))
 		defer socket.Close()
 		mustSucceed(socket.Write([]byte{contentHandshake}))
 	}
-	waitUntil(t, "all stalled handshakes run", func() bool { return server.usedBytes.Load() == int64(otherLimits.maxRunningCount)*handshakeBytes })
+	waitUntil(t, "all stalled handshakes run", func() bool { return server.usedBytes.Load() == maxHandshakeCount*handshakeBytes })
 	checkError(t, dialAndDrain(t.Context(), client, server, ChannelLock))
 }
 

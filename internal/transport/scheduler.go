@@ -6,21 +6,23 @@ import (
 	"time"
 )
 
+// maxHandshakeCount bounds the running handshakes of one queue.
+const maxHandshakeCount = 256
+
 // handshakeLimits applies to each direction of one class of channels.
 type handshakeLimits struct {
 	// timeout runs from the start of a handshake.
 	timeout time.Duration
 	// maxWaitingTime in the inbound queue leaves the dialer enough of its timeout to
 	// finish. Without it an overloaded node would answer only dialers that have given up.
-	maxWaitingTime  time.Duration
-	maxRunningCount int
+	maxWaitingTime time.Duration
 }
 
 var (
 	// Every node dials the coordinator at once after an election.
-	membershipLimits = handshakeLimits{timeout: 10 * time.Second, maxWaitingTime: 6 * time.Second, maxRunningCount: 256}
+	membershipLimits = handshakeLimits{timeout: 10 * time.Second, maxWaitingTime: 6 * time.Second}
 	// A lock connection must be redialed before its peer is reported unreachable.
-	otherLimits = handshakeLimits{timeout: 5 * time.Second, maxWaitingTime: 2 * time.Second, maxRunningCount: 128}
+	otherLimits = handshakeLimits{timeout: 5 * time.Second, maxWaitingTime: 2 * time.Second}
 )
 
 // handshakeScheduler paces the handshakes of one class of channels.
@@ -36,9 +38,9 @@ func newHandshakeScheduler(limits handshakeLimits) *handshakeScheduler {
 		handshakeLimits: limits,
 		compute:         compute,
 		// A stalled handshake is evicted before those that wait for it are refused.
-		inbound: &taskQueue{compute: compute, maxRunningCount: limits.maxRunningCount, evictionAge: limits.maxWaitingTime * 3 / 4},
+		inbound: &taskQueue{compute: compute, maxRunningCount: maxHandshakeCount, evictionAge: limits.maxWaitingTime * 3 / 4},
 		// An outbound handshake includes the wait in the peer's queue.
-		outbound: &taskQueue{compute: compute, maxRunningCount: limits.maxRunningCount, evictionAge: limits.maxWaitingTime * 3 / 2},
+		outbound: &taskQueue{compute: compute, maxRunningCount: maxHandshakeCount, evictionAge: limits.maxWaitingTime * 3 / 2},
 	}
 }
 
