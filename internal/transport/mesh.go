@@ -88,7 +88,7 @@ func NewMesh(options MeshOptions) *Mesh {
 	compute := options.Transport.otherHandshakes.compute
 	mesh := &Mesh{
 		options: options, peers: make(map[view.MemberID]*peer), isEager: true,
-		firstDials: newUnboundedQueue(compute), repeatedDials: newUnboundedQueue(compute),
+		firstDials: newDialQueue(compute), repeatedDials: newDialQueue(compute),
 	}
 	mesh.published.Store(&publishedView{replaced: make(chan struct{})})
 	return mesh

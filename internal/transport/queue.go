@@ -12,9 +12,10 @@ import (
 const (
 	// maxActiveCount keeps one processor busy at a round trip of a few milliseconds.
 	maxActiveCount = 8
-	// stallAge is the age from which a task is assumed to wait for its peer. With
-	// maxActiveCount it lets 400 tasks start each second, however slow the peers are.
-	stallAge = 20 * time.Millisecond
+	// With maxActiveCount, these let 400 dials and 1,000 handshakes start each second,
+	// however slow the peers are. Dials set the packet rate of the whole cluster.
+	dialStallAge      = 20 * time.Millisecond
+	handshakeStallAge = 8 * time.Millisecond
 	// evictionCheckInterval is how often a task above evictionAge looks for waiting ones.
 	evictionCheckInterval = 100 * time.Millisecond
 )
@@ -28,6 +29,8 @@ var errEvicted = errors.New("the peer was too slow while other connections waite
 //
 // It is safe for concurrent use.
 type taskQueue struct {
+	// stallAge is the age from which a task is assumed to wait for its peer.
+	stallAge time.Duration
 	// While compute is overloaded, the delay is this node's own and no task counts as stalled.
 	compute *computeLock
 	// maxRunningCount bounds the memory of all running tasks. While it makes
@@ -46,9 +49,13 @@ type task struct {
 	run func(ctx context.Context)
 }
 
-// newUnboundedQueue returns a queue for tasks whose number the caller bounds.
-func newUnboundedQueue(compute *computeLock) *taskQueue {
-	return &taskQueue{compute: compute, maxRunningCount: math.MaxInt}
+// newDialQueue returns a queue without eviction: there is at most one dial for each peer.
+func newDialQueue(compute *computeLock) *taskQueue {
+	return &taskQueue{compute: compute, stallAge: dialStallAge, maxRunningCount: math.MaxInt}
+}
+
+func newHandshakeQueue(compute *computeLock, evictionAge time.Duration) *taskQueue {
+	return &taskQueue{compute: compute, stallAge: handshakeStallAge, maxRunningCount: maxHandshakeCount, evictionAge: evictionAge}
 }
 
 // submitTask calls run exactly once, in another goroutine, with a context derived from ctx.
@@ -103,19 +110,19 @@ func (q *taskQueue) runTask(current task) (next task, ok bool) {
 	if isExempt {
 		q.exemptCount++
 	}
-	timer = time.AfterFunc(stallAge, func() {
+	timer = time.AfterFunc(q.stallAge, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		switch {
 		case isFinished:
 		case q.compute.isOverloaded():
-			timer.Reset(stallAge)
+			timer.Reset(q.stallAge)
 		case !isStalled:
 			isStalled = true
 			q.activeCount--
 			q.startWorker()
 			if !isExempt {
-				timer.Reset(q.evictionAge - stallAge)
+				timer.Reset(q.evictionAge - q.stallAge)
 			}
 		case len(q.waiting) > 0 && q.runningCount == q.maxRunningCount:
 			cancel(errEvicted)

@@ -34,14 +34,14 @@ func (b *blockedTasks) submitTasks(ctx context.Context, queue *taskQueue, count 
 }
 
 func TestStalledTasksAdmitOthersUpToTheLimit(t *testing.T) {
-	queue := &taskQueue{compute: new(computeLock), maxRunningCount: 3 * maxActiveCount, evictionAge: time.Hour}
+	queue := &taskQueue{compute: new(computeLock), stallAge: dialStallAge, maxRunningCount: 3 * maxActiveCount, evictionAge: time.Hour}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var tasks blockedTasks
 	checkStartedCount := func(expected int32) {
 		t.Helper()
 		waitUntil(t, "the tasks start", func() bool { return tasks.startedCount.Load() >= expected })
-		if time.Sleep(5 * stallAge); tasks.startedCount.Load() != expected {
+		if time.Sleep(5 * dialStallAge); tasks.startedCount.Load() != expected {
 			t.Fatalf("%d tasks started: expected %d", tasks.startedCount.Load(), expected)
 		}
 	}
@@ -55,10 +55,10 @@ func TestStalledTasksAdmitOthersUpToTheLimit(t *testing.T) {
 }
 
 func TestTasksAreEvictedOnlyWhileOthersWait(t *testing.T) {
-	queue := &taskQueue{compute: new(computeLock), maxRunningCount: 1, evictionAge: 2 * stallAge}
+	queue := &taskQueue{compute: new(computeLock), stallAge: dialStallAge, maxRunningCount: 1, evictionAge: 2 * dialStallAge}
 	var tasks blockedTasks
 	tasks.submitTasks(t.Context(), queue, 1)
-	if time.Sleep(5 * stallAge); tasks.evictedCount.Load() != 0 {
+	if time.Sleep(5 * dialStallAge); tasks.evictedCount.Load() != 0 {
 		t.Fatal("a task was evicted with none waiting")
 	}
 	tasks.submitTasks(t.Context(), queue, 1)
@@ -66,7 +66,7 @@ func TestTasksAreEvictedOnlyWhileOthersWait(t *testing.T) {
 }
 
 func TestSlowTasksFinishDespiteEvictions(t *testing.T) {
-	queue := &taskQueue{compute: new(computeLock), maxRunningCount: 4, evictionAge: stallAge}
+	queue := &taskQueue{compute: new(computeLock), stallAge: dialStallAge, maxRunningCount: 4, evictionAge: dialStallAge}
 	var finishedCount atomic.Int32
 	var run func(ctx context.Context)
 	run = func(ctx context.Context) {

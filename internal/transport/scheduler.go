@@ -38,9 +38,9 @@ func newHandshakeScheduler(limits handshakeLimits) *handshakeScheduler {
 		handshakeLimits: limits,
 		compute:         compute,
 		// A stalled handshake is evicted before those that wait for it are refused.
-		inbound: &taskQueue{compute: compute, maxRunningCount: maxHandshakeCount, evictionAge: limits.maxWaitingTime * 3 / 4},
+		inbound: newHandshakeQueue(compute, limits.maxWaitingTime*3/4),
 		// An outbound handshake includes the wait in the peer's queue.
-		outbound: &taskQueue{compute: compute, maxRunningCount: maxHandshakeCount, evictionAge: limits.maxWaitingTime * 3 / 2},
+		outbound: newHandshakeQueue(compute, limits.maxWaitingTime*3/2),
 	}
 }
 
