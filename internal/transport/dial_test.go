@@ -32,6 +32,21 @@ func TestLargeClusterDialsOnDemandAndChargesTheConnection(t *testing.T) {
 	pair.runUntil(func() bool { return !pair.lower.mesh.IsConnecting(2) })
 }
 
+func TestHighNodeNumberDefersOnlyEagerDials(t *testing.T) {
+	pair := newTestPair(t)
+	pair.view.Members[0].Node = maxEagerMemberCount + 1
+	pair.startNodes(pair.lower, pair.higher)
+	pair.runFor(100 * time.Millisecond)
+	if pair.higher.resetCount != 0 || pair.higher.mesh.peers[1].redialTimer == nil {
+		t.Fatalf("%d connections without output, or no scheduled dial", pair.higher.resetCount)
+	}
+	pair.higher.queueOutput(10)
+	if pair.higher.mesh.SendOutput(); pair.higher.mesh.peers[1].dial == nil {
+		t.Fatal("output did not start a dial")
+	}
+	pair.runUntil(pair.isDelivered)
+}
+
 func TestFrozenPeersDoNotBlockALiveOne(t *testing.T) {
 	// The kernel completes connections to a listener that never accepts, as for a stopped process.
 	frozen := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,9 @@ const (
 	maxEagerMemberCount = 256
 	// eagerDialSpacing spreads the handshakes of a new view over time.
 	eagerDialSpacing = 4 * time.Millisecond
+	// formationDelay defers eager dials if a node number is above maxEagerMemberCount:
+	// the view is then probably that of a large cluster whose nodes are still joining.
+	formationDelay = 15 * time.Second
 	// IsConnecting holds for at most firstConnectionTime from the first dial, and
 	// then for firstAcknowledgementTime from the first connection.
 	firstConnectionTime      = 12 * time.Second
@@ -112,6 +116,9 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 		}
 	}
 	var delay time.Duration
+	if slices.ContainsFunc(next.Members, func(member view.Member) bool { return member.Node > maxEagerMemberCount }) {
+		delay = formationDelay
+	}
 	for _, member := range next.Members {
 		if member.ID == self || m.peers[member.ID] != nil {
 			continue
