@@ -27,6 +27,8 @@ const (
 	// over. The other members rebuild the groups that remain.
 	handoverTimeout = 2 * time.Second
 	leaveTimeout    = 3 * time.Second
+	// leaveTimePerMember extends leaveTimeout, since the views of a large cluster are paced.
+	leaveTimePerMember = 10 * time.Millisecond
 )
 
 var (
@@ -82,8 +84,9 @@ func (d *Daemon) runDrain() error {
 		}
 		time.Sleep(drainPollInterval)
 	}
+	timeout := leaveTimeout + time.Duration(len(d.runner.GetLocalStatus().Nodes))*leaveTimePerMember
 	for isFinished := false; !isFinished; {
-		ctx, cancel := context.WithTimeout(d.ctx, leaveTimeout)
+		ctx, cancel := context.WithTimeout(d.ctx, timeout)
 		leaveError := d.runner.Leave(ctx)
 		cancel()
 		if leaveError != nil {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"net"
@@ -8,6 +9,8 @@ import (
 )
 
 const (
+	// readBufferLength holds a renewal, and is small because a coordinator has one for each member.
+	readBufferLength = 576
 	// maxQueuedFrames bounds the frames that wait for the dispatcher.
 	maxQueuedFrames = 256
 	// idleTimeoutFactor failure timeouts pass between two searches for idle connections.
@@ -115,8 +118,9 @@ func (n *network) attachConnection(address string, conn *connection) {
 func (n *network) readFrames(l *link, conn *connection) {
 	defer n.closeConnection(conn)
 	defer n.dropConnection(l, conn)
+	reader := bufio.NewReaderSize(conn, readBufferLength)
 	for {
-		body, err := readFrame(conn, maxFrameLength)
+		body, err := readFrame(reader, maxFrameLength)
 		if err != nil {
 			if !isConnectionError(err) {
 				n.logClosure(l, err)

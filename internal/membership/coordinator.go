@@ -333,7 +333,7 @@ func (c *coordinator) sumLoad() view.ClusterLoad {
 // sampleLoad returns the reports of distinct random members other than receiver.
 func (c *coordinator) sampleLoad(receiver view.MemberID) []view.LoadSample {
 	members := c.getState().Members
-	var samples []view.LoadSample
+	samples := make([]view.LoadSample, 0, loadSampleCount)
 	for attempt := 0; attempt < 3*loadSampleCount && len(samples) < loadSampleCount; attempt++ {
 		id := members[c.random.IntN(len(members))].ID
 		s := c.sessions[id]

@@ -69,3 +69,29 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestSharedDeltaSurvivesEncoding(t *testing.T) {
+	s := newSimulator(t, simOptions{nodeCount: 2 * smallClusterSize, voterCount: 3})
+	var hasState, hasChanges bool
+	s.observeSend = func(_ *simProcess, message *Message) {
+		if u := message.Update; u == nil || u.shared == nil || u.State != nil && hasState || u.State == nil && hasChanges {
+			return
+		}
+		hasState, hasChanges = hasState || message.Update.State != nil, hasChanges || message.Update.State == nil
+		encoded := appendMessage(nil, message)
+		decoded, err := decodeMessage(encoded)
+		requireNoError(t, err)
+		if text := encodeJSON(decoded); !bytes.Equal(text, encodeJSON(message)) || bytes.Contains(text, []byte(testSecret)) {
+			t.Errorf("decoded update %s differs from the one sent, or has a fence secret", text)
+		}
+		if _, err := decodeMessage(encoded[:len(encoded)-8]); err == nil {
+			t.Error("a truncated delta was accepted")
+		}
+	}
+	s.startStoppedHosts()
+	s.waitUntilHealthy(5 * time.Second)
+	s.submitRequest(s.getLastHost().process, Request{Kind: RequestPausePolicy})
+	if !hasState || !hasChanges {
+		t.Errorf("shared state sent = %t, shared changes sent = %t, expected both", hasState, hasChanges)
+	}
+}

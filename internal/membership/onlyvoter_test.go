@@ -122,3 +122,81 @@ func TestOnlyVoterWithoutOtherSeedsAdmitsNobody(t *testing.T) {
 	s.startStoppedHosts() // Its seeds now include node 2.
 	s.waitUntilHealthy(3 * time.Second)
 }
+
+// holdChanges withholds the updates with a state or a change that are addressed to hosts, and returns them.
+func (s *simulator) holdChanges(hosts ...*simHost) *[]*Message {
+	var held []*Message
+	s.holdMessage = func(message *Message) bool {
+		u := message.Update
+		isHeld := u != nil && (u.State != nil || len(u.Changes) > 0) && slices.Contains(hosts, s.findHost(message.To.Address))
+		if isHeld {
+			held = append(held, message)
+		}
+		return isHeld
+	}
+	return &held
+}
+
+func (s *simulator) raiseEpoch(p *simProcess) {
+	epoch := p.view.Epoch
+	p.report.NeedsEpoch, p.report.Epoch = true, epoch
+	s.waitUntil(2*time.Second, "a new epoch", func() bool { return p.view.Epoch > epoch })
+}
+
+func TestUnwitnessedAdmissionIsNotDisclosed(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 1}, func(s *simulator) {
+		joiner := s.getLastHost()
+		s.powerOff(joiner)
+		s.waitUntilHealthy(10 * time.Second)
+		version := s.checks.latest.Version
+		s.holdMessage = func(message *Message) bool {
+			return message.WitnessReport != nil && message.WitnessReport.Record.Position.Version > version
+		}
+		p := s.startProcess(joiner)
+		if s.runFor(3 * time.Second); !s.isMember(p) || p.view != nil {
+			s.failf("expected node 4 to be admitted and not to know it")
+		}
+		s.holdMessage = nil
+		s.waitUntilHealthy(time.Second)
+	})
+}
+
+// Node 4 is no seed, and alone has seen the last change.
+func TestOnlyVoterWaitsForEveryMember(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 1}, func(s *simulator) {
+		only, oldDisk := s.hosts[0], s.hosts[0].disk.state.Load()
+		s.holdChanges(s.hosts[1:3]...)
+		s.raiseEpoch(s.getLastHost().process)
+		s.isolateHosts(s.getLastHost())
+		s.restartOnRestoredDisk(only, oldDisk)
+		s.requireNoCoordinator()
+		s.requireWaitReason(only, "members on nodes [4]")
+		clear(s.cuts)
+		s.requireNoCoordinator()
+		s.requireWaitReason(only, "its disk is older")
+	})
+}
+
+// The lost epochs are ahead of the wall clock, and their updates arrive after the restart.
+func TestOnlyVoterSkipsLostEpochsAndLateChanges(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 2, voterCount: 1}, func(s *simulator) {
+		only, member, oldDisk := s.hosts[0], s.hosts[1].process, s.hosts[0].disk.state.Load()
+		held := s.holdChanges(member.host)
+		for range 4 {
+			s.raiseEpoch(only.process)
+		}
+		late, lostEpoch, before := *held, only.process.view.Epoch, member.view
+		s.restartOnRestoredDisk(only, oldDisk)
+		s.waitUntil(time.Second, "a coordinator", func() bool { return s.findCoordinator() != nil })
+		for _, message := range late {
+			s.deliverMessage(message)
+		}
+		if member.view != before {
+			s.failf("node 2 applied a lost change")
+		}
+		s.holdMessage = nil
+		if s.waitUntilHealthy(3 * time.Second); member.view.Epoch <= lostEpoch || !s.isMember(member) {
+			s.failf("node 2 has epoch %d after the lost epoch %d, or was removed", member.view.Epoch, lostEpoch)
+		}
+	})
+}

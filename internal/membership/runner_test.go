@@ -346,3 +346,18 @@ func TestRunnerRejectsBadConnections(t *testing.T) {
 	}
 	c.waitUntilServing()
 }
+
+// Above smallClusterSize, the coordinator uses shared writers and the dispatcher, and joiners search one seed at a time.
+func TestRunnerServesLargeClusterThroughFailover(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, smallClusterSize+16)
+	c.configure = func(config *RunnerConfig) {
+		config.FailureTimeout = DefaultFailureTimeout
+		if config.Node > 5 {
+			config.Storage = &memoryStorage{}
+		}
+	}
+	c.startAll()
+	c.stopNode(c.findCoordinator())
+	c.waitUntilServing()
+}

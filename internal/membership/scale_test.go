@@ -10,7 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
-var largeNodeCount = flag.Int("membership.nodes", 1000, "number of nodes in TestLargeCluster")
+var largeNodeCount = flag.Int("membership.nodes", 1000, "number of nodes in the tests of a large cluster")
 
 func (s *simulator) requireDepartureCount(expected int) {
 	s.t.Helper()
@@ -73,6 +73,22 @@ func TestLargeCluster(t *testing.T) {
 	s.waitUntilHealthy(8 * time.Second)
 	s.reportPhase("silent rack", startTime)
 	s.requireDepartureCount(2 + len(rack))
+}
+
+func TestRestartOfLargeClusterRunsNoAgent(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, simOptions{seed: *firstSeed, nodeCount: *largeNodeCount, voterCount: 5})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(time.Minute)
+	s.powerOffAll()
+	s.enableCongestion()
+	startTime := s.now
+	s.startStoppedHosts()
+	s.waitUntilHealthy(90 * time.Second)
+	s.reportPhase("restart", startTime)
+	if index := slices.IndexFunc(s.hosts, func(host *simHost) bool { return host.process == nil }); index >= 0 {
+		s.failf("node %d was fenced while it waited for its turn to join", index+1)
+	}
 }
 
 func startLargeSimulator(t *testing.T) *simulator {
