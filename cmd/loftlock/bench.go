@@ -80,6 +80,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.Variant.ForcedMigrationRate, "forced-migrations", 0, "migrations that each node forces per second (default 1000 for migration-race)")
 	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent), "fence `method` of the cluster: agent or lease")
 	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill), "what happens to the heavy master: kill, freeze or none")
+	flags.BoolVar(&options.AddsNode, "join", false, "start one more node after a quarter of the measurement")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))
 
 	flags.StringVar(&f.startTime, "start-time", "", "use running daemons, starting at this Unix or RFC 3339 `time`")
@@ -93,7 +94,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
 	flags.StringVar(&f.mergeDirectory, "merge", "", "run nothing: report on the output directories below this `directory`")
 	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
-	for _, localFlag := range []string{"memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "baseline", "load-report-delay", "forced-migrations"} {
+	for _, localFlag := range []string{"memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "join", "baseline", "load-report-delay", "forced-migrations"} {
 		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
 	}
 	return command

@@ -35,7 +35,9 @@ type analysis struct {
 	faults     []FaultRecord
 	samples    []load.Sample
 	recoveries []recovery
-	result     *Result
+	// join is nil unless a node joined.
+	join   *join
+	result *Result
 }
 
 // Analyze checks the history in and below directory and computes the run's

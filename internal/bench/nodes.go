@@ -72,15 +72,23 @@ func (all incarnations) listCurrent(now time.Duration) (samples []*load.Sample) 
 	return samples
 }
 
+// getMasteredFraction returns the ratio of mastered bytes to caps over samples.
+func getMasteredFraction(samples ...*load.Sample) float64 {
+	var masteredBytes, capBytes int64
+	for _, sample := range samples {
+		masteredBytes, capBytes = masteredBytes+sample.Engine.MasteredBytes, capBytes+sample.Engine.CapBytes
+	}
+	return divide(masteredBytes, capBytes)
+}
+
 // getMastery returns the highest ratio of mastered bytes to cap, over the cluster's ratio.
 func (all incarnations) getMastery(now time.Duration) float64 {
 	var highest float64
-	var masteredBytes, capBytes int64
-	for _, sample := range all.listCurrent(now) {
-		highest = max(highest, divide(sample.Engine.MasteredBytes, sample.Engine.CapBytes))
-		masteredBytes, capBytes = masteredBytes+sample.Engine.MasteredBytes, capBytes+sample.Engine.CapBytes
+	samples := all.listCurrent(now)
+	for _, sample := range samples {
+		highest = max(highest, getMasteredFraction(sample))
 	}
-	return divide(highest, divide(masteredBytes, capBytes))
+	return divide(highest, getMasteredFraction(samples...))
 }
 
 func countMigrations(sample *load.Sample) (count uint64) {
@@ -120,6 +128,7 @@ func (a *analysis) summarizeNodes() {
 	result.PeakMemoryFraction = max(result.PeakLockMemoryFraction, result.PeakResidentFraction)
 	a.summarizeMastery(all)
 	a.summarizeMigrations(all)
+	a.summarizeJoin(all)
 	if result.Overload != nil {
 		a.summarizeOverload(all)
 	}

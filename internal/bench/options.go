@@ -56,6 +56,8 @@ type Options struct {
 	Failure Failure
 	// Faults names the faults to inject, in random order, while the traffic runs.
 	Faults []string
+	// AddsNode makes one more node, without a load process, join while the traffic runs.
+	AddsNode bool
 	// Report, if set, receives progress messages.
 	Report func(format string, arguments ...any)
 }
@@ -108,6 +110,9 @@ func (o *Options) normalize() (err error) {
 	if o.Faults, err = parseFaults(o.Faults, o.NodeCount); err != nil {
 		return err
 	}
+	if o.AddsNode && (len(o.Faults) > 0 || o.HasPlacements() || o.Scenario == workload.Overload) {
+		return errors.New("a node can join in the studio, stale-reports and migration-race scenarios only, without faults")
+	}
 	if len(o.Faults) > 0 && (o.HasPlacements() || o.Scenario == workload.Overload) {
 		return errors.New("faults can be injected into the studio, stale-reports and migration-race scenarios only")
 	}
@@ -131,7 +136,9 @@ func (o *Options) normalize() (err error) {
 	if digitCount, isSet := cluster.Settings[groupDigitsKey].(int64); isSet {
 		o.GroupDigits = int(digitCount)
 	}
-	cluster.NodeCount = o.NodeCount
+	if cluster.NodeCount = o.NodeCount; o.AddsNode {
+		cluster.NodeCount, cluster.SpareNodeCount = o.NodeCount+1, 1
+	}
 	for _, name := range o.Faults {
 		cluster.UseProxies = cluster.UseProxies || faults[name].needsProxies
 	}

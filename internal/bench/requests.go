@@ -179,6 +179,10 @@ func (s *sessionSummary) addGrant(current *request, activity workload.Activity, 
 func (s *sessionSummary) addNonConflicting(current *request, activity workload.Activity) {
 	latency := current.getLatency()
 	s.histograms.record(classNonConflicting, latency)
+	if s.join != nil {
+		s.histograms.record(s.join.classify(current.scheduled), latency)
+		return
+	}
 	// A request that was sent just before a failure is delayed by it too.
 	if isSteady := max(current.sent, current.answer.Time) < s.firstFailureTime; isSteady && s.firstFailureTime != forever {
 		s.histograms.record("before_failure", latency)

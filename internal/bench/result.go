@@ -61,6 +61,7 @@ type Result struct {
 	UnplannedFailureNodes []uint32        `json:"unplanned_failure_nodes,omitempty"`
 	Faults                []FaultRecord   `json:"faults,omitempty"`
 	Overload              *OverloadResult `json:"overload,omitempty"`
+	Join                  *JoinResult     `json:"join,omitempty"`
 	Nodes                 []NodeResult    `json:"node_results"`
 
 	CheckedGrantCount int64           `json:"checked_grant_count"`

@@ -262,10 +262,10 @@ func (r *runner) killProcesses() error {
 	for _, worker := range r.workers {
 		errs = append(errs, worker.sendSignal(syscall.SIGKILL))
 	}
-	for node := 1; node <= r.NodeCount; node++ {
+	for node := 1; node <= r.cluster.GetNodeCount(); node++ {
 		errs = append(errs, r.cluster.PauseNode(node)) // so that none starts to fence the others
 	}
-	for node := 1; node <= r.NodeCount; node++ {
+	for node := 1; node <= r.cluster.GetNodeCount(); node++ {
 		errs = append(errs, r.cluster.KillNode(node))
 	}
 	for _, worker := range r.workers {

@@ -96,6 +96,16 @@ func TestKilledNodeRejoinsWithANewLoadProcess(t *testing.T) {
 	}
 }
 
+func TestJoiningNodeTakesShardsAndGroups(t *testing.T) {
+	options := makeOptions(workload.Studio, 3)
+	options.AddsNode, options.ResourceCount, options.Duration = true, 60_000, 6*time.Second
+	result := runChecked(t, options)
+	requirePositive(t, map[string]float64{
+		"shard_seconds": result.Join.ShardSeconds, "balance migrations": float64(result.MigrationCounts["balance"]),
+		"before_join": float64(result.Latency["before_join"].Count), "during_join": float64(result.Latency["during_join"].Count),
+	})
+}
+
 func TestIndependentLoadProcessesAreMerged(t *testing.T) {
 	const nodeCount = 2
 	cluster, directory := clustertest.Start(t, localcluster.Options{NodeCount: nodeCount}), t.TempDir()
@@ -152,6 +162,8 @@ func TestRunRejectsBadOptions(t *testing.T) {
 		`unknown failure "melt"`:  func(o *Options) { o.Failure = "melt" },
 		"faults need at least 3":  func(o *Options) { o.Faults, o.NodeCount = []string{"all"}, 2 },
 		"faults can be injected":  func(o *Options) { o.Faults, o.Scenario = []string{"kill"}, workload.Footprint },
+		"a node can join":         func(o *Options) { o.AddsNode, o.Faults = true, []string{"kill"} },
+		`the baseline is "best"`:  func(o *Options) { o.Variant.Baseline = "Best" },
 		"the duration is 0s":      func(o *Options) { o.Duration = 0 },
 		"the pipeline depth is 0": func(o *Options) { o.Depth = 0 },
 		"is not empty":            func(o *Options) { o.Directory = filepath.Dir(t.TempDir()) },

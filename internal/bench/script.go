@@ -42,6 +42,8 @@ func (r *runner) runScenario(ctx context.Context) error {
 		return r.failNode(ctx, r.GetHeavyNode()+1, r.Failure)
 	case r.Scenario == workload.Overload:
 		return r.killNodesInTurn(ctx)
+	case r.AddsNode:
+		return r.joinSpareNode(ctx)
 	case len(r.Faults) > 0:
 		return r.injectFaults(ctx)
 	}

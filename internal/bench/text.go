@@ -37,6 +37,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	if r.OutageSeconds > 0 {
 		writeLine("Recovery", "%.3f s after the fence, %.3f s after the failure", r.RecoverySeconds, r.OutageSeconds)
 	}
+	if r.Join != nil {
+		writeLine("Join", "the new node served its shards after %.2f s and mastered its share after %.1f s (-1 is never)", r.Join.ShardSeconds, r.Join.MasterySeconds)
+	}
 	if r.UnplannedFailureCount > 0 {
 		writeLine("FAILURES", "nodes %v lost their locks without a fault", r.UnplannedFailureNodes)
 	}

@@ -40,7 +40,7 @@ type client struct {
 	deferredRequests []wire.Request
 	deferredLength   int
 
-	isThrottled bool
+	throttle throttle
 
 	hasSession bool
 	session    engine.SessionID

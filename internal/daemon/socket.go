@@ -81,9 +81,7 @@ func (c *client) HandleInput(data []byte) (consumedLength int) {
 			break
 		}
 	}
-	if lockCount >= minBurstCount && c.hasSession && c.connection != nil && !c.isThrottled {
-		c.throttle(maxThrottleSteps)
-	}
+	c.throttle.recordRead(c, lockCount)
 	return consumedLength
 }
 

@@ -10,22 +10,51 @@ const (
 	maxThrottleSteps = 50
 )
 
-// throttle stops reading from a pipelining client for as long as the node is
-// about to refuse locks and is making room, but for at most stepCount steps. A
-// short delay serves the client better than a refusal and its retry hint.
-func (c *client) throttle(stepCount int) {
-	if c.isDisconnected || c.isClosed || c.daemon.isStopped {
-		return
-	}
-	wasThrottled := c.isThrottled
-	if c.isThrottled = stepCount > 0 && c.daemon.engine.IsMakingRoom(); c.isThrottled {
-		c.daemon.loop.PostAfter(throttleStep, func() { c.throttle(stepCount - 1) })
-	}
-	if c.isThrottled != wasThrottled {
-		c.updatePause()
+// throttleTarget is the connection that a throttle pauses.
+type throttleTarget interface {
+	// isMakingRoom is engine.Engine.IsMakingRoom, and false once the connection has ended.
+	isMakingRoom() bool
+	postAfter(delay time.Duration, function func())
+	// updatePause is called after each change of throttle.isActive.
+	updatePause()
+}
+
+// throttle stops the reading from a pipelining client while a node is about to
+// refuse locks and is making room. A short delay serves the client better than
+// a refusal and its retry hint.
+type throttle struct{ isActive bool }
+
+// recordRead takes the number of new lock requests in one read from target.
+func (t *throttle) recordRead(target throttleTarget, lockCount int) {
+	if lockCount >= minBurstCount && !t.isActive {
+		t.runStep(target, maxThrottleSteps)
 	}
 }
 
+func (t *throttle) runStep(target throttleTarget, remainingCount int) {
+	wasActive := t.isActive
+	if t.isActive = remainingCount > 0 && target.isMakingRoom(); t.isActive {
+		target.postAfter(throttleStep, func() { t.runStep(target, remainingCount-1) })
+	}
+	if t.isActive != wasActive {
+		target.updatePause()
+	}
+}
+
+func (c *client) isConnected() bool {
+	return c.connection != nil && !c.isDisconnected && !c.isClosed && !c.daemon.isStopped
+}
+
+func (c *client) isMakingRoom() bool {
+	return c.hasSession && c.isConnected() && c.daemon.engine.IsMakingRoom()
+}
+
+func (c *client) postAfter(delay time.Duration, function func()) {
+	c.daemon.loop.PostAfter(delay, function)
+}
+
 func (c *client) updatePause() {
-	c.connection.SetPaused(c.isThrottled || c.deferredLength > maxDeferredLength)
+	if c.isConnected() {
+		c.connection.SetPaused(c.throttle.isActive || c.deferredLength > maxDeferredLength)
+	}
 }

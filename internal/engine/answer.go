@@ -34,6 +34,7 @@ func (e *Engine) isAwaited(lock *lockRecord, state requestState) bool {
 }
 
 func (e *Engine) handleAnswer(sender view.MemberID, message *wire.Message) {
+	e.recordCongestion(message.Flags)
 	lock, _ := e.findAddressedLock(message)
 	if !e.isAwaited(lock, requestInFlight) {
 		return // withdrawn; the master will get the withdrawal

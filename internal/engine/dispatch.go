@@ -64,8 +64,11 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 	wire.MessageQueryEnd:    (*Engine).handleQueryEnd,
 	wire.MessageDescribe:    (*Engine).handleDescribe,
 	wire.MessageDescription: (*Engine).handleDescription,
-	// policy.go
-	wire.MessageLoad: (*Engine).handleLoad,
+	// policy.go, shedding.go and quota.go
+	wire.MessageLoad:    (*Engine).handleLoad,
+	wire.MessageSolicit: (*Engine).handleSolicit,
+	wire.MessageBorrow:  (*Engine).handleBorrow,
+	wire.MessageLend:    (*Engine).handleLend,
 	// deadlock.go
 	wire.MessageProbeWaiter: (*Engine).handleProbeWaiter,
 	wire.MessageProbeHolder: (*Engine).handleProbeHolder,

@@ -83,6 +83,7 @@ type Engine struct {
 	barrier   barrierState
 	policy    policyState
 	sweep     sweepState
+	cohorts   cohortState
 	deadlock  deadlockState
 	timers    timerHeap
 	// transitions holds the migration or rebuild of each master record that has one.

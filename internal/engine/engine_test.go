@@ -205,24 +205,6 @@ func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 	c.expectNoRecords()
 }
 
-func TestNodeMakesRoomOnlyWhileItSheds(t *testing.T) {
-	c := newTestCluster(t, 2, 2<<20, placement.Options{})
-	c.advanceTime(2 * settleTime)
-	c.lock(0, 1, []byte("name"), resource.EX, 0)
-	c.expectEvent(wire.EventGranted)
-	node := c.engines[0]
-	node.updateShedding()
-	isMakingRoom := [3]bool{node.IsMakingRoom()}
-	node.SetExternalBytes(node.memory.watermarks.Admission - node.getUsedBytes())
-	node.updateShedding()
-	isMakingRoom[1] = node.IsMakingRoom()
-	node.SetPolicyPaused(true)
-	node.updateShedding()
-	if isMakingRoom[2] = node.IsMakingRoom(); isMakingRoom != [3]bool{false, true, false} {
-		t.Fatalf("IsMakingRoom is %v for an empty, a full and a paused node", isMakingRoom)
-	}
-}
-
 // Each release needs a lookup, which carries a long name.
 func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)

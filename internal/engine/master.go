@@ -57,7 +57,7 @@ func (e *Engine) addMaster(groupCell arena.Cell, generation uint64, state master
 	cell, group := e.cells.AllocateAdjacent(tagMaster), e.getGroup(groupCell)
 	group.master = cell
 	master := e.getMaster(cell)
-	master.state, master.group, master.usedAt = state, groupCell, placement.ToTick(e.now)
+	master.state, master.group, master.usedAt = state, groupCell, placement.ToShortTick(e.now)
 	master.generation.Store(generation)
 	e.memory.masteredCells += countGroupCells(int(group.keyLength))
 	e.counters.masteredGroups++
@@ -168,6 +168,7 @@ func (e *Engine) acquire(cell arena.Cell, master *masterRecord, owner view.Membe
 	if status == wire.StatusMemoryLimit && grantedCount == 0 {
 		answer.Stamp = e.computeRetryHint()
 	}
+	answer.Flags |= selectFlags(e.isMakingOwnRoom(), wire.PeerMakingRoom)
 	e.send(owner, &answer)
 	for _, lock := range locks {
 		if lock != 0 {
@@ -234,7 +235,7 @@ func (e *Engine) handleUpdate(sender view.MemberID, message *wire.Message) {
 		e.table.Release(lockCell)
 	}
 	e.chargeMaster(master, previousLength)
-	master.usedAt = placement.ToTick(e.now)
+	master.usedAt = placement.ToShortTick(e.now)
 }
 
 func (e *Engine) handleAcknowledge(sender view.MemberID, message *wire.Message) {

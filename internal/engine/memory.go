@@ -36,7 +36,7 @@ func (e *Engine) SetExternalBytes(bytes int64) { e.memory.externalBytes = bytes 
 func (e *Engine) getBufferBytes() int64 {
 	return e.memory.externalBytes + int64(e.links.BufferBytes+cap(e.peers.localQueue)+cap(e.peers.localSpare)+
 		len(e.timers)*timerCost+len(e.transitions)*transitionCost+len(e.deadlock.owners)*ownerCost+
-		e.directory.countBytes()+e.survey.countBytes()+e.peers.jobBytes)
+		e.directory.countBytes()+e.survey.countBytes()+e.cohorts.countBytes()+e.peers.jobBytes)
 }
 
 func (e *Engine) getUsedBytes() int64 { return toBytes(e.cells.Len()) + e.getBufferBytes() }

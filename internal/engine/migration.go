@@ -35,12 +35,7 @@ func (e *Engine) startMigration(cell arena.Cell, target view.MemberID, trigger p
 		Type: wire.MessageOffer, Reference: e.getMasterReference(master), Key: e.loadKey(e.getGroup(master.group)),
 		Token: state.token, Code: uint8(trigger), Count: uint32(cellCount),
 	}
-	if trigger == placement.TriggerMemory {
-		node := e.describeSelf()
-		offer.Stamp = uint64(node.GetFill())
-	} else if master.usage != 0 {
-		offer.Stamp = uint64(e.getUsage(master.usage).GetRate(placement.ToTick(e.now)))
-	}
+	offer.Stamp = e.getOfferFigure(master, trigger)
 	e.send(target, &offer)
 	return state
 }
@@ -52,18 +47,12 @@ func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
 	reply := wire.Message{Type: wire.MessageMigrationEnd, Reference: message.Reference, Token: message.Token}
 	if hasCopy {
 		reply.Code = commitPostponed // the copy of an earlier migration is about to be discarded
-	} else if e.acceptsOffer(placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
+	} else if e.policy.AcceptsMigration(e.describeSelf(), placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
 		cell := e.createMaster(message, masterIncoming)
 		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count)})
 		reply.Type, reply.Count = wire.MessageAccept, message.Count
 	}
 	e.send(sender, &reply)
-}
-
-// acceptsOffer is the target's veto. figure is the source's fill for TriggerMemory, and else the group's rate.
-func (e *Engine) acceptsOffer(trigger placement.Trigger, bytes, figure int64) bool {
-	node := e.describeSelf()
-	return e.policy.AcceptsMigration(node, trigger, bytes, figure) || trigger == placement.TriggerMemory && node.Relieves(bytes, figure)
 }
 
 // findOutgoing returns the source's record of the migration that a target's message belongs to.
@@ -95,9 +84,7 @@ func (e *Engine) handleAccept(sender view.MemberID, message *wire.Message) {
 	})
 	e.flushEntries(sender, &entries)
 	end := wire.Message{Type: wire.MessageTransferEnd, Reference: reference, Flags: selectFlags(state.pinsGroup || master.isPinned && state.trigger == placement.TriggerOperator, wire.PeerPinned)}
-	if master.usage != 0 {
-		end.Payload = e.getUsage(master.usage).AppendTravelState(nil, e.config.Self, sender, placement.ToTick(e.now))
-	}
+	end.Payload = e.encodeTravelState(master, sender)
 	e.send(sender, &end)
 }
 
@@ -118,9 +105,8 @@ func (e *Engine) handleTransferEnd(_ view.MemberID, message *wire.Message) {
 		return // the source times out
 	}
 	master.state, master.isPinned = masterCommitting, message.Flags&wire.PeerPinned != 0
-	if len(message.Payload) > 0 && e.createUsage(master) {
-		e.getUsage(master.usage).LoadTravelState(message.Payload, placement.ToTick(e.now))
-	}
+	e.loadTravelState(cell, message.Payload)
+	e.counters.lastActiveAt = e.now
 	e.sendCommit(cell)
 }
 
@@ -158,7 +144,7 @@ func (e *Engine) handleMigrationEnd(sender view.MemberID, message *wire.Message)
 	case message.Code == commitAccepted:
 		e.counters.migrationCounts[state.trigger]++
 		e.counters.migrationPause += e.now - state.changedAt
-		e.policy.declineCount = 0
+		e.recordMigration(state.trigger)
 		e.endTransition(cell, queryDone)
 		e.deleteMaster(cell)
 	case master.state == masterActive && message.Code != commitPostponed:

@@ -66,7 +66,7 @@ func (e *Engine) handleQueryMaster(_ view.MemberID, message *wire.Message) {
 		e.endQuery(message, queryDeclined)
 	case target == 0 || target == e.config.Self:
 		master.isPinned = message.Code == actionPin || message.Code == actionMove && master.isPinned
-		master.usedAt = placement.ToTick(e.now)
+		master.usedAt = placement.ToShortTick(e.now)
 		e.endQuery(message, queryDone)
 	default:
 		state := e.startMigration(cell, target, placement.TriggerOperator)

@@ -211,13 +211,12 @@ type masterRecord struct {
 	group        arena.Cell
 	cellCount    uint32 // cells in the lock table
 	usage        arena.Cell
-	usedAt       placement.Tick
+	usedAt       placement.ShortTick
+	cohort       placement.Cohort // zero until the first request
 }
 
 type usageRecord struct {
 	_ arena.Tag
-	// parentSlot selects the usage of the group's parent directory in policyState.parents.
-	parentSlot uint16
 	placement.Usage
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // The sweep visits all groups in turn. It drops idle state, asks for reclaimable
-// locks and picks groups to shed. It is slow unless the node is under pressure,
+// locks and picks groups to shed. It is slow unless it finds what the node needs,
 // and stops on an idle node.
 
 const (
@@ -21,25 +21,30 @@ const (
 	locationLinger   = 20 * time.Second
 	// An unhurried pass takes passHousekeepingCount housekeeping intervals, or more with over maxIdleBuckets in each.
 	passHousekeepingCount = 16
-	maxIdleBuckets        = 4096
-	sweepSlice            = 256
-	maxHotGroups          = 8
-	// quietTime is how long after its last use the node may still have state to drop.
-	quietTime = 4 * time.Minute
+	maxIdleBuckets        = 2048
+	// In each interval the sweep searches searchBuckets for something to free or to shed, or
+	// urgentSearchBuckets if a client waits for that. Each find pays for bucketsPerFind more.
+	searchBuckets       = 2048
+	urgentSearchBuckets = 64 << 10
+	bucketsPerFind      = 64
+	// A request waits for at most one slice of sweepSlice buckets.
+	sweepSlice   = 64
+	maxHotGroups = 8
 )
 
 type sweepState struct {
 	cursor int
-	// budget is the number of buckets left to visit without a reason to hurry.
-	budget int
-	// fruitlessCount is the number of buckets visited since the sweep last freed or shed something.
-	fruitlessCount int
+	// The budgets are the buckets left to visit: without a reason to hurry, for memory to free, and for groups to shed.
+	budget, freeBudget, shedBudget int
+	// finalBuckets counts down the one pass that an idle node needs. It starts again
+	// whenever the node has been used, or its cell count or its Lamport clock has changed.
+	finalBuckets, cellCount int
+	clock                   uint64
 	// reclaimCells is the number of cells that clients are still to be asked for.
 	reclaimCells int
 	// reclaimBuckets limits the asking to one pass, so that no lock is asked for twice.
 	reclaimBuckets int
 	reclaimedAt    time.Duration
-	hasShed        bool // in this pass
 
 	hotGroups, nextHotGroups []wire.HotGroup
 }
@@ -49,65 +54,96 @@ func (e *Engine) isUnderPressure() bool {
 	return e.getUsedBytes() > watermarks.Shed || toBytes(e.memory.requesterCells) > watermarks.Requester/10*9
 }
 
+func (e *Engine) isReclaiming() bool {
+	return e.sweep.reclaimCells > 0 && e.counters.reclaimableLocks > 0
+}
+
 func (e *Engine) scheduleSweep() {
-	sweep := &e.sweep
-	sweep.fruitlessCount = 0
-	passTime := time.Duration(e.groups.CountBuckets()/maxIdleBuckets) * idleHousekeepingInterval
-	if e.now-e.counters.lastActiveAt < quietTime+passTime && e.groups.Len() > 0 {
-		sweep.budget = min(e.groups.CountBuckets()/passHousekeepingCount+1, maxIdleBuckets)
-	} else {
-		sweep.hotGroups = nil
-	}
+	sweep, bucketCount := &e.sweep, e.groups.CountBuckets()
 	// The node's locks also take memory at other masters, so a full cluster counts as pressure.
 	isClusterFull := e.getMeanUsedBytes() > e.memory.watermarks.Shed
 	if !e.isUnderPressure() && !isClusterFull && e.memory.recentRefusals < 1 {
 		sweep.reclaimCells = 0
 	} else if e.now-sweep.reclaimedAt >= busyHousekeepingInterval {
-		sweep.reclaimCells, sweep.reclaimBuckets, sweep.reclaimedAt = e.memory.requesterCells/8+1, e.groups.CountBuckets(), e.now
+		sweep.reclaimCells, sweep.reclaimBuckets, sweep.reclaimedAt = e.memory.requesterCells/8+1, bucketCount, e.now
+	}
+	idleTime := e.now - e.counters.lastActiveAt
+	if idleTime <= coldTime || sweep.cellCount != e.cells.Len() || sweep.clock != e.links.Clock {
+		sweep.finalBuckets, sweep.cellCount, sweep.clock = bucketCount, e.cells.Len(), e.links.Clock
+	}
+	if idleTime > coldTime {
+		sweep.hotGroups, sweep.nextHotGroups = nil, nil
+	}
+	if e.renewSearchBudget(); e.groups.Len() > 0 && sweep.finalBuckets > 0 {
+		sweep.budget = min(bucketCount/passHousekeepingCount+1, maxIdleBuckets)
 	}
 }
 
-// canContinueSweep reports whether the sweep has buckets to visit now.
-func (e *Engine) canContinueSweep() bool {
-	sweep := &e.sweep
-	isShedding := e.policy.shedding.Trigger != placement.TriggerNone && e.canShed()
-	if isShedding && !e.hasMigrationRoom() && !e.isUnderPressure() {
-		return false // the end of a migration makes room
+// repeatFinalPass keeps the sweep running for idle state that it cannot drop yet.
+func (e *Engine) repeatFinalPass() { e.sweep.finalBuckets = e.groups.CountBuckets() + 1 }
+
+func (e *Engine) renewSearchBudget() {
+	bucketCount, isActive := searchBuckets, e.now-e.counters.lastActiveAt <= coldTime
+	if e.policy.isDraining || e.memory.recentRefusals >= 1 || isActive && (e.isReclaiming() || e.isCloseToRefusal(throttlePercent)) {
+		bucketCount = urgentSearchBuckets
 	}
-	isHurried := isShedding || sweep.reclaimCells > 0 && e.counters.reclaimableLocks > 0 || e.isUnderPressure()
-	return sweep.budget > 0 || isHurried && sweep.fruitlessCount < min(e.groups.CountBuckets(), 16*maxIdleBuckets)
+	// Up to two passes show that no preferred group is left, and a third takes any.
+	e.sweep.shedBudget = min(bucketCount, 3*e.groups.CountBuckets())
+	// A node that has finished its final pass has no idle state, but may have reclaimable locks.
+	if e.sweep.freeBudget = 0; e.sweep.finalBuckets > 0 || e.isReclaiming() {
+		e.sweep.freeBudget = min(bucketCount, e.groups.CountBuckets())
+	}
 }
+
+// canContinueSweep reports whether the sweep, or the move of a cohort, has work now.
+func (e *Engine) canContinueSweep() bool { return e.hasBucketsToVisit() || e.canContinueCohortMoves() }
+
+func (e *Engine) hasBucketsToVisit() bool {
+	sweep := &e.sweep
+	return sweep.budget > 0 || sweep.shedBudget > 0 && e.canShed() || sweep.freeBudget > 0 && (e.isReclaiming() || e.isUnderPressure())
+}
+
+// chargeBucket counts a visited bucket. The search for groups to shed is charged only while it can offer one.
+func (e *Engine) chargeBucket() {
+	sweep := &e.sweep
+	sweep.budget, sweep.freeBudget, sweep.finalBuckets = max(sweep.budget-1, 0), max(sweep.freeBudget-1, 0), max(sweep.finalBuckets-1, 0)
+	if sweep.shedBudget > 0 && e.canShed() {
+		sweep.shedBudget--
+	}
+	if sweep.reclaimBuckets--; sweep.reclaimBuckets <= 0 {
+		sweep.reclaimCells = 0
+	}
+}
+
+// creditFind adds the buckets that one find pays for to budget.
+func creditFind(budget *int) { *budget = min(*budget+bucketsPerFind, urgentSearchBuckets) }
 
 // continueSweep visits one slice of buckets and reports whether more can be visited at once.
 func (e *Engine) continueSweep() bool {
-	if !e.canContinueSweep() {
+	e.continueCohortMoves()
+	if !e.hasBucketsToVisit() {
 		return false
 	}
-	sweep, isUnderPressure := &e.sweep, e.isUnderPressure()
+	sweep, shedding, isUnderPressure := &e.sweep, &e.policy.shedding, e.isUnderPressure()
 	for range min(sweepSlice, e.groups.CountBuckets()) {
-		sweep.budget = max(sweep.budget-1, 0)
-		sweep.fruitlessCount++
+		e.chargeBucket()
 		e.eachGroupInBucket(sweep.cursor, func(cell arena.Cell) {
 			if e.sweepGroup(cell, isUnderPressure) {
-				sweep.fruitlessCount = 0
+				creditFind(&sweep.freeBudget)
 			}
 		})
-		if sweep.reclaimBuckets--; sweep.reclaimBuckets <= 0 {
-			sweep.reclaimCells = 0
-		}
 		if sweep.cursor++; sweep.cursor == e.groups.CountBuckets() {
-			e.policy.shedsBusyGroups = e.policy.shedding.Trigger == placement.TriggerMemory && (e.policy.shedsBusyGroups || !sweep.hasShed)
-			sweep.cursor, sweep.hasShed = 0, false
-			sweep.hotGroups, sweep.nextHotGroups = sweep.nextHotGroups, nil
+			shedding.takesAnyGroup, shedding.hasPreferredGroup = !shedding.hasPreferredGroup, false
+			sweep.cursor, sweep.hotGroups, sweep.nextHotGroups = 0, sweep.nextHotGroups, nil
 		}
-		if e.policy.shedding.Trigger != placement.TriggerNone && !e.hasMigrationRoom() && !isUnderPressure {
+		if shedding.Trigger != placement.TriggerNone && !e.hasBucketsToVisit() {
 			break
 		}
 	}
-	return e.canContinueSweep()
+	return e.hasBucketsToVisit()
 }
 
-// sweepGroup reports whether it freed, shed or asked for anything.
+// sweepGroup reports whether it freed or asked for anything.
 func (e *Engine) sweepGroup(cell arena.Cell, isUnderPressure bool) (hasActed bool) {
 	group := *e.getGroup(cell)
 	if group.requester != 0 {
@@ -127,9 +163,10 @@ func (e *Engine) sweepRequester(groupCell arena.Cell, isUnderPressure bool) bool
 			e.deleteRequester(groupCell)
 			return true
 		}
+		e.repeatFinalPass()
 		return false
 	}
-	if e.sweep.reclaimCells <= 0 || e.counters.reclaimableLocks == 0 {
+	if !e.isReclaiming() {
 		return false
 	}
 	previousCount := e.counters.reclaimCount
@@ -147,6 +184,7 @@ func (e *Engine) sweepRequester(groupCell arena.Cell, isUnderPressure bool) bool
 func (e *Engine) sweepMaster(cell arena.Cell, isUnderPressure bool) bool {
 	master, now := e.getMaster(cell), placement.ToTick(e.now)
 	if master.state != masterActive {
+		e.repeatFinalPass()
 		return false
 	}
 	if master.usage != 0 {
@@ -157,14 +195,16 @@ func (e *Engine) sweepMaster(cell arena.Cell, isUnderPressure bool) bool {
 			e.rankHotGroup(master, usage.GetRate(now))
 		}
 	}
-	isExpendable := isUnderPressure || e.policy.isDraining || !master.isPinned && now-master.usedAt > placement.ToTick(emptyGroupLinger)
+	isExpendable := isUnderPressure || e.policy.isDraining || !master.isPinned && e.getIdleTime(master) > emptyGroupLinger
 	if master.cellCount == 0 && isExpendable && e.transitions[cell] == nil {
 		e.removeEmptyGroup(cell)
 		return true
 	}
-	if e.policy.shedding.Trigger != placement.TriggerNone && e.considerShedding(cell, master) {
-		e.sweep.hasShed = true
-		return true
+	if master.cellCount == 0 && !master.isPinned {
+		e.repeatFinalPass()
+	}
+	if e.considerShedding(cell, master) {
+		creditFind(&e.sweep.shedBudget)
 	}
 	return false
 }

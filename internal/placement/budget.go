@@ -18,10 +18,3 @@ func (b *Budget) IsAvailable(now time.Duration, rate, burst float64) bool {
 
 // Spend withdraws tokens.
 func (b *Budget) Spend(tokens float64) { b.tokens -= tokens }
-
-// ComputeAffinityBudget returns one node's rate and burst of affinity and load
-// moves, such that memberCount nodes together stay under 500 in a second over
-// any 10 seconds.
-func ComputeAffinityBudget(memberCount int) (rate, burst float64) {
-	return 380 / float64(memberCount), max(1100/float64(memberCount), 1)
-}

@@ -50,7 +50,9 @@ type node struct {
 	refusedCount, shotGrantCount, localShotGrantCount int
 }
 
-func (n *node) DeliverEvent(_ engine.SessionID, event *wire.Event) { n.events = append(n.events, *event) }
+func (n *node) DeliverEvent(_ engine.SessionID, event *wire.Event) {
+	n.events = append(n.events, *event)
+}
 
 func (n *node) CloseSession(_ engine.SessionID, reason error) { n.t.Fatal(reason) }
 

@@ -113,10 +113,10 @@ func (c *cluster) addNodes(nodeCount int) {
 	}
 }
 
-// runUntil runs steps until isDone holds, for at most ten virtual minutes.
+// runUntil runs steps until isDone holds, for at most three virtual minutes.
 func (c *cluster) runUntil(isDone func() bool) {
 	c.t.Helper()
-	for deadline := c.now + 10*time.Minute; !isDone(); c.runStep() {
+	for deadline := c.now + 3*time.Minute; !isDone(); c.runStep() {
 		if c.now > deadline {
 			c.t.Fatalf("timeout with %d refusals", c.countRefusals())
 		}
@@ -282,6 +282,12 @@ func (c *cluster) listMastery() (ratios []float64) {
 }
 
 func (c *cluster) getHighestMastery() float64 { return slices.Max(c.listMastery()) }
+
+func (c *cluster) resetShotCounts() {
+	for _, n := range c.nodes {
+		n.localShotGrantCount, n.shotGrantCount = 0, 0
+	}
+}
 
 // getShotLocality returns the fraction of the hot shots' grants that were local, from 2 s after each move.
 func (c *cluster) getShotLocality() float64 {

@@ -1,16 +1,34 @@
 package placement
 
+import "time"
+
 // Limits on a node's mastered bytes, as multiples of its fair share. Each rule
 // that adds groups stops below the point where another would remove them, or
 // removes only cold groups while it adds only busy ones, so that the triggers
 // do not undo each other.
 const (
+	solicitStartLimit  = 0.80 // start asking other nodes for groups
+	solicitStopLimit   = 0.93 // stop asking
 	balanceAcceptLimit = 1.03 // accept a cold group from a node above its share
 	balanceStopLimit   = 1.08 // stop shedding
 	firstUseLimit      = 1.10 // master a new group that the node's own client uses
 	balanceStartLimit  = 1.18 // start shedding cold groups
 	affinityLimit      = 1.24 // accept a group that the node dominates
+	urgentLimit        = 1.25 // shed even without permits
 	rebuildLimit       = 1.30 // accept a dead node's group while other nodes may have room
+
+	// A group moves for balance only to a node that is emptier than its source by
+	// one of these factors. Both figures are current, so a stale share moves
+	// nothing between equal nodes.
+	solicitedMargin = 1.05
+	balanceMargin   = 1.08
+	urgentMargin    = 1.2
+
+	// levelingTime is the time in which a node returns to urgentLimit, at a constant pace.
+	levelingTime = 50 * time.Second
+	// A node sheds for balance, or takes what it has asked for, at one share in shareTime or at minPace bytes a second.
+	shareTime = 20 * time.Second
+	minPace   = 512 << 10
 
 	// balanceSlackBytes is the imbalance that is never worth a move.
 	balanceSlackBytes = 128 << 10
@@ -28,6 +46,7 @@ const (
 // Node holds a node's own, current figures, and what it knows of the cluster.
 type Node struct {
 	Figures
+	CapBytes   int64
 	Watermarks Watermarks
 	// FairShare and MeanUsedBytes are the mastered and used bytes of an average node with this cap.
 	FairShare, MeanUsedBytes int64
@@ -58,17 +77,23 @@ func (n *Node) OffersFirstUse() bool {
 // GetFill returns the node's usage in thousandths of its admission watermark.
 func (n *Node) GetFill() int64 { return 1000 * n.UsedBytes / n.Watermarks.Admission }
 
+// computeMastery returns the mastered bytes, with bytes more, in billionths of the cap.
+func (n *Node) computeMastery(bytes int64) int64 {
+	return scale(n.MasteredBytes+bytes, 1e9/float64(n.CapBytes))
+}
+
 // Relieves reports whether the node takes a group from a source that sheds at
 // sourceFill, even above its own limits. Both figures are current, and the
 // margin keeps the group from returning.
 func (n *Node) Relieves(bytes, sourceFill int64) bool {
-	const marginFill, maxFill = 30, 950
+	const marginFill, maxFill = 15, 975
 	fill := n.GetFill() + 1000*bytes/n.Watermarks.Admission
 	return !n.IsDraining && fill <= min(sourceFill-marginFill, maxFill)
 }
 
-// AcceptsMigration is the target's veto on a group of the given size and rate.
-func (n *Node) AcceptsMigration(trigger Trigger, bytes, rate int64) bool {
+// AcceptsMigration is the target's veto on a group of the given size. figure is
+// Shedding.Figure for TriggerMemory and TriggerBalance, and else the group's rate.
+func (n *Node) AcceptsMigration(trigger Trigger, bytes, figure int64) bool {
 	switch {
 	case n.IsDraining:
 		return false
@@ -77,12 +102,13 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, rate int64) bool {
 	case trigger == TriggerOperator:
 		return n.UsedBytes+bytes <= n.Watermarks.Admission
 	case n.UsedBytes+bytes > scale(n.GetShedLevel(), memoryAcceptFraction):
-		return false
+		return trigger == TriggerMemory && n.Relieves(bytes, figure)
 	case trigger == TriggerMemory:
 		return true
 	case trigger == TriggerBalance:
-		return n.MasteredBytes < scale(n.FairShare, balanceAcceptLimit) && n.isBalancedWith(bytes, balanceStartLimit)
-	case trigger == TriggerLoad && n.MasterRate+rate > n.MeanRate*(overloadFactor+1)/2:
+		return n.MasteredBytes < scale(n.FairShare, balanceAcceptLimit) && n.isBalancedWith(bytes, balanceStartLimit) &&
+			n.computeMastery(bytes) <= figure
+	case trigger == TriggerLoad && n.MasterRate+figure > n.MeanRate*(overloadFactor+1)/2:
 		return false
 	}
 	return n.isBalancedWith(bytes, affinityLimit)
@@ -104,20 +130,64 @@ type Shedding struct {
 	Trigger Trigger
 	// ExcessBytes is the amount still to move, and BytesPerSecond the pace.
 	ExcessBytes, BytesPerSecond int64
+	// UrgentBytesPerSecond is the pace that TriggerBalance keeps even without permits.
+	UrgentBytesPerSecond int64
+	// IsSolicited restricts the moves to the node that has asked for them.
+	IsSolicited bool
+	// Figure goes with each offer: the source's fill for TriggerMemory, and for
+	// TriggerBalance the highest mastery that the target may reach.
+	Figure int64
 }
 
-// DecideShedding returns what the node should shed now. previous is the trigger
-// of the last decision; a node that sheds continues to a lower limit.
-func (n *Node) DecideShedding(previous Trigger) Shedding {
-	const minPace = 512 << 10
+func (n *Node) computeBalancePace() int64 {
+	return max(n.FairShare/int64(shareTime/time.Second), minPace)
+}
+
+// DecideShedding returns what the node should shed now. A node that has been
+// shedding, by the previous decision, continues to a lower limit.
+func (n *Node) DecideShedding(previous Shedding) Shedding {
 	memoryTarget := scale(n.GetShedLevel(), memoryStopFraction)
-	if n.UsedBytes > n.GetShedLevel() || previous == TriggerMemory && n.UsedBytes > memoryTarget {
+	if n.UsedBytes > n.GetShedLevel() || previous.Trigger == TriggerMemory && n.UsedBytes > memoryTarget {
 		excess := n.UsedBytes - memoryTarget
-		return Shedding{TriggerMemory, excess, max(32*excess, minPace)}
+		return Shedding{Trigger: TriggerMemory, ExcessBytes: excess, BytesPerSecond: max(32*excess, minPace), Figure: n.GetFill()}
 	}
 	excess := n.MasteredBytes - n.computeBalanceLimit(balanceStopLimit)
-	if n.FairShare > 0 && (!n.isBalancedWith(0, balanceStartLimit) || previous == TriggerBalance && excess > 0) {
-		return Shedding{TriggerBalance, excess, max(excess/16, n.FairShare/20, minPace)}
+	isContinuing := previous.Trigger == TriggerBalance && !previous.IsSolicited && excess > 0
+	if n.FairShare == 0 || n.isBalancedWith(0, balanceStartLimit) && !isContinuing {
+		return Shedding{}
 	}
-	return Shedding{}
+	next := Shedding{
+		Trigger: TriggerBalance, ExcessBytes: excess, BytesPerSecond: n.computeBalancePace(), Figure: scale(n.computeMastery(0), 1/balanceMargin),
+	}
+	if urgentBytes := n.MasteredBytes - n.computeBalanceLimit(urgentLimit); urgentBytes > 0 {
+		next.UrgentBytesPerSecond = max(urgentBytes/int64(levelingTime/time.Second), previous.UrgentBytesPerSecond)
+		next.BytesPerSecond, next.Figure = max(next.BytesPerSecond, next.UrgentBytesPerSecond), scale(n.computeMastery(0), 1/urgentMargin)
+	}
+	return next
+}
+
+// DecideSolicitation returns the bytes to ask another node for in the next
+// interval, or zero. A node that wasSoliciting continues to a higher limit.
+func (n *Node) DecideSolicitation(wasSoliciting bool, interval time.Duration) int64 {
+	limit := solicitStartLimit
+	if wasSoliciting {
+		limit = solicitStopLimit
+	}
+	bytes := scale(n.computeBalancePace(), interval.Seconds())
+	hasRoom := n.UsedBytes+bytes < scale(n.GetShedLevel(), memoryAcceptFraction)
+	if n.IsDraining || !hasRoom || n.MasteredBytes >= min(scale(n.FairShare, limit), n.FairShare-balanceSlackBytes) {
+		return 0
+	}
+	return bytes
+}
+
+// AnswerSolicitation returns what the node sheds to one that has asked for bytes.
+func (n *Node) AnswerSolicitation(bytes int64) Shedding {
+	if n.MasteredBytes <= n.FairShare {
+		return Shedding{}
+	}
+	return Shedding{
+		Trigger: TriggerBalance, IsSolicited: true, ExcessBytes: bytes,
+		BytesPerSecond: 2 * n.computeBalancePace(), Figure: scale(n.computeMastery(0), 1/solicitedMargin),
+	}
 }

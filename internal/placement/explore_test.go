@@ -43,6 +43,7 @@ func TestExplore(t *testing.T) {
 	}
 	for c.startTraffic(); ; c.runFor(10 * time.Second) {
 		c.logFigures()
+		c.resetShotCounts()
 		if c.now-c.trafficStart >= *duration {
 			break
 		}

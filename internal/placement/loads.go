@@ -95,11 +95,16 @@ func (l *Loads) AddBytes(id view.MemberID, bytes int64) {
 
 // MarkFull records that a member had no memory for a group of the given size.
 func (l *Loads) MarkFull(id view.MemberID, bytes int64, now time.Duration) {
+	l.MarkFullFor(id, bytes, now, time.Second/2)
+}
+
+// MarkFullFor is MarkFull with the duration for which the member is not offered such a group.
+func (l *Loads) MarkFullFor(id view.MemberID, bytes int64, now, duration time.Duration) {
 	if node := l.find(id); node != nil {
 		if now < node.fullUntil {
 			bytes = min(bytes, node.declinedBytes)
 		}
-		node.fullUntil, node.declinedBytes = now+time.Second/2, bytes
+		node.fullUntil, node.declinedBytes = max(node.fullUntil, now+duration), bytes
 	}
 }
 
@@ -128,6 +133,8 @@ const (
 	GoalFreeMemory Goal = iota
 	GoalBalance
 	GoalLowRate
+	// GoalHighMastery selects a node to ask for groups.
+	GoalHighMastery
 )
 
 // ComputeScore returns the figure of a node with capBytes that g wants low.
@@ -137,6 +144,8 @@ func (g Goal) ComputeScore(figures Figures, capBytes int64) float64 {
 		return float64(figures.UsedBytes) / float64(max(capBytes, 1))
 	case GoalBalance:
 		return float64(figures.MasteredBytes) / float64(max(capBytes, 1))
+	case GoalHighMastery:
+		return -GoalBalance.ComputeScore(figures, capBytes)
 	default:
 		return float64(figures.MasterRate)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
@@ -41,15 +42,16 @@ func TestReservesHoldTheLargestFailedNodes(t *testing.T) {
 
 func TestAcceptedGroupStartsNoShedding(t *testing.T) {
 	const capBytes = 1 << 30
+	figures := map[Trigger]int64{TriggerBalance: 1e9}
 	rapid.Check(t, func(t *rapid.T) {
-		node := Node{Watermarks: ComputeWatermarks(capBytes, buildMembers(capBytes, capBytes, capBytes, capBytes))}
+		node := Node{CapBytes: capBytes, Watermarks: ComputeWatermarks(capBytes, buildMembers(capBytes, capBytes, capBytes, capBytes))}
 		node.FairShare = rapid.Int64Range(1, 500).Draw(t, "fairShare") << 20
 		node.MasteredBytes = node.FairShare * rapid.Int64Range(80, 130).Draw(t, "percent") / 100
 		node.UsedBytes = node.MasteredBytes + rapid.Int64Range(0, 500).Draw(t, "otherMiB")<<20
 		for _, trigger := range []Trigger{TriggerAffinity, TriggerMemory, TriggerBalance, TriggerLoad} {
 			bytes, after := rapid.Int64Range(1, 40<<20).Draw(t, "bytes"), node
 			after.UsedBytes, after.MasteredBytes = node.UsedBytes+bytes, node.MasteredBytes+bytes
-			if next := after.DecideShedding(TriggerNone).Trigger; node.AcceptsMigration(trigger, bytes, 0) && (next == TriggerMemory || next == trigger) {
+			if next := after.DecideShedding(Shedding{}).Trigger; node.AcceptsMigration(trigger, bytes, figures[trigger]) && (next == TriggerMemory || next == trigger) {
 				t.Fatalf("%+v accepts %d bytes for %v and then sheds for %v", node, bytes, trigger, next)
 			}
 		}
@@ -96,6 +98,51 @@ func TestBudgetLimitsRate(t *testing.T) {
 	}
 	if count < 1049 || count > 1050 {
 		t.Errorf("%d tokens in 10 s at 100 per second with a burst of 50", count)
+	}
+}
+
+func TestQuotaBoundsTheClusterWhoeverLends(t *testing.T) {
+	const memberCount, windowLength = 7, int(quotaPeriod / TickDuration)
+	random, quotas := rand.New(rand.NewPCG(1, 1)), make([]Quota, memberCount)
+	var totals []int
+	total := 0
+	for now := Tick(1); now < ToTick(2*time.Minute); now++ {
+		// One node at a time wants more than the whole quota.
+		borrower, priority := &quotas[now/100%memberCount], Priority(random.IntN(int(PriorityCount)))
+		borrower.AddBorrowed(quotas[random.IntN(memberCount)].Lend(300, 0, priority, memberCount, now), now)
+		for limit := random.IntN(600); limit > 0 && borrower.CountPermits(priority, memberCount, now) > 0; limit-- {
+			borrower.Spend(now)
+			total++
+		}
+		if totals = append(totals, total); total-totals[max(len(totals)-2-windowLength, 0)] > clusterQuota {
+			t.Fatalf("over %d migrations in the %v before tick %d", clusterQuota, quotaPeriod, now)
+		}
+	}
+	if total < 10*clusterQuota {
+		t.Errorf("%d migrations in 2 minutes, expected at least %d", total, 10*clusterQuota)
+	}
+}
+
+func TestCohortsFollowDirectoriesAndInodeRanges(t *testing.T) {
+	computeCohort := func(name string, firstUser view.MemberID) Cohort {
+		key, _ := resource.AppendGroupKey(nil, nil, []byte(name), resource.DefaultGroupDigits)
+		return ComputeCohort(key, firstUser)
+	}
+	for _, test := range []struct {
+		first, second string
+		secondUser    view.MemberID
+		isShared      bool
+	}{
+		{"/shot/beauty.1001.exr", "/shot/depth.1901.exr", 2, true},
+		{"/shot/beauty.1001.exr", "/other/beauty.1001.exr", 1, false},
+		{"volume/73100", "volume/73999", 2, true},
+		{"volume/73100", "volume/74100", 1, false},
+		{"/shot/abc", "/shot/def", 1, true},
+		{"/shot/abc", "/shot/def", 2, false},
+	} {
+		if isShared := computeCohort(test.first, 1) == computeCohort(test.second, test.secondUser); isShared != test.isShared {
+			t.Errorf("%+v: the cohorts are equal: %v", test, isShared)
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type Policy interface {
 
 	// IsRemastering reports whether groups move automatically.
 	IsRemastering() bool
+	// RationsMigrations reports whether automatic moves need a permit of the node's Quota.
+	RationsMigrations() bool
 	// MayMove reports whether a group with usage may move for affinity or load.
 	MayMove(usage *Usage, now time.Duration) bool
 	// MayShed reports whether a group with usage may move for memory or balance.
@@ -40,8 +42,8 @@ type Policy interface {
 	ProposeMove(now time.Duration) view.MemberID
 	// RecordOffer counts a migration that the node has started.
 	RecordOffer(trigger Trigger)
-	// AcceptsMigration is the target's veto on a group of the given size and rate.
-	AcceptsMigration(node Node, trigger Trigger, bytes, rate int64) bool
+	// AcceptsMigration is the target's veto, with the parameters of Node.AcceptsMigration.
+	AcceptsMigration(node Node, trigger Trigger, bytes, figure int64) bool
 }
 
 // Variant derives a Policy from the standard one.
@@ -69,8 +71,7 @@ type FirstUse struct {
 
 // Standard is the shipped Policy.
 type Standard struct {
-	Loads      *Loads
-	moveBudget Budget
+	Loads *Loads
 }
 
 // ReceiveFigures stores the report in Loads.
@@ -116,11 +117,11 @@ func (*Standard) GetRebuildOvercommit() int64 { return 1 }
 // IsRemastering returns true.
 func (*Standard) IsRemastering() bool { return true }
 
-// MayMove applies the group's cooldown and the node's budget.
-func (s *Standard) MayMove(usage *Usage, now time.Duration) bool {
-	rate, burst := ComputeAffinityBudget(len(s.Loads.nodes))
-	return usage.IsMovable(ToTick(now)) && s.moveBudget.IsAvailable(now, rate, burst)
-}
+// RationsMigrations returns true.
+func (*Standard) RationsMigrations() bool { return true }
+
+// MayMove applies the group's cooldown.
+func (*Standard) MayMove(usage *Usage, now time.Duration) bool { return usage.IsMovable(ToTick(now)) }
 
 // MayShed applies the group's cooldown, and keeps a busy group unless includesBusy is set.
 func (*Standard) MayShed(usage *Usage, includesBusy bool, now time.Duration) bool {
@@ -135,14 +136,10 @@ func (s *Standard) ChooseShedTarget(goal Goal, bytes int64, source view.MemberID
 // ProposeMove returns zero.
 func (*Standard) ProposeMove(time.Duration) view.MemberID { return 0 }
 
-// RecordOffer charges affinity and load moves to the node's budget.
-func (s *Standard) RecordOffer(trigger Trigger) {
-	if trigger == TriggerAffinity || trigger == TriggerLoad {
-		s.moveBudget.Spend(1)
-	}
-}
+// RecordOffer does nothing.
+func (*Standard) RecordOffer(Trigger) {}
 
 // AcceptsMigration returns Node.AcceptsMigration.
-func (*Standard) AcceptsMigration(node Node, trigger Trigger, bytes, rate int64) bool {
-	return node.AcceptsMigration(trigger, bytes, rate)
+func (*Standard) AcceptsMigration(node Node, trigger Trigger, bytes, figure int64) bool {
+	return node.AcceptsMigration(trigger, bytes, figure)
 }

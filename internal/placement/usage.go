@@ -18,6 +18,12 @@ const TickDuration = time.Second / 16
 // ToTick converts a clock reading or a duration.
 func ToTick(duration time.Duration) Tick { return Tick(duration / TickDuration) }
 
+// ShortTick is the low half of a Tick. It wraps after 68 minutes.
+type ShortTick uint16
+
+// ToShortTick converts a clock reading.
+func ToShortTick(now time.Duration) ShortTick { return ShortTick(ToTick(now)) }
+
 const (
 	// dominanceWeight is the number of a candidate's requests that one request
 	// of another node cancels. With 3, a node needs over 75% of the requests.
@@ -26,6 +32,8 @@ const (
 	// for every cellsPerRequest cells that it transfers.
 	moveCostRequests = 8
 	cellsPerRequest  = 256
+	// With a lower cohortLead, moves of files that are used only once exhaust the Quota.
+	cohortLead = 12
 
 	halfLifeTicks = 2 * 16
 
@@ -91,6 +99,11 @@ func (u *Usage) GetDominantNode(cellCount uint32) view.MemberID {
 // IsLedBy reports whether node has made most of the latest requests.
 func (u *Usage) IsLedBy(node view.MemberID) bool { return u.candidate == node }
 
+// IsCohortDominatedBy reports whether node has used enough distinct files of a cohort to repay its move.
+func (u *Usage) IsCohortDominatedBy(node view.MemberID) bool {
+	return u.candidate == node && u.lead >= cohortLead
+}
+
 // GetRate returns the recent requests per second.
 func (u *Usage) GetRate(now Tick) float64 {
 	const meanLifeSeconds = halfLifeTicks * float64(TickDuration) / float64(time.Second) / math.Ln2
@@ -102,6 +115,14 @@ func (u *Usage) IsMovable(now Tick) bool { return u.movableAt == 0 || int32(now-
 
 // Postpone extends the cooldown after a target declined the group.
 func (u *Usage) Postpone(now Tick) { u.movableAt = now + 2*baseCooldown }
+
+// PenalizeReturn makes the next cooldown eight times longer still if the group
+// returns for a second time, to target. It is for cohorts, whose return costs hundreds of migrations.
+func (u *Usage) PenalizeReturn(target view.MemberID, now Tick) {
+	if u.level > 0 && !u.hasOutlivedHistory(now) && slices.Contains(u.previousMasters[:], target) {
+		u.level = min(u.level+3, maxLevel)
+	}
+}
 
 // IsForgettable reports whether the record no longer influences any decision.
 func (u *Usage) IsForgettable(now Tick) bool {
@@ -116,7 +137,7 @@ func (u *Usage) hasOutlivedHistory(now Tick) bool {
 const travelLength = 7
 
 // AppendTravelState appends the state that moves with the group from source to
-// target. The cooldown quadruples if the group returns to a recent master.
+// target. The cooldown quadruples if the group returns to a recent master, and else shrinks.
 func (u *Usage) AppendTravelState(buffer []byte, source, target view.MemberID, now Tick) []byte {
 	level, previous := u.level, u.previousMasters
 	if u.hasOutlivedHistory(now) {
@@ -124,6 +145,8 @@ func (u *Usage) AppendTravelState(buffer []byte, source, target view.MemberID, n
 	}
 	if slices.Contains(previous[:], target) {
 		level = min(level+2, maxLevel)
+	} else {
+		level /= 2
 	}
 	buffer = append(buffer, level)
 	for _, member := range [...]view.MemberID{source, previous[0], previous[1]} {

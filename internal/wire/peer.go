@@ -22,6 +22,9 @@ const (
 	PeerOrphans                           // some directory has a group without a master
 )
 
+// PeerMakingRoom in an answer says that the master is close to refusing locks and is shedding groups.
+const PeerMakingRoom = PeerTry
+
 // Reference names one mastership of one group. Groups with equal hashes have the
 // same directory, which never repeats a generation, so a Reference is exact.
 type Reference struct {

@@ -73,6 +73,12 @@ const (
 	MessageDescription // Stamp is the sequence, Epoch the age, LockID the pid, Payload the command
 	MessageLoad        // Stamp holds used and mastered KiB, Count the master's rate
 
+	// The remastering policy. Code is a placement.Priority.
+
+	MessageSolicit // the sender is below its share and asks for Stamp bytes of groups
+	MessageBorrow  // the sender asks for Count permits to migrate
+	MessageLend    // answers MessageBorrow with Count permits
+
 	// Deadlock detection. Payload is the path so far.
 
 	MessageProbeWaiter // requester to master
@@ -118,7 +124,7 @@ var layouts = [...]fieldSet{
 	MessageUnmastered: fieldReference | fieldToken,
 	MessageRemove:     fieldReference,
 
-	MessageOffer:        fieldReference | fieldCode | fieldCount | fieldStamp | fieldToken | fieldKey, // Stamp is the group's rate or the source's fill
+	MessageOffer:        fieldReference | fieldCode | fieldCount | fieldStamp | fieldToken | fieldKey, // Stamp is the figure for the target's veto
 	MessageAccept:       fieldReference | fieldCount | fieldToken,
 	MessageEntries:      fieldReference | fieldPayload,
 	MessageTransferEnd:  fieldReference | fieldFlags | fieldPayload,
@@ -147,6 +153,10 @@ var layouts = [...]fieldSet{
 	MessageDescribe:    lockFields | fieldFile | fieldToken | fieldCount,
 	MessageDescription: fieldLockID | fieldCode | fieldToken | fieldEpoch | fieldCount | fieldStamp | fieldPayload,
 	MessageLoad:        fieldCount | fieldStamp,
+
+	MessageSolicit: fieldStamp,
+	MessageBorrow:  fieldCode | fieldCount,
+	MessageLend:    fieldCode | fieldCount,
 
 	MessageProbeWaiter: probeFields,
 	MessageProbeHolder: probeFields,

@@ -18,7 +18,7 @@ const (
 	FirstUser Baseline = "first-user"
 	// MemoryBlind rebuilds each orphaned group on one of its holders, whatever that node's cap.
 	MemoryBlind Baseline = "memory-blind"
-	// Undamped moves groups without cooldown, budget or the target's balance
+	// Undamped moves groups without cooldown, quota or the target's balance
 	// veto, and sheds to the node whose last report is the lowest.
 	Undamped Baseline = "undamped"
 )
@@ -65,14 +65,15 @@ func (p *memoryBlind) ChooseRebuildTarget(holders []view.MemberID, bytes int64, 
 
 type undamped struct{ *placement.Standard }
 
+func (undamped) RationsMigrations() bool                            { return false }
 func (undamped) MayMove(*placement.Usage, time.Duration) bool       { return true }
 func (undamped) MayShed(*placement.Usage, bool, time.Duration) bool { return true }
 
-func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger, bytes, rate int64) bool {
-	if trigger != placement.TriggerDrain && trigger != placement.TriggerOperator {
-		trigger = placement.TriggerMemory // whose veto ignores balance
+func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger, bytes, figure int64) bool {
+	if trigger == placement.TriggerAffinity || trigger == placement.TriggerBalance || trigger == placement.TriggerLoad {
+		trigger, figure = placement.TriggerMemory, 0 // whose veto ignores balance
 	}
-	return node.AcceptsMigration(trigger, bytes, rate)
+	return node.AcceptsMigration(trigger, bytes, figure)
 }
 
 func (p undamped) ChooseShedTarget(goal placement.Goal, bytes int64, source view.MemberID, now time.Duration) (target view.MemberID) {

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// newMasterCluster returns two nodes, of which the first masters groupCount groups that the second holds.
+func newMasterCluster(t *testing.T, groupCount int) *testCluster {
+	t.Helper()
+	c := newTestCluster(t, 2, 8<<20, placement.Options{})
+	for index := range groupCount {
+		name := fmt.Appendf(nil, "%d/x", index)
+		c.lock(0, 1, name, resource.NL, 0)
+		handle := c.expectEvent(wire.EventGranted).Grants[0].Handle
+		c.lock(1, 1, name, resource.NL, 0)
+		c.unlock(0, handle)
+		c.expectEvent(wire.EventGranted)
+	}
+	c.advanceTime(time.Minute)
+	return c
+}
+
+// fillToAdmission charges the node's cap up to roomBytes below its admission watermark.
+func fillToAdmission(e *Engine, roomBytes int64) {
+	e.SetExternalBytes(e.memory.externalBytes + e.memory.watermarks.Admission - roomBytes - e.getUsedBytes())
+}
+
+func TestNodeMakesRoomOnlyWhileGroupsMove(t *testing.T) {
+	for _, isTargetFull := range []bool{false, true} {
+		c := newMasterCluster(t, 4000)
+		source := c.engines[0]
+		if source.IsMakingRoom() {
+			t.Fatal("a node with room makes room")
+		}
+		if isTargetFull {
+			fillToAdmission(c.engines[1], 0)
+		}
+		fillToAdmission(source, 0)
+		source.updateShedding()
+		c.now += progressTimeout
+		c.exchange()
+		// A fast client takes the room again.
+		if fillToAdmission(source, 0); source.IsMakingRoom() == isTargetFull {
+			t.Errorf("IsMakingRoom is %v with isTargetFull %v", source.IsMakingRoom(), isTargetFull)
+		}
+	}
+}
+
+func TestAnswerOfFullMasterSlowsTheRequester(t *testing.T) {
+	c := newMasterCluster(t, 100)
+	master, requester := c.engines[0], c.engines[1]
+	fillToAdmission(master, 4<<10)
+	master.updateShedding()
+	c.lock(1, 1, []byte("0/x"), resource.NL, 0)
+	c.transfer(requester, master)
+	c.expectEvent(wire.EventGranted)
+	isSlowed := requester.IsMakingRoom()
+	if c.advanceTime(congestionTime); !isSlowed || requester.IsMakingRoom() {
+		t.Errorf("IsMakingRoom is %v after the answer and %v after congestionTime", isSlowed, requester.IsMakingRoom())
+	}
+}
+
+func TestIdleNodeStopsSweeping(t *testing.T) {
+	for _, isUnderPressure := range []bool{false, true} {
+		c := newMasterCluster(t, 1000)
+		node := c.engines[0]
+		node.SetPolicyPaused(true)
+		if isUnderPressure {
+			fillToAdmission(node, 0)
+		}
+		c.advanceTime(time.Minute)
+		for range 10 {
+			node.SetTime(node.nextHousekeepingAt)
+			if node.runHousekeeping(); node.canContinueSweep() {
+				t.Fatalf("the sweep runs after an idle minute, with isUnderPressure %v", isUnderPressure)
+			}
+		}
+	}
+}
