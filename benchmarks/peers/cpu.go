@@ -21,7 +21,7 @@ const (
 
 // assignCPUs fills in the default CPU lists and moves this process to the clients' CPUs.
 func assignCPUs(o *options) error {
-	allowed, err := listAllowedCPUs()
+	allowed, err := listAllowedCPUs(0)
 	if err != nil {
 		return err
 	}
@@ -29,17 +29,23 @@ func assignCPUs(o *options) error {
 	remaining := allowed[min(serverCount, len(allowed)-1):]
 	o.ServerCPUs = cmp.Or(o.ServerCPUs, strings.Join(allowed[:serverCount], ","))
 	o.ClientCPUs = cmp.Or(o.ClientCPUs, strings.Join(remaining[:min(defaultClientCPUCount, len(remaining))], ","))
-	output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", o.ClientCPUs, strconv.Itoa(os.Getpid())).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("taskset for -client-cpus %s: %w: %s", o.ClientCPUs, err, output)
+	if err := setAllowedCPUs(os.Getpid(), o.ClientCPUs); err != nil {
+		return fmt.Errorf("-client-cpus: %w", err)
 	}
 	runtime.SetDefaultGOMAXPROCS()
 	return nil
 }
 
-func listAllowedCPUs() ([]string, error) {
+func setAllowedCPUs(pid int, cpuList string) error {
+	if output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cpuList, strconv.Itoa(pid)).CombinedOutput(); err != nil {
+		return fmt.Errorf("taskset for CPUs %s: %w: %s", cpuList, err, output)
+	}
+	return nil
+}
+
+func listAllowedCPUs(pid int) ([]string, error) {
 	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
+	if err := unix.SchedGetaffinity(pid, &set); err != nil {
 		return nil, fmt.Errorf("sched_getaffinity: %w", err)
 	}
 	var allowed []string
@@ -64,16 +70,41 @@ func getCPUTime(pid int) time.Duration {
 // getTreeCPUTime returns the CPU time of process pid and its running descendants.
 func getTreeCPUTime(pid int) time.Duration {
 	total := getCPUTime(pid)
+	for _, child := range listChildren(pid) {
+		total += getTreeCPUTime(child)
+	}
+	return total
+}
+
+func listChildren(pid int) (pids []int) {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // The pattern is valid.
 	for _, path := range paths {
 		children, _ := os.ReadFile(path) // A thread that has exited has none.
 		for field := range strings.FieldsSeq(string(children)) {
 			if child, err := strconv.Atoi(field); err == nil {
-				total += getTreeCPUTime(child)
+				pids = append(pids, child)
 			}
 		}
 	}
-	return total
+	return pids
+}
+
+// pinProcesses gives each process one of the CPUs that they share, if their numbers
+// are equal. The processes stand for machines, which do not wait for each other's CPUs.
+func pinProcesses(pids []int) error {
+	if len(pids) == 0 {
+		return nil
+	}
+	cpus, err := listAllowedCPUs(pids[0])
+	if err != nil || len(cpus) != len(pids) {
+		return err
+	}
+	for index, pid := range pids {
+		if err := setAllowedCPUs(pid, cpus[index]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // describeMachine returns the CPU model and the load average, as far as they can be read.

@@ -22,7 +22,11 @@ func startLoftlock(ctx context.Context, s *system) (err error) {
 		}
 		return &loftlockConnection{Client: session, client: c, callbacks: make([]func(loftlock.Result), s.options.Depth)}, nil
 	}
-	return s.startServer(ctx, "ready", "loftlock", "cluster", "up", "--dir=cluster", "--memory-cap=1.5GB", fmt.Sprintf("--nodes=%d", nodeCount))
+	err = s.startServer(ctx, "ready", "loftlock", "cluster", "up", "--dir=cluster", "--memory-cap=1.5GB", fmt.Sprintf("--nodes=%d", nodeCount))
+	if err != nil {
+		return err
+	}
+	return pinProcesses(listChildren(s.servers[0].process.Pid))
 }
 
 // loftlockConnection uses the public client's asynchronous calls. The master confirms each release.

@@ -106,7 +106,7 @@ func TestLoftlockIsMeasuredAndReported(t *testing.T) {
 		t.Fatalf("go build: %v: %s", err, output)
 	}
 	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
-	allowed, err := listAllowedCPUs()
+	allowed, err := listAllowedCPUs(0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,6 +15,7 @@ func startValkey(ctx context.Context, s *system, shardCount int) (err error) {
 		return err
 	}
 	var addresses []string
+	var pids []int
 	for range shardCount {
 		address, port, err := pickAddress()
 		if err != nil {
@@ -25,7 +26,7 @@ func startValkey(ctx context.Context, s *system, shardCount int) (err error) {
 		if err != nil {
 			return err
 		}
-		addresses = append(addresses, address)
+		addresses, pids = append(addresses, address), append(pids, s.servers[len(pids)].process.Pid)
 	}
 	s.connect = func(_ context.Context, c *client) (connection, error) {
 		var sockets []net.Conn
@@ -38,7 +39,7 @@ func startValkey(ctx context.Context, s *system, shardCount int) (err error) {
 		}
 		return startPipeline(c, valkeyCodec{}, sockets...), nil
 	}
-	return nil
+	return pinProcesses(pids)
 }
 
 // valkeyCodec locks with SET NX PX and releases with DELIFEQ, which Valkey 9 has
