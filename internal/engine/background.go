@@ -20,6 +20,13 @@ func (e *Engine) hasRecoveryTasks() bool {
 	return e.purge.isRunning || e.survey.isRunning || len(e.peers.scheduled) > 0 || len(e.directory.ready) > 0
 }
 
+// hasBackgroundTasks reports whether any work beside lock traffic exists, even blocked work.
+// Most runs have none, and then do not bring its code into the processor's cache.
+func (e *Engine) hasBackgroundTasks() bool {
+	return e.hasRecoveryTasks() || e.purge.isRecovering || e.barrier.pendingStep != 0 ||
+		len(e.peers.blocked) > 0 || len(e.peers.localQueue) > 0 || e.canContinueSweep()
+}
+
 // findNextTask returns the index of the recovery task whose turn it is, or -1 if none can continue.
 func (e *Engine) findNextTask() int {
 	if !e.hasRecoveryTasks() {

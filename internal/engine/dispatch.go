@@ -77,8 +77,8 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 // dispatchAll processes messages in batches. A batch is decoded first, so that
 // the cache misses for its groups can overlap.
 func (e *Engine) dispatchAll(sender *peer, messages []byte) (err error) {
-	batch := &e.peers.received
-	for reader := wire.NewReader(messages); reader.Len() > 0 && err == nil; {
+	batch, reader := &e.peers.received, wire.NewReader(messages)
+	for reader.Len() > 0 && err == nil {
 		count := 0
 		for ; count < len(batch) && reader.Len() > 0; count++ {
 			if err = batch[count].Decode(&reader); err != nil {

@@ -218,13 +218,15 @@ func (e *Engine) Run() time.Duration {
 	e.receiveLocalMessages()
 	isBusy := e.releaseClosedSessions()
 	if e.canServe() {
-		e.resumeBlockedGroups()
 		e.reactToGrowth()
+	}
+	if e.canServe() && e.hasBackgroundTasks() {
+		e.resumeBlockedGroups()
 		e.runBackground()
 		e.receiveLocalMessages()
+		isBusy = isBusy || e.canServe() && e.hasUnblockedWork()
 	}
 	e.recordPeak()
-	isBusy = isBusy || e.canServe() && e.hasUnblockedWork()
 	if e.flushBulkOutput(isBusy); isBusy {
 		return e.now
 	}
