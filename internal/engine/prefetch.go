@@ -19,7 +19,7 @@ const (
 	// BatchLength is the number of groups that background work prefetches together.
 	BatchLength = 16
 	// Fewer items in a batch, or groups in the table, do not repay a prefetch.
-	minPrefetchLength     = 2
+	minPrefetchLength     = 4
 	minPrefetchGroupCount = 1024
 	// maxPrefetchedKeyCells covers a key of about 180 bytes.
 	maxPrefetchedKeyCells = 8
