@@ -135,10 +135,11 @@ func getFirstLockID(message *wire.Message) uint32 {
 func (e *Engine) prefetchMasterLocks(sender view.MemberID, hashes []uint32, messages []*wire.Message) {
 	cells := e.prefetchParts(hashes, partMaster)
 	for index, message := range messages {
-		e.cells.Prefetch(e.table.GetLockCandidate(sender, getFirstLockID(message)), 1)
-		if cells[index] == 0 || message.Type != wire.MessageAcquire {
+		if message.Type != wire.MessageAcquire {
+			e.cells.Prefetch(e.table.GetLockCandidate(sender, message.LockID), 1)
 			cells[index] = 0
-		} else if cells[index] = e.getGroup(cells[index]).master; cells[index] != 0 {
+		} else if cells[index] != 0 {
+			cells[index] = e.getGroup(cells[index]).master
 			e.table.PrefetchFile(cells[index], message.File)
 		}
 	}

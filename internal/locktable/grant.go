@@ -39,13 +39,14 @@ const (
 // that the lock's present state implies. It calls no Listener method, so that
 // the caller can answer first and then call Announce with the returned lock.
 func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
-	if cell := t.FindLock(request.Group, request.Owner, request.ID); cell != 0 {
+	t.PrefetchLock(request.Owner, request.ID)
+	fileCell := t.findFile(request.Group, request.File)
+	if cell := t.findRequestedLock(fileCell, request); cell != 0 {
 		return cell, t.convert(cell, request)
 	}
 	if !request.MayCreate {
 		return 0, CannotCreate
 	}
-	fileCell := t.findFile(request.Group, request.File)
 	if fileCell == 0 || t.canGrantNewLock(fileCell, request.Kind, request.Mode) {
 		return t.createLock(fileCell, request.Address, request.Holder, request.Mode), Granted
 	}
@@ -55,6 +56,22 @@ func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
 	cell := t.createLock(fileCell, request.Address, request.Holder, resource.NL)
 	t.enqueue(cell, request.Mode, t.listener.AllocateTicket(), ticketUnsent)
 	return cell, Queued
+}
+
+// findRequestedLock returns the lock that request repeats or converts, or zero. It
+// searches the index, which costs several cache misses, only for a resource with several locks.
+func (t *Table) findRequestedLock(fileCell arena.Cell, request *Request) arena.Cell {
+	if fileCell == 0 || t.getFile(fileCell).locks[request.Kind] == 0 {
+		return 0
+	}
+	cell := t.getFile(fileCell).locks[request.Kind]
+	switch first := t.GetLock(cell); {
+	case first.ID == request.ID && first.Owner == request.Owner:
+		return cell
+	case first.links.Next == cell:
+		return 0
+	}
+	return t.FindLock(request.Group, request.Owner, request.ID)
 }
 
 func (t *Table) canGrantNewLock(fileCell arena.Cell, kind resource.Kind, mode resource.Mode) bool {
