@@ -190,6 +190,9 @@ func (d *driver) handleAnswer(result loftlock.Result) {
 	}
 	d.grantCount++
 	d.messages.requests[GetLegCount(path)]++
+	if path&loftlock.PathQueued != 0 {
+		d.messages.countRelease(result.Lock) // for the ticket and its acknowledgement
+	}
 	switch {
 	case current.tag&cachedTag != 0:
 		d.finishJob(current, now)
@@ -297,6 +300,7 @@ func (d *driver) handleBlocking(lock *loftlock.Lock, _ loftlock.Mode) {
 	}
 	d.record(now, lock.Tag(), file, lock.Kind(), history.Record{Type: history.Release})
 	d.messages.countRelease(lock)
+	d.messages.countRelease(lock) // for the blocking notification, which took the same path in reverse
 	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(lock.Kind(), lock.Mode())}
 	if due := now + d.generator.GenerateRecacheDelay(); due < d.trafficEnd {
 		d.schedule(due, func(scheduled time.Duration) { d.startJob(task, scheduled, nil) })

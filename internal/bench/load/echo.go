@@ -42,7 +42,7 @@ func GetLegCount(path loftlock.Path) int {
 }
 
 // messageMix counts the messages that a client sent in duration, by leg count.
-// The releases of one file count as one message.
+// The releases of one file count as one message. A conflict's further messages count as releases, which have no reply.
 type messageMix struct {
 	requests, releases [echo.MaxLegs + 1]int64
 	duration           time.Duration
