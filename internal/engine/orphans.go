@@ -29,6 +29,7 @@ func (e *Engine) scanEntries() bool {
 				// The generation stays, since holders report under it. The state fails any commit of a frozen copy.
 				e.discardGatheredCopy(e.getGroup(cell))
 				e.setEntryState(entry, entryOrphaned)
+				entry.flags |= entrySurveyed
 				e.survey.orphans = append(e.survey.orphans, cell)
 			}
 		})
@@ -49,6 +50,7 @@ func (e *Engine) handleReport(sender view.MemberID, message *wire.Message) {
 		}
 		groupCell = e.createEntry(message.Hash, message.Key, entryOrphaned)
 		if message.Generation == 0 {
+			e.getEntry(groupCell).flags |= entrySurveyed
 			e.survey.discovered = append(e.survey.discovered, groupCell)
 		}
 	}
@@ -123,6 +125,7 @@ func (e *Engine) queueOrphans(orphans []arena.Cell) []arena.Cell {
 			continue
 		}
 		switch entry := e.getEntry(cell); {
+		case entry.flags&entrySurveyed == 0: // a group that is listed twice has since been left unmastered
 		case entry.flags&entryIncomplete != 0:
 			e.leaveUnmastered(cell)
 		case entry.holders == 0:

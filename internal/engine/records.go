@@ -250,6 +250,7 @@ const (
 	entryUnmastered      entryFlags = 1 << iota // the last placement found no memory
 	entryIncomplete                             // a holder could not be recorded
 	entryNeedsCollection                        // the directory has not gathered the records of every holder
+	entrySurveyed                               // the survey lists the holders, so an empty list means that there is none
 )
 
 // holdersRecord is one cell of the list of nodes that have records in an orphaned group.
