@@ -24,7 +24,7 @@ func (e *Engine) hasRecoveryTasks() bool {
 // Most runs have none, and then do not bring its code into the processor's cache.
 func (e *Engine) hasBackgroundTasks() bool {
 	return e.hasRecoveryTasks() || e.purge.isRecovering || e.barrier.pendingStep != 0 ||
-		len(e.peers.blocked) > 0 || len(e.peers.localQueue) > 0 || e.canContinueSweep()
+		len(e.peers.blocked) > 0 || !e.peers.local.isEmpty() || e.canContinueSweep()
 }
 
 // findNextTask returns the index of the recovery task whose turn it is, or -1 if none can continue.

@@ -76,7 +76,7 @@ var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
 
 // dispatchAll processes messages in batches. A batch is decoded first, so that
 // the cache misses for its groups can overlap.
-func (e *Engine) dispatchAll(sender *peer, messages []byte) (err error) {
+func (e *Engine) dispatchAll(sender view.MemberID, messages []byte) (err error) {
 	batch, reader := &e.peers.received, wire.NewReader(messages)
 	for reader.Len() > 0 && err == nil {
 		count := 0
@@ -85,10 +85,17 @@ func (e *Engine) dispatchAll(sender *peer, messages []byte) (err error) {
 				break
 			}
 		}
-		e.prefetchMessages(sender.id, batch[:count])
-		for index := range count {
-			handlers[batch[index].Type](e, sender.id, &batch[index])
-		}
+		e.dispatchBatch(sender, batch[:count])
 	}
 	return err
+}
+
+func (e *Engine) dispatchBatch(sender view.MemberID, messages []wire.Message) {
+	if e.shouldPrefetch(len(messages)) {
+		e.prefetchMessages(sender, messages)
+	}
+	for index := range messages {
+		message := &messages[index]
+		handlers[message.Type](e, sender, message)
+	}
 }

@@ -124,6 +124,7 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 	}
 	e.policy.loads = placement.NewLoads(e.random)
 	e.policy.Policy = placement.NewPolicy(config.Policy, e.policy.loads)
+	e.peers.local, e.peers.localSpare = &e.peers.localQueues[0], &e.peers.localQueues[1]
 	if err := e.mapMemory(len(firstView.Shards)); err != nil {
 		return nil, err
 	}

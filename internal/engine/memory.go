@@ -34,7 +34,7 @@ func (e *Engine) SetExternalBytes(bytes int64) { e.memory.externalBytes = bytes 
 
 // getBufferBytes returns the lock memory outside the arena.
 func (e *Engine) getBufferBytes() int64 {
-	return e.memory.externalBytes + int64(e.links.BufferBytes+cap(e.peers.localQueue)+cap(e.peers.localSpare)+
+	return e.memory.externalBytes + int64(e.links.BufferBytes+cap(e.peers.localQueues[0].encoded)+cap(e.peers.localQueues[1].encoded)+
 		len(e.timers)*timerCost+len(e.transitions)*transitionCost+len(e.deadlock.owners)*ownerCost+
 		e.directory.countBytes()+e.survey.countBytes()+e.cohorts.countBytes()+e.peers.jobBytes)
 }

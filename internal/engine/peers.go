@@ -71,11 +71,11 @@ type peerTable struct {
 	windowBytes      int
 	hasDeferredInput bool
 
-	// localQueue holds the messages to the node itself. They take the same
-	// path as any other, so that there is one grant path and no reentrancy.
-	localQueue, localSpare []byte
-	encoded                []byte
-	received               [InputBatchLength]wire.Message
+	// local and localSpare each point to one of localQueues.
+	local, localSpare *localQueue
+	localQueues       [2]localQueue
+	encoded           []byte
+	received          [InputBatchLength]wire.Message
 }
 
 // findPeer returns the member with the given id, or nil if it is dead.
@@ -162,7 +162,7 @@ func (e *Engine) sendLazily(id view.MemberID, message *wire.Message) {
 // enqueue queues message and returns the receiver if it has a link.
 func (e *Engine) enqueue(id view.MemberID, message *wire.Message) *peer {
 	if id == e.config.Self {
-		e.peers.localQueue = message.Append(e.peers.localQueue)
+		e.peers.local.appendMessage(message)
 		return nil
 	}
 	receiver := e.findPeer(id)
@@ -198,7 +198,7 @@ func (e *Engine) hasSpareRoom(receiver *peer) bool {
 // isBacklogBelow compares the backlog with limitBytes or, once buffers reach into
 // the last part of the cap, with the least amount that is acknowledged at once.
 func (e *Engine) isBacklogBelow(receiver *peer, limitBytes int) bool {
-	backlog := len(e.peers.localQueue)
+	backlog := len(e.peers.local.encoded)
 	if receiver.link != nil {
 		backlog = receiver.link.GetBacklog()
 	}
@@ -317,21 +317,7 @@ func (p *peer) CanReceive(clock uint64) bool {
 // ReceiveFrame implements link.Receiver.
 func (p *peer) ReceiveFrame(clock uint64, body []byte) error {
 	p.engine.links.Clock = max(p.engine.links.Clock, clock)
-	return p.engine.dispatchAll(p, body)
-}
-
-func (e *Engine) receiveLocalMessages() {
-	peers := &e.peers
-	for len(peers.localQueue) > 0 && e.canServe() {
-		messages := peers.localQueue
-		peers.localQueue, peers.localSpare = peers.localSpare[:0], messages
-		if err := e.dispatchAll(e.findPeer(e.config.Self), messages); err != nil {
-			panic(fmt.Sprintf("member %d rejected its own message: %v", e.config.Self, err))
-		}
-		if cap(messages) > 2*peers.windowBytes {
-			peers.localSpare = nil
-		}
-	}
+	return p.engine.dispatchAll(p.id, body)
 }
 
 // checkLinks flushes the lazy output and the acknowledgements of silent links, and notes each peer's progress.

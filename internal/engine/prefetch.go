@@ -152,9 +152,6 @@ func (e *Engine) prefetchMasterLocks(sender view.MemberID, hashes []uint32, mess
 }
 
 func (e *Engine) prefetchMessages(sender view.MemberID, messages []wire.Message) {
-	if !e.shouldPrefetch(len(messages)) {
-		return
-	}
 	state, parts := &e.prefetch, groupParts(0)
 	hashes, masterHashes, locks := state.hashes[:0], state.masterHashes[:0], state.locks[:0]
 	for index := range messages {

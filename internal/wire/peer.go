@@ -86,6 +86,10 @@ const (
 	rareFields = fieldMode | fieldMember | fieldToken | fieldEpoch | fieldCount | fieldKey | fieldPayload
 )
 
+// IsSelfContained reports whether the message has only the common fields and
+// refers to no other memory, so that a copy can stand for its encoding.
+func (m *Message) IsSelfContained() bool { return m.Value == nil && layouts[m.Type]&rareFields == 0 }
+
 // Append appends the encoded message to buffer.
 func (m *Message) Append(buffer []byte) []byte {
 	fields := layouts[m.Type]
