@@ -11,7 +11,17 @@ import (
 // Unlock releases the lock and returns once a TryLock on any node would see the
 // release. An unanswered conversion fails with [ErrReleased]. If ctx ends first,
 // Unlock returns its error and the release still takes place.
-func (l *Lock) Unlock(ctx context.Context) error { return FileLocks{l}.Unlock(ctx) }
+func (l *Lock) Unlock(ctx context.Context) error {
+	if l == nil {
+		return ErrReleased
+	}
+	target := newWaiter()
+	pending, err := l.sendUnlock(target)
+	if err != nil {
+		return err
+	}
+	return l.client.waitForResult(ctx, pending, target).Err
+}
 
 // UnlockAsync releases the lock without waiting.
 func (l *Lock) UnlockAsync() error { return l.UnlockWithCallback(nil) }
@@ -19,14 +29,20 @@ func (l *Lock) UnlockAsync() error { return l.UnlockWithCallback(nil) }
 // UnlockWithCallback releases the lock without waiting. Unless it returns an
 // error, a non-nil callback is called once, when Unlock would have returned.
 func (l *Lock) UnlockWithCallback(callback func(Result)) error {
+	_, err := l.sendUnlock(completion{callback: callback})
+	return err
+}
+
+func (l *Lock) sendUnlock(target completion) (Request, error) {
 	c := l.client
 	c.mutex.Lock()
-	err := l.checkHeld()
-	if err == nil {
-		l.appendUnlock(completion{callback: callback})
+	if err := l.checkHeld(); err != nil {
+		c.mutex.Unlock()
+		return Request{}, err
 	}
-	c.submitAndUnlock(completion{})
-	return err
+	pending := l.appendUnlock(target)
+	c.submitAndUnlock(target)
+	return pending, nil
 }
 
 // appendUnlock marks the lock released and encodes the request, whose
