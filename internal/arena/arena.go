@@ -217,13 +217,12 @@ func (a *Arena) HasTag(cell Cell, tag Tag) bool { return a.IsInRange(cell) && a.
 // GetTag returns the tag of an allocated cell.
 func (a *Arena) GetTag(cell Cell) Tag { return *(*Tag)(a.getAddress(cell)) }
 
-// Scan calls visit for the allocated cells among the next few from cursor, which
+// Scan calls visit for the allocated cells among the next stepCells from cursor, which
 // starts at zero. It returns the next cursor, or zero after the last cell. visit
 // may allocate and free cells.
-func (a *Arena) Scan(cursor int, visit func(Cell, Tag)) int {
-	const stepCells = 4096
+func (a *Arena) Scan(cursor, stepCells int, visit func(Cell, Tag)) int {
 	current := &a.blocks[cursor>>blockShift]
-	end := cursor + stepCells
+	end := min(cursor+stepCells, (cursor>>blockShift+1)<<blockShift)
 	for ; cursor < end && cursor%blockCells < int(current.touchedCount); cursor++ {
 		if tag := a.GetTag(Cell(cursor)); tag >= FirstUserTag {
 			visit(Cell(cursor), tag)

@@ -44,8 +44,8 @@ func expectPanic(t *testing.T, description string, run func()) {
 
 func listCells(a *Arena) (cells []Cell) {
 	visit := func(cell Cell, _ Tag) { cells = append(cells, cell) }
-	for cursor := a.Scan(0, visit); cursor != 0; {
-		cursor = a.Scan(cursor, visit)
+	for cursor := a.Scan(0, 1000, visit); cursor != 0; {
+		cursor = a.Scan(cursor, 1000, visit)
 	}
 	return cells
 }

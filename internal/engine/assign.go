@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/link"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -46,7 +47,10 @@ func (e *Engine) canPlace() bool {
 		return false
 	}
 	if cell := e.directory.ready[0]; e.hasEntryInState(cell, entryReady) && e.findGatheredCopy(e.getGroup(cell)) != 0 {
-		return !slices.ContainsFunc(e.listHolders(e.getEntry(cell)), func(id view.MemberID) bool { return e.isAlive(id) && !e.hasBulkRoom(e.findPeer(id)) })
+		// A holder processes announcements as they arrive, from all directories at once, so their window is small.
+		return !slices.ContainsFunc(e.listHolders(e.getEntry(cell)), func(id view.MemberID) bool {
+			return e.isAlive(id) && !e.hasBulkRoomWithin(e.findPeer(id), link.AcknowledgeBytes)
+		})
 	}
 	return e.hasAssignmentRoom(1)
 }
@@ -74,7 +78,7 @@ func (e *Engine) hurryPlacement(groupCell arena.Cell) {
 
 func (e *Engine) continuePlacement() {
 	directory := &e.directory
-	for budget := backgroundSlice; budget > 0 && e.canPlace(); budget -= 4 {
+	for budget := e.config.SliceLength; budget > 0 && e.canPlace(); budget -= 4 {
 		cell := directory.ready[0]
 		if directory.ready = directory.ready[1:]; len(directory.ready) == 0 {
 			directory.ready = nil

@@ -1,8 +1,9 @@
 package engine
 
-// backgroundSlice is the work of one background step, in units of about one
-// cache miss. A request waits for at most one step.
-const backgroundSlice = 256
+import "github.com/lofthouse-pictures/loftlock/internal/arena"
+
+// defaultSliceLength makes a background step take 50 to 100 µs. A request waits for at most one step.
+const defaultSliceLength = 256
 
 // recoveryTasks holds the long tasks that a view change starts. They take turns.
 var recoveryTasks = [...]struct {
@@ -55,4 +56,9 @@ func (e *Engine) runBackground() {
 // hasUnblockedWork reports whether another Run would do something at once.
 func (e *Engine) hasUnblockedWork() bool {
 	return e.findNextTask() >= 0 || e.canContinueSweep() || e.canResumeBlockedGroups()
+}
+
+// scanCells is arena.Scan for one slice. Cells in memory order cost far less than a cache miss each.
+func (e *Engine) scanCells(cursor int, visit func(arena.Cell, arena.Tag)) int {
+	return e.cells.Scan(cursor, 16*e.config.SliceLength, visit)
 }

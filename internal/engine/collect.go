@@ -64,7 +64,7 @@ func (e *Engine) canContinueCollections() bool {
 // continueCollections does one slice of work for the first masters that have room on their links, which then go last.
 func (e *Engine) continueCollections() {
 	peers := &e.peers
-	budget := backgroundSlice
+	budget := e.config.SliceLength
 	for remaining := len(peers.scheduled); remaining > 0 && budget > 0; remaining-- {
 		master := peers.scheduled[0]
 		for budget > 0 && master.collect.hasWork() && e.hasBulkRoom(master) {
@@ -86,7 +86,7 @@ func (e *Engine) collectNextGroups(master *peer) (cost int) {
 		hashes[index] = group.Hash
 	}
 	e.prefetchGroups(hashes[:len(groups)], partKey|partLocks)
-	for index := 0; index < len(groups) && cost < backgroundSlice; index++ {
+	for index := 0; index < len(groups) && cost < e.config.SliceLength; index++ {
 		key := job.keys[job.doneKeyLength:][:groups[index].keyLength]
 		cost += 2 + e.collectGroup(master.id, groups[index].Reference, key)/4
 		job.doneCount, job.doneKeyLength = job.doneCount+1, job.doneKeyLength+len(key)

@@ -8,6 +8,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -52,6 +53,9 @@ type Config struct {
 	// for a deadlock. Zero disables the search.
 	DeadlockTimeout time.Duration
 	Policy          placement.Options
+	// SliceLength is the work of one background step, in units of about one cache miss. Zero
+	// selects the default. A simulation shortens it, so that other events interrupt small tasks too.
+	SliceLength int
 }
 
 // Engine is the lock state and protocol of one incarnation of one node.
@@ -113,6 +117,7 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 	if firstView.FindMember(config.Self) == nil {
 		return nil, fmt.Errorf("member %d is not in the view of epoch %d", config.Self, firstView.Epoch)
 	}
+	config.SliceLength = cmp.Or(config.SliceLength, defaultSliceLength)
 	e := &Engine{
 		config:      config,
 		output:      output,

@@ -105,8 +105,14 @@ func (e *Engine) seekBucket(cursor *shardCursor, matches func(shardIndex int) bo
 
 // visitBucket is eachGroupInBucket for the bucket at cursor, which it advances.
 func (e *Engine) visitBucket(cursor *shardCursor, visit func(arena.Cell)) {
+	const prefetchedCellCount = 10 // the group's key and first parts usually follow it
+	stride := len(e.view.Shards)
+	if ahead := cursor.bucketIndex + 4*stride; ahead < e.groups.CountBuckets() {
+		e.groups.PrefetchBucket(uint32(ahead + 4*stride))
+		e.cells.Prefetch(e.groups.GetBucket(ahead), prefetchedCellCount)
+	}
 	e.eachGroupInBucket(cursor.bucketIndex, visit)
-	cursor.bucketIndex += len(e.view.Shards)
+	cursor.bucketIndex += stride
 }
 
 func (e *Engine) getShardIndex(hash uint32) int { return int(hash) & (len(e.view.Shards) - 1) }

@@ -28,8 +28,8 @@ type Waiter struct {
 }
 
 func (e *Engine) scanAll(visit func(arena.Cell, arena.Tag)) {
-	for cursor := e.cells.Scan(0, visit); cursor != 0; {
-		cursor = e.cells.Scan(cursor, visit)
+	for cursor := e.scanCells(0, visit); cursor != 0; {
+		cursor = e.scanCells(cursor, visit)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 func (e *Engine) scanEntries() bool {
 	cursor, directory := &e.survey.cursor, &e.directory
 	hasEntries := func(shardIndex int) bool { return directory.shards[shardIndex].entryCount > 0 }
-	for range backgroundSlice {
+	for range e.config.SliceLength {
 		if !e.seekBucket(cursor, hasEntries) {
 			return true
 		}
@@ -119,7 +119,7 @@ func (e *Engine) completeShards() {
 
 // queueOrphans makes one slice of the orphans, whose holders have all reported, ready for placement, and returns the rest.
 func (e *Engine) queueOrphans(orphans []arena.Cell) []arena.Cell {
-	count := min(len(orphans), backgroundSlice)
+	count := min(len(orphans), e.config.SliceLength)
 	for _, cell := range orphans[:count] {
 		if !e.hasEntryInState(cell, entryOrphaned) || !e.getShard(e.getGroup(cell).hash).isComplete {
 			continue

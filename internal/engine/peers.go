@@ -208,12 +208,14 @@ func (e *Engine) isBacklogBelow(receiver *peer, limitBytes int) bool {
 // hasBulkRoom reports whether the link to receiver takes more recovery traffic.
 // That traffic has its own, smaller window: it neither waits for a link that
 // requests keep full, nor puts much in front of them.
-func (e *Engine) hasBulkRoom(receiver *peer) bool {
+func (e *Engine) hasBulkRoom(receiver *peer) bool { return e.hasBulkRoomWithin(receiver, 32<<10) }
+
+func (e *Engine) hasBulkRoomWithin(receiver *peer, windowBytes int) bool {
 	if receiver.link == nil {
 		return e.hasRoom(receiver)
 	}
 	end := receiver.link.GetMessageEndOffset()
-	if end-receiver.bulkStart < uint64(min(e.peers.windowBytes/2, 32<<10)) {
+	if end-receiver.bulkStart < uint64(min(e.peers.windowBytes/2, windowBytes)) {
 		return true
 	}
 	if receiver.bulkEnd == 0 {

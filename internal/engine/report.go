@@ -24,7 +24,7 @@ func (e *Engine) findDirectoryWithRoom(shardIndex int) *peer {
 // reportShards reports a slice of the master copies and records in the incomplete shards, and whether it has finished.
 func (e *Engine) reportShards() bool {
 	survey := &e.survey
-	for budget := backgroundSlice; budget > 0; budget-- {
+	for budget := e.config.SliceLength; budget > 0; budget-- {
 		if !e.seekBucket(&survey.cursor, survey.agenda.hasShard) {
 			return true
 		}
@@ -61,14 +61,14 @@ func (e *Engine) reportGroup(directory *peer, cell arena.Cell) int {
 func (e *Engine) reportRecords() bool {
 	survey := &e.survey
 	if len(survey.candidates) == 0 && !survey.hasScanned {
-		survey.cellCursor = e.cells.Scan(survey.cellCursor, func(cell arena.Cell, tag arena.Tag) {
+		survey.cellCursor = e.scanCells(survey.cellCursor, func(cell arena.Cell, tag arena.Tag) {
 			if tag == tagGroup && e.mayHoldOrphan(cell) {
 				survey.candidates = append(survey.candidates, cell)
 			}
 		})
 		survey.hasScanned = survey.cellCursor == 0
 	}
-	for budget := backgroundSlice; budget > 0 && len(survey.candidates) > 0; budget-- {
+	for budget := e.config.SliceLength; budget > 0 && len(survey.candidates) > 0; budget-- {
 		last := len(survey.candidates) - 1
 		if cell := survey.candidates[last]; e.cells.HasTag(cell, tagGroup) && e.mayHoldOrphan(cell) {
 			directory := e.findDirectoryWithRoom(e.getShardIndex(e.getGroup(cell).hash))

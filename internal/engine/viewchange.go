@@ -91,7 +91,7 @@ func (e *Engine) canContinuePurge() bool { return e.purge.isRunning }
 
 // continuePurge visits one slice of the records.
 func (e *Engine) continuePurge() {
-	e.purge.cursor = e.cells.Scan(e.purge.cursor, func(cell arena.Cell, tag arena.Tag) {
+	e.purge.cursor = e.scanCells(e.purge.cursor, func(cell arena.Cell, tag arena.Tag) {
 		if tag == locktable.TagLock {
 			e.purgeLock(cell)
 		} else if tag == tagGroup && e.getGroup(cell).requester != 0 {

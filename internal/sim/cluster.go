@@ -97,6 +97,9 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		Self: added.member.ID, CapBytes: added.member.CapBytes, Seed: s.random.Uint64(),
 		FailureTimeout: failureTimeout, DeadlockTimeout: deadlockTimeout, Policy: s.scenario.policy,
 	}
+	if config.Seed%2 == 0 {
+		config.SliceLength = 1 + int(config.Seed/2%4)
+	}
 	var err error
 	if added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added)); err != nil {
 		s.failf("start node %d: %v", added.member.ID, err)
