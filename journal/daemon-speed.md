@@ -89,7 +89,7 @@ It is the next thing to try for CPU at studio load.
 ## The allocation per TLS record: left
 
 Allocation was 0.54% of the daemon's samples and the garbage collector 0.12%. Only a record layer of our own could remove
-the 24 bytes, and all of `crypto/tls` outside AES is 2.5%.
+the 24 bytes, and all of `crypto/tls` outside AES is 2.5%. It was built later, for memory (peer-connections.md).
 
 ## Resident memory
 

@@ -54,6 +54,8 @@ after 5 ms of unbroken work it took about 10 ms.
 
 ## TLS in the loop
 
+The next paragraph is the first design; peer-connections.md has the record layer that replaced it.
+
 Handshakes run in goroutines, and the socket then moves into the loop. The `net.Conn` under `crypto/tls` hands over one
 whole record at a time, also during the handshake. So nothing is left buffered at the move, and `tls.Conn.Read` is never
 called in vain. Records carry at most 4,000 bytes, because each connection keeps a buffer for its largest record. A
