@@ -14,10 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxWriteLength is the most application data in one system call.
-const maxWriteLength = 4 * sendRecordLength
+// maxWriteLength is the most application data in one system call: the full
+// records that fit into a recordBuffer beside a KeyUpdate.
+const maxWriteLength = (len(recordBuffer{}) - recordOverhead - len(keyUpdateMessage)) / (sendRecordLength + recordOverhead) * sendRecordLength
 
-// recordBuffer holds the largest record, or the records of maxWriteLength bytes.
+// recordBuffer holds the largest record.
 type recordBuffer [recordHeaderLength + maxRecordBodyLength]byte
 
 var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
@@ -49,7 +50,8 @@ type Conn struct {
 }
 
 // Read implements net.Conn. It can be called again after a timeout. It returns
-// io.ErrUnexpectedEOF if the stream ends within a record.
+// io.ErrUnexpectedEOF if the stream ends within a record. Like crypto/tls, it
+// returns io.EOF for an end between records, with or without close_notify.
 func (c *Conn) Read(destination []byte) (count int, err error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()

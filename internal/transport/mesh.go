@@ -89,7 +89,7 @@ type peer struct {
 
 // NewMesh returns a Mesh that declines all connections until Start.
 func NewMesh(options MeshOptions) *Mesh {
-	compute := options.Transport.otherHandshakes.compute
+	compute := options.Transport.lockAndAdminHandshakes.compute
 	mesh := &Mesh{
 		options: options, peers: make(map[view.MemberID]*peer), isEager: true,
 		firstDials: newDialQueue(compute), repeatedDials: newDialQueue(compute),

@@ -107,7 +107,7 @@ func dialAndDrain(ctx context.Context, client, server *Transport, channel Channe
 func TestMembershipDoesNotWaitForOtherHandshakes(t *testing.T) {
 	server, client := startClosingServer(t), listenForTest(t, Options{})
 	for _, port := range []*Transport{server, client} {
-		scheduler := port.otherHandshakes
+		scheduler := port.lockAndAdminHandshakes
 		scheduler.compute.Lock()
 		defer scheduler.compute.Unlock()
 		scheduler.compute.waiterCount.Add(2 * maxActiveCount)
@@ -137,7 +137,7 @@ func TestStalledClientsDoNotExcludeOthers(t *testing.T) {
 
 func TestHandshakeThatWaitedTooLongIsRefused(t *testing.T) {
 	server, client := startClosingServer(t), listenForTest(t, Options{})
-	scheduler := server.otherHandshakes
+	scheduler := server.lockAndAdminHandshakes
 	scheduler.compute.waiterCount.Add(2 * maxActiveCount)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -145,7 +145,7 @@ func TestHandshakeThatWaitedTooLongIsRefused(t *testing.T) {
 	result := make(chan error, 1)
 	go func() { result <- dialAndDrain(t.Context(), client, server, ChannelLock) }()
 	waitUntil(t, "the connection waits", func() bool { return scheduler.inbound.countWaitingTasks() == 1 })
-	time.Sleep(otherLimits.maxWaitingTime)
+	time.Sleep(lockAndAdminLimits.maxWaitingTime)
 	cancel()
 	if err := <-result; err == nil {
 		t.Fatal("the handshake ran")

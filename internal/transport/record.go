@@ -27,6 +27,7 @@ const (
 	contentHandshake       = 22
 	contentApplicationData = 23
 
+	handshakeHeaderLength = 4
 	// The two valid KeyUpdate messages: type, length and request_update.
 	keyUpdateMessage        = "\x18\x00\x00\x01\x00"
 	keyUpdateRequestMessage = "\x18\x00\x00\x01\x01"
@@ -179,6 +180,8 @@ func (r *recordLayer) receiveKeyUpdate(fragment []byte) error {
 		return newLocalAlert(alertUnexpectedMessage)
 	case len(message) < len(keyUpdateMessage):
 		return nil
+	case message[:handshakeHeaderLength] != keyUpdateMessage[:handshakeHeaderLength]:
+		return newLocalAlert(alertDecodeError)
 	case message == keyUpdateRequestMessage:
 		atomic.StoreUint32(&r.updateRequest, 1)
 	case message != keyUpdateMessage:

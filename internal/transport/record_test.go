@@ -57,6 +57,7 @@ func TestRecordContents(t *testing.T) {
 		"alert within a key update": {[]string{"\x18\x00\x16", "\x01\x00\x15"}, "", alertUnexpectedMessage},
 		"two updates in a record":   {[]string{keyUpdateMessage + keyUpdateMessage + "\x16"}, "", alertUnexpectedMessage},
 		"invalid request_update":    {[]string{"\x18\x00\x00\x01\x02\x16"}, "", alertIllegalParameter},
+		"invalid message length":    {[]string{"\x18\x00\x00\x02\x00\x16"}, "", alertDecodeError},
 		"empty handshake record":    {[]string{"\x16"}, "", alertUnexpectedMessage},
 		"session ticket":            {[]string{"\x04\x00\x00\x01\x00\x16"}, "", alertUnexpectedMessage},
 	} {

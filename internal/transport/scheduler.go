@@ -22,7 +22,7 @@ var (
 	// Every node dials the coordinator at once after an election.
 	membershipLimits = handshakeLimits{timeout: 10 * time.Second, maxWaitingTime: 6 * time.Second}
 	// A lock connection must be redialed before its peer is reported unreachable.
-	otherLimits = handshakeLimits{timeout: 5 * time.Second, maxWaitingTime: 2 * time.Second}
+	lockAndAdminLimits = handshakeLimits{timeout: 5 * time.Second, maxWaitingTime: 2 * time.Second}
 )
 
 // handshakeScheduler paces the handshakes of one class of channels.

@@ -64,7 +64,7 @@ type Transport struct {
 
 	// Membership's handshakes never wait for those of the other channels, since
 	// a node whose lease renewal is late is declared dead.
-	membershipHandshakes, otherHandshakes *handshakeScheduler
+	membershipHandshakes, lockAndAdminHandshakes *handshakeScheduler
 	// usedBytes is the charge for dials, handshakes and open Conns.
 	usedBytes atomic.Int64
 
@@ -88,7 +88,7 @@ func Listen(options Options) (*Transport, error) {
 	}
 	transport := &Transport{
 		options: options, tlsConfig: tlsConfig,
-		membershipHandshakes: newHandshakeScheduler(membershipLimits), otherHandshakes: newHandshakeScheduler(otherLimits),
+		membershipHandshakes: newHandshakeScheduler(membershipLimits), lockAndAdminHandshakes: newHandshakeScheduler(lockAndAdminLimits),
 	}
 	if transport.listener, err = listenTCP(address); err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
@@ -104,7 +104,7 @@ func (t *Transport) selectScheduler(isMembership bool) *handshakeScheduler {
 	if isMembership {
 		return t.membershipHandshakes
 	}
-	return t.otherHandshakes
+	return t.lockAndAdminHandshakes
 }
 
 // Addr returns the bound address.
