@@ -54,3 +54,59 @@ fault tests' parallelism was left alone, because it changes their timing on two 
 With only that change, `go test ./...` took 6 min 42 s from a cold cache on two cores of a loaded machine, and used
 11.5 min of CPU. So the suite is bound by computation, and shorter sleeps would gain little. The membership simulator
 then spent much of its time on garbage collection: a GC percentage of 800 took its seeds from 53 to 32 s of CPU (one run each).
+
+## Second review: the survey, the record layer and the fault tests
+
+Another model, which had written none of the code, read all of `engine`, `link` and `locktable`, and the record layer,
+handshakes and queues of `transport`.
+
+### An orphan that was listed twice lost its directory entry
+
+A scan of the group index may see a record twice, when a bucket splits behind its cursor. `scanEntries` then listed an
+orphan twice. If the group fitted nowhere after its first turn, its list of holders was cleared. Its second turn took that
+for a group without holders and deleted the entry, and the next lookup created an empty master.
+`TestUnmasteredGroupsSurviveIndexGrowth` got an EX try-lock on a name that another node held in EX. Only an entry whose
+holders the running survey has listed is now queued.
+
+No seed had found it. The simulator has too few groups for a scan of the index to take two slices. With slices of one
+bucket, 16 cells, one report and one entry, 6,000 seeds passed on the unfixed code, so small slices alone do not find it
+either.
+
+### Other interleavings
+
+Reading found no other break of exclusion, sequence, retention or order. It covered views in the middle of a survey,
+skipped views, hash collisions, reused cells and member IDs, unmastered groups, migrations that race with deaths, closed
+sessions and value blocks. Three of these are now scripts: `view_during_survey.txt`, `drain_during_survey.txt` and
+`closed_during_survey.txt`.
+
+| Suspicion | Outcome |
+|---|---|
+| A view lets a suspended node finish a rebuild and grant | Wrong. It activates the copy, but the waiter accepts a grant only after its repeated request is answered |
+| Joins that follow each other faster than a survey ends keep restarting it | True by reading, not measured. The dead node's groups wait until the joins pause |
+
+### The record layer
+
+Nonces, the key limit, KeyUpdate with its fragments and requests, padding, length limits, alerts and the bytes that are
+buffered at the end of the handshake agree with RFC 8446, sections 4.6.3 and 5, as the model knows them. A connection that
+ends between records without `close_notify` reads as `io.EOF`, as in `crypto/tls`. The key log stays in memory.
+
+### A waiter was granted while a stopped client held the lock
+
+`TestPausedClientKeepsItsLock` failed once, without a view change or a warning. The cause is unknown. Reading found no
+descriptor that is closed twice in the daemon, the event loop, the transport or the local cluster, no path that closes a
+silent client's session, and no way for the local fence agent to signal a reused PID. Killing the holder gives the same
+failure, and the test did not record whether it still existed. It does now, with the signal or the exit status.
+
+### Fault tests
+
+No fault test has become weaker for the faults that it drew before. The membership simulator's restored disk faults are
+drawn, as a temporary counter showed:
+
+| Old or empty disk of | `TestRandomFaults`, 174 seeds | `TestRandomFaultsFromOneVoter`, 150 seeds |
+|---|---|---|
+| The only voter, old | 194 | 435 |
+| The only voter, empty | 115 | 438 |
+| A node taking over from it | 2 | 0 |
+| A voter, while another has stored nothing | 147 | 235 |
+| A node, from its time as the only voter | 183 | 432 |
+| Seeds that ended with `recover` | 21 | 29 |

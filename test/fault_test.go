@@ -88,6 +88,7 @@ func TestPausedClientKeepsItsLock(t *testing.T) {
 	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
 	load, target := c.startLoad(), newResource("/held")
 	holder := c.startHolder(1, target)
+	defer holder.logStateOnFailure()
 	holder.waitForGrant()
 	next := c.enqueue(2, target, loftlock.EX)
 	holder.pause()

@@ -17,6 +17,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/procfs"
 )
 
 const (
@@ -75,6 +76,7 @@ func (c *testCluster) startHolder(node int, target loftlock.Resource) *holderPro
 	c.t.Helper()
 	command := exec.CommandContext(clustertest.NewContext(c.t), os.Args[0])
 	command.Env = append(os.Environ(), holderVariable+"="+target.Name, loftlock.SocketVariable+"="+c.GetSocketPath(node))
+	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	requireNoError(c.t, err)
 	output, err := command.StdoutPipe()
@@ -115,3 +117,19 @@ func (h *holderProcess) pause() {
 }
 
 func (h *holderProcess) isRunning() bool { return isProcessRunning(h.command.Process.Pid) }
+
+// logStateOnFailure tells a failed test whether the process still exists, and else how it ended.
+// Defer it: the end of the test's context kills the process before any cleanup runs.
+func (h *holderProcess) logStateOnFailure() {
+	if !h.t.Failed() {
+		return
+	}
+	pid := h.command.Process.Pid // No other process can have it before Wait.
+	if stat, err := procfs.ReadStat(pid); err == nil && h.isRunning() {
+		h.t.Logf("holder process %d exists, in state %c", pid, stat.State)
+		return
+	}
+	output, _ := io.ReadAll(h.output)
+	_ = h.command.Wait() // ProcessState has the cause.
+	h.t.Logf("holder process %d has ended (%v), with unread output %q", pid, h.command.ProcessState, output)
+}

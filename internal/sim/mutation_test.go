@@ -27,6 +27,7 @@ var mutations = []mutation{
 	{"no gathering of an unmastered group", "engine/gather.go", "(entryNeedsCollection|entryUnmastered)", "entryNeedsCollection"},
 	{"memory check of gathering", "engine/gather.go", "!e.policy.GathersOrphan(e.describeSelf(), toBytes(cellCount))", "cellCount < 0"},
 	{"reports before placement", "engine/survey.go", " && !e.canContinueGathering():", ":"},
+	{"gathered copy of an interrupted survey", "engine/orphans.go", "e.discardGatheredCopy(e.getGroup(cell))", ""},
 	{"ticket sort", "locktable/snapshot.go", "cmp.Compare(t.getWaiter(first).ticket.Load(), t.getWaiter(second).ticket.Load())", "cmp.Compare(first, second)"},
 	{"ticket disclosure rule", "locktable/queue.go", "otherModes.ConflictsWith(mode) || !isFirstOwner && firstOwnerModes.ConflictsWith(mode)", "false"},
 	{"unacknowledged grant delays tickets", "locktable/queue.go", " || queue.unacknowledgedGrantCount != 0 {", " {"},
