@@ -83,6 +83,8 @@ by the slab sizes of a TCP socket, its inode, file, directory entry and epoll it
 - **X25519 alone.** In the whole process the hybrid cost 1.1 to 2.0 ms for each connection against 0.8 to 1.3 (shared),
   and its ClientHello needs two Ethernet packets. The price is that recorded traffic, which holds file names, is not
   protected against a future quantum computer.
+  It was the default briefly. The hybrid is back: a connection lasts for weeks, and half a millisecond for each does not
+  pay for weaker protection than the library gives by default.
 - **No resumption.** It saves under a tenth of a connection's CPU, and its tickets depend on the wall clock. The first
   attempt never resumed, because our certificate has no validity period.
 - **Fewer packets.** The hello travels with the client's last flight, and `TCP_DEFER_ACCEPT` hides a connection until its

@@ -29,9 +29,7 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		// The default, a hybrid with ML-KEM, needs a ClientHello of two packets and more CPU.
-		CurvePreferences:   []tls.CurveID{tls.X25519},
+		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection pins the key, and the handshake proves its possession.
