@@ -68,7 +68,7 @@ for a group without holders and deleted the entry, and the next lookup created a
 `TestUnmasteredGroupsSurviveIndexGrowth` got an EX try-lock on a name that another node held in EX. Only an entry whose
 holders the running survey has listed is now queued.
 
-No seed had found it. The simulator has too few groups for a scan of the index to take two slices. With slices of one
+No seed had found it. The simulator had too few groups for a scan of the index to take two slices. With slices of one
 bucket, 16 cells, one report and one entry, 6,000 seeds passed on the unfixed code, so small slices alone do not find it
 either.
 
@@ -77,7 +77,7 @@ either.
 Reading found no other break of exclusion, sequence, retention or order. It covered views in the middle of a survey,
 skipped views, hash collisions, reused cells and member IDs, unmastered groups, migrations that race with deaths, closed
 sessions and value blocks. Three of these are now scripts: `view_during_survey.txt`, `drain_during_survey.txt` and
-`closed_during_survey.txt`.
+`closed_during_survey.txt`. Of 41 mutations, only "reports before placement" was not caught; `queued_reports.txt` catches it.
 
 | Suspicion | Outcome |
 |---|---|
