@@ -81,3 +81,16 @@ What remains cannot be fixed by a protocol:
 | Storing T−1 before a pre-vote | 1 seed |
 | Answers under the previous list | No seed; `TestCatchUpAsksTheVoterThatWasJustRemoved` was written for it |
 | An only voter needs its own log | No seed, once retired logs were deleted; `TestEmptyDiskDoesNotReplaceTheOnlyVoter` was written for it |
+
+For the only voter, with 300 seeds of `TestRandomFaultsFromOneVoter`:
+
+| Removed | Caught by |
+|---|---|
+| Answers from the seeds | 68 seeds; `TestOldDiskOfOnlyVoterDoesNotForkGrownGroup` |
+| Stopping at a later position | 29 seeds; `TestOldDiskOfOnlyVoterCannotForgetAMember` |
+| Removing members whose lease has expired | No seed; `TestLostRemovalIsRepeated` |
+| Hiding an admission until it is witnessed | No seed; `TestUnwitnessedAdmissionIsNotDisclosed` |
+| Answers from every member | No seed; `TestOnlyVoterWaitsForEveryMember` |
+| The epoch margin; rejecting late messages | No seed; `TestOnlyVoterSkipsLostEpochsAndLateChanges` |
+
+The seeds rarely lose a change that nobody else has seen, so the last five needed scripted schedules.

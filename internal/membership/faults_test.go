@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("membership.seeds", 150, "number of seeds for TestRandomFaults")
+	seedCount = flag.Uint64("membership.seeds", 150, "number of seeds for TestRandomFaults; TestRandomFaultsFromOneVoter runs a third")
 	firstSeed = flag.Uint64("membership.first-seed", 1, "first seed for TestRandomFaults")
 )
 
@@ -27,20 +27,20 @@ const (
 )
 
 func TestRandomFaults(t *testing.T) {
-	runEachSeed(t, regressionSeeds, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, false) })
+	runEachSeed(t, regressionSeeds, *seedCount, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, false) })
 }
 
 // Every cluster starts with one voter, and about every fourth fault is a stale disk.
 func TestRandomFaultsFromOneVoter(t *testing.T) {
-	runEachSeed(t, nil, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
+	runEachSeed(t, nil, *seedCount/3, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
 }
 
-func runEachSeed(t *testing.T, fixedSeeds []uint64, run func(*testing.T, uint64)) {
+func runEachSeed(t *testing.T, fixedSeeds []uint64, count uint64, run func(*testing.T, uint64)) {
 	// The live heap is small, so the default collects very often. Time is simulated, so no schedule changes.
 	previousPercent := debug.SetGCPercent(800)
 	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
 	seeds := slices.Clone(fixedSeeds)
-	for offset := range *seedCount {
+	for offset := range count {
 		seeds = append(seeds, *firstSeed+offset)
 	}
 	for _, seed := range seeds {

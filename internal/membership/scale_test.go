@@ -10,7 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
-var largeNodeCount = flag.Int("membership.nodes", 1000, "number of nodes in the tests of a large cluster")
+var largeNodeCount = flag.Int("membership.nodes", defaultLargeNodeCount, "number of nodes in the tests of a large cluster")
 
 func (s *simulator) requireDepartureCount(expected int) {
 	s.t.Helper()
