@@ -54,6 +54,15 @@ The barrier also made the "current directory" safeguard so rarely needed that se
 `former_directory.txt` covers it now. The tree's fan-out is √N rather than 32, so that the simulator's small clusters have
 inner nodes.
 
+## Two bugs
+
+- **An orphan listed twice lost its locks.** The scan of the entries can see a group twice if a bucket splits behind it.
+  That was harmless while all orphans were queued in one step. Once I sliced that step, the first visit could leave the
+  group unmastered, which clears its holders, and the second deleted it as unused. A review found it; 24,000 seeds had
+  not, because no simulated task was ever longer than one slice. Half of the simulated nodes now use slices of 1 to 4.
+- **The placement window took every name for a short one.** Seed 511712 passed a cap of 280 kB with names of 3 kB. The
+  window now counts them, and a group that is placed ahead of its turn no longer escapes it.
+
 ## Figures
 
 `BenchmarkRecovery`, processor seconds of the busiest holder, 3 million resources:

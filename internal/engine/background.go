@@ -14,6 +14,7 @@ var recoveryTasks = [...]struct {
 	{(*Engine).canContinueSurvey, (*Engine).continueSurvey},
 	{(*Engine).canContinueGathering, (*Engine).continueGathering},
 	{(*Engine).canContinueCollections, (*Engine).continueCollections},
+	{(*Engine).canQueueOrphans, (*Engine).queueOrphans},
 	{(*Engine).canPlace, (*Engine).continuePlacement},
 }
 

@@ -13,30 +13,30 @@ import (
 // member. A node has finished a step once its peers have processed what it sent
 // in that step, which their link acknowledgements prove.
 
-// agenda is what the directories need from a survey.
-type agenda struct {
+// surveyScope is what the directories need from a survey.
+type surveyScope struct {
 	// shards is a bitmap of the incomplete shards, without its trailing zeros.
 	shards     []byte
 	hasOrphans bool
 }
 
-func (a *agenda) hasShard(index int) bool {
-	return index/8 < len(a.shards) && a.shards[index/8]>>(index%8)&1 != 0
+func (s *surveyScope) hasShard(index int) bool {
+	return index/8 < len(s.shards) && s.shards[index/8]>>(index%8)&1 != 0
 }
 
-func (a *agenda) addBits(offset int, bits byte) {
-	a.shards = append(a.shards, make([]byte, max(offset+1-len(a.shards), 0))...)
-	a.shards[offset] |= bits
+func (s *surveyScope) addBits(offset int, bits byte) {
+	s.shards = append(s.shards, make([]byte, max(offset+1-len(s.shards), 0))...)
+	s.shards[offset] |= bits
 }
 
-func (a *agenda) addShard(index int) { a.addBits(index/8, 1<<(index%8)) }
+func (s *surveyScope) addShard(index int) { s.addBits(index/8, 1<<(index%8)) }
 
-// merge adds the agenda that a barrier message carries.
-func (a *agenda) merge(message *wire.Message) {
+// merge adds the scope that a barrier message carries.
+func (s *surveyScope) merge(message *wire.Message) {
 	for offset, bits := range message.Payload {
-		a.addBits(offset, bits)
+		s.addBits(offset, bits)
 	}
-	a.hasOrphans = a.hasOrphans || message.Flags&wire.PeerOrphans != 0
+	s.hasOrphans = s.hasOrphans || message.Flags&wire.PeerOrphans != 0
 }
 
 type barrierState struct {
@@ -111,11 +111,11 @@ func (e *Engine) checkPendingStep() {
 	}
 }
 
-// sendStep sends a barrier message. That of a survey's preparation carries the agenda as the node knows it.
+// sendStep sends a barrier message. That of a survey's preparation carries the scope as the node knows it.
 func (e *Engine) sendStep(receiver view.MemberID, messageType wire.MessageType, step uint32) {
 	message := wire.Message{Type: messageType, Epoch: e.view.Epoch, Count: step}
 	if step%stepsPerSurvey == stepPrepared {
-		message.Payload, message.Flags = e.survey.agenda.shards, selectFlags(e.survey.agenda.hasOrphans, wire.PeerOrphans)
+		message.Payload, message.Flags = e.survey.scope.shards, selectFlags(e.survey.scope.hasOrphans, wire.PeerOrphans)
 	}
 	e.send(receiver, &message)
 }
@@ -125,7 +125,7 @@ func (e *Engine) handleArrived(sender view.MemberID, message *wire.Message) {
 	if message.Epoch != e.view.Epoch {
 		return
 	}
-	e.survey.agenda.merge(message)
+	e.survey.scope.merge(message)
 	step := message.Count
 	for index := range barrier.subtree {
 		if barrier.subtree[index].id == sender {
@@ -151,7 +151,7 @@ func (e *Engine) handleReached(_ view.MemberID, message *wire.Message) {
 	for _, child := range barrier.subtree[1:] {
 		e.send(child.id, message)
 	}
-	e.survey.agenda.merge(message)
+	e.survey.scope.merge(message)
 	for barrier.reachedStep < message.Count {
 		barrier.reachedStep++
 		e.advanceSurvey(barrier.reachedStep)

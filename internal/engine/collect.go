@@ -80,7 +80,7 @@ func (e *Engine) continueCollections() {
 // collectNextGroups sends the records of a few groups and returns the cost in budget units.
 func (e *Engine) collectNextGroups(master *peer) (cost int) {
 	job := &master.collect
-	var hashes [BatchLength]uint32
+	var hashes [backgroundBatchLength]uint32
 	groups := job.groups[job.doneCount:min(job.doneCount+len(hashes), len(job.groups))]
 	for index, group := range groups {
 		hashes[index] = group.Hash

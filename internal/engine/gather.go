@@ -46,8 +46,8 @@ func (e *Engine) canContinueGathering() bool { return e.survey.holdings.countByt
 func (e *Engine) continueGathering() {
 	queue := &e.survey.holdings
 	var (
-		batch  [BatchLength]wire.Message
-		hashes [BatchLength]uint32
+		batch  [backgroundBatchLength]wire.Message
+		hashes [backgroundBatchLength]uint32
 	)
 	count, reader := 0, wire.NewReader(queue.messages[queue.offset:])
 	for ; count < len(batch) && reader.Len() > max(queue.countBytes()-gatherSliceBytes, 0); count++ {

@@ -65,7 +65,7 @@ func (e *Engine) FindRequestOfLock(lockID uint32) (id SessionID, requestID uint3
 }
 
 // CheckAccounting returns an error if a counter disagrees with the records.
-func (e *Engine) CheckAccounting() error {
+func (e *Engine) CheckAccounting() (err error) {
 	var masteredCells, requesterCells, reservedCells, entryCount, heldCount int
 	e.scanAll(func(cell arena.Cell, tag arena.Tag) {
 		switch tag {
@@ -73,6 +73,9 @@ func (e *Engine) CheckAccounting() error {
 			group := e.getGroup(cell)
 			if group.requester != 0 {
 				requesterCells += countGroupCells(int(group.keyLength))
+			}
+			if e.findGatheredCopy(group) != 0 && !e.hasEntryInState(cell, entryOrphaned) && !e.hasEntryInState(cell, entryReady) {
+				err = fmt.Errorf("group %q has a gathered copy, but is no orphan", e.loadKey(group))
 			}
 			if group.master != 0 {
 				masteredCells += countGroupCells(int(group.keyLength)) + int(e.getMaster(group.master).cellCount)
@@ -98,5 +101,5 @@ func (e *Engine) CheckAccounting() error {
 	if actual != counted {
 		return fmt.Errorf("mastered, requester and reserved cells, entries and held locks are %v but counted as %v", actual, counted)
 	}
-	return nil
+	return err
 }

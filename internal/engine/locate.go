@@ -16,6 +16,9 @@ const (
 	retryNoMemory                        // the shard does not fit in its directory's memory
 )
 
+// locatedWithAnswer is the code of a MessageLocated that the answer to the lookup's acquisition follows.
+const locatedWithAnswer uint8 = 1
+
 // Bounds of the delay before a lookup is repeated.
 const (
 	minBackoff        = time.Millisecond
@@ -148,7 +151,7 @@ func (e *Engine) handleLocated(sender view.MemberID, message *wire.Message) {
 	if requester == nil {
 		return
 	}
-	if requester.requests != 0 && message.Code == 1 {
+	if requester.requests != 0 && message.Code == locatedWithAnswer {
 		if first := e.getRequest(requester.requests); first.flags&requestInLookup != 0 {
 			first.state = requestInFlight
 			isThreeLegs := message.Member != sender && message.Member != e.config.Self && sender != e.config.Self

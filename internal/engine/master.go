@@ -124,7 +124,7 @@ func (e *Engine) handleForward(directory view.MemberID, message *wire.Message) {
 	isApplied := message.ItemCount > 0 && message.Epoch == e.view.Epoch
 	e.send(message.Member, &wire.Message{
 		Type: wire.MessageLocated, Reference: message.Reference, Token: message.Token,
-		Member: directory, Code: selectFlags(isApplied, uint8(1)),
+		Member: directory, Code: selectFlags(isApplied, locatedWithAnswer),
 	})
 	if isApplied {
 		e.acquire(cell, master, message.Member, message)

@@ -117,8 +117,11 @@ func (e *Engine) completeShards() {
 	}
 }
 
-// queueOrphans makes one slice of the orphans, whose holders have all reported, ready for placement, and returns the rest.
-func (e *Engine) queueOrphans(orphans []arena.Cell) []arena.Cell {
+func (e *Engine) canQueueOrphans() bool { return len(e.survey.unqueued) > 0 }
+
+// queueOrphans makes one slice of the orphans whose holders have all reported ready for placement.
+func (e *Engine) queueOrphans() {
+	orphans := e.survey.unqueued
 	count := min(len(orphans), e.config.SliceLength)
 	for _, cell := range orphans[:count] {
 		if !e.hasEntryInState(cell, entryOrphaned) || !e.getShard(e.getGroup(cell).hash).isComplete {
@@ -135,5 +138,5 @@ func (e *Engine) queueOrphans(orphans []arena.Cell) []arena.Cell {
 			e.directory.ready = append(e.directory.ready, cell)
 		}
 	}
-	return orphans[count:]
+	e.survey.unqueued = orphans[count:]
 }

@@ -16,8 +16,8 @@ import (
 const (
 	// InputBatchLength is the number of requests or messages that are prefetched together.
 	InputBatchLength = 64
-	// BatchLength is the number of groups that background work prefetches together.
-	BatchLength = 16
+	// backgroundBatchLength is the number of groups that background work prefetches together.
+	backgroundBatchLength = 16
 	// Fewer items in a batch, or groups in the table, do not repay a prefetch.
 	minPrefetchLength     = 4
 	minPrefetchGroupCount = 1024

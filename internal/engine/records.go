@@ -225,7 +225,7 @@ type entryState uint8
 const (
 	entryMastered entryState = iota
 	entryOrphaned            // the holders are not yet known
-	entryReady               // waiting for a place in the placement window
+	entryReady               // waiting for room in the placement window
 	entryAssigned            // master rebuilds the group
 	entryStateCount
 )

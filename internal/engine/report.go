@@ -7,8 +7,7 @@ import (
 )
 
 // This file holds a member's side of a survey. It runs in slices, so that a large
-// holder keeps serving its clients. Reporting binds the node to nothing, so a
-// report that is not needed does no harm.
+// holder keeps serving its clients. A directory ignores a report of a group that has a master.
 
 // findDirectoryWithRoom returns the owner of a shard, or nil if the task must wait for room on its link.
 func (e *Engine) findDirectoryWithRoom(shardIndex int) *peer {
@@ -25,7 +24,7 @@ func (e *Engine) findDirectoryWithRoom(shardIndex int) *peer {
 func (e *Engine) reportShards() bool {
 	survey := &e.survey
 	for budget := e.config.SliceLength; budget > 0; budget-- {
-		if !e.seekBucket(&survey.cursor, survey.agenda.hasShard) {
+		if !e.seekBucket(&survey.cursor, survey.scope.hasShard) {
 			return true
 		}
 		directory := e.findDirectoryWithRoom(survey.cursor.shardIndex)
@@ -90,7 +89,7 @@ func (e *Engine) mayHoldOrphan(cell arena.Cell) bool {
 		return false
 	}
 	requester := e.getRequester(cell)
-	return requester.bindings != 0 && e.findKnownMaster(requester) == nil && !e.survey.agenda.hasShard(e.getShardIndex(group.hash))
+	return requester.bindings != 0 && e.findKnownMaster(requester) == nil && !e.survey.scope.hasShard(e.getShardIndex(group.hash))
 }
 
 // reportHolding reports the size of the node's records in one group and, if it

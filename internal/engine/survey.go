@@ -41,14 +41,14 @@ const (
 	taskScanEntries
 	taskReportShards
 	taskReportRecords
-	taskQueueOrphans
+	taskFinish
 )
 
 type surveyState struct {
 	isRunning bool
 	firstStep uint32
 	task      surveyTask
-	agenda    agenda
+	scope     surveyScope
 	// cursor is the position of taskScanEntries and taskReportShards.
 	cursor shardCursor
 	// taskReportRecords has scanned the cells up to cellCursor, or all, and has yet to report candidates.
@@ -60,14 +60,16 @@ type surveyState struct {
 
 	// orphans and discovered hold the directory's groups without a master, in complete and in incomplete shards.
 	orphans, discovered []arena.Cell
-	holdings            holdingQueue
+	// unqueued holds those of both kinds whose holders have all reported.
+	unqueued []arena.Cell
+	holdings holdingQueue
 
 	endedAt         time.Duration
 	isNextRequested bool
 }
 
 func (s *surveyState) countBytes() int {
-	return 4*(cap(s.candidates)+cap(s.orphans)+cap(s.discovered)) + cap(s.holdings.messages)
+	return 4*(cap(s.candidates)+cap(s.orphans)+cap(s.discovered)+cap(s.unqueued)) + cap(s.holdings.messages)
 }
 
 func (e *Engine) startSurvey(firstStep uint32) {
@@ -75,7 +77,7 @@ func (e *Engine) startSurvey(firstStep uint32) {
 	for index, shard := range e.view.Shards {
 		if state := &e.directory.shards[index]; shard.Owner == e.config.Self && !state.isComplete {
 			state.hasOverflowed = false
-			e.survey.agenda.addShard(index)
+			e.survey.scope.addShard(index)
 		}
 	}
 }
@@ -88,14 +90,14 @@ func (e *Engine) canContinueSurvey() bool {
 func (e *Engine) continueSurvey() {
 	switch survey := &e.survey; {
 	case survey.task == taskScanEntries && e.scanEntries():
-		survey.agenda.hasOrphans = survey.agenda.hasOrphans || len(survey.orphans) > 0
+		survey.scope.hasOrphans = survey.scope.hasOrphans || len(survey.orphans) > 0
 		e.finishTask(stepPrepared, taskNone)
 	case survey.task == taskReportShards && e.reportShards():
 		e.finishTask(stepShardsReported, taskReportRecords)
-	case survey.task == taskReportRecords && (!survey.agenda.hasOrphans || e.reportRecords()):
+	case survey.task == taskReportRecords && (!survey.scope.hasOrphans || e.reportRecords()):
 		e.finishTask(stepRecordsReported, taskNone)
-	case survey.task == taskQueueOrphans && !e.canContinueGathering():
-		if survey.orphans = e.queueOrphans(survey.orphans); len(survey.orphans) == 0 {
+	case survey.task == taskFinish && !e.canContinueGathering():
+		if survey.unqueued, survey.orphans = append(survey.unqueued, survey.orphans...), nil; len(survey.unqueued) == 0 {
 			*survey = surveyState{endedAt: e.now}
 		}
 	}
@@ -116,11 +118,9 @@ func (e *Engine) advanceSurvey(step uint32) {
 		e.survey.task = taskReportShards
 	case stepShardsReported:
 		e.completeShards()
-		for len(e.survey.discovered) > 0 {
-			e.survey.discovered = e.queueOrphans(e.survey.discovered)
-		}
+		e.survey.unqueued, e.survey.discovered = e.survey.discovered, nil
 	case stepRecordsReported:
-		e.survey.task = taskQueueOrphans
+		e.survey.task = taskFinish
 	}
 }
 

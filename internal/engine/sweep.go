@@ -118,11 +118,11 @@ func (e *Engine) chargeBucket() {
 // creditFind adds the buckets that one find pays for to budget.
 func creditFind(budget *int) { *budget = min(*budget+bucketsPerFind, urgentSearchBuckets) }
 
-// continueSweep visits one slice of buckets and reports whether more can be visited at once.
-func (e *Engine) continueSweep() bool {
+// continueSweep visits one slice of buckets.
+func (e *Engine) continueSweep() {
 	e.continueCohortMoves()
 	if !e.hasBucketsToVisit() {
-		return false
+		return
 	}
 	sweep, shedding, isUnderPressure := &e.sweep, &e.policy.shedding, e.isUnderPressure()
 	for range min(sweepSlice, e.groups.CountBuckets()) {
@@ -140,7 +140,6 @@ func (e *Engine) continueSweep() bool {
 			break
 		}
 	}
-	return e.hasBucketsToVisit()
 }
 
 // sweepGroup reports whether it freed or asked for anything.

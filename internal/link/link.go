@@ -137,9 +137,6 @@ func (l *Link) CountUnadvertised() int {
 	return int(l.processedOffset - l.advertisedOffset)
 }
 
-// HasOpenFrame reports whether the next Append extends a frame.
-func (l *Link) HasOpenFrame() bool { return l.openFrame != nil }
-
 // Append adds message to the output. An empty message only makes sure that a
 // frame, and with it an acknowledgement, is sent.
 func (l *Link) Append(message []byte) {

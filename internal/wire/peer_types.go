@@ -46,7 +46,7 @@ const (
 	MessageMigrationEnd // target to source: Code is 1 if the target is now the master
 	MessageAbort        // source to target: drop the reservation
 
-	// The barrier of a survey in Epoch. Count is a step; Payload and Flags are the agenda.
+	// The barrier of a survey in Epoch. Count is a step; Payload and Flags are the scope.
 
 	MessageArrived       // child to parent: the sender's subtree has finished the step
 	MessageReached       // parent to child: all members have finished the step

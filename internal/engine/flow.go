@@ -1,0 +1,52 @@
+package engine
+
+import "github.com/lofthouse-pictures/loftlock/internal/link"
+
+// This file holds the windows that bound what a node queues for a peer.
+
+// bulkWindowBytes is the window of recovery traffic, unless the cap is small.
+const bulkWindowBytes = 32 << 10
+
+// hasRoom reports whether the link to receiver takes another new request.
+func (e *Engine) hasRoom(receiver *peer) bool { return e.isBacklogBelow(receiver, e.peers.windowBytes) }
+
+// hasSpareRoom reports whether the link to receiver takes a release or a
+// forwarded lookup. Those can use room that the node's own requests cannot.
+func (e *Engine) hasSpareRoom(receiver *peer) bool {
+	return e.isBacklogBelow(receiver, e.peers.windowBytes+e.peers.windowBytes/2)
+}
+
+// isBacklogBelow compares the backlog with limitBytes or, once buffers reach into
+// the last part of the cap, with the least amount that is acknowledged at once.
+func (e *Engine) isBacklogBelow(receiver *peer, limitBytes int) bool {
+	backlog := len(e.peers.local.encoded)
+	if receiver.link != nil {
+		backlog = receiver.link.GetBacklog()
+	}
+	return backlog < link.AcknowledgeBytes || backlog < limitBytes && e.canAllocate(0, e.memory.watermarks.Records)
+}
+
+// hasBulkRoom reports whether the link to receiver takes more recovery traffic.
+// That traffic has its own, smaller window: it neither waits for a link that
+// requests keep full, nor puts much in front of them.
+func (e *Engine) hasBulkRoom(receiver *peer) bool {
+	return e.hasBulkRoomWithin(receiver, bulkWindowBytes)
+}
+
+func (e *Engine) hasBulkRoomWithin(receiver *peer, windowBytes int) bool {
+	if receiver.link == nil {
+		return e.hasRoom(receiver)
+	}
+	end := receiver.link.GetMessageEndOffset()
+	if end-receiver.bulkStart < uint64(min(e.peers.windowBytes/2, windowBytes)) {
+		return true
+	}
+	if receiver.bulkEnd == 0 {
+		receiver.bulkEnd = end
+	}
+	if receiver.link.GetAcknowledgedOffset()+link.AcknowledgeBytes <= receiver.bulkEnd {
+		return false
+	}
+	receiver.bulkStart, receiver.bulkEnd = end, 0
+	return true
+}
