@@ -17,7 +17,9 @@ const (
 )
 
 // borrowCounts gives the permits to ask for. Those that are not used at once are lost.
-var borrowCounts = [placement.PriorityCount]uint32{placement.PriorityAffinity: 2, placement.PriorityBalance: 8, placement.PriorityCohort: 32}
+var borrowCounts = [placement.PriorityCount]uint32{
+	placement.PriorityUrgent: 8, placement.PriorityAffinity: 2, placement.PriorityBalance: 8, placement.PriorityCohort: 32,
+}
 
 type quotaState struct {
 	placement.Quota

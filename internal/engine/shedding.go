@@ -19,6 +19,9 @@ const (
 	// Within urgentPercent of the cap from a refusal, a node sheds any group. Within throttlePercent it slows pipelining clients.
 	urgentPercent   = 3
 	throttlePercent = 1
+	// From minBusyRate operations a second, balance saves up its pace for at most busyBurstTime.
+	minBusyRate   = 1000
+	busyBurstTime = 8 * time.Millisecond
 	// progressTimeout is how long after its last move a node still counts as making room.
 	progressTimeout = 100 * time.Millisecond
 	// congestionTime is how long a master's notice that it is making room lasts at a requester.
@@ -35,6 +38,7 @@ type sheddingState struct {
 	pause, pausedUntil time.Duration
 	// takesAnyGroup is set after a pass of the sweep that found no preferred group, and hasPreferredGroup during one that does.
 	takesAnyGroup, hasPreferredGroup bool
+	largestBytes                     int64
 	paceBudget, urgentBudget         placement.Budget
 
 	// solicitor has asked for solicitedBytes, until solicitedUntil.
@@ -132,15 +136,25 @@ func (e *Engine) isSolicited() bool {
 // canShed reports whether the node may offer another group in bulk now. Only balance needs a permit.
 func (e *Engine) canShed() bool {
 	shedding := &e.policy.shedding
-	isWithinPace := func(budget *placement.Budget, bytesPerSecond int64) bool {
-		return budget.IsAvailable(e.now, float64(bytesPerSecond), float64(bytesPerSecond)*busyHousekeepingInterval.Seconds())
-	}
-	if shedding.ExcessBytes <= 0 || e.now < shedding.pausedUntil || !e.hasMigrationRoom() ||
-		!isWithinPace(&shedding.paceBudget, shedding.BytesPerSecond) {
+	if shedding.ExcessBytes <= 0 || e.now < shedding.pausedUntil || !e.hasMigrationRoom() {
 		return false
 	}
-	return shedding.Trigger != placement.TriggerBalance || e.acquirePermit(placement.PriorityBalance) ||
-		isWithinPace(&shedding.urgentBudget, shedding.UrgentBytesPerSecond)
+	// Traffic wakes a busy node often enough to spread its moves, which delays requests less than a burst does.
+	burstTime := busyHousekeepingInterval
+	if shedding.Trigger == placement.TriggerBalance && e.counters.masterRate.get()+e.counters.clientRate.get() >= minBusyRate {
+		burstTime = busyBurstTime
+	}
+	isWithinPace := func(budget *placement.Budget, bytesPerSecond int64) bool {
+		return budget.IsAvailable(e.now, float64(bytesPerSecond), float64(bytesPerSecond)*burstTime.Seconds())
+	}
+	if !isWithinPace(&shedding.paceBudget, shedding.BytesPerSecond) {
+		return false
+	}
+	priority := placement.PriorityBalance
+	if shedding.UrgentBytesPerSecond > 0 {
+		priority = placement.PriorityUrgent
+	}
+	return shedding.Trigger != placement.TriggerBalance || e.acquirePermit(priority) || isWithinPace(&shedding.urgentBudget, shedding.UrgentBytesPerSecond)
 }
 
 // isSheddable reports whether a group of the given size may be shed. Memory prefers
@@ -155,11 +169,18 @@ func (e *Engine) isSheddable(master *masterRecord, bytes int64) bool {
 		return !master.isPinned && (master.usage == 0 || e.policy.MayShed(e.getUsage(master.usage), includesBusy, e.now))
 	}
 	isForMemory := shedding.Trigger == placement.TriggerMemory
-	if (isForMemory || bytes >= toBytes(e.memory.masteredCells)/e.counters.masteredGroups) && mayShed(false) {
+	if (isForMemory || e.isLargeGroup(bytes)) && mayShed(false) {
 		shedding.hasPreferredGroup = true
 		return true
 	}
 	return shedding.takesAnyGroup && mayShed(isForMemory) || isForMemory && !master.isPinned && e.isCloseToRefusal(urgentPercent)
+}
+
+// isLargeGroup reports whether bytes is well above the node's mean, or close to the largest of the last groups tested.
+func (e *Engine) isLargeGroup(bytes int64) bool {
+	shedding := &e.policy.shedding
+	shedding.largestBytes = max(bytes, shedding.largestBytes*99/100)
+	return bytes >= min(toBytes(e.memory.masteredCells)/e.counters.masteredGroups*3/2, shedding.largestBytes*9/10)
 }
 
 // considerShedding offers a group to another node if the node sheds, and reports whether it did.

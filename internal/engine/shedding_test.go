@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,27 @@ func TestAnswerOfFullMasterSlowsTheRequester(t *testing.T) {
 	isSlowed := requester.IsMakingRoom()
 	if c.advanceTime(congestionTime); !isSlowed || requester.IsMakingRoom() {
 		t.Errorf("IsMakingRoom is %v after the answer and %v after congestionTime", isSlowed, requester.IsMakingRoom())
+	}
+}
+
+func TestClientThatReleasesReclaimedLocksIsNeverRefused(t *testing.T) {
+	const lockCount, locksPerInterval = 10_000, 50
+	for flags, isRefused := range map[wire.Flags]bool{0: true, wire.FlagReclaimable: false} {
+		c, refusedCount := newTestCluster(t, 2, 1<<20, placement.Options{}), 0
+		for index := range lockCount {
+			c.now += busyHousekeepingInterval / locksPerInterval
+			c.lock(1, 1, fmt.Appendf(nil, "%d/x", index), resource.PR, flags)
+			for _, event := range slices.Clone(c.exchange()) {
+				if event.Type == wire.EventReclaim {
+					c.unlock(1, event.Handle)
+				} else if event.Status == wire.StatusMemoryLimit {
+					refusedCount++
+				}
+			}
+		}
+		if refusedCount > 0 != isRefused {
+			t.Errorf("%d of %d locks with flags %#x were refused", refusedCount, lockCount, flags)
+		}
 	}
 }
 

@@ -195,19 +195,25 @@ func (c *cluster) preloadLocks() {
 	})
 }
 
+// listGroupNames returns one name of each group of files.
+func (c *cluster) listGroupNames(files workload.Range) (names [][]byte) {
+	var key, previousKey []byte
+	for offset := range workload.File(files.Count) {
+		name := c.Names.AppendName(nil, files.First+offset)
+		if key, _ = resource.AppendGroupKey(key[:0], nil, name, c.view.GroupDigits); !slices.Equal(key, previousKey) {
+			names, key, previousKey = append(names, name), previousKey, key
+		}
+	}
+	return names
+}
+
 // applyPlacements moves the scenario's groups to their masters, and pins none.
 func (c *cluster) applyPlacements() {
 	c.setPolicyPaused(true)
 	pendingCount := 0
 	for _, n := range c.listClients() {
-		var key, previousKey []byte
 		for _, placed := range n.generator.Placements {
-			for offset := range workload.File(placed.Count) {
-				name := c.Names.AppendName(nil, placed.First+offset)
-				if key, _ = resource.AppendGroupKey(key[:0], nil, name, c.view.GroupDigits); slices.Equal(key, previousKey) {
-					continue
-				}
-				key, previousKey = previousKey, key
+			for _, name := range c.listGroupNames(placed.Range) {
 				c.runUntil(func() bool { return pendingCount < 256 })
 				pendingCount, n.runAt = pendingCount+1, 0
 				// A group that was not moved only lowers the skew, which the tests check.

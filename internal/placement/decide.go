@@ -8,7 +8,7 @@ import "time"
 // do not undo each other.
 const (
 	solicitStartLimit  = 0.80 // start asking other nodes for groups
-	solicitStopLimit   = 0.93 // stop asking
+	solicitStopLimit   = 0.95 // stop asking
 	balanceAcceptLimit = 1.03 // accept a cold group from a node above its share
 	balanceStopLimit   = 1.08 // stop shedding
 	firstUseLimit      = 1.10 // master a new group that the node's own client uses
@@ -20,12 +20,12 @@ const (
 	// A group moves for balance only to a node that is emptier than its source by
 	// one of these factors. Both figures are current, so a stale share moves
 	// nothing between equal nodes.
-	solicitedMargin = 1.05
+	solicitedMargin = 1.04
 	balanceMargin   = 1.08
 	urgentMargin    = 1.2
 
 	// levelingTime is the time in which a node returns to urgentLimit, at a constant pace.
-	levelingTime = 50 * time.Second
+	levelingTime = 55 * time.Second
 	// A node sheds for balance, or takes what it has asked for, at one share in shareTime or at minPace bytes a second.
 	shareTime = 20 * time.Second
 	minPace   = 512 << 10

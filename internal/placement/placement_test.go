@@ -146,6 +146,20 @@ func TestCohortsFollowDirectoriesAndInodeRanges(t *testing.T) {
 	}
 }
 
+func TestRetryHintGrowsWithPressureAndJitter(t *testing.T) {
+	const limitBytes = 1000
+	hints := []time.Duration{
+		ComputeRetryHint(limitBytes, limitBytes, 0, 0),
+		ComputeRetryHint(limitBytes, limitBytes, 0, 0.99),
+		ComputeRetryHint(limitBytes+20, limitBytes, 0, 0.5),
+		ComputeRetryHint(limitBytes+20, limitBytes, 1000, 0.5),
+		ComputeRetryHint(2*limitBytes, limitBytes, 1e6, 0.5),
+	}
+	if !slices.IsSorted(hints) || len(slices.Compact(slices.Clone(hints))) != len(hints) || hints[0] != 25*time.Millisecond || hints[4] != 2*time.Second {
+		t.Errorf("hints are %v, expected a strict rise from 25ms to 2s", hints)
+	}
+}
+
 func TestChooseTarget(t *testing.T) {
 	const now = time.Minute
 	loads, members := NewLoads(rand.New(rand.NewPCG(1, 1))), buildMembers(100, 100, 100, 100, 100)

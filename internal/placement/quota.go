@@ -18,13 +18,14 @@ type Priority uint8
 
 // The priorities, from the highest.
 const (
-	PriorityAffinity Priority = iota // a busy group
+	PriorityUrgent   Priority = iota // a cold group of a node far above its share
+	PriorityAffinity                 // a busy group
 	PriorityBalance                  // a cold group
 	PriorityCohort                   // a file that follows its neighbors
 	PriorityCount
 )
 
-var quotaPercents = [PriorityCount]int{100, 98, 96}
+var quotaPercents = [PriorityCount]int{100, 98, 97, 96}
 
 // Quota is one node's equal part of the cluster's migrations, as a sliding
 // window. A node that needs more borrows permits, which count in the lender's

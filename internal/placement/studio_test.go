@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/workload"
 )
 
@@ -114,6 +115,48 @@ func TestFastFillWithStaleReportsIsNotRefused(t *testing.T) {
 	}
 	if slices.Sort(fills); c.countRefusals() > 0 || fills[len(fills)/2] < 0.95 {
 		t.Errorf("%d refusals at %.2f of the admission watermarks, expected none at a median over 0.95", c.countRefusals(), fills)
+	}
+}
+
+// Affinity pulls the hot shots toward the busiest nodes, which memory makes shed.
+func TestAffinityAndMemoryDoNotUndoEachOther(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	s := newSetup(workload.StaleReports, workload.Frames, 8, 62_500)
+	s.capBytes, s.Rate = 15_500_000, s.Rate/2
+	c := startLoadedCluster(t, s)
+	c.runFor(90 * time.Second)
+	var memoryCount uint64
+	for _, n := range c.nodes {
+		memoryCount += n.engine.GetStatistics().Migrations["memory"]
+	}
+	if highest, last := c.getMigrationRates(); memoryCount == 0 || last > highest/2 {
+		t.Errorf("the migrations a second went from %.0f to %.0f, with %d for memory", highest, last, memoryCount)
+	}
+	c.requireMigrationBound()
+}
+
+// The formula is that of docs/remastering.md.
+func TestSizingFormulaMatchesTheCount(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	for _, names := range []workload.Shape{workload.Frames, workload.Opaque} {
+		c := startCluster(t, newSetup(workload.Studio, names, 8, 30_000))
+		c.preloadLocks()
+		var usedBytes, lockCount, groupCount, userCount int64
+		for _, n := range c.nodes {
+			statistics := n.engine.GetStatistics()
+			usedBytes, lockCount = usedBytes+statistics.UsedBytes-statistics.BufferBytes, lockCount+statistics.HeldLocks
+			groupCount += statistics.MasteredGroups
+			for _, files := range n.generator.Held {
+				userCount += int64(len(c.listGroupNames(files)))
+			}
+		}
+		fileCount := c.ResourceCount / resource.KindCount
+		expected := 64*lockCount + 32*fileCount + 512*groupCount + 288*userCount
+		if ratio := float64(usedBytes) / float64(expected); ratio < 0.85 || ratio > 1.02 {
+			t.Errorf("%s names take %d bytes, and the formula gives %d", names, usedBytes, expected)
+		}
 	}
 }
 
