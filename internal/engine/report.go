@@ -37,9 +37,12 @@ func (e *Engine) reportShards() bool {
 }
 
 // reportGroup reports one group of an incomplete shard, and returns the cost in budget units.
-func (e *Engine) reportGroup(directory *peer, cell arena.Cell) int {
-	report, group := wire.Message{Type: wire.MessageReport, Epoch: e.view.Epoch}, e.getGroup(cell)
-	cost := e.measureRecords(cell, &report)
+func (e *Engine) reportGroup(directory *peer, cell arena.Cell) (cost int) {
+	group := e.getGroup(cell)
+	report := wire.Message{Type: wire.MessageReport, Reference: wire.Reference{Hash: group.hash}, Epoch: e.view.Epoch}
+	if e.mayHoldOrphan(cell) {
+		report.Count, cost = e.measureRecords(cell)
+	}
 	if group.master != 0 {
 		// A copy that was frozen before the shard moved is gone, so no other copy of this one is active.
 		if master := e.getMaster(group.master); master.state == masterActive || master.state == masterFrozen {
@@ -61,7 +64,7 @@ func (e *Engine) reportRecords() bool {
 	survey := &e.survey
 	if len(survey.candidates) == 0 && !survey.hasScanned {
 		survey.cellCursor = e.scanCells(survey.cellCursor, func(cell arena.Cell, tag arena.Tag) {
-			if tag == tagGroup && e.mayHoldOrphan(cell) {
+			if tag == tagGroup && e.needsHoldingReport(cell) {
 				survey.candidates = append(survey.candidates, cell)
 			}
 		})
@@ -69,7 +72,7 @@ func (e *Engine) reportRecords() bool {
 	}
 	for budget := e.config.SliceLength; budget > 0 && len(survey.candidates) > 0; budget-- {
 		last := len(survey.candidates) - 1
-		if cell := survey.candidates[last]; e.cells.HasTag(cell, tagGroup) && e.mayHoldOrphan(cell) {
+		if cell := survey.candidates[last]; e.cells.HasTag(cell, tagGroup) && e.needsHoldingReport(cell) {
 			directory := e.findDirectoryWithRoom(e.getShardIndex(e.getGroup(cell).hash))
 			if directory == nil {
 				return false
@@ -81,23 +84,27 @@ func (e *Engine) reportRecords() bool {
 	return survey.hasScanned && len(survey.candidates) == 0
 }
 
-// mayHoldOrphan reports whether the node has locks, and no live master, in a group that reportShards does not cover.
+// mayHoldOrphan reports whether the node has locks, and no live master, in a group.
 // A live master that gave the group up has said so before the survey was prepared (withdrawMastership).
 func (e *Engine) mayHoldOrphan(cell arena.Cell) bool {
-	group := e.getGroup(cell)
-	if group.requester == 0 {
+	if e.getGroup(cell).requester == 0 {
 		return false
 	}
 	requester := e.getRequester(cell)
-	return requester.bindings != 0 && e.findKnownMaster(requester) == nil && !e.survey.scope.hasShard(e.getShardIndex(group.hash))
+	return requester.bindings != 0 && e.findKnownMaster(requester) == nil
+}
+
+// needsHoldingReport is mayHoldOrphan for the groups that reportShards does not cover.
+func (e *Engine) needsHoldingReport(cell arena.Cell) bool {
+	return e.mayHoldOrphan(cell) && !e.survey.scope.hasShard(e.getShardIndex(e.getGroup(cell).hash))
 }
 
 // reportHolding reports the size of the node's records in one group and, if it
 // followed a master that has died, the records. It returns the cost in budget units.
 func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
 	report, requester := wire.Message{Type: wire.MessageHolding, Member: e.config.Self, Epoch: e.view.Epoch}, e.getRequester(cell)
-	cost := e.measureRecords(cell, &report)
-	if report.Count == 0 {
+	cellCount, cost := e.measureRecords(cell)
+	if report.Hash = e.getGroup(cell).hash; cellCount == 0 {
 		return cost
 	}
 	// A later survey of the same view is for groups that did not fit.
@@ -106,23 +113,17 @@ func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
 			e.forgetMaster(requester)
 		}
 		report.Generation = requester.generation.Load()
-		part := report
-		part.Count = 0
-		cost += e.sendRecords(directory.id, &part, requester) / 8
+		cost += e.sendRecords(directory.id, &report, requester) / 8
 	}
+	report.Count = cellCount // only in the group's last message
 	e.flushEntries(directory.id, &report)
 	directory.markCritical()
 	return cost
 }
 
-// measureRecords puts into report the most cells that the node's records in a
-// group need at a new master. It returns the cost in budget units.
-func (e *Engine) measureRecords(cell arena.Cell, report *wire.Message) int {
-	group := e.getGroup(cell)
-	if report.Hash = group.hash; group.requester == 0 {
-		return 0
-	}
-	requester := e.getRequester(cell)
+// measureRecords returns the most cells that the node's records in a group need at a new master, and the cost in budget units.
+func (e *Engine) measureRecords(cell arena.Cell) (cellCount uint32, cost int) {
+	group, requester := e.getGroup(cell), e.getRequester(cell)
 	lockCount, extraCells := 0, 0
 	e.eachLock(requester, func(_ arena.Cell, lock *lockRecord) {
 		if lock.has(lockReleasing) {
@@ -136,6 +137,5 @@ func (e *Engine) measureRecords(cell arena.Cell, report *wire.Message) int {
 			extraCells += locktable.ValueCells
 		}
 	})
-	report.Count = uint32(lockCount + extraCells + min(lockCount, e.getFileLimit(group)))
-	return lockCount / 16
+	return uint32(lockCount + extraCells + min(lockCount, e.getFileLimit(group))), lockCount / 16
 }
