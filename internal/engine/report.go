@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -121,13 +122,16 @@ func (e *Engine) reportHolding(directory *peer, cell arena.Cell) int {
 	return cost
 }
 
-// measureRecords returns the most cells that the node's records in a group need at a new master, and the cost in budget units.
+// measureRecords returns the most cells that the node's grants and tickets in a group need at a new master, and the cost in budget units.
 func (e *Engine) measureRecords(cell arena.Cell) (cellCount uint32, cost int) {
 	group, requester := e.getGroup(cell), e.getRequester(cell)
 	lockCount, extraCells := 0, 0
 	e.eachLock(requester, func(_ arena.Cell, lock *lockRecord) {
 		if lock.has(lockReleasing) {
 			return // if these counted, no release could make room for a shard that does not fit
+		}
+		if lock.getMode() == resource.NoMode && e.getRequest(lock.parent).ticket.Load() == 0 {
+			return // it will be a new request, and must not make the directory ask every holder again
 		}
 		lockCount++
 		if lock.has(lockHasRequest) {
