@@ -48,7 +48,7 @@ var prefetchedParts = [256]groupParts{
 type prefetchState struct {
 	hashes, masterHashes [InputBatchLength]uint32
 	masterMessages       [InputBatchLength]*wire.Message
-	groups, locks        [InputBatchLength]arena.Cell
+	groups, cells        [InputBatchLength]arena.Cell
 }
 
 func (e *Engine) shouldPrefetch(itemCount int) bool {
@@ -87,6 +87,39 @@ func (e *Engine) prefetchParts(hashes []uint32, parts groupParts) []arena.Cell {
 	return cells
 }
 
+// prefetchBuckets loads what the sweep reads in at most InputBatchLength buckets from firstIndex on.
+func (e *Engine) prefetchBuckets(firstIndex, bucketCount int) {
+	if !e.shouldPrefetch(bucketCount) {
+		return
+	}
+	groups := e.prefetch.groups[:0]
+	for index := firstIndex; index < min(firstIndex+bucketCount, e.groups.CountBuckets()) && len(groups) < cap(groups); index++ {
+		groups = e.appendPrefetched(groups, e.groups.GetBucket(index))
+	}
+	// Each round takes one more group of each bucket, and the usage records of the last round's masters.
+	for masters := e.prefetch.cells[:0]; len(groups) > 0 || len(masters) > 0; {
+		for _, cell := range masters {
+			e.cells.Prefetch(e.getMaster(cell).usage, 1)
+		}
+		visited := groups
+		groups, masters = groups[:0], masters[:0]
+		for _, cell := range visited {
+			group := e.getGroup(cell)
+			e.cells.Prefetch(group.requester, 1)
+			groups, masters = e.appendPrefetched(groups, e.groups.GetNext(cell)), e.appendPrefetched(masters, group.master)
+		}
+	}
+}
+
+// appendPrefetched prefetches cell and appends it to cells, unless it is zero.
+func (e *Engine) appendPrefetched(cells []arena.Cell, cell arena.Cell) []arena.Cell {
+	if cell == 0 {
+		return cells
+	}
+	e.cells.Prefetch(cell, 1)
+	return append(cells, cell)
+}
+
 // prefetchRequesterLocks follows the path from each lock to its requester record. It overwrites cells.
 func (e *Engine) prefetchRequesterLocks(cells []arena.Cell) {
 	for len(cells) > 0 {
@@ -105,10 +138,7 @@ func (e *Engine) prefetchRequesterLocks(cells []arena.Cell) {
 			case tagGroup:
 				e.cells.Prefetch(e.getGroup(cell).requester, 1)
 			}
-			if parent != 0 {
-				e.cells.Prefetch(parent, 1)
-				parents = append(parents, parent)
-			}
+			parents = e.appendPrefetched(parents, parent)
 		}
 		cells = parents
 	}
@@ -119,8 +149,7 @@ func (e *Engine) appendRequesterLock(cells []arena.Cell, id uint32) []arena.Cell
 	if !e.cells.IsInRange(arena.Cell(id)) {
 		return cells
 	}
-	e.cells.Prefetch(arena.Cell(id), 1)
-	return append(cells, arena.Cell(id))
+	return e.appendPrefetched(cells, arena.Cell(id))
 }
 
 // getFirstLockID returns the lock ID of a requester's message.
@@ -153,7 +182,7 @@ func (e *Engine) prefetchMasterLocks(sender view.MemberID, hashes []uint32, mess
 
 func (e *Engine) prefetchMessages(sender view.MemberID, messages []wire.Message) {
 	state, parts := &e.prefetch, groupParts(0)
-	hashes, masterHashes, locks := state.hashes[:0], state.masterHashes[:0], state.locks[:0]
+	hashes, masterHashes, locks := state.hashes[:0], state.masterHashes[:0], state.cells[:0]
 	for index := range messages {
 		switch message := &messages[index]; message.Type {
 		case wire.MessageAcquire, wire.MessageRelease, wire.MessageUpdate:
@@ -181,7 +210,7 @@ func (e *Engine) PrefetchRequests(requests []wire.Request) {
 	if !e.shouldPrefetch(len(requests)) {
 		return
 	}
-	hashes, locks := e.prefetch.hashes[:0], e.prefetch.locks[:0]
+	hashes, locks := e.prefetch.hashes[:0], e.prefetch.cells[:0]
 	for index := range requests {
 		if request := &requests[index]; request.Type != wire.RequestLock {
 			locks = e.appendRequesterLock(locks, request.Handle)

@@ -125,6 +125,7 @@ func (e *Engine) continueSweep() {
 		return
 	}
 	sweep, shedding, isUnderPressure := &e.sweep, &e.policy.shedding, e.isUnderPressure()
+	e.prefetchBuckets(sweep.cursor, sweepSlice)
 	for range min(sweepSlice, e.groups.CountBuckets()) {
 		e.chargeBucket()
 		e.eachGroupInBucket(sweep.cursor, func(cell arena.Cell) {
