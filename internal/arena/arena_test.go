@@ -74,7 +74,7 @@ func TestAllocateFreeTrimScan(t *testing.T) {
 	var live []Cell
 	for _, keptCount := range []int{capacity / 2, 3, 0, 1} {
 		for a.Len() < capacity {
-			cell := a.Allocate(tagTest)
+			cell := [...]func(Tag) Cell{a.Allocate, a.AllocateAdjacent}[random.IntN(2)](tagTest)
 			record := Get[testRecord](a, cell, tagTest)
 			if *record != (testRecord{tag: tagTest}) {
 				t.Fatalf("new cell %d holds %+v", cell, *record)
@@ -97,6 +97,38 @@ func TestAllocateFreeTrimScan(t *testing.T) {
 				t.Fatalf("cell %d holds key %d", cell, key)
 			}
 		}
+	}
+}
+
+func TestAllocateAdjacentSkipsFewFreedCells(t *testing.T) {
+	const capacity, skipLimit = 6400, 100
+	for _, freedCount := range []int{skipLimit - 1, skipLimit} {
+		a := newTestArena(t, capacity)
+		for range 2 * freedCount {
+			a.Allocate(tagTest)
+		}
+		for index := range freedCount {
+			a.Free(Cell(1 + 2*index))
+		}
+		first, second := a.AllocateAdjacent(tagTest), a.AllocateAdjacent(tagTest)
+		if isReused := int(first) <= 2*freedCount; isReused != (freedCount >= skipLimit) || !isReused && second != first+1 {
+			t.Errorf("with %d freed cells, AllocateAdjacent returned cells %d and %d", freedCount, first, second)
+		}
+	}
+}
+
+func TestChainDiffersInEachByte(t *testing.T) {
+	a := newTestArena(t, 100)
+	for length := range 2*chainPayloadSize + 2 {
+		data := make([]byte, length)
+		chain := a.StoreChain(data)
+		for index := range data {
+			if data[index] = 1; a.IsChainEqual(chain, data) {
+				t.Errorf("a chain of %d bytes equals data that differs at index %d", length, index)
+			}
+			data[index] = 0
+		}
+		a.FreeChain(chain)
 	}
 }
 

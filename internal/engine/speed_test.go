@@ -38,7 +38,7 @@ func (c *speedCluster) CloseSession(_ SessionID, reason error) { panic(reason) }
 
 // newSpeedCluster returns nodeCount engines. With isHashed the last one masters
 // every group, and else the first user does.
-func newSpeedCluster(b *testing.B, nodeCount int, isHashed bool) *speedCluster {
+func newSpeedCluster(b testing.TB, nodeCount int, isHashed bool) *speedCluster {
 	b.Helper()
 	const capBytes = 1_500_000_000
 	c := &speedCluster{view: &view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}, buffer: make([]byte, 32<<10)}
