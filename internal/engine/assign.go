@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/link"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -47,9 +46,8 @@ func (e *Engine) canPlace() bool {
 		return false
 	}
 	if cell := e.directory.ready[0]; e.hasEntryInState(cell, entryReady) && e.findGatheredCopy(e.getGroup(cell)) != 0 {
-		// A holder processes announcements as they arrive, from all directories at once, so their window is small.
 		return !slices.ContainsFunc(e.listHolders(e.getEntry(cell)), func(id view.MemberID) bool {
-			return e.isAlive(id) && !e.hasBulkRoomWithin(e.findPeer(id), link.AcknowledgeBytes)
+			return e.isAlive(id) && !e.hasBulkRoom(e.findPeer(id), announcementWindowBytes)
 		})
 	}
 	return e.hasAssignmentRoom(1)

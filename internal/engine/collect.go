@@ -57,8 +57,12 @@ func (e *Engine) clearCollectJob(master *peer) {
 	master.collect = collectJob{}
 }
 
+func (e *Engine) hasCollectionRoom(master *peer) bool {
+	return e.hasBulkRoom(master, collectionWindowBytes)
+}
+
 func (e *Engine) canContinueCollections() bool {
-	return slices.ContainsFunc(e.peers.scheduled, e.hasBulkRoom)
+	return slices.ContainsFunc(e.peers.scheduled, e.hasCollectionRoom)
 }
 
 // continueCollections does one slice of work for the first masters that have room on their links, which then go last.
@@ -67,7 +71,7 @@ func (e *Engine) continueCollections() {
 	budget := e.config.SliceLength
 	for remaining := len(peers.scheduled); remaining > 0 && budget > 0; remaining-- {
 		master := peers.scheduled[0]
-		for budget > 0 && master.collect.hasWork() && e.hasBulkRoom(master) {
+		for budget > 0 && master.collect.hasWork() && e.hasCollectionRoom(master) {
 			budget -= e.collectNextGroups(master)
 		}
 		peers.scheduled, master.isScheduled = slices.Delete(peers.scheduled, 0, 1), false

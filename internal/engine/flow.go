@@ -4,8 +4,15 @@ import "github.com/lofthouse-pictures/loftlock/internal/link"
 
 // This file holds the windows that bound what a node queues for a peer.
 
-// bulkWindowBytes is the window of recovery traffic, unless the cap is small.
-const bulkWindowBytes = 32 << 10
+// The windows of recovery traffic, unless the cap is small.
+const (
+	// A master imports a collection as it arrives, which delays its requests.
+	collectionWindowBytes = 32 << 10
+	// A directory queues the reports, so they can come in large writes.
+	reportWindowBytes = 64 << 10
+	// A holder processes announcements as they arrive, from all directories at once.
+	announcementWindowBytes = link.AcknowledgeBytes
+)
 
 // hasRoom reports whether the link to receiver takes another new request.
 func (e *Engine) hasRoom(receiver *peer) bool { return e.isBacklogBelow(receiver, e.peers.windowBytes) }
@@ -29,11 +36,7 @@ func (e *Engine) isBacklogBelow(receiver *peer, limitBytes int) bool {
 // hasBulkRoom reports whether the link to receiver takes more recovery traffic.
 // That traffic has its own, smaller window: it neither waits for a link that
 // requests keep full, nor puts much in front of them.
-func (e *Engine) hasBulkRoom(receiver *peer) bool {
-	return e.hasBulkRoomWithin(receiver, bulkWindowBytes)
-}
-
-func (e *Engine) hasBulkRoomWithin(receiver *peer, windowBytes int) bool {
+func (e *Engine) hasBulkRoom(receiver *peer, windowBytes int) bool {
 	if receiver.link == nil {
 		return e.hasRoom(receiver)
 	}

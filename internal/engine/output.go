@@ -21,13 +21,20 @@ const (
 func (e *Engine) send(id view.MemberID, message *wire.Message) {
 	switch receiver := e.enqueue(id, message); {
 	case receiver == nil:
-	case !message.Type.IsBulk() || receiver.link.GetMessageEndOffset()-receiver.flushedOffset >= bulkWriteBytes:
+	case message.Type.IsReport():
+		// No report is of use before the barrier, whose flush writes the rest.
+		if receiver.hasLazyOutput = true; receiver.countUnflushedBytes() >= reportWindowBytes/2 {
+			e.markReady(receiver)
+		}
+	case !message.Type.IsBulk() || receiver.countUnflushedBytes() >= bulkWriteBytes:
 		e.markReady(receiver)
 	case !receiver.hasBulkOutput:
 		receiver.hasBulkOutput = true
 		e.peers.bulkReceivers = append(e.peers.bulkReceivers, receiver)
 	}
 }
+
+func (p *peer) countUnflushedBytes() uint64 { return p.link.GetMessageEndOffset() - p.flushedOffset }
 
 // flushBulkOutput releases the recovery messages for writing. A node that has
 // more background work collects them for a while, since a write to each peer

@@ -13,7 +13,10 @@ import (
 // findDirectoryWithRoom returns the owner of a shard, or nil if the task must wait for room on its link.
 func (e *Engine) findDirectoryWithRoom(shardIndex int) *peer {
 	directory := e.findPeer(e.view.Shards[shardIndex].Owner)
-	if !e.hasBulkRoom(directory) {
+	if !e.hasBulkRoom(directory, reportWindowBytes) {
+		if directory.link != nil {
+			e.markReady(directory)
+		}
 		e.survey.blockedOn = directory
 		return nil
 	}

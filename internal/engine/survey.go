@@ -83,7 +83,7 @@ func (e *Engine) startSurvey(firstStep uint32) {
 }
 
 func (e *Engine) canContinueSurvey() bool {
-	return e.survey.task != taskNone && (e.survey.blockedOn == nil || e.hasBulkRoom(e.survey.blockedOn))
+	return e.survey.task != taskNone && (e.survey.blockedOn == nil || e.hasBulkRoom(e.survey.blockedOn, reportWindowBytes))
 }
 
 // continueSurvey does one slice of the node's task.

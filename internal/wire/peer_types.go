@@ -85,9 +85,12 @@ const (
 	MessageProbeHolder // master to a blocking holder's node
 )
 
-// IsBulk reports whether messages of the type come in large numbers during a recovery.
+// IsReport reports whether the type is one of a survey's reports.
+func (t MessageType) IsReport() bool { return t == MessageReport || t == MessageHolding }
+
+// IsBulk reports whether messages of the type come in large numbers during a rebuild.
 func (t MessageType) IsBulk() bool {
-	return t == MessageEntries || t >= MessageReport && t <= MessageRebuilt
+	return t == MessageEntries || t >= MessageAssign && t <= MessageRebuilt
 }
 
 const (
