@@ -21,6 +21,10 @@ Single runs. Both versions have the tree-barrier survey and the lighter TLS conn
 | The same, coordinator then frozen | Not run | It alone was removed, 9.5 s later; 810 members were suspended meanwhile |
 | Simulated start | No stable cluster after 60 s | 26 to 32 s over four seeds, one term, no eviction |
 
+With whole cores (an idle 32-vCPU guest, three runs each) neither version collapses. The start went from 12.3–15.5 s and 24–28
+views to 9.2–10.0 s and 9–10. The idle coordinator went from 15.7–17.3% of a core to 11.2–11.9%, from 42.6–44.9 MiB to
+34.3–34.8, and its peak from 58–76 MiB to 35.
+
 The first guess was that encoding the view for each member dominated. The storm was mostly connections: every joiner dialed
 all five seeds, gave up after 3 s and redialed at once, so each voter did the whole cluster's handshakes again and again.
 

@@ -49,6 +49,8 @@ type coordinator struct {
 	// admissionVersion was the last change that admitted nodes. It was planned at admissionTime.
 	admissionVersion uint64
 	admissionTime    time.Duration
+	// recoveryDeadline bounds the time for which planned views wait after a dead member's removal.
+	recoveryDeadline time.Duration
 	// overloadTime is the latest evidence that lateness is not the members' fault, or zero.
 	overloadTime time.Duration
 	// hasSurvivor is set once a member from before this term has renewed, or a node has joined.

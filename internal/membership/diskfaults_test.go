@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -161,4 +162,44 @@ func (s *simulator) recoverCluster(host *simHost) {
 	s.requireSuccess(err)
 	s.writeDisk(host, recovered)
 	s.checks.startGeneration()
+}
+
+// Random faults seldom hit these short windows, so each is also aimed at.
+func TestDiskLossDuringVoterChange(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterCount int
+		// startChange returns the host that is to lose its disk.
+		startChange func(*simulator) *simHost
+	}{
+		"successor of the only voter": {1, func(s *simulator) *simHost {
+			s.step(s.hosts[0].process, (*Machine).Drain)
+			s.waitUntil(time.Second, "two voters", func() bool { return len(s.checks.latest.Voters) == 2 })
+			s.runFor(s.drawDuration(100 * time.Millisecond))
+			return s.hosts[1]
+		}},
+		"beside an empty new voter": {3, func(s *simulator) *simHost {
+			s.getLastHost().diskResumeTime = s.now + 5*time.Second
+			s.killProcess(s.hosts[0])
+			s.waitUntil(time.Second, "node 4 as a voter", func() bool { return findVoterOfNode(s.checks.latest.Voters, 4) != nil })
+			s.powerOff(s.getLastHost())
+			return s.hosts[1+s.random.IntN(2)]
+		}},
+	} {
+		recoveryCount := 0
+		for seed := range uint64(24) {
+			f := &faultInjector{simulator: startSimulator(t, simOptions{seed: seed, nodeCount: 4, voterCount: test.voterCount})}
+			f.runFor(2 * time.Second)
+			host := test.startChange(f.simulator)
+			if f.restartOnStaleDisk(host); len(host.processes) == 1 {
+				f.failf("%s: the fault was not injected", name)
+			}
+			if f.checkLiveness(); host.process.machine.generation > 1 {
+				recoveryCount++
+			}
+		}
+		if recoveryCount == 0 {
+			t.Errorf("%s: no seed needed a recovery", name)
+		}
+		t.Logf("%s: %d recoveries", name, recoveryCount)
+	}
 }

@@ -51,7 +51,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		c.latest, c.states[resumed.Version] = resumed, resumed
 		return
 	}
-	if len(resumed.Voters) > 1 || resumed.Version >= c.latest.Version {
+	if len(resumed.Voters) > 1 || resumed.Voters[0].Node != p.host.node || resumed.Version >= c.latest.Version {
 		return
 	}
 	c.tracef("node %d resumes at version %d and loses the changes up to %d", p.host.node, resumed.Version, c.latest.Version)

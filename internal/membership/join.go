@@ -110,6 +110,9 @@ func (c *coordinator) planJoins(d *draft) {
 	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
+	if c.mustAwaitRecovery(d) {
+		return // The next quorum check plans again.
+	}
 	if c.now < c.joinTime {
 		c.planSoon(c.joinTime)
 		return

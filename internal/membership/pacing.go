@@ -80,3 +80,17 @@ func (c *coordinator) isAbsorbingAdmission() bool {
 func (c *coordinator) canResend(s *session) bool {
 	return s.stateSendTime == 0 || c.now-s.stateSendTime >= scaleInterval(3*c.timing.renewal, min(len(c.sessions), referenceClusterSize))
 }
+
+// mustAwaitRecovery reports whether d should admit and drain nobody, because each
+// view restarts the survey for a dead member's groups. Groups that wait for memory do not count.
+func (c *coordinator) mustAwaitRecovery(d *draft) bool {
+	if len(d.departed) > 0 || c.now >= c.recoveryDeadline { // A departure makes a view anyway.
+		return false
+	}
+	for _, s := range c.sessions {
+		if s.deathCause == "" && s.renewal != nil && s.renewal.Report.RecoveringCount > s.renewal.Report.UnmasteredCount {
+			return true
+		}
+	}
+	return false
+}

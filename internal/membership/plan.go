@@ -104,12 +104,13 @@ func (c *coordinator) planDrains(d *draft) {
 	members := c.getState().Members
 	canLeave := func(member *record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
 	isShutdown := findFirst(members, func(member *record) bool { return !canLeave(member) }) == nil
+	isHeld := c.mustAwaitRecovery(d)
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {
 		case canLeave(member) && (isShutdown || findVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
-		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining:
+		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
 			d.findMember(member.ID).Draining = true
 		}
 	}

@@ -58,6 +58,9 @@ func (c *coordinator) publishChange(previous *state, applied *change) {
 		if member := previous.findMember(departed.ID); member.Stage == stageAlive && departed.Cause == "" {
 			c.sendUpdate(member, nil)
 		}
+		if departed.Cause != "" {
+			c.recoveryDeadline = c.now + c.config.FailureTimeout*5/3
+		}
 		delete(c.sessions, departed.ID)
 	}
 	c.createSessions(applied.Members, 0)

@@ -276,3 +276,58 @@ func TestRecoverStartsNewGeneration(t *testing.T) {
 		}
 	})
 }
+
+// The second voter is declared dead while it still acknowledges, so the group could commit its removal as a voter.
+func TestFailuresLeaveTwoVoters(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 3}, func(s *simulator) {
+		leader := s.findCoordinator()
+		others := slices.DeleteFunc(slices.Clone(s.hosts), func(host *simHost) bool { return host == leader })
+		s.killProcess(others[0])
+		s.waitUntilHealthy(time.Second)
+		s.failingAgents[others[1].node], others[1].process.stallTime = true, s.now
+		s.holdChanges(others[1])
+		if s.runFor(30 * time.Second); len(s.checks.latest.Voters) != 2 || s.checks.latest.findNode(others[1].node).Stage != stageDead {
+			s.failf("voters = %v, expected two, of which one is dead", listVoterNodes(s.checks.latest.Voters))
+		}
+	})
+}
+
+func TestPreVoteIsGrantedAfterThePrecedingTermIsStored(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 3}, func(s *simulator) {
+		leader := s.findCoordinator()
+		s.powerOff(leader)
+		others := slices.DeleteFunc(slices.Clone(s.hosts), func(host *simHost) bool { return host == leader })
+		s.step(others[0].process, func(m *Machine) { m.replica.raiseTerm(100) })
+		s.holdMessage = func(message *Message) bool { return message.From.Node == others[1].node }
+		grantCount := 0
+		s.observeSend = func(p *simProcess, message *Message) {
+			if message.Raft == nil {
+				return
+			}
+			decoded, err := decodeRaftMessage(message.Raft.Data)
+			s.requireSuccess(err)
+			if decoded.GetType() == raftpb.MsgPreVoteResp && !decoded.GetReject() {
+				if grantCount++; p.host.disk.state.Load().Log.Term < decoded.GetTerm()-1 {
+					s.failf("node %d granted a pre-vote for term %d before it stored the preceding one", p.host.node, decoded.GetTerm())
+				}
+			}
+		}
+		s.waitUntil(10*time.Second, "a granted pre-vote", func() bool { return grantCount > 0 })
+	})
+}
+
+// The node's disk knows of its retirement, and a stale voter still names it.
+func TestRetiredVoterDoesNotServeAgain(t *testing.T) {
+	stored, err := NewInitialState(newBootstrapConfig())
+	requireNoError(t, err)
+	voters := stored.Log.State.Voters
+	stored.Log, stored.RetiredVersion = nil, 5
+	config := newValidConfig()
+	config.Address = voters[0].Address
+	machine, err := NewMachine(config, stored, 0, 0)
+	requireNoError(t, err)
+	machine.Receive(&Message{Generation: 1, From: voters[1].Peer, Incarnation: 9, LogQuery: &logQuery{VoterID: voters[1].ID, Voters: voters}})
+	if machine.catchUp != nil {
+		t.Error("the node catches up as a voter that it has retired from")
+	}
+}
