@@ -3,6 +3,7 @@ package eventloop
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,6 +45,7 @@ type Connection struct {
 
 	input, output byteQueue
 
+	dirtySince    time.Duration
 	isDirty       bool
 	isBlocked     bool // the last send left output behind
 	isPaused      bool
@@ -124,7 +126,7 @@ func (c *Connection) Flush() {
 
 func (c *Connection) markDirty() {
 	if !c.isDirty {
-		c.isDirty = true
+		c.isDirty, c.dirtySince = true, c.loop.iterationTime
 		c.loop.dirtyConnections = append(c.loop.dirtyConnections, c)
 	}
 }
