@@ -262,7 +262,7 @@ func (d *Daemon) runLoop() {
 		d.mutex.Lock()
 		d.setEngineTime(now)
 		d.loop.Dispatch()
-		d.waitDeadline = d.runEngine(true)
+		d.waitDeadline = d.runEngine()
 		deadline, isStopped = d.waitDeadline, d.isStopped
 		d.mutex.Unlock()
 		d.busySince.Store(0)
@@ -289,19 +289,14 @@ func (d *Daemon) setEngineTime(now time.Duration) {
 }
 
 // runEngine finishes a batch of input, sends the output and returns the time of the next run.
-func (d *Daemon) runEngine(isLoopGoroutine bool) (deadline time.Duration) {
+func (d *Daemon) runEngine() (deadline time.Duration) {
 	deadline = eventloop.NoDeadline
 	if d.engine != nil {
 		d.closeFailedClients()
 		deadline = d.engine.Run()
 		d.mesh.SendOutput()
 	}
-	// Deferred output would also wait for the next slice of background work.
-	if isLoopGoroutine && deadline > d.now {
-		d.loop.FlushOrPoll()
-	} else {
-		d.loop.Flush()
-	}
+	d.loop.Flush()
 	if len(d.failedClients) > 0 {
 		deadline = 0
 	}
@@ -328,7 +323,7 @@ func (d *Daemon) runIteration(function func()) error {
 	}
 	d.setEngineTime(boottime.Now())
 	function()
-	if deadline := d.runEngine(false); deadline < d.waitDeadline {
+	if deadline := d.runEngine(); deadline < d.waitDeadline {
 		d.waitDeadline = deadline
 		d.loop.Post(func() {})
 	}

@@ -82,7 +82,7 @@ func Serve(ctx context.Context, options Options) error {
 		loop.Wait(eventloop.NoDeadline)
 		loop.Dispatch()
 		mesh.SendOutput()
-		loop.FlushOrPoll()
+		loop.Flush()
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package eventloop
 import (
 	"fmt"
 	"io"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,7 +44,6 @@ type Connection struct {
 
 	input, output byteQueue
 
-	dirtySince    time.Duration
 	isDirty       bool
 	isBlocked     bool // the last send left output behind
 	isPaused      bool
@@ -126,7 +124,7 @@ func (c *Connection) Flush() {
 
 func (c *Connection) markDirty() {
 	if !c.isDirty {
-		c.isDirty, c.dirtySince = true, c.loop.iterationTime
+		c.isDirty = true
 		c.loop.dirtyConnections = append(c.loop.dirtyConnections, c)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,8 +23,6 @@ const NoDeadline = time.Duration(math.MaxInt64)
 
 const (
 	maxEventCount = 128
-	// maxOutputDelay is the age from which FlushOrPoll sends output in spite of waiting input.
-	maxOutputDelay = 100 * time.Microsecond
 	// MaxReadLength is the largest Options.ReadLength.
 	MaxReadLength = 32 << 10
 	// MaxUnconsumedLength is the most input that a Handler may leave unconsumed.
@@ -52,9 +49,6 @@ type Loop struct {
 	timerDescriptor int
 	timerDeadline   time.Duration
 
-	// iterationTime is a copy of now that Wait does not write, for goroutines that use the loop meanwhile.
-	iterationTime time.Duration
-	// dirtyConnections is in the order of dirtySince.
 	dirtyConnections []*Connection
 	pool             chunkPool
 	readBuffer       []byte
@@ -145,12 +139,10 @@ func (l *Loop) runPosted() {
 // Times are CLOCK_BOOTTIME. It may return early.
 func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 	l.waiter.yieldIfBusy()
-	switch {
-	case l.eventCount > 0: // from FlushOrPoll
-	case deadline <= l.now:
+	if deadline <= l.now {
 		l.waiter.yieldProcessor()
 		l.pollEvents(0)
-	default:
+	} else {
 		l.waiter.waitForEvents(deadline)
 	}
 	l.now = boottime.Now()
@@ -181,7 +173,6 @@ func (l *Loop) armTimer(deadline time.Duration) {
 // Dispatch calls the handlers and posted functions for the events of the last
 // Wait. Each connection gets one read, so that none can starve the others.
 func (l *Loop) Dispatch() {
-	l.iterationTime = l.now
 	for _, event := range l.events[:l.eventCount] {
 		if source := l.sources[event.Fd]; source.generation == event.Pad {
 			source.handleEvents(event.Events)
@@ -191,32 +182,13 @@ func (l *Loop) Dispatch() {
 }
 
 // Flush sends the output of each connection with one system call.
-func (l *Loop) Flush() { l.flushConnections(false) }
-
-// FlushOrPoll is Flush, except that it leaves recent output to the next iteration
-// if that has input at once, which is likely to add to the same writes. An idle
-// loop delays nothing. Only the goroutine that calls Wait may call it.
-func (l *Loop) FlushOrPoll() { l.flushConnections(true) }
-
-func (l *Loop) flushConnections(mayDefer bool) {
-	flushedCount := 0
-	for _, connection := range l.dirtyConnections {
-		// A single write, the usual case at low load, is not worth a poll.
-		if mayDefer && flushedCount < len(l.dirtyConnections)-1 && l.now-connection.dirtySince < maxOutputDelay && l.hasEvents() {
-			break
-		}
+func (l *Loop) Flush() {
+	for index, connection := range l.dirtyConnections {
 		connection.isDirty = false
 		connection.Flush()
-		flushedCount++
+		l.dirtyConnections[index] = nil
 	}
-	l.dirtyConnections = slices.Delete(l.dirtyConnections, 0, flushedCount)
-}
-
-func (l *Loop) hasEvents() bool {
-	if l.eventCount == 0 {
-		l.pollEvents(0)
-	}
-	return l.eventCount > 0
+	l.dirtyConnections = l.dirtyConnections[:0]
 }
 
 // GetBufferBytes returns the memory that connections hold for unsent output
