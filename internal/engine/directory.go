@@ -143,10 +143,6 @@ func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 	}
 	switch entry := e.getEntry(groupCell); {
 	case entry.state == entryMastered && e.isAlive(entry.master) && e.hasSpareRoom(e.findPeer(entry.master)):
-		if entry.master != e.config.Self && e.links.Clock-entry.generation.Load() > 2000 {
-			e.send(message.Member, &wire.Message{Type: wire.MessageLocated, Reference: wire.Reference{Hash: message.Hash, Generation: entry.generation.Load()}, Token: message.Token, Member: entry.master, Code: 2})
-			return
-		}
 		message.Type, message.Generation = wire.MessageForward, entry.generation.Load()
 		e.send(entry.master, message)
 	case entry.flags&entryUnmastered != 0 && entry.state != entryAssigned:

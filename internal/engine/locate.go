@@ -159,9 +159,6 @@ func (e *Engine) handleLocated(sender view.MemberID, message *wire.Message) {
 		}
 	}
 	requester.flags |= requesterVerified
-	if message.Code == 2 {
-		sender = message.Member
-	}
 	e.adoptMaster(groupCell, sender)
 }
 
