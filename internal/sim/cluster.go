@@ -22,10 +22,11 @@ const (
 )
 
 type node struct {
-	member  view.Member
-	engine  *engine.Engine
-	clients []*client
-	view    *view.View
+	maxBusyRunCount int
+	member          view.Member
+	engine          *engine.Engine
+	clients         []*client
+	view            *view.View
 	// runAt and leaseDeadline are readings of the node's own clock, which gains drift seconds per second.
 	runAt, leaseDeadline time.Duration
 	drift                float64
@@ -97,8 +98,9 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		Self: added.member.ID, CapBytes: added.member.CapBytes, Seed: s.random.Uint64(),
 		FailureTimeout: failureTimeout, DeadlockTimeout: deadlockTimeout, Policy: s.scenario.policy,
 	}
-	if config.Seed%2 == 0 {
-		config.SliceLength = 1 + int(config.Seed/2%4)
+	if added.maxBusyRunCount = maxBusyRunCount; config.Seed%2 == 0 {
+		// These slices are at most 1/64 of the default, so the larger count allows less work.
+		config.SliceLength, added.maxBusyRunCount = 1+int(config.Seed/2%4), 8*maxBusyRunCount
 	}
 	var err error
 	if added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added)); err != nil {
@@ -153,7 +155,7 @@ func (s *simulation) runEngine(target *node) {
 	mustFinish := s.isScripted || s.random.IntN(4) == 0
 	target.runAt = target.engine.Run()
 	for count := 0; target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0); count++ {
-		if count == maxBusyRunCount {
+		if count == target.maxBusyRunCount {
 			s.failf("node %d is still busy after %d runs without input", target.member.ID, count)
 		}
 		target.runAt = target.engine.Run()
