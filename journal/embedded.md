@@ -22,3 +22,5 @@ Two million conversions added 867 system calls to the 171,221 of starting and st
 The target is not shown: docs/embedded.md has 0.96 to 1.56 µs at best, and no run had a quiet machine. The engine takes
 about 60% of the time, the client 25% and the clock 6%, and no function more than 5% by itself. The engine encodes and
 decodes its messages to itself, and checks its background work after every request; those are the largest items left.
+
+Both are now removed; [request-path.md](request-path.md) has the figures.

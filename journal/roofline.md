@@ -22,15 +22,5 @@ On 96 machines the daemon and the echo daemon had the same numbers of time slice
 more user time each second: about 8 µs for each wake-up, spread over a flat profile. That is code and data coming back
 into a cache that the kernel and other processes have emptied.
 
-At saturation a daemon takes 2 µs for each operation, half of it in the kernel. An operation with a remote master visits
-two daemons and crosses TLS twice, where Valkey visits one process. Five times sharded Valkey on four cores would be
-0.6 µs for each operation, which is the engine alone with warm caches. T3 is out of reach of this design by about a
-factor of four.
-
-## Not built
-
-- Sharding the engine over cores. No master in the studio load exceeds a few percent of one core, so it would add
-  hand-offs and gain only for a single saturated master.
-- Redirecting instead of forwarding a lookup. It is one more leg for each first use, about 90 µs by the rows above.
-- Prefetching the lock index, and a direct handle for the master's record. FindLock and the group lookup are under 2% of
-  the profile at studio load.
+Saturation, forwarding against redirecting, and sharding are measured in [request-path.md](request-path.md). An earlier
+estimate here put T3 out of reach by a factor of four, and took the lock index's cache misses for negligible.
