@@ -69,8 +69,9 @@ ECHO
 ## The tail at 250,000 operations a second
 
 A trace of the iterations above 300 µs with under 40 operations found 434 ms in `Engine.Run`, against 164 ms in writes and
-146 ms in reads. Housekeeping takes 26 µs; the long runs were sweep slices of 256 buckets. Slices now have 64 buckets and
-are prefetched. A scheduler trace showed daemons waiting up to 5 ms behind each other on one core, which pinning removes,
+146 ms in reads. Housekeeping takes 26 µs, and a sweep slice, which had 256 buckets then, now has 64 and is prefetched.
+In a later trace of 3,028 slices only one took over 200 µs: 1.4 ms, on two threads, while it allocated names for the
+ranking of hot groups. That suggests the start of a garbage collection, so the ranking no longer allocates. A scheduler trace showed daemons waiting up to 5 ms behind each other on one core, which pinning removes,
 and wake-ups of an idle vCPU that took the host up to 4 ms. What remains is the median's multiple that the peers have too.
 
 ## Studio load

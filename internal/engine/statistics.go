@@ -2,7 +2,6 @@ package engine
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
@@ -126,6 +125,6 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		RecoveringCount:           int64(e.countRecovering()),
 		UnmasteredCount:           e.countUnmastered(),
 		RecoveryNanoseconds:       int64(e.purge.recoveryTime),
-		HotGroups:                 slices.Clone(e.sweep.hotGroups),
+		HotGroups:                 e.describeHotGroups(),
 	}
 }

@@ -46,7 +46,13 @@ type sweepState struct {
 	reclaimBuckets int
 	reclaimedAt    time.Duration
 
-	hotGroups, nextHotGroups []wire.HotGroup
+	hotGroups, nextHotGroups []hotGroup
+}
+
+// hotGroup has no name, because an allocation can make the sweep start the garbage collector.
+type hotGroup struct {
+	reference wire.Reference
+	rate      float64
 }
 
 func (e *Engine) isUnderPressure() bool {
@@ -135,7 +141,7 @@ func (e *Engine) continueSweep() {
 		})
 		if sweep.cursor++; sweep.cursor == e.groups.CountBuckets() {
 			shedding.takesAnyGroup, shedding.hasPreferredGroup = !shedding.hasPreferredGroup, false
-			sweep.cursor, sweep.hotGroups, sweep.nextHotGroups = 0, sweep.nextHotGroups, nil
+			sweep.cursor, sweep.hotGroups, sweep.nextHotGroups = 0, sweep.nextHotGroups, sweep.hotGroups[:0]
 		}
 		if shedding.Trigger != placement.TriggerNone && !e.hasBucketsToVisit() {
 			break
@@ -212,11 +218,20 @@ func (e *Engine) sweepMaster(cell arena.Cell, isUnderPressure bool) bool {
 // rankHotGroup keeps the busiest groups of the pass for the status report.
 func (e *Engine) rankHotGroup(master *masterRecord, rate float64) {
 	ranking := e.sweep.nextHotGroups
-	if rate < placement.BusyRate || len(ranking) == maxHotGroups && rate <= ranking[maxHotGroups-1].Rate {
+	if rate < placement.BusyRate || len(ranking) == maxHotGroups && rate <= ranking[maxHotGroups-1].rate {
 		return
 	}
-	lockspace, pattern := resource.FormatGroupKey(e.loadKey(e.getGroup(master.group)), e.view.GroupDigits)
-	ranking = append(ranking, wire.HotGroup{Lockspace: lockspace, Pattern: pattern, Rate: rate})
-	slices.SortFunc(ranking, func(first, second wire.HotGroup) int { return cmp.Compare(second.Rate, first.Rate) })
-	e.sweep.nextHotGroups = ranking[:min(len(ranking), maxHotGroups)]
+	index, _ := slices.BinarySearchFunc(ranking, rate, func(ranked hotGroup, rate float64) int { return cmp.Compare(rate, ranked.rate) })
+	e.sweep.nextHotGroups = slices.Insert(ranking[:min(len(ranking), maxHotGroups-1)], index, hotGroup{e.getMasterReference(master), rate})
+}
+
+// describeHotGroups returns the busiest groups of the last pass that the node still masters.
+func (e *Engine) describeHotGroups() (groups []wire.HotGroup) {
+	for _, ranked := range e.sweep.hotGroups {
+		if _, master := e.findMaster(ranked.reference); master != nil {
+			lockspace, pattern := resource.FormatGroupKey(e.loadKey(e.getGroup(master.group)), e.view.GroupDigits)
+			groups = append(groups, wire.HotGroup{Lockspace: lockspace, Pattern: pattern, Rate: ranked.rate})
+		}
+	}
+	return groups
 }

@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestStatisticsListBusiestGroupsInOrder(t *testing.T) {
+	const groupCount = maxHotGroups + 4
+	cluster := newSpeedCluster(t, 1, true)
+	node := cluster.engines[0]
+	for group := range groupCount {
+		for range 100 + 20*group {
+			cluster.lock(1, fmt.Appendf(nil, "/%c/frame.00", 'a'+group))
+			cluster.exchange()
+		}
+	}
+	for range passHousekeepingCount {
+		node.SetTime(node.now + busyHousekeepingInterval + time.Millisecond)
+		cluster.lock(1, []byte("/other"))
+		cluster.exchange()
+	}
+	groups := node.GetStatistics().HotGroups
+	if len(groups) != maxHotGroups {
+		t.Fatalf("the statistics list %d groups: expected %d", len(groups), maxHotGroups)
+	}
+	for index, group := range groups {
+		if index > 0 && group.Rate > groups[index-1].Rate || len(group.Pattern) != len("/a/frame.##") {
+			t.Errorf("group %d of %+v is out of order or is not a busy one", index, groups)
+		}
+	}
+}
