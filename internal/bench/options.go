@@ -24,6 +24,7 @@ const (
 	// minDefaultCapBytes keeps a small run's cap above a daemon's fixed needs.
 	minDefaultCapBytes = 16 << 20
 	// overloadCapDivisor lowers the default cap so that the scans fill it within seconds.
+	// Opaque names fill it that fast anyway, and their held locks would not fit.
 	overloadCapDivisor = 4
 	maxDepth           = 1 << 16
 	groupDigitsKey     = "group_digits"
@@ -122,7 +123,7 @@ func (o *Options) normalize() (err error) {
 	cluster := &o.Cluster
 	if cluster.MemoryCap == 0 {
 		cluster.MemoryCap = studioCapBytes * o.ResourceCount / int64(o.NodeCount) / workload.ResourcesPerNode
-		if o.Scenario == workload.Overload {
+		if o.Scenario == workload.Overload && o.Names != workload.Opaque {
 			cluster.MemoryCap /= overloadCapDivisor
 		}
 		cluster.MemoryCap = max(cluster.MemoryCap, minDefaultCapBytes)

@@ -19,9 +19,11 @@ const (
 	// An empty group and a cached location are kept this long after their last use.
 	emptyGroupLinger = 20 * time.Second
 	locationLinger   = 20 * time.Second
-	// An unhurried pass takes passHousekeepingCount housekeeping intervals, or more with over maxIdleBuckets in each.
+	// An unhurried pass takes passHousekeepingCount housekeeping intervals, or more with over maxActiveBuckets
+	// in each. A node without traffic visits at most maxIdleBuckets.
 	passHousekeepingCount = 16
-	maxIdleBuckets        = 2048
+	maxActiveBuckets      = 2048
+	maxIdleBuckets        = 512
 	// In each interval the sweep searches searchBuckets for something to free or to shed, or
 	// urgentSearchBuckets if a client waits for that. Each find pays for bucketsPerFind more.
 	searchBuckets       = 2048
@@ -77,11 +79,12 @@ func (e *Engine) scheduleSweep() {
 	if idleTime <= coldTime || sweep.cellCount != e.cells.Len() || sweep.clock != e.links.Clock {
 		sweep.finalBuckets, sweep.cellCount, sweep.clock = bucketCount, e.cells.Len(), e.links.Clock
 	}
+	maxBuckets := maxActiveBuckets
 	if idleTime > coldTime {
-		sweep.hotGroups, sweep.nextHotGroups = nil, nil
+		sweep.hotGroups, sweep.nextHotGroups, maxBuckets = nil, nil, maxIdleBuckets
 	}
 	if e.renewSearchBudget(); e.groups.Len() > 0 && sweep.finalBuckets > 0 {
-		sweep.budget = min(bucketCount/passHousekeepingCount+1, maxIdleBuckets)
+		sweep.budget = min(bucketCount/passHousekeepingCount+1, maxBuckets)
 	}
 }
 
