@@ -66,8 +66,14 @@ fell from 54 to 28 moves a second in 60 s, and the one without brakes from 140 t
 1,798), none of them during the measured traffic. With the pause of pipelining clients the shipped policy still had 987
 while it took its held locks: at 12 nodes that fill is within 6% of the admission watermark, and the mean is a minute old.
 
-## Ungroupable names
+## The naive policies
 
-A shot of 600 ungroupable files is 600 groups, each used about once in a turn of 10 s. No move repays itself, and moving
-them anyway would take 5,800 migrations a second at 96 nodes, against that bound of 500. The policy leaves them, so the hot-shot target is not met
-for those names.
+They began as options of the configuration, with conditionals in placement and the engine. They are now variants of
+`placement.Policy` in `placement/experiment`, and `bench` starts its daemons through a hidden command to run one. I
+considered a table of tuning parameters instead, but the memory-blind rebuild and the delayed reports are behavior, not
+values.
+
+## Later work
+
+[migration-quota.md](migration-quota.md) replaced the affinity budget and the exponential pace, and covers joins and the
+refusals of a fast fill. [cohorts.md](cohorts.md) covers ungroupable names, which this first design never moved.
