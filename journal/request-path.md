@@ -64,7 +64,10 @@ studio load, but on 96 nodes the next message to the same master is far away, an
 
 ## The bound of this path
 
-ECHO
+A temporary driver ran the echo daemons in the same benchmark, with three quarters of the messages through a peer and
+without names. They have no lock logic, so no engine can do better on these sockets.
+
+On the shared machine they did 3,666 thousand operations a second, against 1,586 for Loftlock and 1,555 for sharded Valkey.
 
 ## The tail at 250,000 operations a second
 
