@@ -20,8 +20,8 @@ I had blamed the small size of opaque groups. That only multiplied the fault. In
 for balance, in a cluster whose highest node was at 1.07. A node's share comes from the cluster's total, which after a
 fast fill is a second or a minute too low, so nodes with an old total shed to nodes with a newer one.
 
-The offer now carries the source's own mastery, and the target accepts only if it stays 8% below that. This alone
-removes those moves: the runs after it have no balance move, so the quota never limits one.
+The offer now carries the source's own mastery, and the target accepts only if it stays 8% below that. The
+96-node `stale-reports` run then had no balance move at all, against 245,000.
 
 ## The quota
 

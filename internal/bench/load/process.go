@@ -77,10 +77,9 @@ func Start(ctx context.Context, options Options) (_ *Process, err error) {
 
 // identifyNodes maps the indexes of the workload to the cluster's members.
 func (p *Process) identifyNodes() error {
-	// The local cluster numbers its nodes from 1. Elsewhere only placements need the numbers,
-	// and a status request from every node costs the square of the node count in messages.
-	isIndexValid := p.options.Index >= 0 && p.options.Index < p.options.NodeCount
-	if isIndexValid && (p.options.ClockUncertainty == 0 || !p.options.HasPlacements()) {
+	// With an index the nodes are numbered from 1, because a status request from
+	// every node costs the square of the node count in messages.
+	if p.options.Index >= 0 && p.options.Index < p.options.NodeCount {
 		for index := range p.options.NodeCount {
 			p.nodeNumbers = append(p.nodeNumbers, uint32(index+1))
 		}
