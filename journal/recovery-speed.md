@@ -45,7 +45,7 @@ A profile of a filling node had 14% of its time in zeroing huge pages, about 5 m
 backs a guest's memory on first touch. A goroutine now makes the next huge page resident when use comes within 512 KiB
 of it.
 
-## What is left
+## Two more guesses
 
 On a quiet 32-core machine with 16 nodes, service is back 0.71 to 0.81 s after the fence, but other groups' p99 is 5 to
 8 ms during that time, against 0.8 ms before. Two more guesses, three alternating runs each:
@@ -56,5 +56,43 @@ On a quiet 32-core machine with 16 nodes, service is back 0.71 to 0.81 s after t
 | Fault in all reserved memory ahead of the import (d5d48d2) | 8.5, 5.3, 7.3 | Reverted |
 | That, and a link window of 8 KiB for recovery instead of 32 | 7.0, 4.7, 4.3 | Not kept: it needs more packets, and packets are the limit on separate machines |
 
-Imports still run in the foreground, 32 KiB or 3,000 locks for each read. Making them a background job as well is the
-next thing to try. It needs the entries queued in order with the messages that follow them.
+## After the one-pass survey
+
+[survey.md](survey.md) replaced the collections for most groups. These runs are `heavy-master` with 16 nodes and 10 million
+resources on the quiet machine, in a build with timers around each task. Each row adds to the one above. The ratio is other
+groups' p99 during the recovery over their p99 before it; it rests on about 600 requests for frames.
+
+| Change | Frames, s | Ratio | Ungroupable, s | Ratio |
+|---|---|---|---|---|
+| Collections (above) | 0.71–0.81 | 6–8 | 4.7 | |
+| One pass | 0.70, 0.74, 0.79, 0.78 | 4.7, 7.8, 5.8, 8.7 | 2.42 | 11.3 |
+| Reports applied in the background, one task for each loop iteration; a noisy host | 0.71, 0.93, 0.96 | 5.2, 6.0, 2.9 | | |
+| `sched_yield` between slices; the same host | 0.95, 1.15 | 2.3, 4.1 | | |
+| An adaptive yield; orphans assigned by load, not to their main user | 0.76, 0.77, 0.75 | 2.6, 2.1, 1.4 | 2.84 | 6.9 |
+| Prefetch in shard scans; a 4 KiB window for announcements; reports in 32 KiB writes; no report from a holder with a live master, or with only new requests | 0.72 | 2.0 | 2.61, 2.51, 2.52, 2.36 | 4.0, 4.7, 3.7, 4.6 |
+
+**The tail was the scheduler, not the imports.** I had blamed foreground imports, and moving them gained little. The timers
+showed almost no step over 1 ms, yet steps of exactly 4.2 ms now and then, and load processes that sent 2 to 4 ms late. The
+kernel queues a woken process on the waker's core although others are idle, and a daemon with background work never
+sleeps. A yield between slices fixes that. Beside busy processes it would hand each of them a whole time slice, so a yield
+that takes over 1 ms suspends yielding for ten times as long. On 96 two-core machines the yield made no measurable difference.
+
+**The main user was the worst target.** Groups of the lost shards went to the two holders, which were already the
+bottleneck, until they reached 1.30 times their share. That cost up to 0.25 s. Assigning by load left mastery at 1.03
+times the mean after the recovery, against 1.14 to 1.30.
+
+**On separate machines, pending requests undid a sixth of the gathering.** After 6 s without a master, many groups have a
+new request waiting somewhere. Those nodes reported a size without records, so the directory discarded its copy and
+collected the group again. Such a request needs no report at all. The same runs showed 9,000 packets a second of 2 kB on
+each holder, because a timer, and every wait for one full link, flushed all 95 links.
+
+## What is left
+
+A holder of frames spends 0.24 s encoding and the rest importing its own share, in system calls and in yields. With
+ungroupable names, other groups' p99 is still four times its steady value. Its slowest requests fall where all daemons scan
+at once, and where the lost shards' orphans are collected.
+
+A joining node's shards are out of service until it has their entries: under 0.1 s, process start included. With
+ungroupable names that was 0.35 s, until holders stopped repeating their live master's report. Letting the former owner
+serve until the new one is complete would remove the pause, but needs generations that are ordered within an epoch across
+two directories. I did not build it.
