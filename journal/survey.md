@@ -54,12 +54,17 @@ The barrier also made the "current directory" safeguard so rarely needed that se
 `former_directory.txt` covers it now. The tree's fan-out is √N rather than 32, so that the simulator's small clusters have
 inner nodes.
 
-## Two bugs
+## Three bugs
 
 - **An orphan listed twice lost its locks.** The scan of the entries can see a group twice if a bucket splits behind it.
   That was harmless while all orphans were queued in one step. Once I sliced that step, the first visit could leave the
   group unmastered, which clears its holders, and the second deleted it as unused. A review found it; 24,000 seeds had
   not, because no simulated task was ever longer than one slice. Half of the simulated nodes now use slices of 1 to 4.
+- **Saturated links starved the survey.** `overload` with ungroupable names and three deaths in a row once stayed in
+  recovery for 70 s, until the run ended. The recovery window counted every byte on a link, and thousands of repeated
+  lookups kept all links full. The report pass waits for one link at a time, so each round trip let a few reports pass.
+  The window now counts only the messages that wait for it. I inferred this cause from the run's samples;
+  `TestRecoveryProceedsOnSaturatedLinks` fails in the same way without the change.
 - **The placement window took every name for a short one.** Seed 511712 passed a cap of 280 kB with names of 3 kB. The
   window now counts them, and a group that is placed ahead of its turn no longer escapes it.
 

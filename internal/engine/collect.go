@@ -92,7 +92,9 @@ func (e *Engine) collectNextGroups(master *peer) (cost int) {
 	e.prefetchGroups(hashes[:len(groups)], partKey|partLocks)
 	for index := 0; index < len(groups) && cost < e.config.SliceLength; index++ {
 		key := job.keys[job.doneKeyLength:][:groups[index].keyLength]
-		cost += 2 + e.collectGroup(master.id, groups[index].Reference, key)/4
+		lockCount := e.collectGroup(master.id, groups[index].Reference, key)
+		master.chargeBulkWindow(lockCount * wire.MinEntryLength)
+		cost += 2 + lockCount/4
 		job.doneCount, job.doneKeyLength = job.doneCount+1, job.doneKeyLength+len(key)
 	}
 	return cost

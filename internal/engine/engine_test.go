@@ -18,7 +18,7 @@ import (
 
 // These tests cover sizes and internal limits. Package sim has the protocol's races, as scripts.
 
-// testCluster joins engines by memory copies. Each has session 1, and the first owns every shard.
+// testCluster joins engines by memory copies. Each has session 1. By default the first owns the only shard.
 type testCluster struct {
 	t       *testing.T
 	view    view.View
@@ -32,8 +32,17 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placement.Options) *testCluster {
 	t.Helper()
+	return newShardedTestCluster(t, nodeCount, 1, capBytes, policy)
+}
+
+// newShardedTestCluster gives one shard to each of the first shardCount engines.
+func newShardedTestCluster(t *testing.T, nodeCount, shardCount int, capBytes int64, policy placement.Options) *testCluster {
+	t.Helper()
 	c := &testCluster{t: t, now: time.Second}
-	c.view = view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits, Shards: []view.Shard{{Owner: 1, Epoch: 1}}}
+	c.view = view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}
+	for owner := 1; owner <= shardCount; owner++ {
+		c.view.Shards = append(c.view.Shards, view.Shard{Owner: view.MemberID(owner), Epoch: 1})
+	}
 	for node := 1; node <= nodeCount; node++ {
 		c.view.Members = append(c.view.Members, view.Member{ID: view.MemberID(node), Node: uint32(node), CapBytes: capBytes})
 	}

@@ -34,22 +34,20 @@ func (e *Engine) isBacklogBelow(receiver *peer, limitBytes int) bool {
 }
 
 // hasBulkRoom reports whether the link to receiver takes more recovery traffic.
-// That traffic has its own, smaller window: it neither waits for a link that
-// requests keep full, nor puts much in front of them.
+// That traffic has its own, smaller window, in which requests do not count: it
+// neither waits for a link that they keep full, nor puts much in front of them.
 func (e *Engine) hasBulkRoom(receiver *peer, windowBytes int) bool {
-	if receiver.link == nil {
-		return e.hasRoom(receiver)
+	if receiver.link != nil && receiver.link.GetAcknowledgedOffset()+link.AcknowledgeBytes > receiver.bulkEnd {
+		receiver.bulkBytes = 0
 	}
-	end := receiver.link.GetMessageEndOffset()
-	if end-receiver.bulkStart < uint64(min(e.peers.windowBytes/2, windowBytes)) {
-		return true
+	return receiver.bulkBytes < min(e.peers.windowBytes/2, windowBytes)
+}
+
+// chargeBulkWindow counts a message, with contentBytes of names or entries, that has just been
+// queued. Only what waits for hasBulkRoom is charged, so that nothing else can keep it waiting.
+func (p *peer) chargeBulkWindow(contentBytes int) {
+	const fixedBytes = 24 // about the size of the other fields
+	if p.bulkBytes += fixedBytes + contentBytes; p.link != nil {
+		p.bulkEnd = p.link.GetMessageEndOffset()
 	}
-	if receiver.bulkEnd == 0 {
-		receiver.bulkEnd = end
-	}
-	if receiver.link.GetAcknowledgedOffset()+link.AcknowledgeBytes <= receiver.bulkEnd {
-		return false
-	}
-	receiver.bulkStart, receiver.bulkEnd = end, 0
-	return true
 }

@@ -30,6 +30,7 @@ func (e *Engine) receiveLocalMessages() {
 	peers := &e.peers
 	for !peers.local.isEmpty() && e.canServe() {
 		queue := peers.local
+		e.findPeer(e.config.Self).bulkBytes = 0
 		peers.local, peers.localSpare = peers.localSpare, queue
 		e.dispatchBatch(e.config.Self, queue.decoded)
 		if len(queue.encoded) > 0 {

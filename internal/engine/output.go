@@ -19,14 +19,24 @@ const (
 
 // send queues message for a member. A message for a dead member is dropped.
 func (e *Engine) send(id view.MemberID, message *wire.Message) {
-	switch receiver := e.enqueue(id, message); {
+	receiver := e.enqueue(id, message)
+	if !message.Type.IsBulk() {
+		if receiver != nil {
+			e.markReady(receiver)
+		}
+		return
+	}
+	if (message.Type.IsReport() || message.Type == wire.MessageRebuilt) && e.isAlive(id) {
+		e.findPeer(id).chargeBulkWindow(len(message.Key) + len(message.Payload))
+	}
+	switch {
 	case receiver == nil:
 	case message.Type.IsReport():
 		// No report is of use before the barrier, whose flush writes the rest.
 		if receiver.hasLazyOutput = true; receiver.countUnflushedBytes() >= reportWindowBytes/2 {
 			e.markReady(receiver)
 		}
-	case !message.Type.IsBulk() || receiver.countUnflushedBytes() >= bulkWriteBytes:
+	case receiver.countUnflushedBytes() >= bulkWriteBytes:
 		e.markReady(receiver)
 	case !receiver.hasBulkOutput:
 		receiver.hasBulkOutput = true

@@ -37,8 +37,9 @@ type peer struct {
 
 	// blockedGroups holds groups whose requests wait for room on the link.
 	blockedGroups []arena.Cell
-	// Bulk traffic sends from bulkStart for one window, and then waits until bulkEnd is acknowledged.
-	bulkStart, bulkEnd uint64
+	// bulkBytes counts the recovery traffic, up to the stream offset bulkEnd, since all of it was last seen processed.
+	bulkBytes int
+	bulkEnd   uint64
 
 	// criticalOffset is the end of the last message that the peer must process before the node finishes a survey's step.
 	criticalOffset uint64

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +59,47 @@ func TestUnmasteredGroupsSurviveIndexGrowth(t *testing.T) {
 		if event := c.exchange()[0]; event.Type != wire.EventFailed || event.Status != wire.StatusWouldBlock {
 			t.Fatalf("a try-lock of %s, which node 2 holds in EX, got event type %d with status %d", formatName(index), event.Type, event.Status)
 		}
+	}
+}
+
+// A report waits for room on one link at a time. If requests used up the window of
+// recovery traffic, each wait would last a round trip and let only a few reports pass.
+func TestRecoveryProceedsOnSaturatedLinks(t *testing.T) {
+	const groupCount, maxRoundTripCount = 4000, 50
+	c := newShardedTestCluster(t, 4, 2, 64<<20, placement.Options{Disabled: true})
+	for index := range groupCount {
+		name := fmt.Appendf(nil, "%d/x", index)
+		c.engines[0].Remaster(wire.RemasterMove, nil, name, 4, func(error) {})
+		c.exchange()
+		c.lock(2, 1, name, resource.EX, 0)
+		c.expectEvent(wire.EventGranted)
+	}
+	c.stalled, c.engines = c.engines[3], c.engines[:3]
+	next := c.view
+	next.Epoch, next.Members = 2, c.view.Members[:3]
+	for _, survivor := range c.engines {
+		survivor.ApplyView(&next)
+	}
+
+	for count := 0; slices.ContainsFunc(c.engines, func(e *Engine) bool { return e.countRecovering() > 0 }); count++ {
+		if count == maxRoundTripCount {
+			t.Fatalf("the recovery of %d groups has not ended after %d round trips", groupCount, count)
+		}
+		for _, sender := range c.engines {
+			for _, receiver := range sender.peers.members {
+				for receiver.link != nil && sender.hasRoom(receiver) {
+					sender.send(receiver.id, &wire.Message{Type: wire.MessageLoad})
+				}
+			}
+			for isBusy := true; isBusy; {
+				isBusy = sender.Run() <= c.now
+			}
+			for _, id := range sender.TakeReadyPeers() {
+				c.transfer(sender, c.engines[id-1])
+			}
+		}
+	}
+	if rebuiltCount := c.engines[0].counters.rebuiltGroupCount + c.engines[1].counters.rebuiltGroupCount; rebuiltCount != groupCount {
+		t.Errorf("%d groups were rebuilt, expected %d", rebuiltCount, groupCount)
 	}
 }

@@ -88,9 +88,9 @@ const (
 // IsReport reports whether the type is one of a survey's reports.
 func (t MessageType) IsReport() bool { return t == MessageReport || t == MessageHolding }
 
-// IsBulk reports whether messages of the type come in large numbers during a rebuild.
+// IsBulk reports whether messages of the type come in large numbers during a recovery.
 func (t MessageType) IsBulk() bool {
-	return t == MessageEntries || t >= MessageAssign && t <= MessageRebuilt
+	return t == MessageEntries || t >= MessageReport && t <= MessageRebuilt
 }
 
 const (
