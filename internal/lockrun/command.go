@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -39,14 +38,12 @@ func newExecError(name string, cause error) error {
 	return fmt.Errorf("cannot execute %q: %w", name, cause)
 }
 
-// runCommand starts the command in processGroup and reaps children until none is
+// runCommand starts the command in group and reaps children until none is
 // left. It has its own goroutine because exec can block on a slow file system.
-func runCommand(path string, arguments []string, processGroup int, events chan<- childEvent) {
-	// Pdeathsig covers the command if the launcher and the supervisor are both killed.
-	attributes := &syscall.SysProcAttr{Setpgid: true, Pgid: processGroup, Pdeathsig: unix.SIGKILL}
-	commandPID, err := launcher.StartProcess(path, arguments, attributes)
+func runCommand(path string, arguments []string, group jobGroup, events chan<- childEvent) {
+	commandPID, err := group.startProcess(path, arguments)
 	if errors.Is(err, unix.ENOEXEC) { // As in execvp(3), a file without a header is a shell script.
-		commandPID, err = launcher.StartProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...), attributes)
+		commandPID, err = group.startProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...))
 	}
 	if err != nil {
 		events <- childEvent{outcome: &launcher.Packet{ExitCode: launcher.ExitExecFailure, Message: newExecError(arguments[0], err).Error()}, isLast: true}

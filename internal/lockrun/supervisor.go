@@ -161,11 +161,11 @@ func (s *supervisor) superviseCommand(arguments []string) *launcher.Packet {
 			return outcome
 		}
 	}
-	jobGroup := unix.Getpgrp()
-	if err := unix.Setpgid(0, 0); err != nil {
-		return newFailureOutcome(failure{launcher.ExitSystemError, os.NewSyscallError("setpgid", err)})
+	group, err := prepareJobGroup()
+	if err != nil {
+		return newFailureOutcome(failure{launcher.ExitSystemError, err})
 	}
-	go runCommand(path, arguments, jobGroup, s.children)
+	go runCommand(path, arguments, group, s.children)
 	return s.enforceLease(alarm)
 }
 
