@@ -23,4 +23,5 @@ The target is not shown: docs/embedded.md has 0.96 to 1.56 µs at best, and no r
 about 60% of the time, the client 25% and the clock 6%, and no function more than 5% by itself. The engine encodes and
 decodes its messages to itself, and checks its background work after every request; those are the largest items left.
 
-Both are now removed; [request-path.md](request-path.md) has the figures.
+Both are now removed ([request-path.md](request-path.md)). A lock and its release went from 14,400 instructions to
+13,000, while the policy's code grew. Conversions and asynchronous releases are now at about 1 µs, and the rest above it.

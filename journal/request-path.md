@@ -67,7 +67,29 @@ studio load, but on 96 nodes the next message to the same master is far away, an
 A temporary driver ran the echo daemons in the same benchmark, with three quarters of the messages through a peer and
 without names. They have no lock logic, so no engine can do better on these sockets.
 
-On the shared machine they did 3,666 thousand operations a second, against 1,586 for Loftlock and 1,555 for sharded Valkey.
+| Quiet, median of 3 | Thousand operations a second | Per CPU-second | p50 and p99 at 250,000 a second, µs |
+|---|---|---|---|
+| Loftlock | 2,075 | 537 | 322, 894 |
+| Echo daemons | 4,233 | 1,202 | 266, 750 |
+| Valkey, 4 shards | 1,506 | 386 | 184, 610 |
+
+So the path without any lock logic reaches 2.8 times the best peer, not 5, and 1.7 times one Valkey's 700 thousand per
+CPU-second, not 2. Its p99 is above sharded Valkey's, whose requests make half as many hops. T3 and T1's comparison with the
+peers need another path: fewer processes for each request, or spinning. Up to twice the present rate is left for the engine.
+
+## Result
+
+`benchmarks/peers/run.sh` with trials of 1.2 s, uniform names, alternating on the quiet machine. The later commit also has
+the record layer of [peer-connections.md](peer-connections.md).
+
+| | d47ca21 | 1b02267 |
+|---|---|---|
+| Thousand operations a second | 1,737, 1,868, 1,607 | 2,154, 2,309, 2,118 |
+| Per CPU-second | 456, 478, 415 | 559, 593, 547 |
+| p99 at 250,000 a second, µs | 1,289, 1,035, 1,582 | 878, 784, 854 |
+| p99.9, µs | 2,906, 2,884, 3,684 | 3,559, 3,916, 3,541 |
+
+The p99.9 did not improve and may be worse. A pinned daemon's other threads share its core, but that was not traced.
 
 ## The tail at 250,000 operations a second
 
@@ -75,7 +97,7 @@ A trace of the iterations above 300 µs with under 40 operations found 434 ms in
 146 ms in reads. Housekeeping takes 26 µs, and a sweep slice, which had 256 buckets then, now has 64 and is prefetched.
 In a later trace of 3,028 slices only one took over 200 µs: 1.4 ms, on two threads, while it allocated names for the
 ranking of hot groups. That suggests the start of a garbage collection, so the ranking no longer allocates. A scheduler trace showed daemons waiting up to 5 ms behind each other on one core, which pinning removes,
-and wake-ups of an idle vCPU that took the host up to 4 ms. What remains is the median's multiple that the peers have too.
+and wake-ups of an idle vCPU that took the host up to 4 ms. The p99 is now 2.7 times the median, as it is for the echo daemons.
 
 ## Studio load
 
