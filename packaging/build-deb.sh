@@ -42,7 +42,7 @@ install_completion fish fish/vendor_completions.d/loftlock.fish
 install -D -m 644 -t "$root/lib/systemd/system" packaging/systemd/loftlock.service
 install -D -m 644 -t "$root/usr/share/loftlock/prometheus" packaging/prometheus/*.yml
 install -D -m 644 -t "$root/usr/share/doc/loftlock" README.md
-install -D -m 644 -t "$root/usr/share/doc/loftlock/docs" docs/*.md
+install -D -m 644 -t "$root/usr/share/doc/loftlock/docs" docs/*.md docs/*.svg
 install -d "$root/etc/loftlock"
 installed_kibibytes=$(du -sk --apparent-size "$root" | cut -f 1)
 

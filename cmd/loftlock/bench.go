@@ -71,6 +71,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 
 	flags.Var(&f.memoryCap, "memory-cap", "lock-memory cap of each node (default 1.5GB per 625,000 resources per node)")
+	flags.Lookup("memory-cap").DefValue = "" // The help would add "(default 0B)".
 	flags.Float64Var(&f.options.Fill, "fill", 0, "size each node's cap so that the held locks take about this `fraction` of it")
 	flags.StringToStringVar(&f.nodeCaps, "node-cap", nil, "cap of single nodes, as `K=SIZE`,...")
 	flags.BoolVar(&options.Cluster.LimitMemory, "limit-memory", false, "let the kernel enforce each daemon's cap (needs a cgroup)")

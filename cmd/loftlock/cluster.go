@@ -71,6 +71,7 @@ The same DIR restarts the same cluster.`,
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("number of daemons (default: as before in DIR, or %d)", localcluster.DefaultNodeCount))
 	flags.Var(&memoryCap, "memory-cap", fmt.Sprintf("lock memory per node (default: as before in DIR, or %s)", bytesize.Size(localcluster.DefaultMemoryCap)))
+	flags.Lookup("memory-cap").DefValue = "" // The help would add "(default 0B)".
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", 0, "silence after which a node is declared dead (default: the daemon's)")
 	flags.StringVar(&options.FenceMethod, "fence-method", "agent", "agent (kills the node's daemon and clients) or lease")
 	flags.StringArrayVar(&assignments, "set", nil, "configuration `KEY=VALUE` for every node, such as log.level=debug; repeatable")

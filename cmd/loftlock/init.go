@@ -142,6 +142,6 @@ func printInitResult(output io.Writer, nodes []provision.Node) error {
 		fmt.Fprintf(table, "Move the content of each voter's %s directory to %s there, once, and keep no copy.\n",
 			provision.DataDirectoryName, first.Config.DataDirectory)
 	}
-	fmt.Fprintln(table, "Then run `loftlock serve`, or `systemctl enable --now loftlock`.")
+	fmt.Fprintln(table, "Then run `loftlock serve`, or `systemctl enable --now --no-block loftlock`.")
 	return table.Flush()
 }

@@ -77,7 +77,8 @@ func Serve(ctx context.Context, options Options) error {
 		ExtraCapabilities: fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
 	if err != nil {
-		return fmt.Errorf("mount on %q, which needs /dev/fuse and either root or fusermount3: %w", options.Mountpoint, err)
+		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %s",
+			options.Mountpoint, strings.TrimSpace(err.Error()))
 	}
 	unmounted := make(chan struct{})
 	go func() {
