@@ -25,10 +25,15 @@ Details that the design needed:
 - The supervisor's first name was `lock-supervisor`, which made `loftlock locks` useless. It is now `run:COMMAND`.
 - Go cannot see who sent a signal, so the launcher drops SIGINT when it is the terminal's foreground job. Always passing
   it on would interrupt a command's cleanup after Ctrl-C.
+- The supervisor always left for a group of its own in the same session. Under cron or `setsid` that made the job's
+  orphaned group non-orphaned, the command's exit orphaned it again, and the kernel killed an unrelated stopped process
+  with SIGHUP. It showed as a paused lock holder that vanished in another test. Always leaving the session is wrong too:
+  the launcher's death then orphans a shell's job, and the same signals reach a suspended command. The supervisor now
+  chooses by the group's state, and each choice has a test that fails under the other.
 
 ## Start time
 
-Means of 200 runs of `loftlock run x -- true` with hyperfine on an AMD EPYC KVM guest with other load, in one session.
+Means of 200 runs of `loftlock run x -- true` with hyperfine on an AMD EPYC KVM guest with other load, in one series.
 
 | Version | 2 vCPUs | 32 vCPUs |
 |---|---|---|
@@ -66,3 +71,15 @@ A run took about 1,300 page faults, and the runtime's setup of 32 processors cau
 Two later series went from 22.9 to 19.5 ms, and on 2 vCPUs from 19.7 to 17.3 ms. `CPUID` stays, because it comes with the
 hash library that assigns directory shards. `MADV_POPULATE` of the heap or the executable, and not waiting for the
 supervisor's exit, gained nothing. Linking with cgo, Go's default where a C compiler exists, costs about 5 ms.
+
+## Runtime settings
+
+Medians of 300 interleaved runs on 2 vCPUs, at a load average near 40. None was kept.
+
+| Change | Time |
+|---|---|
+| None | 15.3 ms |
+| `//go:debug` lines that skip the cgroup CPU limit and the naming of mappings | 15.2 ms |
+| `GOMAXPROCS=1` for the supervisor, which a blocking `exec` forbids | 15.0 ms |
+| A stripped executable, as in the Debian package | 15.1 ms |
+| No `CPUID` instructions, which needs a build tag or another hash library | 14.8 ms |
