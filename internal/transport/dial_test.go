@@ -83,7 +83,7 @@ func TestIncomingConnectionReplacesAWaitingDial(t *testing.T) {
 	mesh := pair.lower.mesh
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	mesh.firstDials.maxRunningCount = 1
+	mesh.firstDials.maxRunningCount, mesh.firstDials.evictionAge = 1, time.Hour
 	new(blockedTasks).submitTasks(ctx, mesh.firstDials, 1)
 	pair.lower.queueOutput(10)
 	pair.runUntil(func() bool { return mesh.IsConnecting(2) })
