@@ -70,3 +70,18 @@ func TestInitAndServe(t *testing.T) {
 		requireNoError(t, daemon.Wait())
 	}
 }
+
+func TestServeCheckFindsWhatTheHostLacks(t *testing.T) {
+	t.Parallel()
+	for key, template := range map[string]string{
+		"socket.group":             "socket.group = 'no-such-group'\nfence.method = 'lease'",
+		"fence.device.agent":       "fence = { method = 'agent', device = [{ agent = 'no-such-agent' }] }",
+		"fence.post_fence_command": "fence = { method = 'lease', post_fence_command = ['no-such-command'] }",
+	} {
+		directory := t.TempDir()
+		templatePath, clusterPath := filepath.Join(directory, "template.toml"), filepath.Join(directory, "cluster")
+		requireNoError(t, os.WriteFile(templatePath, []byte(template), 0o600))
+		requireCommand(t, "init", "--dir", clusterPath, "--template", templatePath, "only=127.0.0.1")
+		requireFailure(t, key, "serve", "--check", "--config", filepath.Join(clusterPath, "only", "loftlock.toml"))
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -35,16 +36,13 @@ client held a lock.`,
 				return err
 			}
 			if isCheck {
-				if _, err := config.ReadKey(settings.KeyFile); err != nil {
-					return err
-				}
-				return daemon.CheckConfig(settings)
+				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(settings))
 			}
 			return serveDaemon(settings, daemon.NewLogger(command.ErrOrStderr(), settings.Log))
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
-	command.Flags().BoolVar(&isCheck, "check", false, "check the configuration and the key, and exit")
+	command.Flags().BoolVar(&isCheck, "check", false, "check the configuration, and the key, users, groups and programs that it names, and exit")
 	return command
 }
 
