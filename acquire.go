@@ -83,7 +83,7 @@ func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Fl
 	entry.options.merge(options)
 	c.output.append(&wire.Request{
 		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags, Owner: entry.options.owner,
-		Modes: modes, Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
+		Modes: modes.toProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
 	})
 	return c.submitEntryAndUnlock(entry), nil
 }
@@ -130,14 +130,15 @@ func checkLockRequest(lockspace, name string, modes FileModes, target completion
 func (c *Client) acceptLocks(entry *request, event *wire.Event) (Result, error) {
 	var result Result
 	grants := event.Grants[:event.GrantCount]
-	for kind, mode := range entry.modes {
+	for _, kind := range protocolKinds {
+		mode := entry.modes[kind]
 		if mode == NoMode {
 			continue
 		}
 		if len(grants) == 0 {
 			return result, fmt.Errorf("%w: request %d got only %d grants", wire.ErrMalformed, event.ID, event.GrantCount)
 		}
-		lock := c.newLock(Kind(kind), &entry.options, grants[0].Handle)
+		lock := c.newLock(kind, &entry.options, grants[0].Handle)
 		lock.applyGrant(mode, event.Path, &grants[0])
 		grants = grants[1:]
 		if entry.isAbandoned {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -31,6 +32,19 @@ func TestFileCleansPathLexically(t *testing.T) {
 	})
 }
 
+func TestResourceWithoutKindLocksWrite(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.client.LockAsync(loftlock.Resource{Name: "x"}, loftlock.EX, func(loftlock.Result) {})
+	requireError(t, err, nil)
+	expected := [...]loftlock.Mode{resource.Meta: loftlock.NoMode, resource.Write: loftlock.EX, resource.Open: loftlock.NoMode}
+	requireEqual(t, "modes", f.ExpectRequest(wire.RequestLock).Modes, expected)
+	for _, name := range []string{"meta", "write", "open"} {
+		var kind loftlock.Kind
+		requireError(t, kind.UnmarshalText([]byte(name)), nil)
+		requireEqual(t, "name", kind.String(), name)
+	}
+}
+
 func TestLockFileEncodesOptionsAndDecodesGrants(t *testing.T) {
 	f := newFixture(t)
 	callback, results := newCollector[loftlock.Result]()
@@ -41,17 +55,17 @@ func TestLockFileEncodesOptionsAndDecodesGrants(t *testing.T) {
 	requireError(t, err, nil)
 	request := f.ExpectRequest(wire.RequestLock)
 	requireEqual(t, "name", string(request.Lockspace)+":"+string(request.Name), "show:/a/b")
-	requireEqual(t, "modes", loftlock.FileModes(request.Modes), modes)
+	requireEqual(t, "modes", request.Modes, [...]loftlock.Mode{resource.Meta: loftlock.PR, resource.Write: loftlock.NoMode, resource.Open: loftlock.CR})
 	requireEqual(t, "flags", request.Flags, wire.FlagValue|wire.FlagReportQueued)
 	requireEqual(t, "owner", request.Owner, 9)
 
 	grant := fakedaemon.NewGrant(request, wire.Grant{Handle: 1, Sequence: 10, Value: &loftlock.Value{5}}, wire.Grant{Handle: 2, Sequence: 11})
 	grant.Path = loftlock.PathQueued | loftlock.PathRemote
-	f.SendEvents(wire.Event{Type: wire.EventQueued, ID: request.ID, Kind: loftlock.Open, Ticket: 8}, grant)
+	f.SendEvents(wire.Event{Type: wire.EventQueued, ID: request.ID, Kind: resource.Open, Ticket: 8}, grant)
 	requireEqual(t, "position", receiveValue(t, positions), loftlock.QueuePosition{Tag: 77, Kind: loftlock.Open, Ticket: 8})
 	result := receiveValue(t, results)
 	meta, open := result.Locks[loftlock.Meta], result.Locks[loftlock.Open]
-	requireEqual(t, "result", result, loftlock.Result{Lock: meta, Locks: loftlock.FileLocks{meta, nil, open}, Tag: 77})
+	requireEqual(t, "result", result, loftlock.Result{Lock: meta, Locks: loftlock.FileLocks{loftlock.Meta: meta, loftlock.Open: open}, Tag: 77})
 	if open.Mode() != loftlock.CR || open.Kind() != loftlock.Open || open.Sequence() != 11 || open.Path() != grant.Path || open.Tag() != 77 || !open.Valid() {
 		t.Fatalf("the open lock has mode %v, kind %v, sequence %d, path %d, tag %d", open.Mode(), open.Kind(), open.Sequence(), open.Path(), open.Tag())
 	}

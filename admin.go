@@ -89,7 +89,7 @@ func (c *Client) callAdminForResource(ctx context.Context, command wire.AdminReq
 	if err := checkName(target.Lockspace, target.Name); err != nil {
 		return err
 	}
-	command.Lockspace, command.Name, command.Kind = []byte(target.Lockspace), []byte(target.Name), target.Kind
+	command.Lockspace, command.Name, command.Kind = []byte(target.Lockspace), []byte(target.Name), target.Kind.toProtocol()
 	return c.callAdmin(ctx, command, answer)
 }
 

@@ -195,7 +195,7 @@ func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
 	case event.Type == wire.EventQueued:
 		isFinal = false
 		if entry.options.onQueued != nil && !entry.isAbandoned {
-			position := QueuePosition{Tag: entry.options.tag, Kind: event.Kind, Ticket: event.Ticket}
+			position := QueuePosition{Tag: entry.options.tag, Kind: protocolKinds[event.Kind], Ticket: event.Ticket}
 			r.deliveries = append(r.deliveries, delivery{eventType: event.Type, onQueued: entry.options.onQueued, position: position})
 		}
 	case entry.requestType == wire.RequestConvert && event.Type != wire.EventAdmin:

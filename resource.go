@@ -25,16 +25,6 @@ const (
 	NoMode = resource.NoMode
 )
 
-// Kind selects one of the three independent resources that share a name.
-type Kind = resource.Kind
-
-// The resource kinds.
-const (
-	Meta  = resource.Meta  // a file's attributes, or a directory's entries
-	Write = resource.Write // a file's content; the default of `loftlock run`
-	Open  = resource.Open  // held while a file is open
-)
-
 // The size limits in bytes.
 const (
 	MaxNameLength      = resource.MaxNameLength
@@ -60,9 +50,6 @@ const (
 // ParseMode returns the mode that text names, in any letter case.
 func ParseMode(text string) (Mode, error) { return resource.ParseMode(text) }
 
-// ParseKind returns the kind that text names, in any letter case.
-func ParseKind(text string) (Kind, error) { return resource.ParseKind(text) }
-
 // Resource names what a lock protects. Two locks interact only if all three
 // fields are equal. The client keeps no reference to the strings.
 type Resource struct {
@@ -70,7 +57,7 @@ type Resource struct {
 	Lockspace string
 	// Name is 1 to MaxNameLength opaque bytes.
 	Name string
-	// Kind is Meta if it is not set.
+	// Kind is Write if it is not set, as for `loftlock run` and Python.
 	Kind Kind
 }
 

@@ -214,7 +214,7 @@ func (f *fixture) testContention(t *testing.T, target loftlock.Resource) {
 				if count, previous := holderCount.Add(1), lastSequence.Swap(lock.Sequence()); count != 1 || previous >= lock.Sequence() {
 					t.Errorf("%d holders, and sequence %d after %d", count, lock.Sequence(), previous)
 				}
-				own, err := client.Lock(f.ctx, loftlock.Resource{Name: target.Name}, loftlock.PR)
+				own, err := client.Lock(f.ctx, loftlock.Resource{Name: target.Name, Kind: loftlock.Meta}, loftlock.PR)
 				holderCount.Store(0)
 				if err == nil {
 					err = errors.Join(own.UnlockAsync(), lock.Unlock(f.ctx))
@@ -256,7 +256,7 @@ func TestCloseLosesLocks(t *testing.T) {
 	failure := make(chan error)
 	go func() {
 		for {
-			shared, err := f.local.Lock(f.ctx, loftlock.Resource{Name: target.Name}, loftlock.PR)
+			shared, err := f.local.Lock(f.ctx, loftlock.Resource{Name: target.Name, Kind: loftlock.Meta}, loftlock.PR)
 			if err == nil {
 				err = shared.Unlock(f.ctx)
 			}

@@ -85,7 +85,7 @@ func (r *rawClient) requireFatal(description string) {
 func encodeLockRequest(id uint32, name string, mode loftlock.Mode) []byte {
 	return (&wire.Request{
 		Type: wire.RequestLock, ID: id, Lockspace: []byte("default"), Name: []byte(name),
-		Modes: loftlock.FileModes{loftlock.Meta: loftlock.NoMode, loftlock.Write: mode, loftlock.Open: loftlock.NoMode},
+		Modes: [...]loftlock.Mode{loftlock.NoMode, mode, loftlock.NoMode},
 	}).Append(nil)
 }
 

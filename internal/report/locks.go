@@ -3,13 +3,12 @@ package report
 import (
 	"fmt"
 
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // KindDump is the dump of one kind of a name.
 type KindDump struct {
-	Kind resource.Kind
+	Kind fmt.Stringer
 	wire.LockDump
 }
 
@@ -57,7 +56,7 @@ func blocksWaiter(holder wire.LockEntry, waiters []wire.LockEntry) bool {
 	return false
 }
 
-func addLockRow(entries *table, kind resource.Kind, state string, entry wire.LockEntry) {
+func addLockRow(entries *table, kind fmt.Stringer, state string, entry wire.LockEntry) {
 	var age string
 	if entry.Sequence != 0 { // Only a holder whose node has answered has an age.
 		age = formatSeconds(entry.AgeSeconds)

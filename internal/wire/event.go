@@ -141,6 +141,7 @@ func (e *Event) Decode(body []byte) error {
 		e.Payload = reader.ReadBytes(reader.Len())
 	case EventQueued:
 		e.ID, e.Kind, e.Ticket = reader.ReadUint32(), resource.Kind(reader.ReadUint8()), reader.ReadUint64()
+		reader.Require(e.Kind.IsValid())
 	case EventReleased, EventReclaim:
 		e.Handle = reader.ReadUint32()
 	case EventDowngraded, EventBlocking:

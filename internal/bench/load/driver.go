@@ -136,7 +136,7 @@ func (d *driver) sendLock(current *job, scheduled time.Duration) {
 		options = append(options, loftlock.NoWait())
 	}
 	d.recordRequest(current, current.Modes, scheduled)
-	request, err := d.client.LockFileAsync(loftlock.File{Path: d.formatName(current.File)}, current.Modes, d.onAnswer, options...)
+	request, err := d.client.LockFileAsync(loftlock.File{Path: d.formatName(current.File)}, toFileModes(current.Modes), d.onAnswer, options...)
 	d.trackRequest(current, request, err)
 }
 
@@ -166,7 +166,7 @@ func (d *driver) handleTicket(position loftlock.QueuePosition) {
 	d.Lock()
 	defer d.Unlock()
 	if current := d.jobs[position.Tag]; current != nil {
-		d.record(d.clock.Now(), current.tag, current.File, position.Kind, history.Record{Type: history.Queued, Value: position.Ticket})
+		d.record(d.clock.Now(), current.tag, current.File, toResourceKind(position.Kind), history.Record{Type: history.Queued, Value: position.Ticket})
 	}
 }
 
@@ -184,7 +184,7 @@ func (d *driver) handleAnswer(result loftlock.Result) {
 	now, path := d.clock.Now(), result.Lock.Path()
 	for kind, mode := range current.pendingModes {
 		if mode != resource.NoMode {
-			record := history.Record{Type: history.Granted, Mode: mode, Tag: uint8(path), Value: current.locks[kind].Sequence()}
+			record := history.Record{Type: history.Granted, Mode: mode, Tag: uint8(path), Value: current.locks[clientKinds[kind]].Sequence()}
 			d.record(now, current.tag, current.File, resource.Kind(kind), record)
 		}
 	}
@@ -244,7 +244,7 @@ func (d *driver) advanceJob(current *job, scheduled time.Duration) {
 		return
 	}
 	current.isConverted = true
-	lock := current.locks[resource.Write]
+	lock := current.locks[loftlock.Write]
 	if !lock.Mode().Covers(current.NextMode) {
 		d.recordRequest(current, workload.SelectKind(resource.Write, current.NextMode), scheduled)
 		request, err := lock.ConvertAsync(current.NextMode, d.onAnswer, d.onQueued)
@@ -263,7 +263,7 @@ func (d *driver) advanceJob(current *job, scheduled time.Duration) {
 
 func (d *driver) releaseJob(current *job, now time.Duration) {
 	if current.locks != (loftlock.FileLocks{}) {
-		d.messages.countRelease(current.locks[getFirstKind(current.Modes)])
+		d.messages.countRelease(current.locks[clientKinds[getFirstKind(current.Modes)]])
 		d.releaseLocks(current.tag, current.File, current.locks, current.Activity)
 	}
 	d.finishJob(current, now)
@@ -271,9 +271,9 @@ func (d *driver) releaseJob(current *job, now time.Duration) {
 
 func (d *driver) releaseLocks(tag uint64, file workload.File, locks loftlock.FileLocks, activity workload.Activity) {
 	now := d.clock.Now()
-	for kind, lock := range locks {
+	for _, lock := range locks {
 		if lock != nil {
-			d.record(now, tag, file, resource.Kind(kind), history.Record{Type: history.Release, Tag: uint8(activity)})
+			d.record(now, tag, file, toResourceKind(lock.Kind()), history.Record{Type: history.Release, Tag: uint8(activity)})
 		}
 	}
 	if err := locks.UnlockAsync(); err != nil {
@@ -298,10 +298,10 @@ func (d *driver) handleBlocking(lock *loftlock.Lock, _ loftlock.Mode) {
 	if lock.UnlockAsync() != nil {
 		return // The notification is a repetition, or the connection has ended.
 	}
-	d.record(now, lock.Tag(), file, lock.Kind(), history.Record{Type: history.Release})
+	d.record(now, lock.Tag(), file, toResourceKind(lock.Kind()), history.Record{Type: history.Release})
 	d.messages.countRelease(lock)
 	d.messages.countRelease(lock) // for the blocking notification, which took the same path in reverse
-	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(lock.Kind(), lock.Mode())}
+	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(toResourceKind(lock.Kind()), lock.Mode())}
 	if due := now + d.generator.GenerateRecacheDelay(); due < d.trafficEnd {
 		d.schedule(due, func(scheduled time.Duration) { d.startJob(task, scheduled, nil) })
 	}
