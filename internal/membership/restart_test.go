@@ -187,23 +187,26 @@ func TestForgottenAcknowledgementCommitsNothing(t *testing.T) {
 	})
 }
 
+// With two nodes, none has seen a state after the former voter's log, so a check of that log would pass.
 func TestEmptyDiskDoesNotReplaceTheOnlyVoter(t *testing.T) {
-	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
-		former, only := s.hosts[0], s.hosts[1]
-		s.step(former.process, (*Machine).Drain)
-		s.runFor(time.Second)
-		s.powerOffAll()
-		// The former voter stopped when it had just handed over.
-		s.writeDisk(former, former.diskHistory[slices.IndexFunc(former.diskHistory, func(stored *StoredState) bool {
-			return stored.Log.State.Voters[0].Node == only.node
-		})])
-		s.writeDisk(only, nil)
-		s.startStoppedHosts()
-		s.requireNoCoordinator()
-		if reason := only.process.machine.GetStatus().WaitReason; !strings.Contains(reason, "has lost its state") {
-			s.failf("wait reason = %q", reason)
-		}
-	})
+	for _, nodeCount := range []int{2, 3} {
+		runSeeds(t, simOptions{nodeCount: nodeCount, voterCount: 1}, func(s *simulator) {
+			former, only := s.hosts[0], s.hosts[1]
+			s.step(former.process, (*Machine).Drain)
+			s.runFor(time.Second)
+			s.powerOffAll()
+			// The former voter stopped when it had just handed over.
+			s.writeDisk(former, former.diskHistory[slices.IndexFunc(former.diskHistory, func(stored *StoredState) bool {
+				return stored.Log.State.Voters[0].Node == only.node
+			})])
+			s.writeDisk(only, nil)
+			s.startStoppedHosts()
+			s.requireNoCoordinator()
+			if reason := only.process.machine.GetStatus().WaitReason; !strings.Contains(reason, "has lost its state") {
+				s.failf("wait reason = %q", reason)
+			}
+		})
+	}
 }
 
 // The removed voter may not know of its removal, and can lead with the restarted voter's forgotten vote.

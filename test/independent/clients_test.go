@@ -66,6 +66,11 @@ func listClients(machines ...*machine) (clients []*clientProcess) {
 	return clients
 }
 
+// listSurvivingClients returns the running clients of all machines except stopped.
+func (c *cluster) listSurvivingClients(stopped ...*machine) []*clientProcess {
+	return listClients(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(stopped, m) })...)
+}
+
 func signalClients(m *machine, signal syscall.Signal) {
 	for _, client := range listClients(m) {
 		client.sendSignal(signal)
@@ -233,10 +238,14 @@ func (c *cluster) stopClients(clients []*clientProcess) {
 // listInterfaces returns the kinds of client process that each node runs. A mount
 // needs a fence agent, because its source directory rejects no stale writer.
 func (c *cluster) listInterfaces() []string {
+	interfaces := slices.Clone(listResidentInterfaces())
 	if c.fenceMethod == "agent" && canMount() {
-		return append(slices.Clone(listResidentInterfaces()), "mount")
+		interfaces = append(interfaces, "mount")
 	}
-	return listResidentInterfaces()
+	if c.hasBulkClients {
+		interfaces = append(interfaces, "bulk")
+	}
+	return interfaces
 }
 
 // listResidentInterfaces returns the kinds of client process that hold a resident lock.

@@ -1,10 +1,8 @@
 package independent
 
 import (
-	"bufio"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -40,6 +38,8 @@ type machine struct {
 func (m *machine) getSocketPath() string { return filepath.Join(m.directory, "loftlock.sock") }
 func (m *machine) getDataPath() string   { return filepath.Join(m.directory, "data") }
 
+func (m *machine) getConfigurationPath() string { return filepath.Join(m.directory, "loftlock.toml") }
+
 func (m *machine) getDaemon() *process {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -58,18 +58,29 @@ func (m *machine) signalDaemon(signal syscall.Signal, cause string) *process {
 
 func (m *machine) killDaemon() { <-m.signalDaemon(syscall.SIGKILL, "killed").exited }
 
+// setup is what distinguishes the tested clusters.
+type setup struct {
+	fenceMethod string
+	// agentAction is the action of the fence agent, under `agent` fencing.
+	agentAction    string
+	voterCount     int
+	memoryCap      string
+	hasBulkClients bool
+}
+
 type cluster struct {
+	setup
 	t              *testing.T
 	random         *rand.Rand
 	directory      string
-	fenceMethod    string
 	failureTimeout time.Duration
 	isSoak         bool
 	network        *network
 	machines       []*machine
 	clientCount    int
 	recorder       atomic.Pointer[recorder]
-	isFenceFailing atomic.Bool
+	isFenceFailing atomic.Bool // the agent and post_fence_command fail
+	isAgentFailing atomic.Bool // only the agent fails
 }
 
 func (c *cluster) recordEvent(entry event) { c.recorder.Load().recordEvent(entry) }
@@ -105,10 +116,7 @@ func (c *cluster) start() {
 	go c.serveFenceRequests(fenceListener)
 	c.restoreDaemons()
 	for _, m := range c.machines {
-		daemon := m.signalDaemon(syscall.SIGSTOP, "")
-		waitForThreadStates(daemon.command.Process.Pid, "TZX")
-		c.requireNoError(os.CopyFS(m.getDataPath()+".old", os.DirFS(m.getDataPath())))
-		daemon.sendSignal(syscall.SIGCONT)
+		c.saveDisk(m)
 	}
 }
 
@@ -119,7 +127,7 @@ func (c *cluster) startRecord() {
 	c.recorder.Store(&recorder{directory, "harness"})
 }
 
-const configurationTemplate = `memory_cap = "2MiB"
+const configurationTemplate = `memory_cap = %[5]q
 failure_timeout = %[1]q
 deadlock_timeout = "100ms"
 drain_timeout = "500ms"
@@ -130,31 +138,33 @@ post_fence_command = [%[3]q, "role=fence", %[4]q, "post"]
 
 const deviceTemplate = `[[fence.device]]
 agent = %q
-arguments = ["role=fence", %q, "off"]
+arguments = ["role=fence", %q, %q, %q, "cluster", "fence-agent", "--dir", %q]
 `
 
 func (c *cluster) writeConfiguration() {
 	fenceSocket := filepath.Join(c.directory, "fence.sock")
-	template := fmt.Sprintf(configurationTemplate, c.failureTimeout, c.fenceMethod, testExecutable, fenceSocket)
+	nodesDirectory := filepath.Join(c.directory, "nodes")
+	template := fmt.Sprintf(configurationTemplate, c.failureTimeout, c.fenceMethod, testExecutable, fenceSocket, c.memoryCap)
 	if c.fenceMethod == "agent" {
-		template += fmt.Sprintf(deviceTemplate, testExecutable, fenceSocket)
+		template += fmt.Sprintf(deviceTemplate, testExecutable, fenceSocket, c.agentAction, *binaryPath, nodesDirectory)
 	}
 	templatePath := filepath.Join(c.directory, "template.toml")
 	c.requireNoError(os.WriteFile(templatePath, []byte(template), 0o644))
-	nodesDirectory := filepath.Join(c.directory, "nodes")
-	arguments := []string{"init", "--in-place", "--dir", nodesDirectory, "--template", templatePath}
+	arguments := []string{"init", "--in-place", "--dir", nodesDirectory, "--template", templatePath, "--voters", strconv.Itoa(c.voterCount)}
 	// The addresses do not depend on the seed, so that two runs of one seed can share a machine.
 	subnet, port := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256)), 20000+rand.IntN(10000)
 	formatAddress := func(number int) string { return fmt.Sprintf("%s.%d:%d", subnet, number, port) }
 	for number := 1; number <= nodeCount; number++ {
-		arguments = append(arguments, fmt.Sprintf("n%d=%s", number, formatAddress(number)))
+		arguments = append(arguments, fmt.Sprintf("node-%d=%s", number, formatAddress(number)))
 	}
 	if output, err := exec.Command(*binaryPath, arguments...).CombinedOutput(); err != nil {
 		c.t.Fatalf("loftlock %v: %v: %s", arguments, err, output)
 	}
+	// With this file, the local fence agent takes the directory for one of `cluster up`.
+	c.requireNoError(os.WriteFile(filepath.Join(nodesDirectory, "cluster.json"), fmt.Appendf(nil, `{"node_count": %d}`, nodeCount), 0o644))
 	for number := 1; number <= nodeCount; number++ {
-		m := &machine{number: number, directory: filepath.Join(nodesDirectory, fmt.Sprint("n", number))}
-		path := filepath.Join(m.directory, "loftlock.toml")
+		m := &machine{number: number, directory: filepath.Join(nodesDirectory, fmt.Sprint("node-", number))}
+		path := m.getConfigurationPath()
 		content, err := os.ReadFile(path)
 		c.requireNoError(err)
 		text := fmt.Sprintf("listen = %q\n%s\n[address_overrides]\n", formatAddress(number), content)
@@ -178,7 +188,7 @@ func (c *cluster) startDaemon(m *machine) {
 		return
 	}
 	m.stopCause.Store(new(string))
-	command := exec.Command(*binaryPath, "serve", "--config", filepath.Join(m.directory, "loftlock.toml"))
+	command := exec.Command(*binaryPath, "serve", "--config", m.getConfigurationPath())
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	logPath := filepath.Join(m.directory, "log")
 	daemon, err := startProcess(command, logPath, func() {
@@ -208,43 +218,6 @@ func (c *cluster) powerOff(m *machine, cause string) {
 	<-m.daemon.exited
 }
 
-func (c *cluster) serveFenceRequests(listener net.Listener) {
-	for {
-		connection, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		go func() {
-			defer connection.Close()
-			var number int
-			var action string
-			if _, err := fmt.Fscanln(connection, &number, &action); err != nil || c.isFenceFailing.Load() {
-				return
-			}
-			c.recordEvent(event{Type: eventFence, Node: number, Detail: action})
-			if action == "off" {
-				c.powerOff(c.machines[number-1], "fenced")
-			}
-			fmt.Fprintln(connection, "done")
-		}()
-	}
-}
-
-// runFenceRole is the fence agent and the post_fence_command. Its arguments are the harness's socket and the action.
-func runFenceRole(arguments []string) error {
-	if _, err := io.Copy(io.Discard, os.Stdin); err != nil {
-		return err
-	}
-	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: arguments[0]})
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	fmt.Fprintln(connection, os.Getenv("LOFTLOCK_NODE"), arguments[1])
-	_, err = bufio.NewReader(connection).ReadString('\n')
-	return err
-}
-
 // clusterStatus is the part of `loftlock status --json` that the harness reads.
 type clusterStatus struct {
 	Coordinator int               `json:"coordinator_node"`
@@ -259,9 +232,11 @@ type nodeStatus struct {
 	CapBytes int64  `json:"cap_bytes"`
 	Engine   struct {
 		UsedBytes       int64          `json:"used_bytes"`
+		BufferBytes     int64          `json:"buffer_bytes"`
 		PeakBytes       int64          `json:"peak_bytes"`
 		HeldLocks       int            `json:"held_locks"`
 		PendingRequests int            `json:"pending_requests"`
+		UnmasteredCount int            `json:"unmastered_count"`
 		Migrations      map[string]int `json:"migrations"`
 	} `json:"engine"`
 	Process struct {
@@ -285,7 +260,7 @@ func (c *cluster) getStatus(m *machine) (status clusterStatus) {
 	for _, node := range status.Nodes {
 		c.recordEvent(event{
 			Type: eventMemory, Node: node.Node, CapBytes: node.CapBytes, PeakBytes: node.Engine.PeakBytes,
-			ResidentBytes: readResidentBytes(node.Process.PID),
+			ResidentBytes: readResidentBytes(node.Process.PID), Count: node.Engine.UnmasteredCount,
 		})
 	}
 	return status

@@ -2,10 +2,10 @@ package independent
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -17,6 +17,8 @@ type targets struct {
 	first, second     *machine
 	coordinator       *machine
 	voter, otherVoter *machine
+	member            *machine   // no voter
+	victims           []*machine // three machines in random order, of which at most one is a voter
 }
 
 // fault injects a failure and ends it. restoreCluster then restarts what has stopped.
@@ -123,6 +125,8 @@ var faults = []fault{
 		time.Sleep(c.failureTimeout * 2)
 		c.isFenceFailing.Store(false)
 	}},
+	{"acknowledge-fence", false, func(c *cluster, t targets) { c.acknowledgeFence(t.first, t.second) }},
+	{"recover", false, (*cluster).recoverLostVoters},
 	{"overlapping-faults", false, func(c *cluster, _ targets) { c.overlapFaults() }},
 	{"memory-pressure", false, func(c *cluster, _ targets) { c.applyPressure(func() { time.Sleep(c.failureTimeout / 2) }) }},
 	{"kill-under-pressure", false, func(c *cluster, t targets) {
@@ -138,18 +142,25 @@ func (c *cluster) chooseTargets(status clusterStatus) targets {
 	if c.isSoak {
 		order[0] = nodeCount - 1 // The other daemons run throughout, so that a leak accumulates.
 	}
-	var voters []*machine
+	var voters, members []*machine
 	for _, index := range c.random.Perm(nodeCount) {
-		if status.Nodes[index].Voter {
-			voters = append(voters, c.machines[status.Nodes[index].Node-1])
+		if m := c.machines[status.Nodes[index].Node-1]; status.Nodes[index].Voter {
+			voters = append(voters, m)
+		} else {
+			members = append(members, m)
 		}
 	}
-	return targets{c.machines[order[0]], c.machines[order[1]], c.machines[status.Coordinator-1], voters[0], voters[len(voters)-1]}
+	victims := slices.Concat(members, voters)[:3]
+	c.random.Shuffle(len(victims), func(a, b int) { victims[a], victims[b] = victims[b], victims[a] })
+	return targets{
+		first: c.machines[order[0]], second: c.machines[order[1]], coordinator: c.machines[status.Coordinator-1],
+		voter: voters[0], otherVoter: voters[len(voters)-1], member: members[0], victims: victims,
+	}
 }
 
 // failNode calls fail, and returns once the survivors have taken over m's resident lock.
 func (c *cluster) failNode(m *machine, fail func()) {
-	survivors := listClients(slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return other == m })...)
+	survivors := c.listSurvivingClients(m)
 	startTime := readClock()
 	fail()
 	isAnswered := c.waitWhileWhole(survivors, func() bool { return waitForAnswers(survivors, m.number) })
@@ -256,14 +267,21 @@ func (c *cluster) drainNode(m *machine) {
 	}
 }
 
-// applyPressure fills every node until it refuses requests, and calls during before it frees the memory.
-func (c *cluster) applyPressure(during func()) {
+// applyPressure takes locks on every node except the spared ones until it refuses requests, and calls during
+// before it frees the memory. The spared nodes fill up as masters, so that their death frees little.
+func (c *cluster) applyPressure(during func(), spared ...*machine) {
 	var clients []*clientProcess
 	for _, m := range c.machines {
-		clients = append(clients, c.startClient(m, "pressure"))
+		if !slices.Contains(spared, m) {
+			clients = append(clients, c.startClient(m, "pressure"))
+		}
 	}
-	if !waitForAnswers(clients, 0) {
-		c.t.Fatalf("a node refused no request within %v of memory pressure", recoveryTimeout)
+	// No promise bounds the time to fill a cluster, so the wait lasts while the locks increase.
+	for lockCount := c.countHeldLocks(); !waitForAnswers(clients, 0); {
+		previousCount := lockCount
+		if lockCount = c.countHeldLocks(); lockCount < previousCount+bulkNameCount {
+			c.t.Fatalf("a node refused no request within %v, in which the locks went from %d to %d", recoveryTimeout, previousCount, lockCount)
+		}
 	}
 	during()
 	for _, m := range c.machines {
@@ -272,6 +290,13 @@ func (c *cluster) applyPressure(during func()) {
 	for _, client := range clients {
 		c.killClient(client)
 	}
+}
+
+func (c *cluster) countHeldLocks() (lockCount int) {
+	for _, node := range c.getStatus(c.machines[0]).Nodes {
+		lockCount += node.Engine.HeldLocks
+	}
+	return lockCount
 }
 
 // moveGroups forces migrations of the workload's groups until ctx ends, also during faults.
@@ -291,6 +316,6 @@ func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
 }
 
 func (t targets) String() string {
-	return "first=" + strconv.Itoa(t.first.number) + " second=" + strconv.Itoa(t.second.number) + " coordinator=" +
-		strconv.Itoa(t.coordinator.number) + " voters=" + strconv.Itoa(t.voter.number) + "," + strconv.Itoa(t.otherVoter.number)
+	return fmt.Sprintf("first=%d second=%d coordinator=%d voters=%d,%d member=%d victims=%d,%d,%d", t.first.number, t.second.number,
+		t.coordinator.number, t.voter.number, t.otherVoter.number, t.member.number, t.victims[0].number, t.victims[1].number, t.victims[2].number)
 }

@@ -167,7 +167,7 @@ func (h *history) computeHoldEnd(r *request) int64 {
 		return r.lastValidTime
 	}
 	// `run` kills its command by itself, so only a library's caller is known to live until eventKill.
-	isLibrary := r.Interface == "go" || r.Interface == "python"
+	isLibrary := r.Interface != "run" && r.Interface != "mount"
 	if killTime := h.killTimes[r.Client]; isLibrary && r.grantTime != 0 && r.releaseTime == 0 && !r.isConverted {
 		return max(r.lastUseTime, killTime)
 	}

@@ -12,7 +12,7 @@ import (
 
 var (
 	seed         = flag.Uint64("seed", 0, "seed of the faults and the workload; 0 draws a fresh one")
-	isLong       = flag.Bool("long", false, "inject every fault under each fence method, with the default failure_timeout")
+	isLong       = flag.Bool("long", false, "run every scenario with all its faults and the default failure_timeout")
 	faultNames   = flag.String("faults", "", "comma-separated faults to inject instead, in this order")
 	soakDuration = flag.Duration("soak", 0, "run TestSoak for this long")
 	binaryPath   = flag.String("binary", "", "absolute path of the loftlock executable; by default it is built")

@@ -16,22 +16,37 @@ import (
 const (
 	defaultFailureTimeout = 6 * time.Second
 	shortFailureTimeout   = 2 * time.Second
-	// idleMemoryLimit bounds the lock memory of a node without clients, which is then only buffers.
-	idleMemoryLimit = 64 << 10
+	// A node without clients may keep buffers of its cap divided by idleMemoryDivisor, and no records.
+	idleMemoryDivisor = 32
 )
 
-var shortFaults = map[string]string{
-	"agent": "migrate,kill-coordinator,restart-quickly,block-outbound,kill-under-pressure,empty-disk,drain",
-	"lease": "reset-connections,pause-both,isolate,kill-clients,old-disk,restart-cluster",
+var agentSetup = setup{fenceMethod: "agent", agentAction: actionPowerOff, voterCount: 3, memoryCap: "2MiB"}
+
+// scenarios are the subtests of TestPromises. One without shortFaults runs only in the long form.
+var scenarios = []struct {
+	name                    string
+	setup                   setup
+	shortFaults, longFaults []fault
+}{
+	{"agent", agentSetup, selectFaults("migrate,kill-coordinator,restart-quickly,block-outbound,kill-under-pressure,empty-disk,drain"), faults},
+	{"lease", setup{fenceMethod: "lease", voterCount: 3, memoryCap: "2MiB"},
+		selectFaults("reset-connections,pause-both,isolate,kill-clients,old-disk,restart-cluster"), faults},
+	{"large", setup{fenceMethod: "agent", agentAction: actionPowerOff, voterCount: 3, memoryCap: "40MiB", hasBulkClients: true}, nil, largeFaults},
+	// The local agent finds the clients through the node's disk, so this scenario replaces none.
+	{"local-fence", setup{fenceMethod: "agent", agentAction: actionLocalAgent, voterCount: 3, memoryCap: "2MiB"}, nil,
+		selectFaults("kill-daemon,kill-coordinator,kill-two,pause-daemon,pause-both,isolate,isolate-coordinator,partition-two,block-inbound,restart-quickly,restart-cluster,failing-fence")},
+	{"only-voter", setup{fenceMethod: "lease", voterCount: 1, memoryCap: "2MiB"}, nil, slices.Concat(onlyVoterFaults, selectFaults("reset-connections,reboot-cluster"))},
 }
 
-func selectFaults(t *testing.T, names string) (selected []fault) {
+// selectFaults returns the faults with the comma-separated names, in that order.
+func selectFaults(names string) (selected []fault) {
+	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults)
 	for name := range strings.SplitSeq(names, ",") {
-		index := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+		index := slices.IndexFunc(allFaults, func(f fault) bool { return f.name == name })
 		if index < 0 {
-			t.Fatalf("unknown fault %q", name)
+			panic(fmt.Sprintf("unknown fault %q", name))
 		}
-		selected = append(selected, faults[index])
+		selected = append(selected, allFaults[index])
 	}
 	return selected
 }
@@ -42,16 +57,19 @@ func shuffleFaults(random *rand.Rand, schedule []fault) []fault {
 }
 
 func TestPromises(t *testing.T) {
-	for index, fenceMethod := range []string{"agent", "lease"} {
-		t.Run(fenceMethod, func(t *testing.T) {
+	for index, scenario := range scenarios {
+		if scenario.shortFaults == nil && !*isLong {
+			continue
+		}
+		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
-			c := &cluster{t: t, random: rand.New(rand.NewPCG(*seed, uint64(index))), fenceMethod: fenceMethod, failureTimeout: shortFailureTimeout}
-			schedule := shuffleFaults(c.random, selectFaults(t, shortFaults[fenceMethod]))
+			c := &cluster{setup: scenario.setup, t: t, random: rand.New(rand.NewPCG(*seed, uint64(index))), failureTimeout: shortFailureTimeout}
+			schedule := shuffleFaults(c.random, slices.Clone(scenario.shortFaults))
 			if *isLong {
-				c.failureTimeout, schedule = defaultFailureTimeout, shuffleFaults(c.random, slices.Clone(faults))
+				c.failureTimeout, schedule = defaultFailureTimeout, shuffleFaults(c.random, slices.Clone(scenario.longFaults))
 			}
 			if *faultNames != "" {
-				schedule = selectFaults(t, *faultNames)
+				schedule = selectFaults(*faultNames)
 			}
 			c.start()
 			c.runRound(schedule)
@@ -67,7 +85,7 @@ func TestSoak(t *testing.T) {
 	if *soakDuration == 0 {
 		t.Skip("needs -soak DURATION")
 	}
-	c := &cluster{t: t, random: rand.New(rand.NewPCG(*seed, 0)), fenceMethod: "agent", failureTimeout: defaultFailureTimeout, isSoak: true}
+	c := &cluster{setup: agentSetup, t: t, random: rand.New(rand.NewPCG(*seed, 0)), failureTimeout: defaultFailureTimeout, isSoak: true}
 	c.start()
 	var daemons []*process
 	for _, m := range c.machines[:nodeCount-1] {
@@ -88,7 +106,7 @@ func TestSoak(t *testing.T) {
 		}
 	})
 	defer stopSampling()
-	schedule := selectFaults(t, "migrate,kill-daemon,kill-clients,reset-connections,memory-pressure,isolate,drain,restart-quickly")
+	schedule := selectFaults("migrate,kill-daemon,kill-clients,reset-connections,memory-pressure,isolate,drain,restart-quickly")
 	for endTime := time.Now().Add(*soakDuration); time.Now().Before(endTime) && !t.Failed(); {
 		c.runRound(shuffleFaults(c.random, schedule))
 		if previous := c.recorder.Load().directory; !t.Failed() {
@@ -165,14 +183,21 @@ func (c *cluster) recordLeftovers() {
 	c.t.Logf("lock memory in bytes %v; %d forced migrations by the running daemons", usedBytes, moveCount)
 }
 
-// requireIdleMemory waits until the daemons have dropped their unused groups, which takes about 30 s.
+// requireIdleMemory waits until the daemons have dropped their unused groups, which takes about 30 s,
+// and about 4 minutes for those of the bulk clients.
 func (c *cluster) requireIdleMemory() {
 	var nodes []nodeStatus
-	if !waitUntil(recoveryTimeout, time.Second, func() bool {
+	timeout := recoveryTimeout
+	if c.hasBulkClients {
+		timeout = 6 * time.Minute
+	}
+	if !waitUntil(timeout, time.Second, func() bool {
 		nodes = c.restoreDaemons().Nodes
-		return !slices.ContainsFunc(nodes, func(node nodeStatus) bool { return node.Engine.UsedBytes > idleMemoryLimit })
+		return !slices.ContainsFunc(nodes, func(node nodeStatus) bool {
+			return node.Engine.UsedBytes > min(node.Engine.BufferBytes, node.CapBytes/idleMemoryDivisor)
+		})
 	}) {
-		c.t.Errorf("used_bytes exceeds %d, %v after the last client exited: %+v", idleMemoryLimit, recoveryTimeout, nodes)
+		c.t.Errorf("used_bytes exceeds buffer_bytes or 1/%d of the cap, %v after the last client exited: %+v", idleMemoryDivisor, timeout, nodes)
 	}
 }
 
@@ -184,6 +209,10 @@ func (c *cluster) loadHistory() *history {
 }
 
 func (c *cluster) checkRecord() {
+	// Clients still run after a fatal error, and files that grow while they are read contradict each other.
+	for _, client := range listClients(c.machines...) {
+		c.killClient(client)
+	}
 	h := c.loadHistory()
 	for name, violations := range runChecks(h) {
 		c.t.Errorf("-seed %d: %d violations of %s:\n%s", *seed, len(violations), name, strings.Join(violations[:min(5, len(violations))], "\n"))
@@ -199,6 +228,16 @@ func (c *cluster) checkRecord() {
 			}
 		}
 	}
+	for _, probes := range h.events[eventProbes] {
+		counts["blocked probes"] += probes.Count
+	}
+	for _, interrupt := range h.events[eventInterrupt] {
+		counts["interrupted recoveries"] += min(1, interrupt.Count)
+	}
+	for _, sample := range h.events[eventMemory] {
+		counts["peak percentage of the cap"] = max(counts["peak percentage of the cap"], int(100*sample.PeakBytes/max(1, sample.CapBytes)))
+		counts["peak unmastered groups"] = max(counts["peak unmastered groups"], sample.Count)
+	}
 	var takeoverDelays []time.Duration
 	for _, failure := range h.events[eventResumption] {
 		takeoverDelays = append(takeoverDelays, time.Duration(findTakeoverTime(h, failure)-failure.Start).Round(100*time.Millisecond))
@@ -207,6 +246,12 @@ func (c *cluster) checkRecord() {
 	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled}
 	for _, clientInterface := range c.listInterfaces() {
 		expectedNames = append(expectedNames, clientInterface+" grants")
+	}
+	if c.hasBulkClients {
+		expectedNames = append(expectedNames, "blocked probes")
+	}
+	if len(h.events[eventInterrupt]) > 0 {
+		expectedNames = append(expectedNames, "interrupted recoveries")
 	}
 	for _, name := range expectedNames {
 		if counts[name] == 0 {

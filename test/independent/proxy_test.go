@@ -3,6 +3,8 @@ package independent
 import (
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // network has one TCP proxy for each ordered pair of nodes. A blocked direction
@@ -13,6 +15,8 @@ type network struct {
 	isBlocked   func(sender, receiver int) bool
 	listeners   []net.Listener
 	connections map[net.Conn]bool
+	// byteTime is the time in nanoseconds for which each forwarded byte delays its connection.
+	byteTime atomic.Int64
 }
 
 func newNetwork() *network {
@@ -63,6 +67,7 @@ func (n *network) forwardBytes(source, destination net.Conn, sender, receiver in
 	buffer := make([]byte, 16<<10)
 	for {
 		byteCount, readError := source.Read(buffer)
+		time.Sleep(time.Duration(int64(byteCount) * n.byteTime.Load()))
 		n.waitUntilOpen(sender, receiver)
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readError != nil {
 			return

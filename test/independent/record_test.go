@@ -24,6 +24,7 @@ const (
 	eventReleased = "released" // after the daemon has confirmed that
 	eventLost     = "lost"     // after the connection has ended
 	eventDump     = "dump"     // Count entries of Resource that must not exist
+	eventProbes   = "probes"   // Count try-locks of a bulk client have failed with ErrWouldBlock
 	eventWrite    = "write"    // one line of a shared file; Count is its line number
 )
 
@@ -35,7 +36,8 @@ const (
 	eventFault      = "fault"      // before a fault is injected
 	eventAudit      = "audit"      // from Start to Time the cluster was whole and the harness waited for answers
 	eventResumption = "resumption" // Node, and no other, failed at Start
-	eventMemory     = "memory"     // one sample of a daemon's memory
+	eventMemory     = "memory"     // one sample of a daemon's memory; Count is its unmastered_count
+	eventInterrupt  = "interrupt"  // a further fault begins while Count shards and groups are in recovery
 )
 
 // The values of event.Error in an eventFail.
@@ -56,7 +58,7 @@ type event struct {
 	Client    string `json:",omitempty"`
 	Node      int    `json:",omitempty"`
 	Daemon    int    `json:",omitempty"` // process ID of the client's daemon, or of the one that has exited
-	Interface string `json:",omitempty"` // "go", "python", "run" or "mount"
+	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk" or "pressure"
 
 	ID        string `json:",omitempty"` // identifies a request, and then the mode that it holds
 	Resource  string `json:",omitempty"`

@@ -51,16 +51,12 @@ func runClientRole(arguments []string) error {
 			return err
 		}
 		defer unmount()
-	case "go", "pressure":
+	case "go", "bulk", "pressure":
 		if !w.dialDaemon() {
 			return nil
 		}
 		defer w.client.Close()
-		if w.Interface == "go" {
-			w.startGoLoops()
-		} else {
-			w.startPressureLoop()
-		}
+		map[string]func(){"go": w.startGoLoops, "bulk": w.startBulkLoops, "pressure": w.startPressureLoop}[w.Interface]()
 	}
 	go w.serveAudits()
 	<-w.stopped.Done()
@@ -103,6 +99,9 @@ func (w *worker) serveAudits() {
 		for _, mutex := range w.loopMutexes {
 			mutex.Lock()
 			mutex.Unlock() //nolint:staticcheck // The empty section waits for the operation in progress.
+		}
+		if w.Interface == "bulk" {
+			w.probeAllLocks()
 		}
 		fmt.Println("answered")
 	}
