@@ -44,7 +44,7 @@ No violation of a promise was found. Two statements in the documentation were in
 - **`init` leaves `{node}` in `post_fence_command` as it is**, although it replaces it "in fence parameters and arguments".
   The command then failed forever, and no lock of the dead node was released. It now reads `LOFTLOCK_NODE`.
 
-One event is unexplained. In the first `overlapping-faults` run of seed 732593197, a Go client's record ends abruptly,
+One event was unexplained at the time; see [the stopped processes](#two-stopped-processes-that-vanished). In the first `overlapping-faults` run of seed 732593197, a Go client's record ends abruptly,
 without output and without a kill by the harness, and its 12 open requests were reported as lost. Its daemon kept running.
 That looks like a signal, on a machine where other programs were killing processes and process IDs were reused quickly,
 but the sender is unknown. The harness now fails with the signal's name when a client dies that it did not kill. That has
@@ -59,7 +59,7 @@ not happened in any later run, including one of the same seed.
 - The short form first took 98 s on two contended cores, which its load saturated. It now waits four times as long between
   operations. The long form keeps the full load.
 
-## The check on the final code
+## The check before the rewrites
 
 | Form | Commit | Seed | Result |
 |---|---|---|---|
@@ -70,3 +70,66 @@ not happened in any later run, including one of the same seed.
 
 The soak began before the last changes: the wider placement window, the mode in a down-conversion's confirmation, the
 mount's descriptor table, and the pause of pipelining clients. The last long run came after all of them.
+
+## The check after the rewrites
+
+The recovery protocol, the record layer, membership, the policy and the request path were then rewritten. The old check
+passed on the result (126e2f8, seed 226177097), but it held too few groups to interrupt a recovery, and never ran the local
+fence agent, `fence ack`, `recover` or an only voter. A language model added those. It left the twelve checks of the record as
+they were. It had read the local fence agent before, and read parts of the engine and of membership afterward.
+
+- **`large`.** Each of five nodes holds 20,000 names without digits, most of which another node also holds and asks for
+  first, so that it masters them. A further fault starts while `recovering_count` is above zero, and the proxies may limit the
+  rate. Random try-locks run throughout, and after each fault every other node tries every name. A try-lock that conflicts
+  is only counted; one that succeeds enters the record.
+- **`local-fence`** and **`only-voter`**, and the faults `acknowledge-fence` and `recover`.
+
+All runs are on e79764b, on a 32-vCPU machine that had other load. A long form has 99 faults in five scenarios.
+
+| Form | Seed | Requests | Grants | Conflicting try-locks in `large` | Result |
+|---|---|---|---|---|---|
+| Long | 542559382 | 2,606,791 | 2,369,253 | 6,478,042 | No violation |
+| Long | 578555964 | 2,577,932 | 2,339,934 | 6,410,379 | No violation |
+| Long | 260221069 | 2,511,451 | 2,270,004 | 6,461,613 | No violation |
+| Long | 30791278 | 734,322 | 556,782 | 580,138 | Four scenarios passed. `large` timed out while it filled the cluster; see below |
+| `large` again | 30791278 | 2,049,378 | 1,989,780 | 6,408,095 | No violation |
+| Soak of 30 minutes, 368 faults | 363886356 | 2,429,299 | 1,700,778 | | No violation. Resident memory of 20 to 23 MiB grew by 96 to 300 KiB from the second quarter to the last |
+
+A survivor had the failed node's lock after 5.1 to 8.7 s. All 36 further faults in `large` began during a recovery. No node passed 92%
+of its cap. One death on a full cluster left no group unmastered; three left about 43,000, whose holders kept their locks.
+The short form takes 48 s on two cores, and took 50 s before.
+
+### Can the new scenarios fail?
+
+| Defect built into the executable | Result |
+|---|---|
+| The directory drops the reported records of one group in 2,048 | 37 violations of exclusion in `large` |
+| A rebuild's target does not check its memory | A survivor exits in `large`, which violates retention |
+| The local fence agent kills no client | 69 violations of exclusion and 125 in the shared files |
+| An only voter accepts any answer about its disk | It is reported as active. The record itself had no violation |
+| A survey ends before its reports are applied; an inexact report, or a declined one, requires no collection | Not found, in one or two runs of at most two faults. The simulator's mutation test catches the first two |
+
+So `large` finds a loss of records that occurs, but seldom produces the narrow races. Those rest on the simulator.
+
+### Two stopped processes that vanished
+
+`TestPausedClientKeepsItsLock` failed once: the waiter was granted while the holder was stopped. It then passed 360 times
+beside load. The cause was `loftlock run`, which this check was running in the same process group. Its supervisor left that
+group but not the session, so an orphaned group ceased to be one while a command ran, and became one again at its exit. The
+kernel then sends SIGHUP, which here reached only the stopped members. With a loop of `run` in one `setsid` group, the test failed
+at the first attempt, with a holder that had died of SIGHUP. So the grant was right, and `run` was wrong. 9be71f1 fixes it, and
+that reproduction passes.
+
+The Go client of seed 732593197 fits the same cause, since `overlapping-faults` stops clients beside `run`. Its signal was
+not recorded, so that is an inference.
+
+### Wrong guesses and changes to the test
+
+- Pressure on all nodes overloaded nobody, because a dead node's own locks end with it. Only the survivors now take locks.
+- The first audit under pressure waited for Python, `run` and the mount, which repeat a refused request, as documented. It
+  now waits for them once the pressure has ended.
+- After `large`, lock memory missed the limit of 64 KiB in 90 s. An idle node frees about 1.2 MB in 10 s, and then keeps 145 to
+  188 kB of buffers. `large` now waits 6 minutes. The limit is 1/32 of the cap, which is 64 KiB elsewhere, and no record may remain.
+- At a load average of 194, the fill of seed 30791278 took 102 s of the 90 s allowed. No promise bounds it, so the wait now
+  lasts while the locks increase. That failure also printed 341 violations, because the record was read while clients still wrote
+  it. The complete record had none, and clients are now stopped first. The first two long runs and the soak preceded this change.
