@@ -1,43 +1,177 @@
 # Runs on separate machines
 
-All runs used separate Firecracker virtual machines with 2 vCPUs (AMD EPYC) and 8 GiB, Linux 7.3, TLS, default settings
-and `lease` fencing. The network is a user-space tunnel that runs on the same vCPUs. Its shortest round trip is 2 to 4 ms, it
-saturates a machine at about 6,000 packets a second each way, and processor speeds differ by up to a factor of 2. So
-absolute latencies say little, and each line below is a single run. Clocks agreed within the assumed 100 ms.
+All runs used separate Firecracker virtual machines with 2 vCPUs (AMD EPYC) and 8 GiB unless stated, Linux 7.3, TLS, default
+settings and `lease` fencing. The network is a user-space tunnel that runs on the same vCPUs. Its shortest round trip is 2 to
+4 ms, a machine carries 6,000 to 12,000 packets a second each way, and processor speeds differ by up to a factor of 2. So
+absolute latencies say little, and each line below is a single run.
 
-## The latest full-size run
+## The latest runs on 96 machines
 
-H5: 52b0e11, 96 machines whose shortest round trip was reported as 4 ms, and SIGKILL to the master of 3,000,203 resources
-after 200 s.
+e79764b, one set of machines, fresh daemons for each run, 120 million held locks. The measured clock offsets spanned 39 ms.
+No run had a violation, a refusal or an unplanned failure.
 
 ```sh
-loftlock bench --scenario heavy-master --nodes 96 --resources 60000000 --duration 300s --warmup 5s --echo-duration 30s \
-    --preload-time 65s --settle-time 6s --echo-key-file KEY --start-time T --index K --output DIR
+loftlock bench --nodes 96 --resources 60000000 --warmup 5s --settle-time 6s --echo-key-file KEY \
+    --start-time T --index K --output DIR FLAGS
 ```
 
-It held 120 million locks and ran 248,828 operations a second. 158,327,122 grants were checked, with no violation, no
-refusal and no second failure.
+| Run | Flags | Failure | Checked grants |
+|---|---|---|---|
+| H6 | `--scenario heavy-master --duration 300s --echo-duration 30s --preload-time 60s` | SIGKILL at 200 s; 3,000,199 resources | 158,330,875 |
+| H7 | `--scenario heavy-master --duration 24s --echo-duration 0 --preload-time 55s` | SIGSTOP at 8 s; 3,000,202 | 123,638,256 |
+| O | `--scenario heavy-master --names opaque --duration 40s --echo-duration 0 --preload-time 300s` | SIGKILL at 15 s; 3,158,090 | 125,637,030 |
+| C | `--duration 45s --echo-duration 0 --preload-time 70s`, with caps of 150 MB | SIGKILL to an ordinary node at 25 s | 126,281,126 |
+| B2 | `--rate 750000 --duration 30s --echo-duration 15s --preload-time 55s` | | 133,200,071 |
+| S3 | `--duration 50s --echo-duration 25s --preload-time 50s` | | 126,915,055 |
 
 | Target | Measured | Met |
 |---|---|---|
-| T1, before the failure | p99 11.8 ms against the floor's 10.7 (1.10); p99.9 24.1 against 24.2 | Yes; the peers were not run here |
-| T2, revoking every reader | p50 18.6 ms. The p99 was 56 ms in S2, which had no failure | No |
-| T4 | 140 resident bytes per resource with two holders | Within 88 + 64 |
-| T5 | Peak 17% of the cap; largest idle daemon 28.2 MB | Yes |
-| T6 | Service back 3.4 s after the fence and 8.7 s after the kill. Other groups' p99 14.2 ms before and 27.0 during | No for the time; yes for other groups |
-| T7 | 4.84 while pinned, 1.12 after the recovery, 1.15 at the end | Yes |
-| T8 | Median 0.45 s; 2,803 of 2,822 moves became local | For the median |
-| T10 | 12.4 cores against the echo daemons' 8.9 (1.40) | No |
+| T1 | H6, with the failure: p99 1.18 × the floor, p99.9 1.43 ×. S3: 1.04 and 1.01. B2: 1.13 and 0.89 | Yes; the peers were not run here |
+| T2, revoking every reader | S3: p50 15.9 ms, p99 41.7. The time from a release to the next grant needs one clock | No |
+| T4 | 142 to 146 resident bytes per resource with two holders; 429 for ungroupable names | Within 88 + 64; not within 300 + 64 |
+| T5 | Peak 19% of the cap in H6, 45% in O and 75% in C; largest idle daemon 21.8 MB | Yes; the kernel enforced no limit |
+| T6, after the fence | 1.42 s (H6), 1.56 s (H7); 5.8 s for ungroupable names | No |
+| T6, after a silent failure | 7.0 s (H7) | Yes |
+| T6, other groups' p99 | 2.7 × (H6), 2.1 × (H7), 2.9 × (O) | No |
+| T7 | H6: 4.84 while pinned, 1.13 after the recovery, 1.15 at the end. S3: 1.18 | Yes |
+| T8 | Median 0.45 s; 2,803 of 2,822 moves became local in H6, and all 432 in S3, within 1.3 s. In O, 3 of 334 | For frames |
+| T9 | At most 466 migrations a second in any run. `stale-reports` was not run here | For the limit |
+| T10 | Idle 0.19% of a core (median; highest member 0.31%, coordinator 1.2%). Loaded 1.34 × the echo daemons | Idle only |
+| T11 | 747,395 operations a second. A tenth of the cap holds the full studio and survives a kill | Yes, with the cap scaled down in place of ten times the resources |
 
-| Class, including the failure | p50 / p99 / p99.9, ms |
-|---|---|
-| Non-conflicting | 1.56 / 12.0 / 27.1 |
-| Local (47% of the grants) | 0.26 / 4.5 / 12.8 |
-| Remote | 2.5 / 14.0 / 28.4 |
-| First use | 3.9 / 20.4 / 4,496 |
-| Conflicting | 6.6 / 2,097 / 5,234 |
-| Worst node | 2.7 / 34.1 / 109 |
-| Echo floor | 1.65 / 10.7 / 24.2 |
+Milliseconds, as p50 / p99 / p99.9. The columns of runs with a failure include it.
+
+| | H6 | S3 | B2 | C | O |
+|---|---|---|---|---|---|
+| Operations a second | 248,849 | 248,993 | 747,395 | 248,643 | 247,945 |
+| Non-conflicting | 1.51 / 9.4 / 19.7 | 1.01 / 9.4 / 18.0 | 1.97 / 18.7 / 31.3 | 2.05 / 10.4 / 1,393 | 3.0 / 23.6 / 5,906 |
+| Before the failure | 1.51 / 9.2 / 17.4 | | | 2.05 / 9.7 / 18.1 | 2.9 / 13.0 / 27.9 |
+| Echo floor | 1.61 / 8.0 / 13.8 | 1.44 / 9.0 / 17.8 | 1.96 / 16.6 / 35.1 | | |
+| Local | 0.24 / 3.7 / 9.9 | 0.23 / 3.6 / 8.7 | 0.32 / 8.1 / 18.1 | 0.24 / 3.7 / 9.0 | 0.27 / 4.5 / 15.2 |
+| Remote | 2.5 / 10.8 / 21.4 | 2.4 / 11.0 / 21.0 | 3.5 / 21.2 / 33.8 | 2.4 / 10.5 / 20.3 | 2.7 / 19.8 / 263 |
+| First use | 3.7 / 14.2 / 4,144 | 3.7 / 13.6 / 25.7 | 5.3 / 25.3 / 41.7 | 3.7 / 1,787 / 5,201 | 3.9 / 40.9 / 8,322 |
+| Conflicting | 6.0 / 2,684 / 5,738 | 5.7 / 26.9 / 47.5 | 32.5 / 2,584 / 4,295 | 6.3 / 5,033 / 5,536 | 7.7 / 5,436 / 9,395 |
+| Worst node | 2.1 / 19.0 / 44.6 | 3.4 / 21.6 / 31.2 | 6.5 / 34.9 / 51.1 | 0.95 / 3,238 / 5,335 | 4.9 / 2,785 / 7,080 |
+| Local grants | 48% | 52% | 44% | 28% | 13% |
+| Highest node's memory, of its cap | 19% | 9.6% | 9.7% | 75% | 45% |
+| Daemon cores; echo cores | 10.9; 8.2 | 10.6; 7.9 | 17.7; 13.6 | 11.5 | 14.4 |
+| Most migrations a second | 376 | 272 | 466 | 152 | 437 |
+
+- The tight cap costs locality: in C only 278 of 382 moved shots became local. Its recovery took 0.52 s after the fence.
+- In B2 the conflicting requests queue for seconds, although the non-conflicting ones follow the floor.
+- In the 1 s windows just after the start of the other runs, the median idle member used up to 0.39% of a core, and the
+  highest 1.2%. H6's window was 20 s.
+
+### What limits the recovery
+
+Full-size `heavy-master` with two holders. D1 to D4 ran for 18 or 24 s on another set of machines, with step timings built in
+and a shorter time for the placement. None had a violation.
+
+| Run | Build | Holders' report pass, s | Service back after the fence, s | Other groups' p99 before; during, ms |
+|---|---|---|---|---|
+| H5 | 52b0e11, which asks for each group | | 3.4 | 14.2; 27.0 |
+| D1 | 5c22e0a, one pass ([survey.md](survey.md)) | 1.55; 1.72 | 2.34 | 9.6; 21.0 |
+| D2 | 6ca530f | 2.16; 2.23 | 3.06 | 11.1; 21.2 |
+| D4 | D2 with writes of 32 KiB, a delay of 1 ms a member and a 128 KiB window. The second holder also did not yield its core | 1.24; 1.67 | 2.42 | 10.0; 22.8 |
+| H6 | e79764b | About 1.2; 0.6, by their traffic | 1.42 | 10.2; 27.9 |
+| H7 | e79764b, SIGSTOP | | 1.56 | 9.8; 21.1 |
+| O | e79764b, ungroupable | | 5.80 | 11.8; 34.6 |
+
+D3 failed: my start time was too early, and the load processes quit before the cluster had formed. I do not know why D2 was
+slower than D1 on the same machines; the host took more of their time.
+
+In D1 each holder needed 0.4 s of processor time for its 31 MB of reports. It sent 11,000 packets a second of 2 kB each,
+since a timer cut the writes at about 5 kB and each was acknowledged by the link and by TCP. The daemon had 0.4 core and
+waited as long for one. I guessed that the yield between slices caused the waiting, but the holder without it was not faster.
+
+After the barrier each holder sent another 5 MB, which took 0.5 s. A node with a merely pending request had reported it, and so
+forced a second collection of that group. d8165bc removed that, and 09b068d writes reports in blocks of 32 KiB.
+
+In H6 a holder sent 5,000 to 7,000 packets a second. The faster machine sent 57 MB/s, and the slower one, which set the time,
+about 27. Batching shortened the recovery but left other groups' p99 no better. In O one holder's machine had no idle time
+for the first half of the pass, during which its load process took 0.4 core; announcements took the last 1.5 s or so.
+
+## 1,000 machines
+
+61aebb2, 1.5 GB caps. 992 machines had one vCPU and 4 GiB. The five voters, the heavy master and its two holders had four.
+Above 256 machines the tunnel opens each pair's link on first use and closes it after half a minute; the heavy master and the
+holders kept theirs open with a datagram to each machine every 10 s. The load generator was patched to keep those three roles
+off the voters, and to set the heavy master's share and the time for the placement. The daemon was unchanged.
+
+All daemons started within 0.4 s. **All were ready after 5.9 s**, in one term and without an eviction.
+
+| | Member, median | Member, highest | Other voters | Coordinator |
+|---|---|---|---|---|
+| Idle CPU over 17 s, of a core | 0.28% | 0.48% | 0.47 to 0.57% | 9.3% |
+| Idle resident memory, MB | 18.9 | 21.7 | 22 to 23 | 34.3 |
+| CPU under load A; B | 2.7%; 3.4% | 6.3%; 12% | Up to 5.8% | 13 to 16% |
+| Resident memory after load B, MB | 22.7 | 121, a holder | 25 to 30 | 45 (50 during it) |
+
+The idle coordinator's 32.7 MiB is just above T5's 32 MiB.
+
+Both loads were `heavy-master` for 28 s, with SIGKILL at 9 s. A node's resources and rate were 1/625 and 1/260 of the studio's
+in A, and 1/104 of each in B. There was no echo floor, so T10's loaded ratio is not measured.
+
+| | A | B |
+|---|---|---|
+| Resources; operations a second | 1 million; 10,064 | 6 million; 24,580 |
+| The killed node mastered | 4,788 resources | 5,801; 3 million were intended |
+| Non-conflicting p50 / p99, ms | 3.7 / 118 | 3.2 / 100 |
+| First use p50, mostly with a new connection, ms | 51 | 41 |
+| Lock connections of a member at the end, median | 164 | 499 |
+| Service back after the fence; after the kill, s | 12.4; 18.3 | 0.46; 5.6 |
+| Highest node's memory, of its cap | 2% | 7% |
+| Evictions besides the kill | Node 231 | Node 231 again |
+| Checked grants | 2,171,085 | 12,114,048 |
+
+**The death of a 3-million-resource master is not measured at this size.** B's holders took only 33,000 locks a second, did
+not finish their preload, and so pinned nothing. My timeout then interrupted them and 124 other load processes, 18 s after the
+traffic's end. Requests that those left unanswered were not checked for loss.
+
+**A partial partition broke the 30 s promise.** The tunnel lost links between node 231 and some of its peers, but not to the
+coordinator. In A a request stalled at second 100.1, node 231 was declared dead at 126.6, and its lease fence ended at 132.0.
+Three requests waited 30.7 to 32.1 s, which the checker reports as resumption violations. The kill at second 114 overlapped
+with this. Its recovery waited for node 231 too, since the barrier needs every member; the next one took 0.2 s. At this size a
+link must be reported as broken for 13.5 s, on top of the time to notice it and the fence. Two more machines lost links near the end
+of B. Requests waited up to 27.6 s there, and neither had been evicted when the run ended.
+
+**The checker also reported exclusion and sequence violations, which were clock errors.** I had assumed 100 ms, as on 96
+machines. Offsets that I measured between the loads, each over one round trip of about 23 ms, ranged from −187 to +12 ms.
+
+| Exclusion and sequence violations | A | B |
+|---|---|---|
+| Recorded times, uncertainty 100 ms | 26 | 203 |
+| 150 ms | 0 | 17 |
+| 200 ms | 0 | 1 |
+| Each history shifted by its machine's measured offset, uncertainty 100, 30 or 15 ms | 0 | 0 |
+
+The last row is a stricter check than the first. Measure the offsets before a run.
+
+Three rehearsals on 8 or 9 one-vCPU machines (b41dcee, 6421249) preceded these runs, without a violation.
+
+### The first two attempts
+
+45ed966, 150 MB caps, 999 machines with one vCPU and one with four. Above 256 machines the tunnel opens each pair's link
+on first use, which can take seconds. **Both attempts failed before any load ran.**
+
+1. All 1,000 daemons started within seconds, with five voters on one-vCPU machines. After 50 s there were 17 members.
+   TLS handshakes with the voters timed out, and coordinators stepped down for lack of a quorum. The voter that was examined
+   was saturated, mostly by the tunnel and the host.
+2. One voter on the four-vCPU machine, and the others started in three waves:
+
+| Members | Time to join | Coordinator when idle | Its resident memory | Evictions |
+|---|---|---|---|---|
+| 96 (S1, five voters) | Under 6 s | 1.2% of a core | 23 MB | 0 |
+| 250 | About 10 s | 4% | 31 MB | 0 |
+| 500 | About 10 s | 7% | 43 MB | 4, for unreachable peers |
+| 992 | Not stable after 60 s | Over 150% while nodes rejoined | 149 MB | 448: 375 for leases, 73 for unreachable peers |
+
+In the last wave the tunnel had lost links on about 24 machines, so the network's share of the failure is unknown. The
+product's share is that the first survey connects every pair of nodes, about half a million TLS connections here, and
+that each eviction and rejoin starts further surveys. Memory per member also takes the coordinator past the 32 MiB of an
+idle daemon somewhere between 250 and 500 members. A design for 1,000 nodes needs surveys that do not fan out from every
+directory to every member, and joins that back off under overload.
+[survey.md](survey.md), [membership-scale.md](membership-scale.md) and [peer-connections.md](peer-connections.md) record those changes.
 
 ## Following the operations guide
 
@@ -135,6 +269,40 @@ The daemons use about 1.5 times the echo daemons' CPU. The guess was more messag
 daemon and the echo daemon had 2,656 and 2,630 time slices a second and about as many TCP segments, but 47 and 25 ms of
 user time and 76 and 63 ms of system time a second. No Loftlock function had over 1.3% of the profile.
 
+### The last run before the one-pass recovery
+
+H5: 52b0e11, 96 machines whose shortest round trip was reported as 4 ms, and SIGKILL to the master of 3,000,203 resources
+after 200 s.
+
+```sh
+loftlock bench --scenario heavy-master --nodes 96 --resources 60000000 --duration 300s --warmup 5s --echo-duration 30s \
+    --preload-time 65s --settle-time 6s --echo-key-file KEY --start-time T --index K --output DIR
+```
+
+It held 120 million locks and ran 248,828 operations a second. 158,327,122 grants were checked, with no violation, no
+refusal and no second failure.
+
+| Target | Measured | Met |
+|---|---|---|
+| T1, before the failure | p99 11.8 ms against the floor's 10.7 (1.10); p99.9 24.1 against 24.2 | Yes; the peers were not run here |
+| T2, revoking every reader | p50 18.6 ms. The p99 was 56 ms in S2, which had no failure | No |
+| T4 | 140 resident bytes per resource with two holders | Within 88 + 64 |
+| T5 | Peak 17% of the cap; largest idle daemon 28.2 MB | Yes |
+| T6 | Service back 3.4 s after the fence and 8.7 s after the kill. Other groups' p99 14.2 ms before and 27.0 during | No for the time; yes for other groups |
+| T7 | 4.84 while pinned, 1.12 after the recovery, 1.15 at the end | Yes |
+| T8 | Median 0.45 s; 2,803 of 2,822 moves became local | For the median |
+| T10 | 12.4 cores against the echo daemons' 8.9 (1.40) | No |
+
+| Class, including the failure | p50 / p99 / p99.9, ms |
+|---|---|
+| Non-conflicting | 1.56 / 12.0 / 27.1 |
+| Local (47% of the grants) | 0.26 / 4.5 / 12.8 |
+| Remote | 2.5 / 14.0 / 28.4 |
+| First use | 3.9 / 20.4 / 4,496 |
+| Conflicting | 6.6 / 2,097 / 5,234 |
+| Worst node | 2.7 / 34.1 / 109 |
+| Echo floor | 1.65 / 10.7 / 24.2 |
+
 ### The death of the heavy master
 
 | Run | Change | Fence after, s | Service back after the fence, s | Other groups' p99 before; during, ms |
@@ -163,33 +331,9 @@ fence, and other groups' p99 rose from 15.5 to 83 ms. None of 380 hot shot moves
 
 Two more launches, of the first opaque run and of H5, did not start because the script's start time was too early.
 
-## Ten times the resources per node
+### Ten times the resources per node
 
 245817f, 8 machines, `--resources 50000000 --duration 50s --preload-time 360s`, one node killed. This run failed: the
 node with the largest share was refused 41,611 times during the preload, at 66% of its cap, and its load process quit.
 Eight nodes reserve 30% of each cap for recovery, where 96 reserve 15%. The other seven held 80 million locks within 63%
 of their caps. A master of 6.1 million resources was recovered 2.4 s after its fence. 99,198,881 grants, no violation.
-
-## Growth to 1,000 machines
-
-45ed966, 150 MB caps, 999 machines with one vCPU and one with four. Above 256 machines the tunnel opens each pair's link
-on first use, which can take seconds. **Both attempts failed before any load ran**, so loaded CPU, memory and recovery
-time at this size are not measured.
-
-1. All 1,000 daemons started within seconds, with five voters on one-vCPU machines. After 50 s there were 17 members.
-   TLS handshakes with the voters timed out, and coordinators stepped down for lack of a quorum. The voter that was examined
-   was saturated, mostly by the tunnel and the host.
-2. One voter on the four-vCPU machine, and the others started in three waves:
-
-| Members | Time to join | Coordinator when idle | Its resident memory | Evictions |
-|---|---|---|---|---|
-| 96 (S1, five voters) | Under 6 s | 1.2% of a core | 23 MB | 0 |
-| 250 | About 10 s | 4% | 31 MB | 0 |
-| 500 | About 10 s | 7% | 43 MB | 4, for unreachable peers |
-| 992 | Not stable after 60 s | Over 150% while nodes rejoined | 149 MB | 448: 375 for leases, 73 for unreachable peers |
-
-In the last wave the tunnel had lost links on about 24 machines, so the network's share of the failure is unknown. The
-product's share is that the first survey connects every pair of nodes, about half a million TLS connections here, and
-that each eviction and rejoin starts further surveys. Memory per member also takes the coordinator past the 32 MiB of an
-idle daemon somewhere between 250 and 500 members. A design for 1,000 nodes needs surveys that do not fan out from every
-directory to every member, and joins that back off under overload.
