@@ -10,7 +10,7 @@ import (
 )
 
 // This file feeds package placement with the node's figures, and starts and
-// counts the migrations that affinity.go and shedding.go decide.
+// counts the migrations that affinity.go, cohort.go and shedding.go decide.
 
 const (
 	// settleTime is how long after a view change the node starts no automatic

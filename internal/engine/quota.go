@@ -27,7 +27,8 @@ type quotaState struct {
 	borrowAt, borrowDelay [placement.PriorityCount]time.Duration
 }
 
-// acquirePermit reports whether the node may start one more migration. If not, it may ask a member for permits.
+// acquirePermit reports whether the node may start one more migration. If not, it may ask a
+// member for permits. It spends nothing: recordMigration does, once the migration has ended.
 func (e *Engine) acquirePermit(priority placement.Priority) bool {
 	quota := &e.policy.quota
 	if !e.policy.RationsMigrations() || quota.CountPermits(priority, len(e.peers.members), placement.ToTick(e.now)) > e.policy.outgoingCount {

@@ -1,13 +1,10 @@
 package engine
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -30,8 +27,7 @@ const (
 	urgentSearchBuckets = 64 << 10
 	bucketsPerFind      = 64
 	// A request waits for at most one slice of sweepSlice buckets.
-	sweepSlice   = 64
-	maxHotGroups = 8
+	sweepSlice = 64
 )
 
 type sweepState struct {
@@ -49,12 +45,6 @@ type sweepState struct {
 	reclaimedAt    time.Duration
 
 	hotGroups, nextHotGroups []hotGroup
-}
-
-// hotGroup has no name, because an allocation can make the sweep start the garbage collector.
-type hotGroup struct {
-	reference wire.Reference
-	rate      float64
 }
 
 func (e *Engine) isUnderPressure() bool {
@@ -216,25 +206,4 @@ func (e *Engine) sweepMaster(cell arena.Cell, isUnderPressure bool) bool {
 		creditFind(&e.sweep.shedBudget)
 	}
 	return false
-}
-
-// rankHotGroup keeps the busiest groups of the pass for the status report.
-func (e *Engine) rankHotGroup(master *masterRecord, rate float64) {
-	ranking := e.sweep.nextHotGroups
-	if rate < placement.BusyRate || len(ranking) == maxHotGroups && rate <= ranking[maxHotGroups-1].rate {
-		return
-	}
-	index, _ := slices.BinarySearchFunc(ranking, rate, func(ranked hotGroup, rate float64) int { return cmp.Compare(rate, ranked.rate) })
-	e.sweep.nextHotGroups = slices.Insert(ranking[:min(len(ranking), maxHotGroups-1)], index, hotGroup{e.getMasterReference(master), rate})
-}
-
-// describeHotGroups returns the busiest groups of the last pass that the node still masters.
-func (e *Engine) describeHotGroups() (groups []wire.HotGroup) {
-	for _, ranked := range e.sweep.hotGroups {
-		if _, master := e.findMaster(ranked.reference); master != nil {
-			lockspace, pattern := resource.FormatGroupKey(e.loadKey(e.getGroup(master.group)), e.view.GroupDigits)
-			groups = append(groups, wire.HotGroup{Lockspace: lockspace, Pattern: pattern, Rate: ranked.rate})
-		}
-	}
-	return groups
 }
