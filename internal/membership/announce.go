@@ -12,8 +12,8 @@ const maxAnnouncementCount = 160
 
 // announcement is a new coordinator's progress in calling every node that it knows.
 type announcement struct {
-	// queue has the addresses that are still to be called, unless isPending has lost them.
-	// They are sent nothing else either.
+	// isPending has the addresses that are neither called nor heard yet. They get no
+	// update and cannot time out. queue has them in order, among some that were heard.
 	queue     []string
 	isPending map[string]bool
 	// deadlines has the time at which each unanswered call stops counting.

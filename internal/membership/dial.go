@@ -25,7 +25,7 @@ func (n *network) runDialer(l *link) {
 		}
 		var delay time.Duration
 		if l.dialError != nil && !l.isVoter && n.isLarge() { // The peer may be failing because of so many dials.
-			delay = rand.N(l.dialBackoff.takeDelay(n.timeout/4, n.timeout+n.scaleInterval(n.timeout)))
+			delay = rand.N(l.dialBackoff.takeDelay(n.timeout/4, n.timeout+n.scaleBoundedInterval(n.timeout)))
 		}
 		needsSlot := !l.isVoter
 		n.mutex.Unlock()

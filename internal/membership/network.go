@@ -76,8 +76,8 @@ func newNetwork(r *Runner) *network {
 
 func (n *network) isLarge() bool { return n.clusterSize.Load() > smallClusterSize }
 
-func (n *network) scaleInterval(interval time.Duration) time.Duration {
-	return scaleInterval(interval, int(min(n.clusterSize.Load(), referenceClusterSize)))
+func (n *network) scaleBoundedInterval(interval time.Duration) time.Duration {
+	return scaleBoundedInterval(interval, int(n.clusterSize.Load()))
 }
 
 // getLink requires n.mutex.
@@ -108,7 +108,7 @@ func (n *network) scheduleLink(l *link) {
 	// After a partition TCP's retransmission backoff can outlast a lease, so a
 	// connection on which the peer has gone silent is replaced.
 	if conn := l.conn; conn != nil && conn.answerDeadline == 0 {
-		conn.answerDeadline = now + n.timeout + n.scaleInterval(n.timeout+rand.N(4*n.timeout))
+		conn.answerDeadline = now + n.timeout + n.scaleBoundedInterval(n.timeout+rand.N(4*n.timeout))
 	} else if conn != nil && now > conn.answerDeadline {
 		abortConnection(conn)
 		l.conn = nil
@@ -147,7 +147,7 @@ func (n *network) runWriter() {
 			*buffer = data
 		}
 		// If it fails, so does Write.
-		_ = conn.SetWriteDeadline(time.Now().Add(n.timeout + n.scaleInterval(3*n.timeout)))
+		_ = conn.SetWriteDeadline(time.Now().Add(n.timeout + n.scaleBoundedInterval(3*n.timeout)))
 		if _, err := conn.Write(data); err != nil {
 			n.dropConnection(l, conn)
 		}

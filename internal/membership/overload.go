@@ -79,34 +79,3 @@ func (c *coordinator) extendDeadline(s *session, deadline, failureTimeout time.D
 	}
 	return min(extended, deadline+maxExtensionFactor*failureTimeout)
 }
-
-// noteDelay records the time between two exchanges of a leader that has turned out to be alive.
-func (r *replica) noteDelay(delay time.Duration) {
-	if delay >= r.getRecentDelay() {
-		r.maxDelay, r.maxDelayTime = delay, r.now
-	}
-}
-
-func (r *replica) getRecentDelay() time.Duration {
-	if r.now-r.maxDelayTime > 3*r.config.FailureTimeout {
-		return 0
-	}
-	return r.maxDelay
-}
-
-// getElectionTimeout is longer in a large cluster, where an election makes
-// every member reconnect, and longer still after the leader has been slow.
-func (r *replica) getElectionTimeout() time.Duration {
-	clusterSize := r.estimateClusterSize()
-	if clusterSize <= smallClusterSize {
-		return r.timing.election
-	}
-	scaled := r.timing.election + scaleInterval(r.timing.renewal, min(clusterSize, referenceClusterSize))
-	return min(max(scaled, 3*(r.getRecentDelay()-r.timing.heartbeat)), r.config.FailureTimeout)
-}
-
-// getQuorumTimeout outlasts the election timeout: stepping down only helps if the others still hear this leader.
-func (r *replica) getQuorumTimeout() time.Duration {
-	excess := r.getElectionTimeout() - r.timing.election
-	return r.timing.quorum + excess + scaleInterval(r.timing.quorum, min(r.estimateClusterSize(), referenceClusterSize))
-}

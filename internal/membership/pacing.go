@@ -21,6 +21,11 @@ func scaleInterval(interval time.Duration, clusterSize int) time.Duration {
 	return interval / (referenceClusterSize - smallClusterSize) * time.Duration(max(0, clusterSize-smallClusterSize))
 }
 
+// scaleBoundedInterval is scaleInterval, but does not grow beyond referenceClusterSize.
+func scaleBoundedInterval(interval time.Duration, clusterSize int) time.Duration {
+	return scaleInterval(interval, min(clusterSize, referenceClusterSize))
+}
+
 // estimateClusterSize takes node numbers as hints: this node's own until it has
 // seen a state, and those of recent joiners, since a forming cluster has few members.
 func (m *Machine) estimateClusterSize() int {
@@ -78,7 +83,7 @@ func (c *coordinator) isAbsorbingAdmission() bool {
 // canResend reports whether state that s has not confirmed may be sent again.
 // Under load it is more likely queued than lost, and a copy would add to the load.
 func (c *coordinator) canResend(s *session) bool {
-	return s.stateSendTime == 0 || c.now-s.stateSendTime >= scaleInterval(3*c.timing.renewal, min(len(c.sessions), referenceClusterSize))
+	return s.stateSendTime == 0 || c.now-s.stateSendTime >= scaleBoundedInterval(3*c.timing.renewal, len(c.sessions))
 }
 
 // mustAwaitRecovery reports whether d should admit and drain nobody, because each

@@ -87,7 +87,7 @@ func (s *session) noteUnreachablePeers() {
 // overload, and where no single member explains the reports.
 func (c *coordinator) getPartitionDelay(reported linkGraph) time.Duration {
 	timeout := c.config.FailureTimeout
-	delay := c.timing.renewal + c.timing.heartbeat + scaleInterval(2*timeout, min(len(c.sessions), referenceClusterSize))
+	delay := c.timing.renewal + c.timing.heartbeat + scaleBoundedInterval(2*timeout, len(c.sessions))
 	if len(c.sessions) > smallClusterSize && (c.isOverloaded() || reported.countDisjointLinks() > 1) {
 		delay += maxExtensionFactor * timeout
 	}

@@ -1,8 +1,6 @@
 package membership
 
-import (
-	"time"
-)
+import "time"
 
 func (c *coordinator) findMemberAt(address string) *record {
 	return findFirst(c.getState().Members, func(r *record) bool { return r.Address == address && r.Stage == stageAlive })
