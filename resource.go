@@ -77,7 +77,8 @@ func (f File) Resource(kind Kind) Resource {
 //
 //	FileModes{Meta: PR, Write: EX, Open: NoMode}
 //
-// A kind that the literal omits is locked in mode NL.
+// A kind that the literal omits is locked in mode NL. Name the kinds: the array
+// is indexed by [Kind], which is not the order in which the locks are taken.
 type FileModes [resource.KindCount]Mode
 
 // cleanPath is path.Clean, except that an empty name stays empty and so invalid.

@@ -69,7 +69,7 @@ func (n *Node) isBalancedWith(bytes int64, factor float64) bool {
 	return n.MasteredBytes+bytes <= n.computeBalanceLimit(factor)
 }
 
-// OffersFirstUse reports whether the node wants to master a new group that it uses first.
+// OffersFirstUse reports whether the node offers to master a new group that it uses first.
 func (n *Node) OffersFirstUse() bool {
 	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) && n.isBalancedWith(0, firstUseLimit)
 }
@@ -82,10 +82,10 @@ func (n *Node) computeMastery(bytes int64) int64 {
 	return scale(n.MasteredBytes+bytes, 1e9/float64(n.CapBytes))
 }
 
-// Relieves reports whether the node takes a group from a source that sheds at
-// sourceFill, even above its own limits. Both figures are current, and the
+// AcceptsFromFullerNode reports whether the node takes a group from a source that sheds
+// at sourceFill, even above its own limits. Both figures are current, and the
 // margin keeps the group from returning.
-func (n *Node) Relieves(bytes, sourceFill int64) bool {
+func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
 	const marginFill, maxFill = 15, 975
 	fill := n.GetFill() + 1000*bytes/n.Watermarks.Admission
 	return !n.IsDraining && fill <= min(sourceFill-marginFill, maxFill)
@@ -102,7 +102,7 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, figure int64) bool {
 	case trigger == TriggerOperator:
 		return n.UsedBytes+bytes <= n.Watermarks.Admission
 	case n.UsedBytes+bytes > scale(n.GetShedLevel(), memoryAcceptFraction):
-		return trigger == TriggerMemory && n.Relieves(bytes, figure)
+		return trigger == TriggerMemory && n.AcceptsFromFullerNode(bytes, figure)
 	case trigger == TriggerMemory:
 		return true
 	case trigger == TriggerBalance:

@@ -137,7 +137,7 @@ const (
 	GoalHighMastery
 )
 
-// ComputeScore returns the figure of a node with capBytes that g wants low.
+// ComputeScore returns the figure of a node with capBytes that g minimizes.
 func (g Goal) ComputeScore(figures Figures, capBytes int64) float64 {
 	switch g {
 	case GoalFreeMemory:

@@ -181,17 +181,17 @@ func TestChooseTarget(t *testing.T) {
 	}
 }
 
-func TestNearlyFullNodeRelievesOnlyAFullerOne(t *testing.T) {
+func TestNearlyFullNodeAcceptsOnlyFromFullerNode(t *testing.T) {
 	const capBytes, groupBytes = 100 << 20, 64 << 10
 	watermarks := ComputeWatermarks(capBytes, []view.Member{{ID: 1, CapBytes: capBytes}})
 	source := Node{Watermarks: watermarks, Figures: Figures{UsedBytes: scale(watermarks.Admission, 0.97)}}
 	target := Node{Watermarks: watermarks, Figures: Figures{UsedBytes: scale(watermarks.Admission, 0.89)}}
 	movedCount := 0
-	for ; target.Relieves(groupBytes, source.GetFill()); movedCount++ {
+	for ; target.AcceptsFromFullerNode(groupBytes, source.GetFill()); movedCount++ {
 		source.UsedBytes -= groupBytes
 		target.UsedBytes += groupBytes
 	}
-	if movedCount == 0 || target.UsedBytes >= source.UsedBytes || source.Relieves(groupBytes, target.GetFill()) {
+	if movedCount == 0 || target.UsedBytes >= source.UsedBytes || source.AcceptsFromFullerNode(groupBytes, target.GetFill()) {
 		t.Fatalf("after %d moves the source uses %d bytes and the target %d", movedCount, source.UsedBytes, target.UsedBytes)
 	}
 }

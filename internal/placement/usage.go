@@ -113,7 +113,7 @@ func (u *Usage) GetRate(now Tick) float64 {
 // IsMovable reports whether the group's cooldown is over.
 func (u *Usage) IsMovable(now Tick) bool { return u.movableAt == 0 || int32(now-u.movableAt) >= 0 }
 
-// Postpone extends the cooldown after a target declined the group.
+// Postpone starts a short cooldown, after a target has declined the group or a cohort has begun to move.
 func (u *Usage) Postpone(now Tick) { u.movableAt = now + 2*baseCooldown }
 
 // PenalizeReturn makes the next cooldown eight times longer still if the group
