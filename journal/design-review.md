@@ -110,3 +110,48 @@ drawn, as a temporary counter showed:
 | A voter, while another has stored nothing | 147 | 235 |
 | A node, from its time as the only voter | 183 | 432 |
 | Seeds that ended with `recover` | 21 | 29 |
+
+## Third review: large clusters, the policy and the public kinds
+
+A third model, which had written none of the code, read these, and found no break of a promise:
+
+| Read | Checked for |
+|---|---|
+| `membership`: pacing, announcements, redirects, the search, connections, witnesses and the disk check | A lease or a removal that relies on a delayed update; quorum arithmetic; unbounded extensions, queues and retries |
+| `placement`, and the engine's affinity, cohort, quota, shedding and sweep | Freed cells, wrapping ticks, budgets that never run out, and index growth during a pass |
+| The engine's flow control, output, reports and gathering | A window that never reopens, unflushed reports, and a survey that replaces a running one |
+| Every Go file that uses `Kind`, `FileModes` or `FileLocks` | An array that is indexed by one numbering and read with the other. There is none |
+| `lockrun`'s process groups | See below |
+
+### The simulators with small thresholds
+
+The random faults of `membership` use at most 8 nodes, so they never reach the rules that start at 64. These runs lowered
+the constants with `go test -overlay`. They are not part of the suite.
+
+| Simulator | Changed | Result |
+|---|---|---|
+| Membership | Pacing from 3 nodes and at full scale at 12; 2 admissions, 4 announcements and 1 redirect at a time; mass lateness from 2 members | 2,423 seeds passed |
+| Engine | A cohort lead and a move cost of 2; a usage record at the first request; a cooldown of one tick; a quota of 40; gathering one report at a time, with a queue of 100 bytes | 4,000 seeds passed |
+| Engine | The same, and a balance slack of 256 bytes | Seeds 777 and 1177 of 1,500 kept empty groups for 10 minutes |
+| Engine | The same, with the standard policy in place of the undamped baseline | 6,000 seeds passed |
+
+In the traced failure two nodes passed one empty group back and forth. Each move restarts the time for which an empty
+group is kept, and the undamped baseline accepts any move for balance. The standard policy takes a group only from a fuller node.
+
+### A job that is orphaned while its command runs
+
+`run` looks at its process group once, when the command starts ([run.md](run.md)). If the job's shell exits later, the
+supervisor is the group's last parent in the session, and the command's exit orphans the group. A stopped `sleep` in that
+job ended with SIGHUP; it survived under flock(1), and in a group that was orphaned from the start. Locks are not
+affected. It is a documented limit: the supervisor is not told of the shell's exit, and by then leads a group, so `setsid` fails.
+
+### Structure
+
+| Finding | Change |
+|---|---|
+| `sweep.go` also ranked groups for the status report; `overload.go` also held the Raft timeouts | `hotgroups.go` and `timeouts.go` |
+| Seven calls repeated the bound on a scaled interval | `scaleBoundedInterval` |
+| A search for repeated lines in the new non-test code matched only the heads of files, by shape | None |
+| `deadcode -test` lists `embedded.Node.Done` and an example | Kept: it is public, though no test calls it |
+| Only tests call `Cluster.GetKernelMemory` and `Cluster.StopNode` | Kept, since the local cluster is also the tests' fixture |
+| A coordinator never frees the small `link` record of an address | Kept. It grows only with distinct addresses |
