@@ -83,8 +83,9 @@ What remains cannot be fixed by a protocol:
 | An only voter needs its own log | No seed, once retired logs were deleted; `TestEmptyDiskDoesNotReplaceTheOnlyVoter` was written for it |
 
 With the three faults drawn again, the regression seeds no longer replay their first schedules, and no default seed caught
-the removal of the pre-vote rule, the minimum of two voters or the stored retirement. Each now has a scripted test. An only
-voter's need for its own log is caught by nothing, since the check of its disk now stops the same schedules.
+the removal of the pre-vote rule, the minimum of two voters or the stored retirement. Each now has a scripted test. With three
+nodes, the check of an only voter's disk hides its need for its own log, so `TestEmptyDiskDoesNotReplaceTheOnlyVoter` also
+runs with two.
 
 For the only voter, with 300 seeds of `TestRandomFaultsFromOneVoter`:
 

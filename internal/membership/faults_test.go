@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("membership.seeds", 150, "number of seeds for TestRandomFaults; TestRandomFaultsFromOneVoter runs a third")
+	seedCount = flag.Uint64("membership.seeds", 150, "number of seeds for TestRandomFaults and TestRandomFaultsFromOneVoter")
 	firstSeed = flag.Uint64("membership.first-seed", 1, "first seed for TestRandomFaults")
 )
 
@@ -32,7 +32,7 @@ func TestRandomFaults(t *testing.T) {
 
 // Every cluster starts with one voter, and about every fourth fault is a stale disk.
 func TestRandomFaultsFromOneVoter(t *testing.T) {
-	runEachSeed(t, nil, *seedCount/3, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
+	runEachSeed(t, nil, *seedCount, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
 }
 
 func runEachSeed(t *testing.T, fixedSeeds []uint64, count uint64, run func(*testing.T, uint64)) {
