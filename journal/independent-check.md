@@ -133,3 +133,9 @@ not recorded, so that is an inference.
 - At a load average of 194, the fill of seed 30791278 took 102 s of the 90 s allowed. No promise bounds it, so the wait now
   lasts while the locks increase. That failure also printed 341 violations, because the record was read while clients still wrote
   it. The complete record had none, and clients are now stopped first. The first two long runs and the soak preceded this change.
+
+## A second reading of the changed checks
+
+A second model-made review found the three checks that were changed after failures rightly changed, but looser than needed.
+The longer wait for a fill now applies only to `large`, for at most 5 minutes. Idle buffers are limited to 256 KiB. The Go
+client is audited under pressure after a single death. One gap is left: a failed status request during a fill counts as zero locks.

@@ -65,3 +65,10 @@ return one by one over 9 s and one dead, the old rule removed 9 and the new one 
 A member costs the coordinator about 9 kB of resident memory: a 4 kB goroutine stack, 2 kB of cipher state, and the
 collector's slack on both. The reader only reads frames, so its stack does not grow; one dispatcher decodes them, and two
 writers serve all members. Replacing the readers with an epoll set would save about 6 MB at 1,000 members, and is not built.
+
+## A single member with broken links
+
+On 1,000 machines, one lost its links to some peers and kept the coordinator. It was removed 32 s after the first request
+stalled, which breaks the promise of 30 s: 13 s until the first report, 13.5 s for which a link had to stay reported, and
+the lease. The window is now 7.5 s where one member explains all reports, and unchanged otherwise. That would have made it
+26 s. `TestMemberWithBrokenLinksIsRemovedInTimeAtFullSize` fails with the old window. The machines' run was not repeated.

@@ -70,6 +70,10 @@ groups' p99 during the recovery over their p99 before it; it rests on about 600 
 | `sched_yield` between slices; the same host | 0.95, 1.15 | 2.3, 4.1 | | |
 | An adaptive yield; orphans assigned by load, not to their main user | 0.76, 0.77, 0.75 | 2.6, 2.1, 1.4 | 2.84 | 6.9 |
 | Prefetch in shard scans; a 4 KiB window for announcements; reports in 32 KiB writes; no report from a holder with a live master, or with only new requests | 0.72 | 2.0 | 2.61, 2.51, 2.52, 2.36 | 4.0, 4.7, 3.7, 4.6 |
+| The same without the timers, at e79764b | 0.72, 0.63, 0.59 | 2.6, 3.5, 3.0 | 2.31 | 6.0 |
+
+A full-size run on one machine (96 nodes, 248,209 operations a second, kernel limits) had no violation or refusal. Its times
+mean nothing: the host withheld more processor time than it gave, and the recovery took 7.7 s.
 
 **The tail was the scheduler, not the imports.** I had blamed foreground imports, and moving them gained little. The timers
 showed almost no step over 1 ms, yet steps of exactly 4.2 ms now and then, and load processes that sent 2 to 4 ms late. The

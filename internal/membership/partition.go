@@ -84,12 +84,13 @@ func (s *session) noteUnreachablePeers() {
 
 // getPartitionDelay returns for how long a link must have been reported. Every member reports once
 // more. Links that are only slow recover meanwhile, and are likelier in a large cluster, under
-// overload, and where no single member explains the reports.
+// overload, and where no single member explains the reports. A single member must be removed
+// early enough for service to resume within 30 s.
 func (c *coordinator) getPartitionDelay(reported linkGraph) time.Duration {
 	timeout := c.config.FailureTimeout
-	delay := c.timing.renewal + c.timing.heartbeat + scaleBoundedInterval(2*timeout, len(c.sessions))
+	delay := c.timing.renewal + c.timing.heartbeat + scaleBoundedInterval(timeout, len(c.sessions))
 	if len(c.sessions) > smallClusterSize && (c.isOverloaded() || reported.countDisjointLinks() > 1) {
-		delay += maxExtensionFactor * timeout
+		delay += scaleBoundedInterval(timeout, len(c.sessions)) + maxExtensionFactor*timeout
 	}
 	return delay
 }

@@ -130,6 +130,21 @@ func TestSlowLinksEvictNobodyAndBrokenOnesAreResolved(t *testing.T) {
 	s.requireDepartureCount(20)
 }
 
+// Of the 30 s until service resumes, the first report can take 14 s and the recovery 2 s.
+func TestMemberWithBrokenLinksIsRemovedInTimeAtFullSize(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(t, simOptions{nodeCount: referenceClusterSize, voterCount: 3, method: fence.MethodLease})
+	s.startStoppedHosts()
+	s.waitUntilHealthy(time.Minute)
+	s.runFor(2 * DefaultFailureTimeout)
+	broken := s.getLastHost()
+	for _, reporter := range s.hosts[10:30] {
+		s.reportUnreachable(reporter, broken)
+	}
+	s.requireBetween("the removal", s.measureRemoval(broken.process), 6*time.Second, 14*time.Second)
+	s.requireDepartureCount(1)
+}
+
 func TestOnlyVoterKeepsItsTermThroughAStall(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
 		before := s.hosts[0].process.machine.coordinator

@@ -276,10 +276,11 @@ func (c *cluster) applyPressure(during func(), spared ...*machine) {
 			clients = append(clients, c.startClient(m, "pressure"))
 		}
 	}
-	// No promise bounds the time to fill a cluster, so the wait lasts while the locks increase.
+	// No promise bounds the time to fill a cluster, so that of a large one lasts while the locks increase.
+	deadline := time.Now().Add(5 * time.Minute)
 	for lockCount := c.countHeldLocks(); !waitForAnswers(clients, 0); {
 		previousCount := lockCount
-		if lockCount = c.countHeldLocks(); lockCount < previousCount+bulkNameCount {
+		if lockCount = c.countHeldLocks(); !c.hasBulkClients || time.Now().After(deadline) || lockCount < previousCount+bulkNameCount {
 			c.t.Fatalf("a node refused no request within %v, in which the locks went from %d to %d", recoveryTimeout, previousCount, lockCount)
 		}
 	}

@@ -53,7 +53,7 @@ var largeFaults = []fault{
 	{"kill-near-cap", false, func(c *cluster, t targets) {
 		c.applyPressure(func() {
 			t.first.killDaemon()
-			c.auditUnderPressure(t.first)
+			c.auditUnderPressure([]string{"bulk", "go"}, t.first)
 			for _, node := range c.getStatus(t.second).Nodes {
 				if node.Engine.UnmasteredCount > 0 {
 					c.t.Errorf("node %d has %d unmastered groups, although the reserve covers one death", node.Node, node.Engine.UnmasteredCount)
@@ -65,7 +65,7 @@ var largeFaults = []fault{
 	{"kill-three-near-cap", false, func(c *cluster, t targets) {
 		c.applyPressure(func() {
 			c.killInTurn(t.victims)
-			c.auditUnderPressure(t.victims...)
+			c.auditUnderPressure([]string{"bulk"}, t.victims...) // a waiter in an unmastered group keeps waiting
 		}, t.victims...)
 		c.auditSurvivors(t.victims...)
 	}},
@@ -127,11 +127,11 @@ func (c *cluster) auditSurvivors(stopped ...*machine) {
 	c.auditClients(c.listSurvivingClients(stopped...))
 }
 
-// auditUnderPressure is auditSurvivors for the bulk clients. Other interfaces repeat a refused request until it is granted.
-func (c *cluster) auditUnderPressure(stopped ...*machine) {
+// auditUnderPressure is auditSurvivors for some interfaces. Python, run and the mount repeat a refused request until it is granted.
+func (c *cluster) auditUnderPressure(interfaces []string, stopped ...*machine) {
 	time.Sleep(c.failureTimeout)
 	c.auditClients(slices.DeleteFunc(c.listSurvivingClients(stopped...), func(client *clientProcess) bool {
-		return client.settings.Interface != "bulk"
+		return !slices.Contains(interfaces, client.settings.Interface)
 	}))
 }
 

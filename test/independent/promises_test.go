@@ -194,7 +194,7 @@ func (c *cluster) requireIdleMemory() {
 	if !waitUntil(timeout, time.Second, func() bool {
 		nodes = c.restoreDaemons().Nodes
 		return !slices.ContainsFunc(nodes, func(node nodeStatus) bool {
-			return node.Engine.UsedBytes > min(node.Engine.BufferBytes, node.CapBytes/idleMemoryDivisor)
+			return node.Engine.UsedBytes > min(node.Engine.BufferBytes, node.CapBytes/idleMemoryDivisor, 256<<10)
 		})
 	}) {
 		c.t.Errorf("used_bytes exceeds buffer_bytes or 1/%d of the cap, %v after the last client exited: %+v", idleMemoryDivisor, timeout, nodes)
