@@ -136,6 +136,7 @@ func (e *Engine) handleAssignResult(sender view.MemberID, message *wire.Message)
 	if groupCell == 0 {
 		return
 	}
+	e.resumeLookups(message.Hash)
 	entry := e.getEntry(groupCell)
 	if message.Code == assignRebuilt {
 		e.setEntryState(entry, entryMastered)

@@ -28,9 +28,13 @@ type directoryState struct {
 	// ready holds the groups that became entryReady, in the order of placement.
 	ready        []arena.Cell
 	holderBuffer []view.MemberID
+	// postponed is sorted by hash.
+	postponed []postponedLookup
 }
 
-func (d *directoryState) countBytes() int { return 4 * cap(d.ready) }
+func (d *directoryState) countBytes() int {
+	return 4*cap(d.ready) + postponedLookupBytes*cap(d.postponed)
+}
 
 func (d *directoryState) countEntries() (total int) {
 	for _, count := range d.stateCounts {
@@ -129,7 +133,11 @@ func (e *Engine) sendUnmastered(lookup *wire.Message, generation uint64) {
 
 func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 	if shard := e.getShard(message.Hash); !shard.isComplete {
-		e.sendRetry(message, selectFlags(shard.wasTooLarge, retryNoMemory))
+		if shard.wasTooLarge || e.getDirectory(message.Hash) != e.config.Self {
+			e.sendRetry(message, selectFlags(shard.wasTooLarge, retryNoMemory))
+		} else {
+			e.postponeLookup(message)
+		}
 		return
 	}
 	groupCell := e.findEntryByKey(message)
@@ -141,17 +149,20 @@ func (e *Engine) handleLookup(_ view.MemberID, message *wire.Message) {
 		}
 		return
 	}
-	switch entry := e.getEntry(groupCell); {
+	entry := e.getEntry(groupCell)
+	if entry.state == entryReady {
+		e.hurryPlacement(groupCell)
+	}
+	switch {
 	case entry.state == entryMastered && e.isAlive(entry.master) && e.hasSpareRoom(e.findPeer(entry.master)):
 		message.Type, message.Generation = wire.MessageForward, entry.generation.Load()
 		e.send(entry.master, message)
 	case entry.flags&entryUnmastered != 0 && entry.state != entryAssigned:
 		e.sendUnmastered(message, entry.generation.Load())
+	case entry.state == entryReady || entry.state == entryMastered && e.isAlive(entry.master):
+		e.sendRetry(message, retryInTransition) // the placement window or the link is full
 	default:
-		e.sendRetry(message, retryInTransition)
-		if entry.state == entryReady {
-			e.hurryPlacement(groupCell)
-		}
+		e.postponeLookup(message)
 	}
 }
 

@@ -253,6 +253,7 @@ func (e *Engine) runHousekeeping() {
 	e.checkLinks()
 	e.checkQueries()
 	if e.canServe() {
+		e.resumeAllLookups()
 		e.checkMigrations()
 		e.retrySurvey()
 		e.updatePolicy()

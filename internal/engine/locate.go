@@ -14,6 +14,7 @@ type retryReason = uint8
 const (
 	retryInTransition retryReason = iota // the group or its shard is migrating or being recovered, or the link to its master is full
 	retryNoMemory                        // the shard does not fit in its directory's memory
+	retryPostponed                       // the directory has made the requester wait already
 )
 
 // locatedWithAnswer is the code of a MessageLocated that the answer to the lookup's acquisition follows.
@@ -210,10 +211,14 @@ func (e *Engine) handleRetry(_ view.MemberID, message *wire.Message) {
 	if requester == nil {
 		return
 	}
-	if message.Code == retryNoMemory {
+	switch message.Code {
+	case retryNoMemory:
 		e.refuseUnticketedRequests(requester)
 		e.backOff(groupCell, unmasteredBackoff)
-	} else {
+	case retryPostponed:
+		requester.state = locationUnknown
+		e.flushGroup(groupCell)
+	default:
 		e.backOff(groupCell, 0)
 	}
 }

@@ -107,13 +107,17 @@ func (e *Engine) clearHolders(entry *entryRecord) {
 
 // completeShards puts the surveyed shards into service.
 func (e *Engine) completeShards() {
-	directory := &e.directory
+	directory, hasChanged := &e.directory, false
 	for index := range directory.shards {
 		if shard := &directory.shards[index]; e.view.Shards[index].Owner == e.config.Self && !shard.isComplete {
 			if shard.isComplete, shard.wasTooLarge = !shard.hasOverflowed, shard.hasOverflowed; shard.isComplete {
 				directory.incompleteCount--
 			}
+			hasChanged = true
 		}
+	}
+	if hasChanged {
+		e.resumeAllLookups()
 	}
 }
 
@@ -127,6 +131,7 @@ func (e *Engine) queueOrphans() {
 		if !e.hasEntryInState(cell, entryOrphaned) || !e.getShard(e.getGroup(cell).hash).isComplete {
 			continue
 		}
+		e.resumeLookups(e.getGroup(cell).hash)
 		switch entry := e.getEntry(cell); {
 		case entry.flags&entrySurveyed == 0: // a group that is listed twice has since been left unmastered
 		case entry.flags&entryIncomplete != 0:
