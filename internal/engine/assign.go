@@ -112,12 +112,12 @@ func (e *Engine) assignGroup(groupCell arena.Cell) {
 		Type: wire.MessageAssign, Reference: wire.Reference{Hash: group.hash, Generation: e.setEntryMaster(entry, target)},
 		Key: e.loadKey(group), Count: entry.cellCount, Code: selectFlags(isForced, assignForced),
 	}
-	message.Payload = e.entryBuffer
+	message.Payload = e.directory.payloadBuffer
 	for _, id := range holders {
 		message.Payload = binary.LittleEndian.AppendUint16(message.Payload, uint16(id))
 	}
 	e.send(target, &message)
-	e.entryBuffer = message.Payload[:0]
+	e.directory.payloadBuffer = message.Payload[:0]
 }
 
 const maxAssignAttempts = 255

@@ -93,7 +93,7 @@ func (e *Engine) collectNextGroups(master *peer) (cost int) {
 	for index := 0; index < len(groups) && cost < e.config.SliceLength; index++ {
 		key := job.keys[job.doneKeyLength:][:groups[index].keyLength]
 		lockCount := e.collectGroup(master.id, groups[index].Reference, key)
-		master.chargeBulkWindow(lockCount * wire.MinEntryLength)
+		master.chargeBulkWindow(lockCount * collectedLockBytes)
 		cost += 2 + lockCount/4
 		job.doneCount, job.doneKeyLength = job.doneCount+1, job.doneKeyLength+len(key)
 	}

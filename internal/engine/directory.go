@@ -26,8 +26,9 @@ type directoryState struct {
 	// assignedCells and assignedRequestBytes are sums over the assigned groups.
 	assignedCells, assignedRequestBytes int
 	// ready holds the groups that became entryReady, in the order of placement.
-	ready        []arena.Cell
-	holderBuffer []view.MemberID
+	ready         []arena.Cell
+	holderBuffer  []view.MemberID
+	payloadBuffer []byte
 	// postponed is sorted by hash.
 	postponed []postponedLookup
 }

@@ -101,12 +101,12 @@ type Engine struct {
 	nextHousekeepingAt time.Duration
 
 	// Scratch space that keeps the request path free of allocations.
-	event       wire.Event
-	keyBuffer   []byte
-	entryBuffer []byte
-	values      [resource.KindCount]resource.Value
-	cellBuffer  []arena.Cell
-	prefetch    prefetchState
+	event      wire.Event
+	keyBuffer  []byte
+	entries    wire.EntryWriter
+	values     [resource.KindCount]resource.Value
+	cellBuffer []arena.Cell
+	prefetch   prefetchState
 }
 
 // New returns the engine of config.Self, which must be a member of firstView.

@@ -8,6 +8,8 @@ import "github.com/lofthouse-pictures/loftlock/internal/link"
 const (
 	// A master imports a collection as it arrives, which delays its requests.
 	collectionWindowBytes = 32 << 10
+	// That window bounds the work of importing, so a lock is charged the same whatever its encoded size.
+	collectedLockBytes = 10
 	// A directory queues the reports, so they can come in large writes.
 	reportWindowBytes = 64 << 10
 	// A holder processes announcements as they arrive, from all directories at once.

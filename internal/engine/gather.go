@@ -12,7 +12,7 @@ import (
 
 const (
 	// gatherSliceBytes is the length of the reports that one background step applies.
-	gatherSliceBytes = 768
+	gatherSliceBytes = 256
 	// maxQueuedHoldingBytes bounds the reports that wait, unless the cap is small.
 	maxQueuedHoldingBytes = 256 << 10
 )
@@ -82,7 +82,7 @@ func (e *Engine) applyHolding(message *wire.Message) {
 // gatherRecords adds a holder's records to the directory's own copy of an orphan, if it has memory to spare.
 func (e *Engine) gatherRecords(groupCell arena.Cell, message *wire.Message) {
 	group := e.getGroup(groupCell)
-	cell, cellCount := e.findGatheredCopy(group), 1+len(message.Payload)/wire.MinEntryLength*locktable.RequestCells
+	cell, cellCount := e.findGatheredCopy(group), 1+wire.CountEntries(message.Payload)*locktable.RequestCells
 	// The holders of an unmastered group complete their releases by themselves, which a copy would miss.
 	if e.getEntry(groupCell).flags&(entryNeedsCollection|entryUnmastered) != 0 || cell != group.master ||
 		!e.policy.GathersOrphan(e.describeSelf(), toBytes(cellCount)) {

@@ -62,27 +62,22 @@ func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
 	}
 }
 
-// maxEntriesLength is the payload length from which entries are sent, so that a message is a short step for its receiver.
-const maxEntriesLength = 950
-
 // sendEntry adds one lock to the entries of a migration or a rebuild, which travel
 // as the payloads of copies of message. flushEntries sends the last ones.
 func (e *Engine) sendEntry(receiver view.MemberID, message *wire.Message, entry *locktable.Entry) {
-	if len(e.entryBuffer) >= maxEntriesLength {
+	if e.entries.IsFull() {
 		e.flushEntries(receiver, message)
 	}
-	encoded := wire.Entry{
+	e.entries.Append(&wire.Entry{
 		Owner: entry.Owner, LockID: entry.ID, Options: uint8(entry.Options), File: entry.File, Kind: entry.Kind,
 		Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket,
 		IsUnacknowledged: entry.IsUnacknowledged, Value: entry.Value,
-	}
-	e.entryBuffer = encoded.Append(e.entryBuffer)
+	})
 }
 
 func (e *Engine) flushEntries(receiver view.MemberID, message *wire.Message) {
-	message.Payload = e.entryBuffer
+	message.Payload = e.entries.TakePayload()
 	e.send(receiver, message)
-	e.entryBuffer = e.entryBuffer[:0]
 }
 
 func (e *Engine) handleEntries(_ view.MemberID, message *wire.Message) {
@@ -100,8 +95,8 @@ func (e *Engine) handleEntries(_ view.MemberID, message *wire.Message) {
 func (e *Engine) importEntries(cell arena.Cell, payload []byte) int {
 	master, previousLength := e.getMaster(cell), e.cells.Len()
 	fileLimit := e.getFileLimit(e.getGroup(master.group))
-	var entry wire.Entry
-	for reader := wire.NewReader(payload); entry.Decode(&reader) && int(entry.File) < fileLimit; {
+	reader := wire.NewEntryReader(payload)
+	for entry := &reader.Entry; reader.Next() && int(entry.File) < fileLimit; {
 		if entry.Value != nil && !e.canAllocate(locktable.ValueCells, e.memory.watermarks.Records) {
 			entry.Value = nil // a holder may have set it after reporting its size
 		}

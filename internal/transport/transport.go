@@ -32,8 +32,8 @@ const (
 const (
 	// minVersion and maxVersion bound the peer protocol versions that this
 	// release speaks. TLS negotiates the highest common one through ALPN.
-	minVersion = 2
-	maxVersion = 2
+	minVersion = 3
+	maxVersion = 3
 
 	// connectTimeout ends an attempt before the kernel's SYN backoff grows, so
 	// that a healed network is noticed soon.

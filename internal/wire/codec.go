@@ -85,6 +85,14 @@ func (r *Reader) ReadUint64() uint64 {
 	return 0
 }
 
+// readVarint returns the next integer that binary.AppendVarint wrote.
+func (r *Reader) readVarint() int64 {
+	value, length := binary.Varint(r.data[r.offset:])
+	r.offset += max(length, 0)
+	r.Require(length > 0)
+	return value
+}
+
 // readValue returns the optional value block that appendValue wrote.
 func (r *Reader) readValue() *resource.Value {
 	isPresent := r.ReadUint8()

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
@@ -23,18 +25,83 @@ type Entry struct {
 	Value *resource.Value
 }
 
-// MinEntryLength is the encoded size of a granted lock without a value block.
-const MinEntryLength = 10
+// The payload of a MessageEntries or MessageHolding is empty, or a count of one
+// byte and that many entries. An entry holds only what differs from the one before
+// it, so that a lock of a frame sequence takes 2 to 6 bytes (journal/recovery-speed.md):
+//
+//	header    mode (3 bits), kind (2), and the three bits below
+//	lock ID   difference, as a signed varint
+//	file      difference, as a signed varint, with entryHasFile
+//	owner     2 bytes, with entryHasOwner
+//	details   requested mode, flags, a waiter's ticket and the value block, with entryHasDetails
+const (
+	entryHasFile = 1 << (5 + iota)
+	entryHasOwner
+	entryHasDetails
+)
 
-// The bits of an entry's last fixed byte above its options.
+// The flags of an entry's details. Only the options carry over to the next entry.
 const (
 	entryOptionMask     = 1<<6 - 1
 	entryUnacknowledged = 1 << 6
 	entryHasValue       = 1 << 7
 )
 
-// Append appends the entry to the payload of a MessageEntries or MessageHolding.
-func (e *Entry) Append(buffer []byte) []byte {
+// A payload is full at either limit, so that a message is a short step for its receiver.
+const (
+	maxEntryCount    = 128
+	maxEntriesLength = 950
+)
+
+// entryBase holds the fields to which an entry is relative. It is zero for the first.
+type entryBase struct {
+	lockID  uint32
+	owner   view.MemberID
+	file    uint16
+	options uint8
+}
+
+// EntryWriter builds payloads of entries. The zero value is empty.
+type EntryWriter struct {
+	payload []byte
+	base    entryBase
+}
+
+// IsFull reports whether the payload must be taken before the next Append.
+func (w *EntryWriter) IsFull() bool {
+	return len(w.payload) >= maxEntriesLength || CountEntries(w.payload) == maxEntryCount
+}
+
+// TakePayload returns the payload, which is valid until the next Append, and starts a new one.
+func (w *EntryWriter) TakePayload() []byte {
+	payload := w.payload
+	*w = EntryWriter{payload: payload[:0]}
+	return payload
+}
+
+// Append adds entry to the payload.
+func (w *EntryWriter) Append(entry *Entry) {
+	buffer, base := w.payload, w.base
+	if len(buffer) == 0 {
+		buffer = append(buffer, 0)
+	}
+	buffer[0]++
+	header, headerIndex := byte(entry.Mode)|byte(entry.Kind)<<3, len(buffer)
+	buffer = binary.AppendVarint(append(buffer, 0), int64(int32(entry.LockID-base.lockID)))
+	if entry.File != base.file {
+		header, buffer = header|entryHasFile, binary.AppendVarint(buffer, int64(int16(entry.File-base.file)))
+	}
+	if entry.Owner != base.owner {
+		header, buffer = header|entryHasOwner, appendUint16(buffer, uint16(entry.Owner))
+	}
+	if entry.Options != base.options || entry.RequestedMode != resource.NoMode || entry.IsUnacknowledged || entry.Value != nil {
+		header, buffer = header|entryHasDetails, entry.appendDetails(buffer)
+	}
+	buffer[headerIndex] = header
+	w.payload, w.base = buffer, entryBase{entry.LockID, entry.Owner, entry.File, entry.Options}
+}
+
+func (e *Entry) appendDetails(buffer []byte) []byte {
 	flags := e.Options
 	if e.IsUnacknowledged {
 		flags |= entryUnacknowledged
@@ -42,8 +109,7 @@ func (e *Entry) Append(buffer []byte) []byte {
 	if e.Value != nil {
 		flags |= entryHasValue
 	}
-	buffer = appendUint64(buffer, uint64(e.LockID)<<32|uint64(e.Owner)<<16|uint64(e.File)<<2|uint64(e.Kind))
-	buffer = append(buffer, byte(e.Mode)|byte(e.RequestedMode)<<4, flags)
+	buffer = append(buffer, byte(e.RequestedMode), flags)
 	if e.RequestedMode != resource.NoMode {
 		buffer = appendUint64(buffer, e.Ticket)
 	}
@@ -53,15 +119,57 @@ func (e *Entry) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode fills e with the next entry of reader and reports whether there was a valid one.
-func (e *Entry) Decode(reader *Reader) bool {
-	identity, modes, flags := reader.ReadUint64(), resource.Mode(reader.ReadUint8()), reader.ReadUint8()
-	*e = Entry{
-		LockID: uint32(identity >> 32), Owner: view.MemberID(identity >> 16), File: uint16(identity) >> 2, Kind: resource.Kind(identity & 3),
-		Mode: modes & 15, RequestedMode: modes >> 4, Options: flags & entryOptionMask, IsUnacknowledged: flags&entryUnacknowledged != 0,
+// CountEntries returns the most entries that an EntryReader gets from payload.
+func CountEntries(payload []byte) int {
+	if len(payload) == 0 {
+		return 0
 	}
-	reader.Require(e.Kind.IsValid() && e.Mode.IsValid() && (e.RequestedMode.IsValid() || e.RequestedMode == resource.NoMode))
+	return int(payload[0])
+}
+
+// EntryReader decodes a payload of entries.
+type EntryReader struct {
+	// Entry is the result of the last successful Next.
+	Entry          Entry
+	reader         Reader
+	remainingCount int
+}
+
+// NewEntryReader returns a reader that is positioned before the first entry of payload.
+func NewEntryReader(payload []byte) EntryReader {
+	return EntryReader{reader: NewReader(payload[min(len(payload), 1):]), remainingCount: CountEntries(payload)}
+}
+
+// Next decodes the next entry and reports whether there was a valid one.
+func (r *EntryReader) Next() bool {
+	if r.remainingCount == 0 {
+		return false
+	}
+	r.remainingCount--
+	reader, entry := &r.reader, &r.Entry
+	header := reader.ReadUint8()
+	entry.Mode, entry.Kind = resource.Mode(header&7), resource.Kind(header>>3&3)
+	entry.LockID += uint32(reader.readVarint())
+	if header&entryHasFile != 0 {
+		entry.File += uint16(reader.readVarint())
+	}
+	if header&entryHasOwner != 0 {
+		entry.Owner = view.MemberID(reader.ReadUint16())
+	}
+	entry.RequestedMode, entry.IsUnacknowledged, entry.Ticket, entry.Value = resource.NoMode, false, 0, nil
+	if header&entryHasDetails != 0 {
+		entry.readDetails(reader)
+	}
+	reader.Require(entry.Kind.IsValid() && entry.Mode.IsValid())
+	return reader.IsValid()
+}
+
+func (e *Entry) readDetails(reader *Reader) {
+	e.RequestedMode = resource.Mode(reader.ReadUint8())
+	flags := reader.ReadUint8()
+	e.Options, e.IsUnacknowledged = flags&entryOptionMask, flags&entryUnacknowledged != 0
 	if e.RequestedMode != resource.NoMode {
+		reader.Require(e.RequestedMode.IsValid())
 		e.Ticket = reader.ReadUint64()
 	}
 	if flags&entryHasValue != 0 {
@@ -69,5 +177,4 @@ func (e *Entry) Decode(reader *Reader) bool {
 			e.Value = (*resource.Value)(field)
 		}
 	}
-	return reader.IsValid()
 }
