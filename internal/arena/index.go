@@ -118,6 +118,7 @@ func (x *Index) link(hash uint32, cell Cell) {
 }
 
 func (x *Index) splitBucket() {
+	x.prefetchSplits()
 	source := &x.buckets[uint32(len(x.buckets))&x.lowMask]
 	cell := *source
 	*source = 0
@@ -130,6 +131,19 @@ func (x *Index) splitBucket() {
 		next := x.GetNext(cell)
 		x.link(x.computeHash(cell), cell)
 		cell = next
+	}
+}
+
+// prefetchSplits starts to load the records that the next splits will move. Buckets
+// split in order, and each is prefetched one record deeper as its turn approaches.
+func (x *Index) prefetchSplits() {
+	const depthCount, splitsPerDepth = 4, 4
+	for depth := range depthCount {
+		cell := x.buckets[uint32(len(x.buckets)+(depthCount-depth)*splitsPerDepth)&x.lowMask]
+		for remaining := depth; remaining > 0 && cell != 0; remaining-- {
+			cell = x.GetNext(cell)
+		}
+		x.arena.Prefetch(cell, 1)
 	}
 }
 
