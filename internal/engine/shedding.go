@@ -16,6 +16,8 @@ const (
 	maxDeclineCount = 32
 	minShedPause    = 8 * time.Millisecond
 	maxShedPause    = time.Second
+	// A pause ends once the node's placement.Node.GetFill is retryFill above any that was declined, since targets compare it with their own.
+	retryFill = 10
 	// Within urgentPercent of the cap from a refusal, a node sheds any group. Within throttlePercent it slows pipelining clients.
 	urgentPercent   = 3
 	throttlePercent = 1
@@ -36,6 +38,8 @@ type sheddingState struct {
 	progressAt         time.Duration
 	declineCount       int
 	pause, pausedUntil time.Duration
+	// declinedFigure is the highest Figure that has led to a pause since the last progress.
+	declinedFigure int64
 	// takesAnyGroup is set after a pass of the sweep that found no preferred group, and hasPreferredGroup during one that does.
 	takesAnyGroup, hasPreferredGroup bool
 	largestBytes                     int64
@@ -103,6 +107,9 @@ func (e *Engine) updateShedding() {
 	if next.Trigger != shedding.Trigger {
 		shedding.recordProgress(e.now)
 		shedding.takesAnyGroup, shedding.hasPreferredGroup = false, true
+	}
+	if next.Trigger == placement.TriggerMemory && shedding.pause != 0 && next.Figure >= shedding.declinedFigure+retryFill {
+		shedding.declineCount, shedding.pause, shedding.pausedUntil = 0, 0, 0
 	}
 	if next.UrgentBytesPerSecond == 0 {
 		shedding.urgentBudget = placement.Budget{}
@@ -215,7 +222,7 @@ func (e *Engine) chooseShedTarget(bytes int64) view.MemberID {
 }
 
 func (s *sheddingState) recordProgress(now time.Duration) {
-	s.progressAt, s.declineCount, s.pause, s.pausedUntil = now, 0, 0, 0
+	s.progressAt, s.declineCount, s.pause, s.pausedUntil, s.declinedFigure = now, 0, 0, 0, 0
 }
 
 func (s *sheddingState) countDecline(now time.Duration) {
@@ -224,7 +231,7 @@ func (s *sheddingState) countDecline(now time.Duration) {
 	}
 	if s.declineCount++; s.declineCount == maxDeclineCount {
 		s.pause = min(max(2*s.pause, minShedPause), maxShedPause)
-		s.declineCount, s.pausedUntil = 0, now+s.pause
+		s.declineCount, s.pausedUntil, s.declinedFigure = 0, now+s.pause, max(s.declinedFigure, s.Figure)
 	}
 }
 
