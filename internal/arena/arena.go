@@ -247,6 +247,15 @@ func (a *Arena) Prefetch(cell Cell, cellCount int) {
 	}
 }
 
+// AppendPrefetched prefetches cell and appends it to cells, unless it is zero.
+func (a *Arena) AppendPrefetched(cells []Cell, cell Cell) []Cell {
+	if cell == 0 {
+		return cells
+	}
+	a.Prefetch(cell, 1)
+	return append(cells, cell)
+}
+
 func (a *Arena) getAddress(cell Cell) unsafe.Pointer {
 	return unsafe.Add(a.base, uintptr(cell)*CellSize)
 }

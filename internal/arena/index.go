@@ -2,6 +2,7 @@ package arena
 
 import (
 	"fmt"
+	"math/bits"
 	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/cpucache"
@@ -23,10 +24,11 @@ const bucketSize = int(unsafe.Sizeof(Cell(0)))
 type Index struct {
 	arena *Arena
 	region
-	buckets     []Cell // the length is the number of buckets in use
-	lowMask     uint32 // the largest power of two up to len(buckets), minus 1
-	recordCount int
-	computeHash func(Cell) uint32
+	buckets         []Cell // the length is the number of buckets in use
+	lowMask         uint32 // the largest power of two up to len(buckets), minus 1
+	skippedBitCount int
+	recordCount     int
+	computeHash     func(Cell) uint32
 }
 
 // NewIndex returns an index of initialBuckets buckets, a power of two, that can
@@ -41,6 +43,9 @@ func NewIndex(a *Arena, initialBuckets, maxBuckets int, computeHash func(Cell) u
 	return x, nil
 }
 
+// SkipLowBits makes an empty index use the lowest bitCount bits of a hash last, for hashes in which those are not uniform.
+func (x *Index) SkipLowBits(bitCount int) { x.skippedBitCount = bitCount }
+
 // Close unmaps the index. It accepts a nil receiver.
 func (x *Index) Close() {
 	if x != nil {
@@ -52,12 +57,24 @@ func (x *Index) Close() {
 // Len returns the number of records.
 func (x *Index) Len() int { return x.recordCount }
 
-// CountBuckets returns the number of buckets. For every power of two n up to
-// the initial bucket count, a record's bucket equals its hash modulo n.
+// CountBuckets returns the number of buckets.
 func (x *Index) CountBuckets() int { return len(x.buckets) }
 
 // GetBucket returns the first record of a bucket, or zero.
 func (x *Index) GetBucket(bucketIndex int) Cell { return x.buckets[bucketIndex] }
+
+// AppendRecords appends the records of at most bucketCount buckets, from firstIndex on, to
+// cells. It walks all chains in step, so that their cache misses overlap.
+func (x *Index) AppendRecords(cells []Cell, firstIndex, bucketCount int) []Cell {
+	position := len(cells)
+	for _, cell := range x.buckets[firstIndex:min(firstIndex+bucketCount, len(x.buckets))] {
+		cells = x.arena.AppendPrefetched(cells, cell)
+	}
+	for ; position < len(cells); position++ {
+		cells = x.arena.AppendPrefetched(cells, x.GetNext(cells[position]))
+	}
+	return cells
+}
 
 // GetFirst returns the first record of the bucket for hash, or zero.
 func (x *Index) GetFirst(hash uint32) Cell { return *x.findBucket(hash) }
@@ -97,7 +114,7 @@ func (x *Index) getLink(cell Cell) *Cell {
 }
 
 func (x *Index) findBucket(hash uint32) *Cell {
-	bucketIndex := hash & (x.lowMask<<1 | 1)
+	bucketIndex := bits.RotateLeft32(hash, -x.skippedBitCount) & (x.lowMask<<1 | 1)
 	if int(bucketIndex) >= len(x.buckets) {
 		bucketIndex &= x.lowMask
 	}

@@ -15,7 +15,6 @@ type shardState struct {
 	isComplete bool
 	// hasOverflowed is set if the running survey, and wasTooLarge if the last one, lacked memory for an entry.
 	hasOverflowed, wasTooLarge bool
-	entryCount                 int32
 }
 
 type directoryState struct {
@@ -52,7 +51,6 @@ func (e *Engine) createEntry(hash uint32, key []byte, state entryState) arena.Ce
 	entry := e.getEntry(cell)
 	entry.state, entry.keyLength = state, uint16(len(key))
 	e.directory.stateCounts[state]++
-	e.getShard(hash).entryCount++
 	return cell
 }
 
@@ -61,7 +59,6 @@ func (e *Engine) deleteEntry(groupCell arena.Cell) {
 	e.discardGatheredCopy(group)
 	e.setEntryState(e.getEntry(groupCell), entryMastered)
 	e.directory.stateCounts[entryMastered]--
-	e.getShard(group.hash).entryCount--
 	e.cells.Free(group.entry)
 	group.entry = 0
 	e.deleteGroupIfUnused(groupCell)

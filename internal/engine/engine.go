@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
@@ -101,12 +102,13 @@ type Engine struct {
 	nextHousekeepingAt time.Duration
 
 	// Scratch space that keeps the request path free of allocations.
-	event      wire.Event
-	keyBuffer  []byte
-	entries    wire.EntryWriter
-	values     [resource.KindCount]resource.Value
-	cellBuffer []arena.Cell
-	prefetch   prefetchState
+	event       wire.Event
+	keyBuffer   []byte
+	entries     wire.EntryWriter
+	values      [resource.KindCount]resource.Value
+	groupBuffer []arena.Cell
+	cellBuffer  []arena.Cell
+	prefetch    prefetchState
 }
 
 // New returns the engine of config.Self, which must be a member of firstView.
@@ -146,8 +148,7 @@ func (e *Engine) mapMemory(shardCount int) (err error) {
 		return err
 	}
 	var errs [4]error
-	// A survey relies on the groups of a shard sharing buckets with no other shard.
-	e.groups, errs[0] = arena.NewIndex(e.cells, shardCount, e.cells.Cap()/5, func(cell arena.Cell) uint32 {
+	e.groups, errs[0] = arena.NewIndex(e.cells, 1, e.cells.Cap()/5, func(cell arena.Cell) uint32 {
 		return e.getGroup(cell).hash
 	})
 	e.requests, errs[1] = arena.NewIndex(e.cells, 64, e.cells.Cap()/16, e.hashRequestRecord)
@@ -155,8 +156,11 @@ func (e *Engine) mapMemory(shardCount int) (err error) {
 	e.table, errs[3] = locktable.New(e.cells, (*tableListener)(e))
 	if err = errors.Join(errs[:]...); err != nil {
 		e.Close()
+		return err
 	}
-	return err
+	// Those bits are the shard. A directory's groups share a few values of them, and would share as few buckets.
+	e.groups.SkipLowBits(bits.TrailingZeros(uint(shardCount)))
+	return nil
 }
 
 // Close unmaps the engine's memory.

@@ -89,30 +89,10 @@ func (e *Engine) eachGroupInBucket(bucketIndex int, visit func(arena.Cell)) {
 	}
 }
 
-// shardCursor is the position of a pass over some shards' buckets. It survives growth of the index.
-type shardCursor struct{ shardIndex, bucketIndex int }
-
-// seekBucket moves cursor on, if needed, to a bucket of a shard that matches, and reports whether there is one.
-func (e *Engine) seekBucket(cursor *shardCursor, matches func(shardIndex int) bool) bool {
-	for ; cursor.shardIndex < len(e.view.Shards); cursor.bucketIndex = cursor.shardIndex {
-		if cursor.bucketIndex < e.groups.CountBuckets() && matches(cursor.shardIndex) {
-			return true
-		}
-		cursor.shardIndex++
-	}
-	return false
-}
-
-// visitBucket is eachGroupInBucket for the bucket at cursor, which it advances.
-func (e *Engine) visitBucket(cursor *shardCursor, visit func(arena.Cell)) {
-	const prefetchedCellCount = 10 // the group's key and first parts usually follow it
-	stride := len(e.view.Shards)
-	if ahead := cursor.bucketIndex + 4*stride; ahead < e.groups.CountBuckets() {
-		e.groups.PrefetchBucket(uint32(ahead + 4*stride))
-		e.cells.Prefetch(e.groups.GetBucket(ahead), prefetchedCellCount)
-	}
-	e.eachGroupInBucket(cursor.bucketIndex, visit)
-	cursor.bucketIndex += stride
+// listGroups returns the groups in at most bucketCount index buckets from firstIndex on. The next call overwrites the result.
+func (e *Engine) listGroups(firstIndex, bucketCount int) []arena.Cell {
+	e.groupBuffer = e.groups.AppendRecords(e.groupBuffer[:0], firstIndex, bucketCount)
+	return e.groupBuffer
 }
 
 func (e *Engine) getShardIndex(hash uint32) int { return int(hash) & (len(e.view.Shards) - 1) }

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/lofthouse-pictures/loftlock/internal/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -12,29 +14,22 @@ import (
 // scanEntries does one slice of the pass that drops the entries of incomplete
 // shards and finds the orphans of complete ones. It reports whether it has finished.
 func (e *Engine) scanEntries() bool {
-	cursor, directory := &e.survey.cursor, &e.directory
-	hasEntries := func(shardIndex int) bool { return directory.shards[shardIndex].entryCount > 0 }
-	for range e.config.SliceLength {
-		if !e.seekBucket(cursor, hasEntries) {
-			return true
-		}
-		isComplete := directory.shards[cursor.shardIndex].isComplete
-		e.visitBucket(cursor, func(cell arena.Cell) {
-			if e.getGroup(cell).entry == 0 {
-				return
-			}
-			if !isComplete {
-				e.deleteEntry(cell)
-			} else if entry := e.getEntry(cell); entry.state == entryOrphaned || entry.state != entryReady && !e.isAlive(entry.master) {
-				// The generation stays, since holders report under it. The state fails any commit of a frozen copy.
-				e.discardGatheredCopy(e.getGroup(cell))
-				e.setEntryState(entry, entryOrphaned)
-				entry.flags |= entrySurveyed
-				e.survey.orphans = append(e.survey.orphans, cell)
-			}
-		})
+	groups := slices.DeleteFunc(e.scanGroups(), func(cell arena.Cell) bool { return e.getGroup(cell).entry == 0 })
+	for _, cell := range groups {
+		e.cells.Prefetch(e.getGroup(cell).entry, 1)
 	}
-	return false
+	for _, cell := range groups {
+		if !e.getShard(e.getGroup(cell).hash).isComplete {
+			e.deleteEntry(cell)
+		} else if entry := e.getEntry(cell); entry.state == entryOrphaned || entry.state != entryReady && !e.isAlive(entry.master) {
+			// The generation stays, since holders report under it. The state fails any commit of a frozen copy.
+			e.discardGatheredCopy(e.getGroup(cell))
+			e.setEntryState(entry, entryOrphaned)
+			entry.flags |= entrySurveyed
+			e.survey.orphans = append(e.survey.orphans, cell)
+		}
+	}
+	return e.survey.hasScanned
 }
 
 // handleReport enters a group of an incomplete shard.

@@ -87,37 +87,21 @@ func (e *Engine) prefetchParts(hashes []uint32, parts groupParts) []arena.Cell {
 	return cells
 }
 
-// prefetchBuckets loads what the sweep reads in at most InputBatchLength buckets from firstIndex on.
+// prefetchBuckets loads what the sweep reads in bucketCount buckets from firstIndex on.
 func (e *Engine) prefetchBuckets(firstIndex, bucketCount int) {
 	if !e.shouldPrefetch(bucketCount) {
 		return
 	}
-	groups := e.prefetch.groups[:0]
-	for index := firstIndex; index < min(firstIndex+bucketCount, e.groups.CountBuckets()) && len(groups) < cap(groups); index++ {
-		groups = e.appendPrefetched(groups, e.groups.GetBucket(index))
+	groups := e.listGroups(firstIndex, bucketCount)
+	for _, cell := range groups {
+		e.cells.Prefetch(e.getGroup(cell).requester, 1)
+		e.cells.Prefetch(e.getGroup(cell).master, 1)
 	}
-	// Each round takes one more group of each bucket, and the usage records of the last round's masters.
-	for masters := e.prefetch.cells[:0]; len(groups) > 0 || len(masters) > 0; {
-		for _, cell := range masters {
-			e.cells.Prefetch(e.getMaster(cell).usage, 1)
-		}
-		visited := groups
-		groups, masters = groups[:0], masters[:0]
-		for _, cell := range visited {
-			group := e.getGroup(cell)
-			e.cells.Prefetch(group.requester, 1)
-			groups, masters = e.appendPrefetched(groups, e.groups.GetNext(cell)), e.appendPrefetched(masters, group.master)
+	for _, cell := range groups {
+		if master := e.getGroup(cell).master; master != 0 {
+			e.cells.Prefetch(e.getMaster(master).usage, 1)
 		}
 	}
-}
-
-// appendPrefetched prefetches cell and appends it to cells, unless it is zero.
-func (e *Engine) appendPrefetched(cells []arena.Cell, cell arena.Cell) []arena.Cell {
-	if cell == 0 {
-		return cells
-	}
-	e.cells.Prefetch(cell, 1)
-	return append(cells, cell)
 }
 
 // prefetchRequesterLocks follows the path from each lock to its requester record. It overwrites cells.
@@ -138,7 +122,7 @@ func (e *Engine) prefetchRequesterLocks(cells []arena.Cell) {
 			case tagGroup:
 				e.cells.Prefetch(e.getGroup(cell).requester, 1)
 			}
-			parents = e.appendPrefetched(parents, parent)
+			parents = e.cells.AppendPrefetched(parents, parent)
 		}
 		cells = parents
 	}
@@ -149,7 +133,7 @@ func (e *Engine) appendRequesterLock(cells []arena.Cell, id uint32) []arena.Cell
 	if !e.cells.IsInRange(arena.Cell(id)) {
 		return cells
 	}
-	return e.appendPrefetched(cells, arena.Cell(id))
+	return e.cells.AppendPrefetched(cells, arena.Cell(id))
 }
 
 // getFirstLockID returns the lock ID of a requester's message.

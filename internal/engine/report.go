@@ -26,18 +26,37 @@ func (e *Engine) findDirectoryWithRoom(shardIndex int) *peer {
 
 // reportShards reports a slice of the master copies and records in the incomplete shards, and whether it has finished.
 func (e *Engine) reportShards() bool {
-	survey := &e.survey
-	for budget := e.config.SliceLength; budget > 0; budget-- {
-		if !e.seekBucket(&survey.cursor, survey.scope.hasShard) {
-			return true
+	const prefetchedCellCount = 10 // the group's key and first parts usually follow it
+	if survey := &e.survey; len(survey.candidates) == 0 && !survey.hasScanned {
+		for _, cell := range e.scanGroups() {
+			if e.isInSurveyedShard(cell) {
+				e.cells.Prefetch(cell, prefetchedCellCount)
+				survey.candidates = append(survey.candidates, cell)
+			}
 		}
-		directory := e.findDirectoryWithRoom(survey.cursor.shardIndex)
-		if directory == nil {
-			break
-		}
-		e.visitBucket(&survey.cursor, func(cell arena.Cell) { budget -= 2 + e.reportGroup(directory, cell) })
 	}
-	return false
+	return e.reportCandidates((*Engine).isInSurveyedShard, (*Engine).reportGroup)
+}
+
+func (e *Engine) isInSurveyedShard(cell arena.Cell) bool {
+	return e.survey.scope.hasShard(e.getShardIndex(e.getGroup(cell).hash))
+}
+
+// reportCandidates reports a slice of the candidates that still need it, and whether the task has finished.
+func (e *Engine) reportCandidates(needsReport func(*Engine, arena.Cell) bool, report func(*Engine, *peer, arena.Cell) (cost int)) bool {
+	survey := &e.survey
+	for budget := e.config.SliceLength; budget > 0 && len(survey.candidates) > 0; budget-- {
+		last := len(survey.candidates) - 1
+		if cell := survey.candidates[last]; e.cells.HasTag(cell, tagGroup) && needsReport(e, cell) {
+			directory := e.findDirectoryWithRoom(e.getShardIndex(e.getGroup(cell).hash))
+			if directory == nil {
+				return false
+			}
+			budget -= report(e, directory, cell)
+		}
+		survey.candidates = survey.candidates[:last]
+	}
+	return survey.hasScanned && len(survey.candidates) == 0
 }
 
 // reportGroup reports one group of an incomplete shard, and returns the cost in budget units.
@@ -58,7 +77,7 @@ func (e *Engine) reportGroup(directory *peer, cell arena.Cell) (cost int) {
 		e.send(directory.id, &report)
 		directory.markCritical()
 	}
-	return cost
+	return cost + 2
 }
 
 // reportRecords reports a slice of the groups for which the node knows no live
@@ -67,25 +86,14 @@ func (e *Engine) reportGroup(directory *peer, cell arena.Cell) (cost int) {
 func (e *Engine) reportRecords() bool {
 	survey := &e.survey
 	if len(survey.candidates) == 0 && !survey.hasScanned {
-		survey.cellCursor = e.scanCells(survey.cellCursor, func(cell arena.Cell, tag arena.Tag) {
+		survey.cursor = e.scanCells(survey.cursor, func(cell arena.Cell, tag arena.Tag) {
 			if tag == tagGroup && e.needsHoldingReport(cell) {
 				survey.candidates = append(survey.candidates, cell)
 			}
 		})
-		survey.hasScanned = survey.cellCursor == 0
+		survey.hasScanned = survey.cursor == 0
 	}
-	for budget := e.config.SliceLength; budget > 0 && len(survey.candidates) > 0; budget-- {
-		last := len(survey.candidates) - 1
-		if cell := survey.candidates[last]; e.cells.HasTag(cell, tagGroup) && e.needsHoldingReport(cell) {
-			directory := e.findDirectoryWithRoom(e.getShardIndex(e.getGroup(cell).hash))
-			if directory == nil {
-				return false
-			}
-			budget -= e.reportHolding(directory, cell)
-		}
-		survey.candidates = survey.candidates[:last]
-	}
-	return survey.hasScanned && len(survey.candidates) == 0
+	return e.reportCandidates((*Engine).needsHoldingReport, (*Engine).reportHolding)
 }
 
 // mayHoldOrphan reports whether the node has locks, and no live master, in a group.
@@ -100,7 +108,7 @@ func (e *Engine) mayHoldOrphan(cell arena.Cell) bool {
 
 // needsHoldingReport is mayHoldOrphan for the groups that reportShards does not cover.
 func (e *Engine) needsHoldingReport(cell arena.Cell) bool {
-	return e.mayHoldOrphan(cell) && !e.survey.scope.hasShard(e.getShardIndex(e.getGroup(cell).hash))
+	return e.mayHoldOrphan(cell) && !e.isInSurveyedShard(cell)
 }
 
 // reportHolding reports the size of the node's records in one group and, if it

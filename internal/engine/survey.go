@@ -49,10 +49,9 @@ type surveyState struct {
 	firstStep uint32
 	task      surveyTask
 	scope     surveyScope
-	// cursor is the position of taskScanEntries and taskReportShards.
-	cursor shardCursor
-	// taskReportRecords has scanned the cells up to cellCursor, or all, and has yet to report candidates.
-	cellCursor int
+	// The task has scanned up to cursor, or everything, and has yet to report candidates.
+	// The cursor counts cells in taskReportRecords, and else buckets of the group index.
+	cursor     int
 	hasScanned bool
 	candidates []arena.Cell
 	// blockedOn is the directory on whose link the task last found no room.
@@ -92,7 +91,7 @@ func (e *Engine) continueSurvey() {
 	case survey.task == taskScanEntries && e.scanEntries():
 		survey.scope.hasOrphans = survey.scope.hasOrphans || len(survey.orphans) > 0
 		e.finishTask(stepPrepared, taskNone)
-	case survey.task == taskReportShards && e.reportShards():
+	case survey.task == taskReportShards && (len(survey.scope.shards) == 0 || e.reportShards()):
 		e.finishTask(stepShardsReported, taskReportRecords)
 	case survey.task == taskReportRecords && (!survey.scope.hasOrphans || e.reportRecords()):
 		e.finishTask(stepRecordsReported, taskNone)
@@ -103,9 +102,18 @@ func (e *Engine) continueSurvey() {
 	}
 }
 
+// scanGroups returns the groups of the task's next slice of buckets.
+func (e *Engine) scanGroups() []arena.Cell {
+	survey, bucketCount := &e.survey, (e.config.SliceLength+1)/2
+	groups := e.listGroups(survey.cursor, bucketCount)
+	survey.cursor += bucketCount
+	survey.hasScanned = survey.cursor >= e.groups.CountBuckets()
+	return groups
+}
+
 func (e *Engine) finishTask(step uint32, next surveyTask) {
 	survey := &e.survey
-	survey.task, survey.cursor, survey.candidates, survey.blockedOn = next, shardCursor{}, nil, nil
+	survey.task, survey.cursor, survey.hasScanned, survey.candidates, survey.blockedOn = next, 0, false, nil, nil
 	e.finishStep(survey.firstStep + step)
 }
 
