@@ -24,6 +24,7 @@ var mutations = []mutation{
 	{"barrier waits for the subtree", "engine/barrier.go", "step = min(step, barrier.subtree[index].step)", ""},
 	{"epoch of a holding", "engine/gather.go", "if message.Epoch != e.view.Epoch {", "if false {"},
 	{"collection after an inexact report", "engine/gather.go", "e.requireCollection(cell)", ""},
+	{"collection after a declined report", "engine/gather.go", "e.requireCollection(groupCell)", ""},
 	{"no gathering of an unmastered group", "engine/gather.go", "(entryNeedsCollection|entryUnmastered)", "entryNeedsCollection"},
 	{"memory check of gathering", "engine/gather.go", "!e.policy.GathersOrphan(e.describeSelf(), toBytes(cellCount))", "cellCount < 0"},
 	{"reports before placement", "engine/survey.go", " && !e.canContinueGathering():", ":"},
