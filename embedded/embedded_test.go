@@ -58,7 +58,8 @@ func receiveValue[T any](t testing.TB, channel <-chan T) (value T) {
 
 func startFixture(t testing.TB) *fixture {
 	t.Helper()
-	f := &fixture{cluster: clustertest.Start(t, localcluster.Options{NodeCount: embeddedNode}), ctx: clustertest.NewContext(t)}
+	options := localcluster.Options{NodeCount: embeddedNode, Settings: map[string]any{"drain_timeout": "1s"}}
+	f := &fixture{cluster: clustertest.Start(t, options), ctx: clustertest.NewContext(t)}
 	checkError(t, f.cluster.StopNode(embeddedNode))
 	var err error
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
@@ -246,6 +247,20 @@ func TestShutdownKeepsOtherNodesLocks(t *testing.T) {
 	if _, isFenced := f.cluster.GetFenceTime(embeddedNode); isFenced {
 		t.Error("the node was fenced; expected it to leave")
 	}
+}
+
+// The client closes its connection when it learns that the node stops. That must not count as a release.
+func TestShutdownKeepsLockOfOpenClient(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	checkError(t, f.cluster.SetFenceFault(embeddedNode, localcluster.FenceFails))
+	target := f.createResource(t, "/shots/a", remoteNode)
+	f.acquireLock(t, f.local, target, loftlock.EX)
+	if err := f.node.Shutdown(); err == nil || !strings.Contains(err.Error(), "still hold locks") {
+		t.Errorf("Shutdown returned %v; expected an error about the holder", err)
+	}
+	_, err := f.remote.TryLock(f.ctx, target, loftlock.EX)
+	expectError(t, err, loftlock.ErrWouldBlock)
 }
 
 func TestCloseLosesLocks(t *testing.T) {

@@ -43,4 +43,13 @@ func (s *LocalSession) Submit(frames []byte) (now time.Duration, err error) {
 }
 
 // Close releases the session's locks. No event is delivered after it returns.
-func (s *LocalSession) Close() error { return s.client.daemon.runInline(s.client.close) }
+//
+// After EventFatal it releases nothing, like the close of a socket that the daemon has
+// closed: the client library then calls it by itself, while the holder may still run.
+func (s *LocalSession) Close() error {
+	return s.client.daemon.runInline(func() {
+		if !s.client.isDisconnected {
+			s.client.close()
+		}
+	})
+}
