@@ -127,6 +127,7 @@ func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 // conversion has been sent again.
 func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Result, isFinal bool) {
 	lock := entry.lock
+	isDemoting := event.Type == wire.EventFailed && event.Status == wire.StatusDeadlock && entry.options.isDemotedOnFailure && lock.Mode() != NL
 	switch {
 	case lock.hasState(stateReleased):
 		result.Err = ErrReleased
@@ -135,7 +136,9 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.handle, Mode: lock.Mode()})
 	case event.Type == wire.EventGranted:
 		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
-	case event.Status == wire.StatusDeadlock && entry.options.isDemotedOnFailure && !entry.isCanceled && lock.Mode() != NL:
+	case isDemoting && entry.isCanceled:
+		result.Err = context.Canceled
+	case isDemoting:
 		lock.updateState(0, stateDemoted)
 		lock.appendDowngrade(NL, completion{})
 		c.appendConversion(entry)

@@ -138,3 +138,16 @@ func TestAbandonedConversionFromPRToCWReleasesLock(t *testing.T) {
 	f.ExpectRequest(wire.RequestUnlock)
 	requireEqual(t, "Valid", lock.Valid(), false)
 }
+
+func TestCanceledDemotingConversionReportsNoDeadlock(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PR)
+	ctx, cancel := context.WithCancel(t.Context())
+	converted := startCall(func() error { return lock.Convert(ctx, loftlock.EX, loftlock.DemoteOnDeadlock()) })
+	request := f.ExpectRequest(wire.RequestConvert)
+	cancel()
+	f.ExpectRequest(wire.RequestCancel)
+	f.SendEvents(wire.Event{Type: wire.EventFailed, ID: request.ID, Status: wire.StatusDeadlock})
+	requireError(t, receiveValue(t, converted), context.Canceled)
+	requireEqual(t, "mode", lock.Mode(), loftlock.PR)
+}
