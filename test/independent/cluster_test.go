@@ -223,6 +223,18 @@ type clusterStatus struct {
 	Coordinator int               `json:"coordinator_node"`
 	Fences      []json.RawMessage `json:"fences"`
 	Nodes       []nodeStatus      `json:"nodes"`
+
+	isAnswered bool
+}
+
+// countReports returns the number of nodes whose engine has answered.
+func (s clusterStatus) countReports() (reportCount int) {
+	for _, node := range s.Nodes {
+		if node.Engine.AdmissionBytes > 0 {
+			reportCount++
+		}
+	}
+	return reportCount
 }
 
 type nodeStatus struct {
@@ -231,6 +243,7 @@ type nodeStatus struct {
 	Voter    bool   `json:"voter"`
 	CapBytes int64  `json:"cap_bytes"`
 	Engine   struct {
+		AdmissionBytes  int64          `json:"admission_bytes"`
 		UsedBytes       int64          `json:"used_bytes"`
 		BufferBytes     int64          `json:"buffer_bytes"`
 		PeakBytes       int64          `json:"peak_bytes"`
@@ -257,11 +270,24 @@ func (c *cluster) getStatus(m *machine) (status clusterStatus) {
 		return status
 	}
 	c.requireNoError(json.Unmarshal(output, &status))
+	status.isAnswered = true
 	for _, node := range status.Nodes {
 		c.recordEvent(event{
 			Type: eventMemory, Node: node.Node, CapBytes: node.CapBytes, PeakBytes: node.Engine.PeakBytes,
 			ResidentBytes: readResidentBytes(node.Process.PID), Count: node.Engine.UnmasteredCount,
 		})
+	}
+	return status
+}
+
+// requireStatus returns a report of m in which at least reportCount nodes have their figures. A failed
+// request or a node's missing answer would otherwise read as zero locks and zero bytes.
+func (c *cluster) requireStatus(m *machine, reportCount int) (status clusterStatus) {
+	if !waitUntil(recoveryTimeout, 200*time.Millisecond, func() bool {
+		status = c.getStatus(m)
+		return status.isAnswered && status.countReports() >= reportCount
+	}) {
+		c.t.Fatalf("node %d has no status with the figures of %d nodes after %v: %+v", m.number, reportCount, recoveryTimeout, status)
 	}
 	return status
 }
@@ -273,7 +299,7 @@ func (c *cluster) restoreDaemons() (status clusterStatus) {
 			c.startDaemon(m)
 		}
 		status = c.getStatus(c.machines[rand.IntN(nodeCount)])
-		return len(status.Nodes) == nodeCount && len(status.Fences) == 0 && status.Coordinator != 0 &&
+		return len(status.Nodes) == nodeCount && status.countReports() == nodeCount && len(status.Fences) == 0 && status.Coordinator != 0 &&
 			!slices.ContainsFunc(status.Nodes, func(node nodeStatus) bool {
 				return node.State != "active" || node.Process.PID != c.machines[node.Node-1].getDaemon().command.Process.Pid
 			})

@@ -294,7 +294,7 @@ func (c *cluster) applyPressure(during func(), spared ...*machine) {
 }
 
 func (c *cluster) countHeldLocks() (lockCount int) {
-	for _, node := range c.getStatus(c.machines[0]).Nodes {
+	for _, node := range c.requireStatus(c.machines[0], len(c.machines)).Nodes {
 		lockCount += node.Engine.HeldLocks
 	}
 	return lockCount

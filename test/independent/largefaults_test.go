@@ -54,7 +54,7 @@ var largeFaults = []fault{
 		c.applyPressure(func() {
 			t.first.killDaemon()
 			c.auditUnderPressure([]string{"bulk", "go"}, t.first)
-			for _, node := range c.getStatus(t.second).Nodes {
+			for _, node := range c.requireStatus(t.second, len(c.machines)-1).Nodes {
 				if node.Engine.UnmasteredCount > 0 {
 					c.t.Errorf("node %d has %d unmastered groups, although the reserve covers one death", node.Node, node.Engine.UnmasteredCount)
 				}

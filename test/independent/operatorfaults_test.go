@@ -96,7 +96,7 @@ func (c *cluster) replaceOnlyVoterDisk(t targets, isOld bool) {
 	time.Sleep(c.failureTimeout)
 	c.network.setPartition(nil)
 	time.Sleep(2 * c.failureTimeout)
-	if status := c.getStatus(voter); slices.ContainsFunc(status.Nodes, func(node nodeStatus) bool {
+	if status := c.requireStatus(voter, 0); slices.ContainsFunc(status.Nodes, func(node nodeStatus) bool {
 		return node.Node == voter.number && node.State == "active"
 	}) {
 		c.t.Errorf("the only voter, node %d, is active on a disk that lacks a removal: %+v", voter.number, status)
