@@ -11,14 +11,10 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-const (
-	// bulkNameCount is the number of names that each node owns. Each name is a group of its own.
-	bulkNameCount = 20_000
-	// bulkBatchSize is the number of a bulk client's unanswered requests.
-	bulkBatchSize = 1000
-)
+// bulkBatchSize is the number of a bulk client's unanswered requests.
+const bulkBatchSize = 1000
 
-// formatBulkResource returns a name without digits, in a directory of 500 names.
+// formatBulkResource returns a name without digits, which is a group of its own, in a directory of 500 names.
 func formatBulkResource(owner, index int) string {
 	digits := "/BULK/" + strconv.Itoa(owner) + "/" + strconv.Itoa(index/500) + "/" + strconv.Itoa(index)
 	return strings.Map(func(character rune) rune {
@@ -29,24 +25,24 @@ func formatBulkResource(owner, index int) string {
 	}, digits)
 }
 
-func drawBulkResource(random *rand.Rand) string {
-	return formatBulkResource(1+random.IntN(nodeCount), random.IntN(bulkNameCount))
+func drawBulkResource(random *rand.Rand, nodeCount, nameCount int) string {
+	return formatBulkResource(1+random.IntN(nodeCount), random.IntN(nameCount))
 }
 
-// listBulkCalls returns the locks that node holds. A quarter of the names have two PR holders, and the others
+// listBulkCalls returns the locks that the node holds. A quarter of the names have two PR holders, and the others
 // an EX holder and mostly an NL holder. A node asks for other owners' names first, so that it becomes their master.
-func listBulkCalls(node int) (calls []event) {
+func (w *worker) listBulkCalls() (calls []event) {
 	var ownedCalls []event
-	for owner := 1; owner <= nodeCount; owner++ {
-		for index := range bulkNameCount {
+	for owner := 1; owner <= w.NodeCount; owner++ {
+		for index := range w.BulkNameCount {
 			ownerMode, partnerMode := "EX", "NL"
 			if index%4 == 0 {
 				ownerMode, partnerMode = "PR", "PR"
 			}
-			partner := 1 + (owner+index/8%(nodeCount-1))%nodeCount
-			if owner == node {
+			partner := 1 + (owner+index/8%(w.NodeCount-1))%w.NodeCount
+			if owner == w.Node {
 				ownedCalls = append(ownedCalls, event{Resource: formatBulkResource(owner, index), Mode: ownerMode})
-			} else if partner == node && index%8 != 7 {
+			} else if partner == w.Node && index%8 != 7 {
 				calls = append(calls, event{Resource: formatBulkResource(owner, index), Mode: partnerMode})
 			}
 		}
@@ -59,7 +55,7 @@ func (w *worker) startBulkLoops() {
 	w.startLoop(20*time.Millisecond, func(random *rand.Rand) {
 		calls := make([]event, 32)
 		for index := range calls {
-			calls[index] = event{Resource: drawBulkResource(random)}
+			calls[index] = event{Resource: drawBulkResource(random, w.NodeCount, w.BulkNameCount)}
 		}
 		w.probeLocks(calls)
 	})
@@ -94,7 +90,7 @@ func (w *worker) recordBulkUse(held heldLock) {
 func (w *worker) holdBulkLocks(onAnswered func()) {
 	var mutex sync.Mutex
 	var locks []heldLock
-	for calls := listBulkCalls(w.Node); len(calls) > 0 && w.stopped.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	for calls := w.listBulkCalls(); len(calls) > 0 && w.stopped.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		var refusedCalls []event
 		w.sendBatches(calls, w.recordCall, func(call event, result loftlock.Result) {
 			mutex.Lock()
@@ -119,8 +115,8 @@ func (w *worker) holdBulkLocks(onAnswered func()) {
 // probeAllLocks tries each name of the other owners.
 func (w *worker) probeAllLocks() {
 	var calls []event
-	for index := range bulkNameCount {
-		for owner := 1; owner <= nodeCount; owner++ {
+	for index := range w.BulkNameCount {
+		for owner := 1; owner <= w.NodeCount; owner++ {
 			if owner != w.Node {
 				calls = append(calls, event{Resource: formatBulkResource(owner, index)})
 			}

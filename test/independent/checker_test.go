@@ -172,6 +172,10 @@ var checkerCases = []struct {
 		s.addCall("c", "PR", 25, event{WithValue: true})
 		s.addHold("c", 3, 30, 35, choose[uint64](isViolating, 1, 0), 0)
 	}},
+	{"value", "valid after InvalidateValue", false, func(s *script, isViolating bool) {
+		writeValueHistory(s, choose[uint64](isViolating, 2, 0))
+		s.addEvents(event{Type: eventRelease, ID: "c", Time: 25, Invalidate: true})
+	}},
 	{"cancellation", "remaining entry", false, func(s *script, isViolating bool) {
 		s.addEvents(event{Type: eventDump, Count: choose(isViolating, 1, 0)})
 	}},
@@ -201,6 +205,103 @@ var checkerCases = []struct {
 		s.addCall("c", "EX", 5, event{Parent: "a"})
 		s.addFailure("c", errorDeadlock, 10)
 	}},
+	{"deadlock", "three owners without a cycle", false, func(s *script, isViolating bool) {
+		writeRing(s, choose(isViolating, "w", "z"), 5)
+	}},
+	{"deadlock", "three owners that never wait at one time", false, func(s *script, isViolating bool) {
+		writeRing(s, "z", choose[int64](isViolating, 8, 6))
+		s.addHold("b", 1, 7, 8, 0, 0)
+	}},
+	{"deadlock", "two victims of three owners", false, func(s *script, isViolating bool) {
+		writeRing(s, "z", 5)
+		s.addFailure("c", choose(isViolating, errorDeadlock, errorClosed), 10)
+	}},
+	{"deadlock", "second victim without a second cycle", false, func(s *script, isViolating bool) {
+		writeRing(s, "z", 5)
+		s.addCall("d", "EX", choose[int64](isViolating, 25, 15), event{Resource: "y", Holding: "x"})
+		s.addFailure("c", errorDeadlock, 20)
+	}},
+	{"demotion", "without a cycle", false, func(s *script, isViolating bool) {
+		writeDemotion(s, choose(isViolating, "CR", "PW"), true)
+	}},
+	{"demotion", "not reported", false, func(s *script, isViolating bool) { writeDemotion(s, "PW", !isViolating) }},
+	{"demotion", "victim", false, func(s *script, isViolating bool) {
+		s.addLock("a", "PR", 1, 2, 20)
+		s.addCall("b", "EX", 3, event{})
+		s.addCall("c", "EX", 5, event{Parent: "a", Demote: isViolating})
+		s.addFailure("c", errorDeadlock, 10)
+	}},
+	{"order", "demoted conversion passes a waiter", false, func(s *script, isViolating bool) {
+		s.addLock("holder", "CR", 1, 2, 7)
+		s.addWaiter("a", "EX", 1, 3, event{})
+		s.addCall("conversion", "PR", 8, event{Parent: "holder", Demote: true})
+		s.addEvents(event{Type: eventGrant, ID: "conversion", Time: 10, Sequence: 2, Demote: isViolating})
+		s.addHold("a", 3, 20, 25, 0, 0)
+	}},
+	{"blocking", "mode of no waiter", false, func(s *script, isViolating bool) {
+		writeBlocking(s, event{}, 15, choose(isViolating, "PW", "EX"))
+	}},
+	{"blocking", "try-lock", false, func(s *script, isViolating bool) { writeBlocking(s, event{Try: isViolating}, 15, "EX") }},
+	{"blocking", "own conversion", false, func(s *script, isViolating bool) {
+		writeBlocking(s, event{Parent: choose(isViolating, "a", "")}, 15, "EX")
+	}},
+	{"blocking", "before the waiter", false, func(s *script, isViolating bool) {
+		writeBlocking(s, event{}, choose[int64](isViolating, 25, 15), "EX")
+	}},
+	{"blocking", "compatible waiter", false, func(s *script, isViolating bool) {
+		s.addLock("a", choose(isViolating, "CR", "PR"), 1, 10, 30)
+		s.addCall("b", "PW", 15, event{})
+		s.addEvents(event{Type: eventBlocking, ID: "a", Mode: "PW", Time: 20})
+	}},
+	{"reclaim", "without pressure", false, func(s *script, isViolating bool) {
+		writeReclaim(s, 20)
+		s.addEvents(event{Type: eventMemory, Daemon: 7, Start: 30, Time: 31, CapBytes: 100, PeakBytes: choose[int64](isViolating, 30, 70)})
+	}},
+	{"reclaim", "not under pressure", false, func(s *script, isViolating bool) {
+		writeReclaim(s, choose[int64](isViolating, 6, 2)*oneSecond)
+		s.addEvents(event{Type: eventPressure, Daemon: 7, Start: oneSecond, Time: 5 * oneSecond})
+	}},
+	{"membership", "missed change", false, func(s *script, isViolating bool) {
+		writeChanges(s, "a", 1, 2, 3)
+		writeChanges(s, "b", choose(isViolating, 1, 2), 3)
+	}},
+	{"membership", "order", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 1, 3)) }},
+	{"membership", "repetition", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 2, 3)) }},
+}
+
+// writeRing records three owners that hold x, y and lastHeld, and wait for y, z and x. The first is a victim.
+func writeRing(s *script, lastHeld string, lastCallTime int64) {
+	s.addCall("a", "EX", 5, event{Resource: "y", Holding: "x"})
+	s.addCall("b", "EX", 5, event{Resource: "z", Holding: "y"})
+	s.addCall("c", "EX", lastCallTime, event{Resource: "x", Holding: lastHeld})
+	s.addFailure("a", errorDeadlock, 10)
+}
+
+// writeDemotion records a conversion from PR to EX, during which a lock in otherMode is granted.
+func writeDemotion(s *script, otherMode string, wasDemoted bool) {
+	s.addCall("a", "PR", 1, event{})
+	s.addEvents(event{Type: eventGrant, ID: "a", Time: 2, Sequence: 1})
+	s.addCall("conversion", "EX", 5, event{Parent: "a", Demote: true})
+	s.addLock("b", otherMode, 2, 10, 15)
+	s.addEvents(event{Type: eventGrant, ID: "conversion", Time: 20, Sequence: 3, Demote: wasDemoted})
+}
+
+// writeBlocking records a PR holder that is notified of notifiedMode at time 20, and a request for EX.
+func writeBlocking(s *script, call event, callTime int64, notifiedMode string) {
+	s.addLock("a", "PR", 1, 10, 30)
+	s.addCall("b", "EX", callTime, call)
+	s.addEvents(event{Type: eventBlocking, ID: "a", Mode: notifiedMode, Time: 20})
+}
+
+func writeReclaim(s *script, notifiedTime int64) {
+	s.addCall("a", "PR", 5, event{Daemon: 7, Reclaimable: true})
+	s.addEvents(event{Type: eventGrant, ID: "a", Time: 10, Sequence: 1}, event{Type: eventReclaim, ID: "a", Time: notifiedTime})
+}
+
+func writeChanges(s *script, client string, epochs ...int) {
+	for index, epoch := range epochs {
+		s.addEvents(event{Type: eventMember, Client: client, Count: epoch, Time: int64(1 + index)})
+	}
 }
 
 // writeValueHistory records an NL lock, writers that store 2 and 3, and a reader that sees readValue.

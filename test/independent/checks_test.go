@@ -30,6 +30,10 @@ var checks = map[string]func(*history, reportFunc){
 	"cancellation": checkCancellation,
 	"try-lock":     checkTryLocks,
 	"deadlock":     checkDeadlockVictims,
+	"demotion":     checkDemotions,
+	"blocking":     checkBlockingNotifications,
+	"reclaim":      checkReclaimNotifications,
+	"membership":   checkMembershipEvents,
 }
 
 // runChecks returns the violations by the name of the check.
@@ -133,7 +137,7 @@ func checkRetention(h *history, report reportFunc) {
 // isBlockedByHeldMode reports whether waiter may have waited for the mode that conversion holds, directly or
 // behind other waiters that do. Only then may the conversion pass it.
 func isBlockedByHeldMode(h *history, waiter, conversion *request) bool {
-	if conversion.parent == nil {
+	if conversion.parent == nil || conversion.wasDemoted {
 		return false
 	}
 	var waitersAhead []*request
@@ -142,7 +146,7 @@ func isBlockedByHeldMode(h *history, waiter, conversion *request) bool {
 			break
 		}
 		if other != waiter && other != conversion && other.Ticket < waiter.Ticket && !other.Downgrade &&
-			other.Error != errorWouldBlock && min(cmp.Or(other.grantTime, never), other.possibleEnd) > conversion.Time {
+			other.Error != errorWouldBlock && other.getWaitEnd() > conversion.Time {
 			waitersAhead = append(waitersAhead, other)
 		}
 	}
@@ -251,7 +255,7 @@ func checkValues(h *history, report reportFunc) {
 		grants := slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return r.grantTime == 0 || !r.WithValue })
 		sort.SliceStable(grants, func(a, b int) bool { return grants[a].Sequence < grants[b].Sequence })
 		storedValues := map[uint64]bool{0: true}
-		var writer *request // the last one that stored a value, or ended without a release
+		var writer *request // the last one that stored or invalidated a value, or ended without a release
 		var retainer *request
 		for _, r := range grants {
 			// A mode that is compatible with PW may read while a writer holds the lock.
@@ -262,11 +266,11 @@ func checkValues(h *history, report reportFunc) {
 				report("%v read value %d, which no earlier holder stored", r, r.Value)
 			case isSerialized && r.Value != 0 && r.Value != writer.storedValue:
 				report("%v read value %d after %v stored %d (0 is invalid)", r, r.Value, writer, writer.storedValue)
-			case isSerialized && r.Value == 0 && writer.releasedTime != 0 && retainer != nil &&
+			case isSerialized && r.Value == 0 && !writer.Invalidate && writer.releasedTime != 0 && retainer != nil &&
 				retainer.grantTime < writer.Time && retainer.lastValidTime > r.grantTime && !h.hasFaultBetween(writer.Time, r.grantTime):
 				report("%v read an invalid value, without a fault, after %v stored one and while %v was held", r, writer, retainer)
 			}
-			if isWriteMode(r.Mode) && (r.storedValue != 0 || r.releaseTime == 0) {
+			if isWriteMode(r.Mode) && (r.storedValue != 0 || r.Invalidate || r.releaseTime == 0) {
 				writer = r
 				storedValues[r.storedValue] = true
 			}
@@ -305,32 +309,26 @@ func checkTryLocks(h *history, report reportFunc) {
 	}
 }
 
-// checkDeadlockVictims relies on the workload, whose only cycles are conversions and pairs of owners with opposite lock order.
-func checkDeadlockVictims(h *history, report reportFunc) {
-	partners := map[*request][]*request{}
-	h.visitOverlaps(getPossibleInterval, func(victim, other *request) {
-		if victim.Error == errorDeadlock && victim.parent != nil && other != victim.parent && modesConflict(victim.parent.Mode, other.getMasterMode()) {
-			partners[victim] = append(partners[victim], other)
-		}
-	})
-	for _, victim := range h.requests {
-		if victim.Error != errorDeadlock || victim.Holding == "" {
-			continue
-		}
-		for _, other := range h.byResource[victim.Holding] {
-			if other.Holding == victim.Resource && other.Time < victim.failTime && min(cmp.Or(other.grantTime, never), other.possibleEnd) > victim.Time {
-				partners[victim] = append(partners[victim], other)
-			}
-		}
+// checkMembershipEvents requires that each watcher gets, once and in order of epoch, every
+// change that any watcher got for an epoch between its own first and last.
+func checkMembershipEvents(h *history, report reportFunc) {
+	type change struct {
+		epoch  int
+		detail string
 	}
-	for _, victim := range h.requests {
-		cycle := partners[victim]
-		switch {
-		case victim.Error != errorDeadlock:
-		case len(cycle) == 0:
-			report("%v is the victim of no cycle", victim)
-		case len(cycle) == 1 && slices.Equal(partners[cycle[0]], []*request{victim}):
-			report("%v and %v are both victims of one cycle", victim, cycle[0])
+	allChanges, changesByClient := map[change]bool{}, map[string][]change{}
+	for _, entry := range h.events[eventMember] {
+		next, earlier := change{entry.Count, entry.Detail}, changesByClient[entry.Client]
+		if len(earlier) > 0 && (earlier[len(earlier)-1].epoch > next.epoch || slices.Contains(earlier, next)) {
+			report("client %s got %v after %v", entry.Client, next, earlier)
+		}
+		allChanges[next], changesByClient[entry.Client] = true, append(earlier, next)
+	}
+	for client, changes := range changesByClient {
+		for other := range allChanges {
+			if other.epoch > changes[0].epoch && other.epoch < changes[len(changes)-1].epoch && !slices.Contains(changes, other) {
+				report("client %s missed %v, and got %v", client, other, changes)
+			}
 		}
 	}
 }

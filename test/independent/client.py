@@ -15,6 +15,15 @@ import loftlock
 
 SETTINGS = json.loads(sys.argv[1])
 MODES = ["NL", "CR", "CW", "PR", "PR", "PW", "EX", "EX"]
+CONFLICTING_MODES = {
+    "NL": set(),
+    "CR": {"EX"},
+    "CW": {"PR", "PW", "EX"},
+    "PR": {"CW", "PW", "EX"},
+    "PW": {"CW", "PR", "PW", "EX"},
+    "EX": {"CR", "CW", "PR", "PW", "EX"},
+}
+LOSS_ERRORS = (loftlock.ConnectionClosedError, loftlock.LockLostError)
 # A non-blocking request also fails if the master has not answered after 2 s.
 TRY_TIMEOUT_NS = 2_000_000_000
 request_numbers = itertools.count(1)
@@ -46,6 +55,23 @@ def record_loss(cause):
     )
 
 
+def record_failure(request_id, error):
+    fields = {"Error": repr(error)}
+    if isinstance(error, loftlock.MemoryLimitError):
+        fields = {"Error": "memory", "RetryAfter": int(error.retry_after * 1e9)}
+    elif isinstance(error, loftlock.DeadlockError):
+        fields = {"Error": "deadlock"}
+    elif isinstance(error, loftlock.UnavailableError):
+        fields = {"Error": "unavailable"}
+    elif isinstance(error, LOSS_ERRORS):
+        fields = {"Error": "closed"}
+    record_event("fail", ID=request_id, **fields)
+
+
+def create_request_id():
+    return f"{SETTINGS['Name']}.{next(request_numbers)}"
+
+
 def encode_value(number):
     return struct.pack("<8Q", *(number * (2 * index + 1) % 2**64 for index in range(8)))
 
@@ -61,7 +87,8 @@ class Request:
     """One recorded lock. A timeout of 0 is a try-lock, and -1 is none."""
 
     def __init__(self, client, resource, mode, timeout=-1):
-        self.id = f"{SETTINGS['Name']}.{next(request_numbers)}"
+        self.id = create_request_id()
+        self.previous_ids = []  # the lock's earlier modes, which the release confirms as ended
         self.resource, self.mode, self.timeout = resource, mode, timeout
         self.has_value = resource.startswith("/hot/")
         self.lock = loftlock.FileLock(
@@ -89,27 +116,40 @@ class Request:
             record_event(
                 "fail", ID=self.id, Error="would-block" if is_conflict else "canceled"
             )
-        except loftlock.MemoryLimitError as error:
-            record_event(
-                "fail",
-                ID=self.id,
-                Error="memory",
-                RetryAfter=int(error.retry_after * 1e9),
-            )
-        except loftlock.UnavailableError:
-            record_event("fail", ID=self.id, Error="unavailable")
-        except (loftlock.ConnectionClosedError, loftlock.LockLostError):
-            record_event("fail", ID=self.id, Error="closed")
+        except loftlock.LoftlockError as error:
+            record_failure(self.id, error)
         else:
             self.grant = self.lock.grant
-            record_event(
-                "grant",
-                ID=self.id,
-                Sequence=self.grant.sequence,
-                Value=self.read_value(),
-            )
-            self.record_use()
+            self.record_grant()
         return self.grant is not None
+
+    def convert(self, mode):
+        """Converts without a timeout, and returns whether the lock still needs release."""
+        conversion_id = create_request_id()
+        is_downgrade = CONFLICTING_MODES[mode] <= CONFLICTING_MODES[self.mode]
+        record_event(
+            "call", ID=conversion_id, Client=SETTINGS["Name"], Node=SETTINGS["Node"], Interface="python",
+            Resource=self.resource, Mode=mode, WithValue=self.has_value, Parent=self.id, Downgrade=is_downgrade,
+        )  # fmt: skip
+        try:
+            if is_downgrade:
+                self.prepare_release()
+            self.grant.convert(mode)
+        except loftlock.LoftlockError as error:
+            record_failure(conversion_id, error)
+            return not isinstance(error, LOSS_ERRORS)
+        if not is_downgrade:
+            record_event("release", ID=self.id)
+        self.previous_ids.append(self.id)
+        self.id, self.mode = conversion_id, mode
+        self.record_grant()
+        return True
+
+    def record_grant(self):
+        record_event(
+            "grant", ID=self.id, Sequence=self.grant.sequence, Value=self.read_value()
+        )
+        self.record_use()
 
     def read_value(self):
         try:
@@ -127,20 +167,24 @@ class Request:
         )
         record_event("use", Time=now, ID=self.id, Valid=self.grant.is_valid)
 
-    def release(self):
+    def prepare_release(self):
         self.record_use()
         value = (
             self.grant.sequence if self.has_value and self.mode in ("PW", "EX") else 0
         )
         record_event("release", ID=self.id, Value=value)
+        if value:
+            self.grant.value = encode_value(value)
+
+    def release(self):
         try:
-            if value:
-                self.grant.value = encode_value(value)
+            self.prepare_release()
             self.lock.release()
-        except (loftlock.ConnectionClosedError, loftlock.LockLostError):
+        except LOSS_ERRORS:
             return
         if not self.grant.is_lost:
-            record_event("released", ID=self.id)
+            for request_id in [*self.previous_ids, self.id]:
+                record_event("released", ID=request_id)
 
 
 def hold_resident_lock(client, mutex):
@@ -169,8 +213,15 @@ def run_loop(client, mutex, seed):
                 generator.choice(MODES),
                 timeout,
             )
-            if request.acquire():
-                time.sleep(generator.uniform(0, 0.005))
+            if not request.acquire():
+                continue
+            time.sleep(generator.uniform(0, 0.005))
+            mode = generator.choice(MODES)
+            if (
+                generator.random() < 0.7
+                or mode == request.mode
+                or request.convert(mode)
+            ):
                 request.release()
 
 

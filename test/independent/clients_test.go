@@ -30,21 +30,28 @@ type clientSettings struct {
 	// DelayFactor multiplies the delays between operations, so that the short form fits two cores.
 	DelayFactor int
 	HasChurn    bool
-	Resources   []string // for client.py
+	// IsEmbedded is set if the client runs in the process of its embedded node.
+	IsEmbedded    bool
+	BulkNameCount int
+	Resources     []string // for client.py
 }
 
-// clientProcess is the harness's side of a client.
+// clientProcess is the harness's side of a client. For an in-process client, process has no command, and exits when the client ends.
 type clientProcess struct {
 	*process
-	settings clientSettings
-	input    io.WriteCloser
-	replies  chan struct{}
-	isKilled *atomic.Bool
+	settings    clientSettings
+	machine     *machine
+	program     *process // the process of an in-process client
+	recordEvent func(event)
+	input       io.WriteCloser
+	replies     chan struct{}
+	isKilled    atomic.Bool
 }
 
-func getDelayFactor() int {
+// getDelayFactor keeps the load of a larger cluster near that of baseNodeCount nodes.
+func (c *cluster) getDelayFactor() int {
 	if *isLong || *soakDuration != 0 || *faultNames != "" {
-		return 1
+		return c.nodeCount / baseNodeCount
 	}
 	return 4
 }
@@ -71,8 +78,13 @@ func (c *cluster) listSurvivingClients(stopped ...*machine) []*clientProcess {
 	return listClients(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(stopped, m) })...)
 }
 
+// listClientProcesses omits an in-process client, which cannot be signaled apart from its node.
+func listClientProcesses(m *machine) []*clientProcess {
+	return slices.DeleteFunc(listClients(m), func(client *clientProcess) bool { return client.settings.IsEmbedded })
+}
+
 func signalClients(m *machine, signal syscall.Signal) {
-	for _, client := range listClients(m) {
+	for _, client := range listClientProcesses(m) {
 		client.sendSignal(signal)
 	}
 }
@@ -91,51 +103,74 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 	settings := clientSettings{
 		Name: fmt.Sprintf("n%dc%d", m.number, c.clientCount), Interface: clientInterface,
 		Binary: *binaryPath, Socket: m.getSocketPath(), Directory: c.recorder.Load().directory,
-		Node: m.number, NodeCount: nodeCount, Daemon: daemonID, Seed: *seed + uint64(c.clientCount), HasChurn: c.isSoak,
-		DelayFactor: getDelayFactor(), Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
+		Node: m.number, NodeCount: c.nodeCount, Daemon: daemonID, Seed: *seed + uint64(c.clientCount), HasChurn: c.isSoak,
+		IsEmbedded: m.isEmbedded && clientInterface == "go", BulkNameCount: c.bulkNameCount,
+		DelayFactor: c.getDelayFactor(), Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
 	}
 	if settings.Seed%3 != 0 {
 		settings.ExitDelay = 2 * c.failureTimeout
 	}
+	client := &clientProcess{settings: settings, machine: m, recordEvent: c.recordEvent, replies: make(chan struct{}, 16)}
 	argument, err := json.Marshal(settings)
 	c.requireNoError(err)
-	command := exec.Command(testExecutable, "role=client", string(argument))
-	if clientInterface == "python" {
-		command = exec.Command(findPython(), "-B", "-S", "client.py", string(argument))
+	if settings.IsEmbedded {
+		client.startInProgram(argument)
+	} else {
+		c.startClientProcess(client, string(argument))
+	}
+	m.clients = append(m.clients, client)
+	return client
+}
+
+func (c *cluster) startClientProcess(client *clientProcess, argument string) {
+	settings := client.settings
+	command := exec.Command(testExecutable, "role=client", argument)
+	if settings.Interface == "python" {
+		command = exec.Command(findPython(), "-B", "-S", "client.py", argument)
 	}
 	command.Env = append(os.Environ(), "GOMAXPROCS=2", "LOFTLOCK_SOCKET="+settings.Socket, "PYTHONPATH=../../clients/python")
-	input, err := command.StdinPipe()
+	var err error
+	client.input, err = command.StdinPipe()
 	c.requireNoError(err)
 	output, err := command.StdoutPipe()
 	c.requireNoError(err)
 	logPath := filepath.Join(settings.Directory, settings.Name+".log")
-	isKilled := &atomic.Bool{}
-	started, err := startProcess(command, logPath, func() {
+	client.process, err = startProcess(command, logPath, func() {
 		settings.removeMount()
-		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !isKilled.Load()) {
+		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !client.isKilled.Load()) {
 			log, _ := os.ReadFile(logPath)
 			c.t.Errorf("client %s, process %d: %v: %s", settings.Name, command.Process.Pid, command.ProcessState, log)
 		}
 	})
 	c.requireNoError(err)
-	client := &clientProcess{started, settings, input, make(chan struct{}, 16), isKilled}
-	go func() {
-		defer close(client.replies)
-		for scanner := bufio.NewScanner(output); scanner.Scan(); {
-			client.replies <- struct{}{}
-		}
-	}()
-	m.clients = append(m.clients, client)
-	return client
+	go client.readReplies(output)
 }
 
-func (c *cluster) killClient(client *clientProcess) {
-	if client.isRunning() {
-		c.recordEvent(event{Type: eventKill, Client: client.settings.Name})
-		client.isKilled.Store(true)
-		defer time.AfterFunc(2*time.Second, client.settings.removeMount).Stop()
-		client.killTree()
+func (client *clientProcess) readReplies(output io.Reader) {
+	defer close(client.replies)
+	for scanner := bufio.NewScanner(output); scanner.Scan(); {
+		client.replies <- struct{}{}
 	}
+}
+
+// recordKill must precede the signal that ends the client.
+func (client *clientProcess) recordKill() {
+	client.recordEvent(event{Type: eventKill, Client: client.settings.Name})
+	client.isKilled.Store(true)
+}
+
+// kill ends the client's process, which for an in-process client is also its node.
+func (client *clientProcess) kill() {
+	if !client.isRunning() {
+		return
+	}
+	client.recordKill()
+	if client.settings.IsEmbedded {
+		client.killProgram()
+		return
+	}
+	defer time.AfterFunc(2*time.Second, client.settings.removeMount).Stop()
+	client.killTree()
 }
 
 // waitForAnswers reports whether each client replied or exited within recoveryTimeout.
@@ -167,7 +202,7 @@ func (c *cluster) restoreCluster() clusterStatus {
 		// A client of an earlier daemon has had its chance to write after the regrant.
 		for _, client := range listClients(c.machines...) {
 			if !slices.Contains(clients, client) {
-				c.killClient(client)
+				client.kill()
 			}
 		}
 		startTime := readClock()
@@ -180,7 +215,7 @@ func (c *cluster) restoreCluster() clusterStatus {
 			return status
 		}
 		for _, client := range clients {
-			c.killClient(client)
+			client.kill()
 		}
 	}
 	c.t.Fatal("a daemon or a client exited in each of 10 audits")
@@ -238,11 +273,14 @@ func (c *cluster) stopClients(clients []*clientProcess) {
 // listInterfaces returns the kinds of client process that each node runs. A mount
 // needs a fence agent, because its source directory rejects no stale writer.
 func (c *cluster) listInterfaces() []string {
+	if c.hasOnlyGoClients {
+		return []string{"go"}
+	}
 	interfaces := slices.Clone(listResidentInterfaces())
 	if c.fenceMethod == "agent" && canMount() {
 		interfaces = append(interfaces, "mount")
 	}
-	if c.hasBulkClients {
+	if c.bulkNameCount > 0 {
 		interfaces = append(interfaces, "bulk")
 	}
 	return interfaces

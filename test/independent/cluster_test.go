@@ -18,16 +18,14 @@ import (
 	"time"
 )
 
-const (
-	nodeCount = 5
-	// recoveryTimeout bounds each wait for a whole cluster or for answers after a fault has ended.
-	recoveryTimeout = 90 * time.Second
-)
+// recoveryTimeout bounds each wait for a whole cluster or for answers after a fault has ended.
+const recoveryTimeout = 90 * time.Second
 
 // machine is one node's daemon and clients. The fence agent is its power switch.
 type machine struct {
-	number    int
-	directory string
+	number     int
+	directory  string
+	isEmbedded bool
 
 	mutex     sync.Mutex
 	daemon    *process
@@ -56,16 +54,31 @@ func (m *machine) signalDaemon(signal syscall.Signal, cause string) *process {
 	return daemon
 }
 
-func (m *machine) killDaemon() { <-m.signalDaemon(syscall.SIGKILL, "killed").exited }
+// killDaemon ends an embedded node together with its in-process client.
+func (m *machine) killDaemon() {
+	for _, client := range listClients(m) {
+		if client.settings.IsEmbedded {
+			client.recordKill()
+		}
+	}
+	<-m.signalDaemon(syscall.SIGKILL, "killed").exited
+}
 
 // setup is what distinguishes the tested clusters.
 type setup struct {
 	fenceMethod string
 	// agentAction is the action of the fence agent, under `agent` fencing.
-	agentAction    string
-	voterCount     int
-	memoryCap      string
-	hasBulkClients bool
+	agentAction           string
+	nodeCount, voterCount int
+	memoryCap             string
+	// bulkNameCount is the number of names that each node's bulk client owns, or zero for no such client.
+	bulkNameCount int
+	// hasEmbeddedNodes runs the nodes with odd numbers inside a program, which is also their Go client.
+	hasEmbeddedNodes bool
+	// hasOnlyGoClients leaves out the other interfaces, which need several processes for each node.
+	hasOnlyGoClients bool
+	// linkDelay is the argument of drawLinkDelays for the whole scenario.
+	linkDelay time.Duration
 }
 
 type cluster struct {
@@ -113,6 +126,9 @@ func (c *cluster) start() {
 		}
 	})
 	c.writeConfiguration()
+	if c.linkDelay != 0 {
+		c.network.setDelays(c.drawLinkDelays(c.linkDelay))
+	}
 	go c.serveFenceRequests(fenceListener)
 	c.restoreDaemons()
 	for _, m := range c.machines {
@@ -154,21 +170,22 @@ func (c *cluster) writeConfiguration() {
 	// The addresses do not depend on the seed, so that two runs of one seed can share a machine.
 	subnet, port := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256)), 20000+rand.IntN(10000)
 	formatAddress := func(number int) string { return fmt.Sprintf("%s.%d:%d", subnet, number, port) }
-	for number := 1; number <= nodeCount; number++ {
+	for number := 1; number <= c.nodeCount; number++ {
 		arguments = append(arguments, fmt.Sprintf("node-%d=%s", number, formatAddress(number)))
 	}
 	if output, err := exec.Command(*binaryPath, arguments...).CombinedOutput(); err != nil {
 		c.t.Fatalf("loftlock %v: %v: %s", arguments, err, output)
 	}
 	// With this file, the local fence agent takes the directory for one of `cluster up`.
-	c.requireNoError(os.WriteFile(filepath.Join(nodesDirectory, "cluster.json"), fmt.Appendf(nil, `{"node_count": %d}`, nodeCount), 0o644))
-	for number := 1; number <= nodeCount; number++ {
+	c.requireNoError(os.WriteFile(filepath.Join(nodesDirectory, "cluster.json"), fmt.Appendf(nil, `{"node_count": %d}`, c.nodeCount), 0o644))
+	for number := 1; number <= c.nodeCount; number++ {
 		m := &machine{number: number, directory: filepath.Join(nodesDirectory, fmt.Sprint("node-", number))}
+		m.isEmbedded = c.hasEmbeddedNodes && number%2 == 1
 		path := m.getConfigurationPath()
 		content, err := os.ReadFile(path)
 		c.requireNoError(err)
 		text := fmt.Sprintf("listen = %q\n%s\n[address_overrides]\n", formatAddress(number), content)
-		for target := 1; target <= nodeCount; target++ {
+		for target := 1; target <= c.nodeCount; target++ {
 			if target != number {
 				proxyAddress, err := c.network.startProxy(number, target, formatAddress(target))
 				c.requireNoError(err)
@@ -189,6 +206,9 @@ func (c *cluster) startDaemon(m *machine) {
 	}
 	m.stopCause.Store(new(string))
 	command := exec.Command(*binaryPath, "serve", "--config", m.getConfigurationPath())
+	if m.isEmbedded {
+		command = exec.Command(testExecutable, "role=embedded", m.getConfigurationPath(), m.getProgramSocketPath())
+	}
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	logPath := filepath.Join(m.directory, "log")
 	daemon, err := startProcess(command, logPath, func() {
@@ -212,7 +232,7 @@ func (c *cluster) powerOff(m *machine, cause string) {
 	m.stopCause.Store(&cause)
 	m.daemon.sendSignal(syscall.SIGSTOP)
 	for _, client := range m.clients {
-		c.killClient(client)
+		client.kill()
 	}
 	m.daemon.sendSignal(syscall.SIGKILL)
 	<-m.daemon.exited
@@ -265,6 +285,7 @@ func (m *machine) buildCommand(subcommand string, arguments ...string) *exec.Cmd
 
 // getStatus returns m's report, which is empty if m does not answer, and records each node's memory.
 func (c *cluster) getStatus(m *machine) (status clusterStatus) {
+	startTime := readClock()
 	output, err := m.buildCommand("status", "--json", "--timeout", "5s").Output()
 	if err != nil {
 		return status
@@ -272,10 +293,14 @@ func (c *cluster) getStatus(m *machine) (status clusterStatus) {
 	c.requireNoError(json.Unmarshal(output, &status))
 	status.isAnswered = true
 	for _, node := range status.Nodes {
-		c.recordEvent(event{
-			Type: eventMemory, Node: node.Node, CapBytes: node.CapBytes, PeakBytes: node.Engine.PeakBytes,
-			ResidentBytes: readResidentBytes(node.Process.PID), Count: node.Engine.UnmasteredCount,
-		})
+		sample := event{
+			Type: eventMemory, Start: startTime, Node: node.Node, Daemon: node.Process.PID, CapBytes: node.CapBytes,
+			PeakBytes: node.Engine.PeakBytes, Count: node.Engine.UnmasteredCount,
+		}
+		if !c.machines[node.Node-1].isEmbedded { // The cap does not cover a program's own memory.
+			sample.ResidentBytes = readResidentBytes(node.Process.PID)
+		}
+		c.recordEvent(sample)
 	}
 	return status
 }
@@ -298,8 +323,8 @@ func (c *cluster) restoreDaemons() (status clusterStatus) {
 		for _, m := range c.machines {
 			c.startDaemon(m)
 		}
-		status = c.getStatus(c.machines[rand.IntN(nodeCount)])
-		return len(status.Nodes) == nodeCount && status.countReports() == nodeCount && len(status.Fences) == 0 && status.Coordinator != 0 &&
+		status = c.getStatus(c.machines[rand.IntN(c.nodeCount)])
+		return len(status.Nodes) == c.nodeCount && status.countReports() == c.nodeCount && len(status.Fences) == 0 && status.Coordinator != 0 &&
 			!slices.ContainsFunc(status.Nodes, func(node nodeStatus) bool {
 				return node.State != "active" || node.Process.PID != c.machines[node.Node-1].getDaemon().command.Process.Pid
 			})

@@ -40,9 +40,9 @@ var faults = []fault{
 		t.second.killDaemon()
 		time.Sleep(c.failureTimeout * 3 / 2)
 	}},
-	{"kill-clients", false, func(c *cluster, t targets) {
-		for _, client := range listClients(t.first) {
-			c.killClient(client)
+	{"kill-clients", false, func(_ *cluster, t targets) {
+		for _, client := range listClientProcesses(t.first) {
+			client.kill()
 		}
 	}},
 	{"pause-daemon", false, func(c *cluster, t targets) {
@@ -97,6 +97,11 @@ var faults = []fault{
 			sleepRandomly(c.random, 500*time.Millisecond)
 		}
 	}},
+	{"slow-links", true, func(c *cluster, _ targets) {
+		previousDelays := c.network.setDelays(c.drawLinkDelays(c.failureTimeout / 100))
+		time.Sleep(2 * c.failureTimeout)
+		c.network.setDelays(previousDelays)
+	}},
 	{"restart-quickly", false, func(_ *cluster, t targets) { t.first.killDaemon() }},
 	{"reboot-quickly", false, func(c *cluster, t targets) { c.powerOff(t.first, "killed") }},
 	{"old-disk", false, func(c *cluster, t targets) { c.replaceDisk(t.voter, true) }},
@@ -119,6 +124,7 @@ var faults = []fault{
 		}
 	}},
 	{"drain", false, func(c *cluster, t targets) { c.drainNode(t.first) }},
+	{"terminate-without-holders", false, func(c *cluster, t targets) { c.terminateWithoutHolders(t.first) }},
 	{"failing-fence", false, func(c *cluster, t targets) {
 		c.isFenceFailing.Store(true)
 		t.first.killDaemon()
@@ -128,7 +134,7 @@ var faults = []fault{
 	{"acknowledge-fence", false, func(c *cluster, t targets) { c.acknowledgeFence(t.first, t.second) }},
 	{"recover", false, (*cluster).recoverLostVoters},
 	{"overlapping-faults", false, func(c *cluster, _ targets) { c.overlapFaults() }},
-	{"memory-pressure", false, func(c *cluster, _ targets) { c.applyPressure(func() { time.Sleep(c.failureTimeout / 2) }) }},
+	{"memory-pressure", false, func(c *cluster, _ targets) { c.applyPressure(func() { c.recordPressure(c.failureTimeout / 2) }) }},
 	{"kill-under-pressure", false, func(c *cluster, t targets) {
 		c.applyPressure(func() {
 			t.first.killDaemon()
@@ -138,12 +144,15 @@ var faults = []fault{
 }
 
 func (c *cluster) chooseTargets(status clusterStatus) targets {
-	order := c.random.Perm(nodeCount)
+	order := c.random.Perm(c.nodeCount)
 	if c.isSoak {
-		order[0] = nodeCount - 1 // The other daemons run throughout, so that a leak accumulates.
+		order[0] = c.nodeCount - 1 // The other daemons run throughout, so that a leak accumulates.
+	}
+	for c.hasEmbeddedNodes && !c.machines[order[0]].isEmbedded {
+		order = c.random.Perm(c.nodeCount)
 	}
 	var voters, members []*machine
-	for _, index := range c.random.Perm(nodeCount) {
+	for _, index := range c.random.Perm(c.nodeCount) {
 		if m := c.machines[status.Nodes[index].Node-1]; status.Nodes[index].Voter {
 			voters = append(voters, m)
 		} else {
@@ -168,7 +177,7 @@ func (c *cluster) failNode(m *machine, fail func()) {
 		// The promise covers a single failure. An overloaded machine can cause a second one.
 		c.t.Logf("a second node failed after node %d; resumption is not checked", m.number)
 		for _, client := range survivors {
-			c.killClient(client)
+			client.kill()
 		}
 		return
 	}
@@ -188,8 +197,8 @@ func (c *cluster) overlapFaults() {
 		func(m *machine) { signalClients(m, syscall.SIGSTOP) },
 		func(*machine) { c.network.resetConnections() },
 		func(*machine) {
-			blockedLinks := c.random.Uint32() & c.random.Uint32() & c.random.Uint32()
-			c.network.setPartition(func(sender, receiver int) bool { return blockedLinks>>(nodeCount*(sender-1)+receiver)&1 == 1 })
+			isBlocked := drawForLinks(c.nodeCount, func() bool { return c.random.IntN(8) == 0 })
+			c.network.setPartition(func(sender, receiver int) bool { return isBlocked[link{sender, receiver}] })
 		},
 	}
 	endFaults := func() {
@@ -213,6 +222,11 @@ func (c *cluster) overlapFaults() {
 		}
 		sleepRandomly(c.random, c.failureTimeout/4)
 	}
+}
+
+// drawLinkDelays gives each direction of each link a mean delay of up to maximumDelay.
+func (c *cluster) drawLinkDelays(maximumDelay time.Duration) map[link]time.Duration {
+	return drawForLinks(c.nodeCount, func() time.Duration { return drawDuration(c.random, maximumDelay) })
 }
 
 func pauseDaemon(m *machine, duration time.Duration) {
@@ -267,6 +281,40 @@ func (c *cluster) drainNode(m *machine) {
 	}
 }
 
+// terminateWithoutHolders requires that a node without clients leaves on SIGTERM with status 0, and returns without a fence.
+func (c *cluster) terminateWithoutHolders(m *machine) {
+	c.stopClients(listClients(m))
+	c.isFenceFailing.Store(true)
+	defer c.isFenceFailing.Store(false)
+	daemon := m.signalDaemon(syscall.SIGTERM, "terminated")
+	if !daemon.waitForExit(recoveryTimeout) {
+		c.t.Fatalf("node %d runs %v after SIGTERM", m.number, recoveryTimeout)
+	}
+	if !daemon.command.ProcessState.Success() {
+		c.t.Fatalf("node %d has no lock holder, but SIGTERM ended it with %v", m.number, daemon.command.ProcessState)
+	}
+	c.restoreDaemons()
+}
+
+// recordPressure samples the nodes' memory for duration, and records those that stay above the shed watermark.
+func (c *cluster) recordPressure(duration time.Duration) {
+	startTime, sampleCount, highSampleCounts := readClock(), 0, map[int]int{}
+	for ; readClock() < startTime+int64(duration) || sampleCount < 2; sampleCount++ {
+		for _, node := range c.getStatus(c.machines[0]).Nodes {
+			// The shed watermark is 88% of the admission watermark (docs/remastering.md).
+			if node.Engine.UsedBytes > node.Engine.AdmissionBytes*9/10 {
+				highSampleCounts[node.Process.PID]++
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	for daemonID, highSampleCount := range highSampleCounts {
+		if highSampleCount == sampleCount {
+			c.recordEvent(event{Type: eventPressure, Start: startTime, Daemon: daemonID})
+		}
+	}
+}
+
 // applyPressure takes locks on every node except the spared ones until it refuses requests, and calls during
 // before it frees the memory. The spared nodes fill up as masters, so that their death frees little.
 func (c *cluster) applyPressure(during func(), spared ...*machine) {
@@ -280,7 +328,7 @@ func (c *cluster) applyPressure(during func(), spared ...*machine) {
 	deadline := time.Now().Add(5 * time.Minute)
 	for lockCount := c.countHeldLocks(); !waitForAnswers(clients, 0); {
 		previousCount := lockCount
-		if lockCount = c.countHeldLocks(); !c.hasBulkClients || time.Now().After(deadline) || lockCount < previousCount+bulkNameCount {
+		if lockCount = c.countHeldLocks(); c.bulkNameCount == 0 || time.Now().After(deadline) || lockCount < previousCount+c.bulkNameCount {
 			c.t.Fatalf("a node refused no request within %v, in which the locks went from %d to %d", recoveryTimeout, previousCount, lockCount)
 		}
 	}
@@ -289,7 +337,7 @@ func (c *cluster) applyPressure(during func(), spared ...*machine) {
 		c.getStatus(m)
 	}
 	for _, client := range clients {
-		c.killClient(client)
+		client.kill()
 	}
 }
 
@@ -305,14 +353,14 @@ func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		if client, err := loftlock.Dial(attempt, drawElement(random, c.machines).getSocketPath()); err == nil {
-			resource := drawElement(random, drawElement(random, [][]string{allResources, hotResources,
-				{formatResidentResource("go", 1+random.IntN(nodeCount))}}))
+			resource := drawElement(random, drawElement(random, [][]string{movedResources, hotResources,
+				{formatResidentResource("go", 1+random.IntN(c.nodeCount))}}))
 			// A move may fail during a fault. The test's summary counts those that took place.
-			_ = client.MoveGroup(attempt, parseResource(resource), uint32(1+random.IntN(nodeCount)))
+			_ = client.MoveGroup(attempt, parseResource(resource), uint32(1+random.IntN(c.nodeCount)))
 			client.Close()
 		}
 		cancel()
-		sleepRandomly(random, time.Duration(60*getDelayFactor())*time.Millisecond)
+		sleepRandomly(random, time.Duration(60*c.getDelayFactor())*time.Millisecond)
 	}
 }
 

@@ -47,8 +47,7 @@ func (c *cluster) expectKills(m *machine) {
 	m.signalDaemon(0, "fenced")
 	for _, client := range listClients(m) {
 		if client.settings.Interface != "run" && client.settings.Interface != "mount" { // Only their descendants are connected.
-			c.recordEvent(event{Type: eventKill, Client: client.settings.Name})
-			client.isKilled.Store(true)
+			client.recordKill()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,11 +18,12 @@ type heldLock struct {
 	call event
 }
 
-// parseResource reads NAME, which is of kind write, or NAME#KIND.
+// parseResource reads NAME[#KIND][@LOCKSPACE]. The default kind is write.
 func parseResource(text string) loftlock.Resource {
+	text, lockspace, _ := strings.Cut(text, "@")
 	name, kindName, _ := strings.Cut(text, "#")
 	kinds := map[string]loftlock.Kind{"": loftlock.Write, "meta": loftlock.Meta, "open": loftlock.Open}
-	return loftlock.Resource{Name: name, Kind: kinds[kindName]}
+	return loftlock.Resource{Lockspace: lockspace, Name: name, Kind: kinds[kindName]}
 }
 
 func parseMode(text string) loftlock.Mode {
@@ -68,6 +70,9 @@ func (w *worker) buildOptions(call event) []loftlock.Option {
 	if call.Try {
 		options = append(options, loftlock.NoWait())
 	}
+	if call.Demote {
+		options = append(options, loftlock.DemoteOnDeadlock())
+	}
 	if call.WithValue && call.Parent == "" {
 		options = append(options, loftlock.WithValue())
 	}
@@ -75,7 +80,7 @@ func (w *worker) buildOptions(call event) []loftlock.Option {
 }
 
 func (w *worker) recordGrant(held *heldLock) {
-	grant := event{Type: eventGrant, ID: held.call.ID, Sequence: held.lock.Sequence()}
+	grant := event{Type: eventGrant, ID: held.call.ID, Sequence: held.lock.Sequence(), Demote: held.call.Demote && held.lock.WasDemoted()}
 	if held.call.WithValue {
 		grant.Value = decodeValue(held.lock.Value())
 	}
@@ -89,7 +94,7 @@ func (w *worker) recordFailure(call event, err error) {
 	switch {
 	case errors.As(err, &refusal):
 		failure.Error, failure.RetryAfter = errorMemory, int64(refusal.RetryAfter)
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), call.Async && errors.Is(err, context.Canceled):
 		failure.Error = errorCanceled
 	case errors.Is(err, loftlock.ErrWouldBlock):
 		failure.Error = errorWouldBlock
@@ -103,12 +108,64 @@ func (w *worker) recordFailure(call event, err error) {
 	w.recordEvent(failure)
 }
 
+// waitForCallback calls send, cancels the request when ctx ends, and returns its result. A second callback panics.
+func waitForCallback(ctx context.Context, send func(func(loftlock.Result)) (loftlock.Request, error)) loftlock.Result {
+	results := make(chan loftlock.Result, 1)
+	request, err := send(func(result loftlock.Result) {
+		results <- result
+		close(results)
+	})
+	if err != nil {
+		close(results)
+		return loftlock.Result{Err: err}
+	}
+	defer context.AfterFunc(ctx, request.Cancel)()
+	return <-results
+}
+
+func (w *worker) sendLock(ctx context.Context, call event, options []loftlock.Option) (*loftlock.Lock, error) {
+	resource, mode := parseResource(call.Resource), parseMode(call.Mode)
+	if !call.Async {
+		return w.client.Lock(ctx, resource, mode, options...)
+	}
+	result := waitForCallback(ctx, func(callback func(loftlock.Result)) (loftlock.Request, error) {
+		return w.client.LockAsync(resource, mode, callback, options...)
+	})
+	return result.Lock, result.Err
+}
+
+func (held *heldLock) sendConversion(ctx context.Context, mode loftlock.Mode, options []loftlock.Option) error {
+	if !held.call.Async {
+		return held.lock.Convert(ctx, mode, options...)
+	}
+	return waitForCallback(ctx, func(callback func(loftlock.Result)) (loftlock.Request, error) {
+		return held.lock.ConvertAsync(mode, callback, options...)
+	}).Err
+}
+
+func (held *heldLock) sendUnlock() error {
+	if !held.call.Async {
+		return held.lock.Unlock(context.Background())
+	}
+	return waitForCallback(context.Background(), func(callback func(loftlock.Result)) (loftlock.Request, error) {
+		return loftlock.Request{}, held.lock.UnlockWithCallback(callback)
+	}).Err
+}
+
 // acquireLock returns nil after an error. A timeout of zero is none.
 func (w *worker) acquireLock(call event, timeout time.Duration, options ...loftlock.Option) *heldLock {
+	return w.acquireWithNotifications(call, timeout, nil, options...)
+}
+
+// acquireWithNotifications is acquireLock, which also records each notification and then passes it to a non-nil onNotified.
+func (w *worker) acquireWithNotifications(call event, timeout time.Duration, onNotified func(event), options ...loftlock.Option) *heldLock {
 	ctx, cancel := createContext(&call, timeout)
 	defer cancel()
 	call = w.recordCall(call)
-	lock, err := w.client.Lock(ctx, parseResource(call.Resource), parseMode(call.Mode), append(options, w.buildOptions(call)...)...)
+	if onNotified != nil {
+		options = append(options, w.buildNotificationOptions(call, onNotified)...)
+	}
+	lock, err := w.sendLock(ctx, call, append(options, w.buildOptions(call)...))
 	if err != nil {
 		w.recordFailure(call, err)
 		return nil
@@ -123,10 +180,15 @@ func (w *worker) useLock(held *heldLock) {
 }
 
 // prepareRelease uses the lock a last time and, for a writer, sets the value block to its sequence number.
+// Every sixteenth writer invalidates it instead.
 func (w *worker) prepareRelease(held *heldLock) {
 	w.useLock(held)
 	release := event{Type: eventRelease, ID: held.call.ID}
-	if held.call.WithValue && isWriteMode(held.call.Mode) && held.lock.SetValue(encodeValue(held.lock.Sequence())) == nil {
+	switch {
+	case !held.call.WithValue || !isWriteMode(held.call.Mode):
+	case held.lock.Sequence()%16 == 0:
+		release.Invalidate = held.lock.InvalidateValue() == nil
+	case held.lock.SetValue(encodeValue(held.lock.Sequence())) == nil:
 		release.Value = held.lock.Sequence()
 	}
 	w.recordEvent(release)
@@ -134,7 +196,12 @@ func (w *worker) prepareRelease(held *heldLock) {
 
 func (w *worker) releaseLock(held *heldLock) bool {
 	w.prepareRelease(held)
-	if held.lock.Unlock(context.Background()) != nil {
+	return w.unlock(held)
+}
+
+// unlock reports whether the release was confirmed.
+func (w *worker) unlock(held *heldLock) bool {
+	if held.sendUnlock() != nil {
 		return false
 	}
 	w.recordEvent(event{Type: eventReleased, ID: held.call.ID})
@@ -142,11 +209,13 @@ func (w *worker) releaseLock(held *heldLock) bool {
 }
 
 // convertLock updates held, and returns whether the lock still needs releaseLock.
+// An up-conversion on one of demoteResources has the option DemoteOnDeadlock.
 func (w *worker) convertLock(held *heldLock, mode string, isTry bool, timeout time.Duration) bool {
 	previous := held.call
-	call := event{Resource: previous.Resource, Mode: mode, Parent: previous.ID, WithValue: previous.WithValue, Try: isTry}
+	call := event{Resource: previous.Resource, Mode: mode, Parent: previous.ID, WithValue: previous.WithValue, Async: previous.Async, Try: isTry}
+	call.Demote = slices.Contains(demoteResources, call.Resource)
 	if call.Downgrade = modeCovers(previous.Mode, mode); call.Downgrade {
-		call.Try, timeout = false, 0
+		call.Try, call.Demote, timeout = false, false, 0
 	}
 	ctx, cancel := createContext(&call, timeout)
 	defer cancel()
@@ -154,12 +223,16 @@ func (w *worker) convertLock(held *heldLock, mode string, isTry bool, timeout ti
 	if call.Downgrade {
 		w.prepareRelease(held)
 	}
-	if err := held.lock.Convert(ctx, parseMode(mode), w.buildOptions(call)...); err != nil {
+	if err := held.sendConversion(ctx, parseMode(mode), w.buildOptions(call)); err != nil {
 		w.recordFailure(call, err)
 		if errors.Is(err, loftlock.ErrLockLost) || errors.Is(err, loftlock.ErrClosed) {
 			if !call.Downgrade && !isWriteMode(previous.Mode) {
 				w.recordEvent(event{Type: eventRelease, ID: previous.ID})
 			}
+			return false
+		}
+		if call.Demote && held.lock.Mode() != parseMode(previous.Mode) {
+			w.unlock(held) // The lock is in NL, and must not be used in its previous mode.
 			return false
 		}
 		return true

@@ -46,7 +46,8 @@ type request struct {
 	releaseTime, releasedTime      int64
 	storedValue                    uint64
 	parent                         *request
-	isConverted                    bool
+	isConverted, wasDemoted        bool
+	notifications                  []event // eventBlocking and eventReclaim
 
 	// holdEnd is the latest time at which the mode was certainly held, or zero.
 	holdEnd int64
@@ -64,6 +65,14 @@ func (r *request) getAnswerTime() int64 { return cmp.Or(r.grantTime, r.failTime,
 
 // isNewGrant reports whether the request was granted with a sequence number of its own.
 func (r *request) isNewGrant() bool { return r.grantTime != 0 && !r.Downgrade }
+
+// getRoot returns the request that took the lock which r converts, or r.
+func (r *request) getRoot() *request {
+	for r.parent != nil {
+		r = r.parent
+	}
+	return r
+}
 
 // getMasterMode returns the mode that is asked of the master, which is PW between PR and CW.
 func (r *request) getMasterMode() string {
@@ -118,6 +127,9 @@ func (h *history) addEvent(entry event) {
 		r.Ticket, r.queueTime = entry.Ticket, entry.Time
 	case eventGrant:
 		r.Sequence, r.Value, r.grantTime = entry.Sequence, entry.Value, entry.Time
+		r.wasDemoted = entry.Demote
+	case eventBlocking, eventReclaim:
+		r.notifications = append(r.notifications, entry)
 	case eventFail:
 		r.Error, r.RetryAfter, r.failTime = entry.Error, entry.RetryAfter, entry.Time
 	case eventUse:
@@ -126,7 +138,7 @@ func (h *history) addEvent(entry event) {
 			r.lastValidTime = entry.Time
 		}
 	case eventRelease:
-		r.storedValue, r.releaseTime = entry.Value, entry.Time
+		r.storedValue, r.Invalidate, r.releaseTime = entry.Value, entry.Invalidate, entry.Time
 	case eventReleased:
 		r.releasedTime = entry.Time
 	case eventWrite:

@@ -142,7 +142,7 @@ func (c *cluster) auditClients(survivors []*clientProcess) {
 		}
 		c.t.Log("a further node failed; the survivors are not audited")
 		for _, client := range survivors {
-			c.killClient(client)
+			client.kill()
 		}
 	}
 }
@@ -157,11 +157,11 @@ func (c *cluster) moveBulkGroups(ctx context.Context, migrationSeed uint64) {
 		}
 		defer client.Close()
 		for index := range 32 {
-			random := rand.New(rand.NewPCG(migrationSeed, uint64(index*nodeCount+m.number)))
+			random := rand.New(rand.NewPCG(migrationSeed, uint64(index*c.nodeCount+m.number)))
 			group.Go(func() {
 				for ctx.Err() == nil && client.Err() == nil {
 					// A move may fail during the fault. The test's summary counts those that took place.
-					_ = client.MoveGroup(ctx, parseResource(drawBulkResource(random)), uint32(1+random.IntN(nodeCount)))
+					_ = client.MoveGroup(ctx, parseResource(drawBulkResource(random, c.nodeCount, c.bulkNameCount)), uint32(1+random.IntN(c.nodeCount)))
 				}
 			})
 		}

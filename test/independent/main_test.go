@@ -22,7 +22,7 @@ var (
 
 // roles are the programs that the test binary runs as a child process, by first argument.
 var roles = map[string]func(arguments []string) error{
-	"role=client": runClientRole, "role=command": runCommandRole, "role=fence": runFenceRole,
+	"role=client": runClientRole, "role=command": runCommandRole, "role=fence": runFenceRole, "role=embedded": runEmbeddedRole,
 }
 
 func TestMain(m *testing.M) {

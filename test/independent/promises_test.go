@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,13 +15,24 @@ import (
 )
 
 const (
+	// baseNodeCount is the size of the smallest tested cluster, for which the workload's delays are given.
+	baseNodeCount         = 5
 	defaultFailureTimeout = 6 * time.Second
 	shortFailureTimeout   = 2 * time.Second
 	// A node without clients may keep buffers of its cap divided by idleMemoryDivisor, and no records.
 	idleMemoryDivisor = 32
 )
 
-var agentSetup = setup{fenceMethod: "agent", agentAction: actionPowerOff, voterCount: 3, memoryCap: "2MiB"}
+var (
+	agentSetup = setup{fenceMethod: "agent", agentAction: actionPowerOff, nodeCount: baseNodeCount, voterCount: 3, memoryCap: "2MiB"}
+	leaseSetup = setup{fenceMethod: "lease", nodeCount: baseNodeCount, voterCount: 3, memoryCap: "2MiB"}
+)
+
+// changeSetup returns a copy of base to which change has been applied.
+func changeSetup(base setup, change func(*setup)) setup {
+	change(&base)
+	return base
+}
 
 // scenarios are the subtests of TestPromises. One without shortFaults runs only in the long form.
 var scenarios = []struct {
@@ -29,18 +41,30 @@ var scenarios = []struct {
 	shortFaults, longFaults []fault
 }{
 	{"agent", agentSetup, selectFaults("migrate,kill-coordinator,restart-quickly,block-outbound,kill-under-pressure,empty-disk,drain"), faults},
-	{"lease", setup{fenceMethod: "lease", voterCount: 3, memoryCap: "2MiB"},
-		selectFaults("reset-connections,pause-both,isolate,kill-clients,old-disk,restart-cluster"), faults},
-	{"large", setup{fenceMethod: "agent", agentAction: actionPowerOff, voterCount: 3, memoryCap: "40MiB", hasBulkClients: true}, nil, largeFaults},
+	{"lease", leaseSetup, selectFaults("reset-connections,pause-both,isolate,kill-clients,old-disk,restart-cluster"), faults},
+	{"large", changeSetup(agentSetup, func(s *setup) { s.memoryCap, s.bulkNameCount = "40MiB", 20_000 }), nil, largeFaults},
 	// The local agent finds the clients through the node's disk, so this scenario replaces none.
-	{"local-fence", setup{fenceMethod: "agent", agentAction: actionLocalAgent, voterCount: 3, memoryCap: "2MiB"}, nil,
+	{"local-fence", changeSetup(agentSetup, func(s *setup) { s.agentAction = actionLocalAgent }), nil,
 		selectFaults("kill-daemon,kill-coordinator,kill-two,pause-daemon,pause-both,isolate,isolate-coordinator,partition-two,block-inbound,restart-quickly,restart-cluster,failing-fence")},
-	{"only-voter", setup{fenceMethod: "lease", voterCount: 1, memoryCap: "2MiB"}, nil, slices.Concat(onlyVoterFaults, selectFaults("reset-connections,reboot-cluster"))},
+	{"only-voter", changeSetup(leaseSetup, func(s *setup) { s.voterCount = 1 }), nil, slices.Concat(onlyVoterFaults, selectFaults("reset-connections,reboot-cluster"))},
+	{"embedded-agent", changeSetup(agentSetup, func(s *setup) { s.hasEmbeddedNodes = true }), nil, selectFaults(embeddedFaultNames)},
+	{"embedded-lease", changeSetup(leaseSetup, func(s *setup) { s.hasEmbeddedNodes = true }), nil, selectFaults(embeddedFaultNames)},
+	// The recovery's barrier is a tree with a fan-out of the square root of the size, so it has inner nodes here.
+	{"twelve-nodes", changeSetup(agentSetup, func(s *setup) { s.nodeCount, s.voterCount, s.memoryCap, s.bulkNameCount = 12, 5, "8MiB", 2000 }), nil,
+		slices.Concat(fiveVoterFaults, selectFaults("kill-during-recovery,kill-three-during-recovery,drain-during-recovery,join-during-recovery,kill-during-join,"+
+			"reset-during-recovery,kill-during-migrations,pause-daemon,isolate-coordinator,partial-partition,old-disk-voter-down,restart-cluster,overlapping-faults"))},
+	// Above 64 nodes, membership has other timeouts and batches its changes (docs/membership.md).
+	{"seventy-nodes", changeSetup(agentSetup, func(s *setup) { s.nodeCount, s.voterCount, s.memoryCap, s.hasOnlyGoClients = 70, 5, "8MiB", true }), nil,
+		selectFaults("kill-daemon,kill-coordinator,kill-two,pause-daemon,stall-coordinator,isolate,isolate-coordinator,partial-partition,partition-two-voters," +
+			"restart-quickly,old-disk,drain,restart-cluster")},
+	{"slow-network", changeSetup(agentSetup, func(s *setup) { s.linkDelay = 10 * time.Millisecond }), nil,
+		selectFaults("migrate,kill-daemon,kill-coordinator,kill-two,kill-clients,pause-daemon,pause-near-timeout,stall-coordinator,isolate,block-inbound," +
+			"partial-partition,reset-connections,restart-quickly,old-disk,restart-cluster,drain,terminate-without-holders,kill-under-pressure,overlapping-faults")},
 }
 
 // selectFaults returns the faults with the comma-separated names, in that order.
 func selectFaults(names string) (selected []fault) {
-	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults)
+	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults, fiveVoterFaults, embeddedFaults)
 	for name := range strings.SplitSeq(names, ",") {
 		index := slices.IndexFunc(allFaults, func(f fault) bool { return f.name == name })
 		if index < 0 {
@@ -57,12 +81,16 @@ func shuffleFaults(random *rand.Rand, schedule []fault) []fault {
 }
 
 func TestPromises(t *testing.T) {
+	// A scenario of the long form loads about two cores.
+	semaphore := make(chan struct{}, max(2, runtime.NumCPU()/2))
 	for index, scenario := range scenarios {
 		if scenario.shortFaults == nil && !*isLong {
 			continue
 		}
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
+			semaphore <- struct{}{}
+			t.Cleanup(func() { <-semaphore })
 			c := &cluster{setup: scenario.setup, t: t, random: rand.New(rand.NewPCG(*seed, uint64(index))), failureTimeout: shortFailureTimeout}
 			schedule := shuffleFaults(c.random, slices.Clone(scenario.shortFaults))
 			if *isLong {
@@ -88,7 +116,7 @@ func TestSoak(t *testing.T) {
 	c := &cluster{setup: agentSetup, t: t, random: rand.New(rand.NewPCG(*seed, 0)), failureTimeout: defaultFailureTimeout, isSoak: true}
 	c.start()
 	var daemons []*process
-	for _, m := range c.machines[:nodeCount-1] {
+	for _, m := range c.machines[:c.nodeCount-1] {
 		daemons = append(daemons, m.getDaemon())
 	}
 	samples := make([][]int64, len(daemons))
@@ -188,7 +216,7 @@ func (c *cluster) recordLeftovers() {
 func (c *cluster) requireIdleMemory() {
 	var nodes []nodeStatus
 	timeout := recoveryTimeout
-	if c.hasBulkClients {
+	if c.bulkNameCount > 0 {
 		timeout = 6 * time.Minute
 	}
 	if !waitUntil(timeout, time.Second, func() bool {
@@ -211,21 +239,29 @@ func (c *cluster) loadHistory() *history {
 func (c *cluster) checkRecord() {
 	// Clients still run after a fatal error, and files that grow while they are read contradict each other.
 	for _, client := range listClients(c.machines...) {
-		c.killClient(client)
+		client.kill()
 	}
 	h := c.loadHistory()
 	for name, violations := range runChecks(h) {
 		c.t.Errorf("-seed %d: %d violations of %s:\n%s", *seed, len(violations), name, strings.Join(violations[:min(5, len(violations))], "\n"))
 	}
-	counts := map[string]int{"shared-file writes": len(h.writes), "dumps": len(h.events[eventDump])}
+	counts := map[string]int{
+		"shared-file writes": len(h.writes), "dumps": len(h.events[eventDump]),
+		"membership events": len(h.events[eventMember]), "nodes under pressure": len(h.events[eventPressure]),
+	}
 	for _, r := range h.requests {
 		for name, isCounted := range map[string]bool{
 			r.Interface + " grants": r.grantTime != 0, r.Error: r.Error != "", "tickets": r.Ticket != 0,
 			"valid values": r.Value != 0, "conversions": r.parent != nil, "owner victims": r.Error == errorDeadlock && r.parent == nil,
+			"ring victims": r.Error == errorDeadlock && strings.HasPrefix(r.Resource, "/ring"), "demotions": r.wasDemoted,
+			"embedded grants": r.Embedded && r.grantTime != 0, "python conversions": r.parent != nil && r.Interface == "python",
 		} {
 			if isCounted {
 				counts[name]++
 			}
+		}
+		for _, notification := range r.notifications {
+			counts[notification.Type+" notifications"]++
 		}
 	}
 	for _, probes := range h.events[eventProbes] {
@@ -243,11 +279,17 @@ func (c *cluster) checkRecord() {
 		takeoverDelays = append(takeoverDelays, time.Duration(findTakeoverTime(h, failure)-failure.Start).Round(100*time.Millisecond))
 	}
 	c.t.Logf("checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
-	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled}
+	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled, "blocking notifications"}
+	if *isLong && *faultNames == "" {
+		expectedNames = append(expectedNames, "demotions", "ring victims", "membership events")
+	}
+	if c.hasEmbeddedNodes {
+		expectedNames = append(expectedNames, "embedded grants")
+	}
 	for _, clientInterface := range c.listInterfaces() {
 		expectedNames = append(expectedNames, clientInterface+" grants")
 	}
-	if c.hasBulkClients {
+	if c.bulkNameCount > 0 {
 		expectedNames = append(expectedNames, "blocked probes")
 	}
 	if len(h.events[eventInterrupt]) > 0 {

@@ -1,11 +1,24 @@
 package independent
 
 import (
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+// link is one direction between two nodes.
+type link struct{ sender, receiver int }
+
+// drawForLinks calls draw for each link, in a fixed order.
+func drawForLinks[T any](nodeCount int, draw func() T) map[link]T {
+	values := map[link]T{}
+	for index := range nodeCount * nodeCount {
+		values[link{1 + index/nodeCount, 1 + index%nodeCount}] = draw()
+	}
+	return values
+}
 
 // network has one TCP proxy for each ordered pair of nodes. A blocked direction
 // delays bytes and closes until it is healed, as TCP does.
@@ -13,6 +26,7 @@ type network struct {
 	mutex       sync.Mutex
 	changed     *sync.Cond
 	isBlocked   func(sender, receiver int) bool
+	meanDelays  map[link]time.Duration
 	listeners   []net.Listener
 	connections map[net.Conn]bool
 	// byteTime is the time in nanoseconds for which each forwarded byte delays its connection.
@@ -67,12 +81,28 @@ func (n *network) forwardBytes(source, destination net.Conn, sender, receiver in
 	buffer := make([]byte, 16<<10)
 	for {
 		byteCount, readError := source.Read(buffer)
-		time.Sleep(time.Duration(int64(byteCount) * n.byteTime.Load()))
+		time.Sleep(time.Duration(int64(byteCount)*n.byteTime.Load()) + n.drawDelay(link{sender, receiver}))
 		n.waitUntilOpen(sender, receiver)
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readError != nil {
 			return
 		}
 	}
+}
+
+// drawDelay returns the delay of one read, which also holds back the bytes behind it. It is
+// exponentially distributed, so messages on different links overtake each other, and at most five times the mean.
+func (n *network) drawDelay(direction link) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return time.Duration(min(5, rand.ExpFloat64()) * float64(n.meanDelays[direction]))
+}
+
+// setDelays replaces the links' mean delays, and returns the previous ones.
+func (n *network) setDelays(meanDelays map[link]time.Duration) (previousDelays map[link]time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	previousDelays, n.meanDelays = n.meanDelays, meanDelays
+	return previousDelays
 }
 
 func (n *network) waitUntilOpen(sender, receiver int) {

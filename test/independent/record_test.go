@@ -25,6 +25,9 @@ const (
 	eventLost     = "lost"     // after the connection has ended
 	eventDump     = "dump"     // Count entries of Resource that must not exist
 	eventProbes   = "probes"   // Count try-locks of a bulk client have failed with ErrWouldBlock
+	eventBlocking = "blocking" // after a notification that the lock, which request ID took, blocks a waiter for Mode
+	eventReclaim  = "reclaim"  // after a notification that asks for that lock
+	eventMember   = "member"   // after WatchMembership has reported the change Detail in epoch Count
 	eventWrite    = "write"    // one line of a shared file; Count is its line number
 )
 
@@ -36,7 +39,8 @@ const (
 	eventFault      = "fault"      // before a fault is injected
 	eventAudit      = "audit"      // from Start to Time the cluster was whole and the harness waited for answers
 	eventResumption = "resumption" // Node, and no other, failed at Start
-	eventMemory     = "memory"     // one sample of a daemon's memory; Count is its unmastered_count
+	eventMemory     = "memory"     // one sample of a daemon's memory, requested at Start; Count is its unmastered_count
+	eventPressure   = "pressure"   // from Start to Time, each sample of Daemon was above its shed watermark
 	eventInterrupt  = "interrupt"  // a further fault begins while Count shards and groups are in recovery
 )
 
@@ -59,16 +63,21 @@ type event struct {
 	Node      int    `json:",omitempty"`
 	Daemon    int    `json:",omitempty"` // process ID of the client's daemon, or of the one that has exited
 	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk" or "pressure"
+	Embedded  bool   `json:",omitempty"` // the client runs in its node's process
 
-	ID        string `json:",omitempty"` // identifies a request, and then the mode that it holds
-	Resource  string `json:",omitempty"`
-	Mode      string `json:",omitempty"`
-	Try       bool   `json:",omitempty"`
-	Deadline  int64  `json:",omitempty"` // earliest time at which the request is canceled
-	Parent    string `json:",omitempty"` // the request whose mode this one converts
-	Downgrade bool   `json:",omitempty"`
-	Holding   string `json:",omitempty"` // the resource that the request's owner holds meanwhile
-	WithValue bool   `json:",omitempty"`
+	ID          string `json:",omitempty"` // identifies a request, and then the mode that it holds
+	Resource    string `json:",omitempty"`
+	Mode        string `json:",omitempty"`
+	Try         bool   `json:",omitempty"`
+	Deadline    int64  `json:",omitempty"` // earliest time at which the request is canceled
+	Parent      string `json:",omitempty"` // the request whose mode this one converts
+	Downgrade   bool   `json:",omitempty"`
+	Demote      bool   `json:",omitempty"` // in a call, DemoteOnDeadlock; in a grant, WasDemoted
+	Async       bool   `json:",omitempty"` // the lock is taken, converted and released with the asynchronous methods
+	Invalidate  bool   `json:",omitempty"` // the release follows InvalidateValue
+	Reclaimable bool   `json:",omitempty"`
+	Holding     string `json:",omitempty"` // the resource that the request's owner holds meanwhile
+	WithValue   bool   `json:",omitempty"`
 
 	Ticket     uint64 `json:",omitempty"`
 	Sequence   uint64 `json:",omitempty"`

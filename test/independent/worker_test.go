@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -28,16 +29,27 @@ type worker struct {
 	stop    context.CancelFunc
 	group   sync.WaitGroup
 	// loopMutexes are held during each loop's operation, so that an audit can wait for it.
-	loopMutexes []*sync.Mutex
+	loopMutexes []sync.Locker
+	// notifiedMutex is held for reading during each reaction to a notification, and is one of loopMutexes.
+	notifiedMutex sync.RWMutex
+	// reclaimableCount is the number of held locks that wait for a reclaim notification.
+	reclaimableCount atomic.Int64
 }
 
 func runClientRole(arguments []string) error {
-	w := &worker{}
-	if err := json.Unmarshal([]byte(arguments[0]), &w.clientSettings); err != nil {
-		return err
-	}
 	// Orphans stay below this process, where the fence agent finds them.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	return runWorker([]byte(arguments[0]), os.Stdin, os.Stdout, func(ctx context.Context) (*loftlock.Client, error) {
+		return loftlock.Dial(ctx, "")
+	})
+}
+
+// runWorker runs the client that settings describe in JSON, until its input or its connection ends.
+func runWorker(settings []byte, input io.Reader, output io.Writer, connect func(context.Context) (*loftlock.Client, error)) error {
+	w := &worker{}
+	if err := json.Unmarshal(settings, &w.clientSettings); err != nil {
 		return err
 	}
 	w.recorder = recorder{w.Directory, w.Name}
@@ -52,21 +64,21 @@ func runClientRole(arguments []string) error {
 		}
 		defer unmount()
 	case "go", "bulk", "pressure":
-		if !w.dialDaemon() {
+		if !w.connectToNode(connect) {
 			return nil
 		}
 		defer w.client.Close()
 		map[string]func(){"go": w.startGoLoops, "bulk": w.startBulkLoops, "pressure": w.startPressureLoop}[w.Interface]()
 	}
-	go w.serveAudits()
+	go w.serveAudits(input, output)
 	<-w.stopped.Done()
 	w.group.Wait()
 	return nil
 }
 
-// dialDaemon returns false if the daemon has exited or does not listen yet. No lock is lost then.
-func (w *worker) dialDaemon() bool {
-	client, err := loftlock.Dial(context.Background(), w.Socket)
+// connectToNode returns false if the node has exited or does not listen yet. No lock is lost then.
+func (w *worker) connectToNode(connect func(context.Context) (*loftlock.Client, error)) bool {
+	client, err := connect(context.Background())
 	if err != nil {
 		return false
 	}
@@ -86,9 +98,9 @@ func (w *worker) recordLoss(cause error) {
 	w.recordEvent(event{Type: eventLost, Client: w.Name, Node: w.Node, Daemon: w.Daemon, Detail: cause.Error()})
 }
 
-func (w *worker) serveAudits() {
+func (w *worker) serveAudits(input io.Reader, output io.Writer) {
 	defer w.stop()
-	for scanner := bufio.NewScanner(os.Stdin); scanner.Scan(); {
+	for scanner := bufio.NewScanner(input); scanner.Scan(); {
 		if failedNode, _ := strconv.Atoi(scanner.Text()); failedNode != 0 && w.Interface == "go" {
 			w.group.Add(1)
 			if held := w.acquireLock(event{Resource: formatResidentResource("go", failedNode), Mode: "EX"}, 0); held != nil {
@@ -103,7 +115,7 @@ func (w *worker) serveAudits() {
 		if w.Interface == "bulk" {
 			w.probeAllLocks()
 		}
-		fmt.Println("answered")
+		fmt.Fprintln(output, "answered")
 	}
 }
 
@@ -140,6 +152,7 @@ func (w *worker) startResident(hold func(onAnswered func())) {
 // recordCall completes call, records it and returns it.
 func (w *worker) recordCall(call event) event {
 	call.Type, call.Client, call.Node, call.Interface = eventCall, w.Name, w.Node, w.Interface
+	call.Daemon, call.Embedded = w.Daemon, w.IsEmbedded
 	call.ID = fmt.Sprintf("%s.%d", w.Name, w.requestCount.Add(1))
 	w.recordEvent(call)
 	return call

@@ -30,8 +30,17 @@ var (
 	fileResources    = listResources("file", 3)
 	orderedResources = listResources("ordered", 4) // owners lock in ascending order, so no request may be a victim
 	cyclicResources  = []string{"/cyclic/left", "/cyclic/right"}
+	// An owner locks one resource of a ring and then the next, so each cycle has as many owners as the ring has resources.
+	ringResources   = [][]string{listResources("ring-three", 3), listResources("ring-four", 4)}
+	demoteResources = listResources("demote", 1) // conversions with DemoteOnDeadlock
+	cachedResources = listResources("cached", 3) // held until a blocking notification arrives
+	// Names of other resources in a second lockspace, which must not conflict with them.
+	lockspaceResources = []string{hotResources[0] + "@other", cachedResources[0] + "@other"}
 
-	allResources = slices.Concat(hotResources, sparseResources, commonResources, cancelResources, fileResources, orderedResources, cyclicResources)
+	// A migration repeats the blocking notifications, and would hide a missing one. So the last cached resource is not moved.
+	movedResources = slices.Concat(allResources[:len(allResources)-1], lockspaceResources)
+	allResources   = slices.Concat(hotResources, sparseResources, commonResources, cancelResources, fileResources, orderedResources, cyclicResources,
+		slices.Concat(ringResources...), demoteResources, cachedResources)
 )
 
 // formatResidentResource names the lock that a node's client holds in EX for its whole life.
@@ -59,19 +68,15 @@ func (w *worker) startGoLoops() {
 	for range 3 {
 		w.startLoop(40*time.Millisecond, w.useHotResource)
 	}
+	w.startLoop(60*time.Millisecond, w.convertWithDemotion)
+	w.startNotifiedLoops()
+	w.watchMembership()
 	w.startLoop(40*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, sparseResources, true) })
+	w.startLoop(200*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, lockspaceResources, true) })
 	w.startLoop(80*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, commonResources, false) })
 	w.startLoop(40*time.Millisecond, w.probeResidentLock)
 	w.startLoop(80*time.Millisecond, w.lockFile)
-	w.startLoop(300*time.Millisecond, func(random *rand.Rand) {
-		index := random.IntN(len(orderedResources) - 1)
-		// The hold may exceed deadlock_timeout, so that waiters start searches.
-		w.lockPair(random, 1, orderedResources[index], drawElement(random, orderedResources[index+1:]), 150*time.Millisecond)
-	})
-	w.startLoop(400*time.Millisecond, func(random *rand.Rand) {
-		index := random.IntN(2)
-		w.lockPair(random, 2, cyclicResources[index], cyclicResources[1-index], 40*time.Millisecond)
-	})
+	w.startOwnerLoops()
 	isSettled := true
 	w.startLoop(30*time.Millisecond, func(random *rand.Rand) { isSettled = w.cancelRequest(random, isSettled) })
 	if w.HasChurn {
@@ -80,6 +85,31 @@ func (w *worker) startGoLoops() {
 			for _, lock := range locks {
 				_ = lock.UnlockAsync() // It fails only if the connection has ended.
 			}
+		})
+	}
+}
+
+// startOwnerLoops runs on about five nodes of any cluster, at one rate. Its holds are
+// long, so the queues of more nodes would by themselves last longer than resumptionLimit.
+func (w *worker) startOwnerLoops() {
+	stride := w.NodeCount / baseNodeCount
+	if w.Node%stride != 0 {
+		return
+	}
+	w.startLoop(300*time.Millisecond/time.Duration(stride), func(random *rand.Rand) {
+		index := random.IntN(len(orderedResources) - 1)
+		// The hold may exceed deadlock_timeout, so that waiters start searches.
+		w.lockPair(random, 1, "EX", orderedResources[index], drawElement(random, orderedResources[index+1:]), 150*time.Millisecond)
+	})
+	w.startLoop(400*time.Millisecond/time.Duration(stride), func(random *rand.Rand) {
+		index := random.IntN(2)
+		w.lockPair(random, 2, "EX", cyclicResources[index], cyclicResources[1-index], 40*time.Millisecond)
+	})
+	for ringIndex, ring := range ringResources {
+		w.startLoop(100*time.Millisecond/time.Duration(stride), func(random *rand.Rand) {
+			// Neighboring nodes start at neighboring resources, which makes a cycle likely.
+			index, mode := (w.Node/stride+random.IntN(2))%len(ring), drawElement(random, []string{"PR", "EX"})
+			w.lockPair(random, uint32(3+ringIndex), mode, ring[index], ring[(index+1)%len(ring)], 200*time.Millisecond)
 		})
 	}
 }
@@ -102,7 +132,7 @@ func (w *worker) holdResidentLocks(onAnswered func()) {
 		for _, held := range locks {
 			w.useLock(held)
 		}
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(time.Duration(w.NodeCount/baseNodeCount) * 50 * time.Millisecond)
 	}
 	for w.stopped.Err() == nil {
 		useLocks()
@@ -117,7 +147,8 @@ func (w *worker) holdResidentLocks(onAnswered func()) {
 
 func (w *worker) useHotResource(random *rand.Rand) {
 	isTry, timeout := drawWait(random)
-	held := w.acquireLock(event{Resource: drawElement(random, hotResources), Mode: drawMode(random), Try: isTry, WithValue: true}, timeout)
+	call := event{Resource: drawElement(random, hotResources), Mode: drawMode(random), Try: isTry, WithValue: true, Async: random.IntN(3) == 0}
+	held := w.acquireWithNotifications(call, timeout, drawElement(random, []func(event){nil, func(event) {}}))
 	if held == nil {
 		return
 	}
@@ -133,8 +164,36 @@ func (w *worker) useHotResource(random *rand.Rand) {
 	w.releaseLock(held)
 }
 
+// convertWithDemotion converts a shared lock up, which would deadlock whenever another holder does too.
+func (w *worker) convertWithDemotion(random *rand.Rand) {
+	modes := drawElement(random, [][2]string{{"PR", "EX"}, {"PR", "PW"}, {"PR", "CW"}, {"CR", "EX"}, {"CW", "PR"}})
+	held := w.acquireLock(event{Resource: demoteResources[0], Mode: modes[0], Async: random.IntN(3) == 0}, 0)
+	if held == nil {
+		return
+	}
+	sleepRandomly(random, 20*time.Millisecond)
+	if _, timeout := drawWait(random); w.convertLock(held, modes[1], false, timeout) {
+		sleepRandomly(random, 4*time.Millisecond)
+		w.releaseLock(held)
+	}
+}
+
+// watchMembership records the changes of membership until the worker stops.
+func (w *worker) watchMembership() {
+	w.group.Go(func() {
+		changes, err := w.client.WatchMembership(w.stopped)
+		if err != nil {
+			return // The worker or its connection has ended.
+		}
+		for change := range changes {
+			detail := fmt.Sprintf("node %d incarnation %d %s", change.Node, change.Incarnation, change.Type)
+			w.recordEvent(event{Type: eventMember, Client: w.Name, Count: int(change.Epoch), Detail: detail})
+		}
+	})
+}
+
 func (w *worker) useBriefly(random *rand.Rand, resources []string, isTry bool) {
-	if held := w.acquireLock(event{Resource: drawElement(random, resources), Mode: drawMode(random), Try: isTry}, 0); held != nil {
+	if held := w.acquireLock(event{Resource: drawElement(random, resources), Mode: drawMode(random), Try: isTry, Async: random.IntN(3) == 0}, 0); held != nil {
 		sleepRandomly(random, 4*time.Millisecond)
 		w.releaseLock(held)
 	}
@@ -149,8 +208,9 @@ func (w *worker) probeResidentLock(random *rand.Rand) {
 	}
 }
 
-func (w *worker) lockPair(random *rand.Rand, owner uint32, first, second string, maximumHold time.Duration) {
-	outer := w.acquireLock(event{Resource: first, Mode: "EX"}, 0, loftlock.WithOwner(owner))
+// lockPair takes first in firstMode, and then second in EX.
+func (w *worker) lockPair(random *rand.Rand, owner uint32, firstMode, first, second string, maximumHold time.Duration) {
+	outer := w.acquireLock(event{Resource: first, Mode: firstMode}, 0, loftlock.WithOwner(owner))
 	if outer == nil {
 		return
 	}
