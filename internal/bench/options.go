@@ -23,6 +23,8 @@ const (
 	studioCapBytes = 1_500_000_000
 	// minDefaultCapBytes keeps a small run's cap above a daemon's fixed needs.
 	minDefaultCapBytes = 16 << 20
+	// minDefaultCapBytesPerNode lets one group hold an asset on which every node has its locks.
+	minDefaultCapBytesPerNode = 112 << 10
 	// overloadCapDivisor lowers the default cap so that the scans fill it within seconds.
 	// Opaque names fill it that fast anyway, and their held locks would not fit.
 	overloadCapDivisor = 4
@@ -126,7 +128,7 @@ func (o *Options) normalize() (err error) {
 		if o.Scenario == workload.Overload && o.Names != workload.Opaque {
 			cluster.MemoryCap /= overloadCapDivisor
 		}
-		cluster.MemoryCap = max(cluster.MemoryCap, minDefaultCapBytes)
+		cluster.MemoryCap = max(cluster.MemoryCap, minDefaultCapBytes, minDefaultCapBytesPerNode*int64(o.NodeCount))
 	}
 	if o.Fill != 0 {
 		if !(o.Fill >= 0.01 && o.Fill < 1) {
