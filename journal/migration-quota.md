@@ -97,6 +97,12 @@ each new decision made the simulator exchange offers forever in three of 2,000 s
 refusal at 71%. The twelfth never finished its fill; the two earlier such cases that I examined were a node at its
 requester limit.
 
+A change to the group index's order then made the test's seed fail, with 256 refusals. The weakness was older: a node whose
+first offers were declined, when all were equally full, ran into its watermark during a pause of 64 ms. A pause now ends when the
+node is 1% fuller than at any declined offer, which can happen only a few times without a move. Seeds 1 to 126 with refusals:
+1 before the index changed, 7 after, and none with this rule. In 33 others, with every version, the fill never finishes; in the
+seven that I examined one node's own locks exceed its requester limit, which no shedding can help.
+
 ## The sweep
 
 Under pressure the sweep searched 65,536 buckets in each interval, and again after any find, so a node above its shed

@@ -49,10 +49,15 @@ func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
 		reply.Code = commitPostponed // the copy of an earlier migration is about to be discarded
 	} else if e.policy.AcceptsMigration(e.describeSelf(), placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
 		cell := e.createMaster(message, masterIncoming)
-		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count)})
+		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count) + e.countAnnouncementCells(message)})
 		reply.Type, reply.Count = wire.MessageAccept, message.Count
 	}
 	e.send(sender, &reply)
+}
+
+// countAnnouncementCells bounds the buffers in which the target of offer will send the key to every holder.
+func (e *Engine) countAnnouncementCells(offer *wire.Message) int {
+	return min(int(offer.Count), len(e.peers.members)) * len(offer.Key) / cellCost
 }
 
 // findOutgoing returns the source's record of the migration that a target's message belongs to.

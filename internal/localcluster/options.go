@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
 )
 
 const (
@@ -81,9 +82,9 @@ func (o *Options) validate() error {
 		return fmt.Errorf("spare node count %d is outside 0 to %d", o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
 	}
 	var errs []error
-	if o.MemoryCap < engine.MinCapBytes || o.MemoryCap > engine.MaxCapBytes {
-		errs = append(errs, fmt.Errorf("memory cap %s is outside %s to %s",
-			bytesize.Size(o.MemoryCap), bytesize.Size(engine.MinCapBytes), bytesize.Size(engine.MaxCapBytes)))
+	if minBytes := max(engine.MinCapBytes, placement.ComputeMinCap(o.NodeCount)); o.MemoryCap < minBytes || o.MemoryCap > engine.MaxCapBytes {
+		errs = append(errs, fmt.Errorf("memory cap %s is outside %s to %s, the range for %d nodes",
+			bytesize.Size(o.MemoryCap), bytesize.Size(minBytes), bytesize.Size(engine.MaxCapBytes), o.NodeCount))
 	}
 	for number := range o.NodeMemoryCaps {
 		errs = append(errs, checkNodeNumber(number, o.NodeCount))

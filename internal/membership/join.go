@@ -1,11 +1,14 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
@@ -75,7 +78,22 @@ func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
 	}
-	return c.findWitnessObstacle(node)
+	return cmp.Or(c.findCapObstacle(s, node), c.findWitnessObstacle(node))
+}
+
+// findCapObstacle names a node whose cap would not hold its links once node has joined s, or returns "".
+func (c *coordinator) findCapObstacle(s *state, node uint32) string {
+	smallestNode, smallestBytes := node, c.joins[node].Join.CapBytes
+	for index := range s.Members {
+		if member := &s.Members[index]; member.CapBytes < smallestBytes {
+			smallestNode, smallestBytes = member.Node, member.CapBytes
+		}
+	}
+	if minBytes := placement.ComputeMinCap(len(s.Members) + 1); smallestBytes < minBytes {
+		return fmt.Sprintf("a cluster of %d members needs a memory_cap of at least %v, and node %d has %v",
+			len(s.Members)+1, bytesize.Size(minBytes), smallestNode, bytesize.Size(smallestBytes))
+	}
+	return ""
 }
 
 // mayHaveUnreportedAgent reports whether a node that has not been heard in this

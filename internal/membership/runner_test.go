@@ -88,7 +88,7 @@ func (c *testCluster) startNode(n *testNode) {
 	n.incarnations = append(n.incarnations, rand.Uint64()|1)
 	config := RunnerConfig{
 		Config: Config{
-			ClusterID: testClusterID, Node: n.node, Incarnation: n.incarnations[len(stopped)], Address: n.address, CapBytes: 1 << 20,
+			ClusterID: testClusterID, Node: n.node, Incarnation: n.incarnations[len(stopped)], Address: n.address, CapBytes: 1 << 30,
 			Seeds: []string{c.nodes[0].address, c.nodes[1].address, c.nodes[2].address}, FailureTimeout: 3 * time.Second,
 			ListStoppedIncarnations: func() []uint64 { return stopped },
 			Fence: fence.Config{

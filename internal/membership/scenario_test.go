@@ -221,6 +221,23 @@ func TestSecondDaemonWithSameNodeNumberEvictsNobody(t *testing.T) {
 	})
 }
 
+func TestCapThatCannotHoldTheLinksKeepsANodeOut(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		startNode := func(node uint32, capBytes int64) string {
+			host := &simHost{node: node, address: fmt.Sprint("host-", node), clockRate: 1, capBytes: capBytes}
+			s.hosts = append(s.hosts, host)
+			started := s.startProcess(host)
+			s.runFor(5 * time.Second)
+			return started.machine.GetStatus().WaitReason
+		}
+		tooSmall, sufficient, oneTooMany := startNode(5, 335<<10), startNode(6, 336<<10), startNode(7, 1<<30)
+		if !strings.Contains(tooSmall, "336KiB, and node 5 has 335KiB") || sufficient != "" ||
+			!strings.Contains(oneTooMany, "384KiB, and node 6 has 336KiB") || len(s.checks.latest.Members) != 5 {
+			s.failf("%d members; the new nodes wait for %q, %q and %q", len(s.checks.latest.Members), tooSmall, sufficient, oneTooMany)
+		}
+	})
+}
+
 func TestMemberThatGetsNoRepliesIsRemoved(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
 		for _, host := range s.hosts {

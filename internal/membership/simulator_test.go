@@ -69,6 +69,7 @@ type simHost struct {
 	node      uint32
 	address   string
 	clockRate float64
+	capBytes  int64 // or zero for 1 GiB
 	isOff     bool
 	process   *simProcess
 	// processes lists every incarnation so far.
@@ -306,7 +307,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	host := p.host
 	config := Config{
 		ClusterID: testClusterID, Node: host.node, Name: fmt.Sprint("name-", host.node), Incarnation: p.incarnation,
-		Address: host.address, CapBytes: 1 << 30, Fence: fence.Config{Method: s.method},
+		Address: host.address, CapBytes: cmp.Or(host.capBytes, 1<<30), Fence: fence.Config{Method: s.method},
 		GetLoadReport: func() view.LoadReport { return p.report },
 		GetWallTime:   s.getWallTime,
 		GetStallDuration: func() time.Duration {

@@ -43,7 +43,7 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 			survivingBytes += memberCap
 		}
 	}
-	records := max(min(ComputeRecordLimit(capBytes), capBytes-linkBytes*int64(len(members)+2)), capBytes/2)
+	records := max(min(ComputeRecordLimit(capBytes), capBytes-computeLinkReserve(len(members))), capBytes/2)
 	fraction := max(float64(survivingBytes)/float64(totalBytes)-0.05, minAdmissionFraction)
 	admission := min(scale(capBytes, 0.85), scale(records, fraction))
 	return Watermarks{
@@ -56,8 +56,13 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 	}
 }
 
-// linkBytes is the least buffer memory that is set aside for each member. It matters only under very small caps.
-const linkBytes = 8 << 10
+// computeLinkReserve returns the memory that is set aside for links. Even at the record limit, each may hold an
+// acknowledgement's worth of requests and of reports, a message with the longest name after both, and one as input.
+// It matters only under small caps.
+func computeLinkReserve(memberCount int) int64 { return 24 << 10 * int64(memberCount+2) }
+
+// ComputeMinCap returns the least cap that holds the link reserve of a cluster of memberCount, and as much in records.
+func ComputeMinCap(memberCount int) int64 { return 2 * computeLinkReserve(memberCount) }
 
 // minAdmissionFraction keeps a cluster usable when one cap dwarfs the others.
 const minAdmissionFraction = 0.1

@@ -28,7 +28,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 // is the second client of node 2. Node 1 is the only directory while it lives.
 // The model checks each event too, including its sequence number.
 //
-//	start NODES [small]                   small selects the least memory cap
+//	start NODES [small]                   small selects smallCapBytes
 //	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
@@ -45,7 +45,11 @@ type interpreter struct {
 	transcript []string
 }
 
-const forever = 1000 * time.Hour
+const (
+	forever = 1000 * time.Hour
+	// smallCapBytes leaves more than two link chunks between the rebuild and record limits, where "fill rebuild" puts a node.
+	smallCapBytes = engine.MinCapBytes + 64<<10
+)
 
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
@@ -120,7 +124,7 @@ func (i *interpreter) execute(words []string) {
 	switch words[0] {
 	case "start":
 		if slices.Contains(words, "small") {
-			i.scenario.workload, i.scenario.capBytes = workloadSqueezed, engine.MinCapBytes
+			i.scenario.workload, i.scenario.capBytes = workloadSqueezed, smallCapBytes
 		}
 		i.addNodes(1) // the only shard stays with its first owner
 		i.addNodes(requireValue(strconv.Atoi(words[1])) - 1)
