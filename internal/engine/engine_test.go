@@ -28,6 +28,8 @@ type testCluster struct {
 	buffer  [16 << 10]byte
 	// stalled, if not nil, neither runs nor receives.
 	stalled *Engine
+	// ignoresCap leaves the check of the peaks to the test.
+	ignoresCap bool
 }
 
 func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placement.Options) *testCluster {
@@ -87,7 +89,7 @@ func (c *testCluster) exchange() []wire.Event {
 			for _, id := range sender.TakeReadyPeers() {
 				isBusy = c.transfer(sender, c.engines[id-1]) || isBusy
 			}
-			if peakBytes := sender.memory.peakBytes; peakBytes > sender.config.CapBytes {
+			if peakBytes := sender.memory.peakBytes; peakBytes > sender.config.CapBytes && !c.ignoresCap {
 				c.t.Fatalf("node %d used %d bytes of %d", sender.config.Self, peakBytes, sender.config.CapBytes)
 			}
 		}
