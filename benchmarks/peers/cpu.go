@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"os"
@@ -68,25 +69,31 @@ func getCPUTime(pid int) time.Duration {
 }
 
 // getTreeCPUTime returns the CPU time of process pid and its running descendants.
-func getTreeCPUTime(pid int) time.Duration {
+func getTreeCPUTime(pid int, children map[int][]int) time.Duration {
 	total := getCPUTime(pid)
-	for _, child := range listChildren(pid) {
-		total += getTreeCPUTime(child)
+	for _, child := range children[pid] {
+		total += getTreeCPUTime(child, children)
 	}
 	return total
 }
 
-func listChildren(pid int) (pids []int) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // The pattern is valid.
+// listChildren returns the IDs of all processes by the ID of their parent. It does not
+// read /proc/PID/task/TID/children, which exists only with CONFIG_PROC_CHILDREN.
+func listChildren() map[int][]int {
+	children := map[int][]int{}
+	paths, _ := filepath.Glob("/proc/[0-9]*/stat") // The pattern is valid.
 	for _, path := range paths {
-		children, _ := os.ReadFile(path) // A thread that has exited has none.
-		for field := range strings.FieldsSeq(string(children)) {
-			if child, err := strconv.Atoi(field); err == nil {
-				pids = append(pids, child)
-			}
+		content, _ := os.ReadFile(path) // A process that has exited has none.
+		var pid, parent int
+		var state string
+		_, pidErr := fmt.Sscan(string(content), &pid)
+		// The fields follow the command name, which may itself contain parentheses.
+		_, parentErr := fmt.Sscan(string(content[bytes.LastIndexByte(content, ')')+1:]), &state, &parent)
+		if pidErr == nil && parentErr == nil {
+			children[parent] = append(children[parent], pid)
 		}
 	}
-	return pids
+	return children
 }
 
 // pinProcesses gives each process one of the CPUs that they share, if their numbers

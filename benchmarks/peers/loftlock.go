@@ -26,7 +26,7 @@ func startLoftlock(ctx context.Context, s *system) (err error) {
 	if err != nil {
 		return err
 	}
-	return pinProcesses(listChildren(s.servers[0].process.Pid))
+	return pinProcesses(listChildren()[s.servers[0].process.Pid])
 }
 
 // loftlockConnection uses the public client's asynchronous calls. The master confirms each release.

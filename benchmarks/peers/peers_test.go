@@ -128,3 +128,14 @@ func TestLoftlockIsMeasuredAndReported(t *testing.T) {
 		t.Errorf("expected 4 table rows and the JSON in:\n%s", text)
 	}
 }
+
+func TestListChildrenFindsChildProcess(t *testing.T) {
+	child := exec.Command("sleep", "60")
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
+	if children := listChildren()[os.Getpid()]; !slices.Contains(children, child.Process.Pid) {
+		t.Fatalf("children are %v: expected process %d among them", children, child.Process.Pid)
+	}
+}

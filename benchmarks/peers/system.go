@@ -127,8 +127,9 @@ func (s *system) stopServers() {
 
 // getServerCPUTime returns the CPU time of the servers and their running descendants.
 func (s *system) getServerCPUTime() (total time.Duration) {
+	children := listChildren()
 	for _, running := range s.servers {
-		total += getTreeCPUTime(running.process.Pid)
+		total += getTreeCPUTime(running.process.Pid, children)
 	}
 	return total
 }
