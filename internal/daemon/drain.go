@@ -155,12 +155,18 @@ func (d *Daemon) listHolders() (pids []int32) {
 
 // disconnectSessions ends the sessions that hold nothing or whose process has
 // exited. The others learn that their locks are lost, and keep them.
+// A holder's connection that outlives its process stays open: a descendant has
+// inherited it, and only its close shows that the descendant has exited.
 func (d *Daemon) disconnectSessions() {
 	for client := range d.clients {
-		if client.hasSession {
-			if client.disconnect(errStopping); client.heldCount == 0 || !client.process.IsRunning() {
-				client.close()
-			}
+		if !client.hasSession {
+			continue
+		}
+		if client.heldCount > 0 && client.process.IsRunning() {
+			client.disconnect(errStopping)
+		} else if client.heldCount == 0 || client.isDisconnected {
+			client.disconnect(errStopping)
+			client.close()
 		}
 	}
 }

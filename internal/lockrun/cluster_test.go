@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
@@ -105,4 +107,22 @@ func TestLockOutlastsKilledLauncher(t *testing.T) {
 	j.createFile("finish")
 	waiter.expectExit(0, "")
 	requireGone(t, pids)
+}
+
+func TestStoppingDaemonKeepsLockOfDescendantsThatInheritedTheSocket(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Settings: map[string]any{"drain_timeout": "100ms"}})
+	requireSuccess(t, cluster.SetFenceFault(1, localcluster.FenceFails))
+	j := newRunJob(t, cluster.GetSocketPath(1), "name", "-c", "echo $PPID > supervisor; "+writerScript).start()
+	j.waitForWriters()
+	supervisorPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("supervisor")))
+	requireSuccess(t, errors.Join(err, j.Process.Kill()))
+	j.expectExit(-1, "")
+	requireSuccess(t, unix.Kill(supervisorPID, unix.SIGKILL))
+
+	requireSuccess(t, cluster.StopNode(1))
+	j.waitForWrites()
+	// Node 1 may have been the master, so the request is refused or waits for the fence.
+	newRunJob(t, cluster.GetSocketPath(2), "-w", "1", "name", "--", "true").start().expectExit(1, "")
+	j.createFile("finish")
 }
