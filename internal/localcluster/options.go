@@ -81,13 +81,9 @@ func (o *Options) validate() error {
 	case o.SpareNodeCount < 0 || o.SpareNodeCount > o.NodeCount-countVoters(o.NodeCount):
 		return fmt.Errorf("spare node count %d is outside 0 to %d", o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
 	}
-	var errs []error
-	if minBytes := max(engine.MinCapBytes, placement.ComputeMinCap(o.NodeCount)); o.MemoryCap < minBytes || o.MemoryCap > engine.MaxCapBytes {
-		errs = append(errs, fmt.Errorf("memory cap %s is outside %s to %s, the range for %d nodes",
-			bytesize.Size(o.MemoryCap), bytesize.Size(minBytes), bytesize.Size(engine.MaxCapBytes), o.NodeCount))
-	}
-	for number := range o.NodeMemoryCaps {
-		errs = append(errs, checkNodeNumber(number, o.NodeCount))
+	errs := []error{o.checkMemoryCap(o.MemoryCap)}
+	for number, capBytes := range o.NodeMemoryCaps {
+		errs = append(errs, checkNodeNumber(number, o.NodeCount), o.checkMemoryCap(capBytes))
 	}
 	for number := range o.NodeSettings {
 		errs = append(errs, checkNodeNumber(number, o.NodeCount))
@@ -118,4 +114,12 @@ func countVoters(nodeCount int) int {
 		return 3
 	}
 	return 1
+}
+
+func (o *Options) checkMemoryCap(capBytes int64) error {
+	if minBytes := max(engine.MinCapBytes, placement.ComputeMinCap(o.NodeCount)); capBytes < minBytes || capBytes > engine.MaxCapBytes {
+		return fmt.Errorf("memory cap %s is outside %s to %s, the range for %d nodes",
+			bytesize.Size(capBytes), bytesize.Size(minBytes), bytesize.Size(engine.MaxCapBytes), o.NodeCount)
+	}
+	return nil
 }

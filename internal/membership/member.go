@@ -161,7 +161,9 @@ func (m *member) handleMessage(message *Message) {
 		delete(m.redirects.deadlines, message.From.Node)
 	case message.JoinReply != nil:
 		m.noteContact(message.From, message.JoinReply.Term)
-		m.joinWait = message.JoinReply.Reason
+		if m.id == 0 { // else the reply is late
+			m.joinWait = message.JoinReply.Reason
+		}
 		if m.predecessor != message.JoinReply.Predecessor && message.JoinReply.Predecessor != 0 {
 			m.predecessor = message.JoinReply.Predecessor
 			m.sendNow()
