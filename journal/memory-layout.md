@@ -76,8 +76,12 @@ names of 130 or 4,000 bytes, stalled peers, mass releases and two deaths. Up to 
 | The target of a migration also reserves its announcement | 75% of 5.9 MiB, 85% of 11.7 MiB |
 
 My guess had been the windows alone. The larger cause was that a new master sends the name to every holder, outside any
-window, and many migrations can finish together. `TestAnnouncementsStayUnderCap` reproduces that. A cap too small for the
+window, and many migrations can finish together. A cap too small for the
 reserve now keeps a node from joining, where the reserve used to shrink silently.
+
+A review then found two faults. The target reserved the announcement without checking that it fit, so a drain to a nearly
+full node could lose a value block. And a source that aborts announces too: 60 operator moves to stalled targets took it to 192%
+of its cap. It now starts none while those announcements would pass 1% of the cap. `engine/migration_test.go` reproduces all three.
 
 Two tests had to follow the new limit, with unchanged expectations. A membership test of 24 nodes had an arbitrary cap of 1 MiB.
 The scripts' small cap grew by the 64 KiB that the reserve takes from two nodes, because `fill rebuild` needs more than a link chunk of margin.

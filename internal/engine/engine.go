@@ -104,7 +104,7 @@ type Engine struct {
 	// Scratch space that keeps the request path free of allocations.
 	event       wire.Event
 	keyBuffer   []byte
-	entries     wire.EntryWriter
+	entryWriter wire.EntryWriter
 	values      [resource.KindCount]resource.Value
 	groupBuffer []arena.Cell
 	cellBuffer  []arena.Cell

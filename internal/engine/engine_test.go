@@ -233,33 +233,6 @@ func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 	}
 }
 
-// The target of each migration sends the long name to every holder.
-func TestAnnouncementsStayUnderCap(t *testing.T) {
-	const nodeCount, groupCount = 32, 60
-	c := newTestCluster(t, nodeCount, 4<<20, firstNodeMasters)
-	formatName := func(index int) []byte { return fmt.Appendf(nil, "%d/%s", index, strings.Repeat("long", 1000)) }
-	for index := range groupCount {
-		for nodeIndex := range nodeCount {
-			c.lock(nodeIndex, 1, formatName(index), resource.PR, 0)
-			c.expectEvent(wire.EventGranted)
-		}
-	}
-	source, target := c.engines[0], c.engines[1]
-	for index := range groupCount {
-		source.Remaster(wire.RemasterMove, nil, formatName(index), 2, func(error) {})
-		source.Run()
-	}
-	for range 10 { // the other holders acknowledge nothing
-		c.transfer(source, target)
-		target.Run()
-		c.transfer(target, source)
-		source.Run()
-	}
-	if peakBytes := target.memory.peakBytes; peakBytes > target.config.CapBytes || target.counters.masteredGroups == 0 {
-		t.Errorf("node 2 used %d bytes of %d, and masters %d groups", peakBytes, target.config.CapBytes, target.counters.masteredGroups)
-	}
-}
-
 // No master can confirm a release in a shard that does not fit, so the releases themselves must make it fit.
 func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)

@@ -23,11 +23,14 @@ func (e *Engine) startMigration(cell arena.Cell, target view.MemberID, trigger p
 	master := e.getMaster(cell)
 	// The group may grow until the target has answered.
 	cellCount := int(master.cellCount+master.cellCount/8) + 8*locktable.RequestCells
+	keyLength := int(e.getGroup(master.group).keyLength)
 	state := &transition{
 		peer: target, token: e.allocateToken(), changedAt: e.now,
-		isOutgoing: true, trigger: trigger, offeredCells: cellCount + countGroupCells(int(e.getGroup(master.group).keyLength)),
+		isOutgoing: true, trigger: trigger, offeredCells: cellCount + countGroupCells(keyLength),
 	}
+	state.announcementCells = e.countAnnouncementCells(cellCount, keyLength) // for an abort
 	e.transitions[cell] = state
+	e.policy.announcementCells += state.announcementCells
 	e.policy.outgoingCount++
 	e.policy.outgoingCells += state.offeredCells
 	e.policy.loads.AddBytes(target, e.getGroupBytes(master))
@@ -43,21 +46,28 @@ func (e *Engine) startMigration(cell arena.Cell, target view.MemberID, trigger p
 func (e *Engine) handleOffer(sender view.MemberID, message *wire.Message) {
 	groupCell := e.findGroup(message.Hash, message.Key)
 	hasCopy := groupCell != 0 && e.getGroup(groupCell).master != 0
-	bytes := toBytes(int(message.Count) + countGroupCells(len(message.Key)))
+	cellCount := int(message.Count) + countGroupCells(len(message.Key))
+	announcementCells := e.countAnnouncementCells(int(message.Count), len(message.Key))
 	reply := wire.Message{Type: wire.MessageMigrationEnd, Reference: message.Reference, Token: message.Token}
 	if hasCopy {
 		reply.Code = commitPostponed // the copy of an earlier migration is about to be discarded
-	} else if e.policy.AcceptsMigration(e.describeSelf(), placement.Trigger(message.Code), bytes, int64(message.Stamp)) {
+	} else if e.policy.AcceptsMigration(e.describeSelf(), placement.Trigger(message.Code), toBytes(cellCount), int64(message.Stamp)) &&
+		e.canAllocate(cellCount+announcementCells, e.memory.watermarks.Records) {
 		cell := e.createMaster(message, masterIncoming)
-		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count) + e.countAnnouncementCells(message)})
+		e.startIncoming(cell, &transition{peer: sender, token: message.Token, reservedCells: int(message.Count) + announcementCells})
 		reply.Type, reply.Count = wire.MessageAccept, message.Count
 	}
 	e.send(sender, &reply)
 }
 
-// countAnnouncementCells bounds the buffers in which the target of offer will send the key to every holder.
-func (e *Engine) countAnnouncementCells(offer *wire.Message) int {
-	return min(int(offer.Count), len(e.peers.members)) * len(offer.Key) / cellCost
+// countAnnouncementCells bounds the buffers in which the next master of a group of cellCount cells sends its key to every holder.
+func (e *Engine) countAnnouncementCells(cellCount, keyLength int) int {
+	return min(cellCount, len(e.peers.members)) * keyLength / cellCost
+}
+
+// hasAnnouncementRoom reports whether the node could abort one more outgoing migration, with all the others.
+func (e *Engine) hasAnnouncementRoom() bool {
+	return toBytes(e.policy.announcementCells) < e.config.CapBytes/100
 }
 
 // findOutgoing returns the source's record of the migration that a target's message belongs to.

@@ -30,7 +30,7 @@ type policyState struct {
 	shedding      sheddingState
 	quota         quotaState
 
-	outgoingCount, outgoingCells int
+	outgoingCount, outgoingCells, announcementCells int
 }
 
 // SetClusterLoad records the coordinator's summary of the load reports.
@@ -108,7 +108,8 @@ func (e *Engine) canMigrate(cell arena.Cell, master *masterRecord) bool {
 
 // hasMigrationRoom bounds the count and the bytes of the node's outgoing migrations.
 func (e *Engine) hasMigrationRoom() bool {
-	return e.policy.outgoingCount < maxOutgoingCount && toBytes(e.policy.outgoingCells) < min(e.config.CapBytes/100, 256<<10)
+	return e.policy.outgoingCount < maxOutgoingCount && toBytes(e.policy.outgoingCells) < min(e.config.CapBytes/100, 256<<10) &&
+		e.hasAnnouncementRoom()
 }
 
 // offerGroup starts a migration if target, which may be zero, is alive and its link has room. It reports whether it did.

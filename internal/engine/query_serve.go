@@ -68,6 +68,8 @@ func (e *Engine) handleQueryMaster(_ view.MemberID, message *wire.Message) {
 		master.isPinned = message.Code == actionPin || message.Code == actionMove && master.isPinned
 		master.usedAt = placement.ToShortTick(e.now)
 		e.endQuery(message, queryDone)
+	case !e.hasAnnouncementRoom():
+		e.endQuery(message, queryRetry)
 	default:
 		state := e.startMigration(cell, target, placement.TriggerOperator)
 		state.queryMember, state.queryToken, state.pinsGroup = message.Member, message.Token, message.Code == actionPin

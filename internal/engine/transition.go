@@ -24,12 +24,13 @@ type transition struct {
 	isCommitSent, mustRecommit bool
 
 	// The source of a migration.
-	isOutgoing   bool
-	trigger      placement.Trigger
-	offeredCells int
-	queryMember  view.MemberID // the node whose operator waits for the move
-	queryToken   uint32
-	pinsGroup    bool
+	isOutgoing        bool
+	trigger           placement.Trigger
+	offeredCells      int
+	announcementCells int
+	queryMember       view.MemberID // the node whose operator waits for the move
+	queryToken        uint32
+	pinsGroup         bool
 
 	// A rebuild: holders[:awaitedCount] have not sent all of their records.
 	holders      []view.MemberID
@@ -56,6 +57,7 @@ func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
 	if state.isOutgoing {
 		e.policy.outgoingCount--
 		e.policy.outgoingCells -= state.offeredCells
+		e.policy.announcementCells -= state.announcementCells
 	}
 	if state.queryMember != 0 {
 		e.send(state.queryMember, &wire.Message{Type: wire.MessageQueryEnd, Token: state.queryToken, Code: result})
@@ -65,10 +67,10 @@ func (e *Engine) endTransition(cell arena.Cell, result queryResult) {
 // sendEntry adds one lock to the entries of a migration or a rebuild, which travel
 // as the payloads of copies of message. flushEntries sends the last ones.
 func (e *Engine) sendEntry(receiver view.MemberID, message *wire.Message, entry *locktable.Entry) {
-	if e.entries.IsFull() {
+	if e.entryWriter.IsFull() {
 		e.flushEntries(receiver, message)
 	}
-	e.entries.Append(&wire.Entry{
+	e.entryWriter.Append(&wire.Entry{
 		Owner: entry.Owner, LockID: entry.ID, Options: uint8(entry.Options), File: entry.File, Kind: entry.Kind,
 		Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket,
 		IsUnacknowledged: entry.IsUnacknowledged, Value: entry.Value,
@@ -76,7 +78,7 @@ func (e *Engine) sendEntry(receiver view.MemberID, message *wire.Message, entry 
 }
 
 func (e *Engine) flushEntries(receiver view.MemberID, message *wire.Message) {
-	message.Payload = e.entries.TakePayload()
+	message.Payload = e.entryWriter.TakePayload()
 	e.send(receiver, message)
 }
 

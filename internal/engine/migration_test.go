@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// A new master sends the group's name to every holder. These tests use the longest names.
+
+const sharedGroupCount = 60
+
+func formatLongName(index int) []byte {
+	return fmt.Appendf(nil, "%d/%s", index, strings.Repeat("long", 1000))
+}
+
+// newSharingCluster returns 32 nodes that all hold sharedGroupCount groups of node 1.
+func newSharingCluster(t *testing.T) *testCluster {
+	t.Helper()
+	c := newTestCluster(t, 32, 4<<20, firstNodeMasters)
+	for index := range sharedGroupCount {
+		for nodeIndex := range c.engines {
+			c.lock(nodeIndex, 1, formatLongName(index), resource.PR, 0)
+			c.expectEvent(wire.EventGranted)
+		}
+	}
+	return c
+}
+
+// offerByName starts a migration without the source's own bounds, as if each group had another source.
+func (e *Engine) offerByName(name []byte, target view.MemberID, trigger placement.Trigger) {
+	key, _ := e.buildKey(nil, name)
+	e.startMigration(e.getGroup(e.findGroup(hashKey(key), key)).master, target, trigger)
+}
+
+// exchangeOnce carries one message and its answer. The other holders acknowledge nothing.
+func (c *testCluster) exchangeOnce(source, target *Engine) {
+	c.transfer(source, target)
+	target.Run()
+	c.transfer(target, source)
+	source.Run()
+}
+
+func TestAnnouncementsOfTargetStayUnderCap(t *testing.T) {
+	c := newSharingCluster(t)
+	source, target := c.engines[0], c.engines[1]
+	for index := range sharedGroupCount {
+		source.offerByName(formatLongName(index), 2, placement.TriggerOperator)
+	}
+	for range 10 {
+		c.exchangeOnce(source, target)
+	}
+	if peakBytes := target.memory.peakBytes; peakBytes > target.config.CapBytes || target.counters.masteredGroups == 0 {
+		t.Errorf("node 2 used %d bytes of %d, and masters %d groups", peakBytes, target.config.CapBytes, target.counters.masteredGroups)
+	}
+}
+
+// Four targets stall after they have accepted, so the source commits to itself.
+func TestAnnouncementsOfAbortingSourceStayUnderCap(t *testing.T) {
+	c := newSharingCluster(t)
+	source := c.engines[0]
+	for index := range sharedGroupCount {
+		source.Remaster(wire.RemasterMove, nil, formatLongName(index), uint32(2+index%4), func(error) {})
+		source.Run()
+	}
+	for _, target := range c.engines[1:5] {
+		c.exchangeOnce(source, target)
+	}
+	if source.policy.outgoingCount == 0 {
+		t.Fatal("no migration has started")
+	}
+	for range 8 {
+		c.now += busyHousekeepingInterval
+		source.SetTime(c.now)
+		source.Run()
+	}
+	if peakBytes := source.memory.peakBytes; peakBytes > source.config.CapBytes {
+		t.Errorf("node 1 used %d bytes of %d", peakBytes, source.config.CapBytes)
+	}
+}
+
+// The target has room for the group, but not for its announcement too.
+func TestDrainToNearlyFullNodeKeepsValueBlock(t *testing.T) {
+	c, name, value := newTestCluster(t, 32, 4<<20, firstNodeMasters), formatLongName(0), resource.Value{7}
+	c.lock(2, 1, name, resource.NL, 0)
+	c.expectEvent(wire.EventGranted)
+	c.lock(3, 1, name, resource.EX, wire.FlagValue)
+	c.engines[3].HandleRequest(1, &wire.Request{Type: wire.RequestUnlock, Handle: c.expectEvent(wire.EventGranted).Grants[0].Handle, Value: &value})
+	c.exchange()
+
+	target := c.engines[1]
+	target.SetExternalBytes(target.memory.watermarks.Rebuild - target.getUsedBytes() - 24<<10)
+	c.engines[0].offerByName(name, 2, placement.TriggerDrain)
+	c.exchange()
+	target.SetExternalBytes(0)
+	c.lock(4, 1, name, resource.PR, wire.FlagValue)
+	if actual := c.expectEvent(wire.EventGranted).Grants[0].Value; actual == nil || *actual != value {
+		t.Errorf("the value block is %v, expected %v", actual, value)
+	}
+}
