@@ -138,4 +138,52 @@ not recorded, so that is an inference.
 
 A second model-made review found the three checks that were changed after failures rightly changed, but looser than needed.
 The longer wait for a fill now applies only to `large`, for at most 5 minutes. Idle buffers are limited to 256 KiB. The Go
-client is audited under pressure after a single death. One gap is left: a failed status request during a fill counts as zero locks.
+client is audited under pressure after a single death. A failed status request during a fill counted as zero locks;
+it is now repeated, as are those behind the checks of unmastered groups and of an only voter's state.
+
+## Embedded nodes, larger clusters and notifications
+
+The tightened checks first passed the long form unchanged (5711dc1, seed 262974348, 2,609,906 requests). A language model then
+added five scenarios and four checks from the documentation. It read parts of the client, the engine and the lock table only
+after it had written the checks, to build the defects below. The deadlock check now searches for cycles of any length whose requests all
+waited at one time. For two owners that is the previous check.
+
+### Findings
+
+| Seed | Violation | Outcome |
+|---|---|---|
+| 201348843 | Exclusion. `Shutdown` of an embedded node released an in-process client's locks at `drain_timeout`, left without a fence and returned nil, while the program kept writing. It happened every time, also without load | Fixed in f72571f |
+| 201348843 | A conversion with `DemoteOnDeadlock` returned `ErrDeadlock` if its cancellation crossed the deadlock answer | Fixed in f479b1a |
+| 129185542, 65144963 | During `overlapping-faults`, one node reported the changes of two views under the later epoch, and not in their order, although `WatchMembership` promised "every later change, in order". No change was lost | Open |
+
+### Runs
+
+On 8 shared cores of a 32-vCPU machine, after the first two fixes. A survivor had the failed node's lock after 5.1 to 9.4 s.
+
+| Form | Seed | Requests | Result |
+|---|---|---|---|
+| Long, all ten scenarios, 20 minutes | 129185542 | 4,888,771 | The membership finding in `lease`; nothing else |
+| `embedded-agent`, `twelve-nodes`, `slow-network` | 65144963 | 1,251,354 | The membership finding in `twelve-nodes`; nothing else |
+
+With equal seeds on two cores, the short form took 58.6 and 57.1 s, and 49.9 and 58.9 s before.
+
+### Can the new checks fail?
+
+| Defect built into the product | Result |
+|---|---|
+| `WasDemoted` is never true | Over 300 violations of the demotion check |
+| A lock is notified of its own conversion | 6 violations of the blocking check |
+| No holder is notified when the first waiter leaves the queue | Unanswered requests |
+| No holder is notified again after a conversion is granted | Not found in one run of two faults. Whether a client can observe it was not established |
+| No reclaimable lock is asked for | 40 violations of the reclaim check |
+| A deadlock probe stops after three owners | Unanswered requests on the ring of four |
+| Every member of a cycle can get its probe back | 16 violations of the deadlock check |
+
+### Wrong guesses and changes to the test
+
+- The defect of the first waiter was missed while the cache gave up its locks at once, since a queue seldom formed. It now
+  takes up to 20 ms, and more waiters time out. One cached resource is never moved by force, because a migration repeats the notifications.
+- With owners on all 70 nodes, the workload's own queues made each audit last 35 s. About five nodes now run the owners.
+- The first membership check took an event's epoch as part of the change, and so called the reordered changes missed. No
+  document says which epoch an event has. The check now dates a change by the lowest epoch reported, and still fails on that order.
+

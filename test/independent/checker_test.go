@@ -3,6 +3,7 @@ package independent
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -266,6 +267,11 @@ var checkerCases = []struct {
 		writeChanges(s, "b", choose(isViolating, 1, 2), 3)
 	}},
 	{"membership", "order", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 1, 3)) }},
+	{"membership", "order within a later epoch", false, func(s *script, isViolating bool) {
+		writeChanges(s, "a", 1, 2)
+		s.addEvents(event{Type: eventMember, Client: "b", Count: 2, Detail: "1", Time: choose[int64](isViolating, 3, 1)},
+			event{Type: eventMember, Client: "b", Count: 2, Detail: "2", Time: 2})
+	}},
 	{"membership", "repetition", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 2, 3)) }},
 }
 
@@ -300,7 +306,7 @@ func writeReclaim(s *script, notifiedTime int64) {
 
 func writeChanges(s *script, client string, epochs ...int) {
 	for index, epoch := range epochs {
-		s.addEvents(event{Type: eventMember, Client: client, Count: epoch, Time: int64(1 + index)})
+		s.addEvents(event{Type: eventMember, Client: client, Count: epoch, Detail: strconv.Itoa(epoch), Time: int64(1 + index)})
 	}
 }
 

@@ -309,25 +309,26 @@ func checkTryLocks(h *history, report reportFunc) {
 	}
 }
 
-// checkMembershipEvents requires that each watcher gets, once and in order of epoch, every
-// change that any watcher got for an epoch between its own first and last.
+// checkMembershipEvents requires that each watcher gets, once and in order, every change between its first and
+// its last. A change took place in the lowest epoch that any watcher reports for it.
 func checkMembershipEvents(h *history, report reportFunc) {
-	type change struct {
-		epoch  int
-		detail string
-	}
-	allChanges, changesByClient := map[change]bool{}, map[string][]change{}
-	for _, entry := range h.events[eventMember] {
-		next, earlier := change{entry.Count, entry.Detail}, changesByClient[entry.Client]
-		if len(earlier) > 0 && (earlier[len(earlier)-1].epoch > next.epoch || slices.Contains(earlier, next)) {
-			report("client %s got %v after %v", entry.Client, next, earlier)
-		}
-		allChanges[next], changesByClient[entry.Client] = true, append(earlier, next)
+	epochs, changesByClient := map[string]int{}, map[string][]event{}
+	for _, change := range h.events[eventMember] {
+		epochs[change.Detail] = min(cmp.Or(epochs[change.Detail], change.Count), change.Count)
+		changesByClient[change.Client] = append(changesByClient[change.Client], change)
 	}
 	for client, changes := range changesByClient {
-		for other := range allChanges {
-			if other.epoch > changes[0].epoch && other.epoch < changes[len(changes)-1].epoch && !slices.Contains(changes, other) {
-				report("client %s missed %v, and got %v", client, other, changes)
+		isReceived := map[string]bool{}
+		for index, change := range changes {
+			previous := changes[max(0, index-1)]
+			if isReceived[change.Detail] || previous.Count > change.Count || epochs[previous.Detail] > epochs[change.Detail] {
+				report("client %s got %q of epoch %d again, or after %q of epoch %d", client, change.Detail, epochs[change.Detail], previous.Detail, epochs[previous.Detail])
+			}
+			isReceived[change.Detail] = true
+		}
+		for detail, epoch := range epochs {
+			if epoch > changes[0].Count && epoch < changes[len(changes)-1].Count && !isReceived[detail] {
+				report("client %s missed %q of epoch %d", client, detail, epoch)
 			}
 		}
 	}
