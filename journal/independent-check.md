@@ -143,7 +143,7 @@ it is now repeated, as are those behind the checks of unmastered groups and of a
 
 ## Embedded nodes, larger clusters and notifications
 
-The tightened checks first passed the long form unchanged (5711dc1, seed 262974348, 2,609,906 requests). A language model then
+The tightened checks first passed the long form unchanged (5711dc1, seed 262974348, 2,609,896 requests). A language model then
 added five scenarios and four checks from the documentation. It read parts of the client, the engine and the lock table only
 after it had written the checks, to build the defects below. The deadlock check now searches for cycles of any length whose requests all
 waited at one time. For two owners that is the previous check.
