@@ -155,3 +155,31 @@ affected. It is a documented limit: the supervisor is not told of the shell's ex
 | `deadcode -test` lists `embedded.Node.Done` and an example | Kept: it is public, though no test calls it |
 | Only tests call `Cluster.GetKernelMemory` and `Cluster.StopNode` | Kept, since the local cluster is also the tests' fixture |
 | A coordinator never frees the small `link` record of an address | Kept. It grows only with distinct addresses |
+
+## Fourth review: postponed lookups, the index scan and the link reserve
+
+A fourth model, which had written none of the code, read the postponed lookups, the encoding of entries, the scan of the
+whole group index, the link reserve and its join check, the end of client sessions, and membership's poller and rules for broken links.
+It found no group that a survey can miss, no lookup that stays unanswered and no entry that decodes wrongly.
+35,000 new seeds of the engine's simulator passed, and 1,200 of membership's, half of them with the large-cluster rules from 4 nodes on.
+
+| Reproduced | Outcome |
+|---|---|
+| A drain to a nearly full node lost a value block, because the target reserved an announcement that did not fit | Fixed ([memory-layout.md](memory-layout.md#long-names-broke-the-cap)) |
+| A source that aborted 60 operator moves of long, shared names reached 192% of its cap | Fixed there too |
+| A stopping daemon released the lock of a descendant that had inherited the socket from a killed `run` | Fixed. That a restart proof does not wait for such a process is a documented limit |
+| A waiting node with too small a cap joined early in a restart of the cluster, and kept 5 of 8 others out (1 of 8 seeds) | Kept and documented: their status names it. Restarts at exactly the least cap pass |
+| A local cluster waited for a node whose own cap was too small | The cap is refused |
+| A late join reply left a wait reason in a member's status | It is ignored |
+
+### The link reserve weakened the random seeds
+
+The edits to fault tests kept their strictness, and all 43 mutations were caught. One test lost strength without an edit.
+The simulator's pressure workload had a cap of 256 KiB, of which the larger reserve took up to half, so that an overrun of
+the record limit seldom reached the cap. `TestMutations` did not show it, because a script catches that mutation first.
+
+| `TestSeeds` without the memory check of a rebuild | Failed seeds |
+|---|---|
+| 8 KiB for each link, cap of 256 KiB | 11 of 2,000 |
+| 24 KiB, cap of 256 KiB | 1 of 6,000 |
+| 24 KiB, cap of 768 KiB | 14 of 4,000 |
