@@ -53,6 +53,9 @@ type coordinator struct {
 	recoveryDeadline time.Duration
 	// overloadTime is the latest evidence that lateness is not the members' fault, or zero.
 	overloadTime time.Duration
+	// congestionDeadline ends the time for which reported links are blamed on congestion.
+	// They are not examined before minPartitionTime.
+	congestionDeadline, minPartitionTime time.Duration
 	// hasSurvivor is set once a member from before this term has renewed, or a node has joined.
 	hasSurvivor  bool
 	needsEpoch   bool
@@ -203,7 +206,8 @@ func (c *coordinator) handleRenewal(message *Message) {
 }
 
 func (s *session) noteRenewal(r *renewal, now, failureTimeout time.Duration) {
-	if !s.isRenewing(now, failureTimeout) || r.LeaseLeft == 0 || r.IsStalled {
+	// The member's own clock shows a gap. Arrival times include the coordinator's delays.
+	if s.renewal == nil || r.SendTime-s.renewal.SendTime >= 2*newTiming(failureTimeout).renewal || r.LeaseLeft == 0 || r.IsStalled {
 		s.steadyTime = now
 	}
 	if !s.isRenewing(now, failureTimeout) || s.renewal.LeaseLeft > 0 {
@@ -218,6 +222,11 @@ func (s *session) noteRenewal(r *renewal, now, failureTimeout time.Duration) {
 
 func (s *session) isLeaving() bool {
 	return s.renewal != nil && s.renewal.IsLeaving && s.deathCause == ""
+}
+
+// isGrantExpired reports whether the lease from the last granted renewal has certainly ended.
+func (s *session) isGrantExpired(now, failureTimeout time.Duration) bool {
+	return now >= s.grantTime+newTiming(failureTimeout).lease
 }
 
 // isRenewing reports whether the member's next renewal is not overdue.
@@ -289,7 +298,7 @@ func (c *coordinator) hasRecentQuorum() bool { return c.now-c.confirmedTime <= 2
 func (c *coordinator) excuseSilence(duration time.Duration) {
 	c.overloadTime = c.now
 	for _, s := range c.sessions {
-		s.heardTime, s.suspendedTime, s.steadyTime = min(c.now, s.heardTime+duration), c.now, c.now
+		s.heardTime, s.suspendedTime = min(c.now, s.heardTime+duration), c.now
 	}
 }
 

@@ -8,8 +8,8 @@ import "time"
 // single failure is never extended, and a partition has no member that returns.
 
 const (
-	// minMassLatenessCount members, and at least one in a hundred, must be late together.
-	minMassLatenessCount = 4
+	// minMassFailureCount members, and at least one in a hundred, must fail together.
+	minMassFailureCount = 4
 	// maxExtensionFactor bounds an extension, in failure timeouts.
 	maxExtensionFactor = 3
 )
@@ -27,6 +27,11 @@ func (s *session) getSuspendedDuration() time.Duration {
 	return s.renewalTime - s.suspendedTime
 }
 
+// isMassFailure reports whether memberCount failures at once are likely to have a common cause.
+func (c *coordinator) isMassFailure(memberCount int) bool {
+	return memberCount >= max(minMassFailureCount, len(c.sessions)/100)
+}
+
 // markMassLateness marks the members that are late together with many others.
 func (c *coordinator) markMassLateness() {
 	var late []*session
@@ -39,7 +44,7 @@ func (c *coordinator) markMassLateness() {
 			late = append(late, s)
 		}
 	}
-	if len(late) < max(minMassLatenessCount, len(c.sessions)/100) {
+	if !c.isMassFailure(len(late)) {
 		return
 	}
 	for _, s := range late {

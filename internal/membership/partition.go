@@ -82,27 +82,57 @@ func (s *session) noteUnreachablePeers() {
 	}
 }
 
-// getPartitionDelay returns for how long a link must have been reported. Every member reports once
-// more. Links that are only slow recover meanwhile, and are likelier in a large cluster, under
-// overload, and where no single member explains the reports. A single member must be removed
-// early enough for service to resume within 30 s.
-func (c *coordinator) getPartitionDelay(reported linkGraph) time.Duration {
-	timeout := c.config.FailureTimeout
-	delay := c.timing.renewal + c.timing.heartbeat + scaleBoundedInterval(timeout, len(c.sessions))
-	if len(c.sessions) > smallClusterSize && (c.isOverloaded() || reported.countDisjointLinks() > 1) {
-		delay += scaleBoundedInterval(timeout, len(c.sessions)) + maxExtensionFactor*timeout
+// markCongestion notes whether the leases or the links of many members are failing. Leases count
+// because a suspended member's links are not reported. The mark outlasts both, so that the last
+// links to recover are not taken for a single fault.
+func (c *coordinator) markCongestion() {
+	if len(c.sessions) <= smallClusterSize {
+		return
 	}
-	return delay
+	timeout := c.config.FailureTimeout
+	if c.isMassFailure(c.countSuspendedMembers()) || c.isMassFailure(c.listReportedLinks(timeout/2).countDisjointLinks()) {
+		// A search of so many reports at every plan would add to the congestion.
+		c.congestionDeadline, c.minPartitionTime = c.now+timeout, c.now+timeout/3
+	}
 }
 
-// listBrokenLinks counts a report only between members that have both renewed
+func (c *coordinator) countSuspendedMembers() (count int) {
+	for index := range c.getState().Members {
+		member := &c.getState().Members[index]
+		s := c.sessions[member.ID]
+		if s.deathCause == "" && !s.isLeaving() && (s.getSuspendedDuration() > 0 || s.isGrantExpired(c.now, member.FailureTimeout)) {
+			count++
+		}
+	}
+	return count
+}
+
+// getPartitionDelay returns for how long a link must have been reported. Every member reports once
+// more. Links that are only slow recover meanwhile, and are likelier in a large cluster, under
+// overload, and where no single member explains the reports. Unless many members
+// fail together, the delay must let service resume within 30 s; docs/membership.md has the sum.
+func (c *coordinator) getPartitionDelay(reported linkGraph) time.Duration {
+	timeout, delay := c.config.FailureTimeout, c.timing.renewal+c.timing.heartbeat
+	switch scaled := scaleBoundedInterval(timeout, len(c.sessions)); {
+	case len(c.sessions) <= smallClusterSize:
+		return delay
+	case c.now < c.congestionDeadline:
+		return delay + 2*scaled + maxExtensionFactor*timeout
+	case c.isOverloaded() || reported.countDisjointLinks() > 1:
+		return delay + timeout
+	default:
+		return delay + scaled
+	}
+}
+
+// listReportedLinks counts a report only between members that have both renewed
 // without a gap for its whole period. A stalled or suspended peer also stops acknowledging.
 // It leaves out the links that have been reported for less than minAge.
-func (c *coordinator) listBrokenLinks(minAge time.Duration) linkGraph {
+func (c *coordinator) listReportedLinks(minAge time.Duration) linkGraph {
 	current := c.getState()
 	isSteady := func(member *record, period time.Duration) bool {
 		s := c.sessions[member.ID]
-		return s.deathCause == "" && s.isRenewing(c.now, member.FailureTimeout) && s.renewalTime-s.steadyTime >= period
+		return s.deathCause == "" && s.renewalTime-s.steadyTime >= period
 	}
 	graph := linkGraph{}
 	for index := range current.Members {
@@ -120,18 +150,34 @@ func (c *coordinator) listBrokenLinks(minAge time.Duration) linkGraph {
 	return graph
 }
 
+// listBrokenLinks is listReportedLinks without the members whose renewal is overdue.
+// That renewal will show whether the member or the coordinator was late.
+func (c *coordinator) listBrokenLinks(minAge time.Duration) linkGraph {
+	graph := c.listReportedLinks(minAge)
+	for id := range graph {
+		if !c.sessions[id].isRenewing(c.now, c.getState().findMember(id).FailureTimeout) {
+			graph.removeMember(id)
+		}
+	}
+	return graph
+}
+
 // detectPartition decides the death of the fewest members that restores connectivity among the rest.
 func (c *coordinator) detectPartition() {
-	graph := c.listBrokenLinks(0)
-	if len(graph) == 0 || !c.hasRecentQuorum() {
+	if c.now < c.minPartitionTime {
 		return
 	}
-	delay := c.getPartitionDelay(graph)
+	c.markCongestion()
+	reported := c.listReportedLinks(0)
+	if len(reported) == 0 || !c.hasRecentQuorum() {
+		return
+	}
+	delay := c.getPartitionDelay(reported)
 	if len(c.listBrokenLinks(delay)) == 0 {
 		return
 	}
 	// The other members have reported the same fault up to one renewal interval later.
-	graph = c.listBrokenLinks(delay - c.timing.renewal - c.timing.heartbeat)
+	graph := c.listBrokenLinks(delay - c.timing.renewal - c.timing.heartbeat)
 
 	current := c.getState()
 	var cover []view.MemberID
@@ -150,7 +196,8 @@ func (c *coordinator) detectPartition() {
 		return 0
 	}
 	cover = append(cover, graph.takeCover(func(a, b view.MemberID) int {
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)),
+		// A link is reported only once it is used, so newer reports can show which end of the first is faulty.
+		return cmp.Or(cmp.Compare(len(reported[b]), len(reported[a])), cmp.Compare(getRank(a), getRank(b)),
 			cmp.Compare(c.sessions[a].renewal.Report.HeldLocks, c.sessions[b].renewal.Report.HeldLocks))
 	})...)
 	// One voter at a time, so that each is replaced before the next one exits.

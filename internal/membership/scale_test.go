@@ -110,27 +110,20 @@ func TestMembersThatReturnOneByOneAreNotEvicted(t *testing.T) {
 
 func TestSlowLinksEvictNobodyAndBrokenOnesAreResolved(t *testing.T) {
 	s := startLargeSimulator(t)
-	reportPairs := func(hosts []*simHost) {
-		for pair := range slices.Chunk(hosts, 2) {
-			s.reportUnreachable(pair[0], pair[1])
-		}
-	}
 	for range 4 { // There are always reports, and none lasts.
 		for _, hosts := range [][]*simHost{s.hosts[10:50], s.hosts[50:90]} {
-			reportPairs(hosts)
+			s.reportPairs(hosts)
 			s.runFor(10 * time.Second)
-			for _, host := range hosts {
-				host.process.report.Unreachable = nil
-			}
+			withdrawReports(hosts)
 		}
 	}
 	s.requireDepartureCount(0)
-	reportPairs(s.hosts[10:50])
+	s.reportPairs(s.hosts[10:50])
 	s.runFor(30 * time.Second)
 	s.requireDepartureCount(20)
 }
 
-// Of the 30 s until service resumes, the first report can take 14 s and the recovery 2 s.
+// Of the 30 s until service resumes, the first report can take 10 s and the recovery 1 s.
 func TestMemberWithBrokenLinksIsRemovedInTimeAtFullSize(t *testing.T) {
 	t.Parallel()
 	s := newSimulator(t, simOptions{nodeCount: referenceClusterSize, voterCount: 3, method: fence.MethodLease})

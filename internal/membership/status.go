@@ -97,7 +97,7 @@ func (c *coordinator) describeSession(member *record, node *wire.NodeStatus) {
 	if s.renewal != nil {
 		node.Load, node.LoadAgeSeconds = s.renewal.Report, (c.now - s.renewalTime).Seconds()
 	}
-	if c.now >= s.grantTime+newTiming(member.FailureTimeout).lease && !member.Draining {
+	if s.isGrantExpired(c.now, member.FailureTimeout) && !member.Draining {
 		node.State = wire.NodeSuspended
 	}
 }

@@ -29,7 +29,9 @@ func TestLargeClusterDialsOnDemandAndChargesTheConnection(t *testing.T) {
 	pair.runUntil(func() bool {
 		return pair.lower.mesh.GetMemoryBytes() == linkBytes && pair.higher.mesh.GetMemoryBytes() == linkBytes
 	})
-	pair.runUntil(func() bool { return !pair.lower.mesh.IsConnecting(2) })
+	if pair.lower.mesh.IsConnecting(2) {
+		t.Fatal("IsConnecting hides the silence of an established connection")
+	}
 }
 
 func TestHighNodeNumberDefersOnlyEagerDials(t *testing.T) {
@@ -70,6 +72,9 @@ func TestFrozenPeersDoNotBlockALiveOne(t *testing.T) {
 	checkError(t, frozen.Close())
 	unreachable := mesh.peers[3]
 	deadline := unreachable.connectingDeadline
+	if delay := time.Until(deadline); delay > 9*time.Second {
+		t.Fatalf("IsConnecting delays a report by %v, and the bound on resumption allows 9 s", delay)
+	}
 	pair.runUntil(func() bool { return unreachable.hasFailed })
 	if mesh.startDial(unreachable); !mesh.IsConnecting(3) || !unreachable.connectingDeadline.Equal(deadline) {
 		t.Fatalf("a redial moved connectingDeadline from %v to %v", deadline, unreachable.connectingDeadline)

@@ -20,10 +20,9 @@ const (
 	// formationDelay defers eager dials if a node number is above maxEagerMemberCount:
 	// the view is then probably that of a large cluster whose nodes are still joining.
 	formationDelay = 15 * time.Second
-	// IsConnecting holds for at most firstConnectionTime from the first dial, and
-	// then for firstAcknowledgementTime from the first connection.
-	firstConnectionTime      = 12 * time.Second
-	firstAcknowledgementTime = 2 * time.Second
+	// firstConnectionTime bounds IsConnecting to three dials that time out. It delays
+	// the removal of a member with broken links, which must end well within 30 s.
+	firstConnectionTime = firstConnectTimeout + 2*connectTimeout
 )
 
 // Endpoint is the user of the lock channel. It retransmits by itself, so a
@@ -79,7 +78,7 @@ type peer struct {
 	redialTimer *time.Timer
 	// failureCount counts failed dials and broken connections since the last stable one.
 	failureCount int
-	// connectingDeadline is zero until the first dial or connection.
+	// connectingDeadline is zero until the first dial.
 	connectingDeadline time.Time
 	// hasFailed and hasConnected are never reset.
 	hasFailed, hasConnected bool
@@ -152,11 +151,11 @@ func (m *Mesh) CountLinks() int { return m.linkCount }
 func (m *Mesh) IsComplete() bool { return m.linkCount == len(m.peers) || !m.isEager }
 
 // IsConnecting reports whether the first connection on demand to member id is
-// still being opened, or has just been. Its silence is then no sign of a
-// partition: either side may have a thousand other handshakes to do.
+// still being opened. Its silence is then no sign of a partition: either side
+// may have a thousand other handshakes to do.
 func (m *Mesh) IsConnecting(id view.MemberID) bool {
 	peer := m.peers[id]
-	return !m.isEager && peer != nil && time.Now().Before(peer.connectingDeadline)
+	return !m.isEager && peer != nil && !peer.hasConnected && time.Now().Before(peer.connectingDeadline)
 }
 
 // SendOutput passes the endpoint's new output to the connections. Call it once
@@ -231,9 +230,7 @@ func (m *Mesh) installLink(peer *peer, installed *link) {
 	m.stopRedialTimer(peer)
 	installed.peer, peer.link = peer, installed
 	m.linkCount++
-	if !peer.hasConnected {
-		peer.hasConnected, peer.connectingDeadline = true, installed.startTime.Add(firstAcknowledgementTime)
-	}
+	peer.hasConnected = true
 	m.endpoint.ResetConnection(peer.member.ID)
 	m.markReady(peer)
 }
