@@ -1,34 +1,38 @@
 package membership
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
-const (
-	// readBufferLength holds a renewal, and is small because a coordinator has one for each member.
-	readBufferLength = 576
-	// maxQueuedFrames bounds the frames that wait for the dispatcher.
-	maxQueuedFrames = 256
-	// idleTimeoutFactor failure timeouts pass between two searches for idle connections.
-	idleTimeoutFactor = 3
-)
+// idleTimeoutFactor failure timeouts pass between two searches for idle connections and links.
+const idleTimeoutFactor = 3
 
 type connection struct {
 	net.Conn
+	// pollable and its socket are nil unless Conn is a PollableConn.
+	pollable PollableConn
+	socket   syscall.RawConn
+	// link is set once the hellos have been exchanged.
+	link *link
+	// frames belongs to the reader, of which there is at most one.
+	frames frameSplitter
 	// answerDeadline is set by the first write after the last read, and is otherwise zero.
 	answerDeadline time.Duration
 	// isIdle is set if the connection has carried nothing since the last search.
 	isIdle bool
 }
 
-type receivedFrame struct {
-	link *link
-	conn *connection
-	body []byte
+func newConnection(raw net.Conn) *connection {
+	if pollable, ok := raw.(PollableConn); ok {
+		if socket, err := pollable.SyscallConn(); err == nil {
+			return &connection{Conn: raw, pollable: pollable, socket: socket}
+		}
+	}
+	return &connection{Conn: raw}
 }
 
 // serve returns once the connection has its own goroutine, or is closed.
@@ -57,7 +61,7 @@ func (n *network) openConnection(raw net.Conn, isDialer bool) (*connection, *hel
 		n.mutex.Unlock()
 		return nil, nil, errors.Join(ErrClosed, raw.Close())
 	}
-	conn := &connection{Conn: raw}
+	conn := newConnection(raw)
 	n.conns[conn] = true
 	n.readers.Add(1)
 	err := raw.SetDeadline(time.Now().Add(timeout))
@@ -87,7 +91,7 @@ func (n *network) exchangeHellos(conn *connection, isDialer bool) (*hello, error
 			return nil, err
 		}
 	}
-	body, err := readFrame(conn, maxHelloLength)
+	body, err := readHelloFrame(conn)
 	if err != nil {
 		return nil, err
 	}
@@ -108,55 +112,9 @@ func (n *network) attachConnection(address string, conn *connection) {
 	defer n.mutex.Unlock()
 	l := n.getLink(address)
 	// The peer may still send on the previous one, which ends when it is idle.
-	l.conn, l.dialError, l.dialBackoff = conn, nil, backoff{}
+	conn.link, l.conn, l.dialError, l.dialBackoff = l, conn, nil, backoff{}
 	n.scheduleLink(l)
-	go n.readFrames(l, conn) // The handshake has grown the stack of the present goroutine.
-}
-
-// readFrames leaves the frames of a coordinator's members to the dispatcher, so
-// that its own stack stays small and the voters' frames need not wait for them.
-func (n *network) readFrames(l *link, conn *connection) {
-	defer n.closeConnection(conn)
-	defer n.dropConnection(l, conn)
-	reader := bufio.NewReaderSize(conn, readBufferLength)
-	for {
-		body, err := readFrame(reader, maxFrameLength)
-		if err != nil {
-			if !isConnectionError(err) {
-				n.logClosure(l, err)
-			}
-			return
-		}
-		n.mutex.Lock()
-		// Replies take the connection on which the peer was last heard.
-		conn.answerDeadline, conn.isIdle, l.conn = 0, false, conn
-		isDirect := l.isVoter || len(n.conns) <= smallClusterSize
-		n.mutex.Unlock()
-		frame := receivedFrame{link: l, conn: conn, body: body}
-		if isDirect {
-			n.dispatchFrame(frame)
-			continue
-		}
-		select {
-		case n.frames <- frame:
-		case <-n.runner.stopped.Done():
-			return
-		}
-	}
-}
-
-func (n *network) logClosure(l *link, err error) {
-	n.runner.config.Logger.Warn("closed a membership connection", "address", l.address, "error", err)
-}
-
-func (n *network) dispatchFrame(frame receivedFrame) {
-	message, err := decodeMessage(frame.body)
-	if err != nil {
-		n.logClosure(frame.link, err)
-		abortConnection(frame.conn)
-		return
-	}
-	n.runner.step(func(m *Machine) { m.Receive(message) })
+	go n.runReader(conn) // The handshake has grown the stack of the present goroutine.
 }
 
 func (n *network) runDispatcher() {
@@ -168,6 +126,7 @@ func (n *network) runDispatcher() {
 			n.dispatchFrame(frame)
 		case <-ticker.C:
 			n.closeIdleConnections()
+			n.deleteIdleLinks()
 		case <-n.runner.stopped.Done():
 			return
 		}
@@ -193,10 +152,16 @@ func (n *network) closeIdleConnections() {
 }
 
 // abortConnection makes the reader of conn close it. Close itself can block on a TLS alert.
-func abortConnection(conn net.Conn) { _ = conn.SetDeadline(time.Unix(1, 0)) }
+func abortConnection(conn *connection) {
+	_ = conn.SetDeadline(time.Unix(1, 0))
+	if conn.socket != nil { // This wakes the poller, and sends nothing. It fails if conn has already ended.
+		_ = conn.socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
+	}
+}
 
-func (n *network) dropConnection(l *link, conn *connection) {
+func (n *network) dropConnection(conn *connection) {
 	n.mutex.Lock()
+	l := conn.link
 	wasCurrent := l.conn == conn
 	if wasCurrent {
 		l.conn = nil

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -59,24 +58,53 @@ func appendFrame(buffer []byte, value any) []byte {
 	return buffer
 }
 
-// readFrame returns the body of the next frame. It allocates only as the bytes arrive.
-func readFrame(reader io.Reader, maxLength uint32) ([]byte, error) {
-	var lengthField [frameHeaderLength]byte
-	if _, err := io.ReadFull(reader, lengthField[:]); err != nil {
-		return nil, err
-	}
-	length := binary.LittleEndian.Uint32(lengthField[:])
+func decodeBodyLength(header []byte, maxLength uint32) (int, error) {
+	length := binary.LittleEndian.Uint32(header)
 	if length > maxLength {
-		return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxLength)
+		return 0, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxLength)
 	}
-	if length <= maxHelloLength {
-		body := make([]byte, length)
-		_, err := io.ReadFull(reader, body)
-		return body, err
-	}
-	var body bytes.Buffer
-	if _, err := io.CopyN(&body, reader, int64(length)); err != nil {
+	return int(length), nil
+}
+
+// readHelloFrame returns the body of the first frame, and reads nothing beyond it.
+func readHelloFrame(reader io.Reader) ([]byte, error) {
+	var header [frameHeaderLength]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, err
 	}
-	return body.Bytes(), nil
+	length, err := decodeBodyLength(header[:], maxHelloLength)
+	if err != nil {
+		return nil, err
+	}
+	body := make([]byte, length)
+	_, err = io.ReadFull(reader, body)
+	return body, err
+}
+
+// frameSplitter finds the frames of a stream. It holds memory only for the bytes of an incomplete one.
+type frameSplitter struct{ partial []byte }
+
+// splitFrames passes handleBody each frame that data completes. body is valid only during that call.
+func (s *frameSplitter) splitFrames(data []byte, handleBody func(body []byte) error) error {
+	if len(s.partial) > 0 {
+		s.partial = append(s.partial, data...)
+		data = s.partial
+	}
+	for len(data) >= frameHeaderLength {
+		length, err := decodeBodyLength(data, maxFrameLength)
+		if err != nil {
+			return err
+		}
+		if len(data) < frameHeaderLength+length {
+			break
+		}
+		if err := handleBody(data[frameHeaderLength:][:length]); err != nil {
+			return err
+		}
+		data, s.partial = data[frameHeaderLength+length:], nil
+	}
+	if len(s.partial) == 0 {
+		s.partial = append([]byte(nil), data...)
+	}
+	return nil
 }

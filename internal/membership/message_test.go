@@ -48,7 +48,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	initial, err := NewInitialState(bootstrap)
 	requireNoError(f, err)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if body, err := readFrame(bytes.NewReader(data), maxHelloLength); err == nil && !bytes.HasPrefix(data[frameHeaderLength:], body) {
+		if body, err := readHelloFrame(bytes.NewReader(data)); err == nil && !bytes.HasPrefix(data[frameHeaderLength:], body) {
 			t.Fatalf("frame body %q is not part of the input", body)
 		}
 		message, err := decodeMessage(data)

@@ -38,6 +38,8 @@ type network struct {
 	isClosed bool
 	links    map[string]*link
 	conns    map[*connection]bool
+	// poller is nil until there are more than smallClusterSize connections.
+	poller *poller
 	// ready lists the links that wait for a writer. One was last taken at progressTime.
 	ready        []*link
 	writerCount  int
@@ -56,6 +58,8 @@ type link struct {
 	isWriting, isDialing bool
 	// isVoter is set once the link has carried a message between voters.
 	isVoter bool
+	// isIdle is set if the link has had no use and no connection since the last search.
+	isIdle bool
 	// dialError is the failure of the last dial, unless that was refused.
 	dialError   error
 	dialBackoff backoff
@@ -85,7 +89,25 @@ func (n *network) getLink(address string) *link {
 	if n.links[address] == nil {
 		n.links[address] = &link{address: address}
 	}
+	n.links[address].isIdle = false
 	return n.links[address]
+}
+
+// deleteIdleLinks forgets the addresses that are no longer used, since replaced machines may each have a new one.
+func (n *network) deleteIdleLinks() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for conn := range n.conns { // A connection that has been replaced can become the link's again.
+		if conn.link != nil {
+			conn.link.isIdle = false
+		}
+	}
+	for address, l := range n.links {
+		if l.isIdle && !l.isWriting && !l.isDialing {
+			delete(n.links, address)
+		}
+		l.isIdle = true
+	}
 }
 
 // send never blocks.
@@ -149,7 +171,7 @@ func (n *network) runWriter() {
 		// If it fails, so does Write.
 		_ = conn.SetWriteDeadline(time.Now().Add(n.timeout + n.scaleBoundedInterval(3*n.timeout)))
 		if _, err := conn.Write(data); err != nil {
-			n.dropConnection(l, conn)
+			n.dropConnection(conn)
 		}
 	}
 }
@@ -196,4 +218,7 @@ func (n *network) close() {
 	n.mutex.Unlock()
 	n.readers.Wait()
 	n.writers.Wait()
+	if n.poller != nil {
+		n.poller.close()
+	}
 }

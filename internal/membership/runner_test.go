@@ -102,7 +102,8 @@ func (c *testCluster) startNode(n *testNode) {
 		},
 		DataDirectory: c.getDataDirectory(n),
 		Dial: func(ctx context.Context, _ uint32, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return newPollableSocket(conn), err
 		},
 		OnView:         n.view.Store,
 		OnLease:        func(deadline time.Duration) { n.leaseDeadline.Store(int64(deadline)) },
@@ -118,7 +119,7 @@ func (c *testCluster) startNode(n *testNode) {
 
 func serveListener(listener net.Listener, runner *Runner) {
 	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-		go runner.ServeConn(conn)
+		go runner.ServeConn(newPollableSocket(conn))
 	}
 }
 
@@ -337,7 +338,7 @@ func TestRunnerRejectsBadConnections(t *testing.T) {
 		requireNoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
 		_, err = conn.Write(input)
 		for err == nil {
-			_, err = readFrame(conn, maxFrameLength)
+			_, err = conn.Read(make([]byte, maxHelloLength))
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s: the connection stayed open", name)
@@ -347,7 +348,7 @@ func TestRunnerRejectsBadConnections(t *testing.T) {
 	c.waitUntilServing()
 }
 
-// Above smallClusterSize, the coordinator uses shared writers and the dispatcher, and joiners search one seed at a time.
+// Above smallClusterSize, the coordinator uses shared writers, the poller and the dispatcher, and joiners search one seed at a time.
 func TestRunnerServesLargeClusterThroughFailover(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, smallClusterSize+16)

@@ -56,11 +56,7 @@ func (c *Conn) Read(destination []byte) (count int, err error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	if len(c.unread) > 0 || len(destination) == 0 {
-		count = copy(destination, c.unread)
-		if c.unread = c.unread[count:]; len(c.unread) == 0 {
-			c.unread = nil
-		}
-		return count, nil
+		return c.takeUnread(destination), nil
 	}
 	for count == 0 && c.readError == nil && err == nil {
 		err = c.rawConn.Read(func(descriptor uintptr) (isDone bool) {
@@ -71,11 +67,44 @@ func (c *Conn) Read(destination []byte) (count int, err error) {
 	if count > 0 {
 		return count, nil
 	}
-	var failure *net.OpError
-	if errors.As(c.readError, &failure) && failure.Op == localAlertOperation {
+	return 0, c.selectReadError(err)
+}
+
+// ReadAvailable is Read, but returns zero bytes instead of waiting. If it neither
+// fills destination nor fails, further input makes the socket of SyscallConn readable.
+func (c *Conn) ReadAvailable(destination []byte) (count int, err error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if count = c.takeUnread(destination); count < len(destination) && c.readError == nil {
+		err = c.rawConn.Read(func(descriptor uintptr) (isDone bool) {
+			receivedCount, _ := c.receiveRecords(int(descriptor), destination[count:])
+			count += receivedCount
+			return true
+		})
+	}
+	if count == len(destination) { // c.unread precedes c.readError.
+		return count, nil
+	}
+	return count, c.selectReadError(err)
+}
+
+// SyscallConn returns the socket, for polling. Reading or writing it would corrupt the stream.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.rawConn, nil }
+
+func (c *Conn) takeUnread(destination []byte) (count int) {
+	count = copy(destination, c.unread)
+	if c.unread = c.unread[count:]; len(c.unread) == 0 {
+		c.unread = nil
+	}
+	return count
+}
+
+// selectReadError prefers c.readError to socketError, and sends the peer the alert for it.
+func (c *Conn) selectReadError(socketError error) error {
+	if failure, ok := errors.AsType[*net.OpError](c.readError); ok && failure.Op == localAlertOperation {
 		c.sendLastRecord(c.readError)
 	}
-	return 0, cmp.Or(c.readError, err)
+	return cmp.Or(c.readError, socketError)
 }
 
 // receiveRecords reads once without blocking. isDone is false if there is no input.

@@ -311,3 +311,43 @@ func TestWaitingConnsHoldNoBuffersAndAreCharged(t *testing.T) {
 		t.Errorf("%d bytes are charged after Close", port.usedBytes.Load())
 	}
 }
+
+func TestReadAvailableNeitherWaitsNorHidesInput(t *testing.T) {
+	pair := connectStandardPeer(t, true)
+	// readUntilShort waits for the socket, and then reads as a poller does.
+	readUntilShort := func() (received []byte, err error) {
+		checkError(t, mustSucceed(pair.conn.SyscallConn()).Control(func(descriptor uintptr) {
+			events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
+			for errors.Is(err, unix.EINTR) || err == nil && events[0].Revents == 0 {
+				_, err = unix.Poll(events, -1)
+			}
+		}))
+		buffer := make([]byte, 3)
+		for count := len(buffer); count == len(buffer) && err == nil; {
+			count, err = pair.conn.ReadAvailable(buffer)
+			received = append(received, buffer[:count]...)
+		}
+		return received, err
+	}
+	var records []byte
+	pair.socket.write = func(data []byte) { records = append(records, data...) }
+	mustSucceed(pair.standard.Write([]byte("first record")))
+	mustSucceed(pair.standard.Write([]byte("last")))
+	firstLength := getRecordLength(records)
+	checkError(t, pair.standard.CloseWrite())
+	checkError(t, pair.socket.SetDeadline(time.Time{})) // CloseWrite has set one.
+	for _, step := range []struct {
+		input         []byte
+		expected      string
+		expectedError error
+	}{
+		{records[:firstLength-1], "", nil},
+		{records[firstLength-1 : firstLength+1], "first record", nil},
+		{records[firstLength+1:], "last", io.EOF},
+	} {
+		mustSucceed(pair.socket.Conn.Write(step.input))
+		if received, err := readUntilShort(); string(received) != step.expected || !errors.Is(err, step.expectedError) {
+			t.Fatalf("ReadAvailable = %q, %v, expected %q, %v", received, err, step.expected, step.expectedError)
+		}
+	}
+}
