@@ -62,13 +62,59 @@ return one by one over 9 s and one dead, the old rule removed 9 and the new one 
 
 ## Memory
 
-A member costs the coordinator about 9 kB of resident memory: a 4 kB goroutine stack, 2 kB of cipher state, and the
-collector's slack on both. The reader only reads frames, so its stack does not grow; one dispatcher decodes them, and two
-writers serve all members. Replacing the readers with an epoll set would save about 6 MB at 1,000 members, and is not built.
+With a waiting goroutine for each member, a member cost the coordinator about 9 kB: a 4 kB stack, 2 kB of cipher state, a
+buffer, and the collector's slack. Idle, with `cluster up --nodes 1000 --memory-cap 150MB --fence-method lease` on 10 cores
+of a shared machine, built without cgo, in samples of 10 s:
 
-## A single member with broken links
+| Reading of the members' connections | Runs | Resident MiB | Of a core |
+|---|---|---|---|
+| A waiting goroutine for each | 1 | 32.5 | 13.5 to 14.1% |
+| One goroutine polls, reads and dispatches | 1 | 26.7 to 27.3 | 10.3 to 11.4% |
+| **An epoll set starts a reader when there is input** | 2 | 28.6 to 29.7 | 13.6 to 15.4% |
+
+The second lost although it is the cheapest. In the connection storm below, two of its four runs collapsed, with at least 51 and 426
+members declared dead for missed renewals. The likely cause, which was not isolated: it took each member's whole backlog
+in turn, so a round grew with the lag, whereas readers that queue for the dispatcher take turns with one frame each. Those
+runs also examined all reports of broken links at every plan.
+
+## Broken links
 
 On 1,000 machines, one lost its links to some peers and kept the coordinator. It was removed 32 s after the first request
 stalled, which breaks the promise of 30 s: 13 s until the first report, 13.5 s for which a link had to stay reported, and
-the lease. The window is now 7.5 s where one member explains all reports, and unchanged otherwise. That would have made it
-26 s. `TestMemberWithBrokenLinksIsRemovedInTimeAtFullSize` fails with the old window. The machines' run was not repeated.
+the lease. A window of 7.5 s for a single member left three holes:
+
+- Overload, or any other report, selected the window of 31.5 s. Now only many suspensions or many lasting reports do.
+- Each stall of the coordinator above a second restarted the count, without limit. Gaps are now measured on the member's clock.
+- A first connection had 14 s, and the window, which tolerates the same slowness, came on top. It now has 9 s.
+
+Real daemons with `lease` fencing ran on 10 cores. Routing rules in a network namespace dropped the traffic between each faulty
+member and 20 others, some of which then requested many new locks. The stall was SIGSTOP of the coordinator for 1.05 s (96 nodes)
+or 1.5 s, with 4 s between. "Before" used proxies and a lighter load. Single runs; the longest wait of a request:
+
+| Nodes | Faulty members | Before | After |
+|---|---|---|---|
+| 96 | 1 | 14.5 s | 13.6 s |
+| 96 | 3 | 32.3 s | 19.7 s |
+| 96 | 1, with stalls | Not served after 94 s | 20.3 s |
+| 1,000 | 1 | Not run | 23.2 s |
+| 1,000 | 3, with stalls | Not run | 25.1 s |
+
+An earlier version took 32 to 38 s at 1,000 nodes with five times these requests, which saturated the cores: 14,000 to 20,000 of
+60,000 waited over 9 s. That was not repeated, and neither was the run on separate machines.
+
+The simulator's congestion has no lock connections, so false reports were sought in a storm: 991 of 1,000 daemons on the 10 cores
+each requested 60 new locks at once, which takes 37 s or more and suspends members a thousand times.
+
+| Long window when | Runs with a false eviction for broken links |
+|---|---|
+| Overloaded, or several members reported (before) | 0 of 4 |
+| Many links have been reported for 3 s | 2 of 4, one voter each; 0 of 3 with the polling goroutine above |
+| **That, or many members are suspended** | 0 of 4 |
+
+The guess that congestion always shows as many reports was wrong: suspended members report nothing.
+
+| Option that lost | Why |
+|---|---|
+| One short window for any number of members | It would remove 20 healthy members when 20 links are slow for 10 s more |
+| Suspend a reported member, so that its lease ends during the window | Not built: a false report would stop a healthy node |
+| Have both ends of a reported link test all their peers | Not built: it would show the faulty end, but opens up to 2,000 connections during congestion |
