@@ -164,6 +164,8 @@ On 8 shared cores of a 32-vCPU machine, after the first two fixes. A survivor ha
 |---|---|---|---|
 | Long, all ten scenarios, 20 minutes | 129185542 | 4,888,771 | The membership finding in `lease`; nothing else |
 | `embedded-agent`, `twelve-nodes`, `slow-network` | 65144963 | 1,251,354 | The membership finding in `twelve-nodes`; nothing else |
+| `embedded-agent`, `embedded-lease`, `seventy-nodes` | 690800021 | 736,187 | The first membership check failed in `seventy-nodes` on epochs alone; the corrected one accepts that record |
+| `seventy-nodes`, `slow-network`, on 6dac63a | 157797453 | 467,834 | No violation |
 
 With equal seeds on two cores, the short form took 58.6 and 57.1 s, and 49.9 and 58.9 s before.
 
