@@ -88,3 +88,16 @@ script, where "transcript" means that only the expected transcript differs. An e
 | Memory reservation |  |  |  | transcript |
 | Admission of new locks | seed 17: panic |  |  | transcript |
 | Link window | seed 351: cap. After later policy changes no seed of 3,000 did; `TestLookupsAtStalledDirectoryStayUnderCap` was written for it |  |  |  |
+
+## A false order violation
+
+Seed 711889 of 20,000 fresh ones reported a waiter that was passed. The model notes the queue of each master that is fenced, to
+check that no disclosed ticket survives without the waiters ahead of it. Here it compared two queues. One request had an
+undisclosed ticket at the first master to die, and its node's link delivered nothing to the next. The other was sent 26 s after
+that death, and was in the second master's queue when that died too. No master ever had both. The model now requires the
+later ticket to have existed at the death at which the earlier one was noted, which leaves every pair of one queue checked.
+
+## The link reserve weakened a workload
+
+Tripling the links' reserve ([memory-layout.md](memory-layout.md)) halved the record limit under the pressure workload's cap, so
+that an overrun stayed below the cap. A review noticed it ([design-review.md](design-review.md)). That cap is now tripled too.

@@ -51,6 +51,8 @@ type request struct {
 	tickets        [resource.KindCount]uint64
 	// lostTickets holds the tickets that a master had assigned when it was fenced.
 	lostTickets [resource.KindCount]uint64
+	// lastLostTickets holds the highest ticket in that master's copy of the group. Higher ones were assigned after the fence.
+	lastLostTickets [resource.KindCount]uint64
 	// predecessors holds the conflicting requests that had a ticket when this one was sent.
 	predecessors [resource.KindCount][]*request
 	// wasInCycle is set once the request has been part of a wait-for cycle.
@@ -135,6 +137,10 @@ func (m *model) recordTicket(queued *request, kind resource.Kind, ticket uint64)
 // recordQueueOrder notes the queue positions that only a failing master knows.
 func (m *model) recordQueueOrder(master *node) {
 	for _, group := range master.engine.ListGroupCopies() {
+		var lastTicket uint64
+		for _, waiter := range group.Waiters {
+			lastTicket = max(lastTicket, waiter.Ticket)
+		}
 		for _, waiter := range group.Waiters {
 			owner := m.simulation.findNode(waiter.Owner)
 			if !group.IsActive || owner == nil {
@@ -144,7 +150,7 @@ func (m *model) recordQueueOrder(master *node) {
 			for _, candidate := range owner.clients {
 				for _, pending := range candidate.requests {
 					if found && candidate.session == session && pending.id == requestID && pending.converted == nil {
-						pending.lostTickets[waiter.Kind] = waiter.Ticket
+						pending.lostTickets[waiter.Kind], pending.lastLostTickets[waiter.Kind] = waiter.Ticket, lastTicket
 					}
 				}
 			}
@@ -189,7 +195,7 @@ func (m *model) checkOrder(granted *request, state *resourceState, kind resource
 		}
 		ticket := granted.tickets[kind]
 		isEarlier := ticket != 0 && (waiting.tickets[kind] != 0 && waiting.tickets[kind] < ticket ||
-			waiting.lostTickets[kind] != 0 && waiting.lostTickets[kind] < ticket && granted.lostTickets[kind] == ticket)
+			waiting.lostTickets[kind] < ticket && ticket <= waiting.lastLostTickets[kind] && granted.lostTickets[kind] == ticket)
 		// A conversion may pass the waiters that its held mode blocks.
 		if isEarlier || granted.converted == nil && slices.Contains(granted.predecessors[kind], waiting) {
 			m.simulation.failf("order: request %d of %v was granted on %s %v before request %d of %v",

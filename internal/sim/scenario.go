@@ -110,8 +110,9 @@ func drawScenario(random *rand.Rand) scenario {
 		s.capBytes, s.weights[actionSqueeze] = engine.MinCapBytes, 20+random.IntN(200)
 	}
 	if s.workload == workloadPressure {
-		// The cluster fills first, and then loses more nodes than its reserve covers.
-		s.capBytes, s.nodeCount = engine.MinCapBytes, 3+random.IntN(6)
+		// The cluster fills first, and then loses more nodes than its reserve covers. Under
+		// a smaller cap, the links' reserve would hide records that exceed their limit.
+		s.capBytes, s.nodeCount = 3*engine.MinCapBytes, 3+random.IntN(6)
 		s.protectedNodeCount, s.stepCount = random.IntN(4), 3000
 		s.fillerFileCount, s.fillerNameLength = drawElement(random, 1, 4, 100, 100), drawElement(random, 1, 200, 3000)
 		s.weights[actionDeliver] += 2 * s.weights[actionClient]
