@@ -154,7 +154,7 @@ waited at one time. For two owners that is the previous check.
 |---|---|---|
 | 201348843 | Exclusion. `Shutdown` of an embedded node released an in-process client's locks at `drain_timeout`, left without a fence and returned nil, while the program kept writing. It happened every time, also without load | Fixed in f72571f |
 | 201348843 | A conversion with `DemoteOnDeadlock` returned `ErrDeadlock` if its cancellation crossed the deadlock answer | Fixed in f479b1a |
-| 129185542, 65144963 | During `overlapping-faults`, one node reported the changes of two views under the later epoch, and not in their order, although `WatchMembership` promised "every later change, in order". No change was lost | Open |
+| 129185542, 65144963 | During `overlapping-faults`, one node reported the changes of two views under the later epoch, and not in their order, although `WatchMembership` promised "every later change, in order". No change was lost | Fixed: the replicated state records the epoch of each join and departure, in optional fields, and a node reports from those. Relaxing the check to the net change was the alternative |
 
 ### Runs
 

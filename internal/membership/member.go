@@ -8,14 +8,6 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/view"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
-)
-
-// The values of wire.MembershipEvent.Type.
-const (
-	EventJoined = "joined"
-	EventFenced = "fenced"
-	EventLeft   = "left"
 )
 
 // member is the role of every node: it joins, renews its lease and follows the state.
@@ -304,27 +296,8 @@ func (m *member) publishState(id view.MemberID) {
 	previous := m.view
 	m.view = m.state.newView()
 	m.output.View = m.view
-	if previous == nil {
-		return
-	}
-	m.reportMissing(previous, m.view, func(member *view.Member) string {
-		if departed := m.state.findDeparture(member.Node, member.Incarnation); departed != nil && departed.Cause == "" {
-			return EventLeft
-		}
-		return EventFenced
-	})
-	m.reportMissing(m.view, previous, func(*view.Member) string { return EventJoined })
-}
-
-// reportMissing adds an event for each member of present that absent lacks.
-func (m *member) reportMissing(present, absent *view.View, getType func(*view.Member) string) {
-	for index := range present.Members {
-		member := &present.Members[index]
-		if other := absent.FindMember(member.ID); other == nil || other.Incarnation != member.Incarnation {
-			m.output.Events = append(m.output.Events, wire.MembershipEvent{
-				Type: getType(member), Node: member.Node, Name: member.Name, Incarnation: member.Incarnation, Epoch: m.view.Epoch,
-			})
-		}
+	if previous != nil {
+		m.output.Events = append(m.output.Events, m.state.listEvents(previous)...)
 	}
 }
 

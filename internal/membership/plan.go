@@ -40,7 +40,8 @@ func (d *draft) removeMember(member record) {
 	index, _ := searchMember(d.Members, member.ID)
 	d.Members = slices.Delete(d.Members, index, index+1)
 	d.departed = append(d.departed, departure{
-		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Cause: member.Cause, AgentTimeout: member.AgentTimeout,
+		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name, JoinEpoch: member.JoinEpoch,
+		Cause: member.Cause, AgentTimeout: member.AgentTimeout,
 	})
 }
 
@@ -71,6 +72,7 @@ func (c *coordinator) proposeNextChange() {
 			return
 		}
 		next.Moves = d.listShardMoves()
+		next.recordEpoch(d.Version, d.Epoch)
 	} else if len(next.Members) == 0 && d.PolicyPaused == current.PolicyPaused &&
 		slices.Equal(d.Voters, current.Voters) && slices.Equal(d.PreviousVoters, current.PreviousVoters) {
 		return
@@ -79,6 +81,18 @@ func (c *coordinator) proposeNextChange() {
 	c.isProposing, c.needsEpoch = true, false
 	c.paceChange()
 	c.replica.proposeChange(next)
+}
+
+// recordEpoch marks the joins and departures of the change to version with the epoch of its view.
+func (c *change) recordEpoch(version uint64, epoch uint32) {
+	for index := range c.Members {
+		if member := &c.Members[index]; member.JoinVersion == version {
+			member.JoinEpoch = epoch
+		}
+	}
+	for index := range c.Departures {
+		c.Departures[index].Epoch = epoch
+	}
 }
 
 func (d *draft) listShardMoves() [][2]uint16 {

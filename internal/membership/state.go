@@ -36,6 +36,7 @@ type record struct {
 	view.Member
 	FailureTimeout time.Duration `json:"failure_timeout"`
 	JoinVersion    uint64        `json:"join_version"`
+	JoinEpoch      uint32        `json:"join_epoch,omitempty"`
 	Stage          stage         `json:"stage,omitempty"`
 	// Cause says why the member was declared dead.
 	Cause string `json:"cause,omitempty"`
@@ -52,6 +53,10 @@ type departure struct {
 	ID          view.MemberID `json:"id"`
 	Node        uint32        `json:"node"`
 	Incarnation uint64        `json:"incarnation"`
+	Name        string        `json:"name,omitempty"`
+	// JoinEpoch and Epoch are those of the first views with and without the member.
+	JoinEpoch uint32 `json:"join_epoch,omitempty"`
+	Epoch     uint32 `json:"epoch,omitempty"`
 	// Cause is empty if the member left after a drain.
 	Cause        string        `json:"cause,omitempty"`
 	AgentTimeout time.Duration `json:"agent_timeout,omitempty"`

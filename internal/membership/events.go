@@ -1,0 +1,56 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// The values of wire.MembershipEvent.Type.
+const (
+	EventJoined = "joined"
+	EventFenced = "fenced"
+	EventLeft   = "left"
+)
+
+// listEvents returns the changes of membership since previous in the order of their epochs,
+// also those of views that the node has skipped. Within one view, removals come first.
+// A change whose epoch s does not record counts as part of the last view.
+func (s *state) listEvents(previous *view.View) []wire.MembershipEvent {
+	var removals, joins []wire.MembershipEvent
+	newEvent := func(eventType string, member view.Member, epoch uint32) wire.MembershipEvent {
+		return wire.MembershipEvent{Type: eventType, Node: member.Node, Name: member.Name, Incarnation: member.Incarnation, Epoch: cmp.Or(epoch, s.Epoch)}
+	}
+	addRemoval := func(member view.Member) {
+		eventType, epoch := EventFenced, uint32(0)
+		if departed := s.findDeparture(member.Node, member.Incarnation); departed != nil {
+			if epoch = departed.Epoch; departed.Cause == "" {
+				eventType = EventLeft
+			}
+		}
+		removals = append(removals, newEvent(eventType, member, epoch))
+	}
+	for _, member := range previous.Members {
+		if current := s.findMember(member.ID); current == nil || current.Incarnation != member.Incarnation {
+			addRemoval(member)
+		}
+	}
+	for _, departed := range s.Departures {
+		if departed.JoinEpoch > previous.Epoch {
+			member := view.Member{Node: departed.Node, Name: departed.Name, Incarnation: departed.Incarnation}
+			joins = append(joins, newEvent(EventJoined, member, departed.JoinEpoch))
+			addRemoval(member)
+		}
+	}
+	for index := range s.Members {
+		member := &s.Members[index]
+		if known := previous.FindMember(member.ID); known == nil || known.Incarnation != member.Incarnation {
+			joins = append(joins, newEvent(EventJoined, member.Member, member.JoinEpoch))
+		}
+	}
+	events := slices.Concat(removals, joins)
+	slices.SortStableFunc(events, func(first, second wire.MembershipEvent) int { return cmp.Compare(first.Epoch, second.Epoch) })
+	return events
+}
