@@ -6,6 +6,7 @@ python3 benchmarks/plot.py latency RESULT.json... > plot.svg
 
 import csv
 import json
+import statistics
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
@@ -136,19 +137,22 @@ def read_memory_panel(argument: str) -> Panel:
 
 
 def read_latency_panel(paths: list[str]) -> Panel:
-    """Return the panel of runs that differ in their rate."""
-    results = sorted(
-        (json.loads(Path(path).read_text()) for path in paths),
-        key=lambda result: result["rate"],
-    )
+    """Return the panel of runs that differ in their rate, with the median of those that share one."""
+    results = [json.loads(Path(path).read_text()) for path in paths]
+
+    def get_median(rate: float, field: str) -> float:
+        return statistics.median(
+            float(result[field]) for result in results if result["rate"] == rate
+        )
+
     series = [
         Series(
             [
                 (
-                    result["ops_per_second"] / 1000,
-                    result[f"{source}_{percentile}_us"] / 1000,
+                    get_median(rate, "ops_per_second") / 1000,
+                    get_median(rate, f"{source}_{percentile}_us") / 1000,
                 )
-                for result in results
+                for rate in sorted({result["rate"] for result in results})
             ],
             color,
             f"{source} {percentile}" if source == "acquire" else "",
