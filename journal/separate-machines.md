@@ -7,7 +7,103 @@ absolute latencies say little, and each line below is a single run.
 
 ## The latest runs on 96 machines
 
-e79764b, one set of machines, fresh daemons for each run, 120 million held locks. The measured clock offsets spanned 39 ms.
+7685d08 stops waiting lookups from polling (c6cf04f), encodes a rebuild's locks as differences (d9eb0df) and shortens the
+directory's hash chains (2873fba, 7f5eb0c). P is 5711dc1, just before those changes, whose separate gains were not measured
+here. The runs used one set of machines in this order, with fresh daemons for each. Each held 120 million locks, and none had a
+refusal or an unplanned failure. H10 and H11 had violations until I corrected their clocks; see below.
+
+```sh
+loftlock bench --scenario heavy-master --nodes 96 --resources 60000000 --warmup 5s --settle-time 6s --echo-key-file KEY \
+    --start-time T --index K --output DIR FLAGS
+```
+
+| Run | Flags | Failure; resources of the master | Checked grants |
+|---|---|---|---|
+| H8 | `--duration 300s --echo-duration 30s --preload-time 70s` | SIGKILL at 200 s; 3,000,200 | 158,322,164 |
+| P | `--duration 24s --echo-duration 0 --preload-time 65s` | SIGKILL at 8 s; 3,000,205 | 123,638,015 |
+| H9 | As P | SIGKILL at 8 s; 3,000,202 | 123,637,357 |
+| O2 | `--names opaque --duration 40s --echo-duration 0 --preload-time 300s` | SIGKILL at 15 s; 3,146,505 | 125,643,291 |
+| H10 | As P | SIGSTOP at 8 s; 3,000,205 | 123,638,423 |
+| H11 | `--duration 212s --echo-duration 0 --preload-time 60s` | SIGKILL at 200 s; 3,000,204 | 147,302,294 |
+
+| Run | Slowest daemon's recovery, by its own clock, s | Service back after the fence, s | After the failure, s | Other groups' p99 before; during, ms | Ratio |
+|---|---|---|---|---|---|
+| P | 1.46 | 1.59 | 7.1 | 12.8; 31.9 | 2.5 |
+| H8 | 0.86 | 1.33 | 6.8 | 11.2; 20.6 | 1.8 |
+| H9 | 0.78 | 0.92 | 5.9 | 17.0; 27.7 | 1.6 |
+| H10 | 1.01 | 1.24; 1.16 with corrected clocks | 6.6 | 11.9; 18.9 | 1.6 |
+| H11 | 0.93 | 1.06; 0.98 with corrected clocks | 6.9 | 12.1; 19.9 | 1.7 |
+| O2 | 4.66 | 4.72 | 10.4 | 15.8; 22.9 | 1.5 |
+
+- Each holder's machine sent 32 MB during P's recovery, and 9 MB in H8 and H9. In H8 it had 0.3 to 0.7 core idle during the
+  pass, and the daemon used up to 0.8 core.
+- In P, H9, H10 and H11 the last waiting request to be answered was an overwrite, which had to revoke a holder's lock after
+  the rebuild. It came 0.07 to 0.13 s after the last daemon's recovery.
+- **I do not know why H8's last request took about 0.4 s longer.** Its history was already deleted when I looked. I guessed at a
+  queue for a shared directory that is on the dead node at that second. H11 repeated the seed and the second, and had no such delay.
+- In O2 the waiting requests were answered 4.0 s after the fence, and the remaining groups took the rest. The holders'
+  daemons had about 0.6 core for most of the recovery, and waited about as long for one.
+- Other groups' steady p99 was higher on these machines than on e79764b's, which lowers the ratios. P is the fair comparison.
+
+| Target | Measured | Met |
+|---|---|---|
+| T1 | H8, with the failure: p99 0.91 × the floor, p99.9 0.67 ×. The floor's tail was long in this run: H6's p99 was 8.0 ms | Yes; the peers were not run here |
+| T4 | 145 resident bytes per resource with two holders; 428 for ungroupable names | Within 88 + 64; not within 300 + 64 |
+| T5 | Peak 19% of the cap, and 45% in O2; largest idle daemon 21.7 MB | Yes; the kernel enforced no limit |
+| T6, after the fence | 0.92 to 1.33 s; 4.7 s for ungroupable names | In one of four runs, or two with corrected clocks; not for ungroupable names |
+| T6, after a silent failure | 6.6 s (H10) | Yes |
+| T6, other groups' p99 | 1.5 to 1.8 × | Yes |
+| T7 | H8: 4.84 while pinned, 1.14 after the recovery, 1.16 at the end | Yes |
+| T8 | Median 0.45 s; 2,803 of 2,822 moves became local in H8. In O2, 8 of 334 | For frames |
+| T9 | At most 432 migrations a second in any run | For the limit |
+| T10 | Idle 0.19% of a core (median over 20 s; highest member 0.31%, coordinator 1.4%). Loaded 1.34 × the echo daemons | Idle only |
+
+Milliseconds, as p50 / p99 / p99.9, including the failure.
+
+| | H8 | O2 |
+|---|---|---|
+| Operations a second | 248,790 | 248,246 |
+| Non-conflicting | 1.49 / 10.6 / 26.7 | 3.2 / 22.7 / 5,872 |
+| Before the failure | 1.49 / 10.0 / 20.2 | 3.1 / 20.6 / 43.8 |
+| Echo floor | 1.61 / 11.5 / 40.1 | |
+| Local | 0.24 / 4.0 / 12.2 | 0.28 / 4.8 / 14.0 |
+| Remote | 2.5 / 12.4 / 30.5 | 2.9 / 18.6 / 117 |
+| First use | 3.7 / 17.2 / 3,355 | 4.1 / 40.9 / 7,986 |
+| Conflicting | 6.1 / 2,315 / 5,234 | 7.9 / 5,604 / 8,791 |
+| Worst node | 2.8 / 39.3 / 97.0 | 2.4 / 2,265 / 9,060 |
+| Local grants | 48% | 13% |
+| Daemon cores; echo cores | 11.0; 8.2 | 13.9 |
+
+### Clock drift gave false violations
+
+The clock offsets spanned 30 ms before H8, so I kept the default uncertainty of 100 ms for all runs. The clocks then
+drifted. After 33 minutes, during H11, the offsets ranged from −82 to +33 ms, each measured over a request of 20 to 40 ms.
+The 20 violations that H10's report lists and the 20 of H11's are all at the node whose clock was furthest ahead.
+
+| Exclusion; sequence violations | H10 | H11 |
+|---|---|---|
+| Recorded times, uncertainty 100 ms | 6; 49 | 465; 5,318 |
+| Each machine's records shifted by its measured offset, uncertainty 30 ms | 0; 0 | 0; 0 |
+
+The second row is the stricter check, and used a patched reader. No other promise had a violation in either row, and the
+four earlier runs had none at all. Measure the offsets before and after each run. Offsets also lengthen the reported recovery,
+which starts at the earliest clock's fence and ends at the latest clock's answer: by 0.07 and 0.08 s in these two runs.
+
+### Rehearsal on 8 machines
+
+`heavy-master` with `--nodes 8 --resources 3000000 --duration 24s`, and a failure at 8 s of a master of 1.8 million resources.
+Each run had 6.2 to 6.3 million checked grants and no violation.
+
+| Build | Failure | Service back after the fence, s |
+|---|---|---|
+| 5711dc1 | SIGKILL | 1.05 |
+| bfe44ee | SIGKILL | 0.69 |
+| bfe44ee | SIGSTOP | 0.67 |
+| bfe44ee, `--names opaque` | SIGKILL | Failed as a measurement: I allowed 50 s for the placement, the holders were still pinning at the kill, and their load processes quit |
+
+## e79764b on 96 machines
+
+One set of machines, fresh daemons for each run, 120 million held locks. The measured clock offsets spanned 39 ms.
 No run had a violation, a refusal or an unplanned failure.
 
 ```sh
@@ -206,6 +302,7 @@ directories were on a disk that drops unsynchronized writes at a power loss; the
 | 1 | 93e1f75 | `--resources 2000000 --duration 190s` | 12,665,867 | 0 |
 | 2 | 93e1f75 | `--resources 1000000 --duration 130s` | 3,740,739 | 0 |
 | 3 | 93e1f75, upgraded to 245817f | `--resources 1000000 --duration 126s` | 5,193,227 | 0 |
+| 4 | bfe44ee | `--resources 2000000 --duration 150s` | 7,265,748 | 0 |
 
 | Run | Fault | Outcome |
 |---|---|---|
@@ -218,6 +315,14 @@ directories were on a disk that drops unsynchronized writes at a power loss; the
 | 2 | Coordinator's file system frozen for 25 s, and a member killed | It stepped down 1.8 s after the kill, stayed a member, and was replaced as a voter 6 s later |
 | 2 | Disk full on the coordinator and another voter, and a member killed | The view was committed. bbolt reused its pages, so this did not test a failing write |
 | 3 | SIGTERM, new binary and start on each node in turn, while its client held locks | No fence, and no other node lost a lock. Each stop took the 10 s `drain_timeout`. p99 9.8 ms, longest non-conflicting acquire 99 ms |
+| 4 | Power loss of the coordinator, then of a member | Another voter was the coordinator after 0.3 s. They were removed after 6.3 and 5.3 s, and rejoined |
+| 4 | 5% loss, 20% reordering and 2% duplication for 25 s | No eviction |
+| 4 | Full partition of a voter for 14 s | Only it was removed, after 5.4 s. Its client was told that its locks were lost, and it rejoined |
+| 4 | Wall clocks stepped by +1 h and −1 h on alternate machines for 10 s | No effect. The longest acquire of the run took 6.5 s |
+
+In run 4 one voter joined as a member at once, but served as a voter only after 13 s, with an empty log, once the coordinator
+had removed and added it twice. It started while daemons of the previous run, with the same key, were still being stopped. I
+guess that it learned their state and took its own disk for outdated, but did not confirm that.
 
 ## Earlier full-size runs on 96 machines
 
