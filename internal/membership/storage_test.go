@@ -1,9 +1,14 @@
 package membership
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -109,4 +114,27 @@ func TestRecoverRaisesEpoch(t *testing.T) {
 	_, err = Recover(directory, config)
 	checkErrorText(t, err, "in use by another process")
 	requireNoError(t, running.Close())
+}
+
+// The file is that of a voter of v0.1.0, after one of four nodes had left. Never regenerate it.
+func TestFirstFormatOpensWhole(t *testing.T) {
+	compressed, err := os.ReadFile("testdata/format1.db.gz")
+	requireNoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	requireNoError(t, err)
+	content, err := io.ReadAll(reader)
+	directory := t.TempDir()
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, FileName), content, 0o600)))
+	storage, err := openFileStorage(directory)
+	requireNoError(t, err)
+	stored, err := storage.Load()
+	requireNoError(t, err)
+
+	var original, reencoded any
+	requireNoError(t, errors.Join(json.Unmarshal(encodeJSON(stored), &reencoded), storage.database.View(func(transaction *bbolt.Tx) error {
+		return json.Unmarshal(transaction.Bucket(bucketName).Get(stateKey), &original)
+	}), storage.Close()))
+	if stored.Log == nil || !reflect.DeepEqual(reencoded, original) {
+		t.Errorf("the loaded state is not a voter's, or lacks part of the file: %.500s", encodeJSON(stored))
+	}
 }
