@@ -49,3 +49,14 @@ file at all. I first suspected a stray SIGTERM. The cause was the watchdog's thr
 its goroutine happened to be on the main thread, `/proc/self/fd` showed that frozen table, and the mount reopens files
 through that directory. It happened in 1 of 180 starts, and in 0 of 180 once the goroutine avoids the main thread. The
 tests now check the table of every mount that they start.
+
+## A reopened file lost its lock
+
+Two soaks of the independent test found two mounts holding one `flock` for some milliseconds, and a lost update. No fault was
+needed. The kernel reports a file's last close after `close` has returned, and identifies a `flock` or OFD owner by the open
+file's address, which the next `open` reuses. The new file found the old one's lock under its own ID and kept it, and the late
+report then released it. A loop of open, lock and close lost 29 of 79,736 locks.
+
+A `flock` owner is now the mount's own handle. OFD locks look like POSIX locks, whose owner spans handles, so a successful
+conversion ties the lock to the requesting handle, or takes a new lock if the release came first. Tying it before the conversion was
+simpler, but left a file whose upgrade failed with a lock that it never took. An OFD lock that is taken in this interval passes waiters, as if the file had stayed open.

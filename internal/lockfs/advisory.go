@@ -22,6 +22,10 @@ const (
 
 // advisoryOwner is an open file for flock and OFD locks, and a process for POSIX
 // locks. As on a local file system, flock and fcntl locks do not interact.
+//
+// The kernel's ID for an open file is derived from its address, which the next open
+// may reuse before the mount has heard of the close. flock therefore uses the handle's
+// ID. An OFD lock cannot, because FUSE does not tell it from a POSIX lock.
 type advisoryOwner struct {
 	id      uint64
 	isFlock bool
@@ -50,6 +54,9 @@ func (fs *fileSystem) decodeAdvisoryRequest(in *fuse.LkIn, isBlocking bool) advi
 	request := advisoryRequest{
 		node: fs.getHandle(in.Fh).node, owner: advisoryOwner{id: in.Owner, isFlock: in.LkFlags&fuse.LK_FLOCK != 0},
 		mode: loftlock.PR, handleID: in.Fh, isBlocking: isBlocking,
+	}
+	if request.owner.isFlock {
+		request.owner.id = in.Fh
 	}
 	if in.Lk.Typ == unix.F_WRLCK {
 		request.mode = loftlock.EX
@@ -188,7 +195,9 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 	if held := fs.getHeldLock(request); held != nil {
 		if request.owner.isFlock && !held.Mode().Covers(request.mode) {
 			fs.releaseOwnerLock(request) // flock(2) upgrades in two steps, and so never deadlocks.
-		} else if err := held.Convert(ctx, request.mode, waitOption); !errors.Is(err, loftlock.ErrReleased) {
+		} else if err := held.Convert(ctx, request.mode, waitOption); err == nil && fs.adoptLock(state, held, request.handleID) {
+			return nil
+		} else if err != nil && !errors.Is(err, loftlock.ErrReleased) {
 			return err
 		}
 	}
@@ -207,6 +216,18 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 		state.lock, state.handleID = lock, request.handleID
 	}
 	return err
+}
+
+// adoptLock ties held to handleID, unless it has been released, and reports whether it did.
+// It may be the OFD lock of a closed file, whose late release must not end it now.
+func (fs *fileSystem) adoptLock(state *advisoryLock, held *loftlock.Lock, handleID uint64) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if state.lock != held {
+		return false
+	}
+	state.handleID = handleID
+	return true
 }
 
 func (fs *fileSystem) getAdvisoryResource(request advisoryRequest) loftlock.Resource {
