@@ -149,3 +149,13 @@ backends were not found. For the same reason the earlier runs had not pinned Lof
 | Zipf | Valkey | 591, 576, 569 | 608, 592, 582 | 950, 1011, 1092 |
 | Zipf | PostgreSQL | 786, 1060, 715 | 220, 285, 198 | 1469, 1963, 1343 |
 | Zipf | etcd, open loop at 6,000 | 7, 7, 8 | 2, 2, 2 | 6373, 12231, 16253 |
+
+### No regression from peer protocol 3
+
+Series C's saturated throughput was up to 30% below series A's, and `run` took 13 ms against an earlier 10. The commits had not
+alternated. They did here, five times each on one machine, with 0.2 to 4% steal:
+
+| | 5711dc1 | ac5d8d2 |
+|---|---|---|
+| `bench --nodes 12 --rate 0 --duration 6s`, million operations a second | 4.21, 3.99, 4.33, 4.39, 4.37 | 4.26, 4.07, 4.32, 4.34, 4.35 |
+| `run x -- true`, mean of 200, ms | 11.3, 11.8, 11.5, 10.7, 10.4 | 11.1, 11.1, 11.0, 10.7, 10.5 |

@@ -154,7 +154,7 @@ affected. It is a documented limit: the supervisor is not told of the shell's ex
 | A search for repeated lines in the new non-test code matched only the heads of files, by shape | None |
 | `deadcode -test` lists `embedded.Node.Done` and an example | Kept: it is public, though no test calls it |
 | Only tests call `Cluster.GetKernelMemory` and `Cluster.StopNode` | Kept, since the local cluster is also the tests' fixture |
-| A coordinator never frees the small `link` record of an address | Kept. It grows only with distinct addresses |
+| A coordinator never frees the small `link` record of an address | Kept then, and bounded later ([membership-scale.md](membership-scale.md)) |
 
 ## Fourth review: postponed lookups, the index scan and the link reserve
 
@@ -183,3 +183,5 @@ the record limit seldom reached the cap. `TestMutations` did not show it, becaus
 | 8 KiB for each link, cap of 256 KiB | 11 of 2,000 |
 | 24 KiB, cap of 256 KiB | 1 of 6,000 |
 | 24 KiB, cap of 768 KiB | 14 of 4,000 |
+
+The workload now has the last row's cap.

@@ -90,6 +90,43 @@ new request waiting somewhere. Those nodes reported a size without records, so t
 collected the group again. Such a request needs no report at all. The same runs showed 9,000 packets a second of 2 kB on
 each holder, because a timer, and every wait for one full link, flushed all 95 links.
 
+## Fewer packets
+
+On 96 machines packets were the limit, and two sources of them were avoidable.
+
+**Waiting requests polled.** A lookup that a recovery held up was answered with "retry", and repeated every 32 ms. After 6 s
+without a master, many groups have a request waiting. I estimated several times the steady message rate on every node from
+that, at the time when the network is needed most; I did not count them on the machines.
+
+| Option | Verdict |
+|---|---|
+| A longer backoff | Adds its length to the recovery. Rejected on paper |
+| The directory keeps the lookup and forwards it later | It would store names, and a lookup can carry a request that is canceled meanwhile. Rejected on paper |
+| The directory delays its "retry" until the group or shard is ready | Chosen. It takes 12 bytes, and to the requester it is only a slow answer |
+
+In the engine's test, 100 waiting groups now send at most 500 lookups in a second. The backoff allows over 3,000.
+
+**A lock took 10 bytes.** A holder's locks differ little from one to the next, so an entry now holds differences: 2.4 bytes for
+a lock of a frame sequence in fresh memory. Where the holder's cells are scattered, the format needs about 6. The benchmark's
+holders have fresh memory, so it shows the better case. The holder's processor time did not change (0.30 s before, 0.29 and 0.30 after, 96 engines).
+
+These two and the shorter hash chains of [memory-layout.md](memory-layout.md) were measured together with real processes, so I
+cannot split their gains. [baseline.md](baseline.md) and [separate-machines.md](separate-machines.md) have the runs.
+
+| `heavy-master`, service back after the fence, s | Before | After |
+|---|---|---|
+| 16 nodes, frames, alternating | 0.60, 0.69, 0.57 | 0.48, 0.59, 0.56 |
+| 16 nodes, ungroupable, alternating, a noisy host | 3.21, 1.97, 2.09 | 2.20, 2.39, 2.21 |
+| 96 nodes on one machine, 300 s | 1.63 | 1.33 |
+| 96 machines, 24 s, one set of machines | 1.59 | 0.92; 1.06 to 1.33 in three other runs |
+| 96 machines, ungroupable, different sets | 5.8 | 4.7 |
+
+On 96 machines a holder sent 9 MB where it had sent 32, and other groups' p99 rose 1.6 times where it had risen 2.5 times.
+
+**Tried and not kept: finding a holder's groups through the index.** With frames there are few groups, and the scan of all cells
+looked like waste. But it also visits the groups in memory order, where their locks follow one another. The holder's time rose from
+0.24, 0.26 and 0.29 s to 0.43, 0.39 and 0.43 s.
+
 ## What is left
 
 A holder of frames spends 0.24 s encoding and the rest importing its own share, in system calls and in yields. With
