@@ -5,9 +5,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+	"testing"
 	"time"
 )
 
@@ -82,20 +84,53 @@ func stopDescendants(parentID int) (descendants []*os.Process) {
 	// A child that exits meanwhile may leave orphans to parentID, so the list is read until it is stable.
 	for previousCount := -1; previousCount != len(isStopped); {
 		previousCount = len(isStopped)
-		for _, content := range readThreadFiles(parentID, "children") {
-			for field := range strings.FieldsSeq(content) {
-				childID, err := strconv.Atoi(field)
-				if err != nil || isStopped[childID] {
-					continue
-				}
-				isStopped[childID] = true
-				if child, err := os.FindProcess(childID); err == nil && child.Signal(syscall.SIGSTOP) == nil {
-					descendants = append(append(descendants, child), stopDescendants(childID)...)
-				}
+		for _, childID := range listChildren(parentID) {
+			if isStopped[childID] {
+				continue
+			}
+			isStopped[childID] = true
+			if child, err := os.FindProcess(childID); err == nil && child.Signal(syscall.SIGSTOP) == nil {
+				descendants = append(append(descendants, child), stopDescendants(childID)...)
 			}
 		}
 	}
 	return descendants
+}
+
+// listChildren reads the kernel's lists of children, which exist only with CONFIG_PROC_CHILDREN, and otherwise scans.
+func listChildren(parentID int) (childIDs []int) {
+	lists := readThreadFiles(parentID, "children")
+	if len(lists) == 0 {
+		return scanChildren(parentID)
+	}
+	for field := range strings.FieldsSeq(strings.Join(lists, " ")) {
+		if childID, err := strconv.Atoi(field); err == nil {
+			childIDs = append(childIDs, childID)
+		}
+	}
+	return childIDs
+}
+
+// scanChildren reads the parent of every process, which is slow on a busy machine.
+func scanChildren(parentID int) (childIDs []int) {
+	entries, _ := os.ReadDir("/proc") // TestChildrenAreFound fails without it.
+	for _, entry := range entries {
+		processID, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		stat, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "stat")) // The process may have exited.
+		if _, actualParentID := parseStat(string(stat)); actualParentID == parentID {
+			childIDs = append(childIDs, processID)
+		}
+	}
+	return childIDs
+}
+
+// parseStat returns zero values if stat is empty. The fields follow the command's name, which may contain parentheses.
+func parseStat(stat string) (state string, parentID int) {
+	_, _ = fmt.Sscan(stat[strings.LastIndexByte(stat, ')')+1:], &state, &parentID)
+	return state, parentID
 }
 
 // waitForThreadStates waits until each thread's state is one of states. The wait is bounded, because
@@ -107,7 +142,7 @@ func waitForThreadStates(processID int, states string) {
 	}
 	waitUntil(timeout, time.Millisecond, func() bool {
 		for _, stat := range readThreadFiles(processID, "stat") {
-			if _, fields, _ := strings.Cut(stat, ") "); fields != "" && !strings.Contains(states, fields[:1]) {
+			if state, _ := parseStat(stat); !strings.Contains(states, state) {
 				return false
 			}
 		}
@@ -140,4 +175,19 @@ func waitUntil(timeout, interval time.Duration, condition func() bool) bool {
 		}
 	}
 	return true
+}
+
+func TestChildrenAreFound(t *testing.T) {
+	parent, err := startProcess(exec.Command("sh", "-c", "sleep 60 & sleep 60 & wait"), filepath.Join(t.TempDir(), "log"), func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer parent.killTree()
+	var listed, scanned []int
+	if !waitUntil(recoveryTimeout, 10*time.Millisecond, func() bool {
+		listed, scanned = listChildren(parent.command.Process.Pid), scanChildren(parent.command.Process.Pid)
+		return len(listed) == 2 && slices.Equal(slices.Sorted(slices.Values(listed)), slices.Sorted(slices.Values(scanned)))
+	}) {
+		t.Fatalf("listChildren returned %v and scanChildren %v, expected the same two processes", listed, scanned)
+	}
 }
