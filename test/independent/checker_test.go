@@ -267,10 +267,16 @@ var checkerCases = []struct {
 		writeChanges(s, "b", choose(isViolating, 1, 2), 3)
 	}},
 	{"membership", "order", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 1, 3)) }},
-	{"membership", "order within a later epoch", false, func(s *script, isViolating bool) {
+	{"membership", "later epoch", false, func(s *script, isViolating bool) {
 		writeChanges(s, "a", 1, 2)
-		s.addEvents(event{Type: eventMember, Client: "b", Count: 2, Detail: "1", Time: choose[int64](isViolating, 3, 1)},
+		s.addEvents(event{Type: eventMember, Client: "b", Count: choose(isViolating, 2, 1), Detail: "1", Time: 1},
 			event{Type: eventMember, Client: "b", Count: 2, Detail: "2", Time: 2})
+	}},
+	{"membership", "watcher that stops reporting", false, func(s *script, isViolating bool) {
+		writeChanges(s, "a", 1, 2)
+		writeChanges(s, "b", 1)
+		s.addEvents(event{Type: eventAudit, Start: 10, Time: 11}, event{Type: eventAudit, Start: 20, Time: 21})
+		s.addLock("b", "EX", 1, choose[int64](isViolating, 25, 15), 30)
 	}},
 	{"membership", "repetition", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 2, 3)) }},
 }

@@ -309,26 +309,30 @@ func checkTryLocks(h *history, report reportFunc) {
 	}
 }
 
-// checkMembershipEvents requires that each watcher gets, once and in order, every change between its first and
-// its last. A change took place in the lowest epoch that any watcher reports for it.
+// checkMembershipEvents requires that each watcher gets every change after its first, once, in order, and with the same
+// epoch as the other watchers. A change after its last is owed only if its client was still active two audits later.
 func checkMembershipEvents(h *history, report reportFunc) {
-	epochs, changesByClient := map[string]int{}, map[string][]event{}
+	firstReports, changesByClient := map[string]event{}, map[string][]event{}
 	for _, change := range h.events[eventMember] {
-		epochs[change.Detail] = min(cmp.Or(epochs[change.Detail], change.Count), change.Count)
+		if first, isKnown := firstReports[change.Detail]; !isKnown {
+			firstReports[change.Detail] = change
+		} else if first.Count != change.Count {
+			report("client %s got %q with epoch %d, and client %s with epoch %d", first.Client, change.Detail, first.Count, change.Client, change.Count)
+		}
 		changesByClient[change.Client] = append(changesByClient[change.Client], change)
 	}
 	for client, changes := range changesByClient {
 		isReceived := map[string]bool{}
 		for index, change := range changes {
-			previous := changes[max(0, index-1)]
-			if isReceived[change.Detail] || previous.Count > change.Count || epochs[previous.Detail] > epochs[change.Detail] {
-				report("client %s got %q of epoch %d again, or after %q of epoch %d", client, change.Detail, epochs[change.Detail], previous.Detail, epochs[previous.Detail])
+			if previous := changes[max(0, index-1)]; isReceived[change.Detail] || previous.Count > change.Count {
+				report("client %s got %q of epoch %d again, or after %q of epoch %d", client, change.Detail, change.Count, previous.Detail, previous.Count)
 			}
 			isReceived[change.Detail] = true
 		}
-		for detail, epoch := range epochs {
-			if epoch > changes[0].Count && epoch < changes[len(changes)-1].Count && !isReceived[detail] {
-				report("client %s missed %q of epoch %d", client, detail, epoch)
+		for detail, first := range firstReports {
+			isOwed := first.Count < changes[len(changes)-1].Count || h.findAuditEnd(h.findAuditEnd(first.Time)) < h.lastActiveTimes[client]
+			if first.Count > changes[0].Count && isOwed && !isReceived[detail] {
+				report("client %s missed %q of epoch %d", client, detail, first.Count)
 			}
 		}
 	}
