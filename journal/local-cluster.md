@@ -59,3 +59,9 @@ daemon had not stopped yet. The pause now waits until every thread has. The test
 
 `go run -n` was tried as a way to find an executable in the build cache, which needs no cleanup. It prints that path only if the sources did not
 change since the preceding `go run`. The binary now goes to a temporary directory, which a child shell removes when the test process's pipe closes.
+
+## A reused process ID in a test
+
+`TestClusterUpAndRestart` once reported a daemon that outlived its supervisor, 21 s after its start. All three had logged their
+stop, and the supervisor reaps each before it exits. The test had only the process ID. Under the same load the machine used up
+to 30,000 of its 32,768 IDs in 20 s, so I take it for a reused one. The test now also compares the start time.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/registry"
 )
 
 // supervisor is a running "loftlock cluster up".
@@ -69,15 +70,22 @@ func (s *supervisor) getSequence(node int) uint64 {
 // nodes end with it, even a paused one.
 func (s *supervisor) stop(signal syscall.Signal) {
 	s.t.Helper()
-	pids := []int{s.readPID(1), s.readPID(2), s.readPID(3)}
-	requireNoError(s.t, syscall.Kill(pids[0], syscall.SIGSTOP))
+	var daemons []registry.Process // A process ID alone may be reused while the supervisor stops.
+	for node := 1; node <= 3; node++ {
+		daemon, _ := registry.IdentifyProcess(int32(s.readPID(node)))
+		if daemon.PID == registry.UnknownPID {
+			s.t.Fatalf("the daemon of node %d does not run", node)
+		}
+		daemons = append(daemons, daemon)
+	}
+	requireNoError(s.t, syscall.Kill(int(daemons[0].PID), syscall.SIGSTOP))
 	requireNoError(s.t, s.command.Process.Signal(signal))
 	err := s.command.Wait()
-	for _, pid := range pids {
+	for _, daemon := range daemons {
 		if signal == syscall.SIGKILL {
-			clustertest.WaitUntil(s.t, "the daemon has exited", func() bool { return !isProcessRunning(pid) })
-		} else if err != nil || isProcessRunning(pid) {
-			s.t.Fatalf("after %v: error = %v, and daemon %d runs: %v", signal, err, pid, isProcessRunning(pid))
+			clustertest.WaitUntil(s.t, "the daemon has exited", func() bool { return !daemon.IsRunning() })
+		} else if err != nil || daemon.IsRunning() {
+			s.t.Fatalf("after %v: error = %v, and daemon %d runs: %v", signal, err, daemon.PID, daemon.IsRunning())
 		}
 	}
 }
