@@ -60,3 +60,6 @@ report then released it. A loop of open, lock and close lost 29 of 79,736 locks.
 A `flock` owner is now the mount's own handle. OFD locks look like POSIX locks, whose owner spans handles, so a successful
 conversion ties the lock to the requesting handle, or takes a new lock if the release came first. Tying it before the conversion was
 simpler, but left a file whose upgrade failed with a lock that it never took. An OFD lock that is taken in this interval passes waiters, as if the file had stayed open.
+
+With that fix, 3 of 42,775 blocking OFD requests in a mixed loop failed with `EDEADLK`: the new file upgraded the closed one's
+shared lock behind a waiter. A deadlock on another handle's lock now waits 25 ms for that lock's release before it is reported.

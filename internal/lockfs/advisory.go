@@ -195,9 +195,7 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 	if held := fs.getHeldLock(request); held != nil {
 		if request.owner.isFlock && !held.Mode().Covers(request.mode) {
 			fs.releaseOwnerLock(request) // flock(2) upgrades in two steps, and so never deadlocks.
-		} else if err := held.Convert(ctx, request.mode, waitOption); err == nil && fs.adoptLock(state, held, request.handleID) {
-			return nil
-		} else if err != nil && !errors.Is(err, loftlock.ErrReleased) {
+		} else if err := fs.convertAdvisoryLock(ctx, request, state, held, waitOption); !errors.Is(err, loftlock.ErrReleased) {
 			return err
 		}
 	}
@@ -218,16 +216,25 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 	return err
 }
 
-// adoptLock ties held to handleID, unless it has been released, and reports whether it did.
-// It may be the OFD lock of a closed file, whose late release must not end it now.
-func (fs *fileSystem) adoptLock(state *advisoryLock, held *loftlock.Lock, handleID uint64) bool {
+// convertAdvisoryLock converts held and ties it to the request's handle, or returns ErrReleased.
+// held may be the OFD lock of a closed file. That file's late release must then neither
+// end the new file's lock nor make it a deadlock victim.
+func (fs *fileSystem) convertAdvisoryLock(ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock, waitOption loftlock.Option) error {
+	err := held.Convert(ctx, request.mode, waitOption)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if state.lock != held {
-		return false
+	if errors.Is(err, loftlock.ErrDeadlock) && state.lock == held && state.handleID != request.handleID {
+		fs.mutex.Unlock()
+		time.Sleep(releaseDelay)
+		fs.mutex.Lock()
 	}
-	state.handleID = handleID
-	return true
+	if state.lock != held {
+		return loftlock.ErrReleased
+	}
+	if err == nil {
+		state.handleID = request.handleID
+	}
+	return err
 }
 
 func (fs *fileSystem) getAdvisoryResource(request advisoryRequest) loftlock.Resource {
