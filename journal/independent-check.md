@@ -189,3 +189,74 @@ With equal seeds on two cores, the short form took 58.6 and 57.1 s, and 49.9 and
 - The first membership check took an event's epoch as part of the change, and so called the reordered changes missed. No
   document says which epoch an event has. The check now dates a change by the lowest epoch reported, and still fails on that order.
 
+## The final check
+
+A language model that had written none of the code or tests ran the test and reviewed the latest changes to fault tests.
+The runs shared a 32-vCPU machine, with 4 cores for a soak and 16 to 20 for a long form. Every run is listed.
+
+| Form | Commit | Seed | Requests | Faults | Result |
+|---|---|---|---|---|---|
+| Soak | ac5d8d2 | 629440288 | 195,715 | 24 | **Exclusion and sequence violated** through the mount, after 3 minutes |
+| Soak | ac5d8d2 | 328563797 | 732,463 | 88 | **The same**, after 10 minutes |
+| Long | ac5d8d2 | 977958327 | 4,635,306 | 193 | No violation |
+| Long, with the stricter membership check from here on | ac5d8d2 | 143019463 | 4,592,413 | 193 | No violation |
+| Short, with `scanChildren` forced | ac5d8d2 | 963698609 | 35,628 | 13 | No violation |
+| Soak | A trial fix | 570553028 | 604,106 | 88 | No violation. Stopped after 10 minutes, when another fix was committed |
+| Long | 4db6c6e | 831000874 | 4,749,570 | 193 | No violation |
+| Long | 4db6c6e | 715150979 | 4,668,819 | 193 | No violation |
+| Soak of 30 minutes | 4db6c6e | 857865204 | 2,890,269 | 304 | No violation. Resident memory of 19 to 23 MiB grew by 140 to 376 KiB |
+| Soak of 30 minutes | 4db6c6e | 629440288 | 2,870,870 | 304 | No violation. Resident memory of 20 to 23 MiB grew by 104 to 352 KiB |
+
+A survivor had the failed node's lock after 5.1 to 9.2 s, and no node passed 94% of its cap.
+
+### Two mounts held one flock
+
+Both failed soaks show one pattern. A client closed a file and opened it again within 4 ms, passed the waiters, and read the same counter as the next holder.
+[mount.md](mount.md#a-reopened-file-lost-its-lock) has the cause and the fixes. The soaks met it twice in 16,531 grants of the mount, and
+the long forms not in 41,198, so `TestReopenedFileKeepsItsLock` is the test that guards it.
+
+A temporary test then opened, locked and closed eight files on three mounts for 40 s, in shared and exclusive modes, with and without blocking.
+
+| Code | Overlaps of `flock`; of OFD locks | False `EDEADLK` | Grants |
+|---|---|---|---|
+| ac5d8d2 | 20; 27 | 0 | 94,432 |
+| a3b77ce | 0; 0 | 3 | 92,375 |
+| 45e6519 | 0; 0 | 0 | 147,737 |
+
+The trial fix first seemed to fail. `go test -overlay` does not reach the executable that the test builds; `GOFLAGS` does.
+
+### Can each claim's check fail?
+
+Each promise and claim in docs/guarantees.md has a check with a violating record, or a condition that ends the test. Two parts of
+`WatchMembership` had none, and now have one; see below. A watcher that never reports anything is still not noticed, nor is a
+run in which no node stays above the shed watermark. All five nodes did in each scenario with `memory-pressure`.
+
+### Are the changed tests as strict?
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The simulator compares only tickets of one lost queue | Yes | A dump of every master's queue in seed 711889 shows the passed request only at node 1, which died before disclosing its ticket. The other was first queued at node 4 afterward. A rebuild puts a request without a ticket last. See also the next table |
+| The pressure workload's cap is tripled | Stricter | See the next table. Without a mutation, 3,000 seeds leave 2,559 groups unmastered instead of 1,189 |
+| Deadlock cycles of any length | Yes | The old and new checks report equally many violations on each of 200,000 random records of pairs and conversions, of which 102,192 have any |
+| A membership change is dated by its lowest epoch | **No** | It accepted different epochs for one change, which docs/client.md now rules out: 29,608 of the 188,144 random records that the first check rejected. The check now requires one epoch, and notices a watcher that stops. It rejects every record that either earlier one did |
+| `overlapping-faults` draws each link separately | Yes | Each direction is still blocked with probability 1/8. The old mask of 32 bits could not cover twelve nodes. An old seed now draws other faults |
+| The supervisor's test compares start times | Yes | A stopped daemon still counts as running, and only another process with the same ID no longer does. That the one failure was a reused ID remains an inference |
+
+| Mutation | Seeds of `TestSeeds` | Failed before 66239c1 | Failed after |
+|---|---|---|---|
+| Ticket sort | 3,000 | 850 | The same 850 with only the model's change; 851 with the cap's |
+| Ticket disclosure rule | 20,000 | 29 | The same 29 |
+| Unacknowledged grant delays tickets | 20,000 | 0 | 0. A script's transcript catches it, before and after |
+| Memory check of a rebuild | 3,000 | 0 | 10 |
+| Memory reservation | 3,000 | 0 | 3 |
+| Admission of new locks | 3,000 | 99 | 97 |
+
+Only one of those 29 is a violation of order, so seeds say little about the changed condition. `TestInjectAtEveryStep` does: it reports the
+disclosure mutation at the same step before and after, and passes once that condition is removed.
+
+### The violations attributed to clock drift
+
+The attribution in [separate-machines.md](separate-machines.md#clock-drift-gave-false-violations) is sound. The offsets were measured, not fitted
+to the histories, and spanned 115 ms where 100 were assumed. The patched reader changes only times and the uncertainty, and checked
+equally many records and grants. In both runs the violations began before the failure. This rests on the reports and the patch,
+since the histories were not available. The 40 listed violations are all of sequence, so only the second check covers those of exclusion.
