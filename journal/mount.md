@@ -63,3 +63,9 @@ simpler, but left a file whose upgrade failed with a lock that it never took. An
 
 With that fix, 3 of 42,775 blocking OFD requests in a mixed loop failed with `EDEADLK`: the new file upgraded the closed one's
 shared lock behind a waiter. A deadlock on another handle's lock now waits 25 ms for that lock's release before it is reported.
+
+## An interrupted down-conversion
+
+A review of that code found an older fault. A signal during `F_SETLKW` from a write lock to a read lock gave `EINTR`, although the
+down-conversion took place. The caller then assumed its write lock while another node read: 485 of 3,000 rounds with a timer signal
+for POSIX locks, and 783 for OFD locks. Such a call now succeeds.

@@ -220,7 +220,11 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 // held may be the OFD lock of a closed file. That file's late release must then neither
 // end the new file's lock nor make it a deadlock victim.
 func (fs *fileSystem) convertAdvisoryLock(ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock, waitOption loftlock.Option) error {
+	isDownConversion := held.Mode().Covers(request.mode)
 	err := held.Convert(ctx, request.mode, waitOption)
+	if isDownConversion && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		err = nil // It takes place anyway, and after a failure the caller would assume its previous mode.
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if errors.Is(err, loftlock.ErrDeadlock) && state.lock == held && state.handleID != request.handleID {

@@ -18,6 +18,7 @@ func TestAdvisoryLocks(t *testing.T) {
 		"Fcntl":           testFcntl,
 		"OpenFileLocks":   testOpenFileLocks,
 		"InterruptedWait": testInterruptedWait,
+		"InterruptedDown": testInterruptedDownConversion,
 		"KilledReader":    testKilledReader,
 	})
 }
@@ -102,6 +103,25 @@ func testInterruptedWait(f *fixture) {
 	f.check(setFlock(f.openFile(f.mounts[0].getPath("held"), os.O_CREATE), unix.LOCK_EX))
 	f.runScript(`status=0; flock -E 7 -w 0.2 "$2/held" true || status=$?; test $status = 7`, "flock")
 	f.waitForWaiters(clustertest.Dial(f, f.cluster, 1), f.getResource("flock", "held", loftlock.Write), 0)
+}
+
+// After EINTR the caller assumes its write lock, so the other mount must not get a read lock.
+// The script is Python, because Go's signal handlers restart the call.
+func testInterruptedDownConversion(f *fixture) {
+	f.runScript(`python3 - "$1/down" "$2/down" <<'END'
+import ctypes, fcntl, os, signal, struct, sys
+library = ctypes.CDLL(None)
+def set_lock(descriptor, command, lock_type):
+    return library.fcntl(descriptor, command, struct.pack("hhqqi", lock_type, 0, 0, 0, 0)) == 0
+holder, other = (os.open(path, os.O_CREAT | os.O_RDWR) for path in sys.argv[1:])
+signal.signal(signal.SIGALRM, lambda *_: None)
+for index in range(500):
+    assert set_lock(holder, fcntl.F_SETLKW, fcntl.F_WRLCK)
+    signal.setitimer(signal.ITIMER_REAL, (1 + index % 50) * 5e-6)
+    is_converted = set_lock(holder, fcntl.F_SETLKW, fcntl.F_RDLCK)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    assert is_converted or not set_lock(other, fcntl.F_SETLK, fcntl.F_RDLCK), f"overlap in round {index}"
+END`, "python3")
 }
 
 func testKilledReader(f *fixture) {
