@@ -206,8 +206,11 @@ The runs shared a 32-vCPU machine, with 4 cores for a soak and 16 to 20 for a lo
 | Long | 4db6c6e | 715150979 | 4,668,819 | 193 | No violation |
 | Soak of 30 minutes | 4db6c6e | 857865204 | 2,890,269 | 304 | No violation. Resident memory of 19 to 23 MiB grew by 140 to 376 KiB |
 | Soak of 30 minutes | 4db6c6e | 629440288 | 2,870,870 | 304 | No violation. Resident memory of 20 to 23 MiB grew by 104 to 352 KiB |
+| Long | 45e6519 | 500411679 | 4,456,569 | 187 | **Resumption failed** in `only-voter` and `seventy-nodes`, through two errors of the harness; see below |
+| `only-voter`; five faults of `seventy-nodes`, with the corrected harness | 893c610 | 500411679 | 160,359 | 11 | No violation |
+| Five faults of `local-fence` and `embedded-agent`; short | 893c610 | 744571700; 539449541 | 107,727 | 23 | No violation |
 
-A survivor had the failed node's lock after 5.1 to 9.2 s, and no node passed 94% of its cap.
+With the default `failure_timeout`, a survivor had a failed node's lock after 5.1 to 9.4 s. No node passed 94% of its cap.
 
 ### Two mounts held one flock
 
@@ -224,6 +227,17 @@ A temporary test then opened, locked and closed eight files on three mounts for 
 | 45e6519 | 0; 0 | 0 | 147,737 |
 
 The trial fix first seemed to fail. `go test -overlay` does not reach the executable that the test builds; `GOFLAGS` does.
+
+### Two false violations of resumption
+
+- **A pause ended by itself.** In `seventy-nodes`, nobody got the lock of a paused daemon for 119 s. But its client had grants again after 2.4 s, and
+  `status` showed it active, so it rightly kept its locks. The harness had sent no SIGCONT. The shell that started the test had exited
+  21 s into it, and each `loftlock run` from before then kept the process group from being orphaned. When the last one exits, the kernel sends a group with a stopped member SIGHUP, which `nohup`
+  ignored, and SIGCONT. A script with one `run` and one stopped `sleep` reproduces that. That it happened here is an inference: another scenario
+  killed a daemon within 0.1 s of the pause's end. Each daemon now has its own process group. Paused clients still share the test's.
+- **The test's next fault caught two requests.** `empty-disk-only-voter` removes a member, and then keeps the only voter out of service.
+  The two were sent 0.3 s before the voter's death, and counted against the member's failure. Their clients are usually killed before the 30 s are over, but this
+  time lived 1 and 2 s longer. The scenario now audits the survivors before it kills the voter. The check is unchanged.
 
 ### Can each claim's check fail?
 

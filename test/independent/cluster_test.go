@@ -210,6 +210,8 @@ func (c *cluster) startDaemon(m *machine) {
 		command = exec.Command(testExecutable, "role=embedded", m.getConfigurationPath(), m.getProgramSocketPath())
 	}
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	// If the test's own process group becomes orphaned, the kernel sends it SIGCONT, which would end a pause.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	logPath := filepath.Join(m.directory, "log")
 	daemon, err := startProcess(command, logPath, func() {
 		log, _ := os.ReadFile(logPath)

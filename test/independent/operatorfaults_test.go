@@ -86,6 +86,7 @@ func (c *cluster) replaceOnlyVoterDisk(t targets, isOld bool) {
 	c.failNode(removed, func() {
 		c.network.setPartition(func(sender, receiver int) bool { return sender == removed.number || receiver == removed.number })
 	})
+	c.auditSurvivors(removed) // Resumption also covers the requests made meanwhile, which the next outage must not catch.
 	c.replaceDisk(voter, isOld)
 	c.network.resetConnections()
 	pair := []int{voter.number, removed.number}

@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,7 +28,8 @@ func startProcess(command *exec.Cmd, logPath string, onExit func()) (*process, e
 	}
 	defer logFile.Close()
 	command.Stderr = logFile
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{})
+	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
