@@ -274,3 +274,17 @@ The attribution in [separate-machines.md](separate-machines.md#clock-drift-gave-
 to the histories, and spanned 115 ms where 100 were assumed. The patched reader changes only times and the uncertainty, and checked
 equally many records and grants. In both runs the violations began before the failure. This rests on the reports and the patch,
 since the histories were not available. The 40 listed violations are all of sequence, so only the second check covers those of exclusion.
+
+### After the last fixes
+
+Further models, which had written none of the code, ran these.
+
+| Form | Commit | Seed | Requests | Result |
+|---|---|---|---|---|
+| Long | 45e6519 | 498189428 | 4,361,891 | No violation |
+| Soak of 25 minutes | 45e6519 | 428214352 | 2,345,307 | No violation. Resident memory grew by 188 to 328 KiB |
+| Long | 893c610 | 537615827 | 4,680,946 | No violation |
+
+One of them found the [interrupted down-conversion](mount.md#an-interrupted-down-conversion) by reading. This test could not have:
+on the mount it takes only exclusive `flock` locks. Another found both corrections of the harness as strict. It noted that paused
+clients still share the test's process group, so their pause can end early unnoticed.
