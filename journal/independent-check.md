@@ -206,11 +206,12 @@ The runs shared a 32-vCPU machine, with 4 cores for a soak and 16 to 20 for a lo
 | Long | 4db6c6e | 715150979 | 4,668,819 | 193 | No violation |
 | Soak of 30 minutes | 4db6c6e | 857865204 | 2,890,269 | 304 | No violation. Resident memory of 19 to 23 MiB grew by 140 to 376 KiB |
 | Soak of 30 minutes | 4db6c6e | 629440288 | 2,870,870 | 304 | No violation. Resident memory of 20 to 23 MiB grew by 104 to 352 KiB |
+| Soak of 30 minutes | 45e6519 | 720674516 | 2,416,834 | 272 | No violation. Resident memory of 19 to 23 MiB grew by 128 to 256 KiB |
 | Long | 45e6519 | 500411679 | 4,456,569 | 187 | **Resumption failed** in `only-voter` and `seventy-nodes`, through two errors of the harness; see below |
 | `only-voter`; five faults of `seventy-nodes`, with the corrected harness | 893c610 | 500411679 | 160,359 | 11 | No violation |
 | Five faults of `local-fence` and `embedded-agent`; short | 893c610 | 744571700; 539449541 | 107,727 | 23 | No violation |
 
-With the default `failure_timeout`, a survivor had a failed node's lock after 5.1 to 9.4 s. No node passed 94% of its cap.
+With the default `failure_timeout`, a survivor had a failed node's lock after 5.1 to 9.6 s, apart from the pause below. No node passed 94% of its cap.
 
 ### Two mounts held one flock
 
