@@ -101,3 +101,4 @@ later ticket to have existed at the death at which the earlier one was noted, wh
 
 Tripling the links' reserve ([memory-layout.md](memory-layout.md)) halved the record limit under the pressure workload's cap, so
 that an overrun stayed below the cap. A review noticed it ([design-review.md](design-review.md)). That cap is now tripled too.
+The squeezed workload had the same slack and was overlooked at first. Its cap is tripled as well, which restores the reserve's share of it.

@@ -107,7 +107,7 @@ func drawScenario(random *rand.Rand) scenario {
 		}
 	}
 	if s.workload == workloadSqueezed {
-		s.capBytes, s.weights[actionSqueeze] = engine.MinCapBytes, 20+random.IntN(200)
+		s.capBytes, s.weights[actionSqueeze] = 3*engine.MinCapBytes, 20+random.IntN(200)
 	}
 	if s.workload == workloadPressure {
 		// The cluster fills first, and then loses more nodes than its reserve covers. Under
