@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"strconv"
 	"time"
-	_ "unsafe" // for go:linkname
 
 	"golang.org/x/sys/unix"
 )
@@ -44,10 +43,3 @@ func ShortenTimeSlice() {
 		}
 	}
 }
-
-// yieldLocally is runtime.Gosched, except that the goroutine stays on its
-// processor and no other thread is woken. The runtime keeps this name and
-// signature for outside users; see https://go.dev/issue/67401.
-//
-//go:linkname yieldLocally runtime.goyield
-func yieldLocally()

@@ -76,18 +76,15 @@ func (w *waiter) waitForEvents(deadline time.Duration) {
 
 // yieldIfBusy enters the scheduler every yieldInterval.
 //
-// In parked mode that keeps the process's other sockets served. The thread that
-// woke the loop was the one that polled them, and raw system calls leave the
-// runtime's monitor asleep, so nothing would take over before the next Go timer.
-// In direct mode it prevents the preemption, which would wake another thread.
+// That keeps the process's other sockets served, those of lease renewal among
+// them. The thread that woke the loop was the one that polled them, and raw
+// system calls leave the runtime's monitor asleep. runtime.Gosched wakes another
+// thread, which takes over the polling.
 func (w *waiter) yieldIfBusy() {
 	switch {
 	case w.hasParked:
 		w.hasParked, w.scheduleTime = false, w.loop.now
 	case w.loop.now-w.scheduleTime < yieldInterval:
-	case w.parkedFile == nil:
-		w.scheduleTime = w.loop.now
-		yieldLocally()
 	default:
 		w.scheduleTime = w.loop.now
 		runtime.Gosched()
