@@ -63,7 +63,7 @@ linters:
       - std-error-handling
     rules:
       # The arena keeps records outside the Go heap, which needs package unsafe.
-      - path: internal/arena/
+      - path: internal/engine/arena/
         linters: [gosec, govet]
         text: "G103|unsafeptr"
       # Tests write executable scripts.

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 // setLeaseDeadline stores deadline and wakes the callers of Lease. The caller holds the mutex.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/embedded"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 const (

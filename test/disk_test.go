@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 var diskFaults = map[string]func(*localcluster.Cluster, context.Context, int) error{

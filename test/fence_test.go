@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
 // failHolder kills node 3 while it holds a lock, and returns the next waiter.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
 // runSharedTests runs tests on one cluster of three nodes, under load and

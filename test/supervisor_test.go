@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
-	"github.com/lofthouse-pictures/loftlock/internal/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 // supervisor is a running "loftlock cluster up".

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock/internal/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 // drainTimeout bounds the wait for the last answers of a measurement.

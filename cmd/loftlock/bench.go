@@ -13,13 +13,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/lofthouse-pictures/loftlock/internal/bench"
-	"github.com/lofthouse-pictures/loftlock/internal/bench/load"
-	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
-	"github.com/lofthouse-pictures/loftlock/internal/workload"
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand, newBenchLoadCommand) }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock/internal/bench"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
-	"github.com/lofthouse-pictures/loftlock/internal/placement/experiment"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchServeCommand) }

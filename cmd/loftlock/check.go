@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock/internal/history"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 )
 
 func init() { commandConstructors = append(commandConstructors, newCheckCommand) }

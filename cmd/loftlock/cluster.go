@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
 const clusterStartTimeout = 2 * time.Minute

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock/internal/bench"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDemoCommand) }

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
-	"github.com/lofthouse-pictures/loftlock/internal/echo"
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/echo"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 func init() { commandConstructors = append(commandConstructors, newEchoServeCommand) }

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/command/provision"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/provision"
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 

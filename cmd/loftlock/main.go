@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock/internal/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 )
 
 // commandConstructors lists the subcommands. Each command's file adds its own.

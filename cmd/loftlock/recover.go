@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lofthouse-pictures/loftlock/internal/command/provision"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
-	"github.com/lofthouse-pictures/loftlock/internal/provision"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 

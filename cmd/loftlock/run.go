@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/launcher"
-	"github.com/lofthouse-pictures/loftlock/internal/lockrun"
+	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
 )
 
 func init() { commandConstructors = append(commandConstructors, newRunCommand) }

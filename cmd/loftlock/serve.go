@@ -12,7 +12,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 func init() { commandConstructors = append(commandConstructors, newServeCommand) }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/report"
+	"github.com/lofthouse-pictures/loftlock/internal/command/report"
 )
 
 func init() { commandConstructors = append(commandConstructors, newStatusCommand) }

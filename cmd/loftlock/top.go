@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock/internal/top"
+	"github.com/lofthouse-pictures/loftlock/internal/command/top"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 func TestExampleRejectsStaleWriter(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
-	"github.com/lofthouse-pictures/loftlock/internal/unixsocket"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 )
 
 // noID stands for a user or group that is not configured.

@@ -19,16 +19,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/boottime"
-	"github.com/lofthouse-pictures/loftlock/internal/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
-	"github.com/lofthouse-pictures/loftlock/internal/logqueue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
-	"github.com/lofthouse-pictures/loftlock/internal/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/logqueue"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

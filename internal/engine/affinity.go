@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // This file counts the requests for each group, and moves groups to the nodes that use them.

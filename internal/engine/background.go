@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/lofthouse-pictures/loftlock/internal/arena"
+import "github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 
 // defaultSliceLength makes a background step take 50 to 100 µs. A request waits for at most one step.
 const defaultSliceLength = 256

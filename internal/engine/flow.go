@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/lofthouse-pictures/loftlock/internal/link"
+import "github.com/lofthouse-pictures/loftlock/internal/engine/link"
 
 // This file holds the windows that bound what a node queues for a peer.
 

@@ -3,9 +3,9 @@ package engine
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
 func hashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lofthouse-pictures/loftlock/internal/link"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // This file passes a peer's bytes to its link, and acknowledges them.

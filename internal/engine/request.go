@@ -3,7 +3,7 @@ package engine
 import (
 	"slices"
 
-	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

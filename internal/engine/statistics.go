@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

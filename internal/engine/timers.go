@@ -3,7 +3,7 @@ package engine
 import (
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 )
 
 // timer asks for a lookup of the group, or a deadlock search for the request,

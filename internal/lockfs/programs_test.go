@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lofthouse-pictures/loftlock/internal/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
 // The small cache makes the programs run through eviction and reopening.

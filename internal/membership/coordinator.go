@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // loadSampleCount is the number of other members' reports in a grant.

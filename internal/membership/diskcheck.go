@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // member is the role of every node: it joins, renews its lease and follows the state.

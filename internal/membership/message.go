@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // Message is one datagram of the protocol. It may be lost, delayed, reordered

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 func (s *simulator) requireWaitReason(host *simHost, expected string) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // maxUnreachableCount bounds the peers in one report. Those that cannot reach its sender report that too.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // epochOrigin and epochPeriod define the wall-clock floor of the epoch.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 // FenceJob is one attempt to run a dead member's fence agents or the post-fence command.

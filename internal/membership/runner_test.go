@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/boottime"
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
 const waitTimeout = 30 * time.Second

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

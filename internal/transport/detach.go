@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 // detachedConn is a connection on its way from a goroutine to the loop.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 const (

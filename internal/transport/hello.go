@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 // futureViewTimeout is how long a connection waits for the view in which its

@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 const (

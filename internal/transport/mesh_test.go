@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/boottime"
-	"github.com/lofthouse-pictures/loftlock/internal/eventloop"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 // testNode is a mesh with one peer. Its Endpoint sends all of output on each new connection.

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
 func encodeEntries(entries []Entry) (payloads [][]byte) {

@@ -3,8 +3,8 @@ package wire
 import (
 	"fmt"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/view"
 )
 
 // PeerFlags modifies a peer message.

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/lofthouse-pictures/loftlock/internal/view"
+import "github.com/lofthouse-pictures/loftlock/internal/membership/view"
 
 // The values of NodeStatus.State.
 const (

@@ -1,0 +1,173 @@
+// Package launcher is the process that the user starts as `loftlock run`. It
+// executes the same program and arguments again as the supervisor (see package
+// lockrun), and relays signals and the exit status.
+//
+// Importing the package makes `PROGRAM run ...` do so during package
+// initialization, which saves initializing the daemon's dependencies twice; see
+// journal/run.md. Of the packages whose imports are initialized, Go takes the
+// first by import path next. So this one must not depend on unicode, as bytes,
+// strings and fmt do, or it would follow most of the others.
+package launcher
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/processtree"
+)
+
+const (
+	// minInheritedDescriptor leaves the descriptors that shell scripts use to them.
+	minInheritedDescriptor = 32
+	// signalDeliveryTimeout bounds the wait for a fatal signal that the process sent to itself.
+	signalDeliveryTimeout = time.Second
+)
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "run" && !IsSupervisor() {
+		os.Exit(Run())
+	}
+}
+
+// Run starts the supervisor and returns the exit code that it reports.
+func Run() int {
+	control, supervisorPID, err := startSupervisor()
+	if err != nil {
+		printMessage("cannot start the supervisor process: " + err.Error())
+		return ExitSystemError
+	}
+	var wasInterrupted atomic.Bool
+	go relaySignals(control, &wasInterrupted)
+	// Children from before exec, such as a shell's process substitutions, are not the command's.
+	tree := processtree.New()
+	tree.ExcludeChildren(supervisorPID)
+	for {
+		packet, isOpen := control.ReceivePacket()
+		if !isOpen {
+			packet = handleSupervisorExit(tree, supervisorPID)
+		}
+		if packet.Message != "" {
+			printMessage(packet.Message)
+		}
+		if packet.Type == PacketNotice {
+			continue
+		}
+		if packet.Type == PacketExit {
+			waitForChild(supervisorPID)
+		}
+		if packet.Signal == syscall.SIGINT && wasInterrupted.Load() {
+			// A shell ends a loop only if its child died of the SIGINT that both received.
+			signal.Reset(syscall.SIGINT)
+			_ = syscall.Kill(os.Getpid(), syscall.SIGINT)
+			time.Sleep(signalDeliveryTimeout)
+		}
+		return packet.ExitCode
+	}
+}
+
+func printMessage(message string) { _, _ = os.Stderr.WriteString("loftlock: " + message + "\n") }
+
+// StartProcess starts a child that has every descriptor of this process that is
+// not closed on exec, under the same number.
+func StartProcess(path string, arguments []string, attributes *syscall.SysProcAttr) (pid int, err error) {
+	return syscall.ForkExec(path, arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: attributes})
+}
+
+// startSupervisor creates the socket that the supervisor connects. This process
+// keeps its descriptor, and with it the lock, until it exits.
+func startSupervisor() (control ControlSocket, pid int, err error) {
+	socket, socketErr := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
+	pair, pairErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
+	if err := errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", pairErr), processtree.BecomeSubreaper()); err != nil {
+		return control, 0, err
+	}
+	socket, socketErr = makeInheritable(socket)
+	supervisorEnd, pairErr := makeInheritable(pair[1])
+	err = errors.Join(socketErr, pairErr, os.Setenv(socketVariable, strconv.Itoa(socket)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)),
+		copyVariable(savedProcessorVariable, processorVariable), os.Setenv(processorVariable, processorCount))
+	if err != nil {
+		return control, 0, err
+	}
+	pid, err = StartProcess("/proc/self/exe", os.Args, nil)
+	return newControlSocket(pair[0]), pid, errors.Join(err, syscall.Close(supervisorEnd))
+}
+
+// makeInheritable replaces descriptor by a duplicate that survives exec.
+func makeInheritable(descriptor int) (int, error) {
+	duplicate, _, errno := syscall.RawSyscall(syscall.SYS_FCNTL, uintptr(descriptor), syscall.F_DUPFD, minInheritedDescriptor)
+	if errno != 0 {
+		return 0, os.NewSyscallError("fcntl(F_DUPFD)", errno)
+	}
+	return int(duplicate), syscall.Close(descriptor)
+}
+
+// CatchSignals returns a channel for the signals that are meant for the command.
+// A signal that the caller ignores, as under nohup, stays ignored for the command.
+func CatchSignals() <-chan os.Signal {
+	signals := make(chan os.Signal, 16)
+	for _, number := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
+		if !signal.Ignored(number) {
+			signal.Notify(signals, number)
+		}
+	}
+	return signals
+}
+
+func relaySignals(control ControlSocket, wasInterrupted *atomic.Bool) {
+	for received := range CatchSignals() {
+		packet := Packet{Type: PacketSignal}
+		packet.Signal, _ = received.(syscall.Signal)
+		if packet.Signal == syscall.SIGINT {
+			wasInterrupted.Store(true)
+		}
+		if (packet.Signal == syscall.SIGINT || packet.Signal == syscall.SIGQUIT) && isForegroundJob() {
+			packet.Type = PacketTerminalSignal
+		}
+		control.SendPacket(packet)
+	}
+}
+
+// isForegroundJob reports whether the controlling terminal sends its keyboard signals to this process group.
+func isForegroundJob() bool {
+	terminal, err := syscall.Open("/dev/tty", syscall.O_RDONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = syscall.Close(terminal) }()
+	var group int32
+	_, _, errno := syscall.Syscall(syscall.SYS_IOCTL, uintptr(terminal), syscall.TIOCGPGRP, uintptr(unsafe.Pointer(&group))) //nolint:gosec // TIOCGPGRP writes one pid_t.
+	return errno == 0 && int(group) == syscall.Getpgrp()
+}
+
+func waitForChild(pid int) (status syscall.WaitStatus) {
+	for {
+		if _, err := syscall.Wait4(pid, &status, 0, nil); !errors.Is(err, syscall.EINTR) {
+			return status
+		}
+	}
+}
+
+// handleSupervisorExit returns the outcome of a supervisor that has reported
+// none, after killing its descendants, which are now this process's.
+func handleSupervisorExit(tree *processtree.Tree, supervisorPID int) Packet {
+	status := waitForChild(supervisorPID)
+	tree.KillAll(func() bool {
+		for pid := 1; pid > 0; {
+			pid, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)
+		}
+		return !tree.HasChildren()
+	})
+	switch {
+	case !status.Signaled(): // It has printed the help, a usage error or a panic.
+		return Packet{ExitCode: status.ExitStatus()}
+	case status.Signal() == syscall.SIGKILL:
+		return Packet{ExitCode: ExitLockLost, Message: "lock lost: the supervisor process was killed, by a fence or by a user; the command was killed"}
+	}
+	return *NewSignalOutcome(status.Signal())
+}

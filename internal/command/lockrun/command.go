@@ -1,0 +1,98 @@
+package lockrun
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+)
+
+// childEvent reports a change among the supervisor's children.
+type childEvent struct {
+	// commandPID is set once, when the command has started.
+	commandPID int
+	// outcome is set once, when the command has exited or could not start.
+	outcome *launcher.Packet
+	// isLast is set when no descendant is left.
+	isLast bool
+}
+
+// findProgram searches PATH as a shell does, including its relative entries.
+func findProgram(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if errors.Is(err, exec.ErrDot) {
+		return path, nil
+	}
+	if failed, isLookupError := errors.AsType[*exec.Error](err); isLookupError {
+		return "", newExecError(name, failed.Err)
+	}
+	return path, err
+}
+
+func newExecError(name string, cause error) error {
+	return fmt.Errorf("cannot execute %q: %w", name, cause)
+}
+
+// runCommand starts the command in group and reaps children until none is
+// left. It has its own goroutine because exec can block on a slow file system.
+func runCommand(path string, arguments []string, group jobGroup, events chan<- childEvent) {
+	commandPID, err := group.startProcess(path, arguments)
+	if errors.Is(err, unix.ENOEXEC) { // As in execvp(3), a file without a header is a shell script.
+		commandPID, err = group.startProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...))
+	}
+	if err != nil {
+		events <- childEvent{outcome: &launcher.Packet{ExitCode: launcher.ExitExecFailure, Message: newExecError(arguments[0], err).Error()}, isLast: true}
+		return
+	}
+	events <- childEvent{commandPID: commandPID}
+
+	var event childEvent
+	for waitFlags := unix.WCONTINUED; ; {
+		var status unix.WaitStatus
+		pid, err := unix.Wait4(-1, &status, waitFlags, nil)
+		switch {
+		case errors.Is(err, unix.EINTR):
+		case err != nil:
+			event.isLast = true
+			events <- event
+			return
+		case pid == 0 || status.Continued():
+			events <- event
+			event, waitFlags = childEvent{}, unix.WCONTINUED
+		case pid == commandPID:
+			// The outcome is sent once a poll has shown whether descendants remain.
+			event.outcome, commandPID, waitFlags = newStatusOutcome(status), 0, unix.WNOHANG
+		}
+	}
+}
+
+func newStatusOutcome(status unix.WaitStatus) *launcher.Packet {
+	if status.Signaled() {
+		return launcher.NewSignalOutcome(status.Signal())
+	}
+	return &launcher.Packet{ExitCode: status.ExitStatus()}
+}
+
+// releaseInheritedDescriptors closes what this process inherited, other than
+// socket, so that a reader of the command's output does not wait for it.
+func releaseInheritedDescriptors(socket int) {
+	entries, _ := os.ReadDir("/proc/self/fd")
+	for _, entry := range entries {
+		descriptor, _ := strconv.Atoi(entry.Name())
+		flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFD, 0)
+		if err == nil && flags&unix.FD_CLOEXEC == 0 && descriptor > unix.Stderr && descriptor != socket {
+			_ = unix.Close(descriptor)
+		}
+	}
+	if null, err := unix.Open(os.DevNull, unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil {
+		for descriptor := range unix.Stderr + 1 {
+			_ = unix.Dup3(null, descriptor, 0)
+		}
+	}
+	_ = unix.Chdir("/")
+}

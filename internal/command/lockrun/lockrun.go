@@ -1,0 +1,55 @@
+// Package lockrun implements `loftlock run`: a command and its descendants run
+// only while a lock is valid.
+//
+// Two processes share one connection to the daemon:
+//
+//	launcher      the process that the user started (package launcher); relays signals and the exit status
+//	└ supervisor  connects, locks, and stops, continues or kills its descendants
+//	  └ command   in the launcher's process group, so that the terminal treats them as one job
+//
+// Both are subreapers, so no descendant can leave the tree. The supervisor has
+// its own process group, so signals for the job do not reach it. If the launcher
+// dies, the supervisor continues. If the supervisor dies, the launcher's
+// descriptor keeps the lock until it has killed the descendants.
+package lockrun
+
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+)
+
+// NoTimeout makes Run wait for the lock without limit.
+const NoTimeout time.Duration = -1
+
+// sequenceVariable passes the grant's sequence number to the command.
+const sequenceVariable = "LOFTLOCK_SEQUENCE"
+
+// Options describes one run.
+type Options struct {
+	SocketPath string
+	Resource   loftlock.Resource
+	Mode       loftlock.Mode
+	// Timeout bounds the wait for the lock. Zero does not queue.
+	Timeout time.Duration
+	// ConflictExitCode reports a conflict or a timeout.
+	ConflictExitCode int
+	// Command is the program and its arguments.
+	Command []string
+}
+
+// Run runs the command under the lock and returns the process's exit code. The
+// launcher executes the program again with the same arguments, which must lead
+// to the same call in the supervisor.
+func Run(options Options) (exitCode int, err error) {
+	if !launcher.IsSupervisor() {
+		return launcher.Run(), nil
+	}
+	socket, control, err := launcher.TakeDescriptors()
+	if err != nil {
+		return launcher.ExitUsage, err
+	}
+	runSupervisor(options, socket, control)
+	return 0, nil
+}

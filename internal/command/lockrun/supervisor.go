@@ -1,0 +1,281 @@
+package lockrun
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/processtree"
+)
+
+const (
+	// The descendants are stopped a margin before the lease expires: a quarter
+	// of the longest lease seen, within these bounds.
+	minStopMargin     = 50 * time.Millisecond
+	maxStopMargin     = 500 * time.Millisecond
+	stopMarginDivisor = 4
+	// restopInterval is the period at which descendants that someone else has
+	// continued during a suspension are stopped again.
+	restopInterval = 50 * time.Millisecond
+	// terminationTimeout is how long a stopped command that was asked to
+	// terminate waits for the lease before it is killed.
+	terminationTimeout = 2 * time.Second
+	// unlockTimeout bounds the wait for the confirmation of the release.
+	unlockTimeout = 10 * time.Second
+	// signalHandlerDelay keeps the threads that signal handling starts out of a
+	// short run. Until then a signal ends the supervisor, and the launcher kills the command.
+	signalHandlerDelay = 20 * time.Millisecond
+)
+
+// supervisor is the process that owns the lock and the descendants.
+type supervisor struct {
+	socket  int
+	control launcher.ControlSocket
+	// signals carries the signals that this process or the launcher received.
+	signals        chan launcher.Packet
+	launcherExited chan struct{}
+
+	client       *loftlock.Client
+	lock         *loftlock.Lock
+	longestLease time.Duration
+
+	tree        *processtree.Tree
+	children    chan childEvent
+	commandPID  int // zero before its start and after its exit
+	outcome     *launcher.Packet
+	isEmpty     bool // no descendant is left
+	isSuspended bool
+}
+
+// runSupervisor reports the outcome of the run on control.
+func runSupervisor(options Options, socket int, control launcher.ControlSocket) {
+	s := &supervisor{
+		socket: socket, control: control,
+		signals: make(chan launcher.Packet), launcherExited: make(chan struct{}), children: make(chan childEvent, 1),
+	}
+	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
+	_ = os.WriteFile("/proc/self/comm", []byte("run:"+filepath.Base(options.Command[0])), 0)
+	time.AfterFunc(signalHandlerDelay, s.receiveOwnSignals)
+	go s.receiveRelayedSignals()
+
+	outcome := s.waitForLock(options)
+	if outcome == nil {
+		outcome = s.superviseCommand(options.Command)
+	}
+	if s.lock != nil {
+		s.releaseLock()
+	}
+	outcome.Type = launcher.PacketExit
+	s.control.SendPacket(*outcome)
+}
+
+func (s *supervisor) receiveOwnSignals() {
+	for received := range launcher.CatchSignals() {
+		number, _ := received.(syscall.Signal)
+		s.signals <- launcher.Packet{Type: launcher.PacketSignal, Signal: number}
+	}
+}
+
+func (s *supervisor) receiveRelayedSignals() {
+	defer close(s.launcherExited)
+	for {
+		packet, isOpen := s.control.ReceivePacket()
+		if !isOpen {
+			return
+		}
+		s.signals <- packet
+	}
+}
+
+func newFailureOutcome(failed failure) *launcher.Packet {
+	outcome := &launcher.Packet{ExitCode: failed.exitCode}
+	if failed.cause != nil {
+		outcome.Message = failed.cause.Error()
+	}
+	return outcome
+}
+
+// waitForLock returns nil once the lock is held. A signal or the launcher's death ends the wait.
+func (s *supervisor) waitForLock(options Options) *launcher.Packet {
+	ctx, cancel := context.WithCancel(context.Background())
+	interruption := make(chan *launcher.Packet, 1)
+	go func() {
+		defer cancel()
+		interruption <- s.waitForInterruption(ctx.Done())
+	}()
+	var failed *failure
+	s.client, s.lock, failed = acquireLock(ctx, options, s.socket)
+	cancel()
+	if outcome := <-interruption; outcome != nil || failed == nil {
+		return outcome
+	}
+	return newFailureOutcome(*failed)
+}
+
+// waitForInterruption returns nil if done is closed before a signal arrives or the launcher dies.
+func (s *supervisor) waitForInterruption(done <-chan struct{}) *launcher.Packet {
+	select {
+	case packet := <-s.signals:
+		return launcher.NewSignalOutcome(packet.Signal)
+	case <-s.launcherExited:
+		return launcher.NewSignalOutcome(unix.SIGKILL)
+	case <-done:
+		return nil
+	}
+}
+
+// getRunTime returns how long the descendants may run without a renewal of the lease.
+func (s *supervisor) getRunTime() (runTime time.Duration, leaseChanged <-chan struct{}) {
+	remaining, leaseChanged := s.client.Lease()
+	s.longestLease = max(s.longestLease, remaining)
+	return remaining - min(max(s.longestLease/stopMarginDivisor, minStopMargin), maxStopMargin), leaseChanged
+}
+
+// superviseCommand runs arguments and returns once no descendant is left.
+func (s *supervisor) superviseCommand(arguments []string) *launcher.Packet {
+	path, err := findProgram(arguments[0])
+	if err != nil {
+		return newFailureOutcome(failure{launcher.ExitExecFailure, err})
+	}
+	alarm, err := boottime.NewAlarm()
+	err = errors.Join(err, processtree.BecomeSubreaper(), os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
+	if err != nil {
+		return newFailureOutcome(failure{launcher.ExitSystemError, err})
+	}
+	s.tree = processtree.New()
+	for runTime, leaseChanged := s.getRunTime(); runTime <= 0; runTime, leaseChanged = s.getRunTime() {
+		if err := s.client.Err(); err != nil {
+			return newFailureOutcome(failure{launcher.ExitLockLost, fmt.Errorf("%w: %w", loftlock.ErrLockLost, err)})
+		}
+		if outcome := s.waitForInterruption(leaseChanged); outcome != nil {
+			return outcome
+		}
+	}
+	group, err := prepareJobGroup()
+	if err != nil {
+		return newFailureOutcome(failure{launcher.ExitSystemError, err})
+	}
+	go runCommand(path, arguments, group, s.children)
+	return s.enforceLease(alarm)
+}
+
+// enforceLease is the event loop while descendants exist.
+func (s *supervisor) enforceLease(alarm *boottime.Alarm) *launcher.Packet {
+	var terminationSignal syscall.Signal
+	var terminationTimer <-chan time.Time
+	for !s.isEmpty {
+		if err := s.client.Err(); err != nil {
+			return s.killDescendants(newFailureOutcome(failure{launcher.ExitLockLost, fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)}))
+		}
+		runTime, leaseChanged := s.getRunTime()
+		s.setSuspended(runTime <= 0)
+		if s.isSuspended {
+			runTime = restopInterval
+		} else {
+			terminationTimer = nil
+		}
+		alarm.Reset(runTime)
+		signals := s.signals
+		if s.commandPID == 0 && s.outcome == nil {
+			signals = nil // They wait until there is a command to receive them.
+		}
+		select {
+		case <-alarm.C:
+		case <-leaseChanged:
+		case event := <-s.children:
+			s.handleChildEvent(event)
+		case packet := <-signals:
+			s.forwardSignal(packet)
+			isTermination := packet.Signal == unix.SIGTERM || packet.Signal == unix.SIGINT || packet.Signal == unix.SIGQUIT
+			if isTermination && terminationTimer == nil {
+				terminationSignal, terminationTimer = packet.Signal, time.After(terminationTimeout)
+			}
+		case <-terminationTimer:
+			return s.killDescendants(launcher.NewSignalOutcome(terminationSignal))
+		}
+	}
+	return s.outcome
+}
+
+// setSuspended stops or continues the descendants.
+func (s *supervisor) setSuspended(isSuspended bool) {
+	notice := "the node's lease was renewed: the command continues"
+	if isSuspended {
+		s.tree.StopAll()
+		notice = "the node's lease is expiring: the command is stopped until it is renewed"
+	} else {
+		s.tree.ContinueAll()
+	}
+	if isSuspended != s.isSuspended {
+		s.control.SendPacket(launcher.Packet{Type: launcher.PacketNotice, Message: notice})
+	}
+	s.isSuspended = isSuspended
+}
+
+func (s *supervisor) handleChildEvent(event childEvent) {
+	s.isEmpty = event.isLast
+	if event.commandPID != 0 {
+		s.commandPID = event.commandPID
+	}
+	if event.outcome == nil {
+		return
+	}
+	s.outcome, s.commandPID = event.outcome, 0
+	if !s.isEmpty { // As with flock(1), the launcher exits and the descendants keep the lock.
+		releaseInheritedDescriptors(s.socket)
+		s.outcome.Type = launcher.PacketDetach
+		s.control.SendPacket(*s.outcome)
+	}
+}
+
+// forwardSignal signals the command, or after its exit all descendants.
+func (s *supervisor) forwardSignal(packet launcher.Packet) {
+	if packet.Type != launcher.PacketTerminalSignal {
+		s.tree.SendSignal(s.commandPID, packet.Signal)
+	}
+}
+
+// killDescendants returns outcome once no descendant is left.
+func (s *supervisor) killDescendants(outcome *launcher.Packet) *launcher.Packet {
+	s.tree.KillAll(func() bool {
+		for !s.isEmpty {
+			select {
+			case event := <-s.children:
+				s.isEmpty = event.isLast
+			default:
+				return false
+			}
+		}
+		return true
+	})
+	return outcome
+}
+
+// releaseLock waits for the confirmation, so that the caller's next request sees
+// the release, unless the node is suspended or a signal arrives.
+func (s *supervisor) releaseLock() {
+	remaining, _ := s.client.Lease()
+	ctx, cancel := context.WithTimeout(context.Background(), unlockTimeout)
+	defer cancel()
+	if remaining == 0 {
+		cancel()
+	}
+	go func() {
+		defer cancel()
+		select {
+		case <-s.signals:
+		case <-ctx.Done():
+		}
+	}()
+	_ = s.lock.Unlock(ctx) // After any error the closing of the connection releases the lock.
+}

@@ -1,0 +1,137 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// FormatStatus returns the report of `loftlock status`.
+func FormatStatus(status *wire.ClusterStatus) string {
+	nodes := newTable(">NODE", "NAME", "STATE", "ROLE", ">MEMORY", ">CAP", ">USED", ">PEAK", ">MASTERED", ">LOCKS", ">OPS/S", ">MIGRATED", "ADDRESS")
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		load := &node.Load
+		nodes.addRow(formatIdentifier(node.Node), node.Name, node.State, getRole(status, node),
+			bytesize.Format(load.UsedBytes), bytesize.Format(node.CapBytes), formatPercent(load.UsedBytes, node.CapBytes), formatPercent(load.PeakBytes, node.CapBytes),
+			formatCount(load.MasteredResources), formatCount(load.HeldLocks), formatCount(load.ClientRate), formatCount(load.MigrationCount), node.Address)
+	}
+	lines := slices.Concat(formatSummary(status), []string{""}, nodes.formatLines())
+	if problems := formatProblems(status); len(problems) > 0 {
+		lines = slices.Concat(lines, []string{""}, problems)
+	}
+	return joinLines(lines)
+}
+
+func getRole(status *wire.ClusterStatus, node *wire.NodeStatus) string {
+	switch {
+	case node.Node == status.CoordinatorNode:
+		return "coordinator"
+	case node.IsVoter:
+		return "voter"
+	}
+	return ""
+}
+
+func getFraction(part, whole int64) float64 {
+	if whole <= 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}
+
+func formatPercent(part, whole int64) string {
+	return fmt.Sprintf("%.0f%%", 100*getFraction(part, whole))
+}
+
+// formatSummary returns the cluster's totals.
+func formatSummary(status *wire.ClusterStatus) []string {
+	var usedBytes, capBytes, resourceCount, lockCount, operationRate, pendingCount int64
+	var localCount, remoteCount, refusedCount, deadlockCount uint64
+	unreportedCount := 0
+	stateCounts, migrationCounts := map[string]uint64{}, map[string]uint64{}
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		stateCounts[node.State]++
+		usedBytes, capBytes = usedBytes+node.Load.UsedBytes, capBytes+node.CapBytes
+		resourceCount, lockCount = resourceCount+node.Load.MasteredResources, lockCount+node.Load.HeldLocks
+		operationRate += node.Load.ClientRate
+		if engine := node.Engine; engine != nil {
+			pendingCount += engine.PendingRequests
+			localCount, remoteCount = localCount+engine.LocalGrantCount, remoteCount+engine.RemoteGrantCount
+			refusedCount, deadlockCount = refusedCount+engine.RefusedCount, deadlockCount+engine.DeadlockCount
+			for trigger, count := range engine.Migrations {
+				migrationCounts[trigger] += count
+			}
+		} else if node.State == wire.NodeActive {
+			unreportedCount++
+		}
+	}
+	coordinator, policy := "no coordinator", "on"
+	if status.CoordinatorNode != 0 {
+		coordinator = fmt.Sprintf("coordinator node %d", status.CoordinatorNode)
+	}
+	if status.PolicyPaused {
+		policy = "paused"
+	}
+	lines := []string{
+		fmt.Sprintf("Cluster      epoch %d, %s; members: %s", status.Epoch, coordinator, formatCounts(stateCounts)),
+		fmt.Sprintf("Memory       %s of %s (%s); %s resources, %s locks, %s pending", bytesize.Format(usedBytes), bytesize.Format(capBytes),
+			formatPercent(usedBytes, capBytes), formatCount(resourceCount), formatCount(lockCount), formatCount(pendingCount)),
+		fmt.Sprintf("Operations   %s/s; since start: %s local grants, %s refused, %s deadlocks", formatCount(operationRate),
+			formatPercent(int64(localCount), int64(localCount+remoteCount)), formatCount(refusedCount), formatCount(deadlockCount)),
+		fmt.Sprintf("Remastering  %s; groups moved: %s", policy, formatCounts(migrationCounts)),
+	}
+	if unreportedCount > 0 {
+		lines = append(lines, fmt.Sprintf("Partial      pending requests and counts since start leave out %d nodes that were not queried in time", unreportedCount))
+	}
+	return lines
+}
+
+// formatCounts lists the nonzero counts, ordered by name.
+func formatCounts(counts map[string]uint64) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if counts[name] > 0 {
+			parts = append(parts, formatCount(counts[name])+" "+Escape(name))
+		}
+	}
+	if len(parts) == 0 {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}
+
+// formatProblems returns one line per fence, recovery and node that does not answer.
+func formatProblems(status *wire.ClusterStatus) (lines []string) {
+	for _, fence := range status.Fences {
+		line := fmt.Sprintf("Fence        node %d (%s) keeps its locks: stage %s, attempt %d", fence.Node, Escape(fence.Name), Escape(fence.Stage), fence.AttemptCount)
+		if fence.LastError != "" {
+			line += ": " + Escape(fence.LastError)
+		}
+		lines = append(lines, line)
+	}
+	var recoveringCount, unmasteredCount int64
+	for index := range status.Nodes {
+		recoveringCount += status.Nodes[index].Load.RecoveringCount
+		unmasteredCount += status.Nodes[index].Load.UnmasteredCount
+	}
+	if recoveringCount > 0 || unmasteredCount > 0 {
+		lines = append(lines, fmt.Sprintf("Recovery     %s shards and groups are not in service; %s wait for memory", formatCount(recoveringCount), formatCount(unmasteredCount)))
+	}
+	for index := range status.Nodes {
+		if node := &status.Nodes[index]; node.Error != "" {
+			line := fmt.Sprintf("Node %-7d %s", node.Node, Escape(node.Error))
+			if node.LoadAgeSeconds > 0 {
+				line += fmt.Sprintf(" (figures are %v old)", time.Duration(node.LoadAgeSeconds*float64(time.Second)).Round(time.Second))
+			}
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}

@@ -1,0 +1,281 @@
+// Package arena stores pointer-free records outside the Go heap.
+//
+// Every record is one cell of CellSize bytes, and longer data is a chain of
+// cells. Any free cell therefore serves any record, and no compaction is needed.
+package arena
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"unsafe"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/cpucache"
+)
+
+const (
+	// CellSize is the size of every record in bytes.
+	CellSize = 28
+
+	// A block is the unit in which memory returns to the kernel. Its size is a
+	// multiple of every Linux page size up to 64 KiB.
+	blockShift = 14
+	blockCells = 1 << blockShift
+	blockBytes = blockCells * CellSize
+
+	// maxSkippedCells bounds the freed cells that AllocateAdjacent leaves resident and unused.
+	maxSkippedCells = blockCells / 2
+)
+
+// Cell is the index of a record. Zero is nil.
+type Cell uint32
+
+// Tag is the first byte of every record and gives its type.
+type Tag uint8
+
+// Tags below FirstUserTag belong to this package.
+const (
+	tagFree Tag = iota
+	tagChain
+	FirstUserTag
+)
+
+// Uint64 is a 64-bit field without an alignment requirement.
+type Uint64 [8]byte
+
+// Load returns the value of the field.
+func (u *Uint64) Load() uint64 { return binary.LittleEndian.Uint64(u[:]) }
+
+// Store sets the field to value.
+func (u *Uint64) Store(value uint64) { binary.LittleEndian.PutUint64(u[:], value) }
+
+type freeRecord struct {
+	tag  Tag
+	next Cell
+}
+
+type block struct {
+	freeHead     Cell
+	touchedCount uint16 // cells from this offset on are zero and not on the free list
+	liveCount    uint16
+}
+
+// Arena is a fixed-capacity pool of cells. It is not safe for concurrent use.
+type Arena struct {
+	region
+	base         unsafe.Pointer
+	blocks       []block
+	openBlocks   []uint64 // bit set of the blocks that have a free cell
+	currentBlock int
+	capacity     int
+	liveCount    int
+	// touchedCount is the sum over all blocks. No block below frontierBlock has an untouched cell.
+	touchedCount  int
+	frontierBlock int
+}
+
+// New reserves address space for capacity cells. Pages become resident on use.
+func New(capacity int) (*Arena, error) {
+	if capacity < 1 || int64(capacity) >= 1<<32-blockCells {
+		return nil, fmt.Errorf("arena capacity of %d cells is outside the 32-bit index range", capacity)
+	}
+	blockCount := capacity/blockCells + 1
+	a := &Arena{blocks: make([]block, blockCount), openBlocks: make([]uint64, blockCount/64+1), capacity: capacity}
+	if err := a.mapMemory(blockCount*blockBytes, 4*hugePageSize); err != nil {
+		return nil, err
+	}
+	a.base = unsafe.Pointer(&a.memory[0])
+	for index := range blockCount {
+		a.openBlocks[index/64] |= 1 << (index % 64)
+	}
+	a.blocks[0] = block{touchedCount: 1, liveCount: 1} // cell 0 is nil
+	return a, nil
+}
+
+// Close unmaps the arena. No record may be used afterwards.
+func (a *Arena) Close() {
+	a.unmapMemory()
+	a.base = nil
+}
+
+// Len returns the number of allocated cells.
+func (a *Arena) Len() int { return a.liveCount }
+
+// Cap returns the largest number of cells that can be allocated.
+func (a *Arena) Cap() int { return a.capacity }
+
+// Allocate returns a zeroed cell with the given tag. The caller must have
+// checked that Len is below Cap.
+func (a *Arena) Allocate(tag Tag) Cell {
+	if a.blocks[a.currentBlock].liveCount == blockCells {
+		a.currentBlock = a.findOpenBlock()
+	}
+	current := &a.blocks[a.currentBlock]
+	cell := current.freeHead
+	if cell != 0 {
+		current.freeHead = (*freeRecord)(a.getAddress(cell)).next
+	} else {
+		cell = a.touchCell(a.currentBlock)
+	}
+	a.initializeCell(cell, tag)
+	return cell
+}
+
+// AllocateAdjacent is Allocate for long-lived records that are read together.
+// While few freed cells wait for reuse, successive calls return adjacent cells,
+// which share cache lines, and leave the freed ones to short-lived records.
+func (a *Arena) AllocateAdjacent(tag Tag) Cell {
+	if a.touchedCount-a.liveCount < min(maxSkippedCells, a.capacity/64) {
+		for ; a.frontierBlock < len(a.blocks); a.frontierBlock++ {
+			if a.blocks[a.frontierBlock].touchedCount < blockCells {
+				cell := a.touchCell(a.frontierBlock)
+				a.initializeCell(cell, tag)
+				return cell
+			}
+		}
+	}
+	return a.Allocate(tag)
+}
+
+// touchCell returns the first cell of a block that has never been allocated.
+func (a *Arena) touchCell(blockIndex int) Cell {
+	cell := Cell(blockIndex<<blockShift + int(a.blocks[blockIndex].touchedCount))
+	a.blocks[blockIndex].touchedCount++
+	a.touchedCount++
+	a.extendTo(int(cell) * CellSize)
+	return cell
+}
+
+func (a *Arena) initializeCell(cell Cell, tag Tag) {
+	if a.liveCount >= a.capacity {
+		panic(fmt.Sprintf("arena: allocation of tag %d without reservation at capacity %d", tag, a.capacity))
+	}
+	blockIndex := cell >> blockShift
+	owner := &a.blocks[blockIndex]
+	if owner.liveCount++; owner.liveCount == blockCells {
+		a.openBlocks[blockIndex/64] &^= 1 << (blockIndex % 64)
+	}
+	a.liveCount++
+	record := (*[CellSize]byte)(a.getAddress(cell))
+	clear(record[:])
+	record[0] = byte(tag)
+}
+
+// findOpenBlock prefers low blocks, so that high ones drain and can be trimmed.
+func (a *Arena) findOpenBlock() int {
+	for wordIndex, word := range a.openBlocks {
+		if word != 0 {
+			return wordIndex*64 + bits.TrailingZeros64(word)
+		}
+	}
+	panic(fmt.Sprintf("arena: no open block with %d of %d cells allocated", a.liveCount, a.capacity))
+}
+
+// Free returns cell to the arena.
+func (a *Arena) Free(cell Cell) {
+	record := (*freeRecord)(a.getAddress(cell))
+	if record.tag == tagFree {
+		panic(fmt.Sprintf("arena: cell %d is already free", cell))
+	}
+	blockIndex := int(cell >> blockShift)
+	owner := &a.blocks[blockIndex]
+	*record = freeRecord{next: owner.freeHead}
+	owner.freeHead = cell
+	owner.liveCount--
+	a.openBlocks[blockIndex/64] |= 1 << (blockIndex % 64)
+	a.liveCount--
+}
+
+// Trim returns up to blockLimit empty blocks to the kernel and reports whether
+// it stopped at that limit.
+func (a *Arena) Trim(blockLimit int) bool {
+	a.currentBlock = 0
+	isTail := true
+	for index := len(a.blocks) - 1; index > 0; index-- {
+		candidate := &a.blocks[index]
+		if isTail = isTail && candidate.liveCount == 0; candidate.liveCount == 0 && candidate.touchedCount != 0 {
+			if blockLimit--; blockLimit < 0 {
+				return true
+			}
+			a.discard(index*blockBytes, (index+1)*blockBytes, isTail)
+			a.touchedCount, a.frontierBlock = a.touchedCount-int(candidate.touchedCount), min(a.frontierBlock, index)
+			*candidate = block{}
+		}
+	}
+	return false
+}
+
+// IsInRange reports whether cell, which may be any number, is a live or a freed record.
+func (a *Arena) IsInRange(cell Cell) bool {
+	blockIndex := int(cell >> blockShift)
+	return blockIndex < len(a.blocks) && uint16(cell%blockCells) < a.blocks[blockIndex].touchedCount
+}
+
+// HasTag reports whether cell, which may be any number, is a live record with the given tag.
+func (a *Arena) HasTag(cell Cell, tag Tag) bool { return a.IsInRange(cell) && a.GetTag(cell) == tag }
+
+// GetTag returns the tag of an allocated cell.
+func (a *Arena) GetTag(cell Cell) Tag { return *(*Tag)(a.getAddress(cell)) }
+
+// Scan calls visit for the allocated cells among the next stepCells from cursor, which
+// starts at zero. It returns the next cursor, or zero after the last cell. visit
+// may allocate and free cells.
+func (a *Arena) Scan(cursor, stepCells int, visit func(Cell, Tag)) int {
+	current := &a.blocks[cursor>>blockShift]
+	end := min(cursor+stepCells, (cursor>>blockShift+1)<<blockShift)
+	for ; cursor < end && cursor%blockCells < int(current.touchedCount); cursor++ {
+		if tag := a.GetTag(Cell(cursor)); tag >= FirstUserTag {
+			visit(Cell(cursor), tag)
+		}
+	}
+	if cursor == end && cursor%blockCells != 0 {
+		return cursor
+	}
+	for blockIndex := (end-1)>>blockShift + 1; blockIndex < len(a.blocks); blockIndex++ {
+		if a.blocks[blockIndex].liveCount != 0 {
+			return blockIndex << blockShift
+		}
+	}
+	return 0
+}
+
+// Prefetch starts to load cellCount cells from cell on, which may be free, into
+// the processor's cache. It does nothing for cell zero.
+func (a *Arena) Prefetch(cell Cell, cellCount int) {
+	if cell != 0 {
+		cpucache.Prefetch(a.getAddress(cell), cellCount*CellSize)
+	}
+}
+
+// AppendPrefetched prefetches cell and appends it to cells, unless it is zero.
+func (a *Arena) AppendPrefetched(cells []Cell, cell Cell) []Cell {
+	if cell == 0 {
+		return cells
+	}
+	a.Prefetch(cell, 1)
+	return append(cells, cell)
+}
+
+func (a *Arena) getAddress(cell Cell) unsafe.Pointer {
+	return unsafe.Add(a.base, uintptr(cell)*CellSize)
+}
+
+type tagMismatchError struct {
+	cell     Cell
+	expected Tag
+}
+
+func (m tagMismatchError) Error() string {
+	return fmt.Sprintf("arena: cell %d does not have the expected tag %d", m.cell, m.expected)
+}
+
+// Get returns the record in cell. T must be pointer-free, fit in CellSize bytes
+// and start with a Tag. Get panics if the cell does not have the given tag,
+// which catches a use after free.
+func Get[T any](a *Arena, cell Cell, tag Tag) *T {
+	address := unsafe.Add(a.base, uintptr(cell)*CellSize)
+	if *(*Tag)(address) != tag {
+		panic(tagMismatchError{cell, tag})
+	}
+	return (*T)(address)
+}

@@ -1,0 +1,226 @@
+package placement
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// reportHalfLife is the age at which a report counts as much as the cluster's mean.
+const reportHalfLife = 5 * time.Second
+
+// Figures is the part of a load report that placement uses.
+type Figures struct {
+	UsedBytes, MasteredBytes, MasterRate int64
+}
+
+// ToFigures extracts the Figures of report.
+func ToFigures(report view.LoadReport) Figures {
+	return Figures{report.UsedBytes, report.MasteredBytes, report.MasterRate}
+}
+
+type nodeLoad struct {
+	member   view.Member
+	reported Figures
+	// sentBytes have been sent to the node since its report.
+	sentBytes  int64
+	reportedAt time.Duration
+	// The node is not offered declinedBytes or more until fullUntil.
+	fullUntil     time.Duration
+	declinedBytes int64
+}
+
+func (n *nodeLoad) mayAccept(bytes int64, now time.Duration) bool {
+	return now >= n.fullUntil || bytes < n.declinedBytes
+}
+
+// Loads is one node's possibly stale knowledge of all nodes' load.
+type Loads struct {
+	random  *rand.Rand
+	nodes   []nodeLoad // sorted by member ID
+	cluster view.ClusterLoad
+}
+
+// NewLoads returns an empty table that draws its choices from random.
+func NewLoads(random *rand.Rand) *Loads { return &Loads{random: random} }
+
+// SetMembers replaces the members and keeps what is known of those that remain.
+func (l *Loads) SetMembers(members []view.Member) {
+	nodes := make([]nodeLoad, len(members))
+	for index, member := range members {
+		if known := l.find(member.ID); known != nil {
+			nodes[index] = *known
+		}
+		nodes[index].member = member
+	}
+	l.nodes = nodes
+}
+
+func (l *Loads) find(id view.MemberID) *nodeLoad {
+	index, found := slices.BinarySearchFunc(l.nodes, id, func(node nodeLoad, id view.MemberID) int {
+		return int(node.member.ID) - int(id)
+	})
+	if !found {
+		return nil
+	}
+	return &l.nodes[index]
+}
+
+// SetFigures records what a member reported at the given time.
+func (l *Loads) SetFigures(id view.MemberID, figures Figures, reportedAt time.Duration) {
+	if node := l.find(id); node != nil && reportedAt >= node.reportedAt {
+		node.reported, node.sentBytes, node.reportedAt = figures, 0, reportedAt
+	}
+}
+
+// SetCluster records the coordinator's summary.
+func (l *Loads) SetCluster(cluster view.ClusterLoad, now time.Duration) {
+	for _, sample := range cluster.Samples {
+		l.SetFigures(sample.Member, ToFigures(sample.Report), now-sample.Age)
+	}
+	cluster.Samples = nil
+	l.cluster = cluster
+}
+
+// AddBytes adjusts a member's figures for bytes that were sent to it since its report.
+func (l *Loads) AddBytes(id view.MemberID, bytes int64) {
+	if node := l.find(id); node != nil {
+		node.sentBytes += bytes
+	}
+}
+
+// MarkFull records that a member had no memory for a group of the given size.
+func (l *Loads) MarkFull(id view.MemberID, bytes int64, now time.Duration) {
+	l.MarkFullFor(id, bytes, now, time.Second/2)
+}
+
+// MarkFullFor is MarkFull with the duration for which the member is not offered such a group.
+func (l *Loads) MarkFullFor(id view.MemberID, bytes int64, now, duration time.Duration) {
+	if node := l.find(id); node != nil {
+		if now < node.fullUntil {
+			bytes = min(bytes, node.declinedBytes)
+		}
+		node.fullUntil, node.declinedBytes = max(node.fullUntil, now+duration), bytes
+	}
+}
+
+func (l *Loads) computeFraction(totalBytes int64) float64 {
+	return float64(totalBytes) / float64(max(l.cluster.CapBytes, 1))
+}
+
+// GetMeanUsage returns the cluster's used bytes as a fraction of its caps.
+func (l *Loads) GetMeanUsage() float64 { return l.computeFraction(l.cluster.UsedBytes) }
+
+// GetFairShare returns the mastered bytes of a node with capBytes in a balanced cluster.
+func (l *Loads) GetFairShare(capBytes int64) int64 {
+	return scale(capBytes, l.computeFraction(l.cluster.MasteredBytes))
+}
+
+// GetMeanRate returns the mean operations per second that a master serves.
+func (l *Loads) GetMeanRate() int64 {
+	return l.cluster.MasterRate / int64(max(l.cluster.MemberCount, 1))
+}
+
+// Goal says which figure a target should have low.
+type Goal uint8
+
+// The goals.
+const (
+	GoalFreeMemory Goal = iota
+	GoalBalance
+	GoalLowRate
+	// GoalHighMastery selects a node to ask for groups.
+	GoalHighMastery
+)
+
+// ComputeScore returns the figure of a node with capBytes that g minimizes.
+func (g Goal) ComputeScore(figures Figures, capBytes int64) float64 {
+	switch g {
+	case GoalFreeMemory:
+		return float64(figures.UsedBytes) / float64(max(capBytes, 1))
+	case GoalBalance:
+		return float64(figures.MasteredBytes) / float64(max(capBytes, 1))
+	case GoalHighMastery:
+		return -GoalBalance.ComputeScore(figures, capBytes)
+	default:
+		return float64(figures.MasterRate)
+	}
+}
+
+// estimateScore adds the bytes sent since the node's report, and moves the result toward the mean as the report ages.
+func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) float64 {
+	figures := node.reported
+	figures.UsedBytes += node.sentBytes
+	figures.MasteredBytes += node.sentBytes
+	mean := goal.ComputeScore(Figures{l.cluster.UsedBytes, l.cluster.MasteredBytes, l.GetMeanRate()}, l.cluster.CapBytes)
+	weight := math.Exp2(-float64(now-node.reportedAt) / float64(reportHalfLife))
+	return mean + (goal.ComputeScore(figures, node.member.CapBytes)-mean)*weight
+}
+
+// ChooseTarget returns the better of two random members that may take a group
+// of the given size, or zero if there is none. It never returns excluded, and
+// returns a draining member only if all members drain and excluded is zero.
+func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
+	const candidateCount = 2
+	var best *nodeLoad
+	for range candidateCount {
+		node := l.drawCandidate(bytes, excluded, now)
+		if node == nil {
+			return 0
+		}
+		if best == nil || l.estimateScore(node, goal, now) < l.estimateScore(best, goal, now) {
+			best = node
+		}
+	}
+	return best.member.ID
+}
+
+func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
+	var draining *nodeLoad
+	areAllDraining := true
+	// A scan alone would favor the node that follows a run of full ones.
+	const randomProbeCount = 8
+	start := 0
+	for offset := range randomProbeCount + len(l.nodes) {
+		if offset <= randomProbeCount {
+			start = l.random.IntN(len(l.nodes))
+		}
+		node := &l.nodes[(start+offset)%len(l.nodes)]
+		areAllDraining = areAllDraining && node.member.Draining
+		if node.member.ID == excluded || !node.mayAccept(bytes, now) {
+			continue
+		}
+		if !node.member.Draining {
+			return node
+		}
+		draining = node
+	}
+	if areAllDraining && excluded == 0 {
+		return draining
+	}
+	return nil
+}
+
+// EachCandidate yields the members that ChooseTarget draws from, with their last reports.
+func (l *Loads) EachCandidate(bytes int64, excluded view.MemberID, now time.Duration) iter.Seq2[view.Member, Figures] {
+	return func(yield func(view.Member, Figures) bool) {
+		for index := range l.nodes {
+			node := &l.nodes[index]
+			if node.member.ID != excluded && !node.member.Draining && node.mayAccept(bytes, now) && !yield(node.member, node.reported) {
+				return
+			}
+		}
+	}
+}
+
+// DrawMember returns a random member.
+func (l *Loads) DrawMember() view.MemberID { return l.nodes[l.random.IntN(len(l.nodes))].member.ID }
+
+// HasActiveMember reports whether some member is not draining.
+func (l *Loads) HasActiveMember() bool {
+	return slices.ContainsFunc(l.nodes, func(node nodeLoad) bool { return !node.member.Draining })
+}

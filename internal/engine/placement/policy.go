@@ -1,0 +1,145 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// Policy makes one node's placement decisions. Standard is the only
+// implementation that a daemon's configuration can select. Tests and benchmarks
+// override some of its methods to reproduce known failures.
+type Policy interface {
+	// ReceiveFigures and ReceiveSummary take a member's report and the coordinator's summary.
+	ReceiveFigures(id view.MemberID, figures Figures, reportedAt time.Duration)
+	ReceiveSummary(summary view.ClusterLoad, now time.Duration)
+
+	// ChooseFirstMaster returns the node to which a directory first offers a new group, or zero.
+	ChooseFirstMaster(use FirstUse, now time.Duration) view.MemberID
+
+	// GathersOrphan reports whether node, a directory, adds bytes to its own copy of an orphaned group.
+	GathersOrphan(node Node, bytes int64) bool
+	// ChooseRebuildTarget returns the node to assign an orphaned group to, or zero. Nodes have declined it declineCount times.
+	ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID
+	// PrefersRebuild reports whether node takes an orphaned group that other nodes may have room for.
+	PrefersRebuild(node Node, bytes int64) bool
+	// GetRebuildOvercommit returns the factor by which rebuilds may exceed their memory limit.
+	GetRebuildOvercommit() int64
+
+	// IsRemastering reports whether groups move automatically.
+	IsRemastering() bool
+	// RationsMigrations reports whether automatic moves need a permit of the node's Quota.
+	RationsMigrations() bool
+	// MayMove reports whether a group with usage may move for affinity or load.
+	MayMove(usage *Usage, now time.Duration) bool
+	// MayShed reports whether a group with usage may move for memory or balance.
+	MayShed(usage *Usage, includesBusy bool, now time.Duration) bool
+	// ChooseShedTarget returns the node to offer a group of the given size to, or zero.
+	ChooseShedTarget(goal Goal, bytes int64, source view.MemberID, now time.Duration) view.MemberID
+	// ProposeMove returns a node to which a group that has just been used moves
+	// with TriggerOperator, whatever its usage, or zero.
+	ProposeMove(now time.Duration) view.MemberID
+	// RecordOffer counts a migration that the node has started.
+	RecordOffer(trigger Trigger)
+	// AcceptsMigration is the target's veto, with the parameters of Node.AcceptsMigration.
+	AcceptsMigration(node Node, trigger Trigger, bytes, figure int64) bool
+}
+
+// Variant derives a Policy from the standard one.
+type Variant interface {
+	// Derive is called once for each node. All random choices must come from random.
+	Derive(standard *Standard, random *rand.Rand) Policy
+}
+
+// NewPolicy returns the policy that options select, for a node that knows loads.
+func NewPolicy(options Options, loads *Loads) Policy {
+	standard := &Standard{Loads: loads}
+	if options.Variant != nil {
+		return options.Variant.Derive(standard, loads.random)
+	}
+	return standard
+}
+
+// FirstUse describes the first request for a group.
+type FirstUse struct {
+	// User is zero if the node that sent the request has died.
+	Directory, User view.MemberID
+	// IsUserWilling is the user's Node.OffersFirstUse.
+	IsUserWilling bool
+}
+
+// Standard is the shipped Policy.
+type Standard struct {
+	Loads *Loads
+}
+
+// ReceiveFigures stores the report in Loads.
+func (s *Standard) ReceiveFigures(id view.MemberID, figures Figures, reportedAt time.Duration) {
+	s.Loads.SetFigures(id, figures, reportedAt)
+}
+
+// ReceiveSummary stores the summary in Loads.
+func (s *Standard) ReceiveSummary(summary view.ClusterLoad, now time.Duration) {
+	s.Loads.SetCluster(summary, now)
+}
+
+// ChooseFirstMaster returns the user if it is willing, and else the better of two random nodes.
+func (s *Standard) ChooseFirstMaster(use FirstUse, now time.Duration) view.MemberID {
+	if use.IsUserWilling {
+		return use.User
+	}
+	return s.Loads.ChooseTarget(GoalBalance, 0, 0, now)
+}
+
+// GathersOrphan looks only at memory: shards are shared out by cap, and so are a dead node's groups.
+func (*Standard) GathersOrphan(node Node, bytes int64) bool {
+	return !node.IsDraining && node.UsedBytes+bytes <= node.GetShedLevel()
+}
+
+// BalancedRebuildAttempts is the number of nodes that may decline an orphaned group for balance alone.
+const BalancedRebuildAttempts = 3
+
+// ChooseRebuildTarget returns the better of two random nodes: by mastered bytes at first, and then by free memory.
+func (s *Standard) ChooseRebuildTarget(_ []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID {
+	if declineCount < BalancedRebuildAttempts {
+		return s.Loads.ChooseTarget(GoalBalance, bytes, 0, now)
+	}
+	return s.Loads.ChooseTarget(GoalFreeMemory, bytes, 0, now)
+}
+
+// PrefersRebuild returns Node.PrefersRebuild.
+func (*Standard) PrefersRebuild(node Node, bytes int64) bool { return node.PrefersRebuild(bytes) }
+
+// GetRebuildOvercommit returns 1.
+func (*Standard) GetRebuildOvercommit() int64 { return 1 }
+
+// IsRemastering returns true.
+func (*Standard) IsRemastering() bool { return true }
+
+// RationsMigrations returns true.
+func (*Standard) RationsMigrations() bool { return true }
+
+// MayMove applies the group's cooldown.
+func (*Standard) MayMove(usage *Usage, now time.Duration) bool { return usage.IsMovable(ToTick(now)) }
+
+// MayShed applies the group's cooldown, and keeps a busy group unless includesBusy is set.
+func (*Standard) MayShed(usage *Usage, includesBusy bool, now time.Duration) bool {
+	return usage.IsMovable(ToTick(now)) && (includesBusy || usage.GetRate(ToTick(now)) < BusyRate)
+}
+
+// ChooseShedTarget returns the better of two random nodes.
+func (s *Standard) ChooseShedTarget(goal Goal, bytes int64, source view.MemberID, now time.Duration) view.MemberID {
+	return s.Loads.ChooseTarget(goal, bytes, source, now)
+}
+
+// ProposeMove returns zero.
+func (*Standard) ProposeMove(time.Duration) view.MemberID { return 0 }
+
+// RecordOffer does nothing.
+func (*Standard) RecordOffer(Trigger) {}
+
+// AcceptsMigration returns Node.AcceptsMigration.
+func (*Standard) AcceptsMigration(node Node, trigger Trigger, bytes, figure int64) bool {
+	return node.AcceptsMigration(trigger, bytes, figure)
+}

@@ -1,0 +1,79 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// Watermarks holds one node's memory thresholds in bytes, in ascending order.
+type Watermarks struct {
+	// Group limits one group at its master.
+	Group int64
+	// Requester limits the records of the node's own clients.
+	Requester int64
+	// Shed is the usage above which the node drops idle state and sheds groups.
+	Shed int64
+	// Admission is the usage above which new locks are refused.
+	Admission int64
+	// Rebuild is the usage up to which the node accepts a dead node's groups.
+	Rebuild int64
+	// Records is the usage up to which any record can be allocated. The rest of
+	// the cap is for messages that cannot be refused.
+	Records int64
+}
+
+// ComputeRecordLimit returns the largest Watermarks.Records of a node with capBytes.
+func ComputeRecordLimit(capBytes int64) int64 { return scale(capBytes, 0.94) }
+
+// ComputeWatermarks returns the thresholds of a node with capBytes among members.
+// The reserves above Admission together hold the state of the largest nodes that may fail.
+func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
+	caps := make([]int64, len(members))
+	for index, member := range members {
+		caps[index] = member.CapBytes
+	}
+	slices.Sort(caps)
+	failureCount := min(max(len(caps)/4, 1), 2, len(caps)-1)
+	var totalBytes, survivingBytes int64
+	for index, memberCap := range caps {
+		totalBytes += memberCap
+		if index < len(caps)-failureCount {
+			survivingBytes += memberCap
+		}
+	}
+	records := max(min(ComputeRecordLimit(capBytes), capBytes-computeLinkReserve(len(members))), capBytes/2)
+	fraction := max(float64(survivingBytes)/float64(totalBytes)-0.05, minAdmissionFraction)
+	admission := min(scale(capBytes, 0.85), scale(records, fraction))
+	return Watermarks{
+		Group:     scale(caps[0], 0.045),
+		Requester: scale(admission, 0.8),
+		Shed:      scale(admission, 0.88),
+		Admission: admission,
+		Rebuild:   scale(records, 0.98),
+		Records:   records,
+	}
+}
+
+// computeLinkReserve returns the memory that is set aside for links. Even at the record limit, each may hold an
+// acknowledgement's worth of requests and of reports, a message with the longest name after both, and one as input.
+// It matters only under small caps.
+func computeLinkReserve(memberCount int) int64 { return 24 << 10 * int64(memberCount+2) }
+
+// ComputeMinCap returns the least cap that holds the link reserve of a cluster of memberCount, and as much in records.
+func ComputeMinCap(memberCount int) int64 { return 2 * computeLinkReserve(memberCount) }
+
+// minAdmissionFraction keeps a cluster usable when one cap dwarfs the others.
+const minAdmissionFraction = 0.1
+
+func scale(bytes int64, fraction float64) int64 { return int64(float64(bytes) * fraction) }
+
+// ComputeRetryHint returns how long a refused client should wait. It grows from
+// 50 ms to 2 s with the usage beyond limit and with the node's recent refusals.
+// jitter is uniform in [0, 1).
+func ComputeRetryHint(usedBytes, limitBytes int64, recentRefusals, jitter float64) time.Duration {
+	excess := max(float64(usedBytes)/float64(limitBytes)-1, 0)
+	seconds := min(0.05+10*excess+recentRefusals/2000, 2)
+	return time.Duration(seconds * (0.5 + jitter) * float64(time.Second))
+}

@@ -1,0 +1,307 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	loftlock "github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
+)
+
+// The keys of Result.Latency that the code refers to.
+const (
+	classNonConflicting = "non_conflicting"
+	classEcho           = "echo"
+)
+
+// missLatency is recorded for a request that was refused or never answered.
+const missLatency = time.Hour
+
+// request is one request of a session, with its answer.
+type request struct {
+	// tag is the Request record's: an activity, or an echo's leg count.
+	tag             uint8
+	scheduled, sent time.Duration
+	// answer has no type if the session ended first.
+	answer history.Record
+}
+
+func (r *request) getLatency() time.Duration {
+	if r.answer.Type != history.Granted {
+		return missLatency
+	}
+	return r.answer.Time - r.scheduled
+}
+
+// histograms holds one latency distribution for each class of request.
+type histograms map[string]*hdrhistogram.Histogram
+
+func (h histograms) get(class string) *hdrhistogram.Histogram {
+	if h[class] == nil {
+		h[class] = history.NewHistogram()
+	}
+	return h[class]
+}
+
+func (h histograms) record(class string, latency time.Duration) {
+	history.RecordDuration(h.get(class), latency)
+}
+
+// sessionSummary is what one session file contributes to a Result.
+type sessionSummary struct {
+	*analysis
+	session                      history.Session
+	histograms                   histograms
+	operationCount, refusedCount int64
+	grantCount, localCount       int64
+	scanRefusedCount             int64
+	lastRefusalTime              time.Duration
+	preloadStart, preloadEnd     time.Duration
+	firstFailureTime             time.Duration
+	// backlogEnds holds, for each recovery, the last answer to a request that its fence found waiting.
+	backlogEnds []time.Duration
+	shotGrants  []shotGrant
+}
+
+// readSession calls handle for each request in the file at path, and counts the measured operations.
+func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *request)) error {
+	reader, err := history.Open(path)
+	if err != nil {
+		return err
+	}
+	s.session = reader.Session
+	start, end := s.GetTime(0), s.GetTime(1)
+	pending := make(map[uint64]request)
+	// The records of one answer are consecutive, so current also describes those after the first.
+	var current request
+	for reader.Next() {
+		record, isOperation := &reader.Record, false
+		switch record.Type {
+		case history.Request:
+			if record.Tag != 0 {
+				pending[record.Lock] = request{tag: record.Tag, scheduled: record.Time - time.Duration(record.Value), sent: record.Time}
+			}
+		case history.Granted, history.Failed:
+			if answered, isFirst := pending[record.Lock]; isFirst {
+				delete(pending, record.Lock)
+				current = answered
+				current.answer = *record
+				handle(s, &current)
+			}
+			isOperation = workload.Activity(current.tag).IsTraffic() &&
+				(record.Type == history.Granted || record.Tag != history.FailureRefused && record.Tag != history.FailureOther)
+		case history.Downgrade, history.Release:
+			isOperation = workload.Activity(record.Tag).IsTraffic()
+		}
+		if isOperation && record.Time >= start && record.Time < end {
+			s.operationCount++
+		}
+	}
+	if s.session.Ending == history.Closed {
+		for _, current = range pending {
+			handle(s, &current)
+		}
+	}
+	return reader.Close()
+}
+
+func (s *sessionSummary) addEcho(current *request) {
+	s.histograms.record(classEcho, current.getLatency())
+	s.histograms.record([...]string{"echo_1_leg", "echo_2_legs", "echo_3_legs"}[min(current.tag, 3)-1], current.getLatency())
+}
+
+func (s *sessionSummary) addRequest(current *request) {
+	answer, activity := &current.answer, workload.Activity(current.tag)
+	isRefused := answer.Type == history.Failed && answer.Tag == history.FailureRefused
+	if isRefused {
+		s.refusedCount++
+		if s.lastRefusalTime = answer.Time; answer.Time >= s.GetTime(0) && answer.Time < s.GetTime(load.OverloadFillStart) {
+			s.scanRefusedCount++
+		}
+	}
+	if activity == workload.Preload && answer.Time < s.TrafficStart {
+		s.preloadStart, s.preloadEnd = cmp.Or(s.preloadStart, current.sent), max(s.preloadEnd, answer.Time)
+	}
+	for index, recovered := range s.recoveries {
+		isSurvivor := s.session.Node != recovered.node && s.session.AliveUntil > recovered.endTime
+		if isSurvivor && current.sent <= recovered.fenceTime {
+			s.backlogEnds[index] = max(s.backlogEnds[index], answer.Time)
+		}
+	}
+	isMeasured := current.scheduled >= s.GetTime(0) && current.scheduled < s.GetTime(1) && activity.IsTraffic()
+	switch {
+	case !isMeasured:
+	case answer.Type == history.Granted:
+		s.addGrant(current, activity, loftlock.Path(answer.Tag))
+	case isRefused || answer.Type == 0:
+		s.histograms.record("all", missLatency)
+		s.addNonConflicting(current, activity)
+	}
+}
+
+func (s *sessionSummary) addGrant(current *request, activity workload.Activity, path loftlock.Path) {
+	latency, isLocal := current.getLatency(), path&loftlock.PathRemote == 0
+	s.grantCount++
+	if isLocal {
+		s.localCount++
+	}
+	s.histograms.record("all", latency)
+	s.histograms.record("send_delay", current.sent-current.scheduled)
+	switch activity {
+	case workload.EditShot:
+		s.histograms.record("hot_shot", latency)
+		s.shotGrants = append(s.shotGrants, shotGrant{current.scheduled - s.TrafficStart, isLocal})
+	case workload.Publish:
+		s.histograms.record("reader_revocation", latency)
+	}
+	switch {
+	case path&loftlock.PathQueued != 0:
+		s.histograms.record("conflicting", latency)
+		return
+	case path&loftlock.PathFirstUse != 0:
+		s.histograms.record("first_use", latency)
+	case isLocal:
+		s.histograms.record("local", latency)
+	default:
+		s.histograms.record("remote", latency)
+	}
+	s.addNonConflicting(current, activity)
+}
+
+func (s *sessionSummary) addNonConflicting(current *request, activity workload.Activity) {
+	latency := current.getLatency()
+	s.histograms.record(classNonConflicting, latency)
+	if s.join != nil {
+		s.histograms.record(s.join.classify(current.scheduled), latency)
+		return
+	}
+	// A request that was sent just before a failure is delayed by it too.
+	if isSteady := max(current.sent, current.answer.Time) < s.firstFailureTime; isSteady && s.firstFailureTime != forever {
+		s.histograms.record("before_failure", latency)
+		if activity == workload.Bystander {
+			s.histograms.record("other_groups_before_failure", latency)
+		}
+	}
+	for _, recovered := range s.recoveries {
+		if activity == workload.Bystander && current.scheduled >= recovered.fenceTime && current.scheduled <= recovered.endTime {
+			s.histograms.record("other_groups_during_recovery", latency)
+		}
+	}
+}
+
+// readSessions summarizes the files in and below directory that end in suffix, in parallel.
+func (a *analysis) readSessions(directory, suffix string, handle func(*sessionSummary, *request)) ([]*sessionSummary, error) {
+	paths, err := history.ListFiles(directory, suffix)
+	summaries, errs := make([]*sessionSummary, len(paths)), make([]error, len(paths))
+	semaphore := make(chan struct{}, runtime.GOMAXPROCS(0))
+	var group sync.WaitGroup
+	for index, path := range paths {
+		summaries[index] = &sessionSummary{
+			analysis: a, histograms: make(histograms), firstFailureTime: a.getFirstFailureTime(),
+			backlogEnds: make([]time.Duration, len(a.recoveries)),
+		}
+		semaphore <- struct{}{}
+		group.Go(func() {
+			errs[index] = summaries[index].readSession(path, handle)
+			<-semaphore
+		})
+	}
+	group.Wait()
+	return summaries, errors.Join(err, errors.Join(errs...))
+}
+
+// summarizeRequests computes the figures that come from the sessions' records, and returns the sessions.
+func (a *analysis) summarizeRequests(directory string) (sessions []history.Session, err error) {
+	summaries, err := a.readSessions(directory, history.SessionSuffix, (*sessionSummary).addRequest)
+	echoSummaries, echoErr := a.readSessions(directory, load.EchoSuffix, (*sessionSummary).addEcho)
+	if err := errors.Join(err, echoErr); err != nil {
+		return nil, err
+	}
+	total := make(histograms)
+	for _, summary := range slices.Concat(summaries, echoSummaries) {
+		for class, histogram := range summary.histograms {
+			total.get(class).Merge(histogram)
+		}
+	}
+	for class, histogram := range total {
+		a.addLatency(class, histogram)
+	}
+	result := a.result
+	acquire, echo := result.Latency[classNonConflicting], result.Latency[classEcho]
+	result.AcquireP50, result.AcquireP99, result.AcquireP999 = acquire.P50, acquire.P99, acquire.P999
+	result.EchoP50, result.EchoP99, result.EchoP999 = echo.P50, echo.P99, echo.P999
+
+	var operationCount, grantCount, localCount int64
+	for _, summary := range summaries {
+		sessions = append(sessions, summary.session)
+		operationCount, grantCount, localCount = operationCount+summary.operationCount, grantCount+summary.grantCount, localCount+summary.localCount
+		result.RefusedCount += summary.refusedCount
+		result.PreloadSeconds = max(result.PreloadSeconds, (summary.preloadEnd - summary.preloadStart).Seconds())
+	}
+	result.OpsPerSecond, result.LocalGrantFraction = divide(operationCount, a.Duration.Seconds()), divide(localCount, grantCount)
+	result.OpsPerDaemonCPUSecond = divide(result.OpsPerSecond, result.DaemonCores)
+	a.summarizeRequestsByNode(summaries)
+	a.summarizeRecoveries(summaries)
+	return sessions, nil
+}
+
+func (a *analysis) addLatency(class string, histogram *hdrhistogram.Histogram) {
+	if histogram.TotalCount() > 0 {
+		a.result.Latency[class] = summarizeLatency(histogram)
+	}
+}
+
+func (a *analysis) summarizeRequestsByNode(summaries []*sessionSummary) {
+	result := a.result
+	var shotDelays []time.Duration
+	for index := range result.Nodes {
+		node, histogram := &result.Nodes[index], history.NewHistogram()
+		for _, summary := range summaries {
+			if summary.session.Node != node.Node {
+				continue
+			}
+			histogram.Merge(summary.histograms.get(classNonConflicting))
+			node.RefusedCount += summary.refusedCount
+			shotDelays = append(shotDelays, a.measureShotMoves(a.GetShotSchedule(index), summary.shotGrants)...)
+			if result.Overload != nil {
+				result.Overload.addSession(summary, index == 0)
+			}
+		}
+		latency := summarizeLatency(histogram)
+		if node.AcquireP99 = latency.P99; latency.P99 > result.Latency["worst_node"].P99 {
+			result.WorstNode, result.Latency["worst_node"] = node.Node, latency
+		}
+	}
+	if slices.Sort(shotDelays); len(shotDelays) > 0 {
+		result.HotShots.MedianSeconds, result.HotShots.MaxSeconds = shotDelays[len(shotDelays)/2].Seconds(), slices.Max(shotDelays).Seconds()
+	}
+}
+
+func (o *OverloadResult) addSession(summary *sessionSummary, isScanner bool) {
+	if isScanner {
+		o.ScannerRefusedCount += summary.scanRefusedCount
+	} else {
+		o.OtherRefusedCount += summary.scanRefusedCount
+	}
+	o.LastRefusalSeconds = max(o.LastRefusalSeconds, (summary.lastRefusalTime - summary.GetTime(load.OverloadReleaseStart)).Seconds())
+}
+
+// summarizeRecoveries ends each recovery when both the daemons and the waiting clients are done.
+func (a *analysis) summarizeRecoveries(summaries []*sessionSummary) {
+	for index, current := range a.recoveries {
+		endTime := current.endTime
+		for _, summary := range summaries {
+			endTime = max(endTime, summary.backlogEnds[index])
+		}
+		a.result.RecoverySeconds = max(a.result.RecoverySeconds, (endTime - current.fenceTime).Seconds())
+		a.result.OutageSeconds = max(a.result.OutageSeconds, (endTime - current.failureTime).Seconds())
+	}
+}

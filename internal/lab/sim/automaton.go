@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// An engine is deterministic, so its inputs so far identify its state. This file
+// turns a real engine and one client into an automaton over those histories.
+// Each transition runs on the engine once, however many global states share it.
+
+const (
+	exploredNodeCount = 3
+	exploredName      = "/shot/a.00"
+	// tickDuration exceeds every backoff and the timeout of a migration's step.
+	tickDuration = 600 * time.Millisecond
+)
+
+type inputKind uint8
+
+const (
+	inputBytes inputKind = iota // data from peer
+	inputView                   // the view without peer
+	inputMove                   // an operator moves the group to peer
+	inputTick
+	inputLock
+	inputCancel
+	inputUnlock
+)
+
+type input struct {
+	kind inputKind
+	peer int
+	data string
+}
+
+type clientPhase uint8
+
+const (
+	phaseIdle clientPhase = iota
+	phaseWaiting
+	phaseCanceling
+	phaseHolding
+	phaseDone
+)
+
+// observation is what the checks and the search need to know of a node.
+type observation struct {
+	phase            clientPhase
+	handle           uint32
+	ticket, sequence uint64
+	epoch            uint32
+	tickCount        int
+	isMaster         bool
+}
+
+// localState is a node after the inputs on the path from its root.
+type localState struct {
+	observation
+	parent *localState
+	input  input
+	// output holds the bytes that input caused for each node.
+	output   [exploredNodeCount]string
+	children map[input]*localState
+}
+
+type automaton struct {
+	index      int
+	stateCount int
+	// engine is in the state current, whose observation is in seen.
+	engine  *engine.Engine
+	session engine.SessionID
+	current *localState
+	seen    observation
+}
+
+func toMemberID(index int) view.MemberID { return view.MemberID(index + 1) }
+
+// buildExploredView returns the first view, in which node 0 is the directory, or the one after crashedIndex is fenced.
+func buildExploredView(crashedIndex int) *view.View {
+	built := &view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits, Shards: []view.Shard{{Owner: toMemberID(0), Epoch: 1}}}
+	for index := range exploredNodeCount {
+		if index != crashedIndex {
+			built.Members = append(built.Members, view.Member{ID: toMemberID(index), Node: uint32(index + 1), CapBytes: engine.MinCapBytes})
+		}
+	}
+	if crashedIndex >= 0 {
+		built.Epoch++
+		built.Shards = view.AssignShards(built.Shards, built.Members, nil, built.Epoch)
+	}
+	return built
+}
+
+// apply returns the state that follows from on next.
+func (a *automaton) apply(from *localState, next input) *localState {
+	if known := from.children[next]; known != nil {
+		return known
+	}
+	if a.current != from {
+		a.replay(from)
+	}
+	a.current = &localState{parent: from, input: next, output: a.execute(next)}
+	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(), func(group engine.GroupCopy) bool { return group.IsActive })
+	a.current.observation = a.seen
+	if err := a.engine.CheckAccounting(); err != nil {
+		panic(violation(err.Error()))
+	}
+	if from.children == nil {
+		from.children = make(map[input]*localState)
+	}
+	from.children[next] = a.current
+	a.stateCount++
+	return a.current
+}
+
+func (a *automaton) replay(state *localState) {
+	if state.parent != nil {
+		a.replay(state.parent)
+		a.execute(state.input)
+		return
+	}
+	a.close()
+	var err error
+	config := engine.Config{Self: toMemberID(a.index), CapBytes: engine.MinCapBytes, FailureTimeout: failureTimeout}
+	if a.engine, err = engine.New(config, buildExploredView(-1), a, 0); err == nil {
+		a.session, err = a.engine.OpenSession(0, "")
+	}
+	if err != nil {
+		panic(violation(err.Error()))
+	}
+	a.engine.SetLease(time.Hour)
+	a.seen = observation{epoch: 1}
+}
+
+func (a *automaton) close() {
+	if a.engine != nil {
+		a.engine.Close()
+		a.engine = nil
+	}
+}
+
+func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
+	switch next.kind {
+	case inputBytes:
+		if err := a.engine.Receive(toMemberID(next.peer), []byte(next.data)); err != nil {
+			panic(violation(err.Error()))
+		}
+	case inputView:
+		a.seen.epoch++
+		a.engine.ApplyView(buildExploredView(next.peer))
+	case inputMove:
+		a.engine.Remaster(wire.RemasterMove, nil, []byte(exploredName), uint32(next.peer+1), func(error) {})
+	case inputTick:
+		a.seen.tickCount++
+		a.engine.SetTime(time.Duration(a.seen.tickCount) * tickDuration)
+	case inputLock:
+		a.seen.phase = phaseWaiting
+		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.EX), Flags: wire.FlagReportQueued})
+	case inputCancel:
+		a.seen.phase = phaseCanceling
+		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestCancel})
+	case inputUnlock:
+		a.seen.phase = phaseDone
+		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestUnlock, Handle: a.seen.handle})
+	}
+	for isBusy := true; isBusy; {
+		isBusy = a.engine.Run() <= time.Duration(a.seen.tickCount)*tickDuration
+	}
+	var buffer [1024]byte
+	for _, id := range a.engine.TakeReadyPeers() {
+		for length := 1; length > 0; output[id-1] += string(buffer[:length]) {
+			length = a.engine.ReadOutput(id, buffer[:])
+		}
+	}
+	return output
+}
+
+// DeliverEvent implements engine.Output.
+func (a *automaton) DeliverEvent(_ engine.SessionID, event *wire.Event) {
+	switch seen := &a.seen; {
+	case event.Type == wire.EventQueued && seen.phase == phaseWaiting && seen.ticket == 0:
+		seen.ticket = event.Ticket
+	case event.Type == wire.EventGranted && seen.phase == phaseWaiting:
+		seen.phase, seen.handle, seen.sequence = phaseHolding, event.Grants[0].Handle, event.Grants[0].Sequence
+	case event.Type == wire.EventFailed && event.Status == wire.StatusCanceled && seen.phase == phaseCanceling:
+		seen.phase = phaseDone
+	default:
+		panic(violation(fmt.Sprintf("no loss: node %d got %+v in %+v", a.index, *event, *seen)))
+	}
+}
+
+// CloseSession implements engine.Output.
+func (a *automaton) CloseSession(_ engine.SessionID, reason error) { panic(violation(reason.Error())) }

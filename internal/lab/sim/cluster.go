@@ -1,0 +1,274 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// This file stands in for membership. It keeps that package's contract, that a
+// node is fenced before a view omits it, and is otherwise as hostile as it can
+// be: views arrive late, are skipped, and an isolated node runs until its fence.
+
+const (
+	deadlockTimeout = 200 * time.Millisecond
+	failureTimeout  = 6 * time.Second
+	// maxBusyRunCount is the number of consecutive calls of Run after which an engine is taken to spin.
+	maxBusyRunCount = 5000
+)
+
+type node struct {
+	maxBusyRunCount int
+	member          view.Member
+	engine          *engine.Engine
+	clients         []*client
+	view            *view.View
+	// runAt and leaseDeadline are readings of the node's own clock, which gains drift seconds per second.
+	runAt, leaseDeadline time.Duration
+	drift                float64
+
+	pausedUntil, suspendedUntil, squeezedUntil time.Duration
+	// isLagging keeps listEnabledSteps from giving the node a later view.
+	isLagging     bool
+	externalBytes int64
+	isCrashed     bool
+	// isDoomed is set once the node will be fenced. Until then it may still run.
+	isDoomed bool
+}
+
+func (s *simulation) isRunning(candidate *node) bool {
+	return !candidate.isCrashed && s.now >= candidate.pausedUntil
+}
+
+func (s *simulation) isProtected(candidate *node) bool {
+	return int(candidate.member.ID) <= s.scenario.protectedNodeCount
+}
+
+func (s *simulation) findNode(id view.MemberID) *node {
+	for _, candidate := range s.nodes {
+		if candidate.member.ID == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (s *simulation) commitView() {
+	next := &view.View{Epoch: uint32(len(s.views) + 1), GroupDigits: resource.DefaultGroupDigits, Shards: make([]view.Shard, s.scenario.shardCount)}
+	for _, member := range s.nodes {
+		next.Members = append(next.Members, member.member)
+	}
+	if len(s.views) > 0 {
+		next.Shards = s.views[len(s.views)-1].Shards
+	}
+	next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
+	s.views = append(s.views, next)
+	s.tracef("view %d: shards %v", next.Epoch, next.Shards)
+}
+
+func (s *simulation) join(count int) {
+	if count <= 0 {
+		return
+	}
+	firstIndex := len(s.nodes)
+	for range count {
+		s.lastMemberID++
+		capBytes := s.scenario.capBytes + s.random.Int64N(s.scenario.capBytes/2)
+		s.addNode(&node{member: view.Member{ID: s.lastMemberID, Node: uint32(s.lastMemberID), CapBytes: capBytes}})
+	}
+	s.commitView()
+	for _, added := range s.nodes[firstIndex:] {
+		s.startEngine(added, s.views[len(s.views)-1])
+	}
+}
+
+func (s *simulation) addNode(added *node) {
+	for _, other := range s.nodes {
+		s.connections = append(s.connections, &connection{ends: [2]*node{other, added}})
+	}
+	s.nodes = append(s.nodes, added)
+}
+
+func (s *simulation) startEngine(added *node, firstView *view.View) {
+	config := engine.Config{
+		Self: added.member.ID, CapBytes: added.member.CapBytes, Seed: s.random.Uint64(),
+		FailureTimeout: failureTimeout, DeadlockTimeout: deadlockTimeout, Policy: s.scenario.policy,
+	}
+	if added.maxBusyRunCount = maxBusyRunCount; config.Seed%2 == 0 {
+		// These slices are at most 1/64 of the default, so the larger count allows less work.
+		config.SliceLength, added.maxBusyRunCount = 1+int(config.Seed/2%4), 8*maxBusyRunCount
+	}
+	var err error
+	if added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added)); err != nil {
+		s.failf("start node %d: %v", added.member.ID, err)
+	}
+	added.view = firstView
+	for range 3 {
+		added.clients = append(added.clients, newClient(s, added))
+	}
+}
+
+func (s *simulation) getLocalTime(target *node) time.Duration {
+	return applyDrift(s.now, target.drift)
+}
+
+func applyDrift(now time.Duration, drift float64) time.Duration {
+	return now + time.Duration(float64(now)*drift)
+}
+
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+// enter prepares a node's engine for input.
+func (s *simulation) enter(target *node) {
+	now := s.getLocalTime(target)
+	target.engine.SetTime(now)
+	if s.hosted == nil && s.now >= target.suspendedUntil {
+		target.leaseDeadline = now + 1
+		target.engine.SetLease(target.leaseDeadline)
+	}
+	if s.now >= target.squeezedUntil {
+		target.externalBytes = 0
+		target.engine.SetExternalBytes(0)
+	}
+}
+
+// squeeze has the node's other buffers take all memory up to about one of its watermarks.
+func (s *simulation) squeeze(target *node) {
+	marks := placement.ComputeWatermarks(target.member.CapBytes, target.view.Members)
+	limitBytes := drawElement(s.random, marks.Shed, marks.Admission, marks.Rebuild, marks.Records, marks.Records) - s.random.Int64N(600)
+	target.externalBytes = max(limitBytes-(target.engine.GetLoadReport().UsedBytes-target.externalBytes), 0)
+	target.squeezedUntil = s.now + s.drawDuration(60*s.scenario.maxTimeStep)
+	target.engine.SetExternalBytes(target.externalBytes)
+}
+
+// runEngine runs a node's engine, perhaps leaving background work for later, and sends its output.
+func (s *simulation) runEngine(target *node) {
+	if target.isCrashed {
+		return
+	}
+	mustFinish := s.isScripted || s.random.IntN(4) == 0
+	target.runAt = target.engine.Run()
+	for count := 0; target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0); count++ {
+		if count == target.maxBusyRunCount {
+			s.failf("node %d is still busy after %d runs without input", target.member.ID, count)
+		}
+		target.runAt = target.engine.Run()
+	}
+	for _, id := range target.engine.TakeReadyPeers() {
+		s.sendOutput(target, id)
+	}
+	if report := target.engine.GetLoadReport(); report.PeakBytes > target.member.CapBytes {
+		s.failf("cap: node %d used %d bytes of %d: %+v", target.member.ID, report.PeakBytes, target.member.CapBytes, target.engine.GetStatistics())
+	}
+}
+
+func (s *simulation) advanceTime(duration time.Duration) {
+	end := s.now + duration + 1
+	for s.hosted != nil && s.now < end {
+		s.now = min(s.now+membershipTimeStep, end)
+		s.hosted.runHosts()
+	}
+	s.now = end
+	var load view.ClusterLoad
+	for _, member := range s.nodes {
+		report := member.engine.GetLoadReport()
+		load.MemberCount++
+		load.CapBytes += member.member.CapBytes
+		load.UsedBytes += report.UsedBytes
+		load.MasteredBytes += report.MasteredBytes
+	}
+	for _, member := range s.nodes {
+		if s.isRunning(member) && member.runAt <= s.getLocalTime(member) {
+			s.enter(member)
+			if s.hosted == nil && s.random.IntN(4) == 0 {
+				member.engine.SetClusterLoad(load)
+			}
+			s.runEngine(member)
+		}
+	}
+}
+
+// applyView gives a node a later view, not necessarily the next or the last.
+func (s *simulation) applyView(target *node) {
+	if behindCount := len(s.views) - int(target.view.Epoch); behindCount > 0 {
+		s.setView(target, s.views[len(s.views)-1-s.random.IntN(behindCount)])
+	}
+}
+
+func (s *simulation) setView(target *node, next *view.View) {
+	s.tracef("node %d applies view %d", target.member.ID, next.Epoch)
+	target.view = next
+	target.engine.ApplyView(next)
+}
+
+func (s *simulation) injectNodeFault(kind action, target *node) {
+	duration := s.drawDuration(20 * s.scenario.maxTimeStep)
+	hasSuccessor := slices.ContainsFunc(s.nodes, func(other *node) bool { return other != target && !other.isDoomed && !other.member.Draining })
+	s.tracef("fault %d on node %d", kind, target.member.ID)
+	switch {
+	case kind == actionPauseNode:
+		target.pausedUntil = s.now + duration
+	case kind == actionSuspendNode:
+		target.suspendedUntil = s.now + duration
+	case !hasSuccessor || s.isProtected(target):
+	case kind == actionDrain:
+		target.member.Draining = true
+		s.commitView()
+	default:
+		target.isDoomed, target.isCrashed = true, kind == actionCrash
+	}
+}
+
+// fenceNode removes a doomed or drained node, which may be one of several.
+func (s *simulation) fenceNode() {
+	target := pick(s.random, s.nodes, func(candidate *node) bool {
+		return candidate.isDoomed || candidate.member.Draining && candidate.engine.IsDrained()
+	})
+	if target != nil {
+		s.stopNode(target)
+		s.commitView()
+	}
+}
+
+// stopNode is the fence: it ends a node's engine and its clients' locks.
+func (s *simulation) stopNode(target *node) {
+	s.tracef("node %d is fenced", target.member.ID)
+	s.result.FencedCount++
+	s.model.recordQueueOrder(target)
+	for _, fenced := range target.clients {
+		s.model.removeClient(fenced)
+	}
+	s.closeEngine(target)
+	target.isCrashed = true
+	s.nodes = slices.DeleteFunc(s.nodes, func(member *node) bool { return member == target })
+}
+
+func (s *simulation) closeEngine(target *node) {
+	if target.engine == nil {
+		return
+	}
+	statistics := target.engine.GetStatistics()
+	for _, count := range statistics.Migrations {
+		s.result.MigrationCount += int(count)
+	}
+	s.result.RebuiltCount += int(statistics.RebuiltGroupCount)
+	target.engine.Close()
+}
+
+func (s *simulation) endFaults() {
+	for _, member := range s.nodes {
+		member.pausedUntil, member.suspendedUntil, member.squeezedUntil = 0, 0, 0
+	}
+	for _, pair := range s.connections {
+		pair.stalledUntil = [2]time.Duration{}
+	}
+	for slices.ContainsFunc(s.nodes, func(member *node) bool { return member.isDoomed }) {
+		s.fenceNode()
+	}
+}

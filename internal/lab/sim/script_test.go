@@ -1,0 +1,290 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testdata with the actual ones")
+
+// A script has one command on each line, followed by its indented transcript.
+// After each command every message that is not stalled is delivered. Client 2b
+// is the second client of node 2. Node 1 is the only directory while it lives.
+// The model checks each event too, including its sequence number.
+//
+//	start NODES [small]                   small selects smallCapBytes
+//	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner
+//	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
+//	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
+//	move|pin NAME NODE; unpin|dump NAME
+//	stall|resume FROM TO; reset FROM TO   reset loses the bytes in transit
+//	step FROM TO                          delivers one stalled frame
+//	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
+//	empty NODE
+//	lag|catch-up NODE                     the node gets no view in between
+//	suspend|renew NODE; fence NODE; drain NODE; join; wait DURATION
+//	batch COMMAND, COMMAND...             no delivery between the commands
+type interpreter struct {
+	*simulation
+	transcript []string
+}
+
+const (
+	forever = 1000 * time.Hour
+	// smallCapBytes leaves more than two link chunks between the rebuild and record limits, where "fill rebuild" puts a node.
+	smallCapBytes = engine.MinCapBytes + 64<<10
+)
+
+func TestScripts(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.txt")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d scripts: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			expected, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			actual, err := runScript(string(expected))
+			switch {
+			case err != nil:
+				t.Fatalf("%v after:\n%s", err, actual)
+			case *mustRewrite:
+				if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
+					t.Fatal(err)
+				}
+			case actual != string(expected):
+				t.Errorf("transcript differs; actual:\n%s", actual)
+			}
+		})
+	}
+}
+
+func runScript(script string) (string, error) {
+	var output strings.Builder
+	_, err := simulate(1, nil, func(s *simulation) {
+		s.scenario, s.isScripted = newSmallScenario(), true
+		s.scenario.shardCount, s.scenario.workload = 1, workloadMixedDeadlock
+		i := &interpreter{simulation: s}
+		for line := range strings.Lines(script) {
+			if strings.HasPrefix(line, " ") {
+				continue
+			}
+			if output.WriteString(line); strings.HasPrefix(line, "#") || line == "\n" {
+				continue
+			}
+			for command := range strings.SplitSeq(strings.TrimPrefix(line, "batch"), ",") {
+				i.execute(strings.Fields(command))
+			}
+			s.settle()
+			// Only the order of one client's events is defined.
+			slices.SortStableFunc(i.transcript, func(first, second string) int { return strings.Compare(first[:2], second[:2]) })
+			for _, event := range slices.Compact(i.transcript) {
+				output.WriteString("    " + event + "\n")
+			}
+			i.transcript = nil
+		}
+	})
+	return output.String(), err
+}
+
+func (i *interpreter) printf(format string, arguments ...any) {
+	i.transcript = append(i.transcript, fmt.Sprintf(format, arguments...))
+}
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (i *interpreter) parseNode(text string) *node {
+	return i.findNode(view.MemberID(requireValue(strconv.Atoi(text[:1]))))
+}
+
+func (i *interpreter) execute(words []string) {
+	switch words[0] {
+	case "start":
+		if slices.Contains(words, "small") {
+			i.scenario.workload, i.scenario.capBytes = workloadSqueezed, smallCapBytes
+		}
+		i.addNodes(1) // the only shard stays with its first owner
+		i.addNodes(requireValue(strconv.Atoi(words[1])) - 1)
+	case "join":
+		i.addNodes(1)
+	case "wait":
+		for end := i.now + requireValue(time.ParseDuration(words[1])); i.now < end; i.settle() {
+			i.advanceTime(10 * time.Millisecond)
+		}
+	case "fence":
+		i.removeNode(i.parseNode(words[1]))
+	case "stall", "resume", "reset", "step":
+		i.executeLinkCommand(words[0], i.parseNode(words[1]), i.parseNode(words[2]))
+	case "move", "pin", "unpin", "dump":
+		i.executeQuery(words)
+	default:
+		target := i.parseNode(words[1])
+		i.enter(target)
+		if len(words[1]) == 1 {
+			i.executeNodeCommand(words, target)
+		} else {
+			i.executeClientCommand(target.clients[words[1][1]-'a'], words)
+		}
+		i.runEngine(target)
+	}
+}
+
+func (i *interpreter) addNodes(count int) {
+	for range count {
+		i.lastMemberID++
+		added := &node{member: view.Member{ID: i.lastMemberID, Node: uint32(i.lastMemberID), CapBytes: i.scenario.capBytes}}
+		i.addNode(added)
+		i.commitView()
+		i.startEngine(added, i.views[len(i.views)-1])
+		for index, c := range added.clients {
+			c.onEvent = func(event *wire.Event) { i.printf("%d%c %s", added.member.ID, 'a'+index, formatEvent(c, event)) }
+		}
+	}
+}
+
+func formatEvent(c *client, event *wire.Event) string {
+	switch event.Type {
+	case wire.EventGranted:
+		granted := c.findRequest(event.ID)
+		text := fmt.Sprintf("granted %s %v", granted.name, granted.modes[resource.Write])
+		if value := event.Grants[0].Value; value != nil {
+			return text + " value=" + string(bytes.TrimRight(value[:], "\x00"))
+		}
+		return text
+	case wire.EventQueued:
+		return "queued"
+	case wire.EventFailed:
+		return "failed: " + [...]string{"", "would block", "deadlock", "memory limit", "canceled"}[event.Status]
+	case wire.EventBlocking:
+		return "blocks " + event.Mode.String()
+	default:
+		return map[wire.EventType]string{wire.EventReleased: "released", wire.EventDowngraded: "downgraded", wire.EventReclaim: "asked to release"}[event.Type]
+	}
+}
+
+func (i *interpreter) executeLinkCommand(command string, sender, receiver *node) {
+	for _, pair := range i.connections {
+		direction := slices.Index(pair.ends[:], sender)
+		switch {
+		case direction < 0 || pair.ends[1-direction] != receiver:
+		case command == "stall":
+			pair.stalledUntil[direction] = forever
+		case command == "step":
+			const frameHeaderLength = 18
+			i.deliver(pair, direction, frameHeaderLength+int(binary.LittleEndian.Uint16(pair.inTransit[direction])))
+		case command == "resume":
+			pair.stalledUntil[direction] = 0
+		default:
+			*pair = connection{ends: pair.ends}
+		}
+	}
+}
+
+func (i *interpreter) executeQuery(words []string) {
+	operator, name := i.nodes[0], []byte(words[1])
+	i.enter(operator)
+	if words[0] == "dump" {
+		operator.engine.DumpLocks(nil, name, resource.Write, func(dump wire.LockDump, err error) {
+			i.printf("master=%d pinned=%t granted=%v waiting=%v error=%v", dump.MasterNode, dump.Pinned, formatEntries(dump.Granted), formatEntries(dump.Waiting), err)
+		})
+	} else {
+		destination, _ := strconv.Atoi(words[len(words)-1]) // zero for unpin
+		operator.engine.Remaster(words[0], nil, name, uint32(destination), func(err error) {
+			if err != nil {
+				i.printf("%s failed: %v", words[0], err)
+			}
+		})
+	}
+	i.runEngine(operator)
+}
+
+func formatEntries(entries []wire.LockEntry) (texts []string) {
+	for _, entry := range entries {
+		texts = append(texts, fmt.Sprintf("%d:%v", entry.Node, entry.Mode))
+	}
+	return texts
+}
+
+func (i *interpreter) executeNodeCommand(words []string, target *node) {
+	switch command := words[0]; command {
+	case "fill":
+		target.squeezedUntil = forever
+		const requestBytes = 800 // room for one request, and less than any reservation
+		marks := placement.ComputeWatermarks(target.member.CapBytes, i.views[len(i.views)-1].Members)
+		limits := map[string]int64{"admission": marks.Admission - requestBytes, "rebuild": (marks.Rebuild + marks.Records) / 2}
+		target.engine.SetExternalBytes(cmp.Or(limits[words[len(words)-1]], marks.Records) - target.engine.GetLoadReport().UsedBytes)
+	case "empty":
+		target.squeezedUntil = 0
+	case "suspend":
+		target.suspendedUntil, target.leaseDeadline = forever, 0
+		target.engine.SetLease(0)
+	case "renew":
+		target.suspendedUntil = 0
+	case "lag", "catch-up":
+		target.isLagging = command == "lag"
+	case "drain":
+		i.injectNodeFault(actionDrain, target)
+	default:
+		i.failf("unknown command %q", command)
+	}
+	i.enter(target)
+}
+
+func (i *interpreter) executeClientCommand(c *client, words []string) {
+	var (
+		flags   wire.Flags
+		owner   uint32
+		options = releaseOptions{flags: wire.FlagAcknowledge}
+	)
+	for _, word := range words {
+		flags |= map[string]wire.Flags{"try": wire.FlagTry, "notify": wire.FlagNotify, "value": wire.FlagValue, "reclaimable": wire.FlagReclaimable}[word]
+		if text, isValue := strings.CutPrefix(word, "value="); isValue {
+			options.value = new(resource.Value)
+			copy(options.value[:], text)
+		} else if word == "owner" {
+			owner = 1
+		}
+	}
+	findLock := func() *heldLock {
+		return c.locks[slices.IndexFunc(c.locks, func(lock *heldLock) bool { return lock.key.name == words[2] })]
+	}
+	switch words[0] {
+	case "lock":
+		c.lock(words[2], selectWrite(requireValue(resource.ParseMode(words[3]))), flags, owner)
+	case "convert":
+		c.convert(findLock(), requireValue(resource.ParseMode(words[3])), flags)
+	case "downgrade":
+		c.downgrade(findLock(), requireValue(resource.ParseMode(words[3])), options)
+	case "unlock":
+		c.unlock(findLock(), options)
+	case "cancel":
+		c.cancel(c.requests[0])
+	case "disconnect":
+		c.reconnect()
+	default:
+		i.failf("unknown command %q", words[0])
+	}
+}

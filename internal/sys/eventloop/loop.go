@@ -1,0 +1,231 @@
+// Package eventloop serves many sockets from one goroutine with epoll. A message
+// costs one read and one write system call, and no allocation or goroutine switch.
+//
+// The owner repeats Wait, Dispatch and Flush. Except for Post, nothing in the
+// package is safe for concurrent use.
+package eventloop
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+)
+
+// NoDeadline makes Wait return only for an event.
+const NoDeadline = time.Duration(math.MaxInt64)
+
+const (
+	maxEventCount = 128
+	// MaxReadLength is the largest Options.ReadLength.
+	MaxReadLength = 32 << 10
+	// MaxUnconsumedLength is the most input that a Handler may leave unconsumed.
+	MaxUnconsumedLength = 20 << 10
+)
+
+// source is the callback for one registered descriptor. generation tells it
+// from an earlier user of the same descriptor whose events are still in the batch.
+type source struct {
+	handleEvents func(events uint32)
+	generation   int32
+}
+
+// Loop is one epoll instance and its connections.
+type Loop struct {
+	epollDescriptor int
+	waiter          waiter
+	events          [maxEventCount]unix.EpollEvent
+	eventCount      int
+	sources         []source
+	generation      int32
+	now             time.Duration
+
+	timerDescriptor int
+	timerDeadline   time.Duration
+
+	dirtyConnections []*Connection
+	pool             chunkPool
+	readBuffer       []byte
+
+	postMutex      sync.Mutex
+	wakeDescriptor int
+	posted         []func()
+	isClosed       bool
+}
+
+// New returns a Loop. isDedicated allows it to keep one of the Go scheduler's
+// processors while it waits under load, which needs GOMAXPROCS above the number
+// of dedicated loops in the process. See waiter.
+func New(isDedicated bool) (*Loop, error) {
+	loop := &Loop{
+		timerDeadline: NoDeadline,
+		readBuffer:    make([]byte, MaxUnconsumedLength+MaxReadLength),
+		now:           boottime.Now(),
+	}
+	var epollError, timerError, wakeError error
+	loop.epollDescriptor, epollError = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	loop.timerDescriptor, timerError = unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	loop.wakeDescriptor, wakeError = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	loop.waiter = waiter{loop: loop, isDedicated: isDedicated}
+	err := errors.Join(epollError, timerError, wakeError)
+	if err == nil {
+		// Edge-triggered, so that neither descriptor has to be read.
+		err = errors.Join(
+			loop.addSource(loop.timerDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) { loop.timerDeadline = NoDeadline }),
+			loop.addSource(loop.wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) { loop.runPosted() }),
+			loop.waiter.enterParkedMode())
+	}
+	if err != nil {
+		loop.Close()
+		return nil, fmt.Errorf("create the event loop: %w", err)
+	}
+	return loop, nil
+}
+
+// Close runs the functions that were already posted and frees the loop. The
+// owner closes connections and listeners; it may do so before or after.
+func (l *Loop) Close() {
+	l.postMutex.Lock()
+	l.isClosed = true
+	l.postMutex.Unlock()
+	l.runPosted()
+	l.waiter.leaveParkedMode()
+	for _, descriptor := range []int{l.epollDescriptor, l.timerDescriptor, l.wakeDescriptor} {
+		CloseDescriptor(descriptor)
+	}
+	l.epollDescriptor = -1
+}
+
+// Post makes the loop's goroutine call function. It never blocks. It returns
+// false, and function is never called, if the loop is closed.
+func (l *Loop) Post(function func()) bool {
+	l.postMutex.Lock()
+	defer l.postMutex.Unlock()
+	if l.isClosed {
+		return false
+	}
+	if l.posted = append(l.posted, function); len(l.posted) == 1 {
+		var increment [8]byte
+		binary.NativeEndian.PutUint64(increment[:], 1)
+		if _, err := unix.Write(l.wakeDescriptor, increment[:]); err != nil {
+			panic(fmt.Sprintf("write to eventfd %d: %v", l.wakeDescriptor, err))
+		}
+	}
+	return true
+}
+
+// PostAfter calls Post(function) after delay.
+func (l *Loop) PostAfter(delay time.Duration, function func()) *time.Timer {
+	return time.AfterFunc(delay, func() { l.Post(function) })
+}
+
+func (l *Loop) runPosted() {
+	l.postMutex.Lock()
+	posted := l.posted
+	l.posted = nil
+	l.postMutex.Unlock()
+	for _, function := range posted {
+		function()
+	}
+}
+
+// Wait blocks until there is an event or until deadline, and returns the time.
+// Times are CLOCK_BOOTTIME. It may return early.
+func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
+	l.waiter.yieldIfBusy()
+	if deadline <= l.now {
+		l.waiter.yieldProcessor()
+		l.pollEvents(0)
+	} else {
+		l.waiter.waitForEvents(deadline)
+	}
+	l.now = boottime.Now()
+	return l.now
+}
+
+// pollEvents fills l.events. timeout is 0 or -1, as for epoll_wait.
+func (l *Loop) pollEvents(timeout int) {
+	count, errno := waitEpoll(l.epollDescriptor, l.events[:], timeout)
+	if errno != 0 && errno != unix.EINTR {
+		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", l.epollDescriptor, errno))
+	}
+	l.eventCount = count
+}
+
+// armTimer makes the timer fire no later than deadline. An earlier setting
+// stays, so a deadline that keeps moving away costs no system call.
+func (l *Loop) armTimer(deadline time.Duration) {
+	if deadline >= l.timerDeadline {
+		return
+	}
+	if errno := setTimer(l.timerDescriptor, deadline); errno != 0 {
+		panic(fmt.Sprintf("set timerfd %d to %v: %v", l.timerDescriptor, deadline, errno))
+	}
+	l.timerDeadline = deadline
+}
+
+// Dispatch calls the handlers and posted functions for the events of the last
+// Wait. Each connection gets one read, so that none can starve the others.
+func (l *Loop) Dispatch() {
+	for _, event := range l.events[:l.eventCount] {
+		if source := l.sources[event.Fd]; source.generation == event.Pad {
+			source.handleEvents(event.Events)
+		}
+	}
+	l.eventCount = 0
+}
+
+// Flush sends the output of each connection with one system call.
+func (l *Loop) Flush() {
+	for index, connection := range l.dirtyConnections {
+		connection.isDirty = false
+		connection.Flush()
+		l.dirtyConnections[index] = nil
+	}
+	l.dirtyConnections = l.dirtyConnections[:0]
+}
+
+// GetBufferBytes returns the memory that connections hold for unsent output
+// and incomplete input.
+func (l *Loop) GetBufferBytes() int64 { return int64(l.pool.usedCount) * chunkSize }
+
+func (l *Loop) addSource(descriptor int, events uint32, handleEvents func(uint32)) error {
+	l.generation = l.generation%math.MaxInt32 + 1
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor), Pad: l.generation}
+	if err := unix.EpollCtl(l.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
+		return fmt.Errorf("add descriptor %d to epoll: %w", descriptor, err)
+	}
+	for len(l.sources) <= descriptor {
+		l.sources = append(l.sources, source{})
+	}
+	l.sources[descriptor] = source{handleEvents: handleEvents, generation: l.generation}
+	return nil
+}
+
+func (l *Loop) modifySource(descriptor int, events uint32) {
+	l.controlSource(unix.EPOLL_CTL_MOD, descriptor, events)
+}
+
+// closeSource removes descriptor before it closes it, because a child process
+// between fork and exec would keep a closed descriptor's registration alive.
+func (l *Loop) closeSource(descriptor int) {
+	l.controlSource(unix.EPOLL_CTL_DEL, descriptor, 0)
+	l.sources[descriptor] = source{}
+	CloseDescriptor(descriptor)
+}
+
+func (l *Loop) controlSource(operation, descriptor int, events uint32) {
+	if l.epollDescriptor < 0 {
+		return
+	}
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor), Pad: l.sources[descriptor].generation}
+	if err := unix.EpollCtl(l.epollDescriptor, operation, descriptor, &event); err != nil {
+		panic(fmt.Sprintf("epoll_ctl operation %d on descriptor %d: %v", operation, descriptor, err))
+	}
+}

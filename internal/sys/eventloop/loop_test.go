@@ -1,0 +1,166 @@
+package eventloop
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+)
+
+const recordLength = 7
+
+// echoHandler returns whole records, and leaves a partial one unconsumed.
+type echoHandler struct {
+	connection     *Connection
+	consumedLength int
+	closeError     error
+}
+
+func (h *echoHandler) HandleInput(data []byte) int {
+	length := len(data) / recordLength * recordLength
+	h.connection.Send(data[:length])
+	h.consumedLength += length
+	return length
+}
+
+func (*echoHandler) HandleWritable() {}
+
+func (h *echoHandler) HandleClose(err error) { h.closeError = err }
+
+func newTestLoop(t *testing.T, isDedicated bool) *Loop {
+	t.Helper()
+	loop, err := New(isDedicated)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Close)
+	return loop
+}
+
+func attachEcho(t *testing.T, loop *Loop) (*echoHandler, *os.File) {
+	t.Helper()
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler, peer := &echoHandler{}, os.NewFile(uintptr(pair[1]), "peer")
+	if handler.connection, err = loop.Attach(pair[0], handler, ClientOptions); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { handler.connection.Close(); _ = peer.Close() })
+	return handler, peer
+}
+
+func runUntil(t *testing.T, loop *Loop, condition func() bool) {
+	t.Helper()
+	for timeout := boottime.Now() + 20*time.Second; !condition(); {
+		if loop.Wait(boottime.Now()+10*time.Millisecond) > timeout {
+			t.Fatal("timeout")
+		}
+		loop.Dispatch()
+		loop.Flush()
+	}
+}
+
+func TestPeerThatDoesNotReadStallsOnlyItself(t *testing.T) {
+	loop := newTestLoop(t, false)
+	stalled, stalledPeer := attachEcho(t, loop)
+	other, otherPeer := attachEcho(t, loop)
+	expected := make([]byte, recordLength<<19)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	go func() { _, _ = stalledPeer.Write(expected) }()
+	runUntil(t, loop, func() bool { return stalled.connection.events&unix.EPOLLIN == 0 })
+
+	stalledLength := stalled.consumedLength
+	for count := 1; count <= 20; count++ {
+		_, _ = otherPeer.Write(expected[:recordLength])
+		runUntil(t, loop, func() bool { return other.consumedLength == count*recordLength })
+	}
+	if stalled.consumedLength != stalledLength || loop.GetBufferBytes() > 32<<10 {
+		t.Fatalf("read %d more bytes and holds %d", stalled.consumedLength-stalledLength, loop.GetBufferBytes())
+	}
+
+	actual, isRead := make([]byte, len(expected)), false
+	go func() {
+		_, _ = io.ReadFull(stalledPeer, actual)
+		loop.Post(func() { isRead = true })
+	}()
+	runUntil(t, loop, func() bool { return isRead })
+	if !bytes.Equal(actual, expected) || loop.GetBufferBytes() != 0 {
+		t.Fatalf("the echo differs, or %d buffer bytes remain", loop.GetBufferBytes())
+	}
+}
+
+func TestInputOfAClosedPeerIsDeliveredBeforeTheClose(t *testing.T) {
+	loop := newTestLoop(t, false)
+	handler, peer := attachEcho(t, loop)
+	handler.connection.SetPaused(true)
+	loop.Flush()
+	const length = recordLength * 10000
+	if _, err := peer.Write(make([]byte, length)); err != nil {
+		t.Fatal(err)
+	}
+	_ = peer.Close()
+	runUntil(t, loop, func() bool { return handler.closeError != nil })
+	if handler.consumedLength != length || !errors.Is(handler.closeError, io.EOF) {
+		t.Fatalf("consumed %d of %d bytes before %v", handler.consumedLength, length, handler.closeError)
+	}
+}
+
+func TestRequestPathDoesNotAllocate(t *testing.T) {
+	loop := newTestLoop(t, false)
+	_, peer := attachEcho(t, loop)
+	record := make([]byte, recordLength)
+	allocationCount := testing.AllocsPerRun(200, func() {
+		_, _ = peer.Write(record)
+		loop.Wait(NoDeadline)
+		loop.Dispatch()
+		loop.Flush()
+		_, _ = peer.Read(record)
+	})
+	if allocationCount != 0 {
+		t.Fatalf("%v allocations per message", allocationCount)
+	}
+}
+
+func TestDedicatedLoopFollowsTheWakeRate(t *testing.T) {
+	loop := newTestLoop(t, true)
+	runUntil(t, loop, func() bool {
+		loop.Post(func() {})
+		return loop.waiter.parkedFile == nil
+	})
+	// A collection has to interrupt the raw wait.
+	isCollected := false
+	go func() {
+		runtime.GC()
+		loop.Post(func() { isCollected = true })
+	}()
+	for !isCollected || loop.waiter.parkedFile == nil {
+		loop.Wait(NoDeadline)
+		loop.Dispatch()
+		if loop.now-loop.waiter.windowStart >= rateWindow {
+			loop.waiter.selectMode()
+		}
+	}
+}
+
+func TestCloseRunsPostedFunctions(t *testing.T) {
+	loop, err := New(false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isCalled := false
+	loop.Post(func() { isCalled = true })
+	loop.Close()
+	if isAccepted := loop.Post(func() {}); !isCalled || isAccepted {
+		t.Fatalf("isCalled = %v, isAccepted = %v", isCalled, isAccepted)
+	}
+}

@@ -1,0 +1,189 @@
+// Package processtree stops, continues and kills all descendants of the calling
+// process, without root or cgroups. Its imports are limited as in package launcher.
+package processtree
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
+)
+
+const (
+	// cleanPassCount passes without a change end a stop. One is not enough,
+	// because a process that is reparented during a pass can be missed by it.
+	cleanPassCount  = 2
+	minKillInterval = time.Millisecond
+	maxKillInterval = 100 * time.Millisecond
+)
+
+// process identifies a process even if its PID is reused.
+type process struct {
+	pid        int
+	startTicks uint64
+}
+
+// processStat is the part of /proc/PID/stat that the tree needs.
+type processStat struct {
+	process
+	parentPID int
+	isStopped bool
+}
+
+func readProcessStat(pid int) (stat processStat, exists bool) {
+	read, err := procfs.ReadStat(pid)
+	if err != nil {
+		return stat, false
+	}
+	return processStat{process{pid, read.StartTicks}, read.ParentPID, read.State == 'T'}, true
+}
+
+// sendSignal does nothing if the process is gone.
+func (p process) sendSignal(number syscall.Signal) {
+	handle, err := os.FindProcess(p.pid) // a pidfd, which makes the check below final
+	if err != nil {
+		return
+	}
+	if stat, exists := readProcessStat(p.pid); exists && stat.process == p {
+		_ = handle.Signal(number)
+	}
+	_ = handle.Release()
+}
+
+// Tree is the set of descendants of this process.
+type Tree struct {
+	rootPID int
+	// hasChildLists is true if the kernel has /proc/PID/task/TID/children.
+	// Otherwise each pass reads the parent of every process into scannedChildren.
+	hasChildLists   bool
+	scannedChildren map[int][]int
+	excluded        []process
+	// stopped lists the processes that StopAll has stopped, parents first.
+	stopped   []process
+	isStopped map[process]bool
+}
+
+// BecomeSubreaper makes orphaned descendants children of this process, so that
+// none can leave the tree. It must precede the start of the first one.
+func BecomeSubreaper() error {
+	const setChildSubreaper = 36 // PR_SET_CHILD_SUBREAPER
+	if _, _, errno := syscall.RawSyscall(syscall.SYS_PRCTL, setChildSubreaper, 1, 0); errno != 0 {
+		return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", errno)
+	}
+	return nil
+}
+
+// New returns the tree of the calling process.
+func New() *Tree {
+	return &Tree{rootPID: os.Getpid(), hasChildLists: procfs.HasChildLists(), isStopped: map[process]bool{}}
+}
+
+// ExcludeChildren removes the current children other than keptPID from the tree.
+func (t *Tree) ExcludeChildren(keptPID int) {
+	for _, pid := range t.listChildren(t.rootPID) {
+		if pid == keptPID {
+			continue
+		}
+		if stat, exists := readProcessStat(pid); exists {
+			t.excluded = append(t.excluded, stat.process)
+		}
+	}
+}
+
+func (t *Tree) listChildren(parentPID int) (pids []int) {
+	if t.hasChildLists {
+		pids = procfs.ReadChildren(parentPID)
+	} else {
+		if parentPID == t.rootPID {
+			t.scannedChildren, _ = procfs.ScanChildren()
+		}
+		pids = t.scannedChildren[parentPID]
+	}
+	for _, excluded := range t.excluded {
+		if stat, _ := readProcessStat(excluded.pid); stat.process == excluded {
+			pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == excluded.pid })
+		}
+	}
+	return pids
+}
+
+// visitAll calls visit for each descendant before it lists that one's children.
+// isComplete is false if a listed process had exited or been reparented.
+func (t *Tree) visitAll(visit func(processStat)) (isComplete bool) {
+	isComplete = true
+	for parents := []int{t.rootPID}; len(parents) > 0; parents = parents[1:] {
+		for _, pid := range t.listChildren(parents[0]) {
+			stat, exists := readProcessStat(pid)
+			if !exists || stat.parentPID != parents[0] {
+				// A process of another user that /proc hides would be listed forever.
+				isComplete = isComplete && !exists && errors.Is(syscall.Kill(pid, 0), syscall.EPERM)
+				continue
+			}
+			visit(stat)
+			parents = append(parents, pid)
+		}
+	}
+	return isComplete
+}
+
+// HasChildren reports whether the root has a child, even an unreaped one.
+func (t *Tree) HasChildren() bool { return len(t.listChildren(t.rootPID)) > 0 }
+
+// SendSignal signals the descendant pid, or every descendant if pid is zero.
+func (t *Tree) SendSignal(pid int, number syscall.Signal) {
+	t.visitAll(func(stat processStat) {
+		if pid == 0 || stat.pid == pid {
+			stat.sendSignal(number)
+		}
+	})
+}
+
+// StopAll sends SIGSTOP to every descendant that is not stopped. A process with
+// that signal pending cannot fork, so passes repeat until they find no new one.
+// Parents stop first, so that a shell does not see its job stop.
+func (t *Tree) StopAll() {
+	isVisited := map[process]bool{}
+	for cleanCount := 0; cleanCount < cleanPassCount; {
+		visitedCount := len(isVisited)
+		isComplete := t.visitAll(func(stat processStat) {
+			if !stat.isStopped && !isVisited[stat.process] {
+				stat.sendSignal(syscall.SIGSTOP)
+				if !t.isStopped[stat.process] {
+					t.isStopped[stat.process], t.stopped = true, append(t.stopped, stat.process)
+				}
+			}
+			isVisited[stat.process] = true
+		})
+		if cleanCount++; !isComplete || len(isVisited) != visitedCount {
+			cleanCount = 0
+		}
+	}
+}
+
+// ContinueAll continues the processes that StopAll has stopped, children first.
+// Those that job control had stopped stay stopped.
+func (t *Tree) ContinueAll() {
+	for _, member := range slices.Backward(t.stopped) {
+		member.sendSignal(syscall.SIGCONT)
+	}
+	t.stopped = nil
+	clear(t.isStopped)
+}
+
+// KillAll kills descendants until isEmpty returns true. All are stopped first,
+// so that none reacts to the death of another.
+func (t *Tree) KillAll(isEmpty func() bool) {
+	for interval := minKillInterval; !isEmpty(); interval = min(2*interval, maxKillInterval) {
+		t.StopAll()
+		var members []process
+		t.visitAll(func(stat processStat) { members = append(members, stat.process) })
+		// Children go first: the kernel continues a stopped process group whose parent exits.
+		for _, member := range slices.Backward(members) {
+			member.sendSignal(syscall.SIGKILL)
+		}
+		time.Sleep(interval)
+	}
+}
