@@ -85,6 +85,14 @@ func (r *Reader) ReadUint64() uint64 {
 	return 0
 }
 
+// ReadUvarint returns the next integer that binary.AppendUvarint wrote in its shortest form.
+func (r *Reader) ReadUvarint() uint64 {
+	value, length := binary.Uvarint(r.data[r.offset:])
+	r.offset += max(length, 0)
+	r.Require(length == 1 || length > 1 && r.data[r.offset-1] != 0)
+	return value
+}
+
 // readVarint returns the next integer that binary.AppendVarint wrote.
 func (r *Reader) readVarint() int64 {
 	value, length := binary.Varint(r.data[r.offset:])

@@ -34,6 +34,9 @@ const (
 	EventMembership
 	// EventFatal (Payload) gives the reason for which the daemon closes the connection.
 	EventFatal
+	// EventContended (Handle, Mode) reports that the lock, which has FlagNotifyTry,
+	// conflicted with a request for Mode that did not wait. It may be repeated.
+	EventContended
 )
 
 // Status is the reason for which a request failed.
@@ -110,7 +113,7 @@ func (e *Event) Append(buffer []byte) []byte {
 		buffer = appendUint64(append(appendUint32(buffer, e.ID), byte(e.Kind)), e.Ticket)
 	case EventReleased, EventReclaim:
 		buffer = appendUint32(buffer, e.Handle)
-	case EventDowngraded, EventBlocking:
+	case EventDowngraded, EventBlocking, EventContended:
 		buffer = append(appendUint32(buffer, e.Handle), byte(e.Mode))
 	case EventLease:
 		buffer = appendUint64(buffer, uint64(e.LeaseDeadline))
@@ -144,7 +147,7 @@ func (e *Event) Decode(body []byte) error {
 		reader.Require(e.Kind.IsValid())
 	case EventReleased, EventReclaim:
 		e.Handle = reader.ReadUint32()
-	case EventDowngraded, EventBlocking:
+	case EventDowngraded, EventBlocking, EventContended:
 		e.Handle, e.Mode = reader.ReadUint32(), resource.Mode(reader.ReadUint8())
 	case EventLease:
 		e.LeaseDeadline = int64(reader.ReadUint64())

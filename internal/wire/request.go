@@ -1,6 +1,11 @@
 package wire
 
-import "github.com/lofthouse-pictures/loftlock/internal/resource"
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
 
 // RequestType is the first byte of a frame from a client.
 type RequestType uint8
@@ -34,20 +39,32 @@ const (
 	RequestAdmin
 )
 
-// Flags modifies a request.
-type Flags uint8
+// Flags modifies a request. It is encoded as an unsigned varint, so the first seven flags take one byte.
+type Flags uint16
 
-// The request flags. FlagNotify, FlagValue and FlagReclaimable are set by
-// RequestLock and last as long as the lock.
+// The request flags. FlagNotify, FlagNotifyTry, FlagValue and FlagReclaimable
+// are set by RequestLock and last as long as the lock.
 const (
-	FlagTry          Flags = 1 << iota // fail with StatusWouldBlock instead of waiting
-	FlagNotify                         // send EventBlocking when the lock blocks a waiter
-	FlagValue                          // return the value block with each grant
-	FlagReclaimable                    // send EventReclaim under memory pressure
-	FlagReportQueued                   // send EventQueued when the request has a ticket
-	FlagAcknowledge                    // confirm an unlock or downgrade
-	FlagInvalidate                     // a PW or EX holder's unlock or downgrade invalidates the value block
+	FlagTry             Flags = 1 << iota // fail with StatusWouldBlock instead of waiting
+	FlagNotify                            // send EventBlocking when the lock blocks a waiter
+	FlagValue                             // return the value block with each grant
+	FlagReclaimable                       // send EventReclaim under memory pressure
+	FlagReportQueued                      // send EventQueued when the request has a ticket
+	FlagAcknowledge                       // confirm an unlock or downgrade
+	FlagInvalidate                        // a PW or EX holder's unlock or downgrade invalidates the value block
+	FlagAllowDelegation                   // a shared lock may have the same sequence number as compatible ones
+	FlagNotifyTry                         // send EventContended when the lock fails another request's FlagTry
 )
+
+func appendFlags(buffer []byte, flags Flags) []byte {
+	return binary.AppendUvarint(buffer, uint64(flags))
+}
+
+func (r *Reader) readFlags() Flags {
+	flags := r.ReadUvarint()
+	r.Require(flags <= math.MaxUint16)
+	return Flags(flags)
+}
 
 // Request is one decoded frame from a client.
 type Request struct {
@@ -78,14 +95,14 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = appendUint16(appendUint16(buffer, r.MinVersion), r.MaxVersion)
 	case RequestLock:
 		buffer = appendUint32(appendUint32(buffer, r.ID), r.Owner)
-		buffer = append(buffer, byte(r.Flags), byte(r.Modes[0]), byte(r.Modes[1]), byte(r.Modes[2]), byte(len(r.Lockspace)))
+		buffer = append(appendFlags(buffer, r.Flags), byte(r.Modes[0]), byte(r.Modes[1]), byte(r.Modes[2]), byte(len(r.Lockspace)))
 		buffer = append(append(buffer, r.Lockspace...), r.Name...)
 	case RequestConvert:
-		buffer = append(appendUint32(appendUint32(buffer, r.ID), r.Handle), byte(r.Flags), byte(r.Mode))
+		buffer = append(appendFlags(appendUint32(appendUint32(buffer, r.ID), r.Handle), r.Flags), byte(r.Mode))
 	case RequestDowngrade:
-		buffer = appendValue(append(appendUint32(buffer, r.Handle), byte(r.Flags), byte(r.Mode)), r.Value)
+		buffer = appendValue(append(appendFlags(appendUint32(buffer, r.Handle), r.Flags), byte(r.Mode)), r.Value)
 	case RequestUnlock:
-		buffer = appendValue(append(appendUint32(buffer, r.Handle), byte(r.Flags)), r.Value)
+		buffer = appendValue(appendFlags(appendUint32(buffer, r.Handle), r.Flags), r.Value)
 	case RequestCancel:
 		buffer = appendUint32(buffer, r.ID)
 	case RequestAdmin:
@@ -105,7 +122,7 @@ func (r *Request) Decode(body []byte) error {
 		r.MinVersion, r.MaxVersion = reader.ReadUint16(), reader.ReadUint16()
 		reader.ReadBytes(reader.Len()) // later versions may append fields
 	case RequestLock:
-		r.ID, r.Owner, r.Flags = reader.ReadUint32(), reader.ReadUint32(), Flags(reader.ReadUint8())
+		r.ID, r.Owner, r.Flags = reader.ReadUint32(), reader.ReadUint32(), reader.readFlags()
 		for kind := range r.Modes {
 			r.Modes[kind] = resource.Mode(reader.ReadUint8())
 		}
@@ -113,12 +130,12 @@ func (r *Request) Decode(body []byte) error {
 		r.Name = reader.ReadBytes(reader.Len())
 	case RequestConvert:
 		r.ID, r.Handle = reader.ReadUint32(), reader.ReadUint32()
-		r.Flags, r.Mode = Flags(reader.ReadUint8()), resource.Mode(reader.ReadUint8())
+		r.Flags, r.Mode = reader.readFlags(), resource.Mode(reader.ReadUint8())
 	case RequestDowngrade:
-		r.Handle, r.Flags, r.Mode = reader.ReadUint32(), Flags(reader.ReadUint8()), resource.Mode(reader.ReadUint8())
+		r.Handle, r.Flags, r.Mode = reader.ReadUint32(), reader.readFlags(), resource.Mode(reader.ReadUint8())
 		r.Value = reader.readValue()
 	case RequestUnlock:
-		r.Handle, r.Flags, r.Value = reader.ReadUint32(), Flags(reader.ReadUint8()), reader.readValue()
+		r.Handle, r.Flags, r.Value = reader.ReadUint32(), reader.readFlags(), reader.readValue()
 	case RequestCancel:
 		r.ID = reader.ReadUint32()
 	case RequestAdmin:
