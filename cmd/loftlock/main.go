@@ -7,8 +7,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 )
 
 // commandConstructors lists the subcommands. Each command's file adds its own.
@@ -36,10 +34,6 @@ func newRootCommand() *cobra.Command {
 		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
-	}
-	if launcher.IsSupervisor() && len(os.Args) > 1 && os.Args[1] == "run" {
-		root.AddCommand(newRunCommand()) // Building the others would delay every run.
-		return root
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

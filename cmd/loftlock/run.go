@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
 )
 
@@ -45,7 +44,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.parseOptions(command, arguments); err != nil {
-				return &exitError{code: launcher.ExitUsage, cause: err}
+				return &exitError{code: lockrun.ExitUsage, cause: err}
 			}
 			if code, err := lockrun.Run(flags.options); code != 0 {
 				return &exitError{code: code, cause: err}
@@ -53,7 +52,7 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 			return nil
 		},
 	}
-	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return &exitError{code: launcher.ExitUsage, cause: err} })
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return &exitError{code: lockrun.ExitUsage, cause: err} })
 	addSocketFlag(command, &flags.options.SocketPath)
 	flags.resource = addResourceFlags(command, true)
 	set := command.Flags()

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 )
 
@@ -54,7 +53,7 @@ func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Cl
 		case err == nil:
 			return client, lock, nil
 		case isRefused && options.Timeout == 0:
-			return nil, nil, &failure{launcher.ExitMemoryLimit, err}
+			return nil, nil, &failure{ExitMemoryLimit, err}
 		case isRefused:
 			select {
 			case <-time.After(refusal.RetryAfter):
@@ -66,7 +65,7 @@ func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Cl
 		case ctx.Err() != nil:
 			return nil, nil, &failure{options.ConflictExitCode, fmt.Errorf("the lock's master did not answer within %v", tryTimeout)}
 		default:
-			return nil, nil, &failure{launcher.ExitLockError, err}
+			return nil, nil, &failure{ExitLockError, err}
 		}
 	}
 }
@@ -82,14 +81,14 @@ func limitContext(ctx context.Context, options Options, timeout time.Duration) (
 func connectClient(ctx context.Context, options Options, socket int) (*loftlock.Client, *failure) {
 	duplicate, err := unix.FcntlInt(uintptr(socket), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, &failure{launcher.ExitSystemError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err)}
+		return nil, &failure{ExitSystemError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err)}
 	}
 	ctx, cancel := limitContext(ctx, options, max(options.Timeout, minGreetingTimeout))
 	defer cancel()
 	socketPath := loftlock.ResolveSocketPath(options.SocketPath)
 	connection, err := unixsocket.ConnectToDaemon(ctx, duplicate, socketPath)
 	if err != nil {
-		return nil, &failure{launcher.ExitNoDaemon, err}
+		return nil, &failure{ExitNoDaemon, err}
 	}
 	client, err := loftlock.NewClient(ctx, connection)
 	switch {
@@ -98,5 +97,5 @@ func connectClient(ctx context.Context, options Options, socket int) (*loftlock.
 	case ctx.Err() != nil:
 		return nil, &failure{options.ConflictExitCode, fmt.Errorf("socket %q: %w", socketPath, err)}
 	}
-	return nil, &failure{launcher.ExitNoDaemon, fmt.Errorf("socket %q: %w", socketPath, err)}
+	return nil, &failure{ExitNoDaemon, fmt.Errorf("socket %q: %w", socketPath, err)}
 }

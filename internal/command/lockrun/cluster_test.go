@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -79,7 +79,7 @@ func TestFrozenDaemonStopsCommandBeforeNextGrant(t *testing.T) {
 			if fenceMethod == "lease" {
 				requireSuccess(t, cluster.ResumeNode(4))
 			}
-			j.expectExit(launcher.ExitLockLost, "lock lost")
+			j.expectExit(lockrun.ExitLockLost, "lock lost")
 			requireGone(t, pids)
 			if size := len(j.readFile("writes")); size != sizeAtGrant {
 				t.Fatalf("the file of writes grew from %d to %d bytes after the next grant", sizeAtGrant, size)
@@ -88,7 +88,7 @@ func TestFrozenDaemonStopsCommandBeforeNextGrant(t *testing.T) {
 	}
 }
 
-func TestLockOutlastsKilledLauncher(t *testing.T) {
+func TestLockOutlastsKilledFrontend(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
 	j := newRunJob(t, cluster.GetSocketPath(1), "name", "-c", writerScript).start()

@@ -8,8 +8,6 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 )
 
 // childEvent reports a change among the supervisor's children.
@@ -17,7 +15,7 @@ type childEvent struct {
 	// commandPID is set once, when the command has started.
 	commandPID int
 	// outcome is set once, when the command has exited or could not start.
-	outcome *launcher.Packet
+	outcome *controlPacket
 	// isLast is set when no descendant is left.
 	isLast bool
 }
@@ -46,7 +44,7 @@ func runCommand(path string, arguments []string, group jobGroup, events chan<- c
 		commandPID, err = group.startProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...))
 	}
 	if err != nil {
-		events <- childEvent{outcome: &launcher.Packet{ExitCode: launcher.ExitExecFailure, Message: newExecError(arguments[0], err).Error()}, isLast: true}
+		events <- childEvent{outcome: &controlPacket{ExitCode: ExitExecFailure, Message: newExecError(arguments[0], err).Error()}, isLast: true}
 		return
 	}
 	events <- childEvent{commandPID: commandPID}
@@ -71,11 +69,11 @@ func runCommand(path string, arguments []string, group jobGroup, events chan<- c
 	}
 }
 
-func newStatusOutcome(status unix.WaitStatus) *launcher.Packet {
+func newStatusOutcome(status unix.WaitStatus) *controlPacket {
 	if status.Signaled() {
-		return launcher.NewSignalOutcome(status.Signal())
+		return newSignalOutcome(status.Signal())
 	}
-	return &launcher.Packet{ExitCode: status.ExitStatus()}
+	return &controlPacket{ExitCode: status.ExitStatus()}
 }
 
 // releaseInheritedDescriptors closes what this process inherited, other than

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/ptytest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -65,9 +65,9 @@ func TestBadInputIsRefusedWithFlockExitCodes(t *testing.T) {
 		"unknown shorthand flag":     {"-q", "a", "--", "true"},
 		"-c needs NAME as the only ": {"-c", "true", "a", "--", "true"},
 	} {
-		newRunJob(t, socketPath, arguments...).start().expectExit(launcher.ExitUsage, expectedMessage)
+		newRunJob(t, socketPath, arguments...).start().expectExit(lockrun.ExitUsage, expectedMessage)
 	}
-	newRunJob(t, socketPath, "a", "--", "true").start().expectExit(launcher.ExitNoDaemon, socketPath)
+	newRunJob(t, socketPath, "a", "--", "true").start().expectExit(lockrun.ExitNoDaemon, socketPath)
 }
 
 func TestProgramIsFoundAsByExecvp(t *testing.T) {
@@ -76,7 +76,7 @@ func TestProgramIsFoundAsByExecvp(t *testing.T) {
 	j := newRunJob(t, daemon.SocketPath, "a", "--", "no-such-program").start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
-	j.expectExit(launcher.ExitExecFailure, `cannot execute "no-such-program"`)
+	j.expectExit(lockrun.ExitExecFailure, `cannot execute "no-such-program"`)
 
 	j = newRunJob(t, daemon.SocketPath, "--", "-a", "--", "./script", "9")
 	if err := os.WriteFile(filepath.Join(j.Dir, "script"), []byte("exit $1\n"), 0o755); err != nil {
@@ -99,8 +99,8 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 	}{
 		{"-n", wire.StatusWouldBlock, 1, ""},
 		{"-nE42", wire.StatusWouldBlock, 42, ""},
-		{"-w0", wire.StatusMemoryLimit, launcher.ExitMemoryLimit, "memory limit"},
-		{"-n", wire.StatusUnavailable, launcher.ExitLockError, "unavailable"},
+		{"-w0", wire.StatusMemoryLimit, lockrun.ExitMemoryLimit, "memory limit"},
+		{"-n", wire.StatusUnavailable, lockrun.ExitLockError, "unavailable"},
 	} {
 		j := newRunJob(t, daemon.SocketPath, testCase.flag, "a", "--", "false").start()
 		session := daemon.AcceptWithLease(time.Hour)

@@ -6,18 +6,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
-// jobGroup is the launcher's process group. The command joins it and the
+// jobGroup is the frontend's process group. The command joins it and the
 // supervisor leaves it, so that the job's signals reach only the former.
 //
 // A group is orphaned if no member has a parent in another group of its session.
 // When an exit orphans a group that has a stopped member, the kernel sends the
 // group SIGHUP and SIGCONT. The supervisor leaves in a way that causes no such exit:
 //
-//   - Under a job-control shell it stays in the session. The launcher's death then
+//   - Under a job-control shell it stays in the session. The frontend's death then
 //     does not orphan the group, which would continue a suspended command.
 //   - If the group is already orphaned, as under cron, it leaves the session.
 //     Otherwise the command's exit would orphan the group again.
@@ -56,8 +55,8 @@ func isGroupOrphaned(groupID int) bool {
 
 // startProcess starts a child in the group. This process is outside the group afterward.
 func (g jobGroup) startProcess(path string, arguments []string) (pid int, err error) {
-	// Pdeathsig covers the command if the launcher and the supervisor are both killed.
-	pid, err = launcher.StartProcess(path, arguments, &syscall.SysProcAttr{Setpgid: !g.isOrphaned, Pgid: g.id, Pdeathsig: unix.SIGKILL})
+	// Pdeathsig covers the command if the frontend and the supervisor are both killed.
+	pid, err = startProcess(path, arguments, &syscall.SysProcAttr{Setpgid: !g.isOrphaned, Pgid: g.id, Pdeathsig: unix.SIGKILL})
 	if err == nil && g.isOrphaned {
 		_, _ = unix.Setsid() // It fails only for a group's leader, and this process inherited its group.
 	}

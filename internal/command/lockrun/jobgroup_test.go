@@ -39,7 +39,7 @@ func TestCommandExitSparesStoppedProcessInOrphanedGroup(t *testing.T) {
 }
 
 // The job has its own group in the test's session, as under a job-control shell.
-func TestLauncherDeathLeavesSuspendedCommandStopped(t *testing.T) {
+func TestFrontendDeathLeavesSuspendedCommandStopped(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	j := newRunJob(t, daemon.SocketPath, "a", "-c", writerScript)

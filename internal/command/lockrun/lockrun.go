@@ -3,13 +3,13 @@
 //
 // Two processes share one connection to the daemon:
 //
-//	launcher      the process that the user started (package launcher); relays signals and the exit status
+//	frontend      the process that the user started; relays signals and the exit status
 //	└ supervisor  connects, locks, and stops, continues or kills its descendants
-//	  └ command   in the launcher's process group, so that the terminal treats them as one job
+//	  └ command   in the frontend's process group, so that the terminal treats them as one job
 //
 // Both are subreapers, so no descendant can leave the tree. The supervisor has
-// its own process group, so signals for the job do not reach it. If the launcher
-// dies, the supervisor continues. If the supervisor dies, the launcher's
+// its own process group, so signals for the job do not reach it. If the frontend
+// dies, the supervisor continues. If the supervisor dies, the frontend's
 // descriptor keeps the lock until it has killed the descendants.
 package lockrun
 
@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 )
 
 // NoTimeout makes Run wait for the lock without limit.
@@ -40,15 +39,15 @@ type Options struct {
 }
 
 // Run runs the command under the lock and returns the process's exit code. The
-// launcher executes the program again with the same arguments, which must lead
+// frontend executes the program again with the same arguments, which must lead
 // to the same call in the supervisor.
 func Run(options Options) (exitCode int, err error) {
-	if !launcher.IsSupervisor() {
-		return launcher.Run(), nil
+	if !isSupervisor() {
+		return runFrontend(), nil
 	}
-	socket, control, err := launcher.TakeDescriptors()
+	socket, control, err := takeDescriptors()
 	if err != nil {
-		return launcher.ExitUsage, err
+		return ExitUsage, err
 	}
 	runSupervisor(options, socket, control)
 	return 0, nil

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/processtree"
 )
@@ -33,17 +32,17 @@ const (
 	// unlockTimeout bounds the wait for the confirmation of the release.
 	unlockTimeout = 10 * time.Second
 	// signalHandlerDelay keeps the threads that signal handling starts out of a
-	// short run. Until then a signal ends the supervisor, and the launcher kills the command.
+	// short run. Until then a signal ends the supervisor, and the frontend kills the command.
 	signalHandlerDelay = 20 * time.Millisecond
 )
 
 // supervisor is the process that owns the lock and the descendants.
 type supervisor struct {
 	socket  int
-	control launcher.ControlSocket
-	// signals carries the signals that this process or the launcher received.
-	signals        chan launcher.Packet
-	launcherExited chan struct{}
+	control controlSocket
+	// signals carries the signals that this process or the frontend received.
+	signals        chan controlPacket
+	frontendExited chan struct{}
 
 	client       *loftlock.Client
 	lock         *loftlock.Lock
@@ -52,16 +51,16 @@ type supervisor struct {
 	tree        *processtree.Tree
 	children    chan childEvent
 	commandPID  int // zero before its start and after its exit
-	outcome     *launcher.Packet
+	outcome     *controlPacket
 	isEmpty     bool // no descendant is left
 	isSuspended bool
 }
 
 // runSupervisor reports the outcome of the run on control.
-func runSupervisor(options Options, socket int, control launcher.ControlSocket) {
+func runSupervisor(options Options, socket int, control controlSocket) {
 	s := &supervisor{
 		socket: socket, control: control,
-		signals: make(chan launcher.Packet), launcherExited: make(chan struct{}), children: make(chan childEvent, 1),
+		signals: make(chan controlPacket), frontendExited: make(chan struct{}), children: make(chan childEvent, 1),
 	}
 	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
 	_ = os.WriteFile("/proc/self/comm", []byte("run:"+filepath.Base(options.Command[0])), 0)
@@ -75,21 +74,21 @@ func runSupervisor(options Options, socket int, control launcher.ControlSocket) 
 	if s.lock != nil {
 		s.releaseLock()
 	}
-	outcome.Type = launcher.PacketExit
-	s.control.SendPacket(*outcome)
+	outcome.Type = packetExit
+	s.control.sendPacket(*outcome)
 }
 
 func (s *supervisor) receiveOwnSignals() {
-	for received := range launcher.CatchSignals() {
+	for received := range catchSignals() {
 		number, _ := received.(syscall.Signal)
-		s.signals <- launcher.Packet{Type: launcher.PacketSignal, Signal: number}
+		s.signals <- controlPacket{Type: packetSignal, Signal: number}
 	}
 }
 
 func (s *supervisor) receiveRelayedSignals() {
-	defer close(s.launcherExited)
+	defer close(s.frontendExited)
 	for {
-		packet, isOpen := s.control.ReceivePacket()
+		packet, isOpen := s.control.receivePacket()
 		if !isOpen {
 			return
 		}
@@ -97,18 +96,18 @@ func (s *supervisor) receiveRelayedSignals() {
 	}
 }
 
-func newFailureOutcome(failed failure) *launcher.Packet {
-	outcome := &launcher.Packet{ExitCode: failed.exitCode}
+func newFailureOutcome(failed failure) *controlPacket {
+	outcome := &controlPacket{ExitCode: failed.exitCode}
 	if failed.cause != nil {
 		outcome.Message = failed.cause.Error()
 	}
 	return outcome
 }
 
-// waitForLock returns nil once the lock is held. A signal or the launcher's death ends the wait.
-func (s *supervisor) waitForLock(options Options) *launcher.Packet {
+// waitForLock returns nil once the lock is held. A signal or the frontend's death ends the wait.
+func (s *supervisor) waitForLock(options Options) *controlPacket {
 	ctx, cancel := context.WithCancel(context.Background())
-	interruption := make(chan *launcher.Packet, 1)
+	interruption := make(chan *controlPacket, 1)
 	go func() {
 		defer cancel()
 		interruption <- s.waitForInterruption(ctx.Done())
@@ -122,13 +121,13 @@ func (s *supervisor) waitForLock(options Options) *launcher.Packet {
 	return newFailureOutcome(*failed)
 }
 
-// waitForInterruption returns nil if done is closed before a signal arrives or the launcher dies.
-func (s *supervisor) waitForInterruption(done <-chan struct{}) *launcher.Packet {
+// waitForInterruption returns nil if done is closed before a signal arrives or the frontend dies.
+func (s *supervisor) waitForInterruption(done <-chan struct{}) *controlPacket {
 	select {
 	case packet := <-s.signals:
-		return launcher.NewSignalOutcome(packet.Signal)
-	case <-s.launcherExited:
-		return launcher.NewSignalOutcome(unix.SIGKILL)
+		return newSignalOutcome(packet.Signal)
+	case <-s.frontendExited:
+		return newSignalOutcome(unix.SIGKILL)
 	case <-done:
 		return nil
 	}
@@ -142,20 +141,20 @@ func (s *supervisor) getRunTime() (runTime time.Duration, leaseChanged <-chan st
 }
 
 // superviseCommand runs arguments and returns once no descendant is left.
-func (s *supervisor) superviseCommand(arguments []string) *launcher.Packet {
+func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 	path, err := findProgram(arguments[0])
 	if err != nil {
-		return newFailureOutcome(failure{launcher.ExitExecFailure, err})
+		return newFailureOutcome(failure{ExitExecFailure, err})
 	}
 	alarm, err := boottime.NewAlarm()
 	err = errors.Join(err, processtree.BecomeSubreaper(), os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
 	if err != nil {
-		return newFailureOutcome(failure{launcher.ExitSystemError, err})
+		return newFailureOutcome(failure{ExitSystemError, err})
 	}
 	s.tree = processtree.New()
 	for runTime, leaseChanged := s.getRunTime(); runTime <= 0; runTime, leaseChanged = s.getRunTime() {
 		if err := s.client.Err(); err != nil {
-			return newFailureOutcome(failure{launcher.ExitLockLost, fmt.Errorf("%w: %w", loftlock.ErrLockLost, err)})
+			return newFailureOutcome(failure{ExitLockLost, fmt.Errorf("%w: %w", loftlock.ErrLockLost, err)})
 		}
 		if outcome := s.waitForInterruption(leaseChanged); outcome != nil {
 			return outcome
@@ -163,19 +162,19 @@ func (s *supervisor) superviseCommand(arguments []string) *launcher.Packet {
 	}
 	group, err := prepareJobGroup()
 	if err != nil {
-		return newFailureOutcome(failure{launcher.ExitSystemError, err})
+		return newFailureOutcome(failure{ExitSystemError, err})
 	}
 	go runCommand(path, arguments, group, s.children)
 	return s.enforceLease(alarm)
 }
 
 // enforceLease is the event loop while descendants exist.
-func (s *supervisor) enforceLease(alarm *boottime.Alarm) *launcher.Packet {
+func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 	var terminationSignal syscall.Signal
 	var terminationTimer <-chan time.Time
 	for !s.isEmpty {
 		if err := s.client.Err(); err != nil {
-			return s.killDescendants(newFailureOutcome(failure{launcher.ExitLockLost, fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)}))
+			return s.killDescendants(newFailureOutcome(failure{ExitLockLost, fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)}))
 		}
 		runTime, leaseChanged := s.getRunTime()
 		s.setSuspended(runTime <= 0)
@@ -201,7 +200,7 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *launcher.Packet {
 				terminationSignal, terminationTimer = packet.Signal, time.After(terminationTimeout)
 			}
 		case <-terminationTimer:
-			return s.killDescendants(launcher.NewSignalOutcome(terminationSignal))
+			return s.killDescendants(newSignalOutcome(terminationSignal))
 		}
 	}
 	return s.outcome
@@ -217,7 +216,7 @@ func (s *supervisor) setSuspended(isSuspended bool) {
 		s.tree.ContinueAll()
 	}
 	if isSuspended != s.isSuspended {
-		s.control.SendPacket(launcher.Packet{Type: launcher.PacketNotice, Message: notice})
+		s.control.sendPacket(controlPacket{Type: packetNotice, Message: notice})
 	}
 	s.isSuspended = isSuspended
 }
@@ -231,22 +230,22 @@ func (s *supervisor) handleChildEvent(event childEvent) {
 		return
 	}
 	s.outcome, s.commandPID = event.outcome, 0
-	if !s.isEmpty { // As with flock(1), the launcher exits and the descendants keep the lock.
+	if !s.isEmpty { // As with flock(1), the frontend exits and the descendants keep the lock.
 		releaseInheritedDescriptors(s.socket)
-		s.outcome.Type = launcher.PacketDetach
-		s.control.SendPacket(*s.outcome)
+		s.outcome.Type = packetDetach
+		s.control.sendPacket(*s.outcome)
 	}
 }
 
 // forwardSignal signals the command, or after its exit all descendants.
-func (s *supervisor) forwardSignal(packet launcher.Packet) {
-	if packet.Type != launcher.PacketTerminalSignal {
+func (s *supervisor) forwardSignal(packet controlPacket) {
+	if packet.Type != packetTerminalSignal {
 		s.tree.SendSignal(s.commandPID, packet.Signal)
 	}
 }
 
 // killDescendants returns outcome once no descendant is left.
-func (s *supervisor) killDescendants(outcome *launcher.Packet) *launcher.Packet {
+func (s *supervisor) killDescendants(outcome *controlPacket) *controlPacket {
 	s.tree.KillAll(func() bool {
 		for !s.isEmpty {
 			select {

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock/internal/command/launcher"
+	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
@@ -59,7 +59,7 @@ func TestLossKillsDescendants(t *testing.T) {
 	j, session := startScript(t, "trap '' TERM HUP INT;"+writerScript)
 	pids := j.waitForWriters()
 	_ = session.Connection.Close()
-	j.expectExit(launcher.ExitLockLost, "lock lost")
+	j.expectExit(lockrun.ExitLockLost, "lock lost")
 	requireGone(t, pids)
 }
 
@@ -68,11 +68,11 @@ func TestLossKillsDescendantsThatKeepForking(t *testing.T) {
 	j.waitForWrites()
 	j.waitForWrites()
 	_ = session.Connection.Close()
-	j.expectExit(launcher.ExitLockLost, "lock lost")
+	j.expectExit(lockrun.ExitLockLost, "lock lost")
 	j.expectNoWrites()
 }
 
-func TestSupervisorCoversDescendantsOfKilledLauncher(t *testing.T) {
+func TestSupervisorCoversDescendantsOfKilledFrontend(t *testing.T) {
 	j, session := startScript(t, writerScript)
 	pids := j.waitForWriters()
 	_ = unix.Kill(-j.Process.Pid, unix.SIGKILL) // The whole job dies, except for the orphan in another session.
@@ -88,7 +88,7 @@ func TestSupervisorCoversDescendantsOfKilledLauncher(t *testing.T) {
 	requireGone(t, pids)
 }
 
-func TestSupervisorCoversDescendantsOfStoppedLauncher(t *testing.T) {
+func TestSupervisorCoversDescendantsOfStoppedFrontend(t *testing.T) {
 	j, session := startScript(t, writerScript)
 	j.waitForWriters()
 	_ = unix.Kill(-j.Process.Pid, unix.SIGSTOP)
@@ -96,13 +96,13 @@ func TestSupervisorCoversDescendantsOfStoppedLauncher(t *testing.T) {
 	j.expectNoWrites()
 	_ = session.Connection.Close()
 	_ = j.Process.Signal(unix.SIGCONT)
-	j.expectExit(launcher.ExitLockLost, "lock lost")
+	j.expectExit(lockrun.ExitLockLost, "lock lost")
 }
 
-func TestLauncherKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testing.T) {
+func TestFrontendKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	// The first sleep becomes the launcher's child, but is no descendant of the command.
+	// The first sleep becomes the frontend's child, but is no descendant of the command.
 	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > unrelated; exec "$LOFTLOCK" run a -c "$0"`, writerScript).start()
 	session, _ := grantLock(daemon)
 	pids := j.waitForWriters()
@@ -115,13 +115,13 @@ func TestLauncherKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testi
 	_ = unix.Kill(getPeerPID(t, session), unix.SIGKILL)
 	session.ExpectClose()
 	requireGone(t, pids)
-	j.expectExit(launcher.ExitLockLost, "the supervisor process was killed")
+	j.expectExit(lockrun.ExitLockLost, "the supervisor process was killed")
 	if state := getProcessState(unrelatedPID); state != "S" {
 		t.Fatalf("the unrelated process is in state %s", state)
 	}
 }
 
-func TestInheritedSocketKeepsLockIfLauncherAndSupervisorAreKilled(t *testing.T) {
+func TestInheritedSocketKeepsLockIfFrontendAndSupervisorAreKilled(t *testing.T) {
 	j, session := startScript(t, writerScript)
 	j.waitForWriters()
 	supervisorPID := getPeerPID(t, session)

@@ -1,5 +1,5 @@
 // Package processtree stops, continues and kills all descendants of the calling
-// process, without root or cgroups. Its imports are limited as in package launcher.
+// process, without root or cgroups.
 package processtree
 
 import (
@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
@@ -69,11 +71,7 @@ type Tree struct {
 // BecomeSubreaper makes orphaned descendants children of this process, so that
 // none can leave the tree. It must precede the start of the first one.
 func BecomeSubreaper() error {
-	const setChildSubreaper = 36 // PR_SET_CHILD_SUBREAPER
-	if _, _, errno := syscall.RawSyscall(syscall.SYS_PRCTL, setChildSubreaper, 1, 0); errno != 0 {
-		return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", errno)
-	}
-	return nil
+	return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
 }
 
 // New returns the tree of the calling process.

@@ -1,11 +1,10 @@
-// Package procfs reads the state and the children of processes from /proc. Its
-// imports are limited as in package launcher.
+// Package procfs reads the state and the children of processes from /proc.
 package procfs
 
 import (
+	"bytes"
 	"errors"
 	"os"
-	"slices"
 	"strconv"
 	"syscall"
 )
@@ -61,7 +60,7 @@ func HasChildLists() bool {
 func ReadChildren(pid int) (pids []int) {
 	for _, directory := range listThreadDirectories(pid) {
 		content, _ := os.ReadFile(directory + "/children") // It fails if the thread is gone.
-		for _, field := range splitFields(content) {
+		for _, field := range bytes.Fields(content) {
 			if childPID, err := strconv.Atoi(string(field)); err == nil {
 				pids = append(pids, childPID)
 			}
@@ -113,11 +112,8 @@ func readStatFile(path string) (Stat, error) {
 
 func parseStat(content []byte) (stat Stat, isValid bool) {
 	// The command name may contain any byte, so it ends at the last parenthesis.
-	start, end := slices.Index(content, '('), len(content)-1
-	for end > start && content[end] != ')' {
-		end--
-	}
-	fields := splitFields(content[end+1:])
+	start, end := bytes.IndexByte(content, '('), bytes.LastIndexByte(content, ')')
+	fields := bytes.Fields(content[end+1:])
 	if start < 0 || end <= start || len(fields) <= startTimeField {
 		return Stat{}, false
 	}
@@ -127,18 +123,4 @@ func parseStat(content []byte) (stat Stat, isValid bool) {
 	stat.ThreadCount, errs[1] = strconv.Atoi(string(fields[threadCountField]))
 	stat.StartTicks, errs[2] = strconv.ParseUint(string(fields[startTimeField]), 10, 64)
 	return stat, errors.Join(errs[:]...) == nil
-}
-
-// splitFields returns the space-terminated fields of content. bytes.Fields would import unicode.
-func splitFields(content []byte) (fields [][]byte) {
-	for {
-		length := slices.Index(content, ' ')
-		if length < 0 {
-			return fields
-		}
-		if length > 0 {
-			fields = append(fields, content[:length])
-		}
-		content = content[length+1:]
-	}
 }

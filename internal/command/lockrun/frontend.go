@@ -1,13 +1,4 @@
-// Package launcher is the process that the user starts as `loftlock run`. It
-// executes the same program and arguments again as the supervisor (see package
-// lockrun), and relays signals and the exit status.
-//
-// Importing the package makes `PROGRAM run ...` do so during package
-// initialization, which saves initializing the daemon's dependencies twice; see
-// journal/run.md. Of the packages whose imports are initialized, Go takes the
-// first by import path next. So this one must not depend on unicode, as bytes,
-// strings and fmt do, or it would follow most of the others.
-package launcher
+package lockrun
 
 import (
 	"errors"
@@ -17,7 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/processtree"
 )
@@ -29,14 +21,8 @@ const (
 	signalDeliveryTimeout = time.Second
 )
 
-func init() {
-	if len(os.Args) > 1 && os.Args[1] == "run" && !IsSupervisor() {
-		os.Exit(Run())
-	}
-}
-
-// Run starts the supervisor and returns the exit code that it reports.
-func Run() int {
+// runFrontend starts the supervisor and returns the exit code that it reports.
+func runFrontend() int {
 	control, supervisorPID, err := startSupervisor()
 	if err != nil {
 		printMessage("cannot start the supervisor process: " + err.Error())
@@ -48,17 +34,17 @@ func Run() int {
 	tree := processtree.New()
 	tree.ExcludeChildren(supervisorPID)
 	for {
-		packet, isOpen := control.ReceivePacket()
+		packet, isOpen := control.receivePacket()
 		if !isOpen {
 			packet = handleSupervisorExit(tree, supervisorPID)
 		}
 		if packet.Message != "" {
 			printMessage(packet.Message)
 		}
-		if packet.Type == PacketNotice {
+		if packet.Type == packetNotice {
 			continue
 		}
-		if packet.Type == PacketExit {
+		if packet.Type == packetExit {
 			waitForChild(supervisorPID)
 		}
 		if packet.Signal == syscall.SIGINT && wasInterrupted.Load() {
@@ -73,43 +59,45 @@ func Run() int {
 
 func printMessage(message string) { _, _ = os.Stderr.WriteString("loftlock: " + message + "\n") }
 
-// StartProcess starts a child that has every descriptor of this process that is
+// startProcess starts a child that has every descriptor of this process that is
 // not closed on exec, under the same number.
-func StartProcess(path string, arguments []string, attributes *syscall.SysProcAttr) (pid int, err error) {
+func startProcess(path string, arguments []string, attributes *syscall.SysProcAttr) (pid int, err error) {
 	return syscall.ForkExec(path, arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: attributes})
 }
 
 // startSupervisor creates the socket that the supervisor connects. This process
 // keeps its descriptor, and with it the lock, until it exits.
-func startSupervisor() (control ControlSocket, pid int, err error) {
+func startSupervisor() (control controlSocket, pid int, err error) {
 	socket, socketErr := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
 	pair, pairErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
-	if err := errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", pairErr), processtree.BecomeSubreaper()); err != nil {
+	err = errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", pairErr),
+		processtree.BecomeSubreaper())
+	if err != nil {
 		return control, 0, err
 	}
 	socket, socketErr = makeInheritable(socket)
 	supervisorEnd, pairErr := makeInheritable(pair[1])
-	err = errors.Join(socketErr, pairErr, os.Setenv(socketVariable, strconv.Itoa(socket)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)),
-		copyVariable(savedProcessorVariable, processorVariable), os.Setenv(processorVariable, processorCount))
+	err = errors.Join(socketErr, pairErr,
+		os.Setenv(socketVariable, strconv.Itoa(socket)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)))
 	if err != nil {
 		return control, 0, err
 	}
-	pid, err = StartProcess("/proc/self/exe", os.Args, nil)
+	pid, err = startProcess("/proc/self/exe", os.Args, nil)
 	return newControlSocket(pair[0]), pid, errors.Join(err, syscall.Close(supervisorEnd))
 }
 
 // makeInheritable replaces descriptor by a duplicate that survives exec.
 func makeInheritable(descriptor int) (int, error) {
-	duplicate, _, errno := syscall.RawSyscall(syscall.SYS_FCNTL, uintptr(descriptor), syscall.F_DUPFD, minInheritedDescriptor)
-	if errno != 0 {
-		return 0, os.NewSyscallError("fcntl(F_DUPFD)", errno)
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD, minInheritedDescriptor)
+	if err != nil {
+		return 0, os.NewSyscallError("fcntl(F_DUPFD)", err)
 	}
-	return int(duplicate), syscall.Close(descriptor)
+	return duplicate, syscall.Close(descriptor)
 }
 
-// CatchSignals returns a channel for the signals that are meant for the command.
+// catchSignals returns a channel for the signals that are meant for the command.
 // A signal that the caller ignores, as under nohup, stays ignored for the command.
-func CatchSignals() <-chan os.Signal {
+func catchSignals() <-chan os.Signal {
 	signals := make(chan os.Signal, 16)
 	for _, number := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
 		if !signal.Ignored(number) {
@@ -119,17 +107,17 @@ func CatchSignals() <-chan os.Signal {
 	return signals
 }
 
-func relaySignals(control ControlSocket, wasInterrupted *atomic.Bool) {
-	for received := range CatchSignals() {
-		packet := Packet{Type: PacketSignal}
+func relaySignals(control controlSocket, wasInterrupted *atomic.Bool) {
+	for received := range catchSignals() {
+		packet := controlPacket{Type: packetSignal}
 		packet.Signal, _ = received.(syscall.Signal)
 		if packet.Signal == syscall.SIGINT {
 			wasInterrupted.Store(true)
 		}
 		if (packet.Signal == syscall.SIGINT || packet.Signal == syscall.SIGQUIT) && isForegroundJob() {
-			packet.Type = PacketTerminalSignal
+			packet.Type = packetTerminalSignal
 		}
-		control.SendPacket(packet)
+		control.sendPacket(packet)
 	}
 }
 
@@ -140,9 +128,8 @@ func isForegroundJob() bool {
 		return false
 	}
 	defer func() { _ = syscall.Close(terminal) }()
-	var group int32
-	_, _, errno := syscall.Syscall(syscall.SYS_IOCTL, uintptr(terminal), syscall.TIOCGPGRP, uintptr(unsafe.Pointer(&group))) //nolint:gosec // TIOCGPGRP writes one pid_t.
-	return errno == 0 && int(group) == syscall.Getpgrp()
+	group, err := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
+	return err == nil && int(group) == syscall.Getpgrp()
 }
 
 func waitForChild(pid int) (status syscall.WaitStatus) {
@@ -155,7 +142,7 @@ func waitForChild(pid int) (status syscall.WaitStatus) {
 
 // handleSupervisorExit returns the outcome of a supervisor that has reported
 // none, after killing its descendants, which are now this process's.
-func handleSupervisorExit(tree *processtree.Tree, supervisorPID int) Packet {
+func handleSupervisorExit(tree *processtree.Tree, supervisorPID int) controlPacket {
 	status := waitForChild(supervisorPID)
 	tree.KillAll(func() bool {
 		for pid := 1; pid > 0; {
@@ -165,9 +152,9 @@ func handleSupervisorExit(tree *processtree.Tree, supervisorPID int) Packet {
 	})
 	switch {
 	case !status.Signaled(): // It has printed the help, a usage error or a panic.
-		return Packet{ExitCode: status.ExitStatus()}
+		return controlPacket{ExitCode: status.ExitStatus()}
 	case status.Signal() == syscall.SIGKILL:
-		return Packet{ExitCode: ExitLockLost, Message: "lock lost: the supervisor process was killed, by a fence or by a user; the command was killed"}
+		return controlPacket{ExitCode: ExitLockLost, Message: "lock lost: the supervisor process was killed, by a fence or by a user; the command was killed"}
 	}
-	return *NewSignalOutcome(status.Signal())
+	return *newSignalOutcome(status.Signal())
 }
