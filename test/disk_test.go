@@ -4,19 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
-	"sync"
-	"syscall"
 	"testing"
-	"time"
 
-	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/faultydisk"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
@@ -169,57 +164,10 @@ func TestCoordinatorWithFullDisk(t *testing.T) {
 
 func TestCoordinatorWithStalledDisk(t *testing.T) {
 	directory := t.TempDir()
-	disks := make(map[int]*stallableDisk)
+	disks := make(map[int]*faultydisk.Disk)
 	for node := 1; node <= 3; node++ {
-		disks[node] = mountStallableDisk(t, filepath.Join(directory, fmt.Sprint("node-", node), "data"))
+		disks[node] = faultydisk.Mount(t, filepath.Join(directory, fmt.Sprint("node-", node), "data"))
 	}
 	c := startCluster(t, localcluster.Options{Directory: directory, NodeCount: 5, FailureTimeout: shortFailureTimeout})
-	checkCoordinatorDiskFault(c, func(node int) { disks[node].stall(t) })
-}
-
-// stallableDisk is a FUSE file system in which fsync can be made to hang.
-type stallableDisk struct {
-	fuse.RawFileSystem
-	mutex sync.Mutex
-	// resumed is nil unless the disk is stalled.
-	resumed chan struct{}
-}
-
-func mountStallableDisk(t *testing.T, mountPoint string) *stallableDisk {
-	t.Helper()
-	requireNoError(t, os.MkdirAll(mountPoint, 0o700))
-	root, err := fs.NewLoopbackRoot(t.TempDir())
-	requireNoError(t, err)
-	timeout := time.Second
-	disk := &stallableDisk{RawFileSystem: fs.NewNodeFS(root, &fs.Options{AttrTimeout: &timeout, EntryTimeout: &timeout})}
-	server, err := fuse.NewServer(disk, mountPoint, &fuse.MountOptions{DirectMount: true})
-	if err != nil {
-		t.Skipf("the test needs FUSE: %v", err)
-	}
-	go server.Serve()
-	requireNoError(t, server.WaitMount())
-	t.Cleanup(func() { requireNoError(t, server.Unmount()) })
-	return disk
-}
-
-// stall makes fsync hang until the test ends.
-func (d *stallableDisk) stall(t *testing.T) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.resumed = make(chan struct{})
-	t.Cleanup(func() { close(d.resumed) })
-}
-
-func (d *stallableDisk) Fsync(cancel <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
-	d.mutex.Lock()
-	resumed := d.resumed
-	d.mutex.Unlock()
-	if resumed != nil {
-		select {
-		case <-resumed:
-		case <-cancel: // A signal, such as a fence's, has interrupted the caller.
-			return fuse.Status(syscall.EINTR)
-		}
-	}
-	return d.RawFileSystem.Fsync(cancel, input)
+	checkCoordinatorDiskFault(c, func(node int) { t.Cleanup(disks[node].InjectFault(faultydisk.Stall)) })
 }
