@@ -44,6 +44,7 @@ func (c *Client) LockAsync(target Resource, mode Mode, callback func(Result), op
 }
 
 // LockFileAsync is the asynchronous form of LockFile; see [Client.LockAsync].
+// Unlocking either field of the [Result], Lock or Locks, releases all its locks.
 func (c *Client) LockFileAsync(file File, modes FileModes, callback func(Result), options ...Option) (Request, error) {
 	return c.sendLock(file.Lockspace, cleanPath(file.Path), modes, 0, options, completion{callback: callback})
 }
@@ -93,7 +94,7 @@ func aliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text
 
 // selectKind returns the FileModes that ask for only kind, in mode.
 func selectKind(kind Kind, mode Mode) (FileModes, error) {
-	modes := FileModes{NoMode, NoMode, NoMode}
+	var modes FileModes
 	switch {
 	case !kind.IsValid():
 		return modes, fmt.Errorf("%w: kind %d is not Meta, Write or Open", ErrInvalid, uint8(kind))
@@ -115,8 +116,8 @@ func checkLockRequest(lockspace, name string, modes FileModes, target completion
 	if !target.isSet() {
 		return fmt.Errorf("%w: callback is nil", ErrInvalid)
 	}
-	if modes == (FileModes{NoMode, NoMode, NoMode}) {
-		return fmt.Errorf("%w: all three modes are NoMode", ErrInvalid)
+	if modes == (FileModes{}) {
+		return fmt.Errorf("%w: FileModes is empty: expected a mode for Meta, Write or Open", ErrInvalid)
 	}
 	for _, mode := range modes {
 		if mode != NoMode && !mode.IsValid() {
@@ -146,9 +147,10 @@ func (c *Client) acceptLocks(entry *request, event *wire.Event) (Result, error) 
 			lock.appendUnlock(completion{})
 		}
 		result.Locks[kind] = lock
-		if result.Lock == nil {
-			result.Lock = lock
-		}
+	}
+	result.Lock = result.Locks.getFirst()
+	if event.GrantCount > 1 && entry.target.callback != nil {
+		result.Lock = newCompositeLock(result.Locks)
 	}
 	return result, nil
 }

@@ -36,7 +36,7 @@ func TestResourceWithoutKindLocksWrite(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.client.LockAsync(loftlock.Resource{Name: "x"}, loftlock.EX, func(loftlock.Result) {})
 	requireError(t, err, nil)
-	expected := [...]loftlock.Mode{resource.Meta: loftlock.NoMode, resource.Write: loftlock.EX, resource.Open: loftlock.NoMode}
+	expected := [...]resource.Mode{resource.Meta: resource.NoMode, resource.Write: resource.EX, resource.Open: resource.NoMode}
 	requireEqual(t, "modes", f.ExpectRequest(wire.RequestLock).Modes, expected)
 	for _, name := range []string{"meta", "write", "open"} {
 		var kind loftlock.Kind
@@ -55,7 +55,7 @@ func TestLockFileEncodesOptionsAndDecodesGrants(t *testing.T) {
 	requireError(t, err, nil)
 	request := f.ExpectRequest(wire.RequestLock)
 	requireEqual(t, "name", string(request.Lockspace)+":"+string(request.Name), "show:/a/b")
-	requireEqual(t, "modes", request.Modes, [...]loftlock.Mode{resource.Meta: loftlock.PR, resource.Write: loftlock.NoMode, resource.Open: loftlock.CR})
+	requireEqual(t, "modes", request.Modes, [...]resource.Mode{resource.Meta: resource.PR, resource.Write: resource.NoMode, resource.Open: resource.CR})
 	requireEqual(t, "flags", request.Flags, wire.FlagValue|wire.FlagReportQueued)
 	requireEqual(t, "owner", request.Owner, 9)
 
@@ -65,7 +65,9 @@ func TestLockFileEncodesOptionsAndDecodesGrants(t *testing.T) {
 	requireEqual(t, "position", receiveValue(t, positions), loftlock.QueuePosition{Tag: 77, Kind: loftlock.Open, Ticket: 8})
 	result := receiveValue(t, results)
 	meta, open := result.Locks[loftlock.Meta], result.Locks[loftlock.Open]
-	requireEqual(t, "result", result, loftlock.Result{Lock: meta, Locks: loftlock.FileLocks{loftlock.Meta: meta, loftlock.Open: open}, Tag: 77})
+	requireEqual(t, "result", result, loftlock.Result{Lock: result.Lock, Locks: loftlock.FileLocks{loftlock.Meta: meta, loftlock.Open: open}, Tag: 77})
+	requireEqual(t, "kind of Result.Lock", result.Lock.Kind(), loftlock.Meta)
+	requireEqual(t, "sequence of Result.Lock", result.Lock.Sequence(), 10)
 	if open.Mode() != loftlock.CR || open.Kind() != loftlock.Open || open.Sequence() != 11 || open.Path() != grant.Path || open.Tag() != 77 || !open.Valid() {
 		t.Fatalf("the open lock has mode %v, kind %v, sequence %d, path %d, tag %d", open.Mode(), open.Kind(), open.Sequence(), open.Path(), open.Tag())
 	}
@@ -105,7 +107,13 @@ func TestInvalidArgumentsAreRefusedLocally(t *testing.T) {
 	requireError(t, err, loftlock.ErrInvalid)
 	_, err = f.client.LockFile(t.Context(), loftlock.File{Path: "x"}, loftlock.FileModes{loftlock.NoMode, loftlock.NoMode, loftlock.NoMode})
 	requireError(t, err, loftlock.ErrInvalid)
-	_, err = f.client.LockFile(t.Context(), loftlock.File{}, loftlock.FileModes{})
+	_, err = f.client.LockFile(t.Context(), loftlock.File{Path: "x"}, loftlock.FileModes{})
+	requireError(t, err, loftlock.ErrInvalid)
+	for number := range loftlock.Mode(resource.EX + 1) {
+		_, err = f.client.Lock(t.Context(), testResource, number)
+		requireError(t, err, loftlock.ErrInvalid)
+	}
+	_, err = f.client.LockFile(t.Context(), loftlock.File{}, loftlock.FileModes{loftlock.Write: loftlock.EX})
 	requireError(t, err, loftlock.ErrInvalid)
 	_, err = f.client.LockAsync(testResource, loftlock.EX, nil)
 	requireError(t, err, loftlock.ErrInvalid)
@@ -200,10 +208,10 @@ func TestBlockingCallbackMayUnlockSynchronously(t *testing.T) {
 	f := newFixture(t)
 	report, errs := newCollector[error]()
 	f.holdLock(loftlock.PR, loftlock.OnBlocking(func(lock *loftlock.Lock, _ loftlock.Mode) { report(lock.Unlock(t.Context())) }))
-	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: loftlock.EX})
+	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: resource.EX})
 	f.ExpectRequest(wire.RequestUnlock)
 	// The second notification crosses the release.
-	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: loftlock.EX}, wire.Event{Type: wire.EventReleased, Handle: testHandle})
+	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: resource.EX}, wire.Event{Type: wire.EventReleased, Handle: testHandle})
 	requireError(t, receiveValue(t, errs), nil)
 	requireNoValue(t, errs)
 }
@@ -214,10 +222,35 @@ func TestInlineNotificationsStopAtRelease(t *testing.T) {
 	f.holdLock(loftlock.PR, loftlock.InlineNotifications(),
 		loftlock.OnBlocking(func(_ *loftlock.Lock, mode loftlock.Mode) { report("blocking " + mode.String()) }),
 		loftlock.OnReclaim(func(lock *loftlock.Lock) { _ = lock.UnlockAsync(); report("reclaim") }))
-	blocking := wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: loftlock.PW}
+	blocking := wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: resource.PW}
 	f.SendEvents(blocking, wire.Event{Type: wire.EventReclaim, Handle: testHandle}, blocking)
 	requireEqual(t, "first notification", receiveValue(t, notifications), "blocking PW")
 	requireEqual(t, "second notification", receiveValue(t, notifications), "reclaim")
 	requireEqual(t, "unlock flags", f.ExpectRequest(wire.RequestUnlock).Flags, 0)
 	requireNoValue(t, notifications)
+}
+
+func TestDelegationAndContentionOptions(t *testing.T) {
+	f := newFixture(t)
+	report, modes := newCollector[loftlock.Mode]()
+	onContended := loftlock.OnContended(func(_ *loftlock.Lock, mode loftlock.Mode) { report(mode) })
+	_, err := f.client.LockAsync(testResource, loftlock.PR, func(loftlock.Result) {}, loftlock.AllowDelegation(), onContended)
+	requireError(t, err, nil)
+	request := f.ExpectRequest(wire.RequestLock)
+	requireEqual(t, "flags", request.Flags, wire.FlagAllowDelegation|wire.FlagNotifyTry)
+	f.grantRequest(request, testSequence)
+	f.SendEvents(wire.Event{Type: wire.EventContended, Handle: testHandle, Mode: resource.PW})
+	requireEqual(t, "mode of the try-lock", receiveValue(t, modes), loftlock.PW)
+}
+
+func TestRefusalIncludesTheDaemonsMessage(t *testing.T) {
+	f := newFixture(t)
+	callback, results := newCollector[loftlock.Result]()
+	_, err := f.client.LockAsync(testResource, loftlock.PR, callback)
+	requireError(t, err, nil)
+	refusal := fakedaemon.NewFailure(f.ExpectRequest(wire.RequestLock), wire.StatusMemoryLimit)
+	refusal.RetryMilliseconds, refusal.Payload = 20, []byte("node 4 is full")
+	f.SendEvents(refusal)
+	const expected = "lock memory limit reached: node 4 is full: retry after 20ms"
+	requireEqual(t, "message", receiveValue(t, results).Err.Error(), expected)
 }

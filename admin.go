@@ -16,11 +16,32 @@ type (
 	NodeStatus = wire.NodeStatus
 	// FenceStatus is the progress of one dead member's removal.
 	FenceStatus = wire.FenceStatus
-	// LockDump lists the master, holders and waiters of one resource.
-	LockDump = wire.LockDump
-	// LockEntry is one holder or waiter in a LockDump.
-	LockEntry = wire.LockEntry
 )
+
+// LockDump lists the master, holders and waiters of one resource.
+type LockDump struct {
+	// MasterNode is zero if the resource's group has no master.
+	MasterNode uint32      `json:"master_node"`
+	Pinned     bool        `json:"pinned"`
+	Granted    []LockEntry `json:"granted"`
+	// Waiting is in queue order and holds only waiters with an acknowledged ticket.
+	Waiting []LockEntry `json:"waiting"`
+	// OmittedCount is the number of entries beyond the size limit of a dump.
+	OmittedCount int `json:"omitted_count,omitempty"`
+}
+
+// LockEntry is one holder or waiter. The process fields, Sequence and
+// AgeSeconds are zero if its node did not answer in time.
+type LockEntry struct {
+	Node       uint32 `json:"node"`
+	Host       string `json:"host"`
+	PID        int32  `json:"pid"`
+	Command    string `json:"command"`
+	Mode       Mode   `json:"mode"`
+	Sequence   uint64 `json:"sequence,omitempty"`
+	Ticket     uint64 `json:"ticket,omitempty"`
+	AgeSeconds int64  `json:"age_seconds"`
+}
 
 // GetStatus returns the status of every member, as collected by the connected node.
 func (c *Client) GetStatus(ctx context.Context) (status ClusterStatus, err error) {

@@ -20,6 +20,8 @@ func TestClientAgainstCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, loftlock.Resource, [3]*loftlock.Client){
 		"UnlockIsVisibleToTryLock":          testUnlockIsVisibleToTryLock,
 		"FailedLockFileKeepsNoLock":         testFailedLockFileKeepsNoLock,
+		"OmittedKindIsNotLocked":            testOmittedKindIsNotLocked,
+		"ResultLockReleasesAllKinds":        testResultLockReleasesAllKinds,
 		"BlockedHolderPassesValue":          testBlockedHolderPassesValue,
 		"ConversionDeadlockDemotes":         testConversionDeadlockDemotes,
 		"CloseReleasesAndInvalidatesValue":  testCloseReleasesAndInvalidatesValue,
@@ -66,6 +68,50 @@ func testFailedLockFileKeepsNoLock(t *testing.T, target loftlock.Resource, clien
 	requireLock(t, clients[2], file.Resource(loftlock.Meta), loftlock.EX, loftlock.NoWait())
 	target.Lockspace, target.Kind = "other", loftlock.Open
 	requireLock(t, clients[2], target, loftlock.EX, loftlock.NoWait())
+}
+
+func requireHolderCounts(t *testing.T, client *loftlock.Client, file loftlock.File, expected [3]int) {
+	t.Helper()
+	for kind, expectedCount := range expected {
+		dump, err := client.GetLocks(clustertest.NewContext(t), file.Resource(loftlock.Kind(kind)))
+		requireError(t, err, nil)
+		requireEqual(t, "holder count of "+loftlock.Kind(kind).String(), len(dump.Granted), expectedCount)
+	}
+}
+
+func testOmittedKindIsNotLocked(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {
+	file := loftlock.File{Path: target.Name}
+	modes := loftlock.FileModes{loftlock.Write: loftlock.EX, loftlock.Open: loftlock.NL}
+	locks, err := clients[0].LockFile(clustertest.NewContext(t), file, modes)
+	requireError(t, err, nil)
+	requireHolderCounts(t, clients[1], file, [3]int{loftlock.Write: 1, loftlock.Open: 1})
+	requireEqual(t, "mode of the open lock", locks[loftlock.Open].Mode(), loftlock.NL)
+}
+
+func testResultLockReleasesAllKinds(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {
+	ctx, file := clustertest.NewContext(t), loftlock.File{Path: target.Name}
+	modes := loftlock.FileModes{loftlock.Meta: loftlock.NL, loftlock.Write: loftlock.EX, loftlock.Open: loftlock.CR}
+	callback, results := newCollector[loftlock.Result]()
+	for _, unlock := range []func(*loftlock.Lock) error{
+		(*loftlock.Lock).UnlockAsync,
+		func(lock *loftlock.Lock) error { return lock.Unlock(ctx) },
+		func(lock *loftlock.Lock) error {
+			return errors.Join(lock.UnlockWithCallback(callback), receiveValue(t, results).Err)
+		},
+	} {
+		_, err := clients[0].LockFileAsync(file, modes, callback, loftlock.NoWait())
+		requireError(t, err, nil)
+		result := receiveValue(t, results)
+		requireError(t, result.Err, nil)
+		requireError(t, result.Lock.Convert(ctx, loftlock.PR), nil)
+		requireEqual(t, "mode of the meta lock", result.Locks[loftlock.Meta].Mode(), loftlock.PR)
+		requireError(t, result.Locks[loftlock.Meta].Unlock(ctx), nil)
+		requireHolderCounts(t, clients[1], file, [3]int{loftlock.Write: 1, loftlock.Open: 1})
+		requireError(t, unlock(result.Lock), nil)
+		requireError(t, result.Lock.UnlockAsync(), loftlock.ErrReleased)
+	}
+	requireHolderCounts(t, clients[1], file, [3]int{})
+	requireNoValue(t, results)
 }
 
 func testBlockedHolderPassesValue(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {

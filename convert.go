@@ -33,7 +33,7 @@ func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error 
 		if !errors.Is(err, ErrConversionPending) {
 			return err
 		}
-		if err := l.waitForAbandonedConversion(ctx); err != nil {
+		if err := l.getPrimary().waitForAbandonedConversion(ctx); err != nil {
 			return err
 		}
 	}
@@ -49,6 +49,7 @@ func (l *Lock) sendConversion(mode Mode, options []Option, target completion) (R
 	if !mode.IsValid() {
 		return Request{}, newModeError(mode)
 	}
+	l = l.getPrimary()
 	c := l.client
 	c.mutex.Lock()
 	err := l.checkHeld()
@@ -107,7 +108,7 @@ func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
 
 func (c *Client) appendConversion(entry *request) {
 	c.output.append(&wire.Request{
-		Type: wire.RequestConvert, ID: entry.id, Handle: entry.lock.handle, Mode: entry.mode,
+		Type: wire.RequestConvert, ID: entry.id, Handle: entry.lock.handle, Mode: entry.mode.toProtocol(),
 		Flags: entry.options.flags & (wire.FlagTry | wire.FlagReportQueued),
 	})
 }
@@ -115,7 +116,7 @@ func (c *Client) appendConversion(entry *request) {
 // appendDowngrade weakens the lock and encodes the request, whose confirmation
 // goes to target. The caller holds the mutex.
 func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
-	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.handle, Mode: mode}
+	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.handle, Mode: mode.toProtocol()}
 	l.attachValue(&message)
 	l.updateState(stateModeMask, lockState(mode))
 	pending := l.requestConfirmation(&message, l.client.downgrades, target)
@@ -133,7 +134,7 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		result.Err = ErrReleased
 	case event.Type == wire.EventGranted && entry.isAbandoned:
 		// A modified value block stays with the holder: this is not its down-conversion.
-		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.handle, Mode: lock.Mode()})
+		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.handle, Mode: lock.Mode().toProtocol()})
 	case event.Type == wire.EventGranted:
 		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
 	case isDemoting && entry.isCanceled:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func TestConvertUpAndDownWithValue(t *testing.T) {
 	requireEqual(t, "stored value", *request.Value, loftlock.Value{7})
 	requireEqual(t, "mode before the confirmation", lock.Mode(), loftlock.PW)
 	requireNoValue(t, converted)
-	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: loftlock.PW})
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: resource.PW})
 	requireError(t, receiveValue(t, converted), nil)
 	requireEqual(t, "sequence", lock.Sequence(), testSequence+1)
 
@@ -45,10 +46,10 @@ func TestConfirmationDoesNotFinishLaterDowngrade(t *testing.T) {
 	second := startCall(func() error { return lock.Convert(t.Context(), loftlock.NL) })
 	f.ExpectRequest(wire.RequestDowngrade)
 
-	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: loftlock.PR})
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: resource.PR})
 	requireError(t, receiveValue(t, first), nil)
 	requireNoValue(t, second)
-	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: loftlock.NL})
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: resource.NL})
 	requireError(t, receiveValue(t, second), nil)
 }
 
@@ -73,7 +74,7 @@ func TestDeadlockKeepsModeOrDemotes(t *testing.T) {
 
 	converted = startCall(func() error { return lock.Convert(t.Context(), loftlock.EX, loftlock.DemoteOnDeadlock()) })
 	f.SendEvents(fakedaemon.NewFailure(f.ExpectRequest(wire.RequestConvert), wire.StatusDeadlock))
-	requireEqual(t, "demoted mode", f.ExpectRequest(wire.RequestDowngrade).Mode, loftlock.NL)
+	requireEqual(t, "demoted mode", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.NL)
 	requireEqual(t, "mode while demoted", lock.Mode(), loftlock.NL)
 	f.grantRequest(f.ExpectRequest(wire.RequestConvert), testSequence+1)
 	requireError(t, receiveValue(t, converted), nil)
@@ -121,7 +122,7 @@ func TestLateConversionGrantIsUndoneBeforeNextConversion(t *testing.T) {
 	f.ExpectSilence(silenceDuration)
 
 	f.grantRequest(request, testSequence+1)
-	requireEqual(t, "restored mode", f.ExpectRequest(wire.RequestDowngrade).Mode, loftlock.PR)
+	requireEqual(t, "restored mode", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.PR)
 	request = f.ExpectRequest(wire.RequestConvert)
 	requireEqual(t, "mode", lock.Mode(), loftlock.PR)
 	f.grantRequest(request, testSequence+2)

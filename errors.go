@@ -36,9 +36,14 @@ var (
 type MemoryLimitError struct {
 	// RetryAfter is the daemon's hint of how long to wait. It includes jitter.
 	RetryAfter time.Duration
+	// Detail names the node that refused the request and its limit. It may be empty.
+	Detail string
 }
 
 func (e *MemoryLimitError) Error() string {
+	if e.Detail != "" {
+		return fmt.Sprintf("lock memory limit reached: %s: retry after %v", e.Detail, e.RetryAfter)
+	}
 	return fmt.Sprintf("lock memory limit reached: retry after %v", e.RetryAfter)
 }
 
@@ -54,7 +59,8 @@ var statusErrors = map[wire.Status]error{
 // decodeFailure returns the error for an EventFailed.
 func decodeFailure(event *wire.Event) error {
 	if event.Status == wire.StatusMemoryLimit {
-		return &MemoryLimitError{RetryAfter: time.Duration(event.RetryMilliseconds) * time.Millisecond}
+		retryAfter := time.Duration(event.RetryMilliseconds) * time.Millisecond
+		return &MemoryLimitError{RetryAfter: retryAfter, Detail: string(event.Payload)}
 	}
 	err, isKnown := statusErrors[event.Status]
 	if !isKnown {

@@ -19,11 +19,11 @@ const (
 
 // delivery is a result or a notification that is passed on outside the mutex.
 type delivery struct {
-	eventType wire.EventType // EventBlocking, EventReclaim, EventQueued or, for a result, zero
+	eventType wire.EventType // of a notification or a ticket; zero for a result
 	mode      Mode
 	target    completion
 	result    Result
-	onReclaim func(*Lock)
+	extension *lockExtension // of a notification's lock, as read under the mutex
 	onQueued  func(QueuePosition)
 	position  QueuePosition
 }
@@ -125,7 +125,8 @@ func (r *eventReader) handleFrame(frame []byte) error {
 	if event.Type != wire.EventFatal && r.isWelcomed == (event.Type == wire.EventWelcome) {
 		return fmt.Errorf("%w: event type %d is out of order", wire.ErrMalformed, event.Type)
 	}
-	isNotification := event.Type == wire.EventBlocking || event.Type == wire.EventReclaim
+	isNotification := event.Type == wire.EventBlocking || event.Type == wire.EventContended ||
+		event.Type == wire.EventReclaim
 	if event.Type == wire.EventGranted && r.isSuspended || isNotification && len(r.deferred) > 0 {
 		r.deferred = append(r.deferred, frame...)
 		return nil
@@ -140,8 +141,8 @@ func (r *eventReader) handleFrame(frame []byte) error {
 	case wire.EventReleased:
 		r.handleConfirmation(c.releases, event.Handle, NL)
 	case wire.EventDowngraded:
-		r.handleConfirmation(c.downgrades, event.Handle, event.Mode)
-	case wire.EventBlocking, wire.EventReclaim:
+		r.handleConfirmation(c.downgrades, event.Handle, decodeMode(event.Mode))
+	case wire.EventBlocking, wire.EventContended, wire.EventReclaim:
 		r.handleNotification(event)
 	case wire.EventMembership:
 		return c.publishMembershipEvent(event.Payload)
@@ -236,13 +237,9 @@ func (r *eventReader) handleNotification(event *wire.Event) {
 	if lock == nil { // The notification crossed the release.
 		return
 	}
-	notification := delivery{eventType: event.Type, mode: event.Mode, result: Result{Lock: lock}}
-	if lock.extension != nil {
-		notification.onReclaim = lock.extension.onReclaim
-	}
-	if event.Type == wire.EventBlocking && lock.onBlocking != nil || event.Type == wire.EventReclaim && notification.onReclaim != nil {
-		r.deliveries = append(r.deliveries, notification)
-	}
+	notification := delivery{eventType: event.Type, mode: decodeMode(event.Mode), extension: lock.extension}
+	notification.result.Lock = lock
+	r.deliveries = append(r.deliveries, notification)
 }
 
 // finishRequest frees entry and queues result for its receiver.
@@ -270,21 +267,24 @@ func (r *eventReader) runDeliveries() {
 		case next.eventType == wire.EventQueued:
 			next.onQueued(next.position)
 		case next.result.Lock.hasState(stateInline):
-			next.result.Lock.runNotification(next.eventType, next.mode, next.onReclaim)
+			next.result.Lock.runNotification(next.eventType, next.mode, next.extension)
 		default:
-			go next.result.Lock.runNotification(next.eventType, next.mode, next.onReclaim)
+			go next.result.Lock.runNotification(next.eventType, next.mode, next.extension)
 		}
 	}
 	clear(r.deliveries)
 	r.deliveries = r.deliveries[:0]
 }
 
-func (l *Lock) runNotification(eventType wire.EventType, mode Mode, onReclaim func(*Lock)) {
+func (l *Lock) runNotification(eventType wire.EventType, mode Mode, extension *lockExtension) {
 	switch {
 	case l.hasState(stateReleased):
-	case eventType == wire.EventBlocking:
+	case eventType == wire.EventBlocking && l.onBlocking != nil:
 		l.onBlocking(l, mode)
-	default:
-		onReclaim(l)
+	case extension == nil:
+	case eventType == wire.EventContended && extension.onContended != nil:
+		extension.onContended(l, mode)
+	case eventType == wire.EventReclaim && extension.onReclaim != nil:
+		extension.onReclaim(l)
 	}
 }

@@ -50,9 +50,9 @@ func ParseKind(text string) (Kind, error) {
 }
 
 // toProtocol returns the modes by the protocol's kinds.
-func (m FileModes) toProtocol() (modes [resource.KindCount]Mode) {
+func (m FileModes) toProtocol() (modes [resource.KindCount]resource.Mode) {
 	for index, kind := range protocolKinds {
-		modes[index] = m[kind]
+		modes[index] = m[kind].toProtocol()
 	}
 	return modes
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -42,7 +43,7 @@ func TestGrantAndItsNotificationWaitForLease(t *testing.T) {
 	request := f.ExpectRequest(wire.RequestLock)
 	f.SetLease(-time.Second)
 	f.grantRequest(request, testSequence)
-	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: loftlock.EX})
+	f.SendEvents(wire.Event{Type: wire.EventBlocking, Handle: testHandle, Mode: resource.EX})
 	f.SetLease(-time.Millisecond) // A renewal can itself be too old.
 	requireNoValue(t, calls)
 

@@ -22,8 +22,10 @@ type Lock struct {
 
 // lockExtension holds the fields that most locks do not need.
 type lockExtension struct {
-	onReclaim func(*Lock)
-	value     *Value // nil if the value block is invalid
+	onContended func(*Lock, Mode)
+	onReclaim   func(*Lock)
+	value       *Value     // nil if the value block is invalid
+	members     *FileLocks // nil unless the lock has stateComposite
 }
 
 // lockState packs a lock's mode, path, kind and flags.
@@ -44,9 +46,34 @@ const (
 	stateValueModified           // the next unlock or down-conversion stores or invalidates the value block
 	stateInline                  // notifications run on the reading goroutine
 	stateNotifiable              // the lock is in Client.notifiable while it is held
+	stateComposite               // the lock has no grant of its own and represents lockExtension.members
 )
 
-func (l *Lock) getState() lockState { return lockState(l.state.Load()) }
+// newCompositeLock returns the Result.Lock of a request that was granted several locks.
+func newCompositeLock(members FileLocks) *Lock {
+	composite := &struct { // one allocation
+		lock      Lock
+		extension lockExtension
+		members   FileLocks
+	}{members: members}
+	composite.extension.members = &composite.members
+	first, lock := members.getFirst(), &composite.lock
+	lock.client, lock.tag, lock.extension = first.client, first.tag, &composite.extension
+	lock.state.Store(uint32(stateComposite))
+	return lock
+}
+
+func (l *Lock) isComposite() bool { return lockState(l.state.Load())&stateComposite != 0 }
+
+// getPrimary returns the first member of a composite lock, and otherwise l.
+func (l *Lock) getPrimary() *Lock {
+	if l.isComposite() {
+		return l.extension.members.getFirst()
+	}
+	return l
+}
+
+func (l *Lock) getState() lockState { return lockState(l.getPrimary().state.Load()) }
 
 func (l *Lock) hasState(flag lockState) bool { return l.getState()&flag != 0 }
 
@@ -57,13 +84,13 @@ func (l *Lock) updateState(cleared, set lockState) {
 func (c *Client) newLock(kind Kind, options *Option, handle uint32) *Lock {
 	lock := &Lock{client: c, tag: options.tag, onBlocking: options.onBlocking, handle: handle}
 	state := lockState(kind) << stateKindShift
-	if options.onReclaim != nil {
-		lock.extension = &lockExtension{onReclaim: options.onReclaim}
+	if options.onContended != nil || options.onReclaim != nil {
+		lock.extension = &lockExtension{onContended: options.onContended, onReclaim: options.onReclaim}
 	}
 	if options.isInline {
 		state |= stateInline
 	}
-	if options.flags&(wire.FlagNotify|wire.FlagReclaimable) != 0 {
+	if options.flags&(wire.FlagNotify|wire.FlagNotifyTry|wire.FlagReclaimable) != 0 {
 		state |= stateNotifiable
 		c.notifiable[handle] = lock
 	}
@@ -121,8 +148,9 @@ func (l *Lock) checkHeld() error {
 func newLossError(cause error) error { return fmt.Errorf("%w: %w", ErrLockLost, cause) }
 
 // Sequence returns the fencing token of the last grant. It is higher than that
-// of every earlier grant on the resource. A down-conversion keeps it.
-func (l *Lock) Sequence() uint64 { return l.sequence.Load() }
+// of every earlier grant on the resource, except as [AllowDelegation] describes.
+// A down-conversion keeps it.
+func (l *Lock) Sequence() uint64 { return l.getPrimary().sequence.Load() }
 
 // Mode returns the held mode, or after a release the last held one.
 func (l *Lock) Mode() Mode { return Mode(l.getState() & stateModeMask) }
@@ -155,6 +183,7 @@ func (l *Lock) Lost() <-chan struct{} { return l.client.done }
 // since the resource last had no locks, or if the value was invalidated or lost
 // in a failure.
 func (l *Lock) Value() (value Value, isValid bool) {
+	l = l.getPrimary()
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
 	if l.extension == nil || l.extension.value == nil {
@@ -172,6 +201,7 @@ func (l *Lock) SetValue(value Value) error { return l.modifyValue(&value) }
 func (l *Lock) InvalidateValue() error { return l.modifyValue(nil) }
 
 func (l *Lock) modifyValue(value *Value) error {
+	l = l.getPrimary()
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
 	if err := l.checkHeld(); err != nil {

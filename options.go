@@ -11,6 +11,7 @@ type Option struct {
 	owner              uint32
 	tag                uint64
 	onBlocking         func(*Lock, Mode)
+	onContended        func(*Lock, Mode)
 	onReclaim          func(*Lock)
 	onQueued           func(QueuePosition)
 }
@@ -34,6 +35,13 @@ func NoWait() Option { return Option{flags: wire.FlagTry} }
 // as long as the lock.
 func WithValue() Option { return Option{flags: wire.FlagValue} }
 
+// AllowDelegation lets the connected node grant an NL, CR or PR lock without
+// asking the master, if many nodes read the resource. In exchange, the grant may
+// have the same [Lock.Sequence] as other compatible grants. The number still
+// never goes down, and it rises between any two grants that conflict. The option
+// has no effect on other modes, on conversions, or with WithOwner or WithValue.
+func AllowDelegation() Option { return Option{flags: wire.FlagAllowDelegation} }
+
 // WithOwner names the thread of control that waits for the request and holds the
 // lock, for deadlock detection. Owners are local to the Client, and zero opts
 // out. It lasts as long as the lock.
@@ -47,12 +55,17 @@ func WithTag(tag uint64) Option { return Option{tag: tag} }
 // be repeated, and may start before [Client.Lock] returns. It lasts as long as the lock.
 func OnBlocking(callback func(lock *Lock, mode Mode)) Option { return Option{onBlocking: callback} }
 
+// OnContended calls callback when the lock has made a try-lock for mode fail. A
+// cache then releases an idle lock, so that the next attempt succeeds. The call
+// may be repeated. It lasts as long as the lock.
+func OnContended(callback func(lock *Lock, mode Mode)) Option { return Option{onContended: callback} }
+
 // OnReclaim marks the lock as reclaimable: under memory pressure, callback is
 // asked to release it if it is idle. It lasts as long as the lock.
 func OnReclaim(callback func(lock *Lock)) Option { return Option{onReclaim: callback} }
 
-// InlineNotifications runs the lock's OnBlocking and OnReclaim callbacks like
-// completion callbacks, which must not block. This saves a goroutine per
+// InlineNotifications runs the lock's OnBlocking, OnContended and OnReclaim callbacks
+// like completion callbacks, which must not block. This saves a goroutine per
 // notification and batches the releases. It lasts as long as the lock.
 func InlineNotifications() Option { return Option{isInline: true} }
 
@@ -78,6 +91,9 @@ func (o *Option) merge(options []Option) {
 		}
 		if option.onBlocking != nil {
 			o.onBlocking, o.flags = option.onBlocking, o.flags|wire.FlagNotify
+		}
+		if option.onContended != nil {
+			o.onContended, o.flags = option.onContended, o.flags|wire.FlagNotifyTry
 		}
 		if option.onReclaim != nil {
 			o.onReclaim, o.flags = option.onReclaim, o.flags|wire.FlagReclaimable

@@ -16,10 +16,14 @@ const cancelTimeout = 250 * time.Millisecond
 
 // Result is the outcome of an asynchronous request.
 type Result struct {
-	// Lock is the granted lock, which is the first one for LockFileAsync, or
-	// nil after an error. For a conversion or a release it is always the lock concerned.
+	// Lock is the granted lock, or nil after an error. For a conversion or a
+	// release it is always the lock concerned.
+	//
+	// If LockFileAsync granted several locks, Lock represents them together: its
+	// unlock methods release all of them, and its other methods apply to the
+	// first in the order Meta, Write, Open.
 	Lock *Lock
-	// Locks holds the newly granted locks by kind.
+	// Locks holds the newly granted locks by kind. Each can be released by itself.
 	Locks FileLocks
 	// Tag is the [WithTag] value of the request or of the lock.
 	Tag uint64

@@ -8,23 +8,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Mode is a VMS lock mode. Its ConflictsWith method is the compatibility
-// matrix, and Covers reports whether a conversion is a down-conversion.
-type Mode = resource.Mode
-
-// The lock modes.
-const (
-	NL = resource.NL // null: conflicts with nothing, and keeps the value block
-	CR = resource.CR // concurrent read: conflicts with EX
-	CW = resource.CW // concurrent write: conflicts with PR, PW and EX
-	PR = resource.PR // protected read (shared): conflicts with CW, PW and EX
-	PW = resource.PW // protected write: compatible with NL and CR
-	EX = resource.EX // exclusive: compatible with NL
-
-	// NoMode omits a kind from [FileModes].
-	NoMode = resource.NoMode
-)
-
 // The size limits in bytes.
 const (
 	MaxNameLength      = resource.MaxNameLength
@@ -46,9 +29,6 @@ const (
 	PathQueued    = wire.PathQueued    // the request waited for a conflicting lock
 	PathForwarded = wire.PathForwarded // the lookup passed through two other nodes
 )
-
-// ParseMode returns the mode that text names, in any letter case.
-func ParseMode(text string) (Mode, error) { return resource.ParseMode(text) }
 
 // Resource names what a lock protects. Two locks interact only if all three
 // fields are equal. The client keeps no reference to the strings.
@@ -75,10 +55,11 @@ func (f File) Resource(kind Kind) Resource {
 
 // FileModes holds one mode per kind, as in
 //
-//	FileModes{Meta: PR, Write: EX, Open: NoMode}
+//	FileModes{Meta: PR, Write: EX}
 //
-// A kind that the literal omits is locked in mode NL. Name the kinds: the array
-// is indexed by [Kind], which is not the order in which the locks are taken.
+// A kind that is omitted, or [NoMode], is not locked. A request without any kind
+// fails with [ErrInvalid]. Name the kinds: the array is indexed by [Kind], which
+// is not the order in which the locks are taken.
 type FileModes [resource.KindCount]Mode
 
 // cleanPath is path.Clean, except that an empty name stays empty and so invalid.

@@ -15,6 +15,9 @@ func (l *Lock) Unlock(ctx context.Context) error {
 	if l == nil {
 		return ErrReleased
 	}
+	if l.isComposite() {
+		return l.extension.members.Unlock(ctx)
+	}
 	target := newWaiter()
 	pending, err := l.sendUnlock(target)
 	if err != nil {
@@ -29,7 +32,31 @@ func (l *Lock) UnlockAsync() error { return l.UnlockWithCallback(nil) }
 // UnlockWithCallback releases the lock without waiting. Unless it returns an
 // error, a non-nil callback is called once, when Unlock would have returned.
 func (l *Lock) UnlockWithCallback(callback func(Result)) error {
+	if l.isComposite() {
+		return l.unlockMembers(callback)
+	}
 	_, err := l.sendUnlock(completion{callback: callback})
+	return err
+}
+
+// unlockMembers releases the members of a composite lock, and calls a non-nil
+// callback after the last confirmation.
+func (l *Lock) unlockMembers(callback func(Result)) error {
+	if callback == nil {
+		return l.extension.members.UnlockAsync()
+	}
+	combined, pendingCount := Result{Lock: l, Tag: l.tag}, 0
+	collectResult := func(result Result) {
+		combined.Err = cmp.Or(combined.Err, result.Err)
+		pendingCount--
+		if pendingCount == 0 {
+			callback(combined)
+		}
+	}
+	_, err := l.extension.members.sendUnlocks(func(Kind) completion {
+		pendingCount++
+		return completion{callback: collectResult}
+	})
 	return err
 }
 
@@ -75,7 +102,7 @@ func (l *Lock) requestConfirmation(message *wire.Request, confirmations map[uint
 	}
 	message.Flags |= wire.FlagAcknowledge
 	entry := l.client.requests.allocateEntry(message.Type, target)
-	entry.lock, entry.mode, entry.options.tag = l, message.Mode, l.tag
+	entry.lock, entry.mode, entry.options.tag = l, decodeMode(message.Mode), l.tag
 	if last := confirmations[l.handle]; last == nil {
 		confirmations[l.handle] = entry
 	} else {
@@ -91,16 +118,17 @@ func (l *Lock) requestConfirmation(message *wire.Request, confirmations map[uint
 // requested is nil. Each lock may also be converted or released by itself.
 type FileLocks [resource.KindCount]*Lock
 
+// getFirst returns the lock that was taken first, or nil if f is empty.
+func (f FileLocks) getFirst() *Lock { return cmp.Or(f[Meta], f[Write], f[Open]) }
+
 // Unlock releases the locks in one write, like [Lock.Unlock]. It skips those
 // that are released already, and returns [ErrReleased] only if all are.
 func (f FileLocks) Unlock(ctx context.Context) error {
 	var targets [resource.KindCount]completion
-	for kind, lock := range f {
-		if lock != nil {
-			targets[kind] = newWaiter()
-		}
-	}
-	requests, err := f.sendUnlocks(&targets)
+	requests, err := f.sendUnlocks(func(kind Kind) completion {
+		targets[kind] = newWaiter()
+		return targets[kind]
+	})
 	for kind, pending := range requests {
 		if pending.client != nil {
 			err = cmp.Or(err, pending.client.waitForResult(ctx, pending, targets[kind]).Err)
@@ -111,12 +139,13 @@ func (f FileLocks) Unlock(ctx context.Context) error {
 
 // UnlockAsync is Unlock without the wait.
 func (f FileLocks) UnlockAsync() error {
-	_, err := f.sendUnlocks(&[resource.KindCount]completion{})
+	_, err := f.sendUnlocks(func(Kind) completion { return completion{} })
 	return err
 }
 
-func (f FileLocks) sendUnlocks(targets *[resource.KindCount]completion) (requests [resource.KindCount]Request, err error) {
-	first := cmp.Or(f[:]...)
+// sendUnlocks releases the held locks. It calls newTarget for each, before any is confirmed.
+func (f FileLocks) sendUnlocks(newTarget func(Kind) completion) (requests [resource.KindCount]Request, err error) {
+	first := f.getFirst()
 	if first == nil {
 		return requests, ErrReleased
 	}
@@ -134,7 +163,7 @@ func (f FileLocks) sendUnlocks(targets *[resource.KindCount]completion) (request
 			continue
 		}
 		if err = lock.checkHeld(); err == nil {
-			target = targets[kind]
+			target = newTarget(Kind(kind))
 			requests[kind] = lock.appendUnlock(target)
 		}
 	}

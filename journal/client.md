@@ -65,3 +65,19 @@ own goroutine by default, and running them inline is an option.
 wall clock from the vDSO, and only a suspend or a step of the wall clock moves those apart, so a cached offset that is
 measured again on such a change gives the same clock in 88 ns. Calling the vDSO from assembly was not tried: it depends
 on runtime internals.
+
+## An omitted kind took an NL lock
+
+`FileModes{Write: EX}` also locked `Meta` and `Open` in NL, because NL was the zero `Mode`. `Result.Lock` was then the NL lock
+on `Meta`, so unlocking it left EX held, and `FileModes{}` succeeded and excluded nothing.
+
+| Option | Outcome |
+|---|---|
+| Read NL as "omitted" | An explicit `Meta: NL`, which keeps a value block alive, would silently take no lock |
+| A map from kind to mode | `var modes FileModes` followed by an assignment would panic |
+| An array of an interface type | Reading an element as a `Mode` would no longer compile |
+| `NoMode` is 0 and the modes are 1 to 6 | `Mode(5)`, the protocol's EX, would silently become PW. Two of this project's tests converted numbers so |
+| `NoMode` is 0 and the modes are 8 to 13 | Chosen. Order and loops from NL to EX hold, and every old number is `ErrInvalid` |
+
+That alone still leaked for `FileModes{Meta: PR, Write: EX}`. A nil `Result.Lock` would crash programs that read its `Path` or
+`Sequence`. It is now a separate `Lock` that reads as the first member and unlocks all, for one more allocation per request.

@@ -15,6 +15,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -82,10 +83,10 @@ func (r *rawClient) requireFatal(description string) {
 	}
 }
 
-func encodeLockRequest(id uint32, name string, mode loftlock.Mode) []byte {
+func encodeLockRequest(id uint32, name string, mode resource.Mode) []byte {
 	return (&wire.Request{
 		Type: wire.RequestLock, ID: id, Lockspace: []byte("default"), Name: []byte(name),
-		Modes: [...]loftlock.Mode{loftlock.NoMode, mode, loftlock.NoMode},
+		Modes: [...]resource.Mode{resource.NoMode, mode, resource.NoMode},
 	}).Append(nil)
 }
 
@@ -140,7 +141,7 @@ func checkConfiguration(c *testCluster, _ loftlock.Resource) {
 func checkMalformedFrames(c *testCluster, target loftlock.Resource) {
 	for description, frames := range map[string][][]byte{
 		"text":             {[]byte("GET / HTTP/1.1\r\n\r\n")},
-		"no hello":         {encodeLockRequest(1, target.Name, loftlock.EX)},
+		"no hello":         {encodeLockRequest(1, target.Name, resource.EX)},
 		"unknown version":  {(&wire.Request{Type: wire.RequestHello, MinVersion: 999, MaxVersion: 999}).Append(nil)},
 		"empty frame":      {helloFrame, {0, 0, 0, 0}},
 		"oversized frame":  {helloFrame, {0xff, 0xff, 0xff, 0xff}},
@@ -150,7 +151,7 @@ func checkMalformedFrames(c *testCluster, target loftlock.Resource) {
 		c.dialRaw(frames...).requireFatal(description)
 	}
 	// The daemon releases the locks of a connection that it closes.
-	client := c.dialRaw(helloFrame, encodeLockRequest(1, target.Name, loftlock.EX))
+	client := c.dialRaw(helloFrame, encodeLockRequest(1, target.Name, resource.EX))
 	client.readAnswer()
 	next := c.enqueue(2, target, loftlock.EX)
 	_, err := client.Write([]byte{0, 0, 0, 0})
@@ -160,10 +161,10 @@ func checkMalformedFrames(c *testCluster, target loftlock.Resource) {
 
 func checkInvalidRequests(c *testCluster, target loftlock.Resource) {
 	for description, frame := range map[string][]byte{
-		"unknown mode":    encodeLockRequest(1, target.Name, loftlock.EX+1),
-		"no mode":         encodeLockRequest(1, target.Name, loftlock.NoMode),
-		"empty name":      encodeLockRequest(1, "", loftlock.EX),
-		"oversized name":  encodeLockRequest(1, strings.Repeat("x", loftlock.MaxNameLength+1), loftlock.EX),
+		"unknown mode":    encodeLockRequest(1, target.Name, resource.EX+1),
+		"no mode":         encodeLockRequest(1, target.Name, resource.NoMode),
+		"empty name":      encodeLockRequest(1, "", resource.EX),
+		"oversized name":  encodeLockRequest(1, strings.Repeat("x", loftlock.MaxNameLength+1), resource.EX),
 		"invalid JSON":    (&wire.Request{Type: wire.RequestAdmin, ID: 1, Payload: []byte("{")}).Append(nil),
 		"unknown command": (&wire.Request{Type: wire.RequestAdmin, ID: 1, Payload: []byte(`{"command":"x"}`)}).Append(nil),
 	} {
@@ -174,15 +175,15 @@ func checkInvalidRequests(c *testCluster, target loftlock.Resource) {
 }
 
 func checkAnotherClientsHandle(c *testCluster, target loftlock.Resource) {
-	grant := c.dialRaw(helloFrame, encodeLockRequest(1, target.Name, loftlock.PW)).readAnswer()
+	grant := c.dialRaw(helloFrame, encodeLockRequest(1, target.Name, resource.PW)).readAnswer()
 	if grant.Type != wire.EventGranted {
 		c.t.Fatalf("answer = %+v, expected a grant", grant)
 	}
 	handle := grant.Grants[0].Handle
 	for description, request := range map[string]wire.Request{
 		"unlock":         {Type: wire.RequestUnlock, Handle: handle},
-		"downgrade":      {Type: wire.RequestDowngrade, Handle: handle, Mode: loftlock.NL},
-		"convert":        {Type: wire.RequestConvert, ID: 1, Handle: handle, Mode: loftlock.EX},
+		"downgrade":      {Type: wire.RequestDowngrade, Handle: handle, Mode: resource.NL},
+		"convert":        {Type: wire.RequestConvert, ID: 1, Handle: handle, Mode: resource.EX},
 		"unknown handle": {Type: wire.RequestUnlock, Handle: ^uint32(0)},
 	} {
 		c.dialRaw(helloFrame, request.Append(nil)).requireFatal(description)
@@ -193,12 +194,12 @@ func checkAnotherClientsHandle(c *testCluster, target loftlock.Resource) {
 }
 
 func checkClientThatNeverReads(c *testCluster, target loftlock.Resource) {
-	client := c.dialRaw(helloFrame, encodeLockRequest(0, target.Name, loftlock.EX))
+	client := c.dialRaw(helloFrame, encodeLockRequest(0, target.Name, resource.EX))
 	c.waitUntilEntryCounts(1, target, 1, 0)
 	// Each request is invalid, so its answer is its only cost.
 	var batch []byte
 	for index := range 1000 {
-		batch = append(batch, encodeLockRequest(uint32(index+1), "", loftlock.EX)...)
+		batch = append(batch, encodeLockRequest(uint32(index+1), "", resource.EX)...)
 	}
 	var err error
 	for sentBytes := int64(0); err == nil; sentBytes += int64(len(batch)) {

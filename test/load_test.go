@@ -224,7 +224,7 @@ func (s *session) runOperation(ctx context.Context) {
 }
 
 func (s *session) chooseMode() loftlock.Mode {
-	return loftlock.Mode(min(s.random.IntN(8), int(loftlock.EX)))
+	return min(loftlock.NL+loftlock.Mode(s.random.IntN(8)), loftlock.EX)
 }
 
 func (s *session) delay() {

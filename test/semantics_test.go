@@ -50,15 +50,15 @@ func checkCompatibilityMatrix(c *testCluster, target loftlock.Resource) {
 	ctx, holder := c.newContext(), c.dial(1)
 	for _, requester := range []*loftlock.Client{holder, c.dial(2), c.dial(3)} {
 		for heldMode, row := range matrix {
-			held, err := holder.Lock(ctx, target, loftlock.Mode(heldMode))
+			held, err := holder.Lock(ctx, target, loftlock.NL+loftlock.Mode(heldMode))
 			c.require(err)
 			for mode, isCompatible := range row {
-				lock, err := requester.TryLock(ctx, target, loftlock.Mode(mode))
+				lock, err := requester.TryLock(ctx, target, loftlock.NL+loftlock.Mode(mode))
 				if err == nil {
 					c.unlock(lock)
 				}
 				if isCompatible == '1' && err != nil || isCompatible == '0' && !errors.Is(err, loftlock.ErrWouldBlock) {
-					c.t.Errorf("TryLock(%v) on node %d while %v is held: error = %v", loftlock.Mode(mode), requester.Node(), held.Mode(), err)
+					c.t.Errorf("TryLock(%v) on node %d while %v is held: error = %v", loftlock.NL+loftlock.Mode(mode), requester.Node(), held.Mode(), err)
 				}
 			}
 			c.unlock(held)

@@ -3,13 +3,13 @@ package report
 import (
 	"fmt"
 
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock"
 )
 
 // KindDump is the dump of one kind of a name.
 type KindDump struct {
 	Kind fmt.Stringer
-	wire.LockDump
+	loftlock.LockDump
 }
 
 // FormatLocks lists the holders and waiters in dumps, which has at least one element.
@@ -47,7 +47,7 @@ func FormatLocks(lockspace, name string, dumps []KindDump) string {
 }
 
 // blocksWaiter reports whether holder conflicts with a waiter of another process.
-func blocksWaiter(holder wire.LockEntry, waiters []wire.LockEntry) bool {
+func blocksWaiter(holder loftlock.LockEntry, waiters []loftlock.LockEntry) bool {
 	for _, waiter := range waiters {
 		if holder.Mode.ConflictsWith(waiter.Mode) && (holder.Node != waiter.Node || holder.PID != waiter.PID) {
 			return true
@@ -56,7 +56,7 @@ func blocksWaiter(holder wire.LockEntry, waiters []wire.LockEntry) bool {
 	return false
 }
 
-func addLockRow(entries *table, kind fmt.Stringer, state string, entry wire.LockEntry) {
+func addLockRow(entries *table, kind fmt.Stringer, state string, entry loftlock.LockEntry) {
 	var age string
 	if entry.Sequence != 0 { // Only a holder whose node has answered has an age.
 		age = formatSeconds(entry.AgeSeconds)

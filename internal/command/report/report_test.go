@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -28,13 +29,13 @@ func TestEscape(t *testing.T) {
 }
 
 func TestFormatLocksNamesBlocker(t *testing.T) {
-	dump := wire.LockDump{
+	dump := loftlock.LockDump{
 		MasterNode: 2, Pinned: true, OmittedCount: 1200,
-		Granted: []wire.LockEntry{
-			{Node: 1, Host: "render01", PID: 410, Command: "nuke\n", Mode: resource.PR, Sequence: 77, AgeSeconds: 75},
-			{Node: 4, Host: "render04", Mode: resource.NL},
+		Granted: []loftlock.LockEntry{
+			{Node: 1, Host: "render01", PID: 410, Command: "nuke\n", Mode: loftlock.PR, Sequence: 77, AgeSeconds: 75},
+			{Node: 4, Host: "render04", Mode: loftlock.NL},
 		},
-		Waiting: []wire.LockEntry{{Node: 3, Host: "edit03", PID: 9, Command: "cp", Mode: resource.EX, Ticket: 80}},
+		Waiting: []loftlock.LockEntry{{Node: 3, Host: "edit03", PID: 9, Command: "cp", Mode: loftlock.EX, Ticket: 80}},
 	}
 	requireText(t, FormatLocks("default", "/a\t", []KindDump{{Kind: resource.Meta}, {resource.Write, dump}}), `
 "/a\t" in lockspace default: master node 2 (pinned)

@@ -245,16 +245,16 @@ func (d *driver) advanceJob(current *job, scheduled time.Duration) {
 	}
 	current.isConverted = true
 	lock := current.locks[loftlock.Write]
-	if !lock.Mode().Covers(current.NextMode) {
+	if !lock.Mode().Covers(toClientMode(current.NextMode)) {
 		d.recordRequest(current, workload.SelectKind(resource.Write, current.NextMode), scheduled)
-		request, err := lock.ConvertAsync(current.NextMode, d.onAnswer, d.onQueued)
+		request, err := lock.ConvertAsync(toClientMode(current.NextMode), d.onAnswer, d.onQueued)
 		d.trackRequest(current, request, err)
 		return
 	}
 	now := d.clock.Now()
 	d.record(now, current.tag, current.File, resource.Write, history.Record{Type: history.Downgrade, Mode: current.NextMode})
 	d.messages.countRelease(lock)
-	if _, err := lock.ConvertAsync(current.NextMode, nil); err != nil || d.isSaturating {
+	if _, err := lock.ConvertAsync(toClientMode(current.NextMode), nil); err != nil || d.isSaturating {
 		d.releaseJob(current, now)
 		return
 	}
@@ -301,7 +301,7 @@ func (d *driver) handleBlocking(lock *loftlock.Lock, _ loftlock.Mode) {
 	d.record(now, lock.Tag(), file, toResourceKind(lock.Kind()), history.Record{Type: history.Release})
 	d.messages.countRelease(lock)
 	d.messages.countRelease(lock) // for the blocking notification, which took the same path in reverse
-	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(toResourceKind(lock.Kind()), lock.Mode())}
+	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(toResourceKind(lock.Kind()), ToResourceMode(lock.Mode()))}
 	if due := now + d.generator.GenerateRecacheDelay(); due < d.trafficEnd {
 		d.schedule(due, func(scheduled time.Duration) { d.startJob(task, scheduled, nil) })
 	}

@@ -17,7 +17,17 @@ func toResourceKind(kind loftlock.Kind) resource.Kind {
 
 func toFileModes(modes workload.Modes) (fileModes loftlock.FileModes) {
 	for kind, mode := range modes {
-		fileModes[clientKinds[kind]] = mode
+		fileModes[clientKinds[kind]] = toClientMode(mode)
 	}
 	return fileModes
+}
+
+// ToResourceMode returns the mode of the workload and the history for a valid mode of the public client.
+func ToResourceMode(mode loftlock.Mode) resource.Mode { return resource.Mode(mode - loftlock.NL) }
+
+func toClientMode(mode resource.Mode) loftlock.Mode {
+	if mode == resource.NoMode {
+		return loftlock.NoMode
+	}
+	return loftlock.NL + loftlock.Mode(mode)
 }
