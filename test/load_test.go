@@ -248,7 +248,7 @@ func (s *session) acquire(ctx context.Context, number uint64, mode loftlock.Mode
 
 func (s *session) convert(ctx context.Context, lock *recordedLock, mode loftlock.Mode) {
 	if lock.Mode().Covers(mode) {
-		s.append(lock, history.Record{Type: history.Downgrade, Mode: mode})
+		s.append(lock, history.Record{Type: history.Downgrade, Mode: history.ConvertMode(mode)})
 		_ = lock.Convert(ctx, mode) // It fails only with the connection.
 		return
 	}
@@ -257,14 +257,14 @@ func (s *session) convert(ctx context.Context, lock *recordedLock, mode loftlock
 
 // recordRequest records the request that send makes, its ticket and its answer.
 func (s *session) recordRequest(lock *recordedLock, mode loftlock.Mode, send func(onQueued loftlock.Option) error) {
-	s.append(lock, history.Record{Type: history.Request, Mode: mode})
+	s.append(lock, history.Record{Type: history.Request, Mode: history.ConvertMode(mode)})
 	err := send(loftlock.OnQueued(func(position loftlock.QueuePosition) {
 		s.append(lock, history.Record{Type: history.Queued, Value: position.Ticket})
 	}))
 	answer := history.Record{Type: history.Failed, Tag: history.FailureOther}
 	switch {
 	case err == nil:
-		answer = history.Record{Type: history.Granted, Mode: mode, Value: lock.Sequence()}
+		answer = history.Record{Type: history.Granted, Mode: history.ConvertMode(mode), Value: lock.Sequence()}
 		s.grantCounts[s.node].Add(1)
 	case errors.Is(err, loftlock.ErrWouldBlock):
 		answer.Tag = history.FailureWouldBlock

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -72,6 +73,9 @@ type Record struct {
 	// Tag is the writer's own annotation, except in a Failed record.
 	Tag uint8
 }
+
+// ConvertMode returns the Record.Mode for a valid mode of the public client.
+func ConvertMode(mode loftlock.Mode) resource.Mode { return resource.Mode(mode - loftlock.NL) }
 
 func (r Record) String() string {
 	return fmt.Sprintf("%.6f %s resource=%d lock=%d mode=%s value=%d tag=%d",

@@ -59,7 +59,7 @@ func (s *Session) Acquire(ctx context.Context, number uint64, mode loftlock.Mode
 // Convert changes the mode of lock. It reports whether that took a new grant, which a down-conversion does not.
 func (s *Session) Convert(ctx context.Context, lock *Lock, mode loftlock.Mode) bool {
 	if lock.lock.Mode().Covers(mode) {
-		s.appendRecord(lock, history.Record{Type: history.Downgrade, Mode: mode})
+		s.appendRecord(lock, history.Record{Type: history.Downgrade, Mode: history.ConvertMode(mode)})
 		_ = lock.lock.Convert(ctx, mode) // It fails only with the connection.
 		return false
 	}
@@ -96,14 +96,14 @@ func (s *Session) Close() error {
 
 // recordRequest records the request that send makes, its ticket and its answer. It reports whether that was a grant.
 func (s *Session) recordRequest(lock *Lock, mode loftlock.Mode, send func(onQueued loftlock.Option) error) bool {
-	s.appendRecord(lock, history.Record{Type: history.Request, Mode: mode})
+	s.appendRecord(lock, history.Record{Type: history.Request, Mode: history.ConvertMode(mode)})
 	err := send(loftlock.OnQueued(func(position loftlock.QueuePosition) {
 		s.appendRecord(lock, history.Record{Type: history.Queued, Value: position.Ticket})
 	}))
 	answer := history.Record{Type: history.Failed, Tag: history.FailureOther}
 	switch {
 	case err == nil:
-		answer = history.Record{Type: history.Granted, Mode: mode, Value: lock.lock.Sequence()}
+		answer = history.Record{Type: history.Granted, Mode: history.ConvertMode(mode), Value: lock.lock.Sequence()}
 	case errors.Is(err, loftlock.ErrWouldBlock):
 		answer.Tag = history.FailureWouldBlock
 	case errors.Is(err, loftlock.ErrDeadlock):

@@ -301,7 +301,7 @@ func (d *driver) handleBlocking(lock *loftlock.Lock, _ loftlock.Mode) {
 	d.record(now, lock.Tag(), file, toResourceKind(lock.Kind()), history.Record{Type: history.Release})
 	d.messages.countRelease(lock)
 	d.messages.countRelease(lock) // for the blocking notification, which took the same path in reverse
-	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(toResourceKind(lock.Kind()), ToResourceMode(lock.Mode()))}
+	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(toResourceKind(lock.Kind()), history.ConvertMode(lock.Mode()))}
 	if due := now + d.generator.GenerateRecacheDelay(); due < d.trafficEnd {
 		d.schedule(due, func(scheduled time.Duration) { d.startJob(task, scheduled, nil) })
 	}

@@ -22,9 +22,6 @@ func toFileModes(modes workload.Modes) (fileModes loftlock.FileModes) {
 	return fileModes
 }
 
-// ToResourceMode returns the mode of the workload and the history for a valid mode of the public client.
-func ToResourceMode(mode loftlock.Mode) resource.Mode { return resource.Mode(mode - loftlock.NL) }
-
 func toClientMode(mode resource.Mode) loftlock.Mode {
 	if mode == resource.NoMode {
 		return loftlock.NoMode
