@@ -22,7 +22,9 @@ runtime. The rest of the gap to the echo daemon is the engine, where `FindLock` 
 sends. The ratio was 1.46 and 1.16 before the changes below and 0.76, 1.25 and 1.29 after. Its two halves are measured
 one after the other, so the machine's load decides it.
 
-## Yielding before the runtime preempts: kept
+## Yielding before the runtime preempts: removed
+
+This got healthy nodes fenced; see [lease-starvation.md](lease-starvation.md).
 
 In direct mode the runtime preempted the loop 50 times a second, and each time woke another thread. `runtime.Gosched`
 wakes one too. `runtime.goyield` does not, and the runtime keeps it for `go:linkname`. The loop calls it every 4 ms.

@@ -44,8 +44,8 @@ The last rows leave out three further runs of each mode, during which the machin
   through the scheduler. The preemptions of direct mode take back most of that. Direct saves 3 to 5% of CPU and 4 to 8%
   of the median when cores are scarce, and nothing that can be told from noise at p99.
 
-The loop parks, and goes direct above 500 wake-ups a second until the rate falls below 200. An embedded daemon always
-parks, because it does not own the process's scheduler.
+The loop at first parked, and went direct above 500 wake-ups a second. Direct mode starved lease renewal and was deleted
+([lease-starvation.md](lease-starvation.md)); the loop now always parks.
 
 Parking has one trap, found by reading the runtime. The thread that wakes the loop is the one that polled the
 process's other sockets, and raw calls never wake the monitor. A loop that stays busy, as in a recovery, thus leaves

@@ -17,7 +17,7 @@ func init() { commandConstructors = append(commandConstructors, newEchoServeComm
 
 func newEchoServeCommand() *cobra.Command {
 	var keyFile string
-	options := echo.Options{IsDedicated: true, Logger: slog.Default()}
+	options := echo.Options{Logger: slog.Default()}
 	command := &cobra.Command{
 		Use:    "echo-serve",
 		Short:  "Run one daemon of the benchmarks' echo floor; it prints \"ready\" once connected",

@@ -57,7 +57,7 @@ func serveDaemon(settings *config.Config, logger *slog.Logger) error {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 
-	node, err := daemon.Start(settings, daemon.Options{Logger: logger, IsDedicated: true})
+	node, err := daemon.Start(settings, daemon.Options{Logger: logger})
 	if err != nil {
 		return err
 	}

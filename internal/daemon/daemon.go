@@ -39,8 +39,6 @@ var ErrStopped = errors.New("the daemon has stopped")
 type Options struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
-	// IsDedicated says that the process has called eventloop.DedicateProcess for this daemon.
-	IsDedicated bool
 }
 
 // Daemon is one running incarnation of a node.
@@ -128,7 +126,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	d.clients = make(map[*client]struct{})
 	d.loadReport.Store(&view.LoadReport{})
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
-	if err := d.openResources(options); err != nil {
+	if err := d.openResources(); err != nil {
 		d.stop(err)
 		d.releaseResources()
 		return nil, err
@@ -153,7 +151,7 @@ func CheckConfig(settings *config.Config) error {
 	return nil
 }
 
-func (d *Daemon) openResources(options Options) (err error) {
+func (d *Daemon) openResources() (err error) {
 	key, err := config.ReadKey(d.config.KeyFile)
 	if err != nil {
 		return err
@@ -190,7 +188,7 @@ func (d *Daemon) openResources(options Options) (err error) {
 	d.addCleanup(d.statusPool.closeConnections)
 	d.addCleanup(d.goroutines.Wait)
 
-	if d.loop, err = eventloop.New(options.IsDedicated); err != nil {
+	if d.loop, err = eventloop.New(); err != nil {
 		return err
 	}
 	d.mesh = transport.NewMesh(transport.MeshOptions{

@@ -106,7 +106,7 @@ type subjectSettings struct {
 // transport, with an echo on the lock and membership channels.
 func runSubject() {
 	eventloop.DedicateProcess()
-	loop, port := mustSucceed(eventloop.New(true)), listenForBenchmark()
+	loop, port := mustSucceed(eventloop.New()), listenForBenchmark()
 	fmt.Println(port.Addr())
 	input := bufio.NewReader(os.Stdin)
 	var settings subjectSettings
@@ -236,7 +236,7 @@ func BenchmarkPeers(b *testing.B) {
 
 // benchmarkMesh gives each peer a view of two members, in which the higher ID dials.
 func benchmarkMesh(b *testing.B, subjectID view.MemberID) {
-	subject, loop := startSubject(b, subjectID), mustSucceed(eventloop.New(false))
+	subject, loop := startSubject(b, subjectID), mustSucceed(eventloop.New())
 	defer loop.Close()
 	var members []view.Member
 	var meshes []*Mesh

@@ -69,7 +69,7 @@ type testPair struct {
 
 func newTestPair(t *testing.T) *testPair {
 	t.Helper()
-	loop, err := eventloop.New(false)
+	loop, err := eventloop.New()
 	if err != nil {
 		t.Fatal(err)
 	}

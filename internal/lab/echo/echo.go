@@ -24,9 +24,7 @@ type Options struct {
 	ListenAddress string
 	SocketPath    string
 	ClusterKey    []byte
-	// IsDedicated is passed to eventloop.New.
-	IsDedicated bool
-	Logger      *slog.Logger
+	Logger        *slog.Logger
 	// NotifyReady is called once, when the daemon is connected to the others.
 	NotifyReady func()
 }
@@ -39,7 +37,7 @@ func Serve(ctx context.Context, options Options) error {
 	if options.ListenAddress == "" {
 		options.ListenAddress = options.Addresses[options.Index]
 	}
-	loop, err := eventloop.New(options.IsDedicated)
+	loop, err := eventloop.New()
 	if err != nil {
 		return err
 	}

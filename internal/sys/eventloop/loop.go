@@ -59,10 +59,8 @@ type Loop struct {
 	isClosed       bool
 }
 
-// New returns a Loop. isDedicated allows it to keep one of the Go scheduler's
-// processors while it waits under load, which needs GOMAXPROCS above the number
-// of dedicated loops in the process. See waiter.
-func New(isDedicated bool) (*Loop, error) {
+// New returns a Loop.
+func New() (*Loop, error) {
 	loop := &Loop{
 		timerDeadline: NoDeadline,
 		readBuffer:    make([]byte, MaxUnconsumedLength+MaxReadLength),
@@ -72,14 +70,13 @@ func New(isDedicated bool) (*Loop, error) {
 	loop.epollDescriptor, epollError = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	loop.timerDescriptor, timerError = unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	loop.wakeDescriptor, wakeError = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	loop.waiter = waiter{loop: loop, isDedicated: isDedicated}
 	err := errors.Join(epollError, timerError, wakeError)
 	if err == nil {
 		// Edge-triggered, so that neither descriptor has to be read.
 		err = errors.Join(
 			loop.addSource(loop.timerDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) { loop.timerDeadline = NoDeadline }),
 			loop.addSource(loop.wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) { loop.runPosted() }),
-			loop.waiter.enterParkedMode())
+			loop.waiter.open(loop))
 	}
 	if err != nil {
 		loop.Close()
@@ -95,7 +92,7 @@ func (l *Loop) Close() {
 	l.isClosed = true
 	l.postMutex.Unlock()
 	l.runPosted()
-	l.waiter.leaveParkedMode()
+	l.waiter.close()
 	for _, descriptor := range []int{l.epollDescriptor, l.timerDescriptor, l.wakeDescriptor} {
 		CloseDescriptor(descriptor)
 	}
@@ -141,17 +138,18 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 	l.waiter.yieldIfBusy()
 	if deadline <= l.now {
 		l.waiter.yieldProcessor()
-		l.pollEvents(0)
+		l.pollEvents()
 	} else {
-		l.waiter.waitForEvents(deadline)
+		l.armTimer(deadline)
+		l.waiter.waitForEvents()
 	}
 	l.now = boottime.Now()
 	return l.now
 }
 
-// pollEvents fills l.events. timeout is 0 or -1, as for epoll_wait.
-func (l *Loop) pollEvents(timeout int) {
-	count, errno := waitEpoll(l.epollDescriptor, l.events[:], timeout)
+// pollEvents fills l.events without blocking.
+func (l *Loop) pollEvents() {
+	count, errno := pollEpoll(l.epollDescriptor, l.events[:])
 	if errno != 0 && errno != unix.EINTR {
 		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", l.epollDescriptor, errno))
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"testing"
 	"time"
 
@@ -35,9 +34,9 @@ func (*echoHandler) HandleWritable() {}
 
 func (h *echoHandler) HandleClose(err error) { h.closeError = err }
 
-func newTestLoop(t *testing.T, isDedicated bool) *Loop {
+func newTestLoop(t *testing.T) *Loop {
 	t.Helper()
-	loop, err := New(isDedicated)
+	loop, err := New()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +70,7 @@ func runUntil(t *testing.T, loop *Loop, condition func() bool) {
 }
 
 func TestPeerThatDoesNotReadStallsOnlyItself(t *testing.T) {
-	loop := newTestLoop(t, false)
+	loop := newTestLoop(t)
 	stalled, stalledPeer := attachEcho(t, loop)
 	other, otherPeer := attachEcho(t, loop)
 	expected := make([]byte, recordLength<<19)
@@ -100,7 +99,7 @@ func TestPeerThatDoesNotReadStallsOnlyItself(t *testing.T) {
 }
 
 func TestInputOfAClosedPeerIsDeliveredBeforeTheClose(t *testing.T) {
-	loop := newTestLoop(t, false)
+	loop := newTestLoop(t)
 	handler, peer := attachEcho(t, loop)
 	handler.connection.SetPaused(true)
 	loop.Flush()
@@ -116,7 +115,7 @@ func TestInputOfAClosedPeerIsDeliveredBeforeTheClose(t *testing.T) {
 }
 
 func TestRequestPathDoesNotAllocate(t *testing.T) {
-	loop := newTestLoop(t, false)
+	loop := newTestLoop(t)
 	_, peer := attachEcho(t, loop)
 	record := make([]byte, recordLength)
 	allocationCount := testing.AllocsPerRun(200, func() {
@@ -131,29 +130,8 @@ func TestRequestPathDoesNotAllocate(t *testing.T) {
 	}
 }
 
-func TestDedicatedLoopFollowsTheWakeRate(t *testing.T) {
-	loop := newTestLoop(t, true)
-	runUntil(t, loop, func() bool {
-		loop.Post(func() {})
-		return loop.waiter.parkedFile == nil
-	})
-	// A collection has to interrupt the raw wait.
-	isCollected := false
-	go func() {
-		runtime.GC()
-		loop.Post(func() { isCollected = true })
-	}()
-	for !isCollected || loop.waiter.parkedFile == nil {
-		loop.Wait(NoDeadline)
-		loop.Dispatch()
-		if loop.now-loop.waiter.windowStart >= rateWindow {
-			loop.waiter.selectMode()
-		}
-	}
-}
-
 func TestCloseRunsPostedFunctions(t *testing.T) {
-	loop, err := New(false)
+	loop, err := New()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // DedicateProcess sets up the Go runtime of a process whose main work is one
-// dedicated Loop. GOGC in the environment takes precedence.
+// Loop. GOGC in the environment takes precedence.
 func DedicateProcess() {
 	runtime.GOMAXPROCS(processorCount)
 	if os.Getenv("GOGC") == "" {

@@ -11,11 +11,11 @@ import (
 )
 
 // The system calls of the request path are raw: they do not tell the Go
-// scheduler, which would wake its monitor thread. Only waitEpoll can block.
+// scheduler, which would wake its monitor thread. None of them can block.
 
-func waitEpoll(descriptor int, events []unix.EpollEvent, timeout int) (int, unix.Errno) {
+func pollEpoll(descriptor int, events []unix.EpollEvent) (int, unix.Errno) {
 	return checkResult(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), uintptr(timeout), 0, 0))
+		uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))
 }
 
 func receiveBytes(descriptor int, buffer []byte) (int, unix.Errno) {

@@ -1,0 +1,66 @@
+package eventloop
+
+import (
+	"io"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+)
+
+const (
+	renewalDelay = 300 * time.Millisecond
+	// starvationTimeout is far above renewalDelay, so that a loaded machine fails no test.
+	starvationTimeout = 20 * time.Second
+)
+
+// scheduleRenewal does what a lease renewal needs from the runtime: a timer
+// fires, and another goroutine's read returns. The result is set after both.
+func scheduleRenewal(t *testing.T) *atomic.Bool {
+	t.Helper()
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var isScheduled, isFinished atomic.Bool
+	go func() {
+		defer reader.Close()
+		time.AfterFunc(renewalDelay, func() { _ = writer.Close() })
+		isScheduled.Store(true)
+		_, err := io.ReadAll(reader)
+		isFinished.Store(err == nil)
+	}()
+	// A timer belongs to the processor that created it. Spinning makes that another one than the loop's.
+	for end := time.Now(); time.Until(end) > 0 || !isScheduled.Load(); {
+		if !isScheduled.Load() {
+			end = time.Now().Add(2 * time.Millisecond)
+		}
+	}
+	return &isFinished
+}
+
+// The loop's events come from its own timer descriptor, so no other goroutine wakes the runtime.
+func TestLoadAfterAnIdlePeriodStarvesNoTimerOrSocket(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+	for name, runStep := range map[string]func(*Loop){
+		"frequent wake-ups":          func(loop *Loop) { loop.Wait(boottime.Now() + 200*time.Microsecond) },
+		"no wait":                    func(loop *Loop) { loop.Wait(0) },
+		"handler that never returns": func(*Loop) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := newTestLoop(t)
+			isRenewed := scheduleRenewal(t)
+			loop.Wait(boottime.Now() + renewalDelay/10)
+			for deadline := boottime.Now() + starvationTimeout; !isRenewed.Load(); {
+				if boottime.Now() > deadline {
+					t.Fatalf("the renewal is unfinished after %v", starvationTimeout)
+				}
+				loop.Dispatch()
+				runStep(loop)
+			}
+		})
+	}
+}
