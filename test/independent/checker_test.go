@@ -10,7 +10,7 @@ import (
 
 const oneSecond = int64(time.Second)
 
-// script is a handwritten record.
+// script is a record that a test case builds.
 type script []event
 
 func (s *script) addEvents(events ...event) { *s = append(*s, events...) }
@@ -48,7 +48,7 @@ func (s *script) addWaiter(id, mode string, ticket uint64, callTime int64, call 
 	s.addEvents(event{Type: eventQueued, ID: id, Ticket: ticket, Time: callTime + 1})
 }
 
-func choose[T any](isViolating bool, violating, correct T) T {
+func selectValue[T any](isViolating bool, violating, correct T) T {
 	if isViolating {
 		return violating
 	}
@@ -63,7 +63,7 @@ var checkerCases = []struct {
 }{
 	{"exclusion", "incompatible modes", false, func(s *script, isViolating bool) {
 		s.addLock("a", "PR", 1, 10, 30)
-		s.addLock("b", choose(isViolating, "CW", "CR"), 2, 20, 40)
+		s.addLock("b", selectValue(isViolating, "CW", "CR"), 2, 20, 40)
 	}},
 	{"exclusion", "valid after the regrant", false, func(s *script, isViolating bool) {
 		s.addLock("a", "EX", 1, 10, 15)
@@ -72,44 +72,44 @@ var checkerCases = []struct {
 	}},
 	{"exclusion", "regrant before the kill", true, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{})
-		s.addEvents(event{Type: eventGrant, ID: "a", Time: 10, Sequence: 1}, event{Type: eventKill, Client: "a", Time: choose[int64](isViolating, 25, 15)})
+		s.addEvents(event{Type: eventGrant, ID: "a", Time: 10, Sequence: 1}, event{Type: eventKill, Client: "a", Time: selectValue[int64](isViolating, 25, 15)})
 		s.addLock("b", "EX", 2, 20, 40)
 	}},
 	{"shared-file", "stale write", true, func(s *script, isViolating bool) {
 		s.addLock("a", "EX", 1, 10, 15)
 		s.addLock("b", "PR", 2, 20, 40)
-		s.addEvents(event{Type: eventWrite, ID: "a", Count: choose(isViolating, 3, 1)}, event{Type: eventWrite, ID: "b", Count: 2})
+		s.addEvents(event{Type: eventWrite, ID: "a", Count: selectValue(isViolating, 3, 1)}, event{Type: eventWrite, ID: "b", Count: 2})
 	}},
 	{"sequence", "decrease", false, func(s *script, isViolating bool) {
 		s.addLock("a", "PR", 5, 10, 15)
-		s.addLock("b", "PR", choose[uint64](isViolating, 4, 6), 20, 40)
+		s.addLock("b", "PR", selectValue[uint64](isViolating, 4, 6), 20, 40)
 	}},
 	{"sequence", "repetition", false, func(s *script, isViolating bool) {
 		s.addLock("a", "PR", 5, 10, 15)
-		s.addLock("b", "PR", choose[uint64](isViolating, 5, 4), 10, 15)
+		s.addLock("b", "PR", selectValue[uint64](isViolating, 5, 4), 10, 15)
 	}},
 	{"sequence", "down-conversion", false, func(s *script, isViolating bool) {
 		s.addLock("a", "EX", 5, 10, 15)
 		s.addCall("b", "PR", 14, event{Parent: "a", Downgrade: true})
-		s.addHold("b", choose[uint64](isViolating, 6, 5), 17, 20, 0, 0)
+		s.addHold("b", selectValue[uint64](isViolating, 6, 5), 17, 20, 0, 0)
 	}},
 	{"retention", "loss under a running daemon", false, func(s *script, isViolating bool) {
-		s.addEvents(event{Type: eventLost, Daemon: 7, Time: 10}, event{Type: eventExit, Daemon: choose(isViolating, 8, 7), Error: "killed", Time: 11})
+		s.addEvents(event{Type: eventLost, Daemon: 7, Time: 10}, event{Type: eventExit, Daemon: selectValue(isViolating, 8, 7), Error: "killed", Time: 11})
 	}},
 	{"retention", "crash", false, func(s *script, isViolating bool) {
-		s.addEvents(event{Type: eventExit, Count: choose(isViolating, 2, 1), Detail: "declared dead"})
+		s.addEvents(event{Type: eventExit, Count: selectValue(isViolating, 2, 1), Detail: "declared dead"})
 	}},
 	{"retention", "fence after a harmless fault", false, func(s *script, isViolating bool) {
 		s.addEvents(event{Type: eventFault, Time: 10, Harmless: isViolating}, event{Type: eventFence, Time: 20})
 	}},
 	{"order", "tickets", false, func(s *script, isViolating bool) {
-		s.addWaiter("a", "EX", choose[uint64](isViolating, 3, 1), 5, event{})
+		s.addWaiter("a", "EX", selectValue[uint64](isViolating, 3, 1), 5, event{})
 		s.addWaiter("b", "EX", 2, 5, event{})
 		s.addHold("a", 1, 10, 15, 0, 0)
 		s.addHold("b", 2, 20, 25, 0, 0)
 	}},
 	{"order", "live waiter", false, func(s *script, isViolating bool) {
-		s.addWaiter("a", "EX", 1, 5, event{Deadline: choose[int64](isViolating, 30, 15)})
+		s.addWaiter("a", "EX", 1, 5, event{Deadline: selectValue[int64](isViolating, 30, 15)})
 		s.addFailure("a", errorCanceled, 31)
 		s.addLock("b", "PR", 1, 20, 25)
 		s.addCall("c", "NL", 40, event{Client: "a"})
@@ -117,7 +117,7 @@ var checkerCases = []struct {
 	}},
 	{"order", "conversion passes a waiter that it does not block", false, func(s *script, isViolating bool) {
 		s.addLock("holder", "CR", 1, 2, 9)
-		s.addWaiter("a", choose(isViolating, "NL", "EX"), 1, 3, event{})
+		s.addWaiter("a", selectValue(isViolating, "NL", "EX"), 1, 3, event{})
 		s.addWaiter("b", "CW", 2, 5, event{})
 		s.addCall("conversion", "PR", 8, event{Parent: "holder"})
 		s.addHold("conversion", 2, 10, 15, 0, 0)
@@ -126,40 +126,40 @@ var checkerCases = []struct {
 	}},
 	{"no-loss", "no answer", false, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{})
-		s.addEvents(event{Type: eventAudit, Start: 10, Time: 20}, event{Type: eventKill, Client: "a", Time: choose[int64](isViolating, 30, 8)})
+		s.addEvents(event{Type: eventAudit, Start: 10, Time: 20}, event{Type: eventKill, Client: "a", Time: selectValue[int64](isViolating, 30, 8)})
 	}},
 	{"no-loss", "unknown error", false, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{})
-		s.addFailure("a", choose(isViolating, "internal error", errorClosed), 6)
+		s.addFailure("a", selectValue(isViolating, "internal error", errorClosed), 6)
 	}},
 	{"cap", "lock memory", false, func(s *script, isViolating bool) {
-		s.addEvents(event{Type: eventMemory, CapBytes: 100, PeakBytes: choose[int64](isViolating, 101, 100)})
+		s.addEvents(event{Type: eventMemory, CapBytes: 100, PeakBytes: selectValue[int64](isViolating, 101, 100)})
 	}},
 	{"cap", "resident memory", false, func(s *script, isViolating bool) {
-		s.addEvents(event{Type: eventMemory, CapBytes: 100, ResidentBytes: residentOverheadBytes + choose[int64](isViolating, 101, 100)})
+		s.addEvents(event{Type: eventMemory, CapBytes: 100, ResidentBytes: residentOverheadBytes + selectValue[int64](isViolating, 101, 100)})
 	}},
 	{"cap", "retry hint", false, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{})
-		s.addEvents(event{Type: eventFail, ID: "a", Time: 6, Error: errorMemory, RetryAfter: choose[int64](isViolating, 0, 1)})
+		s.addEvents(event{Type: eventFail, ID: "a", Time: 6, Error: errorMemory, RetryAfter: selectValue[int64](isViolating, 0, 1)})
 	}},
 	{"resumption", "late takeover", false, func(s *script, isViolating bool) {
 		s.addEvents(event{Type: eventResumption, Node: 1, Start: oneSecond, Time: 40 * oneSecond})
 		s.addCall("a", "EX", 20*oneSecond, event{Node: 2, Resource: formatResidentResource("go", 1)})
-		s.addHold("a", 1, choose[int64](isViolating, 32, 30)*oneSecond, 35*oneSecond, 0, 0)
+		s.addHold("a", 1, selectValue[int64](isViolating, 32, 30)*oneSecond, 35*oneSecond, 0, 0)
 	}},
 	{"resumption", "late answer", false, func(s *script, isViolating bool) {
 		s.addEvents(event{Type: eventResumption, Node: 1, Start: oneSecond, Time: 40 * oneSecond})
 		s.addCall("a", "EX", 2*oneSecond, event{Node: 2, Resource: formatResidentResource("go", 1)})
 		s.addHold("a", 1, 3*oneSecond, 4*oneSecond, 0, 0)
 		s.addLock("b", "EX", 1, 2*oneSecond, 3*oneSecond)
-		s.addCall("c", "EX", 2*oneSecond, event{Node: choose(isViolating, 2, 1)})
+		s.addCall("c", "EX", 2*oneSecond, event{Node: selectValue(isViolating, 2, 1)})
 	}},
 	{"value", "stale value", false, func(s *script, isViolating bool) {
-		writeValueHistory(s, choose[uint64](isViolating, 2, 3))
+		writeValueHistory(s, selectValue[uint64](isViolating, 2, 3))
 	}},
 	{"value", "value that was never stored", false, func(s *script, isViolating bool) {
 		s.addCall("a", "CR", 5, event{WithValue: true})
-		s.addHold("a", 1, 10, 15, choose[uint64](isViolating, 9, 0), 0)
+		s.addHold("a", 1, 10, 15, selectValue[uint64](isViolating, 9, 0), 0)
 	}},
 	{"value", "invalid without a fault", false, func(s *script, isViolating bool) {
 		writeValueHistory(s, 0)
@@ -171,59 +171,59 @@ var checkerCases = []struct {
 		s.addCall("b", "EX", 17, event{WithValue: true})
 		s.addEvents(event{Type: eventGrant, ID: "b", Time: 20, Sequence: 2, Value: 1})
 		s.addCall("c", "PR", 25, event{WithValue: true})
-		s.addHold("c", 3, 30, 35, choose[uint64](isViolating, 1, 0), 0)
+		s.addHold("c", 3, 30, 35, selectValue[uint64](isViolating, 1, 0), 0)
 	}},
 	{"value", "valid after InvalidateValue", false, func(s *script, isViolating bool) {
-		writeValueHistory(s, choose[uint64](isViolating, 2, 0))
+		writeValueHistory(s, selectValue[uint64](isViolating, 2, 0))
 		s.addEvents(event{Type: eventRelease, ID: "c", Time: 25, Invalidate: true})
 	}},
 	{"cancellation", "remaining entry", false, func(s *script, isViolating bool) {
-		s.addEvents(event{Type: eventDump, Count: choose(isViolating, 1, 0)})
+		s.addEvents(event{Type: eventDump, Count: selectValue(isViolating, 1, 0)})
 	}},
 	{"cancellation", "before the deadline", false, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{Deadline: 10})
-		s.addFailure("a", errorCanceled, choose[int64](isViolating, 9, 11))
+		s.addFailure("a", errorCanceled, selectValue[int64](isViolating, 9, 11))
 	}},
 	{"try-lock", "after a confirmed release", false, func(s *script, isViolating bool) {
-		s.addLock("a", "EX", 1, 10, choose[int64](isViolating, 15, 25))
+		s.addLock("a", "EX", 1, 10, selectValue[int64](isViolating, 15, 25))
 		s.addCall("b", "PR", 20, event{Try: true})
 		s.addFailure("b", errorWouldBlock, 21)
 	}},
 	{"deadlock", "owners without a cycle", false, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{Resource: "x", Holding: "y"})
-		s.addCall("b", "EX", 5, event{Resource: "y", Holding: choose(isViolating, "z", "x")})
+		s.addCall("b", "EX", 5, event{Resource: "y", Holding: selectValue(isViolating, "z", "x")})
 		s.addFailure("a", errorDeadlock, 10)
 	}},
 	{"deadlock", "two victims", false, func(s *script, isViolating bool) {
 		s.addCall("a", "EX", 5, event{Resource: "x", Holding: "y"})
 		s.addCall("b", "EX", 5, event{Resource: "y", Holding: "x"})
 		s.addFailure("a", errorDeadlock, 10)
-		s.addFailure("b", choose(isViolating, errorDeadlock, errorClosed), 10)
+		s.addFailure("b", selectValue(isViolating, errorDeadlock, errorClosed), 10)
 	}},
 	{"deadlock", "conversion without a cycle", false, func(s *script, isViolating bool) {
 		s.addLock("a", "PR", 1, 2, 20)
-		s.addCall("b", choose(isViolating, "CR", "EX"), 3, event{})
+		s.addCall("b", selectValue(isViolating, "CR", "EX"), 3, event{})
 		s.addCall("c", "EX", 5, event{Parent: "a"})
 		s.addFailure("c", errorDeadlock, 10)
 	}},
 	{"deadlock", "three owners without a cycle", false, func(s *script, isViolating bool) {
-		writeRing(s, choose(isViolating, "w", "z"), 5)
+		writeRing(s, selectValue(isViolating, "w", "z"), 5)
 	}},
 	{"deadlock", "three owners that never wait at one time", false, func(s *script, isViolating bool) {
-		writeRing(s, "z", choose[int64](isViolating, 8, 6))
+		writeRing(s, "z", selectValue[int64](isViolating, 8, 6))
 		s.addHold("b", 1, 7, 8, 0, 0)
 	}},
 	{"deadlock", "two victims of three owners", false, func(s *script, isViolating bool) {
 		writeRing(s, "z", 5)
-		s.addFailure("c", choose(isViolating, errorDeadlock, errorClosed), 10)
+		s.addFailure("c", selectValue(isViolating, errorDeadlock, errorClosed), 10)
 	}},
 	{"deadlock", "second victim without a second cycle", false, func(s *script, isViolating bool) {
 		writeRing(s, "z", 5)
-		s.addCall("d", "EX", choose[int64](isViolating, 25, 15), event{Resource: "y", Holding: "x"})
+		s.addCall("d", "EX", selectValue[int64](isViolating, 25, 15), event{Resource: "y", Holding: "x"})
 		s.addFailure("c", errorDeadlock, 20)
 	}},
 	{"demotion", "without a cycle", false, func(s *script, isViolating bool) {
-		writeDemotion(s, choose(isViolating, "CR", "PW"), true)
+		writeDemotion(s, selectValue(isViolating, "CR", "PW"), true)
 	}},
 	{"demotion", "not reported", false, func(s *script, isViolating bool) { writeDemotion(s, "PW", !isViolating) }},
 	{"demotion", "victim", false, func(s *script, isViolating bool) {
@@ -240,45 +240,45 @@ var checkerCases = []struct {
 		s.addHold("a", 3, 20, 25, 0, 0)
 	}},
 	{"blocking", "mode of no waiter", false, func(s *script, isViolating bool) {
-		writeBlocking(s, event{}, 15, choose(isViolating, "PW", "EX"))
+		writeBlocking(s, event{}, 15, selectValue(isViolating, "PW", "EX"))
 	}},
 	{"blocking", "try-lock", false, func(s *script, isViolating bool) { writeBlocking(s, event{Try: isViolating}, 15, "EX") }},
 	{"blocking", "own conversion", false, func(s *script, isViolating bool) {
-		writeBlocking(s, event{Parent: choose(isViolating, "a", "")}, 15, "EX")
+		writeBlocking(s, event{Parent: selectValue(isViolating, "a", "")}, 15, "EX")
 	}},
 	{"blocking", "before the waiter", false, func(s *script, isViolating bool) {
-		writeBlocking(s, event{}, choose[int64](isViolating, 25, 15), "EX")
+		writeBlocking(s, event{}, selectValue[int64](isViolating, 25, 15), "EX")
 	}},
 	{"blocking", "compatible waiter", false, func(s *script, isViolating bool) {
-		s.addLock("a", choose(isViolating, "CR", "PR"), 1, 10, 30)
+		s.addLock("a", selectValue(isViolating, "CR", "PR"), 1, 10, 30)
 		s.addCall("b", "PW", 15, event{})
 		s.addEvents(event{Type: eventBlocking, ID: "a", Mode: "PW", Time: 20})
 	}},
 	{"reclaim", "without pressure", false, func(s *script, isViolating bool) {
 		writeReclaim(s, 20)
-		s.addEvents(event{Type: eventMemory, Daemon: 7, Start: 30, Time: 31, CapBytes: 100, PeakBytes: choose[int64](isViolating, 30, 70)})
+		s.addEvents(event{Type: eventMemory, Daemon: 7, Start: 30, Time: 31, CapBytes: 100, PeakBytes: selectValue[int64](isViolating, 30, 70)})
 	}},
 	{"reclaim", "not under pressure", false, func(s *script, isViolating bool) {
-		writeReclaim(s, choose[int64](isViolating, 6, 2)*oneSecond)
+		writeReclaim(s, selectValue[int64](isViolating, 6, 2)*oneSecond)
 		s.addEvents(event{Type: eventPressure, Daemon: 7, Start: oneSecond, Time: 5 * oneSecond})
 	}},
 	{"membership", "missed change", false, func(s *script, isViolating bool) {
 		writeChanges(s, "a", 1, 2, 3)
-		writeChanges(s, "b", choose(isViolating, 1, 2), 3)
+		writeChanges(s, "b", selectValue(isViolating, 1, 2), 3)
 	}},
-	{"membership", "order", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 1, 3)) }},
+	{"membership", "order", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, selectValue(isViolating, 1, 3)) }},
 	{"membership", "later epoch", false, func(s *script, isViolating bool) {
 		writeChanges(s, "a", 1, 2)
-		s.addEvents(event{Type: eventMember, Client: "b", Count: choose(isViolating, 2, 1), Detail: "1", Time: 1},
+		s.addEvents(event{Type: eventMember, Client: "b", Count: selectValue(isViolating, 2, 1), Detail: "1", Time: 1},
 			event{Type: eventMember, Client: "b", Count: 2, Detail: "2", Time: 2})
 	}},
 	{"membership", "watcher that stops reporting", false, func(s *script, isViolating bool) {
 		writeChanges(s, "a", 1, 2)
 		writeChanges(s, "b", 1)
 		s.addEvents(event{Type: eventAudit, Start: 10, Time: 11}, event{Type: eventAudit, Start: 20, Time: 21})
-		s.addLock("b", "EX", 1, choose[int64](isViolating, 25, 15), 30)
+		s.addLock("b", "EX", 1, selectValue[int64](isViolating, 25, 15), 30)
 	}},
-	{"membership", "repetition", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, choose(isViolating, 2, 3)) }},
+	{"membership", "repetition", false, func(s *script, isViolating bool) { writeChanges(s, "a", 2, selectValue(isViolating, 2, 3)) }},
 }
 
 // writeRing records three owners that hold x, y and lastHeld, and wait for y, z and x. The first is a victim.
@@ -341,7 +341,7 @@ func TestChecksFindViolations(t *testing.T) {
 				}
 				h.buildIndexes()
 				violations := runChecks(h)
-				if expected := choose(isViolating, []string{testCase.check}, nil); !slices.Equal(slices.Sorted(maps.Keys(violations)), expected) {
+				if expected := selectValue(isViolating, []string{testCase.check}, nil); !slices.Equal(slices.Sorted(maps.Keys(violations)), expected) {
 					t.Errorf("isViolating %t: violations %v, expected those of %v", isViolating, violations, expected)
 				}
 			}

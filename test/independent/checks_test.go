@@ -48,7 +48,7 @@ func runChecks(h *history) map[string][]string {
 }
 
 func checkExclusion(h *history, report reportFunc) {
-	h.visitOverlaps(func(r *request) (int64, int64) { return cmp.Or(r.grantTime, never), r.holdEnd }, func(a, b *request) {
+	h.visitOverlaps(func(r *request) (int64, int64) { return cmp.Or(r.grantTime, infiniteTime), r.holdEnd }, func(a, b *request) {
 		if a.ID < b.ID && modesConflict(a.Mode, b.Mode) {
 			report("%v and %v are held at the same time", a, b)
 		}
@@ -179,7 +179,7 @@ func checkOrder(h *history, report reportFunc) {
 			return
 		}
 		isStillWaiting := (first.Error == "" || first.Error == errorCanceled) &&
-			second.grantTime < min(cmp.Or(first.Deadline, never), h.lastActiveTimes[first.Client])
+			second.grantTime < min(cmp.Or(first.Deadline, infiniteTime), h.lastActiveTimes[first.Client])
 		if isStillWaiting {
 			report("%v passed the live waiter %v", second, first)
 		}
@@ -189,7 +189,7 @@ func checkOrder(h *history, report reportFunc) {
 // findUnanswered returns the requests that were called before callTime and whose clients lived until endTime without an answer.
 func findUnanswered(h *history, callTime, endTime int64) (unanswered []*request) {
 	for _, r := range h.requests {
-		if r.Time < callTime && r.getAnswerTime() > endTime && cmp.Or(h.killTimes[r.Client], never) > endTime {
+		if r.Time < callTime && r.getAnswerTime() > endTime && cmp.Or(h.killTimes[r.Client], infiniteTime) > endTime {
 			unanswered = append(unanswered, r)
 		}
 	}
@@ -199,7 +199,7 @@ func findUnanswered(h *history, callTime, endTime int64) (unanswered []*request)
 func checkNoLoss(h *history, report reportFunc) {
 	for _, audit := range h.events[eventAudit] {
 		for _, r := range findUnanswered(h, audit.Start, audit.Time) {
-			report("%v has no answer at %d, %v after the cluster was whole", r, audit.Time, time.Duration(audit.Time-audit.Start))
+			report("%v has no answer at %d, %v after all nodes were active", r, audit.Time, time.Duration(audit.Time-audit.Start))
 		}
 	}
 	documentedErrors := []string{"", errorWouldBlock, errorDeadlock, errorMemory, errorCanceled, errorClosed, errorUnavailable}
@@ -240,7 +240,7 @@ func checkResumption(h *history, report reportFunc) {
 
 // findTakeoverTime returns when another node was first granted the lock that the failed node always holds.
 func findTakeoverTime(h *history, failure event) int64 {
-	takeoverTime := never
+	takeoverTime := infiniteTime
 	for _, r := range h.byResource[formatResidentResource("go", failure.Node)] {
 		if r.Node != failure.Node && r.grantTime > failure.Start {
 			takeoverTime = min(takeoverTime, r.grantTime)
@@ -288,7 +288,7 @@ func checkCancellation(h *history, report reportFunc) {
 		}
 	}
 	for _, r := range h.requests {
-		if r.Error == errorCanceled && (r.grantTime != 0 || r.failTime < cmp.Or(r.Deadline, never)) {
+		if r.Error == errorCanceled && (r.grantTime != 0 || r.failTime < cmp.Or(r.Deadline, infiniteTime)) {
 			report("%v was canceled early, or has two outcomes", r)
 		}
 	}
@@ -310,7 +310,7 @@ func checkTryLocks(h *history, report reportFunc) {
 }
 
 // checkMembershipEvents requires that each watcher gets every change after its first, once, in order, and with the same
-// epoch as the other watchers. A change after its last is owed only if its client was still active two audits later.
+// epoch as the other watchers. A change after its last is required only if its client was still active two audits later.
 func checkMembershipEvents(h *history, report reportFunc) {
 	firstReports, changesByClient := map[string]event{}, map[string][]event{}
 	for _, change := range h.events[eventMember] {
@@ -330,8 +330,8 @@ func checkMembershipEvents(h *history, report reportFunc) {
 			isReceived[change.Detail] = true
 		}
 		for detail, first := range firstReports {
-			isOwed := first.Count < changes[len(changes)-1].Count || h.findAuditEnd(h.findAuditEnd(first.Time)) < h.lastActiveTimes[client]
-			if first.Count > changes[0].Count && isOwed && !isReceived[detail] {
+			isRequired := first.Count < changes[len(changes)-1].Count || h.findAuditEnd(h.findAuditEnd(first.Time)) < h.lastActiveTimes[client]
+			if first.Count > changes[0].Count && isRequired && !isReceived[detail] {
 				report("client %s missed %q of epoch %d", client, detail, first.Count)
 			}
 		}

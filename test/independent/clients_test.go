@@ -189,7 +189,7 @@ func waitForAnswers(clients []*clientProcess, failedNode int) bool {
 	return true
 }
 
-// restoreCluster restarts what has stopped and then audits, until one audit has found the cluster whole throughout.
+// restoreCluster restarts what has stopped and then audits, until one audit has found every process running throughout.
 func (c *cluster) restoreCluster() clusterStatus {
 	for range 10 {
 		status := c.restoreDaemons()
@@ -206,8 +206,8 @@ func (c *cluster) restoreCluster() clusterStatus {
 			}
 		}
 		startTime := readClock()
-		isAnswered := c.waitWhileWhole(clients, func() bool { return waitForAnswers(clients, 0) })
-		if c.isWhole(clients) {
+		isAnswered := c.waitWhileAllRunning(clients, func() bool { return waitForAnswers(clients, 0) })
+		if c.areAllRunning(clients) {
 			c.recordEvent(event{Type: eventAudit, Start: startTime})
 			if !isAnswered {
 				c.failWithDumps()
@@ -222,17 +222,17 @@ func (c *cluster) restoreCluster() clusterStatus {
 	return clusterStatus{}
 }
 
-func (c *cluster) isWhole(clients []*clientProcess) bool {
+func (c *cluster) areAllRunning(clients []*clientProcess) bool {
 	return !slices.ContainsFunc(clients, func(client *clientProcess) bool {
 		return !client.isRunning() || !c.machines[client.settings.Node-1].getDaemon().isRunning()
 	})
 }
 
-// waitWhileWhole returns the result of wait, or false once a daemon or one of the clients has exited.
-func (c *cluster) waitWhileWhole(clients []*clientProcess, wait func() bool) bool {
+// waitWhileAllRunning returns the result of wait, or false once a daemon or one of the clients has exited.
+func (c *cluster) waitWhileAllRunning(clients []*clientProcess, wait func() bool) bool {
 	result := make(chan bool, 1)
 	go func() { result <- wait() }()
-	for c.isWhole(clients) {
+	for c.areAllRunning(clients) {
 		select {
 		case isDone := <-result:
 			return isDone

@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// recoveryTimeout bounds each wait for a whole cluster or for answers after a fault has ended.
+// recoveryTimeout bounds each wait for all nodes to be active or for answers after a fault has ended.
 const recoveryTimeout = 90 * time.Second
 
 // machine is one node's daemon and clients. The fence agent is its power switch.
@@ -307,14 +307,14 @@ func (c *cluster) getStatus(m *machine) (status clusterStatus) {
 	return status
 }
 
-// requireStatus returns a report of m in which at least reportCount nodes have their figures. A failed
+// requireStatus returns a report of m in which at least reportCount nodes have their statistics. A failed
 // request or a node's missing answer would otherwise read as zero locks and zero bytes.
 func (c *cluster) requireStatus(m *machine, reportCount int) (status clusterStatus) {
 	if !waitUntil(recoveryTimeout, 200*time.Millisecond, func() bool {
 		status = c.getStatus(m)
 		return status.isAnswered && status.countReports() >= reportCount
 	}) {
-		c.t.Fatalf("node %d has no status with the figures of %d nodes after %v: %+v", m.number, reportCount, recoveryTimeout, status)
+		c.t.Fatalf("node %d has no status with the statistics of %d nodes after %v: %+v", m.number, reportCount, recoveryTimeout, status)
 	}
 	return status
 }
@@ -336,7 +336,7 @@ func (c *cluster) restoreDaemons() (status clusterStatus) {
 			output, _ := m.buildCommand("status", "--timeout", "5s").CombinedOutput()
 			reports.WriteString("node " + strconv.Itoa(m.number) + ":\n" + string(output))
 		}
-		c.t.Fatalf("the cluster is not whole %v after the last fault ended:\n%s", recoveryTimeout, &reports)
+		c.t.Fatalf("not all nodes are active %v after the last fault ended:\n%s", recoveryTimeout, &reports)
 	}
 	return status
 }

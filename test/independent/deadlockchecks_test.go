@@ -14,7 +14,7 @@ func newCycle(requests ...*request) cycle {
 }
 
 // getWaitEnd returns the latest time at which the request may have waited.
-func (r *request) getWaitEnd() int64 { return min(cmp.Or(r.grantTime, never), r.possibleEnd) }
+func (r *request) getWaitEnd() int64 { return min(cmp.Or(r.grantTime, infiniteTime), r.possibleEnd) }
 
 // findConversionCycles pairs each selected conversion with every request that its held mode may have blocked.
 func findConversionCycles(h *history, isSelected func(*request) bool) map[*request][]cycle {

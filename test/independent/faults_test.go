@@ -172,8 +172,8 @@ func (c *cluster) failNode(m *machine, fail func()) {
 	survivors := c.listSurvivingClients(m)
 	startTime := readClock()
 	fail()
-	isAnswered := c.waitWhileWhole(survivors, func() bool { return waitForAnswers(survivors, m.number) })
-	if !c.isWhole(survivors) {
+	isAnswered := c.waitWhileAllRunning(survivors, func() bool { return waitForAnswers(survivors, m.number) })
+	if !c.areAllRunning(survivors) {
 		// The promise covers a single failure. An overloaded machine can cause a second one.
 		c.t.Logf("a second node failed after node %d; resumption is not checked", m.number)
 		for _, client := range survivors {
@@ -315,12 +315,12 @@ func (c *cluster) recordPressure(duration time.Duration) {
 	}
 }
 
-// applyPressure takes locks on every node except the spared ones until it refuses requests, and calls during
-// before it frees the memory. The spared nodes fill up as masters, so that their death frees little.
-func (c *cluster) applyPressure(during func(), spared ...*machine) {
+// applyPressure takes locks on every node except the excluded ones until it refuses requests, and calls during
+// before it frees the memory. The excluded nodes fill up as masters, so that their death frees little.
+func (c *cluster) applyPressure(during func(), excluded ...*machine) {
 	var clients []*clientProcess
 	for _, m := range c.machines {
-		if !slices.Contains(spared, m) {
+		if !slices.Contains(excluded, m) {
 			clients = append(clients, c.startClient(m, "pressure"))
 		}
 	}
@@ -355,7 +355,7 @@ func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
 		if client, err := loftlock.Dial(attempt, drawElement(random, c.machines).getSocketPath()); err == nil {
 			resource := drawElement(random, drawElement(random, [][]string{movedResources, hotResources,
 				{formatResidentResource("go", 1+random.IntN(c.nodeCount))}}))
-			// A move may fail during a fault. The test's summary counts those that took place.
+			// A move may fail during a fault. The test's summary counts those that succeeded.
 			_ = client.MoveGroup(attempt, parseResource(resource), uint32(1+random.IntN(c.nodeCount)))
 			client.Close()
 		}

@@ -42,7 +42,7 @@ func (c *cluster) serveFenceRequests(listener net.Listener) {
 	}
 }
 
-// expectKills records the kills that the local agent owes, and performs none. A client that the agent misses keeps writing.
+// expectKills records the kills that the local agent must perform, and performs none. A client that the agent misses keeps writing.
 func (c *cluster) expectKills(m *machine) {
 	m.signalDaemon(0, "fenced")
 	for _, client := range listClients(m) {

@@ -196,11 +196,11 @@ func (w *worker) prepareRelease(held *heldLock) {
 
 func (w *worker) releaseLock(held *heldLock) bool {
 	w.prepareRelease(held)
-	return w.unlock(held)
+	return w.unlockAndRecord(held)
 }
 
-// unlock reports whether the release was confirmed.
-func (w *worker) unlock(held *heldLock) bool {
+// unlockAndRecord reports whether the release was confirmed.
+func (w *worker) unlockAndRecord(held *heldLock) bool {
 	if held.sendUnlock() != nil {
 		return false
 	}
@@ -232,7 +232,7 @@ func (w *worker) convertLock(held *heldLock, mode string, isTry bool, timeout ti
 			return false
 		}
 		if call.Demote && held.lock.Mode() != parseMode(previous.Mode) {
-			w.unlock(held) // The lock is in NL, and must not be used in its previous mode.
+			w.unlockAndRecord(held) // The lock is in NL, and must not be used in its previous mode.
 			return false
 		}
 		return true

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	never = int64(math.MaxInt64)
+	infiniteTime = int64(math.MaxInt64)
 	// cancelTimeout is how long a client waits for the daemon to confirm a cancellation (docs/client.md).
 	cancelTimeout = int64(250 * time.Millisecond)
 )
@@ -61,7 +61,7 @@ func (r *request) String() string {
 		r.grantTime, r.Error, r.failTime, r.holdEnd, r.releaseTime, r.releasedTime)
 }
 
-func (r *request) getAnswerTime() int64 { return cmp.Or(r.grantTime, r.failTime, never) }
+func (r *request) getAnswerTime() int64 { return cmp.Or(r.grantTime, r.failTime, infiniteTime) }
 
 // isNewGrant reports whether the request was granted with a sequence number of its own.
 func (r *request) isNewGrant() bool { return r.grantTime != 0 && !r.Downgrade }
@@ -210,7 +210,7 @@ func (h *history) findAuditEnd(startTime int64) int64 {
 			return audit.Time
 		}
 	}
-	return never
+	return infiniteTime
 }
 
 // hasFaultBetween reports whether a fault, or the recovery from it, overlaps the interval.

@@ -18,7 +18,7 @@ var largeFaults = []fault{
 		c.auditSurvivors(t.victims[:2]...)
 	}},
 	{"kill-three-during-recovery", false, func(c *cluster, t targets) {
-		c.killInTurn(t.victims)
+		c.killSequentially(t.victims)
 		c.auditSurvivors(t.victims...)
 	}},
 	{"drain-during-recovery", false, func(c *cluster, t targets) {
@@ -64,14 +64,14 @@ var largeFaults = []fault{
 	}},
 	{"kill-three-near-cap", false, func(c *cluster, t targets) {
 		c.applyPressure(func() {
-			c.killInTurn(t.victims)
+			c.killSequentially(t.victims)
 			c.auditUnderPressure([]string{"bulk"}, t.victims...) // a waiter in an unmastered group keeps waiting
 		}, t.victims...)
 		c.auditSurvivors(t.victims...)
 	}},
 }
 
-func (c *cluster) killInTurn(victims []*machine) {
+func (c *cluster) killSequentially(victims []*machine) {
 	interrupts := make([]func(), 0, len(victims))
 	for _, m := range victims[1:] {
 		interrupts = append(interrupts, m.killDaemon)
@@ -136,8 +136,8 @@ func (c *cluster) auditUnderPressure(interfaces []string, stopped ...*machine) {
 }
 
 func (c *cluster) auditClients(survivors []*clientProcess) {
-	if !c.waitWhileWhole(survivors, func() bool { return waitForAnswers(survivors, 0) }) {
-		if c.isWhole(survivors) {
+	if !c.waitWhileAllRunning(survivors, func() bool { return waitForAnswers(survivors, 0) }) {
+		if c.areAllRunning(survivors) {
 			c.failWithDumps()
 		}
 		c.t.Log("a further node failed; the survivors are not audited")
@@ -160,7 +160,7 @@ func (c *cluster) moveBulkGroups(ctx context.Context, migrationSeed uint64) {
 			random := rand.New(rand.NewPCG(migrationSeed, uint64(index*c.nodeCount+m.number)))
 			group.Go(func() {
 				for ctx.Err() == nil && client.Err() == nil {
-					// A move may fail during the fault. The test's summary counts those that took place.
+					// A move may fail during the fault. The test's summary counts those that succeeded.
 					_ = client.MoveGroup(ctx, parseResource(drawBulkResource(random, c.nodeCount, c.bulkNameCount)), uint32(1+random.IntN(c.nodeCount)))
 				}
 			})

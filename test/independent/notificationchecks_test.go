@@ -28,12 +28,12 @@ func checkBlockingNotifications(h *history, report reportFunc) {
 		}
 		for _, mode := range []string{waiter.Mode, waiter.getMasterMode()} {
 			key := blockedMode{root, mode}
-			earliestTimes[key] = min(cmp.Or(earliestTimes[key], never), max(holder.Time, waiter.Time))
+			earliestTimes[key] = min(cmp.Or(earliestTimes[key], infiniteTime), max(holder.Time, waiter.Time))
 		}
 	})
 	for _, r := range h.requests {
 		for _, notification := range r.notifications {
-			if notification.Type == eventBlocking && cmp.Or(earliestTimes[blockedMode{r, notification.Mode}], never) > notification.Time {
+			if notification.Type == eventBlocking && cmp.Or(earliestTimes[blockedMode{r, notification.Mode}], infiniteTime) > notification.Time {
 				report("%v was notified at %d, but blocked no waiter for %s", r, notification.Time, notification.Mode)
 			}
 		}
@@ -46,7 +46,7 @@ func checkReclaimNotifications(h *history, report reportFunc) {
 		if !r.Reclaimable || r.grantTime == 0 {
 			continue
 		}
-		notifiedTime := never
+		notifiedTime := infiniteTime
 		for _, notification := range r.notifications {
 			notifiedTime = min(notifiedTime, notification.Time)
 		}
@@ -56,7 +56,7 @@ func checkReclaimNotifications(h *history, report reportFunc) {
 		}); index >= 0 && samples[index].PeakBytes < samples[index].CapBytes/shedWatermarkDivisor {
 			report("%v was asked for at %d, but peak_bytes is %d of %d at %d", r, notifiedTime, samples[index].PeakBytes, samples[index].CapBytes, samples[index].Time)
 		}
-		endTime := min(notifiedTime, cmp.Or(r.releaseTime, never), cmp.Or(h.killTimes[r.Client], never))
+		endTime := min(notifiedTime, cmp.Or(r.releaseTime, infiniteTime), cmp.Or(h.killTimes[r.Client], infiniteTime))
 		for _, pressure := range h.events[eventPressure] {
 			if pressure.Daemon == r.Daemon && min(pressure.Time, endTime)-max(pressure.Start, r.grantTime) >= reclaimTimeout {
 				report("%v was not asked for while its node was above the shed watermark from %d to %d", r, pressure.Start, pressure.Time)

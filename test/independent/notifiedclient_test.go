@@ -77,7 +77,7 @@ func (w *worker) cacheLock(random *rand.Rand, call event, timeout time.Duration)
 		for isHeld := true; isHeld; {
 			select {
 			case notification := <-notifications:
-				isHeld = w.weakenLock(holderRandom, held, notification)
+				isHeld = w.downgradeLock(holderRandom, held, notification)
 			case <-w.stopped.Done():
 				w.releaseLock(held)
 				return
@@ -86,9 +86,9 @@ func (w *worker) cacheLock(random *rand.Rand, call event, timeout time.Duration)
 	})
 }
 
-// weakenLock releases the lock, or converts it down to a mode that admits the waiter, so that the
+// downgradeLock releases the lock, or converts it down to a mode that admits the waiter, so that the
 // next waiter needs another notification. It returns whether the lock is still held.
-func (w *worker) weakenLock(random *rand.Rand, held *heldLock, notification event) bool {
+func (w *worker) downgradeLock(random *rand.Rand, held *heldLock, notification event) bool {
 	w.notifiedMutex.RLock()
 	defer w.notifiedMutex.RUnlock()
 	if notification.Type == eventBlocking {

@@ -180,11 +180,11 @@ func (c *cluster) runRound(schedule []fault) {
 		status = c.restoreCluster()
 	}
 	c.stopClients(listClients(c.machines...))
-	c.recordLeftovers()
+	c.recordLeakedEntries()
 }
 
-// recordLeftovers records the locks and requests that remain after every client has exited.
-func (c *cluster) recordLeftovers() {
+// recordLeakedEntries records the locks and requests that remain after every client has exited.
+func (c *cluster) recordLeakedEntries() {
 	var status clusterStatus
 	entryCount := 0
 	waitUntil(recoveryTimeout, 200*time.Millisecond, func() bool {

@@ -37,7 +37,7 @@ const (
 	eventExit       = "exit"       // a daemon has exited with status Count; Error is the cause, if the harness was
 	eventFence      = "fence"      // the fence agent or post_fence_command has run for Node
 	eventFault      = "fault"      // before a fault is injected
-	eventAudit      = "audit"      // from Start to Time the cluster was whole and the harness waited for answers
+	eventAudit      = "audit"      // from Start to Time all nodes were active and the harness waited for answers
 	eventResumption = "resumption" // Node, and no other, failed at Start
 	eventMemory     = "memory"     // one sample of a daemon's memory, requested at Start; Count is its unmastered_count
 	eventPressure   = "pressure"   // from Start to Time, each sample of Daemon was above its shed watermark

@@ -24,7 +24,7 @@ func listResources(prefix string, count int) (names []string) {
 
 var (
 	hotResources     = listResources("hot", 4)     // every mode, conversions and value blocks
-	sparseResources  = listResources("sparse", 12) // mostly free, so that a false ErrWouldBlock has no excuse
+	sparseResources  = listResources("sparse", 12) // mostly free, so that a false ErrWouldBlock has no possible cause
 	commonResources  = listResources("common", 3)  // used through every interface
 	cancelResources  = listResources("cancel", 1)
 	fileResources    = listResources("file", 3)
@@ -71,14 +71,14 @@ func (w *worker) startGoLoops() {
 	w.startLoop(60*time.Millisecond, w.convertWithDemotion)
 	w.startNotifiedLoops()
 	w.watchMembership()
-	w.startLoop(40*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, sparseResources, true) })
-	w.startLoop(200*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, lockspaceResources, true) })
-	w.startLoop(80*time.Millisecond, func(random *rand.Rand) { w.useBriefly(random, commonResources, false) })
+	w.startLoop(40*time.Millisecond, func(random *rand.Rand) { w.lockAndRelease(random, sparseResources, true) })
+	w.startLoop(200*time.Millisecond, func(random *rand.Rand) { w.lockAndRelease(random, lockspaceResources, true) })
+	w.startLoop(80*time.Millisecond, func(random *rand.Rand) { w.lockAndRelease(random, commonResources, false) })
 	w.startLoop(40*time.Millisecond, w.probeResidentLock)
 	w.startLoop(80*time.Millisecond, w.lockFile)
 	w.startOwnerLoops()
-	isSettled := true
-	w.startLoop(30*time.Millisecond, func(random *rand.Rand) { isSettled = w.cancelRequest(random, isSettled) })
+	isCancellationConfirmed := true
+	w.startLoop(30*time.Millisecond, func(random *rand.Rand) { isCancellationConfirmed = w.cancelRequest(random, isCancellationConfirmed) })
 	if w.HasChurn {
 		w.startLoop(40*time.Millisecond, func(*rand.Rand) {
 			locks, _ := w.lockNewNames(100)
@@ -192,7 +192,7 @@ func (w *worker) watchMembership() {
 	})
 }
 
-func (w *worker) useBriefly(random *rand.Rand, resources []string, isTry bool) {
+func (w *worker) lockAndRelease(random *rand.Rand, resources []string, isTry bool) {
 	if held := w.acquireLock(event{Resource: drawElement(random, resources), Mode: drawMode(random), Try: isTry, Async: random.IntN(3) == 0}, 0); held != nil {
 		sleepRandomly(random, 4*time.Millisecond)
 		w.releaseLock(held)
@@ -251,15 +251,15 @@ func (w *worker) lockFile(random *rand.Rand) {
 }
 
 // cancelRequest races a cancellation with the grant, and then looks for the process in the queue.
-// isSettled, which it also returns, is false while an unconfirmed cancellation may have left an entry.
-func (w *worker) cancelRequest(random *rand.Rand, isSettled bool) bool {
+// isCancellationConfirmed, which it also returns, is false while an unconfirmed cancellation may have left an entry.
+func (w *worker) cancelRequest(random *rand.Rand, isCancellationConfirmed bool) bool {
 	resource, timeout := cancelResources[0], drawDuration(random, 6*time.Millisecond)
 	deadline := readClock() + int64(timeout)
 	if held := w.acquireLock(event{Resource: resource, Mode: "EX"}, timeout); held != nil {
 		sleepRandomly(random, 12*time.Millisecond)
 		return w.releaseLock(held)
 	}
-	if !isSettled || readClock() >= deadline+cancelTimeout {
+	if !isCancellationConfirmed || readClock() >= deadline+cancelTimeout {
 		return false
 	}
 	if dump, err := w.client.GetLocks(context.Background(), parseResource(resource)); err == nil {
