@@ -74,8 +74,6 @@ func (d *Daemon) dialMembership(ctx context.Context, _ uint32, address string) (
 	return conn, nil
 }
 
-var _ membership.PollableConn = (*transport.Conn)(nil)
-
 func (d *Daemon) serveMembership(_ context.Context, conn *transport.Conn) { d.runner.ServeConn(conn) }
 
 // getLoadReport never waits for the loop: while that is busy, it returns the

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxWaitingCount bounds the accepted sockets that wait in one queue.
-	maxWaitingCount = 2048
+	// peekLength covers the ALPN extension of another node's ClientHello.
+	peekLength = 1 << 10
 	// firstInputTimeoutSeconds is how long the kernel holds a connection that has sent no ClientHello.
 	firstInputTimeoutSeconds = 5
 
@@ -33,7 +33,7 @@ type server struct {
 	protocols []string
 	// handlers is indexed by ALPN name.
 	handlers   map[string]Handler
-	peekBuffer [handshakeBufferLength]byte
+	peekBuffer [peekLength]byte
 }
 
 func listenTCP(address *net.TCPAddr) (*net.TCPListener, error) {
@@ -74,13 +74,16 @@ func (t *Transport) Serve(handlers map[Channel]Handler) {
 func (s *server) queueHandshake(socket *net.TCPConn) {
 	t, acceptTime := s.transport, time.Now()
 	scheduler := t.selectScheduler(s.offersMembership(socket))
+	maxWaitingCount := waitingCountPerSlot * scheduler.inbound.getMaxRunningCount()
 	if scheduler.inbound.countWaitingTasks() >= maxWaitingCount {
 		s.refuseSocket(socket, fmt.Errorf("%d other connections wait for a handshake", maxWaitingCount))
 		return
 	}
 	t.goroutines.Add(1)
+	t.inboundBytes.Add(waitingSocketBytes)
 	scheduler.inbound.submitTask(t.ctx, func(ctx context.Context) {
 		defer t.goroutines.Done()
+		t.inboundBytes.Add(-waitingSocketBytes)
 		if time.Since(acceptTime) > scheduler.maxWaitingTime || ctx.Err() != nil {
 			s.refuseSocket(socket, fmt.Errorf("its handshake waited behind others for over %v", scheduler.maxWaitingTime))
 			return

@@ -16,17 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
-	_ "unsafe" // for go:linkname
 
 	"golang.org/x/sys/unix"
-)
-
-// crypto/tls has no setting for its TLS 1.3 suites, but keeps these two names for outside users.
-var (
-	//go:linkname preferredSuites crypto/tls.defaultCipherSuitesTLS13
-	preferredSuites []uint16
-	//go:linkname preferredSuitesWithoutAES crypto/tls.defaultCipherSuitesTLS13NoAES
-	preferredSuitesWithoutAES []uint16
 )
 
 func checkError(t testing.TB, err error) {
@@ -117,44 +108,15 @@ func (p *standardPair) captureRecord(text string) (record []byte) {
 	return record
 }
 
-func TestEverySuiteWorksWithStandardTLS(t *testing.T) {
-	defer func(first, second []uint16) {
-		preferredSuites, preferredSuitesWithoutAES = first, second
-	}(preferredSuites, preferredSuitesWithoutAES)
-	for _, suite := range slices.Clone(preferredSuites) {
-		preferredSuites, preferredSuitesWithoutAES = []uint16{suite}, []uint16{suite}
-		for _, isStandardClient := range []bool{false, true} {
-			t.Run(fmt.Sprint(tls.CipherSuiteName(suite), "/", isStandardClient), func(t *testing.T) {
-				pair := connectStandardPeer(t, isStandardClient)
-				if negotiated := pair.standard.ConnectionState().CipherSuite; negotiated != suite {
-					t.Fatalf("negotiated suite %#x", negotiated)
-				}
-				for _, length := range []int{1, sendRecordLength, sendRecordLength + 1, maxContentLength, 5 << 20} {
-					pair.checkBothDirections(t, length)
-				}
-				checkKeyUpdates(t, pair)
-				checkError(t, pair.standard.CloseWrite())
-				if _, err := pair.conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-					t.Fatalf("Read after close_notify = %v", err)
-				}
-			})
+func TestConnWorksWithStandardTLS(t *testing.T) {
+	for _, isStandardClient := range []bool{false, true} {
+		pair := connectStandardPeer(t, isStandardClient)
+		for _, length := range []int{1, sendRecordLength, sendRecordLength + 1, 16 << 10, 5 << 20} {
+			pair.checkBothDirections(t, length)
 		}
-	}
-}
-
-func checkKeyUpdates(t *testing.T, pair *standardPair) {
-	records := &pair.conn.records
-	for range 3 {
-		// The nonce stays that of the true sequence, and protects the KeyUpdate.
-		records.output.sequence = maxKeyRecordCount
-		if pair.checkBothDirections(t, 100); records.output.sequence != 1 {
-			t.Fatalf("output sequence %d after the limit", records.output.sequence)
-		}
-		// crypto/tls updates its key only on request.
-		mustSucceed(pair.conn.Conn.Write(records.appendRecord(nil, []byte(keyUpdateRequestMessage), contentHandshake)))
-		records.output.updateKey()
-		if pair.checkBothDirections(t, 100); records.input.sequence != 1 {
-			t.Fatalf("input sequence %d after a requested update", records.input.sequence)
+		checkError(t, pair.standard.CloseWrite())
+		if _, err := pair.conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("Read after close_notify = %v", err)
 		}
 	}
 }
@@ -184,7 +146,7 @@ func TestReadResumesAfterATimeoutAtEveryOffset(t *testing.T) {
 }
 
 func TestTruncatedRecordIsAnError(t *testing.T) {
-	for _, length := range []int{1, recordHeaderLength, recordOverhead} {
+	for _, length := range []int{1, 5, 22} {
 		pair := connectStandardPeer(t, true)
 		mustSucceed(pair.socket.Write(append(pair.captureRecord("first"), pair.captureRecord("second")[:length]...)))
 		checkError(t, pair.socket.Close())
@@ -200,7 +162,7 @@ func TestModifiedRecordEndsTheConnectionWithAnAlert(t *testing.T) {
 	stream[len(stream)-1] ^= 1
 	mustSucceed(pair.socket.Write(append(stream, pair.captureRecord("third")...)))
 	for _, expected := range []string{"first", ""} {
-		if received, err := io.ReadAll(pair.conn); string(received) != expected || !errors.Is(err, alertBadRecordMAC) {
+		if received, err := io.ReadAll(pair.conn); string(received) != expected || !strings.Contains(fmt.Sprint(err), "bad record MAC") {
 			t.Fatalf("received %q with error %v: expected %q", received, err, expected)
 		}
 	}
@@ -210,28 +172,10 @@ func TestModifiedRecordEndsTheConnectionWithAnAlert(t *testing.T) {
 	if _, err := pair.standard.Read(make([]byte, 1)); err == nil || err.Error() != "remote error: tls: bad record MAC" {
 		t.Errorf("the sender's Read = %v", err)
 	}
-
-	pair = connectStandardPeer(t, false)
-	record := pair.conn.records.appendData(nil, []byte("x"))
-	record[recordHeaderLength] ^= 1
-	mustSucceed(pair.conn.Conn.Write(record))
-	_, _ = pair.standard.Read(make([]byte, 1))
-	if _, err := pair.conn.Read(make([]byte, 1)); !errors.Is(err, alertBadRecordMAC) || !strings.HasPrefix(err.Error(), "remote error") {
-		t.Errorf("Read of the standard side's alert = %v", err)
-	}
 }
 
-func TestCloseSendsCloseNotifyAndInterruptsOtherCalls(t *testing.T) {
+func TestCloseInterruptsOtherCalls(t *testing.T) {
 	pair := connectStandardPeer(t, true)
-	checkError(t, pair.conn.Close())
-	// Without the end of the socket, only close_notify makes crypto/tls return io.EOF.
-	record := mustSucceed(io.ReadAll(pair.socket))
-	pair.socket.Conn = replayConn{pair.socket.Conn, bytes.NewReader(record)}
-	if _, err := pair.standard.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Errorf("Read after Close = %v", err)
-	}
-
-	pair = connectStandardPeer(t, true)
 	failures := make(chan error)
 	go func() { _, err := pair.conn.Write(make([]byte, 64<<20)); failures <- err }()
 	go func() { _, err := pair.conn.Read(make([]byte, 1)); failures <- err }()
@@ -244,19 +188,6 @@ func TestCloseSendsCloseNotifyAndInterruptsOtherCalls(t *testing.T) {
 	}
 }
 
-// replayConn reads from input, and then fails.
-type replayConn struct {
-	net.Conn
-	input *bytes.Reader
-}
-
-func (c replayConn) Read(buffer []byte) (int, error) {
-	if c.input.Len() == 0 {
-		return 0, io.ErrNoProgress
-	}
-	return c.input.Read(buffer)
-}
-
 func TestSocketOptions(t *testing.T) {
 	port, accepted := listenForTest(t, Options{}), make(chan *Conn, 1)
 	passConn := func(_ context.Context, conn *Conn) { accepted <- conn }
@@ -264,7 +195,7 @@ func TestSocketOptions(t *testing.T) {
 	for channel, timeout := range map[Channel]int{ChannelLock: 60_000, ChannelMembership: 90_000} {
 		for _, conn := range []*Conn{mustSucceed(port.Dial(t.Context(), port.Addr().String(), channel)), <-accepted} {
 			defer conn.Close()
-			checkError(t, conn.rawConn.Control(func(descriptor uintptr) {
+			checkError(t, mustSucceed(conn.socket.SyscallConn()).Control(func(descriptor uintptr) {
 				for option, expected := range map[int]int{unix.TCP_KEEPIDLE: 200, unix.TCP_USER_TIMEOUT: timeout, unix.TCP_NODELAY: 1} {
 					if value, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option); value != expected {
 						t.Errorf("channel %s: TCP option %d = %d, %v: expected %d", channel, option, value, err, expected)
@@ -283,7 +214,7 @@ func measureHeapBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-func TestWaitingConnsHoldNoBuffersAndAreCharged(t *testing.T) {
+func TestConnsAreChargedTheirMemory(t *testing.T) {
 	const pairCount = 100
 	port := listenForTest(t, Options{})
 	var handlers sync.WaitGroup
@@ -300,7 +231,7 @@ func TestWaitingConnsHoldNoBuffersAndAreCharged(t *testing.T) {
 		checkTransfer(t, conn, conn, 50_000)
 		conns = append(conns, conn)
 	}
-	if heapBytes := (measureHeapBytes() - startBytes) / (2 * pairCount); heapBytes > 4<<10 {
+	if heapBytes := (measureHeapBytes() - startBytes) / (2 * pairCount); heapBytes > connBytes/2 {
 		t.Errorf("%d heap bytes for each connection", heapBytes)
 	}
 	waitUntil(t, "the connections are charged", func() bool { return port.usedBytes.Load() == 2*pairCount*connBytes })
@@ -309,45 +240,5 @@ func TestWaitingConnsHoldNoBuffersAndAreCharged(t *testing.T) {
 	}
 	if handlers.Wait(); port.usedBytes.Load() != 0 {
 		t.Errorf("%d bytes are charged after Close", port.usedBytes.Load())
-	}
-}
-
-func TestReadAvailableNeitherWaitsNorHidesInput(t *testing.T) {
-	pair := connectStandardPeer(t, true)
-	// readUntilShort waits for the socket, and then reads as a poller does.
-	readUntilShort := func() (received []byte, err error) {
-		checkError(t, mustSucceed(pair.conn.SyscallConn()).Control(func(descriptor uintptr) {
-			events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
-			for errors.Is(err, unix.EINTR) || err == nil && events[0].Revents == 0 {
-				_, err = unix.Poll(events, -1)
-			}
-		}))
-		buffer := make([]byte, 3)
-		for count := len(buffer); count == len(buffer) && err == nil; {
-			count, err = pair.conn.ReadAvailable(buffer)
-			received = append(received, buffer[:count]...)
-		}
-		return received, err
-	}
-	var records []byte
-	pair.socket.write = func(data []byte) { records = append(records, data...) }
-	mustSucceed(pair.standard.Write([]byte("first record")))
-	mustSucceed(pair.standard.Write([]byte("last")))
-	firstLength := getRecordLength(records)
-	checkError(t, pair.standard.CloseWrite())
-	checkError(t, pair.socket.SetDeadline(time.Time{})) // CloseWrite has set one.
-	for _, step := range []struct {
-		input         []byte
-		expected      string
-		expectedError error
-	}{
-		{records[:firstLength-1], "", nil},
-		{records[firstLength-1 : firstLength+1], "first record", nil},
-		{records[firstLength+1:], "last", io.EOF},
-	} {
-		mustSucceed(pair.socket.Conn.Write(step.input))
-		if received, err := readUntilShort(); string(received) != step.expected || !errors.Is(err, step.expectedError) {
-			t.Fatalf("ReadAvailable = %q, %v, expected %q, %v", received, err, step.expected, step.expectedError)
-		}
 	}
 }

@@ -159,6 +159,7 @@ func (m *Mesh) finishDial(peer *peer, finished *dial, detached *detachedConn, er
 		var dialed *link
 		if dialed, err = m.newLink(detached); err == nil {
 			m.installLink(peer, dialed)
+			return
 		}
 	}
 	if peer.link != nil {

@@ -41,7 +41,7 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 			}
 			return ErrWrongKey
 		},
-		// recordLayer depends on this. Resumption would also save little, and use the wall clock.
+		// Resumption would save little, and use the wall clock.
 		SessionTicketsDisabled: true,
 	}, nil
 }

@@ -1,17 +1,27 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
 const (
+	// sendRecordLength is the most data in one TLS record. crypto/tls keeps, for each
+	// connection, a buffer for the largest record that it has received.
+	sendRecordLength = 3500
+	// maxKeyUsageBytes is below AES-GCM's limit for one key (RFC 8446, section 5.5). crypto/tls
+	// never starts a key update, so a connection that has sent this much is replaced.
+	maxKeyUsageBytes = 1 << 38
+	// recordUsageBytes counts a record's partial block and its authentication tag.
+	recordUsageBytes = 32
 	// maxSendLength is the most that one peer is sent in one loop iteration. It
 	// bounds the backlog of a connection whose socket is full.
-	maxSendLength = 8 * sendRecordLength
+	maxSendLength = 9 * sendRecordLength
 	// minOutputLength is the smallest buffer that Endpoint.ReadOutput is given.
 	minOutputLength = 64
 	// minStableAge is the age from which a broken connection is redialed without backoff.
@@ -20,39 +30,41 @@ const (
 
 // link is an established lock connection in the event loop.
 type link struct {
-	mesh       *Mesh
-	peer       *peer
-	connection *eventloop.Connection
-	records    recordLayer
-	startTime  time.Time
+	loopPhase
+	mesh          *Mesh
+	peer          *peer
+	plaintext     io.ReadWriter
+	keyUsageBytes int64
+	startTime     time.Time
 }
 
 func (m *Mesh) newLink(detached *detachedConn) (*link, error) {
-	created := &link{mesh: m, records: detached.records, startTime: time.Now()}
-	connection, err := m.options.Loop.Attach(detached.descriptor, created, eventloop.Options{ReadLength: eventloop.MaxReadLength})
+	created := &link{mesh: m, plaintext: detached.plaintext, startTime: time.Now()}
+	detached.stream.phase = &created.loopPhase
+	options := eventloop.Options{ReadLength: eventloop.MaxReadLength}
+	connection, err := m.options.Loop.Attach(detached.descriptor, created, options)
 	created.connection = connection
 	return created, err
 }
 
 // HandleInput implements eventloop.Handler.
 func (l *link) HandleInput(data []byte) (consumedLength int) {
-	for {
-		content, recordLength, err := l.records.openRecord(data[consumedLength:])
-		if len(content) > 0 {
-			err = l.mesh.endpoint.Receive(l.peer.member.ID, content)
+	l.input = data
+	var err error
+	for err == nil {
+		var length int
+		length, err = l.plaintext.Read(l.mesh.recordBuffer[:])
+		if length > 0 {
+			err = cmp.Or(l.mesh.endpoint.Receive(l.peer.member.ID, l.mesh.recordBuffer[:length]), err)
 		}
-		if err != nil {
-			if !errors.Is(err, io.EOF) {
-				l.mesh.options.Logger.Warn("invalid data on a lock connection", "peer", l.peer.member.Node, "error", err)
-			}
-			l.HandleClose(err)
-			return 0
-		}
-		if recordLength == 0 {
-			return consumedLength
-		}
-		consumedLength += recordLength
 	}
+	if !errors.Is(err, syscall.EAGAIN) {
+		if !errors.Is(err, io.EOF) {
+			l.mesh.options.Logger.Warn("invalid data on a lock connection", "peer", l.peer.member.Node, "error", err)
+		}
+		l.HandleClose(err)
+	}
+	return len(data)
 }
 
 // HandleWritable implements eventloop.Handler.
@@ -61,24 +73,26 @@ func (l *link) HandleWritable() { l.mesh.markReady(l.peer) }
 // HandleClose implements eventloop.Handler.
 func (l *link) HandleClose(err error) {
 	l.mesh.options.Logger.Debug("lock connection closed", "peer", l.peer.member.Node, "error", err)
-	l.mesh.closeLink(l.peer, err)
+	l.mesh.closeLink(l.peer)
 	if time.Since(l.startTime) >= minStableAge {
 		l.peer.failureCount = 0
 	}
 	l.mesh.scheduleRedial(l.peer)
 }
 
-// closeConnection ends the connection with an alert. cause may be nil.
-func (l *link) closeConnection(cause error) {
-	l.connection.Send(l.records.sealLastRecord(cause))
-	l.connection.Close()
+func (l *link) sendRecord(content []byte) {
+	l.keyUsageBytes += int64(len(content)) + recordUsageBytes
+	_, _ = l.plaintext.Write(content) // It fails only after a read has failed, which closes the link.
 }
 
 // sendOutput encrypts the endpoint's output, and continues in a later iteration
 // if the socket is full or there is more than maxSendLength.
 func (l *link) sendOutput() {
-	record := l.mesh.sendBuffer[:]
-	content := record[recordHeaderLength:][:sendRecordLength]
+	if l.keyUsageBytes >= maxKeyUsageBytes {
+		l.HandleClose(errors.New("the connection's key has reached its usage limit"))
+		return
+	}
+	content := l.mesh.recordBuffer[:]
 	sentLength, hasMore := 0, true
 	for hasMore && sentLength < maxSendLength && !l.connection.IsBlocked() {
 		length := 0
@@ -87,10 +101,7 @@ func (l *link) sendOutput() {
 			length, hasMore = length+count, count > 0
 		}
 		if length > 0 {
-			if keyUpdate := l.records.appendKeyUpdate(nil); keyUpdate != nil {
-				l.connection.Send(keyUpdate)
-			}
-			l.connection.Send(l.records.sealRecord(record, length, contentApplicationData))
+			l.sendRecord(content[:length])
 		}
 		sentLength += length
 	}

@@ -66,7 +66,8 @@ type Mesh struct {
 
 	// readyPeers have output to send in this iteration.
 	readyPeers []*peer
-	sendBuffer [sendRecordLength + recordOverhead]byte
+	// recordBuffer holds the plaintext of the record that is being sent or received.
+	recordBuffer [sendRecordLength]byte
 }
 
 // peer is the connection state of one other member.
@@ -188,16 +189,16 @@ func (m *Mesh) markReady(peer *peer) {
 func (m *Mesh) removePeer(peer *peer) {
 	peer.isRemoved = true
 	delete(m.peers, peer.member.ID)
-	m.closeLink(peer, nil)
+	m.closeLink(peer)
 	m.stopRedialTimer(peer)
 	if peer.dial != nil {
 		peer.dial.cancel()
 	}
 }
 
-func (m *Mesh) closeLink(peer *peer, cause error) {
+func (m *Mesh) closeLink(peer *peer) {
 	if peer.link != nil {
-		peer.link.closeConnection(cause)
+		peer.link.connection.Close()
 		peer.link = nil
 		m.linkCount--
 	}
@@ -217,20 +218,21 @@ func (m *Mesh) acceptConnection(detached *detachedConn, message hello) {
 	} else if peer.withdrawDial(); peer.dial != nil && message.ReceiverID < message.SenderID {
 		answer = answerDialing
 	}
-	accepted.connection.Send(accepted.records.appendData(nil, []byte{byte(answer)}))
+	accepted.sendRecord([]byte{byte(answer)})
 	if answer != answerAccepted {
-		accepted.closeConnection(nil)
+		accepted.connection.Close()
 		return
 	}
 	m.installLink(peer, accepted)
 }
 
 func (m *Mesh) installLink(peer *peer, installed *link) {
-	m.closeLink(peer, nil)
+	m.closeLink(peer)
 	m.stopRedialTimer(peer)
 	installed.peer, peer.link = peer, installed
 	m.linkCount++
 	peer.hasConnected = true
 	m.endpoint.ResetConnection(peer.member.ID)
 	m.markReady(peer)
+	installed.HandleInput(nil) // crypto/tls may have read past the hello or its answer.
 }

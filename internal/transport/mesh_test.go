@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -121,6 +122,11 @@ func (p *testPair) isDelivered() bool {
 	return bytes.Equal(p.lower.received, p.higher.output) && bytes.Equal(p.higher.received, p.lower.output)
 }
 
+func getNetConn(established *link) net.Conn {
+	conn, _ := established.plaintext.(net.Conn)
+	return conn
+}
+
 func TestSimultaneousDialEndsWithOneConnection(t *testing.T) {
 	for range 20 {
 		pair := newTestPair(t)
@@ -131,7 +137,8 @@ func TestSimultaneousDialEndsWithOneConnection(t *testing.T) {
 			return pair.isDelivered() && pair.higher.mesh.peers[1].dial == nil && pair.lower.mesh.peers[2].dial == nil
 		})
 		lowerLink, higherLink := pair.lower.mesh.peers[2].link, pair.higher.mesh.peers[1].link
-		if lowerLink == nil || higherLink == nil || !bytes.Equal(lowerLink.records.input.traffic.secret, higherLink.records.output.traffic.secret) {
+		if lowerLink == nil || higherLink == nil ||
+			getNetConn(lowerLink).LocalAddr().String() != getNetConn(higherLink).RemoteAddr().String() {
 			t.Fatalf("the members use different connections: %+v and %+v", lowerLink, higherLink)
 		}
 	}
@@ -203,15 +210,15 @@ func TestRemovedMemberIsDisconnectedAndAClosedPortIsReported(t *testing.T) {
 	pair.runUntil(func() bool { return pair.higher.refusedCount > 0 })
 }
 
-func TestLinkUpdatesItsKeyAtTheLimit(t *testing.T) {
+func TestLinkIsReplacedAtTheLimitOfItsKey(t *testing.T) {
 	pair := newTestPair(t)
 	pair.startNodes(pair.lower, pair.higher)
 	pair.runUntil(func() bool { return pair.lower.mesh.IsComplete() && pair.higher.mesh.IsComplete() })
-	output := &pair.lower.mesh.peers[2].link.records.output
-	output.sequence = maxKeyRecordCount
+	exhausted := pair.lower.mesh.peers[2].link
+	exhausted.keyUsageBytes = maxKeyUsageBytes
 	pair.lower.queueOutput(100_000)
-	if pair.runUntil(pair.isDelivered); output.sequence >= maxKeyRecordCount || pair.higher.resetCount != 1 {
-		t.Fatalf("sequence %d after %d connections", output.sequence, pair.higher.resetCount)
+	if pair.runUntil(pair.isDelivered); exhausted.keyUsageBytes != maxKeyUsageBytes {
+		t.Fatalf("the key protected %d bytes", exhausted.keyUsageBytes)
 	}
 }
 
@@ -220,9 +227,8 @@ func TestModifiedRecordReplacesTheLink(t *testing.T) {
 	pair.startNodes(pair.lower, pair.higher)
 	pair.runUntil(func() bool { return pair.lower.mesh.IsComplete() && pair.higher.mesh.IsComplete() })
 	sender := pair.lower.mesh.peers[2].link
-	record := sender.records.appendData(nil, []byte("text"))
-	record[recordHeaderLength] ^= 1
-	sender.connection.Send(record)
+	// An application data record whose authentication tag is wrong.
+	sender.connection.Send(append([]byte{23, 3, 3, 0, 21}, make([]byte, 21)...))
 	pair.runUntil(func() bool {
 		if len(pair.higher.received) > 0 {
 			t.Fatalf("received %q", pair.higher.received)

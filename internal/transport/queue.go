@@ -72,15 +72,29 @@ func (q *taskQueue) countWaitingTasks() int {
 	return len(q.waiting)
 }
 
+func (q *taskQueue) getMaxRunningCount() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.maxRunningCount
+}
+
+// setMaxRunningCount lets the running tasks finish, even if there are more than count.
+func (q *taskQueue) setMaxRunningCount(count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.maxRunningCount = count
+}
+
 // takeTask requires q.mutex. It returns false if no task can start.
 func (q *taskQueue) takeTask() (task, bool) {
-	if len(q.waiting) == 0 || q.activeCount == maxActiveCount || q.runningCount == q.maxRunningCount {
+	if len(q.waiting) == 0 || q.activeCount == maxActiveCount || q.runningCount >= q.maxRunningCount {
 		return task{}, false
 	}
 	index, last := rand.N(len(q.waiting)), len(q.waiting)-1
 	taken := q.waiting[index]
 	q.waiting[index], q.waiting[last] = q.waiting[last], task{}
-	if q.waiting = q.waiting[:last]; last == 0 {
+	q.waiting = q.waiting[:last]
+	if last == 0 {
 		q.waiting = nil
 	}
 	q.activeCount++
@@ -124,7 +138,7 @@ func (q *taskQueue) runTask(current task) (next task, ok bool) {
 			if !isExempt {
 				timer.Reset(q.evictionAge - q.stallAge)
 			}
-		case len(q.waiting) > 0 && q.runningCount == q.maxRunningCount:
+		case len(q.waiting) > 0 && q.runningCount >= q.maxRunningCount:
 			cancel(errEvicted)
 		default:
 			timer.Reset(evictionCheckInterval)
@@ -137,7 +151,8 @@ func (q *taskQueue) runTask(current task) (next task, ok bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	timer.Stop()
-	if isFinished = true; !isStalled {
+	isFinished = true
+	if !isStalled {
 		q.activeCount--
 	}
 	if isExempt {

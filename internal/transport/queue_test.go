@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// handshakeRecordType is the first byte of a ClientHello.
+const handshakeRecordType = 22
+
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
@@ -126,12 +129,12 @@ func TestMembershipDoesNotWaitForOtherHandshakes(t *testing.T) {
 
 func TestStalledClientsDoNotExcludeOthers(t *testing.T) {
 	server, client := startClosingServer(t), listenForTest(t, Options{})
-	for range maxHandshakeCount {
+	for range minSlotCount {
 		socket := mustSucceed(net.Dial("tcp", server.Addr().String()))
 		defer socket.Close()
-		mustSucceed(socket.Write([]byte{contentHandshake}))
+		mustSucceed(socket.Write([]byte{handshakeRecordType}))
 	}
-	waitUntil(t, "all stalled handshakes run", func() bool { return server.usedBytes.Load() == maxHandshakeCount*handshakeBytes })
+	waitUntil(t, "all stalled handshakes run", func() bool { return server.GetHandshakeBytes() == minSlotCount*handshakeBytes })
 	checkError(t, dialAndDrain(t.Context(), client, server, ChannelLock))
 }
 
@@ -149,5 +152,17 @@ func TestHandshakeThatWaitedTooLongIsRefused(t *testing.T) {
 	cancel()
 	if err := <-result; err == nil {
 		t.Fatal("the handshake ran")
+	}
+}
+
+func TestOversizedHandshakeIsRefusedBeforeItsTimeout(t *testing.T) {
+	port := listenForTest(t, Options{})
+	client := mustSucceed(net.Dial("tcp", port.Addr().String()))
+	defer client.Close()
+	// A record of 16 KiB that starts a ClientHello of 60 KiB.
+	mustSucceed(client.Write(append([]byte{handshakeRecordType, 3, 1, 0x40, 0, 1, 0, 0xf0, 0}, make([]byte, 16000)...)))
+	settings := handshake{socket: mustSucceed(port.listener.AcceptTCP()), scheduler: port.lockAndAdminHandshakes}
+	if _, _, err := port.runHandshake(t.Context(), settings); !errors.Is(err, errHandshakeTooLong) {
+		t.Fatalf("runHandshake = %v, expected %v", err, errHandshakeTooLong)
 	}
 }

@@ -65,8 +65,9 @@ type Transport struct {
 	// Membership's handshakes never wait for those of the other channels, since
 	// a node whose lease renewal is late is declared dead.
 	membershipHandshakes, lockAndAdminHandshakes *handshakeScheduler
-	// usedBytes is the charge for dials, handshakes and open Conns.
-	usedBytes atomic.Int64
+	// usedBytes is the memory of dials and open Conns, and inboundBytes that of accepted
+	// sockets until their handshakes end.
+	usedBytes, inboundBytes atomic.Int64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -90,7 +91,9 @@ func Listen(options Options) (*Transport, error) {
 		options: options, tlsConfig: tlsConfig,
 		membershipHandshakes: newHandshakeScheduler(membershipLimits), lockAndAdminHandshakes: newHandshakeScheduler(lockAndAdminLimits),
 	}
-	if transport.listener, err = listenTCP(address); err != nil {
+	transport.SetHandshakeLimit(0)
+	transport.listener, err = listenTCP(address)
+	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	if !address.IP.IsUnspecified() {
