@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os/signal"
 	"strconv"
 	"strings"
@@ -17,12 +18,15 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
-func init() { commandConstructors = append(commandConstructors, newBenchCommand, newBenchLoadCommand) }
+func init() {
+	commandConstructors = append(commandConstructors, newBenchCommand, newBenchLoadCommand)
+}
 
 // defaultResourcesPerNode is a tenth of the studio's.
 const defaultResourcesPerNode = workload.ResourcesPerNode / 10
@@ -37,6 +41,7 @@ type benchFlags struct {
 	socketPath       string
 	index            int
 	startTime        string
+	clockServer      string
 	clockUncertainty time.Duration
 	schedule         load.Schedule
 	mergeDirectory   string
@@ -51,7 +56,7 @@ func newBenchCommand() *cobra.Command {
 		Long: "Run a scenario on a local cluster that it starts and stops.\n\n" +
 			"For running daemons, give each machine's `bench` the same flags with --start-time and\n" +
 			"--output, copy the output directories to one place, and run `bench --merge` there.\n\n" +
-			"The exit status is nonzero on a violation or an unplanned failure.",
+			"The exit status is nonzero on a violation, or if a healthy node fails or is suspended.",
 		Args: cobra.NoArgs,
 		RunE: runUntilInterrupted(f.runBench),
 	}
@@ -59,6 +64,7 @@ func newBenchCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar((*string)(&options.Scenario), "scenario", string(workload.Studio), fmt.Sprintf("one of %v", workload.Scenarios))
 	flags.StringVar((*string)(&options.Names), "names", string(workload.Frames), fmt.Sprintf("one of %v", workload.Shapes))
+	flags.BoolVar(&options.AllowsDelegation, "allow-delegation", false, "request every lock with the AllowDelegation option")
 	flags.IntVar(&options.NodeCount, "nodes", 8, "number of nodes")
 	flags.Int64Var(&options.ResourceCount, "resources", 0, fmt.Sprintf("number of held resources (default %d per node)", defaultResourcesPerNode))
 	flags.Float64Var(&options.Rate, "rate", 0, fmt.Sprintf("operations per second of the cluster; 0 saturates (default %.0f per node)", workload.RatePerNode))
@@ -70,6 +76,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "output", "", "`directory` that keeps the history, the logs and "+bench.MemoryFileName)
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 
+	flags.StringVar(&options.DaemonBinary, "daemon-binary", "", "run the daemons of the loftlock executable at this `path`")
 	flags.Var(&f.memoryCap, "memory-cap", "lock-memory cap of each node (default 1.5GB per 625,000 resources per node)")
 	flags.Lookup("memory-cap").DefValue = "" // The help would add "(default 0B)".
 	flags.Float64Var(&f.options.Fill, "fill", 0, "size each node's cap so that the held locks take about this `fraction` of it")
@@ -90,15 +97,32 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.schedule.IsRejoining, "rejoin", false, "replace this machine's load process after its node failed, with the same flags and --index")
 	flags.DurationVar(&f.schedule.PreloadTime, "preload-time", 30*time.Second, "time allowed for taking the held locks")
 	flags.DurationVar(&f.schedule.SettleTime, "settle-time", 10*time.Second, "time allowed for the audit, and for the echo daemons to connect")
-	flags.DurationVar(&f.clockUncertainty, "clock-uncertainty", 100*time.Millisecond, "largest difference between the machines' wall clocks")
+	flags.StringVar(&f.clockServer, "clock-server", "", "measure this machine's clock against the clock server at `HOST:PORT`")
+	flags.DurationVar(&f.clockUncertainty, "clock-uncertainty", 100*time.Millisecond, "without --clock-server, the largest difference between the machines' wall clocks")
 	flags.StringVar(&f.schedule.EchoKeyFile, "echo-key-file", "", "key `file` that all machines share; without it the echo floor is skipped")
 	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
 	flags.StringVar(&f.mergeDirectory, "merge", "", "run nothing: report on the output directories below this `directory`")
 	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
-	for _, localFlag := range []string{"memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "join", "baseline", "load-report-delay", "forced-migrations"} {
+	for _, localFlag := range []string{"daemon-binary", "memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "join", "baseline", "load-report-delay", "forced-migrations"} {
 		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
 	}
+	command.AddCommand(newClockServerCommand())
 	return command
+}
+
+func newClockServerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "clock-server [HOST]:PORT",
+		Short: "Serve the reference clock for `bench --clock-server` over UDP, until interrupted",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			connection, err := new(net.ListenConfig).ListenPacket(command.Context(), "udp", arguments[0])
+			if err != nil {
+				return err
+			}
+			return load.ServeClock(command.Context(), connection, history.NewWallClock())
+		},
+	}
 }
 
 func (f *benchFlags) runBench(command *cobra.Command, _ []string) (err error) {
@@ -173,7 +197,7 @@ func (f *benchFlags) runOnMachine(command *cobra.Command) (err error) {
 		return errors.New("--start-time needs --output and a positive --clock-uncertainty")
 	}
 	options := load.Options{Plan: f.options.Plan, Index: f.index, SocketPath: f.socketPath, Directory: f.options.Directory}
-	options.ClockUncertainty = f.clockUncertainty
+	options.ClockUncertainty, options.ClockServer = f.clockUncertainty, f.clockServer
 	// Only the operator knows whether the cluster has a fence that stops clients.
 	options.FenceStopsClients = command.Flags().Changed("fence-method") && f.options.Cluster.FenceMethod == string(fence.MethodAgent)
 	options.UnpinsHeavyMaster = strings.EqualFold(string(f.options.Failure), string(bench.FailureNone))

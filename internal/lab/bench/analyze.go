@@ -20,6 +20,9 @@ const MemoryFileName = "memory.csv"
 // evictionSlack is how long before a fault a paused or killed load process may have last run.
 const evictionSlack = 2 * time.Second
 
+// suspensionSlack is how long after a fault a paused load process may report the suspension that it caused.
+const suspensionSlack = 2 * time.Second
+
 // recovery is the removal of one incarnation of a node.
 type recovery struct {
 	node        uint32
@@ -43,9 +46,11 @@ type analysis struct {
 // Analyze checks the history in and below directory and computes the run's
 // figures. plannedFailures lists the nodes that were made to fail by other means.
 func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Result, error) {
-	timelines, timelineErr := history.ReadLogs[load.Timeline](directory, load.TimelineSuffix)
-	faults, faultErr := history.ReadLogs[FaultRecord](directory, faultSuffix)
-	samples, sampleErr := history.ReadLogs[load.Sample](directory, load.SampleSuffix)
+	timelines, timelineErr := history.ReadLogs[load.Timeline](directory, load.TimelineSuffix, nil)
+	faults, faultErr := history.ReadLogs[FaultRecord](directory, faultSuffix, nil)
+	samples, sampleErr := history.ReadLogs(directory, load.SampleSuffix, func(sample *load.Sample, c *history.ClockCorrection) {
+		sample.Time = c.CorrectTime(sample.Time)
+	})
 	events, eventErr := history.ReadEvents(directory)
 	switch err := cmp.Or(timelineErr, faultErr, sampleErr, eventErr); {
 	case err != nil:
@@ -72,6 +77,7 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 		return nil, err
 	}
 	a.countUnplannedFailures(sessions)
+	a.countUnplannedSuspensions(events)
 	report, err := history.Check(ctx, directory)
 	if err != nil {
 		return nil, err
@@ -153,6 +159,27 @@ func (a *analysis) countUnplannedFailures(sessions []history.Session) {
 		if session.Ending != history.Closed && !isPlanned {
 			a.result.UnplannedFailureCount++
 			a.result.UnplannedFailureNodes = append(a.result.UnplannedFailureNodes, session.Node)
+		}
+	}
+}
+
+// countUnplannedSuspensions counts the expired leases of nodes that no fault had hit, outside an outage of the cluster.
+func (a *analysis) countUnplannedSuspensions(events []history.Event) {
+	for _, event := range events {
+		if event.Type != history.EventSuspended {
+			continue
+		}
+		isWithin := func(start, end time.Duration) bool { return start <= event.Time && event.Time-suspensionSlack <= end }
+		isHit := slices.ContainsFunc(a.faults, func(fault FaultRecord) bool {
+			nodes := slices.Concat(fault.EvictableNodes, fault.StalledNodes)
+			return isWithin(fault.Start, fault.End) && slices.Contains(nodes, int(event.Node))
+		})
+		isInOutage := slices.ContainsFunc(events, func(other history.Event) bool {
+			return other.Type == history.EventOutage && isWithin(other.Time, other.End)
+		})
+		if !isHit && !isInOutage {
+			a.result.UnplannedSuspensionCount++
+			a.result.UnplannedSuspensionNodes = append(a.result.UnplannedSuspensionNodes, event.Node)
 		}
 	}
 }

@@ -165,3 +165,32 @@ func TestShotMoveIsTimedUntilItsGrantsAreLocal(t *testing.T) {
 		t.Errorf("delays = %v with %+v, expected %v and one local move", delays, a.result.HotShots, expected)
 	}
 }
+
+func TestSuspensionOfAHealthyNodeFailsTheRun(t *testing.T) {
+	for _, test := range []struct {
+		node                  uint32
+		second, expectedCount int
+	}{{1, 104, 0}, {1, 110, 1}, {2, 104, 1}, {3, 111, 0}} {
+		directory := writeRun(t, history.Record{Type: history.Granted})
+		writeValues(t, filepath.Join(directory, "stall"+faultSuffix),
+			FaultRecord{Name: stallName, Start: 103 * time.Second, End: 105 * time.Second, StalledNodes: []int{1}})
+		writeValues(t, filepath.Join(directory, "suspension"+history.EventSuffix),
+			history.Event{Type: history.EventSuspended, Time: time.Duration(test.second) * time.Second, Node: test.node})
+		result, err := Analyze(t.Context(), directory, []int{3})
+		requireNoError(t, err)
+		if result.UnplannedSuspensionCount != test.expectedCount || (result.Err() != nil) != (test.expectedCount > 0) {
+			t.Errorf("%+v: %d unplanned suspensions, error %v", test, result.UnplannedSuspensionCount, result.Err())
+		}
+	}
+}
+
+func TestLateFramesAndGrantsWithoutNetwork(t *testing.T) {
+	// Nodes 1 and 2 have 200 measured requests each. Node 3 has 100, which wait for 50 ms.
+	directory := writeRun(t, history.Record{Type: history.Granted, Tag: uint8(loftlock.PathFirstUse)})
+	result, err := Analyze(t.Context(), directory, []int{3})
+	requireNoError(t, err)
+	if result.NoNetworkFraction != 0.4 || result.LateFrameFraction != 0.2 {
+		t.Errorf("no_network_fraction = %g and late_frame_fraction = %g, expected 0.4 and 0.2",
+			result.NoNetworkFraction, result.LateFrameFraction)
+	}
+}

@@ -30,6 +30,7 @@ type injection struct {
 	status         *wire.ClusterStatus
 	node, peer     int
 	evictableNodes []int
+	stalledNodes   []int
 }
 
 // fault is a kind of fault. After inject, the runner starts any stopped node.
@@ -49,7 +50,7 @@ var faults = map[string]fault{
 	"restart":         {inject: func(_ context.Context, i *injection) error { return i.killDaemon(i.allowEviction()) }},
 	"freeze":          {inject: freezeNode},
 	"freeze-both":     {inject: func(ctx context.Context, i *injection) error { return i.pauseWorker(ctx, freezeNode) }},
-	"stall":           {inject: func(ctx context.Context, i *injection) error { return i.pauseNodes(ctx, stallDuration, i.node) }},
+	stallName:         {inject: func(ctx context.Context, i *injection) error { return i.pauseNodes(ctx, stallDuration, i.node) }},
 	"pause-client":    {inject: pauseClient},
 	"quorum-loss":     {inject: pauseMajority, selectNode: getCoordinator, isOutage: true},
 	"restart-cluster": {inject: restartCluster, isOutage: true},
@@ -119,6 +120,7 @@ func freezeNode(ctx context.Context, i *injection) error {
 
 // pauseWorker keeps the node's load process stopped while inject runs.
 func (i *injection) pauseWorker(ctx context.Context, inject func(context.Context, *injection) error) error {
+	i.stalledNodes = append(i.stalledNodes, i.node)
 	worker := i.workers[i.node-1]
 	return errors.Join(worker.sendSignal(syscall.SIGSTOP), inject(ctx, i), worker.sendSignal(syscall.SIGCONT))
 }
@@ -129,6 +131,7 @@ func pauseClient(ctx context.Context, i *injection) error {
 }
 
 func (i *injection) pauseNodes(ctx context.Context, duration time.Duration, nodes ...int) (err error) {
+	i.stalledNodes = append(i.stalledNodes, nodes...)
 	for _, node := range nodes {
 		err = errors.Join(err, i.cluster.PauseNode(node))
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
@@ -23,8 +24,6 @@ const (
 	studioCapBytes = 1_500_000_000
 	// minDefaultCapBytes keeps a small run's cap above a daemon's fixed needs.
 	minDefaultCapBytes = 16 << 20
-	// minDefaultCapBytesPerNode lets one group hold an asset on which every node has its locks.
-	minDefaultCapBytesPerNode = 112 << 10
 	// overloadCapDivisor lowers the default cap so that the scans fill it within seconds.
 	// Opaque names fill it that fast anyway, and their held locks would not fit.
 	overloadCapDivisor = 4
@@ -47,6 +46,8 @@ type Options struct {
 	load.Plan
 	// Cluster needs no Directory or NodeCount. A MemoryCap of zero selects the studio's proportion.
 	Cluster localcluster.Options
+	// DaemonBinary, if set, is another version's executable for the daemons. The load processes run Cluster.Binary.
+	DaemonBinary string
 	// Directory receives the history, the samples and the cluster's own
 	// directory. It must be empty or absent. The default is a temporary
 	// directory, which is removed unless the run fails.
@@ -113,11 +114,12 @@ func (o *Options) normalize() (err error) {
 	if o.Faults, err = parseFaults(o.Faults, o.NodeCount); err != nil {
 		return err
 	}
-	if o.AddsNode && (len(o.Faults) > 0 || o.HasPlacements() || o.Scenario == workload.Overload) {
-		return errors.New("a node can join in the studio, stale-reports and migration-race scenarios only, without faults")
+	hasOwnEvents := o.HasPlacements() || o.Scenario == workload.Overload || o.Scenario == workload.Stalls
+	if o.AddsNode && (len(o.Faults) > 0 || hasOwnEvents) {
+		return errors.New("a node can join in the studio, job-launch, stale-reports and migration-race scenarios only, without faults")
 	}
-	if len(o.Faults) > 0 && (o.HasPlacements() || o.Scenario == workload.Overload) {
-		return errors.New("faults can be injected into the studio, stale-reports and migration-race scenarios only")
+	if len(o.Faults) > 0 && hasOwnEvents {
+		return errors.New("faults can be injected into the studio, job-launch, stale-reports and migration-race scenarios only")
 	}
 	if o.Report == nil {
 		o.Report = func(string, ...any) {}
@@ -128,7 +130,7 @@ func (o *Options) normalize() (err error) {
 		if o.Scenario == workload.Overload && o.Names != workload.Opaque {
 			cluster.MemoryCap /= overloadCapDivisor
 		}
-		cluster.MemoryCap = max(cluster.MemoryCap, minDefaultCapBytes, minDefaultCapBytesPerNode*int64(o.NodeCount))
+		cluster.MemoryCap = max(cluster.MemoryCap, minDefaultCapBytes, placement.ComputeMinCap(o.NodeCount+1))
 	}
 	if o.Fill != 0 {
 		if !(o.Fill >= 0.01 && o.Fill < 1) {

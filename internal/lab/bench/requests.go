@@ -25,6 +25,9 @@ const (
 // missLatency is recorded for a request that was refused or never answered.
 const missLatency = time.Hour
 
+// frameDeadline is the duration of one frame at 24 frames a second.
+const frameDeadline = 42 * time.Millisecond
+
 // request is one request of a session, with its answer.
 type request struct {
 	// tag is the Request record's: an activity, or an echo's leg count.
@@ -62,6 +65,8 @@ type sessionSummary struct {
 	histograms                   histograms
 	operationCount, refusedCount int64
 	grantCount, localCount       int64
+	noNetworkCount               int64
+	frameCount, lateFrameCount   int64
 	scanRefusedCount             int64
 	lastRefusalTime              time.Duration
 	preloadStart, preloadEnd     time.Duration
@@ -142,8 +147,23 @@ func (s *sessionSummary) addRequest(current *request) {
 	case answer.Type == history.Granted:
 		s.addGrant(current, activity, loftlock.Path(answer.Tag))
 	case isRefused || answer.Type == 0:
-		s.histograms.record("all", missLatency)
+		s.addAcquire(current, activity)
 		s.addNonConflicting(current, activity)
+	}
+}
+
+// addAcquire records a grant or a miss, whether or not it waited for a conflicting lock.
+func (s *sessionSummary) addAcquire(current *request, activity workload.Activity) {
+	latency := current.getLatency()
+	s.histograms.record("all", latency)
+	switch {
+	case activity == workload.SearchDirectory || activity == workload.ReadJobAsset:
+		s.histograms.record("job_launch", latency)
+	case activity == workload.Playback && !s.isStalled(s.session.Node, current.scheduled):
+		s.frameCount++
+		if latency > frameDeadline {
+			s.lateFrameCount++
+		}
 	}
 }
 
@@ -153,12 +173,17 @@ func (s *sessionSummary) addGrant(current *request, activity workload.Activity, 
 	if isLocal {
 		s.localCount++
 	}
-	s.histograms.record("all", latency)
+	if path == 0 {
+		s.noNetworkCount++
+	}
+	s.addAcquire(current, activity)
 	s.histograms.record("send_delay", current.sent-current.scheduled)
 	switch activity {
 	case workload.EditShot:
 		s.histograms.record("hot_shot", latency)
 		s.shotGrants = append(s.shotGrants, shotGrant{current.scheduled - s.TrafficStart, isLocal})
+	case workload.PublishJobAsset:
+		s.histograms.record("job_publication", latency)
 	case workload.Publish:
 		s.histograms.record("reader_revocation", latency)
 	}
@@ -179,6 +204,9 @@ func (s *sessionSummary) addGrant(current *request, activity workload.Activity, 
 func (s *sessionSummary) addNonConflicting(current *request, activity workload.Activity) {
 	latency := current.getLatency()
 	s.histograms.record(classNonConflicting, latency)
+	if s.Scenario == workload.Stalls && !s.isStalled(s.session.Node, current.scheduled) {
+		s.histograms.record("unstalled_nodes", latency)
+	}
 	if s.join != nil {
 		s.histograms.record(s.join.classify(current.scheduled), latency)
 		return
@@ -239,14 +267,18 @@ func (a *analysis) summarizeRequests(directory string) (sessions []history.Sessi
 	result.AcquireP50, result.AcquireP99, result.AcquireP999 = acquire.P50, acquire.P99, acquire.P999
 	result.EchoP50, result.EchoP99, result.EchoP999 = echo.P50, echo.P99, echo.P999
 
-	var operationCount, grantCount, localCount int64
+	var operationCount, grantCount, localCount, noNetworkCount, frameCount, lateFrameCount int64
 	for _, summary := range summaries {
 		sessions = append(sessions, summary.session)
 		operationCount, grantCount, localCount = operationCount+summary.operationCount, grantCount+summary.grantCount, localCount+summary.localCount
+		noNetworkCount += summary.noNetworkCount
+		frameCount += summary.frameCount
+		lateFrameCount += summary.lateFrameCount
 		result.RefusedCount += summary.refusedCount
 		result.PreloadSeconds = max(result.PreloadSeconds, (summary.preloadEnd - summary.preloadStart).Seconds())
 	}
 	result.OpsPerSecond, result.LocalGrantFraction = divide(operationCount, a.Duration.Seconds()), divide(localCount, grantCount)
+	result.NoNetworkFraction, result.LateFrameFraction = divide(noNetworkCount, result.Latency["all"].Count), divide(lateFrameCount, frameCount)
 	result.OpsPerDaemonCPUSecond = divide(result.OpsPerSecond, result.DaemonCores)
 	a.summarizeRequestsByNode(summaries)
 	a.summarizeRecoveries(summaries)
@@ -279,6 +311,7 @@ func (a *analysis) summarizeRequestsByNode(summaries []*sessionSummary) {
 		if node.AcquireP99 = latency.P99; latency.P99 > result.Latency["worst_node"].P99 {
 			result.WorstNode, result.Latency["worst_node"] = node.Node, latency
 		}
+		result.WorstNodeP99, result.WorstNodeP999 = max(result.WorstNodeP99, latency.P99), max(result.WorstNodeP999, latency.P999)
 	}
 	if slices.Sort(shotDelays); len(shotDelays) > 0 {
 		result.HotShots.MedianSeconds, result.HotShots.MaxSeconds = shotDelays[len(shotDelays)/2].Seconds(), slices.Max(shotDelays).Seconds()

@@ -25,6 +25,10 @@ type Result struct {
 	EchoP99            float64 `json:"echo_p99_us"`
 	EchoP999           float64 `json:"echo_p999_us"`
 	LocalGrantFraction float64 `json:"local_grant_fraction"`
+	NoNetworkFraction  float64 `json:"no_network_fraction"`
+	LateFrameFraction  float64 `json:"late_frame_fraction"`
+	WorstNodeP99       float64 `json:"worst_node_p99_us"`
+	WorstNodeP999      float64 `json:"worst_node_p999_us"`
 	RefusedCount       int64   `json:"refused_count"`
 	// Latency holds the distribution of each class of request that occurred.
 	Latency        map[string]Latency `json:"latency"`
@@ -55,14 +59,16 @@ type Result struct {
 	LoadCores             float64 `json:"load_cores"`
 	OpsPerDaemonCPUSecond float64 `json:"ops_per_daemon_cpu_second"`
 
-	RecoverySeconds       float64         `json:"recovery_seconds"`
-	OutageSeconds         float64         `json:"outage_seconds"`
-	UnplannedFailureCount int             `json:"unplanned_failure_count"`
-	UnplannedFailureNodes []uint32        `json:"unplanned_failure_nodes,omitempty"`
-	Faults                []FaultRecord   `json:"faults,omitempty"`
-	Overload              *OverloadResult `json:"overload,omitempty"`
-	Join                  *JoinResult     `json:"join,omitempty"`
-	Nodes                 []NodeResult    `json:"node_results"`
+	RecoverySeconds          float64         `json:"recovery_seconds"`
+	OutageSeconds            float64         `json:"outage_seconds"`
+	UnplannedFailureCount    int             `json:"unplanned_failure_count"`
+	UnplannedFailureNodes    []uint32        `json:"unplanned_failure_nodes,omitempty"`
+	UnplannedSuspensionCount int             `json:"unplanned_suspension_count"`
+	UnplannedSuspensionNodes []uint32        `json:"unplanned_suspension_nodes,omitempty"`
+	Faults                   []FaultRecord   `json:"faults,omitempty"`
+	Overload                 *OverloadResult `json:"overload,omitempty"`
+	Join                     *JoinResult     `json:"join,omitempty"`
+	Nodes                    []NodeResult    `json:"node_results"`
 
 	CheckedGrantCount int64           `json:"checked_grant_count"`
 	ViolationCount    int64           `json:"violation_count"`
@@ -122,10 +128,11 @@ type NodeResult struct {
 	Cores                   float64 `json:"cores"`
 }
 
-// Err returns an error if the run had a violation or an unplanned failure.
+// Err returns an error if the run had a violation, or if a healthy node failed or was suspended.
 func (r *Result) Err() error {
-	if r.ViolationCount > 0 || r.UnplannedFailureCount > 0 {
-		return fmt.Errorf("the run had %d violations and %d unplanned failures", r.ViolationCount, r.UnplannedFailureCount)
+	if r.ViolationCount > 0 || r.UnplannedFailureCount > 0 || r.UnplannedSuspensionCount > 0 {
+		return fmt.Errorf("the run had %d violations, %d unplanned failures and %d unplanned suspensions",
+			r.ViolationCount, r.UnplannedFailureCount, r.UnplannedSuspensionCount)
 	}
 	return nil
 }

@@ -33,6 +33,8 @@ const (
 type runner struct {
 	Options
 	cluster *localcluster.Cluster
+	// loadBinary is the executable of the load processes.
+	loadBinary string
 	// workers holds the latest load process of each node, by index.
 	workers  []*worker
 	timeline load.Timeline
@@ -107,6 +109,16 @@ func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Co
 		r.Report("Starting %d nodes with a cap of %s", r.NodeCount, bytesize.Format(r.Cluster.MemoryCap))
 	}
 	r.Cluster.Directory = filepath.Join(r.Directory, "cluster")
+	r.loadBinary = r.Cluster.Binary
+	if r.loadBinary == "" {
+		r.loadBinary, err = os.Executable()
+		if err != nil {
+			return err
+		}
+	}
+	if r.DaemonBinary != "" {
+		r.Cluster.Binary, r.Cluster.IsOtherVersion = r.DaemonBinary, true
+	}
 	startContext, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
 	if r.cluster, err = localcluster.Start(startContext, r.Cluster); err != nil {
@@ -149,7 +161,7 @@ func (r *runner) loadCluster(ctx context.Context) error {
 
 func (r *runner) startWorker(index int) (*worker, error) {
 	options := load.Options{Plan: r.Plan, Index: index, SocketPath: r.cluster.GetSocketPath(index + 1), Directory: r.Directory}
-	return startWorker(r.cluster.GetBinary(), options)
+	return startWorker(r.loadBinary, options)
 }
 
 func (r *runner) sendCommand(command load.Command) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,6 +82,36 @@ func TestHeavyMasterIsKilled(t *testing.T) {
 	})
 }
 
+func TestMixedNamesOnDaemonsThatInitializeThemselves(t *testing.T) {
+	options := makeOptions(workload.HeavyMaster, 4)
+	options.Names, options.DaemonBinary = workload.Mixed, clustertest.BuildBinary(t)
+	result := runChecked(t, options)
+	requirePositive(t, map[string]float64{
+		"recovery_seconds":                        result.RecoverySeconds,
+		"the heavy master's resources above half": float64(result.Nodes[3].MasteredResources - 6000),
+	})
+}
+
+func TestJobLaunchWithDelegation(t *testing.T) {
+	options := makeOptions(workload.JobLaunch, 3)
+	options.Names, options.AllowsDelegation, options.Duration = workload.Mixed, true, 3500*time.Millisecond
+	result := runChecked(t, options)
+	requirePositive(t, map[string]float64{
+		"job_launch": float64(result.Latency["job_launch"].Count), "no_network_fraction": result.NoNetworkFraction,
+	})
+}
+
+func TestNodeDiesDuringAStall(t *testing.T) {
+	result := runChecked(t, makeOptions(workload.Stalls, 4))
+	kill, stall := result.Faults[len(result.Faults)-2], result.Faults[len(result.Faults)-1]
+	if kill.Name != string(FailureKill) || stall.Name != stallName || kill.Start < stall.Start || kill.Start > stall.End {
+		t.Errorf("the faults are %+v, expected a kill within the last stall", result.Faults)
+	}
+	requirePositive(t, map[string]float64{
+		"recovery_seconds": result.RecoverySeconds, "unstalled_nodes": float64(result.Latency["unstalled_nodes"].Count),
+	})
+}
+
 func TestSaturatedMigrationRace(t *testing.T) {
 	options := makeOptions(workload.MigrationRace, 3)
 	options.Rate, options.Duration = 0, time.Second
@@ -111,12 +142,16 @@ func TestIndependentLoadProcessesAreMerged(t *testing.T) {
 	cluster, directory := clustertest.Start(t, localcluster.Options{NodeCount: nodeCount}), t.TempDir()
 	keyFile := filepath.Join(directory, "key")
 	requireNoError(t, config.NewKey().Write(keyFile))
-	startTime, results := strconv.FormatInt(time.Now().Unix()+3, 10), make(chan error)
+	// The start time is on the reference clock, which is an hour ahead.
+	reference, err := net.ListenPacket("udp", "127.0.0.1:0")
+	requireNoError(t, err)
+	go func() { _ = load.ServeClock(t.Context(), reference, history.NewWallClock().Add(time.Hour)) }()
+	startTime, results := strconv.FormatInt(time.Now().Add(time.Hour).Unix()+3, 10), make(chan error)
 	for node := 1; node <= nodeCount; node++ {
 		command := exec.CommandContext(clustertest.NewContext(t), cluster.GetBinary(), "bench", "--nodes", strconv.Itoa(nodeCount),
 			"--resources", "900", "--rate", "1000", "--warmup", "0s", "--duration", "1s", "--preload-time", "3s", "--settle-time", "1s",
 			"--start-time", startTime, "--socket", cluster.GetSocketPath(node), "--echo-key-file", keyFile,
-			"--output", filepath.Join(directory, strconv.Itoa(node)))
+			"--clock-server", reference.LocalAddr().String(), "--output", filepath.Join(directory, strconv.Itoa(node)))
 		command.Stderr = t.Output()
 		go func() { results <- command.Run() }()
 	}

@@ -30,6 +30,8 @@ type FaultRecord struct {
 	End   time.Duration `json:"end_ns"`
 	// EvictableNodes lists the nodes that the fault may cost their locks.
 	EvictableNodes []int `json:"evictable_nodes"`
+	// StalledNodes lists the nodes that the fault pauses, which may suspend them.
+	StalledNodes []int `json:"stalled_nodes,omitempty"`
 }
 
 // runScenario runs the scenario's events, or the faults.
@@ -42,6 +44,8 @@ func (r *runner) runScenario(ctx context.Context) error {
 		return r.failNode(ctx, r.GetHeavyNode()+1, r.Failure)
 	case r.Scenario == workload.Overload:
 		return r.killNodesInTurn(ctx)
+	case r.Scenario == workload.Stalls:
+		return r.runStalls(ctx)
 	case r.AddsNode:
 		return r.joinSpareNode(ctx)
 	case len(r.Faults) > 0:
@@ -52,8 +56,7 @@ func (r *runner) runScenario(ctx context.Context) error {
 
 // failNode makes node fail for good, and returns once the others have removed it.
 func (r *runner) failNode(ctx context.Context, node int, failure Failure) error {
-	r.Report("Node %d fails (%s)", node, failure)
-	r.faultLog.Append(FaultRecord{Name: string(failure), Start: boottime.Now(), End: forever, EvictableNodes: []int{node}})
+	r.recordFailure(node, failure)
 	injectFailure := r.killDaemon
 	if failure == FailureFreeze {
 		injectFailure = r.cluster.PauseNode
@@ -62,6 +65,11 @@ func (r *runner) failNode(ctx context.Context, node int, failure Failure) error 
 		return err
 	}
 	return r.waitForRemoval(ctx, node)
+}
+
+func (r *runner) recordFailure(node int, failure Failure) {
+	r.Report("Node %d fails (%s)", node, failure)
+	r.faultLog.Append(FaultRecord{Name: string(failure), Start: boottime.Now(), End: forever, EvictableNodes: []int{node}})
 }
 
 // waitForRemoval waits until node is no member. It then kills the daemon, which a fence by lease leaves behind.
@@ -176,6 +184,7 @@ func (r *runner) injectFault(ctx context.Context, name string) error {
 		_, err = r.restoreCluster(ctx)
 	}
 	record.End, record.EvictableNodes = boottime.Now(), current.evictableNodes
+	record.StalledNodes = current.stalledNodes
 	r.faultLog.Append(record)
 	return errors.Join(err, r.replaceWorkers())
 }

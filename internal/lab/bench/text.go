@@ -25,6 +25,10 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	writeLine("Scenario", "%s, %d nodes, %d resources (%s), %d held locks, seed %d", r.Scenario, r.NodeCount, r.ResourceCount, r.Names, r.HeldLockCount, r.Seed)
 	writeLine("Throughput", "%.0f operations/s, %.0f%% of grants local, %d refusals", r.OpsPerSecond, 100*r.LocalGrantFraction, r.RefusedCount)
+	if r.WorstNode != 0 {
+		writeLine("Acquires", "%.1f%% needed no network; %.3f%% of playback frames waited over %v; the worst node is %d",
+			100*r.NoNetworkFraction, 100*r.LateFrameFraction, frameDeadline, r.WorstNode)
+	}
 	writeLine("Memory", "peak %.1f%% of the cap by the daemon's count, %.1f%% by the kernel's; idle daemon %s",
 		100*r.PeakLockMemoryFraction, 100*r.PeakResidentFraction, bytesize.Format(r.IdleResidentBytes))
 	writeLine("", "%.1f bytes per resource by the daemons' count, %.1f by the kernel's", r.LockBytesPerResource, r.BytesPerResource)
@@ -42,6 +46,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	if r.UnplannedFailureCount > 0 {
 		writeLine("FAILURES", "nodes %v lost their locks without a fault", r.UnplannedFailureNodes)
+	}
+	if r.UnplannedSuspensionCount > 0 {
+		writeLine("SUSPENSIONS", "nodes %v were suspended without a fault", r.UnplannedSuspensionNodes)
 	}
 	if overload := r.Overload; overload != nil {
 		writeLine("Overload", "one scan: %d refusals on its node, %d elsewhere; filled to %.0f%%; up to %d groups unmastered, %d at the end",

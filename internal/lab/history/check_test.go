@@ -43,6 +43,7 @@ func writeScript(t *testing.T, template Session, script string) string {
 		switch action {
 		case "request", "downgrade":
 			record.Type = map[string]RecordType{"request": Request, "downgrade": Downgrade}[action]
+			record.AllowsDelegation = fields[len(fields)-1] == "delegable"
 			record.Mode, err = resource.ParseMode(fields[3])
 			requireNoError(t, err)
 		case "queued", "granted":
@@ -98,16 +99,22 @@ func runScripts(t *testing.T, cases []scriptCase) {
 	t.Helper()
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
-			report, err := Check(t.Context(), writeScript(t, test.session, test.script))
-			requireNoError(t, err)
-			expected := newReport().ViolationCounts
-			if test.expected != "" {
-				expected[test.expected] = 1
-			}
-			if !maps.Equal(report.ViolationCounts, expected) {
-				t.Errorf("violations = %v, expected %v", report.Violations, expected)
-			}
+			requireViolation(t, writeScript(t, test.session, test.script), test.expected)
 		})
+	}
+}
+
+// requireViolation requires that the history in directory breaks promise once, or nothing if promise is empty.
+func requireViolation(t *testing.T, directory string, promise Promise) {
+	t.Helper()
+	report, err := Check(t.Context(), directory)
+	requireNoError(t, err)
+	expected := newReport().ViolationCounts
+	if promise != "" {
+		expected[promise] = 1
+	}
+	if !maps.Equal(report.ViolationCounts, expected) {
+		t.Errorf("violations = %v, expected %v", report.Violations, expected)
 	}
 }
 
@@ -161,6 +168,48 @@ func TestSequence(t *testing.T) {
 		{name: "compatible grants arrive out of order", script: "0 2 request PR;" + firstHoldsPR + "3 2 granted 9"},
 		{name: "lower within the clock uncertainty", session: skewedClocks, script: firstHoldsEX + "3 1 release; 4 2 request EX; 5 2 granted 9; 6 2 release"},
 		{name: "fenced client reads an old grant", script: "0 2 request EX; 0 2 valid;" + firstHoldsEX + "3 2 granted 9; 4 2 killed"},
+	})
+}
+
+func TestSequenceWithDelegation(t *testing.T) {
+	// Each grant is "MODE [delegable] NUMBER", and is released before the next request.
+	for grants, expected := range map[string]Promise{
+		"PR delegable 10, PR delegable 10, CR delegable 10": "",
+		"PR delegable 10, EX 11, PR delegable 12":           "",
+		"PR 10, PR delegable 10":                            "",
+		"PR delegable 10, PR delegable 9":                   Sequence,
+		"PR delegable 10, PR 10":                            Sequence,
+		"PR delegable 10, EX 10":                            Sequence,
+		"PR delegable 10, PR 11, PR delegable 10":           Sequence,
+		"PR delegable 10, EX 11, PR delegable 10":           Sequence,
+		"EX 10, PR delegable 10":                            Sequence,
+		"CW delegable 10, CW delegable 10":                  Sequence,
+		"PR delegable 0":                                    Sequence,
+	} {
+		var script strings.Builder
+		for index, grant := range strings.Split(grants, ", ") {
+			split := strings.LastIndex(grant, " ")
+			fmt.Fprintf(&script, "%[1]d %[1]d request %[2]s; %[1]d %[1]d granted %[3]s; %[1]d %[1]d release;",
+				index+1, grant[:split], grant[split:])
+		}
+		runScripts(t, []scriptCase{{name: grants, script: script.String(), expected: expected}})
+	}
+	const delegate = "1 1 request PR delegable; 2 1 granted 10;"
+	runScripts(t, []scriptCase{
+		{name: "writer beside a delegate", expected: Exclusion, script: delegate + "3 2 request EX; 4 2 granted 11"},
+		{name: "conversion keeps the shared number", expected: Sequence, script: delegate + "3 1 request PR delegable; 4 1 granted 10"},
+		{
+			name: "two concurrent default grants share the number", expected: Sequence,
+			script: "0 2 request PR; 0 3 request PR;" + delegate + "3 2 granted 10; 4 3 granted 10",
+		},
+		{
+			name: "conflict within the clock uncertainty", expected: Sequence, session: skewedClocks,
+			script: delegate + "3 1 release; 4 2 request EX; 5 2 granted 10",
+		},
+		{
+			name: "delegate passes a waiting writer", expected: Order,
+			script: delegate + "3 2 request EX; 4 2 queued 11; 5 3 request PR delegable; 6 3 granted 10; 7 3 release; 8 1 release; 9 2 granted 12",
+		},
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 	// EventOutage covers, from Time to End, a fault that is worse than the
 	// failure of one node, or a pause of a client. The resumption promise counts from End.
 	EventOutage EventType = "outage"
+	// EventSuspended reports that a client of Node saw its lease expire.
+	EventSuspended EventType = "suspended"
 	// EventMemory reports Node's peak lock memory so far, and its cap.
 	EventMemory EventType = "memory"
 )
@@ -79,29 +81,43 @@ func (l *Log[T]) Close() error {
 }
 
 // ReadLogs returns the values in all files at or below path whose names end in
-// suffix. It ignores an unterminated last line, which a kill can leave.
-func ReadLogs[T any](path, suffix string) (values []T, err error) {
+// suffix. correctTimes, if set, is called for each value with the correction of its file.
+func ReadLogs[T any](path, suffix string, correctTimes func(*T, *ClockCorrection)) (values []T, err error) {
 	paths, err := ListFiles(path, suffix)
 	if err != nil {
 		return nil, err
 	}
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		if err != nil {
+		fileValues, err := readLog[T](path)
+		correction, clockErr := readClockCorrection(path)
+		if err := cmp.Or(err, clockErr); err != nil {
 			return nil, err
 		}
-		lineNumber := 0
-		for line := range bytes.Lines(content) {
-			lineNumber++
-			if len(bytes.TrimSpace(line)) == 0 {
-				continue
-			}
-			var value T
-			if err := json.Unmarshal(line, &value); err == nil {
-				values = append(values, value)
-			} else if bytes.HasSuffix(line, []byte("\n")) {
-				return nil, fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
-			}
+		for index := 0; correctTimes != nil && index < len(fileValues); index++ {
+			correctTimes(&fileValues[index], &correction)
+		}
+		values = append(values, fileValues...)
+	}
+	return values, nil
+}
+
+// readLog returns the values in one file. It ignores an unterminated last line, which a kill can leave.
+func readLog[T any](path string) (values []T, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	lineNumber := 0
+	for line := range bytes.Lines(content) {
+		lineNumber++
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		var value T
+		if err := json.Unmarshal(line, &value); err == nil {
+			values = append(values, value)
+		} else if bytes.HasSuffix(line, []byte("\n")) {
+			return nil, fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
 		}
 	}
 	return values, nil
@@ -109,7 +125,9 @@ func ReadLogs[T any](path, suffix string) (values []T, err error) {
 
 // ReadEvents returns the events of the history at path in order of time.
 func ReadEvents(path string) ([]Event, error) {
-	events, err := ReadLogs[Event](path, EventSuffix)
+	events, err := ReadLogs(path, EventSuffix, func(event *Event, correction *ClockCorrection) {
+		event.Time, event.End = correction.CorrectTime(event.Time), correction.CorrectTime(event.End)
+	})
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
 	return events, err
 }

@@ -13,7 +13,8 @@ import (
 
 const readBufferLength = 256 << 10
 
-// Reader reads one session file in the manner of bufio.Scanner.
+// Reader reads one session file in the manner of bufio.Scanner. It corrects the
+// times if the session has a clock file.
 type Reader struct {
 	// Session is the description in the file's header.
 	Session Session
@@ -25,11 +26,16 @@ type Reader struct {
 	unread      []byte
 	offset, end int64 // the part of the file that is not yet in buffer
 	codec       codec
+	correction  ClockCorrection
 	err         error
 }
 
 // Open opens the session file at path.
 func Open(path string) (*Reader, error) {
+	correction, err := readClockCorrection(path)
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -43,9 +49,10 @@ func Open(path string) (*Reader, error) {
 	if err != nil || !isValid {
 		return nil, errors.Join(fmt.Errorf("%s is not a Loftlock session file", path), err, file.Close())
 	}
+	correction.correctSession(session)
 	reader := &Reader{
 		Session: header.session, file: file, buffer: make([]byte, readBufferLength),
-		offset: headerLength, end: header.length,
+		offset: headerLength, end: header.length, correction: correction,
 	}
 	if session.Ending == Killed {
 		reader.dropUnwrittenTail()
@@ -84,6 +91,7 @@ func (r *Reader) Next() bool {
 	if length == 0 {
 		r.err = fmt.Errorf("%s: malformed record at offset %d", r.file.Name(), r.getOffset())
 	}
+	r.Record.Time = r.correction.CorrectTime(r.codec.time)
 	r.unread = r.unread[length:]
 	return length > 0
 }

@@ -72,18 +72,23 @@ type Record struct {
 	Mode  resource.Mode
 	// Tag is the writer's own annotation, except in a Failed record.
 	Tag uint8
+	// AllowsDelegation marks a Request with the AllowDelegation option.
+	AllowsDelegation bool
 }
 
 // ConvertMode returns the Record.Mode for a valid mode of the public client.
 func ConvertMode(mode loftlock.Mode) resource.Mode { return resource.Mode(mode - loftlock.NL) }
 
 func (r Record) String() string {
-	return fmt.Sprintf("%.6f %s resource=%d lock=%d mode=%s value=%d tag=%d",
-		r.Time.Seconds(), r.Type, r.Resource, r.Lock, r.Mode, r.Value, r.Tag)
+	return fmt.Sprintf("%.6f %s resource=%d lock=%d mode=%s value=%d tag=%d delegation=%t",
+		r.Time.Seconds(), r.Type, r.Resource, r.Lock, r.Mode, r.Value, r.Tag, r.AllowsDelegation)
 }
 
 // maxRecordLength is the size of the type, the tag and four varints.
 const maxRecordLength = 2 + 4*binary.MaxVarintLen64
+
+// delegationBit lies between the type and the mode in a record's first byte.
+const delegationBit = 1 << 3
 
 // codec stores each field as its difference from the previous record's.
 type codec struct {
@@ -97,6 +102,9 @@ type codec struct {
 // bytes, and returns its length.
 func (c *codec) encodeRecord(buffer []byte, record *Record) int {
 	buffer[0], buffer[1] = byte(record.Type)<<4|byte(record.Mode), record.Tag
+	if record.AllowsDelegation {
+		buffer[0] |= delegationBit
+	}
 	length := 2
 	length += binary.PutUvarint(buffer[length:], uint64(record.Time-c.time))
 	length += binary.PutVarint(buffer[length:], int64(record.Resource-c.resource))
@@ -112,7 +120,7 @@ func (c *codec) decodeRecord(data []byte, record *Record) int {
 	if len(data) < 2 {
 		return 0
 	}
-	recordType, mode := RecordType(data[0]>>4), resource.Mode(data[0]&0xF)
+	recordType, mode := RecordType(data[0]>>4), resource.Mode(data[0]&(delegationBit-1))
 	if recordType == 0 || recordType >= recordTypeLimit || !mode.IsValid() {
 		return 0
 	}
@@ -135,7 +143,7 @@ func (c *codec) decodeRecord(data []byte, record *Record) int {
 	c.values[recordType] += decodeZigzag(fields[3])
 	*record = Record{
 		Time: c.time, Resource: c.resource, Lock: c.lock, Value: c.values[recordType],
-		Type: recordType, Mode: mode, Tag: data[1],
+		Type: recordType, Mode: mode, Tag: data[1], AllowsDelegation: data[0]&delegationBit != 0,
 	}
 	return length
 }

@@ -104,6 +104,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Checked %d grants (%d after a wait) in %d sessions: %d violations\n",
 		r.GrantCount, r.TicketCount, r.SessionCount, r.ViolationCount)
+	if r.ClockUncertainty > 0 {
+		fmt.Fprintf(&text, "  Events within %v of each other count as concurrent\n", r.ClockUncertainty.Round(time.Microsecond))
+	}
 	for _, promise := range Promises {
 		verdict := "ok"
 		if count := r.ViolationCounts[promise]; count > 0 {

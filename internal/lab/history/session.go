@@ -27,6 +27,9 @@ func NewWallClock() Clock {
 	return Clock{offset: time.Duration(time.Now().UnixNano()) - boottime.Now()}
 }
 
+// Add returns a clock that is ahead of c by offset.
+func (c Clock) Add(offset time.Duration) Clock { return Clock{offset: c.offset + offset} }
+
 // Now returns the current time.
 func (c Clock) Now() time.Duration { return boottime.Now() + c.offset }
 

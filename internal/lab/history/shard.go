@@ -29,6 +29,13 @@ type resourceState struct {
 	releaseTime, writerReleaseTime time.Duration
 }
 
+type resourcePage struct {
+	states [pageLength]resourceState
+	// uniqueModes holds, for each resource, the modes whose entry in sequences
+	// belongs to a grant that was promised a number of its own.
+	uniqueModes [pageLength]resource.ModeSet
+}
+
 // findLaterConflict returns the mode of a published grant above sequence that
 // conflicts with both first and second.
 func (r *resourceState) findLaterConflict(sequence uint64, first, second resource.Mode) (resource.Mode, bool) {
@@ -68,6 +75,8 @@ type pendingRequest struct {
 	ticket                  uint64
 	requestTime, ticketTime time.Duration
 	mode                    resource.Mode
+	// mayShareSequence is set if the grant may have the number of a compatible grant.
+	mayShareSequence bool
 }
 
 type sessionState struct {
@@ -81,7 +90,7 @@ type shard struct {
 	sessions    []sessionState
 	outages     []Event
 	uncertainty time.Duration
-	pages       map[uint64]*[pageLength]resourceState
+	pages       map[uint64]*resourcePage
 	queues      map[uint64]*queueState
 	// unpublished holds the grants of the last clock uncertainty, oldest first. A
 	// grant is published once it precedes the current step on every clock.
@@ -95,7 +104,7 @@ type shard struct {
 func newShard(sessions []Session, outages []Event, uncertainty time.Duration) *shard {
 	s := &shard{
 		outages: outages, uncertainty: uncertainty, report: newReport(),
-		pages: make(map[uint64]*[pageLength]resourceState), queues: make(map[uint64]*queueState),
+		pages: make(map[uint64]*resourcePage), queues: make(map[uint64]*queueState),
 	}
 	for index := range sessions {
 		s.sessions = append(s.sessions, sessionState{&sessions[index], make(map[uint64]heldLock), make(map[uint64]pendingRequest)})
@@ -104,12 +113,16 @@ func newShard(sessions []Session, outages []Event, uncertainty time.Duration) *s
 }
 
 func (s *shard) getResource(number uint64) *resourceState {
+	return &s.getPage(number).states[number%pageLength]
+}
+
+func (s *shard) getPage(number uint64) *resourcePage {
 	page := s.pages[number/pageLength]
 	if page == nil {
-		page = new([pageLength]resourceState)
+		page = new(resourcePage)
 		s.pages[number/pageLength] = page
 	}
-	return &page[number%pageLength]
+	return page
 }
 
 func (s *shard) addViolation(promise Promise, current *step, number uint64, format string, arguments ...any) {
@@ -143,20 +156,33 @@ func (s *shard) publishGrants(limit time.Duration) {
 	s.checkDeferredWaits(limit)
 	count := 0
 	for ; count < len(s.unpublished) && s.unpublished[count].Time < limit; count++ {
-		grant := &s.unpublished[count]
-		state := s.getResource(grant.Resource)
-		for _, published := range state.sequences {
-			if published == grant.Value && published != 0 {
-				s.addViolation(Sequence, grant, grant.Resource, "two grants have sequence number %d", published)
-				break
-			}
-		}
-		state.sequences[grant.Mode] = max(state.sequences[grant.Mode], grant.Value)
+		s.publishGrant(&s.unpublished[count])
 	}
 	if count == len(s.unpublished) {
 		s.unpublished = s.unpublished[:0]
 	} else {
 		s.unpublished = s.unpublished[count:]
+	}
+}
+
+// publishGrant checks that grant shares its number only with compatible grants, of
+// which at most one was promised a number of its own, and adds it to its resource.
+func (s *shard) publishGrant(grant *step) {
+	page, index := s.getPage(grant.Resource), grant.Resource%pageLength
+	sequences, uniqueModes := &page.states[index].sequences, &page.uniqueModes[index]
+	for mode := resource.NL; mode <= resource.EX; mode++ {
+		mustDiffer := mode.ConflictsWith(grant.Mode) || uniqueModes.Contains(mode) && !grant.AllowsDelegation
+		if mustDiffer && sequences[mode] == grant.Value {
+			s.addViolation(Sequence, grant, grant.Resource, "grants of %s and %s have sequence number %d", mode, grant.Mode, grant.Value)
+			break
+		}
+	}
+	if grant.Value > sequences[grant.Mode] {
+		sequences[grant.Mode] = grant.Value
+		*uniqueModes &^= 1 << grant.Mode
+	}
+	if grant.Value == sequences[grant.Mode] && !grant.AllowsDelegation {
+		uniqueModes.Add(grant.Mode)
 	}
 }
 
@@ -199,10 +225,12 @@ func (s *shard) applyRequest(session *sessionState, current *step) {
 	if _, isPending := session.pending[current.Lock]; isPending {
 		s.err = cmp.Or(s.err, fmt.Errorf("node %d: second unanswered request: %v", session.Node, current.Record))
 	}
-	if lock, isHeld := session.held[current.Lock]; isHeld {
+	lock, isHeld := session.held[current.Lock]
+	if isHeld {
 		session.held[current.Lock] = s.checkHeld(session, current, lock, lock.getMode())
 	}
 	request := pendingRequest{resource: current.Resource, requestTime: current.Time, mode: current.Mode}
+	request.mayShareSequence = current.AllowsDelegation && !isHeld && resource.PR.Covers(current.Mode)
 	for _, published := range s.getResource(current.Resource).sequences {
 		request.floor = max(request.floor, published)
 	}
@@ -242,12 +270,12 @@ func (s *shard) applyGrant(session *sessionState, current *step, request *pendin
 			floor = max(floor, state.sequences[other])
 		}
 	}
-	if lock.sequence <= floor {
+	if lock.sequence < floor || lock.sequence == floor && !request.mayShareSequence || lock.sequence == 0 {
 		s.addViolation(Sequence, current, current.Resource, "%s was granted with sequence number %d after a grant with %d", request.mode, lock.sequence, floor)
 		lock.state |= isReportedBit
 	} else {
 		grant := *current
-		grant.Mode = request.mode
+		grant.Mode, grant.AllowsDelegation = request.mode, request.mayShareSequence
 		s.unpublished = append(s.unpublished, grant)
 	}
 	session.held[current.Lock] = lock

@@ -46,7 +46,10 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{layout: layout(directory), options: options}
-	if err = cluster.prepare(); err == nil {
+	if err = cluster.prepare(); err == nil && options.IsOtherVersion {
+		err = cluster.adaptToOtherVersion(ctx)
+	}
+	if err == nil {
 		err = cluster.startNodes(ctx, cluster.nodes[:len(cluster.nodes)-options.SpareNodeCount])
 	}
 	if err != nil {

@@ -28,6 +28,8 @@ type Options struct {
 	Directory string
 	// Binary is the loftlock executable. The default is the running program.
 	Binary string
+	// IsOtherVersion says that Binary was built from other sources. Directory must hold no cluster yet.
+	IsOtherVersion bool
 	// NodeCount and MemoryCap (bytes per node) default to the values with which
 	// Directory was last used. NodeCount cannot change.
 	NodeCount int

@@ -14,15 +14,22 @@ const (
 	// directoryFrame is the frame index that stands for the directory.
 	directoryFrame = 1<<frameBits - 1
 	firstFrame     = 1001
+	firstInode     = 10_000_000
 
 	// The sequences below renderSequences are the population that nodes hold.
-	renderSequences    = 1 << 26
-	scanSequences      = 2 << 26
-	raceSequences      = 3 << 26
-	bystanderSequences = 4 << 26
+	sequenceRangeBits  = 26
+	renderSequences    = 1 << sequenceRangeBits
+	scanSequences      = 2 << sequenceRangeBits
+	raceSequences      = 3 << sequenceRangeBits
+	bystanderSequences = 4 << sequenceRangeBits
+	launchSequences    = 5 << sequenceRangeBits
 )
 
 func makeFile(sequence, frame int) File { return File(sequence)<<frameBits | File(frame) }
+
+func (f File) split() (sequence, frame uint64) {
+	return uint64(f >> frameBits), uint64(f & directoryFrame)
+}
 
 // GetResource returns the number of the file's resource of kind in a history.
 func (f File) GetResource(kind resource.Kind) uint64 {
@@ -40,10 +47,29 @@ const (
 	Inodes Shape = "inodes"
 	// Opaque names are paths of 130 bytes of which no two share a group.
 	Opaque Shape = "opaque"
+	// Mixed names each sequence in one of the conventions of a studio; see mixedShapes.
+	Mixed Shape = "mixed"
+
+	Versions          Shape = "versions"           // a version follows the frame number
+	ColorSpaces       Shape = "color-spaces"       // a color space with digits follows the frame number
+	Temporary         Shape = "temporary"          // a fixed or random suffix follows the extension
+	Tiles             Shape = "tiles"              // tiles of frames, and UDIM textures
+	UUIDs             Shape = "uuids"              // UUIDs, in a directory for each sequence
+	Hashes            Shape = "hashes"             // content hashes, spread over 256 directories
+	SourceTrees       Shape = "source-trees"       // packages with 3 to 48 files in a directory
+	SmallDirectories  Shape = "small-directories"  // packages with 3 files in a directory
+	OneDirectory      Shape = "one-directory"      // content hashes, all in one directory
+	SharedDirectories Shape = "shared-directories" // UUIDs, in directories that hold the files of many nodes
+	OCFS2             Shape = "ocfs2"              // a hexadecimal block number and generation
+	GFS2              Shape = "gfs2"               // a hexadecimal lock type and block number, padded with spaces
+	Binary            Shape = "binary"             // an inode number in raw bytes
 )
 
 // Shapes lists all name shapes.
-var Shapes = []Shape{Frames, Inodes, Opaque}
+var Shapes = []Shape{
+	Frames, Inodes, Opaque, Mixed, Versions, ColorSpaces, Temporary, Tiles, UUIDs, Hashes, SourceTrees,
+	SmallDirectories, OneDirectory, SharedDirectories, OCFS2, GFS2, Binary,
+}
 
 const opaqueNameLength = 130
 
@@ -55,11 +81,21 @@ var (
 
 // AppendName appends the name of file to name. Distinct files have distinct names.
 func (s Shape) AppendName(name []byte, file File) []byte {
-	if s == Inodes {
-		return strconv.AppendUint(append(name, "studio/inode/"...), 10_000_000+uint64(file), 10)
+	shape := s.resolve(file)
+	if name, isFlat := appendFlatName(name, shape, file); isFlat {
+		return name
 	}
+	if _, frame := file.split(); frame != directoryFrame {
+		if name, isInStore := appendStoreName(name, shape, file); isInStore {
+			return name
+		}
+	}
+	return shape.appendShotPath(name, file)
+}
+
+func (s Shape) appendShotPath(name []byte, file File) []byte {
 	start := len(name)
-	sequence, frame := uint64(file>>frameBits), uint64(file&directoryFrame)
+	sequence, frame := file.split()
 	shot, pass := sequence/uint64(len(passes)), passes[sequence%uint64(len(passes))]
 	hash := mixBits(shot)
 	department := departments[hash>>8%uint64(len(departments))]
@@ -75,9 +111,12 @@ func (s Shape) AppendName(name []byte, file File) []byte {
 	if frame == directoryFrame {
 		return name
 	}
+	if s == UUIDs {
+		return append(appendUUID(append(name, '/'), file), ".mxf"...)
+	}
 	name = strconv.AppendUint(append(name, "/sh"...), 10_000+shot, 10)
 	name = append(append(append(append(name, '_'), department...), '_'), pass...)
-	return append(strconv.AppendUint(append(name, '.'), firstFrame+frame, 10), ".exr"...)
+	return appendFrameSuffix(name, s, file)
 }
 
 // appendLetters fills name to length with a digest of value. Its first 16 letters determine value.

@@ -153,7 +153,7 @@ func (p *Population) addFootprint(random *rand.Rand, fileCount int) {
 			master, side = (holder+1+random.IntN(p.NodeCount-1))%p.NodeCount, 1
 		}
 		fileCounts[side] += files.Count
-		if p.addHolder(holder, files); holder == p.node {
+		if p.addHolder(holder, files); holder == p.node && !p.Names.sharesDirectory(files.First) {
 			p.Placements = append(p.Placements, Placement{Range: files, Node: master})
 		}
 	}
@@ -205,7 +205,9 @@ func (p *Population) addRendered(random *rand.Rand, fileCount, totalFileCount in
 		files := p.addSequence(min(chooseFrameCount(random), fileCount))
 		fileCount -= files.Count
 		extraDeficit += extraPerFile * float64(files.Count)
-		if heavyDeficit += heavyPerFile * float64(files.Count); heavyDeficit > float64(files.Count)/2 {
+		// Pinning the groups of a shared directory would give the heavy master more than its share.
+		canBePinned := p.Names != Mixed || !p.Names.sharesDirectory(files.First)
+		if heavyDeficit += heavyPerFile * float64(files.Count); canBePinned && heavyDeficit > float64(files.Count)/2 {
 			heavyDeficit -= float64(files.Count)
 			extraDeficit -= float64(files.Count)
 			p.addHolder(0, files)

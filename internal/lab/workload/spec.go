@@ -20,10 +20,12 @@ const (
 	StaleReports  Scenario = "stale-reports"
 	MigrationRace Scenario = "migration-race"
 	Overload      Scenario = "overload"
+	JobLaunch     Scenario = "job-launch"
+	Stalls        Scenario = "stalls"
 )
 
 // Scenarios lists all scenarios.
-var Scenarios = []Scenario{Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload}
+var Scenarios = []Scenario{Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload, JobLaunch, Stalls}
 
 const (
 	// ResourcesPerNode is a node's share of the studio's resources.
@@ -34,7 +36,8 @@ const (
 	maxNodeCount        = 1000
 	minResourcesPerNode = 300
 	maxResourceCount    = 2_000_000_000
-	minHeavyNodeCount   = 4
+	// minFailureNodeCount keeps the last node, which fails, from being a voter.
+	minFailureNodeCount = 4
 )
 
 // Spec determines a workload. Nodes are identified by their index, from zero.
@@ -70,8 +73,8 @@ func (s *Spec) Normalize() (err error) {
 	switch {
 	case s.NodeCount < 1 || s.NodeCount > maxNodeCount:
 		return fmt.Errorf("the node count is %d: expected 1 to %d", s.NodeCount, maxNodeCount)
-	case s.Scenario == HeavyMaster && s.NodeCount < minHeavyNodeCount:
-		return fmt.Errorf("the node count is %d: %s needs at least %d", s.NodeCount, s.Scenario, minHeavyNodeCount)
+	case (s.Scenario == HeavyMaster || s.Scenario == Stalls) && s.NodeCount < minFailureNodeCount:
+		return fmt.Errorf("the node count is %d: %s needs at least %d", s.NodeCount, s.Scenario, minFailureNodeCount)
 	case s.ResourceCount < minResourceCount || s.ResourceCount > maxResourceCount:
 		return fmt.Errorf("the resource count is %d: expected %d to %d for %d nodes", s.ResourceCount, minResourceCount, maxResourceCount, s.NodeCount)
 	case !(s.Rate == 0 || s.Rate >= 1 && s.Rate <= 1e9):

@@ -22,6 +22,9 @@ const (
 	Publish                             // writes an asset that every node caches
 	TestUnused                          // tries the open lock of a file, as before a deletion
 	Bystander                           // uses a group that is pinned to a surviving node
+	SearchDirectory                     // looks up a name in a directory that every node's job searches
+	ReadJobAsset                        // reads a file that every node's job needs
+	PublishJobAsset                     // writes such a file or directory
 	Race                                // takes, converts and cancels conflicting locks
 	Preload                             // takes the node's held locks
 	Recache                             // takes a held lock again after its revocation
@@ -33,7 +36,9 @@ const (
 func (a Activity) IsTraffic() bool { return a != Preload && a != Scan && a != Audit }
 
 // IsSerial reports whether the activity takes one of a few exclusive locks that many nodes share.
-func (a Activity) IsSerial() bool { return a == UpdateDirectory || a == Publish }
+func (a Activity) IsSerial() bool {
+	return a == UpdateDirectory || a == Publish || a == PublishJobAsset
+}
 
 // Task is one use of one file: lock, optionally convert, release.
 type Task struct {
@@ -49,16 +54,21 @@ type Task struct {
 	IsTry    bool
 }
 
+// activityMix holds a number for each activity of the traffic.
+type activityMix [Race + 1]float64
+
 // mixes gives each activity's share of the operations, in percent.
-var mixes = map[Scenario][Race + 1]float64{
+var mixes = map[Scenario]activityMix{
 	Studio:        studioMix,
 	Overload:      studioMix,
+	JobLaunch:     studioMix,
+	Stalls:        studioMix,
 	HeavyMaster:   {ReadAsset: 27, Playback: 25, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1, Bystander: 4},
 	StaleReports:  {ReadAsset: 15, Playback: 15, EditShot: 70},
 	MigrationRace: {Playback: 10, EditShot: 10, Overwrite: 5, Publish: 5, Race: 70},
 }
 
-var studioMix = [Race + 1]float64{ReadAsset: 29, Playback: 27, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1}
+var studioMix = activityMix{ReadAsset: 29, Playback: 27, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1}
 
 const (
 	// renderTeamSize nodes write into the same renderDirectoryCount directories, for renderPeriod.
@@ -73,13 +83,26 @@ const (
 	scanFrameCount = 400
 )
 
+// taskShares holds each activity's tasks per operation, and their sum.
+type taskShares struct {
+	byActivity activityMix
+	total      float64
+}
+
+func computeTaskShares(percentages, operationCounts activityMix) (shares taskShares) {
+	for activity := ReadAsset; activity <= Race; activity++ {
+		shares.byActivity[activity] = percentages[activity] / 100 / operationCounts[activity]
+		shares.total += shares.byActivity[activity]
+	}
+	return shares
+}
+
 // Generator produces one node's tasks. It is not safe for concurrent use.
 type Generator struct {
 	*Population
 	random *rand.Rand
-	// taskShares holds each activity's tasks per operation, and taskShare their sum.
-	taskShares [Race + 1]float64
-	taskShare  float64
+	// launchShares replaces shares while the node loads a job.
+	shares, launchShares taskShares
 
 	playback    Range
 	frameCounts [renderDirectoryCount]int
@@ -90,21 +113,32 @@ type Generator struct {
 func NewGenerator(population *Population) *Generator {
 	g := &Generator{Population: population, random: rand.New(rand.NewPCG(population.Seed, 1+uint64(population.node)))}
 	// A revoked holder adds two operations: it releases its lock and takes it again.
-	operationCounts := [Race + 1]float64{
+	operationCounts := activityMix{
 		ReadAsset: 6, Playback: 6, WriteFrame: 7, UpdateDirectory: 2, EditShot: 5, TestUnused: 1, Bystander: 2, Race: 2.8,
+		SearchDirectory: 2, ReadJobAsset: 6, PublishJobAsset: 2,
 		Overwrite: 2 + 2*min(holdersPerResource, float64(g.NodeCount)), Publish: 2 + 2*float64(g.NodeCount),
 	}
-	for activity := ReadAsset; activity <= Race; activity++ {
-		g.taskShares[activity] = mixes[g.Scenario][activity] / 100 / operationCounts[activity]
-		g.taskShare += g.taskShares[activity]
-	}
+	g.shares = computeTaskShares(mixes[g.Scenario], operationCounts)
+	g.launchShares = computeTaskShares(launchMix, operationCounts)
 	return g
 }
 
-// GenerateInterval returns the time to the node's next task, of a Poisson
-// process. The scenario must have traffic and a positive rate.
+// GenerateIntervalAt is GenerateInterval at the rate that the scenario has after elapsed.
+func (g *Generator) GenerateIntervalAt(elapsed time.Duration) time.Duration {
+	if g.Scenario == JobLaunch {
+		return g.generateLaunchInterval(elapsed)
+	}
+	return g.GenerateInterval()
+}
+
+// GenerateInterval returns the time to the node's next task, of a Poisson process
+// at Spec.Rate. The scenario must have traffic and a positive rate.
 func (g *Generator) GenerateInterval() time.Duration {
-	return time.Duration(g.random.ExpFloat64() * float64(time.Second) / (g.Rate * g.getWeight() * g.taskShare))
+	return g.generateExponentialInterval(g.shares.total)
+}
+
+func (g *Generator) generateExponentialInterval(tasksPerOperation float64) time.Duration {
+	return time.Duration(g.random.ExpFloat64() * float64(time.Second) / (g.Rate * g.getWeight() * tasksPerOperation))
 }
 
 func (g *Generator) generateHold(mean time.Duration) time.Duration {
@@ -115,14 +149,23 @@ func (g *Generator) chooseFrame(sequence int) File {
 	return makeFile(sequence, g.random.IntN(int(g.lengths[sequence])))
 }
 
+// chooseZipfIndex returns an index below count, by Zipf's law.
+func (g *Generator) chooseZipfIndex(count int) int {
+	return min(int(math.Pow(float64(count+1), g.random.Float64())), count) - 1
+}
+
 func (g *Generator) chooseRenderedSequence() int {
 	return g.firstRendered + g.random.IntN(len(g.lengths)-g.firstRendered)
 }
 
-func (g *Generator) chooseActivity() Activity {
-	remainder := g.random.Float64() * g.taskShare
+func (g *Generator) chooseActivity(elapsed time.Duration) Activity {
+	shares := &g.shares
+	if g.isLaunching(elapsed) {
+		shares = &g.launchShares
+	}
+	remainder := g.random.Float64() * shares.total
 	for activity := Race; activity > ReadAsset; activity-- {
-		if remainder -= g.taskShares[activity]; remainder < 0 {
+		if remainder -= shares.byActivity[activity]; remainder < 0 {
 			return activity
 		}
 	}
@@ -131,11 +174,10 @@ func (g *Generator) chooseActivity() Activity {
 
 // GenerateTask returns the task that starts when the traffic has run for elapsed.
 func (g *Generator) GenerateTask(elapsed time.Duration) Task {
-	task := Task{Activity: g.chooseActivity(), Modes: ReadModes, NextMode: resource.NoMode}
+	task := Task{Activity: g.chooseActivity(elapsed), Modes: ReadModes, NextMode: resource.NoMode}
 	switch task.Activity {
 	case ReadAsset:
-		rank := int(math.Pow(float64(g.assetCount+1), g.random.Float64()))
-		task.File, task.Hold = g.chooseFrame(min(rank, g.assetCount)-1), g.generateHold(5*time.Millisecond)
+		task.File, task.Hold = g.chooseFrame(g.chooseZipfIndex(g.assetCount)), g.generateHold(5*time.Millisecond)
 	case Playback:
 		task.File, task.Hold = g.advancePlayback(), g.generateHold(20*time.Millisecond)
 	case WriteFrame:
@@ -160,6 +202,8 @@ func (g *Generator) GenerateTask(elapsed time.Duration) Task {
 		task.File, task.Modes, task.IsTry = g.chooseFrame(g.chooseRenderedSequence()), SelectKind(resource.Open, resource.EX), true
 	case Bystander:
 		task.File, task.Modes = makeFile(bystanderSequences+g.node, 0), SelectKind(resource.Meta, resource.PR)
+	case SearchDirectory, ReadJobAsset, PublishJobAsset:
+		g.fillLaunch(&task, elapsed)
 	default:
 		g.fillRace(&task)
 	}

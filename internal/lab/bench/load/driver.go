@@ -42,8 +42,9 @@ type driver struct {
 	jobs      map[uint64]*job
 	jobCount  uint64
 	// serialJobCount counts the jobs whose activity is serial.
-	serialJobCount int
-	name           []byte
+	serialJobCount   int
+	name             []byte
+	allowsDelegation bool
 
 	// The callbacks are created once, so that a lock costs no closure.
 	onAnswer             func(loftlock.Result)
@@ -60,9 +61,12 @@ type driver struct {
 	messages   messageMix
 }
 
-func startDriver(clock history.Clock, client *loftlock.Client, recorder *history.Writer, generator *workload.Generator) (*driver, error) {
+func startDriver(
+	clock history.Clock, client *loftlock.Client, recorder *history.Writer, generator *workload.Generator, allowsDelegation bool,
+) (*driver, error) {
 	d := &driver{client: client, recorder: recorder, generator: generator, jobs: make(map[uint64]*job)}
 	d.onAnswer, d.onQueued, d.onBlocking = d.handleAnswer, loftlock.OnQueued(d.handleTicket), loftlock.OnBlocking(d.handleBlocking)
+	d.allowsDelegation = allowsDelegation
 	var err error
 	d.pacer, err = startPacer(clock, func(runActions func()) {
 		client.BeginBatch()
@@ -129,11 +133,14 @@ func getFirstKind(modes workload.Modes) (kind resource.Kind) {
 }
 
 func (d *driver) sendLock(current *job, scheduled time.Duration) {
-	options := append(make([]loftlock.Option, 0, 4), loftlock.WithTag(current.tag), d.onQueued)
+	options := append(make([]loftlock.Option, 0, 5), loftlock.WithTag(current.tag), d.onQueued)
 	if current.tag&cachedTag != 0 {
 		options = append(options, d.onBlocking, loftlock.InlineNotifications())
 	} else if current.IsTry {
 		options = append(options, loftlock.NoWait())
+	}
+	if d.allowsDelegation {
+		options = append(options, loftlock.AllowDelegation())
 	}
 	d.recordRequest(current, current.Modes, scheduled)
 	request, err := d.client.LockFileAsync(loftlock.File{Path: d.formatName(current.File)}, toFileModes(current.Modes), d.onAnswer, options...)
@@ -147,6 +154,7 @@ func (d *driver) recordRequest(current *job, modes workload.Modes, scheduled tim
 	for kind, mode := range modes {
 		if mode != resource.NoMode {
 			record := history.Record{Type: history.Request, Mode: mode, Tag: uint8(activity), Value: uint64(max(0, now-scheduled))}
+			record.AllowsDelegation = d.allowsDelegation
 			d.record(now, current.tag, current.File, resource.Kind(kind), record)
 			activity = 0
 		}

@@ -116,20 +116,21 @@ func (p *Process) auditLocks(ctx context.Context) error {
 	return err
 }
 
-// forEachPlacedGroup calls apply concurrently with one resource of each group of placements.
+// forEachPlacedGroup calls apply concurrently with at least one resource of each group of placements.
 func (p *Process) forEachPlacedGroup(ctx context.Context, placements []workload.Placement, apply func(context.Context, loftlock.Resource, workload.Placement) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var group sync.WaitGroup
 	semaphore := make(chan struct{}, placementDepth)
-	var name, key, previousKey []byte
+	var name []byte
 	for _, placement := range placements {
 		for offset := 0; offset < placement.Count && ctx.Err() == nil; offset++ {
-			name = p.options.Names.AppendName(name[:0], placement.First+workload.File(offset))
-			if key, _ = resource.AppendGroupKey(key[:0], nil, name, p.options.GroupDigits); slices.Equal(key, previousKey) {
+			// The daemons may be of another version, so only the numbered names have known groups.
+			file := placement.First + workload.File(offset)
+			if offset > 0 && p.options.Names.ContinuesGroup(file, p.options.GroupDigits) {
 				continue
 			}
-			key, previousKey = previousKey, key
+			name = p.options.Names.AppendName(name[:0], file)
 			target := loftlock.Resource{Name: string(name)}
 			semaphore <- struct{}{}
 			group.Go(func() {
@@ -225,9 +226,9 @@ func (d *driver) scheduleTraffic(timeline *Timeline) {
 			})
 		})
 	default:
-		d.scheduleSeries(start+d.generator.GenerateInterval(), end, func(scheduled time.Duration) time.Duration {
+		d.scheduleSeries(start+d.generator.GenerateIntervalAt(start-timeline.TrafficStart), end, func(scheduled time.Duration) time.Duration {
 			d.startJob(d.generator.GenerateTask(scheduled-timeline.TrafficStart), scheduled, nil)
-			return d.generator.GenerateInterval()
+			return d.generator.GenerateIntervalAt(scheduled - timeline.TrafficStart)
 		})
 	}
 	if timeline.Scenario == workload.Overload {

@@ -31,6 +31,8 @@ type Plan struct {
 	EchoDuration time.Duration `json:"echo_duration_ns"`
 	// Depth is each node's number of concurrent tasks if Rate is zero.
 	Depth int `json:"pipeline_depth"`
+	// AllowsDelegation adds the AllowDelegation option to every lock request.
+	AllowsDelegation bool `json:"allow_delegation"`
 	// GroupDigits is the cluster's number of removed digits.
 	GroupDigits int `json:"group_digits"`
 	// UnpinsHeavyMaster lets the policy level the heavy master once the measurement starts.
@@ -78,6 +80,8 @@ type Options struct {
 	SocketPath string
 	// Directory receives the files.
 	Directory string
+	// ClockServer, if set, is the UDP address of ServeClock.
+	ClockServer string
 }
 
 // Phase is one step of a run. All load processes finish a phase before any starts the next.

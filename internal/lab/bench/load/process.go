@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -44,6 +45,9 @@ type Process struct {
 	driver   *driver
 	events   *history.EventLog
 	samples  *history.Log[Sample]
+	// clockReference and clockSamples are nil without Options.ClockServer.
+	clockReference net.Conn
+	clockSamples   *history.Log[history.ClockSample]
 	// ctx ends with the connection, and observers holds the goroutines that use it.
 	ctx       context.Context
 	observers sync.WaitGroup
@@ -107,6 +111,11 @@ func (p *Process) identifyNodes() error {
 func (p *Process) startRecording() (err error) {
 	p.population = workload.NewPopulation(p.options.Spec, p.options.Index)
 	p.pathPrefix = filepath.Join(p.options.Directory, fmt.Sprintf("node-%d.%d", p.client.Node(), os.Getpid()))
+	if p.options.ClockServer != "" {
+		if err := p.followReferenceClock(); err != nil {
+			return err
+		}
+	}
 	if p.recorder, err = history.Create(p.pathPrefix+history.SessionSuffix, p.describeSession()); err != nil {
 		return err
 	}
@@ -116,7 +125,8 @@ func (p *Process) startRecording() (err error) {
 	if p.samples, err = history.OpenLog[Sample](p.pathPrefix + SampleSuffix); err != nil {
 		return err
 	}
-	if p.driver, err = startDriver(p.clock, p.client, p.recorder, workload.NewGenerator(p.population)); err != nil {
+	generator := workload.NewGenerator(p.population)
+	if p.driver, err = startDriver(p.clock, p.client, p.recorder, generator, p.options.AllowsDelegation); err != nil {
 		return err
 	}
 	changes, err := p.client.WatchMembership(p.ctx)
@@ -124,6 +134,11 @@ func (p *Process) startRecording() (err error) {
 		return err
 	}
 	p.observers.Go(func() { p.recordFences(changes) })
+	suspensions, err := p.client.WatchSuspension(p.ctx)
+	if err != nil {
+		return err
+	}
+	p.observers.Go(func() { p.recordSuspensions(suspensions) })
 	if p.pausesPolicy() {
 		err = p.client.PauseRemastering(p.ctx)
 	}
@@ -155,6 +170,14 @@ func (p *Process) recordFences(changes <-chan loftlock.MembershipEvent) {
 				Type: history.EventFenced, Time: p.clock.Now(), Node: change.Node,
 				Incarnation: change.Incarnation, Observer: p.client.Node(), Epoch: change.Epoch,
 			})
+		}
+	}
+}
+
+func (p *Process) recordSuspensions(changes <-chan bool) {
+	for isSuspended := range changes {
+		if isSuspended && p.client.Err() == nil {
+			p.events.Append(history.Event{Type: history.EventSuspended, Time: p.clock.Now(), Node: p.client.Node()})
 		}
 	}
 }
@@ -251,6 +274,12 @@ func (p *Process) Close() error {
 	}
 	if p.samples != nil {
 		errs = append(errs, p.samples.Close())
+	}
+	if p.clockReference != nil {
+		errs = append(errs, p.clockReference.Close())
+	}
+	if p.clockSamples != nil {
+		errs = append(errs, p.clockSamples.Close())
 	}
 	return errors.Join(errs...)
 }

@@ -1,0 +1,106 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
+)
+
+const (
+	// A probe is a datagram with two times: the sender's, and one that the reference fills in.
+	probeLength     = 16
+	referenceOffset = 8
+	// Each clockSampleInterval, the fastest of probeCount probes becomes a sample.
+	// The first also wakes an idle path.
+	clockSampleInterval = 2 * time.Second
+	probeCount          = 3
+	probeTimeout        = time.Second
+	// clockStartTimeout bounds the wait for the first answer of the reference.
+	clockStartTimeout = 15 * time.Second
+)
+
+// ServeClock answers the probes of load processes on connection, which it closes when ctx ends.
+func ServeClock(ctx context.Context, connection net.PacketConn, clock history.Clock) error {
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	for probe := make([]byte, probeLength); ; {
+		length, sender, err := connection.ReadFrom(probe)
+		if err != nil {
+			return err
+		}
+		if length == probeLength {
+			binary.BigEndian.PutUint64(probe[referenceOffset:], uint64(clock.Now()))
+			_, _ = connection.WriteTo(probe, sender) // The sender treats a failure as a lost datagram.
+		}
+	}
+}
+
+// sendProbe compares clock with the reference once.
+func sendProbe(reference net.Conn, clock history.Clock) (sample history.ClockSample, err error) {
+	if err := reference.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
+		return sample, err
+	}
+	probe := make([]byte, probeLength)
+	sample.Sent = clock.Now()
+	binary.BigEndian.PutUint64(probe, uint64(sample.Sent))
+	if _, err := reference.Write(probe); err != nil {
+		return sample, err
+	}
+	for { // skips the late answers to earlier probes
+		length, err := reference.Read(probe)
+		sample.Received = clock.Now()
+		sample.Reference = time.Duration(binary.BigEndian.Uint64(probe[referenceOffset:]))
+		if err != nil || length == probeLength && binary.BigEndian.Uint64(probe) == uint64(sample.Sent) {
+			return sample, err
+		}
+	}
+}
+
+// measureClock returns the most precise of probeCount samples, or an error if no probe was answered.
+func measureClock(reference net.Conn, clock history.Clock) (best history.ClockSample, err error) {
+	for range probeCount {
+		var sample history.ClockSample
+		if sample, err = sendProbe(reference, clock); err == nil && (best.Sent == 0 || sample.GetError() < best.GetError()) {
+			best = sample
+		}
+	}
+	if best.Sent == 0 {
+		return best, err
+	}
+	return best, nil
+}
+
+// followReferenceClock sets the process's clock to that of Options.ClockServer, so
+// that all machines start each phase together, and from then on records its drift.
+func (p *Process) followReferenceClock() (err error) {
+	if p.clockReference, err = new(net.Dialer).DialContext(p.ctx, "udp", p.options.ClockServer); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, clockStartTimeout)
+	defer cancel()
+	first, err := measureClock(p.clockReference, p.clock)
+	for err != nil && Sleep(ctx, probeTimeout) == nil {
+		first, err = measureClock(p.clockReference, p.clock)
+	}
+	if err != nil {
+		return fmt.Errorf("the clock server %s did not answer in %v: %w", p.options.ClockServer, clockStartTimeout, err)
+	}
+	if p.clockSamples, err = history.OpenLog[history.ClockSample](p.pathPrefix + history.ClockSuffix); err != nil {
+		return err
+	}
+	offset := first.GetOffset()
+	p.clock = p.clock.Add(offset)
+	p.clockSamples.Append(history.ClockSample{Sent: first.Sent + offset, Reference: first.Reference, Received: first.Received + offset})
+	p.observers.Go(func() {
+		for Sleep(p.ctx, clockSampleInterval) == nil {
+			// A missing sample widens the uncertainty that the checker computes.
+			if sample, err := measureClock(p.clockReference, p.clock); err == nil {
+				p.clockSamples.Append(sample)
+			}
+		}
+	})
+	return nil
+}
