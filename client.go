@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -34,6 +35,8 @@ type Client struct {
 	done       chan struct{} // closed when err is set
 	// leaseDeadline is a boot time in nanoseconds; zero once err is set.
 	leaseDeadline atomic.Int64
+	helloClock    boottime.Sample // taken before RequestHello is sent
+	clockOffset   time.Duration   // this process's boot time minus the daemon's
 
 	// mutex guards the fields below and the mutable fields of every Lock. It is
 	// never held across a callback or, except by an inlineConnection, a system call.
@@ -88,6 +91,7 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 	}
 	c := &Client{
 		connection: connection,
+		helloClock: boottime.TakeSample(),
 		welcomed:   make(chan struct{}),
 		done:       make(chan struct{}),
 		notifiable: map[uint32]*Lock{},

@@ -157,6 +157,7 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 		return fmt.Errorf("the daemon chose protocol version %d: expected %d to %d", event.Version, wire.MinClientVersion, wire.MaxClientVersion)
 	}
 	r.isWelcomed, r.client.node = true, event.Node
+	r.client.compareClocks(event.Clock)
 	err := r.handleLease(event.LeaseDeadline)
 	close(r.client.welcomed)
 	return err

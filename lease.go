@@ -7,8 +7,19 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
-// setLeaseDeadline stores deadline and wakes the callers of Lease. The caller holds the mutex.
+// compareClocks sets the offset from the daemon's clock, which differs in another time namespace.
+func (c *Client) compareClocks(daemonClock boottime.Sample) {
+	if daemonClock.Time != 0 {
+		c.clockOffset = boottime.ComputeOffset(c.helloClock, daemonClock, boottime.TakeSample())
+	}
+}
+
+// setLeaseDeadline stores deadline, which is zero or on the daemon's clock, and wakes
+// the callers of Lease. The caller holds the mutex.
 func (c *Client) setLeaseDeadline(deadline int64) {
+	if deadline != 0 {
+		deadline += int64(c.clockOffset)
+	}
 	c.leaseDeadline.Store(deadline)
 	if c.leaseChanged != nil {
 		close(c.leaseChanged)

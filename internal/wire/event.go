@@ -1,13 +1,18 @@
 package wire
 
-import "github.com/lofthouse-pictures/loftlock/internal/resource"
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+)
 
 // EventType is the first byte of a frame from a daemon to a client.
 type EventType uint8
 
 // The event types, each with the Event fields that it carries.
 const (
-	// EventWelcome (Version, Node, LeaseDeadline) answers RequestHello.
+	// EventWelcome (Version, Node, LeaseDeadline, Clock) answers RequestHello.
 	EventWelcome EventType = iota + 1
 	// EventGranted (ID, Path, Grants) has one Grant per requested kind, in kind order.
 	EventGranted
@@ -90,8 +95,10 @@ type Event struct {
 	// LeaseDeadline is a CLOCK_BOOTTIME reading in nanoseconds. From then on
 	// the node is suspended and no lock may be used until a later EventLease.
 	LeaseDeadline int64
-	Grants        [resource.KindCount]Grant
-	Payload       []byte
+	// Clock lets a client in another time namespace translate LeaseDeadline. It is zero in version 1.
+	Clock   boottime.Sample
+	Grants  [resource.KindCount]Grant
+	Payload []byte
 }
 
 // Append appends the event to buffer as one frame.
@@ -101,6 +108,9 @@ func (e *Event) Append(buffer []byte) []byte {
 	switch e.Type {
 	case EventWelcome:
 		buffer = appendUint64(appendUint32(appendUint16(buffer, e.Version), e.Node), uint64(e.LeaseDeadline))
+		if e.Version >= clockVersion {
+			buffer = appendUint64(appendUint64(buffer, uint64(e.Clock.Time)), uint64(e.Clock.NamespaceOffset))
+		}
 	case EventGranted:
 		buffer = append(appendUint32(buffer, e.ID), byte(e.Path), e.GrantCount)
 		for _, grant := range e.Grants[:e.GrantCount] {
@@ -133,6 +143,10 @@ func (e *Event) Decode(body []byte) error {
 	switch e.Type {
 	case EventWelcome:
 		e.Version, e.Node, e.LeaseDeadline = reader.ReadUint16(), reader.ReadUint32(), int64(reader.ReadUint64())
+		if e.Version >= clockVersion {
+			e.Clock.Time = time.Duration(reader.ReadUint64())
+			e.Clock.NamespaceOffset = time.Duration(reader.ReadUint64())
+		}
 	case EventGranted:
 		e.ID, e.Path, e.GrantCount = reader.ReadUint32(), Path(reader.ReadUint8()), reader.ReadUint8()
 		reader.Require(e.GrantCount >= 1 && e.GrantCount <= resource.KindCount)

@@ -8,7 +8,10 @@ import (
 // The client protocol versions that this release speaks.
 const (
 	MinClientVersion = 1
-	MaxClientVersion = 1
+	MaxClientVersion = 2
+
+	// clockVersion is the first version whose EventWelcome has a Clock.
+	clockVersion = 2
 )
 
 // The limits of a client frame.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -125,4 +127,27 @@ func TestStoppingDaemonKeepsLockOfDescendantsThatInheritedTheSocket(t *testing.T
 	// Node 1 may have been the master, so the request is refused or waits for the fence.
 	newRunJob(t, cluster.GetSocketPath(2), "-w", "1", "name", "--", "true").start().expectExit(1, "")
 	j.createFile("finish")
+}
+
+func TestCommandInAnotherTimeNamespaceRunsOnlyUnderLease(t *testing.T) {
+	unshareArguments := []string{"--map-root-user", "--time", "--fork"}
+	if output, err := exec.Command("unshare", append(unshareArguments, "true")...).CombinedOutput(); err != nil {
+		t.Skipf("cannot create a time namespace: %v: %s", err, output)
+	}
+	for _, offsetSeconds := range []string{"-20", "20"} {
+		t.Run(offsetSeconds, func(t *testing.T) {
+			t.Parallel()
+			options := localcluster.Options{NodeCount: 4, FenceMethod: "lease", FailureTimeout: testFailureTimeout}
+			cluster := clustertest.Start(t, options)
+			arguments := []string{"--boottime", offsetSeconds, cluster.GetBinary(), "run", "name", "-c", writerScript}
+			j := newJob(t, cluster.GetSocketPath(4), "unshare", slices.Concat(unshareArguments, arguments)...).start()
+			j.waitForWriters()
+			requireSuccess(t, cluster.PauseNode(4))
+			_, err := clustertest.Dial(t, cluster, 1).Lock(clustertest.NewContext(t), testResource, loftlock.EX)
+			requireSuccess(t, err)
+			j.expectNoWrites()
+			requireSuccess(t, cluster.ResumeNode(4))
+			j.expectExit(lockrun.ExitLockLost, "lock lost")
+		})
+	}
 }
