@@ -14,6 +14,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/recordedclient"
 )
 
 const (
@@ -164,8 +165,8 @@ func (w *worker) runSession(ctx context.Context, client *loftlock.Client, fileNa
 	if err != nil {
 		return err
 	}
-	s := &session{worker: w, client: client, writer: writer}
-	var ownLock *recordedLock
+	s := &session{w, recordedclient.NewSession(client, writer, w.clock, getLoadResource)}
+	var ownLock *recordedclient.Lock
 	for !w.isStopping.Load() && client.Err() == nil {
 		if ownLock == nil {
 			ownLock = s.acquire(ctx, sharedResourceCount+uint64(w.index), loftlock.EX, loftlock.NoWait())
@@ -173,34 +174,18 @@ func (w *worker) runSession(ctx context.Context, client *loftlock.Client, fileNa
 		s.runOperation(ctx)
 		s.delay()
 	}
-	s.markAlive()
-	if client.Err() != nil {
-		return writer.Close(history.Lost)
-	}
-	return writer.Close(history.Closed)
+	return s.Close()
 }
 
-// session is one connection and its history.
+// session is one connection of a worker.
 type session struct {
 	*worker
-	client *loftlock.Client
-
-	// mutex orders the worker's records and those of OnQueued callbacks.
-	mutex     sync.Mutex
-	writer    *history.Writer
-	lockCount uint64
-	// pendingLock is the lock with an unanswered request, if any.
-	pendingLock *recordedLock
-}
-
-type recordedLock struct {
-	*loftlock.Lock
-	resourceNumber, lockNumber uint64
+	*recordedclient.Session
 }
 
 func (s *session) runOperation(ctx context.Context) {
 	number, mode := s.random.Uint64N(sharedResourceCount), s.chooseMode()
-	var lock *recordedLock
+	var lock *recordedclient.Lock
 	switch s.random.IntN(5) {
 	case 0:
 		lock = s.acquire(ctx, s.random.Uint64N(s.getResourceCount()), mode, loftlock.NoWait())
@@ -215,12 +200,13 @@ func (s *session) runOperation(ctx context.Context) {
 		return
 	}
 	s.delay()
-	if lock.resourceNumber < sharedResourceCount && s.random.IntN(2) == 0 {
-		s.convert(ctx, lock, s.chooseMode())
+	if lock.ResourceNumber < sharedResourceCount && s.random.IntN(2) == 0 {
+		if s.Convert(ctx, lock, s.chooseMode()) {
+			s.grantCounts[s.node].Add(1)
+		}
 		s.delay()
 	}
-	s.append(lock, history.Record{Type: history.Release})
-	_ = lock.UnlockAsync() // It fails only with the connection.
+	s.Release(lock)
 }
 
 func (s *session) chooseMode() loftlock.Mode {
@@ -229,76 +215,14 @@ func (s *session) chooseMode() loftlock.Mode {
 
 func (s *session) delay() {
 	time.Sleep(time.Duration(s.random.Int64N(int64(maxOperationDelay))))
-	s.markAlive()
+	s.MarkAlive()
 }
 
 // acquire returns nil if the request fails.
-func (s *session) acquire(ctx context.Context, number uint64, mode loftlock.Mode, options ...loftlock.Option) *recordedLock {
-	s.lockCount++
-	lock := &recordedLock{resourceNumber: number, lockNumber: s.lockCount}
-	s.recordRequest(lock, mode, func(onQueued loftlock.Option) (err error) {
-		lock.Lock, err = s.client.Lock(ctx, getLoadResource(number), mode, append(options, onQueued)...)
-		return err
-	})
-	if lock.Lock == nil {
-		return nil
+func (s *session) acquire(ctx context.Context, number uint64, mode loftlock.Mode, options ...loftlock.Option) *recordedclient.Lock {
+	lock := s.Acquire(ctx, number, mode, options...)
+	if lock != nil {
+		s.grantCounts[s.node].Add(1)
 	}
 	return lock
-}
-
-func (s *session) convert(ctx context.Context, lock *recordedLock, mode loftlock.Mode) {
-	if lock.Mode().Covers(mode) {
-		s.append(lock, history.Record{Type: history.Downgrade, Mode: history.ConvertMode(mode)})
-		_ = lock.Convert(ctx, mode) // It fails only with the connection.
-		return
-	}
-	s.recordRequest(lock, mode, func(onQueued loftlock.Option) error { return lock.Convert(ctx, mode, onQueued) })
-}
-
-// recordRequest records the request that send makes, its ticket and its answer.
-func (s *session) recordRequest(lock *recordedLock, mode loftlock.Mode, send func(onQueued loftlock.Option) error) {
-	s.append(lock, history.Record{Type: history.Request, Mode: history.ConvertMode(mode)})
-	err := send(loftlock.OnQueued(func(position loftlock.QueuePosition) {
-		s.append(lock, history.Record{Type: history.Queued, Value: position.Ticket})
-	}))
-	answer := history.Record{Type: history.Failed, Tag: history.FailureOther}
-	switch {
-	case err == nil:
-		answer = history.Record{Type: history.Granted, Mode: history.ConvertMode(mode), Value: lock.Sequence()}
-		s.grantCounts[s.node].Add(1)
-	case errors.Is(err, loftlock.ErrWouldBlock):
-		answer.Tag = history.FailureWouldBlock
-	case errors.Is(err, loftlock.ErrDeadlock):
-		answer.Tag = history.FailureDeadlock
-	case errors.Is(err, context.DeadlineExceeded):
-		answer.Tag = history.FailureCanceled
-	}
-	if refusal, ok := errors.AsType[*loftlock.MemoryLimitError](err); ok {
-		answer.Tag, answer.Value = history.FailureRefused, uint64(refusal.RetryAfter)
-	}
-	s.append(lock, answer)
-	s.markAlive()
-}
-
-func (s *session) append(lock *recordedLock, record history.Record) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch {
-	case record.Type == history.Request:
-		s.pendingLock = lock
-	case record.Type != history.Queued:
-		s.pendingLock = nil
-	case s.pendingLock != lock:
-		return // The ticket belongs to a request that has timed out.
-	}
-	record.Resource, record.Lock = lock.resourceNumber, lock.lockNumber
-	s.writer.Append(s.clock.Now(), record)
-}
-
-func (s *session) markAlive() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now := s.clock.Now(); s.client.Err() == nil {
-		s.writer.MarkAlive(now, !s.client.Suspended())
-	}
 }
