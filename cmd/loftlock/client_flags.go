@@ -70,14 +70,18 @@ func addResourceFlags(command *cobra.Command, hasKind bool) *resourceFlags {
 	return flags
 }
 
-// parseResource returns the resource for name, which is cleaned as a path.
+// parseResource returns the resource for name, as it was typed.
 func (f *resourceFlags) parseResource(name string) (loftlock.Resource, error) {
 	kind, err := loftlock.ParseKind(f.kind)
 	if err != nil {
 		return loftlock.Resource{}, err
 	}
-	target := loftlock.File{Lockspace: f.lockspace, Path: name}.Resource(kind)
+	target := loftlock.Resource{Lockspace: f.lockspace, Name: name, Kind: kind}
 	return target, resource.CheckName(len(target.Lockspace), len(target.Name))
+}
+
+func addExactFlag(command *cobra.Command, isExact *bool) {
+	command.Flags().BoolVar(isExact, "exact", false, "treat NAME as an opaque name instead of a path")
 }
 
 func addFlagCompletions(command *cobra.Command, flagName string, choices ...string) {

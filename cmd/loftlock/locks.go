@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/command/report"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
 func init() { commandConstructors = append(commandConstructors, newLocksCommand) }
@@ -23,24 +25,31 @@ show all three kinds of NAME.`,
 	daemon := addDaemonFlags(command, defaultAdminTimeout)
 	selection := addResourceFlags(command, true)
 	isJSON := command.Flags().Bool("json", false, "print one JSON object, for one kind")
-	isExact := command.Flags().Bool("exact", false, "do not clean NAME as a path")
+	var isExact bool
+	addExactFlag(command, &isExact)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, err := selection.parseResource(arguments[0])
 		if err != nil {
 			return err
-		}
-		if *isExact {
-			target.Name = arguments[0]
 		}
 		kinds := []loftlock.Kind{loftlock.Meta, loftlock.Write, loftlock.Open}
 		if *isJSON || command.Flags().Changed("kind") {
 			kinds = []loftlock.Kind{target.Kind}
 		}
 		return daemon.callDaemon(command.Context(), func(ctx context.Context, client *loftlock.Client) error {
+			resolution := &pathlock.Resolution{Names: []pathlock.Name{{Lockspace: target.Lockspace, Name: target.Name}}}
+			if !isExact {
+				resolution, err = pathlock.Resolve(ctx, loftlock.File{Lockspace: target.Lockspace, Path: target.Name})
+				if err != nil {
+					// err is not wrapped, because a timeout here is not the daemon's.
+					return errors.New(err.Error() + "; to show a name that is not a file, use --exact")
+				}
+			}
+			target.Name = resolution.Names[resolution.PrimaryIndex].Name
 			dumps := make([]report.KindDump, len(kinds))
 			for index, kind := range kinds {
-				target.Kind, dumps[index].Kind = kind, kind
-				if dumps[index].LockDump, err = client.GetLocks(ctx, target); err != nil {
+				dumps[index].Kind = kind
+				if dumps[index].LockDump, err = resolution.GetLocks(ctx, client, kind); err != nil {
 					return err
 				}
 			}

@@ -38,10 +38,15 @@ NODE is a number or a name. A subcommand prints nothing if it succeeds.`,
 func newGroupCommand(daemon *daemonFlags, use, summary string, apply func(*loftlock.Client, context.Context, loftlock.Resource, uint32) error) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: requireArguments(strings.Fields(use)[1:]...)}
 	selection := addResourceFlags(command, false)
+	var isExact bool
+	addExactFlag(command, &isExact)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, err := selection.parseResource(arguments[0])
 		if err != nil {
 			return err
+		}
+		if !isExact {
+			target = loftlock.File{Lockspace: target.Lockspace, Path: target.Name}.Resource(target.Kind)
 		}
 		return daemon.callDaemon(command.Context(), func(ctx context.Context, client *loftlock.Client) error {
 			var node uint32

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
@@ -25,23 +26,28 @@ type runFlags struct {
 	timeout       string
 	script        string
 	isNonblocking bool
+	isNoFork      bool
+	isUnlock      bool
 }
 
 func newRunCommand() *cobra.Command {
 	var flags runFlags
 	command := &cobra.Command{
-		Use:   "run [flags] NAME -- COMMAND...",
+		Use:   "run [flags] NAME [--] COMMAND...",
 		Short: "Hold a lock while a command runs",
-		Long: `Take the lock NAME, run COMMAND with LOFTLOCK_SEQUENCE set, and keep the lock until
+		Long: `Lock the file NAME, run COMMAND with LOFTLOCK_SEQUENCE set, and keep the lock until
 COMMAND and all its descendants have exited. They are stopped while the node is
-suspended, and killed if the lock is lost.
+suspended, and killed if the lock is lost. Every spelling of a file is one lock. The
+file need not exist, and is not created.
 
 The exit status is that of COMMAND, 128+N if signal N ended it, or:
   1  conflict or timeout (see -E)   69  COMMAND cannot be executed
   64 usage error                    71  system error
-  65 the request failed             75  memory refusal under -n
-  66 no daemon at the socket        76  the lock was lost`,
+  65 the request failed             74  the storage failed
+  66 no daemon at the socket        75  memory refusal under -n
+                                    76  the lock was lost`,
 		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
+		Version: formatVersion(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.parseOptions(command, arguments); err != nil {
 				return &exitError{code: lockrun.ExitUsage, cause: err}
@@ -56,6 +62,8 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	addSocketFlag(command, &flags.options.SocketPath)
 	flags.resource = addResourceFlags(command, true)
 	set := command.Flags()
+	set.SetInterspersed(false)
+	addExactFlag(command, &flags.options.IsExact)
 	set.StringVar(&flags.mode, "mode", "EX", "lock `MODE`: NL, CR, CW, PR, PW or EX")
 	addFlagCompletions(command, "mode", "NL", "CR", "CW", "PR", "PW", "EX")
 	// As in flock(1), the last of the flags that set the mode wins.
@@ -66,6 +74,17 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	set.StringVar(&flags.timeout, "wait", "", "same as --timeout `SECONDS`")
 	set.IntVarP(&flags.options.ConflictExitCode, "conflict-exit-code", "E", 1, "exit `CODE` after a conflict or timeout")
 	set.StringVarP(&flags.script, "command", "c", "", "run `STRING` with $SHELL -c instead of COMMAND")
+	set.BoolVarP(&flags.options.ReleasesOnExit, "close", "o", false,
+		"release the lock when COMMAND exits, even if descendants remain")
+	set.BoolVar(&flags.options.IsVerbose, "verbose", false, "report how long the lock took, or why it was not granted")
+	set.BoolP("version", "V", false, "print the version")
+	// These exist for scripts that were written for flock(1).
+	set.VarPF(&modeAlias{&flags.mode, "EX"}, "e", "e", "").NoOptDefVal = "true"
+	set.BoolVar(&flags.isNonblocking, "nb", false, "")
+	set.BoolVar(&flags.isNonblocking, "nonblocking", false, "")
+	set.BoolVarP(&flags.isNoFork, "no-fork", "F", false, "")
+	set.BoolVarP(&flags.isUnlock, "unlock", "u", false, "")
+	set.VisitAll(func(flag *pflag.Flag) { flag.Hidden = flag.Usage == "" })
 	return command
 }
 
@@ -87,21 +106,40 @@ func (a *modeAlias) Set(text string) error {
 	return err
 }
 
+// parseCommand returns COMMAND from the arguments after NAME, which may start with more flags.
+func (f *runFlags) parseCommand(command *cobra.Command, name string, arguments []string) ([]string, error) {
+	if err := command.Flags().Parse(arguments); err != nil {
+		return nil, err
+	}
+	if len(arguments) > 0 { // Parse keeps its previous result if there are none.
+		arguments = command.Flags().Args()
+	}
+	_, descriptorErr := strconv.Atoi(name)
+	switch hasScript := command.Flags().Changed("command"); {
+	case f.isUnlock:
+		return nil, errors.New("-u is not supported: a lock lasts as long as its COMMAND")
+	case f.isNoFork && f.options.ReleasesOnExit:
+		return nil, errors.New("--no-fork and --close are incompatible")
+	case hasScript && len(arguments) > 0:
+		return nil, fmt.Errorf("-c needs NAME as the only argument, and there are %d", 1+len(arguments))
+	case hasScript:
+		return []string{cmp.Or(os.Getenv("SHELL"), "/bin/sh"), "-c", f.script}, nil
+	case len(arguments) > 0:
+		return arguments, nil
+	case descriptorErr == nil:
+		return nil, fmt.Errorf("cannot lock descriptor %s: only a COMMAND can be stopped when its lock is lost", name)
+	}
+	return nil, errors.New("COMMAND is missing; usage: " + command.UseLine())
+}
+
 // parseOptions completes f.options.
 func (f *runFlags) parseOptions(command *cobra.Command, arguments []string) (err error) {
 	options := &f.options
-	hasScript, dashIndex := command.Flags().Changed("command"), command.ArgsLenAtDash()
-	switch {
-	case hasScript && len(arguments) == 1:
-		options.Command = []string{cmp.Or(os.Getenv("SHELL"), "/bin/sh"), "-c", f.script}
-	case hasScript:
-		return fmt.Errorf("-c needs NAME as the only argument, and there are %d", len(arguments))
-	case dashIndex == 1 && len(arguments) > 1:
-		options.Command = arguments[1:]
-	case dashIndex == 0 && len(arguments) > 2 && arguments[1] == "--": // NAME starts with a dash
-		options.Command = arguments[2:]
-	default:
-		return errors.New("expected one NAME, then --, then COMMAND; usage: " + command.UseLine())
+	if len(arguments) == 0 {
+		return errors.New("NAME is missing; usage: " + command.UseLine())
+	}
+	if options.Command, err = f.parseCommand(command, arguments[0], arguments[1:]); err != nil {
+		return err
 	}
 	if options.Resource, err = f.resource.parseResource(arguments[0]); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
 const (
@@ -30,27 +31,37 @@ type failure struct {
 	cause    error // nil if there is nothing to print
 }
 
+// heldLock is a *pathlock.Lock or, for an exact name, a *loftlock.Lock.
+type heldLock interface {
+	Sequence() uint64
+	InvalidateValue() error
+	Unlock(ctx context.Context) error
+}
+
 // acquireLock connects socket, which stays open for the command to inherit, and takes the lock.
-func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Client, *loftlock.Lock, *failure) {
+func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Client, heldLock, *failure) {
 	startTime := time.Now()
 	client, failed := connectClient(ctx, options, socket)
 	if failed != nil {
 		return nil, nil, failed
 	}
-	requestLock, timeout := client.Lock, max(options.Timeout-time.Since(startTime), minRequestTimeout)
+	timeout := max(options.Timeout-time.Since(startTime), minRequestTimeout)
 	if options.Timeout == 0 {
 		if client.Suspended() {
 			return nil, nil, &failure{options.ConflictExitCode, fmt.Errorf("node %d is suspended or has not joined its cluster", client.Node())}
 		}
-		requestLock, timeout = client.TryLock, tryTimeout
+		timeout = tryTimeout
 	}
 	ctx, cancel := limitContext(ctx, options, timeout)
 	defer cancel()
 	for {
-		lock, err := requestLock(ctx, options.Resource, options.Mode)
+		lock, err := requestLock(ctx, client, options)
 		refusal, isRefused := errors.AsType[*loftlock.MemoryLimitError](err)
 		switch {
 		case err == nil:
+			if options.IsVerbose {
+				fmt.Printf("loftlock: getting lock took %.6f seconds\n", time.Since(startTime).Seconds())
+			}
 			return client, lock, nil
 		case isRefused && options.Timeout == 0:
 			return nil, nil, &failure{ExitMemoryLimit, err}
@@ -61,13 +72,35 @@ func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Cl
 				return nil, nil, &failure{options.ConflictExitCode, err}
 			}
 		case errors.Is(err, loftlock.ErrWouldBlock), ctx.Err() != nil && options.Timeout != 0:
-			return nil, nil, &failure{options.ConflictExitCode, nil}
+			return nil, nil, &failure{options.ConflictExitCode, explainConflict(options, err)}
 		case ctx.Err() != nil:
-			return nil, nil, &failure{options.ConflictExitCode, fmt.Errorf("the lock's master did not answer within %v", tryTimeout)}
+			return nil, nil, &failure{options.ConflictExitCode, fmt.Errorf("the lock's master or the storage did not answer within %v", tryTimeout)}
+		case errors.Is(err, pathlock.ErrUnresolved):
+			return nil, nil, &failure{ExitLockError, fmt.Errorf("%w; to lock a name that is not a file, use --exact", err)}
 		default:
 			return nil, nil, &failure{ExitLockError, err}
 		}
 	}
+}
+
+func requestLock(ctx context.Context, client *loftlock.Client, options Options) (heldLock, error) {
+	var waitOption loftlock.Option
+	if options.Timeout == 0 {
+		waitOption = loftlock.NoWait()
+	}
+	if options.IsExact {
+		return client.Lock(ctx, options.Resource, options.Mode, waitOption)
+	}
+	file := loftlock.File{Lockspace: options.Resource.Lockspace, Path: options.Resource.Name}
+	return pathlock.Acquire(ctx, client, file, options.Resource.Kind, options.Mode, waitOption)
+}
+
+// explainConflict returns the message for a conflict or timeout. Like flock(1), it has none by default.
+func explainConflict(options Options, cause error) error {
+	if !options.IsVerbose {
+		return nil
+	}
+	return fmt.Errorf("failed to get lock: %w", cause)
 }
 
 // limitContext applies timeout unless options has none.

@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// defaultSearchPath is what execvp(3) searches if PATH is not set.
+const defaultSearchPath = "/bin:/usr/bin"
+
 // childEvent reports a change among the supervisor's children.
 type childEvent struct {
 	// commandPID is set once, when the command has started.
@@ -18,10 +21,16 @@ type childEvent struct {
 	outcome *controlPacket
 	// isLast is set when no descendant is left.
 	isLast bool
+	// wasInterrupted is set if a signal has ended a child since the last event.
+	wasInterrupted bool
 }
 
 // findProgram searches PATH as a shell does, including its relative entries.
 func findProgram(name string) (string, error) {
+	if _, isSet := os.LookupEnv("PATH"); !isSet {
+		_ = os.Setenv("PATH", defaultSearchPath)
+		defer os.Unsetenv("PATH")
+	}
 	path, err := exec.LookPath(name)
 	if errors.Is(err, exec.ErrDot) {
 		return path, nil
@@ -53,6 +62,7 @@ func runCommand(path string, arguments []string, group jobGroup, events chan<- c
 	for waitFlags := unix.WCONTINUED; ; {
 		var status unix.WaitStatus
 		pid, err := unix.Wait4(-1, &status, waitFlags, nil)
+		event.wasInterrupted = event.wasInterrupted || pid > 0 && isSignalStatus(status)
 		switch {
 		case errors.Is(err, unix.EINTR):
 		case err != nil:
@@ -67,6 +77,11 @@ func runCommand(path string, arguments []string, group jobGroup, events chan<- c
 			event.outcome, commandPID, waitFlags = newStatusOutcome(status), 0, unix.WNOHANG
 		}
 	}
+}
+
+// isSignalStatus reports whether a signal ended the process or, if that is a shell, its last command.
+func isSignalStatus(status unix.WaitStatus) bool {
+	return status.Signaled() || status.ExitStatus() > signalExitBase && status.ExitStatus() <= signalExitBase+maxSignal
 }
 
 func newStatusOutcome(status unix.WaitStatus) *controlPacket {

@@ -39,7 +39,7 @@ func TestCommandGetsCallersGOMAXPROCS(t *testing.T) {
 	t.Parallel()
 	for expected, assignments := range map[string][]string{"unset": nil, "": {"GOMAXPROCS="}, "7": {"GOMAXPROCS=7"}} {
 		daemon := fakedaemon.Listen(t)
-		j := newRunJob(t, daemon.SocketPath, "a", "--", "sh", "-c", `printf %s "${GOMAXPROCS-unset}$LOFTLOCK_SUPERVISOR_GOMAXPROCS"`)
+		j := newRunJob(t, daemon.SocketPath, "/a", "--", "sh", "-c", `printf %s "${GOMAXPROCS-unset}$LOFTLOCK_SUPERVISOR_GOMAXPROCS"`)
 		j.Env = append(slices.DeleteFunc(j.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "GOMAXPROCS=") }), assignments...)
 		j.start()
 		session, _ := grantLock(daemon)
@@ -55,30 +55,32 @@ func TestBadInputIsRefusedWithFlockExitCodes(t *testing.T) {
 	t.Parallel()
 	socketPath := filepath.Join(t.TempDir(), "missing.sock")
 	for expectedMessage, arguments := range map[string][]string{
-		`unknown lock mode "XX"`:     {"--mode", "XX", "a", "--", "true"},
-		`unknown resource kind "x"`:  {"--kind", "x", "a", "--", "true"},
+		`unknown lock mode "XX"`:     {"--mode", "XX", "/a", "--", "true"},
+		`unknown resource kind "x"`:  {"--kind", "x", "/a", "--", "true"},
 		"name has 4097 bytes":        {strings.Repeat("a", 4097), "--", "true"},
 		"name is empty":              {"", "--", "true"},
-		"then --, then COMMAND":      {"a", "true"},
-		`invalid timeout "-1"`:       {"-w", "-1", "a", "--", "true"},
-		"exit code 256 is outside":   {"-E", "256", "a", "--", "true"},
-		"unknown shorthand flag":     {"-q", "a", "--", "true"},
-		"-c needs NAME as the only ": {"-c", "true", "a", "--", "true"},
+		"COMMAND is missing":         {"/a"},
+		"cannot lock descriptor 9":   {"9"},
+		"-u is not supported":        {"-u", "/a", "true"},
+		`invalid timeout "-1"`:       {"-w", "-1", "/a", "--", "true"},
+		"exit code 256 is outside":   {"-E", "256", "/a", "--", "true"},
+		"unknown shorthand flag":     {"-q", "/a", "--", "true"},
+		"-c needs NAME as the only ": {"-c", "true", "/a", "--", "true"},
 	} {
 		newRunJob(t, socketPath, arguments...).start().expectExit(lockrun.ExitUsage, expectedMessage)
 	}
-	newRunJob(t, socketPath, "a", "--", "true").start().expectExit(lockrun.ExitNoDaemon, socketPath)
+	newRunJob(t, socketPath, "/a", "--", "true").start().expectExit(lockrun.ExitNoDaemon, socketPath)
 }
 
 func TestProgramIsFoundAsByExecvp(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "a", "--", "no-such-program").start()
+	j := newRunJob(t, daemon.SocketPath, "/a", "--", "no-such-program").start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(lockrun.ExitExecFailure, `cannot execute "no-such-program"`)
 
-	j = newRunJob(t, daemon.SocketPath, "--", "-a", "--", "./script", "9")
+	j = newRunJob(t, daemon.SocketPath, "--exact", "--", "-a", "--", "./script", "9")
 	if err := os.WriteFile(filepath.Join(j.Dir, "script"), []byte("exit $1\n"), 0o755); err != nil {
 		t.Fatal(err)
 	}
@@ -102,7 +104,7 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 		{"-w0", wire.StatusMemoryLimit, lockrun.ExitMemoryLimit, "memory limit"},
 		{"-n", wire.StatusUnavailable, lockrun.ExitLockError, "unavailable"},
 	} {
-		j := newRunJob(t, daemon.SocketPath, testCase.flag, "a", "--", "false").start()
+		j := newRunJob(t, daemon.SocketPath, testCase.flag, "/a", "--", "false").start()
 		session := daemon.AcceptWithLease(time.Hour)
 		request := session.ExpectRequest(wire.RequestLock)
 		if request.Flags != wire.FlagTry {
@@ -111,7 +113,7 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 		session.SendEvents(fakedaemon.NewFailure(request, testCase.status))
 		j.expectExit(testCase.expectedCode, testCase.expectedMessage)
 	}
-	j := newRunJob(t, daemon.SocketPath, "-n", "a", "--", "true").start()
+	j := newRunJob(t, daemon.SocketPath, "-n", "/a", "--", "true").start()
 	daemon.AcceptWithLease(-time.Second)
 	j.expectExit(1, "suspended")
 }
@@ -119,7 +121,7 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 func TestMemoryRefusalIsRetriedAfterHint(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "a", "--", "true").start()
+	j := newRunJob(t, daemon.SocketPath, "/a", "--", "true").start()
 	session := daemon.AcceptWithLease(time.Hour)
 	refusal := fakedaemon.NewFailure(session.ExpectRequest(wire.RequestLock), wire.StatusMemoryLimit)
 	refusal.RetryMilliseconds = 200
@@ -136,7 +138,7 @@ func TestMemoryRefusalIsRetriedAfterHint(t *testing.T) {
 func TestTimeoutEndsWaitAlthoughDaemonIsFrozen(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "-w", "0.5", "-E", "9", "a", "--", "true").start()
+	j := newRunJob(t, daemon.SocketPath, "-w", "0.5", "-E", "9", "/a", "--", "true").start()
 	session := daemon.AcceptWithLease(time.Hour)
 	j.expectExit(9, "")
 	session.ExpectClose()
@@ -146,7 +148,7 @@ func TestSignalEndsWaitForLock(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	for _, number := range []unix.Signal{unix.SIGTERM, unix.SIGKILL} {
-		j := newRunJob(t, daemon.SocketPath, "a", "--", "true").start()
+		j := newRunJob(t, daemon.SocketPath, "/a", "--", "true").start()
 		session := daemon.AcceptWithLease(time.Hour)
 		session.ExpectRequest(wire.RequestLock)
 		_ = j.Process.Signal(number)
@@ -167,7 +169,7 @@ func TestSignalsReachCommand(t *testing.T) {
 func TestIgnoredHangupStaysIgnored(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newJob(t, daemon.SocketPath, "sh", "-c", `trap '' HUP; exec "$LOFTLOCK" run a -c 'kill -HUP $$; exit 5'`).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `trap '' HUP; exec "$LOFTLOCK" run /a -c 'kill -HUP $$; exit 5'`).start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(5, "")
@@ -177,7 +179,7 @@ func TestCommandReadsTerminalAndGetsOneInterrupt(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	keyboard, terminal := ptytest.Open(t)
-	j := newRunJob(t, daemon.SocketPath, "a", "-c", `trap 'echo interrupt' INT; read -r line; echo "$line"; until read -r line; do :; done`)
+	j := newRunJob(t, daemon.SocketPath, "/a", "-c", `trap 'echo interrupt' INT; read -r line; echo "$line"; until read -r line; do :; done`)
 	j.Stdin, j.SysProcAttr.Setctty = terminal, true
 	j.start()
 	session, _ := grantLock(daemon)

@@ -7,13 +7,14 @@ import (
 	"syscall"
 )
 
-// The exit codes for the failures of `run` itself. All but the last two are those of flock(1).
+// The exit codes for the failures of `run` itself. All but the last three are those of flock(1).
 const (
 	ExitUsage       = 64
 	ExitLockError   = 65
 	ExitNoDaemon    = 66
 	ExitExecFailure = 69
 	ExitSystemError = 71
+	ExitIOError     = 74
 	ExitMemoryLimit = 75
 	ExitLockLost    = 76
 

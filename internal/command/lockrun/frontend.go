@@ -95,43 +95,6 @@ func makeInheritable(descriptor int) (int, error) {
 	return duplicate, syscall.Close(descriptor)
 }
 
-// catchSignals returns a channel for the signals that are meant for the command.
-// A signal that the caller ignores, as under nohup, stays ignored for the command.
-func catchSignals() <-chan os.Signal {
-	signals := make(chan os.Signal, 16)
-	for _, number := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
-		if !signal.Ignored(number) {
-			signal.Notify(signals, number)
-		}
-	}
-	return signals
-}
-
-func relaySignals(control controlSocket, wasInterrupted *atomic.Bool) {
-	for received := range catchSignals() {
-		packet := controlPacket{Type: packetSignal}
-		packet.Signal, _ = received.(syscall.Signal)
-		if packet.Signal == syscall.SIGINT {
-			wasInterrupted.Store(true)
-		}
-		if (packet.Signal == syscall.SIGINT || packet.Signal == syscall.SIGQUIT) && isForegroundJob() {
-			packet.Type = packetTerminalSignal
-		}
-		control.sendPacket(packet)
-	}
-}
-
-// isForegroundJob reports whether the controlling terminal sends its keyboard signals to this process group.
-func isForegroundJob() bool {
-	terminal, err := syscall.Open("/dev/tty", syscall.O_RDONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = syscall.Close(terminal) }()
-	group, err := unix.IoctlGetUint32(terminal, unix.TIOCGPGRP)
-	return err == nil && int(group) == syscall.Getpgrp()
-}
-
 func waitForChild(pid int) (status syscall.WaitStatus) {
 	for {
 		if _, err := syscall.Wait4(pid, &status, 0, nil); !errors.Is(err, syscall.EINTR) {

@@ -16,7 +16,7 @@ import (
 func TestCommandExitSparesStoppedProcessInOrphanedGroup(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > sibling; "$LOFTLOCK" run a -- true`).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > sibling; "$LOFTLOCK" run /a -- true`).start()
 	j.waitForText("sibling", "\n")
 	siblingPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("sibling")))
 	if err != nil {
@@ -42,7 +42,7 @@ func TestCommandExitSparesStoppedProcessInOrphanedGroup(t *testing.T) {
 func TestFrontendDeathLeavesSuspendedCommandStopped(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "a", "-c", writerScript)
+	j := newRunJob(t, daemon.SocketPath, "/a", "-c", writerScript)
 	j.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	j.start()
 	session, _ := grantLock(daemon)

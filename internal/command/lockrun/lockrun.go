@@ -29,11 +29,17 @@ const sequenceVariable = "LOFTLOCK_SEQUENCE"
 type Options struct {
 	SocketPath string
 	Resource   loftlock.Resource
-	Mode       loftlock.Mode
+	// IsExact makes Resource.Name an opaque name instead of a path.
+	IsExact bool
+	Mode    loftlock.Mode
 	// Timeout bounds the wait for the lock. Zero does not queue.
 	Timeout time.Duration
 	// ConflictExitCode reports a conflict or a timeout.
 	ConflictExitCode int
+	// ReleasesOnExit ends the lock with the command, and leaves its remaining descendants alone.
+	ReleasesOnExit bool
+	// IsVerbose reports how long the lock took, or why it was not granted.
+	IsVerbose bool
 	// Command is the program and its arguments.
 	Command []string
 }
@@ -42,6 +48,7 @@ type Options struct {
 // frontend executes the program again with the same arguments, which must lead
 // to the same call in the supervisor.
 func Run(options Options) (exitCode int, err error) {
+	restoreIgnoredSignals()
 	if !isSupervisor() {
 		return runFrontend(), nil
 	}

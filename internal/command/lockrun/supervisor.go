@@ -15,6 +15,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/processtree"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
 const (
@@ -38,6 +39,7 @@ const (
 
 // supervisor is the process that owns the lock and the descendants.
 type supervisor struct {
+	options Options
 	socket  int
 	control controlSocket
 	// signals carries the signals that this process or the frontend received.
@@ -45,7 +47,7 @@ type supervisor struct {
 	frontendExited chan struct{}
 
 	client       *loftlock.Client
-	lock         *loftlock.Lock
+	lock         heldLock
 	longestLease time.Duration
 
 	tree        *processtree.Tree
@@ -54,12 +56,14 @@ type supervisor struct {
 	outcome     *controlPacket
 	isEmpty     bool // no descendant is left
 	isSuspended bool
+	// wasInterrupted is true if a signal ended the command or an orphaned descendant, perhaps amid a write.
+	wasInterrupted bool
 }
 
 // runSupervisor reports the outcome of the run on control.
 func runSupervisor(options Options, socket int, control controlSocket) {
 	s := &supervisor{
-		socket: socket, control: control,
+		options: options, socket: socket, control: control,
 		signals: make(chan controlPacket), frontendExited: make(chan struct{}), children: make(chan childEvent, 1),
 	}
 	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
@@ -72,7 +76,9 @@ func runSupervisor(options Options, socket int, control controlSocket) {
 		outcome = s.superviseCommand(options.Command)
 	}
 	if s.lock != nil {
-		s.releaseLock()
+		if err := s.releaseLock(); errors.Is(err, pathlock.ErrFlush) {
+			outcome = newFailureOutcome(failure{ExitIOError, err})
+		}
 	}
 	outcome.Type = packetExit
 	s.control.sendPacket(*outcome)
@@ -142,6 +148,10 @@ func (s *supervisor) getRunTime() (runTime time.Duration, leaseChanged <-chan st
 
 // superviseCommand runs arguments and returns once no descendant is left.
 func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
+	// The command may test for files that the previous holder created in the working directory.
+	if err := pathlock.Revalidate("."); err != nil {
+		return newFailureOutcome(failure{ExitIOError, err})
+	}
 	path, err := findProgram(arguments[0])
 	if err != nil {
 		return newFailureOutcome(failure{ExitExecFailure, err})
@@ -163,6 +173,9 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 	group, err := prepareJobGroup()
 	if err != nil {
 		return newFailureOutcome(failure{ExitSystemError, err})
+	}
+	if s.options.ReleasesOnExit {
+		unix.CloseOnExec(s.socket)
 	}
 	go runCommand(path, arguments, group, s.children)
 	return s.enforceLease(alarm)
@@ -203,6 +216,7 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 			return s.killDescendants(newSignalOutcome(terminationSignal))
 		}
 	}
+	s.tree.ContinueAll() // With ReleasesOnExit, stopped descendants may remain.
 	return s.outcome
 }
 
@@ -222,7 +236,8 @@ func (s *supervisor) setSuspended(isSuspended bool) {
 }
 
 func (s *supervisor) handleChildEvent(event childEvent) {
-	s.isEmpty = event.isLast
+	s.isEmpty = event.isLast || event.outcome != nil && s.options.ReleasesOnExit
+	s.wasInterrupted = s.wasInterrupted || event.wasInterrupted
 	if event.commandPID != 0 {
 		s.commandPID = event.commandPID
 	}
@@ -246,6 +261,7 @@ func (s *supervisor) forwardSignal(packet controlPacket) {
 
 // killDescendants returns outcome once no descendant is left.
 func (s *supervisor) killDescendants(outcome *controlPacket) *controlPacket {
+	s.wasInterrupted = true
 	s.tree.KillAll(func() bool {
 		for !s.isEmpty {
 			select {
@@ -262,7 +278,10 @@ func (s *supervisor) killDescendants(outcome *controlPacket) *controlPacket {
 
 // releaseLock waits for the confirmation, so that the caller's next request sees
 // the release, unless the node is suspended or a signal arrives.
-func (s *supervisor) releaseLock() {
+func (s *supervisor) releaseLock() error {
+	if s.wasInterrupted {
+		_ = s.lock.InvalidateValue() // It fails for a reader, whose death leaves the value block valid.
+	}
 	remaining, _ := s.client.Lease()
 	ctx, cancel := context.WithTimeout(context.Background(), unlockTimeout)
 	defer cancel()
@@ -276,5 +295,5 @@ func (s *supervisor) releaseLock() {
 		case <-ctx.Done():
 		}
 	}()
-	_ = s.lock.Unlock(ctx) // After any error the closing of the connection releases the lock.
+	return s.lock.Unlock(ctx) // After any error the closing of the connection releases the lock.
 }

@@ -1,0 +1,92 @@
+package lockrun_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+func TestArgumentsOfFlockAreAccepted(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	for _, arguments := range []string{
+		"-s -e --nb /a echo -n -s",
+		"-Fen /a echo -n -s",
+		"--nonblocking -o -- /a echo -n -s",
+		"/a -n -- echo -n -s",
+	} {
+		j := newRunJob(t, daemon.SocketPath, strings.Fields(arguments)...).start()
+		session, request := grantLock(daemon)
+		confirmUnlock(session)
+		j.expectExit(0, "")
+		if output := j.readFile("stdout"); request.Flags != wire.FlagTry || request.Modes[1] != resource.EX || output != "-s" {
+			t.Errorf("run %s: request is %+v, output %q", arguments, request, output)
+		}
+	}
+}
+
+func TestExactNameIsSentUnchanged(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	j := newRunJob(t, daemon.SocketPath, "--exact", "./a//b", "true").start()
+	session, request := grantLock(daemon)
+	if name := string(request.Name); name != "./a//b" {
+		t.Errorf("name is %q", name)
+	}
+	confirmUnlock(session)
+	j.expectExit(0, "")
+}
+
+func TestCloseReleasesLockAndSparesDescendants(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	j := newRunJob(t, daemon.SocketPath, "-o", "/a", "-c", "("+writerScript+") & exit 3").start()
+	session, _ := grantLock(daemon)
+	confirmUnlock(session)
+	j.expectExit(3, "")
+	pids := j.waitForWriters()
+	j.waitForWrites()
+	session.ExpectClose()
+	j.createFile("finish")
+	for _, pid := range pids {
+		clustertest.WaitUntil(t, "the writer exits", func() bool { return getProcessState(pid) == "Z" })
+	}
+}
+
+func TestUnsetPathHasDefaultAndStaysUnset(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `exec env -u PATH "$LOFTLOCK" run /a printenv PATH`).start()
+	session, _ := grantLock(daemon)
+	confirmUnlock(session)
+	j.expectExit(1, "") // printenv's status for an unset variable
+}
+
+func TestSignalInvalidatesValueBlockOfWriter(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	for _, testCase := range []struct {
+		mode, script string
+		exitCode     int
+		expected     bool
+	}{
+		{"EX", "kill -KILL $$", 137, true},
+		{"PW", `exec 2>&1; sh -c 'kill -TERM $$'; exit $?`, 143, true},
+		{"EX", `setsid --fork sh -c 'kill -KILL $$'`, 0, true},
+		{"EX", "exit 1", 1, false},
+		{"PR", "kill -KILL $$", 137, false},
+	} {
+		j := newRunJob(t, daemon.SocketPath, "--mode", testCase.mode, "/a", "-c", testCase.script).start()
+		session, _ := grantLock(daemon)
+		unlock := session.ExpectRequest(wire.RequestUnlock)
+		if isInvalidated := unlock.Flags&wire.FlagInvalidate != 0; isInvalidated != testCase.expected {
+			t.Errorf("%+v: unlock flags are %#x", testCase, unlock.Flags)
+		}
+		session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: unlock.Handle})
+		j.expectExit(testCase.exitCode, "")
+	}
+}

@@ -1,0 +1,50 @@
+package pathlock
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// GetLocks returns the holders and waiters of all names as those of one lock. The
+// master is that of the primary name.
+func (r *Resolution) GetLocks(
+	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
+) (loftlock.LockDump, error) {
+	merged := loftlock.LockDump{Granted: []loftlock.LockEntry{}, Waiting: []loftlock.LockEntry{}}
+	for index, name := range r.Names {
+		if name.IsIntention { // Its holders mostly mean other files.
+			continue
+		}
+		dump, err := client.GetLocks(ctx, name.Resource(kind))
+		if err != nil {
+			return merged, err
+		}
+		if index == r.PrimaryIndex && dump.MasterNode != 0 || merged.MasterNode == 0 {
+			merged.MasterNode, merged.Pinned = dump.MasterNode, dump.Pinned
+		}
+		mergeEntries(&merged, dump)
+	}
+	return merged, nil
+}
+
+// mergeEntries adds the entries of the next name to merged. A caller appears once,
+// and as a waiter if it holds only the earlier names.
+func mergeEntries(merged *loftlock.LockDump, next loftlock.LockDump) {
+	earlier := merged.Granted
+	removeEarlier := func(entry loftlock.LockEntry) {
+		index := slices.IndexFunc(earlier, func(other loftlock.LockEntry) bool {
+			return other.Node == entry.Node && other.PID == entry.PID
+		})
+		if index >= 0 {
+			earlier = slices.Delete(earlier, index, index+1)
+		}
+	}
+	for _, entry := range slices.Concat(next.Granted, next.Waiting) {
+		removeEarlier(entry)
+	}
+	merged.Granted = slices.Insert(earlier, len(earlier), next.Granted...)
+	merged.Waiting = slices.Insert(merged.Waiting, 0, next.Waiting...)
+	merged.OmittedCount = max(merged.OmittedCount, next.OmittedCount)
+}

@@ -1,0 +1,181 @@
+package pathlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// Lock is a granted lock on all names of a file. It is safe for concurrent use.
+type Lock struct {
+	client     *loftlock.Client
+	resolution *Resolution
+	locks      []*loftlock.Lock // one for each of resolution.Names
+	// pin keeps the file's inode number from being reused for another file.
+	pin *os.File
+}
+
+// Acquire waits until it holds every name of file. After an error it keeps none.
+// The options apply to each name. On a network file system it then discards this
+// machine's stale data and attributes of the file, and entries of its directory.
+func Acquire(
+	ctx context.Context, client *loftlock.Client, file loftlock.File, kind loftlock.Kind, mode loftlock.Mode,
+	options ...loftlock.Option,
+) (*Lock, error) {
+	lock := &Lock{client: client}
+	if err := lock.acquireNames(ctx, file, kind, mode, options); err != nil {
+		_ = lock.releaseLocks(ctx, lock.locks) // err is the one to report.
+		return nil, err
+	}
+	if lock.resolution.exists {
+		// Without the pin, the only effect is a needless conflict after the file's removal.
+		lock.pin, _ = os.OpenFile(lock.resolution.Path, unix.O_PATH, 0)
+	}
+	return lock, nil
+}
+
+// acquireNames resolves file again after the grants, since the previous holder
+// may have created or replaced it, until the names no longer change.
+func (l *Lock) acquireNames(
+	ctx context.Context, file loftlock.File, kind loftlock.Kind, mode loftlock.Mode, options []loftlock.Option,
+) error {
+	for {
+		resolution, err := Resolve(ctx, file)
+		if err != nil {
+			return err
+		}
+		if err := l.adoptResolution(ctx, resolution); err != nil || len(l.locks) == len(resolution.Names) {
+			return err
+		}
+		for _, name := range resolution.Names[len(l.locks):] {
+			granted, err := l.requestName(ctx, name.Resource(kind), name.SelectMode(mode), options)
+			if err != nil {
+				return fmt.Errorf("name %q: %w", name.Name, err)
+			}
+			l.locks = append(l.locks, granted)
+		}
+		if err := callStorage(ctx, resolution.revalidateCaches); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *Lock) requestName(
+	ctx context.Context, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
+) (*loftlock.Lock, error) {
+	granted, err := l.client.Lock(ctx, target, mode, options...)
+	mountpoint := l.resolution.volume.loftlockMountpoint
+	if mountpoint == "" || !errors.Is(err, loftlock.ErrWouldBlock) {
+		return granted, err
+	}
+	// The holder may be a closed file, which the kernel reports to its mount asynchronously.
+	err = callStorage(ctx, func() error {
+		_, err := readMountAttribute(mountpoint, barrierAttribute)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l.client.Lock(ctx, target, mode, options...)
+}
+
+// adoptResolution keeps the leading locks that next also needs, in their modes, and releases the others.
+func (l *Lock) adoptResolution(ctx context.Context, next *Resolution) error {
+	keptCount := 0
+	for ; keptCount < min(len(l.locks), len(next.Names)); keptCount++ {
+		held, needed := l.resolution.Names[keptCount], next.Names[keptCount]
+		if held.Name != needed.Name || held.Lockspace != needed.Lockspace {
+			break
+		}
+		next.Names[keptCount] = held
+	}
+	if keptCount > 0 && (l.resolution.PrimaryIndex < keptCount || next.Names[0].IsIntention) {
+		next.PrimaryIndex = l.resolution.PrimaryIndex
+	}
+	outdated := l.locks[keptCount:]
+	l.resolution, l.locks = next, l.locks[:keptCount]
+	return l.releaseLocks(ctx, outdated)
+}
+
+// releaseLocks releases locks in one write, and waits for the confirmations.
+func (l *Lock) releaseLocks(ctx context.Context, locks []*loftlock.Lock) (err error) {
+	results := make(chan error, len(locks))
+	l.client.BeginBatch()
+	for _, lock := range slices.Backward(locks) {
+		if err := lock.UnlockWithCallback(func(result loftlock.Result) { results <- result.Err }); err != nil {
+			results <- err
+		}
+	}
+	l.client.EndBatch()
+	for range locks {
+		select {
+		case result := <-results:
+			if err == nil {
+				err = result
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// Sequence returns the fencing token, which is higher than that of every earlier
+// conflicting lock on the file, whatever its spelling.
+func (l *Lock) Sequence() (sequence uint64) {
+	// A release carries its node's Lamport clock, which has passed all these
+	// numbers, to the master of each name. So the next grant of any name is higher.
+	for _, lock := range l.locks {
+		sequence = max(sequence, lock.Sequence())
+	}
+	return sequence
+}
+
+// Valid reports whether the lock protects its file now; see [loftlock.Lock.Valid].
+func (l *Lock) Valid() bool { return l.locks[0].Valid() }
+
+// Value returns the value block of the primary name; see [loftlock.Lock.Value].
+func (l *Lock) Value() (value loftlock.Value, isValid bool) {
+	return l.locks[l.resolution.PrimaryIndex].Value()
+}
+
+// SetValue sets the value block that Unlock stores. The lock must be held in PW or EX.
+func (l *Lock) SetValue(value loftlock.Value) error {
+	return l.modifyValues(func(lock *loftlock.Lock) error { return lock.SetValue(value) })
+}
+
+// InvalidateValue makes Unlock mark the value block invalid. The lock must be held in PW or EX.
+func (l *Lock) InvalidateValue() error { return l.modifyValues((*loftlock.Lock).InvalidateValue) }
+
+func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
+	for index, lock := range l.locks {
+		if l.resolution.Names[index].IsIntention {
+			continue
+		}
+		if err := modify(lock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Unlock writes the file's cached changes to a network file system, and then
+// releases the lock like [loftlock.Lock.Unlock], even if writing has failed.
+func (l *Lock) Unlock(ctx context.Context) error {
+	var flushErr error
+	if l.resolution.volume.isCached {
+		// During a suspension the file may not be written.
+		flushErr = l.client.WaitUntilActive(ctx)
+		if l.Valid() {
+			flushErr = flushFile(l.resolution.Path)
+		}
+	}
+	_ = l.pin.Close()
+	return errors.Join(flushErr, l.releaseLocks(ctx, l.locks))
+}

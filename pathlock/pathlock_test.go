@@ -1,0 +1,185 @@
+package pathlock_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
+)
+
+// fixture is a directory of files and links, and clients on two nodes.
+type fixture struct {
+	*testing.T
+	ctx           context.Context
+	root          string
+	first, second *loftlock.Client
+}
+
+func TestPathLocks(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
+	for name, test := range map[string]func(*fixture){
+		"Spellings":       testSpellings,
+		"RelativeNames":   testRelativeNames,
+		"PlainResources":  testPlainResources,
+		"ChangesWhenHeld": testChangesWhenHeld,
+		"ChangesInWait":   testChangesInWait,
+		"BindMount":       testBindMount,
+		"Unresolved":      testUnresolved,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{
+				T: t, ctx: clustertest.NewContext(t), root: t.TempDir(),
+				first: clustertest.Dial(t, cluster, 1), second: clustertest.Dial(t, cluster, 2),
+			}
+			t.Chdir(f.root)
+			f.requireSuccess(os.MkdirAll("a/v2", 0o755), os.Mkdir("b", 0o755), createFile("a/comp"), createFile("b/comp"),
+				os.Symlink("a", "current"), os.Symlink(f.root+"/a/v2", "latest"), os.Link("a/comp", "b/hard"),
+				os.Symlink("../a/missing", "b/dangling"))
+			test(f)
+		})
+	}
+}
+
+func createFile(path string) error { return os.WriteFile(path, nil, 0o644) }
+
+func (f *fixture) requireSuccess(errs ...error) {
+	f.Helper()
+	if err := errors.Join(errs...); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) holdPath(path string, mode loftlock.Mode) *pathlock.Lock {
+	f.Helper()
+	lock, err := pathlock.Acquire(f.ctx, f.first, loftlock.File{Path: path}, loftlock.Write, mode)
+	f.requireSuccess(err)
+	f.Cleanup(func() { _ = lock.Unlock(context.WithoutCancel(f.ctx)) })
+	return lock
+}
+
+// expectConflict try-locks path in EX.
+func (f *fixture) expectConflict(path string, expected bool) {
+	f.Helper()
+	file := loftlock.File{Path: path}
+	lock, err := pathlock.Acquire(f.ctx, f.second, file, loftlock.Write, loftlock.EX, loftlock.NoWait())
+	if err == nil {
+		err = lock.Unlock(f.ctx)
+	}
+	if expected && !errors.Is(err, loftlock.ErrWouldBlock) || !expected && err != nil {
+		f.Errorf("try-lock of %q: error %v, expected a conflict: %v", path, err, expected)
+	}
+}
+
+func testSpellings(f *fixture) {
+	files := [][]string{
+		{"a/comp", f.root + "/a//comp", f.root + "/current/comp", "latest/../comp", "b/hard"},
+		{"a/missing", f.root + "/current/missing", "b/dangling"},
+		{"a/new/deep", f.root + "/current/new/./deep"},
+		{"a", "current/", f.root + "/a/."},
+		{"b/comp"},
+		{"b/missing"},
+	}
+	var lastSequence uint64
+	for heldIndex, heldSpellings := range files {
+		for _, held := range heldSpellings {
+			lock := f.holdPath(held, loftlock.EX)
+			if held != heldSpellings[0] && lock.Sequence() <= lastSequence {
+				f.Errorf("sequence of %q is %d, expected more than %d", held, lock.Sequence(), lastSequence)
+			}
+			lastSequence = lock.Sequence()
+			for index, spellings := range files {
+				for _, spelling := range spellings {
+					f.expectConflict(spelling, index == heldIndex)
+				}
+			}
+			f.requireSuccess(lock.Unlock(f.ctx))
+		}
+	}
+}
+
+func testRelativeNames(f *fixture) {
+	f.Chdir("a")
+	f.requireSuccess(createFile("only-in-a"))
+	for _, name := range []string{"comp", "job", "only-in-a"} {
+		f.holdPath(name, loftlock.PR)
+	}
+	f.Chdir("../b")
+	f.expectConflict("comp", false)
+	f.expectConflict("job", true)
+	f.expectConflict("only-in-a", true)
+	f.expectConflict(f.root+"/b/job", false)
+}
+
+// A client that only cleans its path must conflict with the same spelling.
+func testPlainResources(f *fixture) {
+	for _, path := range []string{f.root + "/a/comp", f.root + "/current//comp", "./a/comp", "job", "/missing/a"} {
+		for _, modes := range [][2]loftlock.Mode{{loftlock.EX, loftlock.PR}, {loftlock.PR, loftlock.EX}} {
+			lock := f.holdPath(path, modes[0])
+			_, err := f.second.TryLock(f.ctx, loftlock.File{Path: path}.Resource(loftlock.Write), modes[1])
+			if !errors.Is(err, loftlock.ErrWouldBlock) {
+				f.Fatalf("%q in modes %v: error %v, expected a conflict", path, modes, err)
+			}
+			f.requireSuccess(lock.Unlock(f.ctx))
+		}
+	}
+}
+
+func testChangesWhenHeld(f *fixture) {
+	f.holdPath("b/dangling", loftlock.EX)
+	f.holdPath("b/comp", loftlock.EX)
+	f.requireSuccess(createFile("a/missing"), os.Rename("b/comp", "b/renamed"), createFile("b/comp"))
+	for _, path := range []string{"a/missing", "b/renamed", f.root + "/b/comp"} {
+		f.expectConflict(path, true)
+	}
+	// ext4 gives a new file the inode number that was freed last.
+	f.requireSuccess(os.Remove("b/renamed"), createFile("b/unrelated"))
+	f.expectConflict("b/unrelated", false)
+}
+
+func testChangesInWait(f *fixture) {
+	holder := f.holdPath("b/hard", loftlock.EX)
+	result := make(chan error, 1)
+	go func() {
+		_, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "current/comp"}, loftlock.Write, loftlock.EX)
+		result <- err
+	}()
+	resolution, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "a/comp"})
+	f.requireSuccess(err)
+	clustertest.WaitUntil(f.T, "the dump has the holder and the waiter once each", func() bool {
+		dump, err := resolution.GetLocks(f.ctx, f.first, loftlock.Write)
+		f.requireSuccess(err)
+		return len(dump.Granted) == 1 && dump.Granted[0].Sequence == holder.Sequence() && len(dump.Waiting) == 1
+	})
+	f.requireSuccess(os.Remove("current"), os.Symlink("b", "current"), holder.Unlock(f.ctx), <-result)
+	f.expectConflict("b/comp", true)
+	f.expectConflict("a/comp", false)
+}
+
+func testBindMount(f *fixture) {
+	mountpoint := filepath.Join(f.root, "b")
+	if err := unix.Mount("a", mountpoint, "", unix.MS_BIND, ""); err != nil {
+		f.Skipf("cannot bind-mount: %v", err)
+	}
+	defer func() { f.requireSuccess(unix.Unmount(mountpoint, unix.MNT_DETACH)) }()
+	for _, name := range []string{"comp", "missing"} {
+		f.holdPath("a/"+name, loftlock.EX)
+		f.expectConflict("b/"+name, true)
+	}
+	f.expectConflict("b/other", false)
+}
+
+func testUnresolved(f *fixture) {
+	f.requireSuccess(os.Symlink("loop", "loop"))
+	_, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "loop/a"})
+	if !errors.Is(err, pathlock.ErrUnresolved) || !errors.Is(err, unix.ELOOP) {
+		f.Fatalf("error is %v, expected ErrUnresolved and ELOOP", err)
+	}
+}

@@ -1,0 +1,230 @@
+// Package pathlock locks a file by its path, as `loftlock run` and Python's
+// FileLock do. Every spelling of a file conflicts with every other: relative
+// paths, symbolic links, hard links and other mount points of the same storage.
+// On a Loftlock mount the lock also conflicts with flock(2). No file is created.
+//
+// No single resource name identifies a file that may be created, replaced or
+// linked while it is locked. So a path resolves to several names, and two callers
+// conflict if they share one. docs/paths.md specifies the names.
+package pathlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// maxSymlinkCount is the kernel's limit for one path.
+const maxSymlinkCount = 40
+
+// ErrUnresolved is wrapped by the error for a path whose file cannot be identified.
+var ErrUnresolved = errors.New("cannot identify the file")
+
+// Name is one of the resource names of a file.
+type Name struct {
+	Lockspace string
+	Name      string
+	// IsIntention marks the relative path of an existing file. It is locked in a
+	// weaker mode, which conflicts with callers that use it as an opaque name, but
+	// not with those that mean a file in another directory.
+	IsIntention bool
+}
+
+// Resource returns the name's resource of the given kind.
+func (n Name) Resource(kind loftlock.Kind) loftlock.Resource {
+	return loftlock.Resource{Lockspace: n.Lockspace, Name: n.Name, Kind: kind}
+}
+
+// SelectMode returns the mode in which to lock the name, to lock its file in mode.
+func (n Name) SelectMode(mode loftlock.Mode) loftlock.Mode {
+	switch {
+	case n.IsIntention && mode == loftlock.PR:
+		return loftlock.CR
+	case n.IsIntention && (mode == loftlock.PW || mode == loftlock.EX):
+		return loftlock.CW
+	}
+	return mode
+}
+
+// Resolution is what a path refers to at one moment.
+type Resolution struct {
+	// Path is absolute and contains no symbolic link.
+	Path string
+	// Names must be locked in this order, which prevents deadlocks between spellings.
+	Names []Name
+	// PrimaryIndex selects the name that has the lock's value block.
+	PrimaryIndex int
+
+	exists bool
+	// directory is the nearest existing directory above Path.
+	directory string
+	volume    volume
+}
+
+// Resolve returns the names of file, which need not exist. It locks nothing.
+func Resolve(ctx context.Context, file loftlock.File) (*Resolution, error) {
+	typedName := file.Resource(loftlock.Write).Name
+	if err := resource.CheckName(len(file.Lockspace), len(typedName)); err != nil {
+		return nil, fmt.Errorf("%w: %w", loftlock.ErrInvalid, err)
+	}
+	var resolution *Resolution
+	err := callStorage(ctx, func() (err error) {
+		resolution, err = resolveNames(file, typedName)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w %q: %w", ErrUnresolved, file.Path, err)
+	}
+	return resolution, nil
+}
+
+// callStorage returns when call does or ctx ends, since a file server that does not answer blocks system calls.
+func callStorage(ctx context.Context, call func() error) error {
+	if ctx.Done() == nil {
+		return call()
+	}
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func resolveNames(file loftlock.File, typedName string) (*Resolution, error) {
+	components, inodes, err := walkPath(file.Path)
+	if err != nil {
+		return nil, err
+	}
+	parentDepth := max(len(components)-1, 0)
+	r := &Resolution{
+		Path:      joinComponents(components),
+		exists:    len(inodes) == len(components),
+		directory: joinComponents(components[:min(len(inodes), parentDepth)]),
+	}
+	r.addPathNames(file.Lockspace, typedName)
+	if len(inodes) > 0 { // Otherwise only the root directory exists, and Path says everything.
+		deepest := inodes[len(inodes)-1]
+		if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace); err != nil {
+			return nil, err
+		}
+		if r.volume.sharedName != "" {
+			r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.sharedName})
+		}
+		if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
+			r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
+		}
+		if r.exists {
+			r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
+		}
+	}
+	for _, name := range r.Names {
+		if err := resource.CheckName(len(name.Lockspace), len(name.Name)); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// addPathNames adds Path and typedName: a relative name first, and absolute ones in byte order.
+func (r *Resolution) addPathNames(lockspace, typedName string) {
+	isRelative := !path.IsAbs(typedName)
+	resolved := Name{Lockspace: lockspace, Name: r.Path}
+	typed := Name{Lockspace: lockspace, Name: typedName, IsIntention: isRelative && r.exists}
+	r.Names = []Name{resolved, typed}
+	if isRelative || typedName < r.Path {
+		slices.Reverse(r.Names)
+	}
+	r.Names = slices.Compact(r.Names)
+	r.PrimaryIndex = slices.Index(r.Names, typed)
+	if typed.IsIntention {
+		r.PrimaryIndex = slices.Index(r.Names, resolved)
+	}
+}
+
+func (r *Resolution) addVolumeName(suffix string) {
+	r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.prefix + suffix})
+}
+
+type inode struct{ device, number uint64 }
+
+func joinComponents(components []string) string { return "/" + strings.Join(components, "/") }
+
+// walkPath returns the components of the absolute form of filePath, with every
+// symbolic link followed, even a dangling one, and the inodes of those that exist.
+func walkPath(filePath string) (components []string, inodes []inode, err error) {
+	if !path.IsAbs(filePath) {
+		workingDirectory, err := unix.Getwd()
+		if err != nil {
+			return nil, nil, fmt.Errorf("working directory: %w", err)
+		}
+		filePath = workingDirectory + "/" + filePath
+	}
+	for symlinkCount := 0; filePath != ""; {
+		var component string
+		component, filePath, _ = strings.Cut(filePath, "/")
+		switch component {
+		case "", ".":
+			continue
+		case "..":
+			components = components[:max(len(components)-1, 0)]
+			inodes = inodes[:min(len(inodes), len(components))]
+			continue
+		}
+		components = append(components, component)
+		if len(inodes) < len(components)-1 {
+			continue
+		}
+		var stat unix.Stat_t
+		prefix := joinComponents(components)
+		err := retryOnInterrupt(func() error { return unix.Lstat(prefix, &stat) })
+		switch {
+		case isMissing(err):
+			continue
+		case err != nil:
+			return nil, nil, fmt.Errorf("lstat %q: %w", prefix, err)
+		case stat.Mode&unix.S_IFMT != unix.S_IFLNK:
+			inodes = append(inodes, inode{stat.Dev, stat.Ino})
+			continue
+		}
+		if symlinkCount++; symlinkCount > maxSymlinkCount {
+			return nil, nil, unix.ELOOP
+		}
+		target, err := os.Readlink(prefix)
+		if isMissing(err) || errors.Is(err, unix.EINVAL) {
+			target = component // The link was removed or replaced, so look it up again.
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("readlink %q: %w", prefix, errors.Unwrap(err))
+		}
+		components, filePath = components[:len(components)-1], target+"/"+filePath
+		if path.IsAbs(target) {
+			components, inodes = nil, nil
+		}
+	}
+	return components, inodes, nil
+}
+
+// isMissing reports whether err proves that no file has the path.
+func isMissing(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ENAMETOOLONG)
+}
+
+// retryOnInterrupt repeats call after EINTR, which FUSE can return despite SA_RESTART.
+func retryOnInterrupt(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
