@@ -171,7 +171,6 @@ func (m *machine) startClientLocked() {
 
 // startProcessLocked starts command, calls onExit at its end, and schedules restart unless it has succeeded.
 func (m *machine) startProcessLocked(command *exec.Cmd, restart func(), onExit func(exitCode int)) *process {
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	// The kernel sends SIGCONT to a process group that becomes orphaned, which would end a stall.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	output, err := command.StderrPipe()
