@@ -47,6 +47,9 @@ and number. Put passwords and any other settings in a --template file.`,
 			if err != nil {
 				return err
 			}
+			for _, warning := range nodes[0].Warnings {
+				fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+			}
 			return printInitResult(command.OutOrStdout(), nodes)
 		},
 	}
@@ -142,6 +145,6 @@ func printInitResult(output io.Writer, nodes []provision.Node) error {
 		fmt.Fprintf(table, "Move the content of each voter's %s directory to %s there, once, and keep no copy.\n",
 			provision.DataDirectoryName, first.Config.DataDirectory)
 	}
-	fmt.Fprintln(table, "Then run `loftlock serve`, or `systemctl enable --now --no-block loftlock`.")
+	fmt.Fprintln(table, "Then run `loftlock serve`, or `systemctl enable --now loftlock`.")
 	return table.Flush()
 }

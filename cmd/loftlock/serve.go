@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
@@ -13,7 +14,11 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/residency"
 )
+
+// startupJoinTimeout is how long systemd waits for the node to join. A boot must finish without a quorum too.
+const startupJoinTimeout = 10 * time.Second
 
 func init() { commandConstructors = append(commandConstructors, newServeCommand) }
 
@@ -35,15 +40,30 @@ client held a lock.`,
 			if err != nil {
 				return err
 			}
+			logger := daemon.NewLogger(command.ErrOrStderr(), settings.Log)
 			if isCheck {
-				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(settings))
+				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(command.Context(), settings, logger))
 			}
-			return serveDaemon(settings, daemon.NewLogger(command.ErrOrStderr(), settings.Log))
+			return serveDaemon(settings, logger)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
-	command.Flags().BoolVar(&isCheck, "check", false, "check the configuration, and the key, users, groups and programs that it names, and exit")
+	command.Flags().BoolVar(&isCheck, "check", false, "check the configuration, and the key, users, groups and fence devices that it names, and exit")
 	return command
+}
+
+// protectProcess keeps an overloaded machine from stalling the daemon, which would get the machine fenced.
+func protectProcess(settings *config.Config, logger *slog.Logger) {
+	if settings.LockMemory {
+		if err := residency.LockMemory(); err != nil {
+			logger.Warn("cannot apply lock_memory, so swapping can stall the daemon", "error", err)
+		}
+	}
+	if settings.HighPriority {
+		if err := residency.RaisePriority(); err != nil {
+			logger.Warn("cannot apply all of high_priority", "error", err)
+		}
+	}
 }
 
 func serveDaemon(settings *config.Config, logger *slog.Logger) error {
@@ -51,6 +71,7 @@ func serveDaemon(settings *config.Config, logger *slog.Logger) error {
 	if settings.ShortTimeSlice {
 		eventloop.ShortenTimeSlice()
 	}
+	protectProcess(settings, logger)
 	// A closed terminal or log pipe must not kill the daemon, which would get the
 	// machine fenced. Unlike signal.Ignore, this is not inherited by fence agents.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
@@ -67,13 +88,16 @@ func serveDaemon(settings *config.Config, logger *slog.Logger) error {
 		}
 	}
 	notifySystemd("STATUS=Joining the cluster")
+	joinDeadline := time.After(startupJoinTimeout)
 	for ready := node.Ready(); ; {
 		select {
+		case <-joinDeadline:
+			notifySystemd(systemd.SdNotifyReady + "\nSTATUS=Not joined: `loftlock status` shows why")
 		case <-ready:
-			ready = nil
+			ready, joinDeadline = nil, nil
 			notifySystemd(systemd.SdNotifyReady + "\nSTATUS=Serving")
 		case <-signals:
-			ready = nil
+			ready, joinDeadline = nil, nil
 			notifySystemd(systemd.SdNotifyStopping + "\nSTATUS=Draining")
 			node.Shutdown()
 		case <-node.Done():

@@ -58,6 +58,9 @@ type Config struct {
 	// because on oversubscribed cores it costs up to half of the saturated throughput.
 	// Turn it on for render nodes that run one thread per core (journal/daemon-speed.md).
 	ShortTimeSlice bool `toml:"short_time_slice,omitempty"`
+	// LockMemory and HighPriority make `loftlock serve` call residency.LockMemory and residency.RaisePriority.
+	LockMemory   bool `toml:"lock_memory"`
+	HighPriority bool `toml:"high_priority"`
 
 	// AddressOverrides maps another node's Address to the address that this node dials instead.
 	AddressOverrides map[string]string `toml:"address_overrides,omitempty"`
@@ -88,7 +91,9 @@ type Fence struct {
 	Method           fence.Method  `toml:"method"`
 	PostFenceCommand []string      `toml:"post_fence_command,omitempty"`
 	PostFenceTimeout time.Duration `toml:"post_fence_timeout,omitzero"`
-	Devices          []FenceDevice `toml:"device,omitempty"`
+	// StatusInterval is how often this node, as the coordinator, checks each member's devices. Zero means never.
+	StatusInterval time.Duration `toml:"status_interval"`
+	Devices        []FenceDevice `toml:"device,omitempty"`
 }
 
 // FenceDevice is the TOML form of fence.Device.
@@ -100,15 +105,24 @@ type FenceDevice struct {
 	Action     string            `toml:"action,omitempty"`
 	Timeout    time.Duration     `toml:"timeout,omitzero"`
 	Group      string            `toml:"group,omitempty"`
+	Protocol   string            `toml:"protocol,omitempty"`
 }
 
 // GetConfig returns the settings in the form of package fence.
 func (f *Fence) GetConfig() fence.Config {
 	config := fence.Config{Method: f.Method, PostFenceCommand: f.PostFenceCommand, PostFenceTimeout: f.PostFenceTimeout}
 	for _, device := range f.Devices {
-		config.Devices = append(config.Devices, fence.Device(device))
+		config.Devices = append(config.Devices, fence.Device{
+			Name: device.Name, Agent: device.Agent, Arguments: device.Arguments, Parameters: device.Parameters,
+			Action: device.Action, Timeout: device.Timeout, Group: device.Group, Protocol: device.Protocol,
+		})
 	}
 	return config
+}
+
+// GetFenceTarget returns the node as the target of fence programs, without an incarnation.
+func (c *Config) GetFenceTarget() fence.Target {
+	return fence.Target{Node: c.Node, Name: c.Name, Address: c.Address}
 }
 
 // Metrics configures the Prometheus endpoint.
@@ -133,6 +147,9 @@ func Default() *Config {
 		FailureTimeout:  6 * time.Second,
 		DeadlockTimeout: 10 * time.Second,
 		DrainTimeout:    10 * time.Second,
+		LockMemory:      true,
+		HighPriority:    true,
+		Fence:           Fence{StatusInterval: 10 * time.Minute},
 		Socket:          Socket{Path: unixsocket.DefaultPath, Mode: "0660", MaxConnections: 4096},
 		Metrics:         Metrics{Listen: "127.0.0.1:7421"},
 		Log:             Log{Level: "info", Format: "text"},

@@ -133,10 +133,13 @@ func (l *Log) GetLevel() (level slog.Level) {
 
 func (f *Fence) normalize() error {
 	f.Method = fence.Method(strings.ToLower(strings.TrimSpace(string(f.Method))))
-	err := checkOptionalDuration("fence.post_fence_timeout", f.PostFenceTimeout)
+	err := cmp.Or(
+		checkOptionalDuration("fence.post_fence_timeout", f.PostFenceTimeout),
+		checkOptionalDuration("fence.status_interval", f.StatusInterval))
 	for index := range f.Devices {
 		device := &f.Devices[index]
 		device.Action = strings.ToLower(strings.TrimSpace(device.Action))
+		device.Protocol = strings.ToLower(strings.TrimSpace(device.Protocol))
 		err = cmp.Or(err, checkOptionalDuration("fence.device.timeout", device.Timeout))
 	}
 	if err != nil {

@@ -56,6 +56,7 @@ type Daemon struct {
 	statusPool    statusPool
 	registry      *registry.Registry
 	registryMutex sync.Mutex
+	fencing       fencingState
 
 	// ctx ends, with the reason for stopping as its cause, when the loop is to exit.
 	ctx        context.Context
@@ -133,7 +134,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	}
 	d.logger.Info("daemon started", "name", settings.Name, "incarnation", d.incarnation, "address", settings.Address,
 		"socket", settings.Socket.Path, "memory_cap", settings.MemoryCap.String())
-	d.checkFencePrograms()
+	d.startFencing()
 	context.AfterFunc(d.ctx, func() { d.loop.Post(func() { d.isStopped = true }) })
 	go d.runLoop()
 	return d, nil
@@ -170,6 +171,9 @@ func (d *Daemon) openResources() (err error) {
 	d.addCleanup(func() { d.logCloseError(d.registry.Close()) })
 	if inherited := d.registry.ListInheritedClients(); len(inherited) > 0 {
 		d.logger.Warn("clients of the previous daemon still run; it must be fenced unless they exit", "processes", inherited)
+	}
+	if err := d.prepareFencing(); err != nil {
+		return err
 	}
 
 	d.transport, err = transport.Listen(transport.Options{

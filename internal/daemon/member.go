@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			Seeds:                   d.config.Seeds,
 			FailureTimeout:          d.config.FailureTimeout,
 			RestartTimeout:          d.config.RestartTimeout,
-			Fence:                   d.config.Fence.GetConfig(),
+			Fence:                   d.fencing.config,
 			Logger:                  d.logger,
 			GetLoadReport:           d.getLoadReport,
 			GetStallDuration:        d.getStallDuration,
@@ -50,20 +49,6 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 	}
 	d.addCleanup(func() { d.logCloseError(d.runner.Close()) })
 	return nil
-}
-
-// checkFencePrograms warns now about what would otherwise show only after a
-// node has died. It is no error, because the coordinator runs the programs.
-func (d *Daemon) checkFencePrograms() {
-	programs := slices.Clone(d.config.Fence.PostFenceCommand[:min(1, len(d.config.Fence.PostFenceCommand))])
-	for _, device := range d.config.Fence.Devices {
-		programs = append(programs, device.Agent)
-	}
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			d.logger.Warn("a fence program cannot run on this machine", "error", err)
-		}
-	}
 }
 
 func (d *Daemon) dialMembership(ctx context.Context, _ uint32, address string) (net.Conn, error) {
@@ -145,7 +130,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	for client := range d.clients {
 		client.sendLease()
 	}
-	if !d.isReady {
+	if !d.isReady && d.mayServeClients() {
 		d.isReady = true
 		d.logger.Info("ready", "epoch", d.view.Epoch, "member_count", len(d.view.Members))
 		close(d.ready)

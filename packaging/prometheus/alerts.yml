@@ -26,6 +26,14 @@ groups:
           summary: A dead node is not fenced, and its locks block others.
           description: "`loftlock status` shows the error. Repair the fence device, or power the node off and run `loftlock fence ack`."
 
+      - alert: LoftlockFenceDeviceDown
+        expr: min by (job, node, device) (loftlock_fence_device_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Fence device {{ $labels.device }} of node {{ $labels.node }} fails its status check."
+          description: A failure of that node could block its locks. The coordinator's log shows the agent's error.
+
       - alert: LoftlockNodeSuspended
         expr: loftlock_state{state="suspended"} == 1
         for: 30s

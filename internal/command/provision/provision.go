@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -48,6 +46,8 @@ type Node struct {
 	// Directory holds the node's files.
 	Directory string
 	IsVoter   bool
+	// Warnings describe what the operator must still correct.
+	Warnings []string
 }
 
 // Create writes a new cluster into directory, which must be empty or absent.
@@ -166,7 +166,7 @@ func planNodes(directory string, specifiers []string, template *config.Config, e
 		existing = append(existing, settings)
 		nodes = append(nodes, Node{Config: settings, Directory: filepath.Join(directory, settings.Name)})
 	}
-	return nodes, nil
+	return nodes, checkFencing(nodes)
 }
 
 func newNodeConfig(template *config.Config, number uint32, specifier string) (*config.Config, error) {
@@ -184,16 +184,9 @@ func newNodeConfig(template *config.Config, number uint32, specifier string) (*c
 		settings.Name == config.KeyFileName || settings.Name == TemplateFileName {
 		return nil, fmt.Errorf("name %q cannot name the node's directory", settings.Name)
 	}
-	target := fence.Target{Node: number, Name: settings.Name, Address: settings.Address}
-	for index := range settings.Fence.Devices {
-		device := &settings.Fence.Devices[index]
-		device.Arguments, device.Parameters = slices.Clone(device.Arguments), maps.Clone(device.Parameters)
-		for position, argument := range device.Arguments {
-			device.Arguments[position] = target.ExpandPlaceholders(argument)
-		}
-		for key, value := range device.Parameters {
-			device.Parameters[key] = target.ExpandPlaceholders(value)
-		}
+	for index, device := range settings.Fence.GetConfig().Devices {
+		expanded, stored := settings.GetFenceTarget().ExpandDevice(device), &settings.Fence.Devices[index]
+		stored.Arguments, stored.Parameters = expanded.Arguments, expanded.Parameters
 	}
 	return &settings, nil
 }

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/residency"
 )
 
 const (
@@ -71,5 +73,5 @@ func (r *region) discard(start, end int, isTail bool) {
 			r.nextHugePage -= hugePageSize
 		}
 	}
-	_ = unix.Madvise(r.memory[start:end], unix.MADV_DONTNEED) // on failure the pages stay resident
+	_ = residency.DiscardPages(r.memory[start:end]) // on failure the pages stay resident
 }

@@ -106,6 +106,7 @@ func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
 	configuration.FailureTimeout = cmp.Or(c.options.FailureTimeout, configuration.FailureTimeout)
 	configuration.DrainTimeout = drainTimeout
 	configuration.Metrics.Listen = ""
+	configuration.HighPriority = false // The daemons share their cores with each other's clients.
 	configuration.Fence.Method = fence.Method(c.options.FenceMethod)
 	err := errors.Join(applySettings(configuration, c.options.Settings), applySettings(configuration, c.options.NodeSettings[node.number]))
 	if strings.EqualFold(string(configuration.Fence.Method), string(fence.MethodAgent)) && len(configuration.Fence.Devices) == 0 {

@@ -1,6 +1,6 @@
-// Package fence runs the programs that remove a dead node: ClusterLabs fence
-// agents and the post-fence command. Package membership decides when they run
-// and retries them.
+// Package fence checks and runs the programs that remove a dead node: ClusterLabs
+// fence agents, custom agents and the post-fence command. Package membership
+// decides when a node is fenced, and retries.
 package fence
 
 import (
@@ -27,13 +27,26 @@ const (
 )
 
 const (
-	// DefaultAgentTimeout is the Timeout of a Device that sets none.
-	DefaultAgentTimeout = 20 * time.Second
+	// ProtocolClusterLabs is an agent that obeys the action on its standard input and has metadata.
+	ProtocolClusterLabs = "clusterlabs"
+	// ProtocolCustom is a program that may fence whenever it runs, so it runs only to fence.
+	ProtocolCustom = "custom"
+)
+
+const (
+	// DefaultAgentTimeout is the Timeout of a custom agent that sets none. It covers
+	// a script around fence_ipmilan whose five ipmitool calls each take 20 s.
+	DefaultAgentTimeout = 2 * time.Minute
 	// DefaultPostFenceTimeout is the PostFenceTimeout of a Config that sets none.
 	DefaultPostFenceTimeout = 5 * time.Minute
 
-	actionOff    = "off"
-	actionReboot = "reboot"
+	actionOff      = "off"
+	actionOn       = "on"
+	actionReboot   = "reboot"
+	actionStatus   = "status"
+	actionMonitor  = "monitor"
+	actionMetadata = "metadata"
+	actionValidate = "validate-all"
 )
 
 // Device is one way to cut off a node. Formatting or logging a Device prints
@@ -52,6 +65,23 @@ type Device struct {
 	// Group joins adjacent devices that must all succeed, such as the outlets
 	// of redundant power supplies.
 	Group string `json:"group,omitempty"`
+	// Protocol is ProtocolClusterLabs or ProtocolCustom. The default follows from the agent's file.
+	Protocol string `json:"protocol,omitempty"`
+
+	// Traits is set by Prepare.
+	Traits Traits `json:"traits,omitzero"`
+}
+
+// Traits holds what Prepare has derived from an agent's metadata. The zero value is a custom agent.
+type Traits struct {
+	// StatusAction is the action that tests the device without changing it, or empty.
+	StatusAction string `json:"status_action,omitempty"`
+	// NeedsUnfencing marks a storage agent, whose action "on" must run before the node uses the storage.
+	NeedsUnfencing bool `json:"needs_unfencing,omitempty"`
+	// HasPowerOn makes a reboot two runs: "off", which is the fence, and then "on".
+	HasPowerOn bool `json:"has_power_on,omitempty"`
+	// ReservationProgram reads the SCSI reservation that the agent relies on, or is empty.
+	ReservationProgram string `json:"reservation_program,omitempty"`
 }
 
 // Config says how one node is fenced.
@@ -111,9 +141,25 @@ func (c Config) GetAgentTimeout() time.Duration {
 	var total time.Duration
 	for _, device := range c.Devices {
 		total += device.getTimeout()
+		if device.needsPowerOn() {
+			total += device.getTimeout()
+		}
 	}
 	return total
 }
+
+// listGroups splits the devices into the units that each fence a node: a group, or a device without one.
+func (c Config) listGroups() (groups [][]Device) {
+	for index, device := range c.Devices {
+		if index == 0 || device.Group == "" || device.Group != c.Devices[index-1].Group {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], device)
+	}
+	return groups
+}
+
+func (d Device) needsPowerOn() bool { return d.Action == actionReboot && d.Traits.HasPowerOn }
 
 func (d Device) getTimeout() time.Duration { return cmp.Or(d.Timeout, DefaultAgentTimeout) }
 
@@ -127,6 +173,8 @@ func (d Device) validate() error {
 		return fmt.Errorf("timeout %v is negative", d.Timeout)
 	case d.Action != "" && d.Action != actionOff && d.Action != actionReboot:
 		return fmt.Errorf(`action %q does not fence: choose "off" or "reboot"`, d.Action)
+	case d.Protocol != "" && d.Protocol != ProtocolClusterLabs && d.Protocol != ProtocolCustom:
+		return fmt.Errorf(`protocol %q is unknown: choose %q or %q`, d.Protocol, ProtocolClusterLabs, ProtocolCustom)
 	case d.Action == actionReboot && d.Group != "":
 		return fmt.Errorf(`action "reboot" would not turn off all devices of group %q at the same time: use "off"`, d.Group)
 	}

@@ -7,31 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"os"
-	"os/exec"
-	"regexp"
-	"runtime"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 )
 
-const (
-	// maxOutputBytes bounds the captured output of a program, and
-	// maxQuotedBytes the part of it that an error quotes.
-	maxOutputBytes = 64 << 10
-	maxQuotedBytes = 400
-	// pipeTimeout bounds the wait for descendants that keep the output pipe open.
-	pipeTimeout = 500 * time.Millisecond
-	// minUnknownSecretLength keeps flag values such as "1" from being redacted.
-	minUnknownSecretLength = 4
-)
-
-var (
-	secretKeyPattern = regexp.MustCompile(`(?i)pass|secret|token|key|community|credential`)
-	publicKeys       = []string{"ip", "ipaddr", "ipport", "method", "nodename", "plug", "port", "status_file", "type"}
-)
+// rebootMessage is what the ClusterLabs library prints after the action "reboot".
+const rebootMessage = "Success: Rebooted"
 
 // Target identifies the incarnation that is fenced. Programs receive it in the
 // variables LOFTLOCK_NODE, LOFTLOCK_NODE_NAME, LOFTLOCK_NODE_ADDRESS and
@@ -49,21 +30,31 @@ func (t Target) ExpandPlaceholders(text string) string {
 	return strings.NewReplacer("{node}", fmt.Sprint(t.Node), "{name}", t.Name, "{host}", host).Replace(text)
 }
 
+// ExpandDevice returns a copy of device with the placeholders in its arguments and parameters replaced.
+func (t Target) ExpandDevice(device Device) Device {
+	device.Arguments, device.Parameters = slices.Clone(device.Arguments), maps.Clone(device.Parameters)
+	for index, argument := range device.Arguments {
+		device.Arguments[index] = t.ExpandPlaceholders(argument)
+	}
+	for key, value := range device.Parameters {
+		device.Parameters[key] = t.ExpandPlaceholders(value)
+	}
+	return device
+}
+
 // RunAgents makes one attempt to fence target. It returns nil once one device,
 // or every device of one group, has confirmed the fence.
 func RunAgents(ctx context.Context, config Config, target Target) error {
 	var failures []string
-	for devices := config.Devices; len(devices) > 0 && ctx.Err() == nil; {
-		count := 1
-		for devices[0].Group != "" && count < len(devices) && devices[count].Group == devices[0].Group {
-			count++
+	for _, group := range config.listGroups() {
+		if ctx.Err() != nil {
+			break
 		}
-		err := runGroup(ctx, devices[:count], target)
+		err := runGroup(ctx, group, target)
 		if err == nil {
 			return nil
 		}
 		failures = append(failures, err.Error())
-		devices = devices[count:]
 	}
 	if len(failures) == 0 {
 		return cmp.Or(ctx.Err(), errors.New("no fence device is configured"))
@@ -90,18 +81,51 @@ func RunPostFenceCommand(ctx context.Context, config Config, target Target) erro
 
 func runGroup(ctx context.Context, devices []Device, target Target) error {
 	for _, device := range devices {
-		arguments := append([]string{device.Agent}, device.Arguments...)
-		output, err := runProgram(ctx, arguments, device.formatInput(target), target, device.getTimeout())
-		if err != nil {
-			return fmt.Errorf("device %q: %w%s", device, err, quoteOutput(device.redactSecrets(output)))
+		if err := device.fenceTarget(ctx, target); err != nil {
+			return fmt.Errorf("device %q: %w", device, err)
+		}
+		if device.needsPowerOn() {
+			// The node was off, so it is fenced. Reporting a failure would power-cycle it at each retry.
+			_, _ = device.runAction(ctx, actionOn, target)
 		}
 	}
 	return nil
 }
 
+func (d Device) fenceTarget(ctx context.Context, target Target) error {
+	// The agent on this machine need not be the one that the target has checked.
+	if err := d.checkArguments(); err != nil {
+		return err
+	}
+	ctx, cancel := withKillTimeout(ctx, d.getTimeout())
+	defer cancel()
+	action := cmp.Or(d.Action, actionOff)
+	if d.needsPowerOn() {
+		action = actionOff
+	}
+	output, err := d.runAction(ctx, action, target)
+	if err != nil {
+		return err
+	}
+	if d.Group != "" && strings.Contains(output, rebootMessage) {
+		return fmt.Errorf("the agent rebooted instead of turning off, so group %q was never off as a whole", d.Group)
+	}
+	return d.checkReservations(ctx, target)
+}
+
+// runAction runs the agent once. The output may hold secrets, and the error holds none.
+func (d Device) runAction(ctx context.Context, action string, target Target) (output string, err error) {
+	arguments := append([]string{d.Agent}, d.Arguments...)
+	output, err = runProgram(ctx, arguments, d.formatInput(action, target), target, d.getTimeout())
+	if err != nil {
+		return output, fmt.Errorf("%w%s", err, quoteOutput(d.redactSecrets(condenseOutput(output))))
+	}
+	return output, nil
+}
+
 // formatInput returns the agent's standard input. The last duplicate of a key
 // applies, so Parameters can override the defaults but not the action.
-func (d Device) formatInput(target Target) string {
+func (d Device) formatInput(action string, target Target) string {
 	var input strings.Builder
 	if target.Name != "" && !strings.ContainsAny(target.Name, "\r\n") {
 		fmt.Fprintf(&input, "nodename=%s\n", target.Name)
@@ -110,80 +134,6 @@ func (d Device) formatInput(target Target) string {
 	for _, key := range slices.Sorted(maps.Keys(d.Parameters)) {
 		fmt.Fprintf(&input, "%s=%s\n", key, d.Parameters[key])
 	}
-	fmt.Fprintf(&input, "action=%s\n", cmp.Or(d.Action, actionOff))
+	fmt.Fprintf(&input, "action=%s\n", action)
 	return input.String()
-}
-
-// redactSecrets removes from output every parameter value that is not known to
-// be public. Agents in verbose mode print their parameters.
-func (d Device) redactSecrets(output string) string {
-	var secrets []string
-	for key, value := range d.Parameters {
-		mayBeSecret := len(value) >= minUnknownSecretLength && !slices.Contains(publicKeys, key)
-		if value != "" && (mayBeSecret || secretKeyPattern.MatchString(key)) {
-			secrets = append(secrets, value)
-		}
-	}
-	// A secret that contains another one must match first.
-	slices.SortFunc(secrets, func(a, b string) int { return len(b) - len(a) })
-	var pairs []string
-	for _, secret := range secrets {
-		pairs = append(pairs, secret, "[redacted]")
-	}
-	return strings.NewReplacer(pairs...).Replace(output)
-}
-
-func quoteOutput(output string) string {
-	output = strings.TrimSpace(output)
-	if output == "" {
-		return ""
-	}
-	return fmt.Sprintf(": %q", output[max(0, len(output)-maxQuotedBytes):])
-}
-
-// runProgram runs arguments in a new process group, which it kills after
-// timeout or when ctx ends. It returns the start of the combined output.
-func runProgram(ctx context.Context, arguments []string, input string, target Target, timeout time.Duration) (string, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("killed after the timeout of %v", timeout))
-	defer cancel()
-	var output limitedBuffer
-	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(),
-		fmt.Sprint("LOFTLOCK_NODE=", target.Node),
-		"LOFTLOCK_NODE_NAME="+target.Name,
-		"LOFTLOCK_NODE_ADDRESS="+target.Address,
-		fmt.Sprint("LOFTLOCK_INCARNATION=", target.Incarnation))
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &output, &output
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	command.WaitDelay = pipeTimeout
-
-	// The kernel sends Pdeathsig when the thread that started the program exits.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	err := command.Run()
-	switch {
-	case command.ProcessState != nil && command.ProcessState.Success():
-		return "", nil
-	case ctx.Err() != nil:
-		err = context.Cause(ctx)
-	}
-	return output.getText(), err
-}
-
-// limitedBuffer keeps the first maxOutputBytes bytes that are written to it.
-type limitedBuffer struct{ data []byte }
-
-func (b *limitedBuffer) Write(data []byte) (int, error) {
-	b.data = append(b.data, data[:min(len(data), maxOutputBytes-len(b.data))]...)
-	return len(data), nil
-}
-
-// getText omits a truncated last line, which could end in part of a secret.
-func (b *limitedBuffer) getText() string {
-	text := string(b.data)
-	if len(text) == maxOutputBytes {
-		return text[:strings.LastIndexByte(text, '\n')+1]
-	}
-	return text
 }

@@ -1,0 +1,146 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+)
+
+// A storage agent leaves a fenced machine running, so unfencing must not give the storage back
+// to a holder of the fenced incarnation. A daemon with such an agent starts only once those
+// processes are certainly gone. It unfences before it joins, because it needs the storage to fence
+// others as the coordinator. It unfences again before it serves clients, because the fence of its
+// predecessor may have come in between; no agent runs against a node once it has been admitted.
+
+const (
+	// unfenceRecordSuffix names a file beside the socket, with the boot ID and the last incarnation that
+	// served clients. Unlike the client registry, it remains if the data directory is replaced.
+	unfenceRecordSuffix  = ".unfenced"
+	unfenceRetryInterval = 2 * time.Second
+	bootIDPath           = "/proc/sys/kernel/random/boot_id"
+)
+
+type fencingState struct {
+	// config is the node's prepared configuration.
+	config fence.Config
+	// isFenced is set until the node may serve clients.
+	isFenced atomic.Bool
+	// admitted is closed by the first lease, under Daemon.mutex.
+	admitted   chan struct{}
+	isAdmitted bool
+	bootID     string
+	monitor    fence.Monitor
+}
+
+func prepareFenceConfig(ctx context.Context, settings *config.Config, logger *slog.Logger) (fence.Config, error) {
+	prepared, err := fence.Prepare(ctx, settings.Fence.GetConfig(), settings.GetFenceTarget())
+	if err != nil {
+		return fence.Config{}, err
+	}
+	return prepared, fence.CheckOwnPower(ctx, prepared, settings.GetFenceTarget(), logger)
+}
+
+// prepareFencing returns an error if the node could not be fenced or unfenced.
+func (d *Daemon) prepareFencing() (err error) {
+	d.fencing.admitted = make(chan struct{})
+	d.fencing.config, err = prepareFenceConfig(d.ctx, d.config, d.logger)
+	if err != nil || !d.fencing.config.NeedsUnfencing() {
+		return err
+	}
+	d.fencing.isFenced.Store(true)
+	hasPredecessor, err := d.checkPredecessorStopped()
+	if err != nil {
+		return fmt.Errorf("cannot unfence this node: %w", err)
+	}
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), hasPredecessor)
+}
+
+// checkPredecessorStopped returns an error if a client of an earlier incarnation may still run.
+// hasPredecessor reports whether one has served clients since the boot.
+func (d *Daemon) checkPredecessorStopped() (hasPredecessor bool, err error) {
+	if inherited := d.registry.ListInheritedClients(); len(inherited) > 0 {
+		var pids []int32
+		for _, process := range inherited {
+			pids = append(pids, process.PID)
+		}
+		return true, fmt.Errorf("processes %v are clients of the previous daemon: end them, or reboot", pids)
+	}
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return false, err
+	}
+	d.fencing.bootID = string(bootID)
+	record, err := os.ReadFile(d.config.Socket.Path + unfenceRecordSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	text, hasPredecessor := strings.CutPrefix(string(record), d.fencing.bootID)
+	predecessor, _ := strconv.ParseUint(text, 10, 64) // Zero is no incarnation.
+	if hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), predecessor) {
+		return true, errors.New("the data directory does not show that the previous daemon's clients have exited: reboot")
+	}
+	return hasPredecessor, nil
+}
+
+// startFencing starts the second unfencing and the checks of the devices.
+func (d *Daemon) startFencing() {
+	if d.fencing.isFenced.Load() {
+		d.goroutines.Go(d.unfenceAfterAdmission)
+	}
+	if interval := d.config.Fence.StatusInterval; interval > 0 {
+		d.goroutines.Go(func() { d.fencing.monitor.Run(d.ctx, interval, d.runner.ListFenceMembers, d.logger) })
+	}
+}
+
+// mayServeClients reports whether the node has been unfenced. The caller holds the mutex, and the node a lease.
+func (d *Daemon) mayServeClients() bool {
+	if !d.fencing.isAdmitted {
+		d.fencing.isAdmitted = true
+		close(d.fencing.admitted)
+	}
+	return !d.fencing.isFenced.Load()
+}
+
+func (d *Daemon) unfenceAfterAdmission() {
+	select {
+	case <-d.ctx.Done():
+		return
+	case <-d.fencing.admitted:
+	}
+	record := fmt.Append(nil, d.fencing.bootID, d.incarnation)
+	for {
+		err := errors.Join(
+			os.WriteFile(d.config.Socket.Path+unfenceRecordSuffix, record, 0o600),
+			fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), false))
+		if err == nil {
+			d.logger.Info("unfenced")
+			d.fencing.isFenced.Store(false) // The next lease renewal opens the sessions.
+			return
+		}
+		d.logger.Error("cannot unfence this node; its clients wait", "error", err)
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-time.After(unfenceRetryInterval):
+		}
+	}
+}
+
+func (d *Daemon) writeFenceMetrics(w metricWriter) {
+	const name = "loftlock_fence_device_up"
+	w.writeFamily(name, "gauge", "On the coordinator, 1 if a member's fence device passed its latest check.", "", nil)
+	for _, status := range d.fencing.monitor.ListStatuses() {
+		fmt.Fprintf(w, "%s{node=\"%d\",device=\"%d\"} %v\n", name, status.Node, status.DeviceNumber, convertBool(status.IsUp))
+	}
+}

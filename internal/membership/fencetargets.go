@@ -1,0 +1,22 @@
+package membership
+
+import "github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+
+// ListFenceMembers returns the live members if this node is the coordinator, which would
+// run their fence agents, and whether a dead member is still to be fenced.
+func (r *Runner) ListFenceMembers() (members []fence.Member, isFencePending bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.machine.coordinator == nil {
+		return nil, false
+	}
+	for _, member := range r.machine.coordinator.getState().Members {
+		if member.Stage != stageAlive {
+			isFencePending = true
+		} else if len(member.Fence.Devices) > 0 {
+			target := fence.Target{Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation}
+			members = append(members, fence.Member{Target: target, Config: *member.Fence})
+		}
+	}
+	return members, isFencePending
+}

@@ -1,0 +1,80 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+)
+
+// storageAgentScript is a storage agent. The file node-K beside it exists while node K may write.
+const storageAgentScript = `path=${0%/*}/node-$LOFTLOCK_NODE
+case $(sed -n 's/^action=//p') in
+metadata) echo '<resource-agent name="storage"><actions><action name="on" automatic="1"/>
+	<action name="off"/></actions></resource-agent>' ;;
+on) touch "$path" ;;
+off) rm "$path" ;;
+*) exit 1 ;;
+esac`
+
+func TestStorageIsUnfencedOnlyAfterOldHoldersExit(t *testing.T) {
+	agent := writeScript(t, storageAgentScript)
+	settings := map[string]any{"fence.device": []any{map[string]any{"agent": agent}}}
+	c := startCluster(t, localcluster.Options{Settings: settings})
+	requireAccess := func(expected bool, when string) {
+		t.Helper()
+		if _, err := os.Stat(filepath.Join(filepath.Dir(agent), "node-3")); (err == nil) != expected {
+			t.Fatalf("%s: node 3 may write = %v, expected %v", when, err == nil, expected)
+		}
+	}
+	target := newResource("/held")
+	holder := c.startHolder(3, target)
+	holder.waitForGrant()
+	requireAccess(true, "after the start")
+	next := c.enqueue(1, target, loftlock.EX)
+	c.require(c.KillNode(3))
+	next.waitForGrant()
+
+	serveArguments := []string{"serve", "--config", filepath.Join(filepath.Dir(c.GetSocketPath(3)), "loftlock.toml")}
+	requireFailure(t, "are clients of the previous daemon", serveArguments...)
+	c.require(os.Rename(c.GetDataDirectory(3), c.GetDataDirectory(3)+".old"))
+	requireFailure(t, "does not show that the previous daemon's clients have exited", serveArguments...)
+	c.require(os.RemoveAll(c.GetDataDirectory(3)))
+	c.require(os.Rename(c.GetDataDirectory(3)+".old", c.GetDataDirectory(3)))
+	requireAccess(false, "while the old holder runs")
+
+	c.require(holder.command.Process.Kill())
+	c.waitUntil("the holder has exited", func() bool { return !holder.isRunning() })
+	c.require(c.RestartNode(c.newContext(), 3))
+	c.lock(3, newResource("/other"), loftlock.EX)
+	requireAccess(true, "after the restart")
+}
+
+func TestUnusableFenceDeviceIsRefusedEverywhere(t *testing.T) {
+	t.Parallel()
+	const agent = "/usr/sbin/fence_dummy"
+	if _, err := os.Stat(agent); err != nil {
+		t.Skip("the test needs the package fence-agents")
+	}
+	directory := filepath.Join(t.TempDir(), "cluster")
+	newInitArguments := func(key string) []string {
+		return []string{
+			"init", "--dir", directory, "--in-place", "--fence-agent", agent,
+			"--fence-parameter", fmt.Sprintf("%s=%s/state", key, directory), "only=127.0.0.1",
+		}
+	}
+	const expected = `no parameter "STATUS_FILE"`
+	requireFailure(t, expected, newInitArguments("STATUS_FILE")...)
+	requireCommand(t, newInitArguments("status_file")...)
+	path := filepath.Join(directory, "only", "loftlock.toml")
+	requireCommand(t, "serve", "--check", "--config", path)
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(content), "status_file", "STATUS_FILE", 1)), 0o600))
+	requireFailure(t, expected, "serve", "--check", "--config", path)
+	requireFailure(t, expected, "serve", "--config", path)
+}
