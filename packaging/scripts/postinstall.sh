@@ -1,7 +1,11 @@
 #!/bin/sh
 set -e
 
-[ "$1" = configure ] || exit 0
+# dpkg passes a keyword, and rpm the number of installed versions.
+case $1 in
+configure | [1-9]) ;;
+*) exit 0 ;;
+esac
 
 # DPKG_ROOT is set when the package is installed into another root directory.
 if [ -n "$DPKG_ROOT" ]; then

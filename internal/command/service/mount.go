@@ -1,0 +1,159 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+const (
+	// mountTimeout bounds the delay of a boot by a node that cannot join.
+	mountTimeout = 20 * time.Second
+	// maxMessageBytes bounds the output of a failed mount that an error quotes.
+	maxMessageBytes = 4096
+	// systemdDirectory exists if systemd is the init process; see sd_booted(3).
+	systemdDirectory = "/run/systemd/system"
+)
+
+// impliedOptions are meant for mount(8) and systemd, always hold, or are left to the source's own mount.
+var impliedOptions = []string{
+	"", "_netdev", "async", "auto", "comment", "defaults", "exec", "noatime", "noauto", "nodev", "nodiratime",
+	"nofail", "nosuid", "nouser", "relatime", "rw",
+}
+
+// Mount is one call of the mount helper.
+type Mount struct {
+	// Source and Mountpoint are absolute paths.
+	Source, Mountpoint string
+	// Options holds the entries of the fourth field of fstab.
+	Options []string
+}
+
+// buildArguments returns the arguments of `loftlock mount`, whose flags are in flags. Option a_b=c is --a-b=c.
+func (m Mount) buildArguments(flags *pflag.FlagSet) ([]string, error) {
+	arguments := []string{"mount"}
+	for _, option := range m.Options {
+		name, _, _ := strings.Cut(option, "=")
+		if slices.Contains(impliedOptions, name) || strings.HasPrefix(strings.ToLower(name), "x-") {
+			continue
+		}
+		flagName := strings.ReplaceAll(name, "_", "-")
+		if flag := flags.Lookup(flagName); flag == nil || flag.Hidden {
+			return nil, fmt.Errorf("mount option %q is not supported: expected a flag of `loftlock mount`", name)
+		}
+		argument := "--" + flagName + option[len(name):]
+		if err := flags.Parse([]string{argument}); err != nil {
+			return nil, fmt.Errorf("mount option %q: %w", name, err)
+		}
+		arguments = append(arguments, argument)
+	}
+	return append(arguments, m.Source, m.Mountpoint), nil
+}
+
+// Start runs `loftlock mount` in the background, and returns once the mountpoint is served.
+func (m Mount) Start(ctx context.Context, flags *pflag.FlagSet) error {
+	arguments, err := m.buildArguments(flags)
+	if err != nil {
+		return err
+	}
+	if m.isServed(ctx) {
+		return fmt.Errorf("%q is already mounted", m.Mountpoint)
+	}
+	if m.isListed(ctx, "--fstab") && !m.isListed(ctx, "--fstab", "--options=_netdev") {
+		return fmt.Errorf("the fstab entry of %q lacks _netdev, so a boot would wait for it before the network", m.Mountpoint)
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(systemdDirectory); err != nil {
+		return m.startProcess(ctx, program, arguments)
+	}
+	return m.startService(ctx, program, arguments)
+}
+
+func (m Mount) isListed(ctx context.Context, filters ...string) bool {
+	_, err := runProgram(ctx, "findmnt", append(filters, "--types=fuse.loftlock", "--mountpoint", m.Mountpoint)...)
+	return err == nil
+}
+
+// isServed is false for a mount whose process has exited, which stays in the mount table.
+func (m Mount) isServed(ctx context.Context) bool {
+	var statistics syscall.Statfs_t
+	return m.isListed(ctx) && syscall.Statfs(m.Mountpoint, &statistics) == nil
+}
+
+// startService runs the mount as a transient service, which mounts again after the daemon has
+// restarted or joined late. It does not pull the daemon in, which would undo a drain.
+func (m Mount) startService(ctx context.Context, program string, arguments []string) error {
+	instance, err := runProgram(ctx, "systemd-escape", "--path", m.Mountpoint)
+	if err != nil {
+		return err
+	}
+	unit := "loftlock-mount-" + instance + ".service"
+	_, _ = runProgram(ctx, "systemctl", "stop", unit) // It exists only if an earlier call's service still retries.
+	runArguments := []string{
+		"--quiet", "--collect", "--unit=" + unit, "--description=Loftlock mount on " + m.Mountpoint,
+		"--property=After=loftlock.service " + shutdownUnitPrefix + ".service",
+		"--property=Wants=" + strconv.Quote(shutdownUnitPrefix+"@"+instance+".service"),
+		"--property=RequiresMountsFor=" + strconv.Quote(m.Source),
+		"--property=Restart=on-failure", "--property=RestartSec=2s", "--property=StartLimitIntervalSec=0",
+		// The mount's watchdog must outlive it.
+		"--property=KillMode=process",
+		// Other nodes wait for the locks that the mount caches.
+		"--property=Nice=-10", "--property=OOMScoreAdjust=-900",
+		"--", program,
+	}
+	for _, argument := range arguments {
+		runArguments = append(runArguments, strings.ReplaceAll(argument, "$", "$$"))
+	}
+	if _, err := runProgram(ctx, "systemd-run", runArguments...); err != nil {
+		return err
+	}
+	if err := m.waitUntilServed(ctx); err != nil {
+		message, _ := runProgram(ctx, "journalctl", "--boot", "--lines=1", "--output=cat", "_SYSTEMD_UNIT="+unit)
+		return fmt.Errorf("%w; %s keeps trying, and its last message is %q", err, unit, message)
+	}
+	return nil
+}
+
+// startProcess runs the mount without a supervisor.
+func (m Mount) startProcess(ctx context.Context, program string, arguments []string) error {
+	// Unlike a pipe, a file accepts the mount's output after this process has exited.
+	messages, err := os.CreateTemp("", "loftlock-mount")
+	if err != nil {
+		return err
+	}
+	defer messages.Close()
+	command := exec.CommandContext(context.WithoutCancel(ctx), program, arguments...)
+	command.Dir, command.Stderr, command.SysProcAttr = "/", messages, &syscall.SysProcAttr{Setsid: true}
+	if err := errors.Join(os.Remove(messages.Name()), command.Start()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(fmt.Errorf("`loftlock mount` has ended: %w", command.Wait())) }()
+	if err := m.waitUntilServed(ctx); err != nil {
+		_ = command.Process.Signal(syscall.SIGTERM) // It may have exited.
+		message, _ := io.ReadAll(io.NewSectionReader(messages, 0, maxMessageBytes))
+		return fmt.Errorf("%w: %q", err, strings.TrimSpace(string(message)))
+	}
+	return nil
+}
+
+func (m Mount) waitUntilServed(ctx context.Context) error {
+	cause := fmt.Errorf("%q is not mounted after %v", m.Mountpoint, mountTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, mountTimeout, cause)
+	defer cancel()
+	return waitUntil(ctx, func() bool { return m.isServed(ctx) })
+}

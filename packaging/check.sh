@@ -1,0 +1,69 @@
+#!/usr/bin/env bash
+# Installs each package into a temporary root directory, checks it and removes it.
+# It needs root, dpkg, rpm and mandoc, and changes nothing outside that directory.
+# Usage: packaging/check.sh PACKAGE...
+set -Eeuo pipefail
+
+: "${1:?expected the path of a package}"
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+trap 'echo "check failed: $BASH_COMMAND" >&2' ERR
+
+# check_installation VERSION checks the files under $root.
+check_installation() {
+	local command commands warnings
+	grep -q '^loftlock:' "$root/etc/group"
+	grep -q 'alert:' "$root"/usr/share/loftlock/prometheus/*.yml
+	# Only a static binary runs in a root directory without libraries.
+	chroot "$root" /usr/bin/loftlock --version | grep -F "$1"
+	[[ -x $root/sbin/mount.fuse.loftlock ]]
+	chroot "$root" /usr/bin/loftlock mount-helper /a /b -f -n -o rw -t fuse.loftlock
+
+	bash -c 'source "$0" && complete -p loftlock' "$root/usr/share/bash-completion/completions/loftlock" >/dev/null
+	grep -q '^#compdef loftlock' "$root"/usr/share/zsh/*/_loftlock
+	grep -q '^complete -c loftlock' "$root/usr/share/fish/vendor_completions.d/loftlock.fish"
+	commands=$(chroot "$root" /usr/bin/loftlock __completeNoDesc '' 2>/dev/null | grep -vE '^(:|help$)')
+	for command in $commands; do
+		mandoc -W error -T ascii "$root/usr/share/man/man1/loftlock-$command.1.gz" >/dev/null
+	done
+
+	# systemd-analyze only warns about an unknown key, so any output is a failure.
+	printf '[Unit]\n' >"$root/lib/systemd/system/sysinit.target"
+	warnings=$(systemd-analyze verify --root "$root" --man=no loftlock{,-shutdown,-shutdown@shows}.service 2>&1) ||
+		warnings+=" (failed)"
+	echo -n "$warnings"
+	[[ -z $warnings ]]
+	rm "$root/lib/systemd/system/sysinit.target"
+}
+
+check_deb() {
+	local dpkg=(dpkg --root "$root" --log "$root/dpkg.log" --force-script-chrootless --force-depends --path-include '*')
+	mkdir -p "$root/var/lib/dpkg"
+	touch "$root/var/lib/dpkg/status"
+	"${dpkg[@]}" --install "$1"
+	"${dpkg[@]}" --install "$1" # An upgrade finds the group present.
+	[[ -z $("${dpkg[@]}" --verify loftlock) ]]
+	check_installation "$(dpkg-deb --field "$1" Version)"
+	"${dpkg[@]}" --purge loftlock
+}
+
+check_rpm() {
+	local rpm=(rpm --root "$root" --dbpath /var/lib/rpm --nodeps --noscripts)
+	"${rpm[@]}" --install "$1"
+	# rpm would run the script inside the root directory, which has no shell.
+	rpm --query --package --dbpath "$root/var/lib/rpm" --queryformat '%{POSTIN}' "$1" | DPKG_ROOT=$root sh -s 1
+	"${rpm[@]}" --verify loftlock
+	check_installation "$(rpm --root "$root" --dbpath /var/lib/rpm --query --queryformat '%{VERSION}' loftlock)"
+	"${rpm[@]}" --erase loftlock
+}
+
+for package in "$@"; do
+	root=$(mktemp -d -p "$work_directory")
+	mkdir -p "$root"/{etc,usr/lib,usr/sbin}
+	ln -s usr/lib usr/sbin "$root"
+	echo 'root:x:0:' >"$root/etc/group"
+	echo 'root:x:0:0::/:' >"$root/etc/passwd"
+	"check_${package##*.}" "$(realpath "$package")"
+	[[ ! -e $root/usr/bin/loftlock && ! -e $root/usr/share/loftlock ]]
+	echo "$package installs, runs and uninstalls"
+done
