@@ -38,15 +38,34 @@ func ServeClock(ctx context.Context, connection net.PacketConn, clock history.Cl
 	}
 }
 
+// clockReference is a socket for probes. It is not connected, because a server
+// with several addresses may answer from another one.
+type clockReference struct {
+	*net.UDPConn
+	address *net.UDPAddr
+}
+
+func openClockReference(server string) (*clockReference, error) {
+	address, err := net.ResolveUDPAddr("udp", server)
+	if err != nil {
+		return nil, fmt.Errorf("clock server %q: %w", server, err)
+	}
+	connection, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	return &clockReference{connection, address}, nil
+}
+
 // sendProbe compares clock with the reference once.
-func sendProbe(reference net.Conn, clock history.Clock) (sample history.ClockSample, err error) {
+func sendProbe(reference *clockReference, clock history.Clock) (sample history.ClockSample, err error) {
 	if err := reference.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
 		return sample, err
 	}
 	probe := make([]byte, probeLength)
 	sample.Sent = clock.Now()
 	binary.BigEndian.PutUint64(probe, uint64(sample.Sent))
-	if _, err := reference.Write(probe); err != nil {
+	if _, err := reference.WriteTo(probe, reference.address); err != nil {
 		return sample, err
 	}
 	for { // skips the late answers to earlier probes
@@ -60,7 +79,7 @@ func sendProbe(reference net.Conn, clock history.Clock) (sample history.ClockSam
 }
 
 // measureClock returns the most precise of probeCount samples, or an error if no probe was answered.
-func measureClock(reference net.Conn, clock history.Clock) (best history.ClockSample, err error) {
+func measureClock(reference *clockReference, clock history.Clock) (best history.ClockSample, err error) {
 	for range probeCount {
 		var sample history.ClockSample
 		if sample, err = sendProbe(reference, clock); err == nil && (best.Sent == 0 || sample.GetError() < best.GetError()) {
@@ -76,7 +95,7 @@ func measureClock(reference net.Conn, clock history.Clock) (best history.ClockSa
 // followReferenceClock sets the process's clock to that of Options.ClockServer, so
 // that all machines start each phase together, and from then on records its drift.
 func (p *Process) followReferenceClock() (err error) {
-	if p.clockReference, err = new(net.Dialer).DialContext(p.ctx, "udp", p.options.ClockServer); err != nil {
+	if p.clockReference, err = openClockReference(p.options.ClockServer); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, clockStartTimeout)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -46,7 +45,7 @@ type Process struct {
 	events   *history.EventLog
 	samples  *history.Log[Sample]
 	// clockReference and clockSamples are nil without Options.ClockServer.
-	clockReference net.Conn
+	clockReference *clockReference
 	clockSamples   *history.Log[history.ClockSample]
 	// ctx ends with the connection, and observers holds the goroutines that use it.
 	ctx       context.Context
