@@ -65,7 +65,7 @@ func (c *coordinator) continueAnnouncement() {
 		a.deadlines[address] = c.now + 2*c.timing.renewal
 		c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
 		if member := c.findMemberAt(address); member != nil {
-			c.sessions[member.ID].heardTime = c.now
+			c.detector.DeferSuspicion(c.now, member.ID)
 		}
 	}
 }

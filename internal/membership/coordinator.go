@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -19,6 +20,7 @@ type coordinator struct {
 	term             uint64
 	startTime        time.Duration
 	startMemberCount int
+	detector         *detector.Detector
 	sessions         map[view.MemberID]*session
 	joins            map[uint32]*pendingJoin
 	// voterContacts has the last Raft response of each voter ID.
@@ -49,13 +51,11 @@ type coordinator struct {
 	// admissionVersion was the last change that admitted nodes. It was planned at admissionTime.
 	admissionVersion uint64
 	admissionTime    time.Duration
-	// recoveryDeadline bounds the time for which planned views wait after a dead member's removal.
-	recoveryDeadline time.Duration
-	// overloadTime is the latest evidence that lateness is not the members' fault, or zero.
-	overloadTime time.Duration
-	// congestionDeadline ends the time for which reported links are blamed on congestion.
-	// They are not examined before minPartitionTime.
-	congestionDeadline, minPartitionTime time.Duration
+	// isRecovering holds joins and drains back; see updateRecovery. The recovery of recoveredEpoch has finished.
+	isRecovering   bool
+	recoveredEpoch uint32
+	// proofRequestTime is when joiners are next asked to prove their links.
+	proofRequestTime time.Duration
 	// hasSurvivor is set once a member from before this term has renewed, or a node has joined.
 	hasSurvivor  bool
 	needsEpoch   bool
@@ -72,32 +72,25 @@ type coordinator struct {
 // session is what the coordinator knows about one member.
 type session struct {
 	createTime time.Duration
-	// heardTime is the base of failure detection. grantTime is not before the
-	// send time of any renewal that was granted, in this or an earlier term.
-	heardTime, grantTime time.Duration
+	// grantTime is not before the send time of any renewal that was granted, in this or an earlier term.
+	grantTime time.Duration
 	// renewal arrived at renewalTime. It is nil until the member renews in this term.
 	renewal     *renewal
 	renewalTime time.Duration
-	// steadyTime starts the member's period of renewals without a gap, and
-	// suspendedTime its period of renewals without a lease.
-	steadyTime, suspendedTime time.Duration
+	// recoveredEpoch is the latest epoch in which the member has reported no recovery.
+	recoveredEpoch uint32
 	// sentVersion was first sent at stateSendTime, which is zero if it may have been lost.
 	sentVersion   uint64
 	stateSendTime time.Duration
-	// These stay set until the member has a lease again; see markMassLateness.
-	isLateWithOthers, isLateWithMany bool
-	// formerLeaderID is the member's voter ID if it led the previous term.
-	formerLeaderID uint64
-	// unreachableTimes has the first of the member's consecutive reports of each peer.
-	unreachableTimes map[view.MemberID]time.Duration
 	// leaveTime is when the member first asked to leave.
 	leaveTime time.Duration
 
-	probeTime    time.Duration // zero if no probe is due
-	probeBackoff backoff
+	redialTime    time.Duration // zero if no redial is due
+	redialBackoff backoff
 
 	// deathCause is set once the member's death is decided. It gets no lease from then on.
-	deathCause string
+	deathCause     string
+	unreachedNodes []uint32
 	fenceProgress
 }
 
@@ -118,6 +111,7 @@ func (m *Machine) startCoordinator() {
 		Machine: m, term: m.replica.leaderTerm, startTime: m.now, confirmedTime: m.now,
 		sessions: map[view.MemberID]*session{}, joins: map[uint32]*pendingJoin{}, voterContacts: map[uint64]voterContact{},
 		witnessContacts: map[uint32]witnessContact{}, deltas: map[uint64]*sharedDelta{},
+		detector: detector.New(m.config.Node, m.config.FailureTimeout, m.now),
 	}
 	m.coordinator = c
 	m.replica.quorumDeadline = m.now + m.replica.getQuorumTimeout()
@@ -129,10 +123,12 @@ func (m *Machine) startCoordinator() {
 		if member.Stage == stageDead { // A successor that has a restart proof needs time to present it.
 			c.sessions[member.ID].retryTime = c.now + c.timing.heartbeat
 		}
-		if v := findVoterOfNode(current.Voters, member.Node); v != nil && v.ID == m.replica.lastLeaderID {
-			c.sessions[member.ID].formerLeaderID = v.ID
+		// No lease is granted after a death is committed, so an election need not restart the wait for its end.
+		if deathTime, isKnown := m.replica.changeTimes.deaths[member.Incarnation]; isKnown {
+			c.sessions[member.ID].grantTime = deathTime
 		}
 	}
+	c.restoreSuspicions()
 	c.applyResumption()
 	c.startAnnouncement()
 }
@@ -152,10 +148,12 @@ func (c *coordinator) getState() *state { return c.replica.storage.state }
 // createSessions assumes that the members' leases have just been renewed.
 func (c *coordinator) createSessions(members []record, sentVersion uint64) {
 	for _, member := range members {
-		if c.sessions[member.ID] == nil {
-			c.sessions[member.ID] = &session{
-				createTime: c.now, heardTime: c.now, grantTime: c.now, sentVersion: sentVersion, deathCause: member.Cause,
-			}
+		if c.sessions[member.ID] != nil {
+			continue
+		}
+		c.sessions[member.ID] = &session{createTime: c.now, grantTime: c.now, sentVersion: sentVersion, deathCause: member.Cause}
+		if member.Stage == stageAlive {
+			c.detector.AddMember(c.now, detector.Member{Target: member.getTarget(), Node: member.Node, FailureTimeout: member.FailureTimeout})
 		}
 	}
 }
@@ -198,26 +196,24 @@ func (c *coordinator) handleRenewal(message *Message) {
 	}
 	c.needsEpoch, c.hasSurvivor = c.needsEpoch || needsEpoch, true
 	c.announcement.noteAnswer(member.Address)
-	c.noteReturn(s, r, member.FailureTimeout)
-	s.noteRenewal(r, c.now, member.FailureTimeout)
-	s.noteUnreachablePeers()
+	c.detector.RecordRenewal(c.now, r.ID, detector.Renewal{
+		HasLease: r.LeaseLeft > 0 || r.IsLeaving, IsStalled: r.IsStalled,
+		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable,
+	})
+	s.noteRenewal(r, c.now)
 	c.waiting = append(c.waiting, waitingRenewal{id: r.ID, renewal: r, receiptTime: c.now})
 	c.needsCheck = c.needsCheck || r.LeaseLeft < member.FailureTimeout/2
 }
 
-func (s *session) noteRenewal(r *renewal, now, failureTimeout time.Duration) {
-	// The member's own clock shows a gap. Arrival times include the coordinator's delays.
-	if s.renewal == nil || r.SendTime-s.renewal.SendTime >= 2*newTiming(failureTimeout).renewal || r.LeaseLeft == 0 || r.IsStalled {
-		s.steadyTime = now
-	}
-	if !s.isRenewing(now, failureTimeout) || s.renewal.LeaseLeft > 0 {
-		s.suspendedTime = now
+func (s *session) noteRenewal(r *renewal, now time.Duration) {
+	if r.Report.RecoveringCount <= r.Report.UnmasteredCount {
+		s.recoveredEpoch = r.Report.Epoch
 	}
 	if !s.isLeaving() {
 		s.leaveTime = now
 	}
-	s.renewal, s.renewalTime, s.heardTime = r, now, now
-	s.probeTime, s.probeBackoff = 0, backoff{}
+	s.renewal, s.renewalTime = r, now
+	s.redialTime, s.redialBackoff = 0, backoff{}
 }
 
 func (s *session) isLeaving() bool {
@@ -251,7 +247,7 @@ func (c *coordinator) runTimers() {
 	if c.now >= max(c.planTime, c.minPlanTime) {
 		c.planTime = c.now + c.timing.renewal                                  // Each quorum check makes it earlier.
 		c.minPlanTime = c.now + scaleInterval(c.timing.retry, len(c.sessions)) // A plan visits every member.
-		c.sendProbes()
+		c.redialMembers()
 		c.announceToSeeds()
 		c.queryWitnesses()
 		c.startJobs()
@@ -280,9 +276,10 @@ func (c *coordinator) finishQuorumCheck(token []byte) {
 	for serial := binary.BigEndian.Uint64(token[8:]); len(c.checks) > 0 && c.checks[0].serial <= serial; {
 		check := c.checks[0]
 		c.checks = c.checks[1:]
-		if gap := check.startTime - c.confirmedTime; gap > 2*c.timing.heartbeat {
-			c.excuseSilence(gap)
+		if !c.hasRecentQuorum() {
+			c.planSoon(c.now) // The last plan could decide nothing.
 		}
+		c.detector.RecordQuorum(check.startTime)
 		c.replica.noteDelay(c.now - c.confirmedTime)
 		c.confirmedTime = check.startTime
 		c.replica.quorumDeadline = check.startTime + c.replica.getQuorumTimeout()
@@ -293,14 +290,6 @@ func (c *coordinator) finishQuorumCheck(token []byte) {
 // hasRecentQuorum reports whether the coordinator is itself running and
 // connected, so that it can blame others for their silence.
 func (c *coordinator) hasRecentQuorum() bool { return c.now-c.confirmedTime <= 2*c.timing.heartbeat }
-
-// excuseSilence discounts a period in which the coordinator itself was stalled or cut off.
-func (c *coordinator) excuseSilence(duration time.Duration) {
-	c.overloadTime = c.now
-	for _, s := range c.sessions {
-		s.heardTime, s.suspendedTime = min(c.now, s.heardTime+duration), c.now
-	}
-}
 
 func (c *coordinator) grantLeases(renewals []waitingRenewal) {
 	if len(renewals) == 0 {

@@ -74,13 +74,21 @@ func (s *simulator) sendMessage(p *simProcess, message *Message) {
 	if target == nil || s.isCut(p.host, target) || s.drawChance(s.lossRate) || s.holdMessage != nil && s.holdMessage(message) {
 		return
 	}
+	if action := s.packets.filterPacket(p.host, target); action != filterAccept {
+		s.reportFilterError(p, action, message.To.Address, dialTime)
+		return
+	}
+	lossDelay, isLost := s.packets.drawLossDelay(p.host, target)
+	if isLost {
+		return
+	}
 	if s.drawChance(0.02) { // The wire format must preserve everything.
 		var err error
 		message, err = decodeMessage(appendMessage(nil, message))
 		s.requireSuccess(err)
 	}
 	arrive := func() {
-		if target.process != nil {
+		if target.process != nil && target.address == message.To.Address {
 			s.deliverMessage(message)
 		} else if !target.isOff && !s.isCut(target, p.host) {
 			s.step(p, func(m *Machine) { m.HandleRefusal(message.To.Address, dialTime) })
@@ -95,8 +103,22 @@ func (s *simulator) sendMessage(p *simProcess, message *Message) {
 		if s.drawChance(s.slowRate) {
 			delay = s.drawDuration(s.maxDelay)
 		}
-		s.schedule(delay, arrive)
+		s.schedule(lossDelay+delay, arrive)
 	}
+}
+
+func (s *simulator) reportFilterError(p *simProcess, action filterAction, address string, dialTime time.Duration) {
+	if action == filterDrop {
+		return
+	}
+	s.schedule(time.Millisecond, func() {
+		s.step(p, func(m *Machine) {
+			m.HandleDisconnect(address)
+			if action == filterReject {
+				m.HandleRefusal(address, dialTime)
+			}
+		})
+	})
 }
 
 func (s *simulator) deliverMessage(message *Message) {

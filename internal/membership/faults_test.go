@@ -251,6 +251,8 @@ func (f *faultInjector) injectRequest(host *simHost) {
 func (f *faultInjector) injectEpochRequest(host *simHost) {
 	if p := host.process; p != nil && p.view != nil {
 		p.report.NeedsEpoch, p.report.Epoch = true, p.view.Epoch
+		// An engine that stayed in that epoch would keep every later recovery from finishing.
+		f.schedule(5*time.Second, func() { p.report.NeedsEpoch, p.report.Epoch = false, 0 })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -18,6 +19,8 @@ const joinDelayPerMember = time.Millisecond
 type pendingJoin struct {
 	*Message
 	receiptTime time.Duration
+	// probeResults is the joiner's proof of its links.
+	probeResults []detector.Result
 }
 
 func (c *coordinator) handleJoin(message *Message) {
@@ -40,15 +43,28 @@ func (c *coordinator) handleJoin(message *Message) {
 		c.reply(message, &Message{Update: c.newUpdate(0)})
 		return
 	}
-	c.joins[node] = &pendingJoin{Message: message, receiptTime: c.now}
-	answer := &joinReply{Term: c.term, Reason: c.findJoinObstacle(current, node)}
+	join := &pendingJoin{Message: message, receiptTime: c.now}
+	if earlier := c.joins[node]; earlier != nil && earlier.Incarnation == message.Incarnation {
+		join.probeResults = earlier.probeResults
+	}
+	c.joins[node] = join
 	if member != nil {
-		answer.Predecessor = member.Incarnation
 		c.examinePredecessor(member, message)
 	}
 	c.joinTime = max(c.joinTime, c.startTime+c.timing.retry)
 	c.planSoon(c.joinTime)
-	c.reply(message, &Message{JoinReply: answer})
+	c.sendJoinReply(join)
+}
+
+func (c *coordinator) sendJoinReply(join *pendingJoin) {
+	current, node := c.getState(), join.From.Node
+	answer := &joinReply{Term: c.term, Reason: c.findJoinObstacle(current, node)}
+	if member := current.findNode(node); member != nil {
+		answer.Predecessor = member.Incarnation
+	} else if departed := current.findLastDeparture(node); departed.Cause != "" {
+		answer.RemovalEpoch = departed.Epoch
+	}
+	c.reply(join.Message, &Message{JoinReply: answer})
 }
 
 // examinePredecessor draws conclusions about member from a join request with its node number.
@@ -62,7 +78,7 @@ func (c *coordinator) examinePredecessor(member *record, message *Message) {
 		c.decideDeath(member, cause)
 	default:
 		// The sender may be a second daemon with the same node number. It must not evict a live member.
-		c.scheduleProbe(member)
+		c.scheduleRedial(member)
 	}
 }
 
@@ -77,8 +93,10 @@ func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
 		return fmt.Sprintf("the cluster has reached its limit of %d members", MaxMemberCount)
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
+	case c.isRecovering:
+		return "the members are rebuilding the locks of a failed node"
 	}
-	return cmp.Or(c.findCapObstacle(s, node), c.findWitnessObstacle(node))
+	return cmp.Or(c.findCapObstacle(s, node), c.findRejoinObstacle(c.joins[node]), c.findWitnessObstacle(node))
 }
 
 // findCapObstacle names a node whose cap would not hold its links once node has joined s, or returns "".
@@ -128,8 +146,8 @@ func (c *coordinator) planJoins(d *draft) {
 	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
-	if c.mustAwaitRecovery(d) {
-		return // The next quorum check plans again.
+	if c.isRecovering || slices.ContainsFunc(d.departed, func(departed departure) bool { return departed.Cause != "" }) {
+		return // A joiner that fails would stop the recovery. The next quorum check plans again.
 	}
 	if c.now < c.joinTime {
 		c.planSoon(c.joinTime)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -62,6 +63,7 @@ type Machine struct {
 	disk       diskState
 
 	member      member
+	probing     probing
 	catchUp     *catchUp
 	replica     *replica
 	coordinator *coordinator
@@ -113,6 +115,7 @@ func NewMachine(config Config, stored *StoredState, seed uint64, now time.Durati
 		voterRoutes: map[uint64]Peer{}, runningJobs: map[uint64]uint32{},
 		witness: stored.Witness, witnessQueries: map[Peer]*Message{}, termLimits: map[uint32]termLimit{},
 		ownAddresses: map[string]bool{config.Address: true},
+		probing:      probing{prober: detector.NewProber(config.FailureTimeout)},
 	}
 	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters, redirects: redirectQueue{deadlines: map[uint32]time.Duration{}}}
 	if stored.Log == nil { // The nodes of a large cluster start together, above all when it is new.
@@ -155,7 +158,10 @@ func (m *Machine) HandleRefusal(address string, dialTime time.Duration) {
 		m.replica.handleRefusal(address)
 	}
 	if m.coordinator != nil {
-		m.coordinator.handleRefusal(address, dialTime)
+		m.coordinator.handleRefusal(address)
+	}
+	if m.probing.prober.RecordRefusal(address, dialTime) {
+		m.sendProbeReport()
 	}
 }
 
@@ -173,6 +179,7 @@ func (m *Machine) Run() Output {
 			m.coordinator.runTimers()
 		}
 		m.member.runTimers()
+		m.sendProbes()
 
 		isActive = len(m.loopback) > 0
 		for len(m.loopback) > 0 {
@@ -221,6 +228,16 @@ func (m *Machine) dispatch(message *Message) {
 		m.handleWitnessQuery(message)
 	case message.WitnessReport != nil:
 		m.handleWitnessReport(message)
+	case message.Probe != nil:
+		m.answerProbe(message)
+	case message.ProbeAnswer != nil:
+		m.probing.prober.RecordAnswer(m.now, message.ProbeAnswer.ID)
+	case message.ProbeRequest != nil:
+		m.handleProbeRequest(message)
+	case message.ProbeReport != nil:
+		if m.coordinator != nil {
+			m.coordinator.handleProbeReport(message)
+		}
 	case message.Update != nil && m.isSuperseded(message, message.Update.Term):
 	case message.Join == nil && message.Renewal == nil && message.Request == nil:
 		m.member.handleMessage(message)
@@ -255,6 +272,7 @@ func (m *Machine) adoptGeneration(generation uint32) {
 	m.stopCoordinator()
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
 	m.witness, m.resumption = witnessRecord{}, resumption{}
+	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
 	clear(m.voterRoutes)
 	clear(m.termLimits)
 	clear(m.witnessQueries)

@@ -10,6 +10,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
+// maxUnreachableCount bounds the peers in one report. Those that cannot reach its sender report that too.
+const maxUnreachableCount = 64
+
 // member is the role of every node: it joins, renews its lease and follows the state.
 type member struct {
 	*Machine
@@ -38,10 +41,12 @@ type member struct {
 
 	sendTime    time.Duration
 	sendBackoff backoff
-	predecessor uint64
-	joinWait    string
-	search      search
-	redirects   redirectQueue
+	// predecessor and removalEpoch are from the latest joinReply that had them.
+	predecessor  uint64
+	removalEpoch uint32
+	joinWait     string
+	search       search
+	redirects    redirectQueue
 
 	requests      []*Request
 	lastRequestID uint64
@@ -119,6 +124,7 @@ func (m *member) runTimers() {
 func (m *member) newJoinRequest() *joinRequest {
 	join := m.config.newJoinRequest()
 	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
+	join.RemovalEpoch = m.removalEpoch
 	for _, peer := range m.listVoterPeers() {
 		join.Lookups = append(join.Lookups, peer.Node)
 	}
@@ -127,6 +133,7 @@ func (m *member) newJoinRequest() *joinRequest {
 
 func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 	report := m.config.GetLoadReport()
+	report.Epoch = cmp.Or(report.Epoch, m.state.Epoch) // A node without an engine has nothing to recover.
 	report.Unreachable = report.Unreachable[:min(len(report.Unreachable), maxUnreachableCount)]
 	return &renewal{
 		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
@@ -158,6 +165,10 @@ func (m *member) handleMessage(message *Message) {
 		}
 		if m.predecessor != message.JoinReply.Predecessor && message.JoinReply.Predecessor != 0 {
 			m.predecessor = message.JoinReply.Predecessor
+			m.sendNow()
+		}
+		if m.removalEpoch != message.JoinReply.RemovalEpoch && message.JoinReply.RemovalEpoch != 0 {
+			m.removalEpoch = message.JoinReply.RemovalEpoch
 			m.sendNow()
 		}
 	case message.Update != nil:
@@ -221,6 +232,10 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 		m.alignRenewal()
 		m.output.Load = &u.Grant.Load
 		if deadline := min(u.Grant.SendTime, m.now) + m.timing.lease; deadline > m.leaseDeadline {
+			if m.leaseDeadline != 0 && m.leaseDeadline <= u.Grant.SendTime {
+				// The member is a suspect until it shows that it has kept running with the new lease.
+				m.sendTime = min(m.sendTime, m.now+m.timing.heartbeat/2)
+			}
 			m.setLease(deadline)
 		}
 	}

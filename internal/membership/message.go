@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
@@ -31,6 +32,11 @@ type Message struct {
 	WitnessQuery  *witnessQuery  `json:"witness_query,omitempty"`
 	WitnessReport *witnessReport `json:"witness_report,omitempty"`
 
+	ProbeRequest *probeRequest `json:"probe_request,omitempty"`
+	ProbeReport  *probeReport  `json:"probe_report,omitempty"`
+	Probe        *probe        `json:"probe,omitempty"`
+	ProbeAnswer  *probe        `json:"probe_answer,omitempty"`
+
 	Join      *joinRequest `json:"join,omitempty"`
 	JoinReply *joinReply   `json:"join_reply,omitempty"`
 	Renewal   *renewal     `json:"renewal,omitempty"`
@@ -49,7 +55,9 @@ func (m *Message) isBetweenVoters() bool {
 // replaces reports whether m makes earlier, which has the same receiver, useless.
 func (m *Message) replaces(earlier *Message) bool {
 	isAnnouncement := earlier.Update != nil && earlier.Update.State == nil && len(earlier.Update.Changes) == 0 && earlier.Update.Grant == nil
-	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil || m.Update != nil && isAnnouncement
+	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil || m.Update != nil && isAnnouncement ||
+		m.Probe != nil && earlier.Probe != nil || m.ProbeRequest != nil && earlier.ProbeRequest != nil ||
+		m.ProbeReport != nil && earlier.ProbeReport != nil
 }
 
 // raftMessage carries an encoded raftpb.Message.
@@ -72,6 +80,21 @@ type logReport struct {
 	Log *raftLog `json:"log"`
 }
 
+// probeRequest is sent by the coordinator, and answered with a probeReport.
+type probeRequest struct {
+	Term uint64 `json:"term"`
+	detector.Request
+}
+
+type probeReport struct {
+	Results []detector.Result `json:"results,omitempty"`
+}
+
+// probe is sent to the member with ID, which returns it.
+type probe struct {
+	ID view.MemberID `json:"id"`
+}
+
 type joinRequest struct {
 	Name           string        `json:"name"`
 	CapBytes       int64         `json:"cap_bytes"`
@@ -84,6 +107,8 @@ type joinRequest struct {
 	// Predecessor echoes joinReply.Predecessor. It proves that the sender is
 	// the later incarnation, and that the request is not a delayed one.
 	Predecessor uint64 `json:"predecessor,omitempty"`
+	// RemovalEpoch echoes joinReply.RemovalEpoch. It proves that the fence has not stopped the sender.
+	RemovalEpoch uint32 `json:"removal_epoch,omitempty"`
 	// Lookups lists the nodes whose current addresses the sender asks for.
 	Lookups []uint32 `json:"lookups,omitempty"`
 }
@@ -92,7 +117,9 @@ type joinRequest struct {
 type joinReply struct {
 	Term        uint64 `json:"term"`
 	Predecessor uint64 `json:"predecessor,omitempty"`
-	Reason      string `json:"reason"`
+	// RemovalEpoch is that of the view that removed the node's last incarnation after a fence, or zero.
+	RemovalEpoch uint32 `json:"removal_epoch,omitempty"`
+	Reason       string `json:"reason"`
 }
 
 type renewal struct {

@@ -3,3 +3,5 @@
 package membership
 
 const defaultLargeNodeCount = 1000
+
+const matrixCellStride = 1

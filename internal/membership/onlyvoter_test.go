@@ -48,8 +48,8 @@ func TestOldDiskOfOnlyVoterCannotForgetAMember(t *testing.T) {
 		only, forgotten := s.hosts[0], s.getLastHost()
 		for _, host := range s.hosts[1:] {
 			s.powerOff(host)
+			s.waitUntilHealthy(10 * time.Second)
 		}
-		s.waitUntilHealthy(10 * time.Second)
 		oldDisk := only.disk.state.Load()
 
 		s.startProcess(forgotten)

@@ -86,16 +86,8 @@ func (c *coordinator) canResend(s *session) bool {
 	return s.stateSendTime == 0 || c.now-s.stateSendTime >= scaleBoundedInterval(3*c.timing.renewal, len(c.sessions))
 }
 
-// mustAwaitRecovery reports whether d should admit and drain nobody, because each
-// view restarts the survey for a dead member's groups. Groups that wait for memory do not count.
-func (c *coordinator) mustAwaitRecovery(d *draft) bool {
-	if len(d.departed) > 0 || c.now >= c.recoveryDeadline { // A departure makes a view anyway.
-		return false
-	}
-	for _, s := range c.sessions {
-		if s.deathCause == "" && s.renewal != nil && s.renewal.Report.RecoveringCount > s.renewal.Report.UnmasteredCount {
-			return true
-		}
-	}
-	return false
+// canAffordElection reports whether a handover may start. In a large cluster the members
+// must first have connected to this coordinator, which is itself a cause of delays.
+func (c *coordinator) canAffordElection() bool {
+	return c.now-max(c.startTime, c.admissionTime) >= scaleInterval(2*c.config.FailureTimeout, c.estimateClusterSize())
 }

@@ -41,7 +41,7 @@ func (d *draft) removeMember(member record) {
 	d.Members = slices.Delete(d.Members, index, index+1)
 	d.departed = append(d.departed, departure{
 		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name, JoinEpoch: member.JoinEpoch,
-		Cause: member.Cause, AgentTimeout: member.AgentTimeout,
+		Cause: member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
 	})
 }
 
@@ -52,7 +52,7 @@ func (c *coordinator) proposeNextChange() {
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
 	c.detectFailures()
-	c.detectPartition()
+	c.updateRecovery()
 	c.planRemovals(d)
 	c.planDrains(d)
 	c.planJoins(d)
@@ -118,7 +118,7 @@ func (c *coordinator) planDrains(d *draft) {
 	members := c.getState().Members
 	canLeave := func(member *record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
 	isShutdown := findFirst(members, func(member *record) bool { return !canLeave(member) }) == nil
-	isHeld := c.mustAwaitRecovery(d)
+	isHeld := c.isRecovering && len(d.departed) == 0 // A departure makes a view anyway.
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {

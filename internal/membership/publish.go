@@ -58,14 +58,20 @@ func (c *coordinator) publishChange(previous *state, applied *change) {
 		if member := previous.findMember(departed.ID); member.Stage == stageAlive && departed.Cause == "" {
 			c.sendUpdate(member, nil)
 		}
-		if departed.Cause != "" {
-			c.recoveryDeadline = c.now + c.config.FailureTimeout*5/3
+		if c.isFromBeforeRestart(previous.findMember(departed.ID)) { // Its locks ended with the cluster.
+			c.recoveredEpoch = applied.Epoch
 		}
 		delete(c.sessions, departed.ID)
+		c.detector.RemoveMember(departed.ID)
 	}
 	c.createSessions(applied.Members, 0)
 	for index := range c.getState().Members {
 		c.sendUpdate(&c.getState().Members[index], nil)
+	}
+	for _, departed := range applied.Departures {
+		if join := c.joins[departed.Node]; join != nil {
+			c.sendJoinReply(join)
+		}
 	}
 	c.answerRequests()
 }

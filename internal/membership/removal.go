@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -61,23 +60,28 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 		s.isPostFenceDone = true
 	default:
 		s.fenceProgress = fenceProgress{isAgentDone: true}
-		delete(c.joins, member.Node) // The agent may have stopped the sender.
 	}
 }
 
 func (c *coordinator) decideDeath(member *record, cause string) {
 	if s := c.sessions[member.ID]; s.deathCause == "" {
 		s.deathCause = cause
+		c.detector.RemoveMember(member.ID)
 		c.planSoon(max(c.now, c.startTime+c.timing.retry))
 	}
+}
+
+// isFromBeforeRestart reports whether member has not been heard since the whole cluster was down.
+func (c *coordinator) isFromBeforeRestart(member *record) bool {
+	isRestart := member.JoinVersion < c.getState().RestartVersion || !c.hasSurvivor && c.member.id == 0
+	return isRestart && c.sessions[member.ID].renewal == nil
 }
 
 // getRestartDeadline returns the time until which member's silence is
 // expected. After a restart of the whole cluster the machines come up one by
 // one, and an agent would turn off those that are still booting.
 func (c *coordinator) getRestartDeadline(member *record) time.Duration {
-	isRestart := member.JoinVersion < c.getState().RestartVersion || !c.hasSurvivor && c.member.id == 0
-	if !isRestart || c.sessions[member.ID].renewal != nil || member.Fence.Method != fence.MethodAgent {
+	if !c.isFromBeforeRestart(member) || member.Fence.Method != fence.MethodAgent {
 		return 0
 	}
 	// The seeds send the joiners of a large cluster on at a limited rate.
@@ -86,27 +90,6 @@ func (c *coordinator) getRestartDeadline(member *record) time.Duration {
 		return c.startTime + timeout
 	}
 	return c.member.firstContactTime + timeout
-}
-
-func (c *coordinator) detectFailures() {
-	c.markMassLateness()
-	if !c.hasRecentQuorum() {
-		return
-	}
-	for index := range c.getState().Members {
-		member := &c.getState().Members[index]
-		s := c.sessions[member.ID]
-		deadline := max(c.extendDeadline(s, s.heardTime+member.FailureTimeout, member.FailureTimeout), c.getRestartDeadline(member))
-		switch {
-		case s.deathCause != "" || c.announcement.isPending[member.Address]:
-		case c.now >= deadline:
-			c.decideDeath(member, fmt.Sprintf("it has not renewed its lease for %v", member.FailureTimeout))
-		case s.getSuspendedDuration() > 0 && s.renewalTime >= c.extendDeadline(s, s.suspendedTime+member.FailureTimeout, member.FailureTimeout):
-			c.decideDeath(member, fmt.Sprintf("it has received no lease for %v", member.FailureTimeout))
-		default:
-			c.planSoon(deadline)
-		}
-	}
 }
 
 // getFenceConfig falls back on the coordinator's post-fence command for a member that has none.
@@ -154,6 +137,7 @@ func (c *coordinator) planRemovals(d *draft) {
 		isFenced := c.isFenced(&member)
 		if member.Stage == stageAlive {
 			member.Stage, member.Cause = stageDead, s.deathCause
+			member.History = c.newFailureHistory(&member)
 			if !isFenced {
 				member.AgentTimeout = member.Fence.GetAgentTimeout()
 			}

@@ -26,9 +26,10 @@ var silentLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 // source: only a leader is ever ticked, to send heartbeats.
 type replica struct {
 	*Machine
-	id      uint64
-	node    *raft.RawNode
-	storage *logStorage
+	id          uint64
+	node        *raft.RawNode
+	storage     *logStorage
+	changeTimes changeTimes
 
 	// ready waits for the disk write with the serial number readySerial.
 	ready       *raft.Ready
@@ -41,6 +42,8 @@ type replica struct {
 	electionTime    time.Duration
 	electionBackoff backoff
 	lastLeaderID    uint64
+	// minElectionTime keeps a leader that has handed over from winning the next election.
+	minElectionTime time.Duration
 	// maxDelay is the longest recent gap in a live leader's exchanges. It was seen at maxDelayTime.
 	maxDelay, maxDelayTime time.Duration
 
@@ -52,7 +55,7 @@ type replica struct {
 }
 
 func newReplica(m *Machine, stored *raftLog) *replica {
-	r := &replica{Machine: m, id: stored.VoterID, storage: newLogStorage(stored)}
+	r := &replica{Machine: m, id: stored.VoterID, storage: newLogStorage(stored), changeTimes: newChangeTimes()}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.storage, Applied: stored.Index, Logger: silentLogger,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
@@ -89,7 +92,7 @@ func decodeRaftMessage(data []byte) (*raftpb.Message, error) {
 			return nil, err
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return nil, fmt.Errorf("type %v is not used", message.GetType())
 	}
@@ -124,6 +127,11 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 		// Nobody votes in a term before a quorum has stored the preceding one.
 		// That bounds the terms in which a restarted voter can have voted.
 		r.raiseTerm(message.GetTerm() - 1)
+	case raftpb.MsgTimeoutNow:
+		if !isCurrent || !r.canCampaign() {
+			return
+		}
+		r.forgetLeader()
 	case raftpb.MsgVote:
 		if isCurrent {
 			r.scheduleElection()
@@ -160,7 +168,17 @@ func (r *replica) forgetLeader() {
 
 func (r *replica) scheduleElection() {
 	delay := r.electionBackoff.takeDelay(r.timing.retry, r.timing.election/2)
-	r.electionTime = r.now + delay + r.drawDuration(2*delay)
+	r.electionTime = max(r.now, r.minElectionTime) + delay + r.drawDuration(2*delay)
+	if r.member.id == 0 { // A member campaigns first: this node may be about to fail again, or to be fenced.
+		r.electionTime += 4 * r.timing.retry
+	}
+}
+
+// transferLeadership has the voter successorID campaign at once. Raft's own transfer is not used, because it refuses
+// proposals until a tick ends it. No pre-vote is needed: a quorum has stored this term, which precedes the new one.
+func (r *replica) transferLeadership(successorID uint64) {
+	r.minElectionTime = r.now + r.getElectionTimeout()
+	r.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: new(successorID), Term: new(r.leaderTerm)})
 }
 
 // updateRole follows Raft's changes of leadership. It runs after every input,
@@ -303,6 +321,7 @@ func (r *replica) applyEntry(entry *raftpb.Entry) {
 	previous := r.storage.state
 	r.storage.state, err = previous.applyChange(c)
 	requireSuccess(err)
+	r.changeTimes.recordChange(r.now, c, r.storage.state)
 	if len(previous.Voters) > 1 {
 		r.witnessedVersion = c.Version
 	}

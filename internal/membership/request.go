@@ -22,7 +22,7 @@ func (c *coordinator) handleRequest(message *Message) {
 	pending := pendingRequest{message: message, incarnation: request.Incarnation}
 	switch request.Kind {
 	case requestProbe:
-		c.scheduleProbe(current.findNode(request.Node))
+		c.scheduleRedial(current.findNode(request.Node))
 		return
 	case RequestStatus:
 		c.respond(message, Response{Status: new(c.newStatus(current, c))})
@@ -51,11 +51,13 @@ func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
 		return nil // That incarnation has been removed meanwhile.
 	case member == nil:
 		return fmt.Errorf("node %d is not a member, so it needs no fence", node)
+	case c.isOnlyVoter() && c.detector.IsOverdue(member.ID): // It may have no other node to confirm the death.
+		c.decideDeath(member, "an operator has confirmed its fence")
 	case member.Stage == stageAlive:
 		return fmt.Errorf("node %d has not been declared dead", node)
 	}
 	pending.incarnation = member.Incarnation
-	if s := c.sessions[member.ID]; member.Stage == stageDead && !s.isAcknowledged {
+	if s := c.sessions[member.ID]; member.Stage != stageFenced && !s.isAcknowledged {
 		c.logger.Warn("an operator has confirmed a fence", "dead_node", node, "operator_node", pending.message.From.Node)
 		s.fenceProgress = fenceProgress{isAcknowledged: true}
 		if _, isRunning := c.runningJobs[member.Incarnation]; isRunning {

@@ -299,28 +299,6 @@ func TestReportAboutStalledPeerEvictsNobody(t *testing.T) {
 	})
 }
 
-func TestTakeCover(t *testing.T) {
-	for _, test := range []struct {
-		links    [][2]view.MemberID
-		expected []view.MemberID
-	}{
-		{[][2]view.MemberID{{1, 2}}, []view.MemberID{2}},
-		{[][2]view.MemberID{{1, 2}, {1, 3}, {1, 4}}, []view.MemberID{1}},
-		{[][2]view.MemberID{{1, 3}, {1, 4}, {1, 5}, {2, 3}, {2, 4}, {2, 5}}, []view.MemberID{1, 2}},
-		// Taking member 1, which has the most links, would cost a fourth member.
-		{[][2]view.MemberID{{1, 2}, {1, 3}, {1, 4}, {2, 5}, {3, 6}, {4, 7}}, []view.MemberID{2, 3, 4}},
-	} {
-		graph := linkGraph{}
-		for _, pair := range test.links {
-			graph.addLink(pair[0], pair[1])
-		}
-		cover := graph.takeCover(func(_, _ view.MemberID) int { return 0 })
-		if slices.Sort(cover); !slices.Equal(cover, test.expected) {
-			t.Errorf("cover of %v = %v, expected %v", test.links, cover, test.expected)
-		}
-	}
-}
-
 func TestDrainNeedsNoFence(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
 		for range len(s.hosts) - 1 {
@@ -412,7 +390,9 @@ func TestConcurrentJoinsShareViews(t *testing.T) {
 }
 
 func TestJoinsAndDrainsWaitForRecovery(t *testing.T) {
-	for recoveryDuration, expectedDelay := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, time.Minute: 10 * time.Second} {
+	for recoveryDuration, expectedDelay := range map[time.Duration]time.Duration{
+		3 * time.Second: 3 * time.Second, 20 * time.Second: 20 * time.Second, time.Hour: time.Minute,
+	} {
 		runSeeds(t, simOptions{nodeCount: 6, voterCount: 3}, func(s *simulator) {
 			recovering, draining, dead := s.hosts[3].process, s.hosts[4].process, s.getLastHost().process
 			recovering.report.RecoveringCount = 1
@@ -422,7 +402,7 @@ func TestJoinsAndDrainsWaitForRecovery(t *testing.T) {
 			s.schedule(recoveryDuration, func() { recovering.report.RecoveringCount = 0 })
 			s.step(draining, (*Machine).Drain)
 			joiner := s.startProcess(dead.host)
-			s.waitUntil(time.Minute, "a new view", func() bool { return s.checks.latest.Epoch > epoch })
+			s.waitUntil(2*time.Minute, "a new view", func() bool { return s.checks.latest.Epoch > epoch })
 			s.requireBetween("the next view", s.now-startTime, expectedDelay-100*time.Millisecond, expectedDelay+2*time.Second)
 			s.waitUntil(time.Second, "the join and the drain", func() bool { return joiner.view != nil && joiner.view.FindNode(5).Draining })
 		})

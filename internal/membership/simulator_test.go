@@ -62,6 +62,7 @@ type simulator struct {
 	observeSend func(*simProcess, *Message)
 	// congestion, if set, replaces the random delays of messages.
 	congestion *congestion
+	packets    packetNetwork
 }
 
 // simHost is a machine. It outlives its daemons.
@@ -147,6 +148,7 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 		simOptions: options, t: t, random: rand.New(rand.NewPCG(options.seed, 1)), now: time.Second,
 		cuts: map[[2]uint32]bool{}, failingAgents: map[uint32]bool{},
 	}
+	s.packets = packetNetwork{simulator: s, arrivalTimes: map[[2]*simHost]time.Duration{}}
 	s.checks = newInvariantChecker(s)
 	var voters []Peer
 	for index := range options.nodeCount {

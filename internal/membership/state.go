@@ -40,6 +40,8 @@ type record struct {
 	Stage          stage         `json:"stage,omitempty"`
 	// Cause says why the member was declared dead.
 	Cause string `json:"cause,omitempty"`
+	// History is set with Cause, unless it is empty.
+	History *failureHistory `json:"history,omitempty"`
 	// AgentTimeout is not zero if a fence agent may have been started against the member.
 	AgentTimeout time.Duration `json:"agent_timeout,omitempty"`
 	// Fence may hold secrets. It is nil in what the coordinator sends to members.
@@ -58,8 +60,9 @@ type departure struct {
 	JoinEpoch uint32 `json:"join_epoch,omitempty"`
 	Epoch     uint32 `json:"epoch,omitempty"`
 	// Cause is empty if the member left after a drain.
-	Cause        string        `json:"cause,omitempty"`
-	AgentTimeout time.Duration `json:"agent_timeout,omitempty"`
+	Cause        string          `json:"cause,omitempty"`
+	AgentTimeout time.Duration   `json:"agent_timeout,omitempty"`
+	History      *failureHistory `json:"history,omitempty"`
 }
 
 // voter is one appointment of a node to the Raft group.

@@ -100,6 +100,9 @@ func (c *coordinator) describeSession(member *record, node *wire.NodeStatus) {
 	if s.isGrantExpired(c.now, member.FailureTimeout) && !member.Draining {
 		node.State = wire.NodeSuspended
 	}
+	if c.isOnlyVoter() && c.detector.IsOverdue(member.ID) {
+		node.Error = "the only voter cannot tell this node's failure from its own; if the node is off, see `loftlock fence ack`"
+	}
 }
 
 func newFenceStatus(member *record, c *coordinator) wire.FenceStatus {

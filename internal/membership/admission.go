@@ -1,0 +1,190 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+)
+
+// This file keeps a faulty node's return from costing the others: every view restarts
+// the recovery of a dead member's groups, and every member must answer in it.
+
+// These are in failure timeouts.
+const (
+	// A member that dies within earlyFailureFactor of its admission has failed early. That covers the slowest verdict.
+	earlyFailureFactor = 5
+	// maxRejoinDelayFactor bounds the delay of a node that keeps failing early, and so the wait after its repair.
+	maxRejoinDelayFactor = 4
+	// maxRecoveryWaitFactor bounds the wait for a recovery that a defect keeps from finishing.
+	maxRecoveryWaitFactor = 10
+)
+
+// failureHistory is what a node's next admission depends on. It is replicated and immutable.
+type failureHistory struct {
+	// EarlyFailureCount is the number of the node's consecutive incarnations that have failed early.
+	EarlyFailureCount int `json:"early_failure_count,omitempty"`
+	// UnreachedNodes is detector.Death.UnreachedNodes.
+	UnreachedNodes []uint32 `json:"unreached_nodes,omitempty"`
+}
+
+// changeTimes has the times at which a replica applied changes, by incarnation. It lets a new
+// coordinator continue a wait. A change from before the replica's start has no entry.
+type changeTimes struct{ joins, deaths, removals map[uint64]time.Duration }
+
+func newChangeTimes() changeTimes {
+	return changeTimes{
+		joins: map[uint64]time.Duration{}, deaths: map[uint64]time.Duration{}, removals: map[uint64]time.Duration{},
+	}
+}
+
+// recordChange records the change applied, which has led to current.
+func (t *changeTimes) recordChange(now time.Duration, applied *change, current *state) {
+	for _, member := range applied.Members {
+		if member.JoinVersion == applied.Version {
+			t.joins[member.Incarnation] = now
+		}
+		if _, isKnown := t.deaths[member.Incarnation]; member.Stage != stageAlive && !isKnown {
+			t.deaths[member.Incarnation] = now
+		}
+	}
+	for _, departed := range applied.Departures {
+		delete(t.joins, departed.Incarnation)
+		delete(t.deaths, departed.Incarnation)
+		t.removals[departed.Incarnation] = now
+	}
+	if len(t.removals) > 2*maxDepartureCount {
+		maps.DeleteFunc(t.removals, func(incarnation uint64, _ time.Duration) bool {
+			return !slices.ContainsFunc(current.Departures, func(d departure) bool { return d.Incarnation == incarnation })
+		})
+	}
+}
+
+// findLastDeparture returns the latest departure of node, or an empty one.
+func (s *state) findLastDeparture(node uint32) departure {
+	for index := len(s.Departures) - 1; index >= 0; index-- {
+		if s.Departures[index].Node == node {
+			return s.Departures[index]
+		}
+	}
+	return departure{}
+}
+
+// newFailureHistory returns the history of member, whose death is being committed, or nil if it is empty.
+func (c *coordinator) newFailureHistory(member *record) *failureHistory {
+	history := failureHistory{UnreachedNodes: c.sessions[member.ID].unreachedNodes}
+	joinTime, isKnown := c.replica.changeTimes.joins[member.Incarnation]
+	if isKnown && c.now-joinTime < earlyFailureFactor*member.FailureTimeout {
+		history.EarlyFailureCount = 1
+		if previous := c.getState().findLastDeparture(member.Node).History; previous != nil {
+			history.EarlyFailureCount += previous.EarlyFailureCount
+		}
+	}
+	if history.EarlyFailureCount == 0 && len(history.UnreachedNodes) == 0 {
+		return nil
+	}
+	return &history
+}
+
+// findRejoinObstacle returns why the failure of its predecessor keeps join from being admitted now, or "".
+func (c *coordinator) findRejoinObstacle(join *pendingJoin) string {
+	node := join.From.Node
+	departed := c.getState().findLastDeparture(node)
+	if departed.Cause != "" && join.Join.RemovalEpoch != departed.Epoch {
+		return fmt.Sprintf("node %d has not confirmed that it still runs after the fence", node)
+	}
+	if remaining := c.getRejoinTime(&departed) - c.now; remaining > 0 {
+		return fmt.Sprintf("node %d has failed %d times soon after joining, and is admitted in %v",
+			node, departed.History.EarlyFailureCount, remaining.Round(100*time.Millisecond))
+	}
+	var unprovenNodes []uint32
+	for _, peer := range c.listProofPeers(&departed) {
+		if !slices.ContainsFunc(join.probeResults, func(r detector.Result) bool { return r.ID == peer.ID && r.IsReliable() }) {
+			unprovenNodes = append(unprovenNodes, peer.Node)
+		}
+	}
+	if len(unprovenNodes) > 0 {
+		return fmt.Sprintf("node %d was removed for broken links, and does not reliably reach nodes %v yet", node, unprovenNodes)
+	}
+	return ""
+}
+
+// getRejoinTime returns when the successor of departed may join. One early failure
+// costs nothing; the second costs two renewal intervals, and each further one twice as much.
+func (c *coordinator) getRejoinTime(departed *departure) time.Duration {
+	removalTime, isKnown := c.replica.changeTimes.removals[departed.Incarnation]
+	if !isKnown || departed.History == nil || departed.History.EarlyFailureCount < 2 {
+		return 0
+	}
+	const maxShift = 16 // avoids an overflow
+	delay := c.timing.renewal << min(departed.History.EarlyFailureCount-1, maxShift)
+	return removalTime + min(delay, maxRejoinDelayFactor*c.config.FailureTimeout)
+}
+
+// listProofPeers returns the live members that the successor of departed must reach.
+func (c *coordinator) listProofPeers(departed *departure) (peers []*record) {
+	if departed.History == nil {
+		return nil
+	}
+	for _, node := range departed.History.UnreachedNodes {
+		if member := c.getState().findNode(node); member != nil && member.Stage == stageAlive {
+			peers = append(peers, member)
+		}
+	}
+	return peers
+}
+
+// addLinkProofRequests adds to requests the probes with which joiners prove their links.
+func (c *coordinator) addLinkProofRequests(requests []detector.Request) []detector.Request {
+	isDue := c.now >= c.proofRequestTime
+	if isDue {
+		c.proofRequestTime = c.now + c.timing.heartbeat/2
+	}
+	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
+		var targets []detector.Target
+		for _, peer := range c.listProofPeers(new(c.getState().findLastDeparture(node))) {
+			targets = append(targets, peer.getTarget())
+		}
+		if index := slices.IndexFunc(requests, func(r detector.Request) bool { return r.Node == node }); index >= 0 {
+			requests[index].Targets = append(requests[index].Targets, targets...) // The joiner is a voter.
+		} else if len(targets) > 0 && isDue {
+			requests = append(requests, detector.Request{Node: node, Targets: targets})
+		}
+	}
+	return requests
+}
+
+// updateRecovery sets c.isRecovering, which is true from a death until the member's groups have been
+// rebuilt. Groups that wait for memory do not count, since a joiner may have it.
+func (c *coordinator) updateRecovery() {
+	current := c.getState()
+	var last departure
+	for _, departed := range current.Departures {
+		if departed.Cause != "" {
+			last = departed
+		}
+	}
+	// A fence may wait for an operator. No recovery can finish meanwhile, so a view then restarts nothing.
+	maxWait, maxFenceWait := maxRecoveryWaitFactor*c.config.FailureTimeout, c.config.FailureTimeout*5/3
+	isRebuilding, isFencing := false, false
+	for index := range current.Members {
+		member := &current.Members[index]
+		switch s := c.sessions[member.ID]; {
+		case c.isFromBeforeRestart(member):
+			maxWait = 0
+		case s.deathCause != "":
+			deathTime, isKnown := c.replica.changeTimes.deaths[member.Incarnation]
+			isFencing = isFencing || member.Stage == stageAlive || isKnown && c.now < deathTime+maxFenceWait
+			maxWait = min(maxWait, maxFenceWait)
+		case !s.isLeaving() && max(member.JoinEpoch, s.recoveredEpoch, c.recoveredEpoch) < last.Epoch:
+			isRebuilding = true
+		}
+	}
+	if !isRebuilding {
+		c.recoveredEpoch = last.Epoch
+	}
+	removalTime, isKnown := c.replica.changeTimes.removals[last.Incarnation]
+	c.isRecovering = isFencing || isRebuilding && isKnown && c.now < removalTime+maxWait
+}

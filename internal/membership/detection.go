@@ -1,0 +1,148 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+)
+
+// This file connects package detector to the messages: every node's Prober, and the coordinator's Detector.
+
+// probing is a node's part in failure detection.
+type probing struct {
+	prober *detector.Prober
+	// request is the latest probe request, or nil. It arrived at requestTime.
+	request     *Message
+	requestTime time.Duration
+}
+
+func (m *Machine) handleProbeRequest(message *Message) {
+	p := &m.probing
+	if p.request != nil && message.ProbeRequest.Term < p.request.ProbeRequest.Term && m.now-p.requestTime < m.timing.election {
+		return
+	}
+	p.request, p.requestTime = message, m.now
+	p.prober.SetTargets(m.now, message.ProbeRequest.Targets)
+	m.sendProbeReport()
+}
+
+func (m *Machine) sendProbeReport() {
+	m.reply(m.probing.request, &Message{ProbeReport: &probeReport{Results: m.probing.prober.ListResults()}})
+}
+
+func (m *Machine) sendProbes() {
+	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
+	for _, target := range targets {
+		m.send(&Message{To: Peer{Address: target.Address}, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
+	}
+	m.wakeAt(deadline)
+}
+
+// answerProbe answers only while the event loop makes progress.
+func (m *Machine) answerProbe(message *Message) {
+	if m.config.GetStallDuration() <= m.timing.renewal {
+		m.reply(message, &Message{ProbeAnswer: message.Probe})
+	}
+}
+
+func (r *record) getTarget() detector.Target {
+	return detector.Target{ID: r.ID, Address: r.Address, Incarnation: r.Incarnation}
+}
+
+// restoreSuspicions continues the counts of the previous coordinator, unless they are too old to mean anything.
+func (c *coordinator) restoreSuspicions() {
+	if p := &c.probing; p.request != nil && c.now-p.requestTime < 2*c.config.FailureTimeout {
+		c.detector.Restore(p.request.ProbeRequest.Snapshot)
+	}
+}
+
+func (c *coordinator) handleProbeReport(message *Message) {
+	node, results := message.From.Node, message.ProbeReport.Results
+	if join := c.joins[node]; join != nil && join.Incarnation == message.Incarnation {
+		join.probeResults = results
+	}
+	c.detector.RecordResults(c.now, node, results)
+	if slices.ContainsFunc(results, func(result detector.Result) bool { return result.IsRefused || c.detector.IsOverdue(result.ID) }) {
+		c.planSoon(c.now)
+	}
+}
+
+func (c *coordinator) detectFailures() {
+	current := c.getState()
+	for index := range current.Members {
+		member := &current.Members[index]
+		if c.announcement.isPending[member.Address] || c.now < c.getRestartDeadline(member)-member.FailureTimeout {
+			c.detector.DeferSuspicion(c.now, member.ID)
+		}
+	}
+	voters := make([]detector.Voter, len(current.Voters))
+	for index, v := range current.Voters {
+		voters[index] = detector.Voter{Node: v.Node, CanLead: c.isResponsive(v) && c.canAffordElection()}
+	}
+	decision := c.detector.Evaluate(c.now, voters, c.isRecovering)
+	for _, death := range decision.Deaths {
+		c.decideDeath(current.findMember(death.ID), death.Cause)
+		c.sessions[death.ID].unreachedNodes = death.UnreachedNodes
+	}
+	for _, request := range c.addLinkProofRequests(decision.Requests) {
+		c.sendToNode(c.findPeer(request.Node), Message{ProbeRequest: &probeRequest{Term: c.term, Request: request}})
+	}
+	if decision.Successor != 0 {
+		c.logger.Warn("handing over as the coordinator", "successor_node", decision.Successor, "reason", decision.HandoverReason)
+		c.replica.transferLeadership(findVoterOfNode(current.Voters, decision.Successor).ID)
+	}
+	c.planSoon(decision.Deadline)
+}
+
+// findPeer returns the address of a member, voter or joiner.
+func (c *coordinator) findPeer(node uint32) Peer {
+	if member := c.getState().findNode(node); member != nil {
+		return member.getPeer()
+	}
+	if v := findVoterOfNode(c.getState().Voters, node); v != nil {
+		return v.Peer
+	}
+	return Peer{Node: node, Address: c.addresses[node]}
+}
+
+func (c *coordinator) findMemberAt(address string) *record {
+	return findFirst(c.getState().Members, func(r *record) bool { return r.Address == address && r.Stage == stageAlive })
+}
+
+func (c *coordinator) handleDisconnect(address string) {
+	if member := c.findMemberAt(address); member != nil {
+		c.sessions[member.ID].stateSendTime = 0
+		c.scheduleRedial(member)
+	}
+}
+
+// scheduleRedial has a message sent to member, which shows whether its address refuses connections.
+func (c *coordinator) scheduleRedial(member *record) {
+	if member == nil {
+		return
+	}
+	if s := c.sessions[member.ID]; s.redialTime == 0 {
+		s.redialTime = c.now + s.redialBackoff.takeDelay(c.timing.retry/4, c.timing.renewal)
+		c.planSoon(s.redialTime)
+	}
+}
+
+func (c *coordinator) redialMembers() {
+	for index := range c.getState().Members {
+		member := &c.getState().Members[index]
+		if s := c.sessions[member.ID]; s.redialTime > c.now {
+			c.planSoon(s.redialTime)
+		} else if s.redialTime != 0 {
+			s.redialTime = 0
+			c.sendUpdate(member, nil)
+		}
+	}
+}
+
+func (c *coordinator) handleRefusal(address string) {
+	if member := c.findMemberAt(address); member != nil && c.now >= c.getRestartDeadline(member) {
+		c.detector.RecordRefusal(member.ID)
+		c.planSoon(c.now)
+	}
+}

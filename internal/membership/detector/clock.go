@@ -1,0 +1,82 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file has rule 1: the clock of all suspicions, and their transfer to the next coordinator.
+
+// maxSnapshotLinkCount bounds a Snapshot when congestion has every member report many links.
+const maxSnapshotLinkCount = 256
+
+// quorumClock measures the time for which a coordinator has run and had a quorum. It starts at zero.
+type quorumClock struct {
+	timing timing
+	// The latest successful quorum check began at checkTime, when the clock read checkReading.
+	checkTime, checkReading time.Duration
+	// lateTimes has the checks of the last two failure timeouts before which the clock had stopped.
+	lateTimes []time.Duration
+}
+
+func (c *quorumClock) getTime(now time.Duration) time.Duration {
+	return c.checkReading + min(now-c.checkTime, c.timing.quorumGap)
+}
+
+func (c *quorumClock) isRunning(now time.Duration) bool { return now-c.checkTime <= c.timing.quorumGap }
+
+func (c *quorumClock) recordCheck(startTime time.Duration) {
+	c.lateTimes = slices.DeleteFunc(c.lateTimes, func(late time.Duration) bool { return startTime-late > 2*c.timing.timeout })
+	if !c.isRunning(startTime) {
+		c.lateTimes = append(c.lateTimes, startTime)
+	}
+	c.checkTime, c.checkReading = startTime, c.getTime(startTime)
+}
+
+// Snapshot holds the counts of a Detector, from which that of a later term continues.
+type Snapshot struct {
+	Members []MemberSuspicion `json:"members,omitempty"`
+	Links   []LinkSuspicion   `json:"links,omitempty"`
+}
+
+// MemberSuspicion describes a member that has shown no lease for Age.
+type MemberSuspicion struct {
+	ID  view.MemberID `json:"id"`
+	Age time.Duration `json:"age"`
+	// Downtime is the sum of its recent suspicions.
+	Downtime time.Duration `json:"downtime,omitempty"`
+	// FormerCoordinator is the node that has handed over because it missed the member, or zero.
+	FormerCoordinator uint32 `json:"former_coordinator,omitempty"`
+}
+
+// newSnapshot includes the members that have not renewed in this term, since terms can be too short for a suspicion.
+func (d *Detector) newSnapshot() (snapshot Snapshot) {
+	for _, m := range d.members {
+		if age := d.getAge(m); m.downtime > 0 || d.isSuspect(m) || !m.hasShownLease && age >= d.timing.round/2 {
+			snapshot.Members = append(snapshot.Members, MemberSuspicion{
+				ID: m.ID, Age: age, Downtime: m.downtime, FormerCoordinator: m.formerCoordinator,
+			})
+		}
+	}
+	links := d.sortLinks()
+	for _, link := range links[:min(len(links), maxSnapshotLinkCount)] {
+		snapshot.Links = append(snapshot.Links, link.LinkSuspicion)
+	}
+	return snapshot
+}
+
+// Restore continues the counts of an earlier term. Call it after AddMember and before Evaluate.
+func (d *Detector) Restore(snapshot Snapshot) {
+	for _, suspicion := range snapshot.Members {
+		if m := d.byID[suspicion.ID]; m != nil {
+			m.leaseTime, m.downtime, m.formerCoordinator = -suspicion.Age, suspicion.Downtime, suspicion.FormerCoordinator
+		}
+	}
+	for _, suspicion := range snapshot.Links {
+		if d.byID[suspicion.Ends[0]] != nil && d.byID[suspicion.Ends[1]] != nil {
+			d.links[suspicion.Ends] = &linkState{LinkSuspicion: suspicion}
+		}
+	}
+}

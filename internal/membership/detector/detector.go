@@ -1,0 +1,269 @@
+package detector
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// Member describes a live member.
+type Member struct {
+	Target
+	Node           uint32
+	FailureTimeout time.Duration
+}
+
+// Renewal is what a member says about itself when it renews its lease.
+type Renewal struct {
+	// HasLease shows that the coordinator's replies arrive.
+	HasLease bool
+	// IsStalled is set if the member's event loop is behind, which its peers take for a broken link.
+	IsStalled bool
+	HeldLocks int64
+	// Unreachable lists the peers that acknowledge no lock traffic.
+	Unreachable []view.MemberID
+}
+
+// Voter is a node of the Raft group. It need not be a member.
+type Voter struct {
+	Node uint32
+	// CanLead is set if the voter answers the coordinator, and could take over from it.
+	CanLead bool
+}
+
+// Death is the verdict on one member.
+type Death struct {
+	ID    view.MemberID
+	Cause string
+	// UnreachedNodes lists the nodes that the member's successor must reach before it is admitted.
+	UnreachedNodes []uint32
+}
+
+// Request replaces the targets of the Prober on Node, which answers with its results.
+type Request struct {
+	Node    uint32   `json:"-"`
+	Targets []Target `json:"targets,omitempty"`
+	// Snapshot is empty unless Node is a voter.
+	Snapshot Snapshot `json:"snapshot,omitzero"`
+}
+
+// Decision is what the caller of Evaluate must do, in the order of the fields.
+type Decision struct {
+	Deaths   []Death
+	Requests []Request
+	// Successor is the voter to which the coordinator must hand over for HandoverReason, or zero.
+	Successor      uint32
+	HandoverReason string
+	// Deadline is the time at which Evaluate must be called again, if no quorum check comes first.
+	Deadline time.Duration
+}
+
+// memberState is what a Detector knows about a live member. Its times are readings of the quorum clock.
+type memberState struct {
+	Member
+	renewal Renewal
+	// leaseTime is when the member last showed a lease. hasShownLease is set if that was to this coordinator.
+	leaseTime     time.Duration
+	hasShownLease bool
+	// downtime rises while the member is a suspect, and falls at a quarter of that rate otherwise.
+	downtime time.Duration
+	// isRefused is set if the member's address has refused a connection since leaseTime.
+	isRefused bool
+	// steadyTime ends the period in which a failed probe of the member says nothing about the prober.
+	steadyTime time.Duration
+	// isMissed is set while other voters reach the suspect and the coordinator does not. It was set at missTime.
+	isMissed bool
+	missTime time.Duration
+	// formerCoordinator is the first node that has handed over because it missed the suspect, or zero.
+	formerCoordinator uint32
+	// isLateWithOthers is set if the suspect was part of a mass failure.
+	isLateWithOthers bool
+}
+
+// report holds the latest results of one node's Prober.
+type report struct {
+	receiptTime time.Duration
+	results     map[view.MemberID]*Result
+}
+
+// Detector is the failure detector of one coordinator's term. It is not safe for concurrent use.
+type Detector struct {
+	self   uint32
+	timing timing
+	clock  quorumClock
+
+	// members is sorted by ID.
+	members []*memberState
+	byID    map[view.MemberID]*memberState
+	links   map[[2]view.MemberID]*linkState
+	// reports and probingNodes, whose last Request was not empty, are indexed by node.
+	reports      map[uint32]report
+	probingNodes map[uint32]bool
+
+	// voters, isRecovering and quorumTime, a reading of clock, are those of the latest call of Evaluate.
+	voters       []Voter
+	isRecovering bool
+	quorumTime   time.Duration
+	// deathTimes has the recent deaths. A mass failure is not judged before returnDeadline, and links count as
+	// congested until congestionDeadline. All three are readings of clock.
+	deathTimes                         []time.Duration
+	returnDeadline, congestionDeadline time.Duration
+	// No Request is repeated before requestTime, and no handover before handoverTime.
+	requestTime, handoverTime time.Duration
+}
+
+// New returns the Detector of the coordinator on node self, whose term starts at now.
+func New(self uint32, failureTimeout, now time.Duration) *Detector {
+	intervals := newTiming(failureTimeout)
+	return &Detector{
+		self: self, timing: intervals, clock: quorumClock{timing: intervals, checkTime: now},
+		byID: map[view.MemberID]*memberState{}, links: map[[2]view.MemberID]*linkState{},
+		reports: map[uint32]report{}, probingNodes: map[uint32]bool{},
+	}
+}
+
+// AddMember starts to monitor member, as if it had just shown a lease.
+func (d *Detector) AddMember(now time.Duration, member Member) {
+	added := &memberState{Member: member, leaseTime: d.clock.getTime(now)}
+	index, _ := slices.BinarySearchFunc(d.members, member.ID, func(m *memberState, id view.MemberID) int {
+		return cmp.Compare(m.ID, id)
+	})
+	d.members, d.byID[member.ID] = slices.Insert(d.members, index, added), added
+}
+
+// RemoveMember forgets a member that has left or is dead. Evaluate itself removes those that it declares dead.
+func (d *Detector) RemoveMember(id view.MemberID) {
+	delete(d.byID, id)
+	d.members = slices.DeleteFunc(d.members, func(m *memberState) bool { return m.ID == id })
+	maps.DeleteFunc(d.links, func(ends [2]view.MemberID, _ *linkState) bool { return ends[0] == id || ends[1] == id })
+}
+
+// RecordRenewal records a renewal of the member with the given id.
+func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Renewal) {
+	m, quorumTime := d.byID[id], d.clock.getTime(now)
+	if m == nil {
+		return
+	}
+	m.renewal = renewal
+	if !renewal.HasLease {
+		return
+	}
+	if m.isLateWithOthers {
+		d.returnDeadline = quorumTime + d.timing.timeout/2
+	}
+	m.leaseTime, m.hasShownLease = quorumTime, true
+	m.isRefused, m.isMissed, m.isLateWithOthers, m.formerCoordinator = false, false, false, 0
+}
+
+// DeferSuspicion restarts the count of a member that cannot be expected to renew yet, unless it is a suspect already.
+func (d *Detector) DeferSuspicion(now time.Duration, id view.MemberID) {
+	if m := d.byID[id]; m != nil && !d.isSuspect(m) {
+		m.leaseTime = d.clock.getTime(now)
+	}
+}
+
+// RecordRefusal makes a suspect of a member whose address has refused the coordinator's connection.
+func (d *Detector) RecordRefusal(id view.MemberID) {
+	if m := d.byID[id]; m != nil && !m.isRefused {
+		m.isRefused, d.requestTime = true, 0
+	}
+}
+
+// RecordResults records the answer of node to a Request.
+func (d *Detector) RecordResults(now time.Duration, node uint32, results []Result) {
+	received := report{receiptTime: now, results: make(map[view.MemberID]*Result, len(results))}
+	for index := range results {
+		received.results[results[index].ID] = &results[index]
+	}
+	d.reports[node] = received
+}
+
+// RecordQuorum records the success of a quorum check that began at startTime.
+func (d *Detector) RecordQuorum(startTime time.Duration) { d.clock.recordCheck(startTime) }
+
+// Evaluate applies the rules. Call it at least once for each quorum check. voters includes the coordinator.
+// isRecovering is set while the members wait for the recovery of a dead one.
+func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool) Decision {
+	decision := Decision{Deadline: math.MaxInt64}
+	elapsed := d.clock.getTime(now) - d.quorumTime
+	d.voters, d.isRecovering, d.quorumTime = voters, isRecovering, d.quorumTime+elapsed
+	maps.DeleteFunc(d.reports, func(_ uint32, r report) bool { return now-r.receiptTime > d.timing.suspicion })
+
+	suspects, observers := d.updateSuspects(elapsed), d.listObservers()
+	d.updateLinks(elapsed)
+	links := d.selectLinks()
+	d.updateCongestion(links)
+	if d.clock.isRunning(now) {
+		d.judgeSuspects(now, suspects, observers, &decision)
+		isLinkEnd := d.judgeLinks(links, &decision)
+		d.planHandover(now, isLinkEnd, &decision)
+	}
+	if now >= d.requestTime || decision.Successor != 0 {
+		d.requestTime = now + d.timing.round/2
+		decision.Requests = d.listRequests(suspects, observers, links)
+	}
+	return decision
+}
+
+func (d *Detector) declareDeath(death Death, decision *Decision) {
+	decision.Deaths = append(decision.Deaths, death)
+	d.deathTimes = append(d.deathTimes, d.quorumTime)
+	d.RemoveMember(death.ID)
+}
+
+func (d *Detector) isVoter(node uint32) bool {
+	return slices.ContainsFunc(d.voters, func(v Voter) bool { return v.Node == node })
+}
+
+// listRequests has the observers probe the suspects, and the ends of links each other and further peers.
+// It returns nothing in a healthy cluster.
+func (d *Detector) listRequests(suspects []*memberState, observers []uint32, links []*linkState) []Request {
+	targets := map[uint32][]*memberState{}
+	for node := range d.probingNodes {
+		targets[node] = nil
+	}
+	for _, node := range observers {
+		targets[node] = slices.Clone(suspects)
+	}
+	for _, link := range links {
+		if first, second := d.byID[link.Ends[0]], d.byID[link.Ends[1]]; first != nil && second != nil {
+			var peers []*memberState
+			if d.needsFurtherPeers(link, len(links)) {
+				peers = d.samplePeers()
+			}
+			targets[first.Node] = slices.Concat(targets[first.Node], []*memberState{second}, peers)
+			targets[second.Node] = slices.Concat(targets[second.Node], []*memberState{first}, peers)
+		}
+	}
+	var requests []Request
+	snapshot := d.newSnapshot()
+	for _, node := range slices.Sorted(maps.Keys(targets)) {
+		request := Request{Node: node, Targets: d.listTargets(targets[node])}
+		if d.isVoter(node) {
+			request.Snapshot = snapshot
+		}
+		if len(request.Targets)+len(request.Snapshot.Members)+len(request.Snapshot.Links) > 0 {
+			d.probingNodes[node] = true
+			requests = append(requests, request)
+		} else if d.probingNodes[node] {
+			delete(d.probingNodes, node)
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+// listTargets returns each of members that is alive once.
+func (d *Detector) listTargets(members []*memberState) (targets []Target) {
+	isListed := map[view.MemberID]bool{}
+	for _, m := range members {
+		if !isListed[m.ID] && d.byID[m.ID] != nil {
+			targets, isListed[m.ID] = append(targets, m.Target), true
+		}
+	}
+	return targets
+}

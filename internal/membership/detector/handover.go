@@ -1,0 +1,116 @@
+package detector
+
+import (
+	"slices"
+	"time"
+)
+
+// This file has rule 3: a coordinator that may be the faulty node lets another decide.
+
+// maxLateCheckCount late quorum checks within two failure timeouts are tolerated, since an election has costs too.
+const maxLateCheckCount = 2
+
+// updateMiss records whether the evidence on the suspect m points to the coordinator.
+func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool) {
+	own := d.reports[d.self].results[m.ID]
+	isSilent := own != nil && own.countSilentRounds() >= silentRoundCount
+	isReachedByHalf := 2*results.reachedCount >= results.reportCount-1
+	if !m.isMissed {
+		m.missTime = d.quorumTime
+	}
+	m.isMissed = results.reachedCount > 0 && (isSilent && (isReachedByHalf || exceedsReserve) || d.IsOverdue(m.ID))
+}
+
+// listMissedMembers leaves out new misses: a member that resumes after a stall answers one of the voters first.
+func (d *Detector) listMissedMembers() (missed []*memberState) {
+	for _, m := range d.members {
+		if m.isMissed && d.quorumTime-m.missTime >= d.timing.round/2 {
+			missed = append(missed, m)
+		}
+	}
+	return missed
+}
+
+func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Decision) {
+	missed := d.listMissedMembers()
+	isFirstCoordinator := func(m *memberState) bool { return m.formerCoordinator == 0 || m.formerCoordinator == d.self }
+	var reason string
+	switch {
+	case now < d.handoverTime:
+		return
+	case slices.ContainsFunc(missed, isFirstCoordinator), len(missed) > 0 && d.quorumTime > d.timing.timeout:
+		reason = "other voters reach members that it does not"
+	case isLinkEnd:
+		reason = "it is an end of a broken link"
+	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2: // No one voter explains it.
+		reason = "its quorum checks are repeatedly late"
+	default:
+		return
+	}
+	successor := d.selectSuccessor(missed)
+	if successor == 0 {
+		return
+	}
+	decision.Successor, decision.HandoverReason = successor, reason
+	d.handoverTime = now + d.timing.round
+	for _, m := range missed {
+		if m.formerCoordinator == 0 {
+			m.formerCoordinator = d.self
+		}
+		d.suspectOwnLink(m)
+	}
+}
+
+// suspectOwnLink has the successor examine the link between this node and m.
+func (d *Detector) suspectOwnLink(m *memberState) {
+	index := slices.IndexFunc(d.members, func(other *memberState) bool { return other.Node == d.self })
+	if index < 0 || m.Node == d.self {
+		return
+	}
+	if ends := sortEnds(d.members[index].ID, m.ID); d.links[ends] == nil {
+		d.links[ends] = &linkState{LinkSuspicion: LinkSuspicion{Ends: ends}}
+	}
+}
+
+// hasSpareVoter reports whether the live voters have a quorum without any one of them.
+func (d *Detector) hasSpareVoter() bool {
+	liveCount := 0
+	for _, m := range d.members {
+		if d.isVoter(m.Node) && !d.isSuspect(m) {
+			liveCount++
+		}
+	}
+	return liveCount-1 > len(d.voters)/2
+}
+
+// listCandidates returns the members that could take over.
+func (d *Detector) listCandidates() (candidates []*memberState) {
+	for _, m := range d.members {
+		if m.Node != d.self && slices.Contains(d.voters, Voter{Node: m.Node, CanLead: true}) {
+			candidates = append(candidates, m)
+		}
+	}
+	return candidates
+}
+
+// selectSuccessor returns the node of the candidate with the fewest failures, or zero. Among equals
+// it prefers the one that has been steady for longest.
+func (d *Detector) selectSuccessor(missed []*memberState) uint32 {
+	var best *memberState
+	var bestCount int
+	for _, candidate := range d.listCandidates() {
+		failureCount := len(d.listFailedPeers(candidate))
+		for _, m := range missed {
+			if result := d.reports[candidate.Node].results[m.ID]; result == nil || !result.isReached() {
+				failureCount++
+			}
+		}
+		if best == nil || failureCount < bestCount || failureCount == bestCount && candidate.steadyTime < best.steadyTime {
+			best, bestCount = candidate, failureCount
+		}
+	}
+	if best == nil {
+		return 0
+	}
+	return best.Node
+}

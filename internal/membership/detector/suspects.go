@@ -1,0 +1,182 @@
+package detector
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file has rules 2 and 4: the verdict on members that show no lease.
+
+const (
+	// minObserverCount nodes probe a suspect. Members make up for missing voters.
+	minObserverCount = 3
+	// The memory reserve covers one failure below twoFailureClusterSize members, and two from there.
+	twoFailureClusterSize = 8
+	// minMassFailureCount members, and at least one in a hundred, probably fail together for a common cause.
+	minMassFailureCount = 4
+)
+
+// getAge returns for how long m has shown no lease.
+func (d *Detector) getAge(m *memberState) time.Duration { return d.quorumTime - m.leaseTime }
+
+func (d *Detector) isSuspect(m *memberState) bool {
+	return m.isRefused || d.getAge(m) >= newTiming(m.FailureTimeout).suspicion
+}
+
+// IsOverdue reports whether the member with the given id has shown no lease for its failure timeout,
+// and has not been declared dead.
+func (d *Detector) IsOverdue(id view.MemberID) bool {
+	m := d.byID[id]
+	return m != nil && d.getAge(m) >= m.FailureTimeout
+}
+
+func (d *Detector) isMassFailure(failureCount int) bool {
+	return failureCount >= max(minMassFailureCount, len(d.members)/100)
+}
+
+// exceedsReserve reports whether failureCount deaths and the recent ones are more than the memory reserve covers.
+func (d *Detector) exceedsReserve(failureCount int) bool {
+	if len(d.members)+len(d.deathTimes) < twoFailureClusterSize {
+		return failureCount+len(d.deathTimes) > 1
+	}
+	return failureCount+len(d.deathTimes) > 2
+}
+
+// updateSuspects returns the suspects, and marks those of a mass failure.
+func (d *Detector) updateSuspects(elapsed time.Duration) (suspects []*memberState) {
+	d.deathTimes = slices.DeleteFunc(d.deathTimes, func(deathTime time.Duration) bool {
+		return d.quorumTime-deathTime > d.timing.suspicion
+	})
+	for _, m := range d.members {
+		if d.isSuspect(m) {
+			suspects = append(suspects, m)
+		} else {
+			m.downtime = max(0, m.downtime-elapsed/4)
+		}
+		if d.isSuspect(m) || m.renewal.IsStalled {
+			m.steadyTime = d.quorumTime + 2*d.timing.round
+		}
+	}
+	for _, m := range suspects {
+		m.isLateWithOthers = m.isLateWithOthers || d.isMassFailure(len(suspects))
+		if !m.isLateWithOthers {
+			m.downtime = min(m.downtime+elapsed, 2*m.FailureTimeout)
+		}
+	}
+	return suspects
+}
+
+// listObservers returns the nodes that probe the suspects.
+func (d *Detector) listObservers() (observers []uint32) {
+	for _, v := range d.voters {
+		observers = append(observers, v.Node)
+	}
+	for _, m := range d.members {
+		if len(observers) < minObserverCount && !d.isSuspect(m) && !d.isVoter(m.Node) {
+			observers = append(observers, m.Node)
+		}
+	}
+	return observers
+}
+
+// tally counts the observers of one suspect, other than its own node, by their results.
+type tally struct{ observerCount, reportCount, reachedCount, lossyCount, failedCount, refusedCount int }
+
+func (t *tally) isMajority(count int) bool { return count > t.observerCount/2 }
+
+func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
+	for _, node := range observers {
+		if node == m.Node && len(observers) > 1 {
+			continue
+		}
+		t.observerCount++
+		result := d.reports[node].results[m.ID]
+		if result == nil {
+			continue
+		}
+		t.reportCount++
+		if result.IsRefused {
+			t.refusedCount++
+		}
+		if result.isReached() {
+			t.reachedCount++
+		}
+		if bits.OnesCount16(result.MissedRounds) >= minLossCount {
+			t.lossyCount++
+		}
+		if result.countSilentRounds() >= failedRoundCount {
+			t.failedCount++
+		}
+	}
+	return t
+}
+
+func (d *Detector) judgeSuspects(now time.Duration, suspects []*memberState, observers []uint32, decision *Decision) {
+	exceedsReserve := d.exceedsReserve(len(suspects))
+	for _, m := range suspects {
+		results := d.countResults(m, observers)
+		if cause := d.findDeathCause(m, results, exceedsReserve); cause != "" {
+			death := Death{ID: m.ID, Cause: cause}
+			if results.reachedCount > 0 {
+				death.UnreachedNodes = d.listFailedObservers(m, observers)
+			}
+			d.declareDeath(death, decision)
+			continue
+		}
+		d.updateMiss(m, results, exceedsReserve)
+		if remaining := m.FailureTimeout - d.getAge(m); remaining > 0 {
+			decision.Deadline = min(decision.Deadline, now+remaining)
+		}
+	}
+}
+
+// findDeathCause returns why the suspect m is dead, or "".
+func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve bool) string {
+	age, own := d.getAge(m), d.reports[d.self].results[m.ID]
+	isAlone, isAtBound := results.observerCount < 2, age >= newTiming(m.FailureTimeout).maxSuspicion
+	needsUnanimity := exceedsReserve && !isAtBound
+	// The coordinator's own result is the latest, and shows first that a suspect has returned.
+	isVetoed := own != nil && own.isReached() || needsUnanimity && results.reachedCount > 0
+	hasSecondCoordinator := m.formerCoordinator != 0 && m.formerCoordinator != d.self
+	switch {
+	case results.isMajority(results.refusedCount) && !isAlone && !exceedsReserve:
+		return "its address refuses connections"
+	case isAlone && exceedsReserve:
+		return ""
+	case m.downtime >= m.FailureTimeout && results.isMajority(results.lossyCount) && d.isDelayingOthers(m):
+		return "it repeatedly stops answering while other members wait for it"
+	case age < m.FailureTimeout:
+		return ""
+	case m.isLateWithOthers && d.quorumTime < d.returnDeadline && !isAtBound:
+		return ""
+	case results.isMajority(results.failedCount) && !isVetoed:
+		return fmt.Sprintf("it has not renewed its lease for %v", m.FailureTimeout)
+	case hasSecondCoordinator && m.isMissed && (d.quorumTime >= m.FailureTimeout && !exceedsReserve || isAtBound):
+		return "it has had no lease under two coordinators"
+	case len(d.voters) == 1 && age >= 2*m.FailureTimeout && !exceedsReserve:
+		return "it gets no lease from the only voter"
+	}
+	return ""
+}
+
+// isDelayingOthers reports whether a recovery, which needs every member, or a reported link waits for m.
+func (d *Detector) isDelayingOthers(m *memberState) bool {
+	isLinkEnd := false
+	for ends := range d.links {
+		isLinkEnd = isLinkEnd || slices.Contains(ends[:], m.ID)
+	}
+	return !m.isLateWithOthers && (d.isRecovering || isLinkEnd)
+}
+
+func (d *Detector) listFailedObservers(m *memberState, observers []uint32) (nodes []uint32) {
+	for _, node := range observers {
+		if result := d.reports[node].results[m.ID]; result != nil && !result.isReached() && node != m.Node {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

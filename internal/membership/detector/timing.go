@@ -1,0 +1,41 @@
+package detector
+
+import "time"
+
+const (
+	// roundsPerTimeout probe rounds make one failure timeout. It is also the length of a Result's history.
+	roundsPerTimeout = 12
+	// failedRoundCount consecutive rounds without an answer mean that a prober has failed to reach its target.
+	// They leave time for a first connection, whose first packet can take seconds.
+	failedRoundCount = roundsPerTimeout / 2
+	// silentRoundCount consecutive rounds are enough for a decision that removes no additional member:
+	// a handover, or the choice between the ends of a broken link.
+	silentRoundCount = roundsPerTimeout / 3
+)
+
+// timing holds the intervals that derive from a failure timeout. The comments give their values at 6 s.
+type timing struct {
+	timeout time.Duration
+	// round (0.5 s) is the interval between two probes of one target, and between two quorum checks.
+	round time.Duration
+	// quorumGap (1 s) is the longest time after a quorum check that counts toward a suspicion.
+	quorumGap time.Duration
+	// suspicion (1.5 s) is one and a half renewal intervals. It is also the age at which a report expires.
+	suspicion time.Duration
+	// maxSuspicion (24 s) bounds every extension of a member's deadline.
+	maxSuspicion time.Duration
+	// linkReport (7.5 s) and congestedLinkReport (19.5 s) are how long a link that carries probes may stay reported.
+	linkReport, congestedLinkReport time.Duration
+}
+
+func newTiming(timeout time.Duration) timing {
+	return timing{
+		timeout:             timeout,
+		round:               timeout / roundsPerTimeout,
+		quorumGap:           timeout / 6,
+		suspicion:           timeout / 4,
+		maxSuspicion:        4 * timeout,
+		linkReport:          timeout * 5 / 4,
+		congestedLinkReport: timeout * 13 / 4,
+	}
+}
