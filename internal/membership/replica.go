@@ -169,7 +169,8 @@ func (r *replica) forgetLeader() {
 func (r *replica) scheduleElection() {
 	delay := r.electionBackoff.takeDelay(r.timing.retry, r.timing.election/2)
 	r.electionTime = max(r.now, r.minElectionTime) + delay + r.drawDuration(2*delay)
-	if r.member.id == 0 { // A member campaigns first: this node may be about to fail again, or to be fenced.
+	// A member campaigns first: this node may be about to fail again, or to be fenced.
+	if r.member.id == 0 && r.storage.state != nil && len(r.storage.state.Members) > 0 {
 		r.electionTime += 4 * r.timing.retry
 	}
 }
