@@ -132,10 +132,10 @@ func listNetworkFaults() (faults []matrixFault) {
 }
 
 func listPeriodicFaults() (faults []matrixFault) {
-	for _, milliseconds := range [][2]time.Duration{
+	for _, milliseconds := range [][2]int{
 		{500, 100}, {1050, 150}, {1100, 200}, {1400, 100}, {1800, 200}, {2500, 100}, {2500, 2000}, {4000, 200}, {5000, 1000}, {5500, 100}, {7000, 500},
 	} {
-		down, up := milliseconds[0]*time.Millisecond, milliseconds[1]*time.Millisecond
+		down, up := time.Duration(milliseconds[0])*time.Millisecond, time.Duration(milliseconds[1])*time.Millisecond
 		suffix, isHarmless := fmt.Sprint("-", down, "-", up), down <= DefaultFailureTimeout/2
 		faults = append(faults,
 			matrixFault{name: "stall" + suffix, limit: resumptionLimit, isHarmless: isHarmless, inject: func(c *matrixCell) {
