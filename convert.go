@@ -109,7 +109,7 @@ func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
 func (c *Client) appendConversion(entry *request) {
 	c.output.append(&wire.Request{
 		Type: wire.RequestConvert, ID: entry.id, Handle: entry.lock.handle, Mode: entry.mode.toProtocol(),
-		Flags: entry.options.flags & (wire.FlagTry | wire.FlagReportQueued),
+		Flags: entry.options.flags & (wire.FlagTry | wire.FlagIgnoreWaiters | wire.FlagReportQueued),
 	})
 }
 

@@ -31,6 +31,10 @@ type QueuePosition struct {
 // NoWait fails the request with [ErrWouldBlock] instead of queueing it.
 func NoWait() Option { return Option{flags: wire.FlagTry} }
 
+// IgnoreWaiters makes a request with [NoWait] succeed if it is compatible with every granted lock, whatever waits.
+// That is the rule of flock(2). Such requests can delay a waiter without limit.
+func IgnoreWaiters() Option { return Option{flags: wire.FlagIgnoreWaiters} }
+
 // WithValue returns the value block with each grant; see [Lock.Value]. It lasts
 // as long as the lock.
 func WithValue() Option { return Option{flags: wire.FlagValue} }

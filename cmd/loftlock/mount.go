@@ -1,25 +1,19 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs"
 )
 
 func init() { commandConstructors = append(commandConstructors, newMountCommand) }
 
 func newMountCommand() *cobra.Command {
-	var (
-		options    lockfs.Options
-		socketPath string
-		hasNoLocks bool
-	)
+	var options lockfs.Options
 	command := &cobra.Command{
 		Use:   "mount [flags] SOURCE MOUNTPOINT",
 		Short: "Mount a shared directory so that unmodified programs take locks",
@@ -36,27 +30,16 @@ MOUNTPOINT fails every access until it is mounted again or unmounted.`,
 			defer stop()
 			options.Source, options.Mountpoint = arguments[0], arguments[1]
 			options.OnReady = func() { fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1]) }
-			if !hasNoLocks {
-				dialContext, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
-				defer cancel()
-				client, err := loftlock.Dial(dialContext, socketPath)
-				if err != nil {
-					return err
-				}
-				// The connection ends with the process, so the locks outlast every operation in progress.
-				options.Client = client
-			}
+			options.OnWarning = func(message string) { command.PrintErrln("loftlock:", message) }
 			return lockfs.Serve(ctx, options)
 		},
 	}
-	addSocketFlag(command, &socketPath)
+	addSocketFlag(command, &options.SocketPath)
 	set := command.Flags()
 	set.StringVar(&options.Lockspace, "lockspace", lockfs.DefaultLockspace, "`NAME` of the lockspace: the same on every node, and one per shared file system")
 	set.BoolVar(&options.AllowOther, "allow-other", false, "let every user access the mount; needs root")
 	set.IntVar(&options.MaxCachedFiles, "max-cached-files", lockfs.DefaultMaxCachedFiles, "`COUNT` of idle files and directories that keep their locks")
-	// --no-locks saves the lock requests and gives up all coherence. It is only the
-	// baseline of BenchmarkFrameSequence; see journal/mount.md.
-	set.BoolVar(&hasNoLocks, "no-locks", false, "take no locks")
-	set.Lookup("no-locks").Hidden = true
+	set.BoolVar(&options.AssumeCoherent, "assume-coherent", false,
+		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
 	return command
 }

@@ -111,8 +111,7 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		c.isWatching = true
 		call.finishEmpty(nil)
 	case wire.AdminDrain:
-		d.drain.calls = append(d.drain.calls, call)
-		d.startDrain()
+		d.handleDrainRequest(call, request.Action)
 	case wire.AdminFenceAck:
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			return struct{}{}, d.runner.AcknowledgeFence(ctx, request.Node)

@@ -25,6 +25,8 @@ type client struct {
 	receiver   LocalReceiver
 	pid        int32
 	isOperator bool
+	// mount is nil unless the client belongs to a mount.
+	mount *mountSession
 
 	hasHello   bool
 	isWatching bool
@@ -61,7 +63,7 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleHello(request)
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)
-	case request.Type == wire.RequestLock && c.daemon.drain.isDraining:
+	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.mount == nil:
 		c.failRequest(request.ID, wire.StatusUnavailable, errDraining)
 	case !c.hasSession:
 		c.deferRequest(request)
@@ -89,6 +91,9 @@ func (c *client) handleHello(request *wire.Request) {
 }
 
 func (c *client) trackRequest(request *wire.Request) {
+	if c.mount != nil {
+		c.mount.trackRequest(request)
+	}
 	switch request.Type {
 	case wire.RequestConvert:
 		if c.conversionIDs == nil {
@@ -102,6 +107,9 @@ func (c *client) trackRequest(request *wire.Request) {
 }
 
 func (c *client) trackEvent(event *wire.Event) {
+	if c.mount != nil {
+		c.mount.trackEvent(event)
+	}
 	if event.Type != wire.EventGranted && event.Type != wire.EventFailed {
 		return
 	}
@@ -156,6 +164,9 @@ func (c *client) close() {
 	c.takeDeferredRequests()
 	d.deferredBytes -= int64(len(c.notifications)) * notificationBytes
 	delete(d.clients, c)
+	if c.mount != nil {
+		delete(c.mount.sessions, c.mount.id)
+	}
 	if c.hasSession {
 		d.sessions[c.session] = nil
 		d.engine.CloseSession(c.session)

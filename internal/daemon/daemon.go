@@ -88,6 +88,7 @@ type loopState struct {
 	isReady        bool
 	isStopped      bool
 	drain          drainState
+	mountState
 
 	clients map[*client]struct{}
 	// sessions is indexed by engine.SessionID.

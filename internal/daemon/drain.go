@@ -32,8 +32,9 @@ const (
 )
 
 var (
-	errDraining = errors.New("the node is draining")
-	errStopping = errors.New("the daemon is stopping")
+	errDraining      = errors.New("the node is draining")
+	errDrainCanceled = errors.New("the drain was canceled")
+	errStopping      = errors.New("the daemon is stopping")
 )
 
 type drainState struct {
@@ -42,6 +43,8 @@ type drainState struct {
 	isLeaving bool
 	// calls are the operators' requests, answered once the node has left.
 	calls []adminCall
+	// cancelCalls are the requests to end the drain.
+	cancelCalls []adminCall
 	// releaseDeadline is the end of drain_timeout, or zero before Shutdown.
 	releaseDeadline time.Duration
 	// groupCount is the lowest number of mastered groups so far, reached at progressTime.
@@ -66,9 +69,55 @@ func (d *Daemon) startDrain() {
 	d.logger.Info("draining", "holder_count", len(d.listHolders()))
 	d.drain.isDraining, d.drain.progressTime = true, d.now
 	for client := range d.clients {
-		client.failDeferredRequests(wire.StatusUnavailable, errDraining)
+		if client.mount == nil {
+			client.failDeferredRequests(wire.StatusUnavailable, errDraining)
+		}
 	}
-	d.goroutines.Go(func() { d.stop(d.runDrain()) })
+	d.goroutines.Go(func() {
+		if cause := d.runDrain(); !errors.Is(cause, errDrainCanceled) {
+			d.stop(cause)
+			return
+		}
+		d.runner.CancelDrain()
+		d.post(d.finishCancellation)
+	})
+}
+
+func (d *Daemon) handleDrainRequest(call adminCall, action string) {
+	drain := &d.drain
+	switch {
+	case action == "":
+		drain.calls = append(drain.calls, call)
+		d.startDrain()
+	case action != wire.DrainCancel:
+		call.fail(wire.StatusInvalid, fmt.Errorf("unknown drain action %q", action))
+	case !drain.isDraining:
+		call.fail(wire.StatusInvalid, errors.New("the node is not draining"))
+	case drain.releaseDeadline != 0:
+		call.fail(wire.StatusUnavailable, errStopping)
+	case drain.isLeaving:
+		call.fail(wire.StatusUnavailable, errors.New("the node has ended its lease and is leaving"))
+	default:
+		drain.cancelCalls = append(drain.cancelCalls, call)
+	}
+}
+
+// finishCancellation resumes the service, unless Shutdown was called meanwhile.
+func (d *Daemon) finishCancellation() {
+	canceled := d.drain
+	d.drain = drainState{releaseDeadline: canceled.releaseDeadline}
+	d.directMounts()
+	var err error
+	if canceled.releaseDeadline != 0 {
+		err = errStopping
+		d.startDrain()
+	}
+	for _, call := range canceled.calls {
+		call.finishEmpty(errDrainCanceled)
+	}
+	for _, call := range canceled.cancelCalls {
+		call.finishEmpty(err)
+	}
 }
 
 // runDrain runs outside the loop, and returns the reason for stopping.
@@ -108,6 +157,9 @@ func (d *Daemon) runDrain() error {
 // advanceDrain sets isLeaving once the node may leave. An error ends the drain without leaving.
 func (d *Daemon) advanceDrain() error {
 	drain := &d.drain
+	if len(drain.cancelCalls) > 0 {
+		return errDrainCanceled
+	}
 	if d.engine == nil {
 		drain.isLeaving = true
 		return nil
@@ -117,7 +169,8 @@ func (d *Daemon) advanceDrain() error {
 	if isOverdue {
 		d.disconnectSessions()
 	}
-	if holders := d.listHolders(); len(holders) > 0 {
+	hasMounts := d.directMounts() && !isOverdue
+	if holders := d.listHolders(); len(holders) > 0 || hasMounts {
 		if isShutdown && d.now >= drain.releaseDeadline+holderExitTimeout {
 			return fmt.Errorf("stopped without leaving, so the node will be fenced: processes %v still hold locks after drain_timeout %v",
 				holders, d.config.DrainTimeout)
@@ -146,7 +199,7 @@ func (d *Daemon) advanceDrain() error {
 func (d *Daemon) listHolders() (pids []int32) {
 	for client := range d.clients {
 		if client.heldCount > 0 {
-			pids = append(pids, client.pid)
+			pids = append(pids, client.getDisplayPID())
 		}
 	}
 	slices.Sort(pids)
@@ -155,6 +208,7 @@ func (d *Daemon) listHolders() (pids []int32) {
 
 // disconnectSessions ends the sessions that hold nothing or whose process has
 // exited. The others learn that their locks are lost, and keep them.
+// mount_orphan.go ends the sessions of a mount.
 // A holder's connection that outlives its process stays open: a descendant has
 // inherited it, and only its close shows that the descendant has exited.
 func (d *Daemon) disconnectSessions() {
@@ -162,7 +216,7 @@ func (d *Daemon) disconnectSessions() {
 		if !client.hasSession {
 			continue
 		}
-		if client.heldCount > 0 && client.process.IsRunning() {
+		if client.heldCount > 0 && (client.mount != nil || client.process.IsRunning()) {
 			client.disconnect(errStopping)
 		} else if client.heldCount == 0 || client.isDisconnected {
 			client.disconnect(errStopping)

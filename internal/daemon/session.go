@@ -92,7 +92,7 @@ func (c *client) openSession() {
 		d.goroutines.Go(c.addRecord)
 		return
 	}
-	session, err := d.engine.OpenSession(c.pid, c.command)
+	session, err := d.engine.OpenSession(c.getDisplayPID(), c.command)
 	if err != nil {
 		c.failDeferredRequests(wire.StatusMemoryLimit, err)
 		return
@@ -111,6 +111,9 @@ func (c *client) openSession() {
 func (c *client) addRecord() {
 	d := c.daemon
 	process, command := registry.IdentifyProcess(c.pid)
+	if displayPID := c.getDisplayPID(); displayPID != c.pid {
+		_, command = registry.IdentifyProcess(displayPID)
+	}
 	d.registryMutex.Lock()
 	slot, err := d.registry.Add(process)
 	d.registryMutex.Unlock()

@@ -22,16 +22,23 @@ type notification struct {
 }
 
 func (d *Daemon) listenForClients() error {
-	descriptor, err := unixsocket.Listen(d.config.Socket.Path, d.access.permissions)
+	if err := d.listenOnSocket(d.config.Socket.Path, func(descriptor int) { d.attachClient(descriptor) }); err != nil {
+		return err
+	}
+	return d.listenForMounts()
+}
+
+func (d *Daemon) listenOnSocket(path string, accept func(descriptor int)) error {
+	descriptor, err := unixsocket.Listen(path, d.access.permissions)
 	if err != nil {
 		return fmt.Errorf("create the client socket: %w", err)
 	}
-	listener, err := d.loop.Listen(descriptor, d.logger, d.acceptClient)
+	listener, err := d.loop.Listen(descriptor, d.logger, accept)
 	if err != nil {
 		return err
 	}
 	d.addCleanup(func() {
-		d.logCloseError(os.Remove(d.config.Socket.Path))
+		d.logCloseError(os.Remove(path))
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		listener.Close()
@@ -39,7 +46,8 @@ func (d *Daemon) listenForClients() error {
 	return nil
 }
 
-func (d *Daemon) acceptClient(descriptor int) {
+// attachClient serves descriptor, which it owns. It returns nil if it has closed the connection.
+func (d *Daemon) attachClient(descriptor int) *client {
 	accepted := &client{daemon: d}
 	credentials, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
@@ -50,11 +58,13 @@ func (d *Daemon) acceptClient(descriptor int) {
 	}
 	if err != nil {
 		d.logger.Warn("cannot accept a client", "error", err)
-		return
+		return nil
 	}
 	if d.clients[accepted] = struct{}{}; len(d.clients) > d.config.Socket.MaxConnections {
 		accepted.closeWithError(fmt.Errorf("too many connections: socket.max_connections is %d", d.config.Socket.MaxConnections))
+		return nil
 	}
+	return accepted
 }
 
 // HandleInput implements eventloop.Handler.
@@ -100,7 +110,13 @@ func decodeRequests(requests []wire.Request, data []byte) (_ []wire.Request, res
 }
 
 // HandleClose implements eventloop.Handler.
-func (c *client) HandleClose(error) { c.close() }
+func (c *client) HandleClose(error) {
+	if c.mount != nil {
+		c.mount.handlePeerClose(c)
+		return
+	}
+	c.close()
+}
 
 // sendEvent passes event to the client. While its socket is full, the events
 // that it has not asked for are merged, so that they take bounded memory.

@@ -3,8 +3,9 @@ package lockfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
-	"time"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -12,165 +13,81 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-const (
-	// releaseDelay is how long a non-blocking flock waits before it fails. The
-	// kernel reports the holder's last close only after close has returned.
-	releaseDelay = 25 * time.Millisecond
-	// unlockTimeout bounds the wait for the confirmation of a release, which takes place in any case.
-	unlockTimeout = time.Second
-)
-
-// advisoryOwner is an open file for flock and OFD locks, and a process for POSIX
-// locks. As on a local file system, flock and fcntl locks do not interact.
-//
-// The kernel's ID for an open file is derived from its address, which the next open
-// may reuse before the mount has heard of the close. flock therefore uses the handle's
-// ID. An OFD lock cannot, because FUSE does not tell it from a POSIX lock.
-type advisoryOwner struct {
-	id      uint64
-	isFlock bool
-}
-
-// advisoryLock is one owner's lock on one file. Each has its own cluster lock,
-// so local and remote owners wait in one queue.
-type advisoryLock struct {
-	lock     *loftlock.Lock // nil if none is held
-	handleID uint64
-	// semaphore serializes the owner's requests. A release does not take it.
-	semaphore    chan struct{}
-	requestCount int
-}
+// notifyDaemonOfBlocking asks for notifications that only the daemon uses: it kills a stalled mount that blocks others.
+var notifyDaemonOfBlocking = loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) {})
 
 // advisoryRequest is a decoded fuse.LkIn.
 type advisoryRequest struct {
+	from       caller
+	pid        int32
 	node       *node
 	owner      advisoryOwner
+	resource   loftlock.Resource
 	mode       loftlock.Mode
 	handleID   uint64
 	isBlocking bool
 }
 
-func (fs *fileSystem) decodeAdvisoryRequest(in *fuse.LkIn, isBlocking bool) advisoryRequest {
+func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
 	request := advisoryRequest{
-		node: fs.getHandle(in.Fh).node, owner: advisoryOwner{id: in.Owner, isFlock: in.LkFlags&fuse.LK_FLOCK != 0},
-		mode: loftlock.PR, handleID: in.Fh, isBlocking: isBlocking,
+		from: newCaller(cancel, &in.InHeader), pid: int32(in.Lk.Pid), node: fs.getHandle(in.Fh).node,
+		owner: advisoryOwner{id: in.Owner}, mode: loftlock.PR, handleID: in.Fh, isBlocking: isBlocking,
 	}
-	if request.owner.isFlock {
-		request.owner.id = in.Fh
+	family := fcntlFamily
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		request.owner, family = advisoryOwner{id: in.Fh, isFlock: true}, flockFamily
 	}
+	request.resource = fs.getResource(family, request.node, loftlock.Write)
 	if in.Lk.Typ == unix.F_WRLCK {
 		request.mode = loftlock.EX
+	}
+	// The owner's lock may be the OFD lock of a closed file that had the same ID.
+	if held, handleID := fs.advisory.getHeldLock(request.node, request.owner); held != nil && handleID != in.Fh {
+		_ = fs.waitForReleases(fs.lifetime, request.node) // If the mount stops, the request fails too.
 	}
 	return request
 }
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.setAdvisoryLock(newCaller(cancel, &in.InHeader), in, false))
+	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, false), in.Lk))
 }
 
 // SetLkw implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.setAdvisoryLock(newCaller(cancel, &in.InHeader), in, true))
+	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, true), in.Lk))
 }
 
-func (fs *fileSystem) setAdvisoryLock(from caller, in *fuse.LkIn, isBlocking bool) error {
-	request := fs.decodeAdvisoryRequest(in, isBlocking)
-	isWholeFile, isUnlock := in.Lk.Start == 0 && in.Lk.End == math.MaxInt64, in.Lk.Typ == unix.F_UNLCK
-	switch {
-	case isUnlock && (isWholeFile || fs.getHeldLock(request) == nil):
-		fs.releaseOwnerLock(request)
+func (fs *fileSystem) setAdvisoryLock(request advisoryRequest, lock fuse.FileLock) error {
+	isWholeFile := lock.Start == 0 && lock.End == math.MaxInt64
+	switch held, _ := fs.advisory.getHeldLock(request.node, request.owner); {
+	case lock.Typ == unix.F_UNLCK && (isWholeFile || held == nil):
+		fs.releaseOwnerLock(request.from, request.node, request.owner)
 		return nil
 	case !isWholeFile:
 		return unix.ENOLCK
 	}
-	return fs.withAdvisoryLock(from, request, func(ctx context.Context, state *advisoryLock) error {
-		for {
-			err := fs.acquireAdvisoryLock(ctx, request, state)
-			refusal, isRefusal := errors.AsType[*loftlock.MemoryLimitError](err)
-			if !isRefusal || !isBlocking {
-				return err
-			}
-			select {
-			case <-time.After(refusal.RetryAfter):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-	})
-}
-
-// GetLk implements fuse.RawFileSystem. It probes with try-locks, and reports no process ID.
-func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	request := fs.decodeAdvisoryRequest(in, false)
-	out.Lk = fuse.FileLock{Typ: unix.F_UNLCK, End: math.MaxInt64}
-	return toStatus(fs.withAdvisoryLock(newCaller(cancel, &in.InHeader), request, func(ctx context.Context, _ *advisoryLock) error {
-		err := fs.probeAdvisoryLock(ctx, request)
-		if errors.Is(err, loftlock.ErrWouldBlock) && request.mode == loftlock.EX {
-			out.Lk.Typ, request.mode = unix.F_RDLCK, loftlock.PR
-			err = fs.probeAdvisoryLock(ctx, request)
-		}
-		if errors.Is(err, loftlock.ErrWouldBlock) {
-			out.Lk.Typ, err = unix.F_WRLCK, nil
-		}
-		return err
-	}))
-}
-
-// probeAdvisoryLock returns ErrWouldBlock if request would wait.
-func (fs *fileSystem) probeAdvisoryLock(ctx context.Context, request advisoryRequest) error {
-	held := fs.getHeldLock(request)
-	if held == nil {
-		probe, err := fs.client.TryLock(ctx, fs.getAdvisoryResource(request), request.mode)
-		if err != nil {
-			return err
-		}
-		return probe.Unlock(ctx)
-	}
-	if held.Mode().Covers(request.mode) {
-		return nil
-	}
-	if err := held.Convert(ctx, request.mode, loftlock.NoWait()); err != nil {
-		return err
-	}
-	return held.Convert(ctx, loftlock.PR)
-}
-
-// withAdvisoryLock runs operation as the owner's only request on the file, and
-// translates its error to an errno.
-func (fs *fileSystem) withAdvisoryLock(from caller, request advisoryRequest, operation func(context.Context, *advisoryLock) error) error {
-	if fs.client == nil {
-		return unix.ENOLCK
-	}
-	fs.mutex.Lock()
-	if fs.advisory[request.node] == nil {
-		fs.advisory[request.node] = map[advisoryOwner]*advisoryLock{}
-	}
-	state := fs.advisory[request.node][request.owner]
-	if state == nil {
-		state = &advisoryLock{semaphore: make(chan struct{}, 1)}
-		fs.advisory[request.node][request.owner] = state
-	}
-	state.requestCount++
-	fs.mutex.Unlock()
-
-	ctx, cancel := from.newContext(fs.lifetime, request.isBlocking)
+	state := fs.referenceAdvisoryLock(request)
+	defer fs.dropAdvisoryLock(state)
+	ctx, cancel := request.from.newContext(fs.lifetime, request.isBlocking)
 	defer cancel()
-	var err error
 	select {
 	case state.semaphore <- struct{}{}:
-		if err = fs.client.WaitUntilActive(ctx); err == nil {
-			err = operation(ctx, state)
-		}
-		<-state.semaphore
+		defer func() { <-state.semaphore }()
 	case <-ctx.Done():
-		err = ctx.Err()
+		return context.Cause(ctx)
 	}
-	fs.mutex.Lock()
-	state.requestCount--
-	fs.deleteUnusedAdvisoryLock(request.node, request.owner, state)
-	fs.mutex.Unlock()
+	err := state.session.waitUntilActive(ctx)
+	if err == nil {
+		err = retryAfterRefusal(ctx, func() error { return fs.acquireAdvisoryLock(ctx, request, state) })
+	}
+	if err == nil {
+		fs.synchronizeSizeAfterGrant(request.from, request.node)
+	}
+	return toAdvisoryErrno(ctx, err)
+}
 
+func toAdvisoryErrno(ctx context.Context, err error) error {
 	switch {
 	case err == nil:
 		return nil
@@ -184,108 +101,139 @@ func (fs *fileSystem) withAdvisoryLock(from caller, request advisoryRequest, ope
 	return unix.ENOLCK
 }
 
+// tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open.
+func (fs *fileSystem) tryTwice(ctx context.Context, target *node, attempt func() error) error {
+	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
+		return err
+	}
+	if err := fs.waitForClosedFiles(ctx, target); err != nil {
+		return err
+	}
+	return attempt()
+}
+
+// acquireAdvisoryLock follows Linux, where only holders and not waiters can block a request.
 func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	var waitOption, ownerOption loftlock.Option
-	if !request.isBlocking {
-		waitOption = loftlock.NoWait()
+	if err := fs.waitForNameHolders(ctx, request); err != nil {
+		return err
 	}
-	if !request.owner.isFlock {
-		ownerOption = loftlock.WithOwner(uint32(request.owner.id ^ request.owner.id>>32))
-	}
-	if held := fs.getHeldLock(request); held != nil {
-		if request.owner.isFlock && !held.Mode().Covers(request.mode) {
-			fs.releaseOwnerLock(request) // flock(2) upgrades in two steps, and so never deadlocks.
-		} else if err := fs.convertAdvisoryLock(ctx, request, state, held, waitOption); !errors.Is(err, loftlock.ErrReleased) {
+	if held, _ := fs.advisory.getHeldLock(request.node, request.owner); held != nil {
+		if err := fs.convertAdvisoryLock(ctx, request, state, held); !errors.Is(err, loftlock.ErrReleased) {
 			return err
 		}
 	}
-	target := fs.getAdvisoryResource(request)
-	lock, err := fs.client.Lock(ctx, target, request.mode, waitOption, ownerOption)
-	if errors.Is(err, loftlock.ErrWouldBlock) && request.owner.isFlock {
-		delayed, cancel := context.WithTimeout(ctx, releaseDelay)
-		defer cancel()
-		if lock, err = fs.client.Lock(delayed, target, request.mode); errors.Is(err, context.DeadlineExceeded) {
-			err = loftlock.ErrWouldBlock
-		}
+	options := []loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}
+	if !request.owner.isFlock {
+		options = append(options, loftlock.WithOwner(uint32(request.owner.id^request.owner.id>>32)))
 	}
-	if err == nil {
-		fs.mutex.Lock()
-		defer fs.mutex.Unlock()
-		state.lock, state.handleID = lock, request.handleID
+	var lock *loftlock.Lock
+	tryLock := func() (err error) {
+		lock, err = state.session.client.TryLock(ctx, request.resource, request.mode,
+			append(options, loftlock.IgnoreWaiters())...)
+		return err
 	}
-	return err
+	err := loftlock.ErrWouldBlock
+	if !request.isBlocking {
+		err = fs.tryTwice(ctx, request.node, tryLock)
+	} else if request.mode == loftlock.PR {
+		err = tryLock()
+	}
+	if request.isBlocking && errors.Is(err, loftlock.ErrWouldBlock) {
+		lock, err = state.session.client.Lock(ctx, request.resource, request.mode, options...)
+	}
+	if err != nil {
+		return err
+	}
+	return fs.recordGrant(state, nil, lock, request.handleID)
 }
 
 // convertAdvisoryLock converts held and ties it to the request's handle, or returns ErrReleased.
-// held may be the OFD lock of a closed file. That file's late release must then neither
-// end the new file's lock nor make it a deadlock victim.
-func (fs *fileSystem) convertAdvisoryLock(ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock, waitOption loftlock.Option) error {
-	isDownConversion := held.Mode().Covers(request.mode)
-	err := held.Convert(ctx, request.mode, waitOption)
-	if isDownConversion && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
-		err = nil // It takes place anyway, and after a failure the caller would assume its previous mode.
+func (fs *fileSystem) convertAdvisoryLock(
+	ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock,
+) (err error) {
+	if held.Mode().Covers(request.mode) {
+		// It takes place even if ctx ends, and after a failure the caller would assume its previous mode.
+		err = held.Convert(fs.lifetime, request.mode)
+	} else {
+		err = fs.tryTwice(ctx, request.node, func() error {
+			return held.Convert(ctx, request.mode, loftlock.NoWait(), loftlock.IgnoreWaiters())
+		})
 	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if errors.Is(err, loftlock.ErrDeadlock) && state.lock == held && state.handleID != request.handleID {
-		fs.mutex.Unlock()
-		time.Sleep(releaseDelay)
-		fs.mutex.Lock()
-	}
-	if state.lock != held {
+	switch {
+	case !errors.Is(err, loftlock.ErrWouldBlock):
+	case request.owner.isFlock:
+		// flock(2) gives up the old lock before it waits or fails, and so never deadlocks.
+		fs.releaseOwnerLock(request.from, request.node, request.owner)
 		return loftlock.ErrReleased
+	case request.isBlocking:
+		err = held.Convert(ctx, request.mode)
 	}
-	if err == nil {
-		state.handleID = request.handleID
+	if err != nil {
+		return err
 	}
-	return err
+	return fs.recordGrant(state, held, held, request.handleID)
 }
 
-func (fs *fileSystem) getAdvisoryResource(request advisoryRequest) loftlock.Resource {
-	if request.owner.isFlock {
-		return fs.getResource("flock", request.node, loftlock.Write)
-	}
-	return fs.getResource("fcntl", request.node, loftlock.Write)
-}
-
-func (fs *fileSystem) getHeldLock(request advisoryRequest) *loftlock.Lock {
+// waitForNameHolders makes flock conflict with a `loftlock run` that locked the path before the file existed. A later
+// one also takes the file's flock resource, so the check ends once the name has had no holder.
+func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
+	target := request.node
 	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if state := fs.advisory[request.node][request.owner]; state != nil {
-		return state.lock
-	}
-	return nil
-}
-
-func (fs *fileSystem) releaseOwnerLock(request advisoryRequest) {
-	fs.releaseAdvisoryLocks(request.node, func(owner advisoryOwner, _ *advisoryLock) bool { return owner == request.owner })
-}
-
-// releaseAdvisoryLocks releases the selected locks on target, and returns once other nodes would see that.
-func (fs *fileSystem) releaseAdvisoryLocks(target *node, isSelected func(advisoryOwner, *advisoryLock) bool) {
-	var locks []*loftlock.Lock
-	fs.mutex.Lock()
-	for owner, state := range fs.advisory[target] {
-		if state.lock != nil && isSelected(owner, state) {
-			locks = append(locks, state.lock)
-			state.lock = nil
-			fs.deleteUnusedAdvisoryLock(target, owner, state)
-		}
-	}
+	parent, name := target.parent, target.name
+	isChecked := target.unheldName == cachedEntry{parent.id, name}
 	fs.mutex.Unlock()
-	for _, lock := range locks {
-		ctx, cancel := context.WithTimeout(fs.lifetime, unlockTimeout)
-		_ = lock.Unlock(ctx) // After any error the lock is released or lost.
-		cancel()
+	if !request.owner.isFlock || isChecked {
+		return nil
 	}
+	nameResource := loftlock.Resource{Lockspace: fs.lockspace, Name: fmt.Sprintf("entry/%d/%s", parent.inode, name)}
+	holders, err := fs.listHolders(ctx, nameResource)
+	switch {
+	case err != nil:
+		return err
+	case len(holders) == 0:
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		target.unheldName = cachedEntry{parent.id, name}
+		return nil
+	case !slices.ContainsFunc(holders, func(holder loftlock.LockEntry) bool { return holder.Mode.ConflictsWith(request.mode) }):
+		return nil
+	case !request.isBlocking:
+		return loftlock.ErrWouldBlock
+	}
+	lock, err := fs.client.Lock(ctx, nameResource, request.mode, notifyDaemonOfBlocking)
+	if err != nil {
+		return err
+	}
+	return lock.Unlock(ctx)
 }
 
-// deleteUnusedAdvisoryLock needs the mutex.
-func (fs *fileSystem) deleteUnusedAdvisoryLock(target *node, owner advisoryOwner, state *advisoryLock) {
-	if state.lock == nil && state.requestCount == 0 {
-		delete(fs.advisory[target], owner)
-		if len(fs.advisory[target]) == 0 {
-			delete(fs.advisory, target)
+// GetLk implements fuse.RawFileSystem. It reports the process ID only of a holder on this node.
+func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	request := fs.decodeAdvisoryRequest(cancel, in, false)
+	ctx, stop := request.from.newContext(fs.lifetime, false)
+	defer stop()
+	err := fs.tryTwice(ctx, request.node, func() error {
+		out.Lk = fuse.FileLock{Typ: unix.F_UNLCK, End: math.MaxInt64}
+		holders, err := fs.listHolders(ctx, request.resource)
+		own, _ := fs.advisory.getHeldLock(request.node, request.owner)
+		for _, holder := range holders {
+			isLocal := holder.Node == fs.client.Node()
+			if !holder.Mode.ConflictsWith(request.mode) || isLocal && own != nil && holder.Sequence == own.Sequence() {
+				continue
+			}
+			out.Lk.Typ = unix.F_RDLCK
+			if holder.Mode.ConflictsWith(loftlock.PR) {
+				out.Lk.Typ = unix.F_WRLCK
+			}
+			if isLocal {
+				out.Lk.Pid = uint32(holder.PID)
+			}
+			return loftlock.ErrWouldBlock
 		}
+		return err
+	})
+	if errors.Is(err, loftlock.ErrWouldBlock) {
+		return fuse.OK
 	}
+	return toStatus(toAdvisoryErrno(ctx, err))
 }

@@ -1,6 +1,8 @@
 package lockfs
 
 import (
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,7 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// preferredIOBytes is st_blksize. Every read is a request, so programs should use large buffers.
+// preferredIOBytes is st_blksize. Every write is a request, so programs should use large buffers.
 const preferredIOBytes = 256 << 10
 
 // claimAttributes returns the locks that keep the attributes of target
@@ -21,9 +23,27 @@ func claimAttributes(target *node) []claim {
 	return []claim{claimMeta(target, loftlock.PR)}
 }
 
-// reportAttributes fills out from stat and returns the cache timeout, which is
-// zero unless stat was read under claimAttributes, as isLocked says.
-func (fs *fileSystem) reportAttributes(target *node, stat *unix.Statx_t, isLocked bool, out *fuse.Attr) (timeout time.Duration) {
+// reportAttributes fills out and returns the cache timeout, which is zero unless the caller has pinned
+// claimAttributes, as isLocked says.
+func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.Attr) (timeout time.Duration, err error) {
+	target.size.mutex.Lock()
+	defer target.size.mutex.Unlock()
+	if err := readAttributes(target, out); err != nil {
+		return 0, err
+	}
+	target.size.addCandidate(out.Size)
+	if !isLocked {
+		return 0, nil
+	}
+	fs.mutex.Lock()
+	target.cache.hasAttributes = [...]bool{metaSlot: true, writeSlot: target.isRegular()}
+	fs.mutex.Unlock()
+	return fs.getCacheTimeout(), nil
+}
+
+func readAttributes(target *node, out *fuse.Attr) error {
+	var stat unix.Statx_t
+	err := readStat(target.descriptor, "", &stat)
 	*out = fuse.Attr{
 		Ino: stat.Ino, Size: stat.Size, Blocks: stat.Blocks, Blksize: preferredIOBytes,
 		Atime: uint64(stat.Atime.Sec), Mtime: uint64(stat.Mtime.Sec), Ctime: uint64(stat.Ctime.Sec),
@@ -31,24 +51,25 @@ func (fs *fileSystem) reportAttributes(target *node, stat *unix.Statx_t, isLocke
 		Mode: uint32(stat.Mode), Nlink: stat.Nlink, Owner: fuse.Owner{Uid: stat.Uid, Gid: stat.Gid},
 		Rdev: uint32(unix.Mkdev(stat.Rdev_major, stat.Rdev_minor)),
 	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if isLocked {
-		timeout = fs.getAttributeTimeout(target, stat.Size)
-	}
-	target.cache.reportedSize = stat.Size
-	return timeout
+	return err
 }
 
 // GetAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	from := newCaller(cancel, &in.InHeader)
 	return fs.withNode(in.NodeId, func(target *node) error {
-		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-			var stat unix.Statx_t
-			err := readStat(target.descriptor, "", &stat)
-			if err == nil {
-				out.SetTimeout(fs.reportAttributes(target, &stat, true, &out.Attr))
+		if isAnswered, err := fs.answerSizeRefresh(from, target, &out.Attr); isAnswered {
+			return err
+		}
+		return fs.withLocks(from, func() error {
+			// The kernel names a handle for read and SEEK_END, which then use its own size and not the reply.
+			if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+				if err := fs.synchronizeSize(from, target); err != nil {
+					return err
+				}
 			}
+			timeout, err := fs.reportAttributes(target, true, &out.Attr)
+			out.SetTimeout(timeout)
 			return err
 		}, claimAttributes(target)...)
 	})
@@ -62,15 +83,17 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	return fs.withNode(in.NodeId, func(target *node) error {
 		required := claimMeta(target, loftlock.EX)
 		if in.Valid&fuse.FATTR_SIZE != 0 {
-			required = claim{node: target, slot: writeSlot, mode: loftlock.EX, isWriteback: true}
+			required = claimWriteback(target)
 		}
-		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+		from := newCaller(cancel, &in.InHeader)
+		return fs.withLocks(from, func() error {
+			if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
+				return err
+			}
 			if err := fs.changeAttributes(target, in); err != nil {
 				return err
 			}
-			var stat unix.Statx_t
-			err := readStat(target.descriptor, "", &stat)
-			fs.reportAttributes(target, &stat, false, &out.Attr)
+			_, err := fs.reportAttributes(target, false, &out.Attr)
 			return err
 		}, required)
 	})
@@ -86,11 +109,12 @@ func (fs *fileSystem) changeAttributes(target *node, in *fuse.SetAttrIn) (err er
 		err = unix.Chmod(target.getPath(), mode)
 	}
 	if size, isSet := in.GetSize(); isSet && err == nil {
-		if handleID, hasHandle := in.GetFh(); hasHandle {
-			err = unix.Ftruncate(fs.getHandle(handleID).descriptor, int64(size))
-		} else {
-			err = unix.Truncate(target.getPath(), int64(size))
-		}
+		err = target.size.recordTruncation(size, func() error {
+			if handleID, hasHandle := in.GetFh(); hasHandle {
+				return unix.Ftruncate(fs.getHandle(handleID).descriptor, int64(size))
+			}
+			return unix.Truncate(target.getPath(), int64(size))
+		})
 	}
 	if in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME) == 0 || err != nil {
 		return err
@@ -147,7 +171,41 @@ func (fs *fileSystem) readExtendedAttributes(cancel <-chan struct{}, header *fus
 
 // GetXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
-	return fs.readExtendedAttributes(cancel, header, func(path string) (int, error) { return unix.Getxattr(path, name, value) })
+	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
+		return fs.getVirtualAttribute(newCaller(cancel, header), header.NodeId, key, value)
+	}
+	return fs.readExtendedAttributes(cancel, header, func(path string) (int, error) {
+		length, err := unix.Getxattr(path, name, value)
+		if errors.Is(err, unix.EOPNOTSUPP) && strings.HasPrefix(name, "system.posix_acl_") {
+			err = unix.ENODATA // The kernel fails its permission check with any other error.
+		}
+		return length, err
+	})
+}
+
+// virtualAttributePrefix starts the names of the extended attributes that the mount answers itself.
+const virtualAttributePrefix = "system.loftlock."
+
+// getVirtualAttribute tells other clients of the lock manager how to lock a file; see docs/mount.md.
+func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string, value []byte) (uint32, fuse.Status) {
+	var content string
+	status := fs.withNode(nodeID, func(target *node) error {
+		switch key {
+		case inodeFamily, flockFamily, fcntlFamily:
+			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
+		case "barrier":
+			ctx, cancel := from.newContext(fs.lifetime, false)
+			defer cancel()
+			return fs.waitForClosedFiles(ctx, target)
+		default:
+			return unix.ENODATA
+		}
+		if copy(value, content) < len(content) {
+			return unix.ERANGE
+		}
+		return nil
+	})
+	return uint32(len(content)), status
 }
 
 // ListXAttr implements fuse.RawFileSystem.

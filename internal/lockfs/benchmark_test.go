@@ -1,100 +1,85 @@
 package lockfs
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"os/exec"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
-const (
-	benchmarkReadBytes = 1 << 20
-	blockFrameCount    = 25
-)
+// benchmarkPrograms are shell commands. prepare runs once in an empty directory of the source.
+var benchmarkPrograms = []struct{ name, tool, prepare, command string }{
+	{
+		"Stat", "python3", `mkdir -p show/shot/render; touch show/shot/render/frame`,
+		`python3 -Sc 'import os
+for _ in range(100000): os.stat("show/shot/render/frame")'`,
+	},
+	{"ListLong", "ls", `seq -f beauty.%g.exr 1001 3000 | xargs touch`, `ls -l`},
+	{"Read4KiB", "dd", `head -c 256M /dev/urandom > plate`, `dd if=plate of=/dev/null bs=4k`},
+	{
+		"PythonImport", "python3",
+		`library=$(python3 -c 'import os; print(os.path.dirname(os.__file__))')
+		for package in asyncio email http json logging unittest xml; do cp -a "$library/$package" .; done`,
+		`python3 -c 'import asyncio, email.mime.text, http.server, json, logging.handlers, unittest, xml.dom.minidom'`,
+	},
+	{
+		"GitStatus", "git",
+		`cp -r "$(go env GOROOT)/src/crypto" .; sleep 1; git init -q; git add .
+		git -c user.name=a -c user.email=a@example.com commit -qm import`,
+		`git status --porcelain`,
+	},
+	{
+		"ImageRead", "oiiotool",
+		`oiiotool --pattern noise 2048x1080 4 -d half --tile 64 64 --compression none -o beauty.1000.exr
+		for frame in $(seq 1001 1023); do cp beauty.1000.exr beauty.$frame.exr; done`,
+		`oiiotool --threads 1 --hash beauty.*.exr`,
+	},
+	{"Write1MiB", "dd", `true`, `dd if=/dev/zero of=render bs=1M count=256 conv=notrunc`},
+	{"UnpackAndRemove", "tar", `tar -C "$(go env GOROOT)/src" -cf tree.tar net`, `tar -xf tree.tar; rm -r net`},
+}
 
-// BenchmarkFrameSequence reads a frame sequence through a mount with locks and
-// through one without. An iteration starts both mounts and reads the sequence
-// twice: first without any cached lock, and then with all. The mounts alternate
-// every blockFrameCount frames, so that other load affects both alike. The source
-// is in the page cache, so no storage latency hides the cost of the locks.
-func BenchmarkFrameSequence(b *testing.B) {
-	skipWithoutFUSE(b)
-	for _, sequence := range []struct{ frameBytes, frameCount int }{{12 << 20, 100}, {2 << 20, 400}, {128 << 10, 2000}} {
-		b.Run(fmt.Sprintf("%dKiB", sequence.frameBytes>>10), func(b *testing.B) {
-			f := &fixture{TB: b, cluster: clustertest.Start(b, localcluster.Options{NodeCount: nodeCount}), source: b.TempDir()}
-			frame := make([]byte, sequence.frameBytes)
-			_, err := rand.NewChaCha8([32]byte{}).Read(frame)
-			f.check(errors.Join(err, os.MkdirAll(filepath.Dir(getFramePath(f.source, 0)), 0o755)))
-			for index := range sequence.frameCount {
-				f.check(os.WriteFile(getFramePath(f.source, index), frame, 0o644))
+// BenchmarkPrograms runs each program on the source, through bindfs with its default options, and through the mount.
+// An iteration visits all three, so that other load affects them alike. In each it runs the program once to warm the
+// caches, and then once timed. Each has its own copy of the files, which are in the source's page cache.
+func BenchmarkPrograms(b *testing.B) {
+	for _, program := range benchmarkPrograms {
+		b.Run(program.name, func(b *testing.B) {
+			f, bindfsMountpoint := newFixture(b, localcluster.Options{}), b.TempDir()
+			runIn := func(directory, script string) (milliseconds float64) {
+				command := f.newScript("exec >/dev/null; "+script, "bindfs", program.tool)
+				command.Dir = directory
+				start := time.Now()
+				if output, err := command.CombinedOutput(); err != nil {
+					b.Fatalf("%q failed: %v\n%s", script, err, output)
+				}
+				return time.Since(start).Seconds() * 1000
 			}
-			// Microseconds per frame, by run.
-			var source []float64
-			var locked, unlocked [2][]float64
+			names, roots := []string{"source", "bindfs", "mount"}, []string{f.source, bindfsMountpoint, f.mounts[0].mountpoint}
+			for _, name := range names {
+				runIn(f.source, "mkdir "+name+"; cd "+name+"; "+program.prepare)
+			}
+			f.check(exec.Command("bindfs", f.source, bindfsMountpoint).Run())
+			b.Cleanup(func() { f.check(fusedev.Detach(bindfsMountpoint)) })
+			durations := map[string][]float64{}
 			for b.Loop() {
-				source = append(source, f.readFrames(f.source, 0, sequence.frameCount, sequence.frameBytes)/float64(sequence.frameCount))
-				mounts := []*mountProcess{f.startMount(1, b.TempDir()), f.startMount(1, b.TempDir(), "--no-locks")}
-				for pass := range locked {
-					var perFrame [2]float64
-					for block := range sequence.frameCount / blockFrameCount {
-						for _, index := range []int{block % 2, 1 - block%2} {
-							perFrame[index] += f.readFrames(mounts[index].mountpoint, block*blockFrameCount, blockFrameCount, sequence.frameBytes) / float64(sequence.frameCount)
-						}
-					}
-					locked[pass], unlocked[pass] = append(locked[pass], perFrame[0]), append(unlocked[pass], perFrame[1])
-				}
-				for _, mount := range mounts {
-					f.check(mount.command.Process.Signal(syscall.SIGTERM))
-					f.waitForExit(mount)
+				for index, name := range names {
+					runIn(roots[index]+"/"+name, program.command)
+					durations[name] = append(durations[name], runIn(roots[index]+"/"+name, program.command))
 				}
 			}
-			b.Logf("source, µs per frame: %.0f", source)
-			for pass, name := range []string{"first", "second"} {
-				b.Logf("%s pass with locks: %.0f", name, locked[pass])
-				b.Logf("%s pass without:    %.0f", name, unlocked[pass])
-				b.ReportMetric(getMedianOverhead(locked[pass], unlocked[pass]), "%overhead-"+name)
+			for name, samples := range durations {
+				b.ReportMetric(getMedian(samples), name+"-ms")
 			}
+			b.ReportMetric(getMedian(durations["mount"])/getMedian(durations["bindfs"]), "mount/bindfs")
 			b.ReportMetric(0, "ns/op")
 		})
 	}
 }
 
-func getFramePath(root string, index int) string {
-	return filepath.Join(root, "show", "shot", fmt.Sprintf("beauty.%04d.exr", 1001+index))
-}
-
-// getMedianOverhead returns the median over the pairs of runs, in percent.
-func getMedianOverhead(locked, unlocked []float64) float64 {
-	var overheads []float64
-	for index := range locked {
-		overheads = append(overheads, 100*(locked[index]/unlocked[index]-1))
-	}
-	slices.Sort(overheads)
-	return (overheads[len(overheads)/2] + overheads[(len(overheads)-1)/2]) / 2
-}
-
-// readFrames returns the total microseconds for open, fstat, reading to the end and close.
-func (f *fixture) readFrames(root string, firstIndex, frameCount, frameBytes int) float64 {
-	buffer := make([]byte, benchmarkReadBytes)
-	start := time.Now()
-	for index := firstIndex; index < firstIndex+frameCount; index++ {
-		file, err := os.Open(getFramePath(root, index))
-		f.check(err)
-		_, statErr := file.Stat()
-		// The wrappers hide the methods that would bypass buffer.
-		length, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{file}, buffer)
-		if f.check(errors.Join(statErr, err, file.Close())); length != int64(frameBytes) {
-			f.Fatalf("frame %d has %d bytes: expected %d", index, length, frameBytes)
-		}
-	}
-	return float64(time.Since(start).Microseconds())
+func getMedian(samples []float64) float64 {
+	slices.Sort(samples)
+	return (samples[len(samples)/2] + samples[(len(samples)-1)/2]) / 2
 }

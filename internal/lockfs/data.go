@@ -1,143 +1,69 @@
 package lockfs
 
 import (
-	"slices"
-	"time"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-const (
-	// maxRequestBytes is the size at which the kernel splits a read or a write.
-	maxRequestBytes = 1 << 20
-	// minSplitAppendBytes is the size from which an append may be one part of a
-	// system call. The kernel's limit counts pages, and some are partly filled.
-	minSplitAppendBytes = maxRequestBytes / 2
-	// appendHoldTimeout is how long the next part of an append is waited for.
-	appendHoldTimeout = time.Second
-	// maxCopyBytes bounds how long one copy_file_range pins its locks.
-	maxCopyBytes = 64 << 20
-)
+// maxCopyBytes bounds how long one copy_file_range pins its locks.
+const maxCopyBytes = 64 << 20
 
 // Read implements fuse.RawFileSystem. It copies the data, since a splice would
 // read it after the lock is unpinned.
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
-	required := claimData(opened.node, loftlock.PR)
+	length := 0
+	read := func() (err error) {
+		length, err = unix.Pread(opened.descriptor, buffer[:in.Size], int64(in.Offset))
+		return err
+	}
 	var err error
 	if isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0; isDirect {
-		err = fs.pinLocks(from, required)
+		err = fs.withLocks(from, read, claimData(opened.node, loftlock.PR))
 	} else {
-		err = fs.pinForPages(from, opened.node, &pageRead{start: int64(in.Offset), end: int64(in.Offset) + int64(in.Size)})
+		err = fs.readPages(from, opened.node, byteRange{int64(in.Offset), int64(in.Offset) + int64(in.Size)}, read)
 	}
-	if err != nil {
-		return nil, toStatus(err)
-	}
-	defer fs.unpinLocks(required)
-	length, err := unix.Pread(opened.descriptor, buffer[:in.Size], int64(in.Offset))
 	return fuse.ReadResultData(buffer[:max(length, 0)]), toStatus(err)
-}
-
-// pinForPages pins the write lock of target for a read into the page cache.
-func (fs *fileSystem) pinForPages(from caller, target *node, read *pageRead) (err error) {
-	cache := &target.cache
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	cache.pendingReads = append(cache.pendingReads, read)
-	for required := (claim{node: target, slot: writeSlot, mode: loftlock.PR, read: read}); ; {
-		if cache.readWriteCount > 0 {
-			required.mode = loftlock.EX
-		}
-		fs.mutex.Unlock()
-		err = fs.pinLocks(from, required)
-		fs.mutex.Lock()
-		if err != nil || read.isForced || required.mode == loftlock.EX || cache.readWriteCount == 0 {
-			break
-		}
-		fs.unpin(required) // The file was opened for writing meanwhile.
-	}
-	index := slices.Index(cache.pendingReads, read)
-	cache.pendingReads = slices.Delete(cache.pendingReads, index, index+1)
-	if err == nil {
-		cache.hasPages, cache.lastPageRead = true, time.Now()
-	}
-	return err
 }
 
 // Write implements fuse.RawFileSystem.
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
-	required := claimData(opened.node, loftlock.EX)
-	required.isWriteback = in.WriteFlags&fuse.WRITE_CACHE != 0
-	isAppend := in.Flags&unix.O_APPEND != 0 && !required.isWriteback
-	var err error
-	if !required.isWriteback && fs.takeAppendHold(opened.node, func(*appendHold) bool { return true }) {
-		err = fs.waitUntilActive(from)
-	} else if err = fs.pinLocks(from, required); err != nil {
-		return 0, toStatus(err)
+	target, offset, length := opened.node, int64(in.Offset), 0
+	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0
+	var call *appendCall
+	if in.Flags&unix.O_APPEND != 0 && !isWriteback {
+		call = fs.identifyAppend(from, target, len(data))
 	}
-	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		err = fs.clearSetIDBits(opened.descriptor)
+	required := claimData(target, loftlock.EX)
+	if isWriteback || call != nil && call.isContinuation {
+		required = claimWriteback(target)
 	}
-	length := 0
-	if err == nil && isAppend {
-		// in.Offset is the kernel's last known size, which another node may have changed.
-		length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, 0, unix.RWF_APPEND)
-	} else if err == nil {
-		length, err = unix.Pwrite(opened.descriptor, data, int64(in.Offset))
-	}
-	if isAppend && length >= minSplitAppendBytes {
-		fs.startAppendHold(from, opened.node)
-	} else {
-		fs.unpinLocks(required)
+	err := fs.withLocks(from, func() (err error) {
+		if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
+			return err
+		}
+		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+			if err := fs.clearSetIDBits(opened.descriptor); err != nil {
+				return err
+			}
+		}
+		if call != nil {
+			offset, length, err = fs.appendData(opened, call, data)
+		} else {
+			length, err = unix.Pwrite(opened.descriptor, data, offset)
+		}
+		if length > 0 && !isWriteback {
+			target.size.recordWrite(in.Offset + uint64(length))
+		}
+		return err
+	}, required)
+	if length > 0 && !isWriteback {
+		fs.invalidateWrittenPages(target, offset, int64(length))
 	}
 	return uint32(max(length, 0)), toStatus(err)
-}
-
-// startAppendHold keeps the caller's pin of the write lock for the next write.
-// FUSE does not mark the last part of a write, so the hold ends with a smaller
-// write, a close by the same thread or appendHoldTimeout. The kernel serializes
-// a file's appends.
-func (fs *fileSystem) startAppendHold(from caller, target *node) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if target.appendHold != nil {
-		fs.unpin(claimData(target, loftlock.EX))
-		return
-	}
-	hold := &appendHold{threadID: from.threadID}
-	hold.timer = time.AfterFunc(appendHoldTimeout, func() {
-		fs.endAppendHold(target, func(current *appendHold) bool { return current == hold })
-	})
-	target.appendHold = hold
-}
-
-// appendHold is a pin that lasts between two requests.
-type appendHold struct {
-	timer    *time.Timer
-	threadID uint32
-}
-
-// takeAppendHold passes the pin of the hold of target to the caller, if isSelected.
-func (fs *fileSystem) takeAppendHold(target *node, isSelected func(*appendHold) bool) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	hold := target.appendHold
-	if hold == nil || !isSelected(hold) {
-		return false
-	}
-	hold.timer.Stop()
-	target.appendHold = nil
-	return true
-}
-
-func (fs *fileSystem) endAppendHold(target *node, isSelected func(*appendHold) bool) {
-	if fs.takeAppendHold(target, isSelected) {
-		fs.unpinLocks(claimData(target, loftlock.EX))
-	}
 }
 
 // Fallocate implements fuse.RawFileSystem.

@@ -3,6 +3,7 @@ package lockfs
 import (
 	"errors"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,73 +12,54 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// Lookup implements fuse.RawFileSystem.
-//
-// No entry is cached, positive or negative. Invalidating one needs the kernel's
-// lock of the directory, which a local operation holds while it waits for the
-// cluster, so two nodes that change one directory would deadlock.
+// Lookup implements fuse.RawFileSystem. A missing name is not cached.
 func (fs *fileSystem) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.withMetaLock(cancel, header, loftlock.PR, func(parent *node) error {
-		var stat unix.Statx_t
-		child, err := fs.findChild(parent, name, &stat)
+		child, err := fs.findChild(parent, name, new(unix.Statx_t))
 		if err != nil {
 			return err
 		}
 		defer fs.dropReference(child)
 		// Waiting for the locks of child would violate the lock order.
-		claims := claimAttributes(child)
-		isLocked := fs.tryPinLocks(claims)
-		if isLocked {
-			defer fs.unpinLocks(claims...)
-			if err := readStat(child.descriptor, "", &stat); err != nil {
-				return err
-			}
-		}
-		fs.reportEntry(child, &stat, isLocked, out)
-		return nil
+		out.SetEntryTimeout(fs.cacheEntry(parent, name, child))
+		pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
+		defer pins.unpinAll()
+		return fs.reportEntry(child, isLocked, out)
 	})
 }
 
-// tryPinLocks pins all of claims without a wait, or none.
-func (fs *fileSystem) tryPinLocks(claims []claim) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	for index, required := range claims {
-		if !fs.tryPin(required) {
-			for _, pinned := range claims[:index] {
-				fs.unpin(pinned)
-			}
-			return false
-		}
-	}
-	return true
-}
-
 // reportEntry fills out and counts the kernel's new reference to child.
-func (fs *fileSystem) reportEntry(child *node, stat *unix.Statx_t, isLocked bool, out *fuse.EntryOut) {
+func (fs *fileSystem) reportEntry(child *node, isLocked bool, out *fuse.EntryOut) error {
+	timeout, err := fs.reportAttributes(child, isLocked, &out.Attr)
+	if err != nil {
+		return err
+	}
 	out.NodeId = child.id
-	out.SetAttrTimeout(fs.reportAttributes(child, stat, isLocked, &out.Attr))
+	out.SetAttrTimeout(timeout)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	child.lookupCount++
 	child.isPrefetched = false
+	return nil
 }
 
 // reportNewEntry is reportEntry for name, which has just been created in parent.
 func (fs *fileSystem) reportNewEntry(parent *node, name string, out *fuse.EntryOut) error {
-	var stat unix.Statx_t
-	child, err := fs.findChild(parent, name, &stat)
-	if err == nil {
-		fs.reportEntry(child, &stat, false, out)
-		fs.dropReference(child)
+	if err := fs.publishDirectoryChange(parent); err != nil {
+		return err
 	}
-	return err
+	child, err := fs.findChild(parent, name, new(unix.Statx_t))
+	if err != nil {
+		return err
+	}
+	defer fs.dropReference(child)
+	return fs.reportEntry(child, false, out)
 }
 
 // createEntry runs create, which adds name to parent, as the caller and under the directory's lock.
 func (fs *fileSystem) createEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, create func(parent *node) error) fuse.Status {
 	return fs.withMetaLock(cancel, header, loftlock.EX, func(parent *node) error {
-		if err := fs.runAsOwner(header.Owner, func() error { return create(parent) }); err != nil {
+		if err := fs.runAsCreator(header.Caller, func() error { return create(parent) }); err != nil {
 			return err
 		}
 		return fs.reportNewEntry(parent, name, out)
@@ -132,10 +114,13 @@ type entry struct {
 	parent *node
 	name   string
 	child  *node // nil if the name does not exist
+	// isRemoved says that the change unlinks child.
+	isRemoved bool
 }
 
 // changeEntries runs change with the meta locks of the entries' directories and
-// files pinned in EX. Lock order needs all inode numbers first, so it resolves
+// files, and the name locks of the files, pinned in EX.
+// Lock order needs all inode numbers first, so it resolves
 // the names, pins the locks and repeats both if a name has changed meanwhile.
 func (fs *fileSystem) changeEntries(from caller, change func() error, entries ...entry) error {
 	for {
@@ -164,14 +149,15 @@ func (fs *fileSystem) tryChangeEntries(from caller, change func() error, entries
 			var findErr error
 			if next.child, findErr = fs.findChild(next.parent, next.name, new(unix.Statx_t)); findErr == nil {
 				children = append(children, next.child)
-				childClaims = append(childClaims, claimMeta(next.child, loftlock.EX))
+				childClaims = append(childClaims, claimName(next.child, loftlock.EX), claimMeta(next.child, loftlock.EX))
 			} else if !errors.Is(findErr, unix.ENOENT) {
 				return findErr
 			}
 		}
-		if isDone = fs.tryPinLocks(childClaims); isDone {
-			defer fs.unpinLocks(childClaims...)
-			return change()
+		if pins, isPinned := fs.tryPinLocks(childClaims...); isPinned {
+			defer pins.unpinAll()
+			isDone = true
+			return fs.applyChange(change, entries)
 		}
 		claims = slices.Concat(claims, childClaims)
 		return nil
@@ -181,11 +167,28 @@ func (fs *fileSystem) tryChangeEntries(from caller, change func() error, entries
 	}
 	err = fs.withLocks(from, func() error {
 		if isDone = !slices.ContainsFunc(entries, entry.hasChanged); isDone {
-			return change()
+			return fs.applyChange(change, entries)
 		}
 		return nil
 	}, claims...)
 	return isDone, err
+}
+
+func (fs *fileSystem) applyChange(change func() error, entries []entry) error {
+	for _, next := range entries {
+		if next.isRemoved && next.child != nil {
+			fs.prepareUnlink(next.child)
+		}
+	}
+	err := change()
+	if isRename := len(entries) == 2; isRename && err == nil {
+		fs.moveCachedEntry(entries[0], entries[1])
+		fs.moveCachedEntry(entries[1], entries[0])
+	}
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = fs.publishDirectoryChange(entries[index].parent)
+	}
+	return err
 }
 
 // hasChanged reports whether the name no longer resolves to child.
@@ -194,13 +197,13 @@ func (e entry) hasChanged() bool {
 	if err := readStat(e.parent.descriptor, e.name, &stat); err != nil {
 		return e.child != nil
 	}
-	return e.child == nil || e.child.identity != getIdentity(&stat)
+	return e.child == nil || e.child.identity != readIdentity(e.parent.descriptor, e.name, &stat)
 }
 
 func (fs *fileSystem) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, flags int) fuse.Status {
 	return fs.withNode(header.NodeId, func(parent *node) error {
 		remove := func() error { return unix.Unlinkat(parent.descriptor, name, flags) }
-		return fs.changeEntries(newCaller(cancel, header), remove, entry{parent: parent, name: name})
+		return fs.changeEntries(newCaller(cancel, header), remove, entry{parent: parent, name: name, isRemoved: true})
 	})
 }
 
@@ -211,7 +214,33 @@ func (fs *fileSystem) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name
 
 // Rmdir implements fuse.RawFileSystem.
 func (fs *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	// Taking the name lock of a directory that stays would make getcwd fail in it on other nodes.
+	if fs.hasChildren(cancel, header, name) {
+		return toStatus(unix.ENOTEMPTY)
+	}
 	return fs.removeEntry(cancel, header, name, unix.AT_REMOVEDIR)
+}
+
+// hasChildren reports whether name is certainly a directory that is not empty.
+func (fs *fileSystem) hasChildren(cancel <-chan struct{}, header *fuse.InHeader, name string) bool {
+	var child *node
+	status := fs.withMetaLock(cancel, header, loftlock.PR, func(parent *node) (err error) {
+		child, err = fs.findChild(parent, name, new(unix.Statx_t))
+		return err
+	})
+	if !status.Ok() {
+		return false
+	}
+	defer fs.dropReference(child)
+	return fs.withLocks(newCaller(cancel, header), func() error {
+		directory, err := os.OpenFile(child.getPath(), unix.O_DIRECTORY, 0)
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		_, err = directory.Readdirnames(1)
+		return err
+	}, claimMeta(child, loftlock.PR)) == nil
 }
 
 // Rename implements fuse.RawFileSystem.
@@ -220,7 +249,8 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 		rename := func() error {
 			return unix.Renameat2(oldParent.descriptor, oldName, newParent.descriptor, newName, uint(in.Flags))
 		}
-		return fs.changeEntries(newCaller(cancel, &in.InHeader), rename, entry{parent: oldParent, name: oldName}, entry{parent: newParent, name: newName})
+		return fs.changeEntries(newCaller(cancel, &in.InHeader), rename, entry{parent: oldParent, name: oldName},
+			entry{parent: newParent, name: newName, isRemoved: in.Flags&unix.RENAME_EXCHANGE == 0})
 	})
 }
 
@@ -229,7 +259,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 	return fs.withNode(in.NodeId, func(target *node) error {
 		descriptor, err := unix.Open(target.getPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err == nil {
-			out.Fh = fs.addHandle(&handle{node: target, descriptor: descriptor})
+			out.Fh = fs.addHandle(&handle{node: target, descriptor: descriptor, threadID: in.Pid})
 		}
 		return err
 	})

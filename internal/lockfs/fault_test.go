@@ -17,6 +17,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // The fence agent kills the mount of node 3 while all nodes append. It holds a flock.
@@ -169,9 +170,9 @@ func TestUnmount(t *testing.T) {
 		file := f.openFile(mount.getPath("file"), os.O_RDWR)
 		f.check(setFlock(file, unix.LOCK_EX))
 		expected := "old"
-		if pages, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); !errors.Is(err, unix.ENODEV) {
+		pages, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if !errors.Is(err, unix.ENODEV) {
 			f.check(err)
-			t.Cleanup(func() { f.check(unix.Munmap(pages)) })
 			expected = "new"
 			copy(pages, expected)
 		}
@@ -183,8 +184,13 @@ func TestUnmount(t *testing.T) {
 			t.Errorf("after %v the mountpoint has entries %v and error %v", signal, entries, err)
 		}
 		f.expectContent(f.mounts[2].getPath("file"), expected)
+		// The flock, which the next round takes, lasts until the file is unmapped and closed.
+		if pages != nil {
+			f.check(unix.Munmap(pages))
+		}
+		f.expectError("close", file.Close(), unix.ENOTCONN)
 	}
-	f.check(detachMount(f.mounts[2].mountpoint))
+	f.check(fusedev.Detach(f.mounts[2].mountpoint))
 	if code := f.waitForExit(f.mounts[2]); code != 0 {
 		t.Errorf("after an external unmount the mount exited with status %d", code)
 	}

@@ -1,9 +1,8 @@
 // Package lockfs is a FUSE passthrough file system that takes Loftlock's locks
 // for unmodified programs. docs/mount.md describes its behavior.
 //
-// Two rules prevent deadlock. An operation pins locks in ascending order of
-// inode number and then of slot. A revocation waits only for those pins and for
-// kernel invalidations, none of which waits for a cluster lock.
+// Two rules prevent deadlock. An operation pins locks in the order of compareClaims. A revocation waits only for
+// those pins and for kernel invalidations, none of which waits without limit for a cluster lock.
 package lockfs
 
 import (
@@ -11,45 +10,90 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
+
+// errLocksUnavailable fails the operations of a mount that stops or has lost its locks.
+var errLocksUnavailable error = unix.EIO
 
 // fileSystem implements fuse.RawFileSystem. The raw interface is necessary
 // because only it passes the lock owner on close.
 type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS
 
-	client       *loftlock.Client // nil if locks are disabled
-	lockspace    string
-	server       *fuse.Server
-	device       uint64 // of the source directory
-	owner        fuse.Owner
-	maxIdleCount int
+	daemon    *daemonLink
+	client    *loftlock.Client // takes the I/O locks
+	locks     *lockcache.Cache
+	lockspace string
+	advisory  advisoryTable
+	counters  counters
+
+	kernel   fusedev.Device
+	server   *fusedev.Server
+	protocol *fuse.ProtocolServer
+	// canMapDirectFiles is set on Linux 6.6 and later.
+	canMapDirectFiles atomic.Bool
+	// mountDevice is st_dev of the files on the mount.
+	mountDevice uint64
+	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.
+	blockingCallCount atomic.Int64
+	// refreshThreads has the IDs of the threads that are in refreshKernelSize.
+	refreshThreads sync.Map
+
+	source             source
+	owner              fuse.Owner
+	maxIdleCount       int
+	maxDescriptorCount int
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
 
-	// mutex guards the fields below and the mutable fields of every node and
-	// lock. It is not held while waiting for the source or for the cluster.
+	// mutex guards the fields below and the mutable fields of every node.
+	// It is not held while waiting for the source or for the cluster.
 	mutex        sync.Mutex
 	nodesByID    map[uint64]*node
 	nodesByInode map[uint64]*node
-	idleNodes    list.List // of *node, the most recently used first
-	handles      map[uint64]*handle
-	advisory     map[*node]map[advisoryOwner]*advisoryLock
-	lastID       uint64 // of a node or a handle
-	// coherenceLockCount is the number of held meta and write locks.
-	coherenceLockCount int
+	// idleNodes holds each *node that has no reference and may have locks, the most recently used first.
+	// idleDescriptors holds those of them that have a descriptor.
+	idleNodes, idleDescriptors list.List
+	handles                    map[uint64]*handle
+	lastID                     uint64 // of a node or a handle
 }
 
 func (fs *fileSystem) String() string { return "loftlock" }
 
-// Init implements fuse.RawFileSystem.
-func (fs *fileSystem) Init(server *fuse.Server) { fs.server = server }
+// handleRequest is the fusedev.Handler.
+func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (reply []byte) {
+	dispatch := func() error {
+		length, status := fs.protocol.HandleRequest([][]byte{request}, [][]byte{buffer})
+		reply = buffer[:length]
+		if !status.Ok() {
+			return unix.Errno(status)
+		}
+		return nil
+	}
+	if request.GetOpcode() == fusedev.OpcodeInit {
+		fs.canMapDirectFiles.Store(request.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
+	}
+	fs.counters.countRequest(request)
+	var err error
+	if fs.source.isNFS && needsCallerCredentials(request.GetOpcode()) {
+		err = fs.runAsCaller(request.GetCaller(), dispatch)
+	} else {
+		err = dispatch()
+	}
+	if err != nil {
+		return request.EncodeFailure(unix.Errno(toStatus(err)))
+	}
+	return reply
+}
 
 // StatFs implements fuse.RawFileSystem.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
@@ -73,5 +117,7 @@ func toStatus(err error) fuse.Status {
 }
 
 func closeDescriptor(descriptor int) {
-	_ = unix.Close(descriptor) // Flush has reported any write error.
+	if descriptor != noDescriptor {
+		_ = unix.Close(descriptor) // Flush has reported any write error.
+	}
 }

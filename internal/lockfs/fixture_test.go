@@ -19,6 +19,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 const nodeCount = 3
@@ -116,7 +117,7 @@ func (f *fixture) startMount(number int, mountpoint string, flags ...string) *mo
 				f.Errorf("the mount on node %d exited with status %d:\n%s", number, code, &mount.stderr)
 			}
 		}
-		_ = detachMount(mountpoint) // It fails unless the process has left its mount.
+		_ = fusedev.Detach(mountpoint) // It fails unless the process has left its mount.
 	})
 	if !strings.HasPrefix(line, "ready") {
 		f.Fatalf("the mount on node %d exited with status %d:\n%s", number, f.waitForExit(mount), &mount.stderr)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 const (
@@ -23,6 +24,9 @@ type handle struct {
 	node       *node
 	descriptor int
 	accessMode uint32
+	pins       pinSet
+	// threadID has opened the file.
+	threadID uint32
 }
 
 func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
@@ -45,7 +49,7 @@ func (fs *fileSystem) getHandle(id uint64) *handle {
 // Open implements fuse.RawFileSystem.
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return fs.withNode(in.NodeId, func(target *node) error {
-		descriptor, err := reopenFile(target, in.Flags)
+		descriptor, err := fs.reopenFile(target, in.Flags)
 		if err != nil {
 			return err
 		}
@@ -53,30 +57,36 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	})
 }
 
-func reopenFile(target *node, flags uint32) (int, error) {
-	return unix.Open(target.getPath(), int(flags&forwardedOpenFlags)|unix.O_CLOEXEC, 0)
+func (fs *fileSystem) reopenFile(target *node, flags uint32) (int, error) {
+	return unix.Open(target.getPath(), int(flags&forwardedOpenFlags)|fs.source.getOpenFlags(), 0)
 }
 
 // finishOpen pins the open lock and creates the handle of descriptor, which it owns.
 func (fs *fileSystem) finishOpen(from caller, target *node, descriptor int, flags uint32, out *fuse.OpenOut) error {
-	opened := &handle{node: target, descriptor: descriptor, accessMode: flags & unix.O_ACCMODE}
+	opened := &handle{node: target, descriptor: descriptor, accessMode: flags & unix.O_ACCMODE, threadID: from.threadID}
 	openClaim, dataClaim := claimOpen(target, opened.isWritable()), claimData(target, loftlock.PR)
 	if opened.accessMode == unix.O_WRONLY {
 		dataClaim.mode = loftlock.EX
 	}
+	fs.requestLocks([]claim{dataClaim, openClaim}, (*lockcache.Entry).Request)
 	fs.mutex.Lock()
-	fs.requestLocks([]claim{dataClaim, openClaim}, loftlock.Option{})
-	if !target.wasOpened && !opened.isWritable() && fs.client != nil {
+	if !target.wasOpened && !opened.isWritable() {
 		go fs.prefetchNextFrames(target.parent, target.name)
 	}
 	target.wasOpened = true
+	isContended := target.cache.hasRecentConflict(writeSlot)
 	fs.mutex.Unlock()
-	if err := fs.pinLocks(from, openClaim); err != nil {
+	pins, err := fs.pinLocks(from, openClaim)
+	if err != nil {
 		closeDescriptor(descriptor)
 		return err
 	}
-	// The page cache would split appends and cut reads at an outdated size.
-	out.Fh, out.OpenFlags = fs.addHandle(opened), fuse.FOPEN_DIRECT_IO|fuse.FOPEN_KEEP_CACHE
+	opened.pins = pins
+	out.Fh, out.OpenFlags = fs.addHandle(opened), fuse.FOPEN_KEEP_CACHE
+	// The page cache would split appends, and is only a cost for a file that another node is writing.
+	if opened.isWritable() || isContended && fs.canMapDirectFiles.Load() {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	if opened.accessMode == unix.O_RDWR {
 		if err := fs.prepareWritableMapping(from, target); err != nil {
 			fs.releaseHandle(out.Fh)
@@ -102,19 +112,22 @@ func (fs *fileSystem) prepareWritableMapping(from caller, target *node) error {
 // Create implements fuse.RawFileSystem.
 func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	var (
-		stat      unix.Statx_t
 		child     *node
 		isCreated bool
 	)
 	descriptor := noDescriptor
 	status := fs.withMetaLock(cancel, &in.InHeader, loftlock.EX, func(parent *node) error {
-		err := fs.runAsOwner(in.Owner, func() (err error) {
-			flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | unix.O_CLOEXEC
+		err := fs.runAsCreator(in.Caller, func() (err error) {
+			flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
 			descriptor, err = unix.Openat(parent.descriptor, name, flags, applyUmask(parent, in.Mode, in.Umask))
 			return err
 		})
-		if isCreated = err == nil; isCreated || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {
-			child, err = fs.findChild(parent, name, &stat)
+		isCreated = err == nil
+		if isCreated {
+			err = fs.publishDirectoryChange(parent)
+		}
+		if err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {
+			child, err = fs.findChild(parent, name, new(unix.Statx_t))
 		}
 		return err
 	})
@@ -128,13 +141,17 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	from := newCaller(cancel, &in.InHeader)
 	var err error
 	if !isCreated {
-		descriptor, err = fs.openExistingFile(from, in, child, &stat)
+		descriptor, err = fs.openExistingFile(from, in, child)
 	}
 	if err == nil {
 		err = fs.finishOpen(from, child, descriptor, in.Flags, &out.OpenOut)
 	}
-	if err == nil {
-		fs.reportEntry(child, &stat, false, &out.EntryOut)
+	if err != nil {
+		return toStatus(err)
+	}
+	err = fs.reportEntry(child, false, &out.EntryOut)
+	if err != nil {
+		fs.releaseHandle(out.Fh)
 	}
 	return toStatus(err)
 }
@@ -142,7 +159,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 // openExistingFile opens a file that another node created after the kernel's
 // lookup. The kernel then neither checks permission nor truncates. For any user
 // but the mount's, whom the source checks, ESTALE makes it repeat the lookup.
-func (fs *fileSystem) openExistingFile(from caller, in *fuse.CreateIn, target *node, stat *unix.Statx_t) (int, error) {
+func (fs *fileSystem) openExistingFile(from caller, in *fuse.CreateIn, target *node) (int, error) {
 	if !target.isRegular() || in.Uid != fs.owner.Uid {
 		return noDescriptor, unix.ESTALE
 	}
@@ -151,26 +168,24 @@ func (fs *fileSystem) openExistingFile(from caller, in *fuse.CreateIn, target *n
 		if err := fs.withLocks(from, truncate, claimData(target, loftlock.EX)); err != nil {
 			return noDescriptor, err
 		}
-		stat.Size = 0
 	}
-	return reopenFile(target, in.Flags)
+	return fs.reopenFile(target, in.Flags)
 }
 
 // Flush implements fuse.RawFileSystem. The kernel sends it on every close.
-func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	opened := fs.getHandle(in.Fh)
 	var err error
 	if opened.isWritable() {
-		fs.endAppendHold(opened.node, func(hold *appendHold) bool { return hold.threadID == in.Pid })
 		// A network file system reports write errors on close.
 		var duplicate int
 		if duplicate, err = unix.FcntlInt(uintptr(opened.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
 			err = unix.Close(duplicate)
 		}
 	}
-	fs.releaseAdvisoryLocks(opened.node, func(owner advisoryOwner, _ *advisoryLock) bool {
-		return owner == advisoryOwner{id: in.LockOwner}
-	})
+	from := newCaller(cancel, &in.InHeader)
+	fs.releaseOwnerLock(from, opened.node, advisoryOwner{id: in.LockOwner})
+	fs.announceClose(from, opened.node, in.Fh)
 	return toStatus(err)
 }
 
@@ -179,17 +194,15 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { fs.releas
 
 func (fs *fileSystem) releaseHandle(id uint64) {
 	opened := fs.getHandle(id)
-	fs.releaseAdvisoryLocks(opened.node, func(_ advisoryOwner, held *advisoryLock) bool { return held.handleID == id })
+	fs.releaseAdvisoryLocks(caller{}, opened.node, func(held *advisoryLock) bool { return held.handleID == id })
 	closeDescriptor(opened.descriptor)
 	fs.mutex.Lock()
 	delete(fs.handles, id)
 	if opened.accessMode == unix.O_RDWR {
 		opened.node.cache.readWriteCount--
 	}
-	if opened.node.isRegular() {
-		fs.unpin(claimOpen(opened.node, opened.isWritable()))
-	}
 	fs.mutex.Unlock()
+	opened.pins.unpinAll()
 	fs.dropReference(opened.node)
 }
 

@@ -3,10 +3,13 @@ package lockfs
 import (
 	"container/list"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 const (
@@ -21,13 +24,23 @@ const (
 
 // identity distinguishes the successive files that have one inode number.
 type identity struct {
-	inode     uint64
-	birthTime unix.StatxTimestamp // zero if the source does not record it
-	fileType  uint16
+	inode    uint64
+	fileType uint16
+	// fileHandle and handleType are from name_to_handle_at(2). birthTime replaces them if the source has no handles.
+	fileHandle string
+	handleType int32
+	birthTime  unix.StatxTimestamp
 }
 
-func getIdentity(stat *unix.Statx_t) identity {
-	return identity{inode: stat.Ino, birthTime: stat.Btime, fileType: stat.Mode & unix.S_IFMT}
+// readIdentity returns the identity of name in directory, or of directory itself, whose attributes are stat.
+func readIdentity(directory int, name string, stat *unix.Statx_t) identity {
+	result := identity{inode: stat.Ino, fileType: stat.Mode & unix.S_IFMT}
+	if handle, _, err := unix.NameToHandleAt(directory, name, unix.AT_EMPTY_PATH); err == nil {
+		result.fileHandle, result.handleType = string(handle.Bytes()), handle.Type()
+	} else {
+		result.birthTime = stat.Btime
+	}
+	return result
 }
 
 // node is one inode of the source.
@@ -42,15 +55,22 @@ type node struct {
 
 	lookupCount    uint64 // the kernel's references
 	referenceCount int    // operations and open handles
-	idleElement    *list.Element
-	idleSince      time.Time
-	isPrefetched   bool // kept until the first lookup
-	wasOpened      bool
+	// idleElement and descriptorElement are in fileSystem.idleNodes and fileSystem.idleDescriptors.
+	idleElement, descriptorElement *list.Element
+	idleSince                      time.Time
+	isPrefetched                   bool // kept until the first lookup
+	wasOpened                      bool
+	// wasUnlinked makes the last reference close descriptor.
+	wasUnlinked bool
+	// unheldName is a name of the node for which waitForNameHolders has found no holder.
+	unheldName cachedEntry
 
-	locks [slotCount]cachedLock
-	cache kernelCache
-	// appendHold is set while a large append may have further requests.
-	appendHold *appendHold
+	locks  [slotCount]atomic.Pointer[lockcache.Entry]
+	cache  kernelCache
+	size   kernelSize
+	source sourceCache
+	// lastAppend is set if the system call of the last write may have further requests.
+	lastAppend *appendCall
 }
 
 func (n *node) isRegular() bool   { return n.fileType == unix.S_IFREG }
@@ -72,7 +92,7 @@ func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (i
 	if err != nil {
 		return noDescriptor, err
 	}
-	if err = readStat(descriptor, "", stat); err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) != fs.device {
+	if err = readStat(descriptor, "", stat); err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) != fs.source.device {
 		err = unix.EXDEV
 	}
 	if err != nil {
@@ -88,10 +108,11 @@ func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (
 	if err != nil {
 		return nil, err
 	}
+	found := readIdentity(descriptor, "", stat)
 	fs.mutex.Lock()
 	child := fs.nodesByInode[stat.Ino]
-	if child == nil || child.identity != getIdentity(stat) {
-		child = fs.addNode(stat)
+	if child == nil || child.identity != found {
+		child = fs.addNode(found)
 	}
 	if child.descriptor == noDescriptor {
 		child.descriptor, descriptor = descriptor, noDescriptor
@@ -99,16 +120,14 @@ func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (
 	child.parent, child.name = parent, name
 	fs.addReference(child)
 	fs.mutex.Unlock()
-	if descriptor != noDescriptor {
-		closeDescriptor(descriptor)
-	}
+	closeDescriptor(descriptor)
 	return child, nil
 }
 
-// addNode creates the node of stat. The caller holds the mutex.
-func (fs *fileSystem) addNode(stat *unix.Statx_t) *node {
+// addNode creates the node of file. The caller holds the mutex.
+func (fs *fileSystem) addNode(file identity) *node {
 	fs.lastID++
-	created := &node{identity: getIdentity(stat), id: fs.lastID, descriptor: noDescriptor}
+	created := &node{identity: file, id: fs.lastID, descriptor: noDescriptor}
 	fs.nodesByID[created.id], fs.nodesByInode[created.inode] = created, created
 	return created
 }
@@ -124,6 +143,21 @@ func (fs *fileSystem) removeFromIdleList(target *node) {
 		fs.idleNodes.Remove(target.idleElement)
 		target.idleElement = nil
 	}
+	fs.removeFromDescriptorList(target)
+}
+
+func (fs *fileSystem) removeFromDescriptorList(target *node) {
+	if target.descriptorElement != nil {
+		fs.idleDescriptors.Remove(target.descriptorElement)
+		target.descriptorElement = nil
+	}
+}
+
+// takeDescriptor returns the descriptor of target, which may be noDescriptor. The caller holds the mutex and closes it.
+func (fs *fileSystem) takeDescriptor(target *node) (descriptor int) {
+	fs.removeFromDescriptorList(target)
+	descriptor, target.descriptor = target.descriptor, noDescriptor
+	return descriptor
 }
 
 // referenceNode returns a reference to the node that the kernel knows as id.
@@ -149,35 +183,39 @@ func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
 	if isOpen {
 		return nil
 	}
+	descriptor, err := fs.reopenByName(target, parent, name, depth)
+	if err != nil && target.isDirectory() {
+		descriptor, err = fs.source.reopenByHandle(target, err) // It may be a working directory that was renamed.
+	}
+	if err != nil {
+		return err
+	}
+	fs.mutex.Lock()
+	fs.addReference(target)
+	if target.descriptor == noDescriptor {
+		target.descriptor, descriptor = descriptor, noDescriptor
+	}
+	fs.mutex.Unlock()
+	closeDescriptor(descriptor)
+	return nil
+}
+
+// reopenByName returns ESTALE if name in parent is no longer target. The kernel then repeats its lookups.
+func (fs *fileSystem) reopenByName(target, parent *node, name string, depth int) (int, error) {
 	if depth == maxReopenDepth {
-		return unix.ESTALE
+		return noDescriptor, unix.ESTALE
 	}
 	if err := fs.referenceWithDescriptor(parent, depth+1); err != nil {
-		return err
+		return noDescriptor, err
 	}
 	defer fs.dropReference(parent)
 	var stat unix.Statx_t
 	descriptor, err := fs.openPath(parent, name, &stat)
-	if err != nil {
-		if toStatus(err) == fuse.ENOENT {
-			return unix.ESTALE
-		}
-		return err
-	}
-	fs.mutex.Lock()
-	if getIdentity(&stat) != target.identity {
-		err = unix.ESTALE
-	} else {
-		fs.addReference(target)
-		if target.descriptor == noDescriptor {
-			target.descriptor, descriptor = descriptor, noDescriptor
-		}
-	}
-	fs.mutex.Unlock()
-	if descriptor != noDescriptor {
+	if toStatus(err) == fuse.ENOENT || err == nil && readIdentity(descriptor, "", &stat) != target.identity {
 		closeDescriptor(descriptor)
+		return noDescriptor, unix.ESTALE
 	}
-	return err
+	return descriptor, err
 }
 
 // withNode runs operation with a reference to the node id.
@@ -205,22 +243,34 @@ func (fs *fileSystem) dropReference(target *node) {
 			evicted, _ = fs.idleNodes.Back().Value.(*node)
 			descriptor = fs.evictNode(evicted)
 		}
+		defer closeDescriptor(fs.cacheDescriptor(target))
 	}
 	fs.mutex.Unlock()
-	if descriptor != noDescriptor {
-		closeDescriptor(descriptor)
-	}
+	closeDescriptor(descriptor)
 	if evicted != nil {
 		// Linux 6.18 and later then forget the node. Earlier ones do so under memory pressure.
-		go fs.server.PruneNotify([]uint64{evicted.id})
+		go fs.runBlockingCall(func() { _ = fs.kernel.PruneInode(evicted.id) })
 	}
+}
+
+// cacheDescriptor keeps the descriptor of target, which has become idle. The caller holds the mutex and closes excess.
+func (fs *fileSystem) cacheDescriptor(target *node) (excess int) {
+	if target.descriptor == noDescriptor || target.wasUnlinked {
+		return fs.takeDescriptor(target)
+	}
+	target.descriptorElement = fs.idleDescriptors.PushFront(target)
+	if fs.idleDescriptors.Len() <= fs.maxDescriptorCount {
+		return noDescriptor
+	}
+	oldest, _ := fs.idleDescriptors.Back().Value.(*node)
+	return fs.takeDescriptor(oldest)
 }
 
 // evictNode revokes the locks of target, which has no reference, and deletes it
 // unless the kernel knows it. The caller holds the mutex and closes descriptor.
 func (fs *fileSystem) evictNode(target *node) (descriptor int) {
 	fs.removeFromIdleList(target)
-	fs.revokeLocks(target)
+	target.revokeLocks()
 	target.isPrefetched = false
 	if target.lookupCount == 0 {
 		delete(fs.nodesByID, target.id)
@@ -228,8 +278,7 @@ func (fs *fileSystem) evictNode(target *node) (descriptor int) {
 			delete(fs.nodesByInode, target.inode)
 		}
 	}
-	descriptor, target.descriptor = target.descriptor, noDescriptor
-	return descriptor
+	return fs.takeDescriptor(target)
 }
 
 // Forget implements fuse.RawFileSystem.
@@ -252,14 +301,14 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
 	var descriptors []int
 	fs.mutex.Lock()
-	for element := fs.idleNodes.Front(); element != nil; element = element.Next() {
+	for element := fs.idleDescriptors.Front(); element != nil; {
 		target, _ := element.Value.(*node)
+		element = element.Next()
 		if target.idleSince.Before(start) {
 			break
 		}
-		if target.idleSince.Before(end) && !target.isDirectory() && target.descriptor != noDescriptor {
-			descriptors = append(descriptors, target.descriptor)
-			target.descriptor = noDescriptor
+		if target.idleSince.Before(end) && !target.isDirectory() {
+			descriptors = append(descriptors, fs.takeDescriptor(target))
 		}
 	}
 	fs.mutex.Unlock()

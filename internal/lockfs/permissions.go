@@ -2,33 +2,74 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
+	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
-// runAsOwner runs create so that new files belong to owner. The kernel has
-// checked the caller's permission, with its supplementary groups, so the thread
-// keeps its capabilities.
-func (fs *fileSystem) runAsOwner(owner fuse.Owner, create func() error) error {
-	if owner == fs.owner || fs.owner.Uid != 0 {
-		return create()
+// needsCallerCredentials reports whether an NFS server checks the credentials of the thread that handles opcode.
+// It may map root to nobody. The other requests use the credentials of their open file, or none.
+func needsCallerCredentials(opcode fusedev.Opcode) bool {
+	switch opcode {
+	case fusedev.OpcodeRead, fusedev.OpcodeWrite, fusedev.OpcodeFlush, fusedev.OpcodeRelease,
+		fusedev.OpcodeSetLock, fusedev.OpcodeSetLockWait,
+		fusedev.OpcodeInit, fusedev.OpcodeForget, fusedev.OpcodeBatchForget, fusedev.OpcodeInterrupt:
+		return false
 	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		err := setThreadOwner(owner)
+	return true
+}
+
+// runAsCreator runs create so that new files belong to creator.
+func (fs *fileSystem) runAsCreator(creator fuse.Caller, create func() error) error {
+	if fs.source.isNFS {
+		return create() // handleRequest has changed the credentials.
+	}
+	return fs.runAsCaller(creator, create)
+}
+
+// runAsCaller runs operation with the file system IDs of from, if the mount runs as root. The kernel has checked the
+// caller's permission, so the thread keeps its capabilities. Only an NFS server needs the supplementary groups.
+func (fs *fileSystem) runAsCaller(from fuse.Caller, operation func() error) (err error) {
+	if from.Owner == fs.owner || fs.owner.Uid != 0 {
+		return operation()
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if fs.source.isNFS {
+		ownGroups, err := unix.Getgroups()
 		if err == nil {
-			err = create()
+			err = unix.Setgroups(readThreadGroups(from.Pid)) // Unlike syscall.Setgroups, it changes one thread.
 		}
-		// If the credentials cannot be restored, the thread ends with this goroutine.
-		if setThreadOwner(fs.owner) == nil {
-			runtime.UnlockOSThread()
+		if err != nil {
+			return err
 		}
-		result <- err
-	}()
-	return <-result
+		defer func() { checkRestoration(unix.Setgroups(ownGroups)) }()
+	}
+	defer func() { checkRestoration(setThreadOwner(fs.owner)) }()
+	if err := setThreadOwner(from.Owner); err != nil {
+		return err
+	}
+	return operation()
+}
+
+func checkRestoration(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("restore the credentials of thread %d: %v", unix.Gettid(), err))
+	}
+}
+
+func readThreadGroups(threadID uint32) (groupIDs []int) {
+	for _, text := range readThreadField(threadID, "status", "Groups") {
+		if groupID, err := strconv.Atoi(text); err == nil {
+			groupIDs = append(groupIDs, groupID)
+		}
+	}
+	return groupIDs
 }
 
 // setThreadOwner sets the file system IDs of the thread and keeps its capabilities.
@@ -57,9 +98,9 @@ func applyUmask(parent *node, mode, umask uint32) uint32 {
 }
 
 // clearSetIDBits does what a write by an unprivileged user does on a local file
-// system. The source does it itself unless the mount runs as root.
+// system. The source does it itself unless the file was opened as root.
 func (fs *fileSystem) clearSetIDBits(descriptor int) error {
-	if fs.owner.Uid != 0 {
+	if fs.owner.Uid != 0 || fs.source.isNFS {
 		return nil
 	}
 	var stat unix.Stat_t

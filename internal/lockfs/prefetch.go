@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // prefetchFrameCount is how many frames ahead of a reader the locks are requested.
@@ -18,17 +19,22 @@ func (fs *fileSystem) prefetchNextFrames(parent *node, name string) {
 		return
 	}
 	defer fs.dropReference(parent)
+	pins, isPinned := fs.tryPinLocks(claimMeta(parent, loftlock.PR))
+	if !isPinned {
+		return
+	}
+	defer pins.unpinAll()
 	for range prefetchFrameCount {
 		frame, err := fs.findChild(parent, name, new(unix.Statx_t))
 		if err != nil {
 			return
 		}
-		fs.mutex.Lock()
 		if frame.isRegular() {
+			fs.mutex.Lock()
 			frame.isPrefetched = frame.lookupCount == 0
-			fs.requestLocks(append(claimAttributes(frame), claimOpen(frame, false)), loftlock.NoWait())
+			fs.mutex.Unlock()
+			fs.requestLocks(append(claimAttributes(frame), claimOpen(frame, false)), (*lockcache.Entry).Prefetch)
 		}
-		fs.mutex.Unlock()
 		fs.dropReference(frame)
 		name, _ = getNextFrameName(name)
 	}

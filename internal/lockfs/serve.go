@@ -1,11 +1,13 @@
 package lockfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -14,6 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 const (
@@ -27,6 +33,7 @@ const (
 	maxBackgroundRequests = 4096
 	// shutdownTimeout bounds the wait for writeback and for operations in progress.
 	shutdownTimeout      = 10 * time.Second
+	connectTimeout       = 30 * time.Second
 	shutdownPollInterval = 5 * time.Millisecond
 )
 
@@ -34,24 +41,26 @@ const (
 type Options struct {
 	Source     string
 	Mountpoint string
-	// Client takes the locks. If it is nil, the mount takes none and is not
-	// coherent, which serves only as the baseline of a measurement.
-	Client *loftlock.Client
+	// SocketPath is passed to loftlock.ResolveSocketPath.
+	SocketPath string
 	// Lockspace must be the same for all mounts of one file system.
 	Lockspace string
 	// AllowOther lets every user access the mount. It needs root.
 	AllowOther bool
 	// MaxCachedFiles bounds the idle files and directories that keep their locks.
-	// Half the descriptor limit of the process also bounds them.
 	MaxCachedFiles int
+	// AssumeCoherent accepts a source that is not known to be coherent.
+	AssumeCoherent bool
 	// OnReady is called once the mount serves.
 	OnReady func()
+	// OnWarning receives messages for the operator.
+	OnWarning func(message string)
 }
 
-// Serve mounts options.Source and serves it until ctx ends or it is unmounted.
+// Serve mounts options.Source and serves it until ctx ends, it is unmounted or a drain stops it.
 // It sets the umask of the process to zero.
 //
-// If the locks are lost, it returns an error and leaves the mount in place,
+// If the locks are lost, it returns an error. Then and after a drain it leaves the mount in place,
 // failing every access, so that no program writes to the directory below it.
 // The process must exit after Serve returns, which ends the remaining open files.
 func Serve(ctx context.Context, options Options) error {
@@ -59,7 +68,7 @@ func Serve(ctx context.Context, options Options) error {
 		return err
 	}
 	lifetime, stop := context.WithCancelCause(context.WithoutCancel(ctx))
-	defer stop(unix.EIO)
+	defer stop(errLocksUnavailable)
 	fs, err := newFileSystem(lifetime, options)
 	if err != nil {
 		return fmt.Errorf("source %q: %w", options.Source, err)
@@ -68,42 +77,93 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("start the watchdog: %w", err)
 	}
+	if err := fs.connectDaemon(ctx, loftlock.ResolveSocketPath(options.SocketPath)); err != nil {
+		return err
+	}
+	if err := fs.claimLockspace(ctx); err != nil {
+		return fmt.Errorf("source %q: %w", options.Source, err)
+	}
 	unix.Umask(0)
-	server, err := fuse.NewServer(fs, options.Mountpoint, &fuse.MountOptions{
-		Name: "loftlock", FsName: options.Source, DirectMount: true,
-		Options: []string{"default_permissions"}, AllowOther: options.AllowOther, EnableAcl: true,
-		MaxWrite: maxRequestBytes, MaxBackground: maxBackgroundRequests,
-		EnableLocks: true, ExplicitDataCacheControl: true, DisableReadDirPlus: true, DisableSplice: true,
-		ExtraCapabilities: fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-	})
+	fs.kernel, err = fusedev.Mount(options.Mountpoint,
+		fusedev.MountOptions{Source: options.Source, Subtype: fs.String(), AllowOther: options.AllowOther})
 	if err != nil {
-		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %s",
-			options.Mountpoint, strings.TrimSpace(err.Error()))
+		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
+			options.Mountpoint, err)
 	}
-	unmounted := make(chan struct{})
-	go func() {
-		server.Serve()
-		close(unmounted)
-	}()
+	if err := fs.startServer(options.Mountpoint, watchdog); err != nil {
+		return errors.Join(fmt.Errorf("mount on %q: %w", options.Mountpoint, err), fusedev.Detach(options.Mountpoint))
+	}
 	go fs.expireDescriptors()
-	if err := errors.Join(server.WaitMount(), armWatchdog(watchdog, options.Mountpoint)); err != nil {
-		return errors.Join(fmt.Errorf("mount on %q: %w", options.Mountpoint, err), detachMount(options.Mountpoint))
-	}
+	go fs.reportDirectoryLocks(options.OnWarning)
 	options.OnReady()
 
-	var lost <-chan struct{}
-	if fs.client != nil {
-		lost = fs.client.Done()
-	}
 	select {
-	case <-unmounted:
+	case <-fs.server.Done():
+		err = fs.server.Err()
 	case <-ctx.Done():
-		err = detachMount(options.Mountpoint)
-	case <-lost:
-		err = fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w", options.Mountpoint, fs.client.Err())
+		err = fusedev.Detach(options.Mountpoint)
+	case <-fs.daemon.drained:
+		options.OnWarning(fmt.Sprintf("the node is draining, and %q fails until it is mounted again or unmounted",
+			options.Mountpoint))
+	case <-fs.client.Done():
+		err = fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w",
+			options.Mountpoint, fs.client.Err())
 	}
-	stop(unix.EIO)
-	return errors.Join(err, fs.releaseAllLocks())
+	stop(errLocksUnavailable)
+	return errors.Join(err, fs.stopServer())
+}
+
+func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	fs.daemon, err = dialDaemon(ctx, socketPath)
+	if err != nil {
+		return err
+	}
+	fs.client, err = fs.daemon.openClient(ctx, mountlink.Session{ID: mountlink.IOSession})
+	if err != nil {
+		return fmt.Errorf("socket %q: %w", socketPath, err)
+	}
+	fs.locks = lockcache.New(fs.client, lockcache.Config{
+		MaxLockCount:         -1, // dropReference evicts whole nodes.
+		Options:              []loftlock.Option{loftlock.AllowDelegation()},
+		AllowConflictingPins: true,
+		OnRevoke:             fs.handleRevocation,
+	})
+	go fs.reportStatus()
+	return nil
+}
+
+// startServer begins to answer the kernel, and gives the daemon and the watchdog what they need after a crash.
+func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) error {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, mountpoint, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
+		return err
+	}
+	fs.mountDevice = unix.Mkdev(stat.Dev_major, stat.Dev_minor)
+	clone, err := fs.kernel.Clone()
+	if err != nil {
+		return err
+	}
+	defer closeDescriptor(int(clone))
+	device := mountlink.Message{Device: &mountlink.Device{Mountpoint: mountpoint, Number: fs.mountDevice}}
+	if err := errors.Join(fs.daemon.link.Send(device, int(clone)), armWatchdog(watchdog, stat.Dev_minor)); err != nil {
+		return err
+	}
+	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.
+	fs.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
+		MaxWrite: fusedev.MaxRequestBytes, MaxBackground: maxBackgroundRequests,
+		EnableAcl: true, EnableLocks: true, EnableSymlinkCaching: true, DisableReadDirPlus: true,
+		ExtraCapabilities:    fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		Logger:               log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
+		PanicHandler:         func(cause any) fuse.Status { panic(cause) },
+	})
+	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleRequest)
+	if err == nil {
+		fs.server.Start()
+	}
+	return err
 }
 
 // resolveOptions checks options and makes its paths canonical. It detaches a
@@ -121,7 +181,7 @@ func resolveOptions(options *Options) (err error) {
 		return fmt.Errorf("source: %w", err)
 	}
 	if errors.Is(unix.Statfs(options.Mountpoint, new(unix.Statfs_t)), unix.ENOTCONN) {
-		if err := detachMount(options.Mountpoint); err != nil {
+		if err := fusedev.Detach(options.Mountpoint); err != nil {
 			return err
 		}
 	}
@@ -153,63 +213,70 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, err
 	}
-	descriptor, err := unix.Open(options.Source, pathFlags, 0)
+	opened, err := openSource(options.Source, options.AssumeCoherent)
 	if err != nil {
-		return nil, err
-	}
-	var stat unix.Statx_t
-	if err := readStat(descriptor, "", &stat); err != nil {
-		closeDescriptor(descriptor)
 		return nil, err
 	}
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		client:        options.Client,
-		lockspace:     options.Lockspace,
-		device:        unix.Mkdev(stat.Dev_major, stat.Dev_minor),
+		lockspace:     cmp.Or(options.Lockspace, resource.DefaultLockspace),
+		advisory:      advisoryTable{files: map[*node]*advisoryFile{}},
+		source:        opened,
 		owner:         fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		maxIdleCount:  int(min(uint64(options.MaxCachedFiles), limit.Cur/2)),
-		lifetime:      lifetime,
-		nodesByID:     map[uint64]*node{},
-		nodesByInode:  map[uint64]*node{},
-		handles:       map[uint64]*handle{},
-		advisory:      map[*node]map[advisoryOwner]*advisoryLock{},
+		maxIdleCount:  options.MaxCachedFiles,
+		// The other half is for open files.
+		maxDescriptorCount: int(min(limit.Cur/2, DefaultMaxCachedFiles)),
+		lifetime:           lifetime,
+		nodesByID:          map[uint64]*node{},
+		nodesByInode:       map[uint64]*node{},
+		handles:            map[uint64]*handle{},
 	}
-	root := fs.addNode(&stat) // The first ID is fuse.FUSE_ROOT_ID.
-	root.descriptor, root.referenceCount, root.lookupCount = descriptor, 1, 1
+	root := fs.addNode(opened.root) // The first ID is fuse.FUSE_ROOT_ID.
+	root.descriptor, root.referenceCount, root.lookupCount = opened.descriptor, 1, 1
 	return fs, nil
 }
 
-// detachMount unmounts mountpoint even if it has open files.
-func detachMount(mountpoint string) error {
-	err := unix.Unmount(mountpoint, unix.MNT_DETACH)
-	if errors.Is(err, unix.EPERM) {
-		var output []byte
-		if output, err = exec.Command("fusermount3", "-u", "-z", "--", mountpoint).CombinedOutput(); err != nil {
-			err = fmt.Errorf("fusermount3: %w: %s", err, strings.TrimSpace(string(output)))
+// stopServer writes the dirty pages, empties the kernel's caches and leaves further requests to the daemon. The locks
+// that remain end with the process, except the advisory locks of open files.
+func (fs *fileSystem) stopServer() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	for count := fs.revokeAllLocks(); count > 0 || fs.blockingCallCount.Load() > 0; count = fs.revokeAllLocks() {
+		if ctx.Err() != nil {
+			return fmt.Errorf("the kernel still caches %d files after %v", count, shutdownTimeout)
 		}
+		time.Sleep(shutdownPollInterval)
 	}
-	if err != nil {
-		return fmt.Errorf("unmount %q: %w", mountpoint, err)
+	fs.server.Stop()
+	// The daemon must learn of each close that this process has read.
+	if err := fs.waitForRequests(ctx, func(fusedev.Summary) bool { return true }); err != nil {
+		return fmt.Errorf("requests are unanswered after %v", shutdownTimeout)
 	}
+	_ = fs.daemon.link.Send(mountlink.Message{IsCacheEmpty: true}) // It fails if the locks are lost.
 	return nil
 }
 
-// releaseAllLocks revokes every lock, which writes dirty pages and empties the
-// kernel's caches, and waits for the meta and write locks.
-func (fs *fileSystem) releaseAllLocks() error {
+// revokeAllLocks returns the number of nodes of which the kernel may still have attributes or pages.
+func (fs *fileSystem) revokeAllLocks() (cachedCount int) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, target := range fs.nodesByID {
-		fs.revokeLocks(target)
-	}
-	for deadline := time.Now().Add(shutdownTimeout); fs.coherenceLockCount > 0; {
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%d locks are still in use after %v", fs.coherenceLockCount, shutdownTimeout)
+		if target.cache.hasPages || target.cache.hasAttributes[metaSlot] {
+			cachedCount++
+			target.revokeLocks()
 		}
-		fs.mutex.Unlock()
-		time.Sleep(shutdownPollInterval)
-		fs.mutex.Lock()
+	}
+	return cachedCount
+}
+
+// waitForRequests waits for the replies to the selected requests that the kernel has queued before the call.
+func (fs *fileSystem) waitForRequests(ctx context.Context, isSelected func(fusedev.Summary) bool) error {
+	for _, answered := range fs.server.ListUnanswered(isSelected) {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return nil
 }

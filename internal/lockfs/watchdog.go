@@ -33,7 +33,7 @@ const watchdogScript = `{
 // Only a thread with a private descriptor table keeps the pipe open, so the pipe
 // ends although other threads remain.
 //
-// It must run before the mount, or the watchdog would inherit /dev/fuse. The
+// It must run before the mount, or that thread would keep /dev/fuse open. The
 // caller passes pipe to armWatchdog.
 func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 	reader, writer, err := os.Pipe()
@@ -71,11 +71,7 @@ func keepPrivateDescriptorTable(result chan<- error) {
 }
 
 // armWatchdog sends the watchdog the number of the connection, and closes pipe.
-func armWatchdog(pipe *os.File, mountpoint string) error {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, mountpoint, unix.AT_STATX_DONT_SYNC, 0, &stat)
-	if err == nil {
-		_, err = fmt.Fprintln(pipe, stat.Dev_minor)
-	}
+func armWatchdog(pipe *os.File, connectionNumber uint32) error {
+	_, err := fmt.Fprintln(pipe, connectionNumber)
 	return errors.Join(err, pipe.Close())
 }

@@ -126,6 +126,8 @@ func (c *coordinator) planDrains(d *draft) {
 			d.removeMember(*member)
 		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
 			d.findMember(member.ID).Draining = true
+		case s.deathCause == "" && s.renewal != nil && !s.renewal.IsDraining && member.Draining && !isHeld:
+			d.findMember(member.ID).Draining = false // The drain was canceled.
 		}
 	}
 }

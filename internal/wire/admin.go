@@ -14,6 +14,9 @@ const (
 	AdminRemaster = "remaster"  // Action, Lockspace, Name, Node
 )
 
+// DrainCancel is the action of an AdminDrain that ends a drain.
+const DrainCancel = "cancel"
+
 // The actions of AdminRemaster.
 const (
 	RemasterMove   = "move"

@@ -54,6 +54,7 @@ const (
 	FlagInvalidate                        // a PW or EX holder's unlock or downgrade invalidates the value block
 	FlagAllowDelegation                   // a shared lock may have the same sequence number as compatible ones
 	FlagNotifyTry                         // send EventContended when the lock fails another request's FlagTry
+	FlagIgnoreWaiters                     // with FlagTry, only granted locks can make the request fail
 )
 
 func appendFlags(buffer []byte, flags Flags) []byte {

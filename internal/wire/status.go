@@ -62,6 +62,8 @@ type ProcessStatus struct {
 	PeerCount int `json:"peer_count"`
 	// LeaseSeconds is the remaining time of the node's lease; zero if it has expired.
 	LeaseSeconds float64 `json:"lease_seconds"`
+	// DrainWaits describes what a drain of the node waits for.
+	DrainWaits []string `json:"drain_waits,omitempty"`
 }
 
 // FenceStatus is the progress of one dead member's removal.

@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+)
+
+const (
+	// minMountIdleTime is how long a mount must be unused before an operator's drain stops it. A program may have no
+	// open file between two frames.
+	minMountIdleTime = 5 * time.Second
+	// maxDrainWaitCount bounds the size of a node's status.
+	maxDrainWaitCount = 16
+)
+
+// directMounts tells the mounts the state of the drain, and reports whether one runs. They stop together and after all
+// other holders, since any running job may still need any of them.
+func (d *Daemon) directMounts() (isAnyRunning bool) {
+	directive := mountlink.Directive{IsDraining: d.drain.isDraining, MayStop: d.drain.isDraining}
+	if directive.IsDraining && d.drain.releaseDeadline == 0 {
+		directive.MinIdleTime = minMountIdleTime
+	}
+	for client := range d.clients {
+		if client.heldCount > 0 && (client.mount == nil || client.mount.id != mountlink.IOSession) {
+			directive.MayStop = false
+		}
+	}
+	for m := range d.mounts {
+		if !m.hasEnded {
+			isAnyRunning = true
+			directive.MayStop = directive.MayStop && m.status.IsIdle(directive.MinIdleTime)
+		}
+	}
+	for m := range d.mounts {
+		m.setDirective(directive)
+	}
+	return isAnyRunning
+}
+
+// describeDrainWaits returns what a drain waits for, as text for an operator.
+func (d *Daemon) describeDrainWaits() (waits []string) {
+	if !d.drain.isDraining || d.engine == nil {
+		return nil
+	}
+	if d.drain.isLeaving {
+		return []string{"the coordinator, which must remove the node"}
+	}
+	for m := range d.mounts {
+		waits = append(waits, m.describeUse())
+	}
+	slices.Sort(waits)
+	var holders []*client
+	for client := range d.clients {
+		if client.heldCount > 0 && (client.mount == nil || client.mount.id != mountlink.IOSession) {
+			holders = append(holders, client)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *client) int { return int(a.getDisplayPID() - b.getDisplayPID()) })
+	for _, holder := range holders[:min(len(holders), maxDrainWaitCount)] {
+		waits = append(waits, fmt.Sprintf("process %d (%q), which holds locks", holder.getDisplayPID(), holder.command))
+	}
+	if len(holders) > maxDrainWaitCount {
+		waits = append(waits, fmt.Sprintf("%d more holders", len(holders)-maxDrainWaitCount))
+	}
+	statistics := d.engine.GetStatistics()
+	switch {
+	case len(waits) > 0:
+		return slices.Compact(waits)
+	case statistics.PendingRequests > 0:
+		return []string{fmt.Sprintf("%d lock requests of the node's clients", statistics.PendingRequests)}
+	}
+	return []string{fmt.Sprintf("the handover of %d groups", statistics.MasteredGroups)}
+}
+
+func (m *mount) describeUse() string {
+	subject := fmt.Sprintf("the mount on %q (process %d)", m.Mountpoint, m.process.PID)
+	switch {
+	case m.hasEnded:
+		return subject + ", which has ended and left locks"
+	case m.status.OpenFileCount > 0:
+		return fmt.Sprintf("%s, which has open files of processes %v", subject, m.status.ProcessIDs)
+	case !m.status.IsIdle(m.directive.MinIdleTime):
+		return fmt.Sprintf("%s, which processes %v used in the last %v", subject, m.status.ProcessIDs, minMountIdleTime)
+	}
+	return subject + ", which is idle and stops last"
+}

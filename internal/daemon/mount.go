@@ -1,0 +1,325 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// A mount takes locks for other processes, so it is no ordinary client. It creates its connections over a link
+// (package mountlink), and the daemon then serves it during a drain, kills it if it stalls while others wait, and
+// keeps its advisory locks after its death (mount_orphan.go).
+
+// maxMissedStatusCount is the number of status intervals after which a silent mount is stalled. It is counted in
+// ticks and not in time, so that a stall of the daemon is not attributed to the mount.
+const maxMissedStatusCount = 10
+
+// mountState is a part of loopState.
+type mountState struct {
+	// mounts includes those that have ended and still have locks.
+	mounts             map[*mount]struct{}
+	endedMountCounters mountlink.Status
+	killedMountCount   uint64
+}
+
+// mount is one `loftlock mount`. Its fields are guarded by Daemon.mutex.
+type mount struct {
+	daemon  *Daemon
+	process registry.Process
+	mountlink.Device
+	// takeDevice is nil until the file system is mounted; see keepDevice.
+	takeDevice func() *os.File
+
+	sessions map[uint64]*client
+	// holders has the advisory locks of which an application may know.
+	holders map[mountlink.LockID]mountlink.Holder
+
+	status            mountlink.Status
+	missedStatusCount int
+	directive         mountlink.Directive
+	// directives holds the latest directive that is not sent yet.
+	directives   chan mountlink.Directive
+	isCacheEmpty bool
+	// hasEnded is set once the process has closed its link and all its connections, and so does no more I/O.
+	hasEnded, isLinkClosed bool
+}
+
+// mountSession is the state of a client that belongs to a mount.
+type mountSession struct {
+	*mount
+	id         uint64
+	displayPID int32
+	// pendingIDs and handles are recorded only for advisory sessions.
+	pendingIDs, handles map[uint32]struct{}
+	// blockingHandles are the locks for which another request has waited.
+	blockingHandles map[uint32]struct{}
+}
+
+func (d *Daemon) listenForMounts() error {
+	d.mounts = map[*mount]struct{}{}
+	return d.listenOnSocket(d.config.Socket.Path+mountlink.SocketSuffix, func(descriptor int) {
+		if err := d.acceptMount(descriptor); err != nil {
+			d.logger.Warn("cannot accept a mount", "error", err)
+		}
+	})
+}
+
+// maxMountCount bounds the goroutines and buffers of the links.
+const maxMountCount = 64
+
+func (d *Daemon) acceptMount(descriptor int) error {
+	file := os.NewFile(uintptr(descriptor), "mount link")
+	defer file.Close()
+	if len(d.mounts) == maxMountCount {
+		return fmt.Errorf("the node already has %d mounts", maxMountCount)
+	}
+	credentials, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return err
+	}
+	connection, err := net.FileConn(file)
+	if err != nil {
+		return err
+	}
+	socket, _ := connection.(*net.UnixConn)
+	m := &mount{
+		daemon: d, sessions: map[uint64]*client{}, holders: map[mountlink.LockID]mountlink.Holder{},
+		directives: make(chan mountlink.Directive, 1),
+	}
+	d.mounts[m] = struct{}{}
+	d.goroutines.Go(func() {
+		defer context.AfterFunc(d.ctx, func() { _ = socket.Close() })()
+		process, _ := registry.IdentifyProcess(credentials.Pid)
+		_ = d.runInline(func() { m.process = process }) // A stopped daemon closes the link.
+		m.serveLink(mountlink.NewConn(socket))
+	})
+	return nil
+}
+
+// serveLink runs outside the loop until the mount has closed link.
+func (m *mount) serveLink(link *mountlink.Conn) {
+	d := m.daemon
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	d.goroutines.Go(func() { m.sendDirectives(ctx, link) })
+	d.goroutines.Go(func() { m.detectStall(ctx) })
+	var err error
+	for err == nil {
+		var message mountlink.Message
+		if err = link.Receive(&message); err == nil && d.runInline(func() { err = m.handleMessage(&message, link) }) != nil {
+			err = ErrStopped
+		}
+	}
+	if !errors.Is(err, io.EOF) && d.ctx.Err() == nil {
+		d.logger.Warn("closing a mount's link", "pid", m.process.PID, "error", err)
+	}
+	link.WaitForClose()
+	d.post(func() {
+		m.isLinkClosed = true
+		m.checkEnd()
+	})
+}
+
+func (m *mount) sendDirectives(ctx context.Context, link *mountlink.Conn) {
+	for {
+		select {
+		case directive := <-m.directives:
+			_ = link.Send(directive) // serveLink handles the end of the link.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *mount) setDirective(directive mountlink.Directive) {
+	if directive == m.directive {
+		return
+	}
+	m.directive = directive
+	select {
+	case <-m.directives:
+	default:
+	}
+	m.directives <- directive
+}
+
+func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) error {
+	switch {
+	case message.Session != nil:
+		return m.addSession(message.Session, link)
+	case message.Device != nil && m.takeDevice == nil:
+		descriptor, err := link.TakeDescriptor()
+		if err != nil {
+			return err
+		}
+		m.Device = *message.Device
+		m.keepDevice(descriptor)
+	case message.Retain != nil:
+		lock := message.Retain.Lock
+		if session := m.sessions[lock.Session]; session != nil {
+			if _, isHeld := session.mount.handles[lock.Handle]; isHeld {
+				m.holders[lock] = *message.Retain
+			}
+		}
+	case message.Forget != nil:
+		delete(m.holders, *message.Forget)
+	case message.Status != nil:
+		m.status, m.missedStatusCount = *message.Status, 0
+	case message.IsCacheEmpty:
+		m.isCacheEmpty = true
+	default:
+		return errors.New("the message is unknown: the mount and the daemon must have the same version")
+	}
+	return nil
+}
+
+func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) error {
+	if m.sessions[session.ID] != nil {
+		return fmt.Errorf("session %d exists", session.ID)
+	}
+	descriptor, err := link.TakeDescriptor()
+	if err != nil {
+		return err
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return errors.Join(err, unix.Close(descriptor))
+	}
+	if accepted := m.daemon.attachClient(descriptor); accepted != nil {
+		accepted.mount = &mountSession{
+			mount: m, id: session.ID, displayPID: session.PID,
+			pendingIDs: map[uint32]struct{}{}, handles: map[uint32]struct{}{}, blockingHandles: map[uint32]struct{}{},
+		}
+		m.sessions[session.ID] = accepted
+	}
+	return nil
+}
+
+// detectStall runs outside the loop until ctx ends.
+//
+// It sends SIGKILL, because a stalled process may be between its lease check and a write. The locks are released
+// only after it has closed its descriptors, as for any other death.
+func (m *mount) detectStall(ctx context.Context) {
+	d := m.daemon
+	ticker := time.NewTicker(mountlink.StatusInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		d.mutex.Lock()
+		m.missedStatusCount++
+		mustKill := m.missedStatusCount >= maxMissedStatusCount && (m.isBlocking() || d.drain.isDraining)
+		if mustKill {
+			m.missedStatusCount = 0
+			d.killedMountCount++
+		}
+		process, mountpoint := m.process, m.Mountpoint
+		d.mutex.Unlock()
+		if !mustKill {
+			continue
+		}
+		d.logger.Error("killing a mount that is stalled while others wait for it", "pid", process.PID, "mountpoint", mountpoint)
+		err := errors.New("the process is not visible to the daemon")
+		if process.PID > 0 && process.IsRunning() {
+			err = unix.Kill(int(process.PID), unix.SIGKILL)
+		}
+		if err != nil {
+			d.logger.Error("cannot kill the mount", "pid", process.PID, "error", err)
+		}
+	}
+}
+
+func (m *mount) isBlocking() bool {
+	for _, session := range m.sessions {
+		if len(session.mount.blockingHandles) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *mountSession) trackRequest(request *wire.Request) {
+	switch {
+	case request.Type == wire.RequestUnlock:
+		delete(s.handles, request.Handle)
+		delete(s.blockingHandles, request.Handle)
+	case s.id != mountlink.IOSession && (request.Type == wire.RequestLock || request.Type == wire.RequestConvert):
+		s.pendingIDs[request.ID] = struct{}{}
+	}
+}
+
+func (s *mountSession) trackEvent(event *wire.Event) {
+	switch {
+	case event.Type == wire.EventBlocking || event.Type == wire.EventContended:
+		s.blockingHandles[event.Handle] = struct{}{}
+	case s.id != mountlink.IOSession && (event.Type == wire.EventGranted || event.Type == wire.EventFailed):
+		delete(s.pendingIDs, event.ID)
+		for _, grant := range event.Grants[:event.GrantCount] {
+			s.handles[grant.Handle] = struct{}{}
+		}
+		if s.hasEnded && event.GrantCount > 0 {
+			s.daemon.post(s.releaseUnclaimedLocks)
+		}
+	}
+}
+
+// getDisplayPID returns the process that `loftlock locks` shows for the client's locks.
+func (c *client) getDisplayPID() int32 {
+	if c.mount != nil && c.mount.displayPID > 0 {
+		return c.mount.displayPID
+	}
+	return c.pid
+}
+
+// handlePeerClose replaces client.close when the mount has closed the connection.
+func (s *mountSession) handlePeerClose(c *client) {
+	c.disconnect(nil)
+	if c.heldCount == 0 {
+		c.close()
+	}
+	s.checkEnd()
+}
+
+// writeMountMetrics writes sums over the mounts of the node.
+func (d *Daemon) writeMountMetrics(w metricWriter) {
+	var total mountlink.Status
+	var runningCount, stalledCount, orphanCount int
+	d.mutex.Lock()
+	for m := range d.mounts {
+		if m.hasEnded {
+			orphanCount += len(m.holders)
+			continue
+		}
+		runningCount++
+		if m.missedStatusCount >= maxMissedStatusCount {
+			stalledCount++
+		}
+		total.Add(&m.status)
+	}
+	total.Add(&d.endedMountCounters)
+	killedCount := d.killedMountCount
+	d.mutex.Unlock()
+	w.writeGauge("loftlock_mounts", "Mount processes.", float64(runningCount))
+	w.writeGauge("loftlock_mounts_stalled", "Mount processes that do not report.", float64(stalledCount))
+	w.writeCounter("loftlock_mount_kills_total", "Stalled mounts that were killed.", float64(killedCount))
+	w.writeGauge("loftlock_mount_orphaned_locks", "Advisory locks whose mount has ended.", float64(orphanCount))
+	w.writeGauge("loftlock_mount_open_files", "Open files on mounts.", float64(total.OpenFileCount))
+	w.writeGauge("loftlock_mount_cached_locks", "I/O locks that mounts hold.", float64(total.CachedLockCount))
+	w.writeGauge("loftlock_mount_advisory_locks", "flock and fcntl locks on mounts.", float64(total.AdvisoryLockCount))
+	w.writeCounter("loftlock_mount_requests_total", "FUSE requests.", float64(total.RequestCount))
+	w.writeCounter("loftlock_mount_lock_waits_total", "I/O locks that were not cached.", float64(total.LockWaitCount))
+	w.writeCounter("loftlock_mount_lock_wait_seconds_total", "Time waited for I/O locks.", total.LockWaitTime.Seconds())
+	w.writeCounter("loftlock_mount_conflicts_total", "I/O locks given up for another holder.", float64(total.ConflictCount))
+}

@@ -1,0 +1,166 @@
+package daemon
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// An advisory lock lasts as long as its holder. When a mount process ends, the daemon's clone of the FUSE device keeps
+// the connection alive, so the kernel still reports each close and unlock. Only if the connection was aborted does
+// the daemon look for the holders' descriptors in /proc.
+
+// openFileScanInterval separates the searches of /proc after an abort.
+const openFileScanInterval = 500 * time.Millisecond
+
+// keepDevice sets takeDevice, which returns the device once, or nil if the daemon has stopped and closed it.
+// descriptor becomes a file only then, because the runtime's poller would wake for each request of the mount.
+func (m *mount) keepDevice(descriptor int) {
+	cancelClose := context.AfterFunc(m.daemon.ctx, func() { _ = unix.Close(descriptor) })
+	m.takeDevice = func() *os.File {
+		if !cancelClose() {
+			return nil
+		}
+		return os.NewFile(uintptr(descriptor), "FUSE device")
+	}
+}
+
+// checkEnd takes the mount's locks over once the daemon has read all that its process has sent.
+func (m *mount) checkEnd() {
+	if m.hasEnded || !m.isLinkClosed {
+		return
+	}
+	for _, session := range m.sessions {
+		if !session.isDisconnected {
+			return
+		}
+	}
+	d := m.daemon
+	m.hasEnded = true
+	d.endedMountCounters.AddCounters(&m.status)
+	for _, session := range m.sessions {
+		for id := range session.mount.pendingIDs {
+			session.handleRequest(&wire.Request{Type: wire.RequestCancel, ID: id})
+		}
+	}
+	if !m.isCacheEmpty {
+		// Until then the kernel answers from its caches.
+		time.AfterFunc(mountlink.MaxCacheTimeout+mountlink.CacheTimeoutMargin, func() {
+			_ = d.runInline(func() { // A stopped daemon has no locks.
+				m.isCacheEmpty = true
+				m.releaseUnclaimedLocks()
+			})
+		})
+	}
+	if m.takeDevice != nil {
+		m.startWatchingHolders()
+	}
+	m.releaseUnclaimedLocks()
+}
+
+// releaseUnclaimedLocks releases the locks of an ended mount on which nothing relies.
+func (m *mount) releaseUnclaimedLocks() {
+	for id, session := range m.sessions {
+		for handle := range session.mount.handles {
+			if _, isClaimed := m.holders[mountlink.LockID{Session: id, Handle: handle}]; !isClaimed {
+				session.handleRequest(&wire.Request{Type: wire.RequestUnlock, Handle: handle})
+			}
+		}
+		if len(session.mount.handles) == 0 && (id != mountlink.IOSession || m.isCacheEmpty) {
+			session.close()
+		}
+	}
+	if len(m.sessions) == 0 {
+		delete(m.daemon.mounts, m)
+	}
+}
+
+func (m *mount) startWatchingHolders() {
+	d, device := m.daemon, m.takeDevice()
+	if device == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	context.AfterFunc(ctx, func() { _ = device.Close() })
+	if len(m.holders) == 0 {
+		cancel()
+		return
+	}
+	watcher := &holderWatcher{mount: m, byNodeID: map[uint64][]mountlink.Holder{}, pids: m.listHolderPIDs()}
+	for _, holder := range m.holders {
+		watcher.byNodeID[holder.Owner.NodeID] = append(watcher.byNodeID[holder.Owner.NodeID], holder)
+	}
+	d.logger.Warn("a mount has ended; its advisory locks stay until their files are closed",
+		"mountpoint", m.Mountpoint, "lock_count", len(m.holders), "pids", watcher.pids)
+	// Not in d.goroutines: a search of /proc can block on an unrelated file system.
+	go func() {
+		defer cancel()
+		if fusedev.RejectRequests(device, watcher.handleUnlock) != nil {
+			watcher.scanOpenFiles(ctx)
+		}
+	}()
+}
+
+// listHolderPIDs returns the processes that took the advisory locks.
+func (m *mount) listHolderPIDs() []int32 {
+	pids := map[int32]struct{}{}
+	for lock := range m.holders {
+		if session := m.sessions[lock.Session]; session != nil {
+			pids[session.getDisplayPID()] = struct{}{}
+		}
+	}
+	return slices.Sorted(maps.Keys(pids))
+}
+
+// holderWatcher follows the holders of an ended mount, outside the loop.
+type holderWatcher struct {
+	mount    *mount
+	byNodeID map[uint64][]mountlink.Holder
+	pids     []int32
+}
+
+func (w *holderWatcher) handleUnlock(unlock fusedev.Unlock) (isLast bool) {
+	m := w.mount
+	w.byNodeID[unlock.NodeID] = slices.DeleteFunc(w.byNodeID[unlock.NodeID], func(holder mountlink.Holder) bool {
+		if !unlock.Releases(holder.Owner) {
+			return false
+		}
+		_ = m.daemon.runInline(func() { m.releaseHolder(holder.Lock) }) // A stopped daemon has no locks.
+		return true
+	})
+	if len(w.byNodeID[unlock.NodeID]) == 0 {
+		delete(w.byNodeID, unlock.NodeID)
+	}
+	return len(w.byNodeID) == 0
+}
+
+func (m *mount) releaseHolder(lock mountlink.LockID) {
+	delete(m.holders, lock)
+	if session := m.sessions[lock.Session]; session != nil {
+		session.handleRequest(&wire.Request{Type: wire.RequestUnlock, Handle: lock.Handle})
+	}
+	if len(m.holders) == 0 {
+		m.releaseUnclaimedLocks()
+	}
+}
+
+// scanOpenFiles releases the locks of each file once no process has it open, until ctx ends.
+func (w *holderWatcher) scanOpenFiles(ctx context.Context) {
+	for ctx.Err() == nil && len(w.byNodeID) > 0 {
+		isOpen := fusedev.FindOpenFiles(w.mount.Number, w.pids)
+		for nodeID, holders := range w.byNodeID {
+			if !isOpen(holders[0].Inode) {
+				w.handleUnlock(fusedev.Unlock{NodeID: nodeID, Releases: func(fusedev.LockOwner) bool { return true }})
+			}
+		}
+		time.Sleep(openFileScanInterval)
+	}
+}

@@ -1,0 +1,296 @@
+package lockfs
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+const (
+	// maxSessionCount is an eighth of the daemon's default limit of connections. Further processes share one session.
+	maxSessionCount = 512
+	// maxIdleSessionCount is the number of sessions that are kept for the next lock of their process.
+	maxIdleSessionCount = 32
+	// drainStatusInterval replaces mountlink.StatusInterval during a drain.
+	drainStatusInterval = 20 * time.Millisecond
+	// maxQueryCount keeps the concurrent queries below the daemon's limit for one connection.
+	maxQueryCount = 16
+	// queryRetryInterval follows a query that the daemon could not serve, for example during a recovery.
+	queryRetryInterval = 20 * time.Millisecond
+)
+
+// daemonLink creates the mount's connections to the daemon.
+type daemonLink struct {
+	link *mountlink.Conn
+	// drained is closed when the mount is to stop for a drain.
+	drained    chan struct{}
+	querySlots chan struct{}
+
+	// mutex guards the fields below and those of every session.
+	mutex         sync.Mutex
+	sessions      map[int32]*session // by process ID
+	idleSessions  list.List          // of *session, the most recently used first
+	lastSessionID uint64
+}
+
+// session is the connection for the advisory locks of one process, so that `loftlock locks` shows that process.
+type session struct {
+	mountlink.Session
+	// client and err are set before connected is closed.
+	client    *loftlock.Client
+	err       error
+	connected chan struct{}
+
+	referenceCount int
+	idleElement    *list.Element
+}
+
+func dialDaemon(ctx context.Context, socketPath string) (*daemonLink, error) {
+	link, err := mountlink.Dial(ctx, socketPath)
+	if err != nil {
+		return nil, err
+	}
+	return &daemonLink{
+		link: link, drained: make(chan struct{}), querySlots: make(chan struct{}, maxQueryCount),
+		sessions: map[int32]*session{},
+	}, nil
+}
+
+// openClient passes one end of a new socket pair to the daemon, and returns a client for the other.
+func (d *daemonLink) openClient(ctx context.Context, description mountlink.Session) (*loftlock.Client, error) {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(sockets[0]), "daemon connection")
+	defer file.Close()
+	err = d.link.Send(mountlink.Message{Session: &description}, sockets[1])
+	closeDescriptor(sockets[1])
+	if err != nil {
+		return nil, err
+	}
+	connection, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return loftlock.NewClient(ctx, connection)
+}
+
+// referenceSession returns the session of the process pid, which may not be connected yet.
+func (d *daemonLink) referenceSession(lifetime context.Context, pid int32) *session {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.sessions[pid] == nil && len(d.sessions) >= maxSessionCount {
+		pid = 0
+	}
+	found := d.sessions[pid]
+	if found == nil || found.hasFailed() {
+		d.lastSessionID++
+		created := &session{Session: mountlink.Session{ID: d.lastSessionID, PID: pid}, connected: make(chan struct{})}
+		go func() {
+			defer close(created.connected)
+			created.client, created.err = d.openClient(lifetime, created.Session)
+		}()
+		found, d.sessions[pid] = created, created
+	}
+	if found.idleElement != nil {
+		d.idleSessions.Remove(found.idleElement)
+		found.idleElement = nil
+	}
+	found.referenceCount++
+	return found
+}
+
+func (s *session) hasFailed() bool {
+	select {
+	case <-s.connected:
+		return s.err != nil || s.client.Err() != nil
+	default:
+		return false
+	}
+}
+
+// waitUntilActive waits until the session is connected and the node is not suspended.
+func (s *session) waitUntilActive(ctx context.Context) error {
+	select {
+	case <-s.connected:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if s.err != nil {
+		return s.err
+	}
+	return s.client.WaitUntilActive(ctx)
+}
+
+func (d *daemonLink) dropSession(used *session) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	used.referenceCount--
+	if used.referenceCount > 0 {
+		return
+	}
+	used.idleElement = d.idleSessions.PushFront(used)
+	if d.idleSessions.Len() <= maxIdleSessionCount {
+		return
+	}
+	oldest, _ := d.idleSessions.Remove(d.idleSessions.Back()).(*session)
+	if d.sessions[oldest.PID] == oldest {
+		delete(d.sessions, oldest.PID)
+	}
+	go func() {
+		if <-oldest.connected; oldest.err == nil {
+			_ = oldest.client.Close() // It always returns nil.
+		}
+	}()
+}
+
+// sleepContext returns the error of ctx if that ends within duration.
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// retryAfterRefusal repeats operation while it is refused for lack of memory.
+func retryAfterRefusal(ctx context.Context, operation func() error) error {
+	for {
+		err := operation()
+		refusal, isRefusal := errors.AsType[*loftlock.MemoryLimitError](err)
+		if !isRefusal {
+			return err
+		}
+		if err := sleepContext(ctx, refusal.RetryAfter); err != nil {
+			return err
+		}
+	}
+}
+
+func lockWithRetry(
+	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode, options ...loftlock.Option,
+) (lock *loftlock.Lock, err error) {
+	err = retryAfterRefusal(ctx, func() (err error) {
+		lock, err = client.Lock(ctx, target, mode, options...)
+		return err
+	})
+	return lock, err
+}
+
+// listHolders has no effect on target.
+func (fs *fileSystem) listHolders(ctx context.Context, target loftlock.Resource) ([]loftlock.LockEntry, error) {
+	select {
+	case fs.daemon.querySlots <- struct{}{}:
+		defer func() { <-fs.daemon.querySlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for {
+		dump, err := fs.client.GetLocks(ctx, target)
+		if !errors.Is(err, loftlock.ErrUnavailable) {
+			return dump.Granted, err
+		}
+		if err := sleepContext(ctx, queryRetryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// counters are reported to the daemon.
+type counters struct {
+	requestCount, lockWaitCount, conflictCount atomic.Uint64
+	// lockWaitTime and lastUseTime are in nanoseconds, the latter of boot time.
+	lockWaitTime, lastUseTime atomic.Int64
+	lastThreadID              atomic.Uint32
+}
+
+func (c *counters) countRequest(request fusedev.Request) {
+	c.requestCount.Add(1)
+	// The kernel's own requests have no thread, and monitoring calls statfs on an idle mount.
+	if threadID := request.GetCaller().Pid; threadID != 0 && request.GetOpcode() != fusedev.OpcodeStatFs {
+		c.lastUseTime.Store(int64(boottime.Now()))
+		c.lastThreadID.Store(threadID)
+	}
+}
+
+// reportStatus sends heartbeats and follows the daemon's directives, for the life of the process.
+func (fs *fileSystem) reportStatus() {
+	directives := make(chan mountlink.Directive)
+	go func() {
+		for {
+			var directive mountlink.Directive
+			if fs.daemon.link.Receive(&directive) != nil {
+				return
+			}
+			directives <- directive
+		}
+	}()
+	signalDrained := sync.OnceFunc(func() { close(fs.daemon.drained) })
+	for directive := (mountlink.Directive{}); ; {
+		status, interval := fs.getStatus(directive.IsDraining), mountlink.StatusInterval
+		if fs.daemon.link.Send(mountlink.Message{Status: &status}) != nil {
+			return
+		}
+		if directive.IsDraining {
+			interval = drainStatusInterval
+		}
+		if directive.MayStop && status.IsIdle(directive.MinIdleTime) {
+			signalDrained()
+		}
+		select {
+		case directive = <-directives:
+		case <-time.After(interval):
+		}
+	}
+}
+
+// getStatus takes the mutexes, so that a deadlock stops the heartbeats.
+func (fs *fileSystem) getStatus(includeProcesses bool) mountlink.Status {
+	status := mountlink.Status{
+		IdleTime:          boottime.Now() - time.Duration(fs.counters.lastUseTime.Load()),
+		CachedLockCount:   fs.locks.Len(),
+		AdvisoryLockCount: fs.advisory.getHeldCount(),
+		RequestCount:      fs.counters.requestCount.Load(),
+		LockWaitCount:     fs.counters.lockWaitCount.Load(),
+		LockWaitTime:      time.Duration(fs.counters.lockWaitTime.Load()),
+		ConflictCount:     fs.counters.conflictCount.Load(),
+	}
+	threadIDs := map[uint32]struct{}{}
+	fs.mutex.Lock()
+	status.OpenFileCount = len(fs.handles)
+	if includeProcesses {
+		for _, opened := range fs.handles {
+			threadIDs[opened.threadID] = struct{}{}
+		}
+		if len(threadIDs) == 0 {
+			threadIDs[fs.counters.lastThreadID.Load()] = struct{}{}
+		}
+	}
+	fs.mutex.Unlock()
+	for _, threadID := range slices.Sorted(maps.Keys(threadIDs))[:min(len(threadIDs), mountlink.MaxReportedProcesses)] {
+		pid, isKnown := readThreadNumber(threadID, "status", "Tgid", 10)
+		if !isKnown {
+			pid = uint64(threadID)
+		}
+		status.ProcessIDs = append(status.ProcessIDs, int32(pid))
+	}
+	slices.Sort(status.ProcessIDs)
+	status.ProcessIDs = slices.Compact(status.ProcessIDs)
+	return status
+}

@@ -1,0 +1,52 @@
+package lockfs
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// directoryLockCheckInterval separates the searches of /proc/locks.
+const directoryLockCheckInterval = time.Second
+
+// reportDirectoryLocks warns of each flock on a directory that it finds, until the mount stops. Linux grants such a
+// lock without a FUSE request, so the mount can neither extend it to other nodes nor refuse it.
+func (fs *fileSystem) reportDirectoryLocks(warn func(message string)) {
+	devicePrefix := fmt.Sprintf("%02x:%02x:", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
+	var reported map[string]bool
+	for sleepContext(fs.lifetime, directoryLockCheckInterval) == nil {
+		var table []byte
+		if fs.hasOpenDirectory() {
+			table, _ = os.ReadFile("/proc/locks") // Without it there is nothing to report.
+		}
+		current := map[string]bool{}
+		for line := range strings.Lines(string(table)) {
+			// The kernel lists only the locks that it manages itself, as in "1: FLOCK ADVISORY WRITE 123 00:2f:456 0 EOF".
+			fields := strings.Fields(line)
+			if len(fields) < 6 || !strings.HasPrefix(fields[5], devicePrefix) {
+				continue
+			}
+			message := fmt.Sprintf("process %s has locked the directory with inode %s, and Linux keeps that lock local to "+
+				"this node: lock a file, or use `loftlock run`", fields[4], strings.TrimPrefix(fields[5], devicePrefix))
+			if !reported[message] && !current[message] {
+				warn(message)
+			}
+			current[message] = true
+		}
+		reported = current
+	}
+}
+
+func (fs *fileSystem) hasOpenDirectory() bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, opened := range fs.handles {
+		if opened.node.isDirectory() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,227 @@
+package lockfs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
+)
+
+// slot selects one of a node's cached locks.
+type slot uint8
+
+// The slots, in lock order. Readers and writers have separate open locks, in
+// compatible modes, so that a lock is never converted while a file is open.
+const (
+	metaSlot slot = iota
+	writeSlot
+	openReadSlot
+	openWriteSlot
+	// nameSlot covers the directory entries that lead to the node. The name locks of all nodes precede the other slots.
+	nameSlot
+	slotCount
+)
+
+// The families of lock names. Each is followed by a slash and the inode number, so 100 consecutive inodes form a group.
+const (
+	inodeFamily = "inode"
+	nameFamily  = "name"
+	flockFamily = "flock"
+	fcntlFamily = "fcntl"
+	closeFamily = "close"
+)
+
+func (fs *fileSystem) getResource(family string, target *node, kind loftlock.Kind) loftlock.Resource {
+	return loftlock.Resource{Lockspace: fs.lockspace, Name: family + "/" + strconv.FormatUint(target.inode, 10), Kind: kind}
+}
+
+// lockKey is the data of a lockcache.Entry.
+type lockKey struct {
+	node *node
+	slot slot
+}
+
+// getLock returns the cache entry of key, which it creates on first use.
+func (fs *fileSystem) getLock(key lockKey) *lockcache.Entry {
+	pointer := &key.node.locks[key.slot]
+	if entry := pointer.Load(); entry != nil {
+		return entry
+	}
+	family := inodeFamily
+	if key.slot == nameSlot {
+		family = nameFamily
+	}
+	kind := [slotCount]loftlock.Kind{loftlock.Meta, loftlock.Write, loftlock.Open, loftlock.Open, loftlock.Meta}[key.slot]
+	pointer.CompareAndSwap(nil, fs.locks.NewEntry(fs.getResource(family, key.node, kind), key))
+	return pointer.Load()
+}
+
+// claim is one lock that an operation needs.
+type claim struct {
+	lockKey
+	mode     loftlock.Mode
+	priority lockcache.Priority
+}
+
+func claimMeta(target *node, mode loftlock.Mode) claim {
+	return claim{lockKey: lockKey{target, metaSlot}, mode: mode}
+}
+
+func claimData(target *node, mode loftlock.Mode) claim {
+	return claim{lockKey: lockKey{target, writeSlot}, mode: mode}
+}
+
+// claimWriteback is for a write that a revocation of the write lock may wait for.
+func claimWriteback(target *node) claim {
+	return claim{lockKey{target, writeSlot}, loftlock.EX, lockcache.PriorityWriteback}
+}
+
+func claimName(target *node, mode loftlock.Mode) claim {
+	return claim{lockKey: lockKey{target, nameSlot}, mode: mode}
+}
+
+// claimOpen is reentrant, since a program may open a file again before it closes it.
+func claimOpen(target *node, isWritable bool) claim {
+	if isWritable {
+		return claim{lockKey{target, openWriteSlot}, loftlock.CW, lockcache.PriorityReentrant}
+	}
+	return claim{lockKey{target, openReadSlot}, loftlock.CR, lockcache.PriorityReentrant}
+}
+
+func compareClaims(a, b claim) int {
+	if (a.slot == nameSlot) != (b.slot == nameSlot) {
+		return cmp.Compare(b.slot, a.slot)
+	}
+	return cmp.Or(cmp.Compare(a.node.inode, b.node.inode), cmp.Compare(a.slot, b.slot))
+}
+
+// pinSet is the pins of one operation.
+type pinSet []lockcache.Pin
+
+func (p pinSet) unpinAll() {
+	for _, pin := range p {
+		pin.Unpin()
+	}
+}
+
+// withLocks runs operation while claims are pinned and the node is not suspended.
+func (fs *fileSystem) withLocks(from caller, operation func() error, claims ...claim) error {
+	pins, err := fs.pinLocks(from, claims...)
+	if err != nil {
+		return err
+	}
+	defer pins.unpinAll()
+	return operation()
+}
+
+// pinLocks sorts claims into lock order and pins them all, or none. Claims on the same lock must be equal.
+func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err error) {
+	slices.SortFunc(claims, compareClaims)
+	for index, next := range claims {
+		if index > 0 && next == claims[index-1] {
+			continue
+		}
+		pin, isPinned := fs.tryPin(next)
+		if !isPinned {
+			fs.requestLocks(claims[index:], (*lockcache.Entry).Request)
+			ctx, cancel := from.newContext(fs.lifetime, false)
+			pin, err = fs.waitForPin(ctx, next)
+			cancel()
+		}
+		if err != nil {
+			pins.unpinAll()
+			return nil, err
+		}
+		pins = append(pins, pin)
+	}
+	return pins, nil
+}
+
+// tryPinLocks pins all of claims without waiting for the cluster, or none.
+func (fs *fileSystem) tryPinLocks(claims ...claim) (pins pinSet, isPinned bool) {
+	for _, required := range claims {
+		pin, isPinned := fs.tryPin(required)
+		if !isPinned {
+			pins.unpinAll()
+			return nil, false
+		}
+		pins = append(pins, pin)
+	}
+	return pins, true
+}
+
+func (fs *fileSystem) tryPin(required claim) (pin lockcache.Pin, isPinned bool) {
+	pin, isPinned = fs.getLock(required.lockKey).PinCachedWithPriority(required.mode, required.priority)
+	return pin, isPinned && fs.validatePin(pin, required) == nil
+}
+
+func (fs *fileSystem) waitForPin(ctx context.Context, required claim) (lockcache.Pin, error) {
+	if required.priority == lockcache.PriorityWriteback && fs.lifetime.Err() != nil {
+		ctx = context.WithoutCancel(ctx) // A mount that stops still writes its dirty pages.
+	}
+	start := time.Now()
+	pin, err := fs.getLock(required.lockKey).PinWithPriority(ctx, required.mode, required.priority)
+	fs.counters.lockWaitCount.Add(1)
+	fs.counters.lockWaitTime.Add(int64(time.Since(start)))
+	if err != nil {
+		return pin, cmp.Or(context.Cause(ctx), errLocksUnavailable)
+	}
+	return pin, fs.validatePin(pin, required)
+}
+
+// validatePin prepares the source for an operation under pin. After an error it has ended pin.
+func (fs *fileSystem) validatePin(pin lockcache.Pin, required claim) (err error) {
+	if required.priority != lockcache.PriorityWriteback && fs.lifetime.Err() != nil {
+		err = errLocksUnavailable
+	} else {
+		err = fs.revalidateSource(required.lockKey, pin.Sequence())
+	}
+	if err != nil {
+		pin.Unpin()
+	}
+	return err
+}
+
+// requestLocks sends the missing requests of claims in one write. It pins nothing, so their order is free.
+func (fs *fileSystem) requestLocks(claims []claim, request func(*lockcache.Entry, loftlock.Mode)) {
+	fs.client.BeginBatch()
+	defer fs.client.EndBatch()
+	for _, required := range claims {
+		request(fs.getLock(required.lockKey), required.mode)
+	}
+}
+
+// revokeLocks starts the release of the locks of the node.
+func (n *node) revokeLocks() {
+	for index := range n.locks {
+		if entry := n.locks[index].Load(); entry != nil {
+			entry.Release()
+		}
+	}
+}
+
+// handleRevocation runs before each release, and ends what the kernel and the source cache under the lock.
+func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.Reason) {
+	key, _ := entry.Data().(lockKey)
+	isConflict := reason == lockcache.ReasonBlocking || reason == lockcache.ReasonTryLock || reason == lockcache.ReasonUpgrade
+	if isConflict {
+		fs.counters.conflictCount.Add(1)
+		fs.mutex.Lock()
+		key.node.cache.recordConflict(key.slot)
+		fs.mutex.Unlock()
+	}
+	switch key.slot {
+	case nameSlot:
+		fs.invalidateEntries(key.node, isConflict)
+	case writeSlot:
+		fs.waitForAppend(key.node)
+		fs.invalidatePages(key.node)
+		fallthrough
+	case metaSlot:
+		fs.invalidateAttributes(key)
+	}
+}

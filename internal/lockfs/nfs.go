@@ -1,0 +1,102 @@
+package lockfs
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An NFS client caches data, attributes and directory entries, and knows nothing of Loftlock's locks. The functions
+// of this file make each lock a coherency point for it, and do nothing on other sources (journal/mount-sources.md).
+
+// changeTimePollInterval separates the attempts to advance a directory's change time.
+const changeTimePollInterval = time.Millisecond
+
+// sourceCache records what is known about the NFS client's cache of a node.
+type sourceCache struct {
+	// sequences has, for each lock, the grant under which the attributes were last fetched.
+	// Two grants have the same number only if no conflicting grant lies between them.
+	sequences [writeSlot + 1]atomic.Uint64
+	// mutex serializes those fetches, and guards the fields below.
+	mutex sync.Mutex
+	// changeTimeAtGrant is what other nodes may have cached, unless isChangePublished.
+	changeTimeAtGrant unix.StatxTimestamp
+	isChangePublished bool
+}
+
+// getOpenFlags returns the flags for every open of a file. With O_DIRECT an NFS client caches no data, and returns
+// from a write once the server has it. It needs no alignment there.
+func (s *source) getOpenFlags() int {
+	if s.isNFS {
+		return unix.O_CLOEXEC | unix.O_DIRECT
+	}
+	return unix.O_CLOEXEC
+}
+
+// readCurrentStat is readStat, but asks the server of a network file system.
+func readCurrentStat(descriptor int, stat *unix.Statx_t) error {
+	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, stat)
+}
+
+// revalidateSource fetches the attributes once after each grant of a meta or write lock, which the caller has pinned.
+// If a directory has changed, the client then also drops its entries.
+func (fs *fileSystem) revalidateSource(key lockKey, sequence uint64) error {
+	cache := &key.node.source
+	if !fs.source.isNFS || key.slot > writeSlot || cache.sequences[key.slot].Load() == sequence {
+		return nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	var stat unix.Statx_t
+	if err := readCurrentStat(key.node.descriptor, &stat); err != nil {
+		return err
+	}
+	cache.changeTimeAtGrant, cache.isChangePublished = stat.Ctime, false
+	cache.sequences[key.slot].Store(sequence)
+	return nil
+}
+
+// publishDirectoryChange makes sure that other clients will notice a change to the entries of directory. They compare
+// its change time, which stays the same within one tick of the server's clock. The caller has pinned the meta lock.
+func (fs *fileSystem) publishDirectoryChange(directory *node) error {
+	if !fs.source.isNFS {
+		return nil
+	}
+	cache := &directory.source
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for !cache.isChangePublished && fs.lifetime.Err() == nil {
+		var stat unix.Statx_t
+		if err := readCurrentStat(directory.descriptor, &stat); err != nil {
+			return err
+		}
+		cache.isChangePublished = stat.Ctime != cache.changeTimeAtGrant
+		if cache.isChangePublished {
+			break
+		}
+		time.Sleep(changeTimePollInterval)
+		if err := unix.UtimesNano(directory.getPath(), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareUnlink closes the descriptors of target that no program needs. An NFS client renames a file that is in use to
+// .nfsXXXX instead of removing it. The caller has one reference to target, and no longer uses its descriptor.
+func (fs *fileSystem) prepareUnlink(target *node) {
+	if !fs.source.isNFS || target.isDirectory() {
+		return
+	}
+	_ = fs.waitForReleases(fs.lifetime, target) // It fails only if the mount stops.
+	descriptor := noDescriptor
+	fs.mutex.Lock()
+	target.wasUnlinked = true
+	if target.referenceCount == 1 {
+		descriptor = fs.takeDescriptor(target)
+	}
+	fs.mutex.Unlock()
+	closeDescriptor(descriptor)
+}

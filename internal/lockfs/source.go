@@ -1,0 +1,115 @@
+package lockfs
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// coherentTypes are the file system types that show a finished change to every reader, with stable inode numbers.
+var coherentTypes = []string{
+	// All mounts of these are on one machine, as in a local cluster.
+	"bcachefs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "ramfs", "rootfs", "tmpfs", "xfs", "zfs",
+	// These never change.
+	"erofs", "squashfs",
+	// These keep the caches of their clients coherent.
+	"ceph", "gfs2", "gpfs", "lustre", "ocfs2", //nolint:misspell // Lustre is a name.
+}
+
+// unsafeNFSOptions says why each option defeats the measures of nfs.go.
+var unsafeNFSOptions = map[string]string{
+	"soft":      "a write that has timed out may reach the server after its lock is released",
+	"softerr":   "a write that has timed out may reach the server after its lock is released",
+	"softreval": "cached attributes are used when the server does not answer",
+}
+
+// source is the directory that the mount serves.
+type source struct {
+	// descriptor has O_PATH.
+	descriptor int
+	root       identity
+	device     uint64
+	isNFS      bool
+}
+
+// openSource refuses a path whose file system cannot be made coherent, unless isAssumedCoherent.
+func openSource(path string, isAssumedCoherent bool) (opened source, err error) {
+	// O_DIRECTORY triggers an automount.
+	opened.descriptor, err = unix.Open(path, pathFlags|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return opened, err
+	}
+	defer func() {
+		if err != nil {
+			closeDescriptor(opened.descriptor)
+		}
+	}()
+	var stat unix.Statx_t
+	if err := readStat(opened.descriptor, "", &stat); err != nil {
+		return opened, err
+	}
+	fileSystemType, options, err := readMountInfo(opened.descriptor)
+	if err != nil {
+		return opened, err
+	}
+	opened.root, opened.device = readIdentity(opened.descriptor, "", &stat), unix.Mkdev(stat.Dev_major, stat.Dev_minor)
+	opened.isNFS = isNFSType(fileSystemType)
+	if isAssumedCoherent {
+		return opened, nil
+	}
+	return opened, checkCoherence(fileSystemType, options)
+}
+
+func isNFSType(fileSystemType string) bool {
+	return fileSystemType == "nfs" || fileSystemType == "nfs4"
+}
+
+func checkCoherence(fileSystemType string, options []string) error {
+	if slices.Contains(coherentTypes, fileSystemType) {
+		return nil
+	}
+	if !isNFSType(fileSystemType) {
+		return fmt.Errorf("file system type %q is not known to be coherent: its caches may serve stale data, and its inode "+
+			"numbers may differ between nodes; use --assume-coherent if neither is the case", fileSystemType)
+	}
+	for _, option := range options {
+		if cause, isUnsafe := unsafeNFSOptions[option]; isUnsafe {
+			return fmt.Errorf("NFS mount option %q is not coherent, because %s; remove it, or use --assume-coherent",
+				option, cause)
+		}
+	}
+	return nil
+}
+
+// readMountInfo returns the type and the superblock options of the file system of descriptor.
+func readMountInfo(descriptor int) (fileSystemType string, options []string, err error) {
+	mountID := readThreadField(uint32(os.Getpid()), fmt.Sprint("fdinfo/", descriptor), "mnt_id")
+	table, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return "", nil, err
+	}
+	for line := range strings.Lines(string(table)) {
+		if _, description, _ := strings.Cut(line, " - "); len(mountID) == 1 && strings.HasPrefix(line, mountID[0]+" ") {
+			fields := strings.Fields(description)
+			return fields[0], strings.Split(fields[len(fields)-1], ","), nil
+		}
+	}
+	return "unknown", nil, nil // A chroot hides the mount that contains it.
+}
+
+// reopenByHandle returns an O_PATH descriptor of target, or else failure. It needs CAP_DAC_READ_SEARCH.
+func (s *source) reopenByHandle(target *node, failure error) (int, error) {
+	root, err := unix.Openat(s.descriptor, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return noDescriptor, failure
+	}
+	defer closeDescriptor(root)
+	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(target.handleType, []byte(target.fileHandle)), pathFlags)
+	if err != nil {
+		return noDescriptor, failure
+	}
+	return descriptor, nil
+}

@@ -1,0 +1,94 @@
+package lockfs
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+)
+
+// withSource returns a fixture whose new mounts serve source.
+func (f *fixture) withSource(source string) *fixture {
+	return &fixture{TB: f.TB, cluster: f.cluster, source: source}
+}
+
+func (f *fixture) expectRefusal(expected string, arguments ...string) {
+	f.Helper()
+	arguments = append(append([]string{"mount"}, arguments...), f.TempDir())
+	if output, err := f.runCommand(arguments...); err == nil || !strings.Contains(output, expected) {
+		f.Errorf("%q returned %v and output %q: expected %q", arguments, err, output, expected)
+	}
+}
+
+func TestSources(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
+		"LockspaceMismatch": testLockspaceMismatch,
+		"UnknownType":       testUnknownType,
+		"WithoutACLs":       testSourceWithoutACLs,
+	})
+}
+
+func testLockspaceMismatch(f *fixture) {
+	parent := f.TempDir()
+	shows, shot, sibling := filepath.Join(parent, "shows"), filepath.Join(parent, "shows/shot"), f.TempDir()
+	f.check(os.MkdirAll(shot, 0o755))
+	first := f.withSource(shows).startMount(1, f.TempDir(), "--lockspace", "shows")
+	for _, source := range []string{shows, shot, parent} {
+		f.expectRefusal("a mount on node 1 serves the same files in a lockspace other than", source)
+	}
+	f.withSource(sibling).startMount(2, f.TempDir(), "--lockspace", "other")
+	f.check(first.command.Process.Signal(syscall.SIGTERM))
+	f.waitForExit(first)
+	f.withSource(shows).startMount(2, f.TempDir())
+	f.withSource(shot).startMount(3, f.TempDir())
+}
+
+// A Loftlock mount serves as the FUSE file system whose caches are unknown.
+func testUnknownType(f *fixture) {
+	f.expectRefusal(`type "fuse.loftlock" is not known to be coherent`, "--lockspace", "upper", f.mounts[0].mountpoint)
+	upper := f.withSource(f.mounts[0].mountpoint).startMount(1, f.TempDir(), "--lockspace", "upper", "--assume-coherent")
+	f.writeFile(upper.getPath("stacked"), "content")
+	f.expectContent(f.mounts[1].getPath("stacked"), "content")
+}
+
+func testSourceWithoutACLs(f *fixture) {
+	source, mountpoint := f.TempDir(), f.TempDir()
+	if err := unix.Mount("ramfs", source, "ramfs", 0, ""); err != nil {
+		f.Skipf("cannot mount ramfs: %v", err)
+	}
+	f.Cleanup(func() { f.check(unix.Unmount(source, unix.MNT_DETACH)) })
+	f = f.withSource(source)
+	f.check(os.Chmod(filepath.Dir(mountpoint), 0o755))
+	f.mounts = []*mountProcess{f.startMount(1, mountpoint, "--allow-other", "--lockspace", "ramfs")}
+	f.runScript(`cd "$1"; echo x > public; chmod 644 public; echo x > private; chmod 640 private`)
+	reader := f.newScript(`cat "$1/public"; ! cat "$1/private"`)
+	reader.Dir, reader.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 100, Gid: 200}}
+	if output, err := reader.CombinedOutput(); err != nil {
+		f.Fatalf("script failed: %v\n%s", err, output)
+	}
+}
+
+func TestCheckCoherence(t *testing.T) {
+	for description, expected := range map[string]string{
+		"ext4 rw":                  "",
+		"gfs2 rw":                  "",
+		"nfs rw,vers=3,hard,nocto": "",
+		"nfs4 rw,soft":             `option "soft"`,
+		"nfs4 rw,hard,softreval":   `option "softreval"`,
+		"fuse.sshfs rw":            `type "fuse.sshfs"`,
+		"cifs rw":                  `type "cifs"`,
+		"vfat rw":                  `type "vfat"`,
+	} {
+		fileSystemType, options, _ := strings.Cut(description, " ")
+		err := checkCoherence(fileSystemType, strings.Split(options, ","))
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q returned %v: expected %q", description, err, expected)
+		}
+	}
+}

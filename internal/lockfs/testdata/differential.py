@@ -1,0 +1,214 @@
+"""Runs random lock programs on Loftlock mounts and on their source, and compares every result.
+
+Usage: differential.py FIRST_SEED SEED_COUNT SOURCE MOUNTPOINT...
+
+A program is a sequence of system calls by several processes. Each call has returned before the
+next starts, so the source's kernel defines the one right result.
+"""
+
+import errno
+import fcntl
+import os
+import random
+import signal
+import socket
+import struct
+import sys
+from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
+
+STEP_COUNT = 400
+MAX_PROCESS_COUNT = 6
+MAX_DESCRIPTOR_COUNT = 4
+CALL_TIMEOUT_SECONDS = 30
+FLOCK_FORMAT = "hhqqi4x"
+Call = tuple[object, ...]
+
+
+def call_fcntl(
+    descriptor: int, command: int, lock_type: int, start: int, length: int
+) -> int:
+    request = struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
+    return int(
+        struct.unpack(FLOCK_FORMAT, fcntl.fcntl(descriptor, command, request))[0]
+    )
+
+
+def serve_calls(connection: Connection, directory: str) -> None:
+    """Makes the calls that arrive on connection. Descriptors are named by slot."""
+    descriptors: dict[int, int] = {}
+    while True:
+        name, slot, *arguments = connection.recv()
+        result: object = None
+        try:
+            if name == "open":
+                descriptors[slot] = os.open(
+                    f"{directory}/{arguments[0]}", os.O_CREAT | os.O_RDWR
+                )
+            elif name == "dup":
+                descriptors[arguments[0]] = os.dup(descriptors[slot])
+            elif name == "close":
+                os.close(descriptors.pop(slot))
+            elif name == "flock":
+                fcntl.flock(descriptors[slot], arguments[0])
+            elif name == "fcntl":
+                result = call_fcntl(descriptors[slot], *arguments)
+            elif name == "fork":
+                connection = fork_process(connection)
+        except OSError as error:
+            result = errno.errorcode[error.errno or 0]
+        connection.send(result)
+
+
+def fork_process(connection: Connection) -> Connection:
+    """Returns connection in the parent, and in the child the one that arrives on it."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as channel:
+        child_connection = Connection(socket.recv_fds(channel, 1, 1)[1][0])
+    if os.fork() == 0:
+        connection.close()
+        return child_connection
+    child_connection.close()
+    return connection
+
+
+def start_process(directory: str) -> Connection:
+    own_end, other_end = (end.detach() for end in socket.socketpair())
+    if os.fork() == 0:
+        os.closerange(3, other_end)
+        os.closerange(other_end + 1, 1024)
+        try:
+            serve_calls(Connection(other_end), directory)
+        finally:
+            os._exit(0)
+    os.close(other_end)
+    return Connection(own_end)
+
+
+def receive_result(connection: Connection) -> object:
+    return connection.recv() if connection.poll(CALL_TIMEOUT_SECONDS) else "no result"
+
+
+@dataclass
+class Process:
+    """One process on the source, and its twin on a mount."""
+
+    connections: list[Connection]
+    slots: list[int] = field(default_factory=list)
+
+    def fork(self) -> "Process":
+        child = Process([], list(self.slots))
+        for connection in self.connections:
+            own_end, other_end = socket.socketpair()
+            connection.send(("fork", None))
+            with (
+                other_end,
+                socket.socket(fileno=os.dup(connection.fileno())) as channel,
+            ):
+                socket.send_fds(channel, [b"x"], [other_end.fileno()])
+            child.connections.append(Connection(own_end.detach()))
+            receive_result(connection)
+            receive_result(child.connections[-1])
+        return child
+
+
+class Program:
+    def __init__(self, seed: int, source: str, mountpoints: list[str]) -> None:
+        self.seed = seed
+        self.random = random.Random(seed)
+        self.history: list[str] = []
+        self.conflict_count = 0
+        os.mkdir(f"{source}/reference-{seed}")
+        os.mkdir(f"{mountpoints[0]}/tested-{seed}")
+        self.processes = [
+            Process(
+                [
+                    start_process(f"{source}/reference-{seed}"),
+                    start_process(f"{mountpoint}/tested-{seed}"),
+                ]
+            )
+            for mountpoint in mountpoints
+        ]
+
+    def compare_call(
+        self, process: Process, call: Call, blocking_call: Call = ()
+    ) -> None:
+        """Makes call on the source and then on the mount, there as blocking_call if it succeeded."""
+        reference, tested = process.connections
+        reference.send(call)
+        expected = receive_result(reference)
+        if expected == "EAGAIN":
+            self.conflict_count += 1
+        elif blocking_call and self.random.random() < 0.3:
+            call = blocking_call
+        tested.send(call)
+        actual = receive_result(tested)
+        self.history.append(
+            f"process {self.processes.index(process)}: {call} = {actual}"
+        )
+        if actual != expected:
+            sys.exit(
+                "\n".join([*self.history, f"seed {self.seed}: expected {expected}"])
+            )
+
+    def run_step(self, new_slot: int) -> None:
+        choose = self.random.choice
+        process = choose(self.processes)
+        action = choose(
+            ["open", "dup", "fork"] + 2 * ["close", "query"] + 3 * ["flock", "fcntl"]
+        )
+        if action in ("open", "dup") and len(process.slots) == MAX_DESCRIPTOR_COUNT:
+            action = "close"
+        if action == "open" or not process.slots:
+            process.slots.append(new_slot)
+            self.compare_call(process, ("open", new_slot, choose("ab")))
+            return
+        slot = choose(process.slots)
+        if action == "dup":
+            process.slots.append(new_slot)
+            self.compare_call(process, ("dup", slot, new_slot))
+        elif action == "close":
+            process.slots.remove(slot)
+            self.compare_call(process, ("close", slot))
+        elif action == "flock":
+            operation = choose(
+                [fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_EX, fcntl.LOCK_UN]
+            )
+            call = ("flock", slot, operation | fcntl.LOCK_NB)
+            self.compare_call(process, call, ("flock", slot, operation))
+        elif action in ("fcntl", "query"):
+            self.compare_record_lock(process, slot, action == "query")
+        elif len(self.processes) < MAX_PROCESS_COUNT and self.random.random() < 0.3:
+            self.history.append(f"process {self.processes.index(process)}: fork")
+            self.processes.append(process.fork())
+
+    def compare_record_lock(self, process: Process, slot: int, is_query: bool) -> None:
+        choose = self.random.choice
+        byte_range = (0, 0)
+        if is_query:
+            command = choose([fcntl.F_GETLK, fcntl.F_OFD_GETLK])
+            lock_type = choose([fcntl.F_RDLCK, fcntl.F_WRLCK])
+            self.compare_call(process, ("fcntl", slot, command, lock_type, *byte_range))
+            return
+        commands = choose(
+            [(fcntl.F_SETLK, fcntl.F_SETLKW), (fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW)]
+        )
+        lock_type = choose([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_WRLCK, fcntl.F_UNLCK])
+        calls = [
+            ("fcntl", slot, command, lock_type, *byte_range) for command in commands
+        ]
+        self.compare_call(process, *calls)
+
+
+def main() -> None:
+    first_seed, seed_count = int(sys.argv[1]), int(sys.argv[2])
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    for seed in range(first_seed, first_seed + seed_count):
+        program = Program(seed, sys.argv[3], sys.argv[4:])
+        for step in range(STEP_COUNT):
+            program.run_step(step)
+        if program.conflict_count == 0:
+            sys.exit(f"seed {seed}: no request met a conflict")
+
+
+if __name__ == "__main__":
+    main()
