@@ -1,14 +1,14 @@
-"""Time this client against redis-py's lock: one thread, uncontended acquire and release.
+"""Time this client against a bare socket and redis-py's lock: uncontended acquire and release.
 
-Needs redis-py, and valkey-server or redis-server on PATH. It starts its own servers.
+It starts its own servers. redis-py is left out unless it and valkey-server or redis-server exist.
 """
 
 from __future__ import annotations
 
 import argparse
+import asyncio
 import contextlib
-import functools
-import importlib
+import importlib.util
 import shutil
 import socket
 import statistics
@@ -20,21 +20,50 @@ from pathlib import Path
 from typing import Any
 
 import loftlock
+from loftlock import _wire
 from tests.cluster import Cluster
 
 NAME_PREFIX = "/mnt/studio/shows/harbor_lights/sequences/sq100/sh10010/lighting/renders/linear"
 NAME_SUFFIX = "beauty/sh10010_lighting_beauty.1001.exr"
 START_TIMEOUT = 10
 
-LockFactory = Callable[[], contextlib.AbstractContextManager[object, Any]]
+LockFactory = Callable[[], Any]
+
+
+class BareLock:
+    """The floor: the same two round trips on a blocking socket."""
+
+    def __init__(self, connection: socket.socket, name: str) -> None:
+        self._connection = connection
+        self._input = connection.makefile("rb")
+        modes = bytes([_wire.NO_MODE, loftlock.Mode.EX, _wire.NO_MODE, 0])
+        self._frame = _wire.encode_lock(1, 0, 0, modes + name.encode())
+        self._exchange_frames(_wire.HELLO, _wire.EVENT_WELCOME)
+
+    def _exchange_frames(self, frame: bytes, event_type: int) -> bytes:
+        self._connection.sendall(frame)
+        while True:
+            body = self._input.read(int.from_bytes(self._input.read(4), "little"))
+            if body[0] == event_type:
+                return body
+            if body[0] != _wire.EVENT_LEASE:
+                sys.exit(f"event {body.hex()} is unexpected")
+
+    def __enter__(self) -> None:
+        grant = self._exchange_frames(self._frame, _wire.EVENT_GRANTED)
+        self._handle = _wire.decode_grants(grant)[0][0]
+
+    def __exit__(self, *_: object) -> None:
+        frame = _wire.encode_unlock(self._handle, _wire.FLAG_ACKNOWLEDGE, b"")
+        self._exchange_frames(frame, _wire.EVENT_RELEASED)
 
 
 def start_redis(stack: contextlib.ExitStack, directory: Path) -> dict[str, LockFactory]:
     """Start a server without persistence, and return a case for TCP and one for a Unix socket."""
-    redis = importlib.import_module("redis")
     binary = shutil.which("valkey-server") or shutil.which("redis-server")
-    if not binary:
-        sys.exit("neither valkey-server nor redis-server is on PATH")
+    if not (binary and importlib.util.find_spec("redis")):
+        return {}
+    redis = importlib.import_module("redis")
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     socket_path = directory / "redis.sock"
@@ -70,13 +99,45 @@ def pin_name(cluster: Cluster, client: loftlock.Client, master_node: int) -> str
     return name
 
 
-def measure_rate(create_lock: LockFactory, duration: float, *, is_reused: bool) -> float:
-    """Return the acquire and release pairs per second."""
-    lock, pair_count, start = create_lock(), 0, time.perf_counter()
+async def measure_pairs(
+    create_lock: LockFactory, duration: float, *, is_reused: bool
+) -> tuple[float, float]:
+    """Return the elapsed and the CPU microseconds of one acquisition and release."""
+    lock, pair_count = create_lock(), 0
+    is_async = type(lock).__name__.startswith("Async")
+    start, start_cpu = time.perf_counter(), time.process_time()
     while (elapsed := time.perf_counter() - start) < duration:
-        with lock if is_reused else create_lock():
-            pair_count += 1
-    return pair_count / elapsed
+        if is_async:
+            async with lock if is_reused else create_lock():
+                pair_count += 1
+        else:
+            with lock if is_reused else create_lock():
+                pair_count += 1
+    return elapsed / pair_count * 1e6, (time.process_time() - start_cpu) / pair_count * 1e6
+
+
+def create_cases(stack: contextlib.ExitStack) -> dict[str, LockFactory]:
+    """Start the servers, and return a lock factory for each row."""
+    cluster = stack.enter_context(contextlib.closing(Cluster()))
+    client = stack.enter_context(loftlock.Client(cluster.get_socket_path(1)))
+    local_name, remote_name = (pin_name(cluster, client, node) for node in (1, 2))
+    connection = stack.enter_context(socket.socket(socket.AF_UNIX))
+    connection.connect(cluster.get_socket_path(1))
+    bare_lock = BareLock(connection, local_name)
+    file = cluster.directory / "beauty.1001.exr"
+    file.touch()
+    return {
+        "Bare socket": lambda: bare_lock,
+        "`Lock`": lambda: loftlock.Lock(local_name, client=client),
+        "`Lock`, `confirm_release=False`": lambda: loftlock.Lock(
+            local_name, client=client, confirm_release=False
+        ),
+        "`Lock`, remote master": lambda: loftlock.Lock(remote_name, client=client),
+        "`FileLock`, existing file": lambda: loftlock.FileLock(file, client=client),
+        "`AsyncLock`": lambda: loftlock.AsyncLock(local_name, client=client),
+        "`AsyncFileLock`, existing file": lambda: loftlock.AsyncFileLock(file, client=client),
+        **start_redis(stack, cluster.directory),
+    }
 
 
 def main() -> None:
@@ -87,28 +148,22 @@ def main() -> None:
     parser.add_argument("--reuse", action="store_true", help="create each lock object only once")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(contextlib.closing(Cluster()))
-        client = stack.enter_context(loftlock.Client(cluster.get_socket_path(1)))
-        cases = start_redis(stack, cluster.directory)
-        for label, master_node in [("Loftlock, local master", 1), ("Loftlock, remote master", 2)]:
-            name = pin_name(cluster, client, master_node)
-            cases[label] = functools.partial(loftlock.FileLock, name, client=client)
-            cases[f"{label}, `confirm_release=False`"] = functools.partial(
-                loftlock.FileLock, name, client=client, confirm_release=False
-            )
-        rates: dict[str, list[float]] = {label: [] for label in cases}
+        cases = create_cases(stack)
+        samples: dict[str, list[tuple[float, float]]] = {label: [] for label in cases}
         for _ in range(arguments.rounds):
             for label, create_lock in cases.items():
-                rate = measure_rate(create_lock, arguments.duration, is_reused=arguments.reuse)
-                rates[label].append(rate)
-    tcp_rate, unix_rate, *_ = map(statistics.median, rates.values())
-    print("\n| Client | Pairs/s, median | Range | Ratio to TCP | Ratio to Unix socket |")
-    print("|---|---|---|---|---|")
-    for label, samples in rates.items():
-        median = statistics.median(samples)
+                measurement = measure_pairs(
+                    create_lock, arguments.duration, is_reused=arguments.reuse
+                )
+                samples[label].append(asyncio.run(measurement))
+    print(
+        "\n| Client | Microseconds, median | Range | Client's CPU microseconds |\n|---|---|---|---|"
+    )
+    for label, results in samples.items():
+        times, cpu_times = zip(*results)
         print(
-            f"| {label} | {median:,.0f} | {min(samples):,.0f} to {max(samples):,.0f} "
-            f"| {median / tcp_rate:.2f} | {median / unix_rate:.2f} |"
+            f"| {label} | {statistics.median(times):.0f} | {min(times):.0f} to {max(times):.0f} "
+            f"| {statistics.median(cpu_times):.0f} |"
         )
 
 

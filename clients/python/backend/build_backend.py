@@ -18,7 +18,7 @@ _METADATA = f"""Metadata-Version: 2.1
 Name: loftlock
 Version: {_VERSION}
 Summary: Client of Loftlock, a distributed lock manager
-Requires-Python: >=3.10
+Requires-Python: >=3.9
 Classifier: Operating System :: POSIX :: Linux
 Classifier: Typing :: Typed
 """.encode()

@@ -12,17 +12,23 @@ from ._errors import (
     LoftlockError,
     MemoryLimitError,
     NotHeldError,
+    SelfDeadlockError,
+    StorageError,
     SuspendedError,
     Timeout,
     UnavailableError,
 )
+from ._filelock import AsyncFileLock, BaseFileLock, FileLock
 from ._grant import Grant
-from ._lock import FileLock, Lock
+from ._lock import AsyncLock, Lock
 from ._resource import Kind, Mode, clean_path
 
 __version__ = "0.1.0"
 
 __all__ = [
+    "AsyncFileLock",
+    "AsyncLock",
+    "BaseFileLock",
     "Client",
     "ConnectionClosedError",
     "DeadlockError",
@@ -35,6 +41,8 @@ __all__ = [
     "MemoryLimitError",
     "Mode",
     "NotHeldError",
+    "SelfDeadlockError",
+    "StorageError",
     "SuspendedError",
     "Timeout",
     "UnavailableError",

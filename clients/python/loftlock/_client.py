@@ -9,9 +9,12 @@ import threading
 from typing import Any
 
 from . import _wire
-from ._connection import Connection, Request, compute_deadline
+from ._clock import compute_deadline
+from ._connection import Connection, Request
 from ._errors import UnavailableError
+from ._interrupts import mutex
 from ._resource import Kind, Name, encode_lockspace, encode_name
+from ._steps import Steps, Wait, run_steps
 
 SOCKET_VARIABLE = "LOFTLOCK_SOCKET"
 DEFAULT_SOCKET_PATH = "/run/loftlock/loftlock.sock"
@@ -85,34 +88,44 @@ class Client:
         lockspace: str | bytes = "",
         timeout: float | None = _DEFAULT_TIMEOUT,
     ) -> dict[str, Any]:
-        """Return what `loftlock locks --json` prints: `master_node`, `granted` and `waiting`."""
-        command = {
-            "command": "locks",
-            "lockspace": base64.b64encode(encode_lockspace(lockspace)).decode(),
-            "name": base64.b64encode(encode_name(name)).decode(),
-            "kind": Kind.parse(kind).name.lower(),
-        }
+        """Return what `loftlock locks --exact --json` prints, such as `granted` and `waiting`."""
+        command = create_locks_command(
+            encode_lockspace(lockspace), encode_name(name), Kind.parse(kind)
+        )
         dump = self._call_admin(command, timeout)
         return dump | {key: dump.get(key) or [] for key in ("granted", "waiting")}
 
     def _call_admin(self, command: dict[str, str], timeout: float | None) -> dict[str, Any]:
-        connection, request = self._get_connection(), Request()
-        connection.check_not_nested()
-        deadline = compute_deadline(timeout)
-        with connection.mutex:
-            connection.check_open()
-            request.id = connection.allocate_id()
-            frame = _wire.encode_admin(request.id, json.dumps(command).encode())
-            connection.requests[request.id] = request  # Atomic.
-            connection.output.append(frame)
-        if not connection.wait_for_answer(request, deadline):
-            raise UnavailableError(f"{command['command']} got no answer in {timeout} s")
-        if not request.answer:
-            connection.check_open()
-        if request.answer[0] == _wire.EVENT_FAILED:
-            raise _wire.decode_failure(request.answer, command["command"])
-        answer: dict[str, Any] = json.loads(request.answer[5:])
-        return answer
+        return run_steps(request_admin(self._get_connection(), command, timeout))
+
+
+def create_locks_command(lockspace: bytes, name: bytes, kind: Kind) -> dict[str, str]:
+    """Return the command that lists a resource's holders and waiters."""
+    return {
+        "command": "locks",
+        "lockspace": base64.b64encode(lockspace).decode(),
+        "name": base64.b64encode(name).decode(),
+        "kind": kind.name.lower(),
+    }
+
+
+def request_admin(
+    connection: Connection, command: dict[str, str], timeout: float | None
+) -> Steps[dict[str, Any]]:
+    """Return the daemon's answer to an administrative `command`."""
+    request, deadline = Request(), compute_deadline(timeout)
+    with mutex:
+        request.id = connection.allocate_id()
+        frame = _wire.encode_admin(request.id, json.dumps(command).encode())
+        connection.append_request(request, frame)
+    if not (yield Wait(connection, request, deadline)):
+        raise UnavailableError(f"{command['command']} got no answer in {timeout} s")
+    if not request.answer:
+        connection.check_open()
+    if request.answer[0] == _wire.EVENT_FAILED:
+        raise _wire.decode_failure(request.answer, command["command"])
+    answer: dict[str, Any] = json.loads(request.answer[5:])
+    return answer
 
 
 _connect_mutex = threading.RLock()
@@ -126,6 +139,18 @@ def get_default_client() -> Client:
         if _default_client is None or _default_client.is_closed:
             _default_client = Client()
         return _default_client
+
+
+def find_connection(client: Client | None) -> Connection | None:
+    """Return the open connection of `client`, or of the default client, without connecting."""
+    if client is None and (client := _default_client):
+        client._connection.refresh_lease()  # This notices a closed descriptor.
+    return client._connection if client and not client._connection.close_reason else None
+
+
+def connect_client(client: Client | None) -> Connection:
+    """Return the connection of `client`, or of the default client. It may block to connect."""
+    return (client or get_default_client())._get_connection()
 
 
 def _reset_connect_mutex() -> None:

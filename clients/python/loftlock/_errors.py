@@ -20,17 +20,27 @@ class Timeout(LoftlockError, TimeoutError):  # noqa: N818 - filelock's name
 class MemoryLimitError(LoftlockError):
     """A node near its memory cap refused a new lock. The request left no state."""
 
-    def __init__(self, retry_after: float) -> None:
-        """Keep the daemon's hint of how many seconds to wait in `retry_after`."""
-        super().__init__(retry_after)
+    def __init__(self, retry_after: float, detail: str = "") -> None:
+        """Keep the daemon's hint of the seconds to wait, and the node and limit in `detail`."""
+        super().__init__(retry_after, detail)
+        self.detail = detail
         self.retry_after = retry_after
 
     def __str__(self) -> str:
-        return f"lock memory limit reached: retry after {self.retry_after:g} s"
+        detail = f" ({self.detail})" if self.detail else ""
+        return f"lock memory limit reached{detail}: retry after {self.retry_after:g} s"
 
 
 class DeadlockError(LoftlockError):
     """The request would close a wait-for cycle. A conversion keeps its mode."""
+
+
+class SelfDeadlockError(DeadlockError, RuntimeError):
+    """A request without a timeout waits for a holder in this process that cannot release."""
+
+
+class StorageError(LoftlockError, OSError):
+    """A file lock's path cannot be resolved, or its caches cannot be made coherent."""
 
 
 class NotHeldError(LoftlockError):

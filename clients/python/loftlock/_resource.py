@@ -5,12 +5,12 @@ from __future__ import annotations
 import enum
 import os
 import posixpath
-from typing import AnyStr, TypeAlias, TypeVar
+from typing import AnyStr, TypeVar, Union
 
 MAX_NAME_LENGTH = 4096
 MAX_LOCKSPACE_LENGTH = 64
 
-Name: TypeAlias = "str | bytes | os.PathLike[str] | os.PathLike[bytes]"
+Name = Union[str, bytes, os.PathLike[str], os.PathLike[bytes]]
 _EnumT = TypeVar("_EnumT", bound="_NamedEnum")
 
 
@@ -46,6 +46,13 @@ class Mode(_NamedEnum):
     def covers(self, other: Mode) -> bool:
         """Return whether a conversion from this mode to `other` is a down-conversion."""
         return self >= other and (self, other) != (Mode.PR, Mode.CW)
+
+    def conflicts_with(self, other: Mode) -> bool:
+        """Return whether locks in this mode and in `other` exclude each other."""
+        return not _STRONGEST_COMPATIBLE_MODES[self].covers(other)
+
+
+_STRONGEST_COMPATIBLE_MODES = (Mode.EX, Mode.PW, Mode.CW, Mode.PR, Mode.CR, Mode.NL)
 
 
 class Kind(_NamedEnum):

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import struct
+from typing import Optional
 
 from ._errors import DeadlockError, LoftlockError, MemoryLimitError, Timeout, UnavailableError
 
-VERSION = 1
+VERSIONS = (1, 2)
+CLOCK_VERSION = 2  # the first whose Welcome has the daemon's clock
 VALUE_SIZE = 64
 NO_MODE = 7
 MAX_ID = 0xFFFFFFFF
@@ -18,8 +20,10 @@ FLAG_VALUE = 0x04
 FLAG_RECLAIMABLE = 0x08
 FLAG_ACKNOWLEDGE = 0x20
 FLAG_INVALIDATE = 0x40
+FLAG_ALLOW_DELEGATION = 0x80
 
 PATH_REMOTE = 0x01
+PATH_QUEUED = 0x04
 
 EVENT_WELCOME = 1
 EVENT_GRANTED = 2
@@ -44,6 +48,7 @@ _STATUS_ERRORS: dict[int, tuple[type[Exception], str]] = {
 # The layouts of events start after the type. Those of requests include the length and the type.
 UINT32 = struct.Struct("<I")
 WELCOME = struct.Struct("<HIq")
+CLOCK = struct.Struct("<qq")
 LEASE = struct.Struct("<q")
 _GRANT = struct.Struct("<IQB")
 _VALUE = struct.Struct(f"{VALUE_SIZE}s")
@@ -54,13 +59,15 @@ _CONVERT = struct.Struct("<IBIIBB")
 _DOWNGRADE = struct.Struct("<IBIBBB")
 _UNLOCK = struct.Struct("<IBIBB")
 
-GrantFields = tuple[int, int, bytes | None, int]  # handle, sequence number, value block, path
+GrantFields = tuple[int, int, Optional[bytes], int]  # handle, sequence number, value block, path
 
-HELLO = struct.pack("<IBHH", 5, 1, VERSION, VERSION)
+HELLO = struct.pack("<IBHH", 5, 1, *VERSIONS)
 
 
 def encode_lock(request_id: int, owner: int, flags: int, target: bytes) -> bytes:
     """Encode Lock. `target` is the modes, the lockspace with its length, and the name."""
+    if flags >= 0x80:  # LEB128 then has a second byte.
+        flags, target = flags & 0x7F | 0x80, bytes([flags >> 7]) + target
     return _LOCK.pack(10 + len(target), 2, request_id, owner, flags) + target
 
 
@@ -106,8 +113,8 @@ def decode_failure(body: bytes, name: str) -> Exception:
     _, status, retry_milliseconds = _FAILURE.unpack_from(body, 1)
     if status in (_STATUS_WOULD_BLOCK, _STATUS_CANCELED):
         return Timeout(name)
-    if status == _STATUS_MEMORY_LIMIT:
-        return MemoryLimitError(retry_milliseconds / 1000)
-    error_type, reason = _STATUS_ERRORS.get(status, (LoftlockError, f"failed with status {status}"))
     detail = body[1 + _FAILURE.size :].decode(errors="replace")
+    if status == _STATUS_MEMORY_LIMIT:
+        return MemoryLimitError(retry_milliseconds / 1000, detail)
+    error_type, reason = _STATUS_ERRORS.get(status, (LoftlockError, f"failed with status {status}"))
     return error_type(f"the request for {name!r} {reason}" + (f": {detail}" if detail else ""))

@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 
-from loftlock import Lock, Mode, Timeout
+from loftlock import FileLock, Lock, Mode, Timeout
 
 from .support import TIMEOUT, ClusterTestCase
 
@@ -88,19 +88,34 @@ class ConcurrencyTest(ClusterTestCase):
         self.assertTrue(self.acquire_grant(self.first).is_valid)
 
     def test_interrupts_at_random_times_leave_connection_consistent(self):
+        self.interrupt_repeatedly(Lock)
+
+    def test_interrupts_at_random_times_leak_no_name_of_a_file(self):
+        self.name, link = (self.cluster.directory / name for name in ("interrupted", "link"))
+        self.name.touch()
+        os.link(self.name, link)
+        self.interrupt_repeatedly(FileLock)
+        FileLock(link, TIMEOUT, client=self.second).acquire()
+
+    def interrupt_repeatedly(self, lock_type):
         self.set_alarm_handler(signal.default_int_handler)
         # An interrupt in a finalizer is reported instead of raised.
         self.addCleanup(setattr, sys, "unraisablehook", sys.unraisablehook)
         sys.unraisablehook = lambda _: None
-        lock = Lock(self.name, TIMEOUT, client=self.first, on_blocking=lambda *_: None)
+        lock = lock_type(self.name, TIMEOUT, client=self.first, on_blocking=lambda *_: None)
+
+        # A function, because an interrupt at the end of a `while` body escapes `with` on 3.13.
+        def use_until_alarm():
+            while signal.getitimer(signal.ITIMER_REAL)[0]:
+                with lock:
+                    lock.grant.convert(Mode.PR, TIMEOUT)
+                    lock.grant.convert(Mode.EX, TIMEOUT)
+
         generator = random.Random(1)
         for _ in range(3000):
             with contextlib.suppress(KeyboardInterrupt):
                 signal.setitimer(signal.ITIMER_REAL, generator.uniform(1e-6, 6e-4))
-                while signal.getitimer(signal.ITIMER_REAL)[0]:
-                    with lock:
-                        lock.grant.convert(Mode.PR, TIMEOUT)
-                        lock.grant.convert(Mode.EX, TIMEOUT)
+                use_until_alarm()
                 time.sleep(0.05)
             lock.release(force=True)  # An interrupt on entry to __exit__ skips the release.
         self.assertFalse(self.first.is_closed)

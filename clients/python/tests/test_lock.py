@@ -103,7 +103,7 @@ class LockTest(ClusterTestCase):
             ("name has 0 bytes", {"name": ""}),
             ("name has 4097 bytes", {"name": "x" * 4097}),
             ("lockspace has 65 bytes", {"lockspace": "x" * 65}),
-            ("mode is 420", {"mode": 0o644}),
+            ("mode is 5", {"mode": 5}),
             ("kind is 'read'", {"kind": "read"}),
             ("empty mapping", {"mode": {}}),
             ("owner is -1", {"owner": -1}),

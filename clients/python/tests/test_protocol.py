@@ -11,12 +11,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import loftlock
 
-from .support import TIMEOUT
+from .support import TIMEOUT, wait_until
 
 FAR_DEADLINE = 1 << 62
+DAEMON_CLOCK_OFFSET = 100 * 10**9
 
 
-class ScriptedDaemonTest(unittest.TestCase):
+class ScriptedDaemonTestCase(unittest.TestCase):
+    def send_welcome(self):
+        self.send_event("BHIq", 1, 1, 3, FAR_DEADLINE)
+
     def setUp(self):
         self.executor = ThreadPoolExecutor(1)
         self.addCleanup(self.executor.shutdown)
@@ -27,8 +31,8 @@ class ScriptedDaemonTest(unittest.TestCase):
             self.daemon, _ = listener.accept()
         self.addCleanup(self.daemon.close)
         self.daemon.settimeout(TIMEOUT)
-        self.assertEqual(self.read_request(), bytes([1, 1, 0, 1, 0]))
-        self.send_event("BHIq", 1, 1, 3, FAR_DEADLINE)
+        self.assertEqual(self.read_request(), bytes([1, 1, 0, 2, 0]))
+        self.send_welcome()
         self.client = client.result(TIMEOUT)
 
     def read_request(self):
@@ -46,7 +50,27 @@ class ScriptedDaemonTest(unittest.TestCase):
         self.send_event("B4sBBIQB", 2, self.read_request()[1:5], 0, 1, 42, 7, 0)
 
     def refuse_request(self, retry_milliseconds):
-        self.send_event("B4sBI", 3, self.read_request()[1:5], 3, retry_milliseconds)
+        self.send_event("B4sBI6s", 3, self.read_request()[1:5], 3, retry_milliseconds, b"node 2")
+
+
+class TimeNamespaceTest(ScriptedDaemonTestCase):
+    def read_daemon_clock(self):
+        return time.clock_gettime_ns(time.CLOCK_BOOTTIME) + DAEMON_CLOCK_OFFSET
+
+    def send_welcome(self):
+        self.send_event("BHIqqq", 1, 2, 3, 0, self.read_daemon_clock(), DAEMON_CLOCK_OFFSET)
+
+    def test_lease_expires_on_daemon_clock(self):
+        self.send_event("Bq", 9, self.read_daemon_clock() + TIMEOUT * 10**9)
+        self.assertFalse(self.client.is_suspended)
+        self.send_event("Bq", 9, self.read_daemon_clock())
+        wait_until(lambda: self.client.is_suspended, "the lease has expired")
+
+
+class ScriptedDaemonTest(ScriptedDaemonTestCase):
+    def test_allow_delegation_is_second_byte_of_flags(self):
+        self.start_acquisition(mode="PR", allow_delegation=True, read_value=True)
+        self.assertEqual(self.read_request()[9:], bytes([0x84, 0x01, 7, 3, 7, 0]) + b"/a")
 
     def test_grant_and_notification_wait_for_lease(self):
         reclaimed_grants = queue.SimpleQueue()
@@ -88,6 +112,7 @@ class ScriptedDaemonTest(unittest.TestCase):
         acquisition = self.start_acquisition(timeout=TIMEOUT)
         self.refuse_request(60_000)
         self.assertEqual(acquisition.exception(TIMEOUT).retry_after, 60)
+        self.assertIn("node 2", str(acquisition.exception()))
 
     def test_fatal_event_gives_reason(self):
         acquisition = self.start_acquisition()

@@ -1,0 +1,88 @@
+"""What the kernel's NFS client does to its caches when it grants and releases a lock."""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import functools
+import os
+import stat
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from ._errors import StorageError
+
+MISSING_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
+# After these the caller cannot use the file, and so none of its caches.
+_UNREACHABLE_ERRORS = (*MISSING_ERRORS, errno.ESTALE, errno.EACCES)
+
+_AT_FDCWD = -100
+_AT_STATX_FORCE_SYNC = 0x2000
+_STATX_BASIC_STATS = 0x7FF
+_STATX_SIZE = 256
+
+
+def revalidate_caches(directory: bytes, path: bytes) -> None:
+    """Discard the stale entries of `directory`, and the stale attributes and data of `path`."""
+    for target in (directory, path):
+        with _translate_errors("revalidate", target):
+            _fetch_attributes(target)
+    with _translate_errors("revalidate", path):
+        _use_regular_file(path, _discard_pages)
+
+
+def flush_file(path: bytes) -> None:
+    """Write the changes that any process of this machine has made to `path`."""
+    with _translate_errors("write the cached changes of", path):
+        _use_regular_file(path, os.fsync)
+
+
+@contextlib.contextmanager
+def _translate_errors(action: str, path: bytes) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno is None:  # from a signal handler, such as TimeoutError
+            raise
+        if error.errno not in _UNREACHABLE_ERRORS:
+            message = f"cannot {action} {os.fsdecode(path)!r}: {error.strerror}"
+            raise StorageError(error.errno, message) from error
+
+
+@functools.cache
+def _load_statx() -> Any:
+    import ctypes
+
+    return ctypes.CDLL(None, use_errno=True).statx
+
+
+def _fetch_attributes(path: bytes) -> None:
+    import ctypes
+
+    result = ctypes.create_string_buffer(_STATX_SIZE)
+    while _load_statx()(_AT_FDCWD, path, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, result) != 0:
+        if (number := ctypes.get_errno()) != errno.EINTR:
+            raise OSError(number, os.strerror(number))
+
+
+def _discard_pages(descriptor: int) -> None:
+    # Two writes within one tick of the server's clock can leave the attributes unchanged.
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+    try:  # That skips mapped pages, which the kernel revalidates at the start of any read.
+        os.pread(descriptor, 1, os.fstat(descriptor).st_size)
+    except OSError as error:
+        if error.errno != errno.EBADF:
+            raise
+
+
+def _use_regular_file(path: bytes, use: Callable[[int], None]) -> None:
+    if not stat.S_ISREG(os.stat(path).st_mode):
+        return
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    except PermissionError:
+        descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+    try:
+        use(descriptor)
+    finally:
+        os.close(descriptor)

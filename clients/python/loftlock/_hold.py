@@ -1,0 +1,244 @@
+"""One owner's acquisition of one lock object, from its first request to its release."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import math
+import os
+import sys
+import threading
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from . import _wire
+from ._client import create_locks_command, request_admin
+from ._coherence import revalidate_caches
+from ._connection import CANCEL_TIMEOUT, Connection, Request, list_holds
+from ._errors import (
+    LoftlockError,
+    MemoryLimitError,
+    SelfDeadlockError,
+    StorageError,
+    Timeout,
+    UnavailableError,
+)
+from ._grant import Grant
+from ._handle import LockRequest, wait_or_cancel
+from ._interrupts import mutex
+from ._options import LockOptions
+from ._path import Resolution, ResourceName
+from ._resource import Kind, Mode
+from ._steps import Steps, Wait
+
+if TYPE_CHECKING:
+    import asyncio
+
+# A waiting request looks for a holder that cannot release at intervals that double up to this.
+_MAX_CHECK_INTERVAL = 1.0
+_MIN_CHECK_INTERVAL = 0.001
+# A mount answers it once every earlier close(2) on any node has released its lock.
+_BARRIER_ATTRIBUTE = "system.loftlock.barrier"
+
+
+def get_current_task() -> asyncio.Task[Any] | None:
+    """Return the running asyncio task, without importing asyncio."""
+    module = sys.modules.get("asyncio")
+    get_loop = getattr(module, "_get_running_loop", None)  # Another thread may be importing it.
+    return module.current_task() if module and get_loop and get_loop() else None
+
+
+class Hold:
+    """The grants that one thread or task has through one lock object."""
+
+    def __init__(self, name: str, options: LockOptions, owner: object, is_async: bool) -> None:
+        """`owner` is a thread, a task, or None if all threads share the hold."""
+        self.name = name
+        self.options = options
+        self.owner = owner
+        self.is_async = is_async
+        self.thread = threading.current_thread()
+        # What the wait blocks. It is not the owner if that has started a task to acquire.
+        self._waiter = get_current_task() or self.thread
+        self.entries: list[object] = []  # the task, or None, of each nested acquisition
+        self.grants: list[Grant] = []  # in ascending order of kind
+        self.is_exposed = False  # the program has the grants, so any thread may release them
+        self.is_try = False
+        self.deadline = math.inf
+        self.poll_interval = options.poll_interval
+        self.cancel_check: Callable[[], bool] | None = None
+        self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
+        self.connection: Connection
+        self.resolution: Resolution
+
+    def has_grant(self) -> bool:
+        """Return whether a grant is not released. It may be lost."""
+        return not all([grant.is_released for grant in self.grants])  # noqa: C419 - faster
+
+    def has_owner_ended(self) -> bool:
+        """Return whether the owning thread or task has ended."""
+        owner: Any = self.owner
+        return owner is not None and (owner.done() if self.is_async else not owner.is_alive())
+
+    def acquire(
+        self, connection: Connection, resolve: Callable[[Hold, bool], Steps[Resolution]]
+    ) -> Steps[None]:
+        """Lock every name that `resolve` returns. After an exception, the caller calls abandon."""
+        self.connection = connection
+        options = self.options
+        self.grants = [Grant(connection, self.name, kind, options) for kind in options.modes]
+        resolution = self.resolution = yield from resolve(self, False)
+        try:
+            while len(self.requests) < len(resolution.names):
+                for name in resolution.names[len(self.requests) :]:
+                    yield from self._acquire_name(name)
+                if resolution.volume.is_cached:
+                    arguments = (resolution.directory, resolution.path)
+                    yield options.create_call(functools.partial(revalidate_caches, *arguments))
+                # The previous holder may have created or replaced the file.
+                if resolution.volume.shared_name or (resolution.path and self._has_waited()):
+                    resolution = yield from resolve(self, True)
+                    yield from self._adopt_resolution(resolution)
+        except LoftlockError:
+            yield from self._release_names(0)
+            raise
+        with mutex:
+            for index, grant in enumerate(self.grants):
+                grant._activate([request.handles[index] for request in self.requests], resolution)
+                connection.holds[grant] = self
+        resolution.pin = None  # The grants keep it.
+
+    def abandon(self) -> None:
+        """Withdraw every request, and release every lock without waiting."""
+        for request in self.requests:
+            request.abandon()
+        for grant in self.grants:
+            grant._forget()
+
+    def _has_waited(self) -> bool:
+        return any(request.handles[0].path & _wire.PATH_QUEUED for request in self.requests)
+
+    def _adopt_resolution(self, resolution: Resolution) -> Steps[None]:
+        """Keep the leading locks that `resolution` also needs, in their modes."""
+        previous, kept_count = self.resolution, 0
+        for held, needed in zip(previous.names, resolution.names):
+            if held[:2] != needed[:2]:
+                break
+            resolution.names[kept_count] = held
+            kept_count += 1
+        if kept_count and (previous.primary_index < kept_count or previous.names[0].is_intention):
+            resolution.primary_index = previous.primary_index
+        self.resolution = resolution
+        yield from self._release_names(kept_count)
+
+    def _release_names(self, kept_count: int) -> Steps[None]:
+        with mutex:
+            confirmations = []
+            for request in self.requests[kept_count:]:
+                confirmations += [handle.append_unlock(True) for handle in request.handles]
+                request.abandon()
+            del self.requests[kept_count:]
+        deadline = time.monotonic() + CANCEL_TIMEOUT
+        for confirmation in filter(None, confirmations):
+            yield Wait(self.connection, confirmation, deadline)
+
+    def _acquire_name(self, name: ResourceName) -> Steps[None]:
+        connection, mountpoint = self.connection, self.resolution.volume.loftlock_mountpoint
+        while True:
+            request = self._append_request(name)
+            interval = max(self.poll_interval, _MIN_CHECK_INTERVAL)
+            while (check_time := time.monotonic() + interval) < self.deadline:
+                if (yield Wait(connection, request, check_time)):
+                    break
+                if self.cancel_check is None:
+                    yield from self._check_self_deadlock(name)
+                    interval = min(2 * interval, _MAX_CHECK_INTERVAL)
+                elif self.cancel_check():
+                    self.deadline = 0
+            else:
+                if not (yield from wait_or_cancel(connection, request, self.deadline)):
+                    raise Timeout(self.name)
+            connection.check_open()
+            if request.handles:
+                return
+            self.requests.pop()
+            error = _wire.decode_failure(request.answer, self.name)
+            if isinstance(error, MemoryLimitError) and not self.is_try:
+                if (retry_time := time.monotonic() + error.retry_after) >= self.deadline:
+                    raise error
+                yield Wait(connection, Request(), retry_time)
+            elif isinstance(error, Timeout) and self.is_try and mountpoint:
+                # The holder may be a closed file, which the kernel reports asynchronously.
+                yield self.options.create_call(functools.partial(_wait_for_closes, mountpoint))
+                mountpoint = b""
+            else:
+                raise error
+
+    def _append_request(self, name: ResourceName) -> LockRequest:
+        connection, options = self.connection, self.options
+        header = [_wire.NO_MODE, _wire.NO_MODE, _wire.NO_MODE, len(name.lockspace)]
+        modes = []
+        for kind, mode in options.modes.items():
+            modes.append(name.select_mode(mode))
+            header[kind] = modes[-1]
+        listeners: list[Callable[[bytes], None]] = []
+        if options.has_callback:
+            listeners += [grant._run_callback for grant in self.grants]
+        request = LockRequest(connection, self.name, modes, listeners)
+        self.requests.append(request)
+        flags = options.flags | (_wire.FLAG_TRY if self.is_try else 0)
+        target = bytes(header) + name.lockspace + name.name
+        with mutex:
+            request.id = connection.allocate_id()
+            frame = _wire.encode_lock(request.id, options.owner, flags, target)
+            connection.append_request(request, frame)
+        return request
+
+    def _check_self_deadlock(self, name: ResourceName) -> Steps[None]:
+        """Raise SelfDeadlockError if an unlimited wait is for a holder that cannot release."""
+        if self.deadline < math.inf:
+            return
+        for grant, holder in list_holds():
+            reason, held_mode = holder._explain_inability_to_release(self), grant._get_mode(name)
+            if not reason or held_mode == Mode.NL or grant.kind not in self.options.modes:
+                continue
+            mode = name.select_mode(self.options.modes[grant.kind])
+            blocked_modes: list[Mode] = [held_mode]
+            if not held_mode.conflicts_with(mode):  # It may block a waiter that is ahead.
+                modes = yield from self._list_waiting_modes(name, grant.kind)
+                blocked_modes = list(filter(held_mode.conflicts_with, modes))
+            if any(map(mode.conflicts_with, blocked_modes)):
+                message = f"waiting for lock {self.name!r} would never end: {grant!r} {reason}"
+                raise SelfDeadlockError(message)
+
+    def _list_waiting_modes(self, name: ResourceName, kind: Kind) -> Steps[list[Mode]]:
+        """Return the modes that wait ahead of this process's first waiter, if it has one."""
+        command = create_locks_command(name.lockspace, name.name, kind)
+        modes: list[Mode] = []
+        with contextlib.suppress(UnavailableError):
+            dump = yield from request_admin(self.connection, command, _MAX_CHECK_INTERVAL)
+            for waiter in dump.get("waiting") or ():
+                if (waiter["node"], waiter["pid"]) == (self.connection.node, os.getpid()):
+                    return modes
+                modes.append(Mode.parse(waiter["mode"]))
+        return []
+
+    def _explain_inability_to_release(self, waiter: Hold) -> str:
+        owner = self.owner
+        if owner is None or self.options.on_blocking:
+            return ""
+        if owner is waiter._waiter or waiter._waiter in self.entries:
+            return "is held by the caller; reuse that lock object, or pass is_singleton=True"
+        if self.thread is waiter.thread and not waiter.is_async:
+            return "is held by this thread; in asyncio tasks, use `async with`"
+        if self.has_owner_ended() and not self.is_exposed:
+            return f"is held by {owner!r}, which ended without releasing it"
+        return ""
+
+
+def _wait_for_closes(mountpoint: bytes) -> None:
+    try:
+        os.getxattr(mountpoint, _BARRIER_ATTRIBUTE)
+    except OSError as error:
+        raise StorageError(error.errno, error.strerror, mountpoint) from error

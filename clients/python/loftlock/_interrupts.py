@@ -1,0 +1,38 @@
+"""Tools for code that an exception from a signal handler can interrupt after any bytecode.
+
+Every state change in this package is idempotent, or is one call of run_atomically. On Python 3.9
+an interrupt can also skip the exit of a `with` block, so _steps.py releases the mutex after one.
+"""
+
+from __future__ import annotations
+
+import collections
+import functools
+import itertools
+import os
+import threading
+
+# Guards every connection and lock of the process. No blocking call is made under it.
+mutex = threading.RLock()
+is_mutex_owned = mutex._is_owned  # type: ignore[attr-defined]
+
+# Runs an iterator of built-in functions to its end without executing bytecode.
+exhaust_iterator = collections.deque[object](maxlen=0).extend
+
+
+def run_atomically(*calls: tuple[object, ...]) -> None:
+    """Make `calls`, each a built-in function and its arguments, with no signal handler between."""
+    exhaust_iterator(map(functools.partial.__call__, itertools.starmap(functools.partial, calls)))
+
+
+def check_not_nested() -> None:
+    """Raise RuntimeError if this thread was interrupted while it held the mutex."""
+    if is_mutex_owned():
+        raise RuntimeError("a signal handler or finalizer interrupted another loftlock call")
+
+
+os.register_at_fork(
+    before=mutex.acquire,
+    after_in_parent=mutex.release,
+    after_in_child=mutex._at_fork_reinit,  # type: ignore[attr-defined]
+)

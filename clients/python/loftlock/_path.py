@@ -1,0 +1,174 @@
+"""Resolving a path to the resource names of its file; see docs/paths.md."""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import fcntl
+import os
+import resource
+import stat
+import time
+from typing import NamedTuple
+
+from ._coherence import MISSING_ERRORS
+from ._errors import StorageError
+from ._resource import Mode, clean_path, encode_name
+from ._volume import Volume, find_volume, list_blocking_mountpoints
+
+_MAX_SYMLINK_COUNT = 40  # the kernel's limit
+_INTENTION_MODES = {Mode.PR: Mode.CR, Mode.PW: Mode.CW, Mode.EX: Mode.CW}
+_NO_VOLUME = Volume(b"", b"")
+
+
+class ResourceName(NamedTuple):
+    """One of the names of a lock."""
+
+    lockspace: bytes
+    name: bytes
+    # The relative path of an existing file is locked in a weaker mode. That conflicts with callers
+    # that use it as an opaque name, but not with those that mean a file in another directory.
+    is_intention: bool = False
+
+    def select_mode(self, mode: Mode) -> Mode:
+        """Return the mode in which to lock this name, to lock its file in `mode`."""
+        return _INTENTION_MODES.get(mode, mode) if self.is_intention else mode
+
+
+class Resolution:
+    """What a lock's name refers to at one moment."""
+
+    __slots__ = ("directory", "names", "path", "pin", "primary_index", "volume")
+
+    def __init__(self, names: list[ResourceName], path: bytes = b"") -> None:
+        self.names = names  # in locking order
+        self.primary_index = 0  # of the name that has the value block
+        self.path = path  # absolute, without symbolic links
+        self.directory = b""  # the nearest existing one above `path`
+        self.volume = _NO_VOLUME
+        self.pin: _InodePin | None = None
+
+
+class _InodePin:
+    """While it exists, the inode number of a removed file is not given to another file."""
+
+    _descriptor = -1
+
+    def __init__(self, path: bytes) -> None:
+        # A missing pin can cause only a needless conflict, so it yields to the program's files.
+        with contextlib.suppress(OSError):
+            descriptor = os.open(path, os.O_PATH)
+            if descriptor > resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2:
+                os.close(descriptor)
+                return
+            self._identity = os.fstat(descriptor)
+            self._descriptor = descriptor
+
+    def __del__(self) -> None:
+        try:  # The program may have closed the descriptor, and reused its number.
+            is_path = fcntl.fcntl(self._descriptor, fcntl.F_GETFL) & os.O_PATH
+            if is_path and os.path.samestat(os.fstat(self._descriptor), self._identity):
+                os.close(self._descriptor)
+        except (OSError, ValueError, AttributeError):  # The last is for the interpreter's exit.
+            pass
+
+
+class _LookupWouldBlockError(Exception):
+    pass
+
+
+def resolve_path(
+    path: bytes, lockspace: bytes, is_locked: bool, may_block: bool = True
+) -> Resolution | None:
+    """Return the names of `path`, or None if it is not on a local disk and not `may_block`."""
+    try:
+        return _resolve_names(path, lockspace, is_locked, may_block)
+    except _LookupWouldBlockError:
+        return None
+    except OSError as error:
+        if error.errno is None:  # from a signal handler, such as TimeoutError
+            raise
+        message = (
+            f"cannot identify the file {os.fsdecode(path)!r}: "
+            f"{os.fsdecode(error.filename or '.')!r}: {error.strerror}; "
+            "to lock a name that is not a file, use Lock"
+        )
+        raise StorageError(error.errno, message) from error
+
+
+def _resolve_names(path: bytes, lockspace: bytes, is_locked: bool, may_block: bool) -> Resolution:
+    prefixes, stats = _walk_path(
+        path, frozenset() if may_block else list_blocking_mountpoints(int(time.monotonic()))
+    )
+    exists, parent_depth = len(stats) == len(prefixes), len(prefixes) - 1
+    resolved = ResourceName(lockspace, encode_name(prefixes[-1]) if prefixes else b"/")
+    resolution = Resolution([resolved], resolved.name)
+    names = resolution.names
+    if path != resolved.name and (typed_name := clean_path(path)) != resolved.name:
+        is_relative = not typed_name.startswith(b"/")
+        typed = ResourceName(lockspace, typed_name, is_relative and exists)
+        names.insert(0 if is_relative or typed_name < resolved.name else 1, typed)
+        resolution.primary_index = names.index(resolved if typed.is_intention else typed)
+    if not stats:  # Only the root directory exists, and the path says everything.
+        return resolution
+    deepest = stats[-1]
+    volume = resolution.volume = find_volume(deepest.st_dev, resolved.name, lockspace)
+    resolution.directory = prefixes[min(len(stats), parent_depth) - 1] if parent_depth else b"/"
+    if volume.shared_name:
+        names.append(ResourceName(volume.lockspace, encode_name(volume.shared_name)))
+    if 0 < parent_depth <= len(stats) and stats[parent_depth - 1].st_dev == deepest.st_dev:
+        entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
+        names.append(ResourceName(volume.lockspace, volume.prefix + entry))
+    if exists:
+        names.append(
+            ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, deepest.st_ino))
+        )
+        # A waiter's pin would make NFS keep a file that the holder removes.
+        if is_locked or not volume.shared_name:
+            resolution.pin = _InodePin(resolved.name)
+    return resolution
+
+
+def _walk_path(
+    path: bytes, excluded_mountpoints: frozenset[bytes]
+) -> tuple[list[bytes], list[os.stat_result]]:
+    """Follow every link, even a dangling one. Return each prefix, and the existing ones' status."""
+    if not path.startswith(b"/"):
+        path = os.getcwdb() + b"/" + path
+    pending = path.split(b"/")[::-1]
+    prefixes: list[bytes] = []
+    stats: list[os.stat_result] = []
+    symlink_count = 0
+    while pending:
+        component = pending.pop()
+        if component in (b"", b"."):
+            continue
+        if component == b"..":
+            del prefixes[-1:], stats[len(prefixes) :]
+            continue
+        prefix = (prefixes[-1] if prefixes else b"") + b"/" + component
+        prefixes.append(prefix)
+        if len(stats) < len(prefixes) - 1:
+            continue
+        if excluded_mountpoints and not excluded_mountpoints.isdisjoint((b"/", prefix)):
+            raise _LookupWouldBlockError
+        try:
+            status = os.lstat(prefix)
+            if not stat.S_ISLNK(status.st_mode):
+                stats.append(status)
+                continue
+            target = os.readlink(prefix)
+        except OSError as error:
+            if error.errno in MISSING_ERRORS:
+                continue
+            if error.errno != errno.EINVAL:
+                raise
+            target = component  # The link was replaced, so look it up again.
+        symlink_count += 1
+        if symlink_count > _MAX_SYMLINK_COUNT:
+            raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), prefix)
+        prefixes.pop()
+        pending += target.split(b"/")[::-1]
+        if target.startswith(b"/"):
+            prefixes, stats = [], []
+    return prefixes, stats

@@ -1,0 +1,181 @@
+"""Operations that are written once, and run in a thread or in an asyncio task.
+
+An operation is a generator that yields each blocking step, and is sent the step's result. After
+an interrupt or a cancellation it is closed, and cleans up without waiting.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import select
+import threading
+import time
+import weakref
+from collections.abc import Callable, Generator
+from typing import TYPE_CHECKING, Any, TypeVar, Union
+
+from ._connection import LEADER_TIMEOUT, Connection, Request, recover_connections
+from ._interrupts import check_not_nested, mutex
+
+if TYPE_CHECKING:  # Importing asyncio would triple the time that importing this package takes.
+    import asyncio
+    from concurrent.futures import Executor
+
+_ResultT = TypeVar("_ResultT")
+
+
+class _LoopReader:
+    """Makes an event loop read a connection for LEADER_TIMEOUT, which saves waking a thread."""
+
+    def __init__(self, connection: Connection, loop: asyncio.AbstractEventLoop) -> None:
+        self._connection = connection
+        self._loop = loop
+        # The loop must not watch the socket's own number, which another thread may close.
+        self._epoll = select.epoll()
+        self._epoll.register(connection.get_descriptor(), select.EPOLLIN)
+        loop.add_reader(self._epoll, connection.read_events)
+        loop.call_later(LEADER_TIMEOUT, self._stop_reading)
+        _loop_readers[connection, id(loop)] = self
+
+    def _stop_reading(self) -> None:
+        del _loop_readers[self._connection, id(self._loop)]
+        self._loop.remove_reader(self._epoll)
+        self._epoll.close()
+        self._connection.leading_tasks.clear()
+        self._connection.read_events()
+
+
+# Only its timer refers to a reader, so closing the loop frees it.
+_loop_readers: weakref.WeakValueDictionary[object, _LoopReader] = weakref.WeakValueDictionary()
+
+
+class Wait:
+    """A step that sends the output, and returns whether `request` is done before `deadline`."""
+
+    __slots__ = ("connection", "deadline", "request")
+
+    def __init__(self, connection: Connection, request: Request, deadline: float) -> None:
+        self.connection = connection
+        self.request = request
+        self.deadline = deadline
+
+    def run(self) -> bool:
+        """Block the thread."""
+        return self.connection.wait_for_answer(self.request, self.deadline)
+
+    async def run_async(self, loop: asyncio.AbstractEventLoop) -> bool:
+        """Suspend the task."""
+        connection, request, future = self.connection, self.request, loop.create_future()
+        thread = threading.get_ident()
+
+        def finish_wait() -> None:
+            if not future.done():
+                future.set_result(None)
+
+        def wake_task() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop is closed.
+                if threading.get_ident() == thread:
+                    finish_wait()
+                else:
+                    loop.call_soon_threadsafe(finish_wait)
+
+        with mutex:
+            if request.is_done:
+                return True
+            request.wakers.append(wake_task)
+            if connection.output and not connection.close_reason:  # An answer is likely soon.
+                if (connection, id(loop)) not in _loop_readers:
+                    with contextlib.suppress(OSError):  # The reader thread takes over.
+                        _LoopReader(connection, loop)
+                connection.leading_tasks.add(self)
+            connection.flush_output()
+        remaining = self.deadline - time.monotonic()
+        timer = loop.call_later(remaining, finish_wait) if remaining < math.inf else None
+        try:
+            await future
+        finally:
+            request.wakers.remove(wake_task)
+            if self in connection.leading_tasks:
+                with mutex:
+                    connection.leading_tasks.discard(self)
+                    connection.flush_output()
+            if timer:
+                timer.cancel()
+        return request.is_done
+
+
+class Call:
+    """A step that calls `function`, which may block in the file system."""
+
+    __slots__ = ("executor", "function", "is_inline", "is_shielded")
+
+    def __init__(
+        self,
+        function: Callable[[], object],
+        executor: Executor | None = None,
+        is_inline: bool = False,
+        is_shielded: bool = False,
+    ) -> None:
+        """A task uses `executor` unless `is_inline`. If `is_shielded`, its cancellation waits."""
+        self.function = function
+        self.executor = executor
+        self.is_inline = is_inline
+        self.is_shielded = is_shielded
+
+    def run(self) -> object:
+        """Block the thread."""
+        return self.function()
+
+    async def run_async(self, loop: asyncio.AbstractEventLoop) -> object:
+        """Suspend the task."""
+        import asyncio
+
+        if self.is_inline:
+            return self.function()
+        future = loop.run_in_executor(self.executor, self.function)
+        try:
+            return await (asyncio.shield(future) if self.is_shielded else future)
+        except asyncio.CancelledError:
+            while not future.done():
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.wait([future])
+            raise
+
+
+Steps = Generator[Union[Wait, Call], Any, _ResultT]
+
+
+def run_steps(steps: Steps[_ResultT]) -> _ResultT:
+    """Run an operation in this thread and return its result."""
+    check_not_nested()
+    try:
+        result = None
+        while True:
+            result = steps.send(result).run()
+    except StopIteration as stop:
+        return stop.value  # type: ignore[no-any-return]
+    except BaseException:
+        steps.close()
+        recover_connections()
+        raise
+
+
+async def run_steps_async(steps: Steps[_ResultT]) -> _ResultT:
+    """Run an operation in this task and return its result."""
+    import asyncio
+
+    loop = asyncio.get_running_loop()
+    try:
+        result = None
+        while True:
+            result = await steps.send(result).run_async(loop)
+    except StopIteration as stop:
+        return stop.value  # type: ignore[no-any-return]
+    except GeneratorExit:  # The garbage collector may close a task amid another call.
+        steps.close()
+        raise
+    except BaseException:
+        steps.close()
+        recover_connections()
+        raise

@@ -1,0 +1,111 @@
+import os
+import tempfile
+from pathlib import Path
+
+import loftlock
+from loftlock import FileLock, Lock, Mode, Timeout
+
+from .support import TIMEOUT, ClusterTestCase
+
+CONFLICT_STATUS = 9
+
+
+class PathTest(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        directory = tempfile.TemporaryDirectory(suffix=" with space")
+        self.addCleanup(directory.cleanup)
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(directory.name)
+        self.root = os.getcwd()
+        for path in ("a/v2", "b"):
+            os.makedirs(path)
+        for path in ("a/comp", "b/comp"):
+            Path(path).touch()
+        os.symlink("a", "current")
+        os.symlink(f"{self.root}/a/v2", "latest")
+        os.symlink("../a/missing", "b/dangling")
+        os.link("a/comp", "b/hard")
+
+    def is_path_available(self, path, lock_type=FileLock, **options):
+        try:
+            with lock_type(path, 0, client=self.second, **options):
+                return True
+        except Timeout:
+            return False
+
+    def assert_conflict(self, path, expected):
+        """Try `path` through FileLock and through `loftlock run`."""
+        self.assertEqual(self.is_path_available(path), not expected, path)
+        status = self.cluster.run_command("run", f"-nE{CONFLICT_STATUS}", path, "true")
+        self.assertEqual(status, CONFLICT_STATUS if expected else 0, path)
+
+    def test_spellings_of_one_file_conflict(self):
+        for held, spellings in {
+            "a/comp": [f"{self.root}/current/comp", "latest/../comp", "b/hard"],
+            "b/dangling": ["current/missing"],
+            "current/new/deep": [f"{self.root}/a/new/deep"],
+        }.items():
+            with self.subTest(held), FileLock(held, client=self.first):
+                for spelling in spellings:
+                    self.assert_conflict(spelling, True)
+                self.assert_conflict("b/comp", False)
+                self.assertFalse(self.is_path_available(held, Lock))
+        self.assertEqual(sorted(os.listdir("a")), ["comp", "v2"])
+
+    def test_relative_name_is_cluster_wide_unless_it_is_a_file(self):
+        os.chdir("a")
+        with FileLock("comp", client=self.first), FileLock("job", client=self.first):
+            os.chdir("../b")
+            self.assert_conflict("comp", False)
+            self.assert_conflict("job", True)
+
+    def test_sequence_rises_across_spellings(self):
+        sequences = []
+        for path, client in [("a/comp", self.first), ("b/hard", self.second)] * 10:
+            with FileLock(path, client=client) as lock:
+                sequences.append(lock.sequence)
+        self.assertEqual(sequences, sorted(set(sequences)))
+
+    def test_conversion_covers_every_spelling_or_none(self):
+        with FileLock("a/comp", mode=Mode.PR, client=self.first) as lock:
+            with FileLock("b/hard", mode=Mode.PR, client=self.second):
+                self.assertRaises(Timeout, lock.grant.convert, Mode.EX, 0)
+            self.assertEqual(lock.grant.mode, Mode.PR)
+            for mode in (Mode.PR, Mode.EX, Mode.CW, Mode.PR, Mode.NL):
+                if mode != lock.grant.mode:
+                    lock.grant.convert(mode, TIMEOUT)
+                for path in ("a/comp", "b/hard"):
+                    expected = mode in (Mode.PR, Mode.NL)
+                    self.assertEqual(self.is_path_available(path, mode=Mode.PR), expected)
+
+    def test_waiter_for_another_spelling_notifies_holder(self):
+        FileLock(
+            "a/comp", client=self.first, on_blocking=lambda grant, _: grant.release()
+        ).acquire()
+        with FileLock("b/hard", TIMEOUT, client=self.second) as lock:
+            self.assertTrue(lock.is_locked)
+
+    def test_waiter_locks_file_that_holder_created(self):
+        self.name = f"{self.root}/a/missing"
+        with FileLock(self.name, client=self.first):
+            waiter = self.executor.submit(FileLock(self.name, TIMEOUT, client=self.first).acquire)
+            self.wait_for_entries(1, 1)
+            os.link("b/comp", self.name)
+        waiter.result(TIMEOUT)
+        self.assert_conflict("b/comp", True)
+
+    def test_release_closes_descriptor(self):
+        descriptor_count = len(os.listdir("/proc/self/fd"))
+        with FileLock("b/comp", client=self.first) as lock:
+            grant = lock.grant
+            os.remove("b/comp")
+            Path("b/unrelated").touch()  # ext4 gives it the inode number that was freed last.
+            self.assert_conflict("b/unrelated", False)
+        self.assertTrue(grant.is_released)
+        self.assertLessEqual(len(os.listdir("/proc/self/fd")), descriptor_count)
+
+    def test_unresolvable_path_names_cause_and_alternative(self):
+        os.symlink("loop", "loop")
+        with self.assertRaisesRegex(loftlock.StorageError, "symbolic links.*use Lock"):
+            FileLock("loop/a", client=self.first).acquire()
