@@ -83,3 +83,23 @@ Medians of 300 interleaved runs on 2 vCPUs, at a load average near 40. None was 
 | `GOMAXPROCS=1` for the supervisor, which a blocking `exec` forbids | 15.0 ms |
 | A stripped executable, as in the Debian package | 15.1 ms |
 | No `CPUID` instructions, which needs a build tag or another hash library | 14.8 ms |
+
+## Removing the launcher
+
+The outer process no longer runs from `init`, and is now called the frontend. With that went the supervisor's `GOMAXPROCS=2`, its
+reduced command tree, and the ban on importing `bytes`. Medians of 300 interleaved runs on an existing file, on 32 vCPUs:
+
+| Version | Load average 4 | Load average 200 | Page faults |
+|---|---|---|---|
+| With the launcher | 18.8 ms | 37.7 ms | 1,078 |
+| Without it, by itself | 22.4 ms | 43.9 ms | 1,501 |
+| Also resolving the path and locking three names | | 49.1 ms | 1,612 |
+| That, linked statically with cgo | | 48.5 ms | 1,443 |
+| `flock FILE true` | 4.8 ms | 9.8 ms | 153 |
+
+## Ignored signals
+
+Under flock(1) a command inherits every ignored signal, but the Go runtime installs its handlers before any Go code runs, and
+`signal.Ignored` knows only SIGHUP and SIGINT. The runtime's own copy is a private symbol. The parent's `SigIgn` mask is wrong
+for an interactive shell or Python, which ignore signals and restore them for children. So a C constructor records the mask,
+and a build without cgo passes on only those two.
