@@ -74,6 +74,12 @@ func (c *Client) AcknowledgeFence(ctx context.Context, node uint32) error {
 	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminFenceAck, Node: node}, nil)
 }
 
+// RemoveVoter passes the vote of node, whose daemon was stopped, to a running
+// member if there is one. It is an operator command.
+func (c *Client) RemoveVoter(ctx context.Context, node uint32) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminRemoveVoter, Node: node}, nil)
+}
+
 // MoveGroup makes node the master of the group that contains target. It is an operator command.
 func (c *Client) MoveGroup(ctx context.Context, target Resource, node uint32) error {
 	return c.remasterGroup(ctx, wire.RemasterMove, target, node)

@@ -136,6 +136,10 @@ func printInitResult(output io.Writer, nodes []provision.Node) error {
 		fmt.Fprintf(table, "\nThe cluster was created with one node, which admits no other until its seeds name one.\n"+
 			"Add %q to seeds on %s and in %s, and restart that node.\n", first.Config.Address, seeds[0], provision.TemplateFileName)
 	}
+	if first.IsVoter && (len(nodes) == 1 || !nodes[1].IsVoter) {
+		fmt.Fprintf(table, "\nNode %d is the only voter. While it is stopped or down, no node grants a lock, and\n"+
+			"`loftlock fence ack` cannot replace it. Three nodes with three voters tolerate a failure.\n", first.Config.Node)
+	}
 	if !filepath.IsAbs(first.Config.DataDirectory) {
 		fmt.Fprintf(table, "\nStart each node like this:\n  loftlock serve --config %s\n", filepath.Join(first.Directory, config.FileName))
 		return table.Flush()

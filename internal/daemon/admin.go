@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	operatorCommands = []string{wire.AdminDrain, wire.AdminFenceAck, wire.AdminRemaster}
+	operatorCommands = []string{wire.AdminDrain, wire.AdminFenceAck, wire.AdminRemaster, wire.AdminRemoveVoter}
 
 	errNotOperator = errors.New("this command needs root, the daemon's user or a member of socket.operator_group")
 	errNotJoined   = errors.New("the node has not joined the cluster")
@@ -116,6 +116,8 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			return struct{}{}, d.runner.AcknowledgeFence(ctx, request.Node)
 		})
+	case wire.AdminRemoveVoter:
+		call.finishAsync(func(ctx context.Context) (any, error) { return struct{}{}, d.runner.RemoveVoter(ctx, request.Node) })
 	case wire.AdminRemaster:
 		d.remaster(call, &request)
 	default:

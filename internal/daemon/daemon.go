@@ -69,6 +69,8 @@ type Daemon struct {
 	// busySince is the start of the loop's current iteration, or zero while it waits.
 	busySince  atomic.Int64
 	loadReport atomic.Pointer[view.LoadReport]
+	// pendingLeaseCount is the number of lease deadlines that the loop has yet to apply.
+	pendingLeaseCount atomic.Int32
 
 	mutex sync.Mutex
 	loopState

@@ -73,8 +73,9 @@ func (d *Daemon) startDrain() {
 			client.failDeferredRequests(wire.StatusUnavailable, errDraining)
 		}
 	}
+	isShutdown := d.drain.releaseDeadline != 0
 	d.goroutines.Go(func() {
-		if cause := d.runDrain(); !errors.Is(cause, errDrainCanceled) {
+		if cause := d.runDrain(isShutdown); !errors.Is(cause, errDrainCanceled) {
 			d.stop(cause)
 			return
 		}
@@ -121,8 +122,12 @@ func (d *Daemon) finishCancellation() {
 }
 
 // runDrain runs outside the loop, and returns the reason for stopping.
-func (d *Daemon) runDrain() error {
-	d.runner.Drain()
+func (d *Daemon) runDrain(isShutdown bool) error {
+	if isShutdown {
+		d.runner.Stop()
+	} else {
+		d.runner.Drain()
+	}
 	for isLeaving := false; !isLeaving; {
 		var failure error
 		if err := d.runInline(func() { failure = d.advanceDrain(); isLeaving = d.drain.isLeaving }); err != nil {
@@ -138,12 +143,17 @@ func (d *Daemon) runDrain() error {
 		ctx, cancel := context.WithTimeout(d.ctx, timeout)
 		leaveError := d.runner.Leave(ctx)
 		cancel()
-		if leaveError != nil {
+		canFinish := leaveError != nil && d.ctx.Err() == nil && d.runner.CanFinishLeaving()
+		if canFinish {
+			d.logger.Info("waiting for the coordinator, or for draining members that need this voter")
+		} else if leaveError != nil {
 			d.logger.Warn("cannot leave the cluster", "error", leaveError)
 			time.Sleep(drainPollInterval)
 		}
 		err := d.runInline(func() {
-			if isFinished = leaveError == nil || d.drain.releaseDeadline != 0; isFinished {
+			mayWait := canFinish && d.now < d.drain.releaseDeadline+holderExitTimeout+leaveTimeout
+			isFinished = leaveError == nil || d.drain.releaseDeadline != 0 && !mayWait
+			if isFinished {
 				d.finishDrain(leaveError)
 			}
 		})

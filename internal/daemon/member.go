@@ -32,13 +32,14 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			Fence:                   d.fencing.config,
 			Logger:                  d.logger,
 			GetLoadReport:           d.getLoadReport,
+			IsIdle:                  d.isIdle,
 			GetStallDuration:        d.getStallDuration,
 			ListStoppedIncarnations: d.registry.ListStoppedIncarnations,
 		},
 		DataDirectory:  d.config.DataDirectory,
 		Dial:           d.dialMembership,
 		OnView:         func(next *view.View) { d.post(func() { d.applyView(next) }) },
-		OnLease:        func(deadline time.Duration) { d.post(func() { d.applyLease(deadline) }) },
+		OnLease:        d.postLease,
 		OnClusterLoad:  func(load view.ClusterLoad) { d.post(func() { d.applyClusterLoad(load) }) },
 		OnPolicyPaused: func(isPaused bool) { d.post(func() { d.applyPolicyPaused(isPaused) }) },
 		OnEvent:        func(event wire.MembershipEvent) { d.post(func() { d.notifyWatchers(event) }) },
@@ -111,6 +112,23 @@ func (d *Daemon) applyView(next *view.View) {
 	d.engine, d.view = created, next
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
+}
+
+func (d *Daemon) postLease(deadline time.Duration) {
+	d.pendingLeaseCount.Add(1)
+	d.post(func() {
+		d.applyLease(deadline)
+		d.pendingLeaseCount.Add(-1)
+	})
+}
+
+// isIdle implements membership.Config.IsIdle. It never waits for the loop.
+func (d *Daemon) isIdle() bool {
+	if !d.mutex.TryLock() {
+		return false
+	}
+	defer d.mutex.Unlock()
+	return d.pendingLeaseCount.Load() == 0 && d.leaseDeadline == 0 && len(d.listHolders()) == 0
 }
 
 func (d *Daemon) applyLease(deadline time.Duration) {

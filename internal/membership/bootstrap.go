@@ -10,8 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
-// recoveryEpochMargin covers a lost cluster whose epoch ran ahead of the wall
-// clock, and a recovering node whose clock is up to three days slow.
+// recoveryEpochMargin is the number of lost views that Recover allows for if the known epoch is ahead of the wall clock.
 const recoveryEpochMargin = 1 << 16
 
 // ErrStateExists is returned by Bootstrap for a data directory that already belongs to a cluster.
@@ -34,7 +33,11 @@ type BootstrapConfig struct {
 // NewInitialState returns the disk contents with which config.Node starts. It
 // returns nil for a node that is not one of config.Voters.
 func NewInitialState(config BootstrapConfig) (*StoredState, error) {
-	return newStoredState(config, 1, 0)
+	initial, err := newStoredState(config, 1, 0)
+	if initial != nil {
+		initial.provenance = provenanceCurrent
+	}
+	return initial, err
 }
 
 func newStoredState(config BootstrapConfig, generation, epoch uint32) (*StoredState, error) {
@@ -75,8 +78,8 @@ func Bootstrap(dataDirectory string, config BootstrapConfig) error {
 	if initial == nil {
 		return err
 	}
-	return replaceStoredState(dataDirectory, func(stored *StoredState) (*StoredState, error) {
-		if stored != nil {
+	return replaceStoredState(dataDirectory, func(stored *StoredState, isDamaged bool) (*StoredState, error) {
+		if stored != nil || isDamaged {
 			return nil, fmt.Errorf("%s: %w", dataDirectory, ErrStateExists)
 		}
 		return initial, nil
@@ -85,6 +88,7 @@ func Bootstrap(dataDirectory string, config BootstrapConfig) error {
 
 // RecoverConfig describes the cluster that Recover creates.
 type RecoverConfig struct {
+	// ClusterID applies only if the disk has none.
 	ClusterID string
 	// Self becomes the only voter. Further ones are appointed up to VoterCount, which defaults to 3.
 	Self        Peer
@@ -98,16 +102,16 @@ type RecoverConfig struct {
 // NewRecoveredState returns the disk contents with which config.Self starts a
 // new generation of the cluster. stored is the node's present state, or nil.
 func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.Time) (*StoredState, error) {
-	floor, isPlausible := getEpochFloor(wallTime)
-	if !isPlausible {
+	if _, isPlausible := getEpochFloor(wallTime); !isPlausible {
 		return nil, fmt.Errorf("the wall clock reads %s, which gives no safe epoch: set it first", wallTime.Format(time.RFC3339))
 	}
-	epoch := max(floor, config.MinEpoch)
+	epoch := config.MinEpoch
 	if stored != nil {
-		if err := stored.checkOwner(config.ClusterID, config.Self.Node); err != nil {
+		if err := stored.checkOwner(config.Self.Node); err != nil {
 			return nil, err
 		}
-		epoch = max(epoch, stored.Epoch, stored.Generation)
+		config.ClusterID = cmp.Or(stored.ClusterID, config.ClusterID)
+		epoch = max(epoch, stored.Epoch, stored.Generation+1)
 		if stored.Log != nil && stored.Log.State != nil {
 			epoch = max(epoch, stored.Log.State.Epoch)
 		}
@@ -115,7 +119,7 @@ func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.
 	if epoch >= view.MaxEpoch-2*recoveryEpochMargin {
 		return nil, fmt.Errorf("epoch %d is too close to the limit of %d", epoch, view.MaxEpoch)
 	}
-	epoch += recoveryEpochMargin
+	epoch = boundLostEpochs(wallTime, epoch, recoveryEpochMargin)
 	return newStoredState(BootstrapConfig{
 		ClusterID: config.ClusterID, Node: config.Self.Node, Voters: []Peer{config.Self},
 		VoterCount: cmp.Or(config.VoterCount, 3), GroupDigits: config.GroupDigits, ShardCount: config.ShardCount,
@@ -127,7 +131,7 @@ func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.
 // members, and returns the epoch that all new views exceed. It fences nobody:
 // the operator must have stopped every daemon and every lock holder.
 func Recover(dataDirectory string, config RecoverConfig) (epoch uint32, err error) {
-	err = replaceStoredState(dataDirectory, func(stored *StoredState) (*StoredState, error) {
+	err = replaceStoredState(dataDirectory, func(stored *StoredState, _ bool) (*StoredState, error) {
 		recovered, err := NewRecoveredState(stored, config, time.Now())
 		if err == nil {
 			epoch = recovered.Epoch
@@ -137,17 +141,21 @@ func Recover(dataDirectory string, config RecoverConfig) (epoch uint32, err erro
 	return epoch, err
 }
 
-func replaceStoredState(dataDirectory string, replace func(*StoredState) (*StoredState, error)) (err error) {
+// replaceStoredState saves the result of replace, which gets nil for an empty or damaged disk.
+func replaceStoredState(
+	dataDirectory string, replace func(stored *StoredState, isDamaged bool) (*StoredState, error),
+) (err error) {
 	storage, err := openFileStorage(dataDirectory)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	stored, err := storage.Load()
-	if err != nil {
+	isDamaged := errors.Is(err, errDamaged)
+	if err != nil && !isDamaged {
 		return err
 	}
-	if stored, err = replace(stored); err != nil {
+	if stored, err = replace(stored, isDamaged); err != nil {
 		return err
 	}
 	return storage.Save(stored)

@@ -16,6 +16,10 @@ import (
 //  2. had as many of them store a term of at least M+2, which ends every
 //     election and commit that could still count its forgotten messages;
 //  3. adopted that term and the best of their logs.
+//
+// A voter whose disk has a good provenance needs none of that, but still tries
+// it for a short time, which exposes a block-level snapshot. Then it counts its
+// own disk, so that a majority of the voters is enough.
 type catchUp struct {
 	*Machine
 	// self is the latest known appointment of this node.
@@ -31,6 +35,14 @@ type catchUp struct {
 	// minTerm is M+2, computed from the reports of minTermSources.
 	minTerm        uint64
 	minTermSources map[uint64]uint64
+
+	// currentTerms is the part of terms from disks that cannot be old.
+	currentTerms map[uint64]uint64
+
+	// trustTime is when this voter's own disk begins to count, if its provenance allows that.
+	trustTime time.Duration
+	// witnessedPosition is the latest that any node has reported.
+	witnessedPosition position
 
 	// diskCheck is set while the best log says that this node was the only voter.
 	diskCheck *diskCheck
@@ -66,6 +78,7 @@ func (m *Machine) canServeAs(v *voter) bool {
 // time the voters' disks know that they do not need it. Old logs that stayed
 // could help a stale voter to revive an obsolete group.
 func (m *Machine) retireVoter(version uint64) {
+	m.hasLostVote = m.hasLostVote || m.replica != nil && m.member.id != 0 && getAppointmentVersion(m.replica.id) <= version
 	if log := m.exportLog(); log != nil {
 		if getAppointmentVersion(log.VoterID) <= m.retiredVersion && version > m.retiredVersion {
 			m.stopCoordinator()
@@ -84,12 +97,16 @@ func (m *Machine) hasRetired(voterID uint64) bool {
 func (m *Machine) startReplica(log *raftLog) {
 	m.stopCoordinator()
 	m.replica, m.catchUp, m.idleLog = newReplica(m, log), nil, nil
+	m.provenance = provenanceCurrent
 	m.disk.requestWrite()
 	m.logger.Info("serving as a voter", "term", log.Term, "log_index", log.getLastIndex())
 }
 
 func (m *Machine) startCatchUp(self voter, contacts []voter) {
-	m.catchUp = &catchUp{Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}}
+	m.catchUp = &catchUp{
+		Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}, currentTerms: map[uint64]uint64{},
+		trustTime: m.now + m.timing.renewal,
+	}
 	if m.idleLog != nil {
 		m.catchUp.considerLog(m.idleLog)
 	}
@@ -146,8 +163,9 @@ func (c *catchUp) listVoters() []voter {
 }
 
 // meetsEveryQuorum reports whether the other voters that have at least minTerm
-// in terms include a member of every quorum of every configuration.
-func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64) bool {
+// in terms include a member of every quorum of every configuration. With
+// countsSelf, this voter is one of them.
+func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64, countsSelf bool) bool {
 	for _, voters := range c.listConfigurations() {
 		var otherCount, answeredCount int
 		for _, v := range voters {
@@ -159,7 +177,11 @@ func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64) bool
 				answeredCount++
 			}
 		}
-		if answeredCount < min(otherCount, len(voters)-getQuorumSize(len(voters))+1) {
+		requiredCount := len(voters) - getQuorumSize(len(voters)) + 1
+		if countsSelf && findVoter(voters, c.self.ID) != nil {
+			requiredCount--
+		}
+		if answeredCount < min(otherCount, requiredCount) {
 			return false
 		}
 	}
@@ -170,9 +192,14 @@ func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
 
 // handleReport counts a report under the voter ID on the sender's disk. So a
 // disk that is empty, or is from an earlier appointment, does not count.
-func (c *catchUp) handleReport(from Peer, log *raftLog) {
+func (c *catchUp) handleReport(from Peer, report *logReport) {
+	log := report.Log
 	if log == nil {
 		return
+	}
+	c.raiseSavedEpoch(report.SavedEpoch)
+	if report.IsCurrent {
+		c.currentTerms[log.VoterID] = log.Term
 	}
 	c.voterRoutes[log.VoterID] = from
 	c.terms[log.VoterID] = max(c.terms[log.VoterID], log.Term)
@@ -198,24 +225,68 @@ func (c *catchUp) advance() {
 		c.startReplica(&raftLog{VoterID: c.self.ID})
 		return
 	}
+	if c.findEpochObstacle() != "" {
+		return
+	}
+	countsSelf := c.canTrustOwnDisk()
 	if c.diskCheck != nil {
-		if c.diskCheck.advance(); !c.hasOwnLog() || !c.diskCheck.hasPassed() {
+		c.diskCheck.advance()
+		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf {
 			return
 		}
 		c.maxTerm, c.resumption = max(c.maxTerm, c.diskCheck.query.Record.ReservedTerm), c.diskCheck.newResumption()
+		c.raiseSavedEpoch(c.diskCheck.query.Epoch)
 	}
-	if c.minTerm == 0 || !c.meetsEveryQuorum(c.minTermSources, 0) {
-		if !c.meetsEveryQuorum(c.terms, 0) {
+	if c.minTerm == 0 || !c.meetsEveryQuorum(c.minTermSources, 0, countsSelf) {
+		if !c.meetsEveryQuorum(c.terms, 0, countsSelf) {
 			return
 		}
 		c.minTerm, c.minTermSources = c.maxTerm+2, maps.Clone(c.terms)
 		c.queryNow()
 	}
-	if c.meetsEveryQuorum(c.terms, c.minTerm) {
-		adopted := *c.best
-		adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
-		c.startReplica(&adopted)
+	if !c.meetsEveryQuorum(c.terms, c.minTerm, countsSelf) {
+		return
 	}
+	if c.mayHaveLostViews() {
+		c.raiseSavedEpoch(boundLostEpochs(c.config.GetWallTime(), c.getKnownEpoch(), getResumeEpochMargin(c.best.State)))
+	}
+	adopted := *c.best
+	adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
+	c.startReplica(&adopted)
+}
+
+// canTrustOwnDisk reports whether this voter's disk counts like another voter's answer.
+func (c *catchUp) canTrustOwnDisk() bool {
+	return c.provenance >= provenanceClosed && c.hasOwnLog() && c.now >= c.trustTime &&
+		c.witnessedPosition.compare(c.best.getPosition()) <= 0
+}
+
+func (c *catchUp) handleWitnessReport(message *Message) {
+	if reported := message.WitnessReport.Record.Position; reported.compare(c.witnessedPosition) > 0 {
+		c.witnessedPosition = reported
+	}
+	if c.diskCheck != nil {
+		c.diskCheck.handleReport(message)
+	}
+	c.advance()
+}
+
+// mayHaveLostViews reports whether some quorum has no disk that is known to be current.
+func (c *catchUp) mayHaveLostViews() bool {
+	isCurrent := c.provenance == provenanceCurrent && c.hasOwnLog()
+	return c.diskCheck != nil && !isCurrent || !c.meetsEveryQuorum(c.currentTerms, 0, isCurrent)
+}
+
+func (c *catchUp) getKnownEpoch() uint32 {
+	return max(c.member.savedEpoch, c.headers[len(c.headers)-1].Epoch)
+}
+
+// findEpochObstacle returns why this voter could repeat an epoch, or "".
+func (c *catchUp) findEpochObstacle() string {
+	if c.best == nil || !c.mayHaveLostViews() {
+		return ""
+	}
+	return c.findClockObstacle(c.getKnownEpoch())
 }
 
 // wasOnlyVoter reports whether this node can have committed changes that no other disk has.
@@ -235,6 +306,9 @@ func (c *catchUp) runTimers() {
 			return
 		}
 		c.queryTime = c.now + c.queryBackoff.takeDelay(c.timing.retry, c.timing.renewal)
+		if c.now < c.trustTime {
+			c.queryTime = min(c.queryTime, c.trustTime)
+		}
 		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters()}
 		queried := []Peer{}
 		for _, v := range slices.Concat(query.Voters, c.contacts) {
@@ -245,6 +319,10 @@ func (c *catchUp) runTimers() {
 		}
 		if c.diskCheck != nil && c.hasOwnLog() {
 			c.diskCheck.sendQueries()
+		} else if c.provenance >= provenanceClosed {
+			for _, address := range c.listWitnesses() {
+				c.send(&Message{To: Peer{Address: address}, WitnessQuery: &witnessQuery{}})
+			}
 		}
 		if c.diskCheck != nil || findVoter(query.Voters, c.self.ID) == nil {
 			for _, peer := range c.member.listSearchTargets() {
@@ -256,6 +334,9 @@ func (c *catchUp) runTimers() {
 }
 
 func (c *catchUp) describeWait() string {
+	if obstacle := c.findEpochObstacle(); obstacle != "" {
+		return obstacle
+	}
 	if c.diskCheck != nil && !c.hasOwnLog() {
 		return "this node was the only voter and has lost its state" + recoveryHint
 	} else if c.diskCheck != nil && !c.diskCheck.hasPassed() {
@@ -267,7 +348,11 @@ func (c *catchUp) describeWait() string {
 			nodes = append(nodes, v.Node)
 		}
 	}
-	return fmt.Sprintf("this voter has restarted and waits for the stored state of the voters on nodes %v"+recoveryHint, nodes)
+	if c.provenance >= provenanceClosed {
+		return fmt.Sprintf("this voter waits for a majority of the voters: start those on nodes %v"+recoveryHint, nodes)
+	}
+	return fmt.Sprintf("this voter's disk may be out of date (it is new, copied or upgraded, or the machine lost power), "+
+		"so it waits for the stored state of the voters on nodes %v"+recoveryHint, nodes)
 }
 
 // handleLogQuery raises the term as asked. answerLogQueries replies once that is durable.
@@ -296,7 +381,7 @@ func (m *Machine) answerLogQueries() {
 	if len(m.logQueries) == 0 || !m.disk.isClean() {
 		return
 	}
-	report := &logReport{Log: m.exportLog()}
+	report := &logReport{Log: m.exportLog(), IsCurrent: m.provenance == provenanceCurrent, SavedEpoch: m.member.savedEpoch}
 	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
 		m.reply(m.logQueries[node], &Message{LogReport: report})
 	}

@@ -41,6 +41,7 @@ type Peer struct {
 // Config describes one incarnation of a node. Its functions are called
 // synchronously by the Machine and must not block. Each of them may be nil.
 type Config struct {
+	// ClusterID derives from the present key. The one on the disk has precedence; see identity.go.
 	ClusterID string
 	Node      uint32
 	Name      string
@@ -72,6 +73,8 @@ type Config struct {
 	// whose daemon and clients are certainly gone. They need no other fence.
 	// It is called for each join request.
 	ListStoppedIncarnations func() []uint64
+	// IsIdle reports whether the node has applied the end of its lease, and no client holds a lock.
+	IsIdle func() bool
 	// GetWallTime returns the time that the epoch floor is computed from. The default is time.Now.
 	GetWallTime func() time.Time
 }
@@ -94,6 +97,9 @@ func (c Config) applyDefaults() Config {
 	}
 	if c.ListStoppedIncarnations == nil {
 		c.ListStoppedIncarnations = func() []uint64 { return nil }
+	}
+	if c.IsIdle == nil {
+		c.IsIdle = func() bool { return false }
 	}
 	if c.GetWallTime == nil {
 		c.GetWallTime = time.Now

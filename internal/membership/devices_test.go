@@ -8,8 +8,16 @@ import (
 
 // This file holds the simulator's disks, fence programs and network.
 
+// saveState is a write by the host's daemon.
+func (s *simulator) saveState(host *simHost, stored *StoredState) {
+	s.writeDisk(host, stored)
+	host.maxProvenance = provenanceCurrent
+}
+
+// writeDisk replaces the disk as the restore of a running machine's snapshot does, which leaves no trace.
 func (s *simulator) writeDisk(host *simHost, stored *StoredState) {
 	s.requireSuccess(host.disk.Save(stored))
+	host.maxProvenance, host.isDiskClosed = provenanceUnknown, false
 	host.diskHistory = append(host.diskHistory, stored)
 }
 
@@ -23,7 +31,7 @@ func (s *simulator) startWrite(p *simProcess, stored *StoredState) {
 		if p.pendingWrite = nil; p.host.isDiskFull {
 			err = errors.New("no space left on device")
 		} else {
-			s.writeDisk(p.host, stored)
+			s.saveState(p.host, stored)
 		}
 		s.step(p, func(m *Machine) { m.FinishWrite(err) })
 	})

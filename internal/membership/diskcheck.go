@@ -41,11 +41,13 @@ type diskCheck struct {
 
 // resumption is what the first change after a diskCheck must do about lost changes.
 type resumption struct {
-	// minEpoch is above every lost epoch.
-	minEpoch uint32
+	// isAlone says that the voter relied on its disk's provenance, because some nodes did not answer.
+	isAlone bool
 	// expiredIncarnations had no lease, so a lost change may have released their locks.
 	expiredIncarnations []uint64
 }
+
+func getResumeEpochMargin(s *state) uint32 { return resumeEpochMargin + 2*uint32(len(s.Members)) }
 
 func newDiskCheck(m *Machine, log *raftLog) *diskCheck {
 	last, err := log.getLastState()
@@ -106,15 +108,14 @@ func (d *diskCheck) advance() {
 	if d.query.Record.ReservedTerm != 0 || len(d.reports) == 0 || !d.hasReadQuorum() {
 		return
 	}
-	floor, _ := getEpochFloor(d.config.GetWallTime())
-	term, epoch := d.log.Term, max(d.state.Epoch, floor)
+	term, epoch := d.log.Term, d.state.Epoch
 	for _, message := range d.reports {
 		term, epoch = max(term, message.WitnessReport.Record.ReservedTerm), max(epoch, message.WitnessReport.Epoch)
 	}
-	d.query = witnessQuery{
-		Record: witnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin},
-		Epoch:  epoch + resumeEpochMargin + 2*uint32(len(d.state.Members)),
+	if d.provenance != provenanceCurrent {
+		epoch = boundLostEpochs(d.config.GetWallTime(), epoch, getResumeEpochMargin(d.state))
 	}
+	d.query = witnessQuery{Record: witnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch}
 	d.sendQueries()
 }
 
@@ -130,8 +131,10 @@ func (d *diskCheck) hasWriteQuorum() bool {
 }
 
 func (d *diskCheck) newResumption() resumption {
-	floor, _ := getEpochFloor(d.config.GetWallTime())
-	result := resumption{minEpoch: max(d.query.Epoch, floor) + 1}
+	result := resumption{isAlone: !d.hasPassed()}
+	if d.provenance >= provenanceClosed {
+		return result // No removal was lost.
+	}
 	for _, node := range slices.Sorted(maps.Keys(d.reports)) {
 		member, message := d.state.findNode(node), d.reports[node]
 		if member != nil && member.Fence.Method == fence.MethodLease && (member.Incarnation != message.Incarnation || !message.WitnessReport.HasLease) {

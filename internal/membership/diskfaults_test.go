@@ -157,7 +157,7 @@ func (s *simulator) recoverCluster(host *simHost) {
 	s.tracef("recover on node %d", host.node)
 	s.powerOffAll()
 	s.runFor(time.Second)
-	config := RecoverConfig{ClusterID: testClusterID, Self: Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount, ShardCount: 64}
+	config := RecoverConfig{ClusterID: s.keyClusterID, Self: Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount, ShardCount: 64}
 	recovered, err := NewRecoveredState(host.disk.state.Load(), config, s.getWallTime())
 	s.requireSuccess(err)
 	s.writeDisk(host, recovered)

@@ -72,7 +72,7 @@ type faultInjector struct {
 	amnesiaRate float64
 }
 
-func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool) *simulator {
+func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults ...func(*faultInjector, *simHost)) *simulator {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := simOptions{
 		seed: seed, voterCount: []int{1, 3, 3, 3, 5, 5, 5}[random.IntN(7)], hasDrift: true,
@@ -99,6 +99,9 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool) *simulator 
 	faults = append(faults, f.injectPartition)
 	if isFromOneVoter {
 		faults = append(faults, f.restartOnStaleDisk, f.restartOnStaleDisk, f.restartOnStaleDisk, f.injectDrain)
+	}
+	for _, fault := range extraFaults {
+		faults = append(faults, func(host *simHost) { fault(f, host) })
 	}
 	f.jobFailureRate, f.amnesiaRate = []float64{0, 0.3}[random.IntN(2)], []float64{0, 0.05, 0.5}[random.IntN(3)]
 	maxGap := []time.Duration{500 * time.Millisecond, 3 * time.Second, 10 * time.Second}[random.IntN(3)]

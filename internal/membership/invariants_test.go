@@ -97,6 +97,11 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 	if output.Lease != nil && *output.Lease > c.readClock(p.host) && slices.Contains(c.leaseEnded, p) {
 		c.failf("node %d received a lease after it was fenced", p.host.node)
 	}
+	if output.Lease != nil && *output.Lease != 0 && c.latest != nil {
+		if member := c.latest.findNode(p.host.node); member != nil && member.Incarnation == p.incarnation && member.IsIdle {
+			c.failf("node %d accepted a lease while it counts as idle", p.host.node)
+		}
+	}
 	for _, job := range output.StartedJobs {
 		c.checkJob(job)
 	}
@@ -150,12 +155,15 @@ func (c *invariantChecker) checkProgress(old, current *record, departed *departu
 	if current != nil && current.Stage < old.Stage {
 		c.failf("node %d went back from stage %d to %d", old.Node, old.Stage, current.Stage)
 	}
+	if current != nil && current.IsIdle && (p.holdsLocks || c.hasLease(p)) {
+		c.failf("node %d counts as idle with locks or a lease", old.Node)
+	}
 	if current != nil && current.Stage != stageFenced {
 		return
 	}
 	hasLeft := departed != nil && departed.Cause == ""
 	switch {
-	case hasLeft && !p.machine.member.isLeaving:
+	case hasLeft && !p.machine.member.isLeaving && (!old.IsIdle || p.holdsLocks):
 		c.failf("node %d was removed without a fence and did not ask to leave", old.Node)
 	case !hasLeft && c.method == fence.MethodAgent && p.hasClients && !p.isAcknowledged:
 		c.failf("node %d counts as fenced while its clients run", old.Node)

@@ -146,7 +146,8 @@ func (c *coordinator) planJoins(d *draft) {
 	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
-	if c.isRecovering || slices.ContainsFunc(d.departed, func(departed departure) bool { return departed.Cause != "" }) {
+	isRecovering := c.isRecovering && !d.isSuspended() // Only a voter's admission ends a suspension.
+	if isRecovering || slices.ContainsFunc(d.departed, func(departed departure) bool { return departed.Cause != "" }) {
 		return // A joiner that fails would stop the recovery. The next quorum check plans again.
 	}
 	if c.now < c.joinTime {

@@ -35,7 +35,7 @@ type Output struct {
 	Load         *view.ClusterLoad
 	PolicyPaused *bool
 	Responses    []Response
-	// HasLeft is set once, when the removal that Leave asked for is committed.
+	// HasLeft is set once, when the removal that Leave asked for is committed and the node may exit.
 	HasLeft bool
 	// Death is set once, when this incarnation learns that it was declared dead.
 	Death error
@@ -61,6 +61,13 @@ type Machine struct {
 	output     Output
 	loopback   []*Message
 	disk       diskState
+
+	// clusterID is empty until the node has met a cluster. clusterMismatch describes the last node with another.
+	clusterID, clusterMismatch string
+	provenance                 provenance
+	shutdown                   shutdownState
+	// hasLostVote is set once this incarnation has been replaced as a voter while it was a member.
+	hasLostVote bool
 
 	member      member
 	probing     probing
@@ -102,14 +109,15 @@ func NewMachine(config Config, stored *StoredState, seed uint64, now time.Durati
 		return nil, err
 	}
 	if stored == nil {
-		stored = &StoredState{ClusterID: config.ClusterID, Node: config.Node}
+		stored = &StoredState{Node: config.Node}
 	}
-	if err := stored.checkOwner(config.ClusterID, config.Node); err != nil {
+	if err := stored.checkOwner(config.Node); err != nil {
 		return nil, err
 	}
 	m := &Machine{
 		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
 		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now,
+		clusterID: stored.ClusterID, provenance: stored.provenance,
 		generation: stored.Generation, idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]Peer{}, runningJobs: map[uint64]uint32{},
@@ -178,6 +186,7 @@ func (m *Machine) Run() Output {
 		if m.coordinator != nil {
 			m.coordinator.runTimers()
 		}
+		m.runShutdownTimers()
 		m.member.runTimers()
 		m.sendProbes()
 
@@ -204,6 +213,9 @@ func (m *Machine) dispatch(message *Message) {
 		message.ToIncarnation != 0 && message.ToIncarnation != m.config.Incarnation {
 		return
 	}
+	if !m.acceptCluster(message) {
+		return
+	}
 	if message.Generation > m.generation {
 		m.adoptGeneration(message.Generation)
 	}
@@ -222,7 +234,7 @@ func (m *Machine) dispatch(message *Message) {
 		m.handleLogQuery(message)
 	case message.LogReport != nil:
 		if m.catchUp != nil && message.ToIncarnation != 0 {
-			m.catchUp.handleReport(message.From, message.LogReport.Log)
+			m.catchUp.handleReport(message.From, message.LogReport)
 		}
 	case message.WitnessQuery != nil:
 		m.handleWitnessQuery(message)
@@ -283,6 +295,7 @@ func (m *Machine) adoptGeneration(generation uint32) {
 func (m *Machine) getPeer() Peer { return Peer{Node: m.config.Node, Address: m.config.Address} }
 
 func (m *Machine) send(message *Message) {
+	message.ClusterID = m.clusterID
 	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
 	switch message.To.Address {
 	case "":
@@ -357,9 +370,9 @@ func (m *Machine) startWrite() {
 	}
 	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
 	m.output.Write = &StoredState{
-		ClusterID: m.config.ClusterID, Node: m.config.Node, Generation: m.generation,
+		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation,
 		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
-		Witness: m.witness, Log: m.exportLog(),
+		Witness: m.witness, Log: m.exportLog(), provenance: m.provenance,
 	}
 }
 

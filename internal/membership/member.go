@@ -139,6 +139,7 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
 		Term: m.targetTerm, Version: m.state.Version, Report: report,
 		IsDraining: m.isDraining, IsLeaving: m.isLeaving,
+		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		FencingNodes: slices.Sorted(maps.Values(m.runningJobs)),
 	}
@@ -156,6 +157,9 @@ func (m *member) handleMessage(message *Message) {
 	case m.hasEnded:
 	case message.Redirect != nil:
 		m.handleRedirect(message.Redirect)
+		if m.hasCoordinator() && m.estimateClusterSize() > smallClusterSize { // The sender holds a slot for this node.
+			m.reply(message, &Message{Arrival: &struct{}{}})
+		}
 	case message.Arrival != nil:
 		delete(m.redirects.deadlines, message.From.Node)
 	case message.JoinReply != nil:
@@ -196,7 +200,7 @@ func (m *member) noteContact(from Peer, term uint64) {
 	if !m.hasContact {
 		m.firstContactTime = m.now
 	}
-	if m.search.address != "" && m.search.address != from.Address {
+	if m.search.address != "" {
 		m.send(&Message{To: Peer{Address: m.search.address}, Arrival: &struct{}{}})
 	}
 	m.hasContact, m.contactTime, m.search = true, m.now, search{}
@@ -227,7 +231,7 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 		m.raiseWitnessRecord(witnessRecord{Position: position{Term: u.Term, Version: next.Version}})
 		m.adoptState(next)
 	}
-	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && !m.isLeaving {
+	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && m.mayAcceptLease() {
 		m.sendBackoff = backoff{}
 		m.alignRenewal()
 		m.output.Load = &u.Grant.Load
@@ -321,7 +325,7 @@ func (m *member) endIncarnation(cause string) {
 	m.hasEnded = true
 	m.setLease(0)
 	if cause == "" && m.isLeaving {
-		m.output.HasLeft = true
+		m.shutdown.isLingering = true
 	} else {
 		m.output.Death = fmt.Errorf("%w: %s", ErrDeclaredDead, cmp.Or(cause, "it was removed"))
 	}

@@ -16,6 +16,8 @@ import (
 // or duplicated. It is immutable once a Machine has returned it. Exactly one
 // of its bodies is set; a receiver ignores a body that it does not know.
 type Message struct {
+	// ClusterID is empty if the sender has not met a cluster yet.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Generation rises when Recover replaces the voters' state. Nodes of
 	// different generations do not cooperate.
 	Generation  uint32 `json:"generation"`
@@ -78,6 +80,10 @@ type logQuery struct {
 type logReport struct {
 	// Log is nil if the disk holds none.
 	Log *raftLog `json:"log"`
+	// IsCurrent says that the sender's disk cannot be an old one.
+	IsCurrent bool `json:"current,omitempty"`
+	// SavedEpoch includes the epochs that the sender has skipped.
+	SavedEpoch uint32 `json:"saved_epoch,omitempty"`
 }
 
 // probeRequest is sent by the coordinator, and answered with a probeReport.
@@ -134,6 +140,9 @@ type renewal struct {
 
 	IsDraining   bool `json:"draining,omitempty"`
 	IsLeaving    bool `json:"leaving,omitempty"`
+	KeepsVote    bool `json:"keeps_vote,omitempty"`
+	IsIdle       bool `json:"idle,omitempty"` // in the state with Version
+	HasLostVote  bool `json:"lost_vote,omitempty"`
 	IsStalled    bool `json:"stalled,omitempty"` // the event loop is behind
 	HasDiskFault bool `json:"disk_fault,omitempty"`
 	// FencingNodes lists the nodes against which the member still runs a program.
@@ -170,7 +179,8 @@ type RequestKind string
 // The kinds of Request.
 const (
 	RequestStatus       RequestKind = "status"
-	RequestFenceAck     RequestKind = "fence-ack" // confirms that Node is fenced
+	RequestFenceAck     RequestKind = "fence-ack"    // confirms that Node is fenced
+	RequestRemoveVoter  RequestKind = "remove-voter" // takes the vote from the stopped Node
 	RequestPausePolicy  RequestKind = "pause-policy"
 	RequestResumePolicy RequestKind = "resume-policy"
 
@@ -229,6 +239,9 @@ func (m *Message) validate() error {
 	}
 	if m.LogReport != nil && m.LogReport.Log != nil {
 		errs = append(errs, m.LogReport.Log.validate())
+	}
+	if m.LogReport != nil && m.LogReport.SavedEpoch >= view.MaxEpoch {
+		errs = append(errs, fmt.Errorf("saved epoch %d is not below %d", m.LogReport.SavedEpoch, view.MaxEpoch))
 	}
 	if m.WitnessQuery != nil && m.WitnessQuery.Epoch >= view.MaxEpoch || m.WitnessReport != nil && m.WitnessReport.Epoch >= view.MaxEpoch {
 		errs = append(errs, fmt.Errorf("the epoch of a witness message is not below %d", view.MaxEpoch))

@@ -104,7 +104,7 @@ func TestRestartOfOnlyVoterKeepsMembers(t *testing.T) {
 			s.powerOff(s.hosts[0])
 			s.runFor(downtime)
 			s.startStoppedHosts()
-			if s.waitUntilHealthy(2 * time.Second); !s.isMember(member) {
+			if s.waitUntilHealthy(2*time.Second + epochPeriod); !s.isMember(member) {
 				s.failf("node 2 was removed")
 			}
 		})

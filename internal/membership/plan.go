@@ -2,29 +2,9 @@ package membership
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
-
-// epochOrigin and epochPeriod define the wall-clock floor of the epoch.
-var epochOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-const (
-	epochPeriod = 4 * time.Second
-	// maxEpochFloor is reached in 2094. A later time counts as a wrong clock,
-	// since an epoch that is too high can never be taken back.
-	maxEpochFloor = view.MaxEpoch / 2
-)
-
-// getEpochFloor returns the floor at wallTime, and false if the clock is implausible.
-func getEpochFloor(wallTime time.Time) (floor uint32, isPlausible bool) {
-	periodCount := wallTime.Sub(epochOrigin) / epochPeriod
-	if wallTime.Before(epochOrigin) || periodCount > maxEpochFloor {
-		return 0, false
-	}
-	return uint32(periodCount), true
-}
 
 // draft is the state that the coordinator's next change will produce. One
 // change is proposed at a time, so everything that became due meanwhile shares it.
@@ -47,19 +27,24 @@ func (d *draft) removeMember(member record) {
 
 func (c *coordinator) proposeNextChange() {
 	current := c.getState()
-	d := &draft{state: *current, minEpoch: c.resumption.minEpoch}
+	d := &draft{state: *current, minEpoch: c.member.savedEpoch + 1}
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
+	c.monitorSuspendedMembers()
 	c.detectFailures()
 	c.updateRecovery()
-	c.planRemovals(d)
-	c.planDrains(d)
-	c.planJoins(d)
+	mayChangeView := !c.mustAwaitEpoch()
+	if mayChangeView {
+		c.planRemovals(d)
+		c.planDrains(d)
+		c.planJoins(d)
+	}
+	c.planShutdown(d)
 	c.planVoters(d)
 
 	next := &change{Departures: d.departed}
-	changesView := len(d.departed) > 0 || c.needsEpoch
+	changesView := len(d.departed) > 0 || c.needsEpoch && mayChangeView
 	for _, member := range d.Members {
 		if old := current.findMember(member.ID); old == nil || *old != member {
 			next.Members = append(next.Members, member)
@@ -78,7 +63,7 @@ func (c *coordinator) proposeNextChange() {
 		return
 	}
 	next.header = d.header
-	c.isProposing, c.needsEpoch = true, false
+	c.isProposing, c.needsEpoch = true, c.needsEpoch && !changesView
 	c.paceChange()
 	c.replica.proposeChange(next)
 }
@@ -112,8 +97,8 @@ func (d *draft) listShardMoves() [][2]uint16 {
 }
 
 // planDrains marks draining members, and removes those that ask to leave once
-// the Raft group no longer needs them. If all members leave, the voters go in
-// one change and stay voters, so that a stopped cluster keeps its redundancy.
+// they have passed on their vote, unless they keep it. If all members leave, the
+// voters go in one change and stay voters, so that the cluster keeps its redundancy.
 func (c *coordinator) planDrains(d *draft) {
 	members := c.getState().Members
 	canLeave := func(member *record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
@@ -122,7 +107,7 @@ func (c *coordinator) planDrains(d *draft) {
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {
-		case canLeave(member) && (isShutdown || findVoterOfNode(d.Voters, member.Node) == nil):
+		case canLeave(member) && (isShutdown || s.keepsVote() || findVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
 		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
 			d.findMember(member.ID).Draining = true

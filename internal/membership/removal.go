@@ -81,7 +81,7 @@ func (c *coordinator) isFromBeforeRestart(member *record) bool {
 // expected. After a restart of the whole cluster the machines come up one by
 // one, and an agent would turn off those that are still booting.
 func (c *coordinator) getRestartDeadline(member *record) time.Duration {
-	if !c.isFromBeforeRestart(member) || member.Fence.Method != fence.MethodAgent {
+	if !c.isFromBeforeRestart(member) || member.IsIdle || member.Fence.Method != fence.MethodAgent {
 		return 0
 	}
 	// The seeds send the joiners of a large cluster on at a limited rate.
@@ -132,6 +132,10 @@ func (c *coordinator) planRemovals(d *draft) {
 	for _, member := range c.getState().Members {
 		s := c.sessions[member.ID]
 		if _, isRunning := c.runningJobs[member.Incarnation]; s.deathCause == "" || isRunning {
+			continue
+		}
+		if member.IsIdle {
+			d.removeMember(member)
 			continue
 		}
 		isFenced := c.isFenced(&member)

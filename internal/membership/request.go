@@ -29,6 +29,7 @@ func (c *coordinator) handleRequest(message *Message) {
 		return
 	case RequestPausePolicy, RequestResumePolicy:
 		c.policyPaused = request.Kind == RequestPausePolicy
+	case RequestRemoveVoter: // answerRequests checks it.
 	case RequestFenceAck:
 		if err := c.acknowledgeFence(&pending); err != nil {
 			c.respond(message, Response{Error: err.Error()})
@@ -74,6 +75,12 @@ func (c *coordinator) answerRequests() {
 		if request := pending.message.Request; request.Kind == RequestFenceAck {
 			member := current.findNode(request.Node)
 			isDone = member == nil || member.Incarnation != pending.incarnation || member.Stage == stageFenced
+		} else if request.Kind == RequestRemoveVoter {
+			if err := current.checkVoterRemoval(request.Node); err != nil {
+				c.respond(pending.message, Response{Error: err.Error()})
+				return true
+			}
+			isDone = findVoterOfNode(current.Voters, request.Node) == nil
 		}
 		if isDone {
 			c.respond(pending.message, Response{})

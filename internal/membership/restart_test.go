@@ -12,6 +12,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
+// maxEpochWait is what the epoch limit adds to a start after a power loss, which takes up to three views.
+const maxEpochWait = 3 * epochPeriod
+
 func (s *simulator) powerOffAll() {
 	for _, host := range s.hosts {
 		s.powerOff(host)
@@ -44,7 +47,7 @@ func TestFullRestartRaisesEpochAboveWallClockFloor(t *testing.T) {
 			s.runFor(time.Hour)
 			floor, _ := getEpochFloor(simStartTime.Add(s.now))
 			s.startStoppedHosts()
-			s.waitUntilHealthy(1500 * time.Millisecond)
+			s.waitUntilHealthy(1500*time.Millisecond + maxEpochWait)
 			if epoch := s.hosts[0].process.view.Epoch; epoch <= floor {
 				s.failf("epoch %d is not above the floor %d", epoch, floor)
 			}
@@ -100,7 +103,7 @@ func TestFullRestartWithNewAddresses(t *testing.T) {
 			host.address += "-new"
 		}
 		s.startStoppedHosts()
-		s.waitUntilHealthy(3 * time.Second)
+		s.waitUntilHealthy(3*time.Second + maxEpochWait)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,6 +62,8 @@ type Runner struct {
 	// ended is closed once the incarnation has left, or death is set.
 	ended chan struct{}
 	death error
+	// loadError describes the damaged file that the node started without, or is nil.
+	loadError error
 
 	mutex      sync.Mutex
 	machine    *Machine
@@ -92,6 +95,10 @@ func Start(config RunnerConfig) (*Runner, error) {
 		cancelJobs: map[uint64]context.CancelFunc{}, responses: map[uint64]chan Response{},
 	}
 	stored, err := config.Storage.Load()
+	if errors.Is(err, errDamaged) { // An empty disk counts for no quorum, so this is safe.
+		r.config.Logger.Error("starting without the stored state; the node catches up from the voters", "error", err)
+		r.loadError, err = err, nil
+	}
 	if err == nil {
 		r.machine, err = NewMachine(r.config.Config, stored, rand.Uint64(), config.Now())
 	}
@@ -131,6 +138,18 @@ func (r *Runner) ReportRefused(node uint32) { r.step(func(m *Machine) { m.Report
 // Drain asks for a view in which this member is draining.
 func (r *Runner) Drain() { r.step((*Machine).Drain) }
 
+// Stop is Drain for a node that will start again: if it is a voter, it stays one.
+func (r *Runner) Stop() { r.step((*Machine).Stop) }
+
+// CanFinishLeaving reports whether a further wait for Leave is useful: a coordinator
+// still answers this member, or draining members still need this node's vote.
+func (r *Runner) CanFinishLeaving() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.machine.SetTime(r.config.Now())
+	return r.machine.shutdown.isLingering || r.machine.member.id != 0 && r.machine.member.hasCoordinator()
+}
+
 // Leave ends the lease and returns once this member has been removed without a
 // fence. The node must hold no lock. The lease stays ended if ctx ends first.
 func (r *Runner) Leave(ctx context.Context) error {
@@ -148,7 +167,23 @@ func (r *Runner) Leave(ctx context.Context) error {
 // AcknowledgeFence confirms, on an operator's word, that the dead member with
 // the given node number is fenced. It returns once that is committed.
 func (r *Runner) AcknowledgeFence(ctx context.Context, node uint32) error {
+	isOnlyVoter := slices.Equal(r.GetLocalStatus().Voters, []uint32{node})
+	if isOnlyVoter { // No election can follow, so a longer wait would not help.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.config.FailureTimeout/2)
+		defer cancel()
+	}
 	_, err := r.submit(ctx, Request{Kind: RequestFenceAck, Node: node})
+	if isOnlyVoter && errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("node %d is the only voter, so no other node can record its fence or take over: "+
+			"start it again"+recoveryHint, node)
+	}
+	return err
+}
+
+// RemoveVoter takes the vote from the stopped voter with the given node number, and returns once that is committed.
+func (r *Runner) RemoveVoter(ctx context.Context, node uint32) error {
+	_, err := r.submit(ctx, Request{Kind: RequestRemoveVoter, Node: node})
 	return err
 }
 
@@ -187,6 +222,9 @@ func (r *Runner) GetLocalStatus() Status {
 	status := r.machine.GetStatus()
 	if failure := r.network.getDialFailure(); status.WaitReason != "" && status.CoordinatorNode == 0 && failure != "" {
 		status.WaitReason += "; " + failure
+	}
+	if r.loadError != nil && status.WaitReason != "" && r.machine.member.id == 0 {
+		status.WaitReason = r.loadError.Error() + "; " + status.WaitReason
 	}
 	return status
 }

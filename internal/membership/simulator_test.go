@@ -49,6 +49,8 @@ type simulator struct {
 
 	eventCount uint64
 	wallOffset time.Duration
+	// keyClusterID is the cluster ID that derives from the present key.
+	keyClusterID string
 	// lossRate is the fraction of messages that are lost, duplicateRate of those
 	// sent twice and slowRate of those delayed by up to maxDelay.
 	lossRate, duplicateRate, slowRate float64
@@ -80,6 +82,9 @@ type simHost struct {
 	diskHistory    []*StoredState
 	diskResumeTime time.Duration
 	isDiskFull     bool
+	// maxProvenance models the stamp. isDiskClosed is set from an orderly exit until the next write.
+	maxProvenance provenance
+	isDiskClosed  bool
 	// hasRestoredDisk is set from restoreDisk until the node serves as a voter.
 	hasRestoredDisk bool
 }
@@ -95,7 +100,7 @@ type simProcess struct {
 	pendingWrite *StoredState
 	jobs         map[uint64]*simJob
 
-	hasClients, isAcknowledged, isPostFenceDone bool
+	hasClients, holdsLocks, isAcknowledged, isPostFenceDone bool
 
 	report    view.LoadReport
 	stallTime time.Duration // when the event loop got stuck, or zero
@@ -146,7 +151,7 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 	options.method = cmp.Or(options.method, fence.MethodAgent)
 	s := &simulator{
 		simOptions: options, t: t, random: rand.New(rand.NewPCG(options.seed, 1)), now: time.Second,
-		cuts: map[[2]uint32]bool{}, failingAgents: map[uint32]bool{},
+		cuts: map[[2]uint32]bool{}, failingAgents: map[uint32]bool{}, keyClusterID: testClusterID,
 	}
 	s.packets = packetNetwork{simulator: s, arrivalTimes: map[[2]*simHost]time.Duration{}}
 	s.checks = newInvariantChecker(s)
@@ -167,7 +172,7 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 			GroupDigits: 2, ShardCount: cmp.Or(options.shardCount, 64),
 		})
 		s.requireSuccess(err)
-		s.writeDisk(host, initial)
+		s.saveState(host, initial)
 	}
 	return s
 }
@@ -308,10 +313,11 @@ func (w traceWriter) Write(line []byte) (int, error) {
 func (s *simulator) newConfig(p *simProcess) Config {
 	host := p.host
 	config := Config{
-		ClusterID: testClusterID, Node: host.node, Name: fmt.Sprint("name-", host.node), Incarnation: p.incarnation,
+		ClusterID: s.keyClusterID, Node: host.node, Name: fmt.Sprint("name-", host.node), Incarnation: p.incarnation,
 		Address: host.address, CapBytes: cmp.Or(host.capBytes, 1<<30), Fence: fence.Config{Method: s.method},
 		GetLoadReport: func() view.LoadReport { return p.report },
 		GetWallTime:   s.getWallTime,
+		IsIdle:        func() bool { return p.leaseDeadline == 0 && !p.holdsLocks },
 		GetStallDuration: func() time.Duration {
 			if p.stallTime == 0 {
 				return 0
@@ -348,8 +354,10 @@ func (s *simulator) startProcess(host *simHost) *simProcess {
 	stored, err := host.disk.Load()
 	s.requireSuccess(err)
 	if stored != nil { // The stored format must preserve everything.
+		written := stored.provenance
 		stored, err = decodeJSON[StoredState](encodeJSON(stored))
 		s.requireSuccess(err)
+		stored.provenance = min(written, host.maxProvenance)
 	}
 	p.machine, err = NewMachine(s.newConfig(p), stored, s.random.Uint64(), s.readClock(host))
 	s.requireSuccess(err)
@@ -367,7 +375,7 @@ func (s *simulator) killProcess(host *simHost) {
 	}
 	s.tracef("stop node %d, power off %t", host.node, host.isOff)
 	if p.pendingWrite != nil && s.drawChance(0.5) {
-		s.writeDisk(host, p.pendingWrite)
+		s.saveState(host, p.pendingWrite)
 	}
 	host.process = nil
 	for _, job := range p.jobs {
@@ -385,6 +393,10 @@ func (s *simulator) powerOff(host *simHost) {
 	host.isOff = true
 	s.killProcess(host)
 	s.stopClients(host)
+	host.maxProvenance = min(host.maxProvenance, provenanceClosed)
+	if !host.isDiskClosed {
+		host.maxProvenance = min(host.maxProvenance, provenanceUnknown)
+	}
 }
 
 func (s *simulator) stopClients(host *simHost) {
@@ -460,9 +472,11 @@ func (s *simulator) step(p *simProcess, input func(*Machine)) {
 }
 
 func (s *simulator) exitProcess(p *simProcess) {
-	if p.host.process == p {
-		s.killProcess(p.host)
+	if p.host.process != p {
+		return
 	}
+	s.killProcess(p.host)
+	p.host.isDiskClosed = true
 }
 
 func (p *simProcess) recordOutput(output *Output) {

@@ -38,6 +38,8 @@ type record struct {
 	JoinVersion    uint64        `json:"join_version"`
 	JoinEpoch      uint32        `json:"join_epoch,omitempty"`
 	Stage          stage         `json:"stage,omitempty"`
+	// IsIdle says that the member holds no lock and accepts no lease; see shutdown.go.
+	IsIdle bool `json:"idle,omitempty"`
 	// Cause says why the member was declared dead.
 	Cause string `json:"cause,omitempty"`
 	// History is set with Cause, unless it is empty.
@@ -73,6 +75,8 @@ type voter struct {
 	// Incarnation was appointed. It alone knows that ID has no history, and may
 	// start with an empty log. It is zero for an initial voter.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// IsStopped is set from an orderly stop of the daemon until it joins again. Its silence is no failure.
+	IsStopped bool `json:"stopped,omitempty"`
 }
 
 // newVoterID returns the ID of the voter that the given state version appoints.

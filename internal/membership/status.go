@@ -18,13 +18,12 @@ const (
 )
 
 // recoveryHint ends the wait reasons that a lost disk can make permanent.
-const recoveryHint = "; if the voters' state is lost for good, see `loftlock recover`"
+const recoveryHint = "; only if the voters' state is lost for good, see `loftlock recover`"
 
 // Status describes the cluster. Load reports, suspension and fence attempts
 // are present only if the coordinator supplied them.
 type Status struct {
 	wire.ClusterStatus
-	Voters []uint32 `json:"voters"`
 	// IsVoter and WaitReason describe the local node. WaitReason says why it
 	// has not joined or has no coordinator, and is otherwise empty.
 	IsVoter    bool   `json:"is_voter"`
@@ -56,7 +55,10 @@ func (m *Machine) describeLocalNode(status *Status) {
 	case m.generation == 0:
 		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster"+recoveryHint, m.config.Seeds)
 	default:
-		status.WaitReason = "no coordinator answers: a majority of the voters is down or unreachable" + recoveryHint
+		status.WaitReason = m.describeMissingQuorum()
+	}
+	if m.clusterMismatch != "" && !m.member.hasCoordinator() {
+		status.WaitReason = m.clusterMismatch + "; " + status.WaitReason
 	}
 	if err := m.getDiskFault(); err != nil && status.WaitReason != "" {
 		status.WaitReason += fmt.Sprintf("; this node's disk fails: %v", err)
@@ -65,7 +67,8 @@ func (m *Machine) describeLocalNode(status *Status) {
 
 // newStatus describes s, with the details that c knows unless c is nil.
 func (m *Machine) newStatus(s *state, c *coordinator) Status {
-	status := Status{Voters: listVoterNodes(s.Voters)}
+	var status Status
+	status.Voters, status.StoppedVoters = listVoterNodes(s.Voters), listVoterNodes(s.listStoppedVoters())
 	status.Epoch, status.PolicyPaused, status.Fences = s.Epoch, s.PolicyPaused, []wire.FenceStatus{}
 	if c != nil {
 		status.CoordinatorNode = m.config.Node

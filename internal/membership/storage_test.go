@@ -66,12 +66,11 @@ func TestNewMachineRejectsBadConfig(t *testing.T) {
 	stored, err := NewInitialState(newBootstrapConfig())
 	requireNoError(t, err)
 	for expected, modify := range map[string]func(*Config){
-		"no fence method":         func(c *Config) { c.Fence = fence.Config{} },
-		"node number is 0":        func(c *Config) { c.Node = 0 },
-		"failure timeout 1ms":     func(c *Config) { c.FailureTimeout = time.Millisecond },
-		"control character":       func(c *Config) { c.Name = "a\nb" },
-		"belongs to node 1":       func(c *Config) { c.Node = 2 },
-		`node 1 of cluster "new"`: func(c *Config) { c.ClusterID = "new" },
+		"no fence method":     func(c *Config) { c.Fence = fence.Config{} },
+		"node number is 0":    func(c *Config) { c.Node = 0 },
+		"failure timeout 1ms": func(c *Config) { c.FailureTimeout = time.Millisecond },
+		"control character":   func(c *Config) { c.Name = "a\nb" },
+		"belongs to node 1":   func(c *Config) { c.Node = 2 },
 	} {
 		config := newValidConfig()
 		modify(&config)
@@ -80,18 +79,32 @@ func TestNewMachineRejectsBadConfig(t *testing.T) {
 	}
 }
 
+func loadDirectory(t *testing.T, directory string) (*StoredState, error) {
+	t.Helper()
+	storage, err := openFileStorage(directory)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, storage.Close()) }()
+	return storage.Load()
+}
+
+func updateBucket(t *testing.T, directory string, update func(*bbolt.Bucket) error) {
+	t.Helper()
+	database, err := bbolt.Open(filepath.Join(directory, FileName), 0, nil)
+	requireNoError(t, err)
+	err = database.Update(func(transaction *bbolt.Tx) error { return update(transaction.Bucket(bucketName)) })
+	requireNoError(t, errors.Join(err, database.Close()))
+}
+
 func TestLoadRejectsUnreadableState(t *testing.T) {
-	for expected, key := range map[string][]byte{`format version "2"`: formatKey, "checksum does not match": stateKey} {
+	for expected, key := range map[string][]byte{`format version "3"`: formatKey, "checksum does not match": stateKey} {
 		directory := t.TempDir()
 		requireNoError(t, Bootstrap(directory, newBootstrapConfig()))
-		storage, err := openFileStorage(directory)
-		requireNoError(t, err)
-		requireNoError(t, storage.database.Update(func(transaction *bbolt.Tx) error {
-			return transaction.Bucket(bucketName).Put(key, []byte("2"))
-		}))
-		_, err = storage.Load()
+		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("3")) })
+		_, err := loadDirectory(t, directory)
 		checkErrorText(t, err, expected)
-		requireNoError(t, storage.Close())
+		if errors.Is(err, errDamaged) == bytes.Equal(key, formatKey) {
+			t.Errorf("error = %v: expected that only a later format does not count as damage", err)
+		}
 	}
 }
 
@@ -116,7 +129,7 @@ func TestRecoverRaisesEpoch(t *testing.T) {
 	requireNoError(t, running.Close())
 }
 
-// The file is that of a voter of v0.1.0, after one of four nodes had left. Never regenerate it.
+// The file is that of a voter of commit b575e8e, after one of four nodes had left. Never regenerate it.
 func TestFirstFormatOpensWhole(t *testing.T) {
 	compressed, err := os.ReadFile("testdata/format1.db.gz")
 	requireNoError(t, err)
@@ -130,11 +143,26 @@ func TestFirstFormatOpensWhole(t *testing.T) {
 	stored, err := storage.Load()
 	requireNoError(t, err)
 
+	database, err := bbolt.Open(storage.path, 0, &bbolt.Options{ReadOnly: true})
+	requireNoError(t, err)
 	var original, reencoded any
-	requireNoError(t, errors.Join(json.Unmarshal(encodeJSON(stored), &reencoded), storage.database.View(func(transaction *bbolt.Tx) error {
+	requireNoError(t, errors.Join(json.Unmarshal(encodeJSON(stored), &reencoded), database.View(func(transaction *bbolt.Tx) error {
 		return json.Unmarshal(transaction.Bucket(bucketName).Get(stateKey), &original)
-	}), storage.Close()))
+	}), database.Close()))
 	if stored.Log == nil || !reflect.DeepEqual(reencoded, original) {
 		t.Errorf("the loaded state is not a voter's, or lacks part of the file: %.500s", encodeJSON(stored))
 	}
+
+	requireNoError(t, errors.Join(storage.Save(stored), storage.Close()))
+	migrated, err := loadDirectory(t, directory)
+	requireNoError(t, err)
+	if !reflect.DeepEqual(migrated, stored) {
+		t.Errorf("the migration changed the state to %.500s", encodeJSON(migrated))
+	}
+	updateBucket(t, directory, func(bucket *bbolt.Bucket) error {
+		if format := string(bucket.Get(formatKey)); format != "2" {
+			t.Errorf("format version = %q after a write, expected 2", format)
+		}
+		return nil
+	})
 }

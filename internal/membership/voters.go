@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -25,6 +26,10 @@ func (c *coordinator) isResponsive(v voter) bool {
 // hasFailed reports whether v has been silent for the failure timeout, as it is
 // with a stalled or full disk, or belongs to a dead member without a successor.
 func (c *coordinator) hasFailed(v voter) bool {
+	member := c.getState().findNode(v.Node)
+	if v.IsStopped || member != nil && member.IsIdle {
+		return false
+	}
 	contact := c.voterContacts[v.ID]
 	if v.ID == c.replica.id {
 		contact = voterContact{time: c.now, incarnation: c.config.Incarnation}
@@ -32,7 +37,6 @@ func (c *coordinator) hasFailed(v voter) bool {
 	if c.now-contact.time >= c.config.FailureTimeout {
 		return true
 	}
-	member := c.getState().findNode(v.Node)
 	if member == nil {
 		departed := c.getState().findDeparture(v.Node, contact.incarnation)
 		return departed != nil && departed.Cause != ""
@@ -44,7 +48,7 @@ func (c *coordinator) hasFailed(v voter) bool {
 
 // planVoters adds or removes at most one voter. A failed voter is removed
 // before it is replaced, so that the quorum never grows while one is missing.
-// A draining voter is removed after it is replaced.
+// A draining voter is removed after it is replaced, and a stopped one stays.
 func (c *coordinator) planVoters(d *draft) {
 	for index, v := range d.Voters {
 		if _, exists := c.voterContacts[v.ID]; !exists {
@@ -58,39 +62,36 @@ func (c *coordinator) planVoters(d *draft) {
 		d.PreviousVoters = nil
 		return
 	}
-	if !c.hasRecentQuorum() {
+	if !c.hasRecentQuorum() || d.isQuorumStopped() {
 		return
 	}
 
 	// A failure never leaves one voter, whose disk nothing could check.
 	for _, v := range d.Voters {
-		if len(d.Voters) > 2 && c.hasFailed(v) {
+		if len(d.Voters) > 2 && c.hasFailed(v) || v.IsStopped && c.isRemovalRequested(v.Node) {
 			if c.removeVoter(d, v); len(d.PreviousVoters) > 0 {
 				return
 			}
 		}
 	}
-	// The coordinator goes last, because its removal causes an election.
-	voters := slices.Clone(d.Voters)
-	if index := slices.IndexFunc(voters, func(v voter) bool { return v.ID == c.replica.id }); index >= 0 {
-		voters = append(slices.Delete(voters, index, index+1), d.Voters[index])
-	}
+	voters := c.orderForRemoval(d)
 	draining := slices.DeleteFunc(slices.Clone(voters), func(v voter) bool {
 		member := d.findNode(v.Node)
-		return member == nil || !member.Draining
+		return member == nil || !member.Draining || v.IsStopped
 	})
 	isOverfull := len(voters) > d.VoterCount
-	if len(voters) == d.VoterCount && len(draining) == 0 {
+	candidates := c.listCandidates(d, len(voters) == d.VoterCount && len(draining) == 0)
+	if !isOverfull && len(draining) == 0 && len(candidates) == 0 {
 		return
 	}
-	// Planned changes wait until every voter, a new one too, has stored its log.
-	if slices.ContainsFunc(voters, func(v voter) bool { return !c.isResponsive(v) }) {
+	// Planned changes wait until every running voter, a new one too, has stored its log.
+	if slices.ContainsFunc(voters, func(v voter) bool { return !v.IsStopped && !c.isResponsive(v) }) {
 		c.planSoon(c.now + 4*c.timing.retry)
 		return
 	}
 	if isOverfull {
 		c.removeVoter(d, append(draining, voters...)[0])
-	} else if !c.addVoter(d, len(draining) > 0) {
+	} else if !c.addVoter(d, candidates, len(draining) > 0) {
 		if leaving := findFirst(draining, func(v *voter) bool { return c.mustShrinkFor(d, *v) }); leaving != nil {
 			c.removeVoter(d, *leaving)
 		}
@@ -117,7 +118,7 @@ func (c *coordinator) removeVoter(d *draft, removed voter) {
 	remaining := slices.DeleteFunc(slices.Clone(d.Voters), func(v voter) bool { return v.ID == removed.ID })
 	responsiveCount := 0
 	for _, v := range remaining {
-		if c.isResponsive(v) {
+		if c.isResponsive(v) && !v.IsStopped {
 			responsiveCount++
 		}
 	}
@@ -126,16 +127,61 @@ func (c *coordinator) removeVoter(d *draft, removed voter) {
 	}
 }
 
-func (c *coordinator) addVoter(d *draft, isReplacement bool) bool {
-	var candidates []*record
+// isConfiguredVoter reports whether node is one of those that a new cluster makes its voters.
+func (h *header) isConfiguredVoter(node uint32) bool { return node <= uint32(h.VoterCount) }
+
+// orderForRemoval returns the substitutes before the configured voters. Among
+// equals the coordinator is last, because its removal causes an election.
+func (c *coordinator) orderForRemoval(d *draft) []voter {
+	getRank := func(v voter) (rank int) {
+		if d.isConfiguredVoter(v.Node) {
+			rank = 2
+		}
+		if v.ID == c.replica.id {
+			rank++
+		}
+		return rank
+	}
+	return slices.SortedStableFunc(slices.Values(d.Voters), func(a, b voter) int { return getRank(a) - getRank(b) })
+}
+
+// listCandidates returns the members that can become voters. If isGroupFull,
+// those are the configured voters that are due to take their vote back.
+func (c *coordinator) listCandidates(d *draft, isGroupFull bool) (candidates []*record) {
 	for index := range d.Members {
 		member := &d.Members[index]
 		s := c.sessions[member.ID]
-		if s != nil && s.deathCause == "" && s.isRenewing(c.now, member.FailureTimeout) && !s.renewal.HasDiskFault &&
-			!member.Draining && c.isWitnessed(member) && findVoterOfNode(d.Voters, member.Node) == nil {
+		if isGroupFull && !d.isConfiguredVoter(member.Node) || s == nil || !s.isRenewing(c.now, member.FailureTimeout) {
+			continue
+		}
+		// An only voter's handover depends on one disk, so it needs a drain.
+		isDue := d.VoterCount > 1 && !s.renewal.HasLostVote && c.now-s.createTime >= member.FailureTimeout
+		isHealthy := s.deathCause == "" && !s.renewal.HasDiskFault && !member.Draining && c.isWitnessed(member)
+		if isHealthy && (!isGroupFull || isDue) && findVoterOfNode(d.Voters, member.Node) == nil {
 			candidates = append(candidates, member)
 		}
 	}
+	return candidates
+}
+
+func (c *coordinator) isRemovalRequested(node uint32) bool {
+	return slices.ContainsFunc(c.requests, func(pending pendingRequest) bool {
+		return pending.message.Request.Kind == RequestRemoveVoter && pending.message.Request.Node == node
+	})
+}
+
+// checkVoterRemoval returns an error unless node is a stopped voter, or has just ceased to be one.
+func (s *state) checkVoterRemoval(node uint32) error {
+	switch v := findVoterOfNode(slices.Concat(s.Voters, s.PreviousVoters), node); {
+	case v == nil:
+		return fmt.Errorf("node %d is not a voter: the voters are nodes %v", node, listVoterNodes(s.Voters))
+	case !v.IsStopped:
+		return fmt.Errorf("voter %d has not been stopped: use `loftlock drain` for a running node", node)
+	}
+	return nil
+}
+
+func (c *coordinator) addVoter(d *draft, candidates []*record, isReplacement bool) bool {
 	// Two voters stop at either one's failure, so they are only a step toward three.
 	if len(candidates) == 0 || len(d.Voters) == 1 && len(candidates) == 1 && !isReplacement {
 		return false

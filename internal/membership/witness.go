@@ -67,10 +67,7 @@ func (m *Machine) raiseWitnessRecord(record witnessRecord) {
 func (m *Machine) handleWitnessQuery(message *Message) {
 	query := message.WitnessQuery
 	m.raiseWitnessRecord(query.Record)
-	if query.Epoch > m.member.savedEpoch {
-		m.member.savedEpoch = query.Epoch
-		m.disk.requestWrite()
-	}
+	m.raiseSavedEpoch(query.Epoch)
 	if query.Record.ReservedTerm > m.termLimits[message.From.Node].term {
 		m.termLimits[message.From.Node] = termLimit{incarnation: message.Incarnation, term: query.Record.ReservedTerm}
 	}
@@ -106,9 +103,8 @@ func (m *Machine) handleWitnessReport(message *Message) {
 	case message.ToIncarnation == 0 || message.From.Node == m.config.Node:
 	case m.coordinator != nil:
 		m.coordinator.noteWitnessReport(message)
-	case m.catchUp != nil && m.catchUp.diskCheck != nil:
-		m.catchUp.diskCheck.handleReport(message)
-		m.catchUp.advance()
+	case m.catchUp != nil:
+		m.catchUp.handleWitnessReport(message)
 	}
 }
 
@@ -132,7 +128,13 @@ func (c *coordinator) isOnlyVoter() bool { return len(c.getState().Voters) == 1 
 
 // isWitnessed reports whether member may learn of its admission.
 func (c *coordinator) isWitnessed(member *record) bool {
-	return member.JoinVersion <= c.witnessedVersion || c.isOnlyVoter() && len(c.listWitnesses()) == 0
+	return member.JoinVersion <= c.witnessedVersion ||
+		c.isOnlyVoter() && (len(c.listWitnesses()) == 0 || c.canServeAlone(member.Node))
+}
+
+// canServeAlone reports whether node is this one, and has resumed without its witnesses.
+func (c *coordinator) canServeAlone(node uint32) bool {
+	return node == c.config.Node && c.resumption.isAlone
 }
 
 // queryWitnesses asks for the current position to be stored, if an admission or a join waits for that.
@@ -186,7 +188,7 @@ func (c *coordinator) releaseAdmissions(version uint64) {
 
 // findWitnessObstacle returns why an admission of node could not be witnessed now, or "".
 func (c *coordinator) findWitnessObstacle(node uint32) string {
-	if !c.isOnlyVoter() {
+	if !c.isOnlyVoter() || c.canServeAlone(node) {
 		return ""
 	}
 	witnesses := c.listWitnesses()

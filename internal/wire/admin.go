@@ -12,6 +12,8 @@ const (
 	AdminDrain    = "drain"     // drains the connected node
 	AdminFenceAck = "fence-ack" // Node
 	AdminRemaster = "remaster"  // Action, Lockspace, Name, Node
+
+	AdminRemoveVoter = "remove-voter" // Node; an operator command
 )
 
 // DrainCancel is the action of an AdminDrain that ends a drain.

@@ -20,6 +20,9 @@ type ClusterStatus struct {
 	// CoordinatorNode is zero if Node knows no coordinator.
 	CoordinatorNode uint32 `json:"coordinator_node"`
 	PolicyPaused    bool   `json:"policy_paused"`
+	// Voters lists the node numbers of all voters, and StoppedVoters of those whose daemon was stopped.
+	Voters        []uint32 `json:"voters,omitempty"`
+	StoppedVoters []uint32 `json:"stopped_voters,omitempty"`
 	// Nodes is sorted by node number.
 	Nodes []NodeStatus `json:"nodes"`
 	// Fences lists the members that are declared dead and still hold their locks.

@@ -21,11 +21,26 @@ func FormatStatus(status *wire.ClusterStatus) string {
 			bytesize.Format(load.UsedBytes), bytesize.Format(node.CapBytes), formatPercent(load.UsedBytes, node.CapBytes), formatPercent(load.PeakBytes, node.CapBytes),
 			formatCount(load.MasteredResources), formatCount(load.HeldLocks), formatCount(load.ClientRate), formatCount(load.MigrationCount), node.Address)
 	}
-	lines := slices.Concat(formatSummary(status), []string{""}, nodes.formatLines())
+	lines := slices.Concat(formatSummary(status), formatVoters(status.Voters, status.StoppedVoters), []string{""}, nodes.formatLines())
 	if problems := formatProblems(status); len(problems) > 0 {
 		lines = slices.Concat(lines, []string{""}, problems)
 	}
 	return joinLines(lines)
+}
+
+// formatVoters says who votes, and how many of them the cluster needs.
+func formatVoters(voters, stopped []uint32) []string {
+	switch len(voters) {
+	case 0:
+		return nil
+	case 1:
+		return []string{fmt.Sprintf("Voters       node %d is the only voter: nothing is granted or fenced while it is down", voters[0])}
+	}
+	line := fmt.Sprintf("Voters       nodes %v, of which %d must run", voters, len(voters)/2+1)
+	if len(stopped) > 0 {
+		line += fmt.Sprintf("; stopped: %v", stopped)
+	}
+	return []string{line}
 }
 
 func getRole(status *wire.ClusterStatus, node *wire.NodeStatus) string {

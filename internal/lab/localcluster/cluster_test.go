@@ -55,7 +55,7 @@ func TestRestartWithNewAddressesFindsVotersThatAreNoSeeds(t *testing.T) {
 	ctx, options := clustertest.NewContext(t), localcluster.Options{Directory: t.TempDir(), NodeCount: 10}
 	cluster := clustertest.Start(t, options)
 	for node := 1; node <= 5; node++ { // Nodes 6 to 10 become the voters.
-		if err := cluster.StopNode(node); err != nil {
+		if err := errors.Join(clustertest.Dial(t, cluster, node).Drain(ctx), cluster.WaitForExit(ctx, node)); err != nil {
 			t.Fatal(err)
 		}
 	}

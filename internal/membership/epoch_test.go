@@ -1,0 +1,103 @@
+package membership
+
+import (
+	"testing"
+	"time"
+)
+
+func (s *simulator) copyDisks() (copies []*StoredState) {
+	for _, host := range s.hosts {
+		copies = append(copies, host.disk.state.Load())
+	}
+	return copies
+}
+
+// restoreAllDisks restarts the cluster on copies. The invariant checker then requires epochs above all earlier ones.
+func (s *simulator) restoreAllDisks(copies []*StoredState, evidence provenance) {
+	s.powerOffAll()
+	s.runFor(10 * time.Millisecond) // No connection outlives both of its ends.
+	for index, host := range s.hosts {
+		s.writeDisk(host, copies[index])
+		host.maxProvenance = evidence
+	}
+	s.checks.startGeneration()
+	s.startStoppedHosts()
+}
+
+// requestEpochs makes views as fast as the coordinator allows.
+func (s *simulator) requestEpochs(duration time.Duration) {
+	p := s.hosts[0].process
+	s.runUntil(duration, func() bool {
+		p.report.NeedsEpoch, p.report.Epoch = true, p.view.Epoch
+		s.step(p, func(m *Machine) { m.member.sendNow() })
+		return false
+	})
+}
+
+func TestEpochsRiseAcrossRestoresOfAllDisks(t *testing.T) {
+	for _, options := range []simOptions{
+		{nodeCount: 1, voterCount: 1}, {nodeCount: 2, voterCount: 1}, {nodeCount: 4, voterCount: 3}, {nodeCount: 5, voterCount: 5},
+	} {
+		for options.seed = range uint64(6) {
+			s := newSimulator(t, options)
+			backups := [][]*StoredState{s.copyDisks()}
+			s.startStoppedHosts()
+			for range 6 {
+				s.waitUntilHealthy(15 * time.Second)
+				backups = append(backups, s.copyDisks())
+				s.requestEpochs(s.drawDuration(time.Second))
+				if s.drawChance(0.2) {
+					s.recoverCluster(s.hosts[0])
+					for _, host := range s.hosts[1:] {
+						s.writeDisk(host, nil)
+					}
+					s.startStoppedHosts()
+					continue
+				}
+				evidence := []provenance{provenanceCopied, provenanceUnknown, provenanceClosed}[s.random.IntN(3)]
+				s.restoreAllDisks(backups[s.random.IntN(len(backups))], evidence)
+			}
+			s.waitUntilHealthy(15 * time.Second)
+		}
+	}
+}
+
+func TestCopiedDisksWaitForAUsableClock(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, clockError := range []time.Duration{30 * day, 20_000 * day} {
+		for _, voterCount := range []int{1, 3} {
+			s := startSimulator(t, simOptions{nodeCount: voterCount, voterCount: voterCount})
+			copies := s.copyDisks()
+			s.requestEpochs(time.Second)
+			s.wallOffset = -clockError
+			s.restoreAllDisks(copies, provenanceCopied)
+			s.requireNoCoordinator()
+			s.requireWaitReason(s.hosts[0], "sequence numbers could repeat")
+			s.wallOffset = 0
+			s.waitUntilHealthy(15 * time.Second)
+		}
+	}
+}
+
+// The snapshot of the stopped voter looks current, and it forms a majority with a voter that lags.
+func TestSeedExposesTheSnapshotOfAStoppedVoter(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		restored, lagging, informed, seed := s.hosts[0], s.hosts[1], s.hosts[2], s.hosts[3]
+		s.stopDaemon(restored)
+		snapshot := restored.disk.state.Load()
+		s.startStoppedHosts()
+		s.waitUntilHealthy(3 * time.Second)
+		s.stopDaemon(lagging)
+		s.submitRequest(seed.process, Request{Kind: RequestPausePolicy})
+		s.runFor(time.Second)
+		s.powerOff(informed)
+		s.powerOff(restored)
+		s.writeDisk(restored, snapshot)
+		restored.maxProvenance = provenanceClosed
+		for _, host := range []*simHost{restored, lagging} {
+			config := &s.startProcess(host).machine.config
+			config.Seeds = append(config.Seeds, seed.address)
+		}
+		s.requireNoCoordinator()
+	})
+}

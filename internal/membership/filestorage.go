@@ -1,0 +1,256 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// FileName is the name of the database in a node's data directory.
+	FileName = "membership.db"
+	// damagedSuffix ends the name under which a damaged database is kept once it is replaced.
+	damagedSuffix = ".damaged"
+	// formatVersion is the version of the stored format that this release writes. It
+	// also reads version 1, which has a subset of the fields.
+	formatVersion = 2
+	// maxFormatLength bounds the digits of a format version. A longer value is damage.
+	maxFormatLength = 4
+
+	fileLockTimeout = time.Second
+)
+
+var (
+	bucketName  = []byte("membership")
+	formatKey   = []byte("format")
+	stateKey    = []byte("state")
+	checksumKey = []byte("checksum")
+
+	errDamaged     = errors.New("the file is damaged")
+	errInUse       = errors.New("it is in use by another process")
+	errLaterFormat = errors.New("a later release wrote it")
+)
+
+// fileStorage is the Storage in a data directory, on which it holds a lock.
+//
+// bbolt trusts its pages, so the file that was found is only read. The first
+// Save replaces it with a new one, which also migrates the format.
+type fileStorage struct {
+	path      string
+	directory *os.File
+	// database is nil before the first Save, and after a failed one.
+	database  *bbolt.DB
+	isDamaged bool
+	// stamp describes the last Save, or is nil if there is none or it failed.
+	stamp *stamp
+}
+
+func openFileStorage(dataDirectory string) (*fileStorage, error) {
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	// Other errors come from a file system that cannot lock directories. bbolt's lock on the file remains.
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", dataDirectory, errInUse), directory.Close())
+	}
+	return &fileStorage{path: filepath.Join(dataDirectory, FileName), directory: directory}, nil
+}
+
+// syncPath makes a file, or the names in a directory, durable. It skips a path that the process may not read.
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func computeChecksum(data []byte) uint32 {
+	// MakeTable builds the table once, on first use, so that no other command pays for it.
+	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+}
+
+func encodeChecksum(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(nil, computeChecksum(data))
+}
+
+// callGuarded turns into an error the panic or memory fault with which bbolt meets a damaged file.
+func callGuarded(function func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("it is truncated or has an invalid page (%v)", cause)
+		}
+	}()
+	return function()
+}
+
+func (s *fileStorage) Load() (*StoredState, error) {
+	var stored *StoredState
+	err := callGuarded(func() (err error) {
+		stored, err = readDatabase(s.path)
+		return err
+	})
+	var systemError unix.Errno
+	switch {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+		return stored, nil
+	case errors.Is(err, bolterrors.ErrTimeout):
+		err = errInUse
+	case !errors.Is(err, errLaterFormat) && !errors.As(err, &systemError):
+		s.isDamaged = true
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return nil, fmt.Errorf("read %s: %w", s.path, err)
+}
+
+func readDatabase(path string) (stored *StoredState, err error) {
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		return nil, errors.New("it is empty")
+	}
+	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout})
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close()
+	err = database.View(func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(bucketName)
+		if bucket == nil && transaction.ID() <= 1 {
+			return nil // Format 1 created the file before there was a state to save.
+		} else if bucket == nil {
+			return errors.New("it has no state")
+		}
+		data := bucket.Get(stateKey)
+		if err := checkFormat(bucket.Get(formatKey)); err != nil {
+			return err
+		}
+		if !bytes.Equal(bucket.Get(checksumKey), encodeChecksum(data)) {
+			return errors.New("its checksum does not match")
+		}
+		if stored, err = decodeJSON[StoredState](data); err == nil {
+			stored.provenance = readProvenance(path, computeChecksum(data))
+		}
+		return err
+	})
+	return stored, err
+}
+
+func checkFormat(format []byte) error {
+	version, err := strconv.Atoi(string(format[:min(len(format), maxFormatLength)]))
+	if err != nil || version < 1 || len(format) > maxFormatLength {
+		return errors.New("it has no valid format version")
+	}
+	if version > formatVersion {
+		return fmt.Errorf("%w: it has format version %q, and this release reads 1 to %d", errLaterFormat, format, formatVersion)
+	}
+	return nil
+}
+
+func (s *fileStorage) Save(stored *StoredState) error {
+	data := encodeJSON(stored)
+	if !s.isIntact() {
+		s.abandonDatabase()
+	}
+	s.stamp = nil
+	err := callGuarded(func() error {
+		if s.database == nil {
+			return s.replaceDatabase(data)
+		}
+		return writeDatabase(s.database, data)
+	})
+	if err != nil {
+		return fmt.Errorf("write %s: %w", s.path, err)
+	}
+	if written, err := newStamp(s.path, computeChecksum(data)); err == nil {
+		written.Provenance = stored.provenance
+		s.stamp = &written
+		_ = written.write(s.path) // The state is durable without it.
+	}
+	return nil
+}
+
+// isIntact reports whether the last Save succeeded, and nothing has changed or replaced the file since.
+func (s *fileStorage) isIntact() bool {
+	if s.stamp == nil {
+		return false
+	}
+	actual, err := newStamp(s.path, s.stamp.File.StateChecksum)
+	return err == nil && actual.File == s.stamp.File
+}
+
+// abandonDatabase does not wait for the close, since a panic can leave bbolt's mutexes locked.
+func (s *fileStorage) abandonDatabase() {
+	if s.database != nil {
+		go s.database.Close()
+		s.database = nil
+	}
+}
+
+// replaceDatabase atomically replaces the file with a new one that holds data.
+func (s *fileStorage) replaceDatabase(data []byte) (err error) {
+	temporaryPath := s.path + ".new"
+	if err := os.RemoveAll(temporaryPath); err != nil {
+		return err
+	}
+	// Only the owner may read the file: a voter's holds the members' fence credentials.
+	s.database, err = bbolt.Open(temporaryPath, 0o600, &bbolt.Options{Timeout: fileLockTimeout})
+	if err != nil {
+		return err
+	}
+	if err := writeDatabase(s.database, data); err != nil {
+		return err
+	}
+	if s.isDamaged {
+		s.isDamaged = false
+		_ = os.Rename(s.path, s.path+damagedSuffix) // It is kept only for diagnosis.
+	}
+	if err := os.Rename(temporaryPath, s.path); err != nil {
+		return err
+	}
+	return errors.Join(s.directory.Sync(), syncPath(filepath.Join(s.directory.Name(), "..")))
+}
+
+func writeDatabase(database *bbolt.DB, data []byte) error {
+	return database.Update(func(transaction *bbolt.Tx) error {
+		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
+		if err != nil {
+			return err
+		}
+		return errors.Join(
+			bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))),
+			bucket.Put(stateKey, data),
+			bucket.Put(checksumKey, encodeChecksum(data)))
+	})
+}
+
+func (s *fileStorage) Close() error {
+	var err error
+	if s.isIntact() {
+		s.stamp.IsClosed = true
+		_ = s.stamp.write(s.path) // The state is durable without it.
+		err = s.database.Close()
+	} else {
+		s.abandonDatabase()
+	}
+	// A child process that is between fork and exec shares the descriptor, so a close alone may not unlock.
+	_ = unix.Flock(int(s.directory.Fd()), unix.LOCK_UN)
+	return errors.Join(err, s.directory.Close())
+}

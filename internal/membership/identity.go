@@ -1,0 +1,42 @@
+package membership
+
+import "fmt"
+
+// A cluster's ID derives from the key with which its state was created, and
+// stays on the disks when the key changes. The key authenticates a node; the ID
+// keeps out a data directory of another cluster. An empty disk adopts the ID of
+// the cluster that it meets.
+
+// acceptCluster reports whether message belongs to this node's cluster, and
+// adopts the sender's cluster ID where that is due.
+func (m *Machine) acceptCluster(message *Message) bool {
+	switch {
+	case message.ClusterID == m.clusterID || message.ClusterID == "":
+		return true
+	case m.clusterID == "":
+	case !m.hasClusterState() && message.provesCluster():
+		m.adoptGeneration(0) // The first ID that it met was that of a left-over data directory.
+	case message.ClusterID == m.config.ClusterID && message.Generation > m.generation:
+		// Recover ran on an empty disk after a key change, and named the cluster after the present key.
+	default:
+		m.clusterMismatch = fmt.Sprintf("the data directory of node %d belongs to cluster %q, and this node's to %q: "+
+			"delete %s where it is from another cluster", message.From.Node, message.ClusterID, m.clusterID, FileName)
+		if message.Redirect == nil { // The sender learns of the mismatch or of the recovery.
+			m.member.sendRedirect(message)
+		}
+		return false
+	}
+	m.clusterID, m.clusterMismatch = message.ClusterID, ""
+	return true
+}
+
+func (m *Machine) hasClusterState() bool {
+	return m.member.savedEpoch != 0 || m.replica != nil || m.idleLog != nil || m.witness != witnessRecord{}
+}
+
+// provesCluster reports whether m comes from a voter or names a coordinator.
+// Any other message may come from a node whose data directory is left over.
+func (m *Message) provesCluster() bool {
+	return m.isBetweenVoters() || m.WitnessQuery != nil || m.Update != nil || m.JoinReply != nil ||
+		m.Redirect != nil && (m.Redirect.Coordinator.Address != "" || m.Redirect.IsQueued)
+}

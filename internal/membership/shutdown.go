@@ -1,0 +1,198 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A daemon that is stopped leaves the view and stays a voter, so that any
+// majority of the same voters can start the cluster again. The other members
+// may therefore outlive the quorum, and could then not leave. So that they need
+// no fence, the voters whose exit ends the quorum take these steps:
+//
+//  1. They keep voting while any member drains.
+//  2. The state is then suspended. Each member that sees it gives up its lease.
+//  3. The members that then hold no lock are recorded as idle, and the voters exit.
+//
+// A member accepts no lease until it sees a state that is not suspended and in
+// which it is not idle. So an idle member can be removed without a fence.
+
+// shutdownState is a member's part in these steps.
+type shutdownState struct {
+	// keepsVote is set by Stop.
+	keepsVote bool
+	// isLingering is set from the member's departure until the voters no longer need this node.
+	isLingering bool
+	// suspensionTime is when the node first saw the present suspension, or zero.
+	suspensionTime time.Duration
+	// reportedVersion is the last state that the member has answered at once because it is idle.
+	reportedVersion uint64
+	// leadTime is the last time at which the lingering node was the Raft leader.
+	leadTime time.Duration
+}
+
+// Stop is Drain for a node that will start again: if it is a voter, it stays one.
+func (m *Machine) Stop() {
+	m.shutdown.keepsVote = true
+	m.Drain()
+}
+
+func (h *header) listStoppedVoters() []voter {
+	return slices.DeleteFunc(slices.Clone(h.Voters), func(v voter) bool { return !v.IsStopped })
+}
+
+// isQuorumStopped reports whether the voters that have not been stopped are too few for a quorum.
+func (h *header) isQuorumStopped() bool {
+	return len(h.Voters)-len(h.listStoppedVoters()) < getQuorumSize(len(h.Voters))
+}
+
+// isSuspended reports whether the cluster has reached step 2.
+func (s *state) isSuspended() bool {
+	isDraining := func(member *record) bool { return member.Stage == stageAlive && member.Draining }
+	return s.isQuorumStopped() && findFirst(s.Members, isDraining) == nil
+}
+
+// mayAcceptLease requires that the member has joined and has not ended.
+func (m *member) mayAcceptLease() bool {
+	return !m.isLeaving && !m.state.isSuspended() && !m.state.findMember(m.id).IsIdle
+}
+
+// isIdle reports whether the member holds no lock, and can get none in its present state.
+func (m *member) isIdle() bool {
+	return m.state.isSuspended() && m.leaseDeadline == 0 && m.config.IsIdle()
+}
+
+// runShutdownTimers takes this node through the steps.
+func (m *Machine) runShutdownTimers() {
+	latest := m.member.state
+	if m.shutdown.isLingering && m.replica != nil && m.replica.storage.state != nil &&
+		m.replica.storage.state.Version > latest.Version {
+		latest = m.replica.storage.state
+	}
+	if latest == nil || !latest.isSuspended() {
+		m.shutdown.suspensionTime = 0
+	} else if m.shutdown.suspensionTime == 0 {
+		m.shutdown.suspensionTime = m.now
+	}
+	isMember := m.member.id != 0 && !m.member.hasEnded
+	switch {
+	case m.shutdown.isLingering && m.isNeededAsVoter(latest):
+		m.wakeAt(m.now + m.timing.retry)
+	case m.shutdown.isLingering:
+		m.shutdown.isLingering, m.output.HasLeft = false, true
+	case isMember && m.shutdown.suspensionTime != 0:
+		m.member.followSuspension()
+	case isMember && latest.findMember(m.member.id).IsIdle && m.shutdown.reportedVersion != latest.Version:
+		m.shutdown.reportedVersion = latest.Version
+		m.member.sendNow() // The renewal ends its time as an idle member.
+	case isMember && !latest.findMember(m.member.id).IsIdle && m.shutdown.reportedVersion != 0:
+		m.shutdown.reportedVersion = 0
+		m.member.sendNow() // It can have a lease again.
+	}
+}
+
+// followSuspension gives up the lease, and reports as soon as the node is idle.
+func (m *member) followSuspension() {
+	if m.leaseDeadline != 0 {
+		m.logger.Warn("suspended: " + m.describeMissingQuorum())
+		m.setLease(0)
+	}
+	switch {
+	case m.state.findMember(m.id).IsIdle || m.shutdown.reportedVersion == m.state.Version:
+	case m.isIdle():
+		m.shutdown.reportedVersion = m.state.Version
+		m.sendNow()
+	case m.now < m.shutdown.suspensionTime+m.timing.renewal:
+		m.wakeAt(m.now + m.timing.retry) // The event loop has yet to apply the end of the lease.
+	}
+}
+
+// isNeededAsVoter reports whether this node, which has left, must not exit in the state latest.
+func (m *Machine) isNeededAsVoter(latest *state) bool {
+	if m.replica == nil || findVoterOfNode(latest.Voters, m.config.Node) == nil || !latest.isQuorumStopped() {
+		return false
+	}
+	if m.replica.leaderTerm != 0 {
+		m.shutdown.leadTime = m.now
+	}
+	if m.now-max(m.replica.leaderTime, m.shutdown.leadTime) > m.timing.quorum {
+		return false // The quorum has ended already.
+	}
+	if !latest.isSuspended() {
+		return true
+	}
+	mayHoldLocks := func(member *record) bool { return member.Stage == stageAlive && !member.IsIdle }
+	timeout := m.timing.renewal + scaleInterval(m.config.FailureTimeout, len(latest.Members))
+	return findFirst(latest.Members, mayHoldLocks) != nil && m.now < m.shutdown.suspensionTime+timeout
+}
+
+// monitorSuspendedMembers keeps the members that decline their lease from becoming
+// suspects. A silent idle member needs no verdict, since its removal takes no lock.
+func (c *coordinator) monitorSuspendedMembers() {
+	current := c.getState()
+	isSuspended := current.isSuspended()
+	for index := range current.Members {
+		member := &current.Members[index]
+		s := c.sessions[member.ID]
+		isSilent := c.now-max(s.createTime, s.renewalTime) >= member.FailureTimeout
+		switch {
+		case !isSuspended && !member.IsIdle:
+		case s.isRenewing(c.now, member.FailureTimeout):
+			c.detector.DeferSuspicion(c.now, member.ID)
+		case member.IsIdle && isSilent && !c.announcement.isPending[member.Address]:
+			c.decideDeath(member, "it was idle and does not answer")
+		}
+	}
+}
+
+// planShutdown records which voters are stopped and which members are idle.
+func (c *coordinator) planShutdown(d *draft) {
+	for index := range d.Voters {
+		v := &d.Voters[index]
+		hasLeft := func(departed departure) bool { return departed.Node == v.Node && departed.Cause == "" }
+		switch member := d.findNode(v.Node); {
+		case member == nil:
+			v.IsStopped = v.IsStopped || slices.ContainsFunc(d.departed, hasLeft)
+		case member.Draining:
+			v.IsStopped = v.IsStopped || c.sessions[member.ID].keepsVote()
+		case v.IsStopped:
+			v.IsStopped = false
+			delete(c.voterContacts, v.ID) // Its silence so far was no failure.
+		}
+	}
+	current, isSuspended := c.getState(), d.isSuspended()
+	for index := range d.Members {
+		member := &d.Members[index]
+		switch s := c.sessions[member.ID]; {
+		case s == nil || s.renewal == nil || s.deathCause != "" || s.renewal.Version != current.Version:
+		case isSuspended:
+			member.IsIdle = member.IsIdle || s.renewal.IsIdle
+		case !current.isSuspended(): // The renewal shows that the daemon has outlived the suspension.
+			member.IsIdle = false
+		}
+	}
+}
+
+func (s *session) keepsVote() bool { return s.renewal != nil && s.renewal.KeepsVote }
+
+// describeMissingQuorum says why a node that has been in a cluster hears no coordinator.
+func (m *Machine) describeMissingQuorum() string {
+	var nodes []uint32
+	for _, peer := range m.member.voterHints {
+		nodes = append(nodes, peer.Node)
+	}
+	slices.Sort(nodes)
+	switch known := m.member.state; {
+	case len(nodes) == 0:
+		return "no coordinator answers: a majority of the voters is down or unreachable" + recoveryHint
+	case len(nodes) == 1:
+		return fmt.Sprintf("no coordinator answers: node %d is the only voter, and is stopped, down or unreachable; "+
+			"nothing is granted or fenced until it runs again"+recoveryHint, nodes[0])
+	case known != nil && known.isQuorumStopped():
+		return fmt.Sprintf("the voters on nodes %v were stopped, and service needs %d of those on nodes %v: start them",
+			listVoterNodes(known.listStoppedVoters()), getQuorumSize(len(nodes)), nodes)
+	}
+	return fmt.Sprintf("no coordinator answers: a majority of the voters is down or unreachable; "+
+		"start those on nodes %v"+recoveryHint, nodes)
+}

@@ -1,0 +1,172 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+)
+
+func (c *testCluster) stopNodes(nodes ...int) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.require(c.StopNode(node))
+	}
+}
+
+func (c *testCluster) startNodes(nodes ...int) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.require(c.StartNode(node))
+	}
+	for _, node := range nodes {
+		c.require(c.WaitUntilServing(c.newContext(), node))
+	}
+}
+
+// requireSequenceAbove locks and unlocks one resource on node, and returns its sequence number.
+func (c *testCluster) requireSequenceAbove(node int, previous uint64) uint64 {
+	c.t.Helper()
+	client := c.dial(node)
+	lock, err := client.Lock(c.newContext(), newResource("/counted"), loftlock.EX)
+	c.require(err)
+	sequence := lock.Sequence()
+	c.unlock(lock)
+	c.require(client.Close())
+	if sequence <= previous {
+		c.t.Fatalf("sequence = %d, expected more than %d", sequence, previous)
+	}
+	return sequence
+}
+
+func (c *testCluster) waitForStatusText(node int, expected string) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("the status of node %d contains %q", node, expected), func() bool {
+		output, _ := runCommand(c.t, "status", "--socket", c.GetSocketPath(node))
+		return strings.Contains(output, expected)
+	})
+}
+
+func (c *testCluster) getDatabasePath(node int) string {
+	return filepath.Join(c.GetDataDirectory(node), membership.FileName)
+}
+
+func TestMajorityOfVotersServesAfterSequentialStops(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ stopped, started []int }{
+		{[]int{1, 2, 3, 4}, []int{1, 2}},
+		{[]int{4, 3, 2, 1}, []int{2, 3}},
+	} {
+		t.Run(fmt.Sprint(test.stopped), func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{NodeCount: 4})
+			sequence := c.requireSequenceAbove(1, 0)
+			c.stopNodes(test.stopped...)
+			for _, node := range c.listNodes() { // Service must not depend on a fence.
+				c.require(c.SetFenceFault(node, localcluster.FenceFails))
+			}
+			c.startNodes(test.started...)
+			c.requireSequenceAbove(test.started[0], sequence)
+			status := c.getStatus(test.started[0])
+			if !slices.Equal(status.Voters, []uint32{1, 2, 3}) || len(status.Fences) > 0 {
+				t.Errorf("voters = %v and fences = %v, expected nodes 1 to 3 and no fence", status.Voters, status.Fences)
+			}
+		})
+	}
+}
+
+func TestVoterRemovePassesTheVoteOn(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	c.stopNodes(1)
+	c.waitForStatusText(4, "nodes [1 2 3], of which 2 must run; stopped: [1]")
+	requireCommand(t, "voter", "remove", "1", "--socket", c.GetSocketPath(4))
+	c.waitForStatusText(4, "nodes [2 3 4], of which 2 must run\n")
+}
+
+func TestKeyChangeKeepsTheState(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	sequence := c.requireSequenceAbove(1, 0)
+	requireCommand(t, "remaster", "pause", "--socket", c.GetSocketPath(1))
+	c.stopNodes(4, 3, 2, 1)
+	c.require(errors.Join(os.Remove(c.GetKeyPath()), config.NewKey().Write(c.GetKeyPath())))
+	c.require(c.EraseDisk(c.newContext(), 4))
+	c.startNodes(1, 2, 3, 4)
+	c.requireSequenceAbove(4, sequence)
+	if !c.getStatus(4).PolicyPaused {
+		t.Error("the committed pause of the policy was lost")
+	}
+}
+
+func TestSequenceRisesAcrossRestoresOfAllDisks(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	backups := map[int][]byte{}
+	for _, node := range c.listNodes() {
+		c.require(c.PauseNode(node))
+		content, err := os.ReadFile(c.getDatabasePath(node))
+		c.require(errors.Join(err, c.ResumeNode(node)))
+		backups[node] = content
+	}
+	for range 3 {
+		c.require(c.RestartCluster(c.newContext()))
+	}
+	sequence := c.requireSequenceAbove(1, 0)
+	for range 2 {
+		for node, content := range backups {
+			c.require(c.CrashNode(c.newContext(), node))
+			c.require(os.WriteFile(c.getDatabasePath(node), content, 0o600))
+		}
+		c.require(c.RestartCluster(c.newContext()))
+		sequence = c.requireSequenceAbove(1, sequence)
+	}
+}
+
+func TestVoterWithTruncatedDatabaseCatchesUp(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	sequence := c.requireSequenceAbove(1, 0)
+	c.stopNodes(1)
+	c.require(os.Truncate(c.getDatabasePath(1), int64(2*os.Getpagesize())))
+	c.startNodes(1)
+	c.requireSequenceAbove(1, sequence)
+	c.waitUntil("the damaged file is kept", func() bool {
+		_, err := os.Stat(c.getDatabasePath(1) + ".damaged")
+		return err == nil
+	})
+}
+
+func TestOnlyVoterWithTruncatedDatabaseAsksForRecovery(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	sequence := c.requireSequenceAbove(1, 0)
+	c.stopNodes(1)
+	c.require(errors.Join(os.Truncate(c.getDatabasePath(1), int64(2*os.Getpagesize())), c.StartNode(1)))
+	c.waitForStatusText(1, "membership.db: the file is damaged")
+	c.waitForStatusText(1, "loftlock recover")
+	c.require(c.CrashNode(c.newContext(), 1))
+	requireCommand(t, "recover", "--config", c.GetConfigPath(1), "--all-stopped")
+	c.startNodes(1)
+	c.requireSequenceAbove(1, sequence)
+}
+
+func TestTwoNodeClusterExplainsItsOnlyVoter(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 2, FailureTimeout: shortFailureTimeout})
+	for nodes, isExpected := range map[string]bool{"a": true, "a b": true, "--voters=1 a b c": true, "a b c": false} {
+		arguments := append([]string{"init", "--fence=lease", "--dir", t.TempDir()}, strings.Fields(nodes)...)
+		if output := requireCommand(t, arguments...); strings.Contains(output, "Node 1 is the only voter") != isExpected {
+			t.Errorf("init %s printed %q; expected the note on the only voter: %t", nodes, output, isExpected)
+		}
+	}
+	c.waitForStatusText(2, "node 1 is the only voter: nothing is granted")
+	c.require(c.KillNode(1))
+	output, exitCode := runCommand(t, "fence", "ack", "1", "--socket", c.GetSocketPath(2))
+	requireContains(t, output, "node 1 is the only voter, so no other node can record its fence")
+	if exitCode == 0 {
+		t.Error("fence ack succeeded without a coordinator")
+	}
+	c.waitForStatusText(2, "node 1 is the only voter, and is stopped, down or unreachable")
+}
