@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -17,7 +18,8 @@ func (s *script) addEvents(events ...event) { *s = append(*s, events...) }
 
 // addCall records a call by the client that is named like the request, unless call names another.
 func (s *script) addCall(id, mode string, callTime int64, call event) {
-	call.Type, call.ID, call.Mode, call.Time, call.Interface = eventCall, id, mode, callTime, "go"
+	call.Type, call.ID, call.Mode, call.Time = eventCall, id, mode, callTime
+	call.Interface = cmp.Or(call.Interface, "go")
 	if call.Resource == "" {
 		call.Resource = "r"
 	}
@@ -79,6 +81,22 @@ var checkerCases = []struct {
 		s.addLock("a", "EX", 1, 10, 15)
 		s.addLock("b", "PR", 2, 20, 40)
 		s.addEvents(event{Type: eventWrite, ID: "a", Count: selectValue(isViolating, 3, 1)}, event{Type: eventWrite, ID: "b", Count: 2})
+	}},
+	{"coherency", "stale read under a shared lock", true, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{Interface: "mount"})
+		s.addCall("b", "PR", 6, event{Interface: "mount"})
+		s.addHold("a", 5, 10, 15, 0, 0)
+		s.addHold("b", selectValue[uint64](isViolating, 4, 5), 20, 25, 0, 0)
+	}},
+	{"try-lock", "a failed try-lock on the mount as the cause", true, func(s *script, isViolating bool) {
+		s.addLock("a", "EX", 1, 2, selectValue[int64](isViolating, 3, 7))
+		for _, id := range []string{"b", "c"} {
+			s.addCall(id, "EX", 5, event{Interface: "mount", Try: true})
+			s.addFailure(id, errorWouldBlock, 10)
+		}
+	}},
+	{"retention", "suspension by load alone", false, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventFault, Time: 10, Harmless: isViolating}, event{Type: eventSuspension, Time: 20})
 	}},
 	{"sequence", "decrease", false, func(s *script, isViolating bool) {
 		s.addLock("a", "PR", 5, 10, 15)

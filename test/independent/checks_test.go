@@ -20,6 +20,7 @@ type reportFunc func(format string, arguments ...any)
 var checks = map[string]func(*history, reportFunc){
 	"exclusion":    checkExclusion,
 	"shared-file":  checkSharedFiles,
+	"coherency":    checkMountCoherency,
 	"sequence":     checkSequence,
 	"retention":    checkRetention,
 	"order":        checkOrder,
@@ -78,6 +79,21 @@ func checkSharedFiles(h *history, report reportFunc) {
 	}
 }
 
+// checkMountCoherency requires that a holder on the mount reads what the writers before it wrote.
+func checkMountCoherency(h *history, report reportFunc) {
+	for _, requests := range h.byResource {
+		holders := slices.DeleteFunc(slices.Clone(requests), func(r *request) bool {
+			return r.Interface != "mount" || r.lastValidTime == 0
+		})
+		slices.SortFunc(holders, func(a, b *request) int { return cmp.Compare(a.grantTime, b.grantTime) })
+		for index := 1; index < len(holders); index++ {
+			if previous, next := holders[index-1], holders[index]; next.Sequence < previous.Sequence {
+				report("%v read an older counter than %v", next, previous)
+			}
+		}
+	}
+}
+
 func selectNewGrants(requests []*request) []*request {
 	return slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return !r.isNewGrant() })
 }
@@ -126,7 +142,7 @@ func checkRetention(h *history, report reportFunc) {
 		}
 	}
 	for _, fault := range h.events[eventFault] {
-		for _, revocation := range slices.Concat(h.events[eventFence], h.events[eventExit]) {
+		for _, revocation := range slices.Concat(h.events[eventFence], h.events[eventExit], h.events[eventSuspension]) {
 			if fault.Harmless && revocation.Time > fault.Time && revocation.Time < h.findAuditEnd(fault.Time) {
 				report("fault %s must revoke nothing, but node %d has a %s event at %d", fault.Detail, revocation.Node, revocation.Type, revocation.Time)
 			}
@@ -298,6 +314,9 @@ func checkCancellation(h *history, report reportFunc) {
 func checkTryLocks(h *history, report reportFunc) {
 	hasCause := map[*request]bool{}
 	h.visitOverlaps(getPossibleInterval, func(try, other *request) {
+		if other.Interface == "mount" && other.Error == errorWouldBlock {
+			return // A query or a failed try-lock has no effect.
+		}
 		if try.Error == errorWouldBlock && other != try.parent && modesConflict(try.getMasterMode(), other.getMasterMode()) {
 			hasCause[try] = true
 		}

@@ -94,6 +94,7 @@ type cluster struct {
 	recorder       atomic.Pointer[recorder]
 	isFenceFailing atomic.Bool // the agent and post_fence_command fail
 	isAgentFailing atomic.Bool // only the agent fails
+	migrationMutex sync.Mutex  // its holder pauses moveGroups
 }
 
 func (c *cluster) recordEvent(entry event) { c.recorder.Load().recordEvent(entry) }
@@ -209,7 +210,6 @@ func (c *cluster) startDaemon(m *machine) {
 	if m.isEmbedded {
 		command = exec.Command(testExecutable, "role=embedded", m.getConfigurationPath(), m.getProgramSocketPath())
 	}
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	// If the test's own process group becomes orphaned, the kernel sends it SIGCONT, which would end a pause.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	logPath := filepath.Join(m.directory, "log")

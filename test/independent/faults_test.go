@@ -31,6 +31,7 @@ type fault struct {
 
 var faults = []fault{
 	{"migrate", true, func(c *cluster, _ targets) { time.Sleep(c.failureTimeout) }},
+	{"intermittent-load", true, func(c *cluster, _ targets) { c.applyIntermittentLoad() }},
 	{"kill-daemon", false, func(c *cluster, t targets) { c.failNode(t.first, t.first.killDaemon) }},
 	{"kill-coordinator", false, func(c *cluster, t targets) { c.failNode(t.coordinator, t.coordinator.killDaemon) }},
 	{"power-off", false, func(c *cluster, t targets) { c.failNode(t.first, func() { c.powerOff(t.first, "killed") }) }},
@@ -351,6 +352,7 @@ func (c *cluster) countHeldLocks() (lockCount int) {
 // moveGroups forces migrations of the workload's groups until ctx ends, also during faults.
 func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
+		c.migrationMutex.Lock()
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		if client, err := loftlock.Dial(attempt, drawElement(random, c.machines).getSocketPath()); err == nil {
 			resource := drawElement(random, drawElement(random, [][]string{movedResources, hotResources,
@@ -360,6 +362,7 @@ func (c *cluster) moveGroups(ctx context.Context, random *rand.Rand) {
 			client.Close()
 		}
 		cancel()
+		c.migrationMutex.Unlock()
 		sleepRandomly(random, time.Duration(60*c.getDelayFactor())*time.Millisecond)
 	}
 }

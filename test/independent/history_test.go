@@ -64,7 +64,10 @@ func (r *request) String() string {
 func (r *request) getAnswerTime() int64 { return cmp.Or(r.grantTime, r.failTime, infiniteTime) }
 
 // isNewGrant reports whether the request was granted with a sequence number of its own.
-func (r *request) isNewGrant() bool { return r.grantTime != 0 && !r.Downgrade }
+// A shared lock on the mount has only the counter that it read.
+func (r *request) isNewGrant() bool {
+	return r.grantTime != 0 && !r.Downgrade && (r.Interface != "mount" || r.Mode == "EX")
+}
 
 // getRoot returns the request that took the lock which r converts, or r.
 func (r *request) getRoot() *request {
@@ -188,6 +191,8 @@ func (h *history) computeHoldEnd(r *request) int64 {
 
 func (h *history) computePossibleEnd(r *request, lastCallTime int64) int64 {
 	switch {
+	case r.Interface == "mount" && r.releasedTime > h.lastActiveTimes[r.Client]:
+		// A close also succeeds on a node that has failed, whose locks stay until its fence.
 	case r.releasedTime != 0:
 		return r.releasedTime
 	case r.Error == errorWouldBlock, r.Error == errorDeadlock, r.Error == errorMemory:

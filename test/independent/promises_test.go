@@ -52,7 +52,8 @@ var scenarios = []struct {
 	// The recovery's barrier is a tree with a fan-out of the square root of the size, so it has inner nodes here.
 	{"twelve-nodes", changeSetup(agentSetup, func(s *setup) { s.nodeCount, s.voterCount, s.memoryCap, s.bulkNameCount = 12, 5, "8MiB", 2000 }), nil,
 		slices.Concat(fiveVoterFaults, selectFaults("kill-during-recovery,kill-three-during-recovery,drain-during-recovery,join-during-recovery,kill-during-join,"+
-			"reset-during-recovery,kill-during-migrations,pause-daemon,isolate-coordinator,partial-partition,old-disk-voter-down,restart-cluster,overlapping-faults"))},
+			"reset-during-recovery,kill-during-migrations,pause-daemon,isolate-coordinator,partial-partition,old-disk-voter-down,restart-cluster,overlapping-faults,"+
+			"intermittent-load"))},
 	// Above 64 nodes, membership has other timeouts and batches its changes (docs/membership.md).
 	{"seventy-nodes", changeSetup(agentSetup, func(s *setup) { s.nodeCount, s.voterCount, s.memoryCap, s.hasOnlyGoClients = 70, 5, "8MiB", true }), nil,
 		selectFaults("kill-daemon,kill-coordinator,kill-two,pause-daemon,stall-coordinator,isolate,isolate-coordinator,partial-partition,partition-two-voters," +
@@ -254,7 +255,8 @@ func (c *cluster) checkRecord() {
 			r.Interface + " grants": r.grantTime != 0, r.Error: r.Error != "", "tickets": r.Ticket != 0,
 			"valid values": r.Value != 0, "conversions": r.parent != nil, "owner victims": r.Error == errorDeadlock && r.parent == nil,
 			"ring victims": r.Error == errorDeadlock && strings.HasPrefix(r.Resource, "/ring"), "demotions": r.wasDemoted,
-			"embedded grants": r.Embedded && r.grantTime != 0, "python conversions": r.parent != nil && r.Interface == "python",
+			r.Detail + " " + r.Mode: r.Interface == "mount" && r.grantTime != 0,
+			"embedded grants":       r.Embedded && r.grantTime != 0, "python conversions": r.parent != nil && r.Interface == "python",
 		} {
 			if isCounted {
 				counts[name]++
@@ -282,6 +284,9 @@ func (c *cluster) checkRecord() {
 	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled, "blocking notifications"}
 	if *isLong && *faultNames == "" {
 		expectedNames = append(expectedNames, "demotions", "ring victims", "membership events")
+	}
+	if slices.Contains(c.listInterfaces(), "mount") && *faultNames == "" {
+		expectedNames = append(expectedNames, "flock PR", "flock EX", "fcntl PR", "fcntl EX", "ofd PR", "ofd EX")
 	}
 	if c.hasEmbeddedNodes {
 		expectedNames = append(expectedNames, "embedded grants")

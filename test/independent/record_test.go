@@ -15,20 +15,21 @@ import (
 
 // The event types that clients record.
 const (
-	eventCall     = "call"     // before a request is sent
-	eventQueued   = "queued"   // after its ticket has arrived
-	eventGrant    = "grant"    // after its grant has arrived
-	eventFail     = "fail"     // after its error has arrived
-	eventUse      = "use"      // Time is read first, then the shared file is written, then Valid is read
-	eventRelease  = "release"  // before the mode is given up
-	eventReleased = "released" // after the daemon has confirmed that
-	eventLost     = "lost"     // after the connection has ended
-	eventDump     = "dump"     // Count entries of Resource that must not exist
-	eventProbes   = "probes"   // Count try-locks of a bulk client have failed with ErrWouldBlock
-	eventBlocking = "blocking" // after a notification that the lock, which request ID took, blocks a waiter for Mode
-	eventReclaim  = "reclaim"  // after a notification that asks for that lock
-	eventMember   = "member"   // after WatchMembership has reported the change Detail in epoch Count
-	eventWrite    = "write"    // one line of a shared file; Count is its line number
+	eventCall       = "call"       // before a request is sent
+	eventQueued     = "queued"     // after its ticket has arrived
+	eventGrant      = "grant"      // after its grant has arrived
+	eventFail       = "fail"       // after its error has arrived
+	eventUse        = "use"        // Time is read first, then the shared file is written, then Valid is read
+	eventRelease    = "release"    // before the mode is given up
+	eventReleased   = "released"   // after the daemon has confirmed that
+	eventLost       = "lost"       // after the connection has ended
+	eventSuspension = "suspension" // after a burst client has found its node suspended
+	eventDump       = "dump"       // Count entries of Resource that must not exist
+	eventProbes     = "probes"     // Count try-locks of a bulk client have failed with ErrWouldBlock
+	eventBlocking   = "blocking"   // after a notification that the lock, which request ID took, blocks a waiter for Mode
+	eventReclaim    = "reclaim"    // after a notification that asks for that lock
+	eventMember     = "member"     // after WatchMembership has reported the change Detail in epoch Count
+	eventWrite      = "write"      // one line of a shared file; Count is its line number
 )
 
 // The event types that the harness records.
@@ -62,7 +63,7 @@ type event struct {
 	Client    string `json:",omitempty"`
 	Node      int    `json:",omitempty"`
 	Daemon    int    `json:",omitempty"` // process ID of the client's daemon, or of the one that has exited
-	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk" or "pressure"
+	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk", "burst" or "pressure"
 	Embedded  bool   `json:",omitempty"` // the client runs in its node's process
 
 	ID          string `json:",omitempty"` // identifies a request, and then the mode that it holds

@@ -63,12 +63,14 @@ func runWorker(settings []byte, input io.Reader, output io.Writer, connect func(
 			return err
 		}
 		defer unmount()
-	case "go", "bulk", "pressure":
+	case "go", "bulk", "burst", "pressure":
 		if !w.connectToNode(connect) {
 			return nil
 		}
 		defer w.client.Close()
-		map[string]func(){"go": w.startGoLoops, "bulk": w.startBulkLoops, "pressure": w.startPressureLoop}[w.Interface]()
+		map[string]func(){
+			"go": w.startGoLoops, "bulk": w.startBulkLoops, "burst": w.startBurstLoop, "pressure": w.startPressureLoop,
+		}[w.Interface]()
 	}
 	go w.serveAudits(input, output)
 	<-w.stopped.Done()
