@@ -1,10 +1,14 @@
+import fcntl
 import os
+import subprocess
 import tempfile
+import unittest
 from pathlib import Path
 
 import loftlock
 from loftlock import FileLock, Lock, Mode, Timeout
 
+from .cluster import get_binary
 from .support import TIMEOUT, ClusterTestCase
 
 CONFLICT_STATUS = 9
@@ -109,3 +113,33 @@ class PathTest(ClusterTestCase):
         os.symlink("loop", "loop")
         with self.assertRaisesRegex(loftlock.StorageError, "symbolic links.*use Lock"):
             FileLock("loop/a", client=self.first).acquire()
+
+    def start_mount(self, node):
+        mountpoint = f"{self.root}/mount-{node}"
+        os.mkdir(mountpoint)
+        socket_flag = f"--socket={self.cluster.get_socket_path(node)}"
+        command = [get_binary(), "mount", socket_flag, f"{self.root}/a", mountpoint]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.terminate)
+        self.assertTrue(process.stdout.readline().startswith("ready"))
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    def test_locks_on_mount_conflict_with_flock(self):
+        self.start_mount(1)
+        self.start_mount(2)
+        with open("mount-1/comp") as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+            self.assert_conflict("mount-2/comp", True)
+            self.assertTrue(self.is_path_available("mount-2/comp", mode=Mode.PR))
+        self.assert_conflict("mount-2/comp", False)
+        for name in ("comp", "new", "other"):
+            flock = ["flock", f"-nE{CONFLICT_STATUS}", f"mount-2/{name}", "true"]
+            if name != "new":
+                status = self.cluster.run_command("run", f"mount-1/{name}", *flock)
+                self.assertEqual(status, CONFLICT_STATUS, name)
+            with FileLock(f"mount-1/{name}", client=self.first):
+                self.assertEqual(subprocess.call(flock), CONFLICT_STATUS, name)
+        with FileLock("mount-1/deep/missing", client=self.first):
+            os.mkdir("mount-1/deep")
+            self.assert_conflict("mount-2/deep/missing", True)
