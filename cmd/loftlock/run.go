@@ -46,7 +46,8 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
   65 the request failed             74  the storage failed
   66 no daemon at the socket        75  memory refusal under -n
                                     76  the lock was lost`,
-		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
+		Example: "  loftlock run /shots/010/comp.nk -- nuke -x /shots/010/comp.nk\n" +
+			"  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
 		Version: formatVersion(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.parseOptions(command, arguments); err != nil {
@@ -58,7 +59,9 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 			return nil
 		},
 	}
-	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return &exitError{code: lockrun.ExitUsage, cause: err} })
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return &exitError{code: lockrun.ExitUsage, cause: err}
+	})
 	addSocketFlag(command, &flags.options.SocketPath)
 	flags.resource = addResourceFlags(command, true)
 	set := command.Flags()
@@ -70,9 +73,11 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 	set.VarPF(&modeAlias{&flags.mode, "PR"}, "shared", "s", "same as --mode PR").NoOptDefVal = "true"
 	set.VarPF(&modeAlias{&flags.mode, "EX"}, "exclusive", "x", "same as --mode EX").NoOptDefVal = "true"
 	set.BoolVarP(&flags.isNonblocking, "nonblock", "n", false, "fail instead of waiting")
-	set.StringVarP(&flags.timeout, "timeout", "w", "", "fail after `SECONDS`, which may be fractional or have a unit; 0 is -n")
+	set.StringVarP(&flags.timeout, "timeout", "w", "",
+		"fail after `SECONDS`, which may be fractional or have a unit; 0 is -n")
 	set.StringVar(&flags.timeout, "wait", "", "same as --timeout `SECONDS`")
-	set.IntVarP(&flags.options.ConflictExitCode, "conflict-exit-code", "E", 1, "exit `CODE` after a conflict or timeout")
+	set.IntVarP(&flags.options.ConflictExitCode, "conflict-exit-code", "E", 1,
+		"exit `CODE` after a conflict or timeout")
 	set.StringVarP(&flags.script, "command", "c", "", "run `STRING` with $SHELL -c instead of COMMAND")
 	set.BoolVarP(&flags.options.ReleasesOnExit, "close", "o", false,
 		"release the lock when COMMAND exits, even if descendants remain")
@@ -168,7 +173,8 @@ func parseSeconds(text string) (time.Duration, error) {
 	}
 	duration, err := time.ParseDuration(withUnit)
 	if err != nil || duration < 0 {
-		return 0, fmt.Errorf("invalid timeout %q: expected non-negative seconds such as 2.5, or a duration such as 90s", text)
+		return 0, fmt.Errorf(
+			"invalid timeout %q: expected non-negative seconds such as 2.5, or a duration such as 90s", text)
 	}
 	return duration, nil
 }

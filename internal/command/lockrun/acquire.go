@@ -48,7 +48,8 @@ func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Cl
 	timeout := max(options.Timeout-time.Since(startTime), minRequestTimeout)
 	if options.Timeout == 0 {
 		if client.Suspended() {
-			return nil, nil, &failure{options.ConflictExitCode, fmt.Errorf("node %d is suspended or has not joined its cluster", client.Node())}
+			return nil, nil, &failure{options.ConflictExitCode,
+				fmt.Errorf("node %d is suspended or has not joined its cluster", client.Node())}
 		}
 		timeout = tryTimeout
 	}
@@ -74,9 +75,11 @@ func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Cl
 		case errors.Is(err, loftlock.ErrWouldBlock), ctx.Err() != nil && options.Timeout != 0:
 			return nil, nil, &failure{options.ConflictExitCode, explainConflict(options, err)}
 		case ctx.Err() != nil:
-			return nil, nil, &failure{options.ConflictExitCode, fmt.Errorf("the lock's master or the storage did not answer within %v", tryTimeout)}
+			return nil, nil, &failure{options.ConflictExitCode,
+				fmt.Errorf("the lock's master or the storage did not answer within %v", tryTimeout)}
 		case errors.Is(err, pathlock.ErrUnresolved):
-			return nil, nil, &failure{ExitLockError, fmt.Errorf("%w; to lock a name that is not a file, use --exact", err)}
+			return nil, nil, &failure{ExitLockError,
+				fmt.Errorf("%w; to lock a name that is not a file, use --exact", err)}
 		default:
 			return nil, nil, &failure{ExitLockError, err}
 		}
@@ -84,15 +87,21 @@ func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Cl
 }
 
 func requestLock(ctx context.Context, client *loftlock.Client, options Options) (heldLock, error) {
-	var waitOption loftlock.Option
+	request := func(lockOptions ...loftlock.Option) (heldLock, error) {
+		if options.IsExact {
+			return client.Lock(ctx, options.Resource, options.Mode, lockOptions...)
+		}
+		return pathlock.Acquire(ctx, client, options.getFile(), options.Resource.Kind, options.Mode, lockOptions...)
+	}
+	if isSharedWithAncestor(ctx, client, options) {
+		if lock, err := request(loftlock.NoWait(), loftlock.IgnoreWaiters()); !errors.Is(err, loftlock.ErrWouldBlock) {
+			return lock, err
+		}
+	}
 	if options.Timeout == 0 {
-		waitOption = loftlock.NoWait()
+		return request(loftlock.NoWait())
 	}
-	if options.IsExact {
-		return client.Lock(ctx, options.Resource, options.Mode, waitOption)
-	}
-	file := loftlock.File{Lockspace: options.Resource.Lockspace, Path: options.Resource.Name}
-	return pathlock.Acquire(ctx, client, file, options.Resource.Kind, options.Mode, waitOption)
+	return request()
 }
 
 // explainConflict returns the message for a conflict or timeout. Like flock(1), it has none by default.

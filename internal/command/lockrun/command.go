@@ -53,7 +53,8 @@ func runCommand(path string, arguments []string, group jobGroup, events chan<- c
 		commandPID, err = group.startProcess("/bin/sh", append([]string{"sh", path}, arguments[1:]...))
 	}
 	if err != nil {
-		events <- childEvent{outcome: &controlPacket{ExitCode: ExitExecFailure, Message: newExecError(arguments[0], err).Error()}, isLast: true}
+		outcome := newFailureOutcome(failure{ExitExecFailure, newExecError(arguments[0], err)})
+		events <- childEvent{outcome: outcome, isLast: true}
 		return
 	}
 	events <- childEvent{commandPID: commandPID}

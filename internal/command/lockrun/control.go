@@ -84,7 +84,8 @@ func (s controlSocket) receivePacket() (controlPacket, bool) {
 	if err != nil || length < packetHeaderLength {
 		return controlPacket{}, false
 	}
-	return controlPacket{packetType(data[0]), int(data[1]), syscall.Signal(data[2]), string(data[packetHeaderLength:length])}, true
+	message := string(data[packetHeaderLength:length])
+	return controlPacket{packetType(data[0]), int(data[1]), syscall.Signal(data[2]), message}, true
 }
 
 // isSupervisor reports whether a frontend has started this process.

@@ -1,8 +1,11 @@
 package lockrun_test
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
@@ -88,5 +91,25 @@ func TestSignalInvalidatesValueBlockOfWriter(t *testing.T) {
 		}
 		session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: unlock.Handle})
 		j.expectExit(testCase.exitCode, "")
+	}
+}
+
+func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	for holderPID, expected := range map[int]wire.Flags{os.Getpid(): wire.FlagTry | wire.FlagIgnoreWaiters, -1: 0} {
+		j := newRunJob(t, daemon.SocketPath, "-s", "/a", "true")
+		j.Env = append(j.Env, "LOFTLOCK_SEQUENCE=1")
+		j.start()
+		session := daemon.AcceptWithLease(time.Hour)
+		dump := fmt.Appendf(nil, `{"granted": [{"node": %d, "pid": %d, "mode": "PR"}]}`, fakedaemon.Node, holderPID)
+		session.SendEvents(wire.Event{Type: wire.EventAdmin, ID: session.ExpectRequest(wire.RequestAdmin).ID, Payload: dump})
+		request := session.ExpectRequest(wire.RequestLock)
+		if request.Flags != expected {
+			t.Errorf("holder %d: request flags are %#x, expected %#x", holderPID, request.Flags, expected)
+		}
+		session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{}))
+		confirmUnlock(session)
+		j.expectExit(0, "")
 	}
 }

@@ -62,13 +62,15 @@ func printMessage(message string) { _, _ = os.Stderr.WriteString("loftlock: " + 
 // startProcess starts a child that has every descriptor of this process that is
 // not closed on exec, under the same number.
 func startProcess(path string, arguments []string, attributes *syscall.SysProcAttr) (pid int, err error) {
-	return syscall.ForkExec(path, arguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: attributes})
+	return syscall.ForkExec(path, arguments,
+		&syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: attributes})
 }
 
 // startSupervisor creates the socket that the supervisor connects. This process
 // keeps its descriptor, and with it the lock, until it exits.
 func startSupervisor() (control controlSocket, pid int, err error) {
-	socket, socketErr := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
+	socket, socketErr := syscall.Socket(syscall.AF_UNIX,
+		syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
 	pair, pairErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
 	err = errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", pairErr),
 		processtree.BecomeSubreaper())
@@ -117,7 +119,8 @@ func handleSupervisorExit(tree *processtree.Tree, supervisorPID int) controlPack
 	case !status.Signaled(): // It has printed the help, a usage error or a panic.
 		return controlPacket{ExitCode: status.ExitStatus()}
 	case status.Signal() == syscall.SIGKILL:
-		return controlPacket{ExitCode: ExitLockLost, Message: "lock lost: the supervisor process was killed, by a fence or by a user; the command was killed"}
+		message := "lock lost: the supervisor process was killed, by a fence or by a user; the command was killed"
+		return controlPacket{ExitCode: ExitLockLost, Message: message}
 	}
 	return *newSignalOutcome(status.Signal())
 }

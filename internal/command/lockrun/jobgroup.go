@@ -56,7 +56,8 @@ func isGroupOrphaned(groupID int) bool {
 // startProcess starts a child in the group. This process is outside the group afterward.
 func (g jobGroup) startProcess(path string, arguments []string) (pid int, err error) {
 	// Pdeathsig covers the command if the frontend and the supervisor are both killed.
-	pid, err = startProcess(path, arguments, &syscall.SysProcAttr{Setpgid: !g.isOrphaned, Pgid: g.id, Pdeathsig: unix.SIGKILL})
+	pid, err = startProcess(path, arguments,
+		&syscall.SysProcAttr{Setpgid: !g.isOrphaned, Pgid: g.id, Pdeathsig: unix.SIGKILL})
 	if err == nil && g.isOrphaned {
 		_, _ = unix.Setsid() // It fails only for a group's leader, and this process inherited its group.
 	}

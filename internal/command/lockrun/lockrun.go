@@ -44,6 +44,10 @@ type Options struct {
 	Command []string
 }
 
+func (o Options) getFile() loftlock.File {
+	return loftlock.File{Lockspace: o.Resource.Lockspace, Path: o.Resource.Name}
+}
+
 // Run runs the command under the lock and returns the process's exit code. The
 // frontend executes the program again with the same arguments, which must lead
 // to the same call in the supervisor.

@@ -157,7 +157,8 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 		return newFailureOutcome(failure{ExitExecFailure, err})
 	}
 	alarm, err := boottime.NewAlarm()
-	err = errors.Join(err, processtree.BecomeSubreaper(), os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
+	err = errors.Join(err, processtree.BecomeSubreaper(),
+		os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
 	if err != nil {
 		return newFailureOutcome(failure{ExitSystemError, err})
 	}
@@ -187,7 +188,8 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 	var terminationTimer <-chan time.Time
 	for !s.isEmpty {
 		if err := s.client.Err(); err != nil {
-			return s.killDescendants(newFailureOutcome(failure{ExitLockLost, fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)}))
+			err = fmt.Errorf("%w: %w; the command was killed", loftlock.ErrLockLost, err)
+			return s.killDescendants(newFailureOutcome(failure{ExitLockLost, err}))
 		}
 		runTime, leaseChanged := s.getRunTime()
 		s.setSuspended(runTime <= 0)
@@ -208,7 +210,8 @@ func (s *supervisor) enforceLease(alarm *boottime.Alarm) *controlPacket {
 			s.handleChildEvent(event)
 		case packet := <-signals:
 			s.forwardSignal(packet)
-			isTermination := packet.Signal == unix.SIGTERM || packet.Signal == unix.SIGINT || packet.Signal == unix.SIGQUIT
+			isTermination := packet.Signal == unix.SIGTERM || packet.Signal == unix.SIGINT ||
+				packet.Signal == unix.SIGQUIT
 			if isTermination && terminationTimer == nil {
 				terminationSignal, terminationTimer = packet.Signal, time.After(terminationTimeout)
 			}
