@@ -1,6 +1,6 @@
 # Baseline
 
-`v0.1.0` is commit b575e8e. The parts were built side by side, so it already has most of the later work: the demo ran
+The baseline is commit b575e8e. The parts were built side by side, so it already has most of the later work: the demo ran
 much earlier, but the lint, module and simulation checks were failing until shortly before it. `.ci/run` at this commit still
 fails one Python formatting check, and its mount tests fail now and then from a bug that is described in mount.md.
 
@@ -8,7 +8,7 @@ Three alternating runs each on an idle 32-vCPU machine. No run had a violation o
 
 `loftlock bench --scenario studio --nodes 16 --resources 1000000 --rate 40000 --duration 14s`
 
-| | v0.1.0 | 9b2875d |
+| | b575e8e | 9b2875d |
 |---|---|---|
 | Operations a second | 39,700, 39,840, 39,860 | 39,940, 39,850, 40,010 |
 | Acquire p50, µs | 238, 236, 248 | 210, 217, 200 |
@@ -22,7 +22,7 @@ into the echo client as well. So the ratio to the floor got worse, from 1.02 to 
 
 `loftlock bench --scenario heavy-master --nodes 16 --resources 10000000 --rate 40000 --duration 9s`
 
-| | v0.1.0 | 9b2875d |
+| | b575e8e | 9b2875d |
 |---|---|---|
 | Service back after the fence, s | 0.99, 0.87, 0.91 | 0.79, 0.76, 0.71 |
 | Other groups' p99 during the recovery, ms | 5.7, 7.4, 5.3 | 5.8, 6.2, 5.2 |
@@ -31,7 +31,7 @@ into the echo client as well. So the ratio to the floor got worse, from 1.02 to 
 The wider placement window shortens the recovery, but a group that somebody asks for can no longer pass those already
 assigned. That is the likely cause of the higher p99.9; I did not confirm it.
 
-A later alternating comparison on the first command, three runs each, gave p50 238–251 and p99 688–745 µs for `v0.1.0`, and
+A later alternating comparison on the first command, three runs each, gave p50 238–251 and p99 688–745 µs for b575e8e, and
 194–209 and 569–618 µs for the version before 5711dc1.
 
 ## Every run behind the one-machine figures

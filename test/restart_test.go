@@ -113,8 +113,9 @@ func TestSequenceRisesAcrossRestoresOfAllDisks(t *testing.T) {
 		c.require(errors.Join(err, c.ResumeNode(node)))
 		backups[node] = content
 	}
-	for range 3 {
-		c.require(c.RestartCluster(c.newContext()))
+	for range 6 { // The views outrun the wall clock's floor.
+		c.stopNodes(3)
+		c.startNodes(3)
 	}
 	sequence := c.requireSequenceAbove(1, 0)
 	for range 2 {

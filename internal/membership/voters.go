@@ -154,8 +154,12 @@ func (c *coordinator) listCandidates(d *draft, isGroupFull bool) (candidates []*
 		if isGroupFull && !d.isConfiguredVoter(member.Node) || s == nil || !s.isRenewing(c.now, member.FailureTimeout) {
 			continue
 		}
+		minUptime := member.FailureTimeout
+		if isGroupFull && d.findLastDeparture(member.Node).History != nil {
+			minUptime *= earlyFailureFactor
+		}
 		// An only voter's handover depends on one disk, so it needs a drain.
-		isDue := d.VoterCount > 1 && !s.renewal.HasLostVote && c.now-s.createTime >= member.FailureTimeout
+		isDue := d.VoterCount > 1 && !s.renewal.HasLostVote && c.now-s.createTime >= minUptime
 		isHealthy := s.deathCause == "" && !s.renewal.HasDiskFault && !member.Draining && c.isWitnessed(member)
 		if isHealthy && (!isGroupFull || isDue) && findVoterOfNode(d.Voters, member.Node) == nil {
 			candidates = append(candidates, member)
@@ -185,6 +189,10 @@ func (c *coordinator) addVoter(d *draft, candidates []*record, isReplacement boo
 	// Two voters stop at either one's failure, so they are only a step toward three.
 	if len(candidates) == 0 || len(d.Voters) == 1 && len(candidates) == 1 && !isReplacement {
 		return false
+	}
+	hasFailedRecently := func(member *record) bool { return d.findLastDeparture(member.Node).History != nil }
+	if reliable := slices.DeleteFunc(slices.Clone(candidates), hasFailedRecently); len(reliable) > 0 {
+		candidates = reliable
 	}
 	chosen := slices.MinFunc(candidates, func(a, b *record) int { return cmp.Compare(a.Node, b.Node) })
 	d.PreviousVoters = d.Voters
