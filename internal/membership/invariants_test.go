@@ -180,6 +180,11 @@ func (c *invariantChecker) checkAdmission(applied *state, member *record) {
 	if applied.findNode(member.Node) != member {
 		c.failf("node %d has two members", member.Node)
 	}
+	for _, departed := range applied.Departures {
+		if departed.Cause != "" && departed.Epoch == member.JoinEpoch {
+			c.failf("node %d joined in the view that removed the fenced node %d", member.Node, departed.Node)
+		}
+	}
 	for _, host := range c.hosts {
 		if host.process == nil {
 			continue

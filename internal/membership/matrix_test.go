@@ -19,10 +19,11 @@ var (
 const (
 	// faultDuration is how long a cell's fault lasts. It is well above every limit, so that its end hides no wait.
 	faultDuration = 50 * time.Second
-	// Service must resume within these times and one fence.
-	resumptionLimit     = 15 * time.Second
-	linkResumptionLimit = 20 * time.Second
-	agentDuration       = 3 * time.Second
+	// Service must resume within these times and one fence for each fenced node, and always within the promise.
+	resumptionLimit         = 15 * time.Second
+	linkResumptionLimit     = 20 * time.Second
+	promisedResumptionLimit = 30 * time.Second
+	agentDuration           = 3 * time.Second
 )
 
 // matrixCell is one run with one faulty host.
@@ -245,7 +246,11 @@ func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
 	if len(fenced) > 1 || slices.ContainsFunc(fenced, isHealthy) {
 		c.failf("nodes %v were fenced for a fault of node %d", fenced, c.faulty.node)
 	}
-	if limit := fault.limit + c.getFenceDuration(); c.maxWait > limit {
+	limit := fault.limit + c.getFenceDuration()
+	if c.dead != nil && fenceCount > 0 { // The dead node's recovery waits for the faulty node's fence too.
+		limit += c.getFenceDuration()
+	}
+	if limit = min(limit, promisedResumptionLimit); c.maxWait > limit {
 		c.failf("a healthy node waited %v for a fault of node %d, expected at most %v", c.maxWait, c.faulty.node, limit)
 	}
 	c.waitUntil(80*time.Second, "the return of every node", func() bool {

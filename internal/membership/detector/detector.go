@@ -69,7 +69,8 @@ type memberState struct {
 	// leaseTime is when the member last showed a lease. hasShownLease is set if that was to this coordinator.
 	leaseTime     time.Duration
 	hasShownLease bool
-	// downtime rises while the member is a suspect, and falls at a quarter of that rate otherwise.
+	// downtime rises while the member is a suspect that most observers miss. It falls at a quarter of that rate
+	// while the member is no suspect.
 	downtime time.Duration
 	// isRefused is set if the member's address has refused a connection since leaseTime.
 	isRefused bool
@@ -198,7 +199,7 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	links := d.selectLinks()
 	d.updateCongestion(links)
 	if d.clock.isRunning(now) {
-		d.judgeSuspects(now, suspects, observers, &decision)
+		d.judgeSuspects(now, elapsed, suspects, observers, &decision)
 		isLinkEnd := d.judgeLinks(links, &decision)
 		d.planHandover(now, isLinkEnd, &decision)
 	}

@@ -219,14 +219,17 @@ func (d *Detector) summarizeEnd(id, otherID view.MemberID) linkEnd {
 	return end
 }
 
+// isOnlyLossyEnd takes other as the control: it shows that the further peers themselves answer.
+func isOnlyLossyEnd(end, other linkEnd) bool {
+	return end.isLossy && len(other.lossyPeers) <= len(end.lossyPeers)/4
+}
+
 func (d *Detector) isBroken(link *linkState, first, second linkEnd) bool {
 	// Further rounds may still show which end is faulty.
 	isConclusive := max(first.slowRoundCount, second.slowRoundCount) >= 2*min(first.slowRoundCount, second.slowRoundCount)+silentRoundCount
 	if link.ProbeAge >= d.timing.timeout/2 && isConclusive || link.ProbeAge >= d.timing.timeout*3/4 {
 		return true
 	}
-	// The other end is the control: it shows that the further peers themselves answer.
-	isOnlyLossyEnd := func(end, other linkEnd) bool { return end.isLossy && len(other.lossyPeers) <= len(end.lossyPeers)/4 }
 	return link.ReportAge >= d.getReportTimeout() ||
 		!d.isCongested() && (isOnlyLossyEnd(first, second) || isOnlyLossyEnd(second, first))
 }
@@ -264,8 +267,15 @@ func (d *Detector) compareEnds(first, second linkEnd) int {
 		}
 		return 0
 	}
+	countFailures := func(end, other linkEnd) int {
+		peers := d.listFailedPeers(end.memberState)
+		if isOnlyLossyEnd(end, other) {
+			peers = append(peers, end.lossyPeers...)
+		}
+		return len(slices.DeleteFunc(peers, func(id view.MemberID) bool { return id == other.ID }))
+	}
 	return cmp.Or(
-		cmp.Compare(len(d.listFailedPeers(first.memberState)), len(d.listFailedPeers(second.memberState))),
+		cmp.Compare(countFailures(first, second), countFailures(second, first)),
 		cmp.Compare(first.slowRoundCount, second.slowRoundCount),
 		cmp.Compare(getRank(second), getRank(first)),
 		cmp.Compare(second.renewal.HeldLocks, first.renewal.HeldLocks),

@@ -20,6 +20,8 @@ const (
 	minMassFailureCount = 4
 )
 
+const causeIntermittent = "it repeatedly stops answering while other members wait for it"
+
 // getAge returns for how long m has shown no lease.
 func (d *Detector) getAge(m *memberState) time.Duration { return d.quorumTime - m.leaseTime }
 
@@ -63,9 +65,6 @@ func (d *Detector) updateSuspects(elapsed time.Duration) (suspects []*memberStat
 	}
 	for _, m := range suspects {
 		m.isLateWithOthers = m.isLateWithOthers || d.isMassFailure(len(suspects))
-		if !m.isLateWithOthers {
-			m.downtime = min(m.downtime+elapsed, 2*m.FailureTimeout)
-		}
 	}
 	return suspects
 }
@@ -115,13 +114,16 @@ func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
 	return t
 }
 
-func (d *Detector) judgeSuspects(now time.Duration, suspects []*memberState, observers []uint32, decision *Decision) {
+func (d *Detector) judgeSuspects(now, elapsed time.Duration, suspects []*memberState, observers []uint32, decision *Decision) {
 	exceedsReserve := d.exceedsReserve(len(suspects))
 	for _, m := range suspects {
 		results := d.countResults(m, observers)
+		if !m.isLateWithOthers && 2*results.reachedCount < results.observerCount {
+			m.downtime = min(m.downtime+elapsed, 2*m.FailureTimeout)
+		}
 		if cause := d.findDeathCause(m, results, exceedsReserve); cause != "" {
 			death := Death{ID: m.ID, Cause: cause}
-			if results.reachedCount > 0 {
+			if results.reachedCount > 0 || cause == causeIntermittent {
 				death.UnreachedNodes = d.listFailedObservers(m, observers)
 			}
 			d.declareDeath(death, decision)
@@ -148,7 +150,7 @@ func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve 
 	case isAlone && exceedsReserve:
 		return ""
 	case m.downtime >= m.FailureTimeout && results.isMajority(results.lossyCount) && d.isDelayingOthers(m):
-		return "it repeatedly stops answering while other members wait for it"
+		return causeIntermittent
 	case age < m.FailureTimeout:
 		return ""
 	case m.isLateWithOthers && d.quorumTime < d.returnDeadline && !isAtBound:
@@ -174,7 +176,7 @@ func (d *Detector) isDelayingOthers(m *memberState) bool {
 
 func (d *Detector) listFailedObservers(m *memberState, observers []uint32) (nodes []uint32) {
 	for _, node := range observers {
-		if result := d.reports[node].results[m.ID]; result != nil && !result.isReached() && node != m.Node {
+		if result := d.reports[node].results[m.ID]; result != nil && result.MissedRounds != 0 && node != m.Node {
 			nodes = append(nodes, node)
 		}
 	}
