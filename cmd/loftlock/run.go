@@ -50,7 +50,11 @@ The exit status is that of COMMAND, 128+N if signal N ended it, or:
 			"  loftlock run -s -w 2.5 /assets/tree.usd -c 'usdcat /assets/tree.usd | wc -l'",
 		Version: formatVersion(),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := flags.parseOptions(command, arguments); err != nil {
+			err := flags.parseOptions(command, arguments)
+			if command.Flags().Changed("help") { // after NAME
+				return command.Help()
+			}
+			if err != nil {
 				return &exitError{code: lockrun.ExitUsage, cause: err}
 			}
 			if code, err := lockrun.Run(flags.options); code != 0 {
