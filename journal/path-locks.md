@@ -17,7 +17,7 @@ spelling. The intention modes CR and CW do that.
 
 **Identifying NFS.** The mount's source has many spellings for one server. The file handle differs between overlapping exports,
 and reading it is a system call that containers may filter. The file system ID remained. Linux reports it differently in NFS 3
-and 4, so it is folded; `test/guest/nfs-paths.sh` mixes the versions. One name for each ancestor's inode would also cover a
+and 4, so it is folded; `test/guest/nfs-paths.sh` mixes the versions; 8 of its 14 checks failed before. One name for each ancestor's inode would also cover a
 missing directory under different export roots, but takes ten round trips for a studio path instead of four.
 
 **Sequence numbers.** Each name has its own, and the path's alone would not rise across hard links. The maximum does, because
