@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,8 +21,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name
 			return err
 		}
 		defer fs.dropReference(child)
-		// Waiting for the locks of child would violate the lock order.
-		out.SetEntryTimeout(fs.cacheEntry(parent, name, child))
+		if fs.prepareLookup(parent, child) {
+			out.SetEntryTimeout(fs.cacheEntry(parent, name, child))
+		}
 		pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 		defer pins.unpinAll()
 		return fs.reportEntry(child, isLocked, out)
@@ -265,6 +267,14 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 	})
 }
 
+// maxDirentBytes is the size of the C library's buffer for directory entries.
+const maxDirentBytes = 32 << 10
+
+// direntBuffer is longer than maxDirentBytes, because DirEntry.Parse views each record as a whole unix.Dirent.
+type direntBuffer [maxDirentBytes + 2*unix.NAME_MAX]byte
+
+var direntBuffers = sync.Pool{New: func() any { return new(direntBuffer) }}
+
 // ReadDir implements fuse.RawFileSystem. The kernel serializes the calls for one handle.
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	directory := fs.getHandle(in.Fh)
@@ -272,9 +282,9 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 		if _, err := unix.Seek(directory.descriptor, int64(in.Offset), io.SeekStart); err != nil {
 			return err
 		}
-		// DirEntry.Parse views each record as a whole unix.Dirent, so the buffer is longer.
-		buffer := make([]byte, int(in.Size)+2*unix.NAME_MAX)
-		length, err := unix.Getdents(directory.descriptor, buffer[:in.Size])
+		buffer, _ := direntBuffers.Get().(*direntBuffer)
+		defer direntBuffers.Put(buffer)
+		length, err := unix.Getdents(directory.descriptor, buffer[:min(in.Size, maxDirentBytes)])
 		for offset := 0; offset < length; {
 			var next fuse.DirEntry
 			offset += next.Parse(buffer[offset:])

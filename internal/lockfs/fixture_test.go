@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -30,6 +31,8 @@ type fixture struct {
 	cluster *localcluster.Cluster
 	source  string
 	mounts  []*mountProcess // mounts[0] is on node 1
+	// commandPrefix runs the mounts that start later.
+	commandPrefix []string
 }
 
 // mountProcess is a running `loftlock mount`.
@@ -98,7 +101,9 @@ func runSubtests(t *testing.T, f *fixture, tests map[string]func(*fixture)) {
 func (f *fixture) startMount(number int, mountpoint string, flags ...string) *mountProcess {
 	f.Helper()
 	mount := &mountProcess{mountpoint: mountpoint, exited: make(chan struct{})}
-	mount.command = exec.Command(f.cluster.GetBinary(), append([]string{"mount", "--socket", f.cluster.GetSocketPath(number), f.source, mountpoint}, flags...)...)
+	arguments := slices.Concat(f.commandPrefix,
+		[]string{f.cluster.GetBinary(), "mount", "--socket", f.cluster.GetSocketPath(number), f.source, mountpoint}, flags)
+	mount.command = exec.Command(arguments[0], arguments[1:]...)
 	mount.command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	mount.command.Stderr = &mount.stderr
 	mount.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

@@ -140,7 +140,14 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	defer fs.dropReference(child)
 	from := newCaller(cancel, &in.InHeader)
 	var err error
-	if !isCreated {
+	if isCreated {
+		// One round trip then covers the writes, the change of mode or times, and the rename that usually follow.
+		isWritable := in.Flags&unix.O_ACCMODE != unix.O_RDONLY
+		fs.requestLocks([]claim{
+			claimMeta(child, loftlock.EX), claimData(child, loftlock.EX), claimName(child, loftlock.EX),
+			claimOpen(child, isWritable),
+		}, (*lockcache.Entry).Request)
+	} else {
 		descriptor, err = fs.openExistingFile(from, in, child)
 	}
 	if err == nil {

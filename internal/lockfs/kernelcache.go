@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	conflictTimeout = 2 * time.Second
 	// notifyRetryInterval separates notifications for an inode that the kernel is creating or evicting.
 	notifyRetryInterval = 200 * time.Microsecond
+	// lookupLockTimeout is how long a lookup waits for locks that only make its reply cacheable.
+	lookupLockTimeout = 5 * time.Millisecond
 	// attributesOnly is the offset of a notification that keeps the pages.
 	attributesOnly = -1
 	// maxCachedEntryCount bounds the hard links of one file that the kernel caches.
@@ -33,6 +37,8 @@ type kernelCache struct {
 	// entries lead to the node, and expire by entryDeadline.
 	entries       []cachedEntry
 	entryDeadline time.Time
+	// cancelEntryWait, if set, ends invalidateEntries.
+	cancelEntryWait context.CancelFunc
 
 	hasPages     bool
 	lastPageRead time.Time
@@ -53,6 +59,14 @@ func (c *kernelCache) recordConflict(index slot) {
 
 func (c *kernelCache) hasRecentConflict(index slot) bool {
 	return c.conflictDeadlines[index] != 0 && boottime.Now() < c.conflictDeadlines[index]
+}
+
+// forgetEntries is for a node that the kernel has forgotten, and so has no entry.
+func (c *kernelCache) forgetEntries() {
+	c.entries = nil
+	if c.cancelEntryWait != nil {
+		c.cancelEntryWait()
+	}
 }
 
 // getCacheTimeout returns how long the kernel may use what it is told under a lock: never past the lease.
@@ -100,20 +114,33 @@ func (fs *fileSystem) invalidateInode(target *node, offset, length int64) {
 	})
 }
 
-// cacheEntry returns how long the kernel may cache that name in parent is child. The caller has pinned the meta lock
-// of parent. The name lock is requested by the second lookup, so that a scan of a tree does not take it.
-func (fs *fileSystem) cacheEntry(parent *node, name string, child *node) time.Duration {
+// prepareLookup requests the locks under which the kernel may cache the entry and the attributes of child, unless the
+// entry is contended. The caller has pinned the meta lock of parent, so the wait is out of lock order and must be short.
+func (fs *fileSystem) prepareLookup(parent, child *node) (isCacheable bool) {
 	fs.mutex.Lock()
-	isContended := child.cache.hasRecentConflict(nameSlot) || !child.isDirectory() && parent.cache.hasRecentConflict(metaSlot)
-	isFirstLookup := child.lookupCount == 0
+	isContended := child.cache.hasRecentConflict(nameSlot) ||
+		!child.isDirectory() && parent.cache.hasRecentConflict(metaSlot)
 	fs.mutex.Unlock()
-	if isContended || isFirstLookup {
-		return 0
+	if isContended || fs.getLock(lockKey{child, nameSlot}).Mode() != loftlock.NoMode {
+		return !isContended
 	}
-	required := claimName(child, loftlock.PR)
-	pin, isPinned := fs.tryPin(required)
+	claims := append(claimAttributes(child), claimName(child, loftlock.PR))
+	fs.requestLocks(claims, (*lockcache.Entry).Request)
+	ctx, cancel := context.WithTimeout(fs.lifetime, lookupLockTimeout)
+	defer cancel()
+	for _, required := range claims {
+		if pin, err := fs.waitForPin(ctx, required); err == nil {
+			pin.Unpin()
+		}
+	}
+	return true
+}
+
+// cacheEntry returns how long the kernel may cache that name in parent is child.
+// The caller has pinned the meta lock of parent.
+func (fs *fileSystem) cacheEntry(parent *node, name string, child *node) time.Duration {
+	pin, isPinned := fs.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
-		fs.getLock(required.lockKey).Prefetch(required.mode)
 		return 0
 	}
 	defer pin.Unpin()
@@ -153,14 +180,15 @@ func (fs *fileSystem) moveCachedEntry(from, to entry) {
 // so two nodes can wait for each other. The entries' expiry ends that wait. An invalidated entry also appears as
 // deleted to its users, so without isConflict the entries are only left to expire.
 func (fs *fileSystem) invalidateEntries(target *node, isConflict bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	fs.mutex.Lock()
 	entries, remainingTime := target.cache.entries, time.Until(target.cache.entryDeadline)
-	target.cache.entries = nil
+	target.cache.entries, target.cache.cancelEntryWait = nil, cancel
 	fs.mutex.Unlock()
 	if len(entries) == 0 || remainingTime <= 0 {
 		return
 	}
-	invalidated := make(chan struct{})
 	if isConflict {
 		go fs.runBlockingCall(func() {
 			for _, cached := range entries {
@@ -168,11 +196,11 @@ func (fs *fileSystem) invalidateEntries(target *node, isConflict bool) {
 					return
 				}
 			}
-			close(invalidated)
+			cancel()
 		})
 	}
 	select {
-	case <-invalidated:
+	case <-ctx.Done():
 	case <-time.After(remainingTime):
 	}
 }

@@ -290,6 +290,9 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 		return
 	}
 	target.lookupCount -= lookupCount
+	if target.lookupCount == 0 {
+		target.cache.forgetEntries()
+	}
 	fs.addReference(target)
 	fs.mutex.Unlock()
 	fs.dropReference(target)

@@ -80,7 +80,7 @@ for version in "$@"; do
 		run_check artist /nfs/team "$check"
 	done
 	for number in 1 2; do
-		run_in_guest "$number" 'systemctl stop shows own; umount /nfs' </dev/null
+		run_in_guest "$number" 'systemctl stop shows own; umount /nfs; ! findmnt /own || ! journalctl -u own' </dev/null
 	done
 done
 

@@ -15,6 +15,9 @@ import (
 // maxIdleWorkerCount bounds the threads and buffers that remain after a burst of concurrent requests.
 const maxIdleWorkerCount = 16
 
+// pollEvents is edge-triggered, so that a request wakes one worker and not two.
+const pollEvents = unix.EPOLLIN | unix.EPOLLET
+
 // Request is one message from the kernel. It starts with struct fuse_in_header.
 type Request []byte
 
@@ -87,7 +90,7 @@ type Server struct {
 func NewServer(device Device, handler Handler) (*Server, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err == nil {
-		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, int(device), &unix.EpollEvent{Events: unix.EPOLLIN})
+		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, int(device), &unix.EpollEvent{Events: pollEvents})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("poll %s: %w", devicePath, err)
@@ -173,8 +176,12 @@ func (s *Server) waitForRequest(buffer []byte) (Request, error) {
 		s.readGate.RLock()
 		request, err := s.readRequest(buffer)
 		s.readGate.RUnlock()
+		if err == nil {
+			// One event can stand for several requests. This wakes another worker if any is left.
+			return request, unix.EpollCtl(s.epoll, unix.EPOLL_CTL_MOD, int(s.device), &unix.EpollEvent{Events: pollEvents})
+		}
 		if !errors.Is(err, unix.EAGAIN) {
-			return request, err
+			return nil, err
 		}
 		var events [1]unix.EpollEvent
 		if _, err := unix.EpollWait(s.epoll, events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
