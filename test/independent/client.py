@@ -244,7 +244,9 @@ def main():
     threading.excepthook = exit_on_exception
     try:
         client = loftlock.Client(SETTINGS["Socket"])
-    except loftlock.ConnectionClosedError:
+    except loftlock.ConnectionClosedError as error:
+        if not isinstance(error.__cause__, (FileNotFoundError, ConnectionRefusedError)):
+            record_loss(str(error))
         return
     mutexes = [threading.Lock() for _ in range(3)]
     mutexes[0].acquire()

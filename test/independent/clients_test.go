@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,10 +51,12 @@ type clientProcess struct {
 
 // getDelayFactor keeps the load of a larger cluster near that of baseNodeCount nodes.
 func (c *cluster) getDelayFactor() int {
-	if *isLong || *soakDuration != 0 || *faultNames != "" {
+	// The short form's full load takes three cores, beside the tests of other packages.
+	const minFullLoadCPUCount, reducedLoadFactor = 8, 4
+	if *isLong || *soakDuration != 0 || *faultNames != "" || runtime.GOMAXPROCS(0) >= minFullLoadCPUCount {
 		return c.nodeCount / baseNodeCount
 	}
-	return 4
+	return reducedLoadFactor
 }
 
 // findPython returns the interpreter behind python3, which may be a slow wrapper script, or "" if there is none.

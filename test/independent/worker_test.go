@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -78,10 +79,13 @@ func runWorker(settings []byte, input io.Reader, output io.Writer, connect func(
 	return nil
 }
 
-// connectToNode returns false if the node has exited or does not listen yet. No lock is lost then.
+// connectToNode returns false on an error. Unless the node does not listen, only its exit may account for that.
 func (w *worker) connectToNode(connect func(context.Context) (*loftlock.Client, error)) bool {
 	client, err := connect(context.Background())
 	if err != nil {
+		if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ECONNREFUSED) {
+			w.recordLoss(err)
+		}
 		return false
 	}
 	w.client = client
