@@ -50,3 +50,31 @@ machine, with a peak of 8.3 GiB. A small history that fits in the caches runs at
 Two deliberately broken builds ran as real clusters. With rebuilds that drop one lock in 50, a 3 s `heavy-master` run
 reported 3 exclusion violations; the audit samples one frame in 50, and a second holder hides most drops. With new locks
 allowed to pass waiters, a 3 s `migration-race` run reported 15 order violations.
+
+## Measured clock offsets
+
+On 96 machines the clocks drifted past the assumed 100 ms within half an hour, and the checker reported thousands of false
+violations ([separate-machines.md](separate-machines.md)). The correction used then was a patch that was never committed.
+
+| Option | Outcome |
+|---|---|
+| A larger uncertainty | Hides every overlap below it, and is still a guess |
+| One offset for each machine, measured before the run | Misses the drift during the run |
+| Offsets inferred from the order of the grants | Assumes the promises that it should check |
+| Each load process probes one reference every 2 s | Chosen |
+
+A sample is exact to half its round trip. One that a neighbor beats even after 0.1% of drift is dropped, so a congested
+burst costs a few milliseconds instead of half its delay. The uncertainty is twice the worst bound of any session, and a
+step of a clock widens it by the step. Three runs of four nodes on loopback, on an overloaded machine, gave 3.3 to 4.4 ms.
+It has not run on separate machines yet. In `clock_test.go` a clock that is 450 ms ahead gives one false violation and
+hides one real one without the samples. With them both verdicts are right, and an overlap of 30 ms is found.
+
+The first version used a connected UDP socket, and passed its test. A rehearsal with one loopback address for each node
+got no answer at all: a server that listens on every address replies from the one that the route selects.
+
+## Delegated grants
+
+A request record says whether it had `AllowDelegation`. Only a new NL, CR or PR lock with it may repeat the highest number
+published before its request. Equal numbers remain a violation between conflicting grants and between two grants without the
+option. For the last rule the checker keeps one more byte for each resource. The other checks needed no change, because they
+compare only conflicting grants.
