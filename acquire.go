@@ -83,7 +83,7 @@ func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Fl
 	entry.modes, entry.options.flags = modes, flags
 	entry.options.merge(options)
 	c.output.append(&wire.Request{
-		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags, Owner: entry.options.owner,
+		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags &^ c.unsupportedFlags, Owner: entry.options.owner,
 		Modes: modes.toProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
 	})
 	return c.submitEntryAndUnlock(entry), nil

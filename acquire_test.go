@@ -254,3 +254,21 @@ func TestRefusalIncludesTheDaemonsMessage(t *testing.T) {
 	const expected = "lock memory limit reached: node 4 is full: retry after 20ms"
 	requireEqual(t, "message", receiveValue(t, results).Err.Error(), expected)
 }
+
+func TestNewFlagsAreNotSentToAVersion1Daemon(t *testing.T) {
+	daemon := fakedaemon.Listen(t)
+	finished := startCall(func() error {
+		client, err := loftlock.Dial(t.Context(), daemon.SocketPath)
+		if err != nil {
+			return err
+		}
+		_, err = client.LockAsync(testResource, loftlock.PR, func(loftlock.Result) {},
+			loftlock.NoWait(), loftlock.AllowDelegation(), loftlock.OnContended(func(*loftlock.Lock, loftlock.Mode) {}))
+		return errors.Join(err, client.Close())
+	})
+	session := daemon.Accept()
+	session.ExpectRequest(wire.RequestHello)
+	session.SendEvents(wire.Event{Type: wire.EventWelcome, Version: 1})
+	requireEqual(t, "flags", session.ExpectRequest(wire.RequestLock).Flags, wire.FlagTry)
+	requireError(t, receiveValue(t, finished), nil)
+}

@@ -51,6 +51,9 @@ func grantAllRequests() {
 			case request.Type == wire.RequestLock:
 				handle++
 				output = (&wire.Event{Type: wire.EventGranted, ID: request.ID, GrantCount: 1, Grants: [3]wire.Grant{{Handle: handle}}}).Append(output)
+				if request.Flags&wire.FlagNotify != 0 {
+					output = (&wire.Event{Type: wire.EventBlocking, Handle: handle}).Append(output)
+				}
 			case request.Flags&wire.FlagAcknowledge != 0:
 				output = (&wire.Event{Type: wire.EventReleased, Handle: request.Handle}).Append(output)
 			}
@@ -110,11 +113,46 @@ func TestConcurrentCallersAllGetAnswers(t *testing.T) {
 	callers.Wait()
 }
 
+// The responder sends each grant together with its notification, which the caller therefore reads itself.
+func TestCallbacksNeverRunOnASynchronousCaller(t *testing.T) {
+	client := newResponderClient(t)
+	var callerMutex sync.Mutex
+	report, notified := newCollector[*loftlock.Lock]()
+	onBlocking := loftlock.OnBlocking(func(lock *loftlock.Lock, _ loftlock.Mode) {
+		callerMutex.Lock()
+		defer callerMutex.Unlock()
+		report(lock)
+	})
+	for range 200 {
+		locked := startCall(func() *loftlock.Lock {
+			callerMutex.Lock()
+			defer callerMutex.Unlock()
+			lock, _ := client.Lock(t.Context(), benchmarkResource, loftlock.EX, onBlocking, loftlock.InlineNotifications())
+			return lock
+		})
+		requireEqual(t, "notified lock", receiveValue(t, notified), receiveValue(t, locked))
+	}
+}
+
+// reportCPUUse returns a function that reports the process's CPU time and
+// blocking waits since the call. Both vary less with other load than wall time.
+func reportCPUUse(b *testing.B) func() {
+	var start, end syscall.Rusage
+	requireError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &start), nil)
+	return func() {
+		requireError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &end), nil)
+		cpuTime := end.Utime.Nano() + end.Stime.Nano() - start.Utime.Nano() - start.Stime.Nano()
+		b.ReportMetric(float64(cpuTime)/float64(b.N), "cpu-ns/op")
+		b.ReportMetric(float64(end.Nvcsw-start.Nvcsw)/float64(b.N), "wakeups/op")
+	}
+}
+
 // BenchmarkBareRoundTrips is the reference for BenchmarkLockUnlock: the same two
 // round trips on a net.Conn, by one goroutine.
 func BenchmarkBareRoundTrips(b *testing.B) {
 	connection := startResponder(b)
 	request, answer := (&wire.Request{Type: wire.RequestLock, Name: []byte(benchmarkResource.Name)}).Append(nil), make([]byte, 64)
+	defer reportCPUUse(b)()
 	for b.Loop() {
 		for range 2 {
 			_, _ = connection.Write(request)
@@ -127,18 +165,24 @@ func BenchmarkBareRoundTrips(b *testing.B) {
 func BenchmarkLockUnlock(b *testing.B) {
 	client := newResponderClient(b)
 	b.ReportAllocs()
+	defer reportCPUUse(b)()
 	for b.Loop() {
 		lockAndUnlock(b, client)
 	}
 }
 
-func BenchmarkLockUnlock256Goroutines(b *testing.B) {
+func BenchmarkLockUnlock3Goroutines(b *testing.B) { benchmarkConcurrentCallers(b, 3) }
+
+func BenchmarkLockUnlock256Goroutines(b *testing.B) { benchmarkConcurrentCallers(b, 256) }
+
+func benchmarkConcurrentCallers(b *testing.B, callerCount int) {
 	client := newResponderClient(b)
 	var startedCount atomic.Int64
 	var callers sync.WaitGroup
 	b.ReportAllocs()
 	b.ResetTimer()
-	for range 256 {
+	defer reportCPUUse(b)()
+	for range callerCount {
 		callers.Go(func() {
 			for startedCount.Add(1) <= int64(b.N) {
 				lockAndUnlock(b, client)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,9 +31,10 @@ const (
 // reconnects, because its locks end with the connection.
 type Client struct {
 	connection io.ReadWriteCloser
-	node       uint32        // set before welcomed is closed
-	welcomed   chan struct{} // closed on EventWelcome
-	done       chan struct{} // closed when err is set
+	socket     *unixsocket.DirectConn // the connection, if callers may read it
+	node       uint32                 // set before welcomed is closed
+	welcomed   chan struct{}          // closed on EventWelcome
+	done       chan struct{}          // closed when err is set
 	// leaseDeadline is a boot time in nanoseconds; zero once err is set.
 	leaseDeadline atomic.Int64
 	helloClock    boottime.Sample // taken before RequestHello is sent
@@ -50,6 +52,10 @@ type Client struct {
 	downgrades   map[uint32]*request // the requests that wait for EventDowngraded, by handle
 	leaseChanged chan struct{}       // nil until Lease is called
 	watchers     map[*membershipWatcher]struct{}
+	// callerReadBackoff is the number of calls until a caller reads the socket again.
+	callerReadBackoff int
+	// unsupportedFlags holds the optional request flags that the daemon does not know.
+	unsupportedFlags wire.Flags
 }
 
 // ResolveSocketPath returns socketPath, or if that is empty the value of
@@ -98,6 +104,9 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 		releases:   map[uint32]*request{},
 		downgrades: map[uint32]*request{},
 		watchers:   map[*membershipWatcher]struct{}{},
+	}
+	if runtime.GOMAXPROCS(0) > 1 { // A single processor has no second thread to wake, and must not be blocked.
+		c.socket, _ = connection.(*unixsocket.DirectConn)
 	}
 	c.output.nonblocking, _ = connection.(NonblockingWriter)
 	c.output.inline, _ = connection.(inlineConnection)

@@ -14,8 +14,8 @@
 // # Callbacks
 //
 // The completion callbacks of the asynchronous methods and [OnQueued] callbacks
-// run one at a time, in order of arrival, on the goroutine that reads the
-// connection. They may call any method that takes no context, and must not
+// run one at a time, in order of arrival, on a goroutine of the
+// client. They may call any method that takes no context, and must not
 // block: no other answer is delivered until they return. [OnBlocking], [OnContended] and
 // [OnReclaim] callbacks run on a new goroutine and may block, unless the lock
 // has the [InlineNotifications] option.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -31,6 +32,9 @@ type delivery struct {
 // eventReader is the state of the goroutine that reads the connection. While
 // that waits in an inlineConnection's Read, the holder of the mutex may use it.
 type eventReader struct {
+	// mutex is held by the goroutine that reads Client.socket and dispatches its input.
+	mutex      sync.Mutex
+	isCaller   bool // that goroutine is a synchronous caller
 	client     *Client
 	event      wire.Event
 	deliveries []delivery
@@ -52,11 +56,10 @@ func (c *Client) readEvents() {
 	for err == nil {
 		err = r.readBatch()
 	}
-	if errors.Is(err, io.EOF) {
-		err = errors.New("the daemon has exited or closed it")
-	}
-	c.terminate(fmt.Errorf("%w: %w", ErrClosed, err))
+	c.terminateAfterRead(err)
 
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	c.mutex.Lock()
 	for _, entry := range c.requests.entries {
 		switch {
@@ -71,9 +74,31 @@ func (c *Client) readEvents() {
 	r.runDeliveries()
 }
 
+func (c *Client) terminateAfterRead(err error) {
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the daemon has exited or closed it")
+	}
+	c.terminate(fmt.Errorf("%w: %w", ErrClosed, err))
+}
+
 // readBatch reads once and dispatches the complete frames.
 func (r *eventReader) readBatch() error {
-	length, readErr := r.client.connection.Read(r.buffer[r.bufferLength:])
+	socket := r.client.socket
+	if socket == nil {
+		length, err := r.client.connection.Read(r.buffer[r.bufferLength:])
+		return cmp.Or(r.dispatchInput(length), err)
+	}
+	if err := socket.WaitUntilReadable(); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	length, err := socket.TryRead(r.buffer[r.bufferLength:], 0)
+	return cmp.Or(r.dispatchInput(length), err)
+}
+
+// dispatchInput dispatches the complete frames of the buffer, which has grown by length bytes.
+func (r *eventReader) dispatchInput(length int) error {
 	rest, err := r.dispatchFrames(r.buffer[:r.bufferLength+length])
 	if err != nil {
 		return err
@@ -85,7 +110,7 @@ func (r *eventReader) readBatch() error {
 		r.buffer = make([]byte, readBufferBytes)
 	}
 	r.bufferLength = copy(r.buffer, rest)
-	return readErr
+	return nil
 }
 
 // dispatchFrames handles the complete frames in data and returns the rest. The
@@ -105,6 +130,9 @@ func (r *eventReader) dispatchFrames(data []byte) (rest []byte, err error) {
 			hasMore, data = body != nil, rest
 		}
 		c.output.isCoalescing = r.wakeupCount >= minCoalescedCallers
+		if !r.canDeliver() {
+			break
+		}
 		if len(r.deliveries) > 0 {
 			c.mutex.Unlock()
 			r.runDeliveries()
@@ -155,6 +183,9 @@ func (r *eventReader) handleFrame(frame []byte) error {
 func (r *eventReader) handleWelcome(event *wire.Event) error {
 	if event.Version < wire.MinClientVersion || event.Version > wire.MaxClientVersion {
 		return fmt.Errorf("the daemon chose protocol version %d: expected %d to %d", event.Version, wire.MinClientVersion, wire.MaxClientVersion)
+	}
+	if event.Version == 1 { // Such a daemon reads one byte of flags, and would take a second one for a mode.
+		r.client.unsupportedFlags = wire.FlagAllowDelegation | wire.FlagNotifyTry
 	}
 	r.isWelcomed, r.client.node = true, event.Node
 	r.client.compareClocks(event.Clock)

@@ -89,6 +89,8 @@ func (c *Client) EndBatch() {
 // submitAndUnlock ends a call that appended a request for target.
 func (c *Client) submitAndUnlock(target completion) {
 	q := &c.output
+	overlapsOtherRequest := c.requests.activeCount > c.requests.newCount
+	c.requests.newCount = 0
 	switch {
 	case target.waiter == nil && q.batchDepth > 0 && len(q.pending) < maxBatchBytes:
 		c.mutex.Unlock()
@@ -98,6 +100,8 @@ func (c *Client) submitAndUnlock(target completion) {
 		go c.writeInBackground(nil)
 	case q.inline != nil && !q.isWriting:
 		c.exchangeAndUnlock(target.waiter)
+	case target.waiter != nil && c.tryStartCallerRead(overlapsOtherRequest):
+		c.flushAndReadAsCaller()
 	default:
 		c.flushAndUnlock()
 	}

@@ -112,6 +112,8 @@ func (r *request) isCancelable() bool {
 type requestTable struct {
 	entries []*request
 	free    *request
+	// activeCount counts the entries in use, and newCount those that the current call has allocated.
+	activeCount, newCount int
 }
 
 func (t *requestTable) findEntry(id uint32) *request {
@@ -128,6 +130,8 @@ func (t *requestTable) allocateEntry(requestType wire.RequestType, target comple
 		t.entries = append(t.entries, entry)
 	}
 	t.free, entry.next = entry.next, nil
+	t.activeCount++
+	t.newCount++
 	entry.requestType, entry.target = requestType, target
 	return entry
 }
@@ -135,6 +139,7 @@ func (t *requestTable) allocateEntry(requestType wire.RequestType, target comple
 func (t *requestTable) freeEntry(entry *request) {
 	*entry = request{id: entry.id, generation: entry.generation + 1, next: t.free}
 	t.free = entry
+	t.activeCount--
 }
 
 // submitEntryAndUnlock ends a call that appended the message of entry.

@@ -81,3 +81,28 @@ on `Meta`, so unlocking it left EX held, and `FileModes{}` succeeded and exclude
 
 That alone still leaked for `FileModes{Meta: PR, Write: EX}`. A nil `Result.Lock` would crash programs that read its `Path` or
 `Sequence`. It is now a separate `Lock` that reads as the first member and unlocks all, for one more allocation per request.
+
+## The caller reads its own answer
+
+"Who reads" above was wrong. On an idle machine a synchronous lock and release took 1.6 times the bare round trips. The woken
+caller does run on the reader's thread, but making it runnable also wakes an idle thread to look for work.
+
+| Option | Outcome |
+|---|---|
+| The reader pauses for a millisecond after an answer, and the next caller reads | Not built. It helps only calls in a tight loop, and delays notifications and the end of the connection |
+| The caller disables the socket in the reader's epoll set, waits in `ppoll` for up to 1 ms, and enables it again | Chosen. Nothing waits unread |
+| The same, also beside other callers | Three goroutines took 150 to 156 µs instead of 111 to 116, and on one processor 120 to 131 instead of 40 to 66. So 64 calls after any overlap leave the socket to the reader, and so do all calls on one processor |
+
+The socket must be outside the runtime's poller for this, so `DirectConn` has its own epoll sets again, which had just been
+removed for simplicity. If the caller reads an event that needs a callback, a goroutine takes over the rest of the input,
+because the caller may hold a mutex that the callback takes.
+
+Three alternating runs with `GOMAXPROCS=4`, at a load average near 100 on 32 vCPUs, so only the ratios mean much:
+
+| One lock and its release | Before | After |
+|---|---|---|
+| Wall time over the bare round trips of the same run | 0.8, 1.2, 2.4 | 0.5, 0.8, 1.2 |
+| CPU time over theirs | 1.0, 1.3, 1.8 | 0.5, 0.7, 1.1 |
+| Voluntary context switches | 2.4 to 2.6 | 0.9 to 1.5 |
+| CPU time with 3 goroutines, µs | 78 to 116 | 81 to 101 |
+| CPU time with 256 goroutines, µs | 11 to 19 | 13 to 19 |

@@ -1,6 +1,7 @@
 package unixsocket
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -13,61 +14,125 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// DirectConn is a Unix connection for one reader and one writer at a time.
+// DirectConn is a Unix connection with the fewest wake-ups. It supports one
+// reader and one writer at a time.
 //
-// It waits in the Go runtime's poller, but its transfers bypass the scheduler's system call
-// bookkeeping. They do not block, and the bookkeeping would wake the runtime's monitor thread
-// on every request of an otherwise idle process.
+// The socket is not in the Go runtime's poller, which always asks for EPOLLOUT:
+// the kernel would then wake this process each time the other side reads. The
+// poller watches one epoll instance per direction instead.
+//
+// Transfers bypass the scheduler's system call bookkeeping. They do not block,
+// and the bookkeeping would wake the runtime's monitor thread on every request
+// of an otherwise idle process.
 type DirectConn struct {
-	connection    *net.UnixConn
-	socket        syscall.RawConn
+	// socket is used only in a callback of input or output, which Close waits for.
+	socket        int
 	input, output direction
+	shared        sharedInput
 	closeOnce     sync.Once
 }
 
 // direction holds the arguments and results of the transfers one way, so that
-// the callbacks for syscall.RawConn are allocated only once.
+// the callback for syscall.RawConn is allocated only once.
 type direction struct {
-	trap     uintptr
-	callback func(socket uintptr) (isDone bool)
-	buffer   []byte
-	mayWait  bool
-	length   int
-	errno    syscall.Errno
+	epollFile *os.File
+	epoll     syscall.RawConn
+	callback  func(epoll uintptr) (isDone bool)
+	buffer    []byte
+	length    int
+	errno     syscall.Errno
+	// isWoken says that the callback runs after a wait.
+	isWoken bool
 }
 
-// NewDirectConn takes ownership of connection, also on an error.
+// NewDirectConn replaces connection, which it closes, also on an error.
 func NewDirectConn(connection *net.UnixConn) (*DirectConn, error) {
-	socket, err := connection.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
+	defer connection.Close()
+	c := &DirectConn{socket: -1}
+	c.shared = sharedInput{wait: c.input.pollOnce, modify: c.modifyInputEvents, read: c.receiveWithTimeout}
+	raw, err := connection.SyscallConn()
+	if err == nil {
+		controlError := raw.Control(func(original uintptr) { c.socket, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+		err = cmp.Or(controlError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err))
 	}
-	c := &DirectConn{connection: connection, socket: socket}
-	c.input = direction{trap: unix.SYS_RECVFROM, callback: c.input.transferBytes, mayWait: true}
-	c.output = direction{trap: unix.SYS_SENDTO, callback: c.output.transferBytes}
+	if err != nil {
+		return nil, err
+	}
+	if err = errors.Join(c.input.open(c.receiveBytes), c.output.open(c.sendBytes)); err == nil {
+		err = c.controlEpoll(&c.input, unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	return c, nil
 }
 
-func (d *direction) transferBytes(socket uintptr) (isDone bool) {
-	for d.errno = unix.EINTR; d.errno == unix.EINTR; {
-		//nolint:gosec // The kernel accesses only d.buffer.
-		length, _, errno := unix.RawSyscall6(d.trap, socket, uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))),
-			uintptr(len(d.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-		d.length, d.errno = int(length), errno
+func (d *direction) open(callback func(uintptr) bool) error {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("epoll_create1", err)
 	}
-	return d.errno != unix.EAGAIN || !d.mayWait
+	// NewFile registers only a non-blocking descriptor with the runtime's
+	// poller, and only a registered file accepts a deadline.
+	nonblockError := unix.SetNonblock(epoll, true)
+	d.epollFile, d.callback = os.NewFile(uintptr(epoll), "socket"), callback
+	d.epoll, err = d.epollFile.SyscallConn()
+	return errors.Join(nonblockError, err, d.epollFile.SetDeadline(time.Time{}))
+}
+
+func (c *DirectConn) controlEpoll(d *direction, operation int, events uint32) (err error) {
+	controlError := d.epoll.Control(func(epoll uintptr) {
+		err = unix.EpollCtl(int(epoll), operation, c.socket, &unix.EpollEvent{Events: events})
+	})
+	return cmp.Or(controlError, os.NewSyscallError("epoll_ctl", err))
+}
+
+// isReady reports whether the socket in epoll has an event. If not, the next one wakes the runtime's poller.
+func isReady(epoll uintptr) bool {
+	var event unix.EpollEvent
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0) //nolint:gosec // The kernel writes one event.
+	return count > 0 || errno != 0
+}
+
+// transferBytes returns false if the socket is not ready.
+func (d *direction) transferBytes(trap uintptr, socket int) bool {
+	length, _, errno := unix.RawSyscall6(trap, uintptr(socket), uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))), uintptr(len(d.buffer)), //nolint:gosec // The kernel accesses only d.buffer.
+		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	d.length, d.errno = int(length), errno
+	return errno != unix.EAGAIN && errno != unix.EINTR
+}
+
+// receiveBytes makes two system calls for a message: one that finds nothing, and the read after the wait.
+func (c *DirectConn) receiveBytes(epoll uintptr) bool {
+	for d := &c.input; d.isWoken || isReady(epoll); d.isWoken = false {
+		if d.transferBytes(unix.SYS_RECVFROM, c.socket) {
+			return true
+		}
+	}
+	c.input.isWoken = true
+	return false
+}
+
+func (c *DirectConn) sendBytes(uintptr) bool {
+	c.output.transferBytes(unix.SYS_SENDTO, c.socket)
+	return true
 }
 
 // Read implements io.Reader.
 func (c *DirectConn) Read(buffer []byte) (int, error) {
 	d := &c.input
-	d.buffer = buffer
-	switch err := c.socket.Read(d.callback); {
-	case err != nil:
+	d.buffer, d.isWoken = buffer, false
+	if err := d.epoll.Read(d.callback); err != nil {
 		return 0, err
+	}
+	return d.getReadResult()
+}
+
+func (d *direction) getReadResult() (int, error) {
+	switch {
 	case d.errno != 0:
 		return 0, os.NewSyscallError("read", d.errno)
-	case d.length == 0 && len(buffer) > 0:
+	case d.length == 0 && len(d.buffer) > 0:
 		return 0, io.EOF
 	}
 	return d.length, nil
@@ -76,15 +141,15 @@ func (c *DirectConn) Read(buffer []byte) (int, error) {
 // TryWrite writes the prefix of data that fits in the socket buffer and returns
 // its length. After an error it returns zero, and Write reports the error.
 func (c *DirectConn) TryWrite(data []byte) int {
-	length, _ := c.writeOnce(data, false)
+	length, _ := c.writeOnce(data)
 	return length
 }
 
-func (c *DirectConn) writeOnce(data []byte, mayWait bool) (int, error) {
+func (c *DirectConn) writeOnce(data []byte) (int, error) {
 	d := &c.output
-	d.buffer, d.mayWait = data, mayWait
-	switch err := c.socket.Write(d.callback); {
-	case err != nil || d.errno == unix.EAGAIN:
+	d.buffer = data
+	switch err := d.epoll.Write(d.callback); {
+	case err != nil || d.errno == unix.EAGAIN || d.errno == unix.EINTR:
 		return 0, err
 	case d.errno != 0:
 		return 0, os.NewSyscallError("write", d.errno)
@@ -96,17 +161,30 @@ func (c *DirectConn) writeOnce(data []byte, mayWait bool) (int, error) {
 func (c *DirectConn) Write(data []byte) (writtenLength int, err error) {
 	for err == nil && writtenLength < len(data) {
 		var length int
-		length, err = c.writeOnce(data[writtenLength:], true)
-		writtenLength += length
+		length, err = c.writeOnce(data[writtenLength:])
+		if writtenLength += length; err == nil && writtenLength < len(data) {
+			err = c.waitUntilWritable()
+		}
 	}
 	return writtenLength, err
 }
 
+func (c *DirectConn) waitUntilWritable() error {
+	if err := c.controlEpoll(&c.output, unix.EPOLL_CTL_ADD, unix.EPOLLOUT); err != nil {
+		return err
+	}
+	return cmp.Or(c.output.epoll.Read(isReady), c.controlEpoll(&c.output, unix.EPOLL_CTL_DEL, 0))
+}
+
 // SetDeadline makes Read and Write fail from deadline on.
-func (c *DirectConn) SetDeadline(deadline time.Time) error { return c.connection.SetDeadline(deadline) }
+func (c *DirectConn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.input.epollFile.SetDeadline(deadline), c.output.epollFile.SetDeadline(deadline))
+}
 
 // Close interrupts Read and Write and closes the socket. It may be repeated.
 func (c *DirectConn) Close() (err error) {
-	c.closeOnce.Do(func() { err = c.connection.Close() })
+	c.closeOnce.Do(func() {
+		err = errors.Join(c.input.epollFile.Close(), c.output.epollFile.Close(), os.NewSyscallError("close", unix.Close(c.socket)))
+	})
 	return err
 }
