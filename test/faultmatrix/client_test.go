@@ -78,6 +78,8 @@ func runClient() (exitCode int, err error) {
 	}
 	running, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
+	// The session starts before its connection, so that the exit of its daemon is always later.
+	startTime := newClock(settings.ClockUncertainty).Now()
 	client, err := loftlock.Dial(running, settings.SocketPath)
 	for ; err != nil; client, err = loftlock.Dial(running, settings.SocketPath) {
 		if !sleepFor(running, redialInterval) {
@@ -89,20 +91,20 @@ func runClient() (exitCode int, err error) {
 		<-client.Done()
 		stop()
 	}()
-	if err := runLoad(running, client, settings); err != nil || client.Err() == nil {
+	if err := runLoad(running, client, settings, startTime); err != nil || client.Err() == nil {
 		return 0, err
 	}
 	return connectionLostExitCode, nil
 }
 
-func runLoad(running context.Context, client *loftlock.Client, settings clientSettings) error {
+func runLoad(running context.Context, client *loftlock.Client, settings clientSettings, startTime time.Duration) error {
 	pathPrefix := filepath.Join(settings.HistoryDirectory, fmt.Sprintf("%d-%d", settings.Node, settings.SessionIndex))
 	events, err := openRecorder(pathPrefix, settings.ClockUncertainty)
 	if err != nil {
 		return err
 	}
 	writer, err := history.Create(pathPrefix+history.SessionSuffix, history.Session{
-		Node: uint32(settings.Node), Start: events.clock.Now(),
+		Node: uint32(settings.Node), Start: startTime,
 		ClockUncertainty: settings.ClockUncertainty, FenceStopsClients: settings.FenceStopsClients,
 	})
 	if err != nil {

@@ -16,11 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
-const (
-	// voterCount is the default of `loftlock init` from seven nodes.
-	voterCount         = 5
-	statusPollInterval = 500 * time.Millisecond
-)
+const statusPollInterval = 500 * time.Millisecond
 
 // cluster is the machines and the network of one cell. All timeouts have their defaults.
 type cluster struct {
@@ -87,7 +83,10 @@ func (c *cluster) writeConfiguration(testCell cell) {
 	}
 	templatePath := filepath.Join(c.directory, "template.toml")
 	requireNoError(c.t, os.WriteFile(templatePath, []byte(template), 0o644))
-	arguments := []string{"init", "--in-place", "--dir", c.getNodesDirectory(), "--template", templatePath}
+	arguments := []string{
+		"init", "--in-place", "--dir", c.getNodesDirectory(),
+		"--template", templatePath, "--voters", fmt.Sprint(*voterCount),
+	}
 	for node := 1; node <= testCell.getNodeCount(); node++ {
 		arguments = append(arguments, fmt.Sprintf("node-%d=%s", node, formatAddress(node)))
 	}
@@ -147,10 +146,10 @@ func checkAllActive(status loftlock.ClusterStatus, nodeCount int) error {
 			voters = append(voters, node.Node)
 		}
 	}
-	if len(activeNodes) == nodeCount && len(voters) == voterCount && status.CoordinatorNode != 0 &&
+	if len(activeNodes) == nodeCount && len(voters) == *voterCount && status.CoordinatorNode != 0 &&
 		len(status.Fences) == 0 {
 		return nil
 	}
 	return fmt.Errorf("active nodes %v, voters %v, coordinator %d, fences %+v; expected %d active nodes and %d voters",
-		activeNodes, voters, status.CoordinatorNode, status.Fences, nodeCount, voterCount)
+		activeNodes, voters, status.CoordinatorNode, status.Fences, nodeCount, *voterCount)
 }

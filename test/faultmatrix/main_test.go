@@ -20,6 +20,7 @@ var (
 	runsAllCells      = flag.Bool("all", false, "run every cell that -run selects, instead of the sample")
 	parallelCellCount = flag.Int("cells", 16, "number of cells that run at a time")
 	defaultNodeCount  = flag.Int("nodes", 9, "cluster size, from 9 to 250")
+	voterCount        = flag.Int("voters", 5, "number of voters, 3 or 5")
 	seed              = flag.Uint64("seed", 1, "seed of each cell's targets, timing and load")
 	binaryFlag        = flag.String("binary", "", "absolute path of the loftlock executable; by default it is built")
 	resultsPath       = flag.String("results", "", "file to which each cell appends its result as a line of JSON")

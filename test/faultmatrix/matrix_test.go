@@ -23,8 +23,8 @@ const (
 	voterRole       = "voter"
 	memberRole      = "member"
 
-	// minNodeCount leaves four non-voters: a faulty one, two of its peers, and one that dies.
-	minNodeCount = voterCount + 4
+	// minNodeCount leaves four non-voters beside five voters: a faulty one, two of its peers, and one that dies.
+	minNodeCount = 9
 	// maxNodeCount fits the subnet of formatAddress.
 	maxNodeCount = 250
 
@@ -44,9 +44,13 @@ const (
 
 // sampleCells run without -all.
 var sampleCells = []string{
-	"drop-inbound-all/member/alone/lease",
-	"power-loss/coordinator/alone/agent",
-	"third-power-loss/member/alone/agent",
+	"reset-outbound-all-brief/coordinator/alone/agent",
+	"drop-both-members/coordinator/alone/agent",
+	"crash-loop-joined/member/alone/lease",
+	"stall-1050-150/coordinator/death/lease",
+	"reject-inbound-two-nodes/voter/alone/lease",
+	"fence-ack-after-restart/coordinator/alone/agent",
+	"third-power-loss/coordinator/alone/agent",
 }
 
 // cell is one combination of a fault, the role of the node that has it, another node's death and a fence method.
@@ -210,9 +214,14 @@ func (tr *trial) chooseTargets(status loftlock.ClusterStatus) {
 	}
 	if tr.cell.hasDeath {
 		candidates := drawElement(tr.random, [][]int{tr.voters, tr.members})
+		if !canLoseTwoVoters() {
+			candidates = tr.members
+		}
 		tr.victim = candidates[len(candidates)-1]
 	}
 }
+
+func canLoseTwoVoters() bool { return *voterCount == 5 }
 
 func (tr *trial) getFaultyMachine() *machine { return tr.machines[tr.expected.faultyNode] }
 

@@ -61,7 +61,7 @@ var (
 	allPeers   = peerSet{name: "all", selectNodes: (*trial).listAllNodes}
 	voterPeers = peerSet{
 		name:        "voters",
-		selectNodes: func(tr *trial) []int { return tr.listAllNodes()[:voterCount] },
+		selectNodes: func(tr *trial) []int { return tr.listAllNodes()[:*voterCount] },
 	}
 	nonVoterPeers = peerSet{name: "members", selectNodes: func(tr *trial) []int { return tr.members }}
 	peerSubsets   = []peerSet{

@@ -205,7 +205,7 @@ func newRackFault(name string, inject func(ctx context.Context, tr *trial, rack 
 		appliesTo: func(c cell) bool { return !c.hasDeath },
 		inject: func(ctx context.Context, tr *trial) error {
 			rack := []int{tr.expected.faultyNode}
-			if tr.cell.role != memberRole {
+			if tr.cell.role != memberRole && canLoseTwoVoters() {
 				rack = append(rack, tr.voters[1])
 			}
 			return inject(ctx, tr, append(rack, tr.members[1:]...)[:len(tr.machines)/3])

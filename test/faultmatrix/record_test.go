@@ -23,13 +23,17 @@ type recorder struct {
 	log   *history.EventLog
 }
 
-// openRecorder uses the wall clock unless clockUncertainty is zero.
+// newClock returns the wall clock, or the kernel's boot clock if uncertainty is zero.
+func newClock(uncertainty time.Duration) history.Clock {
+	if uncertainty == 0 {
+		return history.Clock{}
+	}
+	return history.NewWallClock()
+}
+
 func openRecorder(pathPrefix string, clockUncertainty time.Duration) (*recorder, error) {
 	log, err := history.OpenLog[history.Event](pathPrefix + history.EventSuffix)
-	if clockUncertainty == 0 {
-		return &recorder{log: log}, err
-	}
-	return &recorder{clock: history.NewWallClock(), log: log}, err
+	return &recorder{newClock(clockUncertainty), log}, err
 }
 
 func (r *recorder) recordEvent(eventType history.EventType, node int) {
