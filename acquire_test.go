@@ -60,7 +60,7 @@ func TestLockFileEncodesOptionsAndDecodesGrants(t *testing.T) {
 	requireEqual(t, "owner", request.Owner, 9)
 
 	grant := fakedaemon.NewGrant(request, wire.Grant{Handle: 1, Sequence: 10, Value: &loftlock.Value{5}}, wire.Grant{Handle: 2, Sequence: 11})
-	grant.Path = loftlock.PathQueued | loftlock.PathRemote
+	grant.Path = wire.PathQueued | wire.PathRemote
 	f.SendEvents(wire.Event{Type: wire.EventQueued, ID: request.ID, Kind: resource.Open, Ticket: 8}, grant)
 	requireEqual(t, "position", receiveValue(t, positions), loftlock.QueuePosition{Tag: 77, Kind: loftlock.Open, Ticket: 8})
 	result := receiveValue(t, results)
@@ -68,7 +68,7 @@ func TestLockFileEncodesOptionsAndDecodesGrants(t *testing.T) {
 	requireEqual(t, "result", result, loftlock.Result{Lock: result.Lock, Locks: loftlock.FileLocks{loftlock.Meta: meta, loftlock.Open: open}, Tag: 77})
 	requireEqual(t, "kind of Result.Lock", result.Lock.Kind(), loftlock.Meta)
 	requireEqual(t, "sequence of Result.Lock", result.Lock.Sequence(), 10)
-	if open.Mode() != loftlock.CR || open.Kind() != loftlock.Open || open.Sequence() != 11 || open.Path() != grant.Path || open.Tag() != 77 || !open.Valid() {
+	if open.Mode() != loftlock.CR || open.Kind() != loftlock.Open || open.Sequence() != 11 || open.Path() != loftlock.PathQueued|loftlock.PathRemote || open.Tag() != 77 || !open.Valid() {
 		t.Fatalf("the open lock has mode %v, kind %v, sequence %d, path %d, tag %d", open.Mode(), open.Kind(), open.Sequence(), open.Path(), open.Tag())
 	}
 	value, isValid := meta.Value()

@@ -8,16 +8,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// The results of the administrative calls. docs/commands.md describes their fields.
-type (
-	// ClusterStatus describes every member and every fence in progress.
-	ClusterStatus = wire.ClusterStatus
-	// NodeStatus describes one member.
-	NodeStatus = wire.NodeStatus
-	// FenceStatus is the progress of one dead member's removal.
-	FenceStatus = wire.FenceStatus
-)
-
 // LockDump lists the master, holders and waiters of one resource.
 type LockDump struct {
 	// MasterNode is zero if the resource's group has no master.

@@ -16,7 +16,11 @@ const (
 	Open              // held while a file is open
 )
 
+// KindCount is the number of kinds.
+const KindCount = 3
+
 // protocolKinds is indexed by the protocol's kinds, which are numbered in the order in which a file's locks are taken.
+// Released clients fix both numberings: the protocol's by their bytes, and Kind's by its zero value.
 var protocolKinds = [resource.KindCount]Kind{resource.Meta: Meta, resource.Write: Write, resource.Open: Open}
 
 // IsValid reports whether k is Meta, Write or Open.

@@ -98,7 +98,7 @@ func (c *Client) newLock(kind Kind, options *Option, handle uint32) *Lock {
 	return lock
 }
 
-func (l *Lock) applyGrant(mode Mode, path Path, grant *wire.Grant) {
+func (l *Lock) applyGrant(mode Mode, path wire.Path, grant *wire.Grant) {
 	if !l.hasState(stateValueModified) {
 		l.storeValue(grant.Value)
 	}

@@ -8,9 +8,17 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// MembershipEvent reports that a node has "joined", was "fenced" or has "left",
-// as its Type field says.
-type MembershipEvent = wire.MembershipEvent
+// MembershipEvent reports one change of membership.
+type MembershipEvent struct {
+	// Type is "joined", "fenced" or "left".
+	Type string `json:"type"`
+	Node uint32 `json:"node"`
+	Name string `json:"name"`
+	// Incarnation identifies one run of the node's daemon.
+	Incarnation uint64 `json:"incarnation"`
+	// Epoch is that of the first view with the change.
+	Epoch uint32 `json:"epoch"`
+}
 
 // membershipWatcher queues the events of one WatchMembership call, so that a
 // slow receiver neither loses one nor delays the locks.

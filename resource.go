@@ -3,31 +3,28 @@ package loftlock
 import (
 	"path"
 	"strings"
-
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // The size limits in bytes.
 const (
-	MaxNameLength      = resource.MaxNameLength
-	MaxLockspaceLength = resource.MaxLockspaceLength
-	ValueSize          = resource.ValueSize
+	MaxNameLength      = 4096
+	MaxLockspaceLength = 64
+	ValueSize          = 64
 )
 
 // Value is the content of a value block.
-type Value = resource.Value
+type Value = [ValueSize]byte
 
 // Path is a set of flags that says how a grant was served. Zero is an immediate
 // grant by the connected node.
-type Path = wire.Path
+type Path uint8
 
 // The flags of a [Path].
 const (
-	PathRemote    = wire.PathRemote    // another node is the master
-	PathFirstUse  = wire.PathFirstUse  // the master was looked up in the directory
-	PathQueued    = wire.PathQueued    // the request waited for a conflicting lock
-	PathForwarded = wire.PathForwarded // the lookup passed through two other nodes
+	PathRemote    Path = 1 << iota // another node is the master
+	PathFirstUse                   // the master was looked up in the directory
+	PathQueued                     // the request waited for a conflicting lock
+	PathForwarded                  // the lookup passed through two other nodes
 )
 
 // Resource names what a lock protects. Two locks interact only if all three
@@ -60,7 +57,7 @@ func (f File) Resource(kind Kind) Resource {
 // A kind that is omitted, or [NoMode], is not locked. A request without any kind
 // fails with [ErrInvalid]. Name the kinds: the array is indexed by [Kind], which
 // is not the order in which the locks are taken.
-type FileModes [resource.KindCount]Mode
+type FileModes [KindCount]Mode
 
 // cleanPath is path.Clean, except that an empty name stays empty and so invalid.
 // The vectorized searches skip Clean's byte loop for most paths.

@@ -116,7 +116,7 @@ func (l *Lock) requestConfirmation(message *wire.Request, confirmations map[uint
 
 // FileLocks holds a file's locks by kind, all of one Client. A kind that was not
 // requested is nil. Each lock may also be converted or released by itself.
-type FileLocks [resource.KindCount]*Lock
+type FileLocks [KindCount]*Lock
 
 // getFirst returns the lock that was taken first, or nil if f is empty.
 func (f FileLocks) getFirst() *Lock { return cmp.Or(f[Meta], f[Write], f[Open]) }

@@ -15,7 +15,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -239,7 +238,7 @@ func (c *testCluster) waitUntilMembers(nodes ...int) {
 	c.t.Helper()
 	c.waitUntil("the expected nodes are the members", func() bool {
 		return slices.EqualFunc(c.getStatus(nodes[0]).Nodes, nodes, func(member loftlock.NodeStatus, node int) bool {
-			return member.Node == uint32(node) && member.State == wire.NodeActive
+			return member.Node == uint32(node) && member.State == loftlock.NodeActive
 		})
 	})
 }

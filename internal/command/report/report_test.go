@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const controlText = "a\x1b[2J\n\u202e\xff"
@@ -47,21 +45,21 @@ and 1,200 more
 `)
 }
 
-func newStatus(localGrantCount uint64) *wire.ClusterStatus {
-	return &wire.ClusterStatus{
+func newStatus(localGrantCount uint64) *loftlock.ClusterStatus {
+	return &loftlock.ClusterStatus{
 		Epoch: 9, CoordinatorNode: 1,
-		Nodes: []wire.NodeStatus{
+		Nodes: []loftlock.NodeStatus{
 			{
-				Node: 1, Name: "render01", Address: "render01:7400", State: wire.NodeActive, CapBytes: 1e9,
-				Load: view.LoadReport{UsedBytes: 25e7, PeakBytes: 3e8, MasteredResources: 1234567, ClientRate: 2600, RecoveringCount: 5, MigrationCount: int64(localGrantCount)},
-				Engine: &wire.EngineStatistics{
+				Node: 1, Name: "render01", Address: "render01:7400", State: loftlock.NodeActive, CapBytes: 1e9,
+				Load: loftlock.LoadReport{UsedBytes: 25e7, PeakBytes: 3e8, MasteredResources: 1234567, ClientRate: 2600, RecoveringCount: 5, MigrationCount: int64(localGrantCount)},
+				Engine: &loftlock.EngineStatistics{
 					LocalGrantCount: localGrantCount, RemoteGrantCount: 10, Migrations: map[string]uint64{"affinity": 30, "load": 0},
-					HotGroups: []wire.HotGroup{{Pattern: "/cold", Rate: 1}, {Pattern: controlText, Rate: 900}},
+					HotGroups: []loftlock.HotGroup{{Pattern: "/cold", Rate: 1}, {Pattern: controlText, Rate: 900}},
 				},
 			},
-			{Node: 2, Name: "render02", State: wire.NodeDead, IsVoter: true, CapBytes: 1e9, Load: view.LoadReport{UsedBytes: 7e8}, Error: "no answer", LoadAgeSeconds: 7},
+			{Node: 2, Name: "render02", State: loftlock.NodeDead, IsVoter: true, CapBytes: 1e9, Load: loftlock.LoadReport{UsedBytes: 7e8}, Error: "no answer", LoadAgeSeconds: 7},
 		},
-		Fences: []wire.FenceStatus{{Node: 2, Name: "render02", Stage: "agent", AttemptCount: 3, LastError: controlText}},
+		Fences: []loftlock.FenceStatus{{Node: 2, Name: "render02", Stage: "agent", AttemptCount: 3, LastError: controlText}},
 	}
 }
 

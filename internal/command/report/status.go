@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // FormatStatus returns the report of `loftlock status`.
-func FormatStatus(status *wire.ClusterStatus) string {
+func FormatStatus(status *loftlock.ClusterStatus) string {
 	nodes := newTable(">NODE", "NAME", "STATE", "ROLE", ">MEMORY", ">CAP", ">USED", ">PEAK", ">MASTERED", ">LOCKS", ">OPS/S", ">MIGRATED", "ADDRESS")
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
@@ -43,7 +43,7 @@ func formatVoters(voters, stopped []uint32) []string {
 	return []string{line}
 }
 
-func getRole(status *wire.ClusterStatus, node *wire.NodeStatus) string {
+func getRole(status *loftlock.ClusterStatus, node *loftlock.NodeStatus) string {
 	switch {
 	case node.Node == status.CoordinatorNode:
 		return "coordinator"
@@ -65,7 +65,7 @@ func formatPercent(part, whole int64) string {
 }
 
 // formatSummary returns the cluster's totals.
-func formatSummary(status *wire.ClusterStatus) []string {
+func formatSummary(status *loftlock.ClusterStatus) []string {
 	var usedBytes, capBytes, resourceCount, lockCount, operationRate, pendingCount int64
 	var localCount, remoteCount, refusedCount, deadlockCount uint64
 	unreportedCount := 0
@@ -83,7 +83,7 @@ func formatSummary(status *wire.ClusterStatus) []string {
 			for trigger, count := range engine.Migrations {
 				migrationCounts[trigger] += count
 			}
-		} else if node.State == wire.NodeActive {
+		} else if node.State == loftlock.NodeActive {
 			unreportedCount++
 		}
 	}
@@ -123,7 +123,7 @@ func formatCounts(counts map[string]uint64) string {
 }
 
 // formatProblems returns one line per fence, recovery and node that does not answer.
-func formatProblems(status *wire.ClusterStatus) (lines []string) {
+func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 	for _, fence := range status.Fences {
 		line := fmt.Sprintf("Fence        node %d (%s) keeps its locks: stage %s, attempt %d", fence.Node, Escape(fence.Name), Escape(fence.Stage), fence.AttemptCount)
 		if fence.LastError != "" {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -34,9 +34,9 @@ const (
 
 // TopFrame is the input of one refresh of `loftlock top`.
 type TopFrame struct {
-	Current *wire.ClusterStatus
+	Current *loftlock.ClusterStatus
 	// Previous is the status Elapsed before Current, or nil. Rates of counters need it.
-	Previous *wire.ClusterStatus
+	Previous *loftlock.ClusterStatus
 	Elapsed  time.Duration
 	Order    NodeOrder
 	// Height is the number of lines to fit into; zero is no limit.
@@ -68,7 +68,7 @@ func limitRows(lines []string, maxCount int, noun string) []string {
 	return append(lines[:maxCount-1], fmt.Sprintf("... %d more %s", len(lines)-maxCount+1, noun))
 }
 
-func (o NodeOrder) getSortKey(node *wire.NodeStatus) float64 {
+func (o NodeOrder) getSortKey(node *loftlock.NodeStatus) float64 {
 	switch o {
 	case ByMemory:
 		return getFraction(node.Load.UsedBytes, node.CapBytes)
@@ -82,7 +82,7 @@ func (o NodeOrder) getSortKey(node *wire.NodeStatus) float64 {
 
 func formatNodeRates(frame TopFrame) []string {
 	nodes := slices.Clone(frame.Current.Nodes)
-	slices.SortStableFunc(nodes, func(a, b wire.NodeStatus) int {
+	slices.SortStableFunc(nodes, func(a, b loftlock.NodeStatus) int {
 		return cmp.Compare(frame.Order.getSortKey(&b), frame.Order.getSortKey(&a))
 	})
 	rows := newTable(">NODE", "NAME", "STATE", "OF CAP", ">MEMORY", ">MASTERED", ">OPS/S", ">LOCAL", ">MOVES/S", ">REFUSED/S", ">SERVED/S", ">LOCKS", ">CAP")
@@ -106,7 +106,7 @@ func formatNodeRates(frame TopFrame) []string {
 }
 
 // findPreviousNode returns the earlier status of node's incarnation, or nil unless both have counters.
-func findPreviousNode(previous *wire.ClusterStatus, node *wire.NodeStatus) *wire.NodeStatus {
+func findPreviousNode(previous *loftlock.ClusterStatus, node *loftlock.NodeStatus) *loftlock.NodeStatus {
 	if previous == nil || node.Engine == nil {
 		return nil
 	}
@@ -128,9 +128,9 @@ func formatMemoryBar(usedBytes, capBytes int64) string {
 }
 
 // formatHotGroups returns a header and the cluster's busiest groups, the hottest first.
-func formatHotGroups(status *wire.ClusterStatus) []string {
+func formatHotGroups(status *loftlock.ClusterStatus) []string {
 	type masteredGroup struct {
-		wire.HotGroup
+		loftlock.HotGroup
 		node uint32
 	}
 	var groups []masteredGroup

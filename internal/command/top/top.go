@@ -9,13 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/command/report"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // Options configures Run.
 type Options struct {
-	GetStatus     func(context.Context) (wire.ClusterStatus, error)
+	GetStatus     func(context.Context) (loftlock.ClusterStatus, error)
 	Input, Output *os.File
 	Interval      time.Duration
 	// Count is the number of refreshes; zero is no limit.
@@ -25,7 +25,7 @@ type Options struct {
 
 // sample is the outcome of one GetStatus.
 type sample struct {
-	status *wire.ClusterStatus
+	status *loftlock.ClusterStatus
 	time   time.Time
 	err    error
 }

@@ -10,19 +10,19 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/ptytest"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func TestScreenSurvivesFailedQueryAndRestoresTerminal(t *testing.T) {
 	t.Setenv("TERM", "xterm")
 	keyboard, terminal := ptytest.Open(t)
 	queryCount := 0
-	getStatus := func(context.Context) (wire.ClusterStatus, error) {
+	getStatus := func(context.Context) (loftlock.ClusterStatus, error) {
 		if queryCount++; queryCount > 1 {
-			return wire.ClusterStatus{}, errors.New("no daemon")
+			return loftlock.ClusterStatus{}, errors.New("no daemon")
 		}
-		return wire.ClusterStatus{Nodes: []wire.NodeStatus{{Node: 1, Name: "render01"}}}, nil
+		return loftlock.ClusterStatus{Nodes: []loftlock.NodeStatus{{Node: 1, Name: "render01"}}}, nil
 	}
 	finished := make(chan error, 1)
 	go func() {

@@ -15,7 +15,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -60,8 +59,8 @@ func writeSamples(t *testing.T, directory string, node uint32, end time.Duration
 	var samples []load.Sample
 	for now := 100 * time.Second; now <= end; now += 500 * time.Millisecond {
 		sample := load.Sample{Time: now, Mark: map[time.Duration]load.Mark{102 * time.Second: load.MarkStart, 122 * time.Second: load.MarkEnd}[now]}
-		sample.Node, sample.Process = node, &wire.ProcessStatus{ResidentBytes: 4000, PeakResidentBytes: 7000, CPUSeconds: now.Seconds() / 4}
-		sample.Engine = &wire.EngineStatistics{
+		sample.Node, sample.Process = node, &loftlock.ProcessStatus{ResidentBytes: 4000, PeakResidentBytes: 7000, CPUSeconds: now.Seconds() / 4}
+		sample.Engine = &loftlock.EngineStatistics{
 			Epoch: 2, CapBytes: 10_000, PeakBytes: 2500, MasteredBytes: masteredBytes, RecoveryNanoseconds: int64(node) * 1e8,
 			Migrations: map[string]uint64{"affinity": uint64(5 * min(max(now.Seconds()-102, 0), 10))},
 		}

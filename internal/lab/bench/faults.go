@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type injection struct {
 	*runner
 	// status is the healthy cluster's. node and peer are two random nodes.
-	status         *wire.ClusterStatus
+	status         *loftlock.ClusterStatus
 	node, peer     int
 	evictableNodes []int
 	stalledNodes   []int

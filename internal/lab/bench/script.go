@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -75,8 +75,8 @@ func (r *runner) recordFailure(node int, failure Failure) {
 // waitForRemoval waits until node is no member. It then kills the daemon, which a fence by lease leaves behind.
 func (r *runner) waitForRemoval(ctx context.Context, node int) error {
 	r.unresponsiveNode = node
-	_, err := r.waitForStatus(ctx, fmt.Sprintf("node %d is removed", node), func(status *wire.ClusterStatus) bool {
-		return !slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return int(member.Node) == node })
+	_, err := r.waitForStatus(ctx, fmt.Sprintf("node %d is removed", node), func(status *loftlock.ClusterStatus) bool {
+		return !slices.ContainsFunc(status.Nodes, func(member loftlock.NodeStatus) bool { return int(member.Node) == node })
 	})
 	r.unresponsiveNode = 0
 	return errors.Join(err, r.killDaemon(node))
@@ -110,7 +110,7 @@ func (r *runner) killNodesInTurn(ctx context.Context) error {
 }
 
 // getStatus returns the cluster's status from a random running node.
-func (r *runner) getStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+func (r *runner) getStatus(ctx context.Context) (*loftlock.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	// r.random is left alone, because the number of queries differs between runs.
@@ -128,7 +128,7 @@ func (r *runner) getStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 }
 
 // waitForStatus waits until isExpected holds, which description describes.
-func (r *runner) waitForStatus(ctx context.Context, description string, isExpected func(*wire.ClusterStatus) bool) (*wire.ClusterStatus, error) {
+func (r *runner) waitForStatus(ctx context.Context, description string, isExpected func(*loftlock.ClusterStatus) bool) (*loftlock.ClusterStatus, error) {
 	for deadline := boottime.Now() + clusterTimeout; ; {
 		status, err := r.getStatus(ctx)
 		if err == nil && isExpected(status) {
@@ -190,21 +190,21 @@ func (r *runner) injectFault(ctx context.Context, name string) error {
 }
 
 // restoreCluster starts the stopped nodes until every node serves and no recovery runs.
-func (r *runner) restoreCluster(ctx context.Context) (*wire.ClusterStatus, error) {
+func (r *runner) restoreCluster(ctx context.Context) (*loftlock.ClusterStatus, error) {
 	startErr := r.startStoppedNodes()
-	status, err := r.waitForStatus(ctx, "every node serves", func(status *wire.ClusterStatus) bool {
+	status, err := r.waitForStatus(ctx, "every node serves", func(status *loftlock.ClusterStatus) bool {
 		startErr = errors.Join(startErr, r.startStoppedNodes())
 		return startErr != nil || len(status.Nodes) == r.NodeCount && isRecovered(status) &&
-			!slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return node.Process.PID != r.cluster.GetPID(int(node.Node)) })
+			!slices.ContainsFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return node.Process.PID != r.cluster.GetPID(int(node.Node)) })
 	})
 	r.recordFences()
 	return status, errors.Join(err, startErr)
 }
 
 // isRecovered reports whether every member serves and no recovery runs.
-func isRecovered(status *wire.ClusterStatus) bool {
+func isRecovered(status *loftlock.ClusterStatus) bool {
 	for _, node := range status.Nodes {
-		if node.State != wire.NodeActive || node.Engine == nil || node.Process == nil || node.Engine.RecoveringCount > 0 {
+		if node.State != loftlock.NodeActive || node.Engine == nil || node.Process == nil || node.Engine.RecoveringCount > 0 {
 			return false
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func TestOptionsReachTheDaemons(t *testing.T) {
@@ -60,7 +60,7 @@ func TestRestartWithNewAddressesFindsVotersThatAreNoSeeds(t *testing.T) {
 		}
 	}
 	status, err := cluster.GetClusterStatus(ctx, 10)
-	if err != nil || len(status.Nodes) != 5 || slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return !node.IsVoter }) {
+	if err != nil || len(status.Nodes) != 5 || slices.ContainsFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return !node.IsVoter }) {
 		t.Fatalf("status = %+v with error %v, expected five voters", status, err)
 	}
 	if err := cluster.Close(); err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -18,20 +17,20 @@ const (
 )
 
 // GetNodeStatus returns what node number says about itself.
-func (c *Cluster) GetNodeStatus(ctx context.Context, number int) (wire.NodeStatus, error) {
+func (c *Cluster) GetNodeStatus(ctx context.Context, number int) (loftlock.NodeStatus, error) {
 	client, err := loftlock.Dial(ctx, c.GetSocketPath(number))
 	if err != nil {
-		return wire.NodeStatus{}, err
+		return loftlock.NodeStatus{}, err
 	}
 	defer client.Close()
 	return client.GetNodeStatus(ctx)
 }
 
 // GetClusterStatus returns the status of all members, as node number collects it.
-func (c *Cluster) GetClusterStatus(ctx context.Context, number int) (wire.ClusterStatus, error) {
+func (c *Cluster) GetClusterStatus(ctx context.Context, number int) (loftlock.ClusterStatus, error) {
 	client, err := loftlock.Dial(ctx, c.GetSocketPath(number))
 	if err != nil {
-		return wire.ClusterStatus{}, err
+		return loftlock.ClusterStatus{}, err
 	}
 	defer client.Close()
 	return client.GetStatus(ctx)
@@ -50,7 +49,7 @@ func (c *Cluster) WaitUntilServing(ctx context.Context, number int) error {
 		status, err := c.GetNodeStatus(probeContext, number)
 		cancel()
 		switch {
-		case err == nil && status.State == wire.NodeActive:
+		case err == nil && status.State == loftlock.NodeActive:
 			return nil
 		case err == nil:
 			lastErr = fmt.Errorf("state %s: %s", status.State, status.Error)

@@ -1,0 +1,174 @@
+package loftlock
+
+// The values of [NodeStatus.State].
+const (
+	NodeJoining   = "joining"   // not yet a member
+	NodeActive    = "active"    // a member that serves
+	NodeSuspended = "suspended" // a member without a valid lease
+	NodeDraining  = "draining"  // a member that is leaving
+	NodeSilent    = "silent"    // a member that did not answer the status query
+	NodeDead      = "dead"      // declared dead and not yet fenced
+)
+
+// ClusterStatus describes every member and every fence in progress. [Client.GetStatus] returns it.
+type ClusterStatus struct {
+	// Node is the node that collected the status.
+	Node uint32 `json:"node"`
+	// Epoch rises with each change of membership.
+	Epoch uint32 `json:"epoch"`
+	// CoordinatorNode is zero if Node knows no coordinator.
+	CoordinatorNode uint32 `json:"coordinator_node"`
+	// PolicyPaused is set by [Client.PauseRemastering].
+	PolicyPaused bool `json:"policy_paused"`
+	// Voters lists the node numbers of all voters, and StoppedVoters of those whose daemon was stopped.
+	Voters        []uint32 `json:"voters,omitempty"`
+	StoppedVoters []uint32 `json:"stopped_voters,omitempty"`
+	// Nodes is sorted by node number.
+	Nodes []NodeStatus `json:"nodes"`
+	// Fences lists the members that are declared dead and still hold their locks.
+	Fences []FenceStatus `json:"fences"`
+}
+
+// NodeStatus describes one node. [Client.GetNodeStatus] returns it for the connected one.
+type NodeStatus struct {
+	Node    uint32 `json:"node"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Incarnation identifies one run of the daemon.
+	Incarnation uint64 `json:"incarnation"`
+	// State is [NodeActive] or another of those constants.
+	State   string `json:"state"`
+	IsVoter bool   `json:"voter"`
+	// CapBytes is the limit of the lock memory.
+	CapBytes int64 `json:"cap_bytes"`
+
+	// Load holds memory use, mastered resources and rates. For a node that did
+	// not answer it is the last load report, LoadAgeSeconds old, or zero if none is known.
+	Load           LoadReport `json:"load"`
+	LoadAgeSeconds float64    `json:"load_age_seconds"`
+
+	// Engine is nil if the node did not answer or has not joined.
+	Engine *EngineStatistics `json:"engine,omitempty"`
+	// Process is nil if the node did not answer.
+	Process *ProcessStatus `json:"process,omitempty"`
+	// Error says why the node did not answer, or why it has not joined.
+	Error string `json:"error,omitempty"`
+}
+
+// ProcessStatus describes a daemon's process as the kernel reports it.
+type ProcessStatus struct {
+	PID               int     `json:"pid"`
+	UptimeSeconds     float64 `json:"uptime_seconds"`
+	ResidentBytes     int64   `json:"resident_bytes"`
+	PeakResidentBytes int64   `json:"peak_resident_bytes"`
+	// CPUSeconds is user plus system time.
+	CPUSeconds  float64 `json:"cpu_seconds"`
+	ClientCount int     `json:"client_count"`
+	// PeerCount is the number of established lock connections to other members.
+	PeerCount int `json:"peer_count"`
+	// LeaseSeconds is the remaining time of the node's lease; zero if it has expired.
+	LeaseSeconds float64 `json:"lease_seconds"`
+	// DrainWaits describes what a drain of the node waits for.
+	DrainWaits []string `json:"drain_waits,omitempty"`
+}
+
+// FenceStatus is the progress of one dead member's removal.
+type FenceStatus struct {
+	Node        uint32 `json:"node"`
+	Name        string `json:"name"`
+	Incarnation uint64 `json:"incarnation"`
+	// Stage names the step that is running or waits for a retry.
+	Stage        string `json:"stage"`
+	AttemptCount int    `json:"attempt_count"`
+	LastError    string `json:"last_error,omitempty"`
+}
+
+// LoadReport is one node's description of its own load. [EngineStatistics] explains the fields of the same name.
+type LoadReport struct {
+	UsedBytes         int64 `json:"used_bytes"`
+	PeakBytes         int64 `json:"peak_bytes"`
+	MasteredBytes     int64 `json:"mastered_bytes"`
+	MasteredResources int64 `json:"mastered_resources"`
+	HeldLocks         int64 `json:"held_locks"`
+	// ClientRate and MasterRate are the operations per second that the node
+	// receives from its clients and serves as a master.
+	ClientRate int64 `json:"client_rate"`
+	MasterRate int64 `json:"master_rate"`
+	// MigrationCount is the number of groups that the node has migrated away.
+	MigrationCount int64 `json:"migration_count"`
+	// RecoveringCount is the number of shards and groups of the node's
+	// directory that are not in service. UnmasteredCount is the part of it
+	// that waits for memory.
+	RecoveringCount int64 `json:"recovering_count"`
+	UnmasteredCount int64 `json:"unmastered_count"`
+	// NeedsEpoch asks the coordinator for a new epoch, because the node's
+	// sequence counter is half used in Epoch.
+	NeedsEpoch bool   `json:"needs_epoch,omitempty"`
+	Epoch      uint32 `json:"epoch"`
+	// Unreachable lists the member IDs, which are not node numbers, that have acknowledged nothing for the
+	// failure timeout although the node has had data for them.
+	Unreachable []uint16 `json:"unreachable,omitempty"`
+}
+
+// EngineStatistics holds one node's lock counters and gauges. Counters start at
+// zero with each incarnation.
+type EngineStatistics struct {
+	Epoch     uint32 `json:"epoch"`
+	Suspended bool   `json:"suspended"`
+
+	CapBytes int64 `json:"cap_bytes"`
+	// AdmissionBytes is the part of the cap above which new requests are refused.
+	AdmissionBytes int64 `json:"admission_bytes"`
+	// UsedBytes is all lock memory, and PeakBytes its highest value so far.
+	UsedBytes int64 `json:"used_bytes"`
+	PeakBytes int64 `json:"peak_bytes"`
+	// These parts of it hold the locks of the node's clients, the groups that it masters, and connections.
+	RequesterBytes int64 `json:"requester_bytes"`
+	MasteredBytes  int64 `json:"mastered_bytes"`
+	BufferBytes    int64 `json:"buffer_bytes"`
+
+	MasteredGroups    int64 `json:"mastered_groups"`
+	MasteredResources int64 `json:"mastered_resources"`
+	DirectoryEntries  int64 `json:"directory_entries"`
+	// HeldLocks and PendingRequests count those of the node's clients.
+	HeldLocks       int64 `json:"held_locks"`
+	PendingRequests int64 `json:"pending_requests"`
+
+	// OperationCount counts the clients' locks, conversions and releases, one per resource.
+	OperationCount uint64 `json:"operation_count"`
+	// LocalGrantCount and RemoteGrantCount count grants to this node's clients
+	// by the location of the master.
+	LocalGrantCount  uint64 `json:"local_grant_count"`
+	RemoteGrantCount uint64 `json:"remote_grant_count"`
+	LookupCount      uint64 `json:"lookup_count"`
+	// RefusedCount counts memory refusals, DeadlockCount victims, and ReclaimCount requests to release a lock.
+	RefusedCount  uint64 `json:"refused_count"`
+	DeadlockCount uint64 `json:"deadlock_count"`
+	ReclaimCount  uint64 `json:"reclaim_count"`
+
+	// Migrations counts the groups that this node migrated away, by trigger:
+	// affinity, memory, balance, load, drain or operator.
+	Migrations map[string]uint64 `json:"migrations"`
+	// MigrationPauseNanoseconds sums the time for which those groups were frozen.
+	MigrationPauseNanoseconds int64 `json:"migration_pause_ns"`
+	PolicyPaused              bool  `json:"policy_paused"`
+
+	RebuiltGroupCount uint64 `json:"rebuilt_group_count"`
+	// [LoadReport] explains RecoveringCount and UnmasteredCount.
+	RecoveringCount int64 `json:"recovering_count"`
+	UnmasteredCount int64 `json:"unmastered_count"`
+	// RecoveryNanoseconds is the time from the last view that removed a member
+	// to the end of this node's part of the recovery; zero while that runs.
+	RecoveryNanoseconds int64 `json:"recovery_ns"`
+
+	HotGroups []HotGroup `json:"hot_groups,omitempty"`
+}
+
+// HotGroup is one of the busiest groups that a node masters.
+type HotGroup struct {
+	Lockspace string `json:"lockspace"`
+	// Pattern is the group's name with '#' for each removed digit.
+	Pattern string `json:"pattern"`
+	// Rate is in operations per second.
+	Rate float64 `json:"rate"`
+}
