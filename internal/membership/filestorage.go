@@ -109,17 +109,24 @@ func (s *fileStorage) Load() (*StoredState, error) {
 		stored, err = readDatabase(s.path)
 		return err
 	})
-	var systemError unix.Errno
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
 		return stored, nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		err = errInUse
-	case !errors.Is(err, errLaterFormat) && !errors.As(err, &systemError):
+	case indicatesDamage(err):
 		s.isDamaged = true
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return nil, fmt.Errorf("read %s: %w", s.path, err)
+}
+
+// indicatesDamage reports whether err blames the file's content or its blocks, and not, say, its permissions.
+func indicatesDamage(err error) bool {
+	if systemError, isSystemError := errors.AsType[unix.Errno](err); isSystemError {
+		return systemError == unix.EIO || systemError == unix.EUCLEAN || systemError == unix.EBADMSG
+	}
+	return !errors.Is(err, errLaterFormat)
 }
 
 func readDatabase(path string) (stored *StoredState, err error) {
