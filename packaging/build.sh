@@ -28,16 +28,18 @@ fi
 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct)}
 STAGE=$(mktemp -d)
 trap 'rm -rf "$STAGE"' EXIT
-export VERSION GOARCH SOURCE_DATE_EPOCH STAGE CGO_ENABLED=0
+export VERSION GOARCH SOURCE_DATE_EPOCH STAGE
 
 # run_host_go runs the go command for this machine's architecture.
 run_host_go() {
 	GOARCH=$(go env GOHOSTARCH) GOBIN=$STAGE go "$@"
 }
 
-GOOS=linux go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o "$STAGE/loftlock" ./cmd/loftlock
+# `run` needs cgo to pass ignored signals on. Go leaves it out of a cross build unless CC and CGO_ENABLED are set.
+GOOS=linux go build -trimpath -tags netgo,osusergo -ldflags "-s -w -extldflags=-static -X main.version=$VERSION" \
+	-o "$STAGE/loftlock" ./cmd/loftlock
 
-run_host_go build -trimpath -tags manual -o "$STAGE/generator" ./cmd/loftlock
+run_host_go build -trimpath -tags manual,netgo,osusergo -o "$STAGE/generator" ./cmd/loftlock
 for shell in bash fish zsh; do
 	"$STAGE/generator" completion "$shell" >"$STAGE/completion.$shell"
 done

@@ -4,7 +4,7 @@
 # shellcheck source=test/guest/guest.sh
 source test/guest/guest.sh
 set -E
-trap 'echo "failed in ${BASH_SOURCE[0]}:$LINENO, called from line ${BASH_LINENO[0]}" >&2; print_logs' ERR
+trap 'echo "failed in ${BASH_SOURCE[0]}:$LINENO, called from lines ${BASH_LINENO[*]}" >&2; print_logs' ERR
 
 # One list for all tests, so that they share an image.
 readonly guest_packages=(
@@ -68,7 +68,7 @@ boot_guests() {
 # configure_cluster follows docs/operations.md with the template on standard input, and starts no daemon.
 configure_cluster() {
 	cat >"$shared_directory/template.toml"
-	run_in_guest 1 'loftlock init --dir /shared/cluster --template /shared/template.toml guest{1..3} >/dev/null' </dev/null
+	run_in_guest 1 'loftlock init --dir cluster --template /shared/template.toml guest{1..3} && cp -r cluster /shared' >/dev/null
 	# shellcheck disable=SC2016 # The guest's shell expands it.
 	run_in_nodes 'cd /shared/cluster/$HOSTNAME
 		install -m 600 loftlock.toml cluster.key /etc/loftlock/
