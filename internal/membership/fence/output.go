@@ -21,7 +21,8 @@ var (
 	// logPrefixPattern matches the two formats in which the ClusterLabs library logs each message.
 	logPrefixPattern = regexp.MustCompile(`^([A-Z]+:root:|[\d-]{10} [\d:,]+ [A-Z]+: )`)
 	// boilerplatePattern matches the lines that name no cause, such as warnings about the keys for custom agents.
-	boilerplatePattern = regexp.MustCompile(`^$|^Please use '-h'|Ignoring unknown option '(node|incarnation)=`)
+	boilerplatePattern = regexp.MustCompile(`^$|^Please use '-h'|Ignoring unknown option '(node|incarnation)=|` +
+		`: DeprecationWarning: |^  (from \S+ )?import `)
 )
 
 // condenseOutput removes repeated lines and boilerplate, which would displace the cause from an error.

@@ -136,7 +136,8 @@ func (d Device) checkAction(settings agentSettings) error {
 // checkParameters finds the faults that validate-all accepts.
 func (s agentSettings) checkParameters() error {
 	for _, name := range []string{"help", "version", "usage", "missing_as_off", "earlyexit"} {
-		if s.isEnabled(name) {
+		// fence_zvmip enables missing_as_off itself, because z/VM does not list a guest that is off.
+		if s.isEnabled(name) && s.keys[name] != "" {
 			return fmt.Errorf("parameter %q lets the agent report success while the node runs: remove it", name)
 		}
 	}
