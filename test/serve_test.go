@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +15,40 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
+
+// fakeSystemd starts commands and receives their sd_notify messages.
+type fakeSystemd struct {
+	t             *testing.T
+	notifications net.PacketConn
+}
+
+func newFakeSystemd(t *testing.T) fakeSystemd {
+	t.Helper()
+	notifications, err := net.ListenPacket("unixgram", fmt.Sprint("@loftlock-test-", rand.Uint64()))
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, notifications.Close()) })
+	requireNoError(t, notifications.SetDeadline(time.Now().Add(clustertest.Timeout)))
+	return fakeSystemd{t, notifications}
+}
+
+func (s fakeSystemd) waitForNotification(expected string) {
+	s.t.Helper()
+	for message := ""; !strings.Contains(message, expected); {
+		buffer := make([]byte, 256)
+		length, _, err := s.notifications.ReadFrom(buffer)
+		requireNoError(s.t, err)
+		message = string(buffer[:length])
+	}
+}
+
+func (s fakeSystemd) startCommand(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(clustertest.NewContext(s.t), clustertest.BuildBinary(s.t), arguments...)
+	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+s.notifications.LocalAddr().String())
+	command.Stderr = s.t.Output()
+	requireNoError(s.t, command.Start())
+	s.t.Cleanup(func() { _ = command.Wait() }) // The end of the context has killed it.
+	return command
+}
 
 // TestInitAndServe follows an operator from `init` to a daemon under systemd.
 func TestInitAndServe(t *testing.T) {
@@ -32,38 +67,19 @@ func TestInitAndServe(t *testing.T) {
 	requireCommand(t, "serve", "--check", "--config", configPath)
 	requireFailure(t, "--all-stopped", "recover", "--config", configPath)
 
-	notifications, err := net.ListenPacket("unixgram", fmt.Sprint("@loftlock-test-", rand.Uint64()))
-	requireNoError(t, err)
-	defer notifications.Close()
-	requireNoError(t, notifications.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	waitForNotification := func(expected string) {
-		t.Helper()
-		for message := ""; !strings.Contains(message, expected); {
-			buffer := make([]byte, 256)
-			length, _, err := notifications.ReadFrom(buffer)
-			requireNoError(t, err)
-			message = string(buffer[:length])
-		}
-	}
-	startCommand := func(arguments ...string) *exec.Cmd {
-		command := exec.CommandContext(clustertest.NewContext(t), clustertest.BuildBinary(t), arguments...)
-		command.Env, command.Stderr = append(os.Environ(), "NOTIFY_SOCKET="+notifications.LocalAddr().String()), t.Output()
-		requireNoError(t, command.Start())
-		t.Cleanup(func() { _ = command.Wait() }) // The end of the context has killed it.
-		return command
-	}
+	systemd := newFakeSystemd(t)
 
 	// The second round needs the first to have left, because the fence agent always fails.
 	for range 2 {
-		daemon := startCommand("serve", "--config", configPath)
-		waitForNotification("READY=1")
+		daemon := systemd.startCommand("serve", "--config", configPath)
+		systemd.waitForNotification("READY=1")
 		requireNoError(t, daemon.Process.Signal(syscall.SIGHUP))
-		holder := startCommand("run", "--socket", socketPath, "name", "--", "sleep", "600")
+		holder := systemd.startCommand("run", "--socket", socketPath, "name", "--", "sleep", "600")
 		clustertest.WaitUntil(t, "the lock is held", func() bool {
 			return strings.Contains(requireCommand(t, "locks", "--json", "--socket", socketPath, "name"), `"sequence"`)
 		})
 		requireNoError(t, daemon.Process.Signal(syscall.SIGTERM))
-		waitForNotification("STOPPING=1")
+		systemd.waitForNotification("STOPPING=1")
 		if holder.Wait() == nil {
 			t.Error("`run` succeeded although its lock was lost")
 		}
@@ -83,5 +99,31 @@ func TestServeCheckFindsWhatTheHostLacks(t *testing.T) {
 		requireNoError(t, os.WriteFile(templatePath, []byte(template), 0o600))
 		requireCommand(t, "init", "--dir", clusterPath, "--template", templatePath, "only=127.0.0.1")
 		requireFailure(t, key, "serve", "--check", "--config", filepath.Join(clusterPath, "only", "loftlock.toml"))
+	}
+}
+
+func TestServeStartsWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	directory, templatePath := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "settings.toml")
+	arguments := []string{"init", "--dir", directory, "--in-place", "--fence", "lease", "--template", templatePath}
+	for _, name := range []string{"started", "silent1", "silent2"} {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.N(250), rand.N(250)))
+		requireNoError(t, err)
+		arguments = append(arguments, name+"="+listener.Addr().String())
+		if name == "started" {
+			requireNoError(t, os.WriteFile(templatePath, fmt.Appendf(nil, "listen = %q", listener.Addr()), 0o600))
+			requireNoError(t, listener.Close())
+		} else {
+			defer listener.Close()
+		}
+	}
+	requireCommand(t, arguments...)
+	systemd := newFakeSystemd(t)
+	daemon := systemd.startCommand("serve", "--config", filepath.Join(directory, "started", "loftlock.toml"))
+	systemd.waitForNotification("READY=1")
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", daemon.Process.Pid))
+	requireNoError(t, err)
+	if os.Geteuid() == 0 && !regexp.MustCompile(`VmLck:\s+[1-9]`).Match(status) {
+		t.Errorf("the daemon has locked no memory:\n%s", status)
 	}
 }

@@ -30,9 +30,12 @@ func LockMemory() error {
 	}
 	// A finite limit counts address space, and a later mmap that exceeds it would crash the process.
 	// Under a limit of zero, mlockall succeeds only with the capability that lifts the limit.
-	limit.Cur = 0
 	if limit.Max == unix.RLIM_INFINITY {
 		limit.Cur = limit.Max
+	} else {
+		original := limit
+		defer func() { _ = unix.Setrlimit(unix.RLIMIT_MEMLOCK, &original) }() // It matters only to child processes.
+		limit.Cur = 0
 	}
 	if err := unix.Setrlimit(unix.RLIMIT_MEMLOCK, &limit); err != nil {
 		return fmt.Errorf("set RLIMIT_MEMLOCK: %w", err)
