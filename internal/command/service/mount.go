@@ -101,11 +101,14 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		return err
 	}
 	unit := "loftlock-mount-" + instance + ".service"
-	_, _ = runProgram(ctx, "systemctl", "stop", unit) // It exists only if an earlier call's service still retries.
+	if err := removeService(ctx, unit); err != nil {
+		return err
+	}
+	shutdownUnit := strconv.Quote(shutdownUnitPrefix + "@" + instance + ".service")
 	runArguments := []string{
 		"--quiet", "--collect", "--unit=" + unit, "--description=Loftlock mount on " + m.Mountpoint,
 		"--property=After=loftlock.service " + shutdownUnitPrefix + ".service",
-		"--property=Wants=" + strconv.Quote(shutdownUnitPrefix+"@"+instance+".service"),
+		"--property=Wants=" + shutdownUnit, "--property=Before=" + shutdownUnit,
 		"--property=RequiresMountsFor=" + strconv.Quote(m.Source),
 		"--property=Restart=on-failure", "--property=RestartSec=2s", "--property=StartLimitIntervalSec=0",
 		// The mount's watchdog must outlive it.
@@ -125,6 +128,17 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		return fmt.Errorf("%w; %s keeps trying, and its last message is %q", err, unit, message)
 	}
 	return nil
+}
+
+// removeService stops an earlier call's service, which stays loaded until its watchdog has exited.
+func removeService(ctx context.Context, unit string) error {
+	_, _ = runProgram(ctx, "systemctl", "stop", unit) // It fails if there is none.
+	ctx, cancel := context.WithTimeoutCause(ctx, mountTimeout, fmt.Errorf("%s is still loaded after %v", unit, mountTimeout))
+	defer cancel()
+	return waitUntil(ctx, func() bool {
+		state, _ := runProgram(ctx, "systemctl", "show", "--property=LoadState", "--value", unit)
+		return state == "not-found"
+	})
 }
 
 // startProcess runs the mount without a supervisor.
