@@ -1,0 +1,42 @@
+# Staying resident and scheduled, and stopping last
+
+**Problem.** On cgroup v1 the unit's `MemorySwapMax` does nothing, and the daemon was swapped out. A boot without a quorum
+never finished. A job that needed 20 s to exit got its machine fenced during a reboot.
+
+## Memory
+
+corosync calls `mlockall(MCL_CURRENT | MCL_FUTURE)`. Here that would make the arena's whole cap resident, so the daemon adds
+`MCL_ONFAULT` and loads only its code. `MADV_DONTNEED` fails on locked pages, and the arena ignored that error, so freed memory
+would have stayed. It now uses `MADV_DONTNEED_LOCKED`, or unlocks the range first on kernels before 5.18.
+
+Resident MiB of 96 idle daemons, 20 s after `loftlock cluster up --nodes 96 --set lock_memory=...` was ready, one run each:
+
+| Build | Unlocked: median, highest | Locked: median, highest |
+|---|---|---|
+| Without cgo | 18.8, 23.0 | 19.2, 22.9 |
+| Static with cgo, as packaged, some commits later | 21.7, 25.0 | 21.6, 26.2 |
+
+## Scheduling
+
+One daemon shared a core with 200 busy processes, and a Python client elsewhere locked and released for 20 s. The machine
+had other load, so the tails are noisy.
+
+| Policy | Median | p99 | Longest |
+|---|---|---|---|
+| Normal | 67 ms | 162 ms | 702 ms |
+| Nice −20 | 8 ms | 47 ms | 69 ms |
+| `SCHED_RR`, as corosync | 2 ms | 24 ms | 106 ms |
+
+Nice −20 is chosen: both are far below the 6 s timeout. Unlike corosync, the daemon's load is set by its clients, and at a
+real-time priority one busy client could take whole cores from the kernel threads that the daemon itself needs.
+
+## Shutdown
+
+| Option | Result |
+|---|---|
+| A longer `drain_timeout` | A draining node refuses new locks, which a job needs to write its checkpoint |
+| `Before=` on other units | Nothing orders a unit that needs the network before all ordinary services |
+| A unit that stops before the daemon, and waits until no other stop job runs | Chosen. Jobs need no dependency |
+
+A mount from fstab runs as a transient service, because a process left in the `.mount` unit would not be restarted after the
+daemon's restart or late join. The first version could not mount again after `umount`: systemd kept the old service loaded.
