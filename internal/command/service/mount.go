@@ -111,6 +111,9 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		"--property=Wants=" + shutdownUnit, "--property=Before=" + shutdownUnit,
 		"--property=RequiresMountsFor=" + strconv.Quote(m.Source),
 		"--property=Restart=on-failure", "--property=RestartSec=2s", "--property=StartLimitIntervalSec=0",
+		// A drain and umount both end the mount with status 0. Only a drain leaves it in the table, and needs a restart.
+		"--setenv=MOUNTPOINT=" + m.Mountpoint,
+		`--property=ExecStopPost=sh -c '! findmnt --types=fuse.loftlock --mountpoint "$$MOUNTPOINT" >/dev/null'`,
 		// The mount's watchdog must outlive it.
 		"--property=KillMode=process",
 		// Other nodes wait for the locks that the mount caches.
