@@ -38,6 +38,12 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	if depth, err := strconv.Atoi(os.Getenv(scannerVariable)); err == nil {
+		if err := runScanner(depth); err != nil {
+			fmt.Fprintln(os.Stderr, "scanner:", err)
+		}
+		return
+	}
 	parallelCount := min(max(runtime.GOMAXPROCS(0), minParallelTestCount), maxParallelTestCount)
 	if err := flag.Set("test.parallel", strconv.Itoa(parallelCount)); err != nil { // The command line overrides it.
 		panic(err)

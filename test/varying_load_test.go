@@ -26,7 +26,9 @@ var (
 	varyingNodeCount = flag.Int("varying.nodes", 10, "cluster size of TestVaryingLoadSuspendsNoNode")
 	varyingDuration  = flag.Duration("varying.duration", 18*time.Second, "duration of its load")
 	varyingSeed      = flag.Uint64("varying.seed", 0, "seed of its schedule (default: random)")
-	varyingBinary    = flag.String("varying.binary", "", "its loftlock executable (default: built from the working tree)")
+
+	// daemonBinary shows that a test fails on an earlier version.
+	daemonBinary = flag.String("daemon-binary", "", "loftlock executable of the load, buffer and neighbor tests")
 )
 
 const (
@@ -158,7 +160,7 @@ func TestVaryingLoadSuspendsNoNode(t *testing.T) {
 		"one_core": {0, 1}, "two_cores": {1, 2}, "all_cores": {0, runtime.NumCPU()},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, localcluster.Options{NodeCount: *varyingNodeCount, Binary: *varyingBinary})
+			cluster := startCluster(t, localcluster.Options{NodeCount: *varyingNodeCount, Binary: *daemonBinary})
 			if voters := cluster.listVoters(1); len(voters) == *varyingNodeCount {
 				t.Fatalf("all nodes are voters: raise -varying.nodes above %d", len(voters))
 			}

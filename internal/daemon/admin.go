@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -19,10 +20,10 @@ const (
 	// their memory and the length of a loop iteration.
 	maxRunningDumpCount = 4
 	maxQueuedDumpCount  = 256
-	// An answer above maxSmallAnswerLength is refused while buffers hold more
-	// than the memory cap divided by answerCapDivisor.
+	// maxSmallAnswerLength is the longest answer that is no larger than its refusal would be.
 	maxSmallAnswerLength = 256
-	answerCapDivisor     = 16
+	// adminCallBytes is the memory of a call without its request: mostly the stack of its goroutine.
+	adminCallBytes = 8 << 10
 	// coordinatorTimeout bounds an operator command that the coordinator commits.
 	coordinatorTimeout = 15 * time.Second
 )
@@ -38,25 +39,51 @@ var (
 type adminCall struct {
 	client *client
 	id     uint32
+	// chargedBytes is the call's part of bufferAccount.adminBytes.
+	chargedBytes int64
+}
+
+// canStartAdminCall keeps half of the node's limit for clients that have no call running.
+func (c *client) canStartAdminCall() bool {
+	buffers := &c.daemon.buffers
+	if c.adminCallCount > 0 {
+		return buffers.adminBytes < buffers.limits.adminBytes/2
+	}
+	return buffers.adminBytes < buffers.limits.adminBytes
+}
+
+func (a adminCall) releaseCharge() {
+	a.client.adminCallCount--
+	a.client.daemon.buffers.adminBytes -= a.chargedBytes
+}
+
+// canSendAnswer reports whether the buffers or the client's socket have capacity for length bytes.
+func (c *client) canSendAnswer(length int) bool {
+	d := c.daemon
+	return length <= maxSmallAnswerLength || c.connection == nil ||
+		d.loop.GetBufferBytes() <= d.buffers.limits.socketBytes ||
+		length <= eventloop.SendCapacity && c.connection.HasSendCapacity()
 }
 
 func (a adminCall) fail(status wire.Status, reason error) {
-	a.client.adminCallCount--
+	a.releaseCharge()
 	a.client.failRequest(a.id, status, reason)
 }
 
 // finish answers with payload, or with err if that is not nil.
 func (a adminCall) finish(payload []byte, err error) {
-	d := a.client.daemon
-	if len(payload) > maxSmallAnswerLength && d.loop.GetBufferBytes() > int64(d.config.MemoryCap)/answerCapDivisor {
+	if !a.client.canSendAnswer(len(payload)) {
 		err = errors.New("unread replies fill the daemon's buffers: try again")
 	}
 	if err != nil {
 		a.fail(wire.StatusUnavailable, err)
 		return
 	}
-	a.client.adminCallCount--
+	a.releaseCharge()
 	a.client.sendEvent(&wire.Event{Type: wire.EventAdmin, ID: a.id, Payload: payload})
+	if a.client.connection != nil {
+		a.client.connection.Flush() // One answer may go to thousands of clients.
+	}
 }
 
 // finishEmpty is finish for a command without a result.
@@ -82,8 +109,14 @@ func (d *Daemon) computeAnswer(compute func(ctx context.Context) (any, error), f
 }
 
 func (c *client) handleAdminRequest(frame *wire.Request) {
-	d, call := c.daemon, adminCall{client: c, id: frame.ID}
-	if c.adminCallCount++; c.adminCallCount > maxAdminCallCount {
+	if !c.canStartAdminCall() {
+		return // The client has hung up; otherwise canHandle would have made it wait.
+	}
+	d := c.daemon
+	call := adminCall{client: c, id: frame.ID, chargedBytes: adminCallBytes + int64(len(frame.Payload))}
+	d.buffers.adminBytes += call.chargedBytes
+	c.adminCallCount++
+	if c.adminCallCount > maxAdminCallCount {
 		call.fail(wire.StatusUnavailable, fmt.Errorf("more than %d admin requests are unanswered", maxAdminCallCount))
 		return
 	}
@@ -93,7 +126,11 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		return
 	}
 	if slices.Contains(operatorCommands, request.Command) {
-		d.logger.Info("operator command", "command", request.Command, "action", request.Action, "name", string(request.Name),
+		log := d.logger.Info
+		if !c.isOperator {
+			log = d.logger.Warn // Warnings are rate-limited.
+		}
+		log("operator command", "command", request.Command, "action", request.Action, "name", string(request.Name),
 			"target", request.Node, "pid", c.pid, "allowed", c.isOperator)
 		if !c.isOperator {
 			call.fail(wire.StatusDenied, errNotOperator)
@@ -111,6 +148,9 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		c.isWatching = true
 		call.finishEmpty(nil)
 	case wire.AdminDrain:
+		// A drain can take hours, during which it must not keep other calls waiting.
+		d.buffers.adminBytes -= call.chargedBytes
+		call.chargedBytes = 0
 		d.handleDrainRequest(call, request.Action)
 	case wire.AdminFenceAck:
 		call.finishAsync(func(ctx context.Context) (any, error) {

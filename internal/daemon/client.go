@@ -13,9 +13,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// clientBytes is the Go heap that one client takes, apart from its buffers.
-const clientBytes = 640
-
 // client is one connection, or one LocalSession. It gets an engine session with
 // its first lock request; see session.go.
 type client struct {
@@ -32,6 +29,7 @@ type client struct {
 	isWatching bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
 	isDisconnected bool
+	isOutputClosed bool
 	isClosed       bool
 	adminCallCount int
 
@@ -39,18 +37,18 @@ type client struct {
 	process      registry.Process
 	command      string
 	registrySlot int
-	// deferredRequests holds lock requests until there is a session.
-	deferredRequests []wire.Request
-	deferredLength   int
 
-	throttle throttle
+	pending  pendingRequests
+	deferred frameQueue
+	// localInput holds the requests of a LocalSession that are not handled yet.
+	localInput []byte
+	clientSchedule
+	charges clientCharges
 
 	hasSession bool
 	session    engine.SessionID
 	// heldCount is the number of locks that the client may consider its own.
-	// conversionIDs tells the grants that add none.
-	heldCount     int
-	conversionIDs map[uint32]struct{}
+	heldCount int
 
 	// needsLease and notifications hold events until the socket has room.
 	needsLease    bool
@@ -65,11 +63,8 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleAdminRequest(request)
 	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.mount == nil:
 		c.failRequest(request.ID, wire.StatusUnavailable, errDraining)
-	case !c.hasSession:
-		c.deferRequest(request)
 	default:
-		c.trackRequest(request)
-		c.daemon.engine.HandleRequest(c.session, request)
+		c.handleOperation(request)
 	}
 }
 
@@ -94,29 +89,19 @@ func (c *client) trackRequest(request *wire.Request) {
 	if c.mount != nil {
 		c.mount.trackRequest(request)
 	}
-	switch request.Type {
-	case wire.RequestConvert:
-		if c.conversionIDs == nil {
-			c.conversionIDs = make(map[uint32]struct{})
-		}
-		c.conversionIDs[request.ID] = struct{}{}
-	case wire.RequestUnlock:
+	if request.Type == wire.RequestUnlock {
 		c.heldCount--
 		c.dropNotification(request.Handle)
 	}
 }
 
-func (c *client) trackEvent(event *wire.Event) {
+// deliverEvent takes an event of the engine.
+func (c *client) deliverEvent(event *wire.Event) {
 	if c.mount != nil {
 		c.mount.trackEvent(event)
 	}
-	if event.Type != wire.EventGranted && event.Type != wire.EventFailed {
-		return
-	}
-	if _, isConversion := c.conversionIDs[event.ID]; isConversion {
-		delete(c.conversionIDs, event.ID)
-	} else if event.Type == wire.EventGranted {
-		c.heldCount += int(event.GrantCount)
+	if c.trackAnswer(event) {
+		c.sendEvent(event)
 	}
 }
 
@@ -142,6 +127,8 @@ func (c *client) disconnect(reason error) {
 		c.sendEvent(&wire.Event{Type: wire.EventFatal, Payload: []byte(reason.Error())})
 	}
 	c.isDisconnected = true
+	c.deferred, c.notifications = frameQueue{}, nil
+	c.updateCharges()
 	if c.connection != nil {
 		c.connection.Close()
 	}
@@ -161,8 +148,8 @@ func (c *client) close() {
 	d := c.daemon
 	c.isClosed = true
 	c.disconnect(nil)
-	c.takeDeferredRequests()
-	d.deferredBytes -= int64(len(c.notifications)) * notificationBytes
+	c.pending = pendingRequests{}
+	c.updateCharges()
 	delete(d.clients, c)
 	if c.mount != nil {
 		delete(c.mount.sessions, c.mount.id)
@@ -171,9 +158,7 @@ func (c *client) close() {
 		d.sessions[c.session] = nil
 		d.engine.CloseSession(c.session)
 	}
-	if c.registration == registered {
-		d.removeRecord(c.registrySlot)
-	}
+	c.unregister()
 }
 
 func (d *Daemon) closeFailedClients() {
@@ -197,8 +182,7 @@ type engineOutput Daemon
 func (o *engineOutput) DeliverEvent(session engine.SessionID, event *wire.Event) {
 	// A node that is leaving must not create a holder from a grant that was in transit.
 	if client := o.sessions[session]; client != nil && !o.drain.isLeaving {
-		client.trackEvent(event)
-		client.sendEvent(event)
+		client.deliverEvent(event)
 	}
 }
 

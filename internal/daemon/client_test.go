@@ -145,7 +145,7 @@ func TestClientThatDoesNotReadKeepsItsLockInBoundedMemory(t *testing.T) {
 		other.expectFailure(wire.StatusCanceled)
 	}
 	var externalBytes int64
-	checkError(t, node.runInline(func() { externalBytes = node.externalBytes }))
+	checkError(t, node.runInline(func() { externalBytes = node.buffers.chargedBytes }))
 	if externalBytes > 32<<10 {
 		t.Errorf("the daemon holds %d bytes for its clients", externalBytes)
 	}

@@ -55,8 +55,12 @@ type Daemon struct {
 	runner        *membership.Runner
 	statusPool    statusPool
 	registry      *registry.Registry
-	registryMutex sync.Mutex
+	registryQueue registryQueue
 	fencing       fencingState
+
+	// capBytes is memory_cap, which can change while the daemon runs.
+	capBytes           atomic.Int64
+	metricsConnections metricsConnections
 
 	// ctx ends, with the reason for stopping as its cause, when the loop is to exit.
 	ctx        context.Context
@@ -97,18 +101,19 @@ type loopState struct {
 	sessions []*client
 	// failedClients broke the protocol during an engine call, and are closed after it.
 	failedClients []*client
-	// deferredBytes is the memory of all clients' deferred requests and notifications.
-	deferredBytes int64
-	externalBytes int64
+	scheduler     scheduler
+	buffers       bufferAccount
+	waitTimes     waitTimes
 
 	statusRequests     []adminCall
 	isCollectingStatus bool
 	queuedDumps        []queuedDump
 	runningDumpCount   int
 
-	// request and frame are reused for every message.
-	requests [engine.InputBatchLength]wire.Request
-	frame    []byte
+	// These are reused for every message.
+	requests       [engine.InputBatchLength]wire.Request
+	requestLengths [engine.InputBatchLength]int
+	frame          []byte
 }
 
 // Start starts a daemon and returns without waiting for it to join the cluster.
@@ -203,6 +208,7 @@ func (d *Daemon) openResources() (err error) {
 		ReportRefused: func(member view.Member) { d.goroutines.Go(func() { d.runner.ReportRefused(member.Node) }) },
 	})
 	d.addCleanup(d.closeLoop)
+	d.setMemoryCap(int64(d.config.MemoryCap))
 	if err := d.listenForClients(); err != nil {
 		return err
 	}
@@ -296,19 +302,19 @@ func (d *Daemon) setEngineTime(now time.Duration) {
 // runEngine finishes a batch of input, sends the output and returns the time of the next run.
 func (d *Daemon) runEngine() (deadline time.Duration) {
 	deadline = eventloop.NoDeadline
+	d.serveWaitingClients()
 	if d.engine != nil {
 		d.closeFailedClients()
 		deadline = d.engine.Run()
 		d.mesh.SendOutput()
 	}
 	d.loop.Flush()
+	deadline = min(deadline, d.scheduler.getDeadline(d.now))
 	if len(d.failedClients) > 0 {
 		deadline = 0
 	}
-	externalBytes := d.loop.GetBufferBytes() + d.mesh.GetMemoryBytes() + int64(len(d.clients))*clientBytes + d.deferredBytes
-	if d.engine != nil && externalBytes != d.externalBytes {
-		d.externalBytes = externalBytes
-		d.engine.SetExternalBytes(externalBytes)
+	if d.engine != nil {
+		d.chargeBuffers()
 	}
 	return deadline
 }

@@ -37,9 +37,21 @@ func (s *LocalSession) Submit(frames []byte) (now time.Duration, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	c.receiver.BeginSubmit()
-	err = d.runIteration(func() { c.HandleInput(frames) })
+	err = d.runIteration(func() { c.handleLocalInput(frames) })
 	c.receiver.EndSubmit()
 	return d.now, err
+}
+
+func (c *client) handleLocalInput(frames []byte) {
+	if len(c.localInput) > 0 {
+		frames = append(c.localInput, frames...)
+		c.localInput = frames[c.HandleInput(frames):]
+	} else {
+		c.localInput = append([]byte(nil), frames[c.HandleInput(frames):]...)
+	}
+	if !c.hasUnhandledInput {
+		c.localInput = nil
+	}
 }
 
 // Close releases the session's locks. No event is delivered after it returns.

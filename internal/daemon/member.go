@@ -99,7 +99,7 @@ func (d *Daemon) applyView(next *view.View) {
 	self := next.FindNode(d.config.Node).ID
 	created, err := engine.New(engine.Config{
 		Self:            self,
-		CapBytes:        int64(d.config.MemoryCap),
+		CapBytes:        d.capBytes.Load(),
 		Seed:            rand.Uint64(),
 		FailureTimeout:  d.config.FailureTimeout,
 		DeadlockTimeout: d.config.DeadlockTimeout,
@@ -110,6 +110,7 @@ func (d *Daemon) applyView(next *view.View) {
 		return
 	}
 	d.engine, d.view = created, next
+	d.scheduler.pressure = created
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
 }
@@ -147,6 +148,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	}
 	for client := range d.clients {
 		client.sendLease()
+		client.compactRequests()
 	}
 	if !d.isReady && d.mayServeClients() {
 		d.isReady = true

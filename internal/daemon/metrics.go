@@ -28,13 +28,18 @@ func (d *Daemon) listenForMetrics() (serve func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("metrics.listen: %w", err)
 	}
+	connections := &d.metricsConnections
+	connections.Listener = listener
+	connections.closed.L = &connections.mutex
+	connections.getLimitBytes = func() int64 { return computeBufferLimits(d.capBytes.Load()).metricsBytes }
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /metrics", d.serveMetrics)
 	server := &http.Server{
 		Handler:        routes,
 		ReadTimeout:    metricsTimeout,
 		WriteTimeout:   metricsTimeout,
-		MaxHeaderBytes: 16 << 10,
+		MaxHeaderBytes: maxMetricsHeaderBytes,
+		ConnState:      connections.trackState,
 		ErrorLog:       slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn),
 	}
 	d.addCleanup(func() {
@@ -43,7 +48,7 @@ func (d *Daemon) listenForMetrics() (serve func(), err error) {
 	})
 	return func() {
 		d.goroutines.Go(func() {
-			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			if err := server.Serve(connections); !errors.Is(err, http.ErrServerClosed) {
 				d.logger.Error("the metrics server stopped", "error", err)
 			}
 		})
@@ -61,6 +66,7 @@ func (d *Daemon) serveMetrics(response http.ResponseWriter, _ *http.Request) {
 	writeMetrics(metricWriter{writer}, &status, d.runner.GetLocalStatus())
 	d.writeFenceMetrics(metricWriter{writer})
 	d.writeMountMetrics(metricWriter{writer})
+	d.writeWaitMetrics(metricWriter{writer})
 	_ = writer.Flush() // the scraper sees a broken connection by itself
 }
 

@@ -1,9 +1,9 @@
 package daemon
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -21,75 +21,27 @@ const (
 	registered
 )
 
-const (
-	// deferredRequestBytes is the memory of a deferred request without its name.
-	deferredRequestBytes = 192
-	// maxDeferredLength is the memory of deferred requests above which a socket is not read.
-	maxDeferredLength = 64 << 10
-	// sessionRetryMilliseconds is the retry hint when the engine has no memory for a session.
-	sessionRetryMilliseconds = 100
-)
+// sessionRetryMilliseconds is the retry hint when the engine has no memory for a session.
+const sessionRetryMilliseconds = 100
 
-func (c *client) deferRequest(request *wire.Request) {
-	switch request.Type {
-	case wire.RequestLock:
-		deferred := *request
-		deferred.Lockspace, deferred.Name = bytes.Clone(request.Lockspace), bytes.Clone(request.Name)
-		c.deferredRequests = append(c.deferredRequests, deferred)
-		c.addDeferredLength(getDeferredLength(request))
-		c.openSession()
-	case wire.RequestCancel:
-		index := slices.IndexFunc(c.deferredRequests, func(deferred wire.Request) bool { return deferred.ID == request.ID })
-		if index >= 0 {
-			c.addDeferredLength(-getDeferredLength(&c.deferredRequests[index]))
-			c.deferredRequests = slices.Delete(c.deferredRequests, index, index+1)
-			c.sendEvent(&wire.Event{Type: wire.EventFailed, ID: request.ID, Status: wire.StatusCanceled})
-		}
-	default:
-		c.closeWithError(fmt.Errorf("handle %d names no lock of this connection", request.Handle))
-	}
-}
-
-func getDeferredLength(request *wire.Request) int {
-	return deferredRequestBytes + len(request.Lockspace) + len(request.Name)
-}
-
-func (c *client) addDeferredLength(length int) {
-	c.deferredLength += length
-	c.daemon.deferredBytes += int64(length)
-	if c.connection != nil {
-		c.updatePause()
-	}
-}
-
-func (c *client) takeDeferredRequests() []wire.Request {
-	requests := c.deferredRequests
-	c.deferredRequests = nil
-	c.addDeferredLength(-c.deferredLength)
-	return requests
-}
-
-// failDeferredRequests answers each deferred request with status.
-func (c *client) failDeferredRequests(status wire.Status, reason error) {
-	failure := wire.Event{Type: wire.EventFailed, Status: status, Payload: []byte(reason.Error())}
-	if status == wire.StatusMemoryLimit {
-		failure.RetryMilliseconds = sessionRetryMilliseconds
-	}
-	for _, request := range c.takeDeferredRequests() {
-		failure.ID = request.ID
-		c.sendEvent(&failure)
-	}
+// registryQueue holds the work of the one goroutine that writes the registry.
+// Its length is bounded by the number of connections, even if the disk stalls.
+type registryQueue struct {
+	mutex        sync.Mutex
+	addedClients []*client
+	removedSlots []int
+	hasWriter    bool
 }
 
 // openSession takes the next step toward a session, if a request waits for one.
 func (c *client) openSession() {
 	d := c.daemon
-	if len(c.deferredRequests) == 0 || !d.isReady || c.registration == registering {
+	if c.hasSession || c.deferred.count == 0 || !d.isReady || c.registration == registering {
 		return
 	}
 	if c.registration == unregistered {
 		c.registration = registering
-		d.goroutines.Go(c.addRecord)
+		d.updateRegistryQueue(func(queue *registryQueue) { queue.addedClients = append(queue.addedClients, c) })
 		return
 	}
 	session, err := d.engine.OpenSession(c.getDisplayPID(), c.command)
@@ -101,10 +53,8 @@ func (c *client) openSession() {
 		d.sessions = append(d.sessions, nil)
 	}
 	c.hasSession, c.session, d.sessions[session] = true, session, c
-	requests := c.takeDeferredRequests()
-	for index := 0; index < len(requests) && !c.isDisconnected; index++ {
-		c.handleRequest(&requests[index])
-	}
+	c.startDeferredRequests()
+	c.requestTurn()
 }
 
 // addRecord runs outside the loop.
@@ -114,9 +64,7 @@ func (c *client) addRecord() {
 	if displayPID := c.getDisplayPID(); displayPID != c.pid {
 		_, command = registry.IdentifyProcess(displayPID)
 	}
-	d.registryMutex.Lock()
 	slot, err := d.registry.Add(process)
-	d.registryMutex.Unlock()
 	isNeeded := false
 	_ = d.runInline(func() { // a stopped daemon grants this client nothing
 		if isNeeded = !c.isClosed; !isNeeded {
@@ -136,12 +84,59 @@ func (c *client) addRecord() {
 	}
 }
 
+// unregister removes the client's record, or withdraws the request for one.
+func (c *client) unregister() {
+	switch c.registration {
+	case registered:
+		c.daemon.removeRecord(c.registrySlot)
+	case registering:
+		c.daemon.updateRegistryQueue(func(queue *registryQueue) {
+			queue.addedClients = slices.DeleteFunc(queue.addedClients, func(added *client) bool { return added == c })
+		})
+	}
+}
+
 func (d *Daemon) removeRecord(slot int) {
-	d.goroutines.Go(func() {
-		d.registryMutex.Lock()
-		defer d.registryMutex.Unlock()
-		if err := d.registry.Remove(slot); err != nil {
-			d.logger.Warn("cannot remove a client's record", "error", err)
+	d.updateRegistryQueue(func(queue *registryQueue) { queue.removedSlots = append(queue.removedSlots, slot) })
+}
+
+func (d *Daemon) updateRegistryQueue(update func(queue *registryQueue)) {
+	queue := &d.registryQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	update(queue)
+	if !queue.hasWriter {
+		queue.hasWriter = true
+		d.goroutines.Go(d.writeRegistry)
+	}
+}
+
+// takeWork ends the writer's turn if it returns nothing.
+func (q *registryQueue) takeWork() (added *client, removedSlots []int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	removedSlots, q.removedSlots = q.removedSlots, nil
+	if len(q.addedClients) > 0 {
+		added = q.addedClients[0]
+		q.addedClients = slices.Delete(q.addedClients, 0, 1)
+	}
+	q.hasWriter = added != nil || removedSlots != nil
+	return added, removedSlots
+}
+
+func (d *Daemon) writeRegistry() {
+	for {
+		added, removedSlots := d.registryQueue.takeWork()
+		if added == nil && removedSlots == nil {
+			return
 		}
-	})
+		for _, slot := range removedSlots {
+			if err := d.registry.Remove(slot); err != nil {
+				d.logger.Warn("cannot remove a client's record", "error", err)
+			}
+		}
+		if added != nil {
+			added.addRecord()
+		}
+	}
 }

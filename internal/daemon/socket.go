@@ -17,8 +17,8 @@ const notificationBytes = 24
 
 // notification is what a client that does not read has missed about one lock.
 type notification struct {
-	blockedModes resource.ModeSet
-	isReclaimed  bool
+	blockedModes, contendedModes resource.ModeSet
+	isReclaimed                  bool
 }
 
 func (d *Daemon) listenForClients() error {
@@ -60,53 +60,12 @@ func (d *Daemon) attachClient(descriptor int) *client {
 		d.logger.Warn("cannot accept a client", "error", err)
 		return nil
 	}
-	if d.clients[accepted] = struct{}{}; len(d.clients) > d.config.Socket.MaxConnections {
-		accepted.closeWithError(fmt.Errorf("too many connections: socket.max_connections is %d", d.config.Socket.MaxConnections))
+	d.clients[accepted] = struct{}{}
+	if err := d.checkConnectionCount(); err != nil {
+		accepted.closeWithError(err)
 		return nil
 	}
 	return accepted
-}
-
-// HandleInput implements eventloop.Handler.
-func (c *client) HandleInput(data []byte) (consumedLength int) {
-	lockCount := 0
-	for rest := data; !c.isDisconnected; {
-		var requests []wire.Request
-		var err error
-		requests, rest, err = decodeRequests(c.daemon.requests[:0], rest)
-		consumedLength = len(data) - len(rest)
-		if c.hasSession {
-			c.daemon.engine.PrefetchRequests(requests)
-		}
-		for index := 0; index < len(requests) && !c.isDisconnected; index++ {
-			if requests[index].Type == wire.RequestLock {
-				lockCount++
-			}
-			c.handleRequest(&requests[index])
-		}
-		if err != nil && !c.isDisconnected {
-			c.closeWithError(err)
-		}
-		if len(requests) < cap(requests) {
-			break
-		}
-	}
-	c.throttle.recordRead(c, lockCount)
-	return consumedLength
-}
-
-// decodeRequests fills the capacity of requests from the complete frames of data, up to the first malformed one.
-func decodeRequests(requests []wire.Request, data []byte) (_ []wire.Request, rest []byte, err error) {
-	for rest = data; len(requests) < cap(requests); requests = requests[:len(requests)+1] {
-		var body []byte
-		if body, rest, err = wire.SplitFrame(rest, wire.MaxRequestFrameLength); body != nil {
-			err = requests[:len(requests)+1][len(requests)].Decode(body)
-		}
-		if err != nil || body == nil {
-			break
-		}
-	}
-	return requests, rest, err
 }
 
 // HandleClose implements eventloop.Handler.
@@ -122,7 +81,7 @@ func (c *client) HandleClose(error) {
 // that it has not asked for are merged, so that they take bounded memory.
 func (c *client) sendEvent(event *wire.Event) {
 	switch {
-	case c.isDisconnected:
+	case c.isDisconnected || c.isOutputClosed:
 	case c.connection == nil:
 		c.receiver.DeliverEvent(event)
 	case c.connection.IsBlocked() && c.deferEvent(event):
@@ -143,38 +102,41 @@ func (c *client) deferEvent(event *wire.Event) (isDeferred bool) {
 		c.needsLease = true
 		return true
 	}
-	if event.Type != wire.EventBlocking && event.Type != wire.EventReclaim {
+	if event.Type != wire.EventBlocking && event.Type != wire.EventContended && event.Type != wire.EventReclaim {
 		return false
 	}
 	if c.notifications == nil {
 		c.notifications = make(map[uint32]notification)
 	}
-	missed, isKnown := c.notifications[event.Handle]
-	if !isKnown {
-		c.daemon.deferredBytes += notificationBytes
-	}
-	if event.Type == wire.EventBlocking {
+	missed := c.notifications[event.Handle]
+	switch event.Type {
+	case wire.EventBlocking:
 		missed.blockedModes.Add(event.Mode)
-	} else {
+	case wire.EventContended:
+		missed.contendedModes.Add(event.Mode)
+	default:
 		missed.isReclaimed = true
 	}
 	c.notifications[event.Handle] = missed
+	c.updateCharges()
 	return true
 }
 
 // dropNotification forgets what is deferred about handle, which a later grant may reuse.
 func (c *client) dropNotification(handle uint32) {
 	if _, isKnown := c.notifications[handle]; isKnown {
-		c.daemon.deferredBytes -= notificationBytes
-		if delete(c.notifications, handle); len(c.notifications) == 0 {
+		delete(c.notifications, handle)
+		if len(c.notifications) == 0 {
 			c.notifications = nil
 		}
+		c.updateCharges()
 	}
 }
 
 // HandleWritable implements eventloop.Handler. It sends deferred events.
 func (c *client) HandleWritable() {
 	const batchLength = 256
+	c.requestTurn()
 	if c.needsLease {
 		c.needsLease = false
 		c.sendEvent(&wire.Event{Type: wire.EventLease, LeaseDeadline: int64(c.daemon.leaseDeadline)})
@@ -189,6 +151,9 @@ func (c *client) HandleWritable() {
 		for mode := resource.NL; mode <= resource.EX; mode++ {
 			if missed.blockedModes.Contains(mode) {
 				c.sendEvent(&wire.Event{Type: wire.EventBlocking, Handle: handle, Mode: mode})
+			}
+			if missed.contendedModes.Contains(mode) {
+				c.sendEvent(&wire.Event{Type: wire.EventContended, Handle: handle, Mode: mode})
 			}
 		}
 		if missed.isReclaimed {

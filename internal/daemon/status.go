@@ -34,7 +34,7 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	local := d.runner.GetLocalStatus()
 	status := wire.NodeStatus{
 		Node: d.config.Node, Name: d.config.Name, Address: d.config.Address, Incarnation: d.incarnation,
-		IsVoter: local.IsVoter, CapBytes: int64(d.config.MemoryCap), Error: local.WaitReason,
+		IsVoter: local.IsVoter, CapBytes: d.capBytes.Load(), Error: local.WaitReason,
 		Process: readProcessStatus(d.startTime),
 	}
 	err := d.runInline(func() {

@@ -1,55 +1,41 @@
 package daemon
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
 
-// fakeThrottleTarget runs a throttle's timers in virtual time. Its node makes room until roomAt.
-type fakeThrottleTarget struct {
-	throttle
-	now, roomAt time.Duration
-	timers      []func()
-	// changeTimes holds the times at which the connection was paused or resumed.
-	changeTimes []time.Duration
-}
+// fakePressure is a node that sheds groups until endTime.
+type fakePressure struct{ now, endTime time.Duration }
 
-func (f *fakeThrottleTarget) isMakingRoom() bool { return f.now < f.roomAt }
-func (f *fakeThrottleTarget) updatePause()       { f.changeTimes = append(f.changeTimes, f.now) }
+func (f *fakePressure) IsMakingRoom() bool { return f.now < f.endTime }
 
-func (f *fakeThrottleTarget) postAfter(delay time.Duration, function func()) {
-	dueAt := f.now + delay
-	f.timers = append(f.timers, func() {
-		f.now = dueAt
-		function()
-	})
-}
-
-func TestThrottlePausesABurstWhileTheNodeMakesRoom(t *testing.T) {
+func TestThrottlePausesABurstWhileTheNodeSheds(t *testing.T) {
 	for name, test := range map[string]struct {
-		lockCounts []int
-		roomAt     time.Duration
-		expected   []time.Duration
+		// lockCounts has one turn for each millisecond.
+		lockCounts        []int
+		endTime, expected time.Duration
 	}{
-		"node has room":          {[]int{1000}, 0, nil},
-		"reads are no bursts":    {[]int{0, minBurstCount - 1, minBurstCount - 1}, time.Hour, nil},
-		"room ends the pause":    {[]int{minBurstCount}, 5 * time.Millisecond, []time.Duration{0, 6 * time.Millisecond}},
-		"pause has a limit":      {[]int{minBurstCount}, time.Hour, []time.Duration{0, 100 * time.Millisecond}},
-		"second burst adds none": {[]int{minBurstCount, minBurstCount}, time.Hour, []time.Duration{0, 100 * time.Millisecond}},
+		"no pressure":            {[]int{1000}, 0, 0},
+		"turns are no bursts":    {[]int{0, minThrottledCount - 1, minThrottledCount - 1}, time.Hour, 0},
+		"the pressure ends":      {[]int{minThrottledCount}, 5 * time.Millisecond, 5 * time.Millisecond},
+		"pause has a limit":      {[]int{minThrottledCount}, time.Hour, 100 * time.Millisecond},
+		"second burst adds none": {[]int{minThrottledCount, minThrottledCount}, time.Hour, 100 * time.Millisecond},
 	} {
-		target := &fakeThrottleTarget{roomAt: test.roomAt}
-		for _, lockCount := range test.lockCounts {
-			target.recordRead(target, lockCount)
-		}
-		for ; len(target.timers) > 0; target.timers = target.timers[1:] {
-			if len(target.timers) > 1 || !target.isActive {
-				t.Fatalf("%s: %d timers run with isActive %v", name, len(target.timers), target.isActive)
+		var paced throttle
+		var pause time.Duration
+		source := &fakePressure{endTime: test.endTime}
+		for index := range 1000 {
+			source.now = time.Duration(index) * time.Millisecond
+			if index < len(test.lockCounts) {
+				paced.recordTurn(source, source.now, test.lockCounts[index])
 			}
-			target.timers[0]()
+			if paced.isActive(source, source.now) {
+				pause += time.Millisecond
+			}
 		}
-		if !slices.Equal(target.changeTimes, test.expected) || target.isActive {
-			t.Errorf("%s: the pause changed at %v and isActive is %v, expected %v and false", name, target.changeTimes, target.isActive, test.expected)
+		if pause != test.expected {
+			t.Errorf("%s: the pause is %v, expected %v", name, pause, test.expected)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"fmt"
 	"io"
 
 	"golang.org/x/sys/unix"
@@ -10,9 +9,9 @@ import (
 // Handler receives the events of one Connection during Loop.Dispatch. It may
 // write to or close any connection.
 type Handler interface {
-	// HandleInput processes a prefix of data and returns its length. The rest,
-	// at most MaxUnconsumedLength bytes, is passed again with the next input.
-	// data is valid only during the call.
+	// HandleInput processes a prefix of data and returns its length. The rest is passed again
+	// with the next input. A handler that leaves a complete message must pause the connection,
+	// and continues with Connection.ReadInput. data is valid only during the call.
 	HandleInput(data []byte) (consumedLength int)
 	// HandleWritable is called after NotifyWritable, once all output is sent.
 	HandleWritable()
@@ -28,11 +27,19 @@ type Options struct {
 	// MaxBacklog suspends reading while the socket has refused more than this
 	// many bytes of output. Zero never suspends it.
 	MaxBacklog int
+	// IsLimited subjects the connection to Loop.SetBufferLimit.
+	IsLimited bool
 }
 
 // ClientOptions suits a local client: a read is a few hundred requests, and a
 // client that does not read its replies holds little memory.
-var ClientOptions = Options{ReadLength: 16 << 10, MaxBacklog: chunkSize}
+var ClientOptions = Options{ReadLength: 16 << 10, MaxBacklog: 4 << 10, IsLimited: true}
+
+// SendCapacity is the output that a writable Unix socket takes at once. Linux
+// reports one as writable while three quarters of its 208 KiB are free.
+const SendCapacity = 128 << 10
+
+const inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP
 
 // Connection is a buffered stream socket.
 type Connection struct {
@@ -45,9 +52,12 @@ type Connection struct {
 	input, output byteQueue
 
 	isDirty       bool
-	isBlocked     bool // the last send left output behind
+	isBlocked     bool // the socket is full
 	isPaused      bool
 	needsWritable bool
+	// hasIncompleteInput says that the socket is readable, but holds no complete message.
+	hasIncompleteInput bool
+	hasHungUp          bool
 	// isOutputBroken discards output. The input may still hold the other side's last messages.
 	isOutputBroken bool
 	isClosed       bool
@@ -55,7 +65,7 @@ type Connection struct {
 
 // Attach takes ownership of the stream socket descriptor, also on failure.
 func (l *Loop) Attach(descriptor int, handler Handler, options Options) (*Connection, error) {
-	connection := &Connection{loop: l, handler: handler, options: options, descriptor: descriptor, events: unix.EPOLLIN}
+	connection := &Connection{loop: l, handler: handler, options: options, descriptor: descriptor, events: inputEvents}
 	if err := l.addSource(descriptor, connection.events, connection.handleEvents); err != nil {
 		CloseDescriptor(descriptor)
 		return nil, err
@@ -71,9 +81,29 @@ func (c *Connection) Send(data []byte) {
 	}
 }
 
-// IsBlocked reports whether the socket has refused output that is still queued,
-// or accepts no more at all.
+// IsBlocked reports whether the socket is full, or accepts no more output at all.
 func (c *Connection) IsBlocked() bool { return c.isBlocked || c.isOutputBroken }
+
+// HasSendCapacity reports whether Flush would leave nothing behind after a Send of SendCapacity bytes.
+func (c *Connection) HasSendCapacity() bool {
+	c.Flush()
+	return !c.IsBlocked() && isWritable(c.descriptor)
+}
+
+// GetOutputLength returns the number of bytes that wait to be sent.
+func (c *Connection) GetOutputLength() int { return c.output.length }
+
+// HasHungUp reports whether the other side has ended its output. Some of it may still be unread.
+func (c *Connection) HasHungUp() bool { return c.hasHungUp }
+
+// CloseOutput discards all present and future output. The other side reads what was sent, and then the end of file.
+func (c *Connection) CloseOutput() {
+	if !c.isClosed {
+		c.breakOutput()
+		c.markDirty()
+		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR) // It fails only if the other side has closed.
+	}
+}
 
 // NotifyWritable asks for one call of HandleWritable in a later iteration.
 func (c *Connection) NotifyWritable() {
@@ -84,8 +114,10 @@ func (c *Connection) NotifyWritable() {
 // SetPaused suspends or resumes reading. A connection that the other side has
 // closed is read to its end regardless.
 func (c *Connection) SetPaused(isPaused bool) {
-	c.isPaused = isPaused
-	c.markDirty()
+	if c.isPaused != isPaused {
+		c.isPaused = isPaused
+		c.markDirty()
+	}
 }
 
 // Close sends as much output as the socket takes at once and closes it. The
@@ -109,17 +141,34 @@ func (c *Connection) Flush() {
 	if !c.isBlocked {
 		c.sendOutput()
 	}
-	var events uint32
-	if !c.isPaused && (c.options.MaxBacklog == 0 || c.output.length <= c.options.MaxBacklog) {
-		events |= unix.EPOLLIN
-	}
-	if c.isBlocked || c.needsWritable {
-		events |= unix.EPOLLOUT
-	}
-	if events != c.events {
+	if events := c.selectEvents(); events != c.events {
 		c.events = events
 		c.loop.modifySource(c.descriptor, events)
 	}
+}
+
+func (c *Connection) selectEvents() (events uint32) {
+	if c.isBlocked || c.needsWritable {
+		events = unix.EPOLLOUT
+	}
+	switch {
+	case c.isPaused || c.IsBacklogged():
+		return events
+	case !c.hasIncompleteInput || !c.isAboveLimit():
+		return events | inputEvents
+	case events == 0:
+		return inputEvents | unix.EPOLLET // Only further input is of interest.
+	}
+	return events
+}
+
+func (c *Connection) isAboveLimit() bool {
+	return c.options.IsLimited && c.loop.GetBufferBytes() > c.loop.bufferLimitBytes
+}
+
+// IsBacklogged reports whether reading is suspended until the other side reads.
+func (c *Connection) IsBacklogged() bool {
+	return c.isBlocked && (c.isAboveLimit() || c.options.MaxBacklog > 0 && c.output.length > c.options.MaxBacklog)
 }
 
 func (c *Connection) markDirty() {
@@ -131,6 +180,7 @@ func (c *Connection) markDirty() {
 
 func (c *Connection) sendOutput() {
 	if c.output.length == 0 {
+		c.isBlocked = false
 		return
 	}
 	switch c.output.sendBytes(&c.loop.pool, c.descriptor) {
@@ -157,32 +207,73 @@ func (c *Connection) handleEvents(events uint32) {
 			c.handler.HandleWritable()
 		}
 	}
-	if events&^unix.EPOLLOUT != 0 && !c.isClosed {
-		c.readInput()
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		c.hasHungUp = true
+	}
+	if events&^unix.EPOLLOUT != 0 {
+		c.ReadInput()
 	}
 }
 
-// readInput reads once. Epoll is level-triggered, so it reports what is left.
-func (c *Connection) readInput() {
-	buffer, pool := c.loop.readBuffer, &c.loop.pool
+// ReadInput reads once, even if the connection is paused, and passes all unconsumed input to the
+// handler. It does nothing if the connection IsBacklogged. It must not be called by a Handler.
+func (c *Connection) ReadInput() {
+	if c.isClosed {
+		return
+	}
+	isPeeking := c.isAboveLimit()
+	if isPeeking && !c.isOutputBroken && !c.HasSendCapacity() {
+		c.isBlocked = true
+		c.markDirty()
+	}
+	if c.IsBacklogged() && !c.hasHungUp {
+		return
+	}
+	buffer, pool := c.loop.readBuffer[:c.options.ReadLength], &c.loop.pool
+	if isPeeking || c.input.length > 0 {
+		buffer = buffer[:max(len(buffer), MaxUnconsumedLength)]
+	}
+	var flags uintptr
+	if isPeeking {
+		flags = unix.MSG_PEEK
+	}
 	offset := c.input.moveBytes(pool, buffer)
-	count, errno := receiveBytes(c.descriptor, buffer[offset:offset+c.options.ReadLength])
-	data := buffer[:offset+count]
-	switch {
-	case count > 0:
-		data = data[c.handler.HandleInput(data):]
-	case errno == 0:
-		c.Close()
-		c.handler.HandleClose(io.EOF)
-	case errno != unix.EAGAIN && errno != unix.EINTR:
-		c.Close()
-		c.handler.HandleClose(errno)
+	count, err := c.receive(buffer[offset:], flags)
+	consumedLength, end := 0, offset+count
+	if end > 0 {
+		consumedLength = c.handler.HandleInput(buffer[:end])
 	}
 	if c.isClosed {
 		return
 	}
-	if len(data) > MaxUnconsumedLength {
-		panic(fmt.Sprintf("handler left %d bytes unconsumed: the limit is %d", len(data), MaxUnconsumedLength))
+	isHandlerBehind := c.isPaused && consumedLength < end
+	c.hasIncompleteInput = isPeeking && count > 0 && consumedLength == 0 && !isHandlerBehind
+	if c.hasIncompleteInput && c.hasHungUp {
+		err = io.EOF
 	}
-	c.input.appendBytes(pool, data)
+	if isPeeking {
+		end = max(offset, consumedLength)
+		_, _ = c.receive(buffer[offset:end], 0) // These bytes are in the socket.
+	}
+	c.input.appendBytes(pool, buffer[consumedLength:end])
+	c.markDirty()
+	if err != nil && !isHandlerBehind {
+		c.Close()
+		c.handler.HandleClose(err)
+	}
+}
+
+// receive returns an error only if the input has ended.
+func (c *Connection) receive(buffer []byte, flags uintptr) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	switch count, errno := receiveBytes(c.descriptor, buffer, flags); {
+	case count > 0 || errno == unix.EAGAIN || errno == unix.EINTR:
+		return count, nil
+	case errno == 0:
+		return 0, io.EOF
+	default:
+		return 0, errno
+	}
 }

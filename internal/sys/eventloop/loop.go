@@ -25,7 +25,7 @@ const (
 	maxEventCount = 128
 	// MaxReadLength is the largest Options.ReadLength.
 	MaxReadLength = 32 << 10
-	// MaxUnconsumedLength is the most input that a Handler may leave unconsumed.
+	// MaxUnconsumedLength is the longest message that a Handler can wait for.
 	MaxUnconsumedLength = 20 << 10
 )
 
@@ -51,6 +51,7 @@ type Loop struct {
 
 	dirtyConnections []*Connection
 	pool             chunkPool
+	bufferLimitBytes int64
 	readBuffer       []byte
 
 	postMutex      sync.Mutex
@@ -62,9 +63,10 @@ type Loop struct {
 // New returns a Loop.
 func New() (*Loop, error) {
 	loop := &Loop{
-		timerDeadline: NoDeadline,
-		readBuffer:    make([]byte, MaxUnconsumedLength+MaxReadLength),
-		now:           boottime.Now(),
+		timerDeadline:    NoDeadline,
+		bufferLimitBytes: math.MaxInt64,
+		readBuffer:       make([]byte, MaxReadLength),
+		now:              boottime.Now(),
 	}
 	var epollError, timerError, wakeError error
 	loop.epollDescriptor, epollError = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -107,7 +109,8 @@ func (l *Loop) Post(function func()) bool {
 	if l.isClosed {
 		return false
 	}
-	if l.posted = append(l.posted, function); len(l.posted) == 1 {
+	l.posted = append(l.posted, function)
+	if len(l.posted) == 1 {
 		var increment [8]byte
 		binary.NativeEndian.PutUint64(increment[:], 1)
 		if _, err := unix.Write(l.wakeDescriptor, increment[:]); err != nil {
@@ -192,6 +195,11 @@ func (l *Loop) Flush() {
 // GetBufferBytes returns the memory that connections hold for unsent output
 // and incomplete input.
 func (l *Loop) GetBufferBytes() int64 { return int64(l.pool.usedCount) * chunkSize }
+
+// SetBufferLimit sets the value of GetBufferBytes above which connections with Options.IsLimited
+// add nothing to it by reading. Their unconsumed input then stays in the socket, and they are read
+// only while the socket has capacity for the answers. So none waits for another one's buffers.
+func (l *Loop) SetBufferLimit(limitBytes int64) { l.bufferLimitBytes = limitBytes }
 
 func (l *Loop) addSource(descriptor int, events uint32, handleEvents func(uint32)) error {
 	l.generation = l.generation%math.MaxInt32 + 1

@@ -142,3 +142,39 @@ func TestCloseRunsPostedFunctions(t *testing.T) {
 		t.Fatalf("isCalled = %v, isAccepted = %v", isCalled, isAccepted)
 	}
 }
+
+func TestAboveTheBufferLimitInputStaysInTheSocket(t *testing.T) {
+	loop := newTestLoop(t)
+	loop.SetBufferLimit(0)
+	_, firstPeer := attachEcho(t, loop)
+	_, _ = firstPeer.Write([]byte{0})
+	runUntil(t, loop, func() bool { return loop.GetBufferBytes() == chunkSize })
+
+	handler, peer := attachEcho(t, loop)
+	const expected = "one....two....three.."
+	for index := range len(expected) + 1 {
+		_, _ = peer.WriteString((expected + "x")[index : index+1])
+		runUntil(t, loop, func() bool {
+			return handler.consumedLength == (index+1)/recordLength*recordLength &&
+				(handler.consumedLength == index+1 || handler.connection.hasIncompleteInput)
+		})
+		if loop.GetBufferBytes() != chunkSize {
+			t.Fatalf("%d buffer bytes after byte %d, expected %d", loop.GetBufferBytes(), index, chunkSize)
+		}
+	}
+	// The unread byte must not keep the loop busy.
+	runUntil(t, loop, func() bool {
+		loop.pollEvents()
+		defer loop.Dispatch()
+		return loop.eventCount == 0
+	})
+	actual := make([]byte, len(expected))
+	if _, err := io.ReadFull(peer, actual); string(actual) != expected {
+		t.Fatalf("the echo is %q, with error %v", actual, err)
+	}
+	_ = peer.Close()
+	runUntil(t, loop, func() bool { return errors.Is(handler.closeError, io.EOF) })
+
+	_, _ = firstPeer.Write(make([]byte, recordLength-1))
+	runUntil(t, loop, func() bool { return loop.GetBufferBytes() == 0 })
+}

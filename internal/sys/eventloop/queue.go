@@ -3,23 +3,25 @@ package eventloop
 import "golang.org/x/sys/unix"
 
 const (
-	chunkSize = 4096
+	// chunkSize is small, because each of thousands of connections may hold a chunk for a few bytes.
+	chunkSize = 512
 	// maxFreeChunkCount bounds the pool; further chunks go to the garbage collector.
-	maxFreeChunkCount = 128
+	maxFreeChunkCount = 1024
 	// maxVectorLength is the number of chunks that one system call sends.
-	maxVectorLength = 32
+	maxVectorLength = 288
 )
 
-// chunk fills one 4 KiB size class of the Go allocator, with the allocator's header.
+// chunk fills one size class of the Go allocator.
 type chunk struct {
 	next       *chunk
 	start, end int32
-	data       [chunkSize - 24]byte
+	data       [chunkSize - 16]byte
 }
 
 type chunkPool struct {
 	free                 *chunk
 	freeCount, usedCount int
+	vector               [maxVectorLength]unix.Iovec
 }
 
 func (p *chunkPool) allocateChunk() *chunk {
@@ -73,7 +75,8 @@ func (q *byteQueue) discardBytes(pool *chunkPool, count int) {
 			return
 		}
 		count -= available
-		if q.head = first.next; q.head == nil {
+		q.head = first.next
+		if q.head == nil {
 			q.tail = nil
 		}
 		pool.freeChunk(first)
@@ -96,7 +99,7 @@ func (q *byteQueue) sendBytes(pool *chunkPool, descriptor int) unix.Errno {
 	if q.head == q.tail {
 		count, errno = sendBytes(descriptor, q.head.data[q.head.start:q.head.end])
 	} else {
-		var vector [maxVectorLength]unix.Iovec
+		vector := &pool.vector
 		length := 0
 		for current := q.head; current != nil && length < len(vector); current = current.next {
 			vector[length].Base = &current.data[current.start]
@@ -104,6 +107,7 @@ func (q *byteQueue) sendBytes(pool *chunkPool, descriptor int) unix.Errno {
 			length++
 		}
 		count, errno = sendVector(descriptor, vector[:length])
+		clear(vector[:length]) // A stale pointer would keep a list of chunks alive.
 	}
 	q.discardBytes(pool, count)
 	return errno

@@ -18,9 +18,9 @@ func pollEpoll(descriptor int, events []unix.EpollEvent) (int, unix.Errno) {
 		uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))
 }
 
-func receiveBytes(descriptor int, buffer []byte) (int, unix.Errno) {
+func receiveBytes(descriptor int, buffer []byte, flags uintptr) (int, unix.Errno) {
 	return checkResult(unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0))
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT|flags, 0, 0))
 }
 
 func sendBytes(descriptor int, data []byte) (int, unix.Errno) {
@@ -33,6 +33,15 @@ func sendVector(descriptor int, vector []unix.Iovec) (int, unix.Errno) {
 	message.SetIovlen(len(vector))
 	return checkResult(unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor),
 		uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
+}
+
+func isWritable(descriptor int) bool {
+	request := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}
+	var timeout unix.Timespec
+	// After a failure Revents is zero, and the caller waits for epoll's answer.
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1,
+		uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return request.Revents != 0
 }
 
 func setTimer(descriptor int, deadline time.Duration) unix.Errno {

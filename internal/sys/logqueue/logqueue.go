@@ -1,5 +1,6 @@
 // Package logqueue writes log records from a goroutine of its own, so that a log
 // on a stalled disk or a full pipe cannot delay locks or lease renewals.
+// It also limits the rate of repeated warnings and errors.
 package logqueue
 
 import (
@@ -19,6 +20,7 @@ const (
 type Queue struct {
 	mutex   sync.Mutex
 	entries []entry
+	limiter limiter
 	// idle is closed when the goroutine exits. It is nil while none runs.
 	idle chan struct{}
 }
@@ -52,6 +54,9 @@ func (q *Queue) Flush() {
 func (q *Queue) addEntry(added entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !q.limiter.admitRecord(&added.record) {
+		return
+	}
 	if len(q.entries) == maxQueuedRecords {
 		q.entries[maxQueuedRecords-1].droppedCount++
 		return

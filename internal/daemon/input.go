@@ -1,0 +1,166 @@
+package daemon
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// HandleInput implements eventloop.Handler. It stops at the end of the client's
+// turn, or at a request that has to wait; the scheduler then continues from there.
+func (c *client) HandleInput(data []byte) (consumedLength int) {
+	d := c.daemon
+	turnCount, deferredCount := c.getTurnCount(), c.deferred.count
+	handledCount, lockCount := 0, 0
+	c.hasUnhandledInput, c.resumeLength = false, math.MaxInt
+	for hasMore := true; hasMore && !c.isDisconnected; {
+		requests, err := d.decodeRequests(data[consumedLength:])
+		hasMore = len(requests) == len(d.requests)
+		if c.hasSession && c.deferred.count == 0 {
+			d.engine.PrefetchRequests(requests)
+		}
+		for index := 0; index < len(requests) && !c.isDisconnected; index++ {
+			request := &requests[index]
+			if handledCount == turnCount || !c.canHandle(request) {
+				c.hasUnhandledInput, hasMore, err = true, false, nil
+				break
+			}
+			if request.Type == wire.RequestLock {
+				lockCount++
+			}
+			c.handleRequest(request)
+			consumedLength += d.requestLengths[index]
+			handledCount++
+		}
+		if err != nil && !c.isDisconnected {
+			c.closeWithError(err)
+		}
+	}
+	d.scheduler.handledCount += handledCount
+	if handledCount >= burstCount {
+		c.recordBurst()
+	}
+	if c.hasSession {
+		c.throttle.recordTurn(d.scheduler.pressure, d.now, lockCount-(c.deferred.count-deferredCount))
+	}
+	if c.connection != nil {
+		c.connection.SetPaused(c.hasUnhandledInput)
+	}
+	c.updateCharges()
+	c.requestTurn()
+	return consumedLength
+}
+
+// decodeRequests fills d.requests and d.requestLengths from the complete frames of data, up to the first malformed one.
+func (d *Daemon) decodeRequests(data []byte) ([]wire.Request, error) {
+	for index := range d.requests {
+		body, rest, err := wire.SplitFrame(data, wire.MaxRequestFrameLength)
+		if body != nil {
+			err = d.requests[index].Decode(body)
+		}
+		if err != nil || body == nil {
+			return d.requests[:index], err
+		}
+		d.requestLengths[index] = len(data) - len(rest)
+		data = rest
+	}
+	return d.requests[:], nil
+}
+
+// canHandle reports whether there is memory for request. If not, it and the client's later requests wait.
+func (c *client) canHandle(request *wire.Request) bool {
+	switch request.Type {
+	case wire.RequestAdmin:
+		return c.hasHungUp() || c.canStartAdminCall()
+	case wire.RequestLock:
+		if c.canDeferRequest() || c.hasHungUp() || c.deferred.count == 0 && c.mayStartLock() {
+			return true
+		}
+		c.resumeLength = c.deferred.frames.Len() / 2
+		return false
+	}
+	return true
+}
+
+func (c *client) hasHungUp() bool { return c.connection != nil && c.connection.HasHungUp() }
+
+// handleOperation takes a request that is meant for the engine.
+func (c *client) handleOperation(request *wire.Request) {
+	switch {
+	case request.Type == wire.RequestLock && c.hasHungUp():
+		// The close would withdraw it, and it must not delay the releases behind it.
+	case request.Type == wire.RequestCancel:
+		c.cancelRequest(request)
+	case request.Type != wire.RequestLock && !c.hasSession:
+		c.closeWithError(fmt.Errorf("handle %d names no lock of this connection", request.Handle))
+	case request.Type == wire.RequestLock || request.Type == wire.RequestConvert:
+		c.addPendingRequest(request)
+	default:
+		c.submitRequest(request)
+	}
+}
+
+func (c *client) addPendingRequest(request *wire.Request) {
+	if _, isUsed := c.pending.byID[request.ID]; isUsed {
+		c.closeWithError(fmt.Errorf("request ID %d is already in use", request.ID))
+		return
+	}
+	added := pendingRequest{arrivalTime: c.daemon.now}
+	if request.Flags&wire.FlagReportQueued != 0 {
+		added.flags |= pendingReportsQueued
+	}
+	if request.Type == wire.RequestConvert {
+		added.flags |= pendingConversion
+	} else if c.deferred.count > 0 || !c.mayStartLock() {
+		added.flags |= pendingDeferred
+		added.frameOffset = c.deferred.addRequest(request)
+		c.pending.addRequest(request, added)
+		c.openSession()
+		return
+	}
+	c.addInFlight(&added)
+	c.pending.addRequest(request, added)
+	c.submitRequest(request)
+}
+
+func (c *client) cancelRequest(request *wire.Request) {
+	switch canceled, isPending := c.pending.byID[request.ID]; {
+	case canceled.flags&pendingDeferred != 0:
+		c.deferred.cancelRequest(canceled.frameOffset)
+		c.answerDeferredRequest(&wire.Event{Type: wire.EventFailed, ID: request.ID, Status: wire.StatusCanceled})
+	case isPending:
+		c.submitRequest(request)
+	}
+}
+
+func (c *client) submitRequest(request *wire.Request) {
+	c.trackRequest(request)
+	if request.Type == wire.RequestLock || request.Type == wire.RequestConvert {
+		request.Flags |= wire.FlagReportQueued // A request that waits for a holder is no longer in flight.
+	}
+	c.daemon.engine.HandleRequest(c.session, request)
+}
+
+// trackAnswer updates the pending requests, and reports whether the client has asked for event.
+func (c *client) trackAnswer(event *wire.Event) (isRequested bool) {
+	if event.Type != wire.EventGranted && event.Type != wire.EventFailed && event.Type != wire.EventQueued {
+		return true
+	}
+	request, isPending := c.pending.byID[event.ID]
+	if !isPending {
+		panic(fmt.Sprintf("session %d: event type %d for unknown request %d", c.session, event.Type, event.ID))
+	}
+	c.removeInFlight(&request)
+	if event.Type == wire.EventQueued {
+		c.pending.byID[event.ID] = request
+		return request.flags&pendingReportsQueued != 0
+	}
+	if event.Type == wire.EventGranted && request.flags&pendingConversion == 0 {
+		c.heldCount += int(event.GrantCount)
+	}
+	c.pending.removeRequest(event.ID, request)
+	c.daemon.waitTimes.recordAnswer(event, c.daemon.now-request.arrivalTime)
+	c.updateCharges()
+	return true
+}

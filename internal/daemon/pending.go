@@ -1,0 +1,137 @@
+package daemon
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// pendingRequestBytes is the memory of one entry of pendingRequests.byID.
+	pendingRequestBytes = 48
+	// maxCompactedCount is the largest map that is copied in one step of the loop.
+	maxCompactedCount = 1024
+
+	// The lengths of the events that answer a request; see docs/protocol.md.
+	grantedEventLength = 11
+	grantLength        = 13
+	queuedEventLength  = 18
+)
+
+type pendingFlags uint8
+
+const (
+	pendingDeferred pendingFlags = 1 << iota // The engine does not have the request yet.
+	pendingInFlight                          // The engine has it, and it has no ticket.
+	pendingConversion
+	pendingReportsQueued
+)
+
+// pendingRequest is a lock or conversion request between its arrival and its answer.
+type pendingRequest struct {
+	arrivalTime time.Duration
+	// frameOffset locates a deferred request in the client's frameQueue.
+	frameOffset uint32
+	// period is the inFlightPeriod in which the engine got the request.
+	period uint16
+	flags  pendingFlags
+}
+
+// pendingRequests holds the unanswered requests of one client.
+type pendingRequests struct {
+	byID map[uint32]pendingRequest
+	// peakCount is the highest length of byID, whose memory never shrinks.
+	peakCount int
+	// maxAnswerLength is the most output that one of the requests can cause.
+	maxAnswerLength int
+	// arrivals has one element for each second in which some of the requests arrived, in ascending order.
+	arrivals []arrivalCount
+}
+
+type arrivalCount struct {
+	firstTime time.Duration
+	count     int
+}
+
+func (p *pendingRequests) addRequest(request *wire.Request, added pendingRequest) {
+	if p.byID == nil {
+		p.byID = make(map[uint32]pendingRequest)
+	}
+	p.byID[request.ID] = added
+	p.peakCount = max(p.peakCount, len(p.byID))
+	p.maxAnswerLength = max(p.maxAnswerLength, computeAnswerLength(request))
+	last := len(p.arrivals) - 1
+	if last >= 0 && compareArrivalSecond(p.arrivals[last], added.arrivalTime) == 0 {
+		p.arrivals[last].count++
+	} else {
+		p.arrivals = append(p.arrivals, arrivalCount{firstTime: added.arrivalTime, count: 1})
+	}
+}
+
+func (p *pendingRequests) removeRequest(id uint32, removed pendingRequest) {
+	delete(p.byID, id)
+	if len(p.byID) == 0 {
+		p.maxAnswerLength = 0
+	}
+	index, _ := slices.BinarySearchFunc(p.arrivals, removed.arrivalTime, compareArrivalSecond)
+	p.arrivals[index].count--
+	if p.arrivals[index].count == 0 {
+		p.arrivals = slices.Delete(p.arrivals, index, index+1)
+	}
+}
+
+func compareArrivalSecond(arrival arrivalCount, arrivalTime time.Duration) int {
+	return cmp.Compare(arrival.firstTime/time.Second, arrivalTime/time.Second)
+}
+
+// getLongestWait returns the age of the oldest request. It can be too high by less than a second.
+func (p *pendingRequests) getLongestWait(now time.Duration) time.Duration {
+	if len(p.arrivals) == 0 {
+		return 0
+	}
+	return now - p.arrivals[0].firstTime
+}
+
+// countBytes includes the answers, so that a client that does not read them has already paid for their buffers.
+func (p *pendingRequests) countBytes() int64 {
+	return int64(p.peakCount*pendingRequestBytes + len(p.byID)*p.maxAnswerLength)
+}
+
+// compact frees the memory that a past burst has left in the map.
+func (p *pendingRequests) compact() {
+	if count := len(p.byID); count <= maxCompactedCount && count < p.peakCount/4 {
+		p.byID = maps.Collect(maps.All(p.byID))
+		p.peakCount = count
+	}
+}
+
+// computeAnswerLength returns the length of the events that a successful request causes.
+func computeAnswerLength(request *wire.Request) int {
+	lockLength := grantLength
+	if request.Flags&wire.FlagReportQueued != 0 {
+		lockLength += queuedEventLength
+	}
+	if request.Type == wire.RequestConvert {
+		return grantedEventLength + lockLength + len(resource.Value{})
+	}
+	if request.Flags&wire.FlagValue != 0 {
+		lockLength += len(resource.Value{})
+	}
+	length := grantedEventLength
+	for _, mode := range request.Modes {
+		if mode != resource.NoMode {
+			length += lockLength
+		}
+	}
+	return length
+}
+
+// compactRequests runs with each lease renewal, which visits every client anyway.
+func (c *client) compactRequests() {
+	c.pending.compact()
+	c.updateCharges()
+}
