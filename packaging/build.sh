@@ -36,8 +36,9 @@ run_host_go() {
 }
 
 # `run` needs cgo to pass ignored signals on. Go leaves it out of a cross build unless CC and CGO_ENABLED are set.
-GOOS=linux go build -trimpath -tags netgo,osusergo -ldflags "-s -w -extldflags=-static -X main.version=$VERSION" \
-	-o "$STAGE/loftlock" ./cmd/loftlock
+build=(go build -trimpath -ldflags "-s -w -extldflags=-static -X main.version=$VERSION")
+GOOS=linux "${build[@]}" -tags netgo,osusergo,packaged -o "$STAGE/loftlock" ./cmd/loftlock
+GOOS=linux "${build[@]}" -tags netgo,osusergo -o "$STAGE/loftlock-lab" ./cmd/loftlock
 
 run_host_go build -trimpath -tags manual,netgo,osusergo -o "$STAGE/generator" ./cmd/loftlock
 for shell in bash fish zsh; do

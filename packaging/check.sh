@@ -16,6 +16,7 @@ check_installation() {
 	grep -q 'alert:' "$root"/usr/share/loftlock/prometheus/*.yml
 	# Only a static binary runs in a root directory without libraries.
 	chroot "$root" /usr/bin/loftlock --version | grep -F "$1"
+	"$root/usr/bin/loftlock" cluster up --help | grep -F -- --nodes
 	[[ -x $root/sbin/mount.fuse.loftlock ]]
 	chroot "$root" /usr/bin/loftlock mount-helper /a /b -f -n -o rw -t fuse.loftlock
 

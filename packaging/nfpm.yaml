@@ -30,6 +30,7 @@ scripts:
 
 contents:
   - {src: "${STAGE}/loftlock", dst: /usr/bin/loftlock, expand: true}
+  - {src: "${STAGE}/loftlock-lab", dst: /usr/lib/loftlock/loftlock-lab, expand: true}
   - {dst: /etc/loftlock, type: dir}
   - {src: packaging/prometheus/alerts.yml, dst: /usr/share/loftlock/prometheus/}
   - {src: README.md, dst: /usr/share/doc/loftlock/}
@@ -46,6 +47,7 @@ contents:
   - {packager: rpm, src: packaging/systemd/*, dst: /usr/lib/systemd/system/}
   - {packager: rpm, src: packaging/mount-helper.sh, dst: /usr/sbin/mount.fuse.loftlock}
   # rpm removes only the directories that a package lists.
+  - {packager: rpm, dst: /usr/lib/loftlock, type: dir}
   - {packager: rpm, dst: /usr/share/loftlock, type: dir}
   - {packager: rpm, dst: /usr/share/loftlock/prometheus, type: dir}
   - {packager: rpm, dst: /usr/share/doc/loftlock, type: dir}

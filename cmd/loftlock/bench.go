@@ -1,3 +1,5 @@
+//go:build !packaged
+
 package main
 
 import (
