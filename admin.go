@@ -137,3 +137,19 @@ func (c *Client) callAdmin(ctx context.Context, command wire.AdminRequest, answe
 	}
 	return nil
 }
+
+// DrainNode is [Client.Drain] for any member of the cluster.
+func (c *Client) DrainNode(ctx context.Context, node uint32) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminDrainNode, Node: node}, nil)
+}
+
+// CancelNodeDrain is [Client.CancelDrain] for any member of the cluster.
+func (c *Client) CancelNodeDrain(ctx context.Context, node uint32) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminDrainNode, Action: wire.DrainCancel, Node: node}, nil)
+}
+
+// GetMemberStatus is [Client.GetNodeStatus] for any member of the cluster. It asks only that member.
+func (c *Client) GetMemberStatus(ctx context.Context, node uint32) (status NodeStatus, err error) {
+	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminMember, Node: node}, &status)
+	return status, err
+}

@@ -69,9 +69,9 @@ func TestStalledConnectionsTakeASmallPartOfTheCap(t *testing.T) {
 			requireNoError(t, err)
 			requireNoError(t, reservation.Close())
 			addresses := map[string]string{"metrics": reservation.Addr().String()}
-			cluster := startCluster(t, localcluster.Options{
-				NodeCount: 1, Binary: *daemonBinary, Settings: map[string]any{"metrics.listen": addresses["metrics"]},
-			})
+			cluster := startCluster(t, selectBinary(localcluster.Options{
+				NodeCount: 1, Settings: map[string]any{"metrics.listen": addresses["metrics"]},
+			}))
 			addresses["socket"], addresses["peers"] = cluster.GetSocketPath(1), cluster.GetListenAddress(1)
 			checkService := func() {
 				cluster.unlock(cluster.lock(1, newResource(strings.Repeat("n", 4000)), loftlock.EX))

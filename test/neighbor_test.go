@@ -142,7 +142,7 @@ func reportWaits(b *testing.B, name string, waits []time.Duration) (p99 float64)
 func BenchmarkNeighbor(b *testing.B) {
 	for _, scanners := range []struct{ count, depth int }{{16, 16384}, {16, 256}, {16, 24}, {1, 16384}} {
 		b.Run(fmt.Sprintf("scanners=%d/depth=%d", scanners.count, scanners.depth), func(b *testing.B) {
-			cluster := clustertest.Start(b, localcluster.Options{NodeCount: 4, MemoryCap: 256 << 20, Binary: *daemonBinary})
+			cluster := clustertest.Start(b, selectBinary(localcluster.Options{NodeCount: 4, MemoryCap: 256 << 20}))
 			neighbor := clustertest.Dial(b, cluster, 1)
 			toggleScanners := startScanners(b, cluster.GetSocketPath(1), scanners.count, scanners.depth)
 			var quietWaits, busyWaits []time.Duration

@@ -38,6 +38,12 @@ const (
 	maxUnansweredCount = 256
 )
 
+// selectBinary applies -daemon-binary to options.
+func selectBinary(options localcluster.Options) localcluster.Options {
+	options.Binary, options.IsOtherVersion = *daemonBinary, *daemonBinary != ""
+	return options
+}
+
 // loadPhase is an interval in which every node gets lockRate requests per second.
 type loadPhase struct {
 	end      time.Time
@@ -160,7 +166,7 @@ func TestVaryingLoadSuspendsNoNode(t *testing.T) {
 		"one_core": {0, 1}, "two_cores": {1, 2}, "all_cores": {0, runtime.NumCPU()},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, localcluster.Options{NodeCount: *varyingNodeCount, Binary: *daemonBinary})
+			cluster := startCluster(t, selectBinary(localcluster.Options{NodeCount: *varyingNodeCount}))
 			if voters := cluster.listVoters(1); len(voters) == *varyingNodeCount {
 				t.Fatalf("all nodes are voters: raise -varying.nodes above %d", len(voters))
 			}

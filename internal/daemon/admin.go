@@ -29,7 +29,9 @@ const (
 )
 
 var (
-	operatorCommands = []string{wire.AdminDrain, wire.AdminFenceAck, wire.AdminRemaster, wire.AdminRemoveVoter}
+	operatorCommands = []string{
+		wire.AdminDrain, wire.AdminDrainNode, wire.AdminFenceAck, wire.AdminRemaster, wire.AdminRemoveVoter,
+	}
 
 	errNotOperator = errors.New("this command needs root, the daemon's user or a member of socket.operator_group")
 	errNotJoined   = errors.New("the node has not joined the cluster")
@@ -141,17 +143,18 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 	case wire.AdminStatus:
 		d.requestClusterStatus(call)
 	case wire.AdminNode:
-		call.finishAsync(func(context.Context) (any, error) { return d.GetNodeStatus() })
+		d.requestNodeStatus(call, d.config.Node)
+	case wire.AdminMember:
+		d.requestNodeStatus(call, request.Node)
 	case wire.AdminLocks:
 		d.dumpLocks(call, &request)
 	case wire.AdminWatch:
 		c.isWatching = true
 		call.finishEmpty(nil)
 	case wire.AdminDrain:
-		// A drain can take hours, during which it must not keep other calls waiting.
-		d.buffers.adminBytes -= call.chargedBytes
-		call.chargedBytes = 0
-		d.handleDrainRequest(call, request.Action)
+		d.requestDrain(call, d.config.Node, request.Action)
+	case wire.AdminDrainNode:
+		d.requestDrain(call, request.Node, request.Action)
 	case wire.AdminFenceAck:
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			return struct{}{}, d.runner.AcknowledgeFence(ctx, request.Node)

@@ -223,7 +223,7 @@ func (d *Daemon) openResources() (err error) {
 	d.transport.Serve(map[transport.Channel]transport.Handler{
 		transport.ChannelLock:       d.mesh.HandleConnection,
 		transport.ChannelMembership: d.serveMembership,
-		transport.ChannelAdmin:      d.serveStatusQueries,
+		transport.ChannelAdmin:      d.serveAdminQueries,
 	})
 	serveMetrics()
 	return nil

@@ -12,7 +12,7 @@ import (
 )
 
 // On the admin channel a query is the byte statusQuery, and its answer is a
-// NodeStatus in JSON.
+// NodeStatus in JSON. remote.go has the other query.
 const (
 	statusQuery           = 's'
 	maxStatusAnswerLength = 1 << 20
@@ -88,13 +88,18 @@ func (p *statusPool) closeConnections() {
 	p.idleTimer.Stop()
 }
 
-// serveStatusQueries is the handler of the admin channel.
-func (d *Daemon) serveStatusQueries(ctx context.Context, conn *transport.Conn) {
+// serveAdminQueries is the handler of the admin channel.
+func (d *Daemon) serveAdminQueries(ctx context.Context, conn *transport.Conn) {
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	stopClosing := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	defer stopClosing()
 	for conn.SetDeadline(time.Now().Add(2*statusIdleTimeout)) == nil {
 		var query [1]byte
-		if _, err := io.ReadFull(conn, query[:]); err != nil || query[0] != statusQuery {
+		_, err := io.ReadFull(conn, query[:])
+		if query[0] == drainQuery && stopClosing() {
+			d.serveRemoteDrain(conn)
+		}
+		if err != nil || query[0] != statusQuery {
 			return
 		}
 		status, err := d.GetNodeStatus()

@@ -14,6 +14,8 @@ const (
 	AdminRemaster = "remaster"  // Action, Lockspace, Name, Node
 
 	AdminRemoveVoter = "remove-voter" // Node; an operator command
+	AdminDrainNode   = "drain-node"   // Action, Node; an operator command
+	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
 )
 
 // DrainCancel is the action of an AdminDrain that ends a drain.

@@ -97,3 +97,10 @@ groups:
         annotations:
           summary: Groups keep changing masters.
           description: "`loftlock status` shows the triggers, and `loftlock remaster pause` stops the policy."
+
+      - alert: LoftlockWaiterStuck
+        expr: loftlock_longest_wait_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "A request on {{ $labels.instance }} has waited for {{ $value | humanizeDuration }}."
+          description: "loftlock_longest_wait_pid is the waiting process, and `loftlock locks PATH` shows the holders."
