@@ -29,6 +29,7 @@ check_installation() {
 	done
 
 	# systemd-analyze only warns about an unknown key, so any output is a failure.
+	install -D /dev/null "$root/bin/sh" # ExecReload names it.
 	printf '[Unit]\n' >"$root/lib/systemd/system/sysinit.target"
 	warnings=$(systemd-analyze verify --root "$root" --man=no loftlock{,-shutdown,-shutdown@shows}.service 2>&1) ||
 		warnings+=" (failed)"

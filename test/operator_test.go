@@ -3,7 +3,9 @@ package test
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -50,4 +52,25 @@ func TestDrainOfAnotherNodeFailsIfThatNodeDies(t *testing.T) {
 	cluster.require(cluster.PauseNode(4))
 	requireContains(t, fmt.Sprint(receive(t, result)), "node 4: it was removed without confirming the drain")
 	cluster.require(cluster.KillNode(4))
+}
+
+func TestHangupReloadsTheConfiguration(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{NodeCount: 3, MemoryCap: 2 << 20})
+	path := cluster.GetConfigPath(1)
+	original, err := os.ReadFile(path)
+	requireNoError(t, err)
+	reload := func(key, value, expectedLog string) {
+		t.Helper()
+		changed := regexp.MustCompile(key+" = .*").ReplaceAllLiteral(original, []byte(key+" = "+value))
+		requireNoError(t, os.WriteFile(path, changed, 0o644))
+		requireNoError(t, syscall.Kill(cluster.GetPID(1), syscall.SIGHUP))
+		cluster.waitUntil("the log has "+expectedLog, func() bool {
+			log, _ := os.ReadFile(cluster.GetLogPath(1))
+			return regexp.MustCompile(expectedLog).Match(log)
+		})
+	}
+	lock := cluster.lock(1, newResource("held"), loftlock.EX)
+	reload("memory_cap", `"much"`, `cannot reload the configuration.*much`)
+	reload("max_connections", "99", `need a restart.* keys=socket.max_connections\n`)
+	cluster.requireRetained(lock, newResource("held"), 2)
 }

@@ -36,7 +36,7 @@ func newBenchServeCommand() *cobra.Command {
 				return err
 			}
 			settings.Remastering.Variant = variant
-			return serveDaemon(settings, daemon.NewLogger(command.ErrOrStderr(), settings.Log))
+			return serveDaemon(configPath, settings, daemon.NewLogger(command.ErrOrStderr(), settings.Log))
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")

@@ -30,6 +30,8 @@ func newServeCommand() *cobra.Command {
 		Short: "Run this machine's daemon",
 		Long: `Run this machine's daemon in the foreground. It logs to standard error.
 
+SIGHUP reads the configuration again and logs the keys that need a restart.
+
 SIGTERM or SIGINT drains the node: it refuses new locks, waits up to
 drain_timeout for the clients to release theirs, and leaves the cluster.
 The exit status is nonzero if the node was declared dead, or had to stop while a
@@ -44,7 +46,7 @@ client held a lock.`,
 			if isCheck {
 				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(command.Context(), settings, logger))
 			}
-			return serveDaemon(settings, logger)
+			return serveDaemon(configPath, settings, logger)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
@@ -66,15 +68,17 @@ func protectProcess(settings *config.Config, logger *slog.Logger) {
 	}
 }
 
-func serveDaemon(settings *config.Config, logger *slog.Logger) error {
+func serveDaemon(configPath string, settings *config.Config, logger *slog.Logger) error {
 	eventloop.DedicateProcess()
 	if settings.ShortTimeSlice {
 		eventloop.ShortenTimeSlice()
 	}
 	protectProcess(settings, logger)
-	// A closed terminal or log pipe must not kill the daemon, which would get the
+	// A closed log pipe must not kill the daemon, which would get the
 	// machine fenced. Unlike signal.Ignore, this is not inherited by fence agents.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 
@@ -82,6 +86,11 @@ func serveDaemon(settings *config.Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	go func() { // Reading the file can block, which must not delay a shutdown.
+		for range reloads {
+			node.Reload(func() (*config.Config, error) { return config.Load(configPath) })
+		}
+	}()
 	notifySystemd := func(state string) {
 		if _, err := systemd.SdNotify(false, state); err != nil {
 			logger.Warn("cannot notify systemd", "state", state, "error", err)
