@@ -79,6 +79,8 @@ func (c *client) canHandle(request *wire.Request) bool {
 		}
 		c.resumeLength = c.deferred.frames.Len() / 2
 		return false
+	case wire.RequestUnlock, wire.RequestDowngrade:
+		return !c.hasSession || c.daemon.engine.CanHandle(request)
 	}
 	return true
 }

@@ -10,7 +10,7 @@ const (
 )
 
 // pressureSource is the part of the engine that a throttle uses.
-type pressureSource interface{ IsMakingRoom() bool }
+type pressureSource interface{ NeedsBackpressure() bool }
 
 // throttle defers a pipelining client's lock requests while a node is about to
 // refuse locks and is shedding groups. A short delay serves the client better
@@ -19,13 +19,13 @@ type throttle struct{ deadline time.Duration }
 
 // recordTurn takes the number of lock requests that one turn has passed to the engine.
 func (t *throttle) recordTurn(source pressureSource, now time.Duration, lockCount int) {
-	if lockCount >= minThrottledCount && now >= t.deadline && source.IsMakingRoom() {
+	if lockCount >= minThrottledCount && now >= t.deadline && source.NeedsBackpressure() {
 		t.deadline = now + maxThrottleTime
 	}
 }
 
 func (t *throttle) isActive(source pressureSource, now time.Duration) bool {
-	if now < t.deadline && !source.IsMakingRoom() {
+	if now < t.deadline && !source.NeedsBackpressure() {
 		t.deadline = 0
 	}
 	return now < t.deadline

@@ -8,7 +8,7 @@ import (
 // fakePressure is a node that sheds groups until endTime.
 type fakePressure struct{ now, endTime time.Duration }
 
-func (f *fakePressure) IsMakingRoom() bool { return f.now < f.endTime }
+func (f *fakePressure) NeedsBackpressure() bool { return f.now < f.endTime }
 
 func TestThrottlePausesABurstWhileTheNodeSheds(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -21,7 +21,7 @@ func TestDeathOfHeavyMasterOverloadsOnlyNaivePlacement(t *testing.T) {
 			c := newShardedTestCluster(t, nodeCount, nodeCount, capBytes, placement.Options{Disabled: true, Variant: experiment.Variant{Baseline: baseline}})
 			c.ignoresCap = true
 			heavyMaster, fileCount := c.engines[nodeCount-1], 0
-			for ; heavyMaster.getUsedBytes() < fillBytes; fileCount += 100 {
+			for ; heavyMaster.node.Memory.GetUsedBytes() < fillBytes; fileCount += 100 {
 				heavyMaster.Remaster(wire.RemasterMove, nil, formatName(fileCount), nodeCount, func(error) {})
 				c.exchange()
 				for index := range 200 {
@@ -35,16 +35,16 @@ func TestDeathOfHeavyMasterOverloadsOnlyNaivePlacement(t *testing.T) {
 			next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
 			c.stalled, c.engines = heavyMaster, c.engines[:nodeCount-1]
 			for _, survivor := range c.engines {
-				survivor.SetExternalBytes(fillBytes - survivor.getUsedBytes())
+				survivor.SetExternalBytes(fillBytes - survivor.node.Memory.GetUsedBytes())
 				survivor.ApplyView(&next)
 			}
 			c.advanceTime(time.Second)
 
 			var peakBytes, resourceCount int64
 			for _, survivor := range c.engines {
-				peakBytes, resourceCount = max(peakBytes, survivor.memory.peakBytes), resourceCount+survivor.GetLoadReport().MasteredResources
+				peakBytes, resourceCount = max(peakBytes, survivor.node.Memory.PeakBytes), resourceCount+survivor.GetLoadReport().MasteredResources
 			}
-			admissionBytes := c.engines[0].memory.watermarks.Admission
+			admissionBytes := c.engines[0].node.Memory.Watermarks.Admission
 			if baseline == "" && peakBytes > admissionBytes || baseline != "" && peakBytes <= capBytes || resourceCount != int64(fileCount) {
 				t.Errorf("%d of %d resources are rebuilt, with a peak of %d bytes; the admission watermark is %d and the cap %d",
 					resourceCount, fileCount, peakBytes, admissionBytes, capBytes)

@@ -1,101 +1,91 @@
 package engine
 
 import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// handlers maps each message type to the method that processes it. A handler
-// may change the message and send it on.
-var handlers = [...]func(*Engine, view.MemberID, *wire.Message){
-	// master.go
-	wire.MessageAcquire:     (*Engine).handleAcquire,
-	wire.MessageUpdate:      (*Engine).handleUpdate,
-	wire.MessageRelease:     (*Engine).handleUpdate,
-	wire.MessageAcknowledge: (*Engine).handleAcknowledge,
-	wire.MessageForward:     (*Engine).handleForward,
-	wire.MessageCreate:      (*Engine).handleCreate,
-	// answer.go
-	wire.MessageAnswer:   (*Engine).handleAnswer,
-	wire.MessageGranted:  (*Engine).handleGranted,
-	wire.MessageTicket:   (*Engine).handleTicket,
-	wire.MessageBlocking: (*Engine).handleBlocking,
-	wire.MessageValue:    (*Engine).handleValue,
-	wire.MessageUpdated:  (*Engine).handleConfirmation,
-	wire.MessageReleased: (*Engine).handleConfirmation,
-	// locate.go
-	wire.MessageNotMaster:  (*Engine).handleNotMaster,
-	wire.MessageMastered:   (*Engine).handleMastered,
-	wire.MessageRebuilt:    (*Engine).handleRebuilt,
-	wire.MessageLocated:    (*Engine).handleLocated,
-	wire.MessageRetry:      (*Engine).handleRetry,
-	wire.MessageUnmastered: (*Engine).handleUnmastered,
-	// directory.go
-	wire.MessageLookup:  (*Engine).handleLookup,
-	wire.MessageDecline: (*Engine).handleDecline,
-	wire.MessageRemove:  (*Engine).handleRemove,
-	wire.MessageCommit:  (*Engine).handleCommit,
-	// migration.go
-	wire.MessageOffer:        (*Engine).handleOffer,
-	wire.MessageAccept:       (*Engine).handleAccept,
-	wire.MessageTransferEnd:  (*Engine).handleTransferEnd,
-	wire.MessageCommitResult: (*Engine).handleCommitResult,
-	wire.MessageMigrationEnd: (*Engine).handleMigrationEnd,
-	wire.MessageAbort:        (*Engine).handleAbort,
-	// transition.go
-	wire.MessageEntries: (*Engine).handleEntries,
-	// barrier.go
-	wire.MessageArrived: (*Engine).handleArrived,
-	wire.MessageReached: (*Engine).handleReached,
-	wire.MessageFlush:   (*Engine).handleFlush,
-	// survey.go, orphans.go, gather.go and assign.go
-	wire.MessageSurveyRequest: (*Engine).handleSurveyRequest,
-	wire.MessageReport:        (*Engine).handleReport,
-	wire.MessageHolding:       (*Engine).handleHolding,
-	wire.MessageAssignResult:  (*Engine).handleAssignResult,
-	// rebuild.go and collect.go
-	wire.MessageAssign:     (*Engine).handleAssign,
-	wire.MessageCollect:    (*Engine).handleCollect,
-	wire.MessageCollectEnd: (*Engine).handleCollectEnd,
-	// query.go and query_serve.go
-	wire.MessageQuery:       (*Engine).handleQuery,
-	wire.MessageQueryMaster: (*Engine).handleQueryMaster,
-	wire.MessageQueryEntry:  (*Engine).handleQueryEntry,
-	wire.MessageQueryEnd:    (*Engine).handleQueryEnd,
-	wire.MessageDescribe:    (*Engine).handleDescribe,
-	wire.MessageDescription: (*Engine).handleDescription,
-	// policy.go, shedding.go and quota.go
-	wire.MessageLoad:    (*Engine).handleLoad,
-	wire.MessageSolicit: (*Engine).handleSolicit,
-	wire.MessageBorrow:  (*Engine).handleBorrow,
-	wire.MessageLend:    (*Engine).handleLend,
-	// deadlock.go
-	wire.MessageProbeWaiter: (*Engine).handleProbeWaiter,
-	wire.MessageProbeHolder: (*Engine).handleProbeHolder,
+// This file carries peers' bytes in and out.
+
+// Receive processes bytes from the connection to a peer. After an error the caller closes the connection.
+func (e *Engine) Receive(id view.MemberID, data []byte) error {
+	e.startForegroundStep()
+	return e.node.Network.Receive(id, data)
 }
 
-// dispatchAll processes messages in batches. A batch is decoded first, so that
-// the cache misses for its groups can overlap.
-func (e *Engine) dispatchAll(sender view.MemberID, messages []byte) (err error) {
-	batch, reader := &e.peers.received, wire.NewReader(messages)
-	for reader.Len() > 0 && err == nil {
-		count := 0
-		for ; count < len(batch) && reader.Len() > 0; count++ {
-			if err = batch[count].Decode(&reader); err != nil {
-				break
+// TakeReadyPeers returns the peers that have new output. The result is valid until the next call.
+func (e *Engine) TakeReadyPeers() []view.MemberID { return e.node.Network.TakeReadyPeers() }
+
+// ReadOutput copies the next bytes for the connection to a peer into buffer,
+// which must hold at least 8 bytes, and returns their number.
+func (e *Engine) ReadOutput(id view.MemberID, buffer []byte) int {
+	return e.node.Network.ReadOutput(id, buffer)
+}
+
+// HasOutput reports whether a peer has messages that it has not acknowledged.
+func (e *Engine) HasOutput(id view.MemberID) bool { return e.node.Network.HasOutput(id) }
+
+// ResetConnection starts a new connection to a peer. From then on the caller passes only that connection's bytes.
+func (e *Engine) ResetConnection(id view.MemberID) { e.node.Network.ResetConnection(id) }
+
+// dispatch routes messages to their handlers, in batches whose cache misses overlap.
+func (e *Engine) dispatch(sender view.MemberID, messages []byte) error {
+	for len(messages) > 0 {
+		batch := e.batch[:0]
+		for len(batch) < cap(batch) && len(messages) > 0 {
+			message, rest, err := peer.Split(messages)
+			if err != nil {
+				return err
+			}
+			batch, messages = append(batch, message), rest
+		}
+		if e.node.Groups.ShouldPrefetch(len(batch)) {
+			e.prefetchMessages(sender, batch)
+		}
+		for _, message := range batch {
+			if err := e.node.Router.Route(sender, message); err != nil {
+				return err
 			}
 		}
-		e.dispatchBatch(sender, batch[:count])
 	}
-	return err
+	return nil
 }
 
-func (e *Engine) dispatchBatch(sender view.MemberID, messages []wire.Message) {
-	if e.shouldPrefetch(len(messages)) {
-		e.prefetchMessages(sender, messages)
+// prefetchedParts gives the parts of its group that a message's handler reads, for the types that come in bursts.
+var prefetchedParts = [peer.TypeCount]store.Parts{
+	peer.TypeLookup:       store.PartKey | store.PartEntry,
+	peer.TypeReport:       store.PartKey | store.PartEntry,
+	peer.TypeCollect:      store.PartLocks,
+	peer.TypeEntries:      store.PartCopy,
+	peer.TypeCollectEnd:   store.PartCopy,
+	peer.TypeRebuilt:      store.PartLocation,
+	peer.TypeAssignResult: store.PartEntry,
+}
+
+func (e *Engine) prefetchMessages(sender view.MemberID, batch []peer.Encoded) {
+	var parts store.Parts
+	hashes := make([]uint32, 0, store.BatchLength)
+	locks := make([]arena.Cell, 0, store.BatchLength)
+	requests := make([]*peer.Encoded, 0, store.BatchLength)
+	for index := range batch {
+		switch message := &batch[index]; message.Type {
+		case peer.TypeAcquire, peer.TypeRelease, peer.TypeUpdate:
+			requests = append(requests, message)
+		case peer.TypeAnswer, peer.TypeReleased, peer.TypeUpdated:
+			if sender != e.node.Self { // else the request has just read the same records
+				_, lockID, _ := message.Peek()
+				locks = e.requester.AppendLockID(locks, lockID)
+			}
+		default:
+			if messageParts := prefetchedParts[message.Type]; messageParts != 0 {
+				hash, _, _ := message.Peek()
+				hashes, parts = append(hashes, hash), parts|messageParts
+			}
+		}
 	}
-	for index := range messages {
-		message := &messages[index]
-		handlers[message.Type](e, sender, message)
-	}
+	e.requester.PrefetchLocks(locks)
+	e.master.PrefetchLocks(sender, requests)
+	e.node.Groups.Prefetch(hashes, parts)
 }

@@ -1,27 +1,27 @@
-// Package engine is the lock protocol of one node: requester, master and
-// directory, migration and recovery. It is a deterministic state machine. Its
-// caller supplies time, views, client requests and peer bytes, and carries away
-// events and peer bytes. An Engine is not safe for concurrent use.
+// Package engine is the lock protocol of one node. It is a deterministic state machine: its caller supplies time,
+// views, client requests and peer bytes, and carries away events and peer bytes. It is not safe for concurrent use.
 //
-// docs/architecture.md follows a request, a migration and a recovery through
-// these files.
+// This package only dispatches input and schedules work. The three roles are in requester, master and directory, and
+// talk to each other only by messages, also within a node. docs/architecture.md follows a request through them.
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
-	"math/rand/v2"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/deadlock"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/directory"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/query"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/rebalance"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/recovery"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/requester"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
 // MinCapBytes and MaxCapBytes bound Config.CapBytes.
@@ -30,85 +30,32 @@ const (
 	MaxCapBytes = 128 << 30
 )
 
-// SessionID identifies one client connection. It is never zero.
-type SessionID uint16
+// InputBatchLength is the most requests that PrefetchRequests takes.
+const InputBatchLength = store.BatchLength
 
-// Output receives what the engine has for its clients. Its methods must not call the engine.
-type Output interface {
-	// DeliverEvent passes an event that is valid only during the call.
-	DeliverEvent(SessionID, *wire.Event)
-	// CloseSession reports a protocol violation. The caller must end the
-	// connection and then call Engine.CloseSession.
-	CloseSession(session SessionID, reason error)
-}
-
-// Config holds the settings of an Engine.
-type Config struct {
-	Self     view.MemberID
-	CapBytes int64
-	// Seed determines every random choice.
-	Seed uint64
-	// FailureTimeout is how long a peer may acknowledge nothing before it is reported as unreachable.
-	FailureTimeout time.Duration
-	// DeadlockTimeout is how long a request with an owner waits before a search
-	// for a deadlock. Zero disables the search.
-	DeadlockTimeout time.Duration
-	Policy          placement.Options
-	// SliceLength is the work of one background step, in units of about one cache miss. Zero
-	// selects the default. A simulation shortens it, so that other events interrupt small tasks too.
-	SliceLength int
-}
+type (
+	// Config holds the settings of an Engine.
+	Config = node.Config
+	// SessionID identifies one client connection. It is never zero.
+	SessionID = requester.SessionID
+	// Output receives what the engine has for its clients.
+	Output = requester.Output
+)
 
 // Engine is the lock state and protocol of one incarnation of one node.
 type Engine struct {
-	config Config
-	output Output
-	random *rand.Rand
-	view   *view.View
+	node       *node.Node
+	requester  *requester.Requester
+	master     *master.Master
+	directory  *directory.Directory
+	recovery   *recovery.Recovery
+	rebalancer *rebalance.Rebalancer
+	deadlocks  *deadlock.Detector
+	queries    *query.Service
 
-	now           time.Duration
-	startedAt     time.Duration
-	leaseDeadline time.Duration
-	// leasedSince is the start of the present unbroken lease.
-	leasedSince time.Duration
-	// links holds the Lamport clock, which every frame carries.
-	links link.Node
-
-	cells       *arena.Arena
-	groups      *arena.Index
-	requests    *arena.Index
-	attachments arena.Attachments
-	table       *locktable.Table
-
-	memory    memoryState
-	peers     peerTable
-	sessions  sessionTable
-	directory directoryState
-	survey    surveyState
-	barrier   barrierState
-	policy    policyState
-	sweep     sweepState
-	cohorts   cohortState
-	deadlock  deadlockState
-	timers    timerHeap
-	// transitions holds the migration or rebuild of each master record that has one.
-	transitions   map[arena.Cell]*transition
-	queries       []*query
-	purge         purgeState
-	lastTaskIndex int // in recoveryTasks
-	counters      counters
-
-	lastToken          uint32
-	nextHousekeepingAt time.Duration
-
-	// Scratch space that keeps the request path free of allocations.
-	event       wire.Event
-	keyBuffer   []byte
-	entryWriter wire.EntryWriter
-	values      [resource.KindCount]resource.Value
-	groupBuffer []arena.Cell
-	cellBuffer  []arena.Cell
-	prefetch    prefetchState
+	scheduler
+	firstCapBytes int64
+	batch         [store.BatchLength]peer.Encoded
 }
 
 // New returns the engine of config.Self, which must be a member of firstView.
@@ -119,155 +66,100 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 	if firstView.FindMember(config.Self) == nil {
 		return nil, fmt.Errorf("member %d is not in the view of epoch %d", config.Self, firstView.Epoch)
 	}
-	config.SliceLength = cmp.Or(config.SliceLength, defaultSliceLength)
-	e := &Engine{
-		config:      config,
-		output:      output,
-		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		view:        &view.View{Shards: make([]view.Shard, len(firstView.Shards))},
-		now:         now,
-		startedAt:   now,
-		transitions: make(map[arena.Cell]*transition),
-	}
-	e.policy.loads = placement.NewLoads(e.random)
-	e.policy.Policy = placement.NewPolicy(config.Policy, e.policy.loads)
-	e.peers.local, e.peers.localSpare = &e.peers.localQueues[0], &e.peers.localQueues[1]
-	if err := e.mapMemory(len(firstView.Shards)); err != nil {
+	host, err := node.New(config, len(firstView.Shards), now)
+	if err != nil {
 		return nil, err
 	}
-	e.links.MaxFreeBytes = int(min(config.CapBytes/200, 128<<10))
-	e.directory.shards = make([]shardState, len(firstView.Shards))
-	e.deadlock.owners = make(map[ownerKey]*waitingOwner)
+	e := &Engine{node: host, firstCapBytes: config.CapBytes}
+	if err := e.createRoles(output); err != nil {
+		e.Close()
+		return nil, err
+	}
+	e.createTasks()
 	e.ApplyView(firstView)
 	return e, nil
 }
 
-func (e *Engine) mapMemory(shardCount int) (err error) {
-	recordBytes := placement.ComputeRecordLimit(e.config.CapBytes) * e.policy.GetRebuildOvercommit()
-	if e.cells, err = arena.New(int(recordBytes / cellCost)); err != nil {
+func (e *Engine) createRoles(output Output) error {
+	var errs [2]error
+	e.requester, errs[0] = requester.New(e.node, output)
+	e.master, errs[1] = master.New(e.node)
+	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	var errs [4]error
-	e.groups, errs[0] = arena.NewIndex(e.cells, 1, e.cells.Cap()/5, func(cell arena.Cell) uint32 {
-		return e.getGroup(cell).hash
-	})
-	e.requests, errs[1] = arena.NewIndex(e.cells, 64, e.cells.Cap()/16, e.hashRequestRecord)
-	e.attachments, errs[2] = arena.NewAttachments(e.cells, e.cells.Cap()/16)
-	e.table, errs[3] = locktable.New(e.cells, (*tableListener)(e))
-	if err = errors.Join(errs[:]...); err != nil {
-		e.Close()
-		return err
-	}
-	// Those bits are the shard. A directory's groups share a few values of them, and would share as few buckets.
-	e.groups.SkipLowBits(bits.TrailingZeros(uint(shardCount)))
+	e.directory = directory.New(e.node)
+	e.recovery = recovery.New(e.node, e.requester, e.master, e.directory)
+	e.rebalancer = rebalance.New(e.node, e.master)
+	e.deadlocks = deadlock.New(e.node, e.requester, e.master)
+	e.queries = query.New(e.node, e.requester, e.master, e.directory)
+	peer.Handle(&e.node.Router, e.node.Network.HandleFlush)
+	e.node.Network.Dispatch = e.dispatch
 	return nil
 }
 
 // Close unmaps the engine's memory.
 func (e *Engine) Close() {
-	e.groups.Close()
-	e.requests.Close()
-	e.attachments.Close()
-	if e.table != nil {
-		e.table.Close()
+	if e.requester != nil {
+		e.requester.Close()
 	}
-	e.cells.Close()
+	if e.master != nil {
+		e.master.Close()
+	}
+	e.node.Close()
 }
 
 // SetTime sets the clock. The caller sets it after each wake-up, before any other call.
-func (e *Engine) SetTime(now time.Duration) { e.now = max(e.now, now) }
+func (e *Engine) SetTime(now time.Duration) { e.node.Now = max(e.node.Now, now) }
 
 // SetLease lets the engine grant until deadline.
 func (e *Engine) SetLease(deadline time.Duration) {
-	if e.now >= e.leaseDeadline {
-		e.leasedSince, e.peers.hasDeferredInput = e.now, true
+	if e.node.Now >= e.node.LeaseDeadline {
+		e.node.LeasedSince = e.node.Now
+		e.node.Network.RetryInput()
 	}
-	e.leaseDeadline = deadline
+	e.node.LeaseDeadline = deadline
 }
 
-// Margins of the sequence counter within an epoch.
-const (
-	counterMask = 1<<view.CounterBits - 1
-	// Past counterLimit the node waits for a new epoch. The rest of the range is
-	// for what one input can still cause.
-	counterLimit = counterMask - 1<<29
-)
-
-// canServe reports whether the node may process peer messages, its own
-// included. Every grant is such a message, so a suspended node grants nothing.
-func (e *Engine) canServe() bool {
-	return e.now < e.leaseDeadline && e.links.Clock&counterMask < counterLimit
+// ApplyView moves to a later view that contains the node.
+func (e *Engine) ApplyView(next *view.View) {
+	e.startForegroundStep()
+	e.recovery.ApplyView(next)
+	e.rebalancer.RecordViewChange()
+	e.node.Activity.LastActiveAt, e.nextHousekeepingAt = e.node.Now, e.node.Now
 }
 
-// advanceClock returns the first of count new values of the Lamport clock.
-func (e *Engine) advanceClock(count int) uint64 {
-	first := e.links.Clock + 1
-	e.links.Clock += uint64(count)
-	return first
+// SetCapBytes changes the memory cap, or returns the reason for which that needs a restart.
+func (e *Engine) SetCapBytes(capBytes int64) error {
+	memory, members := &e.node.Memory, e.node.View.Members
+	minBytes := max(MinCapBytes, placement.ComputeMinCap(len(members)))
+	maxBytes := min(node.MaxCapGrowth*e.firstCapBytes, MaxCapBytes)
+	if capBytes < minBytes || capBytes > maxBytes {
+		return fmt.Errorf("a memory cap of %d bytes is outside %d to %d, the range of the running node", capBytes, minBytes, maxBytes)
+	}
+	// Freed memory may stay resident, so the peak is what must fit.
+	if admissionBytes := placement.ComputeWatermarks(capBytes, members).Admission; capBytes < memory.CapBytes &&
+		(memory.PeakBytes > capBytes || !memory.CanAllocate(0, admissionBytes)) {
+		return fmt.Errorf("a memory cap of %d bytes is too low for the %d bytes in use and the peak of %d",
+			capBytes, memory.GetUsedBytes(), memory.PeakBytes)
+	}
+	e.node.SetCapBytes(capBytes)
+	return nil
 }
 
-func getEpoch(stamp uint64) uint32 { return uint32(stamp >> view.CounterBits) }
+// SetExternalBytes charges the caller's own buffers to the cap.
+func (e *Engine) SetExternalBytes(bytes int64) { e.node.Memory.ExternalBytes = bytes }
 
-// allocateToken returns a nonzero number that identifies a lookup, offer or query.
-func (e *Engine) allocateToken() uint32 {
-	if e.lastToken++; e.lastToken == 0 {
-		e.lastToken++
-	}
-	return e.lastToken
+// SetClusterLoad records the coordinator's summary of the load reports.
+func (e *Engine) SetClusterLoad(load view.ClusterLoad) {
+	e.node.Placement.ReceiveSummary(load, e.node.Now)
 }
 
-// Run processes local messages and due timers, and does one bounded slice of
-// background work. The caller runs it after each batch of input, and again at
-// the returned time, which may be the present.
-func (e *Engine) Run() time.Duration {
-	e.resumeInput()
-	e.fireTimers()
-	if e.now >= e.nextHousekeepingAt {
-		e.runHousekeeping()
-	}
-	e.receiveLocalMessages()
-	isBusy := e.releaseClosedSessions()
-	if e.canServe() {
-		e.reactToGrowth()
-	}
-	if e.canServe() && e.hasBackgroundTasks() {
-		e.resumeBlockedGroups()
-		e.runBackground()
-		e.receiveLocalMessages()
-		isBusy = isBusy || e.canServe() && e.hasUnblockedWork()
-	}
-	e.recordPeak()
-	if e.flushBulkOutput(isBusy); isBusy {
-		return e.now
-	}
-	if len(e.timers) > 0 {
-		return min(e.timers[0].deadline, e.nextHousekeepingAt)
-	}
-	return e.nextHousekeepingAt
-}
+// SetPolicyPaused stops or resumes automatic migrations. Draining and operators' moves continue.
+func (e *Engine) SetPolicyPaused(isPaused bool) { e.rebalancer.IsPaused = isPaused }
 
-// Housekeeping runs at the first interval while the node is in use or sheds groups, and else at the second.
-const (
-	busyHousekeepingInterval = 250 * time.Millisecond
-	idleHousekeepingInterval = time.Second
-)
-
-func (e *Engine) runHousekeeping() {
-	e.updateRates()
-	e.checkLinks()
-	e.checkQueries()
-	if e.canServe() {
-		e.resumeAllLookups()
-		e.checkMigrations()
-		e.retrySurvey()
-		e.updatePolicy()
-		e.scheduleSweep()
-	}
-	e.memory.recentRefusals *= 0.8
-	e.cells.Trim(8)
-	e.nextHousekeepingAt = e.now + busyHousekeepingInterval
-	if e.now-e.counters.lastActiveAt > 2*time.Second && e.policy.shedding.Trigger == placement.TriggerNone {
-		e.links.Trim()
-		e.nextHousekeepingAt = e.now + idleHousekeepingInterval
-	}
+// IsDrained reports whether the node is draining, its clients have no lock and every release
+// is confirmed, and it has no group left to hand over.
+func (e *Engine) IsDrained() bool {
+	return e.node.IsDraining && e.requester.Counters.ClientLocks == 0 &&
+		(e.master.Counters.GroupCount == 0 || !e.node.Loads.HasActiveMember())
 }

@@ -3,12 +3,12 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -18,157 +18,9 @@ import (
 
 // These tests cover sizes and internal limits. Package sim has the protocol's races, as scripts.
 
-// testCluster joins engines by memory copies. Each has session 1. By default the first owns the only shard.
-type testCluster struct {
-	t       *testing.T
-	view    view.View
-	engines []*Engine
-	now     time.Duration
-	events  []wire.Event
-	buffer  [16 << 10]byte
-	// stalled, if not nil, neither runs nor receives.
-	stalled *Engine
-	// ignoresCap leaves the check of the peaks to the test.
-	ignoresCap bool
-}
-
-func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placement.Options) *testCluster {
-	t.Helper()
-	return newShardedTestCluster(t, nodeCount, 1, capBytes, policy)
-}
-
-// newShardedTestCluster gives one shard to each of the first shardCount engines.
-func newShardedTestCluster(t *testing.T, nodeCount, shardCount int, capBytes int64, policy placement.Options) *testCluster {
-	t.Helper()
-	c := &testCluster{t: t, now: time.Second}
-	c.view = view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits}
-	for owner := 1; owner <= shardCount; owner++ {
-		c.view.Shards = append(c.view.Shards, view.Shard{Owner: view.MemberID(owner), Epoch: 1})
-	}
-	for node := 1; node <= nodeCount; node++ {
-		c.view.Members = append(c.view.Members, view.Member{ID: view.MemberID(node), Node: uint32(node), CapBytes: capBytes})
-	}
-	for _, member := range c.view.Members {
-		firstView := c.view
-		added, err := New(Config{Self: member.ID, CapBytes: capBytes, FailureTimeout: 6 * time.Second, Policy: policy}, &firstView, c, c.now)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(added.Close)
-		added.SetLease(1000 * time.Hour)
-		if _, err := added.OpenSession(0, ""); err != nil {
-			t.Fatal(err)
-		}
-		c.engines = append(c.engines, added)
-	}
-	c.exchange()
-	return c
-}
-
-// firstNodeMasters keeps every group on the directory node.
-var firstNodeMasters = placement.Options{Variant: experiment.Variant{Baseline: experiment.Hashed}}
-
-func (c *testCluster) DeliverEvent(_ SessionID, event *wire.Event) {
-	c.events = append(c.events, *event)
-}
-
-func (c *testCluster) CloseSession(_ SessionID, reason error) {
-	c.events = append(c.events, wire.Event{Type: wire.EventFatal, Payload: []byte(reason.Error())})
-}
-
-// exchange runs the engines until they are idle, and returns the events since the last call.
-func (c *testCluster) exchange() []wire.Event {
-	for isBusy := true; isBusy; {
-		isBusy = false
-		for _, sender := range c.engines {
-			if sender == c.stalled {
-				continue
-			}
-			sender.SetTime(c.now)
-			isBusy = sender.Run() <= c.now || isBusy
-			for _, id := range sender.TakeReadyPeers() {
-				isBusy = c.transfer(sender, c.engines[id-1]) || isBusy
-			}
-			if peakBytes := sender.memory.peakBytes; peakBytes > sender.config.CapBytes && !c.ignoresCap {
-				c.t.Fatalf("node %d used %d bytes of %d", sender.config.Self, peakBytes, sender.config.CapBytes)
-			}
-		}
-	}
-	events := c.events
-	c.events = c.events[:0]
-	return events
-}
-
-func (c *testCluster) transfer(sender, receiver *Engine) (hasSent bool) {
-	for ; receiver != c.stalled; hasSent = true {
-		length := sender.ReadOutput(receiver.config.Self, c.buffer[:])
-		if length == 0 {
-			break
-		}
-		if err := receiver.Receive(sender.config.Self, c.buffer[:length]); err != nil {
-			c.t.Fatal(err)
-		}
-	}
-	return hasSent
-}
-
-func (c *testCluster) advanceTime(duration time.Duration) (events []wire.Event) {
-	for end := c.now + duration; c.now < end; {
-		c.now += busyHousekeepingInterval
-		events = append(events, c.exchange()...)
-	}
-	return events
-}
-
-func (c *testCluster) lock(nodeIndex, id int, name []byte, mode resource.Mode, flags wire.Flags) {
-	modes := [resource.KindCount]resource.Mode{resource.NoMode, mode, resource.NoMode}
-	c.engines[nodeIndex].HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: uint32(id), Name: name, Modes: modes, Flags: flags})
-}
-
-func (c *testCluster) unlock(nodeIndex int, handle uint32) {
-	c.engines[nodeIndex].HandleRequest(1, &wire.Request{Type: wire.RequestUnlock, Handle: handle})
-}
-
-// expectEvent returns the only event of an exchange, which must have the given type.
-func (c *testCluster) expectEvent(eventType wire.EventType) wire.Event {
-	events := c.exchange()
-	if len(events) != 1 || events[0].Type != eventType {
-		c.t.Helper()
-		c.t.Fatalf("events are %+v, expected one of type %d", slices.Clone(events[:min(len(events), 5)]), eventType)
-	}
-	return events[0]
-}
-
-// fill locks the names that format gives for 0, 1 and so on until one is refused, and returns the handles.
-func (c *testCluster) fill(nodeIndex int, format string) (handles []uint32) {
-	for {
-		c.lock(nodeIndex, 1, fmt.Appendf(nil, format, len(handles)), resource.EX, 0)
-		event := c.exchange()[0]
-		if event.Type != wire.EventGranted {
-			if event.Status != wire.StatusMemoryLimit || event.RetryMilliseconds == 0 {
-				c.t.Fatalf("refusal is %+v", event)
-			}
-			return handles
-		}
-		handles = append(handles, event.Grants[0].Handle)
-	}
-}
-
-func (c *testCluster) expectNoRecords() {
-	c.t.Helper()
-	c.advanceTime(time.Minute)
-	for _, e := range c.engines {
-		if err := e.CheckAccounting(); e != c.stalled && (err != nil || e.cells.Len() != 0) {
-			c.t.Fatalf("node %d keeps %d cells: %v", e.config.Self, e.cells.Len(), err)
-		}
-	}
-}
-
 // Any step that took time in proportion to the queue would keep this test from ending.
 func TestMillionWaiters(t *testing.T) {
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("the race detector would take minutes over one goroutine")
-	}
+	skipUnderRaceDetector(t)
 	const waiterCount = 1_000_000
 	c, name := newTestCluster(t, 2, 2<<30, firstNodeMasters), []byte("name")
 	for id := range waiterCount + 1 {
@@ -205,7 +57,7 @@ func TestNameChurnStrandsNoMemory(t *testing.T) {
 func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 	c := newTestCluster(t, 2, 2<<20, firstNodeMasters)
 	handles, requester := c.fill(1, "%07d"), c.engines[1]
-	requester.SetExternalBytes(requester.memory.watermarks.Rebuild - requester.getUsedBytes())
+	requester.SetExternalBytes(requester.node.Memory.Watermarks.Rebuild - requester.node.Memory.GetUsedBytes())
 	c.stalled = c.engines[0]
 	for _, handle := range handles {
 		c.unlock(1, handle)
@@ -220,7 +72,7 @@ func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
 	handles, requester := c.fill(2, strings.Repeat("long", 250)+"%d/x"), c.engines[2]
-	requester.SetExternalBytes(requester.memory.watermarks.Rebuild - requester.getUsedBytes())
+	requester.SetExternalBytes(requester.node.Memory.Watermarks.Rebuild - requester.node.Memory.GetUsedBytes())
 	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
 	requester.ApplyView(&c.view)
 	c.stalled = c.engines[1]
@@ -237,13 +89,13 @@ func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
 	handles, directory := c.fill(2, strings.Repeat("long", 100)+"%d/x"), c.engines[1]
-	directory.SetExternalBytes(directory.memory.watermarks.Admission)
+	directory.SetExternalBytes(directory.node.Memory.Watermarks.Admission)
 	c.stalled = c.engines[0]
 	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
 	for _, survivor := range c.engines[1:] {
 		survivor.ApplyView(&c.view)
 	}
-	if c.advanceTime(time.Second); !directory.directory.shards[0].wasTooLarge {
+	if c.advanceTime(time.Second); !directory.directory.HasIncompleteShards() || directory.directory.CountUnmastered() == 0 {
 		t.Fatalf("the entries of %d groups fit in the directory", len(handles))
 	}
 	for _, handle := range handles {
@@ -257,7 +109,7 @@ func TestReclaimAsksOncePerPass(t *testing.T) {
 	c.lock(0, 1, []byte("cached"), resource.PR, wire.FlagReclaimable)
 	handle := c.expectEvent(wire.EventGranted).Grants[0].Handle
 	c.fill(0, "%07d")
-	c.now += busyHousekeepingInterval
+	c.now += node.HousekeepingInterval
 	if event := c.expectEvent(wire.EventReclaim); event.Handle != handle {
 		t.Errorf("handle %d is reclaimed, expected %d", event.Handle, handle)
 	}
@@ -265,14 +117,15 @@ func TestReclaimAsksOncePerPass(t *testing.T) {
 
 func TestCounterNeverCarriesIntoEpoch(t *testing.T) {
 	c := newTestCluster(t, 2, MinCapBytes, firstNodeMasters)
+	const counterMask = 1<<view.CounterBits - 1
 	master := c.engines[0]
-	master.links.Clock |= counterMask/2 + 1
+	master.node.Network.Clock |= counterMask/2 + 1
 	c.lock(1, 1, []byte("name"), resource.PR, 0)
 	first := c.expectEvent(wire.EventGranted).Grants[0].Sequence
 	if !master.GetLoadReport().NeedsEpoch {
 		t.Error("the node does not ask for an epoch with half of the counter used")
 	}
-	master.links.Clock = master.links.Clock&^counterMask | counterLimit
+	master.node.Network.Clock = master.node.Network.Clock&^counterMask | node.CounterLimit
 	c.lock(1, 1, []byte("name"), resource.PR, 0)
 	if events := c.advanceTime(time.Second); len(events) != 0 {
 		t.Fatalf("events at the counter's limit: %+v", events)
@@ -281,7 +134,7 @@ func TestCounterNeverCarriesIntoEpoch(t *testing.T) {
 	for _, e := range c.engines {
 		e.ApplyView(&c.view)
 	}
-	if second := c.expectEvent(wire.EventGranted).Grants[0].Sequence; getEpoch(first) != 1 || getEpoch(second) != 2 {
+	if second := c.expectEvent(wire.EventGranted).Grants[0].Sequence; node.GetEpoch(first) != 1 || node.GetEpoch(second) != 2 {
 		t.Errorf("sequence numbers are %#x and %#x", first, second)
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 )
 
 func TestStatisticsListBusiestGroupsInOrder(t *testing.T) {
+	const maxHotGroups, passHousekeepingCount = 8, 16
 	const groupCount = maxHotGroups + 4
 	cluster := newSpeedCluster(t, 1, true)
-	node := cluster.engines[0]
+	tested := cluster.engines[0]
 	for group := range groupCount {
 		for range 100 + 20*group {
 			cluster.lock(1, fmt.Appendf(nil, "/%c/frame.00", 'a'+group))
@@ -17,11 +20,11 @@ func TestStatisticsListBusiestGroupsInOrder(t *testing.T) {
 		}
 	}
 	for range passHousekeepingCount {
-		node.SetTime(node.now + busyHousekeepingInterval + time.Millisecond)
+		tested.SetTime(tested.node.Now + node.HousekeepingInterval + time.Millisecond)
 		cluster.lock(1, []byte("/other"))
 		cluster.exchange()
 	}
-	groups := node.GetStatistics().HotGroups
+	groups := tested.GetStatistics().HotGroups
 	if len(groups) != maxHotGroups {
 		t.Fatalf("the statistics list %d groups: expected %d", len(groups), maxHotGroups)
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -33,9 +35,10 @@ func newSharingCluster(t *testing.T) *testCluster {
 }
 
 // offerByName starts a migration without the source's own bounds, as if each group had another source.
-func (e *Engine) offerByName(name []byte, target view.MemberID, trigger placement.Trigger) {
-	key, _ := e.buildKey(nil, name)
-	e.startMigration(e.getGroup(e.findGroup(hashKey(key), key)).master, target, trigger)
+func (e *Engine) offerByName(name []byte, target view.MemberID, trigger placement.Trigger) bool {
+	key, _ := resource.AppendGroupKey(nil, nil, name, resource.DefaultGroupDigits)
+	cell := e.node.Groups.Get(e.node.Groups.Find(resource.HashKey(key), key)).Copy
+	return e.master.StartMigration(cell, master.Migration{Target: target, Trigger: trigger, Finish: func(master.MigrationResult) {}})
 }
 
 // exchangeOnce carries one message and its answer. The other holders acknowledge nothing.
@@ -50,13 +53,15 @@ func TestAnnouncementsOfTargetStayUnderCap(t *testing.T) {
 	c := newSharingCluster(t)
 	source, target := c.engines[0], c.engines[1]
 	for index := range sharedGroupCount {
-		source.offerByName(formatLongName(index), 2, placement.TriggerOperator)
+		for !source.offerByName(formatLongName(index), 2, placement.TriggerOperator) {
+			c.exchangeOnce(source, target) // which returns the link's credit
+		}
 	}
 	for range 10 {
 		c.exchangeOnce(source, target)
 	}
-	if peakBytes := target.memory.peakBytes; peakBytes > target.config.CapBytes || target.counters.masteredGroups == 0 {
-		t.Errorf("node 2 used %d bytes of %d, and masters %d groups", peakBytes, target.config.CapBytes, target.counters.masteredGroups)
+	if peakBytes := target.node.Memory.PeakBytes; peakBytes > target.node.CapBytes || target.master.Counters.GroupCount == 0 {
+		t.Errorf("node 2 used %d bytes of %d, and masters %d groups", peakBytes, target.node.CapBytes, target.master.Counters.GroupCount)
 	}
 }
 
@@ -71,16 +76,16 @@ func TestAnnouncementsOfAbortingSourceStayUnderCap(t *testing.T) {
 	for _, target := range c.engines[1:5] {
 		c.exchangeOnce(source, target)
 	}
-	if source.policy.outgoingCount == 0 {
+	if source.master.Counters.OutgoingCount == 0 {
 		t.Fatal("no migration has started")
 	}
 	for range 8 {
-		c.now += busyHousekeepingInterval
+		c.now += node.HousekeepingInterval
 		source.SetTime(c.now)
 		source.Run()
 	}
-	if peakBytes := source.memory.peakBytes; peakBytes > source.config.CapBytes {
-		t.Errorf("node 1 used %d bytes of %d", peakBytes, source.config.CapBytes)
+	if peakBytes := source.node.Memory.PeakBytes; peakBytes > source.node.CapBytes {
+		t.Errorf("node 1 used %d bytes of %d", peakBytes, source.node.CapBytes)
 	}
 }
 
@@ -94,7 +99,7 @@ func TestDrainToNearlyFullNodeKeepsValueBlock(t *testing.T) {
 	c.exchange()
 
 	target := c.engines[1]
-	target.SetExternalBytes(target.memory.watermarks.Rebuild - target.getUsedBytes() - 24<<10)
+	target.SetExternalBytes(target.node.Memory.Watermarks.Rebuild - target.node.Memory.GetUsedBytes() - 24<<10)
 	c.engines[0].offerByName(name, 2, placement.TriggerDrain)
 	c.exchange()
 	target.SetExternalBytes(0)

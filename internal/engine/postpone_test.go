@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -27,16 +28,14 @@ func TestWaitingRequestsDoNotPollDuringRecovery(t *testing.T) {
 			next.Epoch, next.Members = 2, c.view.Members[:3]
 			if isShardLost {
 				next.Shards = append(next.Shards[:0:0], next.Shards...)
-				next.Shards[0].Owner, next.Shards[0].Epoch = 3, 2
+				next.Shards[0].Owner, next.Shards[0].Epoch = 1, 2
 			}
 			c.stalled, c.engines = c.engines[3], c.engines[:3]
 			for _, survivor := range c.engines {
 				survivor.ApplyView(&next)
 			}
-			// The barrier waits for a node whose slices do no work.
-			slowNode, requester := c.engines[2], c.engines[1]
-			slowNode.survey.task = taskNone
-
+			requester := c.engines[1]
+			c.stalled = c.engines[2]
 			for index := range groupCount {
 				c.lock(1, index, formatName(index), resource.PR, 0)
 			}
@@ -45,12 +44,12 @@ func TestWaitingRequestsDoNotPollDuringRecovery(t *testing.T) {
 					t.Fatalf("event %+v came before the recovery", events[0])
 				}
 			}
-			if limit := uint64(groupCount * (1 + time.Second/busyHousekeepingInterval)); requester.counters.lookupCount > limit {
-				t.Errorf("%d waiting groups sent %d lookups in a second, expected at most %d", groupCount, requester.counters.lookupCount, limit)
+			if limit := uint64(groupCount * (1 + time.Second/node.HousekeepingInterval)); requester.requester.Counters.LookupCount > limit {
+				t.Errorf("%d waiting groups sent %d lookups in a second, expected at most %d", groupCount, requester.requester.Counters.LookupCount, limit)
 			}
 
 			// No timer is needed from here on.
-			slowNode.survey.task = taskScanEntries
+			c.resume()
 			if events := c.exchange(); len(events) != groupCount {
 				t.Errorf("%d requests were answered at the end of the recovery, expected %d", len(events), groupCount)
 			}

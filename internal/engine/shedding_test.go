@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -27,28 +28,28 @@ func newMasterCluster(t *testing.T, groupCount int) *testCluster {
 	return c
 }
 
-// fillToAdmission charges the node's cap up to roomBytes below its admission watermark.
-func fillToAdmission(e *Engine, roomBytes int64) {
-	e.SetExternalBytes(e.memory.externalBytes + e.memory.watermarks.Admission - roomBytes - e.getUsedBytes())
+// fillToAdmission charges the node's cap up to freeBytes below its admission watermark.
+func fillToAdmission(e *Engine, freeBytes int64) {
+	e.SetExternalBytes(e.node.Memory.ExternalBytes + e.node.Memory.Watermarks.Admission - freeBytes - e.node.Memory.GetUsedBytes())
 }
 
-func TestNodeMakesRoomOnlyWhileGroupsMove(t *testing.T) {
+func TestNodeNeedsBackpressureOnlyWhileGroupsMove(t *testing.T) {
 	for _, isTargetFull := range []bool{false, true} {
 		c := newMasterCluster(t, 4000)
 		source := c.engines[0]
-		if source.IsMakingRoom() {
-			t.Fatal("a node with room makes room")
+		if source.NeedsBackpressure() {
+			t.Fatal("a node with free memory needs backpressure")
 		}
 		if isTargetFull {
 			fillToAdmission(c.engines[1], 0)
 		}
 		fillToAdmission(source, 0)
-		source.updateShedding()
-		c.now += progressTimeout
+		source.rebalancer.RunHousekeeping()
+		c.now += 100 * time.Millisecond
 		c.exchange()
 		// A fast client takes the room again.
-		if fillToAdmission(source, 0); source.IsMakingRoom() == isTargetFull {
-			t.Errorf("IsMakingRoom is %v with isTargetFull %v", source.IsMakingRoom(), isTargetFull)
+		if fillToAdmission(source, 0); source.NeedsBackpressure() == isTargetFull {
+			t.Errorf("NeedsBackpressure is %v with isTargetFull %v", source.NeedsBackpressure(), isTargetFull)
 		}
 	}
 }
@@ -57,13 +58,13 @@ func TestAnswerOfFullMasterSlowsTheRequester(t *testing.T) {
 	c := newMasterCluster(t, 100)
 	master, requester := c.engines[0], c.engines[1]
 	fillToAdmission(master, 4<<10)
-	master.updateShedding()
+	master.rebalancer.RunHousekeeping()
 	c.lock(1, 1, []byte("0/x"), resource.NL, 0)
 	c.transfer(requester, master)
 	c.expectEvent(wire.EventGranted)
-	isSlowed := requester.IsMakingRoom()
-	if c.advanceTime(congestionTime); !isSlowed || requester.IsMakingRoom() {
-		t.Errorf("IsMakingRoom is %v after the answer and %v after congestionTime", isSlowed, requester.IsMakingRoom())
+	isSlowed := requester.NeedsBackpressure()
+	if c.advanceTime(10 * time.Millisecond); !isSlowed || requester.NeedsBackpressure() {
+		t.Errorf("NeedsBackpressure is %v after the answer and %v later", isSlowed, requester.NeedsBackpressure())
 	}
 }
 
@@ -72,7 +73,7 @@ func TestClientThatReleasesReclaimedLocksIsNeverRefused(t *testing.T) {
 	for flags, isRefused := range map[wire.Flags]bool{0: true, wire.FlagReclaimable: false} {
 		c, refusedCount := newTestCluster(t, 2, 1<<20, placement.Options{}), 0
 		for index := range lockCount {
-			c.now += busyHousekeepingInterval / locksPerInterval
+			c.now += node.HousekeepingInterval / locksPerInterval
 			c.lock(1, 1, fmt.Appendf(nil, "%d/x", index), resource.PR, flags)
 			for _, event := range slices.Clone(c.exchange()) {
 				if event.Type == wire.EventReclaim {
@@ -91,17 +92,16 @@ func TestClientThatReleasesReclaimedLocksIsNeverRefused(t *testing.T) {
 func TestIdleNodeStopsSweeping(t *testing.T) {
 	for _, isUnderPressure := range []bool{false, true} {
 		c := newMasterCluster(t, 1000)
-		node := c.engines[0]
-		node.SetPolicyPaused(true)
+		tested := c.engines[0]
+		tested.SetPolicyPaused(true)
 		if isUnderPressure {
-			fillToAdmission(node, 0)
+			fillToAdmission(tested, 0)
 		}
 		c.advanceTime(time.Minute)
-		for range 10 {
-			node.SetTime(node.nextHousekeepingAt)
-			if node.runHousekeeping(); node.canContinueSweep() {
-				t.Fatalf("the sweep runs after an idle minute, with isUnderPressure %v", isUnderPressure)
-			}
+		previousWork := tested.CountWork()
+		c.advanceTime(10 * time.Second)
+		if work := tested.CountWork() - previousWork; work != 0 {
+			t.Fatalf("the node accesses %d records after an idle minute, with isUnderPressure %v", work, isUnderPressure)
 		}
 	}
 }

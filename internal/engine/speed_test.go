@@ -72,7 +72,7 @@ func (c *speedCluster) timeStep(target *Engine, step func()) {
 	start := time.Now()
 	step()
 	if elapsed := time.Since(start); elapsed > 5*time.Microsecond { // an idle daemon would not have run
-		c.busyTimes[target.config.Self-1] += elapsed
+		c.busyTimes[target.node.Self-1] += elapsed
 		c.stepTimes = append(c.stepTimes, elapsed)
 	}
 }
@@ -81,11 +81,11 @@ func (c *speedCluster) exchange() {
 	for isBusy := true; isBusy; {
 		isBusy = false
 		for _, sender := range c.engines {
-			c.timeStep(sender, func() { isBusy = sender.Run() <= sender.now || isBusy })
+			c.timeStep(sender, func() { isBusy = sender.Run() <= sender.node.Now || isBusy })
 			for _, id := range sender.TakeReadyPeers() {
 				for length := sender.ReadOutput(id, c.buffer); length > 0; length = sender.ReadOutput(id, c.buffer) {
 					c.timeStep(c.engines[id-1], func() {
-						if err := c.engines[id-1].Receive(sender.config.Self, c.buffer[:length]); err != nil {
+						if err := c.engines[id-1].Receive(sender.node.Self, c.buffer[:length]); err != nil {
 							panic(err)
 						}
 					})
@@ -148,7 +148,7 @@ func BenchmarkRecovery(b *testing.B) {
 			for b.Loop() {
 				c := newSpeedCluster(b, nodeCount, false)
 				for _, holder := range []*Engine{c.engines[nodeCount-1], c.engines[0], c.engines[1]} {
-					holder.memory.watermarks.Shed = holder.config.CapBytes
+					holder.node.Memory.Watermarks.Shed = holder.node.CapBytes
 					for index := range fileCount {
 						name := fmt.Appendf(nil, format, speedNamePrefix, index)
 						holder.HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: uint32(index), Name: name, Modes: [resource.KindCount]resource.Mode{resource.PR, resource.PR, resource.CR}})
@@ -157,7 +157,7 @@ func BenchmarkRecovery(b *testing.B) {
 						}
 					}
 				}
-				load := view.ClusterLoad{MemberCount: nodeCount, CapBytes: int64(nodeCount) * c.engines[0].config.CapBytes, MasteredBytes: c.engines[nodeCount-1].GetLoadReport().MasteredBytes}
+				load := view.ClusterLoad{MemberCount: nodeCount, CapBytes: int64(nodeCount) * c.engines[0].node.CapBytes, MasteredBytes: c.engines[nodeCount-1].GetLoadReport().MasteredBytes}
 				next := &view.View{Epoch: 2, GroupDigits: c.view.GroupDigits, Members: c.view.Members[:nodeCount-1]}
 				next.Shards = view.AssignShards(c.view.Shards, next.Members, nil, 2)
 				c.engines, c.busyTimes = c.engines[:nodeCount-1], make([]time.Duration, nodeCount)

@@ -130,7 +130,6 @@ for index in range(300):
 
 // A shared holder may wait for another process that needs a shared lock, on any node.
 func testWaiterBlocksNobody(f *fixture) {
-	f.Skip("the engine does not implement wire.FlagIgnoreWaiters yet")
 	client := clustertest.Dial(f, f.cluster, 1)
 	for family, setLock := range map[string]func(*os.File, int16) error{
 		"flock": func(file *os.File, lockType int16) error {

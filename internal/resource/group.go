@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -21,14 +23,50 @@ const (
 	// MaxGroupDigits is the largest number of digits that grouping can remove.
 	MaxGroupDigits = 3
 
-	// A group key is: lockspace length (1 byte), offset of the removed digits
-	// in the name (2 bytes), lockspace, name without the removed digits.
+	// A group key is: lockspace length (1 byte), layout (2 bytes), lockspace and stem. The layout of a
+	// sequence is the offset of the removed digits in the name, and its stem is the name without them.
+	// The stem of a fragment is the directory with its last slash, and one byte for each level below it.
 	keyHeaderLength = 3
-	noDigitOffset   = 0xFFFF
+	singleLayout    = 0xFFFF
+	fragmentLayout  = 0xFFFE
 
 	// MaxKeyLength is the largest group key in bytes.
-	MaxKeyLength = keyHeaderLength + MaxLockspaceLength + MaxNameLength
+	MaxKeyLength = keyHeaderLength + MaxLockspaceLength + MaxNameLength + MaxFragmentDepth
 )
+
+// Shape says which names a group holds.
+type Shape uint8
+
+// The shapes of groups.
+const (
+	Single   Shape = iota // one name
+	Sequence              // the names that differ only in the last digits of a frame or inode number
+	Fragment              // some or all of the other names of one directory
+)
+
+// The file indexes of names are below MaxFileCount. The higher ones name a group's internal resources.
+const (
+	MaxFileCount = 1000
+	// SealFileIndex has the locks that keep a fragment sealed.
+	SealFileIndex  = 1022
+	FileIndexLimit = 2048
+)
+
+// File names a file within its group.
+type File struct {
+	// Index is the value of the removed digits in a sequence, and a hash of Leaf in a fragment.
+	Index uint16
+	// Leaf is the last path component in a fragment, and else empty.
+	Leaf []byte
+}
+
+// IsInternal reports whether the file holds a group's internal locks, and so has no name.
+func (f File) IsInternal() bool { return f.Index == SealFileIndex }
+
+// IsEqual reports whether f and other name the same file of a group.
+func (f File) IsEqual(other File) bool {
+	return f.Index == other.Index && bytes.Equal(f.Leaf, other.Leaf)
+}
 
 // CheckName returns an error if a lockspace of lockspaceLength bytes or a name
 // of nameLength bytes is outside the limits.
@@ -44,41 +82,45 @@ func CheckName(lockspaceLength, nameLength int) error {
 	return nil
 }
 
-// AppendGroupKey appends the group key of (lockspace, name) to key and returns
-// it with the file's index in the group. The index is the value of the last
-// digitCount digits of the last run of at least digitCount digits in the final
-// path component. Distinct names never share both key and index.
-func AppendGroupKey(key, lockspace, name []byte, digitCount int) ([]byte, uint16) {
+// AppendGroupKey appends the group key of (lockspace, name) to key and returns it with the name's File. A
+// sequence holds the names that differ in digitCount digits; with zero, each name is a group. A fragment's key
+// is that of the whole directory. Distinct names never share both key and File, whose Leaf is a part of name.
+func AppendGroupKey(key, lockspace, name []byte, digitCount int) ([]byte, File) {
 	if string(lockspace) == DefaultLockspace {
 		lockspace = nil
 	}
-	offset := findDigitOffset(name, digitCount)
-	key = append(key, byte(len(lockspace)), byte(offset), byte(offset>>8))
+	leafOffset := bytes.LastIndexByte(name, '/') + 1
+	layout := chooseLayout(name, leafOffset, digitCount)
+	key = append(key, byte(len(lockspace)), byte(layout), byte(layout>>8))
 	key = append(key, lockspace...)
-	if offset == noDigitOffset {
-		return append(key, name...), 0
+	switch layout {
+	case singleLayout:
+		return append(key, name...), File{}
+	case fragmentLayout:
+		return append(key, name[:leafOffset]...), NewLeafFile(name[leafOffset:])
 	}
-	var fileIndex uint16
-	for _, digit := range name[offset : offset+digitCount] {
-		fileIndex = fileIndex*10 + uint16(digit-'0')
+	var file File
+	for _, digit := range name[layout : layout+digitCount] {
+		file.Index = file.Index*10 + uint16(digit-'0')
 	}
-	key = append(key, name[:offset]...)
-	return append(key, name[offset+digitCount:]...), fileIndex
+	key = append(key, name[:layout]...)
+	return append(key, name[layout+digitCount:]...), file
 }
 
-func findDigitOffset(name []byte, digitCount int) int {
-	if digitCount == 0 {
-		return noDigitOffset
+func chooseLayout(name []byte, leafOffset, digitCount int) int {
+	leaf := name[leafOffset:]
+	offset, fallback := -1, singleLayout
+	switch {
+	case digitCount == 0:
+	case leafOffset > 0 && len(leaf) > 0 && len(leaf) <= MaxLeafLength:
+		offset, fallback = findFrameDigits(leaf, digitCount), fragmentLayout
+	default:
+		offset = findLastDigits(leaf, digitCount)
 	}
-	runLength := 0
-	for index := len(name) - 1; index >= 0 && name[index] != '/'; index-- {
-		if name[index]-'0' > 9 {
-			runLength = 0
-		} else if runLength++; runLength == digitCount {
-			return index
-		}
+	if offset < 0 {
+		return fallback
 	}
-	return noDigitOffset
+	return leafOffset + offset
 }
 
 // SplitGroupKey returns the lockspace of key and its name without the removed
@@ -92,7 +134,7 @@ func SplitGroupKey(key []byte) (lockspace, stem []byte) {
 }
 
 // FormatGroupKey returns the lockspace of key and its name with one '#' for
-// each of the digitCount removed digits.
+// each of the digitCount removed digits, or with '*' for a fragment's leaves.
 func FormatGroupKey(key []byte, digitCount int) (lockspace, pattern string) {
 	lockspaceBytes, stem := SplitGroupKey(key)
 	lockspace = string(lockspaceBytes)
@@ -101,6 +143,9 @@ func FormatGroupKey(key []byte, digitCount int) (lockspace, pattern string) {
 	}
 	if stem == nil {
 		return lockspace, ""
+	}
+	if GetShape(key) == Fragment {
+		return lockspace, string(GetParent(key)) + "/*"
 	}
 	offset := int(binary.LittleEndian.Uint16(key[1:]))
 	if offset > len(stem) {
@@ -114,9 +159,19 @@ func IsGroupKey(key []byte) bool {
 	return len(key) >= keyHeaderLength && len(key) <= MaxKeyLength && len(key) >= keyHeaderLength+int(key[0])
 }
 
-// HasDigits reports whether digits were removed from the names of the group
-// with the given key. If not, the group has one file, with index zero.
-func HasDigits(key []byte) bool { return binary.LittleEndian.Uint16(key[1:]) != noDigitOffset }
+// GetShape returns the shape of the group with the given key.
+func GetShape(key []byte) Shape {
+	switch binary.LittleEndian.Uint16(key[1:]) {
+	case singleLayout:
+		return Single
+	case fragmentLayout:
+		return Fragment
+	}
+	return Sequence
+}
+
+// HashKey returns the hash of a group key, which selects its directory shard.
+func HashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
 // GetParent returns the directory part of the name in key.
 func GetParent(key []byte) []byte {

@@ -1,4 +1,4 @@
-// Package wire encodes the client protocol and the peer protocol. Integers are
+// Package wire encodes the protocol between a client and its daemon. Integers are
 // little-endian. Decoders alias their input and never allocate.
 package wire
 
@@ -93,8 +93,8 @@ func (r *Reader) ReadUvarint() uint64 {
 	return value
 }
 
-// readVarint returns the next integer that binary.AppendVarint wrote.
-func (r *Reader) readVarint() int64 {
+// ReadVarint returns the next integer that binary.AppendVarint wrote.
+func (r *Reader) ReadVarint() int64 {
 	value, length := binary.Varint(r.data[r.offset:])
 	r.offset += max(length, 0)
 	r.Require(length > 0)

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"errors"
 	"reflect"
 	"testing"
@@ -101,39 +100,3 @@ func TestSplitFrame(t *testing.T) {
 }
 
 // encodePeerMessages returns one message of each type, with every field set.
-func encodePeerMessages() (messages [][]byte) {
-	message := Message{
-		Flags: PeerTry, Code: 1, Mode: resource.PR, RequestedMode: resource.NoMode, Kind: resource.Open, File: 999, Member: 2,
-		Reference: Reference{3, 4}, LockID: 5, Token: 6, Epoch: 7, Count: 8, Stamp: 9, Value: testValue,
-		ItemCount: 2, Items: [3]Item{{10, resource.Meta, resource.EX}, {11, resource.Open, resource.CR}}, Payload: []byte("payload"),
-	}
-	message.Key, _ = resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
-	for message.Type = 1; int(message.Type) < len(layouts); message.Type++ {
-		messages = append(messages, message.Append(nil))
-	}
-	return messages
-}
-
-func TestPeerMessagesRejectTruncation(t *testing.T) {
-	for _, encoded := range encodePeerMessages() {
-		for length := range len(encoded) + 1 {
-			reader := NewReader(encoded[:length])
-			if err := new(Message).Decode(&reader); (err == nil) != (length == len(encoded)) {
-				t.Errorf("%d of the %d bytes of type %d: %v", length, len(encoded), encoded[0], err)
-			}
-		}
-	}
-}
-
-// FuzzPeerMessage requires each accepted message to encode as the bytes that it was read from.
-func FuzzPeerMessage(f *testing.F) {
-	for _, encoded := range encodePeerMessages() {
-		f.Add(encoded)
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var message Message
-		if reader := NewReader(data); message.Decode(&reader) == nil && !bytes.Equal(message.Append(nil), data[:len(data)-reader.Len()]) {
-			t.Errorf("%+v encodes as %x", message, message.Append(nil))
-		}
-	})
-}

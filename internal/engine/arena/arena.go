@@ -7,6 +7,7 @@ package arena
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math/bits"
 	"unsafe"
 
@@ -63,33 +64,48 @@ type block struct {
 // Arena is a fixed-capacity pool of cells. It is not safe for concurrent use.
 type Arena struct {
 	region
-	base         unsafe.Pointer
-	blocks       []block
-	openBlocks   []uint64 // bit set of the blocks that have a free cell
-	currentBlock int
-	capacity     int
-	liveCount    int
+	base                  unsafe.Pointer
+	blocks                []block
+	openBlocks            []uint64 // bit set of the blocks that have a free cell
+	currentBlock          int
+	capacity, maxCapacity int
+	liveCount             int
+	reservedCount         int
+	// workCount counts accesses to records. The present step may continue up to workLimit.
+	workCount, workLimit int
 	// touchedCount is the sum over all blocks. No block below frontierBlock has an untouched cell.
 	touchedCount  int
 	frontierBlock int
 }
 
-// New reserves address space for capacity cells. Pages become resident on use.
-func New(capacity int) (*Arena, error) {
-	if capacity < 1 || int64(capacity) >= 1<<32-blockCells {
-		return nil, fmt.Errorf("arena capacity of %d cells is outside the 32-bit index range", capacity)
+// MaxCapacity is the most cells that 32-bit indexes can name.
+const MaxCapacity = 1<<32 - blockCells - 1
+
+// New returns an arena of capacity cells, with address space for maxCapacity. Pages become resident on use.
+func New(capacity, maxCapacity int) (*Arena, error) {
+	if capacity < 1 || capacity > maxCapacity || maxCapacity > MaxCapacity {
+		return nil, fmt.Errorf("arena capacity of %d cells, up to %d, is outside the index range", capacity, maxCapacity)
 	}
-	blockCount := capacity/blockCells + 1
-	a := &Arena{blocks: make([]block, blockCount), openBlocks: make([]uint64, blockCount/64+1), capacity: capacity}
-	if err := a.mapMemory(blockCount*blockBytes, 4*hugePageSize); err != nil {
+	a := &Arena{maxCapacity: maxCapacity}
+	if err := a.mapMemory((maxCapacity/blockCells+1)*blockBytes, 4*hugePageSize); err != nil {
 		return nil, err
 	}
 	a.base = unsafe.Pointer(&a.memory[0])
-	for index := range blockCount {
-		a.openBlocks[index/64] |= 1 << (index % 64)
-	}
+	a.Grow(capacity)
 	a.blocks[0] = block{touchedCount: 1, liveCount: 1} // cell 0 is nil
 	return a, nil
+}
+
+// Grow raises Cap to capacity, within the limit that New was given.
+func (a *Arena) Grow(capacity int) {
+	a.capacity = min(max(a.capacity, capacity), a.maxCapacity)
+	for index := len(a.blocks); index <= a.capacity/blockCells; index++ {
+		a.blocks = append(a.blocks, block{})
+		if index%64 == 0 {
+			a.openBlocks = append(a.openBlocks, 0)
+		}
+		a.openBlocks[index/64] |= 1 << (index % 64)
+	}
 }
 
 // Close unmaps the arena. No record may be used afterwards.
@@ -98,8 +114,32 @@ func (a *Arena) Close() {
 	a.base = nil
 }
 
-// Len returns the number of allocated cells.
-func (a *Arena) Len() int { return a.liveCount }
+// Len returns the number of allocated and reserved cells.
+func (a *Arena) Len() int { return a.liveCount + a.reservedCount }
+
+// Reserve counts cellCount cells as used without making them resident. A negative count returns them.
+func (a *Arena) Reserve(cellCount int) {
+	a.reservedCount += cellCount
+	if a.reservedCount < 0 {
+		panic("arena: more reserved cells were returned than reserved")
+	}
+}
+
+// CountReserved returns the part of Len that is reserved.
+func (a *Arena) CountReserved() int { return a.reservedCount }
+
+// CountWork returns the number of record accesses so far. It is the measure of
+// work by which long operations are sliced, and is the same in every replay.
+func (a *Arena) CountWork() int { return a.workCount }
+
+// AddWork counts work that accesses no record.
+func (a *Arena) AddWork(count int) { a.workCount += count }
+
+// SetWorkBudget starts a step of count record accesses.
+func (a *Arena) SetWorkBudget(count int) { a.workLimit = a.workCount + count }
+
+// HasWorkBudget reports whether the present step may continue.
+func (a *Arena) HasWorkBudget() bool { return a.workCount < a.workLimit }
 
 // Cap returns the largest number of cells that can be allocated.
 func (a *Arena) Cap() int { return a.capacity }
@@ -217,26 +257,43 @@ func (a *Arena) HasTag(cell Cell, tag Tag) bool { return a.IsInRange(cell) && a.
 // GetTag returns the tag of an allocated cell.
 func (a *Arena) GetTag(cell Cell) Tag { return *(*Tag)(a.getAddress(cell)) }
 
-// Scan calls visit for the allocated cells among the next stepCells from cursor, which
-// starts at zero. It returns the next cursor, or zero after the last cell. visit
-// may allocate and free cells.
-func (a *Arena) Scan(cursor, stepCells int, visit func(Cell, Tag)) int {
-	current := &a.blocks[cursor>>blockShift]
-	end := min(cursor+stepCells, (cursor>>blockShift+1)<<blockShift)
-	for ; cursor < end && cursor%blockCells < int(current.touchedCount); cursor++ {
-		if tag := a.GetTag(Cell(cursor)); tag >= FirstUserTag {
-			visit(Cell(cursor), tag)
+// cellsPerScanWork is the number of cells that cost as much in memory order as one access elsewhere.
+const cellsPerScanWork = 4
+
+// Scan calls visit for the cells with the given tag from cursor on, which starts at zero, while the work
+// budget lasts. It returns the next cursor, or zero after the last cell. visit may allocate and free cells.
+func (a *Arena) Scan(cursor int, tag Tag, visit func(Cell)) int {
+	for cursor>>blockShift < len(a.blocks) {
+		if !a.IsInRange(Cell(cursor)) {
+			cursor = (cursor>>blockShift + 1) << blockShift
+			continue
 		}
-	}
-	if cursor == end && cursor%blockCells != 0 {
-		return cursor
-	}
-	for blockIndex := (end-1)>>blockShift + 1; blockIndex < len(a.blocks); blockIndex++ {
-		if a.blocks[blockIndex].liveCount != 0 {
-			return blockIndex << blockShift
+		if a.GetTag(Cell(cursor)) == tag {
+			visit(Cell(cursor))
+		}
+		cursor++
+		if cursor%cellsPerScanWork == 0 {
+			a.workCount++
+		}
+		if !a.HasWorkBudget() {
+			return cursor
 		}
 	}
 	return 0
+}
+
+// All yields every record with its tag, regardless of the work budget.
+func (a *Arena) All() iter.Seq2[Cell, Tag] {
+	return func(yield func(Cell, Tag) bool) {
+		for index, current := range a.blocks {
+			for offset := range int(current.touchedCount) {
+				cell := Cell(index<<blockShift + offset)
+				if tag := a.GetTag(cell); tag >= FirstUserTag && !yield(cell, tag) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Prefetch starts to load cellCount cells from cell on, which may be free, into
@@ -273,6 +330,7 @@ func (m tagMismatchError) Error() string {
 // and start with a Tag. Get panics if the cell does not have the given tag,
 // which catches a use after free.
 func Get[T any](a *Arena, cell Cell, tag Tag) *T {
+	a.workCount++
 	address := unsafe.Add(a.base, uintptr(cell)*CellSize)
 	if *(*Tag)(address) != tag {
 		panic(tagMismatchError{cell, tag})

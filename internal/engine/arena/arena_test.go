@@ -24,7 +24,7 @@ const (
 
 func newTestArena(t *testing.T, capacity int) *Arena {
 	t.Helper()
-	a, err := New(capacity)
+	a, err := New(capacity, capacity)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,9 +43,9 @@ func expectPanic(t *testing.T, description string, run func()) {
 }
 
 func listCells(a *Arena) (cells []Cell) {
-	visit := func(cell Cell, _ Tag) { cells = append(cells, cell) }
-	for cursor := a.Scan(0, 1000, visit); cursor != 0; {
-		cursor = a.Scan(cursor, 1000, visit)
+	for cursor := -1; cursor != 0; {
+		a.SetWorkBudget(100)
+		cursor = a.Scan(max(cursor, 0), tagTest, func(cell Cell) { cells = append(cells, cell) })
 	}
 	return cells
 }
@@ -63,7 +63,7 @@ func TestMisusePanics(t *testing.T) {
 			t.Errorf("HasTag accepts cell %d", cell)
 		}
 	}
-	if _, err := New(0); err == nil {
+	if _, err := New(0, 0); err == nil {
 		t.Error("New accepts a capacity of 0")
 	}
 }
@@ -128,7 +128,7 @@ func TestChainDiffersInEachByte(t *testing.T) {
 			}
 			data[index] = 0
 		}
-		a.FreeChain(chain)
+		a.FreeChain(chain, length)
 	}
 }
 
@@ -146,15 +146,22 @@ func TestChainsAndAttachments(t *testing.T) {
 		if a.Len() != CountChainCells(length) || !a.IsChainEqual(chain, data) || a.IsChainEqual(chain, append(slices.Clone(data[:length-1]), 0)) {
 			t.Fatalf("chain of %d bytes has %d cells or compares wrongly", length, a.Len())
 		}
-		a.FreeChain(chain)
-		attachments.StoreBytes(7, tagTest, 1, data)
-		if a.Len() != CountBytesCells(length) || !bytes.Equal(attachments.AppendBytes(nil, 7, tagTest, 1), data) {
-			t.Fatalf("attachment of %d bytes has %d cells or other content", length, a.Len())
+		a.FreeChain(chain, length)
+		name := a.StoreName(tagTest, data)
+		if a.Len() != CountNameCells(length) || !bytes.Equal(a.AppendName(nil, name, tagTest), data) {
+			t.Fatalf("name of %d bytes has %d cells or other content", length, a.Len())
+		}
+		a.FreeName(name, tagTest)
+		var stored, loaded Blob
+		copy(stored[:], data)
+		attachments.StoreBlob(7, tagTest, 1, &stored)
+		if attachments.LoadBlob(&loaded, 7, tagTest, 1); a.Len() != BlobCells || loaded != stored {
+			t.Fatalf("blob has %d cells and content %v, expected %v", a.Len(), loaded, stored)
 		}
 		if attachments.Find(8, tagTest, 1)|attachments.Find(7, tagOther, 1)|attachments.Find(7, tagTest, 0) != 0 {
 			t.Fatal("Find ignores the parent, tag or key")
 		}
-		if attachments.DeleteBytes(7, tagTest, 1); a.Len() != 0 {
+		if attachments.DeleteBlob(7, tagTest, 1); a.Len() != 0 {
 			t.Fatalf("%d cells remain", a.Len())
 		}
 	}
@@ -165,7 +172,7 @@ func TestIndexScanDuringGrowth(t *testing.T) {
 	const initialBuckets, maxBuckets = 8, 1000
 	a := newTestArena(t, 10_000)
 	hashRecord := func(cell Cell) uint32 { return HashPair(uint32(cell), 1) }
-	index, err := NewIndex(a, initialBuckets, maxBuckets, hashRecord)
+	index, err := NewIndex(a, initialBuckets, a.Cap()/maxBuckets, hashRecord)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -180,7 +187,7 @@ func TestIndexScanDuringGrowth(t *testing.T) {
 		unseen[insert()] = true
 	}
 	for bucket := 0; bucket < index.CountBuckets(); bucket++ { //nolint:intrange // The count grows during the loop.
-		for cell := index.GetBucket(bucket); cell != 0; cell = index.GetNext(cell) {
+		for cell := index.buckets[bucket]; cell != 0; cell = index.GetNext(cell) {
 			if delete(unseen, cell); int(hashRecord(cell)%initialBuckets) != bucket%initialBuckets {
 				t.Fatalf("hash %#x is in bucket %d", hashRecord(cell), bucket)
 			}
@@ -217,7 +224,8 @@ func TestListMatchesSlice(t *testing.T) {
 			expected = slices.Delete(expected, index, index+1)
 		}
 		var actual []Cell
-		if testList.Each(a, head, func(cell Cell) { actual = append(actual, cell) }); !slices.Equal(actual, expected) {
+		for cell := head; cell != 0; cell = testList.GetNext(a, head, cell) { actual = append(actual, cell) }
+		if !slices.Equal(actual, expected) {
 			t.Fatalf("list is %v, expected %v", actual, expected)
 		}
 	}

@@ -14,9 +14,9 @@ type AttachmentHeader struct {
 // Attachments indexes records that start with an AttachmentHeader.
 type Attachments struct{ index *Index }
 
-// NewAttachments returns an empty set with at most maxBuckets buckets.
-func NewAttachments(a *Arena, maxBuckets int) (Attachments, error) {
-	index, err := NewIndex(a, 16, maxBuckets, func(cell Cell) uint32 {
+// NewAttachments returns an empty set with at most one bucket for each cellsPerBucket cells.
+func NewAttachments(a *Arena, cellsPerBucket int) (Attachments, error) {
+	index, err := NewIndex(a, 16, cellsPerBucket, func(cell Cell) uint32 {
 		header := (*AttachmentHeader)(a.getAddress(cell))
 		return HashPair(uint32(header.Parent), uint32(header.Key))
 	})
@@ -53,30 +53,47 @@ func (s Attachments) Detach(cell Cell) {
 	s.index.arena.Free(cell)
 }
 
-type bytesRecord struct {
+// BlobSize is the size of a Blob, which takes BlobCells cells.
+const (
+	BlobSize  = 64
+	BlobCells = 3
+)
+
+// Blob is a fixed amount of attached data.
+type Blob = [BlobSize]byte
+
+// blobRecord holds a Blob in its header's Data, in head and in two chains of one cell.
+type blobRecord struct {
 	AttachmentHeader
-	chain  Cell
-	length uint32
+	head  [8]byte
+	tails [2]Cell
 }
 
-// CountBytesCells returns the number of cells that StoreBytes needs for length bytes.
-func CountBytesCells(length int) int { return 1 + CountChainCells(length) }
+const blobHeadLength = BlobSize - 2*chainDataSize
 
-// StoreBytes attaches a copy of data under (parent, tag, key), which must be unused.
-func (s Attachments) StoreBytes(parent Cell, tag Tag, key uint8, data []byte) {
-	record := Get[bytesRecord](s.index.arena, s.Attach(parent, tag, key), tag)
-	record.chain, record.length = s.index.arena.StoreChain(data), uint32(len(data))
+// StoreBlob attaches a copy of blob under (parent, tag, key), which must be unused.
+func (s Attachments) StoreBlob(parent Cell, tag Tag, key uint8, blob *Blob) {
+	record := Get[blobRecord](s.index.arena, s.Attach(parent, tag, key), tag)
+	copy(record.head[:], blob[copy(record.Data[:], blob[:]):])
+	for index := range record.tails {
+		record.tails[index] = s.index.arena.StoreChain(blob[blobHeadLength+index*chainDataSize:][:chainDataSize])
+	}
 }
 
-// AppendBytes appends the data stored under (parent, tag, key) to buffer.
-func (s Attachments) AppendBytes(buffer []byte, parent Cell, tag Tag, key uint8) []byte {
-	record := Get[bytesRecord](s.index.arena, s.Find(parent, tag, key), tag)
-	return s.index.arena.AppendChain(buffer, record.chain, int(record.length))
+// LoadBlob copies the data stored under (parent, tag, key) into blob.
+func (s Attachments) LoadBlob(blob *Blob, parent Cell, tag Tag, key uint8) {
+	record := Get[blobRecord](s.index.arena, s.Find(parent, tag, key), tag)
+	buffer := append(append(blob[:0], record.Data[:]...), record.head[:]...)
+	for _, tail := range record.tails {
+		buffer = s.index.arena.AppendChain(buffer, tail, chainDataSize)
+	}
 }
 
-// DeleteBytes frees the data stored under (parent, tag, key).
-func (s Attachments) DeleteBytes(parent Cell, tag Tag, key uint8) {
+// DeleteBlob frees the data stored under (parent, tag, key).
+func (s Attachments) DeleteBlob(parent Cell, tag Tag, key uint8) {
 	cell := s.Find(parent, tag, key)
-	s.index.arena.FreeChain(Get[bytesRecord](s.index.arena, cell, tag).chain)
+	for _, tail := range Get[blobRecord](s.index.arena, cell, tag).tails {
+		s.index.arena.Free(tail)
+	}
 	s.Detach(cell)
 }

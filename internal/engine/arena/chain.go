@@ -1,59 +1,80 @@
 package arena
 
-const chainPayloadSize = CellSize - 5
+import "encoding/binary"
+
+// A chain's last cell holds up to chainDataSize bytes. The others end with the next cell's index.
+const (
+	linkSize         = 4
+	chainDataSize    = CellSize - 1
+	chainPayloadSize = chainDataSize - linkSize
+)
 
 type chainRecord struct {
-	_       Tag
-	payload [chainPayloadSize]byte
-	next    Cell
+	_    Tag
+	data [chainDataSize]byte
 }
 
-// CountChainCells returns the number of cells that length bytes occupy.
-func CountChainCells(length int) int { return (length + chainPayloadSize - 1) / chainPayloadSize }
+func readLink(area []byte) Cell { return Cell(binary.LittleEndian.Uint32(area[len(area)-linkSize:])) }
+
+func writeLink(area []byte, cell Cell) {
+	binary.LittleEndian.PutUint32(area[len(area)-linkSize:], uint32(cell))
+}
+
+func (a *Arena) getChainData(cell Cell) []byte { return Get[chainRecord](a, cell, tagChain).data[:] }
+
+// CountChainCells returns the number of cells of a chain of length bytes.
+func CountChainCells(length int) int {
+	return max((length-linkSize+chainPayloadSize-1)/chainPayloadSize, 1)
+}
 
 // StoreChain copies data into a new chain of cells and returns its first cell.
-func (a *Arena) StoreChain(data []byte) (first Cell) {
-	for link := &first; len(data) > 0; {
-		*link = a.AllocateAdjacent(tagChain)
-		record := Get[chainRecord](a, *link, tagChain)
-		data = data[copy(record.payload[:], data):]
-		link = &record.next
+func (a *Arena) StoreChain(data []byte) Cell {
+	first := a.AllocateAdjacent(tagChain)
+	area := a.getChainData(first)
+	for len(data) > chainDataSize {
+		next := a.AllocateAdjacent(tagChain)
+		data = data[copy(area[:chainPayloadSize], data):]
+		writeLink(area, next)
+		area = a.getChainData(next)
 	}
+	copy(area, data)
 	return first
 }
 
 // AppendChain appends the length bytes of the chain at cell to buffer.
 func (a *Arena) AppendChain(buffer []byte, cell Cell, length int) []byte {
-	for ; length > 0; length -= chainPayloadSize {
-		record := Get[chainRecord](a, cell, tagChain)
-		buffer = append(buffer, record.payload[:min(length, chainPayloadSize)]...)
-		cell = record.next
+	area := a.getChainData(cell)
+	for ; length > chainDataSize; length -= chainPayloadSize {
+		buffer = append(buffer, area[:chainPayloadSize]...)
+		area = a.getChainData(readLink(area))
 	}
-	return buffer
+	return append(buffer, area[:length]...)
 }
 
 // IsChainEqual reports whether the chain at cell, which must have the length of data, equals data.
 func (a *Arena) IsChainEqual(cell Cell, data []byte) bool {
-	for ; len(data) > chainPayloadSize; data = data[chainPayloadSize:] {
-		record := Get[chainRecord](a, cell, tagChain)
-		if !isPayloadEqual(&record.payload, (*[chainPayloadSize]byte)(data)) {
+	area := a.getChainData(cell)
+	for ; len(data) > chainDataSize; data = data[chainPayloadSize:] {
+		if !isPayloadEqual(area, data) {
 			return false
 		}
-		cell = record.next
+		area = a.getChainData(readLink(area))
 	}
-	return len(data) == 0 || string(Get[chainRecord](a, cell, tagChain).payload[:len(data)]) == string(data)
+	return string(area[:len(data)]) == string(data)
 }
 
 // isPayloadEqual compares three overlapping words, where the == operator would call the runtime.
-func isPayloadEqual(first, second *[chainPayloadSize]byte) bool {
+func isPayloadEqual(first, second []byte) bool {
 	const last = chainPayloadSize - 8
-	return [8]byte(first[:]) == [8]byte(second[:]) && [8]byte(first[8:]) == [8]byte(second[8:]) && [8]byte(first[last:]) == [8]byte(second[last:])
+	return [8]byte(first[last:]) == [8]byte(second[last:]) &&
+		[8]byte(first) == [8]byte(second) &&
+		[8]byte(first[8:]) == [8]byte(second[8:])
 }
 
-// FreeChain frees the chain at cell.
-func (a *Arena) FreeChain(cell Cell) {
-	for cell != 0 {
-		next := Get[chainRecord](a, cell, tagChain).next
+// FreeChain frees the chain of length bytes at cell.
+func (a *Arena) FreeChain(cell Cell, length int) {
+	for range CountChainCells(length) {
+		next := readLink(a.getChainData(cell))
 		a.Free(cell)
 		cell = next
 	}

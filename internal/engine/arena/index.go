@@ -28,14 +28,15 @@ type Index struct {
 	lowMask         uint32 // the largest power of two up to len(buckets), minus 1
 	skippedBitCount int
 	recordCount     int
+	cellsPerBucket  int
 	computeHash     func(Cell) uint32
 }
 
 // NewIndex returns an index of initialBuckets buckets, a power of two, that can
-// grow to maxBuckets. computeHash returns the hash of an indexed record.
-func NewIndex(a *Arena, initialBuckets, maxBuckets int, computeHash func(Cell) uint32) (*Index, error) {
-	maxBuckets = max(maxBuckets, initialBuckets)
-	x := &Index{arena: a, lowMask: uint32(initialBuckets - 1), computeHash: computeHash}
+// grow to one for each cellsPerBucket cells of the arena's capacity. computeHash returns the hash of a record.
+func NewIndex(a *Arena, initialBuckets, cellsPerBucket int, computeHash func(Cell) uint32) (*Index, error) {
+	maxBuckets := max(a.maxCapacity/cellsPerBucket+1, initialBuckets)
+	x := &Index{arena: a, lowMask: uint32(initialBuckets - 1), cellsPerBucket: cellsPerBucket, computeHash: computeHash}
 	if err := x.mapMemory(maxBuckets*bucketSize, 2*hugePageSize); err != nil {
 		return nil, err
 	}
@@ -59,9 +60,6 @@ func (x *Index) Len() int { return x.recordCount }
 
 // CountBuckets returns the number of buckets.
 func (x *Index) CountBuckets() int { return len(x.buckets) }
-
-// GetBucket returns the first record of a bucket, or zero.
-func (x *Index) GetBucket(bucketIndex int) Cell { return x.buckets[bucketIndex] }
 
 // AppendRecords appends the records of at most bucketCount buckets, from firstIndex on, to
 // cells. It walks all chains in step, so that their cache misses overlap.
@@ -124,7 +122,8 @@ func (x *Index) findBucket(hash uint32) *Cell {
 // Insert adds cell, whose key fields must be set, under hash.
 func (x *Index) Insert(hash uint32, cell Cell) {
 	x.link(hash, cell)
-	if x.recordCount++; x.recordCount > len(x.buckets) && len(x.buckets) < cap(x.buckets) {
+	x.recordCount++
+	if x.recordCount > len(x.buckets) && len(x.buckets)*x.cellsPerBucket < x.arena.capacity {
 		x.splitBucket()
 	}
 }

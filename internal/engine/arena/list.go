@@ -59,20 +59,3 @@ func (l List) Remove(a *Arena, head *Cell, cell Cell) {
 		*head = links.Next
 	}
 }
-
-// Each calls visit for each cell of the list. visit may remove and free the
-// cell that it is given, but no other cell of the list.
-func (l List) Each(a *Arena, head Cell, visit func(Cell)) {
-	if head == 0 {
-		return
-	}
-	last := l.GetLinks(a, head).Previous
-	for cell := head; ; {
-		next := l.GetLinks(a, cell).Next
-		visit(cell)
-		if cell == last {
-			return
-		}
-		cell = next
-	}
-}

@@ -23,7 +23,7 @@ const (
 	// MaxMessageLength is the largest message that Append accepts.
 	MaxMessageLength = 1<<16 - 1
 	// AcknowledgeBytes is the amount of processed input that calls for an
-	// acknowledgement of its own. A send window must be larger.
+	// acknowledgement of its own.
 	AcknowledgeBytes = 4 << 10
 )
 
@@ -91,7 +91,7 @@ type Link struct {
 
 	input            []byte // received bytes from processedOffset on
 	processedOffset  uint64
-	advertisedOffset uint64 // the last processedOffset that a frame carried
+	advertisedOffset uint64 // the last processedOffset that Read returned in a frame
 	hasNewMessages   bool   // a message was processed after advertisedOffset
 	preamble         []byte // the part of the connection's preamble received so far
 	duplicateCount   uint64 // bytes of the connection that are still to be skipped
@@ -174,12 +174,16 @@ func (l *Link) sealFrame() {
 	binary.LittleEndian.PutUint16(l.openFrame, uint16(l.openLength))
 	binary.LittleEndian.PutUint64(l.openFrame[2:], l.node.Clock)
 	binary.LittleEndian.PutUint64(l.openFrame[10:], l.processedOffset)
-	l.openFrame, l.advertisedOffset, l.hasNewMessages = nil, l.processedOffset, false
+	l.openFrame = nil
 }
 
 // Read copies the next bytes for the connection into buffer, which must hold at
 // least 8 bytes, and returns their number.
 func (l *Link) Read(buffer []byte) int {
+	// A frame that is sealed because it is full may wait for other traffic, and so acknowledges nothing yet.
+	if l.openFrame != nil {
+		l.advertisedOffset, l.hasNewMessages = l.processedOffset, false
+	}
 	l.sealFrame()
 	length := 0
 	if l.needsPreamble {
@@ -270,6 +274,9 @@ func (l *Link) Receive(data []byte) error {
 	}
 	return err
 }
+
+// HasInput reports whether received bytes wait to be processed.
+func (l *Link) HasInput() bool { return len(l.input) > 0 }
 
 // Resume processes the frames that the Receiver could not take earlier.
 func (l *Link) Resume() error {

@@ -1,82 +1,105 @@
 package locktable
 
 import (
+	"cmp"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
-// ticketWindow bounds the waiters that one call of sendTickets examines.
-const ticketWindow = 128
-
-func (t *Table) findQueue(fileCell arena.Cell, kind resource.Kind) *queueRecord {
-	if t.getFile(fileCell).queueKinds&(1<<kind) == 0 {
-		return nil
-	}
-	return arena.Get[queueRecord](t.cells, t.attachments.Find(fileCell, tagQueue, uint8(kind)), tagQueue)
+func (t *Table) loadQueue(cell arena.Cell) queue {
+	record := arena.Get[queueRecord](t.cells, cell, tagQueue)
+	detail := arena.Get[queueDetail](t.cells, record.detail, tagQueueDetail)
+	return queue{record, detail, cell, t.getFile(record.Parent), resource.Kind(record.Key)}
 }
 
-func (t *Table) findOrCreateQueue(fileCell arena.Cell, kind resource.Kind) *queueRecord {
-	if queue := t.findQueue(fileCell, kind); queue != nil {
-		return queue
+// getQueue returns the queue of a resource that has one.
+func (t *Table) getQueue(fileCell arena.Cell, kind resource.Kind) queue {
+	return t.loadQueue(t.attachments.Find(fileCell, tagQueue, uint8(kind)))
+}
+
+func (t *Table) findOrCreateQueue(fileCell arena.Cell, kind resource.Kind) queue {
+	file := t.getFile(fileCell)
+	if file.has(hasQueue, kind) {
+		return t.getQueue(fileCell, kind)
 	}
-	t.getFile(fileCell).queueKinds |= 1 << kind
-	return arena.Get[queueRecord](t.cells, t.attachments.Attach(fileCell, tagQueue, uint8(kind)), tagQueue)
+	file.flags |= hasQueue << kind
+	cell := t.attachments.Attach(fileCell, tagQueue, uint8(kind))
+	arena.Get[queueRecord](t.cells, cell, tagQueue).detail = t.cells.Allocate(tagQueueDetail)
+	return t.loadQueue(cell)
 }
 
 func (t *Table) deleteQueue(fileCell arena.Cell, kind resource.Kind) {
-	if file := t.getFile(fileCell); file.queueKinds&(1<<kind) != 0 {
-		file.queueKinds &^= 1 << kind
-		t.attachments.Detach(t.attachments.Find(fileCell, tagQueue, uint8(kind)))
+	if file := t.getFile(fileCell); file.has(hasQueue, kind) {
+		q := t.getQueue(fileCell, kind)
+		file.flags &^= hasQueue << kind
+		t.cells.Free(q.detail)
+		t.attachments.Detach(q.cell)
 	}
+}
+
+// getWaiterModes returns a set that conflicts with exactly the modes with which a waiter does.
+func (q queue) getWaiterModes() (modes resource.ModeSet) {
+	if q.waiters != 0 {
+		modes.Add(resource.CR) // every waiter conflicts with EX
+	}
+	for index, count := range q.waiterCounts {
+		if count != 0 {
+			modes.Add(resource.CW + resource.Mode(index))
+		}
+	}
+	return modes
 }
 
 func (t *Table) findWaiter(lockCell arena.Cell) *waiterRecord {
 	return t.getWaiter(t.attachments.Find(lockCell, tagWaiter, 0))
 }
 
-func (t *Table) enqueue(lockCell arena.Cell, mode resource.Mode, ticket uint64, state ticketState) {
+func (t *Table) getNextWaiter(q queue, cell arena.Cell) arena.Cell {
+	return waiterList.GetNext(t.cells, q.waiters, cell)
+}
+
+func (t *Table) enqueue(lockCell arena.Cell, requestedMode resource.Mode, ticket uint64, state ticketState) {
 	lock := t.GetLock(lockCell)
 	lock.state = lockWaiting
-	queue := t.findOrCreateQueue(lock.file, lock.Kind)
+	q, mode := t.findOrCreateQueue(lock.file, lock.Kind), lock.Mode.Join(requestedMode)
 	cell := t.attachments.Attach(lockCell, tagWaiter, 0)
 	waiter := t.getWaiter(cell)
-	waiter.Data = [2]uint8{uint8(mode), uint8(state)}
+	waiter.Data = [2]uint8{uint8(mode | requestedMode<<4), uint8(state)}
 	waiter.ticket.Store(ticket)
-	waiterList.PushBack(t.cells, &queue.waiters, cell)
-	if queue.firstUnacknowledged == 0 {
-		queue.firstUnacknowledged = cell
-	}
-	switch mode {
-	case resource.EX:
-		queue.exclusiveCount++
-	case resource.CR:
-		queue.Data[queueMayUnblockReaders] = 1
-	default:
+	waiterList.PushBack(t.cells, &q.waiters, cell)
+	q.firstUnacknowledged = cmp.Or(q.firstUnacknowledged, cell)
+	q.readerCursor = cmp.Or(q.readerCursor, cell)
+	if mode >= resource.CW {
+		q.waiterCounts[mode-resource.CW]++
 	}
 }
 
-func (t *Table) dequeue(queue *queueRecord, cell arena.Cell) {
-	waiter := t.getWaiter(cell)
+func (t *Table) dequeue(q queue, cell arena.Cell) {
+	waiter, next := t.getWaiter(cell), t.getNextWaiter(q, cell)
+	mode := waiter.getMode()
 	t.GetLock(waiter.Parent).state = lockGranted
-	if waiter.getMode() == resource.EX {
-		queue.exclusiveCount--
-		queue.Data[queueMayUnblockReaders] = 1
+	if mode >= resource.CW {
+		q.waiterCounts[mode-resource.CW]--
 	}
-	if queue.waiters == cell {
-		queue.Data[queueIsNotified] = 0
+	if q.waiters == cell && (next == 0 || t.getWaiter(next).getMode() != mode) {
+		q.restartNotifications()
 	}
-	if queue.firstUnacknowledged == cell {
-		queue.firstUnacknowledged = waiterList.GetNext(t.cells, queue.waiters, cell)
+	if q.firstUnacknowledged == cell {
+		q.firstUnacknowledged = next
 	}
-	waiterList.Remove(t.cells, &queue.waiters, cell)
+	if q.readerCursor == cell {
+		q.readerCursor = next
+	}
+	waiterList.Remove(t.cells, &q.waiters, cell)
 	t.attachments.Detach(cell)
 }
 
 // leaveQueue ends the lock's part in the queue, as a waiter or as an unacknowledged grant.
-func (t *Table) leaveQueue(lockCell arena.Cell) {
-	lock := t.GetLock(lockCell)
+func (t *Table) leaveQueue(cell arena.Cell, lock *Lock) {
 	if lock.state == lockWaiting {
-		t.dequeue(t.findQueue(lock.file, lock.Kind), t.attachments.Find(lockCell, tagWaiter, 0))
+		t.dequeue(t.getQueue(lock.file, lock.Kind), t.attachments.Find(cell, tagWaiter, 0))
 	}
 	t.clearUnacknowledged(lock)
 }
@@ -84,43 +107,61 @@ func (t *Table) leaveQueue(lockCell arena.Cell) {
 func (t *Table) clearUnacknowledged(lock *Lock) {
 	if lock.state == lockUnacknowledged {
 		lock.state = lockGranted
-		t.findQueue(lock.file, lock.Kind).unacknowledgedGrantCount--
+		t.getQueue(lock.file, lock.Kind).unacknowledgedGrantCount--
 	}
 }
 
-// sendTickets discloses each ticket once every earlier conflicting waiter's
-// position would survive this master's death: that waiter has acknowledged its
-// ticket, or its ticket precedes this one in the stream to the same node.
-func (t *Table) sendTickets(queue *queueRecord) {
-	for queue.firstUnacknowledged != 0 && t.getWaiter(queue.firstUnacknowledged).getState() == ticketAcknowledged {
-		queue.firstUnacknowledged = waiterList.GetNext(t.cells, queue.waiters, queue.firstUnacknowledged)
+// FindQueueGroup returns the group of a queue that was passed to Listener.DeferQueue, or zero if the queue is gone.
+func (t *Table) FindQueueGroup(cell arena.Cell) arena.Cell {
+	if !t.cells.HasTag(cell, tagQueue) {
+		return 0
 	}
-	cell := queue.firstUnacknowledged
-	if cell == 0 || queue.unacknowledgedGrantCount != 0 {
+	return t.loadQueue(cell).file.group
+}
+
+// ResumeQueue continues the work of a queue whose group is in service.
+func (t *Table) ResumeQueue(cell arena.Cell) {
+	q := t.loadQueue(cell)
+	q.flags &^= queueIsScheduled
+	q.blockedOn = 0
+	t.processQueue(q)
+}
+
+// processQueue grants what can be granted on a resource and sends what is then due.
+func (t *Table) processQueue(q queue) {
+	q.flags |= queueHasPendingGrants
+	if !t.repeatGrants(q) || !t.grantWaiters(q) {
 		return
 	}
-	firstOwner := t.GetLock(t.getWaiter(cell).Parent).Owner
-	// The modes of the unacknowledged waiters so far: of firstOwner, and of other nodes.
-	var firstOwnerModes, otherModes resource.ModeSet
-	for count := 0; cell != 0 && count < ticketWindow; count++ {
-		waiter := t.getWaiter(cell)
-		cell = waiterList.GetNext(t.cells, queue.waiters, cell)
-		state, mode := waiter.getState(), waiter.getMode()
-		if state == ticketAcknowledged {
-			continue
-		}
-		isFirstOwner := t.GetLock(waiter.Parent).Owner == firstOwner
-		if state != ticketSent {
-			if state == ticketImported || otherModes.ConflictsWith(mode) || !isFirstOwner && firstOwnerModes.ConflictsWith(mode) {
-				return
-			}
-			waiter.setState(ticketSent)
-			t.listener.HandleTicket(waiter.Parent, waiter.ticket.Load())
-		}
-		if isFirstOwner {
-			firstOwnerModes.Add(mode)
-		} else {
-			otherModes.Add(mode)
-		}
+	q.flags &^= queueHasPendingGrants
+	if q.waiters != 0 {
+		t.sendTickets(q)
+		t.notifyHolders(q)
+	} else if q.unacknowledgedGrantCount == 0 {
+		t.deleteQueue(q.Parent, q.kind)
 	}
+}
+
+// checkBudget reports whether a loop that has made stepCount steps may make another, and else defers the queue.
+func (t *Table) checkBudget(q queue, stepCount int) bool {
+	if stepCount == 0 || t.cells.HasWorkBudget() {
+		return true
+	}
+	if q.flags&queueIsScheduled == 0 {
+		q.flags |= queueIsScheduled
+		t.listener.DeferQueue(q.cell, 0)
+	}
+	return false
+}
+
+// checkCredit reports whether owner may be sent a message, and else defers the queue.
+func (t *Table) checkCredit(q queue, owner view.MemberID) bool {
+	if t.listener.HasCredit(owner) {
+		return true
+	}
+	if q.blockedOn != owner {
+		q.blockedOn = owner
+		t.listener.DeferQueue(q.cell, owner)
+	}
+	return false
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
 // The tags of this package's records.
@@ -13,7 +14,10 @@ const (
 	// TagLock marks the cells that the Table's methods accept as locks.
 	TagLock = arena.FirstUserTag + iota
 	tagFile
+	tagName
+	tagNames
 	tagQueue
+	tagQueueDetail
 	tagWaiter
 	tagValue
 	// FirstUserTag is the first tag that this package does not use.
@@ -23,26 +27,38 @@ const (
 // fileRecord holds the three resources of one file.
 type fileRecord struct {
 	_ arena.Tag
-	// queueKinds and valueKinds have a bit for each kind with an attached queue or value.
-	queueKinds uint8
-	index      uint16
-	_          arena.Cell // index link
-	group      arena.Cell
-	// locks[kind] lists every lock on the resource: first the holders of CW or
-	// stronger, then those of CR, then those of NL. The holders of the first
-	// part all have one mode, so the head has the strongest granted mode.
-	locks      [resource.KindCount]arena.Cell
-	valueKinds uint8
+	// The file's index is lowIndex, and above it the bits of flags from indexShift on.
+	lowIndex uint8
+	flags    fileFlags
+	_        arena.Cell // index link
+	group    arena.Cell
+	// name is zero for a file that its index alone identifies.
+	name arena.Cell
+	// locks[kind] is the first of the resource's locks; see holders.go.
+	locks [resource.KindCount]arena.Cell
 }
 
-// Options holds the properties of a lock that last as long as the lock.
-type Options uint8
+// fileFlags has one bit of each flag for each kind.
+type fileFlags uint16
 
-// The lock options.
 const (
-	OptionNotify Options = 1 << iota // report when the lock blocks a waiter
-	OptionValue                      // the holder reads the value block
+	hasQueue fileFlags = 1 << (iota * resource.KindCount)
+	hasValue
+	hasValueReservation
+
+	indexShift = 12
 )
+
+func (f *fileRecord) getIndex() uint16 { return uint16(f.flags>>indexShift)<<8 | uint16(f.lowIndex) }
+
+func (f *fileRecord) has(flag fileFlags, kind resource.Kind) bool { return f.flags&(flag<<kind) != 0 }
+
+// namesRecord is attached to a group that has named files, and lists their names.
+type namesRecord struct {
+	arena.AttachmentHeader
+	names arena.Cell
+	count uint32
+}
 
 // Lock is the master's record of one lock. A new request that waits holds NL.
 // Only the Table changes it.
@@ -50,7 +66,7 @@ type Lock struct {
 	_       arena.Tag
 	Mode    resource.Mode
 	Kind    resource.Kind
-	Options Options
+	Options peer.LockOptions
 	_       arena.Cell // index link
 	file    arena.Cell
 	links   arena.Links
@@ -71,24 +87,56 @@ const (
 	lockUnacknowledged
 )
 
+// NeedsAcknowledgement reports whether the requester must acknowledge the lock's grant.
+func (l *Lock) NeedsAcknowledgement() bool { return l.state == lockUnacknowledged }
+
 // queueRecord is attached to a file, by kind, while the resource has a waiter
 // or an unacknowledged grant.
 type queueRecord struct {
 	arena.AttachmentHeader
 	waiters arena.Cell
-	// firstUnacknowledged is the first waiter whose ticket is not acknowledged.
+	// Every waiter before firstUnacknowledged, or every one if it is zero, has acknowledged its ticket.
 	firstUnacknowledged      arena.Cell
-	exclusiveCount           uint32 // waiters for EX
 	unacknowledgedGrantCount uint32
+	detail                   arena.Cell
 }
 
-// The indexes of a queue's flags in its header's Data.
+// queueDetail is the second cell of a queue.
+type queueDetail struct {
+	_     arena.Tag
+	flags queueFlags
+	// blockedOn is the member for whose credit the queue waits, or zero.
+	blockedOn view.MemberID
+	// waiterCounts counts the waiters for CW, PR, PW and EX.
+	waiterCounts [4]uint32
+	// No waiter before readerCursor, or none if it is zero, asks for CR or EX.
+	readerCursor arena.Cell
+	// holderCursor is the next lock of the pass that queueIsScanning marks, or zero at its end.
+	holderCursor arena.Cell
+}
+
+type queueFlags uint8
+
 const (
-	// queueMayUnblockReaders is set when a CR waiter behind the head may be grantable.
-	queueMayUnblockReaders = iota
-	// queueIsNotified is set once the holders that block the head have been notified.
+	// queueHasPendingGrants is set while a waiter may be grantable. Without it, the queue is settled.
+	queueHasPendingGrants queueFlags = 1 << iota
+	// queueRepeatsGrants is set until a new master has repeated the unacknowledged grants.
+	queueRepeatsGrants
+	queueIsScanning
+	// queueIsNotified is set once the holders that block the first waiter have been notified.
 	queueIsNotified
+	// queueIsScheduled is set while the queue waits for the next step's work budget.
+	queueIsScheduled
 )
+
+// queue joins the records of one resource's queue.
+type queue struct {
+	*queueRecord
+	*queueDetail
+	cell arena.Cell
+	file *fileRecord
+	kind resource.Kind
+}
 
 // waiterRecord is attached to a lock that waits. Its header's Data holds the
 // requested mode and the ticketState.
@@ -98,9 +146,12 @@ type waiterRecord struct {
 	ticket arena.Uint64
 }
 
-func (w *waiterRecord) getMode() resource.Mode     { return resource.Mode(w.Data[0]) }
-func (w *waiterRecord) getState() ticketState      { return ticketState(w.Data[1]) }
-func (w *waiterRecord) setState(state ticketState) { w.Data[1] = uint8(state) }
+// getMode returns the mode that the waiter will be granted. That is PW for a conversion between PR and CW:
+// until its requester has the grant, the lock must exclude what either mode excludes.
+func (w *waiterRecord) getMode() resource.Mode          { return resource.Mode(w.Data[0] & 15) }
+func (w *waiterRecord) getRequestedMode() resource.Mode { return resource.Mode(w.Data[0] >> 4) }
+func (w *waiterRecord) getState() ticketState           { return ticketState(w.Data[1]) }
+func (w *waiterRecord) setState(state ticketState)      { w.Data[1] = uint8(state) }
 
 type ticketState uint8
 
@@ -114,12 +165,11 @@ const (
 )
 
 const (
-	lockList   = arena.List(unsafe.Offsetof(Lock{}.links))
 	waiterList = arena.List(unsafe.Offsetof(waiterRecord{}.links))
 
 	// This constant overflows, and compilation fails, if a record exceeds a cell.
-	_ = arena.CellSize - max(unsafe.Sizeof(fileRecord{}), unsafe.Sizeof(Lock{}),
-		unsafe.Sizeof(queueRecord{}), unsafe.Sizeof(waiterRecord{}))
+	_ = arena.CellSize - max(unsafe.Sizeof(fileRecord{}), unsafe.Sizeof(Lock{}), unsafe.Sizeof(namesRecord{}),
+		unsafe.Sizeof(queueRecord{}), unsafe.Sizeof(queueDetail{}), unsafe.Sizeof(waiterRecord{}))
 )
 
 // GetLock returns the record of a lock.

@@ -10,6 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
 type referenceLock struct {
@@ -26,8 +27,11 @@ func (r *referenceResource) conflictsWithHolder(lock *referenceLock, mode resour
 	return slices.ContainsFunc(r.locks, func(other *referenceLock) bool { return other != lock && other.mode.ConflictsWith(mode) })
 }
 
+// getQueuedMode returns the mode that later waiters must not conflict with.
+func (l *referenceLock) getQueuedMode() resource.Mode { return l.mode.Join(l.requested) }
+
 func findConflict(waiters []*referenceLock, mode resource.Mode) bool {
-	return slices.ContainsFunc(waiters, func(waiter *referenceLock) bool { return waiter.requested.ConflictsWith(mode) })
+	return slices.ContainsFunc(waiters, func(waiter *referenceLock) bool { return waiter.getQueuedMode().ConflictsWith(mode) })
 }
 
 // splitQueue separates the waiters that holder blocks, directly or through the queue, from the others.
@@ -45,10 +49,10 @@ func (r *referenceResource) splitQueue(holder *referenceLock) (blocked, unblocke
 func (r *referenceResource) acquire(lock *referenceLock, mode resource.Mode, mayWait bool) Outcome {
 	switch blocked, unblocked := r.splitQueue(lock); {
 	case lock.mode.Covers(mode) || !r.conflictsWithHolder(lock, mode) && !findConflict(unblocked, mode):
-		lock.mode = mode
+		lock.mode = lock.mode.Join(mode)
 		return Granted
 	case !mayWait:
-		return CannotWait
+		return WouldBlock
 	case findConflict(blocked, mode):
 		return Deadlock
 	}
@@ -64,7 +68,7 @@ func (r *referenceResource) dequeue(lock *referenceLock) {
 func (r *referenceResource) grantWaiters() {
 	for index := 0; index < len(r.queue); index++ {
 		if waiter := r.queue[index]; !r.conflictsWithHolder(waiter, waiter.requested) && !findConflict(r.queue[:index], waiter.requested) {
-			waiter.mode = waiter.requested
+			waiter.mode = waiter.getQueuedMode()
 			r.dequeue(waiter)
 			index = -1
 		}
@@ -80,19 +84,35 @@ type comparison struct {
 	lastID             uint32
 	lastTicket         uint64
 	ticketed, notified map[uint32]bool
+	// deferred holds the queues to resume, and credit the number of messages until the next is deferred.
+	deferred []arena.Cell
+	credit   int
 }
 
-func (c *comparison) AllocateTicket() uint64 { c.lastTicket++; return c.lastTicket }
-func (c *comparison) HandleGrant(cell arena.Cell) {
-	delete(c.ticketed, c.table.GetLock(cell).ID)
+func (c *comparison) AllocateTicket() uint64                             { c.lastTicket++; return c.lastTicket }
+func (c *comparison) HandleGrant(lock *Lock)                             { delete(c.ticketed, lock.ID) }
+func (c *comparison) HandleTicket(lock *Lock, _ uint64)                  { c.ticketed[lock.ID] = true }
+func (c *comparison) HandleBlocking(lock *Lock, _ resource.Mode, _ bool) { c.notified[lock.ID] = true }
+func (c *comparison) DeferQueue(queue arena.Cell, _ view.MemberID) {
+	c.deferred = append(c.deferred, queue)
 }
 
-func (c *comparison) HandleTicket(cell arena.Cell, _ uint64) {
-	c.ticketed[c.table.GetLock(cell).ID] = true
+func (c *comparison) HasCredit(view.MemberID) bool {
+	c.credit--
+	return c.credit >= 0
 }
 
-func (c *comparison) HandleBlocking(cell arena.Cell, _ resource.Mode) {
-	c.notified[c.table.GetLock(cell).ID] = true
+// resumeQueues finishes the deferred work, in steps of random length.
+func (c *comparison) resumeQueues(t *rapid.T) {
+	for len(c.deferred) > 0 {
+		c.credit = rapid.IntRange(1, 4).Draw(t, "credit")
+		c.cells.SetWorkBudget(rapid.IntRange(0, 200).Draw(t, "budget"))
+		queue := c.deferred[0]
+		c.deferred = c.deferred[1:]
+		if c.table.FindQueueGroup(queue) != 0 {
+			c.table.ResumeQueue(queue)
+		}
+	}
 }
 
 func getOwner(lock *referenceLock) view.MemberID { return view.MemberID(1 + lock.id%3) }
@@ -103,7 +123,8 @@ func (c *comparison) findCell(lock *referenceLock) arena.Cell {
 
 func (c *comparison) sendAcquire(lock *referenceLock, mode resource.Mode, mayWait bool) Outcome {
 	cell, outcome := c.table.Acquire(&Request{
-		Address: Address{Group: c.group}, Holder: Holder{getOwner(lock), lock.id, OptionNotify}, Mode: mode, MayCreate: true, MayWait: mayWait,
+		Address: Address{Group: c.group}, Holder: Holder{getOwner(lock), lock.id, peer.OptionNotify},
+		Mode: mode, MayCreate: true, MayConvert: true, IsTry: !mayWait,
 	})
 	if cell != 0 {
 		c.table.Announce(cell)
@@ -112,7 +133,7 @@ func (c *comparison) sendAcquire(lock *referenceLock, mode resource.Mode, mayWai
 }
 
 func (c *comparison) compareAcquire(t *rapid.T, lock *referenceLock) Outcome {
-	mode, mayWait := lock.mode.Join(drawMode(t)), rapid.IntRange(0, 4).Draw(t, "mayWait") < 4
+	mode, mayWait := drawMode(t), rapid.IntRange(0, 4).Draw(t, "mayWait") < 4
 	actual := c.sendAcquire(lock, mode, mayWait)
 	if expected := c.acquire(lock, mode, mayWait); actual != expected {
 		t.Fatalf("request of lock %d for %v has outcome %d, expected %d", lock.id, mode, actual, expected)
@@ -133,7 +154,7 @@ func (c *comparison) drawLock(t *rapid.T) *referenceLock {
 
 func (c *comparison) Lock(t *rapid.T) {
 	c.lastID++
-	if lock := (&referenceLock{id: c.lastID, requested: resource.NoMode}); c.compareAcquire(t, lock) != CannotWait {
+	if lock := (&referenceLock{id: c.lastID, requested: resource.NoMode}); c.compareAcquire(t, lock) != WouldBlock {
 		c.locks = append(c.locks, lock)
 	}
 }
@@ -163,17 +184,31 @@ func (c *comparison) Release(t *rapid.T) {
 
 // Migrate moves the locks, in any order, to another group. The waiters then repeat their requests.
 func (c *comparison) Migrate(t *rapid.T) {
-	var entries []Entry
-	c.table.Export(c.group, 1, func(entry *Entry) { entries = append(entries, *entry) })
-	c.table.Filter(c.group, 1, func(*Lock) bool { return false })
+	var entries []peer.Entry
+	for cursor := c.table.NewGroupCursor(c.group, 1); ; {
+		var entry peer.Entry
+		if _, isFound := c.table.Export(&cursor, &entry); !isFound {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	for cursor := c.table.NewGroupCursor(c.group, 1); c.table.Discard(&cursor); {
+		continue
+	}
 	if c.group++; c.cells.Len() != 0 || c.table.CountResources() != 0 {
 		t.Fatalf("%d cells and %d resources remain without a lock", c.cells.Len(), c.table.CountResources())
 	}
 	for _, entry := range rapid.Permutation(entries).Draw(t, "entries") {
-		c.table.Import(c.group, &entry)
+		_, queue := c.table.Import(c.group, &entry)
+		c.deferred = append(c.deferred, queue)
+	}
+	for _, entry := range entries { // Export lists the waiters in order
+		if entry.IsWaiting() {
+			c.table.MoveWaiterToEnd(c.table.FindLock(c.group, entry.Owner, entry.LockID))
+		}
 	}
 	clear(c.notified)
-	c.table.Resume(c.group, 1)
+	c.resumeQueues(t)
 	for _, waiter := range c.queue {
 		c.sendAcquire(waiter, waiter.requested, true)
 	}
@@ -184,6 +219,7 @@ func (c *comparison) Acknowledge(t *rapid.T) {
 	for range len(c.queue) + 1 {
 		for _, lock := range c.locks {
 			c.table.Acknowledge(c.findCell(lock))
+			c.resumeQueues(t)
 		}
 	}
 	for _, waiter := range c.queue {
@@ -194,9 +230,13 @@ func (c *comparison) Acknowledge(t *rapid.T) {
 }
 
 func (c *comparison) Check(t *rapid.T) {
+	c.resumeQueues(t)
 	c.grantWaiters()
 	var actual, expected []string
-	c.table.Export(c.group, 1, func(entry *Entry) { actual = append(actual, fmt.Sprint(entry.ID, entry.Mode, entry.RequestedMode)) })
+	for cell := c.table.GetFirstLock(Address{Group: c.group}); cell != 0; cell = c.table.GetNextLock(cell) {
+		entry := c.table.DescribeLock(cell)
+		actual = append(actual, fmt.Sprint(entry.LockID, entry.Mode, entry.RequestedMode))
+	}
 	for _, lock := range c.locks {
 		expected = append(expected, fmt.Sprint(lock.id, lock.mode, lock.requested))
 		blocked, _ := c.splitQueue(lock)
@@ -204,8 +244,8 @@ func (c *comparison) Check(t *rapid.T) {
 			t.Fatalf("lock %d blocks the first waiter without a notification", lock.id)
 		}
 		for _, waiter := range c.queue {
-			isBlocker := false
-			c.table.FindBlockers(c.findCell(waiter), func(blocker *Lock) { isBlocker = isBlocker || blocker.ID == lock.id })
+			first, weakest := c.table.FindBlockers(c.findCell(waiter), c.table.DescribeLock(c.findCell(waiter)).Ticket)
+			isBlocker := first != 0 && lock.mode >= weakest && waiter != lock
 			if isBlocker != (waiter != lock && slices.Contains(blocked, waiter)) {
 				t.Fatalf("FindBlockers of waiter %d reports %t for lock %d", waiter.id, isBlocker, lock.id)
 			}
@@ -220,7 +260,7 @@ func TestTableMatchesReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &comparison{group: 1, ticketed: map[uint32]bool{}, notified: map[uint32]bool{}}
 		var err error
-		if c.cells, err = arena.New(10_000); err != nil {
+		if c.cells, err = arena.New(10_000, 10_000); err != nil {
 			t.Fatal(err)
 		}
 		defer c.cells.Close()

@@ -2,18 +2,17 @@ package placement
 
 import "time"
 
-// Budget is a token bucket that may be overdrawn by one withdrawal.
+// Budget is a token bucket that may be overdrawn.
 type Budget struct {
 	tokens     float64
 	refilledAt time.Duration
 }
 
-// IsAvailable refills the bucket at rate tokens per second, up to burst, and
-// reports whether a token is left.
-func (b *Budget) IsAvailable(now time.Duration, rate, burst float64) bool {
+// Refill adds tokens at rate per second, up to burst, and returns their number.
+func (b *Budget) Refill(now time.Duration, rate, burst float64) float64 {
 	b.tokens = min(b.tokens+rate*(now-b.refilledAt).Seconds(), burst)
 	b.refilledAt = now
-	return b.tokens >= 1
+	return b.tokens
 }
 
 // Spend withdraws tokens.

@@ -9,43 +9,42 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
-// Cohort identifies a set of groups whose requests are also counted together, so
-// that they follow a node before each has earned a move. It is a hash, and never zero.
+// Cohort identifies the groups of one directory. Their requests are also counted together,
+// so that they follow a node before each has earned a move. It is a hash, or zero for none.
 type Cohort uint16
 
-// ComputeCohort returns the cohort of the group with key, which is that of its
-// parent directory. If the file name is a number, as an inode's is, ten
-// consecutive groups form a cohort instead. Files that do not group also need the
-// same firstUser, which separates unrelated files in one directory.
-func ComputeCohort(key []byte, firstUser view.MemberID) Cohort {
-	shared, seed := resource.GetParent(key), uint64(0)
+// ComputeCohort returns the cohort of the group with key. If the file name is a
+// number, as an inode's is, ten consecutive groups form a cohort instead.
+func ComputeCohort(key []byte) Cohort {
+	shared := resource.GetParent(key)
 	_, stem := resource.SplitGroupKey(key)
-	if fileName := stem[bytes.LastIndexByte(stem, '/')+1:]; !resource.HasDigits(key) {
-		seed = uint64(firstUser)
-	} else if len(fileName) > 0 && len(bytes.TrimLeft(fileName, "0123456789")) == 0 {
+	fileName := stem[bytes.LastIndexByte(stem, '/')+1:]
+	switch shape := resource.GetShape(key); {
+	case shape == resource.Single:
+		return 0
+	case shape == resource.Sequence && len(fileName) > 0 && len(bytes.TrimLeft(fileName, "0123456789")) == 0:
 		shared = stem[:len(stem)-1]
 	}
-	return max(Cohort(xxh3.HashSeed(shared, seed)), 1)
+	return max(Cohort(xxh3.Hash(shared)), 1)
 }
 
-// Cohorts holds the Usage of the busiest cohorts, in a direct-mapped table.
+// Cohorts holds the votes of the busiest cohorts, in a direct-mapped table.
 type Cohorts struct {
-	slots [1024]cohortSlot
+	slots [4096]struct {
+		cohort Cohort
+		vote   Vote
+	}
 }
 
-type cohortSlot struct {
-	cohort Cohort
-	usage  Usage
-}
-
-// FindOrCreate returns the usage of cohort, or nil if a busy cohort has its slot.
-func (c *Cohorts) FindOrCreate(cohort Cohort, now Tick) *Usage {
+// Record counts a request for a group whose move costs cost, and reports whether user dominates its cohort.
+func (c *Cohorts) Record(cohort Cohort, user view.MemberID, cost uint8) bool {
 	slot := &c.slots[int(cohort)%len(c.slots)]
 	if slot.cohort != cohort {
-		if slot.usage.GetRate(now) >= BusyRate {
-			return nil
+		if slot.vote.Lead > 0 {
+			slot.vote.Lead-- // the busier of two cohorts keeps the slot
+			return false
 		}
-		*slot = cohortSlot{cohort: cohort}
+		slot.cohort = cohort
 	}
-	return &slot.usage
+	return slot.vote.Record(user, max(cost, largeMoveCost), 0)
 }

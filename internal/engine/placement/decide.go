@@ -7,25 +7,25 @@ import "time"
 // removes only cold groups while it adds only busy ones, so that the triggers
 // do not undo each other.
 const (
-	solicitStartLimit  = 0.80 // start asking other nodes for groups
-	solicitStopLimit   = 0.95 // stop asking
+	requestStartLimit  = 0.80 // start asking other nodes for groups
+	requestStopLimit   = 0.95 // stop asking
 	balanceAcceptLimit = 1.03 // accept a cold group from a node above its share
 	balanceStopLimit   = 1.08 // stop shedding
 	firstUseLimit      = 1.10 // master a new group that the node's own client uses
 	balanceStartLimit  = 1.18 // start shedding cold groups
 	affinityLimit      = 1.24 // accept a group that the node dominates
-	urgentLimit        = 1.25 // shed even without permits
+	urgentLimit        = 1.25 // shed fast enough to level in levelingTime
 	rebuildLimit       = 1.30 // accept a dead node's group while other nodes may have room
 
 	// A group moves for balance only to a node that is emptier than its source by
 	// one of these factors. Both figures are current, so a stale share moves
 	// nothing between equal nodes.
-	solicitedMargin = 1.04
+	requestedMargin = 1.04
 	balanceMargin   = 1.08
 	urgentMargin    = 1.2
 
 	// levelingTime is the time in which a node returns to urgentLimit, at a constant pace.
-	levelingTime = 55 * time.Second
+	levelingTime = 24 * time.Second
 	// A node sheds for balance, or takes what it has asked for, at one share in shareTime or at minPace bytes a second.
 	shareTime = 20 * time.Second
 	minPace   = 512 << 10
@@ -45,7 +45,7 @@ const (
 
 // Node holds a node's own, current figures, and what it knows of the cluster.
 type Node struct {
-	Figures
+	LoadMetrics
 	CapBytes   int64
 	Watermarks Watermarks
 	// FairShare and MeanUsedBytes are the mastered and used bytes of an average node with this cap.
@@ -91,9 +91,9 @@ func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
 	return !n.IsDraining && fill <= min(sourceFill-marginFill, maxFill)
 }
 
-// AcceptsMigration is the target's veto on a group of the given size. figure is
-// Shedding.Figure for TriggerMemory and TriggerBalance, and else the group's rate.
-func (n *Node) AcceptsMigration(trigger Trigger, bytes, figure int64) bool {
+// AcceptsMigration is the target's veto on a group of the given size. metric is
+// Shedding.Metric for TriggerMemory and TriggerBalance, and else the group's rate.
+func (n *Node) AcceptsMigration(trigger Trigger, bytes, metric int64) bool {
 	switch {
 	case n.IsDraining:
 		return false
@@ -102,13 +102,13 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, figure int64) bool {
 	case trigger == TriggerOperator:
 		return n.UsedBytes+bytes <= n.Watermarks.Admission
 	case n.UsedBytes+bytes > scale(n.GetShedLevel(), memoryAcceptFraction):
-		return trigger == TriggerMemory && n.AcceptsFromFullerNode(bytes, figure)
+		return trigger == TriggerMemory && n.AcceptsFromFullerNode(bytes, metric)
 	case trigger == TriggerMemory:
 		return true
 	case trigger == TriggerBalance:
 		return n.MasteredBytes < scale(n.FairShare, balanceAcceptLimit) && n.isBalancedWith(bytes, balanceStartLimit) &&
-			n.computeMastery(bytes) <= figure
-	case trigger == TriggerLoad && n.MasterRate+figure > n.MeanRate*(overloadFactor+1)/2:
+			n.computeMastery(bytes) <= metric
+	case trigger == TriggerLoad && n.MasterRate+metric > n.MeanRate*(overloadFactor+1)/2:
 		return false
 	}
 	return n.isBalancedWith(bytes, affinityLimit)
@@ -128,19 +128,20 @@ func (n *Node) IsOverloaded() bool {
 // Shedding is a decision to move groups away in bulk.
 type Shedding struct {
 	Trigger Trigger
-	// ExcessBytes is the amount still to move, and BytesPerSecond the pace.
-	ExcessBytes, BytesPerSecond int64
-	// UrgentBytesPerSecond is the pace that TriggerBalance keeps even without permits.
-	UrgentBytesPerSecond int64
-	// IsSolicited restricts the moves to the node that has asked for them.
-	IsSolicited bool
-	// Figure goes with each offer: the source's fill for TriggerMemory, and for
+	// ExcessBytes is the amount still to move.
+	ExcessBytes int64
+	// BytesPerSecond, if it is above ComputeMigrationRate, is the pace of TriggerBalance.
+	BytesPerSecond int64
+	// IsRequested restricts the moves to the node that has asked for them.
+	IsRequested bool
+	// Metric goes with each offer: the source's fill for TriggerMemory, and for
 	// TriggerBalance the highest mastery that the target may reach.
-	Figure int64
+	Metric int64
 }
 
-func (n *Node) computeBalancePace() int64 {
-	return max(n.FairShare/int64(shareTime/time.Second), minPace)
+// ComputeMigrationRate returns the bytes a second that a node with fairShare spends on moves that it can put off.
+func ComputeMigrationRate(fairShare int64) int64 {
+	return max(fairShare/int64(shareTime/time.Second), minPace)
 }
 
 // DecideShedding returns what the node should shed now. A node that has been
@@ -149,45 +150,43 @@ func (n *Node) DecideShedding(previous Shedding) Shedding {
 	memoryTarget := scale(n.GetShedLevel(), memoryStopFraction)
 	if n.UsedBytes > n.GetShedLevel() || previous.Trigger == TriggerMemory && n.UsedBytes > memoryTarget {
 		excess := n.UsedBytes - memoryTarget
-		return Shedding{Trigger: TriggerMemory, ExcessBytes: excess, BytesPerSecond: max(32*excess, minPace), Figure: n.GetFill()}
+		return Shedding{Trigger: TriggerMemory, ExcessBytes: excess, Metric: n.GetFill()}
 	}
 	excess := n.MasteredBytes - n.computeBalanceLimit(balanceStopLimit)
-	isContinuing := previous.Trigger == TriggerBalance && !previous.IsSolicited && excess > 0
+	isContinuing := previous.Trigger == TriggerBalance && !previous.IsRequested && excess > 0
 	if n.FairShare == 0 || n.isBalancedWith(0, balanceStartLimit) && !isContinuing {
 		return Shedding{}
 	}
-	next := Shedding{
-		Trigger: TriggerBalance, ExcessBytes: excess, BytesPerSecond: n.computeBalancePace(), Figure: scale(n.computeMastery(0), 1/balanceMargin),
-	}
+	next := Shedding{Trigger: TriggerBalance, ExcessBytes: excess, Metric: scale(n.computeMastery(0), 1/balanceMargin)}
 	if urgentBytes := n.MasteredBytes - n.computeBalanceLimit(urgentLimit); urgentBytes > 0 {
-		next.UrgentBytesPerSecond = max(urgentBytes/int64(levelingTime/time.Second), previous.UrgentBytesPerSecond)
-		next.BytesPerSecond, next.Figure = max(next.BytesPerSecond, next.UrgentBytesPerSecond), scale(n.computeMastery(0), 1/urgentMargin)
+		next.BytesPerSecond = max(urgentBytes/int64(levelingTime/time.Second), previous.BytesPerSecond)
+		next.Metric = scale(n.computeMastery(0), 1/urgentMargin)
 	}
 	return next
 }
 
-// DecideSolicitation returns the bytes to ask another node for in the next
-// interval, or zero. A node that wasSoliciting continues to a higher limit.
-func (n *Node) DecideSolicitation(wasSoliciting bool, interval time.Duration) int64 {
-	limit := solicitStartLimit
-	if wasSoliciting {
-		limit = solicitStopLimit
+// DecideRebalanceRequest returns the bytes to ask another node for in the next
+// interval, or zero. A node that wasRequesting continues to a higher limit.
+func (n *Node) DecideRebalanceRequest(wasRequesting bool, interval time.Duration) int64 {
+	limit := requestStartLimit
+	if wasRequesting {
+		limit = requestStopLimit
 	}
-	bytes := scale(n.computeBalancePace(), interval.Seconds())
-	hasRoom := n.UsedBytes+bytes < scale(n.GetShedLevel(), memoryAcceptFraction)
-	if n.IsDraining || !hasRoom || n.MasteredBytes >= min(scale(n.FairShare, limit), n.FairShare-balanceSlackBytes) {
+	bytes := scale(ComputeMigrationRate(n.FairShare), interval.Seconds())
+	hasMemory := n.UsedBytes+bytes < scale(n.GetShedLevel(), memoryAcceptFraction)
+	if n.IsDraining || !hasMemory || n.MasteredBytes >= min(scale(n.FairShare, limit), n.FairShare-balanceSlackBytes) {
 		return 0
 	}
 	return bytes
 }
 
-// AnswerSolicitation returns what the node sheds to one that has asked for bytes.
-func (n *Node) AnswerSolicitation(bytes int64) Shedding {
+// AnswerRebalanceRequest returns what the node sheds to one that has asked for bytes.
+func (n *Node) AnswerRebalanceRequest(bytes int64) Shedding {
 	if n.MasteredBytes <= n.FairShare {
 		return Shedding{}
 	}
 	return Shedding{
-		Trigger: TriggerBalance, IsSolicited: true, ExcessBytes: bytes,
-		BytesPerSecond: 2 * n.computeBalancePace(), Figure: scale(n.computeMastery(0), 1/solicitedMargin),
+		Trigger: TriggerBalance, IsRequested: true, ExcessBytes: bytes,
+		BytesPerSecond: 2 * ComputeMigrationRate(n.FairShare), Metric: scale(n.computeMastery(0), 1/requestedMargin),
 	}
 }

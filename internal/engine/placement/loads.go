@@ -13,19 +13,19 @@ import (
 // reportHalfLife is the age at which a report counts as much as the cluster's mean.
 const reportHalfLife = 5 * time.Second
 
-// Figures is the part of a load report that placement uses.
-type Figures struct {
+// LoadMetrics is the part of a load report that placement uses.
+type LoadMetrics struct {
 	UsedBytes, MasteredBytes, MasterRate int64
 }
 
-// ToFigures extracts the Figures of report.
-func ToFigures(report view.LoadReport) Figures {
-	return Figures{report.UsedBytes, report.MasteredBytes, report.MasterRate}
+// ToLoadMetrics extracts the LoadMetrics of report.
+func ToLoadMetrics(report view.LoadReport) LoadMetrics {
+	return LoadMetrics{report.UsedBytes, report.MasteredBytes, report.MasterRate}
 }
 
 type nodeLoad struct {
 	member   view.Member
-	reported Figures
+	reported LoadMetrics
 	// sentBytes have been sent to the node since its report.
 	sentBytes  int64
 	reportedAt time.Duration
@@ -70,17 +70,17 @@ func (l *Loads) find(id view.MemberID) *nodeLoad {
 	return &l.nodes[index]
 }
 
-// SetFigures records what a member reported at the given time.
-func (l *Loads) SetFigures(id view.MemberID, figures Figures, reportedAt time.Duration) {
+// SetMetrics records what a member reported at the given time.
+func (l *Loads) SetMetrics(id view.MemberID, metrics LoadMetrics, reportedAt time.Duration) {
 	if node := l.find(id); node != nil && reportedAt >= node.reportedAt {
-		node.reported, node.sentBytes, node.reportedAt = figures, 0, reportedAt
+		node.reported, node.sentBytes, node.reportedAt = metrics, 0, reportedAt
 	}
 }
 
 // SetCluster records the coordinator's summary.
 func (l *Loads) SetCluster(cluster view.ClusterLoad, now time.Duration) {
 	for _, sample := range cluster.Samples {
-		l.SetFigures(sample.Member, ToFigures(sample.Report), now-sample.Age)
+		l.SetMetrics(sample.Member, ToLoadMetrics(sample.Report), now-sample.Age)
 	}
 	cluster.Samples = nil
 	l.cluster = cluster
@@ -138,27 +138,27 @@ const (
 )
 
 // ComputeScore returns the figure of a node with capBytes that g minimizes.
-func (g Goal) ComputeScore(figures Figures, capBytes int64) float64 {
+func (g Goal) ComputeScore(metrics LoadMetrics, capBytes int64) float64 {
 	switch g {
 	case GoalFreeMemory:
-		return float64(figures.UsedBytes) / float64(max(capBytes, 1))
+		return float64(metrics.UsedBytes) / float64(max(capBytes, 1))
 	case GoalBalance:
-		return float64(figures.MasteredBytes) / float64(max(capBytes, 1))
+		return float64(metrics.MasteredBytes) / float64(max(capBytes, 1))
 	case GoalHighMastery:
-		return -GoalBalance.ComputeScore(figures, capBytes)
+		return -GoalBalance.ComputeScore(metrics, capBytes)
 	default:
-		return float64(figures.MasterRate)
+		return float64(metrics.MasterRate)
 	}
 }
 
 // estimateScore adds the bytes sent since the node's report, and moves the result toward the mean as the report ages.
 func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) float64 {
-	figures := node.reported
-	figures.UsedBytes += node.sentBytes
-	figures.MasteredBytes += node.sentBytes
-	mean := goal.ComputeScore(Figures{l.cluster.UsedBytes, l.cluster.MasteredBytes, l.GetMeanRate()}, l.cluster.CapBytes)
+	metrics := node.reported
+	metrics.UsedBytes += node.sentBytes
+	metrics.MasteredBytes += node.sentBytes
+	mean := goal.ComputeScore(LoadMetrics{l.cluster.UsedBytes, l.cluster.MasteredBytes, l.GetMeanRate()}, l.cluster.CapBytes)
 	weight := math.Exp2(-float64(now-node.reportedAt) / float64(reportHalfLife))
-	return mean + (goal.ComputeScore(figures, node.member.CapBytes)-mean)*weight
+	return mean + (goal.ComputeScore(metrics, node.member.CapBytes)-mean)*weight
 }
 
 // ChooseTarget returns the better of two random members that may take a group
@@ -206,8 +206,8 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 }
 
 // EachCandidate yields the members that ChooseTarget draws from, with their last reports.
-func (l *Loads) EachCandidate(bytes int64, excluded view.MemberID, now time.Duration) iter.Seq2[view.Member, Figures] {
-	return func(yield func(view.Member, Figures) bool) {
+func (l *Loads) EachCandidate(bytes int64, excluded view.MemberID, now time.Duration) iter.Seq2[view.Member, LoadMetrics] {
+	return func(yield func(view.Member, LoadMetrics) bool) {
 		for index := range l.nodes {
 			node := &l.nodes[index]
 			if node.member.ID != excluded && !node.member.Draining && node.mayAccept(bytes, now) && !yield(node.member, node.reported) {

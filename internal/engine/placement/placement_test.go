@@ -27,7 +27,7 @@ func TestReservesHoldTheLargestFailedNodes(t *testing.T) {
 		var admittedBytes, rebuildBytes int64
 		for index, capBytes := range caps {
 			marks := ComputeWatermarks(capBytes, members)
-			if !slices.IsSorted([]int64{1, marks.Requester, marks.Shed, marks.Admission, marks.Rebuild, marks.Records, ComputeRecordLimit(capBytes), capBytes}) {
+			if !slices.IsSorted([]int64{1, marks.Shed, marks.Requester, marks.Admission, marks.Rebuild, marks.Records, ComputeRecordLimit(capBytes), capBytes}) {
 				t.Fatalf("watermarks of %d bytes are out of order: %+v", capBytes, marks)
 			}
 			if admittedBytes += marks.Admission; index < survivorCount {
@@ -42,7 +42,7 @@ func TestReservesHoldTheLargestFailedNodes(t *testing.T) {
 
 func TestAcceptedGroupStartsNoShedding(t *testing.T) {
 	const capBytes = 1 << 30
-	figures := map[Trigger]int64{TriggerBalance: 1e9}
+	metrics := map[Trigger]int64{TriggerBalance: 1e9}
 	rapid.Check(t, func(t *rapid.T) {
 		node := Node{CapBytes: capBytes, Watermarks: ComputeWatermarks(capBytes, buildMembers(capBytes, capBytes, capBytes, capBytes))}
 		node.FairShare = rapid.Int64Range(1, 500).Draw(t, "fairShare") << 20
@@ -51,7 +51,7 @@ func TestAcceptedGroupStartsNoShedding(t *testing.T) {
 		for _, trigger := range []Trigger{TriggerAffinity, TriggerMemory, TriggerBalance, TriggerLoad} {
 			bytes, after := rapid.Int64Range(1, 40<<20).Draw(t, "bytes"), node
 			after.UsedBytes, after.MasteredBytes = node.UsedBytes+bytes, node.MasteredBytes+bytes
-			if next := after.DecideShedding(Shedding{}).Trigger; node.AcceptsMigration(trigger, bytes, figures[trigger]) && (next == TriggerMemory || next == trigger) {
+			if next := after.DecideShedding(Shedding{}).Trigger; node.AcceptsMigration(trigger, bytes, metrics[trigger]) && (next == TriggerMemory || next == trigger) {
 				t.Fatalf("%+v accepts %d bytes for %v and then sheds for %v", node, bytes, trigger, next)
 			}
 		}
@@ -60,15 +60,19 @@ func TestAcceptedGroupStartsNoShedding(t *testing.T) {
 
 func TestDominanceNeedsALargeMajority(t *testing.T) {
 	for period, expected := range map[int]view.MemberID{2: 0, 3: 0, 10: 1} {
-		var usage Usage
+		var vote Vote
 		for index := range 1000 {
 			user := view.MemberID(1)
 			if index%period == 0 {
 				user = 2
 			}
-			usage.Record(user, Tick(index/100), 10)
+			vote.Record(user, largeMoveCost, 0)
 		}
-		if actual := usage.GetDominantNode(10); actual != expected {
+		var actual view.MemberID
+		if vote.Lead >= largeMoveCost {
+			actual = vote.Candidate
+		}
+		if actual != expected {
 			t.Errorf("with one request in %d from node 2, the dominant node is %d, expected %d", period, actual, expected)
 		}
 	}
@@ -79,7 +83,7 @@ func TestCooldownLimitsAReturningGroup(t *testing.T) {
 	master, moveCount := view.MemberID(1), 0
 	for now := Tick(1); now < ToTick(10*time.Minute); now++ {
 		if usage.IsMovable(now) {
-			usage.LoadTravelState(usage.AppendTravelState(nil, master, 3-master, now), now)
+			usage.LoadMigrationState(usage.AppendMigrationState(nil, master, 3-master, now), now)
 			master, moveCount = 3-master, moveCount+1
 		}
 	}
@@ -92,7 +96,7 @@ func TestBudgetLimitsRate(t *testing.T) {
 	var budget Budget
 	count := 0
 	for now := time.Minute; now <= time.Minute+10*time.Second; now += time.Millisecond {
-		for ; budget.IsAvailable(now, 100, 50); count++ {
+		for ; budget.Refill(now, 100, 50) >= 1; count++ {
 			budget.Spend(1)
 		}
 	}
@@ -101,46 +105,22 @@ func TestBudgetLimitsRate(t *testing.T) {
 	}
 }
 
-func TestQuotaBoundsTheClusterWhoeverLends(t *testing.T) {
-	const memberCount, windowLength = 7, int(quotaPeriod / TickDuration)
-	random, quotas := rand.New(rand.NewPCG(1, 1)), make([]Quota, memberCount)
-	var totals []int
-	total := 0
-	for now := Tick(1); now < ToTick(2*time.Minute); now++ {
-		// One node at a time wants more than the whole quota.
-		borrower, priority := &quotas[now/100%memberCount], Priority(random.IntN(int(PriorityCount)))
-		borrower.AddBorrowed(quotas[random.IntN(memberCount)].Lend(300, 0, priority, memberCount, now), now)
-		for limit := random.IntN(600); limit > 0 && borrower.CountPermits(priority, memberCount, now) > 0; limit-- {
-			borrower.Spend(now)
-			total++
-		}
-		if totals = append(totals, total); total-totals[max(len(totals)-2-windowLength, 0)] > clusterQuota {
-			t.Fatalf("over %d migrations in the %v before tick %d", clusterQuota, quotaPeriod, now)
-		}
-	}
-	if total < 10*clusterQuota {
-		t.Errorf("%d migrations in 2 minutes, expected at least %d", total, 10*clusterQuota)
-	}
-}
-
 func TestCohortsFollowDirectoriesAndInodeRanges(t *testing.T) {
-	computeCohort := func(name string, firstUser view.MemberID) Cohort {
+	computeCohort := func(name string) Cohort {
 		key, _ := resource.AppendGroupKey(nil, nil, []byte(name), resource.DefaultGroupDigits)
-		return ComputeCohort(key, firstUser)
+		return ComputeCohort(key)
 	}
 	for _, test := range []struct {
 		first, second string
-		secondUser    view.MemberID
 		isShared      bool
 	}{
-		{"/shot/beauty.1001.exr", "/shot/depth.1901.exr", 2, true},
-		{"/shot/beauty.1001.exr", "/other/beauty.1001.exr", 1, false},
-		{"volume/73100", "volume/73999", 2, true},
-		{"volume/73100", "volume/74100", 1, false},
-		{"/shot/abc", "/shot/def", 1, true},
-		{"/shot/abc", "/shot/def", 2, false},
+		{"/shot/beauty.1001.exr", "/shot/depth.1901.exr", true},
+		{"/shot/beauty.1001.exr", "/other/beauty.1001.exr", false},
+		{"volume/73100", "volume/73999", true},
+		{"volume/73100", "volume/74100", false},
+		{"/shot/abc", "/shot/depth.1901.exr", true},
 	} {
-		if isShared := computeCohort(test.first, 1) == computeCohort(test.second, test.secondUser); isShared != test.isShared {
+		if isShared := computeCohort(test.first) == computeCohort(test.second); isShared != test.isShared {
 			t.Errorf("%+v: the cohorts are equal: %v", test, isShared)
 		}
 	}
@@ -165,8 +145,8 @@ func TestChooseTarget(t *testing.T) {
 	loads, members := NewLoads(rand.New(rand.NewPCG(1, 1))), buildMembers(100, 100, 100, 100, 100)
 	members[2].Draining = true
 	loads.SetMembers(members)
-	loads.SetFigures(1, Figures{UsedBytes: 90}, now)
-	loads.SetFigures(2, Figures{UsedBytes: 10}, now)
+	loads.SetMetrics(1, LoadMetrics{UsedBytes: 90}, now)
+	loads.SetMetrics(2, LoadMetrics{UsedBytes: 10}, now)
 	loads.MarkFull(4, 10, now)
 	var counts [6]int
 	for range 1000 {
@@ -184,8 +164,8 @@ func TestChooseTarget(t *testing.T) {
 func TestNearlyFullNodeAcceptsOnlyFromFullerNode(t *testing.T) {
 	const capBytes, groupBytes = 100 << 20, 64 << 10
 	watermarks := ComputeWatermarks(capBytes, []view.Member{{ID: 1, CapBytes: capBytes}})
-	source := Node{Watermarks: watermarks, Figures: Figures{UsedBytes: scale(watermarks.Admission, 0.97)}}
-	target := Node{Watermarks: watermarks, Figures: Figures{UsedBytes: scale(watermarks.Admission, 0.89)}}
+	source := Node{Watermarks: watermarks, LoadMetrics: LoadMetrics{UsedBytes: scale(watermarks.Admission, 0.97)}}
+	target := Node{Watermarks: watermarks, LoadMetrics: LoadMetrics{UsedBytes: scale(watermarks.Admission, 0.89)}}
 	movedCount := 0
 	for ; target.AcceptsFromFullerNode(groupBytes, source.GetFill()); movedCount++ {
 		source.UsedBytes -= groupBytes

@@ -11,15 +11,15 @@ import (
 // implementation that a daemon's configuration can select. Tests and benchmarks
 // override some of its methods to reproduce known failures.
 type Policy interface {
-	// ReceiveFigures and ReceiveSummary take a member's report and the coordinator's summary.
-	ReceiveFigures(id view.MemberID, figures Figures, reportedAt time.Duration)
+	// ReceiveMetrics and ReceiveSummary take a member's report and the coordinator's summary.
+	ReceiveMetrics(id view.MemberID, metrics LoadMetrics, reportedAt time.Duration)
 	ReceiveSummary(summary view.ClusterLoad, now time.Duration)
 
 	// ChooseFirstMaster returns the node to which a directory first offers a new group, or zero.
 	ChooseFirstMaster(use FirstUse, now time.Duration) view.MemberID
 
-	// GathersOrphan reports whether node, a directory, adds bytes to its own copy of an orphaned group.
-	GathersOrphan(node Node, bytes int64) bool
+	// CountSpareBytes returns the memory that node, a directory, may fill with orphans of unknown size.
+	CountSpareBytes(node Node) int64
 	// ChooseRebuildTarget returns the node to assign an orphaned group to, or zero. Nodes have declined it declineCount times.
 	ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID
 	// PrefersRebuild reports whether node takes an orphaned group that other nodes may have room for.
@@ -29,8 +29,8 @@ type Policy interface {
 
 	// IsRemastering reports whether groups move automatically.
 	IsRemastering() bool
-	// RationsMigrations reports whether automatic moves need a permit of the node's Quota.
-	RationsMigrations() bool
+	// IsRateLimited reports whether automatic moves are subject to the node's Budget.
+	IsRateLimited() bool
 	// MayMove reports whether a group with usage may move for affinity or load.
 	MayMove(usage *Usage, now time.Duration) bool
 	// MayShed reports whether a group with usage may move for memory or balance.
@@ -43,7 +43,7 @@ type Policy interface {
 	// RecordOffer counts a migration that the node has started.
 	RecordOffer(trigger Trigger)
 	// AcceptsMigration is the target's veto, with the parameters of Node.AcceptsMigration.
-	AcceptsMigration(node Node, trigger Trigger, bytes, figure int64) bool
+	AcceptsMigration(node Node, trigger Trigger, bytes, metric int64) bool
 }
 
 // Variant derives a Policy from the standard one.
@@ -65,8 +65,8 @@ func NewPolicy(options Options, loads *Loads) Policy {
 type FirstUse struct {
 	// User is zero if the node that sent the request has died.
 	Directory, User view.MemberID
-	// IsUserWilling is the user's Node.OffersFirstUse.
-	IsUserWilling bool
+	// AcceptsMastership is the user's Node.OffersFirstUse.
+	AcceptsMastership bool
 }
 
 // Standard is the shipped Policy.
@@ -74,9 +74,9 @@ type Standard struct {
 	Loads *Loads
 }
 
-// ReceiveFigures stores the report in Loads.
-func (s *Standard) ReceiveFigures(id view.MemberID, figures Figures, reportedAt time.Duration) {
-	s.Loads.SetFigures(id, figures, reportedAt)
+// ReceiveMetrics stores the report in Loads.
+func (s *Standard) ReceiveMetrics(id view.MemberID, metrics LoadMetrics, reportedAt time.Duration) {
+	s.Loads.SetMetrics(id, metrics, reportedAt)
 }
 
 // ReceiveSummary stores the summary in Loads.
@@ -86,16 +86,22 @@ func (s *Standard) ReceiveSummary(summary view.ClusterLoad, now time.Duration) {
 
 // ChooseFirstMaster returns the user if it is willing, and else the better of two random nodes.
 func (s *Standard) ChooseFirstMaster(use FirstUse, now time.Duration) view.MemberID {
-	if use.IsUserWilling {
+	if use.AcceptsMastership {
 		return use.User
 	}
 	return s.Loads.ChooseTarget(GoalBalance, 0, 0, now)
 }
 
-// GathersOrphan looks only at memory: shards are shared out by cap, and so are a dead node's groups.
-func (*Standard) GathersOrphan(node Node, bytes int64) bool {
-	return !node.IsDraining && node.UsedBytes+bytes <= node.GetShedLevel()
+// CountSpareBytes looks only at memory: shards are shared out by cap, and so are a dead node's groups.
+func (*Standard) CountSpareBytes(node Node) int64 {
+	if node.IsDraining {
+		return 0
+	}
+	return node.GetShedLevel() - node.UsedBytes
 }
+
+// MaxCreateAttempts is the number of nodes that may decline a new group before its request is refused.
+const MaxCreateAttempts = 8
 
 // BalancedRebuildAttempts is the number of nodes that may decline an orphaned group for balance alone.
 const BalancedRebuildAttempts = 3
@@ -117,8 +123,8 @@ func (*Standard) GetRebuildOvercommit() int64 { return 1 }
 // IsRemastering returns true.
 func (*Standard) IsRemastering() bool { return true }
 
-// RationsMigrations returns true.
-func (*Standard) RationsMigrations() bool { return true }
+// IsRateLimited returns true.
+func (*Standard) IsRateLimited() bool { return true }
 
 // MayMove applies the group's cooldown.
 func (*Standard) MayMove(usage *Usage, now time.Duration) bool { return usage.IsMovable(ToTick(now)) }
@@ -140,6 +146,6 @@ func (*Standard) ProposeMove(time.Duration) view.MemberID { return 0 }
 func (*Standard) RecordOffer(Trigger) {}
 
 // AcceptsMigration returns Node.AcceptsMigration.
-func (*Standard) AcceptsMigration(node Node, trigger Trigger, bytes, figure int64) bool {
-	return node.AcceptsMigration(trigger, bytes, figure)
+func (*Standard) AcceptsMigration(node Node, trigger Trigger, bytes, metric int64) bool {
+	return node.AcceptsMigration(trigger, bytes, metric)
 }

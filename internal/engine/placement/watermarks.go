@@ -9,12 +9,12 @@ import (
 
 // Watermarks holds one node's memory thresholds in bytes, in ascending order.
 type Watermarks struct {
-	// Group limits one group at its master.
+	// Group is the size of a group from which its crowded resources are refused.
 	Group int64
-	// Requester limits the records of the node's own clients.
-	Requester int64
 	// Shed is the usage above which the node drops idle state and sheds groups.
 	Shed int64
+	// Requester limits the records of the node's own clients. It is above Shed, so that they can displace its groups.
+	Requester int64
 	// Admission is the usage above which new locks are refused.
 	Admission int64
 	// Rebuild is the usage up to which the node accepts a dead node's groups.
@@ -48,7 +48,7 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 	admission := min(scale(capBytes, 0.85), scale(records, fraction))
 	return Watermarks{
 		Group:     scale(caps[0], 0.045),
-		Requester: scale(admission, 0.8),
+		Requester: scale(admission, 0.94),
 		Shed:      scale(admission, 0.88),
 		Admission: admission,
 		Rebuild:   scale(records, 0.98),
@@ -56,9 +56,12 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 	}
 }
 
-// computeLinkReserve returns the memory that is set aside for links. Even at the record limit, each may hold an
-// acknowledgement's worth of requests and of reports, a message with the longest name after both, and one as input.
-// It matters only under small caps.
+// ComputeLinkBytes returns the memory above the record limit that a node with capBytes has for each link.
+func ComputeLinkBytes(capBytes int64, memberCount int) int64 {
+	return max(capBytes-ComputeRecordLimit(capBytes), computeLinkReserve(memberCount)) / int64(memberCount+2)
+}
+
+// computeLinkReserve returns the least memory that is set aside for links. It matters only under small caps.
 func computeLinkReserve(memberCount int) int64 { return 24 << 10 * int64(memberCount+2) }
 
 // ComputeMinCap returns the least cap that holds the link reserve of a cluster of memberCount, and as much in records.

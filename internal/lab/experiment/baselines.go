@@ -18,7 +18,7 @@ const (
 	FirstUser Baseline = "first-user"
 	// MemoryBlind rebuilds each orphaned group on one of its holders, whatever that node's cap.
 	MemoryBlind Baseline = "memory-blind"
-	// Undamped moves groups without cooldown, quota or the target's balance
+	// Undamped moves groups without cooldown, budget or the target's balance
 	// veto, and sheds to the node whose last report is the lowest.
 	Undamped Baseline = "undamped"
 )
@@ -43,7 +43,7 @@ func (hashed) ChooseFirstMaster(use placement.FirstUse, _ time.Duration) view.Me
 type firstUser struct{ static }
 
 func (p firstUser) ChooseFirstMaster(use placement.FirstUse, now time.Duration) view.MemberID {
-	use.IsUserWilling = use.User != 0
+	use.AcceptsMastership = use.User != 0
 	return p.Standard.ChooseFirstMaster(use, now)
 }
 
@@ -52,7 +52,7 @@ type memoryBlind struct {
 	choiceCount int
 }
 
-func (*memoryBlind) GathersOrphan(placement.Node, int64) bool  { return false }
+func (*memoryBlind) CountSpareBytes(placement.Node) int64      { return 0 }
 func (*memoryBlind) PrefersRebuild(placement.Node, int64) bool { return true }
 func (*memoryBlind) GetRebuildOvercommit() int64               { return 4 }
 
@@ -65,15 +65,15 @@ func (p *memoryBlind) ChooseRebuildTarget(holders []view.MemberID, bytes int64, 
 
 type undamped struct{ *placement.Standard }
 
-func (undamped) RationsMigrations() bool                            { return false }
+func (undamped) IsRateLimited() bool                                { return false }
 func (undamped) MayMove(*placement.Usage, time.Duration) bool       { return true }
 func (undamped) MayShed(*placement.Usage, bool, time.Duration) bool { return true }
 
-func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger, bytes, figure int64) bool {
+func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger, bytes, metric int64) bool {
 	if trigger == placement.TriggerAffinity || trigger == placement.TriggerBalance || trigger == placement.TriggerLoad {
-		trigger, figure = placement.TriggerMemory, 0 // whose veto ignores balance
+		trigger, metric = placement.TriggerMemory, 0 // whose veto ignores balance
 	}
-	return node.AcceptsMigration(trigger, bytes, figure)
+	return node.AcceptsMigration(trigger, bytes, metric)
 }
 
 func (p undamped) ChooseShedTarget(goal placement.Goal, bytes int64, source view.MemberID, now time.Duration) (target view.MemberID) {

@@ -35,9 +35,9 @@ func TestOnlyUndampedSheddingOverfillsTheEmptiestNode(t *testing.T) {
 	for baseline, isOverfilled := range map[Baseline]bool{"": false, Undamped: true} {
 		policy, loads := newTestPolicy(Variant{Baseline: baseline}, memberCount)
 		for id := view.MemberID(1); id <= memberCount; id++ {
-			policy.ReceiveFigures(id, placement.Figures{UsedBytes: capBytes / 2}, 0)
+			policy.ReceiveMetrics(id, placement.LoadMetrics{UsedBytes: capBytes / 2}, 0)
 		}
-		policy.ReceiveFigures(emptiest, placement.Figures{UsedBytes: capBytes / 4}, 0)
+		policy.ReceiveMetrics(emptiest, placement.LoadMetrics{UsedBytes: capBytes / 4}, 0)
 		receivedBytes := 0
 		for range groupCount {
 			target := policy.ChooseShedTarget(placement.GoalFreeMemory, groupBytes, 1, 0)
@@ -55,7 +55,7 @@ func TestDelayedSummaryArrivesWithinTheDelay(t *testing.T) {
 	policy, loads := newTestPolicy(Variant{LoadReportDelay: time.Minute}, 2)
 	policy.ReceiveSummary(view.ClusterLoad{UsedBytes: capBytes, CapBytes: 2 * capBytes}, 0)
 	before := loads.GetMeanUsage()
-	policy.ReceiveFigures(1, placement.Figures{}, time.Minute)
+	policy.ReceiveMetrics(1, placement.LoadMetrics{}, time.Minute)
 	if after := loads.GetMeanUsage(); before != 0 || after != 0.5 {
 		t.Errorf("the mean usage is %v at once and %v after the delay, expected 0 and 0.5", before, after)
 	}

@@ -23,13 +23,13 @@ type pendingReport struct {
 	deliver func(now time.Duration)
 }
 
-func (p *delayedReports) ReceiveFigures(id view.MemberID, figures placement.Figures, reportedAt time.Duration) {
-	p.delayReport(reportedAt, func(now time.Duration) { p.Policy.ReceiveFigures(id, figures, now) })
+func (p *delayedReports) ReceiveMetrics(id view.MemberID, metrics placement.LoadMetrics, reportedAt time.Duration) {
+	p.delayReport(reportedAt, func(now time.Duration) { p.Policy.ReceiveMetrics(id, metrics, now) })
 }
 
 func (p *delayedReports) ReceiveSummary(summary view.ClusterLoad, now time.Duration) {
 	for _, sample := range summary.Samples {
-		p.ReceiveFigures(sample.Member, placement.ToFigures(sample.Report), now-sample.Age)
+		p.ReceiveMetrics(sample.Member, placement.ToLoadMetrics(sample.Report), now-sample.Age)
 	}
 	summary.Samples = nil
 	p.delayReport(now, func(now time.Duration) { p.Policy.ReceiveSummary(summary, now) })
@@ -56,7 +56,7 @@ type forcedMigrations struct {
 }
 
 func (p *forcedMigrations) ProposeMove(now time.Duration) view.MemberID {
-	if !p.budget.IsAvailable(now, p.rate, max(p.rate/10, 1)) {
+	if p.budget.Refill(now, p.rate, max(p.rate/10, 1)) < 1 {
 		return 0
 	}
 	return p.loads.DrawMember()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -106,7 +107,7 @@ func (a *automaton) apply(from *localState, next input) *localState {
 		a.replay(from)
 	}
 	a.current = &localState{parent: from, input: next, output: a.execute(next)}
-	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(), func(group engine.GroupCopy) bool { return group.IsActive })
+	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(), func(group master.CopyDescription) bool { return group.IsActive })
 	a.current.observation = a.seen
 	if err := a.engine.CheckAccounting(); err != nil {
 		panic(violation(err.Error()))

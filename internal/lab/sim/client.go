@@ -52,7 +52,7 @@ func (c *client) send(message wire.Request) {
 		c.simulation.tracef("%v sends type=%d id=%d handle=%d flags=%#x mode=%v modes=%v name=%.30s",
 			c, message.Type, message.ID, message.Handle, message.Flags, message.Mode, message.Modes, message.Name)
 	}
-	c.node.engine.HandleRequest(c.session, &message)
+	c.simulation.takeEngineStep(c.node, func() { c.node.engine.HandleRequest(c.session, &message) })
 }
 
 func (c *client) lock(name string, modes [resource.KindCount]resource.Mode, flags wire.Flags, owner uint32) {
@@ -74,6 +74,9 @@ func (c *client) cancel(pending *request) {
 }
 
 func (c *client) downgrade(lock *heldLock, mode resource.Mode, options releaseOptions) {
+	if !c.canWeaken(lock, options) {
+		return
+	}
 	c.weaken(lock, wire.Request{Type: wire.RequestDowngrade, Mode: mode}, options)
 	lock.mode = mode
 }
@@ -91,7 +94,15 @@ type releaseOptions struct {
 	value *resource.Value
 }
 
+// canWeaken reports whether the daemon would read a downgrade or an unlock now.
+func (c *client) canWeaken(lock *heldLock, options releaseOptions) bool {
+	return c.node.engine.CanHandle(&wire.Request{Handle: lock.handle, Value: options.value})
+}
+
 func (c *client) unlock(lock *heldLock, options releaseOptions) {
+	if !c.canWeaken(lock, options) {
+		return
+	}
 	if lock.conversion != nil {
 		lock.conversion.isCanceled = true
 	}
@@ -108,7 +119,7 @@ func (c *client) weaken(lock *heldLock, message wire.Request, options releaseOpt
 		c.unconfirmed = append(c.unconfirmed, lock.handle)
 	}
 	if options.value != nil || options.flags&wire.FlagInvalidate != 0 {
-		c.simulation.model.getResource(lock.key).value = options.value
+		c.simulation.model.storeValue(lock.key, options.value)
 	}
 	c.send(message)
 }

@@ -17,16 +17,19 @@ import (
 const (
 	deadlockTimeout = 200 * time.Millisecond
 	failureTimeout  = 6 * time.Second
-	// maxBusyRunCount is the number of consecutive calls of Run after which an engine is taken to spin.
-	maxBusyRunCount = 5000
+	// An engine is taken to spin if it stays busy without input for maxBusyWork record
+	// accesses, or for maxIdleRunCount consecutive calls of Run that access none.
+	maxBusyWork     = 5000 * 256
+	maxIdleRunCount = 50
+	// maxStepWork bounds the record accesses of one call of an engine.
+	maxStepWork = 150_000
 )
 
 type node struct {
-	maxBusyRunCount int
-	member          view.Member
-	engine          *engine.Engine
-	clients         []*client
-	view            *view.View
+	member  view.Member
+	engine  *engine.Engine
+	clients []*client
+	view    *view.View
 	// runAt and leaseDeadline are readings of the node's own clock, which gains drift seconds per second.
 	runAt, leaseDeadline time.Duration
 	drift                float64
@@ -35,7 +38,9 @@ type node struct {
 	// isLagging keeps listEnabledSteps from giving the node a later view.
 	isLagging     bool
 	externalBytes int64
-	isCrashed     bool
+	// excessBytes is the memory that the engine has taken while it was above its record limit.
+	excessBytes int64
+	isCrashed   bool
 	// isDoomed is set once the node will be fenced. Until then it may still run.
 	isDoomed bool
 }
@@ -97,10 +102,10 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 	config := engine.Config{
 		Self: added.member.ID, CapBytes: added.member.CapBytes, Seed: s.random.Uint64(),
 		FailureTimeout: failureTimeout, DeadlockTimeout: deadlockTimeout, Policy: s.scenario.policy,
+		FragmentFileLimit: s.scenario.fragmentFileLimit,
 	}
-	if added.maxBusyRunCount = maxBusyRunCount; config.Seed%2 == 0 {
-		// These slices are at most 1/64 of the default, so the larger count allows less work.
-		config.SliceLength, added.maxBusyRunCount = 1+int(config.Seed/2%4), 8*maxBusyRunCount
+	if config.Seed%2 == 0 {
+		config.SliceLength = 1 + int(config.Seed/2%4)
 	}
 	var err error
 	if added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added)); err != nil {
@@ -153,12 +158,16 @@ func (s *simulation) runEngine(target *node) {
 		return
 	}
 	mustFinish := s.isScripted || s.random.IntN(4) == 0
-	target.runAt = target.engine.Run()
-	for count := 0; target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0); count++ {
-		if count == target.maxBusyRunCount {
-			s.failf("node %d is still busy after %d runs without input", target.member.ID, count)
+	startWork, idleRunCount := target.engine.CountWork(), 0
+	for isBusy := true; isBusy; {
+		idleRunCount++
+		if s.takeEngineStep(target, func() { target.runAt = target.engine.Run() }) > 0 {
+			idleRunCount = 0
 		}
-		target.runAt = target.engine.Run()
+		if work := target.engine.CountWork() - startWork; work > maxBusyWork || idleRunCount > maxIdleRunCount {
+			s.failf("node %d is still busy after %d record accesses without input", target.member.ID, work)
+		}
+		isBusy = target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0)
 	}
 	for _, id := range target.engine.TakeReadyPeers() {
 		s.sendOutput(target, id)
@@ -166,6 +175,22 @@ func (s *simulation) runEngine(target *node) {
 	if report := target.engine.GetLoadReport(); report.PeakBytes > target.member.CapBytes {
 		s.failf("cap: node %d used %d bytes of %d: %+v", target.member.ID, report.PeakBytes, target.member.CapBytes, target.engine.GetStatistics())
 	}
+}
+
+// takeEngineStep makes one call of a node's engine, checks its work and its memory, and returns the work.
+func (s *simulation) takeEngineStep(target *node, call func()) int {
+	previousWork, previousBytes := target.engine.CountWork(), target.engine.CountRecordBytes()
+	call()
+	work, bytes := target.engine.CountWork()-previousWork, target.engine.CountRecordBytes()
+	if work > maxStepWork {
+		s.failf("node %d accessed %d records in one step", target.member.ID, work)
+	}
+	limit := placement.ComputeWatermarks(target.member.CapBytes, target.view.Members).Records
+	target.excessBytes = max(min(target.excessBytes+bytes-previousBytes, bytes+target.externalBytes-limit), 0)
+	if target.excessBytes > target.engine.CountSpareBytes() {
+		s.failf("cap: node %d has allocated %d bytes above its record limit", target.member.ID, target.excessBytes)
+	}
+	return work
 }
 
 func (s *simulation) advanceTime(duration time.Duration) {

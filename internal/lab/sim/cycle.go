@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
 // In workloadDeadlock each client has at most one request, and each resource at
@@ -75,7 +75,7 @@ func (m *model) appendAwaited(awaited []*request, waiter *request) []*request {
 	}
 	state := m.getResource(resourceKey{waiter.name, kind})
 	for _, other := range slices.Concat(state.requests, state.abandoned) {
-		if other.tickets[kind] < ticket && other.getQueuedMode(kind).ConflictsWith(mode) {
+		if other.tickets[kind] < ticket && other.getQueuedMode(kind).ConflictsWith(waiter.modes[kind]) {
 			add(other)
 		}
 	}
@@ -98,7 +98,7 @@ func (r *request) getQueuedMode(kind resource.Kind) resource.Mode {
 func (m *model) isQueuedAtMaster(waiter *request) bool {
 	for _, member := range m.simulation.nodes {
 		for _, group := range member.engine.ListGroupCopies() {
-			if slices.ContainsFunc(group.Waiters, func(queued engine.Waiter) bool { return queued.Ticket == waiter.tickets[resource.Write] }) {
+			if slices.ContainsFunc(group.Waiters, func(queued peer.Entry) bool { return queued.Ticket == waiter.tickets[resource.Write] }) {
 				return true
 			}
 		}

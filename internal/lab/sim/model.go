@@ -25,6 +25,8 @@ type resourceState struct {
 	maxSequences [resource.EX + 1]uint64
 	// value is the last value block written, or nil after a writer failed.
 	value *resource.Value
+	// valueViewCount is the number of views when value was written, or zero if the value may have ended since.
+	valueViewCount int
 }
 
 type heldLock struct {
@@ -107,6 +109,22 @@ func (m *model) removeRequest(answered *request) {
 func (m *model) removeLock(lock *heldLock) {
 	state := m.getResource(lock.key)
 	state.holders = slices.DeleteFunc(state.holders, func(holder *heldLock) bool { return holder == lock })
+	if len(state.holders) == 0 {
+		state.valueViewCount = 0
+	}
+}
+
+// storeValue records a value block. Only the end of the resource's last lock or a change of view may lose it.
+func (m *model) storeValue(key resourceKey, value *resource.Value) {
+	s, state := m.simulation, m.getResource(key)
+	state.value, state.valueViewCount = value, 0
+	if value != nil && len(state.holders) > 0 && s.hosted == nil && !slices.ContainsFunc(s.nodes, s.isRecovering) {
+		state.valueViewCount = len(s.views)
+	}
+}
+
+func (s *simulation) isRecovering(member *node) bool {
+	return int(member.view.Epoch) != len(s.views) || member.engine.GetLoadReport().RecoveringCount != 0
 }
 
 // removeClient ends the locks and requests of a client that failed.
@@ -176,13 +194,20 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 		s.failf("sequence: %v got %#x on %v after %#x", lock.client, grant.Sequence, lock.key, floor)
 	}
 	state.maxSequences[mode] = max(state.maxSequences[mode], grant.Sequence)
-	m.checkOrder(granted, state, kind)
+	if granted.flags&wire.FlagIgnoreWaiters == 0 {
+		m.checkOrder(granted, state, kind)
+	}
 	if grant.Value != nil && mode.ConflictsWith(resource.PW) {
 		if s.result.ValidValueCount++; state.value == nil || *state.value != *grant.Value {
 			s.failf("value block: %v got %x on %v, expected %x", lock.client, grant.Value, lock.key, state.value)
 		}
 	}
-	if lock.mode = mode; granted.converted == nil {
+	isValueKept := state.value != nil && state.valueViewCount != 0 && state.valueViewCount == len(s.views)
+	if grant.Value == nil && isValueKept && lock.flags&wire.FlagValue != 0 && mode.ConflictsWith(resource.PW) {
+		s.failf("value block: %v got none on %v, expected %x", lock.client, lock.key, state.value)
+	}
+	lock.mode = mode
+	if granted.converted == nil {
 		state.holders = append(state.holders, lock)
 	}
 }
@@ -218,10 +243,10 @@ func (m *model) checkFailure(failed *request, event *wire.Event) {
 	case wire.StatusCanceled:
 		isJustified = failed.isCanceled
 	case wire.StatusWouldBlock:
-		isJustified = failed.flags&wire.FlagTry != 0
+		isJustified = failed.flags&(wire.FlagTry|wire.FlagIgnoreWaiters) != 0
 	case wire.StatusMemoryLimit:
 		s.result.RefusedCount++
-		isJustified = s.scenario.workload.lacksMemory() && event.RetryMilliseconds > 0
+		isJustified = s.scenario.workload.lacksMemory() && event.RetryMilliseconds > 0 && len(event.Payload) > 0
 	case wire.StatusDeadlock:
 		if isJustified = failed.converted != nil; !isJustified {
 			s.result.VictimCount++

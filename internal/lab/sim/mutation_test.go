@@ -16,49 +16,56 @@ type mutation struct {
 }
 
 var mutations = []mutation{
-	{"generation check", "engine/answer.go", " && e.getRequesterReference(groupCell) == message.Reference", ""},
-	{"superseding at collection", "engine/collect.go", "if !e.supersede(requester, reference.Generation) {", "if false {"},
-	{"notice at a freeze", "engine/migration.go", "e.withdrawMastership(entry.Owner, reference)", ""},
-	{"barrier waits for notices", "engine/migration.go", "holder.markCritical()", ""},
-	{"barrier waits for acknowledgements", "engine/barrier.go", "barrier.pendingStep != 0 && len(barrier.awaited) == 0", "barrier.pendingStep != 0"},
-	{"barrier waits for the subtree", "engine/barrier.go", "step = min(step, barrier.subtree[index].step)", ""},
-	{"epoch of a holding", "engine/gather.go", "if message.Epoch != e.view.Epoch {", "if false {"},
-	{"collection after an inexact report", "engine/gather.go", "e.requireCollection(cell)", ""},
-	{"collection after a declined report", "engine/gather.go", "e.requireCollection(groupCell)", ""},
-	{"no gathering of an unmastered group", "engine/gather.go", "(entryNeedsCollection|entryUnmastered)", "entryNeedsCollection"},
-	{"memory check of gathering", "engine/gather.go", "!e.policy.GathersOrphan(e.describeSelf(), toBytes(cellCount))", "cellCount < 0"},
-	{"reports before placement", "engine/survey.go", " && !e.canContinueGathering():", ":"},
-	{"gathered copy of an interrupted survey", "engine/orphans.go", "e.discardGatheredCopy(e.getGroup(cell))", ""},
-	{"discard of a gathered copy with its entry", "engine/directory.go", "e.discardGatheredCopy(group)", ""},
-	{"ticket sort", "engine/locktable/snapshot.go", "cmp.Compare(t.getWaiter(first).ticket.Load(), t.getWaiter(second).ticket.Load())", "cmp.Compare(first, second)"},
-	{"ticket disclosure rule", "engine/locktable/queue.go", "otherModes.ConflictsWith(mode) || !isFirstOwner && firstOwnerModes.ConflictsWith(mode)", "false"},
-	{"unacknowledged grant delays tickets", "engine/locktable/queue.go", " || queue.unacknowledgedGrantCount != 0 {", " {"},
-	{"repeated ticket", "engine/locktable/grant.go", "waiter.getState() != ticketAcknowledged {\n\t\t\twaiter.setState(ticketUnsent)", "waiter.getState() == ticketImported {\n\t\t\twaiter.setState(ticketUnsent)"},
-	{"new request behind waiters", "engine/locktable/grant.go", "return mode == resource.NL || mode == resource.CR && queue.exclusiveCount == 0", "return true"},
-	{"conversion deadlock check", "engine/locktable/grant.go", "case conflictsWithBlocked:", "case conflictsWithBlocked && false:"},
-	{"both modes between PR and CW", "engine/client.go", "lock.getMode().Join(request.Mode), request.Mode", "request.Mode, request.Mode"},
-	{"epoch in sequence numbers", "engine/lock.go", "lock.sequence.Store(sequence)", "lock.sequence.Store(sequence & counterMask)"},
-	{"epoch increase", "engine/viewchange.go", "e.links.Clock = uint64(next.Epoch) << view.CounterBits", "e.links.Clock = max(e.links.Clock, 1<<view.CounterBits)"},
-	{"Lamport clock", "engine/input.go", "p.engine.links.Clock = max(p.engine.links.Clock, clock)", ""},
-	{"frames wait for their view", "engine/input.go", "getEpoch(clock) <= p.engine.view.Epoch && ", ""},
-	{"lease check", "engine/engine.go", "e.now < e.leaseDeadline && ", ""},
-	{"duplicate skipping", "engine/link/link.go", "l.duplicateCount = received - start", "l.duplicateCount = 0"},
-	{"verified flag", "engine/locate.go", "requester.flags&requesterVerified != 0 {", "requester != nil {"},
-	{"epoch check of a forward", "engine/master.go", " && message.Epoch == e.view.Epoch", ""},
-	{"current directory check", "engine/groups.go", "return getEpoch(generation) >= e.view.Shards[e.getShardIndex(hash)].Epoch", "return true"},
-	{"discard on shard move", "engine/viewchange.go", "case hasShardMoved && master.state != masterActive:", "case hasShardMoved && false:"},
-	{"commit compare-and-swap", "engine/directory.go", "e.findEntry(message.Reference, entryMastered); groupCell != 0 {\n\t\tresult.Code", "e.findGroupWhere(message.Hash, func(group *groupRecord) bool { return group.entry != 0 }); groupCell != 0 {\n\t\tresult.Code"},
-	{"freeze of the source", "engine/master.go", "e.findMasterInState(message.Reference, masterActive)\n\tif master == nil {\n\t\te.send(sender", "e.findMaster(message.Reference)\n\tif master == nil {\n\t\te.send(sender"},
-	{"dead owner filter", "engine/transition.go", "return member != nil", "return true"},
-	{"lookups after skipped views", "engine/viewchange.go", "next.Epoch > previous.Epoch+1", "false"},
-	{"value invalidation at a death", "engine/viewchange.go", "e.table.SetValue(lock, nil)", ""},
-	{"value proof in a rebuild", "engine/collect.go", "if entry.Mode.ConflictsWith(resource.PW) {", "if true {"},
-	{"second deadlock round", "engine/deadlock.go", "probe.Payload, probe.Count = slices.Concat(probe.Payload, hop), 1", "e.cancelRequest(waiting.request, wire.StatusDeadlock, 0)\n\t\treturn"},
-	{"single victim", "engine/deadlock.go", "case order < 0 && ", "case "},
-	{"memory check of a rebuild", "engine/rebuild.go", "if !e.canAllocate(cellCount, e.memory", "if false && !e.canAllocate(cellCount, e.memory"},
-	{"memory reservation", "engine/memory.go", "toBytes(e.memory.reservedCells+cellCount)", "toBytes(cellCount)"},
-	{"admission of new locks", "engine/client.go", "if !e.canAdmit(", "if false && !e.canAdmit("},
-	{"link window", "engine/request.go", "requester.flags&requesterBlocked == 0 && !e.hasRoom(receiver)", "false"},
+	{"generation check", "requester/answer.go", " && getReference(group, location) == address.Reference", ""},
+	{"superseding at collection", "requester/collect.go", "if !r.supersede(started.group, started.Generation) {", "if false {"},
+	{"key request of a user that follows another generation", "requester/collect.go", "location == nil && r.hasLocationWithHash(started.Hash)", "false"},
+	{"lookup adds a user", "directory/lookup.go", "d.addUser(entry, message.Requester)", ""},
+	{"commit adds a user", "directory/lookup.go", "d.addUser(entry, sender)", ""},
+	{"report adds a user", "directory/shard.go", "d.addUser(entry, sender)", ""},
+	{"only the sender is forgotten", "directory/users.go", "*slot == sender", "*slot != 0 || *slot == sender"},
+	{"eviction of an idle location before a report", "requester/viewchange.go", "r.deleteLocation(groupCell)", ""},
+	{"unreported user asks again", "requester/viewchange.go", "location.state = locationUnknown // the earlier directory may still answer", ""},
+	{"barrier waits for acknowledgements", "recovery/report.go", "if !r.Network.HasProcessed(id, state.offsets[id]) {", "if false {"},
+	{"barrier waits for the subtree", "recovery/barrier.go", "step = min(step, barrier.subtree[index].step)", ""},
+	{"epoch of a report", "directory/shard.go", "message.Epoch != d.View.Epoch || ", ""},
+	{"rebuild waits for every user", "master/rebuild.go", "return id == sender", "return id >= sender"},
+	{"memory check of an unmeasured rebuild", "master/rebuild.go", "current.rebuild == nil || current.rebuild.hasReservation", "true"},
+	{"ticket sort", "master/transition.go", "waiters.Push(entry.Ticket, lockCell)", "waiters.Push(uint64(lockCell), lockCell)"},
+	{"queue order in a migration", "locktable/transfer.go", "cell = waiter.Parent", ""},
+	{"ticket disclosure rule", "locktable/grant.go", "unsafeModes.ConflictsWith(mode)", "unsafeModes.ConflictsWith(resource.NL)"},
+	{"unacknowledged grant delays tickets", "locktable/grant.go", " || q.unacknowledgedGrantCount != 0 {", " {"},
+	{"repeated ticket", "locktable/request.go", "waiter.getState() != ticketAcknowledged {", "waiter.getState() == ticketImported {"},
+	{"new request behind waiters", "locktable/request.go", "|| request.IgnoresWaiters ||", "|| true ||"},
+	{"conversion deadlock check", "locktable/request.go", "case conflictsWithBlocked:", "case conflictsWithBlocked && false:"},
+	{"both modes between PR and CW", "locktable/request.go", "lock.Mode.Join(request.Mode)", "request.Mode"},
+	{"conversion between PR and CW passes compatible waiters", "locktable/grant.go", "waiter.getRequestedMode() == waiter.getMode()", "waiter != nil"},
+	{"epoch in sequence numbers", "requester/request.go", "Sequence: lock.sequence.Load()", "Sequence: lock.sequence.Load() & (1<<33 - 1)"},
+	{"epoch increase", "node/node.go", "n.Network.Clock = uint64(next.Epoch) << view.CounterBits", "n.Network.Clock = max(n.Network.Clock, 1<<view.CounterBits)"},
+	{"Lamport clock", "network/input.go", "m.network.Clock = max(m.network.Clock, clock)", ""},
+	{"frames wait for their view", "node/clock.go", "GetEpoch(clock) <= h.View.Epoch && ", ""},
+	{"lease check", "node/clock.go", "n.Now < n.LeaseDeadline && ", ""},
+	{"duplicate skipping", "link/link.go", "l.duplicateCount = received - start", "l.duplicateCount = 0"},
+	{"verified flag", "requester/locate.go", "case location.has(isVerified):", "case true:"},
+	{"epoch check of a forward", "master/lookup.go", " && message.Epoch == m.View.Epoch", ""},
+	{"current directory check", "node/node.go", "return GetEpoch(reference.Generation) >= n.GetShard(reference.Hash).Epoch", "return true"},
+	{"discard on shard move", "master/viewchange.go", "case hasShardMoved && groupCopy.State != Active:", "case hasShardMoved && false:"},
+	{"commit compare-and-swap", "directory/entry.go", "entry.generation.Load() == reference.Generation && ", ""},
+	{"freeze of the source", "master/acquire.go", "cell, groupCopy := m.FindActiveCopy(reference)", "cell, groupCopy := m.findCopy(reference)"},
+	{"purge after an activation", "master/transition.go", "m.requirePurge()", ""},
+	{"lookups after skipped views", "recovery/recovery.go", "next.Epoch > previous.Epoch+1", "false"},
+	{"value invalidation at a death", "master/viewchange.go", "m.Table.SetValue(lock, nil)", ""},
+	{"value proof in a rebuild", "requester/collect.go", "if entry.Mode.ConflictsWith(resource.PW) {", "if true {"},
+	{"value reservation", "locktable/value.go", "isNeeded := hasWriter &&", "isNeeded := hasWriter && false &&"},
+	{"age of a deadlock's edges", "deadlock/probe.go", "search.MinAge = min(search.MinAge, d.Now-current.startedAt)", "search.MinAge = time.Hour"},
+	{"single victim", "deadlock/probe.go", "case order > 0 || ", "case "},
+	{"memory check of a rebuild", "master/rebuild.go", "case !m.Memory.CanAllocate(", "case false && !m.Memory.CanAllocate("},
+	{"memory reservation", "store/memory.go", "ToBytes(m.IncomingCells+cellCount)", "ToBytes(cellCount)"},
+	{"admission of new locks", "requester/admission.go", "cellCount); limit != peer.LimitNone {", "cellCount); limit > peer.LimitCluster {"},
+	{"credit for requests", "requester/flush.go", "if r.Network.HasCredit(member, class) {", "if true {"},
+	{"credit for grants", "master/listener.go", "return l.Network.HasCredit(owner, network.Notice)", "return true"},
+	{"seal keeps the present files", "master/seal.go", "m.Table.EachLeaf(cell, filter.Add)", ""},
+	{"sealed fragment redirects", "master/seal.go", "hasSeal && !m.IsInChild(cell, file):", "hasSeal:"},
+	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},
 }
 
 // detectors lists the tests that may catch a mutation, in the order of trial.
@@ -95,13 +102,13 @@ func TestMutations(t *testing.T) {
 	}
 }
 
-var capViolationPattern = regexp.MustCompile(`node \d+ used \d+ bytes of \d+`)
+var capViolationPattern = regexp.MustCompile(`node \d+ used \d+ bytes of \d+|without reservation`)
 
 // isCaughtAtSize reports whether the engine's tests with a stalled peer exceed a
 // cap. They hold far more locks than a seed, few of which come near the cap.
 func isCaughtAtSize(t *testing.T, tested mutation) bool {
 	t.Helper()
-	output, _ := exec.CommandContext(t.Context(), buildMutant(t, tested, "../../engine"), "-test.run=StayUnderCap$").CombinedOutput()
+	output, _ := exec.CommandContext(t.Context(), buildMutant(t, tested, "../../engine"), "-test.run=StayUnderCap$|KeepTheirValues$").CombinedOutput()
 	found := capViolationPattern.Find(output)
 	t.Logf("%s: the engine's tests report %q", tested.name, found)
 	return found != nil
@@ -110,7 +117,7 @@ func isCaughtAtSize(t *testing.T, tested mutation) bool {
 // buildMutant returns the path of the test binary of packagePath with the mutation. No source file changes.
 func buildMutant(t *testing.T, tested mutation, packagePath string) string {
 	t.Helper()
-	path := requireValue(filepath.Abs(filepath.Join("../..", tested.file)))
+	path := requireValue(filepath.Abs(filepath.Join("../../engine", tested.file)))
 	source := string(requireValue(os.ReadFile(path)))
 	if count := strings.Count(source, tested.original); count != 1 {
 		t.Fatalf("%s contains %q %d times: update the mutation", tested.file, tested.original, count)

@@ -79,9 +79,11 @@ func (s *simulation) deliver(pair *connection, direction, length int) {
 	sender, receiver := pair.ends[direction], pair.ends[1-direction]
 	s.tracef("%d bytes from node %d to %d", length, sender.member.ID, receiver.member.ID)
 	s.enter(receiver)
-	if err := receiver.engine.Receive(sender.member.ID, data); err != nil {
-		s.failf("node %d rejected the bytes of node %d: %v", receiver.member.ID, sender.member.ID, err)
-	}
+	s.takeEngineStep(receiver, func() {
+		if err := receiver.engine.Receive(sender.member.ID, data); err != nil {
+			s.failf("node %d rejected the bytes of node %d: %v", receiver.member.ID, sender.member.ID, err)
+		}
+	})
 	s.runEngine(receiver)
 }
 

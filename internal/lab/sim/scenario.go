@@ -75,7 +75,9 @@ type scenario struct {
 	fillerFileCount, fillerNameLength int
 	// hasHashCollision gives the first two groups the same hash.
 	hasHashCollision bool
-	policy           placement.Options
+	// With a fragmentFileLimit, the odd groups are directories of leafCount names that form no sequence.
+	fragmentFileLimit, leafCount int
+	policy                       placement.Options
 	// maxTimeStep bounds one advance of the clock.
 	maxTimeStep time.Duration
 	weights     [actionCount]int
@@ -120,6 +122,12 @@ func drawScenario(random *rand.Rand) scenario {
 		s.weights[actionFence] += 100
 		s.weights[actionJoin] = random.IntN(2)
 		s.weights[actionCloseSession] /= 8
+	}
+	if s.workload.lacksMemory() && random.IntN(2) == 0 {
+		s.capBytes = max(engine.MinCapBytes, placement.ComputeMinCap(s.nodeCount+1)) // the least that is allowed
+	}
+	if random.IntN(2) == 0 {
+		s.fragmentFileLimit, s.leafCount = 1+random.IntN(3), 2+random.IntN(6)
 	}
 	return s
 }

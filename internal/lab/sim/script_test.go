@@ -96,7 +96,7 @@ func runScript(script string) (string, error) {
 			s.settle()
 			// Only the order of one client's events is defined.
 			slices.SortStableFunc(i.transcript, func(first, second string) int { return strings.Compare(first[:2], second[:2]) })
-			for _, event := range slices.Compact(i.transcript) {
+			for _, event := range i.transcript {
 				output.WriteString("    " + event + "\n")
 			}
 			i.transcript = nil

@@ -1,14 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -29,15 +28,37 @@ var getCollidingStems = sync.OnceValue(func() [2]string {
 	}
 })
 
+// getSiblingLeaves returns leaves of several lengths. The first four have the same child in a sealed
+// fragment, so that it is sealed in turn, and the first two also have the same file index.
+var getSiblingLeaves = sync.OnceValue(func() (leaves []string) {
+	var firstChild []byte
+	var firstFile resource.File
+	for index := 0; len(leaves) < 8; index++ {
+		leaf := fmt.Sprintf("%sv%d.c", strings.Repeat("leaf_", len(leaves)*3), index)
+		key, file := resource.AppendGroupKey(nil, nil, []byte("/tree/0/"+leaf), resource.DefaultGroupDigits)
+		child := resource.AppendChild(key, file.Leaf)
+		if len(leaves) == 0 {
+			firstChild, firstFile = child, file
+		}
+		if len(leaves) >= 4 || bytes.Equal(child, firstChild) && (len(leaves) >= 2 || file.Index == firstFile.Index) {
+			leaves = append(leaves, leaf)
+		}
+	}
+	return leaves
+})
+
 // hashName returns the hash by which the engines find the directory of a name's group.
 func hashName(name string) uint32 {
 	key, _ := resource.AppendGroupKey(nil, nil, []byte(name), resource.DefaultGroupDigits)
-	return uint32(xxh3.Hash(key))
+	return resource.HashKey(key)
 }
 
 func (s *simulation) drawName() string {
 	group := s.random.IntN(s.scenario.groupCount)
 	stem := "/shot/" + string(rune('a'+group))
+	if s.scenario.fragmentFileLimit != 0 && (group%2 == 1 || s.scenario.groupCount == 1) {
+		return fmt.Sprintf("/tree/%d/%s", group, getSiblingLeaves()[s.random.IntN(s.scenario.leafCount)])
+	}
 	if s.scenario.hasHashCollision && group < 2 {
 		stem = getCollidingStems()[group]
 	}
@@ -51,6 +72,11 @@ func (s *simulation) drawFlags(flags ...wire.Flags) (drawn wire.Flags) {
 		}
 	}
 	return drawn
+}
+
+func (s *simulation) drawRareFlags() wire.Flags {
+	const flags = wire.FlagIgnoreWaiters | wire.FlagNotifyTry
+	return s.drawFlags(wire.FlagIgnoreWaiters, wire.FlagNotifyTry) & s.drawFlags(flags)
 }
 
 func (s *simulation) drawMode() resource.Mode {
@@ -92,7 +118,7 @@ func (c *client) act() {
 		if draw < 10 {
 			modes[0], modes[2] = s.drawMode(), drawElement(s.random, resource.NoMode, s.drawMode())
 		}
-		c.lock(s.drawName(), modes, s.drawFlags(wire.FlagTry, wire.FlagNotify, wire.FlagValue, wire.FlagValue, wire.FlagReclaimable), 0)
+		c.lock(s.drawName(), modes, s.drawFlags(wire.FlagTry, wire.FlagNotify, wire.FlagValue, wire.FlagValue, wire.FlagReclaimable)|s.drawRareFlags(), 0)
 	case draw < 40:
 		if pending := pick(s.random, c.requests, func(pending *request) bool { return !pending.isCanceled }); pending != nil {
 			c.cancel(pending)
@@ -109,7 +135,7 @@ func (c *client) changeMode(lock *heldLock, mode resource.Mode) {
 	if s := c.simulation; lock.mode.Covers(mode) {
 		c.downgrade(lock, mode, s.drawReleaseOptions(lock))
 	} else {
-		c.convert(lock, mode, s.drawFlags(wire.FlagTry))
+		c.convert(lock, mode, s.drawFlags(wire.FlagTry)|s.drawRareFlags()&wire.FlagIgnoreWaiters)
 	}
 }
 

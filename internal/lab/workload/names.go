@@ -45,8 +45,10 @@ const (
 	Frames Shape = "frames"
 	// Inodes are a volume name and an inode number, consecutive within a sequence.
 	Inodes Shape = "inodes"
-	// Opaque names are paths of 130 bytes of which no two share a group.
+	// Opaque names are paths of 130 bytes whose leaves have no digits.
 	Opaque Shape = "opaque"
+	// Flat names are Opaque names without a slash, so no two share a group.
+	Flat Shape = "flat"
 	// Mixed names each sequence in one of the conventions of a studio; see mixedShapes.
 	Mixed Shape = "mixed"
 
@@ -67,7 +69,7 @@ const (
 
 // Shapes lists all name shapes.
 var Shapes = []Shape{
-	Frames, Inodes, Opaque, Mixed, Versions, ColorSpaces, Temporary, Tiles, UUIDs, Hashes, SourceTrees,
+	Frames, Inodes, Opaque, Flat, Mixed, Versions, ColorSpaces, Temporary, Tiles, UUIDs, Hashes, SourceTrees,
 	SmallDirectories, OneDirectory, SharedDirectories, OCFS2, GFS2, Binary,
 }
 
@@ -103,7 +105,12 @@ func (s Shape) appendShotPath(name []byte, file File) []byte {
 	name = strconv.AppendUint(append(name, "/sequences/sq"...), 100+shot/40%900, 10)
 	name = strconv.AppendUint(append(name, "/sh"...), 10_000+shot, 10)
 	name = append(append(append(name, '/'), department...), "/renders/linear/"...)
-	if s == Opaque {
+	for index := start; s == Flat && index < len(name); index++ {
+		if name[index] == '/' {
+			name[index] = ':'
+		}
+	}
+	if s == Opaque || s == Flat {
 		return appendLetters(name, start+opaqueNameLength, uint64(file))
 	}
 	name = append(strconv.AppendUint(append(name, 'v'), 101+hash>>16%30, 10), '/')

@@ -35,7 +35,7 @@ func requireNear(t *testing.T, name string, actual, expected, tolerance float64)
 }
 
 func TestNamesAreDistinctAndGroupByShape(t *testing.T) {
-	for shape, expected := range map[Shape]struct{ length, filesPerGroup float64 }{Frames: {130, 73}, Inodes: {21, 73}, Opaque: {130, 1}} {
+	for shape, expected := range map[Shape]struct{ length, filesPerGroup float64 }{Frames: {130, 73}, Inodes: {21, 73}, Flat: {130, 1}} {
 		names, groups, totalLength, fileCount := make(map[string]bool), make(map[string]bool), 0, 0
 		for sequence := range 200 {
 			for frame := range 220 {

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// This file passes the calls for a node's clients and operators to the packages that document them.
+
+// OpenSession registers a client. pid and command appear in lock dumps.
+func (e *Engine) OpenSession(pid int32, command string) (SessionID, error) {
+	return e.requester.OpenSession(pid, command)
+}
+
+// CloseSession withdraws a client's requests and releases its locks. The session gets no further event.
+func (e *Engine) CloseSession(id SessionID) { e.requester.CloseSession(id) }
+
+// CanHandle reports whether HandleRequest may be called for request now. If not,
+// the caller keeps it, with the session's later requests, and asks again after the next Run.
+func (e *Engine) CanHandle(request *wire.Request) bool { return e.requester.CanHandle(request) }
+
+// HandleRequest applies a client's lock, conversion, downgrade, unlock or cancellation.
+func (e *Engine) HandleRequest(id SessionID, request *wire.Request) {
+	e.startBackgroundStep()
+	e.requester.HandleRequest(id, request)
+}
+
+// PrefetchRequests speeds up the HandleRequest calls for at most InputBatchLength requests. It is optional.
+func (e *Engine) PrefetchRequests(requests []wire.Request) { e.requester.PrefetchRequests(requests) }
+
+// NeedsBackpressure reports whether the node, or a master that has just answered it,
+// is close to refusing locks while other nodes are taking its groups.
+func (e *Engine) NeedsBackpressure() bool {
+	return e.node.Now < e.requester.BackpressureUntil || e.rebalancer.NeedsBackpressure()
+}
+
+// DumpLocks finds the holders and waiters of a resource. The engine calls finish exactly once.
+func (e *Engine) DumpLocks(lockspace, name []byte, kind resource.Kind, finish func(wire.LockDump, error)) {
+	e.queries.DumpLocks(lockspace, name, kind, finish)
+}
+
+// Remaster moves, pins or unpins the group of a name. The engine calls finish exactly once.
+func (e *Engine) Remaster(action string, lockspace, name []byte, nodeNumber uint32, finish func(error)) {
+	e.queries.Remaster(action, lockspace, name, nodeNumber, finish)
+}

@@ -1,0 +1,150 @@
+package directory
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file has orphans rebuilt. The directory's own node tries first: shards are shared out by cap, so a
+// dead node's groups spread in the same proportion. If a group does not fit there, others are asked in turn.
+
+const (
+	maxAssignAttempts = 255
+	// maxAssignedGroups bounds one directory's concurrent rebuilds.
+	maxAssignedGroups = 4096
+	// collectBytes is the memory, apart from the key, that an assignment takes on one of its users.
+	collectBytes = 96
+	// reservationsPerGroupLimit bounds the reservations of all directories, which overestimate, to about a third of a cap.
+	reservationsPerGroupLimit = 8
+)
+
+func (d *Directory) countAssignment(groupCell arena.Cell, change int) {
+	d.assignedCells += change * int(d.getEntry(groupCell).cellCount)
+	d.assignedRequestBytes += change * (collectBytes + int(d.Groups.Get(groupCell).KeyLength))
+}
+
+// hasAssignmentCapacity reports whether the assigned groups fill less than windowCount windows. Even if one node
+// uses the groups of every directory, the requests of one window each stay under about 1% of its cap.
+func (d *Directory) hasAssignmentCapacity(windowCount int) bool {
+	shareBytes := int64(windowCount) * d.Memory.Group / int64(len(d.View.Members))
+	return d.stateCounts[entryAssigned] < windowCount*maxAssignedGroups &&
+		int64(d.assignedRequestBytes) <= shareBytes/4 &&
+		store.ToBytes(d.assignedCells) <= reservationsPerGroupLimit*shareBytes
+}
+
+// CanPlace reports whether Place has work.
+func (d *Directory) CanPlace() bool {
+	return d.orphans.Len() > 0 && d.hasAssignmentCapacity(1) && d.orphans.CanResume()
+}
+
+// Place assigns orphans while the work budget and the window last.
+func (d *Directory) Place() {
+	for d.CanPlace() && d.Cells.HasWorkBudget() {
+		d.orphans.ResumeOne(func(groupCell arena.Cell) {
+			entry := d.checkEntry(groupCell)
+			if entry == nil || entry.state != entryOrphaned || !d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
+				return
+			}
+			if blocker := d.assignGroup(groupCell); blocker != 0 {
+				d.orphans.Add(blocker, network.Bulk, groupCell)
+			}
+		})
+	}
+}
+
+// prioritizePlacement places a group that a requester waits for ahead of its turn, within a second window.
+func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
+	if entry := d.getEntry(groupCell); entry.flags&isUnmastered == 0 {
+		d.queueIfOrphaned(groupCell)
+		if entry.state == entryOrphaned && d.hasAssignmentCapacity(2) {
+			d.assignGroup(groupCell)
+		}
+	}
+}
+
+// assignGroup asks the next candidate to rebuild an orphan, or leaves it unmastered if none is left. If a
+// user has no credit, it only returns that user, so that a stalled node's groups do not fill the window.
+func (d *Directory) assignGroup(groupCell arena.Cell) (blocker view.MemberID) {
+	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
+	message := peer.Assign{Users: d.listUsers(entry), CellCount: entry.cellCount}
+	for index := range message.Users.Len() {
+		if user := message.Users.Get(index); !d.Network.HasCredit(user, network.Bulk) {
+			return user
+		}
+	}
+	target := d.chooseTarget(entry, message.Users)
+	switch {
+	case message.Users.Len() == 0:
+		d.deleteEntry(groupCell)
+		return 0
+	case target == 0:
+		d.leaveUnmastered(groupCell)
+		return 0
+	case entry.flags&wasServed != 0:
+		message.PreviousGeneration = entry.generation.Load()
+	}
+	message.IsForced = entry.attemptCount >= placement.BalancedRebuildAttempts
+	entry.attemptCount++
+	entry.flags &^= wasServed
+	d.setState(groupCell, entryAssigned)
+	d.Loads.AddBytes(target, store.ToBytes(int(entry.cellCount)))
+	message.Reference = peer.Reference{Hash: group.Hash, Generation: d.setMaster(entry, target)}
+	message.Key = d.Groups.LoadKey(group)
+	network.Send(d.Network, target, message)
+	return 0
+}
+
+func (d *Directory) chooseTarget(entry *entryRecord, users peer.MemberList) view.MemberID {
+	switch {
+	case entry.attemptCount == maxAssignAttempts:
+		return 0
+	case entry.cellCount == 0 && entry.attemptCount == 0:
+		return d.Self
+	}
+	holders := make([]view.MemberID, users.Len())
+	for index := range holders {
+		holders[index] = users.Get(index)
+	}
+	return d.Placement.ChooseRebuildTarget(holders, store.ToBytes(int(entry.cellCount)), int(entry.attemptCount), d.Now)
+}
+
+// leaveUnmastered gives up on a group until the next scan, after which it is measured again.
+func (d *Directory) leaveUnmastered(groupCell arena.Cell) {
+	entry := d.getEntry(groupCell)
+	d.setState(groupCell, entryPending)
+	d.setUnmastered(entry, true)
+	d.setMaster(entry, 0)
+}
+
+func (d *Directory) handleAssignResult(sender view.MemberID, message peer.AssignResult) {
+	groupCell, entry := d.findEntry(message.Reference, entryAssigned)
+	if entry == nil {
+		return
+	}
+	d.resumeLookups(message.Hash)
+	if message.Outcome == peer.AssignRebuilt {
+		d.setState(groupCell, entryMastered)
+		return
+	}
+	bytes := store.ToBytes(int(entry.cellCount))
+	d.Loads.AddBytes(sender, -bytes)
+	d.setState(groupCell, entryOrphaned)
+	switch {
+	case message.Outcome == peer.AssignNoMemory:
+		d.Loads.MarkFull(sender, bytes, d.Now)
+	case message.Outcome != peer.AssignMeasured:
+	case message.CellCount == 0:
+		d.deleteEntry(groupCell)
+		return
+	default:
+		entry.cellCount, entry.attemptCount = message.CellCount+1, 0 // with the list of the group's names
+	}
+	d.orphans.Schedule(groupCell)
+	if d.getShard(message.Hash).isComplete && d.hasAssignmentCapacity(2) {
+		d.assignGroup(groupCell)
+	}
+}

@@ -1,0 +1,97 @@
+// Package directory is the role that knows, for the groups of a node's hash shards, who masters each and who uses it.
+//
+// lookup.go answers requesters and decides migrations. orphan.go and assign.go have the groups of a dead
+// master rebuilt, and shard.go rebuilds the entries of a shard that has changed hands.
+//
+// Invariants:
+//   - Each change of a group's master takes a new generation, above every earlier one of its shard.
+//   - An entry's users include every node that has, or without another lookup could get, a lock in the group.
+//   - A shard that is not complete answers nothing.
+package directory
+
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// Directory is the directory role of one node.
+type Directory struct {
+	*node.Node
+
+	shards          []shardState
+	incompleteCount int // owned shards that are not complete
+	stateCounts     [entryStateCount]int
+	unmasteredCount int
+	scan            scanState
+
+	// orphans holds the groups in the state entryOrphaned.
+	orphans network.WaitQueue[arena.Cell]
+	// assignedCells and assignedRequestBytes are sums over the assigned groups.
+	assignedCells, assignedRequestBytes int
+	// postponed is sorted by hash.
+	postponed []peer.LookupID
+
+	userBuffer peer.MemberList
+}
+
+// New returns the directory of host, and registers its message handlers there.
+func New(host *node.Node) *Directory {
+	d := &Directory{
+		Node:    host,
+		shards:  make([]shardState, len(host.View.Shards)),
+		orphans: network.NewWaitQueue[arena.Cell](host.Network),
+	}
+	router := &host.Router
+	peer.Handle(router, d.handleLookup)
+	peer.Handle(router, d.handleBounce)
+	peer.Handle(router, d.handleDecline)
+	peer.Handle(router, d.handleRemove)
+	peer.Handle(router, d.handleForget)
+	peer.Handle(router, d.handleCommit)
+	peer.Handle(router, d.handleAssignResult)
+	peer.Handle(router, d.handleReport)
+	return d
+}
+
+// CountEntries returns the number of entries.
+func (d *Directory) CountEntries() (total int) {
+	for _, count := range d.stateCounts {
+		total += count
+	}
+	return total
+}
+
+// CountRecovering returns the number of shards and groups that are not in service.
+func (d *Directory) CountRecovering() int {
+	return d.incompleteCount + d.CountEntries() - d.stateCounts[entryMastered]
+}
+
+// CountUnmastered returns the number of shards and groups that wait for memory.
+func (d *Directory) CountUnmastered() int {
+	count := d.unmasteredCount
+	for index := 0; d.incompleteCount > 0 && index < len(d.shards); index++ {
+		if d.shards[index].wasTooLarge {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckAccounting returns an error if a counter disagrees with the records. It visits every record.
+func (d *Directory) CheckAccounting() error {
+	var counts [entryStateCount]int
+	for cell, tag := range d.Cells.All() {
+		if tag == store.TagEntry {
+			counts[arena.Get[entryRecord](d.Cells, cell, tag).state]++
+		}
+	}
+	if counts != d.stateCounts {
+		return fmt.Errorf("the directory has %v entries by state, but counts %v", counts, d.stateCounts)
+	}
+	return nil
+}

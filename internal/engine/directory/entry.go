@@ -1,0 +1,154 @@
+package directory
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+type entryState uint8
+
+const (
+	entryMastered entryState = iota
+	// entryPending is a group without a master that waits for the next scan: for its shard, or for memory.
+	entryPending
+	entryOrphaned // the group is in Directory.orphans
+	entryAssigned // master rebuilds the group
+	entryStateCount
+)
+
+// entryRecord is the directory's record of a group.
+type entryRecord struct {
+	_     arena.Tag
+	state entryState
+	flags entryFlags
+	// attemptCount is the number of assignments since the group was last measured.
+	attemptCount uint8
+	generation   arena.Uint64
+	master       view.MemberID
+	// users and the list at moreUsers hold the group's users, with zeros in between.
+	users     [3]view.MemberID
+	moreUsers arena.Cell
+	// cellCount is the size of an orphan, or zero if it has not been measured.
+	cellCount uint32
+}
+
+type entryFlags uint8
+
+const (
+	// isUnmastered is set while the group waits because the last attempt to place it found no memory.
+	isUnmastered entryFlags = 1 << iota
+	// hasUnlistedUsers makes every member count as a user, since there was no memory to list one.
+	hasUnlistedUsers
+	// wasServed is set while generation is one that a master has served, and that its users therefore know.
+	wasServed
+)
+
+type usersRecord struct {
+	_     arena.Tag
+	users [11]view.MemberID
+	next  arena.Cell
+}
+
+const _ = arena.CellSize - max(unsafe.Sizeof(entryRecord{}), unsafe.Sizeof(usersRecord{}))
+
+func (d *Directory) getEntry(groupCell arena.Cell) *entryRecord {
+	return arena.Get[entryRecord](d.Cells, d.Groups.Get(groupCell).Entry, store.TagEntry)
+}
+
+// checkEntry is getEntry for a cell that may have been freed or reused. It returns nil if there is no entry.
+func (d *Directory) checkEntry(groupCell arena.Cell) *entryRecord {
+	if d.Groups.Check(groupCell).Entry == 0 {
+		return nil
+	}
+	return d.getEntry(groupCell)
+}
+
+func (d *Directory) findEntryByKey(hash uint32, key []byte) (arena.Cell, *entryRecord) {
+	cell := d.Groups.Find(hash, key)
+	return cell, d.checkEntry(cell)
+}
+
+// findEntry returns the group whose entry has the reference's generation and the given state.
+func (d *Directory) findEntry(reference peer.Reference, state entryState) (arena.Cell, *entryRecord) {
+	cell := d.Groups.FindWhere(reference.Hash, func(group *store.Group) bool {
+		if group.Entry == 0 {
+			return false
+		}
+		entry := arena.Get[entryRecord](d.Cells, group.Entry, store.TagEntry)
+		return entry.generation.Load() == reference.Generation && entry.state == state
+	})
+	return cell, d.checkEntry(cell)
+}
+
+func (d *Directory) createEntry(hash uint32, key []byte, state entryState) (arena.Cell, *entryRecord) {
+	cell := d.Groups.FindOrCreate(hash, key)
+	d.Groups.Get(cell).Entry = d.Cells.Allocate(store.TagEntry)
+	entry := d.getEntry(cell)
+	entry.state = state
+	d.stateCounts[state]++
+	return cell, entry
+}
+
+func (d *Directory) deleteEntry(groupCell arena.Cell) {
+	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
+	d.setState(groupCell, entryMastered)
+	d.stateCounts[entryMastered]--
+	for cell := entry.moreUsers; cell != 0; {
+		next := d.getUsers(cell).next
+		d.Cells.Free(cell)
+		cell = next
+	}
+	d.Cells.Free(group.Entry)
+	group.Entry = 0
+	d.Groups.DeleteIfUnused(groupCell)
+}
+
+func (d *Directory) setState(groupCell arena.Cell, state entryState) {
+	entry := d.getEntry(groupCell)
+	if entry.state == entryAssigned {
+		d.countAssignment(groupCell, -1)
+	}
+	d.stateCounts[entry.state]--
+	d.stateCounts[state]++
+	entry.state = state
+	switch state {
+	case entryAssigned:
+		d.countAssignment(groupCell, 1)
+	case entryMastered:
+		d.setUnmastered(entry, false)
+		entry.flags |= wasServed
+		entry.cellCount, entry.attemptCount = 0, 0
+	case entryPending:
+		entry.cellCount, entry.attemptCount = 0, 0
+	default:
+	}
+}
+
+func (d *Directory) setUnmastered(entry *entryRecord, mustSet bool) {
+	d.unmasteredCount -= int(entry.flags & isUnmastered)
+	entry.flags &^= isUnmastered
+	if mustSet {
+		entry.flags |= isUnmastered
+		d.unmasteredCount++
+	}
+}
+
+// allocateGeneration returns a new generation. They are two apart, so that a
+// requester can supersede one without naming the next.
+func (d *Directory) allocateGeneration() uint64 { return d.AdvanceClock(2) }
+
+// setMaster makes master, which may be zero, the group's master under a new generation, which it returns.
+func (d *Directory) setMaster(entry *entryRecord, master view.MemberID) uint64 {
+	generation := d.allocateGeneration()
+	if previous := entry.generation.Load(); generation <= previous {
+		panic(fmt.Sprintf("directory: generation %#x follows %#x", generation, previous))
+	}
+	entry.master = master
+	entry.generation.Store(generation)
+	return generation
+}

@@ -1,0 +1,142 @@
+package directory
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+func (d *Directory) sendRetry(id peer.LookupID, reason peer.RetryReason) {
+	network.Send(d.Network, id.Requester, peer.Retry{Hash: id.Hash, Token: id.Token, Reason: reason})
+}
+
+func (d *Directory) sendUnmastered(id peer.LookupID, generation uint64) {
+	reference := peer.Reference{Hash: id.Hash, Generation: generation}
+	network.Send(d.Network, id.Requester, peer.Unmastered{Reference: reference, Token: id.Token})
+}
+
+func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
+	switch shard := d.getShard(message.Hash); {
+	case shard.isComplete:
+	case shard.wasTooLarge:
+		d.sendRetry(message.LookupID, peer.RetryNoMemory)
+		return
+	case d.GetDirectory(message.Hash) != d.Self:
+		d.sendRetry(message.LookupID, peer.RetryInTransition)
+		return
+	default:
+		d.postponeLookup(message.LookupID)
+		return
+	}
+	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	if entry != nil && !d.isServed(entry) {
+		d.prioritizePlacement(groupCell)
+		entry = d.checkEntry(groupCell)
+	}
+	switch {
+	case entry == nil:
+		d.createGroupForLookup(&message)
+	case d.isServed(entry) && d.Network.HasCredit(entry.master, network.Notice):
+		d.addUser(entry, message.Requester)
+		network.Send(d.Network, entry.master, peer.Forward{Lookup: message, Generation: entry.generation.Load()})
+	case entry.flags&isUnmastered != 0 && entry.state != entryAssigned:
+		d.sendUnmastered(message.LookupID, entry.generation.Load())
+	case entry.state == entryAssigned:
+		d.postponeLookup(message.LookupID)
+	default:
+		d.sendRetry(message.LookupID, peer.RetryInTransition) // the window of assignments or a link is full
+	}
+}
+
+func (d *Directory) isServed(entry *entryRecord) bool {
+	return entry.state == entryMastered && d.IsAlive(entry.master)
+}
+
+func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
+	var master view.MemberID
+	switch {
+	case lookup.DeclineCount >= placement.MaxCreateAttempts:
+	case lookup.DeclineCount > 0:
+		master = d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, d.Now)
+	case d.IsAlive(lookup.Requester):
+		use := placement.FirstUse{Directory: d.Self, User: lookup.Requester, AcceptsMastership: lookup.AcceptsMastership}
+		master = d.Placement.ChooseFirstMaster(use, d.Now)
+	}
+	if !d.Network.HasCredit(master, network.Notice) {
+		d.sendRetry(lookup.LookupID, peer.RetryInTransition)
+	} else if !d.createGroup(lookup, master, network.Notice) {
+		d.sendUnmastered(lookup.LookupID, d.allocateGeneration())
+	}
+}
+
+// createGroup enters a new group with the given master, which may be zero, and
+// passes it the lookup. It reports whether it did.
+func (d *Directory) createGroup(lookup *peer.Lookup, master view.MemberID, class network.Class) bool {
+	cellCount := store.CountGroupCells(len(lookup.Key))
+	if !d.IsAlive(master) || !d.Memory.CanAllocate(cellCount, d.Memory.Rebuild) {
+		return false
+	}
+	_, entry := d.createEntry(lookup.Hash, lookup.Key, entryMastered)
+	entry.flags, entry.users[0] = wasServed, lookup.Requester
+	d.Loads.AddBytes(master, store.ToBytes(cellCount))
+	network.SendAs(d.Network, master, class, peer.Create{Lookup: *lookup, Generation: d.setMaster(entry, master)})
+	return true
+}
+
+func (d *Directory) handleBounce(_ view.MemberID, message peer.Bounce) {
+	d.sendRetry(message.LookupID, peer.RetryInTransition)
+}
+
+func (d *Directory) handleDecline(sender view.MemberID, message peer.Decline) {
+	d.handleRemove(sender, peer.Remove{Reference: peer.Reference{Hash: message.Hash, Generation: message.Generation}})
+	if d.IsAlive(message.Requester) {
+		message.DeclineCount++
+		d.handleLookup(sender, message.Lookup)
+	}
+}
+
+func (d *Directory) handleRemove(_ view.MemberID, message peer.Remove) {
+	if groupCell, entry := d.findEntry(message.Reference, entryMastered); entry != nil {
+		d.deleteEntry(groupCell)
+	}
+}
+
+// handleCommit is the compare-and-swap that decides a migration. The target
+// commits to finish it, and the source commits to abort it.
+func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
+	result := peer.CommitResult{Reference: message.Reference}
+	if !d.getShard(message.Hash).isComplete {
+		result.IsPostponed = true
+	} else if _, entry := d.findEntry(message.Reference, entryMastered); entry != nil {
+		result.NextGeneration = d.setMaster(entry, sender)
+		if message.IsUser {
+			d.addUser(entry, sender)
+		}
+	}
+	network.Send(d.Network, sender, result)
+}
+
+// RouteQuery returns the master and generation for an operator's query, with
+// peer.QueryDone, or else the query's result. A move of a group that does not exist creates it.
+func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generation uint64, result peer.QueryResult) {
+	if !d.getShard(query.Hash).isComplete || !d.Network.HasCredit(query.Target, network.Reply) {
+		return 0, 0, peer.QueryRetry
+	}
+	if _, entry := d.findEntryByKey(query.Hash, query.Key); entry == nil {
+		lookup := peer.Lookup{LookupID: peer.LookupID{Hash: query.Hash}, Key: query.Key}
+		lookup.DeclineCount = placement.MaxCreateAttempts
+		d.createGroup(&lookup, query.Target, network.Reply)
+	}
+	switch _, entry := d.findEntryByKey(query.Hash, query.Key); {
+	case entry == nil && query.Target != 0:
+		return 0, 0, peer.QueryDeclined
+	case entry == nil || entry.flags&isUnmastered != 0 && query.Action == peer.ActionDump:
+		return 0, 0, peer.QueryNoMaster
+	case !d.isServed(entry):
+		return 0, 0, peer.QueryRetry
+	default:
+		return entry.master, entry.generation.Load(), peer.QueryDone
+	}
+}

@@ -1,0 +1,92 @@
+package directory
+
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file rebuilds the entries of shards that have changed hands. Package recovery collects the reports.
+
+type shardState struct {
+	// isComplete is set while the node owns the shard and has all of its entries.
+	isComplete bool
+	// hasOverflowed is set if the running round of reports, and wasTooLarge if the last one, lacked memory for an entry.
+	hasOverflowed, wasTooLarge bool
+}
+
+func (d *Directory) getShard(hash uint32) *shardState { return &d.shards[d.GetShardIndex(hash)] }
+
+// ApplyView follows the node's move from previous, and marks reassigned shards incomplete.
+func (d *Directory) ApplyView(previous *view.View) {
+	d.incompleteCount = 0
+	for index, shard := range d.View.Shards {
+		if shard != previous.Shards[index] {
+			d.shards[index] = shardState{}
+		}
+		if shard.Owner == d.Self && !d.shards[index].isComplete {
+			d.incompleteCount++
+		}
+	}
+}
+
+// HasIncompleteShards reports whether the node owns a shard that needs reports.
+func (d *Directory) HasIncompleteShards() bool { return d.incompleteCount > 0 }
+
+// PrepareShards starts a scan, after which the directory takes reports. It calls add for each shard that needs them.
+func (d *Directory) PrepareShards(add func(shardIndex int)) {
+	d.scan = scanState{isRunning: true, dropsEntries: true}
+	for index, shard := range d.View.Shards {
+		if shard.Owner == d.Self && !d.shards[index].isComplete {
+			d.shards[index].hasOverflowed = false
+			add(index)
+		}
+	}
+}
+
+// handleReport enters a group of an incomplete shard.
+func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
+	shard := d.getShard(message.Hash)
+	if message.Epoch != d.View.Epoch || d.GetDirectory(message.Hash) != d.Self || shard.isComplete {
+		return
+	}
+	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	if entry == nil {
+		if !d.Memory.CanAllocate(store.CountGroupCells(len(message.Key)), d.Memory.Records) {
+			shard.hasOverflowed = true
+			return
+		}
+		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
+	}
+	if message.IsUser {
+		d.addUser(entry, sender)
+	}
+	if message.MasterGeneration == 0 {
+		return
+	}
+	if entry.master != 0 && entry.master != sender {
+		panic(fmt.Sprintf("directory: members %d and %d both master group %q", entry.master, sender, message.Key))
+	}
+	d.setState(groupCell, entryMastered)
+	entry.master = sender
+	entry.generation.Store(message.MasterGeneration)
+}
+
+// CompleteShards puts the shards into service for which every member has reported.
+func (d *Directory) CompleteShards() {
+	if d.incompleteCount == 0 {
+		return
+	}
+	for index := range d.shards {
+		if shard := &d.shards[index]; d.View.Shards[index].Owner == d.Self && !shard.isComplete {
+			shard.isComplete, shard.wasTooLarge = !shard.hasOverflowed, shard.hasOverflowed
+			if shard.isComplete {
+				d.incompleteCount--
+			}
+		}
+	}
+	d.scan = scanState{isRunning: d.scan.isRunning || d.stateCounts[entryPending] > 0, endedAt: d.Now}
+	d.resumeAllLookups()
+}

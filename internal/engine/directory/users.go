@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"iter"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A node becomes a user of a group when the directory passes its lookup to the master, and stays one until it says
+// that it has forgotten the group. A rebuild asks only the users, so no other node can delay it.
+
+func (d *Directory) getUsers(cell arena.Cell) *usersRecord {
+	return arena.Get[usersRecord](d.Cells, cell, store.TagUsers)
+}
+
+// eachSlot yields the positions of an entry's users, with the free ones.
+func (d *Directory) eachSlot(entry *entryRecord) iter.Seq[*view.MemberID] {
+	return func(yield func(*view.MemberID) bool) {
+		for slots, next := entry.users[:], entry.moreUsers; ; {
+			for index := range slots {
+				if !yield(&slots[index]) {
+					return
+				}
+			}
+			if next == 0 {
+				return
+			}
+			record := d.getUsers(next)
+			slots, next = record.users[:], record.next
+		}
+	}
+}
+
+func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
+	var free *view.MemberID
+	for slot := range d.eachSlot(entry) {
+		if *slot == user {
+			return
+		}
+		if free == nil && !d.IsAlive(*slot) {
+			free = slot
+		}
+	}
+	switch {
+	case free != nil:
+		*free = user
+	case !d.Memory.CanAllocate(1, d.Memory.Admission):
+		entry.flags |= hasUnlistedUsers
+	default:
+		cell := d.Cells.Allocate(store.TagUsers)
+		record := d.getUsers(cell)
+		record.users[0], record.next, entry.moreUsers = user, entry.moreUsers, cell
+	}
+}
+
+// listUsers returns an entry's live users. The next call overwrites the result.
+func (d *Directory) listUsers(entry *entryRecord) peer.MemberList {
+	d.userBuffer = d.userBuffer[:0]
+	if entry.flags&hasUnlistedUsers != 0 {
+		for _, member := range d.View.Members {
+			d.userBuffer = d.userBuffer.Append(member.ID)
+		}
+		return d.userBuffer
+	}
+	for slot := range d.eachSlot(entry) {
+		if d.IsAlive(*slot) {
+			d.userBuffer = d.userBuffer.Append(*slot)
+		}
+	}
+	return d.userBuffer
+}
+
+func (d *Directory) handleForget(sender view.MemberID, message peer.Forget) {
+	_, entry := d.findEntry(message.Reference, entryMastered)
+	if entry == nil {
+		return
+	}
+	for slot := range d.eachSlot(entry) {
+		if *slot == sender {
+			*slot = 0
+		}
+	}
+}

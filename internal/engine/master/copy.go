@@ -1,0 +1,184 @@
+package master
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// State is the state of a Copy.
+type State uint8
+
+// The states.
+const (
+	Active     State = iota
+	Frozen           // the source of a migration, from the target's acceptance on
+	incoming         // the target of a migration, until the transfer ends
+	committing       // the target, until the directory answers
+	rebuilding       // the target of an assignment, until all users have sent their records
+	measuring        // the same, once it is clear that they do not fit
+	discarded        // no longer part of a group, while its locks are freed
+)
+
+// Copy is the master's record of a group. Its cell is the group for the lock table.
+type Copy struct {
+	_     arena.Tag
+	State State
+	flags copyFlags
+	// Lead, Candidate and Usage belong to the Policy. The master frees the cell in Usage.
+	Lead       uint8
+	generation arena.Uint64
+	Group      arena.Cell
+	// CellCount is the memory of the group's locks.
+	CellCount uint32
+	Usage     arena.Cell
+	UsedAt    placement.ShortTick
+	Candidate view.MemberID
+}
+
+const _ = arena.CellSize - unsafe.Sizeof(Copy{})
+
+type copyFlags uint8
+
+const (
+	isPinned copyFlags = 1 << iota
+	isListedAsIdle
+	isSealed
+)
+
+// IsPinned reports whether an operator has pinned the group.
+func (c *Copy) IsPinned() bool { return c.flags&isPinned != 0 }
+
+// GetCopy returns the record of a copy.
+func (m *Master) GetCopy(cell arena.Cell) *Copy { return arena.Get[Copy](m.Cells, cell, store.TagCopy) }
+
+// SetPinned pins or unpins a group.
+func (m *Master) SetPinned(cell arena.Cell, mustPin bool) {
+	groupCopy := m.GetCopy(cell)
+	groupCopy.flags &^= isPinned
+	if mustPin {
+		groupCopy.flags |= isPinned
+	}
+	groupCopy.UsedAt = placement.ToShortTick(m.Now)
+	m.listIfIdle(cell, groupCopy)
+}
+
+// findCopy returns the copy of a reference, in any state, or nil.
+func (m *Master) findCopy(reference peer.Reference) (arena.Cell, *Copy) {
+	for cell := m.Groups.GetFirst(reference.Hash); cell != 0; cell = m.Groups.GetNext(cell) {
+		if group := m.Groups.Get(cell); group.Hash == reference.Hash && group.Copy != 0 {
+			if groupCopy := m.GetCopy(group.Copy); groupCopy.generation.Load() == reference.Generation {
+				return group.Copy, groupCopy
+			}
+		}
+	}
+	return 0, nil
+}
+
+// FindActiveCopy returns the copy of a reference if it is served, or nil.
+func (m *Master) FindActiveCopy(reference peer.Reference) (arena.Cell, *Copy) {
+	if cell, groupCopy := m.findCopy(reference); groupCopy != nil && groupCopy.State == Active {
+		return cell, groupCopy
+	}
+	return 0, nil
+}
+
+// GetReference returns the reference of a copy.
+func (m *Master) GetReference(groupCopy *Copy) peer.Reference {
+	return peer.Reference{Hash: m.Groups.Get(groupCopy.Group).Hash, Generation: groupCopy.generation.Load()}
+}
+
+// GetReportedGeneration returns the generation under which a new directory must list the node as a group's master,
+// or zero. A copy that was frozen before the shard moved is gone, so no other copy of a frozen one is active.
+func (m *Master) GetReportedGeneration(group *store.Group) uint64 {
+	if group.Copy == 0 || m.GetCopy(group.Copy).State > Frozen {
+		return 0
+	}
+	return m.GetCopy(group.Copy).generation.Load()
+}
+
+// CountBytes returns the memory of a copy with its key.
+func (m *Master) CountBytes(groupCopy *Copy) int64 {
+	return store.ToBytes(int(groupCopy.CellCount) + m.Groups.Get(groupCopy.Group).CountCells())
+}
+
+// createCopy adds an empty copy. Any other that the node has of the group is of an older generation, and is discarded.
+func (m *Master) createCopy(reference peer.Reference, key []byte, state State) arena.Cell {
+	groupCell := m.Groups.FindOrCreate(reference.Hash, key)
+	group := m.Groups.Get(groupCell)
+	if group.Copy != 0 {
+		m.detachCopy(group.Copy)
+	}
+	group.Copy = m.Cells.AllocateAdjacent(store.TagCopy)
+	groupCopy := m.GetCopy(group.Copy)
+	groupCopy.State, groupCopy.Group, groupCopy.UsedAt = state, groupCell, placement.ToShortTick(m.Now)
+	groupCopy.generation.Store(reference.Generation)
+	m.Memory.MasteredCells += group.CountCells()
+	m.Counters.GroupCount++
+	return group.Copy
+}
+
+// deleteCopy frees a copy with all of its locks.
+func (m *Master) deleteCopy(cell arena.Cell) {
+	groupCell := m.GetCopy(cell).Group
+	m.detachCopy(cell)
+	m.Groups.DeleteIfUnused(groupCell)
+}
+
+// discard is the rest of the work of freeing a copy.
+type discard struct {
+	cell   arena.Cell
+	cursor locktable.GroupCursor
+}
+
+func (m *Master) detachCopy(cell arena.Cell) {
+	groupCopy := m.GetCopy(cell)
+	group := m.Groups.Get(groupCopy.Group)
+	groupCopy.State = discarded
+	m.endTransition(cell, MigrationAborted)
+	m.deleteSeal(cell, groupCopy)
+	if groupCopy.Usage != 0 {
+		m.Cells.Free(groupCopy.Usage)
+	}
+	m.Memory.MasteredCells -= int(groupCopy.CellCount) + group.CountCells()
+	m.Counters.GroupCount--
+	group.Copy, groupCopy.Group = 0, 0
+	if groupCopy.CellCount == 0 {
+		m.Cells.Free(cell)
+	} else {
+		m.continueDiscard(&discard{cell, m.Table.NewGroupCursor(cell, m.GetIndexLimit(group))})
+	}
+}
+
+func (m *Master) continueDiscard(job *discard) {
+	for m.Table.Discard(&job.cursor) {
+		if !m.Cells.HasWorkBudget() {
+			m.discards.Schedule(job)
+			return
+		}
+	}
+	m.Cells.Free(job.cell)
+}
+
+// CanResumeDiscards reports whether ResumeDiscards has work.
+func (m *Master) CanResumeDiscards() bool { return m.discards.CanResume() }
+
+// ResumeDiscards frees the locks of discarded copies while the work budget lasts.
+func (m *Master) ResumeDiscards() { m.discards.Resume(m.continueDiscard) }
+
+// chargeCopy assigns to a copy what the arena has gained or lost since it had previousLength cells.
+func (m *Master) chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int) {
+	change := m.Cells.Len() - previousLength
+	if int(groupCopy.CellCount)+change < 0 {
+		panic(fmt.Sprintf("master: a group of %d cells has freed %d", groupCopy.CellCount, -change))
+	}
+	groupCopy.CellCount = uint32(int(groupCopy.CellCount) + change)
+	m.Memory.MasteredCells += change
+	m.listIfIdle(cell, groupCopy)
+}

@@ -1,0 +1,57 @@
+package master
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
+	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
+	if !m.IsFromCurrentDirectory(reference) {
+		m.bounceLookup(directory, message.LookupID)
+		return
+	}
+	self := m.Describe()
+	limitBytes := self.GetShedLevel()
+	if message.DeclineCount >= placement.MaxCreateAttempts/2 {
+		limitBytes = m.Memory.Admission - m.Memory.GetHeadroom(message.Acquisition.HeadroomBits) // the others are no emptier
+	}
+	cellCount := store.CountGroupCells(len(message.Key)) + countAcquisitionCells(&message.Acquisition)
+	if !m.Memory.CanAllocate(cellCount, limitBytes) {
+		network.Send(m.Network, directory, peer.Decline(message))
+		return
+	}
+	cell := m.createCopy(reference, message.Key, Active)
+	m.handleForward(directory, peer.Forward(message))
+	if m.GetCopy(cell).CellCount == 0 {
+		m.unused.Push(unusedCopy{cell, placement.ToShortTick(m.Now)})
+	}
+}
+
+// handleForward answers a lookup that the directory passed on.
+func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
+	if !m.IsAlive(message.Requester) {
+		return // or an operator's query has created the group
+	}
+	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
+	cell, groupCopy := m.FindActiveCopy(reference)
+	if groupCopy == nil || !m.Network.HasCredit(message.Requester, network.Reply) {
+		m.bounceLookup(directory, message.LookupID)
+		return
+	}
+	// In a later epoch the requester may have looked the group up
+	// again, and since have finished with the lock IDs in this message.
+	hasAcquisition := message.Acquisition.ItemCount > 0 && message.Epoch == m.View.Epoch
+	located := peer.Located{Reference: reference, Token: message.Token, Directory: directory, HasAcquisition: hasAcquisition}
+	network.Send(m.Network, message.Requester, located)
+	if hasAcquisition {
+		m.receiveAcquisition(cell, groupCopy, message.Requester, &peer.Acquire{Reference: reference, Acquisition: message.Acquisition})
+	}
+}
+
+func (m *Master) bounceLookup(directory view.MemberID, id peer.LookupID) {
+	network.Send(m.Network, directory, peer.Bounce{LookupID: id})
+}

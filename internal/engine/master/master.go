@@ -1,0 +1,145 @@
+// Package master is the role that keeps the grant and wait queues of a node's groups.
+//
+// A request enters through acquire.go, or through lookup.go if it came by way of the directory. Package
+// locktable decides it. source.go, target.go and rebuild.go move copies of groups between nodes.
+//
+// Invariants:
+//   - Only a copy in the state Active grants anything, and the directory activates one copy for each generation.
+//   - Every request is answered, in a later step if it is parked, or redirected with NotMaster.
+//   - A downgrade or a release needs no memory, and is never refused.
+package master
+
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// Policy is told of the use of groups, and keeps its own state in each Copy.
+type Policy interface {
+	// RecordAccess counts a request of user. It may start a migration.
+	RecordAccess(cell arena.Cell, groupCopy *Copy, user view.MemberID)
+	// NeedsBackpressure reports whether requesters should slow down.
+	NeedsBackpressure() bool
+	// EncodeMigrationState returns the state that LoadMigrationState takes on target.
+	EncodeMigrationState(groupCopy *Copy, target view.MemberID) []byte
+	LoadMigrationState(groupCopy *Copy, state []byte)
+}
+
+// Counters holds the master's statistics.
+type Counters struct {
+	GroupCount   int64
+	RebuiltCount uint64
+	// MigrationCounts counts the groups that have left, and MigrationPause sums the time for which they were frozen.
+	MigrationCounts [placement.TriggerCount]uint64
+	MigrationPause  time.Duration
+	// OutgoingCount and OutgoingCells describe the migrations of which the node is the source.
+	OutgoingCount, OutgoingCells int
+}
+
+// Master is the master role of one node.
+type Master struct {
+	*node.Node
+	Table    *locktable.Table
+	Counters Counters
+	// Policy may be nil.
+	Policy Policy
+
+	idle   node.IdleCache
+	unused container.Queue[unusedCopy]
+	seals  map[arena.Cell]resource.Filter // by copy
+	parked parkedState
+	// transitions holds the migration or rebuild of each copy that has one.
+	transitions map[arena.Cell]*transition
+	purge       purgeState
+
+	// These hold the work that waits for credit or for a later step.
+	queues    network.WaitQueue[arena.Cell]
+	transfers network.WaitQueue[*transition]
+	discards  network.WaitQueue[*discard]
+
+	entryWriter peer.EntryWriter
+	entry       peer.Entry
+}
+
+// New returns the master of host, and registers its message handlers there.
+func New(host *node.Node) (*Master, error) {
+	m := &Master{
+		Node:        host,
+		idle:        host.NewIdleCache(),
+		unused:      container.NewQueue[unusedCopy](host.Memory.HeapBytes),
+		seals:       make(map[arena.Cell]resource.Filter),
+		parked:      newParkedState(host.Network),
+		transitions: make(map[arena.Cell]*transition),
+		queues:      network.NewWaitQueue[arena.Cell](host.Network),
+		transfers:   network.NewWaitQueue[*transition](host.Network),
+		discards:    network.NewWaitQueue[*discard](host.Network),
+	}
+	table, err := locktable.New(host.Cells, (*tableListener)(m))
+	if err != nil {
+		return nil, err
+	}
+	m.Table = table
+	m.registerHandlers(&host.Router)
+	return m, nil
+}
+
+func (m *Master) registerHandlers(router *peer.Router) {
+	peer.Handle(router, m.handleAcquire)
+	peer.Handle(router, m.handleUpdate)
+	peer.Handle(router, m.handleRelease)
+	peer.Handle(router, m.handleAcknowledge)
+	peer.Handle(router, m.handleForward)
+	peer.Handle(router, m.handleCreate)
+	peer.Handle(router, m.handleOffer)
+	peer.Handle(router, m.handleAccept)
+	peer.Handle(router, m.handleReject)
+	peer.Handle(router, m.handleEntries)
+	peer.Handle(router, m.handleSealCopy)
+	peer.Handle(router, m.handleTransferEnd)
+	peer.Handle(router, m.handleCommitResult)
+	peer.Handle(router, m.handleMigrationEnd)
+	peer.Handle(router, m.handleAbort)
+	peer.Handle(router, m.handleAssign)
+	peer.Handle(router, m.handleKeyRequest)
+	peer.Handle(router, m.handleCollectEnd)
+}
+
+// Close unmaps the indexes.
+func (m *Master) Close() { m.Table.Close() }
+
+// PrefetchLocks loads what the given acquisitions, updates and releases of sender will read.
+func (m *Master) PrefetchLocks(sender view.MemberID, messages []*peer.Encoded) {
+	var hashes, lockIDs [store.BatchLength]uint32
+	var files [store.BatchLength]uint16
+	for index, message := range messages {
+		hashes[index], lockIDs[index], files[index] = message.Peek()
+		m.Groups.PrefetchBucket(hashes[index])
+		m.Table.PrefetchLock(sender, lockIDs[index])
+	}
+	cells := m.Groups.Prefetch(hashes[:len(messages)], store.PartCopy)
+	for index, message := range messages {
+		if message.Type != peer.TypeAcquire {
+			m.Cells.Prefetch(m.Table.GetLockCandidate(sender, lockIDs[index]), 1)
+			cells[index] = 0
+		} else if cells[index] != 0 {
+			cells[index] = m.Groups.Get(cells[index]).Copy
+			m.Table.PrefetchFile(cells[index], files[index])
+		}
+	}
+	for index, cell := range cells {
+		if cell != 0 {
+			m.Cells.Prefetch(m.GetCopy(cell).Usage, 1)
+			m.Cells.Prefetch(m.Table.GetFileCandidate(cell, files[index]), 1)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package master
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A request that cannot be decided yet is parked. It has no effect until it is taken up again, as if it
+// had been delayed on its way, except that its withdrawal must not overtake it.
+
+// parkedCells is the memory that a parked request reserves, with the longest leaf.
+const parkedCells = 24
+
+type parkedRequest struct {
+	owner     view.MemberID
+	message   peer.Acquire
+	isDropped bool
+}
+
+type parkedLock struct {
+	owner view.MemberID
+	peer.LockAddress
+}
+
+// parkedKey names the files whose requests stay in order.
+type parkedKey struct {
+	peer.Reference
+	fileIndex uint16
+}
+
+type parkedState struct {
+	lists  map[parkedKey]*container.Queue[*parkedRequest]
+	byLock map[parkedLock]*parkedRequest
+	// waiting holds the lists to try again.
+	waiting network.WaitQueue[parkedKey]
+}
+
+func newParkedState(links *network.Network) parkedState {
+	return parkedState{
+		lists:   make(map[parkedKey]*container.Queue[*parkedRequest]),
+		byLock:  make(map[parkedLock]*parkedRequest),
+		waiting: network.NewWaitQueue[parkedKey](links),
+	}
+}
+
+func getParkedKey(message *peer.Acquire) parkedKey {
+	return parkedKey{message.Reference, message.File.Index}
+}
+
+func (p *parkedRequest) getLock(index uint8) parkedLock {
+	return parkedLock{p.owner, peer.LockAddress{Reference: p.message.Reference, LockID: p.message.Items[index].LockID}}
+}
+
+func (m *Master) isBehindParked(message *peer.Acquire) bool {
+	return len(m.parked.lists) > 0 && m.parked.lists[getParkedKey(message)] != nil
+}
+
+// park keeps a request until blocker has credit and the requests before it are answered, or refuses it.
+func (m *Master) park(owner view.MemberID, message *peer.Acquire, blocker view.MemberID) {
+	if !m.Memory.CanAllocate(parkedCells, m.Memory.Rebuild) {
+		m.refuseUnparked(owner, message)
+		return
+	}
+	m.Cells.Reserve(parkedCells)
+	request := &parkedRequest{owner: owner, message: *message}
+	request.message.File.Leaf = slices.Clone(message.File.Leaf)
+	for index := range message.ItemCount {
+		m.parked.byLock[request.getLock(index)] = request
+	}
+	key := getParkedKey(message)
+	if m.parked.lists[key] == nil {
+		m.parked.lists[key] = new(container.NewQueue[*parkedRequest](m.Memory.HeapBytes))
+		m.parked.waiting.Add(blocker, network.Notice, key)
+	}
+	m.parked.lists[key].Push(request)
+}
+
+// refuseUnparked answers a request that there is no memory to park. It may repeat one
+// that has a position in the queue, so it is decided out of turn if it can be.
+func (m *Master) refuseUnparked(owner view.MemberID, message *peer.Acquire) {
+	cell, groupCopy := m.FindActiveCopy(message.Reference)
+	if _, isAnswered := m.acquire(cell, groupCopy, owner, message); !isAnswered {
+		refusal := peer.Answer{LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitAdmission}
+		m.sendAnswer(owner, &refusal)
+	}
+}
+
+// dropParked forgets the parked request for a lock, which its requester has withdrawn or sent again.
+func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
+	if len(m.parked.byLock) == 0 {
+		return
+	}
+	if request := m.parked.byLock[parkedLock{owner, address}]; request != nil {
+		request.isDropped = true
+		for index := range request.message.ItemCount {
+			delete(m.parked.byLock, request.getLock(index))
+		}
+	}
+}
+
+// CanResumeParked reports whether ResumeParked has work.
+func (m *Master) CanResumeParked() bool { return m.parked.waiting.CanResume() }
+
+// ResumeParked answers parked requests while the work budget lasts.
+func (m *Master) ResumeParked() { m.parked.waiting.Resume(m.resumeParkedList) }
+
+func (m *Master) resumeParkedList(key parkedKey) {
+	list := m.parked.lists[key]
+	if list == nil {
+		return
+	}
+	if request := *list.GetFirst(); !request.isDropped && m.IsAlive(request.owner) {
+		if cell, groupCopy := m.findServedCopy(request.owner, key.Reference); groupCopy != nil {
+			if blocker, isAnswered := m.acquire(cell, groupCopy, request.owner, &request.message); !isAnswered {
+				m.parked.waiting.Add(blocker, network.Notice, key)
+				return
+			}
+		}
+	}
+	if request := list.Pop(); !request.isDropped {
+		m.dropParked(request.owner, getFirstAddress(&request.message))
+	}
+	m.Cells.Reserve(-parkedCells)
+	if list.Len() > 0 {
+		m.parked.waiting.Schedule(key)
+	} else {
+		list.Clear()
+		delete(m.parked.lists, key)
+	}
+}

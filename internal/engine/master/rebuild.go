@@ -1,0 +1,167 @@
+package master
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A rebuild collects an orphaned group's locks from the nodes that the directory lists as its users, and waits for
+// no other. The group's size is unknown at first, so the first attempt imports for as long as the node has memory to
+// spare. If that ends, it only adds up the sizes, and the directory assigns the group to a node that reserves them.
+
+// sortWork is the cost of taking one waiter from the heap, in record accesses.
+const sortWork = 8
+
+type rebuild struct {
+	previousGeneration uint64
+	// The first requestedCount owners have been sent a Collect. awaited holds the owners that have not finished.
+	requestedCount int
+	awaited        []view.MemberID
+	hasReservation bool
+	measuredCells  uint32
+	waiters        container.Heap[arena.Cell] // by ticket
+}
+
+func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
+	if !m.IsFromCurrentDirectory(message.Reference) {
+		return
+	}
+	if outcome := m.evaluateAssignment(&message); outcome != peer.AssignRebuilt {
+		network.Send(m.Network, directory, peer.AssignResult{Reference: message.Reference, Outcome: outcome})
+		return
+	}
+	current := m.startTransition(&transition{
+		cell:          m.createCopy(message.Reference, message.Key, rebuilding),
+		peer:          directory,
+		reservedCells: int(message.CellCount),
+		owners:        make([]view.MemberID, 0, message.Users.Len()),
+		rebuild: &rebuild{
+			previousGeneration: message.PreviousGeneration,
+			hasReservation:     message.CellCount != 0,
+			waiters:            container.NewHeap[arena.Cell](m.Memory.HeapBytes),
+		},
+	})
+	for index := range message.Users.Len() {
+		if user := message.Users.Get(index); m.IsAlive(user) {
+			current.addOwner(user)
+		}
+	}
+	current.rebuild.awaited = slices.Clone(current.owners)
+	if m.countImportableCells(current) == 0 {
+		m.GetCopy(current.cell).State = measuring
+	}
+	m.continueRebuild(current)
+}
+
+func (m *Master) evaluateAssignment(message *peer.Assign) peer.AssignOutcome {
+	cellCount := store.CountHeapCells(transitionCost) + 1
+	limitBytes := m.Memory.Records // measuring must be possible on a full node, whose entry shares the key
+	if message.CellCount != 0 {
+		cellCount += int(message.CellCount) + store.CountGroupCells(len(message.Key))
+		limitBytes = m.Memory.Rebuild
+	}
+	switch {
+	case !m.Memory.CanAllocate(cellCount, limitBytes*m.Placement.GetRebuildOvercommit()) &&
+		(message.CellCount != 0 || len(m.transitions) > 0):
+		return peer.AssignNoMemory
+	case message.CellCount != 0 && !message.IsForced && !m.Placement.PrefersRebuild(m.Describe(), store.ToBytes(cellCount)):
+		return peer.AssignUnbalanced
+	}
+	return peer.AssignRebuilt
+}
+
+// countImportableCells returns the number of cells that a transition may still take.
+func (m *Master) countImportableCells(current *transition) int {
+	if current.rebuild == nil || current.rebuild.hasReservation {
+		return arena.MaxCapacity
+	}
+	return int(max(m.Placement.CountSpareBytes(m.Describe()), 0) / store.CellCost)
+}
+
+// startMeasuring replaces a rebuild's copy by an empty one.
+func (m *Master) startMeasuring(current *transition) {
+	groupCopy := m.GetCopy(current.cell)
+	current.cell = m.createCopy(m.GetReference(groupCopy), m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring)
+	m.startTransition(current)
+}
+
+func (m *Master) sendCollect(current *transition, user view.MemberID, previousGeneration uint64) {
+	groupCopy := m.GetCopy(current.cell)
+	collect := peer.Collect{
+		Reference:          m.GetReference(groupCopy),
+		PreviousGeneration: previousGeneration,
+		IsSizeOnly:         groupCopy.State == measuring,
+	}
+	if previousGeneration == 0 {
+		collect.Key = m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))
+	}
+	network.SendBatched(m.Network, user, collect)
+}
+
+// handleKeyRequest needs no credit, since the directory's window of assignments counts their keys.
+func (m *Master) handleKeyRequest(sender view.MemberID, message peer.KeyRequest) {
+	if current := m.findTransition(message.Reference, rebuilding, measuring); current != nil {
+		m.sendCollect(current, sender, 0)
+	}
+}
+
+func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd) {
+	m.importEntries(message.Reference, message.Payload)
+	current := m.findTransition(message.Reference, rebuilding, measuring)
+	if current == nil {
+		return
+	}
+	current.rebuild.measuredCells += message.CellCount
+	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited, func(id view.MemberID) bool { return id == sender })
+	if len(current.rebuild.awaited) == 0 {
+		m.continueRebuild(current)
+	}
+}
+
+// continueRebuild asks the users and, once all have answered, sorts the waiters and activates the copy.
+func (m *Master) continueRebuild(current *transition) {
+	state := current.rebuild
+	for ; state.requestedCount < len(current.owners); state.requestedCount++ {
+		user := current.owners[state.requestedCount]
+		if !m.Network.HasCredit(user, network.Bulk) {
+			m.transfers.Add(user, network.Bulk, current)
+			return
+		}
+		m.sendCollect(current, user, state.previousGeneration)
+	}
+	if len(state.awaited) > 0 {
+		return
+	}
+	for state.waiters.Len() > 0 {
+		m.Table.MoveWaiterToEnd(state.waiters.Pop())
+		m.Cells.AddWork(sortWork)
+		if !m.Cells.HasWorkBudget() {
+			m.transfers.Schedule(current)
+			return
+		}
+	}
+	m.finishRebuild(current)
+}
+
+func (m *Master) finishRebuild(current *transition) {
+	groupCopy := m.GetCopy(current.cell)
+	result := peer.AssignResult{Reference: m.GetReference(groupCopy)}
+	if groupCopy.State == measuring {
+		result.Outcome, result.CellCount = peer.AssignMeasured, current.rebuild.measuredCells
+		m.deleteCopy(current.cell)
+	} else {
+		for _, owner := range current.owners {
+			network.SendBatched(m.Network, owner, peer.Rebuilt{Reference: result.Reference})
+		}
+		m.Counters.RebuiltCount++
+		m.Cells.AddWork(len(current.owners))
+		m.activate(current, result.Generation)
+	}
+	network.Send(m.Network, current.peer, result)
+}

@@ -1,0 +1,91 @@
+package master
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A full fragment redirects requests for new files. The first request for its seal lock then seals it: the fragment
+// keeps the files that have a lock at that moment, and each other name belongs to a child. It stays sealed for as
+// long as any node holds that lock, and a node uses a child only while it does. See requester/seal.go.
+
+const (
+	// A fragment is full with maxFragmentFiles files. Under a small cap it is full
+	// from minFragmentFiles files that take half of placement.Watermarks.Group.
+	maxFragmentFiles = peer.MaxSealLength / resource.FilterBytesPerLeaf
+	minFragmentFiles = 64
+)
+
+var (
+	sealFile  = resource.File{Index: resource.SealFileIndex}
+	sealCells = store.CountHeapCells(peer.MaxSealLength)
+)
+
+func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
+	limit := cmp.Or(m.FragmentFileLimit, maxFragmentFiles)
+	if store.ToBytes(int(groupCopy.CellCount)) > m.Memory.Group/2 {
+		limit = min(limit, minFragmentFiles)
+	}
+	return int(groupCopy.CellCount) >= limit && m.Table.CountNamedFiles(cell) >= limit
+}
+
+// IsInChild reports whether the locks of a file are in a child of the fragment.
+func (m *Master) IsInChild(cell arena.Cell, file resource.File) bool {
+	return m.GetCopy(cell).flags&isSealed != 0 && !m.seals[cell].Contains(file.Leaf)
+}
+
+// routeInFragment returns peer.OutcomeGranted if the lock table is to decide a request, and else its answer.
+func (m *Master) routeInFragment(cell arena.Cell, groupCopy *Copy, message *peer.Acquire) (peer.Outcome, peer.Limit) {
+	file, hasSeal := message.File, groupCopy.flags&isSealed != 0
+	isForSeal := file.Index == resource.SealFileIndex
+	switch {
+	case len(file.Leaf) == 0 && (!isForSeal || hasSeal), hasSeal && !m.IsInChild(cell, file):
+		return peer.OutcomeGranted, 0
+	case !hasSeal && !m.isFull(cell, groupCopy) && isForSeal:
+		return peer.OutcomeWouldBlock, 0
+	case !hasSeal && (!m.isFull(cell, groupCopy) || m.Table.HasFile(cell, file)):
+		return peer.OutcomeGranted, 0
+	case !isForSeal:
+		return peer.OutcomeRedirected, 0
+	case !m.canAdmit(&message.Acquisition, sealCells+countAcquisitionCells(&message.Acquisition)):
+		return peer.OutcomeRefused, peer.LimitAdmission
+	}
+	filter := make(resource.Filter, min(m.Table.CountNamedFiles(cell)*resource.FilterBytesPerLeaf, peer.MaxSealLength))
+	m.Table.EachLeaf(cell, filter.Add)
+	m.storeSeal(cell, groupCopy, filter)
+	return peer.OutcomeGranted, 0
+}
+
+func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {
+	if groupCopy.flags&isSealed != 0 {
+		if !bytes.Equal(m.seals[cell], filter) {
+			panic(fmt.Sprintf("master: fragment %q has two different seals", m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))))
+		}
+		return
+	}
+	m.seals[cell] = slices.Clone(filter)
+	groupCopy.flags |= isSealed
+	m.Cells.Reserve(sealCells)
+}
+
+// deleteSealIfUnused follows each change of the locks of the file with the given index.
+func (m *Master) deleteSealIfUnused(cell arena.Cell, groupCopy *Copy, fileIndex uint16) {
+	if fileIndex == resource.SealFileIndex && !m.Table.HasFile(cell, sealFile) {
+		m.deleteSeal(cell, groupCopy)
+	}
+}
+
+func (m *Master) deleteSeal(cell arena.Cell, groupCopy *Copy) {
+	if groupCopy.flags&isSealed != 0 {
+		delete(m.seals, cell)
+		groupCopy.flags &^= isSealed
+		m.Cells.Reserve(-sealCells)
+	}
+}

@@ -1,0 +1,214 @@
+package master
+
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A migration is: Offer, Accept, the entries, TransferEnd, the target's Commit
+// at the directory, CommitResult and MigrationEnd. The source serves the group
+// until the Accept. To abort after that, it commits to itself. The directory
+// accepts one commit per generation, so exactly one copy is activated.
+
+const (
+	// migrationTimeout is how long a source waits for each step of the target.
+	migrationTimeout = 500 * time.Millisecond
+	// An offer is larger than the group by 1/cellsPerGrowthCell and minGrowthCells, since it may grow until the answer.
+	cellsPerGrowthCell = 8
+	minGrowthCells     = 32
+	// CapPerAbortReserve gives the memory above the record limit that a full source may reserve for its aborts.
+	CapPerAbortReserve = 100
+)
+
+// MigrationResult is the end of a migration at its source.
+type MigrationResult uint8
+
+// The results.
+const (
+	MigrationCommitted MigrationResult = iota
+	MigrationRejected                  // the target has vetoed it, and the copy is still active
+	MigrationAborted
+)
+
+// Migration describes the move of one group.
+type Migration struct {
+	Target  view.MemberID
+	Trigger placement.Trigger
+	// Metric is the argument of the target's placement.Policy.AcceptsMigration.
+	Metric    int64
+	PinsGroup bool
+	// Finish is called once, before a copy that has moved is deleted.
+	Finish func(MigrationResult)
+}
+
+type outgoing struct {
+	Migration
+	offeredCells int
+	// progressAt is when the present step began.
+	frozenAt, progressAt  time.Duration
+	cursor                locktable.GroupCursor
+	isExported, isAborted bool
+}
+
+// countAnnouncementCells bounds the buffers in which a group's next master sends its key to every node with a lock.
+func (m *Master) countAnnouncementCells(cellCount, keyLength int) int {
+	const otherBytes = 32
+	return min(cellCount, len(m.View.Members)) * (keyLength + otherBytes) / store.CellCost
+}
+
+// StartMigration offers a stable copy to another node. It reports false if that must wait for credit or memory.
+func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
+	groupCopy := m.GetCopy(cell)
+	group := m.Groups.Get(groupCopy.Group)
+	cellCount := int(groupCopy.CellCount+groupCopy.CellCount/cellsPerGrowthCell) + minGrowthCells
+	abortCells := m.countAnnouncementCells(cellCount, int(group.KeyLength))
+	if !m.IsAlive(migration.Target) || !m.Network.HasCredit(migration.Target, network.Notice) ||
+		m.Counters.OutgoingCount > 0 && !m.Memory.CanAllocate(abortCells, m.Memory.Records+m.CapBytes/CapPerAbortReserve) {
+		return false
+	}
+	started := m.startTransition(&transition{
+		cell: cell, peer: migration.Target, token: m.AllocateToken(), reservedCells: abortCells,
+		outgoing: &outgoing{Migration: migration, offeredCells: cellCount, progressAt: m.Now},
+	})
+	m.Counters.OutgoingCount++
+	m.Counters.OutgoingCells += cellCount + abortCells
+	network.Send(m.Network, migration.Target, peer.Offer{
+		MigrationID: m.getMigrationID(started),
+		Key:         m.Groups.LoadKey(group),
+		CellCount:   uint32(cellCount),
+		Trigger:     uint8(migration.Trigger),
+		Metric:      migration.Metric,
+	})
+	return true
+}
+
+func (m *Master) getMigrationID(current *transition) peer.MigrationID {
+	return peer.MigrationID{Reference: m.GetReference(m.GetCopy(current.cell)), Token: current.token}
+}
+
+func (m *Master) findOutgoing(id peer.MigrationID) *transition {
+	if current := m.findTransition(id.Reference, Active, Frozen); current != nil && current.token == id.Token {
+		return current
+	}
+	return nil
+}
+
+func (m *Master) handleAccept(sender view.MemberID, message peer.Accept) {
+	current := m.findOutgoing(message.MigrationID)
+	if current == nil {
+		network.Send(m.Network, sender, peer.Abort(message)) // the offer was withdrawn, or the copy was discarded
+		return
+	}
+	groupCopy := m.GetCopy(current.cell)
+	if int(groupCopy.CellCount) > current.outgoing.offeredCells {
+		m.abortMigration(current)
+		return
+	}
+	groupCopy.State, current.outgoing.frozenAt = Frozen, m.Now
+	current.outgoing.cursor = m.Table.NewGroupCursor(current.cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
+	if groupCopy.flags&isSealed != 0 {
+		network.Send(m.Network, sender, peer.SealCopy{Reference: message.Reference, Filter: m.seals[current.cell]})
+	}
+	m.continueExport(current)
+}
+
+// continueExport sends the entries of a frozen copy. After an abort
+// it sends none, but still prepares the copy for its own activation.
+func (m *Master) continueExport(current *transition) {
+	migration, groupCopy := current.outgoing, m.GetCopy(current.cell)
+	if migration.isExported {
+		return
+	}
+	migration.progressAt = m.Now
+	reference, receiver := m.GetReference(groupCopy), current.peer
+	if migration.isAborted {
+		receiver = 0
+	}
+	for hasBudget := true; !migration.isExported; hasBudget = m.Cells.HasWorkBudget() {
+		if !hasBudget || !m.Network.HasCredit(receiver, network.Bulk) {
+			m.transfers.Add(receiver, network.Bulk, current)
+			return
+		}
+		network.Send(m.Network, receiver, peer.Entries{Reference: reference, Payload: m.exportEntries(current)})
+	}
+	if migration.isAborted {
+		m.sendCommit(current)
+		return
+	}
+	end := peer.TransferEnd{Reference: reference}
+	end.IsPinned = migration.PinsGroup || groupCopy.IsPinned() && migration.Trigger == placement.TriggerOperator
+	if m.Policy != nil {
+		end.PolicyState = m.Policy.EncodeMigrationState(groupCopy, receiver)
+	}
+	network.Send(m.Network, receiver, end)
+}
+
+// exportEntries returns the next payload of a frozen copy.
+func (m *Master) exportEntries(current *transition) []byte {
+	for !m.entryWriter.IsFull() {
+		queue, isFound := m.Table.Export(&current.outgoing.cursor, &m.entry)
+		if !isFound {
+			current.outgoing.isExported = true
+			break
+		}
+		current.addQueue(queue)
+		current.addOwner(m.entry.Owner)
+		m.entryWriter.Append(&m.entry)
+	}
+	return m.entryWriter.TakePayload()
+}
+
+func (m *Master) handleReject(_ view.MemberID, message peer.Reject) {
+	if current := m.findOutgoing(message.MigrationID); current != nil {
+		m.endTransition(current.cell, MigrationRejected)
+	}
+}
+
+func (m *Master) handleMigrationEnd(_ view.MemberID, message peer.MigrationEnd) {
+	switch current := m.findOutgoing(message.MigrationID); {
+	case current == nil:
+	case message.IsCommitted:
+		m.Counters.MigrationCounts[current.outgoing.Trigger]++
+		m.Counters.MigrationPause += m.Now - current.outgoing.frozenAt
+		m.endTransition(current.cell, MigrationCommitted)
+		m.deleteCopy(current.cell)
+	default:
+		m.abortMigration(current)
+	}
+}
+
+// abortMigration ends an outgoing migration without the target's help.
+func (m *Master) abortMigration(current *transition) {
+	if current.outgoing.isAborted {
+		return
+	}
+	current.outgoing.isAborted = true
+	network.Send(m.Network, current.peer, peer.Abort{MigrationID: m.getMigrationID(current)})
+	switch {
+	case m.GetCopy(current.cell).State == Active:
+		m.endTransition(current.cell, MigrationAborted)
+	case current.outgoing.isExported:
+		m.sendCommit(current)
+	default:
+		m.transfers.Schedule(current)
+	}
+}
+
+// checkMigrations repeats postponed commits and aborts migrations whose target is slow.
+func (m *Master) checkMigrations() {
+	for _, current := range m.listTransitions() {
+		if current.mustRecommit {
+			m.sendCommit(current)
+		} else if current.outgoing != nil && m.Now-current.outgoing.progressAt > migrationTimeout {
+			m.Loads.MarkFull(current.peer, 0, m.Now)
+			m.abortMigration(current)
+		}
+	}
+}

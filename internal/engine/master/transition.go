@@ -1,0 +1,190 @@
+package master
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file holds what a migration and a rebuild have in common: receiving a copy, and putting it into service.
+
+// transitionCost is the memory that a transition is charged, apart from its lists.
+const transitionCost = 384
+
+// transition is the state of a copy's migration or rebuild.
+type transition struct {
+	cell arena.Cell
+	// peer is the other end of a migration, or the directory of a rebuild.
+	peer  view.MemberID
+	token uint32
+	// reservedCells is the transition's part of store.Memory.IncomingCells.
+	reservedCells int
+	// owners holds the nodes that the activation must be announced to, in ascending order.
+	owners []view.MemberID
+	// queues holds the suspended queues of the lock table.
+	queues container.Queue[arena.Cell]
+	// isCommitSent and mustRecommit follow the node's commit at the directory.
+	isCommitSent, mustRecommit bool
+
+	// At most one of these is set. The target of a migration has neither.
+	outgoing *outgoing
+	rebuild  *rebuild
+}
+
+func (t *transition) addOwner(id view.MemberID) {
+	if index, isListed := slices.BinarySearch(t.owners, id); !isListed {
+		t.owners = slices.Insert(t.owners, index, id)
+	}
+}
+
+func (t *transition) addQueue(queue arena.Cell) {
+	if queue != 0 {
+		t.queues.Push(queue)
+	}
+}
+
+// IsStable reports whether a copy is active and has not been offered to another node.
+func (m *Master) IsStable(cell arena.Cell) bool {
+	return m.GetCopy(cell).State == Active && m.transitions[cell] == nil
+}
+
+// HasTransitions reports whether any copy is being moved or rebuilt.
+func (m *Master) HasTransitions() bool { return len(m.transitions) > 0 }
+
+// listTransitions returns the transitions in a deterministic order.
+func (m *Master) listTransitions() []*transition {
+	return slices.SortedFunc(maps.Values(m.transitions), func(first, second *transition) int {
+		return cmp.Compare(first.cell, second.cell)
+	})
+}
+
+// findTransition returns the transition of a reference's copy if that is in one of the given states, or nil.
+func (m *Master) findTransition(reference peer.Reference, states ...State) *transition {
+	if cell, groupCopy := m.findCopy(reference); groupCopy != nil && slices.Contains(states, groupCopy.State) {
+		return m.transitions[cell]
+	}
+	return nil
+}
+
+func (m *Master) startTransition(started *transition) *transition {
+	started.queues = container.NewQueue[arena.Cell](m.Memory.HeapBytes)
+	m.transitions[started.cell] = started
+	m.Memory.IncomingCells += started.reservedCells
+	*m.Memory.HeapBytes += transitionCost
+	return started
+}
+
+// endTransition drops a copy's transition, if any.
+func (m *Master) endTransition(cell arena.Cell, result MigrationResult) {
+	ended := m.transitions[cell]
+	if ended == nil {
+		return
+	}
+	delete(m.transitions, cell)
+	m.Memory.IncomingCells -= ended.reservedCells
+	*m.Memory.HeapBytes -= transitionCost
+	ended.queues.Clear()
+	if ended.rebuild != nil {
+		ended.rebuild.waiters.Clear()
+	}
+	if ended.outgoing != nil {
+		m.Counters.OutgoingCount--
+		m.Counters.OutgoingCells -= ended.outgoing.offeredCells + ended.reservedCells
+		ended.outgoing.Finish(result)
+	}
+	m.listIfIdle(cell, m.GetCopy(cell))
+}
+
+// CanResumeTransfers reports whether ResumeTransfers has work.
+func (m *Master) CanResumeTransfers() bool { return m.transfers.CanResume() }
+
+// ResumeTransfers continues migrations and rebuilds while the work budget lasts.
+func (m *Master) ResumeTransfers() {
+	m.transfers.Resume(func(resumed *transition) {
+		switch {
+		case m.transitions[resumed.cell] != resumed:
+		case resumed.outgoing != nil:
+			m.continueExport(resumed)
+		default:
+			m.continueRebuild(resumed)
+		}
+	})
+}
+
+func (m *Master) handleEntries(_ view.MemberID, message peer.Entries) {
+	m.importEntries(message.Reference, message.Payload)
+}
+
+// importEntries adds the locks in payload to a copy, unless that has been discarded.
+func (m *Master) importEntries(reference peer.Reference, payload []byte) {
+	current := m.findTransition(reference, incoming, rebuilding)
+	if current == nil {
+		return
+	}
+	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
+	limit := previousLength + m.countImportableCells(current)
+	reader := peer.NewEntryReader(payload)
+	for entry := &reader.Entry; m.Cells.Len() < limit && reader.Next(); {
+		lockCell, queue := m.Table.Import(current.cell, entry)
+		current.addQueue(queue)
+		if current.rebuild == nil {
+			current.addOwner(entry.Owner)
+		} else if entry.IsWaiting() {
+			current.rebuild.waiters.Push(entry.Ticket, lockCell)
+		}
+	}
+	m.chargeImport(current, groupCopy, previousLength)
+	if m.Cells.Len() >= limit {
+		m.startMeasuring(current)
+	}
+}
+
+func (m *Master) handleSealCopy(_ view.MemberID, message peer.SealCopy) {
+	switch current := m.findTransition(message.Reference, incoming, rebuilding); {
+	case current == nil:
+	case m.countImportableCells(current) < sealCells:
+		m.startMeasuring(current)
+	default:
+		groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
+		m.storeSeal(current.cell, groupCopy, message.Filter)
+		m.chargeImport(current, groupCopy, previousLength)
+	}
+}
+
+// chargeImport is chargeCopy for memory that the transition has reserved.
+func (m *Master) chargeImport(current *transition, groupCopy *Copy, previousLength int) {
+	usedCells := min(m.Cells.Len()-previousLength, current.reservedCells)
+	current.reservedCells -= usedCells
+	m.Memory.IncomingCells -= usedCells
+	m.chargeCopy(current.cell, groupCopy, previousLength)
+}
+
+// activate puts a complete copy into service. The caller has announced generation to its owners.
+func (m *Master) activate(current *transition, generation uint64) {
+	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
+	if previous := groupCopy.generation.Load(); generation < previous || groupCopy.State == Active {
+		panic(fmt.Sprintf("master: a copy of generation %#x in state %d is activated as %#x", previous, groupCopy.State, generation))
+	}
+	groupCopy.State = Active
+	groupCopy.generation.Store(generation)
+	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
+	m.chargeCopy(current.cell, groupCopy, previousLength)
+	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
+		m.requirePurge()
+	}
+	for current.queues.Len() > 0 {
+		if queue := current.queues.Pop(); m.Cells.HasWorkBudget() {
+			m.resumeQueue(queue)
+		} else {
+			m.queues.Schedule(queue)
+		}
+	}
+	m.endTransition(current.cell, MigrationAborted)
+}

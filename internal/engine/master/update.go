@@ -1,0 +1,74 @@
+package master
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file applies downgrades, releases and acknowledgements.
+
+func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
+	cell, groupCopy := m.findServedCopy(sender, message.Reference)
+	if groupCopy == nil {
+		return
+	}
+	network.Send(m.Network, sender, peer.Updated{LockAddress: message.LockAddress})
+	previousLength := m.Cells.Len()
+	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
+		m.Table.Downgrade(lockCell, message.Mode)
+	}
+	m.chargeCopy(cell, groupCopy, previousLength)
+}
+
+func (m *Master) handleRelease(sender view.MemberID, message peer.Release) {
+	cell, groupCopy := m.findServedCopy(sender, message.Reference)
+	if groupCopy == nil {
+		return
+	}
+	if message.IsAwaited {
+		network.Send(m.Network, sender, peer.Released{LockAddress: message.LockAddress})
+	} else {
+		network.SendLazily(m.Network, sender, peer.Released{LockAddress: message.LockAddress})
+	}
+	previousLength := m.Cells.Len()
+	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
+		m.releaseLock(cell, groupCopy, lockCell)
+	}
+	groupCopy.UsedAt = placement.ToShortTick(m.Now)
+	m.chargeCopy(cell, groupCopy, previousLength)
+}
+
+// startWeakening does what a downgrade and a release have in common, and returns the lock.
+// That is zero if an earlier master has applied the release, or if no master has taken the request.
+func (m *Master) startWeakening(
+	cell arena.Cell, owner view.MemberID, address peer.LockAddress, change peer.ValueChange,
+) arena.Cell {
+	m.Activity.Master.Count++
+	m.dropParked(owner, address)
+	lockCell := m.Table.FindLock(cell, owner, address.LockID)
+	if lockCell != 0 && change.IsChanged {
+		m.Table.SetValue(m.Table.GetLock(lockCell), change.Value)
+	}
+	return lockCell
+}
+
+func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Cell) {
+	fileIndex := m.Table.GetFileIndex(m.Table.GetLock(lockCell))
+	m.Table.Release(lockCell)
+	m.deleteSealIfUnused(cell, groupCopy, fileIndex)
+}
+
+func (m *Master) handleAcknowledge(sender view.MemberID, message peer.Acknowledge) {
+	cell, groupCopy := m.FindActiveCopy(message.Reference)
+	if groupCopy == nil {
+		return // the next master asks again
+	}
+	if lockCell := m.Table.FindLock(cell, sender, message.LockID); lockCell != 0 {
+		previousLength := m.Cells.Len()
+		m.Table.Acknowledge(lockCell)
+		m.chargeCopy(cell, groupCopy, previousLength)
+	}
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+)
+
+// Rate is a counter with its growth per second, smoothed over about a second.
+type Rate struct {
+	Count     uint64
+	lastCount uint64
+	perSecond float64
+}
+
+// Get returns the growth per second.
+func (r *Rate) Get() int64 { return int64(r.perSecond + 0.5) }
+
+// update reports whether the counter has grown.
+func (r *Rate) update(elapsed time.Duration) bool {
+	growth := r.Count - r.lastCount
+	weight := 1 - math.Exp2(-2*elapsed.Seconds())
+	r.perSecond += weight * (float64(growth)/elapsed.Seconds() - r.perSecond)
+	r.lastCount = r.Count
+	return growth > 0
+}
+
+// Activity counts the operations of the node's clients and those that it serves as a master.
+type Activity struct {
+	Client, Master Rate
+	LastActiveAt   time.Duration
+	updatedAt      time.Duration
+}
+
+// Update renews the rates.
+func (a *Activity) Update(now time.Duration) {
+	elapsed := now - a.updatedAt
+	if elapsed <= 0 {
+		return
+	}
+	a.updatedAt = now
+	hasClientWork, hasMasterWork := a.Client.update(elapsed), a.Master.update(elapsed)
+	if hasClientWork || hasMasterWork {
+		a.LastActiveAt = now
+	}
+}
+
+// HousekeepingInterval is the period of a busy node's timed work.
+const HousekeepingInterval = 250 * time.Millisecond
+
+// GetLoadMetrics returns the node's load, with its incoming groups.
+func (n *Node) GetLoadMetrics() placement.LoadMetrics {
+	incomingBytes := store.ToBytes(n.Memory.IncomingCells)
+	return placement.LoadMetrics{
+		UsedBytes:     n.Memory.GetUsedBytes() + incomingBytes,
+		MasteredBytes: store.ToBytes(n.Memory.MasteredCells) + incomingBytes,
+		MasterRate:    n.Activity.Master.Get(),
+	}
+}
+
+// GetMeanUsedBytes returns the usage of an average node with this node's cap.
+func (n *Node) GetMeanUsedBytes() int64 { return int64(n.Loads.GetMeanUsage() * float64(n.CapBytes)) }
+
+// Describe returns the node as package placement sees it.
+func (n *Node) Describe() placement.Node {
+	return placement.Node{
+		LoadMetrics:   n.GetLoadMetrics(),
+		CapBytes:      n.CapBytes,
+		Watermarks:    n.Memory.Watermarks,
+		IsDraining:    n.IsDraining,
+		FairShare:     n.Loads.GetFairShare(n.CapBytes),
+		MeanRate:      n.Loads.GetMeanRate(),
+		MeanUsedBytes: n.GetMeanUsedBytes(),
+	}
+}
+
+// RecordRefusal counts one refusal and returns its retry hint in milliseconds.
+func (n *Node) RecordRefusal() uint16 {
+	memory := &n.Memory
+	memory.RecentRefusals++
+	hint := placement.ComputeRetryHint(memory.GetUsedBytes(), memory.Admission, memory.RecentRefusals, n.Random.Float64())
+	return uint16(hint.Milliseconds())
+}

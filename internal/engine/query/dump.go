@@ -1,0 +1,120 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file assembles a dump on the asking node.
+
+// dumpEntryCost is the memory that an entry is charged, with its command.
+const dumpEntryCost = 192
+
+type dump struct {
+	wire.LockDump
+	entries          []dumpEntry
+	isDescribing     bool
+	undescribedCount int
+}
+
+type dumpEntry struct {
+	wire.LockEntry
+	owner         view.MemberID
+	lockID        uint32
+	requestedMode resource.Mode
+	state         peer.LockState
+}
+
+// entryReference names an entry of the dump of the query with token.
+type entryReference struct{ token, index uint32 }
+
+func (s *Service) clearDump(cleared *dump) {
+	*s.Memory.HeapBytes -= len(cleared.entries) * dumpEntryCost
+	*cleared = dump{}
+}
+
+func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
+	pending, member := s.findQuery(message.Token), s.View.FindMember(message.Owner)
+	if pending == nil || member == nil {
+		return
+	}
+	if len(pending.dump.entries) >= minDumpEntries && !s.Memory.CanAllocate(0, s.Memory.Rebuild) {
+		pending.dump.OmittedCount++
+		return
+	}
+	*s.Memory.HeapBytes += dumpEntryCost
+	pending.dump.entries = append(pending.dump.entries, dumpEntry{
+		LockEntry:     wire.LockEntry{Node: member.Node, Host: member.Name, Mode: message.Mode, Ticket: message.Ticket},
+		owner:         member.ID,
+		lockID:        message.LockID,
+		requestedMode: message.RequestedMode,
+	})
+}
+
+// describeEntries asks each entry's node for what only it knows.
+func (s *Service) describeEntries(pending *query) {
+	pending.dump.isDescribing, pending.deadline = true, s.Now+describeTimeout
+	pending.dump.undescribedCount = len(pending.dump.entries)
+	for index, entry := range pending.dump.entries {
+		s.descriptions.Add(entry.owner, network.Bulk, entryReference{pending.message.Token, uint32(index)})
+	}
+	if len(pending.dump.entries) == 0 {
+		s.finishQuery(pending, nil)
+	}
+}
+
+func (s *Service) sendDescribe(reference entryReference) {
+	if pending := s.findQuery(reference.token); pending != nil {
+		entry := &pending.dump.entries[reference.index]
+		network.Send(s.Network, entry.owner, peer.Describe{
+			Hash: pending.message.Hash, FileIndex: pending.message.File.Index, Kind: pending.message.Kind,
+			Token: reference.token, EntryIndex: reference.index, LockID: entry.lockID,
+		})
+	}
+}
+
+func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
+	pending := s.findQuery(message.Token)
+	if pending == nil || int(message.EntryIndex) >= len(pending.dump.entries) {
+		return
+	}
+	entry := &pending.dump.entries[message.EntryIndex]
+	entry.state, entry.PID, entry.Command = message.State, int32(message.PID), string(message.Command)
+	entry.Sequence, entry.AgeSeconds = message.Sequence, int64(message.AgeSeconds)
+	pending.dump.undescribedCount--
+	if pending.dump.undescribedCount == 0 {
+		s.finishQuery(pending, nil)
+	}
+}
+
+func (d *dump) buildResult() wire.LockDump {
+	result := d.LockDump
+	result.Granted, result.Waiting = []wire.LockEntry{}, []wire.LockEntry{}
+	for _, entry := range d.entries {
+		if entry.state == peer.LockGone {
+			continue
+		}
+		// At the master, a new request that waits holds NL.
+		if entry.requestedMode == resource.NoMode || entry.Mode != resource.NL || entry.state == peer.LockGranted {
+			holder := entry.LockEntry
+			holder.Ticket = 0
+			result.Granted = append(result.Granted, holder)
+		}
+		if entry.Ticket != 0 {
+			waiter := entry.LockEntry
+			waiter.Mode, waiter.Sequence, waiter.AgeSeconds = entry.requestedMode, 0, 0
+			result.Waiting = append(result.Waiting, waiter)
+		}
+	}
+	slices.SortStableFunc(result.Granted, func(first, second wire.LockEntry) int {
+		return cmp.Compare(first.Sequence, second.Sequence)
+	})
+	slices.SortFunc(result.Waiting, func(first, second wire.LockEntry) int { return cmp.Compare(first.Ticket, second.Ticket) })
+	return result
+}

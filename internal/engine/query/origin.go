@@ -1,0 +1,109 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// DumpLocks finds the holders and waiters of a resource. The service calls finish exactly once.
+func (s *Service) DumpLocks(lockspace, name []byte, kind resource.Kind, finish func(wire.LockDump, error)) {
+	if !kind.IsValid() {
+		finish(wire.LockDump{}, fmt.Errorf("unknown resource kind %d", kind))
+		return
+	}
+	s.startQuery(lockspace, name, peer.Query{Action: peer.ActionDump, Kind: kind}, finish)
+}
+
+var remasterActions = map[string]peer.Action{
+	wire.RemasterMove:  peer.ActionMove,
+	wire.RemasterPin:   peer.ActionPin,
+	wire.RemasterUnpin: peer.ActionUnpin,
+}
+
+// Remaster moves, pins or unpins the group of a name. A pin with nodeNumber zero keeps
+// the group where it is. The service calls finish exactly once.
+func (s *Service) Remaster(actionName string, lockspace, name []byte, nodeNumber uint32, finish func(error)) {
+	action, isKnown := remasterActions[actionName]
+	if !isKnown {
+		finish(fmt.Errorf("unknown remaster action %q", actionName))
+		return
+	}
+	message := peer.Query{Action: action}
+	if action == peer.ActionMove || action == peer.ActionPin && nodeNumber != 0 {
+		target := s.View.FindNode(nodeNumber)
+		if target == nil {
+			finish(fmt.Errorf("node %d is not a member", nodeNumber))
+			return
+		}
+		message.Target = target.ID
+	}
+	s.startQuery(lockspace, name, message, func(_ wire.LockDump, err error) { finish(err) })
+}
+
+func (s *Service) startQuery(lockspace, name []byte, message peer.Query, finish func(wire.LockDump, error)) {
+	if err := resource.CheckName(len(lockspace), len(name)); err != nil {
+		finish(wire.LockDump{}, err)
+		return
+	}
+	message.Key, message.File = resource.AppendGroupKey(nil, lockspace, slices.Clone(name), s.View.GroupDigits)
+	started := &query{message: message, rootKeyLength: len(message.Key), deadline: s.Now + queryTimeout, finish: finish}
+	s.queries = append(s.queries, started)
+	s.sendQuery(started)
+}
+
+func (s *Service) sendQuery(pending *query) {
+	message := &pending.message
+	message.QueryID, message.Hash = peer.QueryID{Origin: s.Self, Token: s.AllocateToken()}, resource.HashKey(message.Key)
+	pending.epoch, pending.resendAt = s.View.Epoch, 0
+	s.clearDump(&pending.dump)
+	if directory := s.GetDirectory(message.Hash); s.Network.HasCredit(directory, network.Urgent) {
+		network.Send(s.Network, directory, *message)
+	} else {
+		pending.resendAt = s.Now + retryDelay
+	}
+}
+
+func (s *Service) findQuery(token uint32) *query {
+	for _, pending := range s.queries {
+		if pending.message.Token == token {
+			return pending
+		}
+	}
+	return nil
+}
+
+func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
+	pending := s.findQuery(message.Token)
+	switch {
+	case pending == nil:
+	case message.Result == peer.QueryRetry:
+		pending.resendAt = s.Now + retryDelay
+	case message.Result == peer.QueryRedirected:
+		pending.message.Key = resource.AppendChild(pending.message.Key, pending.message.File.Leaf)
+		s.sendQuery(pending)
+	case message.Result == peer.QueryDeclined:
+		s.finishQuery(pending, errors.New("the target node declined the group: it is draining or has no memory for it"))
+	case message.Result == peer.QueryNoMaster && pending.message.Action == peer.ActionPin:
+		s.finishQuery(pending, errors.New("the group has no master: name a node to pin it to"))
+	case message.Result == peer.QueryNoMaster || pending.message.Action != peer.ActionDump:
+		s.finishQuery(pending, nil)
+	default:
+		pending.dump.MasterNode, pending.dump.Pinned = s.View.FindMember(sender).Node, message.IsPinned
+		pending.dump.OmittedCount += int(message.OmittedCount)
+		s.describeEntries(pending)
+	}
+}
+
+func (s *Service) finishQuery(finished *query, err error) {
+	s.queries = slices.DeleteFunc(s.queries, func(pending *query) bool { return pending == finished })
+	result := finished.dump.buildResult()
+	s.clearDump(&finished.dump)
+	finished.finish(result, err)
+}

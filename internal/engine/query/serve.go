@@ -1,0 +1,122 @@
+package query
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+const (
+	// A dump lists at most maxDumpEntries locks, and at least minDumpEntries even on a full node.
+	maxDumpEntries = 2048
+	minDumpEntries = 16
+	// entryBytes is the memory that a master needs free for each, and maxCountCount the dumps that it counts at once.
+	entryBytes    = 64
+	maxCountCount = 16
+)
+
+func (s *Service) endQuery(id peer.QueryID, result peer.QueryResult) {
+	network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: result})
+}
+
+// handleQuery passes a query from the directory to the group's master.
+func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
+	switch master, generation, result := s.directory.RouteQuery(&message); {
+	case result != peer.QueryDone:
+		s.endQuery(message.QueryID, result)
+	case !s.Network.HasCredit(master, network.Notice):
+		s.endQuery(message.QueryID, peer.QueryRetry)
+	default:
+		network.Send(s.Network, master, peer.QueryMaster{Query: message, Generation: generation})
+	}
+}
+
+func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
+	cell, groupCopy := s.master.FindActiveCopy(peer.Reference{Hash: message.Hash, Generation: message.Generation})
+	id, action, target := message.QueryID, message.Action, message.Target
+	switch {
+	case groupCopy == nil || action != peer.ActionDump && !s.master.IsStable(cell):
+		s.endQuery(id, peer.QueryRetry)
+	case s.master.IsInChild(cell, message.File):
+		s.endQuery(id, peer.QueryRedirected)
+	case action == peer.ActionDump:
+		s.sendDump(id, locktable.Address{Group: cell, File: message.File, Kind: message.Kind})
+	case target != 0 && !s.IsAlive(target):
+		s.endQuery(id, peer.QueryDeclined)
+	case target == 0 || target == s.Self:
+		s.master.SetPinned(cell, action == peer.ActionPin || action == peer.ActionMove && groupCopy.IsPinned())
+		s.endQuery(id, peer.QueryDone)
+	default:
+		migration := master.Migration{Target: target, Trigger: placement.TriggerOperator, PinsGroup: action == peer.ActionPin}
+		migration.Finish = func(result master.MigrationResult) { s.endQuery(id, migrationResults[result]) }
+		if !s.master.StartMigration(cell, migration) {
+			s.endQuery(id, peer.QueryRetry)
+		}
+	}
+}
+
+var migrationResults = [...]peer.QueryResult{
+	master.MigrationCommitted: peer.QueryDone,
+	master.MigrationRejected:  peer.QueryDeclined,
+	master.MigrationAborted:   peer.QueryRetry,
+}
+
+// count counts the locks of a resource whose dump is incomplete.
+type count struct {
+	id     peer.QueryID
+	end    peer.QueryEnd
+	cursor arena.Cursor
+	// omittedCount starts at minus the number of listed locks.
+	omittedCount int
+}
+
+// sendDump sends the entries in one step, so that they describe one moment.
+func (s *Service) sendDump(id peer.QueryID, address locktable.Address) {
+	if !s.Network.HasCredit(id.Origin, network.Reply) || s.counts.Len() >= maxCountCount {
+		s.endQuery(id, peer.QueryRetry)
+		return
+	}
+	table := s.master.Table
+	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
+	cells := table.ListLocks(address, limit)
+	for _, cell := range cells {
+		entry := table.DescribeLock(cell)
+		if entry.IsUnacknowledged {
+			entry.Ticket = 0
+		}
+		network.Send(s.Network, id.Origin, peer.QueryEntry{
+			Token: id.Token, Owner: entry.Owner, LockID: entry.LockID,
+			Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket,
+		})
+	}
+	started := &count{id: id, omittedCount: -len(cells)}
+	started.end = peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(address.Group).IsPinned()}
+	if len(cells) == limit {
+		table.Cursors.Set(&started.cursor, table.GetFirstLock(address))
+	}
+	s.continueCount(started)
+}
+
+func (s *Service) continueCount(current *count) {
+	table := s.master.Table
+	for cell := table.Cursors.Take(&current.cursor); cell != 0; {
+		cell = table.GetNextLock(cell)
+		current.omittedCount++
+		if !s.Cells.HasWorkBudget() {
+			table.Cursors.Set(&current.cursor, cell)
+			s.counts.Schedule(current)
+			return
+		}
+	}
+	current.end.OmittedCount = uint32(max(current.omittedCount, 0))
+	network.Send(s.Network, current.id.Origin, current.end)
+}
+
+func (s *Service) handleDescribe(sender view.MemberID, message peer.Describe) {
+	details := s.requester.DescribeLock(&message)
+	network.Send(s.Network, sender, peer.Description{Token: message.Token, EntryIndex: message.EntryIndex, LockDetails: details})
+}

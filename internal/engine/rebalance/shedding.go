@@ -1,0 +1,222 @@
+package rebalance
+
+import (
+	"math"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file moves groups in bulk, for memory, balance or a drain. The sweep finds the groups.
+
+const (
+	// After maxRejectionCount rejected offers in a row, shedding pauses. The pause doubles until a group moves.
+	maxRejectionCount = 32
+	minShedPause      = 8 * time.Millisecond
+	maxShedPause      = time.Second
+	// A pause ends once the node's placement.Node.GetFill is retryFill above
+	// any that was rejected, since targets compare it with their own.
+	retryFill = 10
+	// Within urgentPercent of the cap from a refusal, a node sheds any group.
+	// Within backpressurePercent it slows pipelining clients.
+	urgentPercent       = 3
+	backpressurePercent = 1
+	// From minBusyRate operations a second, balance saves up its budget for at most busyBurstTime.
+	minBusyRate   = 1000
+	busyBurstTime = 8 * time.Millisecond
+	// progressTimeout is how long after its last move a node still asks for backpressure.
+	progressTimeout = 100 * time.Millisecond
+	// capPerGrowthStep gives the growth at which the node decides again without waiting for housekeeping.
+	capPerGrowthStep = 256
+)
+
+type sheddingState struct {
+	placement.Shedding
+	// lowestBytes is the node's lowest usage since the decision.
+	lowestBytes int64
+	// progressAt is when the trigger began or last moved a group.
+	progressAt         time.Duration
+	rejectionCount     int
+	pause, pausedUntil time.Duration
+	// rejectedMetric is the highest Metric that has led to a pause since the last progress.
+	rejectedMetric int64
+	// hasPreferredGroup is set during a pass of the sweep that finds one, and takesAnyGroup after a pass that did not.
+	takesAnyGroup, hasPreferredGroup bool
+	largestBytes                     int64
+
+	// requester has asked for requestedBytes, until requestedUntil.
+	requester      view.MemberID
+	requestedBytes int64
+	requestedUntil time.Duration
+	// isRequesting is set while this node asks others for groups.
+	isRequesting bool
+}
+
+func (s *sheddingState) recordProgress(now time.Duration) {
+	s.endPause()
+	s.progressAt, s.rejectedMetric = now, 0
+}
+
+func (s *sheddingState) endPause() { s.rejectionCount, s.pause, s.pausedUntil = 0, 0, 0 }
+
+func (s *sheddingState) countRejection(now time.Duration) {
+	if now < s.pausedUntil {
+		return
+	}
+	s.rejectionCount++
+	if s.rejectionCount == maxRejectionCount {
+		s.pause = min(max(2*s.pause, minShedPause), maxShedPause)
+		s.rejectionCount, s.pausedUntil, s.rejectedMetric = 0, now+s.pause, max(s.rejectedMetric, s.Metric)
+	}
+}
+
+// IsShedding reports whether the node moves groups in bulk.
+func (r *Rebalancer) IsShedding() bool { return r.shedding.Trigger != placement.TriggerNone }
+
+// NeedsBackpressure reports whether the node is close to refusing locks while other nodes are taking its groups.
+func (r *Rebalancer) NeedsBackpressure() bool {
+	shedding := &r.shedding
+	if shedding.Trigger != placement.TriggerMemory {
+		return false
+	}
+	hasOpenOffers := r.master.Counters.OutgoingCount > 0 && shedding.rejectionCount == 0 && shedding.pause == 0
+	return (r.Now-shedding.progressAt < progressTimeout || hasOpenOffers) && r.isCloseToRefusal(backpressurePercent)
+}
+
+// isCloseToRefusal reports whether less than percent of the cap is left before a large connection is refused.
+func (r *Rebalancer) isCloseToRefusal(percent int64) bool {
+	return !r.Memory.CanAllocate(0, r.Memory.Admission-r.Memory.GetHeadroom(math.MaxUint8)-r.CapBytes*percent/100)
+}
+
+// CheckGrowth renews the decision to shed between two housekeepings, in which
+// a fast client could fill the memory between the shed level and refusal.
+func (r *Rebalancer) CheckGrowth() {
+	shedding, usedBytes := &r.shedding, r.Memory.GetUsedBytes()
+	shedding.lowestBytes = min(shedding.lowestBytes, usedBytes)
+	if usedBytes > max(r.Memory.Shed, shedding.lowestBytes+r.CapBytes/capPerGrowthStep) {
+		r.updateShedding()
+		r.renewSearchBudget()
+	}
+}
+
+func (r *Rebalancer) updateShedding() {
+	shedding, self := &r.shedding, r.Describe()
+	var next placement.Shedding
+	switch {
+	case r.master.Counters.GroupCount == 0:
+	case r.IsDraining:
+		next = placement.Shedding{Trigger: placement.TriggerDrain, ExcessBytes: r.CapBytes}
+	case r.isRemastering():
+		next = self.DecideShedding(shedding.Shedding)
+		if next.Trigger == placement.TriggerNone && r.hasRebalanceRequest() {
+			next = self.AnswerRebalanceRequest(shedding.requestedBytes)
+		}
+	}
+	if next.Trigger != shedding.Trigger {
+		shedding.recordProgress(r.Now)
+		shedding.takesAnyGroup, shedding.hasPreferredGroup = false, true
+	}
+	if next.Trigger == placement.TriggerMemory && shedding.pause != 0 && next.Metric >= shedding.rejectedMetric+retryFill {
+		shedding.endPause()
+	}
+	shedding.Shedding, shedding.lowestBytes = next, r.Memory.GetUsedBytes()
+}
+
+// requestRebalance asks one member for groups while the node is far below its share, as after it has joined.
+func (r *Rebalancer) requestRebalance() {
+	self := r.Describe()
+	bytes := self.DecideRebalanceRequest(r.shedding.isRequesting, node.HousekeepingInterval)
+	r.shedding.isRequesting = bytes > 0 && r.isRemastering()
+	if r.shedding.isRequesting {
+		source := r.Loads.ChooseTarget(placement.GoalHighMastery, 0, r.Self, r.Now)
+		network.Send(r.Network, source, peer.RebalanceRequest{Bytes: bytes})
+	}
+}
+
+func (r *Rebalancer) handleRebalanceRequest(sender view.MemberID, message peer.RebalanceRequest) {
+	shedding := &r.shedding
+	shedding.requester, shedding.requestedBytes = sender, message.Bytes
+	shedding.requestedUntil = r.Now + node.HousekeepingInterval
+	r.updateShedding()
+}
+
+func (r *Rebalancer) hasRebalanceRequest() bool {
+	shedding := &r.shedding
+	return r.Now < shedding.requestedUntil && shedding.requestedBytes > 0 && r.IsAlive(shedding.requester)
+}
+
+// canShed reports whether the node may offer another group in bulk now. Only balance is subject to the budget.
+func (r *Rebalancer) canShed() bool {
+	shedding := &r.shedding
+	if shedding.ExcessBytes <= 0 || r.Now < shedding.pausedUntil || !r.hasMigrationCapacity() {
+		return false
+	}
+	// Traffic wakes a busy node often enough to spread its moves, which delays requests less than a burst does.
+	burstTime := node.HousekeepingInterval
+	if r.Activity.Master.Get()+r.Activity.Client.Get() >= minBusyRate {
+		burstTime = busyBurstTime
+	}
+	return shedding.Trigger != placement.TriggerBalance || r.hasBudget(burstTime, 0)
+}
+
+// isSheddable reports whether a group of the given size may be shed. Memory prefers
+// cold groups, and close to a refusal ignores even cooldowns. Balance takes only cold
+// groups, and prefers large ones, whose moves cost less for each byte.
+func (r *Rebalancer) isSheddable(groupCopy *master.Copy, bytes int64) bool {
+	shedding := &r.shedding
+	if shedding.Trigger == placement.TriggerDrain || groupCopy.IsPinned() {
+		return shedding.Trigger == placement.TriggerDrain
+	}
+	mayShed := func(includesBusy bool) bool {
+		return groupCopy.Usage == 0 || r.Placement.MayShed(&r.getUsage(groupCopy).Usage, includesBusy, r.Now)
+	}
+	isForMemory := shedding.Trigger == placement.TriggerMemory
+	if (isForMemory || r.isLargeGroup(bytes)) && mayShed(false) {
+		shedding.hasPreferredGroup = true
+		return true
+	}
+	return shedding.takesAnyGroup && mayShed(isForMemory) || isForMemory && r.isCloseToRefusal(urgentPercent)
+}
+
+// isLargeGroup reports whether bytes is well above the node's mean, or close to the largest of the last groups tested.
+func (r *Rebalancer) isLargeGroup(bytes int64) bool {
+	r.shedding.largestBytes = max(bytes, r.shedding.largestBytes*99/100)
+	meanBytes := store.ToBytes(r.Memory.MasteredCells) / r.master.Counters.GroupCount
+	return bytes >= min(meanBytes*3/2, r.shedding.largestBytes*9/10)
+}
+
+// considerShedding offers a group to another node if the node sheds, and reports whether it did.
+func (r *Rebalancer) considerShedding(cell arena.Cell, groupCopy *master.Copy) bool {
+	if !r.IsShedding() || groupCopy.CellCount == 0 && !groupCopy.IsPinned() {
+		return false // an empty group is evicted instead
+	}
+	bytes := r.master.CountBytes(groupCopy)
+	if !r.isSheddable(groupCopy, bytes) || !r.canMigrate(cell, groupCopy) || !r.canShed() {
+		return false
+	}
+	isOffered := r.offerGroup(cell, r.chooseShedTarget(bytes), r.shedding.Trigger)
+	if !isOffered {
+		r.shedding.countRejection(r.Now)
+	}
+	return isOffered
+}
+
+func (r *Rebalancer) chooseShedTarget(bytes int64) view.MemberID {
+	switch shedding := &r.shedding; {
+	case shedding.Trigger != placement.TriggerBalance:
+		return r.Placement.ChooseShedTarget(placement.GoalFreeMemory, bytes, r.Self, r.Now)
+	case r.hasRebalanceRequest():
+		shedding.requestedBytes -= bytes
+		return shedding.requester
+	case shedding.IsRequested:
+		return 0
+	}
+	return r.Placement.ChooseShedTarget(placement.GoalBalance, bytes, r.Self, r.Now)
+}

@@ -1,0 +1,111 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file holds a member's side of a round. It runs in slices, so that a large node keeps serving its clients.
+
+type reportState struct {
+	scan       store.Scan
+	hasScanned bool
+	// groups holds the scanned groups that are still to be reported.
+	groups []arena.Cell
+	// offsets has each directory that has been sent a report. Once all are
+	// sent, it gives the offset up to which the directory must process the link.
+	offsets   map[view.MemberID]uint64
+	isFlushed bool
+	// blockedOn is the directory for whose credit or acknowledgement the reports last waited.
+	blockedOn view.MemberID
+}
+
+func (r *Recovery) canReport() bool {
+	state := &r.reports
+	if state.isFlushed {
+		return r.Network.HasProcessed(state.blockedOn, state.offsets[state.blockedOn])
+	}
+	return r.Network.HasCredit(state.blockedOn, network.Bulk)
+}
+
+// continueReports reports whether every directory has processed the node's reports.
+func (r *Recovery) continueReports() bool {
+	state := &r.reports
+	if len(r.shards) > 0 && !r.sendReports() {
+		return false
+	}
+	directories := slices.Sorted(maps.Keys(state.offsets))
+	if !state.isFlushed {
+		state.isFlushed = true
+		for _, id := range directories {
+			state.offsets[id] = r.Network.RequestAcknowledgement(id)
+		}
+	}
+	for _, id := range directories {
+		if !r.Network.HasProcessed(id, state.offsets[id]) {
+			state.blockedOn = id
+			return false
+		}
+	}
+	return true
+}
+
+// sendReports reports whether it has sent the last.
+func (r *Recovery) sendReports() bool {
+	for state := &r.reports; len(state.groups) > 0 || !state.hasScanned; {
+		if !r.Cells.HasWorkBudget() {
+			return false
+		}
+		last := len(state.groups) - 1
+		if last < 0 {
+			r.scanGroups()
+		} else if r.reportGroup(state.groups[last]) {
+			state.groups = state.groups[:last]
+		} else {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Recovery) scanGroups() {
+	const prefetchedCellCount = 10 // the group's key and first records usually follow it
+	groups, isLast := r.Groups.ListNext(&r.reports.scan, 0)
+	for _, cell := range groups {
+		if r.shards.contains(r.GetShardIndex(r.Groups.Get(cell).Hash)) {
+			r.Cells.Prefetch(cell, prefetchedCellCount)
+			r.reports.groups = append(r.reports.groups, cell)
+		}
+	}
+	r.reports.hasScanned = isLast
+}
+
+// reportGroup reports false if it must wait for credit. The cell may have been freed or reused.
+func (r *Recovery) reportGroup(cell arena.Cell) bool {
+	group, state := r.Groups.Check(cell), &r.reports
+	if group.Location == 0 && group.Copy == 0 || !r.shards.contains(r.GetShardIndex(group.Hash)) {
+		return true
+	}
+	directory := r.GetDirectory(group.Hash)
+	if !r.Network.HasCredit(directory, network.Bulk) {
+		state.blockedOn = directory
+		return false
+	}
+	report := peer.Report{Hash: group.Hash, Epoch: r.View.Epoch, MasterGeneration: r.master.GetReportedGeneration(&group)}
+	report.IsUser = r.requester.PrepareReport(cell)
+	if report.IsUser || report.MasterGeneration != 0 {
+		report.Key = r.Groups.LoadKey(&group)
+		network.SendLazily(r.Network, directory, report) // none is of use before the barrier
+		if state.offsets == nil {
+			state.offsets = make(map[view.MemberID]uint64)
+		}
+		state.offsets[directory] = 0
+	}
+	return true
+}

@@ -1,0 +1,104 @@
+package requester
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// lockRequest is a checked request for new locks.
+type lockRequest struct {
+	id    uint32
+	owner Owner
+	file  resource.File
+	// modes is indexed by kind.
+	modes        [resource.KindCount]resource.Mode
+	lockFlags    lockFlags
+	requestFlags requestFlags
+	path         wire.Path
+}
+
+// countCells returns the most cells that the request takes or reserves in a group that has a location.
+func (l *lockRequest) countCells() int {
+	lockCells := 1
+	if l.lockFlags&lockReadsValue != 0 {
+		lockCells += locktable.ValueCells
+	}
+	count := bindingCells + countRequestCells(l.owner.ID != 0) + lockCells*countLocks(l.modes)
+	if len(l.file.Leaf) > 0 {
+		count += arena.CountNameCells(len(l.file.Leaf))
+	}
+	return count
+}
+
+// admitRequest starts a request in the group with the given key, or in
+// the descendant that holds its file. It reports false after a refusal.
+func (r *Requester) admitRequest(key []byte, request *lockRequest) bool {
+	cellCount := request.countCells() + store.CountGroupCells(len(key)+resource.MaxFragmentDepth)
+	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone {
+		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
+		return false
+	}
+	r.startRequest(r.findOrCreateLocation(key, request.file), request)
+	return true
+}
+
+// checkAdmission returns the limit that cellCount more cells of a session would exceed.
+func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
+	memory := &r.Memory
+	headroom := memory.GetHeadroom(r.sessions.byID[id].getHeadroomBits())
+	switch {
+	case store.ToBytes(memory.RequesterCells+cellCount) > memory.Requester-headroom:
+		return peer.LimitRequester
+	case !memory.CanAllocate(cellCount, memory.Admission-headroom):
+		return peer.LimitAdmission
+	}
+	return peer.LimitNone
+}
+
+// startRequest stores a request with its locks, and sends it. It returns the first lock.
+func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) arena.Cell {
+	bindingCell := r.findOrCreateBinding(groupCell, request.owner)
+	if len(request.file.Leaf) > 0 {
+		r.addLeaf(r.getBinding(bindingCell), request.file.Leaf)
+	}
+	cell := r.createRequest(bindingCell, request.id, request.requestFlags)
+	r.getRequest(cell).path = request.path
+	index := 0
+	for kind, mode := range request.modes {
+		if mode != resource.NoMode {
+			lockCell := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags)
+			r.addRequestLock(cell, index, lockCell, mode)
+			index++
+		}
+	}
+	firstLock := r.getDetail(r.getRequest(cell).detail).locks[0]
+	r.submitRequest(groupCell, cell)
+	return firstLock
+}
+
+// recordRefusal returns the failure for a limit of member, with a retry hint of at least minMilliseconds.
+func (r *Requester) recordRefusal(limit peer.Limit, member view.MemberID, minMilliseconds uint16) failure {
+	r.Counters.RefusedCount++
+	if limit != peer.LimitResource {
+		r.reclaim.wasRefused = true
+	}
+	return failure{
+		status:            wire.StatusMemoryLimit,
+		limit:             limit,
+		retryMilliseconds: max(r.RecordRefusal(), minMilliseconds),
+		node:              r.View.FindMember(member).Node,
+	}
+}
+
+var limitDescriptions = [...]string{
+	peer.LimitRequester: "node %d is at its requester limit: its own clients hold too many locks for its memory_cap",
+	peer.LimitAdmission: "node %d is at the admission watermark of its memory_cap",
+	peer.LimitResource:  "node %d is at the limit for the locks and waiters of one resource",
+	peer.LimitDirectory: "node %d has no memory under its memory_cap for the directory entry",
+	peer.LimitCluster:   "node %d has found no node with memory under its memory_cap to master the resource",
+}

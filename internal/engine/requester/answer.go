@@ -1,0 +1,198 @@
+package requester
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// backpressureTime is how long a master's request to slow down lasts.
+const backpressureTime = 10 * time.Millisecond
+
+// findAddressedLock returns the lock that a master's message names, with its
+// group. It returns nil unless the message has the generation that the
+// requester now follows: the requester repeats its requests to each new master,
+// which answers them all again.
+func (r *Requester) findAddressedLock(address peer.LockAddress) (*lockRecord, arena.Cell) {
+	if lock := r.findLock(address.LockID); lock != nil {
+		groupCell := r.getLockBinding(lock).group
+		group := r.Groups.Get(groupCell)
+		location := r.getLocationOf(group)
+		if location.state == locationKnown && getReference(group, location) == address.Reference {
+			return lock, groupCell
+		}
+	}
+	return nil, 0
+}
+
+// findPendingRequest returns the request of which lock is the first that is not granted, or nil.
+func (r *Requester) findPendingRequest(lock *lockRecord) *requestRecord {
+	if lock == nil || !lock.has(lockHasRequest) {
+		return nil
+	}
+	request := r.getRequest(lock.parent)
+	if r.getLock(r.getDetail(request.detail).locks[request.grantedCount]) != lock {
+		return nil
+	}
+	return request
+}
+
+// findAddressedRequest returns the request that waits, in the given state, for the addressed lock, with its group.
+func (r *Requester) findAddressedRequest(address peer.LockAddress, state requestState) (cell, groupCell arena.Cell) {
+	lock, groupCell := r.findAddressedLock(address)
+	request := r.findPendingRequest(lock)
+	if request == nil || request.state != state || r.getLocation(groupCell).has(needsReset) {
+		return 0, 0
+	}
+	if r.HasClosingSessions() && r.getRequestSession(request).isClosing {
+		return 0, 0 // it is about to be withdrawn
+	}
+	return lock.parent, groupCell
+}
+
+func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
+	if message.NeedsBackpressure {
+		r.BackpressureUntil = r.Now + backpressureTime
+	}
+	cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight)
+	if cell == 0 {
+		return // withdrawn; the master will get the withdrawal
+	}
+	grant := peer.Granted{
+		LockAddress:          message.LockAddress,
+		Sequence:             message.Sequence,
+		NeedsAcknowledgement: message.NeedsAcknowledgement,
+	}
+	if r.acceptGrants(sender, cell, message.GrantedCount, &grant) {
+		return
+	}
+	request := r.getRequest(cell)
+	if message.Outcome == peer.OutcomeQueued {
+		request.state = requestQueued
+		request.path |= wire.PathQueued
+		return
+	}
+	request.flags &^= requestWasSent // the master has kept only the granted locks
+	switch message.Outcome {
+	case peer.OutcomeWouldBlock:
+		r.failRequest(cell, failure{status: wire.StatusWouldBlock})
+	case peer.OutcomeDeadlock:
+		r.failRequest(cell, failure{status: wire.StatusDeadlock})
+	case peer.OutcomeRedirected:
+		r.redirectRequest(groupCell, cell)
+	default:
+		r.failRequest(cell, r.recordRefusal(message.Limit, sender, message.RetryMilliseconds))
+	}
+}
+
+// acceptGrants records that the next count locks of a request are granted, and
+// reports whether that completed the request.
+func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, count uint8, grant *peer.Granted) bool {
+	request := r.getRequest(cell)
+	detail := r.getDetail(request.detail)
+	locks := detail.getLocks()
+	for _, lockCell := range locks[request.grantedCount:][:count] {
+		lock, mode := r.getLock(lockCell), request.modes[request.grantedCount]
+		if lock.has(lockHasHandle) {
+			mode = mode.Join(lock.getMode())
+		}
+		r.clearTicket(cell, request)
+		r.recordGrant(lock, mode, grant.Sequence)
+		request.grantedCount++
+		if grant.NeedsAcknowledgement {
+			r.acknowledge(sender, peer.LockAddress{Reference: grant.Reference, LockID: uint32(lockCell)})
+		}
+	}
+	if request.has(requestHasOwner) && r.Waits != nil && count > 0 {
+		r.Waits.RecordGrant(r.getOwner(detail.binding))
+	}
+	switch {
+	case r.getBinding(detail.binding).session == internalSession:
+	case sender == r.Self:
+		r.Counters.LocalGrantCount += uint64(count)
+	default:
+		r.Counters.RemoteGrantCount += uint64(count)
+		request.path |= wire.PathRemote
+	}
+	if int(request.grantedCount) < len(locks) {
+		return false
+	}
+	r.completeRequest(cell)
+	return true
+}
+
+func (r *Requester) acknowledge(master view.MemberID, address peer.LockAddress) {
+	network.Send(r.Network, master, peer.Acknowledge{LockAddress: address})
+}
+
+func (r *Requester) handleGranted(sender view.MemberID, message peer.Granted) {
+	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestQueued); cell != 0 {
+		if !r.acceptGrants(sender, cell, 1, &message) {
+			r.resubmitRequest(groupCell, cell) // the master took no lock after the one that waited
+		}
+		return
+	}
+	// A new master repeats a grant whose acknowledgement the old one did not get.
+	lock, _ := r.findAddressedLock(message.LockAddress)
+	if lock != nil && message.NeedsAcknowledgement && lock.getMode().IsValid() && !r.willReportState(lock) {
+		r.acknowledge(sender, message.LockAddress)
+	}
+}
+
+// willReportState reports whether a message about the lock is on its way to the master, or will be.
+func (r *Requester) willReportState(lock *lockRecord) bool {
+	request := r.findPendingRequest(lock)
+	return lock.has(lockUnconfirmed) || request != nil && request.has(requestWasSent)
+}
+
+func (r *Requester) handleTicket(sender view.MemberID, message peer.Ticket) {
+	cell, _ := r.findAddressedRequest(message.LockAddress, requestQueued)
+	if cell == 0 {
+		return
+	}
+	r.acknowledge(sender, message.LockAddress)
+	request := r.getRequest(cell)
+	if request.ticket.Load() == message.Ticket {
+		return
+	}
+	r.clearTicket(cell, request)
+	request.ticket.Store(message.Ticket)
+	detail := r.getDetail(request.detail)
+	if request.has(requestHasOwner) && r.Waits != nil {
+		r.Waits.StartWait(cell, r.getOwner(detail.binding), message.Ticket)
+	}
+	if request.has(requestReportsQueued) {
+		kind := r.getLock(arena.Cell(message.LockID)).getKind()
+		r.event = wire.Event{Type: wire.EventQueued, ID: detail.id, Kind: kind, Ticket: message.Ticket}
+		r.deliver(r.getBinding(detail.binding).session)
+	}
+}
+
+// clearTicket records that the request's first ungranted lock no longer waits.
+func (r *Requester) clearTicket(cell arena.Cell, request *requestRecord) {
+	if request.ticket.Load() != 0 && request.has(requestHasOwner) && r.Waits != nil {
+		r.Waits.EndWait(cell)
+	}
+	request.ticket.Store(0)
+}
+
+func (r *Requester) handleBlocking(_ view.MemberID, message peer.Blocking) {
+	lock, _ := r.findAddressedLock(message.LockAddress)
+	switch {
+	case lock == nil || lock.has(lockReleasing) || !lock.getMode().ConflictsWith(message.Mode):
+	case lock.has(lockHasHandle):
+		r.event = wire.Event{Type: wire.EventBlocking, Handle: message.LockID, Mode: message.Mode}
+		if message.IsTry {
+			r.event.Type = wire.EventContended
+		}
+		r.deliver(r.getLockBinding(lock).session)
+	case !message.IsTry:
+		detail := r.getDetail(r.getRequest(lock.parent).detail)
+		detail.blockedModes[slices.Index(detail.locks[:], arena.Cell(message.LockID))] = message.Mode
+	}
+}

@@ -1,0 +1,200 @@
+package requester
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// HandleRequest applies a client's lock, conversion, downgrade, unlock or cancellation, for which CanHandle holds.
+func (r *Requester) HandleRequest(id SessionID, request *wire.Request) {
+	if !r.sessions.byID[id].isOpen {
+		return
+	}
+	var violation error
+	switch request.Type {
+	case wire.RequestLock:
+		violation = r.handleLockRequest(id, request)
+	case wire.RequestConvert:
+		violation = r.handleConvertRequest(id, request)
+	case wire.RequestDowngrade, wire.RequestUnlock:
+		violation = r.handleWeakenRequest(id, request)
+	case wire.RequestCancel:
+		if cell := r.findRequest(id, request.ID); cell != 0 {
+			r.failRequest(cell, failure{status: wire.StatusCanceled})
+		}
+	default:
+		violation = fmt.Errorf("request type %d is not a lock operation", request.Type)
+	}
+	if violation != nil {
+		r.output.CloseSession(id, violation)
+	}
+}
+
+func (r *Requester) rejectRequest(id SessionID, request *wire.Request, reason error) {
+	r.event = wire.Event{Type: wire.EventFailed, ID: request.ID, Status: wire.StatusInvalid}
+	r.event.Payload = []byte(reason.Error())
+	r.deliver(id)
+}
+
+func (r *Requester) checkRequestID(id SessionID, request *wire.Request) error {
+	if r.findRequest(id, request.ID) != 0 {
+		return fmt.Errorf("request ID %d is already in use", request.ID)
+	}
+	return nil
+}
+
+func checkLockRequest(request *wire.Request) error {
+	for kind, mode := range request.Modes {
+		if !mode.IsValid() && mode != resource.NoMode {
+			return fmt.Errorf("unknown lock mode %d for kind %v", mode, resource.Kind(kind))
+		}
+	}
+	if countLocks(request.Modes) == 0 {
+		return errors.New("lock request names no kind")
+	}
+	return resource.CheckName(len(request.Lockspace), len(request.Name))
+}
+
+func countLocks(modes [resource.KindCount]resource.Mode) (count int) {
+	for _, mode := range modes {
+		if mode != resource.NoMode {
+			count++
+		}
+	}
+	return count
+}
+
+func toRequestFlags(flags wire.Flags) requestFlags {
+	return selectFlags(flags&wire.FlagTry != 0, requestTry) |
+		selectFlags(flags&wire.FlagIgnoreWaiters != 0, requestTry|requestIgnoresWaiters) |
+		selectFlags(flags&wire.FlagReportQueued != 0, requestReportsQueued)
+}
+
+func toLockFlags(flags wire.Flags) lockFlags {
+	return selectFlags(flags&wire.FlagNotify != 0, lockNotify) |
+		selectFlags(flags&wire.FlagNotifyTry != 0, lockNotifyTry) |
+		selectFlags(flags&wire.FlagValue != 0, lockReadsValue) |
+		selectFlags(flags&wire.FlagReclaimable != 0, lockReclaimable)
+}
+
+func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error {
+	if err := r.checkRequestID(id, request); err != nil {
+		return err
+	}
+	if err := checkLockRequest(request); err != nil {
+		r.rejectRequest(id, request, err)
+		return nil
+	}
+	parsed := lockRequest{
+		id:           request.ID,
+		owner:        Owner{id, request.Owner},
+		modes:        request.Modes,
+		lockFlags:    toLockFlags(request.Flags),
+		requestFlags: toRequestFlags(request.Flags),
+	}
+	r.keyBuffer, parsed.file = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name, r.View.GroupDigits)
+	if r.admitRequest(r.keyBuffer, &parsed) {
+		r.Activity.Client.Count += uint64(countLocks(request.Modes))
+	}
+	return nil
+}
+
+// findClientLock returns the lock that a session's handle names.
+func (r *Requester) findClientLock(id SessionID, handle uint32) (*lockRecord, error) {
+	if lock := r.findLock(handle); lock != nil && lock.isHeld() && r.getLockBinding(lock).session == id {
+		return lock, nil
+	}
+	return nil, fmt.Errorf("handle %d is not a lock that this connection holds", handle)
+}
+
+func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) error {
+	lock, err := r.findClientLock(id, request.Handle)
+	if err := errors.Join(err, r.checkRequestID(id, request)); err != nil {
+		return err
+	}
+	switch {
+	case !request.Mode.IsValid():
+		r.rejectRequest(id, request, fmt.Errorf("unknown lock mode %d", request.Mode))
+	case lock.has(lockHasRequest | lockHasFailure):
+		r.rejectRequest(id, request, errors.New("the lock already has an unanswered conversion"))
+	case lock.getMode().Covers(request.Mode):
+		r.rejectRequest(id, request, fmt.Errorf("%v to %v is a downgrade, not a conversion", lock.getMode(), request.Mode))
+	case !r.Memory.CanAllocate(countRequestCells(r.getBinding(lock.parent).hasOwner), r.Memory.Rebuild):
+		r.reportFailure(id, request.ID, r.recordRefusal(peer.LimitAdmission, r.Self, 0))
+	default:
+		r.Activity.Client.Count++
+		r.startConversion(lock, request)
+	}
+	return nil
+}
+
+func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
+	groupCell := r.getBinding(lock.parent).group
+	cell := r.createRequest(lock.parent, request.ID, toRequestFlags(request.Flags))
+	r.addRequestLock(cell, 0, arena.Cell(request.Handle), request.Mode)
+	if lock.has(lockUnconfirmed) {
+		r.getRequest(cell).state = requestDeferred
+	} else {
+		r.submitRequest(groupCell, cell)
+	}
+}
+
+func (r *Requester) handleWeakenRequest(id SessionID, request *wire.Request) error {
+	lock, err := r.findClientLock(id, request.Handle)
+	switch cell := arena.Cell(request.Handle); {
+	case err != nil:
+		return err
+	case request.Value != nil && !lock.getMode().CanWriteValue():
+		return fmt.Errorf("a holder of %v cannot set the value block", lock.getMode())
+	case request.Type == wire.RequestUnlock:
+		r.unlock(cell, request.Flags, request.Value)
+	case !request.Mode.IsValid() || !lock.getMode().Covers(request.Mode):
+		return fmt.Errorf("%v to %v is not a downgrade", lock.getMode(), request.Mode)
+	case lock.has(lockHasRequest | lockHasFailure):
+		return fmt.Errorf("lock %d has an unanswered conversion", request.Handle)
+	default:
+		r.Activity.Client.Count++
+		r.applyClientFlags(cell, request.Flags, request.Value)
+		lock.setMode(request.Mode)
+		r.markDirty(cell, lock)
+	}
+	return nil
+}
+
+// unlock releases a lock that the client holds.
+func (r *Requester) unlock(cell arena.Cell, flags wire.Flags, value *resource.Value) {
+	r.Activity.Client.Count++
+	r.Counters.HeldLocks--
+	lock := r.getLock(cell)
+	r.reclaim.recordRelease(lock)
+	// The release also removes a conversion from the master's queue.
+	if lock.has(lockHasRequest) {
+		r.replaceByFailure(lock.parent, failure{status: wire.StatusCanceled})
+	}
+	if lock.has(lockHasFailure) {
+		r.detachFailure(lock)
+	}
+	lock.flags &^= lockConfirm
+	r.applyClientFlags(cell, flags, value)
+	r.releaseLock(cell, lock)
+}
+
+// applyClientFlags records the confirmation and the value change that an unlock or downgrade asks for.
+func (r *Requester) applyClientFlags(cell arena.Cell, flags wire.Flags, value *resource.Value) {
+	lock := r.getLock(cell)
+	lock.flags |= selectFlags(flags&wire.FlagAcknowledge != 0, lockConfirm)
+	if flags&wire.FlagInvalidate != 0 {
+		value = nil
+	} else if value == nil {
+		return
+	}
+	if lock.getMode().CanWriteValue() {
+		r.storeValueCopy(cell, lock, value)
+		lock.flags |= lockChangedValue
+	}
+}

@@ -1,0 +1,177 @@
+package requester
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file gives a group's new master the node's records, in as many steps as that takes.
+
+// collectionCost is the memory that a waiting collection is charged, apart from its key.
+const collectionCost = 96
+
+type collection struct {
+	master view.MemberID
+	peer.Collect
+	// group is zero until the collection has superseded the group's earlier generations.
+	group     arena.Cell
+	cursor    arena.Cursor
+	cellCount int
+	fileCount int
+}
+
+func (r *Requester) handleCollect(sender view.MemberID, message peer.Collect) {
+	started := collection{master: sender, Collect: message}
+	var next arena.Cell
+	if r.Cells.HasWorkBudget() && r.Network.HasCredit(sender, network.Bulk) {
+		next = r.startCollection(&started)
+		if next == 0 {
+			return
+		}
+	}
+	waiting := started
+	waiting.Key = slices.Clone(message.Key)
+	r.pauseCollection(&waiting, next)
+}
+
+func (r *Requester) pauseCollection(paused *collection, next arena.Cell) {
+	r.inGroup.Set(&paused.cursor, next)
+	*r.Memory.HeapBytes += collectionCost + len(paused.Key)
+	r.collections.Add(paused.master, network.Bulk, paused)
+}
+
+// CanResumeCollections reports whether ResumeCollections has work.
+func (r *Requester) CanResumeCollections() bool { return r.collections.CanResume() }
+
+// ResumeCollections sends records to new masters while the work budget lasts.
+func (r *Requester) ResumeCollections() {
+	r.collections.Resume(func(resumed *collection) {
+		*r.Memory.HeapBytes -= collectionCost + len(resumed.Key)
+		next := r.inGroup.Take(&resumed.cursor)
+		if resumed.group == 0 {
+			next = r.startCollection(resumed)
+		} else if groupCell, _ := r.findLocation(resumed.Reference); groupCell != resumed.group && next != 0 {
+			return // this rebuild has been replaced
+		} else {
+			next = r.sendRecords(resumed, next)
+		}
+		if next != 0 {
+			r.pauseCollection(resumed, next)
+		}
+	})
+}
+
+// startCollection returns the next lock to send, or zero if the collection has ended.
+// From here on no message of an earlier master changes the group's records.
+func (r *Requester) startCollection(started *collection) arena.Cell {
+	var location *locationRecord
+	if started.PreviousGeneration == 0 {
+		started.group, location = r.findLocationByKey(started.Hash, started.Key)
+	} else {
+		started.group, location = r.findLocation(peer.Reference{Hash: started.Hash, Generation: started.PreviousGeneration})
+		if location == nil && r.hasLocationWithHash(started.Hash) {
+			network.SendBatched(r.Network, started.master, peer.KeyRequest{Reference: started.Reference})
+			return 0
+		}
+	}
+	if location == nil {
+		return r.sendRecords(started, 0)
+	}
+	if !r.supersede(started.group, started.Generation) {
+		return 0 // this rebuild has been replaced, and its copy must not be activated
+	}
+	if location.state == locationUnknown {
+		r.backOff(started.group, maxBackoffLevel) // in case this rebuild fails; else its announcement comes first
+	}
+	return r.sendRecords(started, r.getFirstLock(location.bindings))
+}
+
+func (r *Requester) hasLocationWithHash(hash uint32) bool {
+	_, location := r.findLocationWhere(hash, func(*locationRecord) bool { return true })
+	return location != nil
+}
+
+// sendRecords sends the durable locks from next on, and returns the first that is left, or zero.
+func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
+	previousFile := uint16(resource.FileIndexLimit)
+	next = r.visitLocks(&r.inGroup, next, func(cell arena.Cell, lock *lockRecord) bool {
+		if r.entryWriter.IsFull() {
+			r.sendEntries(job)
+			if !r.Network.HasCredit(job.master, network.Bulk) {
+				return false
+			}
+		}
+		if r.Cells.GetTag(lock.links.Previous) == store.TagLeaf {
+			previousFile = resource.FileIndexLimit
+		}
+		if r.isDurable(lock) {
+			r.addRecord(job, cell, lock, lock.getFileIndex() != previousFile)
+			previousFile = lock.getFileIndex()
+		}
+		return true
+	})
+	if next != 0 {
+		r.sendEntries(job)
+		return next
+	}
+	end := peer.CollectEnd{Reference: job.Reference, Payload: r.entryWriter.TakePayload(), CellCount: uint32(job.cellCount)}
+	network.SendBatched(r.Network, job.master, end)
+	return 0
+}
+
+func (r *Requester) sendEntries(job *collection) {
+	if payload := r.entryWriter.TakePayload(); len(payload) > 0 {
+		network.SendBatched(r.Network, job.master, peer.Entries{Reference: job.Reference, Payload: payload})
+	}
+}
+
+// isDurable reports whether a lock has a grant or a ticket. Any other lock is asked for again, behind all of those.
+func (r *Requester) isDurable(lock *lockRecord) bool {
+	if lock.has(lockReleasing) || lock.getMode() != resource.NoMode {
+		return !lock.has(lockReleasing)
+	}
+	request := r.findPendingRequest(lock)
+	return request != nil && request.ticket.Load() != 0
+}
+
+func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord, isNewFile bool) {
+	group := r.Groups.Get(job.group)
+	entry := peer.Entry{
+		Owner: r.Self, LockID: uint32(cell), Options: lock.getOptions(r.getLockBinding(lock)),
+		File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(), RequestedMode: resource.NoMode,
+	}
+	if entry.Mode == resource.NoMode {
+		entry.Mode = resource.NL
+	}
+	if request := r.findPendingRequest(lock); request != nil && request.ticket.Load() != 0 {
+		entry.RequestedMode, entry.Ticket = request.modes[request.grantedCount], request.ticket.Load()
+	}
+	// Only a mode that excludes writers proves its copy of the value block current.
+	if entry.Mode.ConflictsWith(resource.PW) {
+		entry.Value = r.loadValueCopy(cell, lock, 0)
+	}
+	job.cellCount += locktable.CountEntryCells(&entry)
+	if hasName := len(entry.File.Leaf) > 0 || entry.File.Index >= resource.MaxFileCount; isNewFile && hasName {
+		job.cellCount += locktable.CountFileCells(entry.File)
+	} else if isNewFile && job.fileCount < r.GetIndexLimit(group) {
+		job.cellCount++
+		job.fileCount++
+	}
+	if entry.File.Index == resource.SealFileIndex {
+		job.cellCount += sealCells
+	}
+	if job.IsSizeOnly {
+		return
+	}
+	if entry.File.Index == resource.SealFileIndex {
+		network.SendBatched(r.Network, job.master, peer.SealCopy{Reference: job.Reference, Filter: r.seals[job.group].filter})
+	}
+	r.entryWriter.Append(&entry)
+}

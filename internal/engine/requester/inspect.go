@@ -1,0 +1,65 @@
+package requester
+
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// DescribeLock returns what only this node knows of the lock that a dump lists.
+func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
+	lock := r.findLock(message.LockID)
+	if lock == nil || lock.has(lockReleasing) || r.Groups.Get(r.getLockBinding(lock).group).Hash != message.Hash ||
+		lock.getFileIndex() != message.FileIndex || lock.getKind() != message.Kind {
+		return peer.LockDetails{State: peer.LockGone}
+	}
+	client := r.sessions.byID[r.getLockBinding(lock).session]
+	details := peer.LockDetails{State: peer.LockWaiting, PID: uint32(client.pid)}
+	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
+	if lock.getMode().IsValid() {
+		details.State, details.Sequence, details.AgeSeconds = peer.LockGranted, lock.sequence.Load(), r.getAgeSeconds(lock)
+	}
+	return details
+}
+
+// FindRequestOfLock returns the unanswered request, not withdrawn, that has been sent for a lock.
+func (r *Requester) FindRequestOfLock(lockID uint32) (id SessionID, requestID uint32, isFound bool) {
+	lock := r.findLock(lockID)
+	if lock == nil || !lock.has(lockHasRequest) || !r.getRequest(lock.parent).has(requestWasSent) {
+		return 0, 0, false
+	}
+	return r.getLockBinding(lock).session, r.getDetail(r.getRequest(lock.parent).detail).id, true
+}
+
+// CheckAccounting returns an error if a counter disagrees with the records. It visits every record.
+func (r *Requester) CheckAccounting() error {
+	cellCount, heldCount := len(r.seals)*sealCells, int64(0)
+	for cell, tag := range r.Cells.All() {
+		switch tag {
+		case store.TagGroup:
+			if group := r.Groups.Get(cell); group.Location != 0 {
+				cellCount += group.CountCells()
+			}
+		case store.TagLock:
+			lock := r.getLock(cell)
+			cellCount += 1 + int(selectFlags(lock.has(lockReadsValue|lockHasValue), uint8(locktable.ValueCells)))
+			if lock.isHeld() && r.getLockBinding(lock).session != internalSession {
+				heldCount++
+			}
+		case store.TagLeaf:
+			cellCount += arena.CountNameCells(len(r.Cells.AppendName(r.leafBuffer[:0], cell, store.TagLeaf)))
+		case store.TagRequest:
+			cellCount += countRequestCells(r.getRequest(cell).has(requestHasOwner))
+		case store.TagBinding, store.TagOwner, store.TagFailure:
+			cellCount++
+		}
+	}
+	if cellCount != r.Memory.RequesterCells || heldCount != r.Counters.HeldLocks {
+		return fmt.Errorf("the requester has %d cells and %d held locks, but counts %d and %d",
+			cellCount, heldCount, r.Memory.RequesterCells, r.Counters.HeldLocks)
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package requester
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file tells the master of downgrades, withdrawals and releases. Within one generation a lock has at most one
+// message in flight, which only a withdrawal or a release may overtake, and its cell is not reused until the master
+// has confirmed the release. Lock messages therefore need no operation numbers.
+
+// releaseLock starts the release of a lock that a master may have.
+func (r *Requester) releaseLock(cell arena.Cell, lock *lockRecord) {
+	lock.flags = lock.flags&^lockUpdating | lockReleasing
+	r.markDirty(cell, lock)
+}
+
+// markDirty sends the lock's weakened state to the master, now or once it is located and its link has credit.
+func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
+	lock.flags |= lockDirty
+	groupCell := r.getLockBinding(lock).group
+	location := r.getLocation(groupCell)
+	switch {
+	case !r.isFollowing(location) || location.has(needsReset) || !r.Network.HasCredit(location.master, network.Urgent):
+		r.requireUpdates(groupCell, location)
+		r.flushGroup(groupCell)
+	case !lock.has(lockUpdating):
+		r.sendUpdate(groupCell, cell, lock)
+	}
+}
+
+func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
+	lock.flags = lock.flags&^lockDirty | lockUpdating
+	group := r.Groups.Get(groupCell)
+	location := r.getLocationOf(group)
+	location.flags |= hasSentUpdates
+	address := peer.LockAddress{Reference: getReference(group, location), LockID: uint32(cell)}
+	var change peer.ValueChange
+	if lock.has(lockChangedValue) {
+		change = peer.ValueChange{IsChanged: true, Value: r.loadValueCopy(cell, lock, 0)}
+	}
+	if lock.has(lockReleasing) {
+		release := peer.Release{LockAddress: address, ValueChange: change, IsAwaited: lock.has(lockConfirm | lockHasFailure)}
+		network.Send(r.Network, location.master, release)
+	} else {
+		network.Send(r.Network, location.master, peer.Update{LockAddress: address, ValueChange: change, Mode: lock.getMode()})
+	}
+}
+
+func (r *Requester) handleUpdated(_ view.MemberID, message peer.Updated) {
+	r.acceptConfirmation(message.LockAddress, lockUpdating)
+}
+
+func (r *Requester) handleReleased(_ view.MemberID, message peer.Released) {
+	r.acceptConfirmation(message.LockAddress, lockUpdating|lockReleasing)
+}
+
+func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFlags) {
+	lock, _ := r.findAddressedLock(address)
+	if lock == nil || lock.flags&(lockUpdating|lockReleasing) != expected {
+		return
+	}
+	lock.flags &^= lockUpdating
+	if lock.has(lockDirty) {
+		r.markDirty(arena.Cell(address.LockID), lock)
+	} else {
+		r.finishUpdate(arena.Cell(address.LockID), lock)
+	}
+}
+
+// finishUpdate finishes an update or release that the master has applied, or that no master needs.
+func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
+	if lock.has(lockConfirm) {
+		r.event = wire.Event{Type: wire.EventDowngraded, Handle: uint32(cell), Mode: lock.getMode()}
+		if lock.has(lockReleasing) {
+			r.event.Type = wire.EventReleased
+		}
+		r.deliver(r.getLockBinding(lock).session)
+	}
+	if lock.has(lockReleasing) {
+		r.deleteLock(cell)
+		return
+	}
+	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
+	if !lock.has(lockReadsValue) {
+		r.storeValueCopy(cell, lock, nil)
+	}
+	if lock.has(lockHasFailure) {
+		r.detachFailure(lock)
+	} else if lock.has(lockHasRequest) {
+		r.submitRequest(r.getLockBinding(lock).group, lock.parent)
+	}
+}

@@ -1,0 +1,147 @@
+package requester
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+func countRequestCells(hasOwner bool) int {
+	const recordCells = 2
+	if hasOwner {
+		return recordCells + WaitCells
+	}
+	return recordCells
+}
+
+func hashRequest(id SessionID, requestID uint32) uint32 {
+	return arena.HashPair(uint32(id), requestID>>4) + requestID&15
+}
+
+func (r *Requester) hashRequestRecord(detailCell arena.Cell) uint32 {
+	detail := r.getDetail(detailCell)
+	return hashRequest(r.getBinding(detail.binding).session, detail.id)
+}
+
+// findRequest returns the request with the given ID that has not failed, or zero.
+func (r *Requester) findRequest(id SessionID, requestID uint32) arena.Cell {
+	for cell := r.requests.GetFirst(hashRequest(id, requestID)); cell != 0; cell = r.requests.GetNext(cell) {
+		if detail := r.getDetail(cell); detail.id == requestID && r.getBinding(detail.binding).session == id {
+			return r.getLock(detail.locks[0]).parent
+		}
+	}
+	return 0
+}
+
+// createRequest allocates a request. The caller adds its locks.
+func (r *Requester) createRequest(bindingCell arena.Cell, id uint32, flags requestFlags) arena.Cell {
+	cell, binding := r.allocateCell(store.TagRequest), r.getBinding(bindingCell)
+	request := r.getRequest(cell)
+	request.flags, request.detail = flags, r.allocateCell(store.TagRequestDetail)
+	if binding.hasOwner {
+		request.flags |= requestHasOwner
+		r.reserveCells(WaitCells)
+	}
+	detail := r.getDetail(request.detail)
+	detail.id, detail.binding = id, bindingCell
+	r.requests.Insert(hashRequest(binding.session, id), request.detail)
+	r.sessions.byID[binding.session].requestCount++
+	return cell
+}
+
+func (r *Requester) addRequestLock(cell arena.Cell, index int, lockCell arena.Cell, mode resource.Mode) {
+	request, lock := r.getRequest(cell), r.getLock(lockCell)
+	r.getDetail(request.detail).locks[index], request.modes[index] = lockCell, mode
+	lock.parent = cell
+	lock.flags |= lockHasRequest
+}
+
+// submitRequest puts a request at the end of its group's list and sends it if it can.
+func (r *Requester) submitRequest(groupCell, cell arena.Cell) {
+	location, request := r.getLocation(groupCell), r.getRequest(cell)
+	request.state = requestUnsent
+	location.usedAt = placement.ToShortTick(r.Now)
+	requestList.PushBack(r.Cells, &location.requests, cell)
+	if location.state != locationKnown {
+		request.path |= wire.PathFirstUse
+	} else if location.getFirstUnsent() == 0 {
+		location.setFirstUnsent(cell)
+	}
+	r.flushGroup(groupCell)
+}
+
+func (r *Requester) unlistRequest(groupCell, cell arena.Cell) {
+	location := r.getLocation(groupCell)
+	if location.getFirstUnsent() == cell {
+		location.setFirstUnsent(requestList.GetNext(r.Cells, location.requests, cell))
+	}
+	requestList.Remove(r.Cells, &location.requests, cell)
+}
+
+// resubmitRequest sends the rest of a request of which the master has kept nothing but the granted locks.
+func (r *Requester) resubmitRequest(groupCell, cell arena.Cell) {
+	r.getRequest(cell).flags &^= requestWasSent
+	r.unlistRequest(groupCell, cell)
+	r.submitRequest(groupCell, cell)
+}
+
+// deleteRequest frees a request and returns a copy of its detail. The binding becomes its locks' parent.
+func (r *Requester) deleteRequest(cell arena.Cell) requestDetail {
+	request := r.getRequest(cell)
+	detail := *r.getDetail(request.detail)
+	binding := r.getBinding(detail.binding)
+	r.clearTicket(cell, request)
+	if request.state != requestDeferred {
+		r.unlistRequest(binding.group, cell)
+	}
+	if request.has(requestHasOwner) {
+		r.reserveCells(-WaitCells)
+	}
+	for _, lockCell := range detail.getLocks() {
+		lock := r.getLock(lockCell)
+		lock.parent = detail.binding
+		lock.flags &^= lockHasRequest
+	}
+	r.sessions.byID[binding.session].requestCount--
+	r.requests.Remove(hashRequest(binding.session, detail.id), request.detail)
+	r.freeCell(request.detail)
+	r.freeCell(cell)
+	return detail
+}
+
+// completeRequest gives the client the locks of a request that is granted in full.
+func (r *Requester) completeRequest(cell arena.Cell) {
+	request := *r.getRequest(cell)
+	detail := r.deleteRequest(cell)
+	id, locks := r.getBinding(detail.binding).session, detail.getLocks()
+	r.deliverGrant(id, detail.id, request.path, locks)
+	if id == internalSession {
+		r.listAsIdle(r.getBinding(detail.binding).group) // in case the lock is never used
+	}
+	if first := r.getLock(locks[0]); first.getMode() != request.modes[0] {
+		first.setMode(request.modes[0]) // a conversion between PR and CW has been granted as PW
+		r.markDirty(locks[0], first)
+	}
+	for index, mode := range detail.blockedModes {
+		if mode != resource.NL {
+			r.event = wire.Event{Type: wire.EventBlocking, Handle: uint32(locks[index]), Mode: mode}
+			r.deliver(id)
+		}
+	}
+}
+
+func (r *Requester) deliverGrant(id SessionID, requestID uint32, path wire.Path, locks []arena.Cell) {
+	r.event = wire.Event{Type: wire.EventGranted, ID: requestID, Path: path, GrantCount: uint8(len(locks))}
+	for index, cell := range locks {
+		lock := r.getLock(cell)
+		if !lock.has(lockHasHandle) && id != internalSession {
+			r.Counters.HeldLocks++
+		}
+		lock.flags |= lockHasHandle
+		value := r.loadValueCopy(cell, lock, index)
+		r.event.Grants[index] = wire.Grant{Handle: uint32(cell), Sequence: lock.sequence.Load(), Value: value}
+	}
+	r.deliver(id)
+}

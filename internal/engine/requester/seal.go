@@ -1,0 +1,137 @@
+package requester
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A node uses the children of a sealed fragment only while it holds the fragment's seal lock, whose grant carries the
+// filter. It keeps that lock for as long as it has a record of a child. The master keeps the filter for as long as
+// any node has the lock, and a rebuild gets it back from them. So all nodes agree on the group of each name.
+
+type seal struct {
+	lock   arena.Cell
+	filter resource.Filter
+	// childCount is the number of the fragment's children of which the node has a record.
+	childCount int
+}
+
+// sealRefusal is the last refusal of a seal lock. The request that has asked for the lock is answered next,
+// and fails for the same reason.
+type sealRefusal struct {
+	group arena.Cell
+	failure
+}
+
+// sealCells is the memory that is reserved for a seal.
+var sealCells = store.CountHeapCells(peer.MaxSealLength)
+
+// findGrantedSeal returns the seal of a group if the node holds its seal lock, or nil.
+func (r *Requester) findGrantedSeal(groupCell arena.Cell) *seal {
+	if held := r.seals[groupCell]; held != nil && r.getLock(held.lock).isHeld() {
+		return held
+	}
+	return nil
+}
+
+func newInternalRequest(id uint32, fileIndex uint16, kind resource.Kind) lockRequest {
+	request := lockRequest{id: id, file: resource.File{Index: fileIndex}, requestFlags: requestTry}
+	request.modes = [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
+	request.modes[kind] = resource.NL
+	return request
+}
+
+// redirectRequest handles a new request that the master has not taken, because its file belongs to a child.
+func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
+	id := r.getBinding(r.getDetail(r.getRequest(cell).detail).binding).session
+	if r.findGrantedSeal(groupCell) != nil {
+		r.moveToChild(groupCell, cell)
+		return
+	}
+	if refusal := r.sealRefusal; refusal.group == groupCell {
+		r.sealRefusal = sealRefusal{}
+		r.failRequest(cell, refusal.failure)
+		return
+	}
+	if r.seals[groupCell] == nil {
+		request := newInternalRequest(r.AllocateToken(), resource.SealFileIndex, resource.Meta)
+		if limit := r.checkAdmission(id, sealCells+request.countCells()); limit != peer.LimitNone {
+			r.failRequest(cell, r.recordRefusal(limit, r.Self, 0))
+			return
+		}
+		r.reserveCells(sealCells)
+		r.seals[groupCell] = &seal{lock: r.startRequest(groupCell, &request)}
+	}
+	r.resubmitRequest(groupCell, cell) // its next answer follows that to the request for the seal lock
+}
+
+// moveToChild starts a request again, which the seal now routes to a child.
+func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
+	request, group := *r.getRequest(cell), r.Groups.Get(groupCell)
+	detail := r.deleteRequest(cell)
+	first := r.getLock(detail.locks[0])
+	if first.getMode() != resource.NoMode {
+		panic(fmt.Sprintf("requester: lock %d holds %v in a fragment that lacks its file", detail.locks[0], first.getMode()))
+	}
+	moved := lockRequest{
+		id:           detail.id,
+		owner:        r.getOwner(detail.binding),
+		file:         r.getFile(group, first),
+		modes:        [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
+		lockFlags:    first.flags,
+		requestFlags: request.flags &^ requestInLookup,
+		path:         request.path | wire.PathFirstUse,
+	}
+	for index, lockCell := range detail.getLocks() {
+		moved.modes[r.getLock(lockCell).getKind()] = request.modes[index]
+		r.deleteLock(lockCell)
+	}
+	r.keyBuffer = append(r.keyBuffer[:0], r.Groups.LoadKey(group)...)
+	r.admitRequest(r.keyBuffer, &moved)
+}
+
+func (r *Requester) handleSeal(_ view.MemberID, message peer.Seal) {
+	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight); cell != 0 {
+		r.seals[groupCell].filter = slices.Clone(message.Filter)
+	}
+}
+
+// leaveParent notes that the node no longer has a record of the fragment with the given key.
+func (r *Requester) leaveParent(key []byte) {
+	if resource.GetDepth(key) == 0 {
+		return
+	}
+	parentKey := resource.GetParentKey(key)
+	parentCell := r.Groups.Find(resource.HashKey(parentKey), parentKey)
+	parent := r.seals[parentCell]
+	parent.childCount--
+	if parent.childCount == 0 {
+		r.listAsIdle(parentCell)
+	}
+}
+
+// releaseUnusedSeal keeps the seal while the group has requests, since one of them may have asked for it.
+func (r *Requester) releaseUnusedSeal(groupCell arena.Cell) {
+	held := r.findGrantedSeal(groupCell)
+	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 {
+		lock := r.getLock(held.lock)
+		r.dropInternalLock(groupCell, lock, failure{})
+		r.releaseLock(held.lock, lock)
+	}
+}
+
+// dropInternalLock frees the state that belongs to an internal lock that has failed or is about to be released.
+func (r *Requester) dropInternalLock(groupCell arena.Cell, _ *lockRecord, reason failure) {
+	if reason.status == wire.StatusMemoryLimit {
+		r.sealRefusal = sealRefusal{groupCell, reason}
+	}
+	delete(r.seals, groupCell)
+	r.reserveCells(-sealCells)
+}

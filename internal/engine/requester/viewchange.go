@@ -1,0 +1,69 @@
+package requester
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+)
+
+// relocationState follows the pass over all groups that a member's removal starts.
+type relocationState struct {
+	isRunning bool
+	cursor    int
+	// Lookups before firstToken were sent before the removal and may be lost.
+	firstToken uint32
+}
+
+// StartRelocation has everything repeated that a dead master or directory may have lost of the node's messages.
+func (r *Requester) StartRelocation() {
+	r.relocation = relocationState{isRunning: true, firstToken: r.AllocateToken()}
+}
+
+// IsRelocating reports whether ContinueRelocation has work.
+func (r *Requester) IsRelocating() bool { return r.relocation.isRunning }
+
+// ContinueRelocation visits groups while the work budget lasts.
+func (r *Requester) ContinueRelocation() {
+	r.relocation.cursor = r.Cells.Scan(r.relocation.cursor, store.TagGroup, func(groupCell arena.Cell) {
+		location := r.checkLocation(groupCell)
+		if location == nil || r.isFollowing(location) {
+			return
+		}
+		if token := location.getLookupToken(); token != 0 && int32(token-r.relocation.firstToken) < 0 {
+			location.state = locationUnknown
+		}
+		r.flushGroup(groupCell)
+	})
+	r.relocation.isRunning = r.relocation.cursor != 0
+}
+
+// maxUserCheckCount bounds the locks that PrepareReport examines.
+const maxUserCheckCount = 512
+
+// PrepareReport reports whether the new directory of a group's shard must list the node as a user. If not,
+// the node will not use the group before that directory has answered a lookup. The group may be deleted.
+func (r *Requester) PrepareReport(groupCell arena.Cell) (isUser bool) {
+	location := r.checkLocation(groupCell)
+	switch {
+	case location == nil:
+		return false
+	case location.bindings == 0:
+		r.deleteLocation(groupCell)
+		return false
+	case r.isFollowing(location):
+		return true
+	}
+	// If locks that are being released counted, no release could make room for a shard that does not fit.
+	cell := r.getFirstLock(location.bindings)
+	for count := 0; cell != 0; count++ {
+		if count == maxUserCheckCount || r.isDurable(r.getLock(cell)) {
+			return true
+		}
+		cell = r.getNextInGroup(cell)
+	}
+	location.flags &^= isVerified
+	if location.state == locationLookup {
+		location.state = locationUnknown // the earlier directory may still answer
+	}
+	r.flushGroup(groupCell)
+	return false
+}

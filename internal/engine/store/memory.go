@@ -1,0 +1,57 @@
+package store
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+)
+
+// CellCost is the memory that one cell is charged: the cell and its share of
+// the indexes, whose limits add up to under 4 bytes per cell.
+const CellCost = arena.CellSize + 4
+
+// ToBytes returns the memory that cellCount cells are charged.
+func ToBytes(cellCount int) int64 { return int64(cellCount) * CellCost }
+
+// CountHeapCells returns the cells to reserve for bytes on the Go heap, with the garbage collector's slack.
+func CountHeapCells(bytes int) int { return (bytes+bytes/4)/CellCost + 1 }
+
+// Memory is the account of one node's lock memory.
+type Memory struct {
+	placement.Watermarks
+	Cells    *arena.Arena
+	CapBytes int64
+	// HeapBytes counts the links' buffers and the engine's queues, and ExternalBytes the daemon's own buffers.
+	HeapBytes     *int
+	ExternalBytes int64
+	// IncomingCells are promised to migrations and rebuilds that have not arrived.
+	IncomingCells int
+	// RequesterCells and MasteredCells each count the keys of their groups.
+	RequesterCells, MasteredCells int
+	PeakBytes                     int64
+	// RecentRefusals decays in each housekeeping.
+	RecentRefusals float64
+}
+
+// GetBufferBytes returns the lock memory outside the arena.
+func (m *Memory) GetBufferBytes() int64 { return m.ExternalBytes + int64(*m.HeapBytes) }
+
+// GetUsedBytes returns the lock memory, with what admitted locks have reserved.
+func (m *Memory) GetUsedBytes() int64 { return ToBytes(m.Cells.Len()) + m.GetBufferBytes() }
+
+// CanAllocate reports whether cellCount more cells keep the node, with its incoming groups, within limitBytes.
+func (m *Memory) CanAllocate(cellCount int, limitBytes int64) bool {
+	return m.GetUsedBytes()+ToBytes(m.IncomingCells+cellCount) <= limitBytes
+}
+
+// GetHeadroom returns the bytes that a request with peer.Acquisition.HeadroomBits must leave free below a limit.
+// The more a connection holds, the earlier it is refused, and one that holds nothing gets the last byte.
+func (m *Memory) GetHeadroom(bitCount uint8) int64 {
+	const admissionPerHeadroom = 200
+	return min(int64(1)<<min(bitCount, 40)-1, m.Admission/admissionPerHeadroom)
+}
+
+// IsUnderPressure reports whether the node should free what it can.
+func (m *Memory) IsUnderPressure() bool { return m.GetUsedBytes() > m.Shed }
+
+// RecordPeak updates PeakBytes.
+func (m *Memory) RecordPeak() { m.PeakBytes = max(m.PeakBytes, m.GetUsedBytes()) }

@@ -1,0 +1,189 @@
+package main
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+const maxMigrationRate = 500
+
+func startTestCluster(t *testing.T, s setup) *cluster {
+	t.Helper()
+	c := startCluster(s)
+	t.Cleanup(c.close)
+	return c
+}
+
+// startLoadedCluster takes the held locks and starts the traffic.
+func startLoadedCluster(t *testing.T, s setup) *cluster {
+	t.Helper()
+	c := startTestCluster(t, s)
+	c.preloadLocks()
+	c.applyPlacements()
+	c.startTraffic()
+	return c
+}
+
+func (c *cluster) requireMigrationBound(t *testing.T) {
+	t.Helper()
+	if highest, _ := c.getMigrationRates(); highest > maxMigrationRate || c.countRefusals() > 0 {
+		t.Errorf("up to %.0f migrations a second and %d refusals, expected at most %d and none", highest, c.countRefusals(), maxMigrationRate)
+	}
+}
+
+func TestHotShotsFollowTheirUsers(t *testing.T) {
+	skipUnderRaceDetector(t)
+	for _, names := range []workload.Shape{workload.Frames, workload.Inodes, workload.Versions, workload.UUIDs} {
+		t.Run(string(names), func(t *testing.T) {
+			t.Parallel()
+			c := startLoadedCluster(t, newSetup(workload.Studio, names, 5, 120_000))
+			if c.runFor(20 * time.Second); c.getShotLocality() < 0.9 {
+				t.Errorf("%.2f of the grants are local from %v after a move, expected 0.9", c.getShotLocality(), shotSettleTime)
+			}
+			c.requireMigrationBound(t)
+		})
+	}
+}
+
+func TestAlternatingUsersWithStaleReports(t *testing.T) {
+	skipUnderRaceDetector(t)
+	for _, test := range []struct {
+		names    workload.Shape
+		baseline experiment.Baseline
+	}{{workload.Frames, ""}, {workload.UUIDs, ""}, {workload.Flat, ""}, {workload.Frames, experiment.Undamped}} {
+		t.Run(string(test.names)+"/"+string(test.baseline), func(t *testing.T) {
+			t.Parallel()
+			s := newSetup(workload.StaleReports, test.names, 6, 30_000)
+			s.variant.Baseline = test.baseline
+			c := startLoadedCluster(t, s)
+			c.runFor(80 * time.Second)
+			if highest, last := c.getMigrationRates(); last < highest/2 != (test.baseline == "") {
+				t.Errorf("the migrations a second went from %.0f to %.0f", highest, last)
+			}
+			if test.names != workload.Flat { // whose moves cost too little to be bounded by their number
+				c.requireMigrationBound(t)
+			}
+		})
+	}
+}
+
+func TestHeavyMasterLevelsQuickly(t *testing.T) {
+	skipUnderRaceDetector(t)
+	for _, names := range []workload.Shape{workload.Frames, workload.Opaque, workload.Flat} {
+		t.Run(string(names), func(t *testing.T) {
+			t.Parallel()
+			s := newSetup(workload.HeavyMaster, names, 8, 60_000)
+			s.Rate /= 4
+			c := startLoadedCluster(t, s)
+			startMastery := c.getHighestMastery()
+			if elapsed := c.measureTimeUntil(func() bool { return c.getHighestMastery() <= levelMastery }); startMastery < 4 || elapsed > 30*time.Second {
+				t.Errorf("mastery fell from %.2f to %.2f in %v, expected from over 4 within 30 s", startMastery, levelMastery, elapsed)
+			}
+			if names != workload.Flat { // whose 70,000 groups cannot move within both bounds
+				c.requireMigrationBound(t)
+			}
+		})
+	}
+}
+
+// The other nodes are only 1/12 above their share, so none of them sheds unasked.
+func TestNewNodeTakesItsShare(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	s := newSetup(workload.Studio, workload.Frames, 12, 60_000)
+	s.Rate /= 10
+	c := startLoadedCluster(t, s)
+	c.runFor(10 * time.Second)
+	c.addNodes(1)
+	if elapsed := c.measureTimeUntil(func() bool { return c.listMastery()[s.NodeCount] >= 0.9 }); elapsed > 30*time.Second {
+		t.Errorf("the new node took %v to master 0.9 of the mean", elapsed)
+	}
+	c.requireMigrationBound(t)
+}
+
+func TestFastFillWithStaleReportsIsNotRefused(t *testing.T) {
+	skipUnderRaceDetector(t)
+	for seed := *firstSeed; seed < *firstSeed+8; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			checkFastFill(t, seed)
+		})
+	}
+}
+
+func checkFastFill(t *testing.T, seed uint64) {
+	t.Helper()
+	s := newSetup(workload.StaleReports, workload.Frames, 12, 62_500)
+	s.capBytes, s.Seed = 12_700_000, seed
+	c := startTestCluster(t, s)
+	c.preloadLocks()
+	var fills []float64
+	for _, n := range c.nodes {
+		statistics := n.engine.GetStatistics()
+		fills = append(fills, float64(statistics.UsedBytes)/float64(statistics.AdmissionBytes))
+	}
+	if slices.Sort(fills); c.countRefusals() > 0 || fills[len(fills)/2] < 0.95 {
+		t.Errorf("%d refusals at %.2f of the admission watermarks, expected none at a median over 0.95", c.countRefusals(), fills)
+	}
+}
+
+// Affinity pulls the hot shots toward the busiest nodes, which memory makes shed.
+func TestAffinityAndMemoryDoNotUndoEachOther(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	s := newSetup(workload.StaleReports, workload.Frames, 8, 62_500)
+	s.capBytes, s.Rate = 15_500_000, s.Rate/2
+	c := startLoadedCluster(t, s)
+	c.runFor(90 * time.Second)
+	var memoryCount uint64
+	for _, n := range c.nodes {
+		memoryCount += n.engine.GetStatistics().Migrations["memory"]
+	}
+	if highest, last := c.getMigrationRates(); memoryCount == 0 || last > highest/2 {
+		t.Errorf("the migrations a second went from %.0f to %.0f, with %d for memory", highest, last, memoryCount)
+	}
+	c.requireMigrationBound(t)
+}
+
+// The formula is that of docs/remastering.md.
+func TestSizingFormulaMatchesTheCount(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	for _, names := range []workload.Shape{workload.Frames, workload.Opaque, workload.Flat} {
+		c := startTestCluster(t, newSetup(workload.Studio, names, 8, 30_000))
+		c.preloadLocks()
+		var usedBytes, lockCount, groupCount, userCount, leafCount int64
+		for _, n := range c.nodes {
+			statistics := n.engine.GetStatistics()
+			usedBytes, lockCount = usedBytes+statistics.UsedBytes-statistics.BufferBytes, lockCount+statistics.HeldLocks
+			groupCount += statistics.MasteredGroups
+			for _, files := range n.generator.Held {
+				leafCount += int64(files.Count)
+				userCount += int64(len(c.listGroupNames(files)))
+			}
+		}
+		fileCount := c.ResourceCount / resource.KindCount
+		expected := 64*lockCount + 32*fileCount + 512*groupCount + 288*userCount
+		if names == workload.Opaque {
+			const leafBytes = 4 * 32 // for about 70 characters
+			expected += leafBytes * (leafCount + fileCount)
+		}
+		if ratio := float64(usedBytes) / float64(expected); ratio < 0.85 || ratio > 1.02 {
+			t.Errorf("%s names take %d bytes, and the formula gives %d", names, usedBytes, expected)
+		}
+	}
+}
+
+func skipUnderRaceDetector(t *testing.T) {
+	t.Helper()
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector would take minutes over one goroutine")
+	}
+}

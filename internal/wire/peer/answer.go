@@ -1,0 +1,157 @@
+package peer
+
+import "github.com/lofthouse-pictures/loftlock/internal/resource"
+
+// This file holds the messages from a master to a requester.
+
+// Outcome is what became of the first item of an Acquisition that was not granted at once.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OutcomeGranted Outcome = iota // there is no such item
+	OutcomeQueued
+	OutcomeWouldBlock
+	OutcomeDeadlock
+	OutcomeRefused
+	OutcomeRedirected // the file belongs to a child of the fragment
+	outcomeCount
+)
+
+// Limit names the limit for which a request is refused.
+type Limit uint8
+
+// The limits.
+const (
+	LimitNone      Limit = iota
+	LimitRequester       // the records of a node's own clients
+	LimitAdmission       // all lock memory of a node
+	LimitResource        // the locks of one resource
+	LimitDirectory       // the entries of a directory shard
+	LimitCluster         // no node has memory for the group
+	limitCount
+)
+
+// Answer answers an Acquisition, which it names by its first lock.
+type Answer struct {
+	LockAddress
+	// GrantedCount items are granted, each with Sequence.
+	GrantedCount uint8
+	Sequence     uint64
+	Outcome      Outcome
+	// Limit and RetryMilliseconds belong to OutcomeRefused.
+	Limit                Limit
+	RetryMilliseconds    uint16
+	NeedsAcknowledgement bool
+	// NeedsBackpressure says that the master is close to refusing locks and is shedding groups.
+	NeedsBackpressure bool
+}
+
+func (m Answer) Code(c *Coder) Answer {
+	c.begin(TypeAnswer)
+	m.code(c)
+	code8(c, &m.GrantedCount)
+	code64(c, &m.Sequence)
+	codeFlags(c, &m.NeedsAcknowledgement, &m.NeedsBackpressure)
+	codeEnum(c, &m.Outcome, outcomeCount)
+	if m.Outcome == OutcomeRefused {
+		codeEnum(c, &m.Limit, limitCount)
+		code16(c, &m.RetryMilliseconds)
+	}
+	return m
+}
+
+// Granted grants a lock that has waited.
+type Granted struct {
+	LockAddress
+	Sequence             uint64
+	NeedsAcknowledgement bool
+}
+
+func (m Granted) Code(c *Coder) Granted {
+	c.begin(TypeGranted)
+	m.code(c)
+	code64(c, &m.Sequence)
+	codeFlags(c, &m.NeedsAcknowledgement)
+	return m
+}
+
+// Ticket discloses a waiter's position. Acknowledge answers it.
+type Ticket struct {
+	LockAddress
+	Ticket uint64
+}
+
+func (m Ticket) Code(c *Coder) Ticket {
+	c.begin(TypeTicket)
+	m.code(c)
+	code64(c, &m.Ticket)
+	return m
+}
+
+// Blocking says that the lock blocks a waiter for Mode or, with IsTry, has failed a try-lock.
+type Blocking struct {
+	LockAddress
+	Mode  resource.Mode
+	IsTry bool
+}
+
+func (m Blocking) Code(c *Coder) Blocking {
+	c.begin(TypeBlocking)
+	m.code(c)
+	codeMode(c, &m.Mode)
+	codeFlags(c, &m.IsTry)
+	return m
+}
+
+// Value carries the value block, or nil if it is invalid, for the grant that follows.
+type Value struct {
+	LockAddress
+	Value *resource.Value
+}
+
+func (m Value) Code(c *Coder) Value {
+	c.begin(TypeValue)
+	m.code(c)
+	codeValue(c, &m.Value)
+	return m
+}
+
+// MaxSealLength is the largest filter of a sealed fragment in bytes.
+const MaxSealLength = 4096
+
+// Seal carries a fragment's filter, for the grant of the seal lock that follows.
+type Seal struct {
+	LockAddress
+	Filter resource.Filter
+}
+
+func (m Seal) Code(c *Coder) Seal {
+	c.begin(TypeSeal)
+	m.code(c)
+	codeFilter(c, &m.Filter)
+	return m
+}
+
+func codeFilter(c *Coder, filter *resource.Filter) {
+	codeBytes(c, (*[]byte)(filter))
+	c.require(len(*filter) > 0 && len(*filter) <= MaxSealLength)
+}
+
+// Updated confirms an Update.
+type Updated struct{ LockAddress }
+
+func (m Updated) Code(c *Coder) Updated {
+	c.begin(TypeUpdated)
+	m.code(c)
+	return m
+}
+
+// Released confirms a Release.
+type Released struct{ LockAddress }
+
+func (m Released) Code(c *Coder) Released {
+	c.begin(TypeReleased)
+	m.code(c)
+	return m
+}

@@ -1,0 +1,229 @@
+// Package peer encodes the messages between lock engines. Each message is a type
+// of its own, whose Code method lists its fields once for both directions.
+// docs/architecture.md shows their sequences.
+//
+// A message is its type (1 byte), the length of its body (2 bytes) and the body.
+// Integers are little-endian. Decoding aliases the input and never allocates.
+package peer
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const headerLength = 3
+
+// Message is the constraint of all message types.
+type Message[M any] interface {
+	// Code passes each field to c, and returns the message with the fields that c has decoded.
+	Code(c *Coder) M
+}
+
+// Coder encodes or decodes one message at a time. The zero value encodes.
+type Coder struct {
+	// data is the output so far, or the body of which offset bytes have been read.
+	data       []byte
+	offset     int
+	isDecoding bool
+	isInvalid  bool
+}
+
+// Encode returns the encoding of message, which the next use of c overwrites.
+func Encode[M Message[M]](c *Coder, message M) []byte {
+	message.Code(c)
+	binary.LittleEndian.PutUint16(c.data[1:], uint16(len(c.data)-headerLength))
+	return c.data
+}
+
+// Decode returns the message with the given body.
+func Decode[M Message[M]](c *Coder, body []byte) (message M, isValid bool) {
+	*c = Coder{data: body, isDecoding: true}
+	message = message.Code(c)
+	return message, !c.isInvalid && c.offset == len(body)
+}
+
+// Encoded is one message whose body is not yet decoded.
+type Encoded struct {
+	Type Type
+	Body []byte
+}
+
+// Split returns the first message of data and the bytes after it.
+func Split(data []byte) (message Encoded, rest []byte, err error) {
+	if len(data) >= headerLength && Type(data[0]) < TypeCount {
+		if end := headerLength + int(binary.LittleEndian.Uint16(data[1:])); end <= len(data) {
+			return Encoded{Type(data[0]), data[headerLength:end]}, data[end:], nil
+		}
+	}
+	return Encoded{}, nil, fmt.Errorf("%w: %d bytes do not start with a peer message", wire.ErrMalformed, len(data))
+}
+
+// Peek returns the first fields of a message without checking it, as a hint for prefetching. Each message about a
+// group starts with the hash, each about a lock with its LockAddress, and an Acquire continues with the file.
+func (e *Encoded) Peek() (hash, lockID uint32, file uint16) {
+	const lockIDOffset, fileOffset, length = 12, 16, 18
+	body := e.Body
+	if len(body) < length {
+		var padded [length]byte
+		copy(padded[:], body)
+		body = padded[:]
+	}
+	order := binary.LittleEndian
+	return order.Uint32(body), order.Uint32(body[lockIDOffset:]), order.Uint16(body[fileOffset:])
+}
+
+// Router passes each message to the handler of its type.
+type Router struct {
+	decoder  Coder
+	handlers [TypeCount]func(sender view.MemberID, body []byte) bool
+}
+
+// Handle registers the handler of M.
+func Handle[M Message[M]](r *Router, handle func(sender view.MemberID, message M)) {
+	var empty M
+	r.handlers[Encode(new(Coder), empty)[0]] = func(sender view.MemberID, body []byte) bool {
+		message, isValid := Decode[M](&r.decoder, body)
+		if isValid {
+			handle(sender, message)
+		}
+		return isValid
+	}
+}
+
+// Route decodes message and calls its handler.
+func (r *Router) Route(sender view.MemberID, message Encoded) error {
+	if handle := r.handlers[message.Type]; handle == nil || !handle(sender, message.Body) {
+		return fmt.Errorf("%w: peer message of type %d is unknown or does not match its body of %d bytes",
+			wire.ErrMalformed, message.Type, len(message.Body))
+	}
+	return nil
+}
+
+func (c *Coder) begin(messageType Type) {
+	if !c.isDecoding {
+		c.data = append(c.data[:0], byte(messageType), 0, 0)
+	}
+}
+
+// require makes a decoded message invalid unless condition holds.
+func (c *Coder) require(condition bool) { c.isInvalid = c.isInvalid || !condition }
+
+// zeros stands in for the fixed-size fields that a truncated body lacks, and is the content of padding.
+var zeros [MaxSealLength]byte
+
+// readBytes returns the next length bytes. If the body is shorter, it returns at most len(zeros) zeros.
+func (c *Coder) readBytes(length int) []byte {
+	start := c.offset
+	if start+length > len(c.data) {
+		c.isInvalid = true
+		return zeros[:min(length, len(zeros))]
+	}
+	c.offset += length
+	return c.data[start:c.offset:c.offset]
+}
+
+func code8[T ~uint8](c *Coder, field *T) {
+	if c.isDecoding {
+		*field = T(c.readBytes(1)[0])
+	} else {
+		c.data = append(c.data, byte(*field))
+	}
+}
+
+func code16[T ~uint16](c *Coder, field *T) {
+	if c.isDecoding {
+		*field = T(binary.LittleEndian.Uint16(c.readBytes(2)))
+	} else {
+		c.data = binary.LittleEndian.AppendUint16(c.data, uint16(*field))
+	}
+}
+
+func code32[T ~uint32](c *Coder, field *T) {
+	if c.isDecoding {
+		*field = T(binary.LittleEndian.Uint32(c.readBytes(4)))
+	} else {
+		c.data = binary.LittleEndian.AppendUint32(c.data, uint32(*field))
+	}
+}
+
+func code64[T ~uint64 | ~int64](c *Coder, field *T) {
+	if c.isDecoding {
+		*field = T(binary.LittleEndian.Uint64(c.readBytes(8)))
+	} else {
+		c.data = binary.LittleEndian.AppendUint64(c.data, uint64(*field))
+	}
+}
+
+// codeEnum codes a field whose valid values are below count.
+func codeEnum[T ~uint8](c *Coder, field *T, count T) {
+	code8(c, field)
+	c.require(*field < count)
+}
+
+func codeMode(c *Coder, mode *resource.Mode) { codeEnum(c, mode, resource.EX+1) }
+
+// codeFlags codes up to eight fields as one byte.
+func codeFlags(c *Coder, fields ...*bool) {
+	var bits uint8
+	for index, field := range fields {
+		if *field {
+			bits |= 1 << index
+		}
+	}
+	code8(c, &bits)
+	for index, field := range fields {
+		*field = bits>>index&1 != 0
+	}
+}
+
+func codeContent(c *Coder, field *[]byte, length int) {
+	if c.isDecoding {
+		*field = c.readBytes(length)
+	} else {
+		c.data = append(c.data, *field...)
+	}
+}
+
+func codeBytes(c *Coder, field *[]byte) {
+	length := uint16(len(*field))
+	code16(c, &length)
+	codeContent(c, field, int(length))
+}
+
+func codeKey(c *Coder, key *[]byte) {
+	codeBytes(c, key)
+	c.require(resource.IsGroupKey(*key))
+}
+
+func codeFile(c *Coder, file *resource.File) {
+	code16(c, &file.Index)
+	length := uint8(len(file.Leaf))
+	code8(c, &length)
+	if length != 0 {
+		codeContent(c, &file.Leaf, int(length))
+	}
+	c.require(file.Index < resource.FileIndexLimit)
+}
+
+func codeValue(c *Coder, value **resource.Value) {
+	isPresent := *value != nil
+	codeFlags(c, &isPresent)
+	switch {
+	case !isPresent:
+	case c.isDecoding:
+		*value = (*resource.Value)(c.readBytes(resource.ValueSize))
+	default:
+		c.data = append(c.data, (*value)[:]...)
+	}
+}
+
+// codePadding makes a request as long as its answer. The credit that bounds a
+// link's requests then bounds the answers too, which cannot wait for credit.
+func codePadding(c *Coder, length int) {
+	padding := zeros[:length]
+	codeContent(c, &padding, length)
+}

@@ -1,0 +1,181 @@
+package peer
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+// Action is what a Query asks of a group's master.
+type Action uint8
+
+// The actions.
+const (
+	ActionDump Action = iota
+	ActionMove
+	ActionPin
+	ActionUnpin
+	actionCount
+)
+
+// QueryID identifies one attempt of a query.
+type QueryID struct {
+	Origin view.MemberID
+	Token  uint32
+}
+
+// Query carries an operator's request to the directory. QueryEnd answers it.
+type Query struct {
+	QueryID
+	Hash   uint32
+	Key    []byte
+	Action Action
+	// File and Kind name the resource.
+	File resource.File
+	Kind resource.Kind
+	// Target is the next master, or zero.
+	Target view.MemberID
+}
+
+func (m Query) Code(c *Coder) Query {
+	c.begin(TypeQuery)
+	codeQuery(c, &m)
+	return m
+}
+
+func codeQuery(c *Coder, m *Query) {
+	code32(c, &m.Hash)
+	code16(c, &m.Origin)
+	code32(c, &m.Token)
+	codeKey(c, &m.Key)
+	codeEnum(c, &m.Action, actionCount)
+	codeFile(c, &m.File)
+	codeEnum(c, &m.Kind, resource.KindCount)
+	code16(c, &m.Target)
+}
+
+// QueryMaster passes a Query from the directory to the master of Generation.
+type QueryMaster struct {
+	Query
+	Generation uint64
+}
+
+func (m QueryMaster) Code(c *Coder) QueryMaster {
+	c.begin(TypeQueryMaster)
+	codeQuery(c, &m.Query)
+	code64(c, &m.Generation)
+	return m
+}
+
+// QueryEntry is one holder or waiter of a dump.
+type QueryEntry struct {
+	Token  uint32
+	Owner  view.MemberID
+	LockID uint32
+	Mode   resource.Mode
+	// RequestedMode is NoMode unless the lock waits. Ticket is zero until its node has acknowledged it.
+	RequestedMode resource.Mode
+	Ticket        uint64
+}
+
+func (m QueryEntry) Code(c *Coder) QueryEntry {
+	c.begin(TypeQueryEntry)
+	code32(c, &m.Token)
+	code16(c, &m.Owner)
+	code32(c, &m.LockID)
+	codeMode(c, &m.Mode)
+	code8(c, &m.RequestedMode)
+	code64(c, &m.Ticket)
+	return m
+}
+
+// QueryResult ends one attempt of a query.
+type QueryResult uint8
+
+// The results of a query.
+const (
+	QueryDone QueryResult = iota
+	QueryRetry
+	QueryNoMaster
+	QueryDeclined
+	QueryRedirected // the file belongs to a child of the fragment
+	queryResultCount
+)
+
+// QueryEnd answers a Query.
+type QueryEnd struct {
+	Token    uint32
+	Result   QueryResult
+	IsPinned bool
+	// OmittedCount is the number of locks that a dump leaves out.
+	OmittedCount uint32
+}
+
+func (m QueryEnd) Code(c *Coder) QueryEnd {
+	c.begin(TypeQueryEnd)
+	code32(c, &m.Token)
+	codeEnum(c, &m.Result, queryResultCount)
+	codeFlags(c, &m.IsPinned)
+	code32(c, &m.OmittedCount)
+	return m
+}
+
+// MaxCommandLength bounds Description.Command.
+const MaxCommandLength = 256
+
+// Describe asks a lock's node about the entry at EntryIndex of a dump. Description answers it.
+type Describe struct {
+	Hash, Token, EntryIndex, LockID uint32
+	FileIndex                       uint16
+	Kind                            resource.Kind
+}
+
+func (m Describe) Code(c *Coder) Describe {
+	c.begin(TypeDescribe)
+	code32(c, &m.Hash)
+	code32(c, &m.Token)
+	code32(c, &m.EntryIndex)
+	code32(c, &m.LockID)
+	code16(c, &m.FileIndex)
+	code8(c, &m.Kind)
+	codePadding(c, MaxCommandLength)
+	return m
+}
+
+// LockState is what a lock's node says of it.
+type LockState uint8
+
+// The states of a described lock.
+const (
+	LockUndescribed LockState = iota
+	LockGone
+	LockWaiting
+	LockGranted
+	lockStateCount
+)
+
+// LockDetails holds what only a lock's own node knows.
+type LockDetails struct {
+	State      LockState
+	PID        uint32
+	Command    []byte
+	Sequence   uint64
+	AgeSeconds uint32
+}
+
+// Description answers a Describe.
+type Description struct {
+	Token, EntryIndex uint32
+	LockDetails
+}
+
+func (m Description) Code(c *Coder) Description {
+	c.begin(TypeDescription)
+	code32(c, &m.Token)
+	code32(c, &m.EntryIndex)
+	codeEnum(c, &m.State, lockStateCount)
+	code32(c, &m.PID)
+	codeBytes(c, &m.Command)
+	code64(c, &m.Sequence)
+	code32(c, &m.AgeSeconds)
+	return m
+}

@@ -1,0 +1,180 @@
+package peer
+
+import (
+	"encoding/binary"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// MemberList is an encoded list of members.
+type MemberList []byte
+
+// Append returns the list with id added.
+func (l MemberList) Append(id view.MemberID) MemberList {
+	return binary.LittleEndian.AppendUint16(l, uint16(id))
+}
+
+// Len returns the number of members.
+func (l MemberList) Len() int { return len(l) / 2 }
+
+// Get returns the member at index.
+func (l MemberList) Get(index int) view.MemberID {
+	return view.MemberID(binary.LittleEndian.Uint16(l[2*index:]))
+}
+
+// Assign asks a node to rebuild an orphaned group from the records of Users. AssignResult answers it.
+type Assign struct {
+	Reference
+	Key   []byte
+	Users MemberList
+	// PreviousGeneration, unless it is zero, is the generation that most of the users follow.
+	PreviousGeneration uint64
+	// CellCount is the size to reserve, or zero if the group has not been measured.
+	CellCount uint32
+	// IsForced lets the node decline only for lack of memory.
+	IsForced bool
+}
+
+func (m Assign) Code(c *Coder) Assign {
+	c.begin(TypeAssign)
+	m.code(c)
+	codeKey(c, &m.Key)
+	codeBytes(c, (*[]byte)(&m.Users))
+	code64(c, &m.PreviousGeneration)
+	code32(c, &m.CellCount)
+	codeFlags(c, &m.IsForced)
+	return m
+}
+
+// AssignOutcome is what became of an assignment.
+type AssignOutcome uint8
+
+// The outcomes of an assignment.
+const (
+	AssignRebuilt  AssignOutcome = iota
+	AssignMeasured               // the group did not fit, and its size is now known
+	AssignUnbalanced
+	AssignNoMemory
+	assignOutcomeCount
+)
+
+// AssignResult answers an Assign.
+type AssignResult struct {
+	Reference
+	Outcome AssignOutcome
+	// CellCount is the size that AssignMeasured reports.
+	CellCount uint32
+}
+
+func (m AssignResult) Code(c *Coder) AssignResult {
+	c.begin(TypeAssignResult)
+	m.code(c)
+	codeEnum(c, &m.Outcome, assignOutcomeCount)
+	code32(c, &m.CellCount)
+	return m
+}
+
+// Collect asks a user of a group to ignore all earlier generations, and to send its locks as Entries and a CollectEnd.
+type Collect struct {
+	Reference
+	// PreviousGeneration names the group, or is zero if Key does.
+	PreviousGeneration uint64
+	Key                []byte
+	// IsSizeOnly asks for no entries.
+	IsSizeOnly bool
+}
+
+func (m Collect) Code(c *Coder) Collect {
+	c.begin(TypeCollect)
+	m.code(c)
+	codeFlags(c, &m.IsSizeOnly)
+	code64(c, &m.PreviousGeneration)
+	if m.PreviousGeneration == 0 {
+		codeKey(c, &m.Key)
+	}
+	return m
+}
+
+// KeyRequest asks for a Collect with the key, because the sender does not follow the previous generation.
+type KeyRequest struct{ Reference }
+
+func (m KeyRequest) Code(c *Coder) KeyRequest {
+	c.begin(TypeKeyRequest)
+	m.code(c)
+	return m
+}
+
+// CollectEnd carries a user's last entries.
+type CollectEnd struct {
+	Reference
+	Payload []byte
+	// CellCount bounds the cells that all of the user's locks take at a master.
+	CellCount uint32
+}
+
+func (m CollectEnd) Code(c *Coder) CollectEnd {
+	c.begin(TypeCollectEnd)
+	m.code(c)
+	codeBytes(c, &m.Payload)
+	code32(c, &m.CellCount)
+	return m
+}
+
+// Rebuilt tells a user that the generation of a Collect is now served.
+type Rebuilt struct{ Reference }
+
+func (m Rebuilt) Code(c *Coder) Rebuilt {
+	c.begin(TypeRebuilt)
+	m.code(c)
+	return m
+}
+
+// BarrierStep is one step of the rounds that rebuild directory shards in Epoch.
+type BarrierStep struct {
+	Epoch, Step uint32
+	// Shards is a bitmap of the incomplete shards, without its trailing zeros.
+	Shards []byte
+}
+
+func (s *BarrierStep) code(c *Coder) {
+	code32(c, &s.Epoch)
+	code32(c, &s.Step)
+	codeBytes(c, &s.Shards)
+}
+
+// Arrived tells a parent that the sender's subtree has finished the step.
+type Arrived struct{ BarrierStep }
+
+func (m Arrived) Code(c *Coder) Arrived {
+	c.begin(TypeArrived)
+	m.code(c)
+	return m
+}
+
+// Reached tells a child that all members have finished the step. Sent to the root, it starts another round.
+type Reached struct{ BarrierStep }
+
+func (m Reached) Code(c *Coder) Reached {
+	c.begin(TypeReached)
+	m.code(c)
+	return m
+}
+
+// Report tells a shard's new directory what the sender has of one group.
+type Report struct {
+	Hash, Epoch uint32
+	Key         []byte
+	// MasterGeneration is the generation that the sender masters, or zero.
+	MasterGeneration uint64
+	IsUser           bool
+}
+
+func (m Report) Code(c *Coder) Report {
+	c.begin(TypeReport)
+	code32(c, &m.Hash)
+	code32(c, &m.Epoch)
+	codeKey(c, &m.Key)
+	code64(c, &m.MasterGeneration)
+	codeFlags(c, &m.IsUser)
+	return m
+}

@@ -1,0 +1,124 @@
+package peer
+
+import "encoding/binary"
+
+// Type is the first byte of a message.
+type Type uint8
+
+// The message types. Each is named after its Go type.
+const (
+	TypeAcquire Type = iota + 1
+	TypeUpdate
+	TypeRelease
+	TypeAcknowledge
+	TypeAnswer
+	TypeGranted
+	TypeTicket
+	TypeBlocking
+	TypeValue
+	TypeSeal
+	TypeUpdated
+	TypeReleased
+
+	TypeLookup
+	TypeForward
+	TypeCreate
+	TypeDecline
+	TypeBounce
+	TypeLocated
+	TypeRetry
+	TypeUnmastered
+	TypeNotMaster
+	TypeRemove
+	TypeForget
+
+	TypeOffer
+	TypeAccept
+	TypeReject
+	TypeEntries
+	TypeSealCopy
+	TypeTransferEnd
+	TypeCommit
+	TypeCommitResult
+	TypeMigrationEnd
+	TypeAbort
+	TypeMastered
+
+	TypeAssign
+	TypeAssignResult
+	TypeCollect
+	TypeKeyRequest
+	TypeCollectEnd
+	TypeRebuilt
+	TypeArrived
+	TypeReached
+	TypeReport
+
+	TypeQuery
+	TypeQueryMaster
+	TypeQueryEntry
+	TypeQueryEnd
+	TypeDescribe
+	TypeDescription
+
+	TypeProbeWaiter
+	TypeProbeHolder
+
+	TypeLoad
+	TypeRebalanceRequest
+	TypeFlush
+
+	TypeCount
+)
+
+// Reference names one mastership of one group. Groups with equal hashes have the
+// same directory, which never repeats a generation, so a Reference is exact.
+type Reference struct {
+	Hash       uint32
+	Generation uint64
+}
+
+func (r *Reference) code(c *Coder) {
+	code32(c, &r.Hash)
+	code64(c, &r.Generation)
+}
+
+// LockAddress names a lock between its node and the master of its group.
+type LockAddress struct {
+	Reference
+	LockID uint32
+}
+
+// code has one branch for all fields, because most messages are little more than an address.
+func (a *LockAddress) code(c *Coder) {
+	order := binary.LittleEndian
+	if c.isDecoding {
+		field := c.readBytes(16)
+		a.Hash, a.Generation, a.LockID = order.Uint32(field), order.Uint64(field[4:]), order.Uint32(field[12:])
+	} else {
+		c.data = order.AppendUint32(order.AppendUint64(order.AppendUint32(c.data, a.Hash), a.Generation), a.LockID)
+	}
+}
+
+// Load reports the sender's load. It travels with other traffic.
+type Load struct {
+	UsedKiB, MasteredKiB uint32
+	// MasterRate is the number of operations that the sender serves in a second.
+	MasterRate uint32
+}
+
+func (m Load) Code(c *Coder) Load {
+	c.begin(TypeLoad)
+	code32(c, &m.UsedKiB)
+	code32(c, &m.MasteredKiB)
+	code32(c, &m.MasterRate)
+	return m
+}
+
+// Flush asks the receiver to acknowledge the link's input without delay.
+type Flush struct{}
+
+func (m Flush) Code(c *Coder) Flush {
+	c.begin(TypeFlush)
+	return m
+}
