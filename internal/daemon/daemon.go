@@ -222,7 +222,7 @@ func (d *Daemon) openResources() (err error) {
 	}
 	d.transport.Serve(map[transport.Channel]transport.Handler{
 		transport.ChannelLock:       d.mesh.HandleConnection,
-		transport.ChannelMembership: d.serveMembership,
+		transport.ChannelMembership: d.runner.HandleConnection,
 		transport.ChannelAdmin:      d.serveAdminQueries,
 	})
 	serveMetrics()

@@ -1,10 +1,8 @@
 package daemon
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
-	"github.com/lofthouse-pictures/loftlock/internal/transport"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -37,7 +34,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			ListStoppedIncarnations: d.registry.ListStoppedIncarnations,
 		},
 		DataDirectory:  d.config.DataDirectory,
-		Dial:           d.dialMembership,
+		Transport:      d.transport,
 		OnView:         func(next *view.View) { d.post(func() { d.applyView(next) }) },
 		OnLease:        d.postLease,
 		OnClusterLoad:  func(load view.ClusterLoad) { d.post(func() { d.applyClusterLoad(load) }) },
@@ -51,16 +48,6 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 	d.addCleanup(func() { d.logCloseError(d.runner.Close()) })
 	return nil
 }
-
-func (d *Daemon) dialMembership(ctx context.Context, _ uint32, address string) (net.Conn, error) {
-	conn, err := d.transport.Dial(ctx, address, transport.ChannelMembership)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (d *Daemon) serveMembership(_ context.Context, conn *transport.Conn) { d.runner.ServeConn(conn) }
 
 // getLoadReport never waits for the loop: while that is busy, it returns the
 // report from the last lease renewal.

@@ -1,15 +1,7 @@
 package membership
 
 import (
-	"context"
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
-	"math/big"
-	"net"
 	"os"
 	"os/exec"
 	"syscall"
@@ -29,14 +21,13 @@ const (
 // BenchmarkCoordinator reports the CPU use of a coordinator whose idle members
 // run in a child process and connect over TLS. One iteration lasts a second.
 func BenchmarkCoordinator(b *testing.B) {
-	tlsConfig := newBenchmarkTLSConfig(b)
 	if address := os.Getenv(coordinatorVariable); address != "" {
 		for node := uint32(2); node <= benchmarkNodeCount; node++ {
-			startBenchmarkNode(b, tlsConfig, node, address)
+			startBenchmarkNode(b, node, address)
 		}
 		select {}
 	}
-	coordinator := startBenchmarkNode(b, tlsConfig, 1, "")
+	coordinator := startBenchmarkNode(b, 1, "")
 	members := exec.CommandContext(b.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkCoordinator$")
 	members.Env, members.Stderr = append(os.Environ(), coordinatorVariable+"="+coordinator.config.Address), os.Stderr
 	members.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -66,28 +57,10 @@ func readCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func newBenchmarkTLSConfig(b *testing.B) *tls.Config {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{ // Both processes create the same certificate.
-		SerialNumber: big.NewInt(1), DNSNames: []string{"node"}, NotAfter: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC),
-	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	requireNoError(b, err)
-	certificate, err := x509.ParseCertificate(encoded)
-	requireNoError(b, err)
-	roots := x509.NewCertPool()
-	roots.AddCert(certificate)
-	return &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
-		RootCAs:      roots, ServerName: "node", MinVersion: tls.VersionTLS13,
-	}
-}
-
 // startBenchmarkNode bootstraps a cluster of five voters if seed is empty.
-func startBenchmarkNode(b *testing.B, tlsConfig *tls.Config, node uint32, seed string) *Runner {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
-	requireNoError(b, err)
-	address, storage := listener.Addr().String(), &memoryStorage{}
+func startBenchmarkNode(b *testing.B, node uint32, seed string) *Runner {
+	port := listenForTest(b, "127.0.0.1:0", testKey)
+	address, storage := port.Addr().String(), &memoryStorage{}
 	var seeds []string
 	if seed == "" {
 		initial, err := NewInitialState(BootstrapConfig{ClusterID: testClusterID, Node: node, Voters: []Peer{{node, address}}, VoterCount: 5})
@@ -96,7 +69,7 @@ func startBenchmarkNode(b *testing.B, tlsConfig *tls.Config, node uint32, seed s
 	} else {
 		seeds = []string{seed}
 	}
-	runner, err := Start(RunnerConfig{
+	runner := startRunner(b, RunnerConfig{
 		Config: Config{
 			ClusterID: testClusterID, Node: node, Name: fmt.Sprint("render-", node), Incarnation: 1<<63 + uint64(node),
 			Address: address, CapBytes: 1_500_000_000, Seeds: seeds, Fence: fence.Config{Method: fence.MethodLease},
@@ -104,13 +77,9 @@ func startBenchmarkNode(b *testing.B, tlsConfig *tls.Config, node uint32, seed s
 				return view.LoadReport{UsedBytes: 9e8, PeakBytes: 1e9, MasteredBytes: 5e8, MasteredResources: 6e5, HeldLocks: 12e5, ClientRate: 2600}
 			},
 		},
-		Storage: storage,
-		Dial: func(ctx context.Context, _ uint32, address string) (net.Conn, error) {
-			return (&tls.Dialer{Config: tlsConfig}).DialContext(ctx, "tcp", address)
-		},
+		Storage:   storage,
+		Transport: port,
 	})
-	requireNoError(b, err)
-	go serveListener(listener, runner)
-	b.Cleanup(func() { requireNoError(b, errors.Join(listener.Close(), runner.Close())) })
+	b.Cleanup(func() { requireNoError(b, runner.Close()) })
 	return runner
 }

@@ -45,7 +45,7 @@ func (c *congestion) carryMessage(from, to *simHost, message *Message, deliver f
 	}
 	cost := messageCost
 	if u := message.Update; u != nil && (u.State != nil || len(u.Changes) > 0) {
-		cost += byteCost * time.Duration(len(appendFrame(nil, message)))
+		cost += byteCost * time.Duration(len(message.AppendTo(nil)))
 	}
 	c.schedule(max(0, c.openTimes[key]-c.now), func() {
 		c.addWork(from, cost, func() { c.addWork(to, cost, deliver) })

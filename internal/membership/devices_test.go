@@ -92,7 +92,7 @@ func (s *simulator) sendMessage(p *simProcess, message *Message) {
 	}
 	if s.drawChance(0.02) { // The wire format must preserve everything.
 		var err error
-		message, err = decodeMessage(appendMessage(nil, message))
+		message, err = DecodeMessage(message.AppendTo(nil))
 		s.requireSuccess(err)
 	}
 	arrive := func() {

@@ -1,10 +1,25 @@
 package membership
 
+// Drain asks for a view in which this member is draining.
+func (m *Machine) Drain() {
+	m.member.isDraining = true
+	m.member.sendNow()
+}
+
 // CancelDrain undoes Drain. It has no effect after Leave.
 func (m *Machine) CancelDrain() {
 	m.member.isDraining = m.member.isLeaving
 	m.member.sendNow()
 }
 
-// CancelDrain asks for a view in which this member is not draining. It has no effect after Leave.
-func (r *Runner) CancelDrain() { r.step((*Machine).CancelDrain) }
+// Leave ends the lease and asks for removal without a fence. The node must hold no lock.
+func (m *Machine) Leave() {
+	m.member.isLeaving = true
+	m.member.setLease(0)
+	m.Drain()
+}
+
+// CanFinishLeaving reports whether a coordinator still answers this member, or draining members still need its vote.
+func (m *Machine) CanFinishLeaving() bool {
+	return m.shutdown.isLingering || m.HasJoined() && m.member.hasCoordinator()
+}

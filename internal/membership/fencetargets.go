@@ -4,13 +4,11 @@ import "github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 
 // ListFenceMembers returns the live members if this node is the coordinator, which would
 // run their fence agents, and whether a dead member is still to be fenced.
-func (r *Runner) ListFenceMembers() (members []fence.Member, isFencePending bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.machine.coordinator == nil {
+func (m *Machine) ListFenceMembers() (members []fence.Member, isFencePending bool) {
+	if m.coordinator == nil {
 		return nil, false
 	}
-	for _, member := range r.machine.coordinator.getState().Members {
+	for _, member := range m.coordinator.getState().Members {
 		if member.Stage != stageAlive {
 			isFencePending = true
 		} else if len(member.Fence.Devices) > 0 {

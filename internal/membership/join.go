@@ -178,7 +178,7 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 	d.minEpoch = max(d.minEpoch, join.Join.SavedEpoch+1)
 	c.hasSurvivor, c.admissionVersion, c.admissionTime = true, d.Version, c.now
 	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember +
-		scaleBoundedInterval(c.timing.renewal, c.estimateClusterSize())
+		ScaleBoundedInterval(c.timing.renewal, c.estimateClusterSize())
 
 	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().findMember(d.LastMemberID) != nil; {
 		d.LastMemberID++

@@ -52,17 +52,13 @@ type member struct {
 	lastRequestID uint64
 }
 
-// Drain asks for a view in which this member is draining.
-func (m *Machine) Drain() {
-	m.member.isDraining = true
-	m.member.sendNow()
-}
+// HasJoined reports whether this incarnation has been admitted.
+func (m *Machine) HasJoined() bool { return m.member.id != 0 }
 
-// Leave ends the lease and asks for removal without a fence. The node must hold no lock.
-func (m *Machine) Leave() {
-	m.member.isLeaving = true
-	m.member.setLease(0)
-	m.Drain()
+// SetCapBytes asks for a view in which this member has the memory cap capBytes.
+func (m *Machine) SetCapBytes(capBytes int64) {
+	m.config.CapBytes = capBytes
+	m.member.sendNow()
 }
 
 // Submit sends request to the coordinator, and repeats it until Output.Responses
@@ -137,7 +133,7 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 	report.Unreachable = report.Unreachable[:min(len(report.Unreachable), maxUnreachableCount)]
 	return &renewal{
 		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
-		Term: m.targetTerm, Version: m.state.Version, Report: report,
+		Term: m.targetTerm, Version: m.state.Version, Report: report, CapBytes: m.config.CapBytes,
 		IsDraining: m.isDraining, IsLeaving: m.isLeaving,
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,

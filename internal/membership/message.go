@@ -54,8 +54,12 @@ func (m *Message) isBetweenVoters() bool {
 	return m.Raft != nil || m.LogQuery != nil || m.LogReport != nil
 }
 
-// replaces reports whether m makes earlier, which has the same receiver, useless.
-func (m *Message) replaces(earlier *Message) bool {
+// IsUrgent reports whether m is between voters. An election must not wait for handshakes or for members' messages.
+func (m *Message) IsUrgent() bool { return m.isBetweenVoters() }
+
+// Replaces reports whether m makes queued, an earlier *Message with the same receiver, useless.
+func (m *Message) Replaces(queued any) bool {
+	earlier, _ := queued.(*Message)
 	isAnnouncement := earlier.Update != nil && earlier.Update.State == nil && len(earlier.Update.Changes) == 0 && earlier.Update.Grant == nil
 	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil || m.Update != nil && isAnnouncement ||
 		m.Probe != nil && earlier.Probe != nil || m.ProbeRequest != nil && earlier.ProbeRequest != nil ||
@@ -134,9 +138,10 @@ type renewal struct {
 	SendTime  time.Duration `json:"send_time"`
 	LeaseLeft time.Duration `json:"lease_left"`
 	// Term is the highest coordinator term that the member has heard of.
-	Term    uint64          `json:"term"`
-	Version uint64          `json:"version"`
-	Report  view.LoadReport `json:"report"`
+	Term     uint64          `json:"term"`
+	Version  uint64          `json:"version"`
+	Report   view.LoadReport `json:"report"`
+	CapBytes int64           `json:"cap_bytes"`
 
 	IsDraining   bool `json:"draining,omitempty"`
 	IsLeaving    bool `json:"leaving,omitempty"`

@@ -26,7 +26,7 @@ func listSampleMessages(f *testing.F) [][]byte {
 			kind += fmt.Sprint(message.Raft.Data[1])
 		}
 		if !isSampled[kind] {
-			isSampled[kind], samples = true, append(samples, appendFrame(nil, message)[frameHeaderLength:])
+			isSampled[kind], samples = true, append(samples, message.AppendTo(nil))
 		}
 	}
 	s.startStoppedHosts()
@@ -48,15 +48,12 @@ func FuzzDecodeMessage(f *testing.F) {
 	initial, err := NewInitialState(bootstrap)
 	requireNoError(f, err)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if body, err := readHelloFrame(bytes.NewReader(data)); err == nil && !bytes.HasPrefix(data[frameHeaderLength:], body) {
-			t.Fatalf("frame body %q is not part of the input", body)
-		}
-		message, err := decodeMessage(data)
+		message, err := DecodeMessage(data)
 		if err != nil {
 			return
 		}
 		encoded := encodeJSON(message)
-		if again, err := decodeMessage(encoded); err != nil || !bytes.Equal(encodeJSON(again), encoded) {
+		if again, err := DecodeMessage(encoded); err != nil || !bytes.Equal(encodeJSON(again), encoded) {
 			t.Fatalf("%s does not survive a round trip: %v", encoded, err)
 		}
 		message.To.Node, message.ToIncarnation = 0, 1
@@ -78,13 +75,13 @@ func TestSharedDeltaSurvivesEncoding(t *testing.T) {
 			return
 		}
 		hasState, hasChanges = hasState || message.Update.State != nil, hasChanges || message.Update.State == nil
-		encoded := appendMessage(nil, message)
-		decoded, err := decodeMessage(encoded)
+		encoded := message.AppendTo(nil)
+		decoded, err := DecodeMessage(encoded)
 		requireNoError(t, err)
 		if text := encodeJSON(decoded); !bytes.Equal(text, encodeJSON(message)) || bytes.Contains(text, []byte(testSecret)) {
 			t.Errorf("decoded update %s differs from the one sent, or has a fence secret", text)
 		}
-		if _, err := decodeMessage(encoded[:len(encoded)-8]); err == nil {
+		if _, err := DecodeMessage(encoded[:len(encoded)-8]); err == nil {
 			t.Error("a truncated delta was accepted")
 		}
 	}

@@ -21,8 +21,8 @@ func scaleInterval(interval time.Duration, clusterSize int) time.Duration {
 	return interval / (referenceClusterSize - smallClusterSize) * time.Duration(max(0, clusterSize-smallClusterSize))
 }
 
-// scaleBoundedInterval is scaleInterval, but does not grow beyond referenceClusterSize.
-func scaleBoundedInterval(interval time.Duration, clusterSize int) time.Duration {
+// ScaleBoundedInterval is scaleInterval, but does not grow beyond referenceClusterSize.
+func ScaleBoundedInterval(interval time.Duration, clusterSize int) time.Duration {
 	return scaleInterval(interval, min(clusterSize, referenceClusterSize))
 }
 
@@ -83,7 +83,7 @@ func (c *coordinator) isAbsorbingAdmission() bool {
 // canResend reports whether state that s has not confirmed may be sent again.
 // Under load it is more likely queued than lost, and a copy would add to the load.
 func (c *coordinator) canResend(s *session) bool {
-	return s.stateSendTime == 0 || c.now-s.stateSendTime >= scaleBoundedInterval(3*c.timing.renewal, len(c.sessions))
+	return s.stateSendTime == 0 || c.now-s.stateSendTime >= ScaleBoundedInterval(3*c.timing.renewal, len(c.sessions))
 }
 
 // canAffordElection reports whether a handover may start. In a large cluster the members

@@ -38,6 +38,7 @@ func (c *coordinator) proposeNextChange() {
 	if mayChangeView {
 		c.planRemovals(d)
 		c.planDrains(d)
+		c.planCaps(d)
 		c.planJoins(d)
 	}
 	c.planShutdown(d)
@@ -94,6 +95,16 @@ func (d *draft) listShardMoves() [][2]uint16 {
 		}
 	}
 	return moves
+}
+
+// planCaps follows the members that have changed their memory caps. It does
+// not wait for a recovery, which may need the memory or must not count on it.
+func (c *coordinator) planCaps(d *draft) {
+	for index := range d.Members {
+		if s := c.sessions[d.Members[index].ID]; s.deathCause == "" && s.renewal != nil && s.renewal.CapBytes > 0 {
+			d.Members[index].CapBytes = s.renewal.CapBytes
+		}
+	}
 }
 
 // planDrains marks draining members, and removes those that ask to leave once

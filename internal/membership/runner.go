@@ -6,19 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/transport"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
 	// statusTimeout is how long GetStatus waits for the coordinator of a small cluster.
 	statusTimeout = time.Second
+	// idleTimeoutFactor failure timeouts pass between two searches for idle connections.
+	idleTimeoutFactor = 3
 	// maxConcurrentJobs bounds the fence programs that run at the same time.
 	maxConcurrentJobs = 64
 )
@@ -34,10 +38,8 @@ type RunnerConfig struct {
 	Storage       Storage
 	// Now is a monotonic clock that counts suspend time. The default is boottime.Now.
 	Now func() time.Duration
-	// Dial returns an authenticated connection that the peer passes to
-	// ServeConn. node is zero if it is unknown. The error of a refused
-	// connection must match syscall.ECONNREFUSED.
-	Dial func(ctx context.Context, node uint32, address string) (net.Conn, error)
+	// Transport must pass the connections of transport.ChannelMembership to HandleConnection.
+	Transport *transport.Transport
 
 	// The callbacks publish the fields of Output. They are called under the
 	// runner's mutex, so they must not block or call the Runner. Each may be nil.
@@ -52,8 +54,9 @@ type RunnerConfig struct {
 // Runner runs a Machine. The goroutine that
 // has an input runs the machine, and nothing that can block holds the mutex.
 type Runner struct {
-	config  RunnerConfig
-	network *network
+	config      RunnerConfig
+	messenger   *transport.Messenger
+	clusterSize atomic.Int64
 	// stopped ends with Close. tasks counts the disk write and the fence jobs.
 	stopped  context.Context
 	stop     context.CancelFunc
@@ -80,8 +83,8 @@ func Start(config RunnerConfig) (*Runner, error) {
 	if config.Now == nil {
 		config.Now = boottime.Now
 	}
-	if config.Dial == nil {
-		return nil, errors.New("RunnerConfig.Dial is nil")
+	if config.Transport == nil {
+		return nil, errors.New("the runner's Transport is nil")
 	}
 	if config.Storage == nil {
 		storage, err := openFileStorage(config.DataDirectory)
@@ -106,14 +109,48 @@ func Start(config RunnerConfig) (*Runner, error) {
 		return nil, errors.Join(err, config.Storage.Close())
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
-	r.network = newNetwork(r)
+	r.messenger = r.newMessenger()
 	r.timer = time.AfterFunc(time.Hour, func() { r.step(func(*Machine) { r.deadline = 0 }) })
 	r.step(func(*Machine) {})
 	return r, nil
 }
 
-// ServeConn handles a connection that a peer's Dial made, which the runner closes. It returns after the hellos.
-func (r *Runner) ServeConn(conn net.Conn) { r.network.serve(conn) }
+// HandleConnection is the transport.Handler of transport.ChannelMembership.
+func (r *Runner) HandleConnection(ctx context.Context, conn *transport.Conn) {
+	r.messenger.HandleConnection(ctx, conn)
+}
+
+func (r *Runner) newMessenger() *transport.Messenger {
+	return transport.NewMessenger(transport.MessengerOptions{
+		Transport: r.config.Transport, Address: r.config.Address, GetTimeouts: r.getTimeouts,
+		HandleMessage: func(data []byte) error {
+			message, err := DecodeMessage(data)
+			if err == nil {
+				r.step(func(m *Machine) { m.Receive(message) })
+			}
+			return err
+		},
+		HandleDisconnect: func(address string) { r.step(func(m *Machine) { m.HandleDisconnect(address) }) },
+		HandleRefusal: func(address string, dialDuration time.Duration) {
+			dialTime := r.config.Now() - dialDuration
+			r.step(func(m *Machine) { m.HandleRefusal(address, dialTime) })
+		},
+	})
+}
+
+// getTimeouts returns longer timeouts in a large cluster, where an abandoned
+// handshake has cost a busy peer as much as a finished one.
+func (r *Runner) getTimeouts() transport.MessengerTimeouts {
+	timeout, clusterSize := r.config.FailureTimeout/2, int(r.clusterSize.Load())
+	scaled := ScaleBoundedInterval(timeout, clusterSize)
+	timeouts := transport.MessengerTimeouts{
+		Dial: timeout, MinAnswer: timeout + scaled, MaxAnswer: timeout + 5*scaled, Idle: idleTimeoutFactor * r.config.FailureTimeout,
+	}
+	if scaled > 0 {
+		timeouts.Dial, timeouts.MaxRedial = 4*timeout, timeout+scaled
+	}
+	return timeouts
+}
 
 // Close stops the runner without leaving the cluster. It kills running fence programs.
 func (r *Runner) Close() error {
@@ -125,9 +162,8 @@ func (r *Runner) Close() error {
 	if wasClosed {
 		return nil
 	}
-	r.network.flush()
 	r.stop()
-	r.network.close()
+	r.messenger.Close()
 	r.tasks.Wait()
 	return r.config.Storage.Close()
 }
@@ -138,6 +174,20 @@ func (r *Runner) ReportRefused(node uint32) { r.step(func(m *Machine) { m.Report
 // Drain asks for a view in which this member is draining.
 func (r *Runner) Drain() { r.step((*Machine).Drain) }
 
+// CancelDrain asks for a view in which this member is not draining. It has no effect after Leave.
+func (r *Runner) CancelDrain() { r.step((*Machine).CancelDrain) }
+
+// SetCapBytes asks for a view in which this member has the memory cap capBytes.
+func (r *Runner) SetCapBytes(capBytes int64) { r.step(func(m *Machine) { m.SetCapBytes(capBytes) }) }
+
+// ListFenceMembers returns the live members if this node is the coordinator, which would
+// run their fence agents, and whether a dead member is still to be fenced.
+func (r *Runner) ListFenceMembers() (members []fence.Member, isFencePending bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.ListFenceMembers()
+}
+
 // Stop is Drain for a node that will start again: if it is a voter, it stays one.
 func (r *Runner) Stop() { r.step((*Machine).Stop) }
 
@@ -147,7 +197,7 @@ func (r *Runner) CanFinishLeaving() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.machine.SetTime(r.config.Now())
-	return r.machine.shutdown.isLingering || r.machine.member.id != 0 && r.machine.member.hasCoordinator()
+	return r.machine.CanFinishLeaving()
 }
 
 // Leave ends the lease and returns once this member has been removed without a
@@ -203,7 +253,7 @@ func (r *Runner) GetStatus(ctx context.Context) Status {
 	if local.CoordinatorNode == 0 || local.CoordinatorNode == local.Node {
 		return local
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout+scaleInterval(2*statusTimeout, len(local.Nodes)))
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout+ScaleBoundedInterval(2*statusTimeout, len(local.Nodes)))
 	defer cancel()
 	response, err := r.submit(ctx, Request{Kind: RequestStatus})
 	if err != nil || response.Status == nil {
@@ -220,10 +270,10 @@ func (r *Runner) GetLocalStatus() Status {
 	defer r.mutex.Unlock()
 	r.machine.SetTime(r.config.Now())
 	status := r.machine.GetStatus()
-	if failure := r.network.getDialFailure(); status.WaitReason != "" && status.CoordinatorNode == 0 && failure != "" {
-		status.WaitReason += "; " + failure
+	if err := r.messenger.GetDialError(); status.WaitReason != "" && status.CoordinatorNode == 0 && err != nil {
+		status.WaitReason += "; " + err.Error()
 	}
-	if r.loadError != nil && status.WaitReason != "" && r.machine.member.id == 0 {
+	if r.loadError != nil && status.WaitReason != "" && !r.machine.HasJoined() {
 		status.WaitReason = r.loadError.Error() + "; " + status.WaitReason
 	}
 	return status
@@ -266,9 +316,9 @@ func (r *Runner) step(input func(*Machine)) {
 	input(r.machine)
 	output := r.machine.Run()
 
-	r.network.clusterSize.Store(int64(r.machine.estimateClusterSize()))
+	r.clusterSize.Store(int64(r.machine.estimateClusterSize()))
 	for _, message := range output.Messages {
-		r.network.send(message)
+		r.messenger.Send(message.To.Address, message)
 	}
 	if stored := output.Write; stored != nil {
 		r.tasks.Go(func() {

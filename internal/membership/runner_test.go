@@ -1,11 +1,10 @@
 package membership
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,9 +17,13 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/transport"
 )
 
-const waitTimeout = 30 * time.Second
+const (
+	waitTimeout = 30 * time.Second
+	testKey     = "the key"
+)
 
 // testCluster runs Runners over loopback, with real files and fence programs.
 type testCluster struct {
@@ -34,7 +37,7 @@ type testCluster struct {
 type testNode struct {
 	node          uint32
 	address       string
-	listener      net.Listener
+	port          *transport.Transport
 	runner        *Runner
 	incarnations  []uint64
 	view          atomic.Pointer[view.View]
@@ -50,15 +53,32 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
+func listenForTest(t testing.TB, address, key string) *transport.Transport {
+	t.Helper()
+	port, err := transport.Listen(transport.Options{
+		ClusterKey: []byte(key), ListenAddress: address, AcknowledgeTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+	})
+	requireNoError(t, err)
+	t.Cleanup(port.Close)
+	return port
+}
+
+func startRunner(t testing.TB, config RunnerConfig) *Runner {
+	t.Helper()
+	started, err := Start(config)
+	requireNoError(t, err)
+	config.Transport.Serve(map[transport.Channel]transport.Handler{transport.ChannelMembership: started.HandleConnection})
+	return started
+}
+
 // newTestCluster bootstraps three voters. The fence agent fails while the file "fail" exists.
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	c := &testCluster{t: t, directory: t.TempDir(), configure: func(*RunnerConfig) {}}
 	var voters []Peer
 	for index := range nodeCount {
 		// A random loopback address keeps a stopped node's port from being given to another test.
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+index))
-		requireNoError(t, err)
-		n := &testNode{node: uint32(index + 1), address: listener.Addr().String(), listener: listener}
+		port := listenForTest(t, fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+index), testKey)
+		n := &testNode{node: uint32(index + 1), address: port.Addr().String(), port: port}
 		c.nodes = append(c.nodes, n)
 		if index < 3 {
 			voters = append(voters, Peer{Node: n.node, Address: n.address})
@@ -77,10 +97,8 @@ func (c *testCluster) getDataDirectory(n *testNode) string {
 
 func (c *testCluster) startNode(n *testNode) {
 	c.t.Helper()
-	if n.listener == nil {
-		var err error
-		n.listener, err = net.Listen("tcp", n.address)
-		requireNoError(c.t, err)
+	if n.port == nil {
+		n.port = listenForTest(c.t, n.address, testKey)
 	}
 	n.view.Store(nil)
 	n.leaseDeadline.Store(0)
@@ -100,27 +118,15 @@ func (c *testCluster) startNode(n *testNode) {
 				PostFenceCommand: []string{"sh", "-c", `echo "replay $LOFTLOCK_NODE" >>"$0/log"`, c.directory},
 			},
 		},
-		DataDirectory: c.getDataDirectory(n),
-		Dial: func(ctx context.Context, _ uint32, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return newPollableSocket(conn), err
-		},
+		DataDirectory:  c.getDataDirectory(n),
+		Transport:      n.port,
 		OnView:         n.view.Store,
 		OnLease:        func(deadline time.Duration) { n.leaseDeadline.Store(int64(deadline)) },
 		OnPolicyPaused: n.isPaused.Store,
 		OnDead:         func(error) { n.isDead.Store(true) },
 	}
 	c.configure(&config)
-	runner, err := Start(config)
-	requireNoError(c.t, err)
-	n.runner = runner
-	go serveListener(n.listener, runner)
-}
-
-func serveListener(listener net.Listener, runner *Runner) {
-	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-		go runner.ServeConn(newPollableSocket(conn))
-	}
+	n.runner = startRunner(c.t, config)
 }
 
 func (c *testCluster) startAll() {
@@ -134,13 +140,13 @@ func (c *testCluster) startAll() {
 }
 
 func (c *testCluster) stopNode(n *testNode) {
-	if n.listener != nil {
-		requireNoError(c.t, n.listener.Close())
+	if n.port != nil {
+		n.port.Close()
 	}
 	if n.runner != nil {
 		requireNoError(c.t, n.runner.Close())
 	}
-	n.listener, n.runner = nil, nil
+	n.port, n.runner = nil, nil
 }
 
 func (c *testCluster) stopAll() {
@@ -308,50 +314,10 @@ func TestRunnerLearnsOfItsDeath(t *testing.T) {
 	}
 }
 
-func TestRunnerRejectsBadConnections(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 4)
-	c.configure = func(config *RunnerConfig) {
-		if config.Node == 4 {
-			config.ClusterID = "other"
-		}
-	}
-	for _, n := range c.nodes {
-		c.startNode(n)
-	}
-	c.waitUntil("the cause in the wait reason", func() bool {
-		return strings.Contains(c.nodes[3].runner.GetLocalStatus().WaitReason, `belongs to cluster "test", not to "other"`)
-	})
-	c.stopNode(c.nodes[3])
-
-	valid := hello{MinVersion: 1, MaxVersion: 9, ClusterID: testClusterID, From: Peer{Node: 9, Address: "client"}}
-	future := valid
-	future.MinVersion = maxProtocolVersion + 1
-	for name, input := range map[string][]byte{
-		"other protocol":    []byte("GET / HTTP/1.1\r\n\r\n"),
-		"no common version": appendFrame(nil, future),
-		"malformed message": appendFrame(appendFrame(nil, valid), []int{1}),
-		"oversized frame":   append(appendFrame(nil, valid), 0xFF, 0xFF, 0xFF, 0xFF),
-	} {
-		conn, err := net.Dial("tcp", c.nodes[0].address)
-		requireNoError(t, err)
-		requireNoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
-		_, err = conn.Write(input)
-		for err == nil {
-			_, err = conn.Read(make([]byte, maxHelloLength))
-		}
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Errorf("%s: the connection stayed open", name)
-		}
-		requireNoError(t, conn.Close())
-	}
-	c.waitUntilServing()
-}
-
-// Above smallClusterSize, the coordinator uses shared writers, the poller and the dispatcher, and joiners search one seed at a time.
+// Above 64 nodes, timeouts are longer and joiners search one seed at a time.
 func TestRunnerServesLargeClusterThroughFailover(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, smallClusterSize+16)
+	c := newTestCluster(t, 80)
 	c.configure = func(config *RunnerConfig) {
 		config.FailureTimeout = DefaultFailureTimeout
 		if config.Node > 5 {
@@ -360,5 +326,23 @@ func TestRunnerServesLargeClusterThroughFailover(t *testing.T) {
 	}
 	c.startAll()
 	c.stopNode(c.findCoordinator())
+	c.waitUntilServing()
+}
+
+func TestRunnerNamesAWrongKey(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	c.configure = func(config *RunnerConfig) {
+		if config.Node == 4 {
+			config.Transport = listenForTest(t, "127.0.0.1:0", "another key")
+		}
+	}
+	for _, n := range c.nodes {
+		c.startNode(n)
+	}
+	c.waitUntil("the cause in the wait reason", func() bool {
+		return strings.Contains(c.nodes[3].runner.GetLocalStatus().WaitReason, transport.ErrWrongKey.Error())
+	})
+	c.stopNode(c.nodes[3])
 	c.waitUntilServing()
 }

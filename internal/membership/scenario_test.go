@@ -408,3 +408,14 @@ func TestJoinsAndDrainsWaitForRecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestNewCapTakesOneView(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		epoch := s.checks.latest.Epoch
+		s.step(s.getLastHost().process, func(m *Machine) { m.SetCapBytes(2 << 30) })
+		s.runFor(5 * time.Second)
+		if current := s.hosts[0].process.view; current.Epoch != epoch+1 || current.FindNode(4).CapBytes != 2<<30 {
+			s.failf("epoch %d has the members %+v, expected epoch %d with the new cap", current.Epoch, current.Members, epoch+1)
+		}
+	})
+}

@@ -43,7 +43,7 @@ func (m *member) selectSearchTargets() []Peer {
 	if s.nextTime == 0 {
 		s.index, s.nextTime = m.random.IntN(len(targets)), m.now
 		if m.id != 0 {
-			delay := scaleBoundedInterval(2*m.config.FailureTimeout, clusterSize)
+			delay := ScaleBoundedInterval(2*m.config.FailureTimeout, clusterSize)
 			s.nextTime += delay + m.drawDuration(delay)
 		}
 	}

@@ -25,12 +25,12 @@ func (r *replica) getElectionTimeout() time.Duration {
 	if clusterSize <= smallClusterSize {
 		return r.timing.election
 	}
-	scaled := r.timing.election + scaleBoundedInterval(r.timing.renewal, clusterSize)
+	scaled := r.timing.election + ScaleBoundedInterval(r.timing.renewal, clusterSize)
 	return min(max(scaled, 3*(r.getRecentDelay()-r.timing.heartbeat)), r.config.FailureTimeout)
 }
 
 // getQuorumTimeout outlasts the election timeout: stepping down only helps if the others still hear this leader.
 func (r *replica) getQuorumTimeout() time.Duration {
 	excess := r.getElectionTimeout() - r.timing.election
-	return r.timing.quorum + excess + scaleBoundedInterval(r.timing.quorum, r.estimateClusterSize())
+	return r.timing.quorum + excess + ScaleBoundedInterval(r.timing.quorum, r.estimateClusterSize())
 }

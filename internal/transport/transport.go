@@ -1,6 +1,7 @@
 // Package transport connects the nodes of a cluster: one TCP port per node,
 // mutual TLS 1.3 from the cluster key, and one connection per channel.
-// Transport opens connections, and Mesh runs the lock channel in an event loop.
+// Transport opens connections, Mesh runs the lock channel in an event loop,
+// and Messenger runs the membership channel in goroutines.
 package transport
 
 import (

@@ -11,6 +11,9 @@ import (
 // deltaSeparator ends a frame's JSON object if a compressed delta follows. JSON text cannot contain it.
 const deltaSeparator = 0
 
+// maxDeltaLength bounds a delta after decompression.
+const maxDeltaLength = 64 << 20
+
 // sharedDelta is the state or the changes of an update that many members receive.
 // It is encoded once, by the first writer that needs it.
 type sharedDelta struct {
@@ -32,19 +35,19 @@ func (d *sharedDelta) getCompressed() []byte {
 	return d.compressed
 }
 
-// appendMessage appends the body of message's frame to buffer.
-func appendMessage(buffer []byte, message *Message) []byte {
-	u := message.Update
+// AppendTo appends the encoding of m to buffer.
+func (m *Message) AppendTo(buffer []byte) []byte {
+	u := m.Update
 	if u == nil || u.shared == nil {
-		return appendJSON(buffer, message)
+		return appendJSON(buffer, m)
 	}
-	envelope := *message
+	envelope := *m
 	envelope.Update = &update{Term: u.Term, Grant: u.Grant}
 	return append(append(appendJSON(buffer, &envelope), deltaSeparator), u.shared.getCompressed()...)
 }
 
-// decodeMessage returns the message that appendMessage wrote to data.
-func decodeMessage(data []byte) (*Message, error) {
+// DecodeMessage returns the message that AppendTo wrote to data.
+func DecodeMessage(data []byte) (*Message, error) {
 	text, compressed, hasDelta := bytes.Cut(data, []byte{deltaSeparator})
 	message, err := decodeJSON[Message](text)
 	if err == nil && hasDelta && message.Update != nil {
@@ -57,7 +60,7 @@ func decodeMessage(data []byte) (*Message, error) {
 }
 
 func (u *update) addDelta(compressed []byte) error {
-	text, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxFrameLength))
+	text, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxDeltaLength))
 	if err != nil {
 		return err
 	}
