@@ -12,7 +12,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 func (c *testCluster) stopNodes(nodes ...int) {
@@ -56,7 +56,7 @@ func (c *testCluster) waitForStatusText(node int, expected string) {
 }
 
 func (c *testCluster) getDatabasePath(node int) string {
-	return filepath.Join(c.GetDataDirectory(node), membership.FileName)
+	return filepath.Join(c.GetDataDirectory(node), store.FileName)
 }
 
 func TestMajorityOfVotersServesAfterSequentialStops(t *testing.T) {

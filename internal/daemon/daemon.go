@@ -23,7 +23,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
-	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/runner"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
@@ -52,7 +52,7 @@ type Daemon struct {
 
 	loop          *eventloop.Loop
 	transport     *transport.Transport
-	runner        *membership.Runner
+	runner        *runner.Runner
 	statusPool    statusPool
 	registry      *registry.Registry
 	registryQueue registryQueue

@@ -18,6 +18,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -71,7 +72,7 @@ func createConfigs(t testing.TB, nodeCount int) []*config.Config {
 	var seeds []string
 	for index := range nodeCount {
 		seeds = append(seeds, reserveAddress(t))
-		bootstrap.Voters = append(bootstrap.Voters, membership.Peer{Node: uint32(index + 1), Address: seeds[index]})
+		bootstrap.Voters = append(bootstrap.Voters, replicated.Peer{Node: uint32(index + 1), Address: seeds[index]})
 	}
 	var configs []*config.Config
 	for _, voter := range bootstrap.Voters {

@@ -9,13 +9,14 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/runner"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 func (d *Daemon) startMembership(key config.Key) (err error) {
-	d.runner, err = membership.Start(membership.RunnerConfig{
+	d.runner, err = runner.Start(runner.Options{
 		Config: membership.Config{
 			ClusterID:               key.GetClusterID(),
 			Node:                    d.config.Node,

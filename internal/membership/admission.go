@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // This file keeps a faulty node's return from costing the others: every view restarts
@@ -22,14 +23,6 @@ const (
 	maxRecoveryWaitFactor = 10
 )
 
-// failureHistory is what a node's next admission depends on. It is replicated and immutable.
-type failureHistory struct {
-	// EarlyFailureCount is the number of the node's consecutive incarnations that have failed early.
-	EarlyFailureCount int `json:"early_failure_count,omitempty"`
-	// UnreachedNodes is detector.Death.UnreachedNodes.
-	UnreachedNodes []uint32 `json:"unreached_nodes,omitempty"`
-}
-
 // changeTimes has the times at which a replica applied changes, by incarnation. It lets a new
 // coordinator continue a wait. A change from before the replica's start has no entry.
 type changeTimes struct{ joins, deaths, removals map[uint64]time.Duration }
@@ -41,12 +34,12 @@ func newChangeTimes() changeTimes {
 }
 
 // recordChange records the change applied, which has led to current.
-func (t *changeTimes) recordChange(now time.Duration, applied *change, current *state) {
+func (t *changeTimes) recordChange(now time.Duration, applied *replicated.Change, current *replicated.State) {
 	for _, member := range applied.Members {
 		if member.JoinVersion == applied.Version {
 			t.joins[member.Incarnation] = now
 		}
-		if _, isKnown := t.deaths[member.Incarnation]; member.Stage != stageAlive && !isKnown {
+		if _, isKnown := t.deaths[member.Incarnation]; member.Stage != replicated.StageAlive && !isKnown {
 			t.deaths[member.Incarnation] = now
 		}
 	}
@@ -55,30 +48,20 @@ func (t *changeTimes) recordChange(now time.Duration, applied *change, current *
 		delete(t.deaths, departed.Incarnation)
 		t.removals[departed.Incarnation] = now
 	}
-	if len(t.removals) > 2*maxDepartureCount {
+	if len(t.removals) > 2*replicated.MaxDepartureCount {
 		maps.DeleteFunc(t.removals, func(incarnation uint64, _ time.Duration) bool {
-			return !slices.ContainsFunc(current.Departures, func(d departure) bool { return d.Incarnation == incarnation })
+			return !slices.ContainsFunc(current.Departures, func(d replicated.Departure) bool { return d.Incarnation == incarnation })
 		})
 	}
 }
 
-// findLastDeparture returns the latest departure of node, or an empty one.
-func (s *state) findLastDeparture(node uint32) departure {
-	for index := len(s.Departures) - 1; index >= 0; index-- {
-		if s.Departures[index].Node == node {
-			return s.Departures[index]
-		}
-	}
-	return departure{}
-}
-
 // newFailureHistory returns the history of member, whose death is being committed, or nil if it is empty.
-func (c *coordinator) newFailureHistory(member *record) *failureHistory {
-	history := failureHistory{UnreachedNodes: c.sessions[member.ID].unreachedNodes}
+func (c *coordinator) newFailureHistory(member *replicated.Record) *replicated.FailureHistory {
+	history := replicated.FailureHistory{UnreachedNodes: c.sessions[member.ID].unreachedNodes}
 	joinTime, isKnown := c.replica.changeTimes.joins[member.Incarnation]
 	if isKnown && c.now-joinTime < earlyFailureFactor*member.FailureTimeout {
 		history.EarlyFailureCount = 1
-		if previous := c.getState().findLastDeparture(member.Node).History; previous != nil {
+		if previous := c.getState().FindLastDeparture(member.Node).History; previous != nil {
 			history.EarlyFailureCount += previous.EarlyFailureCount
 		}
 	}
@@ -91,7 +74,7 @@ func (c *coordinator) newFailureHistory(member *record) *failureHistory {
 // findRejoinObstacle returns why the failure of its predecessor keeps join from being admitted now, or "".
 func (c *coordinator) findRejoinObstacle(join *pendingJoin) string {
 	node := join.From.Node
-	departed := c.getState().findLastDeparture(node)
+	departed := c.getState().FindLastDeparture(node)
 	if departed.Cause != "" && join.Join.RemovalEpoch != departed.Epoch {
 		return fmt.Sprintf("node %d has not confirmed that it still runs after the fence", node)
 	}
@@ -113,7 +96,7 @@ func (c *coordinator) findRejoinObstacle(join *pendingJoin) string {
 
 // getRejoinTime returns when the successor of departed may join. One early failure
 // costs nothing; the second costs two renewal intervals, and each further one twice as much.
-func (c *coordinator) getRejoinTime(departed *departure) time.Duration {
+func (c *coordinator) getRejoinTime(departed *replicated.Departure) time.Duration {
 	removalTime, isKnown := c.replica.changeTimes.removals[departed.Incarnation]
 	if !isKnown || departed.History == nil || departed.History.EarlyFailureCount < 2 {
 		return 0
@@ -124,12 +107,12 @@ func (c *coordinator) getRejoinTime(departed *departure) time.Duration {
 }
 
 // listProofPeers returns the live members that the successor of departed must reach.
-func (c *coordinator) listProofPeers(departed *departure) (peers []*record) {
+func (c *coordinator) listProofPeers(departed *replicated.Departure) (peers []*replicated.Record) {
 	if departed.History == nil {
 		return nil
 	}
 	for _, node := range departed.History.UnreachedNodes {
-		if member := c.getState().findNode(node); member != nil && member.Stage == stageAlive {
+		if member := c.getState().FindNode(node); member != nil && member.Stage == replicated.StageAlive {
 			peers = append(peers, member)
 		}
 	}
@@ -144,8 +127,8 @@ func (c *coordinator) addLinkProofRequests(requests []detector.Request) []detect
 	}
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		var targets []detector.Target
-		for _, peer := range c.listProofPeers(new(c.getState().findLastDeparture(node))) {
-			targets = append(targets, peer.getTarget())
+		for _, peer := range c.listProofPeers(new(c.getState().FindLastDeparture(node))) {
+			targets = append(targets, newProbeTarget(peer))
 		}
 		if index := slices.IndexFunc(requests, func(r detector.Request) bool { return r.Node == node }); index >= 0 {
 			requests[index].Targets = append(requests[index].Targets, targets...) // The joiner is a voter.
@@ -160,7 +143,7 @@ func (c *coordinator) addLinkProofRequests(requests []detector.Request) []detect
 // rebuilt. Groups that wait for memory do not count, since a joiner may have it.
 func (c *coordinator) updateRecovery() {
 	current := c.getState()
-	var last departure
+	var last replicated.Departure
 	for _, departed := range current.Departures {
 		if departed.Cause != "" {
 			last = departed
@@ -176,7 +159,7 @@ func (c *coordinator) updateRecovery() {
 			maxWait = 0
 		case s.deathCause != "":
 			deathTime, isKnown := c.replica.changeTimes.deaths[member.Incarnation]
-			isFencing = isFencing || member.Stage == stageAlive || isKnown && c.now < deathTime+maxFenceWait
+			isFencing = isFencing || member.Stage == replicated.StageAlive || isKnown && c.now < deathTime+maxFenceWait
 			maxWait = min(maxWait, maxFenceWait)
 		case !s.isLeaving() && max(member.JoinEpoch, s.recoveredEpoch, c.recoveredEpoch) < last.Epoch:
 			isRebuilding = true

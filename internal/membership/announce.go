@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // maxAnnouncementCount announcements may be unanswered at a time. Each may cost a
@@ -63,7 +65,7 @@ func (c *coordinator) continueAnnouncement() {
 		}
 		delete(a.isPending, address)
 		a.deadlines[address] = c.now + 2*c.timing.renewal
-		c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
+		c.send(&Message{To: replicated.Peer{Address: address}, Update: &update{Term: c.term}})
 		if member := c.findMemberAt(address); member != nil {
 			c.detector.DeferSuspicion(c.now, member.ID)
 		}
@@ -82,7 +84,7 @@ func (c *coordinator) announceToSeeds() {
 	}
 	if !slices.ContainsFunc(c.config.Seeds, isInformed) {
 		for _, address := range c.config.Seeds {
-			c.send(&Message{To: Peer{Address: address}, Update: &update{Term: c.term}})
+			c.send(&Message{To: replicated.Peer{Address: address}, Update: &update{Term: c.term}})
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -21,7 +23,7 @@ type BootstrapConfig struct {
 	ClusterID string
 	// Node owns the data directory.
 	Node   uint32
-	Voters []Peer
+	Voters []replicated.Peer
 	// VoterCount is 1, 3 or 5; the default is len(Voters). If it is higher,
 	// the coordinator appoints further voters as members join.
 	VoterCount  int
@@ -32,28 +34,28 @@ type BootstrapConfig struct {
 
 // NewInitialState returns the disk contents with which config.Node starts. It
 // returns nil for a node that is not one of config.Voters.
-func NewInitialState(config BootstrapConfig) (*StoredState, error) {
+func NewInitialState(config BootstrapConfig) (*store.State, error) {
 	initial, err := newStoredState(config, 1, 0)
 	if initial != nil {
-		initial.provenance = provenanceCurrent
+		initial.Provenance = store.ProvenanceCurrent
 	}
 	return initial, err
 }
 
-func newStoredState(config BootstrapConfig, generation, epoch uint32) (*StoredState, error) {
+func newStoredState(config BootstrapConfig, generation, epoch uint32) (*store.State, error) {
 	shardCount := cmp.Or(config.ShardCount, view.DefaultShardCount)
-	if err := checkShardCount(shardCount); err != nil {
+	if err := replicated.CheckShardCount(shardCount); err != nil {
 		return nil, err
 	}
-	peers := slices.SortedFunc(slices.Values(config.Voters), func(a, b Peer) int { return cmp.Compare(a.Node, b.Node) })
-	initial := &state{
-		header: header{Version: 1, Epoch: epoch, GroupDigits: config.GroupDigits, VoterCount: cmp.Or(config.VoterCount, len(peers))},
-		Shards: make(shardTable, shardCount),
+	peers := slices.SortedFunc(slices.Values(config.Voters), func(a, b replicated.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	initial := &replicated.State{
+		Header: replicated.Header{Version: 1, Epoch: epoch, GroupDigits: config.GroupDigits, VoterCount: cmp.Or(config.VoterCount, len(peers))},
+		Shards: make(replicated.ShardTable, shardCount),
 	}
 	for _, peer := range peers {
-		initial.Voters = append(initial.Voters, voter{Peer: peer, ID: newVoterID(initial.Version, peer.Node)})
+		initial.Voters = append(initial.Voters, replicated.Voter{Peer: peer, ID: replicated.NewVoterID(initial.Version, peer.Node)})
 	}
-	switch err := initial.validate(); {
+	switch err := initial.Validate(); {
 	case err != nil:
 		return nil, err
 	case config.ClusterID == "":
@@ -61,13 +63,13 @@ func newStoredState(config BootstrapConfig, generation, epoch uint32) (*StoredSt
 	case len(peers) > initial.VoterCount:
 		return nil, fmt.Errorf("%d initial voters exceed the voter count of %d", len(peers), initial.VoterCount)
 	}
-	self := findVoterOfNode(initial.Voters, config.Node)
+	self := replicated.FindVoterOfNode(initial.Voters, config.Node)
 	if self == nil {
 		return nil, nil
 	}
-	return &StoredState{
+	return &store.State{
 		ClusterID: config.ClusterID, Node: config.Node, Generation: generation, Epoch: epoch, Voters: peers,
-		Log: &raftLog{VoterID: self.ID, Term: 1, Commit: 1, Index: 1, IndexTerm: 1, State: initial},
+		Log: &store.Log{VoterID: self.ID, Term: 1, Commit: 1, Index: 1, IndexTerm: 1, State: initial},
 	}, nil
 }
 
@@ -78,7 +80,7 @@ func Bootstrap(dataDirectory string, config BootstrapConfig) error {
 	if initial == nil {
 		return err
 	}
-	return replaceStoredState(dataDirectory, func(stored *StoredState, isDamaged bool) (*StoredState, error) {
+	return replaceStoredState(dataDirectory, func(stored *store.State, isDamaged bool) (*store.State, error) {
 		if stored != nil || isDamaged {
 			return nil, fmt.Errorf("%s: %w", dataDirectory, ErrStateExists)
 		}
@@ -91,7 +93,7 @@ type RecoverConfig struct {
 	// ClusterID applies only if the disk has none.
 	ClusterID string
 	// Self becomes the only voter. Further ones are appointed up to VoterCount, which defaults to 3.
-	Self        Peer
+	Self        replicated.Peer
 	VoterCount  int
 	GroupDigits int
 	ShardCount  int
@@ -101,13 +103,13 @@ type RecoverConfig struct {
 
 // NewRecoveredState returns the disk contents with which config.Self starts a
 // new generation of the cluster. stored is the node's present state, or nil.
-func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.Time) (*StoredState, error) {
+func NewRecoveredState(stored *store.State, config RecoverConfig, wallTime time.Time) (*store.State, error) {
 	if _, isPlausible := getEpochFloor(wallTime); !isPlausible {
 		return nil, fmt.Errorf("the wall clock reads %s, which gives no safe epoch: set it first", wallTime.Format(time.RFC3339))
 	}
 	epoch := config.MinEpoch
 	if stored != nil {
-		if err := stored.checkOwner(config.Self.Node); err != nil {
+		if err := stored.CheckOwner(config.Self.Node); err != nil {
 			return nil, err
 		}
 		config.ClusterID = cmp.Or(stored.ClusterID, config.ClusterID)
@@ -121,7 +123,7 @@ func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.
 	}
 	epoch = boundLostEpochs(wallTime, epoch, recoveryEpochMargin)
 	return newStoredState(BootstrapConfig{
-		ClusterID: config.ClusterID, Node: config.Self.Node, Voters: []Peer{config.Self},
+		ClusterID: config.ClusterID, Node: config.Self.Node, Voters: []replicated.Peer{config.Self},
 		VoterCount: cmp.Or(config.VoterCount, 3), GroupDigits: config.GroupDigits, ShardCount: config.ShardCount,
 	}, epoch, epoch)
 }
@@ -131,7 +133,7 @@ func NewRecoveredState(stored *StoredState, config RecoverConfig, wallTime time.
 // members, and returns the epoch that all new views exceed. It fences nobody:
 // the operator must have stopped every daemon and every lock holder.
 func Recover(dataDirectory string, config RecoverConfig) (epoch uint32, err error) {
-	err = replaceStoredState(dataDirectory, func(stored *StoredState, _ bool) (*StoredState, error) {
+	err = replaceStoredState(dataDirectory, func(stored *store.State, _ bool) (*store.State, error) {
 		recovered, err := NewRecoveredState(stored, config, time.Now())
 		if err == nil {
 			epoch = recovered.Epoch
@@ -143,15 +145,15 @@ func Recover(dataDirectory string, config RecoverConfig) (epoch uint32, err erro
 
 // replaceStoredState saves the result of replace, which gets nil for an empty or damaged disk.
 func replaceStoredState(
-	dataDirectory string, replace func(stored *StoredState, isDamaged bool) (*StoredState, error),
+	dataDirectory string, replace func(stored *store.State, isDamaged bool) (*store.State, error),
 ) (err error) {
-	storage, err := openFileStorage(dataDirectory)
+	storage, err := store.OpenFile(dataDirectory)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	stored, err := storage.Load()
-	isDamaged := errors.Is(err, errDamaged)
+	isDamaged := errors.Is(err, store.ErrDamaged)
 	if err != nil && !isDamaged {
 		return err
 	}

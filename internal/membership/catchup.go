@@ -5,6 +5,9 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // catchUp brings a restarted voter up to date. The voter cannot tell whether
@@ -23,12 +26,12 @@ import (
 type catchUp struct {
 	*Machine
 	// self is the latest known appointment of this node.
-	self voter
-	// best is the best log so far, or nil. headers is its listHeaders.
-	best    *raftLog
-	headers []header
+	self replicated.Voter
+	// best is the best log so far, or nil. headers is its ListHeaders.
+	best    *store.Log
+	headers []replicated.Header
 	// contacts are queried beside the voters of the best log, which may be obsolete.
-	contacts []voter
+	contacts []replicated.Voter
 	// terms has the highest term that each voter ID has reported.
 	terms   map[uint64]uint64
 	maxTerm uint64
@@ -42,7 +45,7 @@ type catchUp struct {
 	// trustTime is when this voter's own disk begins to count, if its provenance allows that.
 	trustTime time.Duration
 	// witnessedPosition is the latest that any node has reported.
-	witnessedPosition position
+	witnessedPosition store.Position
 
 	// diskCheck is set while the best log says that this node was the only voter.
 	diskCheck *diskCheck
@@ -53,12 +56,12 @@ type catchUp struct {
 
 // considerAppointment starts a replica or a catch-up if v is an appointment of
 // this node that is newer than the one it serves. contacts are v's fellow voters.
-func (m *Machine) considerAppointment(v *voter, contacts []voter) {
+func (m *Machine) considerAppointment(v *replicated.Voter, contacts []replicated.Voter) {
 	switch {
 	case v == nil || m.replica != nil && v.ID <= m.replica.id || m.idleLog != nil && v.ID < m.idleLog.VoterID:
 	case m.hasRetired(v.ID):
 	case v.Incarnation == m.config.Incarnation:
-		m.startReplica(&raftLog{VoterID: v.ID})
+		m.startReplica(&store.Log{VoterID: v.ID})
 	case m.replica != nil:
 	case m.catchUp != nil:
 		m.catchUp.addContacts(contacts)
@@ -69,7 +72,7 @@ func (m *Machine) considerAppointment(v *voter, contacts []voter) {
 
 // canServeAs keeps a second daemon that was given the same node number by
 // mistake from acting as v beside the real one.
-func (m *Machine) canServeAs(v *voter) bool {
+func (m *Machine) canServeAs(v *replicated.Voter) bool {
 	return m.idleLog != nil || v.Address == m.config.Address || slices.Contains(m.config.Seeds, m.config.Address)
 }
 
@@ -78,9 +81,9 @@ func (m *Machine) canServeAs(v *voter) bool {
 // time the voters' disks know that they do not need it. Old logs that stayed
 // could help a stale voter to revive an obsolete group.
 func (m *Machine) retireVoter(version uint64) {
-	m.hasLostVote = m.hasLostVote || m.replica != nil && m.member.id != 0 && getAppointmentVersion(m.replica.id) <= version
+	m.hasLostVote = m.hasLostVote || m.replica != nil && m.member.id != 0 && replicated.GetAppointmentVersion(m.replica.id) <= version
 	if log := m.exportLog(); log != nil {
-		if getAppointmentVersion(log.VoterID) <= m.retiredVersion && version > m.retiredVersion {
+		if replicated.GetAppointmentVersion(log.VoterID) <= m.retiredVersion && version > m.retiredVersion {
 			m.stopCoordinator()
 			m.replica, m.catchUp, m.idleLog = nil, nil, nil
 		}
@@ -89,20 +92,20 @@ func (m *Machine) retireVoter(version uint64) {
 	m.retiredVersion = max(m.retiredVersion, version)
 }
 
-// hasRetired reports whether this node must never again serve as voterID.
+// HasRetired reports whether this node must never again serve as voterID.
 func (m *Machine) hasRetired(voterID uint64) bool {
-	return getAppointmentVersion(voterID) <= m.retiredVersion || m.member.state != nil && m.member.state.hasRetired(voterID)
+	return replicated.GetAppointmentVersion(voterID) <= m.retiredVersion || m.member.state != nil && m.member.state.HasRetired(voterID)
 }
 
-func (m *Machine) startReplica(log *raftLog) {
+func (m *Machine) startReplica(log *store.Log) {
 	m.stopCoordinator()
 	m.replica, m.catchUp, m.idleLog = newReplica(m, log), nil, nil
-	m.provenance = provenanceCurrent
+	m.provenance = store.ProvenanceCurrent
 	m.disk.requestWrite()
-	m.logger.Info("serving as a voter", "term", log.Term, "log_index", log.getLastIndex())
+	m.logger.Info("serving as a voter", "term", log.Term, "log_index", log.GetLastIndex())
 }
 
-func (m *Machine) startCatchUp(self voter, contacts []voter) {
+func (m *Machine) startCatchUp(self replicated.Voter, contacts []replicated.Voter) {
 	m.catchUp = &catchUp{
 		Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}, currentTerms: map[uint64]uint64{},
 		trustTime: m.now + m.timing.renewal,
@@ -113,12 +116,12 @@ func (m *Machine) startCatchUp(self voter, contacts []voter) {
 	m.catchUp.advance()
 }
 
-func (c *catchUp) considerLog(log *raftLog) {
+func (c *catchUp) considerLog(log *store.Log) {
 	c.maxTerm = max(c.maxTerm, log.Term)
-	if log.State == nil || c.best != nil && !log.isAheadOf(c.best) {
+	if log.State == nil || c.best != nil && !log.IsAheadOf(c.best) {
 		return
 	}
-	headers, err := log.listHeaders()
+	headers, err := log.ListHeaders()
 	requireSuccess(err) // The log was validated when it was decoded.
 	previousVoters := c.listVoters()
 	c.best, c.headers, c.diskCheck = log, headers, nil
@@ -130,9 +133,9 @@ func (c *catchUp) considerLog(log *raftLog) {
 	}
 }
 
-func (c *catchUp) addContacts(contacts []voter) {
+func (c *catchUp) addContacts(contacts []replicated.Voter) {
 	for _, v := range contacts {
-		if findVoter(c.contacts, v.ID) == nil {
+		if replicated.FindVoter(c.contacts, v.ID) == nil {
 			c.contacts = append(slices.Clip(c.contacts), v)
 		}
 	}
@@ -141,8 +144,8 @@ func (c *catchUp) addContacts(contacts []voter) {
 func (c *catchUp) queryNow() { c.queryTime, c.queryBackoff = c.now, backoff{} }
 
 // listConfigurations returns every list of voters that may be in use according to the best log.
-func (c *catchUp) listConfigurations() [][]voter {
-	var configurations [][]voter
+func (c *catchUp) listConfigurations() [][]replicated.Voter {
+	var configurations [][]replicated.Voter
 	for _, h := range c.headers {
 		if len(h.PreviousVoters) > 0 {
 			configurations = append(configurations, h.PreviousVoters)
@@ -152,10 +155,10 @@ func (c *catchUp) listConfigurations() [][]voter {
 	return configurations
 }
 
-func (c *catchUp) listVoters() []voter {
-	var voters []voter
+func (c *catchUp) listVoters() []replicated.Voter {
+	var voters []replicated.Voter
 	for _, v := range slices.Concat(c.listConfigurations()...) {
-		if findVoter(voters, v.ID) == nil {
+		if replicated.FindVoter(voters, v.ID) == nil {
 			voters = append(voters, v)
 		}
 	}
@@ -177,8 +180,8 @@ func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64, coun
 				answeredCount++
 			}
 		}
-		requiredCount := len(voters) - getQuorumSize(len(voters)) + 1
-		if countsSelf && findVoter(voters, c.self.ID) != nil {
+		requiredCount := len(voters) - replicated.GetQuorumSize(len(voters)) + 1
+		if countsSelf && replicated.FindVoter(voters, c.self.ID) != nil {
 			requiredCount--
 		}
 		if answeredCount < min(otherCount, requiredCount) {
@@ -188,11 +191,9 @@ func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64, coun
 	return true
 }
 
-func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
-
 // handleReport counts a report under the voter ID on the sender's disk. So a
 // disk that is empty, or is from an earlier appointment, does not count.
-func (c *catchUp) handleReport(from Peer, report *logReport) {
+func (c *catchUp) handleReport(from replicated.Peer, report *logReport) {
 	log := report.Log
 	if log == nil {
 		return
@@ -212,17 +213,17 @@ func (c *catchUp) advance() {
 		return
 	}
 	voters := c.listVoters()
-	if latest := findVoterOfNode(voters, c.config.Node); latest != nil && latest.ID >= c.self.ID {
+	if latest := replicated.FindVoterOfNode(voters, c.config.Node); latest != nil && latest.ID >= c.self.ID {
 		c.self = *latest
-	} else if latest == nil && c.headers[0].hasRetired(c.self.ID) {
+	} else if latest == nil && c.headers[0].HasRetired(c.self.ID) {
 		c.retiredVersion, c.catchUp = max(c.retiredVersion, c.headers[0].Version), nil
 		return
 	}
-	if findVoter(voters, c.self.ID) == nil {
+	if replicated.FindVoter(voters, c.self.ID) == nil {
 		return // The best log so far precedes the appointment.
 	}
 	if c.self.Incarnation == c.config.Incarnation {
-		c.startReplica(&raftLog{VoterID: c.self.ID})
+		c.startReplica(&store.Log{VoterID: c.self.ID})
 		return
 	}
 	if c.findEpochObstacle() != "" {
@@ -257,12 +258,12 @@ func (c *catchUp) advance() {
 
 // canTrustOwnDisk reports whether this voter's disk counts like another voter's answer.
 func (c *catchUp) canTrustOwnDisk() bool {
-	return c.provenance >= provenanceClosed && c.hasOwnLog() && c.now >= c.trustTime &&
-		c.witnessedPosition.compare(c.best.getPosition()) <= 0
+	return c.provenance >= store.ProvenanceClosed && c.hasOwnLog() && c.now >= c.trustTime &&
+		c.witnessedPosition.Compare(c.best.GetPosition()) <= 0
 }
 
 func (c *catchUp) handleWitnessReport(message *Message) {
-	if reported := message.WitnessReport.Record.Position; reported.compare(c.witnessedPosition) > 0 {
+	if reported := message.WitnessReport.Record.Position; reported.Compare(c.witnessedPosition) > 0 {
 		c.witnessedPosition = reported
 	}
 	if c.diskCheck != nil {
@@ -273,7 +274,7 @@ func (c *catchUp) handleWitnessReport(message *Message) {
 
 // mayHaveLostViews reports whether some quorum has no disk that is known to be current.
 func (c *catchUp) mayHaveLostViews() bool {
-	isCurrent := c.provenance == provenanceCurrent && c.hasOwnLog()
+	isCurrent := c.provenance == store.ProvenanceCurrent && c.hasOwnLog()
 	return c.diskCheck != nil && !isCurrent || !c.meetsEveryQuorum(c.currentTerms, 0, isCurrent)
 }
 
@@ -291,7 +292,7 @@ func (c *catchUp) findEpochObstacle() string {
 
 // wasOnlyVoter reports whether this node can have committed changes that no other disk has.
 func (c *catchUp) wasOnlyVoter() bool {
-	return slices.ContainsFunc(c.headers, func(h header) bool { return len(h.Voters) == 1 && h.Voters[0].Node == c.config.Node })
+	return slices.ContainsFunc(c.headers, func(h replicated.Header) bool { return len(h.Voters) == 1 && h.Voters[0].Node == c.config.Node })
 }
 
 func (c *catchUp) hasOwnLog() bool { return c.idleLog != nil && c.idleLog.VoterID == c.self.ID }
@@ -310,7 +311,7 @@ func (c *catchUp) runTimers() {
 			c.queryTime = min(c.queryTime, c.trustTime)
 		}
 		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters()}
-		queried := []Peer{}
+		queried := []replicated.Peer{}
 		for _, v := range slices.Concat(query.Voters, c.contacts) {
 			if v.Node != c.config.Node && !slices.Contains(queried, v.Peer) {
 				queried = append(queried, v.Peer)
@@ -319,12 +320,12 @@ func (c *catchUp) runTimers() {
 		}
 		if c.diskCheck != nil && c.hasOwnLog() {
 			c.diskCheck.sendQueries()
-		} else if c.provenance >= provenanceClosed {
+		} else if c.provenance >= store.ProvenanceClosed {
 			for _, address := range c.listWitnesses() {
-				c.send(&Message{To: Peer{Address: address}, WitnessQuery: &witnessQuery{}})
+				c.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: &witnessQuery{}})
 			}
 		}
-		if c.diskCheck != nil || findVoter(query.Voters, c.self.ID) == nil {
+		if c.diskCheck != nil || replicated.FindVoter(query.Voters, c.self.ID) == nil {
 			for _, peer := range c.member.listSearchTargets() {
 				c.send(&Message{To: peer, LogQuery: query})
 			}
@@ -338,7 +339,7 @@ func (c *catchUp) describeWait() string {
 		return obstacle
 	}
 	if c.diskCheck != nil && !c.hasOwnLog() {
-		return "this node was the only voter and has lost its state" + recoveryHint
+		return "this node was the only voter and has lost its state" + RecoveryHint
 	} else if c.diskCheck != nil && !c.diskCheck.hasPassed() {
 		return c.diskCheck.describeWait()
 	}
@@ -348,11 +349,11 @@ func (c *catchUp) describeWait() string {
 			nodes = append(nodes, v.Node)
 		}
 	}
-	if c.provenance >= provenanceClosed {
-		return fmt.Sprintf("this voter waits for a majority of the voters: start those on nodes %v"+recoveryHint, nodes)
+	if c.provenance >= store.ProvenanceClosed {
+		return fmt.Sprintf("this voter waits for a majority of the voters: start those on nodes %v"+RecoveryHint, nodes)
 	}
 	return fmt.Sprintf("this voter's disk may be out of date (it is new, copied or upgraded, or the machine lost power), "+
-		"so it waits for the stored state of the voters on nodes %v"+recoveryHint, nodes)
+		"so it waits for the stored state of the voters on nodes %v"+RecoveryHint, nodes)
 }
 
 // handleLogQuery raises the term as asked. answerLogQueries replies once that is durable.
@@ -362,7 +363,7 @@ func (m *Machine) handleLogQuery(message *Message) {
 		m.catchUp.queryNow() // The sender has only just started, and has missed the earlier queries.
 	}
 	m.voterRoutes[query.VoterID] = message.From
-	m.considerAppointment(findVoterOfNode(query.Voters, m.config.Node), query.Voters)
+	m.considerAppointment(replicated.FindVoterOfNode(query.Voters, m.config.Node), query.Voters)
 	if m.replica != nil {
 		m.replica.raiseTerm(query.MinTerm)
 	} else if m.idleLog != nil && m.idleLog.Term < query.MinTerm {
@@ -381,7 +382,7 @@ func (m *Machine) answerLogQueries() {
 	if len(m.logQueries) == 0 || !m.disk.isClean() {
 		return
 	}
-	report := &logReport{Log: m.exportLog(), IsCurrent: m.provenance == provenanceCurrent, SavedEpoch: m.member.savedEpoch}
+	report := &logReport{Log: m.exportLog(), IsCurrent: m.provenance == store.ProvenanceCurrent, SavedEpoch: m.member.savedEpoch}
 	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
 		m.reply(m.logQueries[node], &Message{LogReport: report})
 	}

@@ -2,7 +2,7 @@
 // declares them dead, has them fenced and removes them.
 //
 // Machine is the whole protocol as a deterministic state machine without I/O.
-// Runner drives a Machine with connections, a disk, timers and fence agents.
+// It builds on the packages detector, replicated and store, and package runner drives it.
 // docs/membership.md describes the protocol and its assumptions.
 package membership
 
@@ -30,13 +30,6 @@ const (
 
 	maxLabelLength = 300
 )
-
-// Peer is a node and the address at which it accepts connections.
-type Peer struct {
-	// Node is zero if only the address is known.
-	Node    uint32 `json:"node"`
-	Address string `json:"address"`
-}
 
 // Config describes one incarnation of a node. Its functions are called
 // synchronously by the Machine and must not block. Each of them may be nil.
@@ -79,7 +72,8 @@ type Config struct {
 	GetWallTime func() time.Time
 }
 
-func (c Config) applyDefaults() Config {
+// ApplyDefaults returns c with the default of each unset field.
+func (c Config) ApplyDefaults() Config {
 	if c.FailureTimeout == 0 {
 		c.FailureTimeout = DefaultFailureTimeout
 	}
@@ -107,7 +101,8 @@ func (c Config) applyDefaults() Config {
 	return c
 }
 
-func (c *Config) validate() error {
+// Validate returns an error that names an invalid field of c.
+func (c *Config) Validate() error {
 	switch {
 	case c.ClusterID == "":
 		return errors.New("cluster ID is empty")
@@ -118,7 +113,7 @@ func (c *Config) validate() error {
 	case c.Address == "":
 		return errors.New("advertised address is empty")
 	}
-	return errors.Join(checkLabel("address", c.Address), c.newJoinRequest().validate())
+	return errors.Join(checkLabel("address", c.Address), c.newJoinRequest().Validate())
 }
 
 func (c *Config) newJoinRequest() *joinRequest {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -65,7 +66,7 @@ type coordinator struct {
 
 	// changes and deltas are without secrets. deltas is indexed by the
 	// number of changes that a delta has, which is zero for the whole state.
-	changes []*change
+	changes []*replicated.Change
 	deltas  map[uint64]*sharedDelta
 }
 
@@ -120,7 +121,7 @@ func (m *Machine) startCoordinator() {
 	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
 	c.createSessions(current.Members, current.Version)
 	for _, member := range current.Members {
-		if member.Stage == stageDead { // A successor that has a restart proof needs time to present it.
+		if member.Stage == replicated.StageDead { // A successor that has a restart proof needs time to present it.
 			c.sessions[member.ID].retryTime = c.now + c.timing.heartbeat
 		}
 		// No lease is granted after a death is committed, so an election need not restart the wait for its end.
@@ -143,17 +144,17 @@ func (m *Machine) stopCoordinator() {
 	slices.Sort(m.output.CanceledJobs)
 }
 
-func (c *coordinator) getState() *state { return c.replica.storage.state }
+func (c *coordinator) getState() *replicated.State { return c.replica.storage.State }
 
 // createSessions assumes that the members' leases have just been renewed.
-func (c *coordinator) createSessions(members []record, sentVersion uint64) {
+func (c *coordinator) createSessions(members []replicated.Record, sentVersion uint64) {
 	for _, member := range members {
 		if c.sessions[member.ID] != nil {
 			continue
 		}
 		c.sessions[member.ID] = &session{createTime: c.now, grantTime: c.now, sentVersion: sentVersion, deathCause: member.Cause}
-		if member.Stage == stageAlive {
-			c.detector.AddMember(c.now, detector.Member{Target: member.getTarget(), Node: member.Node, FailureTimeout: member.FailureTimeout})
+		if member.Stage == replicated.StageAlive {
+			c.detector.AddMember(c.now, detector.Member{Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout})
 		}
 	}
 }
@@ -174,7 +175,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 	if r.Version > current.Version {
 		return // A later term has begun.
 	}
-	member := current.findMember(r.ID)
+	member := current.FindMember(r.ID)
 	if member == nil || member.Node != message.From.Node || member.Incarnation != message.Incarnation {
 		c.reply(message, &Message{Update: c.newUpdate(r.Version)})
 		return
@@ -297,7 +298,7 @@ func (c *coordinator) grantLeases(renewals []waitingRenewal) {
 	}
 	current, totals := c.getState(), c.sumLoad()
 	for _, waiting := range renewals {
-		member := current.findMember(waiting.id)
+		member := current.FindMember(waiting.id)
 		if member == nil {
 			continue
 		}

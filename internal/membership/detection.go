@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // This file connects package detector to the messages: every node's Prober, and the coordinator's Detector.
@@ -34,7 +35,7 @@ func (m *Machine) sendProbeReport() {
 func (m *Machine) sendProbes() {
 	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
 	for _, target := range targets {
-		m.send(&Message{To: Peer{Address: target.Address}, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
+		m.send(&Message{To: replicated.Peer{Address: target.Address}, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
 	}
 	m.wakeAt(deadline)
 }
@@ -46,7 +47,7 @@ func (m *Machine) answerProbe(message *Message) {
 	}
 }
 
-func (r *record) getTarget() detector.Target {
+func newProbeTarget(r *replicated.Record) detector.Target {
 	return detector.Target{ID: r.ID, Address: r.Address, Incarnation: r.Incarnation}
 }
 
@@ -82,7 +83,7 @@ func (c *coordinator) detectFailures() {
 	}
 	decision := c.detector.Evaluate(c.now, voters, c.isRecovering)
 	for _, death := range decision.Deaths {
-		c.decideDeath(current.findMember(death.ID), death.Cause)
+		c.decideDeath(current.FindMember(death.ID), death.Cause)
 		c.sessions[death.ID].unreachedNodes = death.UnreachedNodes
 	}
 	for _, request := range c.addLinkProofRequests(decision.Requests) {
@@ -90,24 +91,24 @@ func (c *coordinator) detectFailures() {
 	}
 	if decision.Successor != 0 {
 		c.logger.Warn("handing over as the coordinator", "successor_node", decision.Successor, "reason", decision.HandoverReason)
-		c.replica.transferLeadership(findVoterOfNode(current.Voters, decision.Successor).ID)
+		c.replica.transferLeadership(replicated.FindVoterOfNode(current.Voters, decision.Successor).ID)
 	}
 	c.planSoon(decision.Deadline)
 }
 
 // findPeer returns the address of a member, voter or joiner.
-func (c *coordinator) findPeer(node uint32) Peer {
-	if member := c.getState().findNode(node); member != nil {
-		return member.getPeer()
+func (c *coordinator) findPeer(node uint32) replicated.Peer {
+	if member := c.getState().FindNode(node); member != nil {
+		return member.GetPeer()
 	}
-	if v := findVoterOfNode(c.getState().Voters, node); v != nil {
+	if v := replicated.FindVoterOfNode(c.getState().Voters, node); v != nil {
 		return v.Peer
 	}
-	return Peer{Node: node, Address: c.addresses[node]}
+	return replicated.Peer{Node: node, Address: c.addresses[node]}
 }
 
-func (c *coordinator) findMemberAt(address string) *record {
-	return findFirst(c.getState().Members, func(r *record) bool { return r.Address == address && r.Stage == stageAlive })
+func (c *coordinator) findMemberAt(address string) *replicated.Record {
+	return replicated.FindFirst(c.getState().Members, func(r *replicated.Record) bool { return r.Address == address && r.Stage == replicated.StageAlive })
 }
 
 func (c *coordinator) handleDisconnect(address string) {
@@ -118,7 +119,7 @@ func (c *coordinator) handleDisconnect(address string) {
 }
 
 // scheduleRedial has a message sent to member, which shows whether its address refuses connections.
-func (c *coordinator) scheduleRedial(member *record) {
+func (c *coordinator) scheduleRedial(member *replicated.Record) {
 	if member == nil {
 		return
 	}

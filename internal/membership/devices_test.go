@@ -4,24 +4,26 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // This file holds the simulator's disks, fence programs and network.
 
 // saveState is a write by the host's daemon.
-func (s *simulator) saveState(host *simHost, stored *StoredState) {
+func (s *simulator) saveState(host *simHost, stored *store.State) {
 	s.writeDisk(host, stored)
-	host.maxProvenance = provenanceCurrent
+	host.maxProvenance = store.ProvenanceCurrent
 }
 
 // writeDisk replaces the disk as the restore of a running machine's snapshot does, which leaves no trace.
-func (s *simulator) writeDisk(host *simHost, stored *StoredState) {
+func (s *simulator) writeDisk(host *simHost, stored *store.State) {
 	s.requireSuccess(host.disk.Save(stored))
-	host.maxProvenance, host.isDiskClosed = provenanceUnknown, false
+	host.maxProvenance, host.isDiskClosed = store.ProvenanceUnknown, false
 	host.diskHistory = append(host.diskHistory, stored)
 }
 
-func (s *simulator) startWrite(p *simProcess, stored *StoredState) {
+func (s *simulator) startWrite(p *simProcess, stored *store.State) {
 	p.pendingWrite = stored
 	s.schedule(max(0, p.host.diskResumeTime-s.now)+s.drawDuration(5*time.Millisecond), func() {
 		if p.host.process != p {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 const (
@@ -26,10 +28,10 @@ const (
 // admitted a node that has learned of it, and resumption covers the others.
 type diskCheck struct {
 	*Machine
-	log      *raftLog
-	position position
+	log      *store.Log
+	position store.Position
 	// state is the result of all of log's entries.
-	state *state
+	state *replicated.State
 	// reports has the latest report from each node, and seedNodes the node at each address.
 	reports   map[uint32]*Message
 	seedNodes map[string]uint32
@@ -47,19 +49,21 @@ type resumption struct {
 	expiredIncarnations []uint64
 }
 
-func getResumeEpochMargin(s *state) uint32 { return resumeEpochMargin + 2*uint32(len(s.Members)) }
+func getResumeEpochMargin(s *replicated.State) uint32 {
+	return resumeEpochMargin + 2*uint32(len(s.Members))
+}
 
-func newDiskCheck(m *Machine, log *raftLog) *diskCheck {
-	last, err := log.getLastState()
+func newDiskCheck(m *Machine, log *store.Log) *diskCheck {
+	last, err := log.GetLastState()
 	requireSuccess(err) // The log was validated when it was decoded.
 	return &diskCheck{
-		Machine: m, log: log, position: log.getPosition(), state: last, reports: map[uint32]*Message{}, seedNodes: map[string]uint32{},
+		Machine: m, log: log, position: log.GetPosition(), state: last, reports: map[uint32]*Message{}, seedNodes: map[string]uint32{},
 	}
 }
 
 func (d *diskCheck) handleReport(message *Message) {
 	report := message.WitnessReport
-	if report.Record.Position.compare(d.position) > 0 {
+	if report.Record.Position.Compare(d.position) > 0 {
 		d.laterNode = message.From.Node
 	}
 	if earlier := d.reports[message.From.Node]; earlier == nil || report.Record.ReservedTerm >= earlier.WitnessReport.Record.ReservedTerm {
@@ -73,10 +77,10 @@ func (d *diskCheck) hasAnswered(node uint32) bool {
 }
 
 // listMissing returns the live members and the witnesses that have not answered in the current step.
-func (d *diskCheck) listMissing() (members []Peer, witnesses []string) {
+func (d *diskCheck) listMissing() (members []replicated.Peer, witnesses []string) {
 	for index := range d.state.Members {
-		if member := &d.state.Members[index]; member.Stage == stageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) {
-			members = append(members, member.getPeer())
+		if member := &d.state.Members[index]; member.Stage == replicated.StageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) {
+			members = append(members, member.GetPeer())
 		}
 	}
 	return members, slices.DeleteFunc(d.listWitnesses(), func(address string) bool { return d.hasAnswered(d.seedNodes[address]) })
@@ -89,7 +93,7 @@ func (d *diskCheck) sendQueries() {
 		d.sendToNode(peer, Message{WitnessQuery: &query})
 	}
 	for _, address := range witnesses {
-		d.send(&Message{To: Peer{Address: address}, WitnessQuery: &query})
+		d.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: &query})
 	}
 }
 
@@ -112,10 +116,10 @@ func (d *diskCheck) advance() {
 	for _, message := range d.reports {
 		term, epoch = max(term, message.WitnessReport.Record.ReservedTerm), max(epoch, message.WitnessReport.Epoch)
 	}
-	if d.provenance != provenanceCurrent {
+	if d.provenance != store.ProvenanceCurrent {
 		epoch = boundLostEpochs(d.config.GetWallTime(), epoch, getResumeEpochMargin(d.state))
 	}
-	d.query = witnessQuery{Record: witnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch}
+	d.query = witnessQuery{Record: store.WitnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch}
 	d.sendQueries()
 }
 
@@ -132,11 +136,11 @@ func (d *diskCheck) hasWriteQuorum() bool {
 
 func (d *diskCheck) newResumption() resumption {
 	result := resumption{isAlone: !d.hasPassed()}
-	if d.provenance >= provenanceClosed {
+	if d.provenance >= store.ProvenanceClosed {
 		return result // No removal was lost.
 	}
 	for _, node := range slices.Sorted(maps.Keys(d.reports)) {
-		member, message := d.state.findNode(node), d.reports[node]
+		member, message := d.state.FindNode(node), d.reports[node]
 		if member != nil && member.Fence.Method == fence.MethodLease && (member.Incarnation != message.Incarnation || !message.WitnessReport.HasLease) {
 			result.expiredIncarnations = append(result.expiredIncarnations, member.Incarnation)
 		}
@@ -146,7 +150,7 @@ func (d *diskCheck) newResumption() resumption {
 
 func (d *diskCheck) describeWait() string {
 	if d.laterNode != 0 {
-		return fmt.Sprintf("this node was the only voter and its disk is older than what node %d has seen"+recoveryHint, d.laterNode)
+		return fmt.Sprintf("this node was the only voter and its disk is older than what node %d has seen"+RecoveryHint, d.laterNode)
 	}
 	members, witnesses := d.listMissing()
 	nodes := make([]uint32, len(members))

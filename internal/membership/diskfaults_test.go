@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // This file holds the faults that give a node an old or empty disk.
@@ -16,7 +19,7 @@ func (f *faultInjector) updateStaleHost() {
 		p := stale.process
 		hasCaughtUp := p != nil && p.machine.replica != nil && p.machine.replica.id >= f.staleVoterID && p.machine.disk.isClean()
 		stored := stale.disk.state.Load()
-		if hasCaughtUp || stored != nil && stored.Log == nil && stored.RetiredVersion >= getAppointmentVersion(f.staleVoterID) {
+		if hasCaughtUp || stored != nil && stored.Log == nil && stored.RetiredVersion >= replicated.GetAppointmentVersion(f.staleVoterID) {
 			f.staleHost, f.mayNeedRecovery = nil, false
 		}
 	}
@@ -24,7 +27,7 @@ func (f *faultInjector) updateStaleHost() {
 
 // canLoseDisk reports whether stored would be the only stale disk. A disk
 // from an only voter is checked by the other nodes, so then their disks count too.
-func (f *faultInjector) canLoseDisk(host *simHost, stored *StoredState) bool {
+func (f *faultInjector) canLoseDisk(host *simHost, stored *store.State) bool {
 	if f.updateStaleHost(); f.checks.latest == nil || f.staleHost != nil && f.staleHost != host {
 		return false
 	}
@@ -33,42 +36,42 @@ func (f *faultInjector) canLoseDisk(host *simHost, stored *StoredState) bool {
 }
 
 func hasOldWitnessRecord(host *simHost) bool {
-	var current witnessRecord
+	var current store.WitnessRecord
 	if stored := host.disk.state.Load(); stored != nil {
 		current = stored.Witness
 	}
-	return slices.ContainsFunc(host.diskHistory, func(earlier *StoredState) bool {
-		return earlier != nil && current.merge(earlier.Witness) != current
+	return slices.ContainsFunc(host.diskHistory, func(earlier *store.State) bool {
+		return earlier != nil && current.Merge(earlier.Witness) != current
 	})
 }
 
 // isIrreplaceable reports whether the loss of host's disk may stop the cluster: it is
 // the only voter, is about to become that, or another voter has stored nothing yet.
 func (f *faultInjector) isIrreplaceable(host *simHost) bool {
-	hasEmptyDisk := func(v voter) bool {
+	hasEmptyDisk := func(v replicated.Voter) bool {
 		stored := f.hosts[v.Node-1].disk.state.Load()
 		return v.Node != host.node && (stored == nil || stored.Log == nil || stored.Log.VoterID != v.ID)
 	}
-	return slices.ContainsFunc(f.listLiveHeaders(), func(h header) bool {
-		isTakingOver := f.voterCount == 1 && findVoterOfNode(h.Voters, host.node) != nil
+	return slices.ContainsFunc(f.listLiveHeaders(), func(h replicated.Header) bool {
+		isTakingOver := f.voterCount == 1 && replicated.FindVoterOfNode(h.Voters, host.node) != nil
 		return isTakingOver || isOnlyVoter(&h, host.node) || slices.ContainsFunc(h.Voters, hasEmptyDisk)
 	})
 }
 
 // listLiveHeaders returns the latest committed header, and those of the changes that may yet commit.
-func (f *faultInjector) listLiveHeaders() []header {
-	live := []header{f.checks.latest.header}
+func (f *faultInjector) listLiveHeaders() []replicated.Header {
+	live := []replicated.Header{f.checks.latest.Header}
 	for _, host := range f.hosts {
-		var log *raftLog
+		var log *store.Log
 		if p := host.process; p != nil {
 			log = p.machine.exportLog()
 		} else if stored := host.disk.state.Load(); stored != nil {
 			log = stored.Log
 		}
 		if log != nil {
-			headers, err := log.listHeaders()
+			headers, err := log.ListHeaders()
 			f.requireSuccess(err)
-			live = append(live, slices.DeleteFunc(headers, func(h header) bool { return h.Version <= live[0].Version })...)
+			live = append(live, slices.DeleteFunc(headers, func(h replicated.Header) bool { return h.Version <= live[0].Version })...)
 		}
 	}
 	return live
@@ -77,33 +80,33 @@ func (f *faultInjector) listLiveHeaders() []header {
 // wasOnlyVoterSince reports whether node has been the only voter in version or a later one.
 func (f *faultInjector) wasOnlyVoterSince(node uint32, version uint64) bool {
 	for _, s := range f.checks.states {
-		if s.Version >= version && isOnlyVoter(&s.header, node) {
+		if s.Version >= version && isOnlyVoter(&s.Header, node) {
 			return true
 		}
 	}
 	return false
 }
 
-func getVersion(log *raftLog) uint64 {
+func getVersion(log *store.Log) uint64 {
 	if log.State == nil {
 		return 0
 	}
 	return log.State.Version
 }
 
-func isOnlyVoter(h *header, node uint32) bool {
+func isOnlyVoter(h *replicated.Header, node uint32) bool {
 	return len(h.Voters) == 1 && h.Voters[0].Node == node || len(h.PreviousVoters) == 1 && h.PreviousVoters[0].Node == node
 }
 
 func (f *faultInjector) restartOnStaleDisk(host *simHost) {
-	var stored *StoredState
+	var stored *store.State
 	if f.drawChance(0.7) {
 		stored = host.diskHistory[f.random.IntN(len(host.diskHistory))]
 	}
 	f.restartOnDisk(host, stored)
 }
 
-func (f *faultInjector) restartOnDisk(host *simHost, stored *StoredState) {
+func (f *faultInjector) restartOnDisk(host *simHost, stored *store.State) {
 	if !f.canLoseDisk(host, stored) {
 		return
 	}
@@ -128,7 +131,7 @@ func (f *faultInjector) restartOnDisk(host *simHost, stored *StoredState) {
 
 // restoreDisk gives the stopped host an earlier disk. A cluster of one node has only the
 // wall clock to order its epochs, so there the restore lasts until the floor has passed them.
-func (s *simulator) restoreDisk(host *simHost, stored *StoredState) {
+func (s *simulator) restoreDisk(host *simHost, stored *store.State) {
 	s.writeDisk(host, stored)
 	host.hasRestoredDisk = true
 	for len(s.hosts) == 1 {
@@ -157,7 +160,7 @@ func (s *simulator) recoverCluster(host *simHost) {
 	s.tracef("recover on node %d", host.node)
 	s.powerOffAll()
 	s.runFor(time.Second)
-	config := RecoverConfig{ClusterID: s.keyClusterID, Self: Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount, ShardCount: 64}
+	config := RecoverConfig{ClusterID: s.keyClusterID, Self: replicated.Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount, ShardCount: 64}
 	recovered, err := NewRecoveredState(host.disk.state.Load(), config, s.getWallTime())
 	s.requireSuccess(err)
 	s.writeDisk(host, recovered)
@@ -180,7 +183,7 @@ func TestDiskLossDuringVoterChange(t *testing.T) {
 		"beside an empty new voter": {3, func(s *simulator) *simHost {
 			s.getLastHost().diskResumeTime = s.now + 5*time.Second
 			s.killProcess(s.hosts[0])
-			s.waitUntil(time.Second, "node 4 as a voter", func() bool { return findVoterOfNode(s.checks.latest.Voters, 4) != nil })
+			s.waitUntil(time.Second, "node 4 as a voter", func() bool { return replicated.FindVoterOfNode(s.checks.latest.Voters, 4) != nil })
 			s.powerOff(s.getLastHost())
 			return s.hosts[1+s.random.IntN(2)]
 		}},

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 )
 
 // deltaSeparator ends a frame's JSON object if a compressed delta follows. JSON text cannot contain it.
@@ -27,7 +29,7 @@ func (d *sharedDelta) getCompressed() []byte {
 		var buffer bytes.Buffer
 		writer, err := flate.NewWriter(&buffer, flate.BestSpeed)
 		requireSuccess(err)
-		_, err = writer.Write(encodeJSON(&d.update))
+		_, err = writer.Write(codec.EncodeJSON(&d.update))
 		requireSuccess(err)
 		requireSuccess(writer.Close())
 		d.compressed = buffer.Bytes()
@@ -39,17 +41,17 @@ func (d *sharedDelta) getCompressed() []byte {
 func (m *Message) AppendTo(buffer []byte) []byte {
 	u := m.Update
 	if u == nil || u.shared == nil {
-		return appendJSON(buffer, m)
+		return codec.AppendJSON(buffer, m)
 	}
 	envelope := *m
 	envelope.Update = &update{Term: u.Term, Grant: u.Grant}
-	return append(append(appendJSON(buffer, &envelope), deltaSeparator), u.shared.getCompressed()...)
+	return append(append(codec.AppendJSON(buffer, &envelope), deltaSeparator), u.shared.getCompressed()...)
 }
 
 // DecodeMessage returns the message that AppendTo wrote to data.
 func DecodeMessage(data []byte) (*Message, error) {
 	text, compressed, hasDelta := bytes.Cut(data, []byte{deltaSeparator})
-	message, err := decodeJSON[Message](text)
+	message, err := codec.DecodeJSON[Message](text)
 	if err == nil && hasDelta && message.Update != nil {
 		err = message.Update.addDelta(compressed)
 	}
@@ -64,7 +66,7 @@ func (u *update) addDelta(compressed []byte) error {
 	if err != nil {
 		return err
 	}
-	delta, err := decodeJSON[update](text)
+	delta, err := codec.DecodeJSON[update](text)
 	if err == nil {
 		u.State, u.Changes = delta.State, delta.Changes
 	}

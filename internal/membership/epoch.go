@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -58,12 +59,12 @@ func boundLostEpochs(wallTime time.Time, knownEpoch, margin uint32) uint32 {
 // findClockObstacle returns why the epochs that a copied disk has lost after knownEpoch have no bound, or "".
 func (m *Machine) findClockObstacle(knownEpoch uint32) string {
 	wallTime := m.config.GetWallTime()
-	if _, isUsable := getEpochLimit(wallTime, knownEpoch); isUsable || m.provenance != provenanceCopied {
+	if _, isUsable := getEpochLimit(wallTime, knownEpoch); isUsable || m.provenance != store.ProvenanceCopied {
 		return ""
 	}
 	return fmt.Sprintf("sequence numbers could repeat: %s is a restored copy, and the wall clock (%s) is wrong or is "+
 		"behind its epoch %d; set the clock, or see `loftlock recover --min-epoch`",
-		FileName, wallTime.Format(time.RFC3339), knownEpoch)
+		store.FileName, wallTime.Format(time.RFC3339), knownEpoch)
 }
 
 // raiseSavedEpoch makes every view that this node plans or joins exceed epoch.

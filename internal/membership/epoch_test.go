@@ -3,9 +3,11 @@ package membership
 import (
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
-func (s *simulator) copyDisks() (copies []*StoredState) {
+func (s *simulator) copyDisks() (copies []*store.State) {
 	for _, host := range s.hosts {
 		copies = append(copies, host.disk.state.Load())
 	}
@@ -13,7 +15,7 @@ func (s *simulator) copyDisks() (copies []*StoredState) {
 }
 
 // restoreAllDisks restarts the cluster on copies. The invariant checker then requires epochs above all earlier ones.
-func (s *simulator) restoreAllDisks(copies []*StoredState, evidence provenance) {
+func (s *simulator) restoreAllDisks(copies []*store.State, evidence store.Provenance) {
 	s.powerOffAll()
 	s.runFor(10 * time.Millisecond) // No connection outlives both of its ends.
 	for index, host := range s.hosts {
@@ -40,7 +42,7 @@ func TestEpochsRiseAcrossRestoresOfAllDisks(t *testing.T) {
 	} {
 		for options.seed = range uint64(6) {
 			s := newSimulator(t, options)
-			backups := [][]*StoredState{s.copyDisks()}
+			backups := [][]*store.State{s.copyDisks()}
 			s.startStoppedHosts()
 			for range 6 {
 				s.waitUntilHealthy(15 * time.Second)
@@ -54,7 +56,7 @@ func TestEpochsRiseAcrossRestoresOfAllDisks(t *testing.T) {
 					s.startStoppedHosts()
 					continue
 				}
-				evidence := []provenance{provenanceCopied, provenanceUnknown, provenanceClosed}[s.random.IntN(3)]
+				evidence := []store.Provenance{store.ProvenanceCopied, store.ProvenanceUnknown, store.ProvenanceClosed}[s.random.IntN(3)]
 				s.restoreAllDisks(backups[s.random.IntN(len(backups))], evidence)
 			}
 			s.waitUntilHealthy(15 * time.Second)
@@ -70,7 +72,7 @@ func TestCopiedDisksWaitForAUsableClock(t *testing.T) {
 			copies := s.copyDisks()
 			s.requestEpochs(time.Second)
 			s.wallOffset = -clockError
-			s.restoreAllDisks(copies, provenanceCopied)
+			s.restoreAllDisks(copies, store.ProvenanceCopied)
 			s.requireNoCoordinator()
 			s.requireWaitReason(s.hosts[0], "sequence numbers could repeat")
 			s.wallOffset = 0
@@ -93,7 +95,7 @@ func TestSeedExposesTheSnapshotOfAStoppedVoter(t *testing.T) {
 		s.powerOff(informed)
 		s.powerOff(restored)
 		s.writeDisk(restored, snapshot)
-		restored.maxProvenance = provenanceClosed
+		restored.maxProvenance = store.ProvenanceClosed
 		for _, host := range []*simHost{restored, lagging} {
 			config := &s.startProcess(host).machine.config
 			config.Seeds = append(config.Seeds, seed.address)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 var (
@@ -243,7 +244,7 @@ func (f *faultInjector) injectRequest(host *simHost) {
 	}
 	request := Request{Kind: []RequestKind{RequestStatus, RequestPausePolicy, RequestResumePolicy}[f.random.IntN(3)]}
 	if known := p.machine.member.state; known != nil && f.now >= p.resumeTime {
-		if dead := findFirst(known.Members, func(r *record) bool { return r.Stage == stageDead }); dead != nil {
+		if dead := replicated.FindFirst(known.Members, func(r *replicated.Record) bool { return r.Stage == replicated.StageDead }); dead != nil {
 			request = Request{Kind: RequestFenceAck, Node: dead.Node}
 			f.checks.processes[dead.Incarnation].isAcknowledged = true
 		}

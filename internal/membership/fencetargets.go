@@ -1,6 +1,9 @@
 package membership
 
-import "github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+)
 
 // ListFenceMembers returns the live members if this node is the coordinator, which would
 // run their fence agents, and whether a dead member is still to be fenced.
@@ -9,7 +12,7 @@ func (m *Machine) ListFenceMembers() (members []fence.Member, isFencePending boo
 		return nil, false
 	}
 	for _, member := range m.coordinator.getState().Members {
-		if member.Stage != stageAlive {
+		if member.Stage != replicated.StageAlive {
 			isFencePending = true
 		} else if len(member.Fence.Devices) > 0 {
 			target := fence.Target{Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation}

@@ -1,6 +1,10 @@
 package membership
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
+)
 
 // A cluster's ID derives from the key with which its state was created, and
 // stays on the disks when the key changes. The key authenticates a node; the ID
@@ -20,7 +24,7 @@ func (m *Machine) acceptCluster(message *Message) bool {
 		// Recover ran on an empty disk after a key change, and named the cluster after the present key.
 	default:
 		m.clusterMismatch = fmt.Sprintf("the data directory of node %d belongs to cluster %q, and this node's to %q: "+
-			"delete %s where it is from another cluster", message.From.Node, message.ClusterID, m.clusterID, FileName)
+			"delete %s where it is from another cluster", message.From.Node, message.ClusterID, m.clusterID, store.FileName)
 		if message.Redirect == nil { // The sender learns of the mismatch or of the recovery.
 			m.member.sendRedirect(message)
 		}
@@ -31,7 +35,7 @@ func (m *Machine) acceptCluster(message *Message) bool {
 }
 
 func (m *Machine) hasClusterState() bool {
-	return m.member.savedEpoch != 0 || m.replica != nil || m.idleLog != nil || m.witness != witnessRecord{}
+	return m.member.savedEpoch != 0 || m.replica != nil || m.idleLog != nil || m.witness != store.WitnessRecord{}
 }
 
 // provesCluster reports whether m comes from a voter or names a coordinator.

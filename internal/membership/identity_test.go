@@ -3,6 +3,8 @@ package membership
 import (
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 func TestClusterKeepsItsIDAfterAKeyChange(t *testing.T) {
@@ -36,7 +38,7 @@ func TestDataDirectoryOfAnotherClusterIsKeptOut(t *testing.T) {
 		s.powerOff(foreign)
 		s.powerOff(empty)
 		s.waitUntilHealthy(30 * time.Second)
-		s.writeDisk(foreign, &StoredState{ClusterID: "other", Node: foreign.node, Generation: 9, Epoch: 9})
+		s.writeDisk(foreign, &store.State{ClusterID: "other", Node: foreign.node, Generation: 9, Epoch: 9})
 		s.writeDisk(empty, nil)
 		s.isolateHosts(foreign, empty)
 		s.startStoppedHosts()

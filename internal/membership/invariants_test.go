@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -13,13 +15,13 @@ type invariantChecker struct {
 	*simulator
 	processes map[uint64]*simProcess
 	// latest is the newest state that any replica has applied.
-	latest  *state
-	states  map[uint64]*state
+	latest  *replicated.State
+	states  map[uint64]*replicated.State
 	views   map[uint32]*view.View
 	leaders map[uint64]*simProcess
 	// leaseEnded lists the incarnations that must never again hold a lease.
 	leaseEnded []*simProcess
-	checked    map[*simProcess]*state
+	checked    map[*simProcess]*replicated.State
 	// Each new epoch must exceed lostEpoch, which was maxPublishedEpoch when history was last lost.
 	maxPublishedEpoch, lostEpoch uint32
 }
@@ -32,7 +34,7 @@ func newInvariantChecker(s *simulator) *invariantChecker {
 
 // startGeneration forgets the history of Raft. Epochs must still rise.
 func (c *invariantChecker) startGeneration() {
-	c.latest, c.states, c.leaders, c.checked = nil, map[uint64]*state{}, map[uint64]*simProcess{}, map[*simProcess]*state{}
+	c.latest, c.states, c.leaders, c.checked = nil, map[uint64]*replicated.State{}, map[uint64]*simProcess{}, map[*simProcess]*replicated.State{}
 	c.lostEpoch = c.maxPublishedEpoch
 }
 
@@ -44,7 +46,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 	if log.State == nil || c.latest == nil {
 		return
 	}
-	resumed, err := log.getLastState()
+	resumed, err := log.GetLastState()
 	c.requireSuccess(err)
 	if len(c.hosts) == 1 { // Nothing else has seen the history, and the disk may be from any branch of it.
 		c.startGeneration()
@@ -61,7 +63,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		}
 		for _, member := range c.states[version].Members {
 			other := c.processes[member.Incarnation]
-			if resumed.findMember(member.ID) == nil && other.view != nil {
+			if resumed.FindMember(member.ID) == nil && other.view != nil {
 				c.failf("node %d resumed without node %d, which has had a view", p.host.node, member.Node)
 			}
 		}
@@ -69,7 +71,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 	}
 	for _, member := range resumed.Members {
 		other := c.processes[member.Incarnation]
-		if m := &other.machine.member; other.host.process == other && member.Stage == stageAlive && m.state != nil && m.state.Version > resumed.Version {
+		if m := &other.machine.member; other.host.process == other && member.Stage == replicated.StageAlive && m.state != nil && m.state.Version > resumed.Version {
 			c.failf("node %d resumed at version %d, and member %d has version %d", p.host.node, resumed.Version, member.Node, m.state.Version)
 		}
 	}
@@ -86,7 +88,7 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 			c.failf("nodes %d and %d both lead term %d", other.host.node, p.host.node, r.leaderTerm)
 		}
 		c.leaders[r.leaderTerm] = p
-		if applied := r.storage.state; applied != nil && applied != c.checked[p] {
+		if applied := r.storage.State; applied != nil && applied != c.checked[p] {
 			c.checked[p] = applied
 			c.checkState(applied)
 		}
@@ -98,7 +100,7 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 		c.failf("node %d received a lease after it was fenced", p.host.node)
 	}
 	if output.Lease != nil && *output.Lease != 0 && c.latest != nil {
-		if member := c.latest.findNode(p.host.node); member != nil && member.Incarnation == p.incarnation && member.IsIdle {
+		if member := c.latest.FindNode(p.host.node); member != nil && member.Incarnation == p.incarnation && member.IsIdle {
 			c.failf("node %d accepted a lease while it counts as idle", p.host.node)
 		}
 	}
@@ -106,21 +108,21 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 		c.checkJob(job)
 	}
 	for _, message := range output.Messages {
-		if u := message.Update; u != nil && (u.State != nil || len(u.Changes) > 0) && c.nodeCount < 20 && bytes.Contains(encodeJSON(u), []byte(testSecret)) {
+		if u := message.Update; u != nil && (u.State != nil || len(u.Changes) > 0) && c.nodeCount < 20 && bytes.Contains(codec.EncodeJSON(u), []byte(testSecret)) {
 			c.failf("an update contains a fence secret")
 		}
 	}
 }
 
-func (c *invariantChecker) checkState(applied *state) {
+func (c *invariantChecker) checkState(applied *replicated.State) {
 	if other := c.states[applied.Version]; other != nil {
-		if !bytes.Equal(encodeJSON(other), encodeJSON(applied)) {
-			c.failf("version %d has two states:\n%s\n%s", applied.Version, encodeJSON(other), encodeJSON(applied))
+		if !bytes.Equal(codec.EncodeJSON(other), codec.EncodeJSON(applied)) {
+			c.failf("version %d has two states:\n%s\n%s", applied.Version, codec.EncodeJSON(other), codec.EncodeJSON(applied))
 		}
 		return
 	}
 	c.states[applied.Version] = applied
-	c.requireSuccess(applied.validate())
+	c.requireSuccess(applied.Validate())
 	previous := c.latest
 	if previous != nil && applied.Version < previous.Version {
 		return
@@ -135,10 +137,10 @@ func (c *invariantChecker) checkState(applied *state) {
 	}
 	for index := range previous.Members {
 		old := &previous.Members[index]
-		c.checkProgress(old, applied.findMember(old.ID), applied.findDeparture(old.Node, old.Incarnation))
+		c.checkProgress(old, applied.FindMember(old.ID), applied.FindDeparture(old.Node, old.Incarnation))
 	}
 	for index := range applied.Members {
-		if member := &applied.Members[index]; previous.findMember(member.ID) == nil {
+		if member := &applied.Members[index]; previous.FindMember(member.ID) == nil {
 			c.checkAdmission(applied, member)
 		}
 	}
@@ -150,7 +152,7 @@ func (c *invariantChecker) checkState(applied *state) {
 }
 
 // checkProgress compares a member's records in two states. current is nil if it was removed.
-func (c *invariantChecker) checkProgress(old, current *record, departed *departure) {
+func (c *invariantChecker) checkProgress(old, current *replicated.Record, departed *replicated.Departure) {
 	p := c.processes[old.Incarnation]
 	if current != nil && current.Stage < old.Stage {
 		c.failf("node %d went back from stage %d to %d", old.Node, old.Stage, current.Stage)
@@ -158,7 +160,7 @@ func (c *invariantChecker) checkProgress(old, current *record, departed *departu
 	if current != nil && current.IsIdle && (p.holdsLocks || c.hasLease(p)) {
 		c.failf("node %d counts as idle with locks or a lease", old.Node)
 	}
-	if current != nil && current.Stage != stageFenced {
+	if current != nil && current.Stage != replicated.StageFenced {
 		return
 	}
 	hasLeft := departed != nil && departed.Cause == ""
@@ -176,8 +178,8 @@ func (c *invariantChecker) checkProgress(old, current *record, departed *departu
 	}
 }
 
-func (c *invariantChecker) checkAdmission(applied *state, member *record) {
-	if applied.findNode(member.Node) != member {
+func (c *invariantChecker) checkAdmission(applied *replicated.State, member *replicated.Record) {
+	if applied.FindNode(member.Node) != member {
 		c.failf("node %d has two members", member.Node)
 	}
 	for _, departed := range applied.Departures {
@@ -217,11 +219,11 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 
 // checkJob requires that the step before job is committed.
 func (c *invariantChecker) checkJob(job FenceJob) {
-	expectedStage := stageDead
+	expectedStage := replicated.StageDead
 	if job.IsPostFence {
-		expectedStage = stageFenced
+		expectedStage = replicated.StageFenced
 	}
-	if member := c.latest.findNode(job.Target.Node); member != nil && member.Incarnation == job.Target.Incarnation && member.Stage < expectedStage {
+	if member := c.latest.FindNode(job.Target.Node); member != nil && member.Incarnation == job.Target.Incarnation && member.Stage < expectedStage {
 		c.failf("a job started against node %d at stage %d, before stage %d", member.Node, member.Stage, expectedStage)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -26,9 +27,9 @@ type pendingJoin struct {
 func (c *coordinator) handleJoin(message *Message) {
 	current, node := c.getState(), message.From.Node
 	c.announcement.noteAnswer(message.From.Address)
-	member := current.findNode(node)
+	member := current.FindNode(node)
 	isAdmitted := member != nil && member.Incarnation == message.Incarnation
-	if isAdmitted && member.Stage == stageAlive && !c.isWitnessed(member) {
+	if isAdmitted && member.Stage == replicated.StageAlive && !c.isWitnessed(member) {
 		c.reply(message, &Message{JoinReply: &joinReply{Term: c.term, Reason: c.findWitnessObstacle(node)}})
 		return
 	}
@@ -39,7 +40,7 @@ func (c *coordinator) handleJoin(message *Message) {
 		}
 		return
 	}
-	if current.findDeparture(node, message.Incarnation) != nil {
+	if current.FindDeparture(node, message.Incarnation) != nil {
 		c.reply(message, &Message{Update: c.newUpdate(0)})
 		return
 	}
@@ -59,16 +60,16 @@ func (c *coordinator) handleJoin(message *Message) {
 func (c *coordinator) sendJoinReply(join *pendingJoin) {
 	current, node := c.getState(), join.From.Node
 	answer := &joinReply{Term: c.term, Reason: c.findJoinObstacle(current, node)}
-	if member := current.findNode(node); member != nil {
+	if member := current.FindNode(node); member != nil {
 		answer.Predecessor = member.Incarnation
-	} else if departed := current.findLastDeparture(node); departed.Cause != "" {
+	} else if departed := current.FindLastDeparture(node); departed.Cause != "" {
 		answer.RemovalEpoch = departed.Epoch
 	}
 	c.reply(join.Message, &Message{JoinReply: answer})
 }
 
 // examinePredecessor draws conclusions about member from a join request with its node number.
-func (c *coordinator) examinePredecessor(member *record, message *Message) {
+func (c *coordinator) examinePredecessor(member *replicated.Record, message *Message) {
 	const cause = "its node has restarted"
 	switch {
 	case slices.Contains(message.Join.Stopped, member.Incarnation):
@@ -83,9 +84,9 @@ func (c *coordinator) examinePredecessor(member *record, message *Message) {
 }
 
 // findJoinObstacle returns why node cannot be added to s now, or "".
-func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
-	switch member := s.findNode(node); {
-	case member != nil && member.Stage == stageAlive:
+func (c *coordinator) findJoinObstacle(s *replicated.State, node uint32) string {
+	switch member := s.FindNode(node); {
+	case member != nil && member.Stage == replicated.StageAlive:
 		return fmt.Sprintf("node number %d belongs to the live member at %s", node, member.Address)
 	case member != nil:
 		return fmt.Sprintf("the previous incarnation of node %d has not been fenced yet", node)
@@ -100,7 +101,7 @@ func (c *coordinator) findJoinObstacle(s *state, node uint32) string {
 }
 
 // findCapObstacle names a node whose cap would not hold its links once node has joined s, or returns "".
-func (c *coordinator) findCapObstacle(s *state, node uint32) string {
+func (c *coordinator) findCapObstacle(s *replicated.State, node uint32) string {
 	smallestNode, smallestBytes := node, c.joins[node].Join.CapBytes
 	for index := range s.Members {
 		if member := &s.Members[index]; member.CapBytes < smallestBytes {
@@ -116,12 +117,12 @@ func (c *coordinator) findCapObstacle(s *state, node uint32) string {
 
 // mayHaveUnreportedAgent reports whether a node that has not been heard in this
 // term can, as an earlier coordinator, still be running an agent against node.
-func (c *coordinator) mayHaveUnreportedAgent(s *state, node uint32) bool {
-	isUnheardMember := func(member record) bool {
+func (c *coordinator) mayHaveUnreportedAgent(s *replicated.State, node uint32) bool {
+	isUnheardMember := func(member replicated.Record) bool {
 		other := c.sessions[member.ID]
 		return other != nil && other.createTime == c.startTime && (other.renewal == nil || other.renewal.Term != c.term)
 	}
-	isUnheardVoter := func(v voter) bool {
+	isUnheardVoter := func(v replicated.Voter) bool {
 		return v.ID != c.replica.id && v.Node != node && c.voterContacts[v.ID].incarnation == 0
 	}
 	for _, departed := range slices.Backward(s.Departures) {
@@ -136,7 +137,7 @@ func (c *coordinator) mayHaveUnreportedAgent(s *state, node uint32) bool {
 
 func (c *coordinator) planJoins(d *draft) {
 	maps.DeleteFunc(c.joins, func(_ uint32, join *pendingJoin) bool {
-		member := d.findNode(join.From.Node)
+		member := d.FindNode(join.From.Node)
 		isAdmitted := member != nil && member.Incarnation == join.Incarnation
 		return isAdmitted || c.now-join.receiptTime > 2*newTiming(join.Join.FailureTimeout).renewal
 	})
@@ -146,8 +147,8 @@ func (c *coordinator) planJoins(d *draft) {
 	if c.now >= c.joinTime && c.isAbsorbingAdmission() {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
-	isRecovering := c.isRecovering && !d.isSuspended() // Only a voter's admission ends a suspension.
-	if isRecovering || slices.ContainsFunc(d.departed, func(departed departure) bool { return departed.Cause != "" }) {
+	isRecovering := c.isRecovering && !d.IsSuspended() // Only a voter's admission ends a suspension.
+	if isRecovering || slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool { return departed.Cause != "" }) {
 		return // A joiner that fails would stop the recovery. The next quorum check plans again.
 	}
 	if c.now < c.joinTime {
@@ -158,7 +159,7 @@ func (c *coordinator) planJoins(d *draft) {
 	maxMemberCount := len(d.Members) + maxAdmissionCount
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		join := c.joins[node]
-		if len(d.Members) < maxMemberCount && d.findDeparture(node, join.Incarnation) == nil && c.findJoinObstacle(&d.state, node) == "" {
+		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil && c.findJoinObstacle(&d.State, node) == "" {
 			c.admitNode(d, join)
 			delete(c.joins, node)
 		}
@@ -178,13 +179,13 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 	d.minEpoch = max(d.minEpoch, join.Join.SavedEpoch+1)
 	c.hasSurvivor, c.admissionVersion, c.admissionTime = true, d.Version, c.now
 	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember +
-		ScaleBoundedInterval(c.timing.renewal, c.estimateClusterSize())
+		ScaleBoundedInterval(c.timing.renewal, c.EstimateClusterSize())
 
-	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().findMember(d.LastMemberID) != nil; {
+	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().FindMember(d.LastMemberID) != nil; {
 		d.LastMemberID++
 	}
-	index, _ := searchMember(d.Members, d.LastMemberID)
-	d.Members = slices.Insert(d.Members, index, record{
+	index, _ := replicated.SearchMember(d.Members, d.LastMemberID)
+	d.Members = slices.Insert(d.Members, index, replicated.Record{
 		Member: view.Member{
 			ID: d.LastMemberID, Node: join.From.Node, Name: join.Join.Name, Incarnation: join.Incarnation,
 			Address: join.From.Address, CapBytes: join.Join.CapBytes,

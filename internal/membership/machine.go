@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -21,7 +23,7 @@ var ErrDeclaredDead = errors.New("this incarnation was declared dead")
 type Output struct {
 	Messages []*Message
 	// Write must be stored durably, and be answered with Machine.FinishWrite.
-	Write *StoredState
+	Write *store.State
 	// StartedJobs must each be run and answered with Machine.FinishJob, also
 	// after their Target.Incarnation has appeared in CanceledJobs.
 	StartedJobs  []FenceJob
@@ -64,7 +66,7 @@ type Machine struct {
 
 	// clusterID is empty until the node has met a cluster. clusterMismatch describes the last node with another.
 	clusterID, clusterMismatch string
-	provenance                 provenance
+	provenance                 store.Provenance
 	shutdown                   shutdownState
 	// hasLostVote is set once this incarnation has been replaced as a voter while it was a member.
 	hasLostVote bool
@@ -76,13 +78,13 @@ type Machine struct {
 	coordinator *coordinator
 
 	// idleLog is the log on disk while there is no replica.
-	idleLog        *raftLog
+	idleLog        *store.Log
 	retiredVersion uint64
 	logQueries     map[uint32]*Message
 
-	witness witnessRecord
+	witness store.WitnessRecord
 	// witnessQueries are unanswered, by their sender and the address that it used. termLimits is indexed by node.
-	witnessQueries map[Peer]*Message
+	witnessQueries map[replicated.Peer]*Message
 	termLimits     map[uint32]termLimit
 	// ownAddresses has the advertised address and the seeds that have led to this node.
 	ownAddresses map[string]bool
@@ -93,7 +95,7 @@ type Machine struct {
 	// addresses and voterRoutes hold the latest addresses heard for nodes and
 	// voter IDs. They supersede the stored ones, which a restart can outdate.
 	addresses   map[uint32]string
-	voterRoutes map[uint64]Peer
+	voterRoutes map[uint64]replicated.Peer
 	// maxJoinerNode is the highest node number in the join requests of the period that ends at joinerDeadline.
 	maxJoinerNode  int
 	joinerDeadline time.Duration
@@ -103,25 +105,25 @@ type Machine struct {
 
 // NewMachine returns the machine of a node whose disk holds stored, which is
 // nil for an empty disk. seed determines all of its random choices.
-func NewMachine(config Config, stored *StoredState, seed uint64, now time.Duration) (*Machine, error) {
-	config = config.applyDefaults()
-	if err := config.validate(); err != nil {
+func NewMachine(config Config, stored *store.State, seed uint64, now time.Duration) (*Machine, error) {
+	config = config.ApplyDefaults()
+	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	if stored == nil {
-		stored = &StoredState{Node: config.Node}
+		stored = &store.State{Node: config.Node}
 	}
-	if err := stored.checkOwner(config.Node); err != nil {
+	if err := stored.CheckOwner(config.Node); err != nil {
 		return nil, err
 	}
 	m := &Machine{
 		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
 		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now,
-		clusterID: stored.ClusterID, provenance: stored.provenance,
+		clusterID: stored.ClusterID, provenance: stored.Provenance,
 		generation: stored.Generation, idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
-		voterRoutes: map[uint64]Peer{}, runningJobs: map[uint64]uint32{},
-		witness: stored.Witness, witnessQueries: map[Peer]*Message{}, termLimits: map[uint32]termLimit{},
+		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{},
+		witness: stored.Witness, witnessQueries: map[replicated.Peer]*Message{}, termLimits: map[uint32]termLimit{},
 		ownAddresses: map[string]bool{config.Address: true},
 		probing:      probing{prober: detector.NewProber(config.FailureTimeout)},
 	}
@@ -131,10 +133,10 @@ func NewMachine(config Config, stored *StoredState, seed uint64, now time.Durati
 		if stored.Generation == 0 {
 			spread *= 4
 		}
-		m.member.sendTime = now + m.drawDuration(scaleInterval(spread, m.estimateClusterSize()))
+		m.member.sendTime = now + m.drawDuration(scaleInterval(spread, m.EstimateClusterSize()))
 	}
 	if stored.Log != nil && !m.hasRetired(stored.Log.VoterID) {
-		m.startCatchUp(voter{Peer: m.getPeer(), ID: stored.Log.VoterID}, nil)
+		m.startCatchUp(replicated.Voter{Peer: m.getPeer(), ID: stored.Log.VoterID}, nil)
 	}
 	return m, nil
 }
@@ -271,8 +273,8 @@ func (m *Machine) handleRaftMessage(message *Message) {
 	}
 	m.voterRoutes[decoded.GetFrom()] = message.From
 	if m.replica == nil || m.replica.id != decoded.GetTo() {
-		addressed := &voter{Peer: message.To, ID: decoded.GetTo(), Incarnation: message.Raft.Appointee}
-		m.considerAppointment(addressed, []voter{{Peer: message.From, ID: decoded.GetFrom()}})
+		addressed := &replicated.Voter{Peer: message.To, ID: decoded.GetTo(), Incarnation: message.Raft.Appointee}
+		m.considerAppointment(addressed, []replicated.Voter{{Peer: message.From, ID: decoded.GetFrom()}})
 	}
 	if m.replica != nil && m.replica.id == decoded.GetTo() {
 		m.replica.stepMessage(decoded, message.Incarnation)
@@ -283,7 +285,7 @@ func (m *Machine) handleRaftMessage(message *Message) {
 func (m *Machine) adoptGeneration(generation uint32) {
 	m.stopCoordinator()
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
-	m.witness, m.resumption = witnessRecord{}, resumption{}
+	m.witness, m.resumption = store.WitnessRecord{}, resumption{}
 	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
 	clear(m.voterRoutes)
 	clear(m.termLimits)
@@ -292,7 +294,9 @@ func (m *Machine) adoptGeneration(generation uint32) {
 	m.disk.requestWrite()
 }
 
-func (m *Machine) getPeer() Peer { return Peer{Node: m.config.Node, Address: m.config.Address} }
+func (m *Machine) getPeer() replicated.Peer {
+	return replicated.Peer{Node: m.config.Node, Address: m.config.Address}
+}
 
 func (m *Machine) send(message *Message) {
 	message.ClusterID = m.clusterID
@@ -307,10 +311,10 @@ func (m *Machine) send(message *Message) {
 }
 
 // sendToNode sends message to the stored address of peer and to the one last heard.
-func (m *Machine) sendToNode(peer Peer, message Message) {
+func (m *Machine) sendToNode(peer replicated.Peer, message Message) {
 	if heard := m.addresses[peer.Node]; heard != "" && heard != peer.Address {
 		duplicate := message
-		duplicate.To = Peer{Node: peer.Node, Address: heard}
+		duplicate.To = replicated.Peer{Node: peer.Node, Address: heard}
 		m.send(&duplicate)
 	}
 	message.To = peer
@@ -334,66 +338,16 @@ func (m *Machine) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(m.random.Int64N(int64(limit)))
 }
 
-func (m *Machine) exportLog() *raftLog {
+func (m *Machine) exportLog() *store.Log {
 	if m.replica != nil {
-		return m.replica.storage.exportLog(m.replica.id)
+		return m.replica.storage.ExportLog(m.replica.id)
 	}
 	return m.idleLog
 }
 
-// diskState tracks the writes of the StoredState, of which one is in progress at most.
-type diskState struct {
-	requestedSerial, startedSerial, durableSerial uint64
-
-	isWriting bool
-	startTime time.Duration
-	retryTime time.Duration
-	lastError error
-}
-
-// requestWrite returns the value of durableSerial from which the present state is durable.
-func (d *diskState) requestWrite() uint64 {
-	d.requestedSerial++
-	return d.requestedSerial
-}
-
-func (d *diskState) isClean() bool { return d.durableSerial == d.requestedSerial }
-
-func (m *Machine) startWrite() {
-	d := &m.disk
-	if d.isClean() || d.isWriting {
-		return
+// requireSuccess panics on an error that only a violated invariant can cause.
+func requireSuccess(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("membership: %v", err))
 	}
-	if m.now < d.retryTime {
-		m.wakeAt(d.retryTime)
-		return
-	}
-	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
-	m.output.Write = &StoredState{
-		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation,
-		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
-		Witness: m.witness, Log: m.exportLog(), provenance: m.provenance,
-	}
-}
-
-// FinishWrite reports the result of Output.Write. A failed write is retried.
-func (m *Machine) FinishWrite(err error) {
-	d := &m.disk
-	if err == nil {
-		d.durableSerial = d.startedSerial
-	} else {
-		d.retryTime = m.now + m.timing.renewal
-	}
-	if err != nil && d.lastError == nil {
-		m.logger.Error("cannot store the membership state; retrying", "error", err)
-	}
-	d.isWriting, d.lastError = false, err
-}
-
-// getDiskFault returns an error if the disk is failing or stalled.
-func (m *Machine) getDiskFault() error {
-	if duration := m.now - m.disk.startTime; m.disk.isWriting && duration > m.timing.election {
-		return fmt.Errorf("a write has not finished after %v", duration.Round(time.Millisecond))
-	}
-	return m.disk.lastError
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 var (
@@ -46,7 +47,7 @@ type matrixFault struct {
 }
 
 func (s *simulator) isVoterHost(host *simHost) bool {
-	return findVoterOfNode(s.checks.latest.Voters, host.node) != nil
+	return replicated.FindVoterOfNode(s.checks.latest.Voters, host.node) != nil
 }
 
 // matchesDirection reports whether a packet goes between c.faulty and one of peers in the given direction.

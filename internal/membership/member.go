@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -17,7 +19,7 @@ const maxUnreachableCount = 64
 type member struct {
 	*Machine
 	// state is the latest committed state that a coordinator has sent, or nil.
-	state *state
+	state *replicated.State
 	// id is zero until the node has joined.
 	id            view.MemberID
 	view          *view.View
@@ -30,11 +32,11 @@ type member struct {
 
 	// savedEpoch and voterHints are kept on disk.
 	savedEpoch uint32
-	voterHints []Peer
+	voterHints []replicated.Peer
 
 	// target is the presumed coordinator. A coordinator was last heard at
 	// contactTime, and first heard at firstContactTime, if hasContact.
-	target                        Peer
+	target                        replicated.Peer
 	targetTerm                    uint64
 	hasContact                    bool
 	contactTime, firstContactTime time.Duration
@@ -67,7 +69,7 @@ func (m *Machine) Submit(request Request) (id uint64) {
 	m.member.lastRequestID++
 	request.ID, request.Incarnation = m.member.lastRequestID, 0
 	if known := m.member.state; known != nil {
-		if target := known.findNode(request.Node); target != nil && target.Stage != stageAlive {
+		if target := known.FindNode(request.Node); target != nil && target.Stage != replicated.StageAlive {
 			request.Incarnation = target.Incarnation
 		}
 	}
@@ -104,7 +106,7 @@ func (m *member) runTimers() {
 	if m.now >= m.sendTime {
 		m.sendTime = m.now + m.timing.renewal
 		if m.id == 0 {
-			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.estimateClusterSize())
+			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.EstimateClusterSize())
 			m.sendTime = m.now + m.sendBackoff.takeDelay(firstDelay, m.timing.renewal)
 			m.sendToCoordinator(Message{Join: m.newJoinRequest()})
 		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
@@ -153,7 +155,7 @@ func (m *member) handleMessage(message *Message) {
 	case m.hasEnded:
 	case message.Redirect != nil:
 		m.handleRedirect(message.Redirect)
-		if m.hasCoordinator() && m.estimateClusterSize() > smallClusterSize { // The sender holds a slot for this node.
+		if m.hasCoordinator() && m.EstimateClusterSize() > smallClusterSize { // The sender holds a slot for this node.
 			m.reply(message, &Message{Arrival: &struct{}{}})
 		}
 	case message.Arrival != nil:
@@ -181,12 +183,12 @@ func (m *member) handleMessage(message *Message) {
 	}
 }
 
-func (m *member) setTarget(peer Peer, term uint64) {
+func (m *member) setTarget(peer replicated.Peer, term uint64) {
 	m.target, m.targetTerm, m.sendBackoff = peer, term, backoff{}
 	m.sendNow()
 }
 
-func (m *member) noteContact(from Peer, term uint64) {
+func (m *member) noteContact(from replicated.Peer, term uint64) {
 	if term < m.targetTerm && m.hasCoordinator() {
 		return
 	}
@@ -197,7 +199,7 @@ func (m *member) noteContact(from Peer, term uint64) {
 		m.firstContactTime = m.now
 	}
 	if m.search.address != "" {
-		m.send(&Message{To: Peer{Address: m.search.address}, Arrival: &struct{}{}})
+		m.send(&Message{To: replicated.Peer{Address: m.search.address}, Arrival: &struct{}{}})
 	}
 	m.hasContact, m.contactTime, m.search = true, m.now, search{}
 }
@@ -216,7 +218,7 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 			m.sendNow() // The renewal tells the coordinator which changes are missing.
 			break
 		}
-		applied, err := next.applyChange(c)
+		applied, err := next.ApplyChange(c)
 		if err != nil {
 			m.logger.Error("dropped a malformed change", "error", err)
 			break
@@ -224,7 +226,7 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 		next = applied
 	}
 	if next != m.state {
-		m.raiseWitnessRecord(witnessRecord{Position: position{Term: u.Term, Version: next.Version}})
+		m.raiseWitnessRecord(store.WitnessRecord{Position: store.Position{Term: u.Term, Version: next.Version}})
 		m.adoptState(next)
 	}
 	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && m.mayAcceptLease() {
@@ -259,22 +261,22 @@ func (m *member) setLease(deadline time.Duration) {
 	m.leaseDeadline, m.output.Lease = deadline, &deadline
 }
 
-func (m *member) adoptState(next *state) {
+func (m *member) adoptState(next *replicated.State) {
 	m.state = next
 	m.saveHints()
-	if appointment := findVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters), m.config.Node); appointment != nil {
+	if appointment := replicated.FindVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters), m.config.Node); appointment != nil {
 		m.considerAppointment(appointment, next.Voters)
 	} else {
 		m.retireVoter(next.Version)
 	}
 
-	self := next.findNode(m.config.Node)
+	self := next.FindNode(m.config.Node)
 	if self != nil && (self.Incarnation != m.config.Incarnation || m.id != 0 && self.ID != m.id) {
 		self = nil
 	}
-	departed := next.findDeparture(m.config.Node, m.config.Incarnation)
+	departed := next.FindDeparture(m.config.Node, m.config.Incarnation)
 	switch {
-	case self != nil && self.Stage != stageAlive:
+	case self != nil && self.Stage != replicated.StageAlive:
 		m.endIncarnation(self.Cause)
 	case self != nil:
 		m.publishState(self.ID)
@@ -286,7 +288,7 @@ func (m *member) adoptState(next *state) {
 }
 
 func (m *member) saveHints() {
-	var hints []Peer
+	var hints []replicated.Peer
 	for _, v := range m.state.Voters {
 		hints = append(hints, v.Peer)
 	}
@@ -309,10 +311,10 @@ func (m *member) publishState(id view.MemberID) {
 		return
 	}
 	previous := m.view
-	m.view = m.state.newView()
+	m.view = m.state.NewView()
 	m.output.View = m.view
 	if previous != nil {
-		m.output.Events = append(m.output.Events, m.state.listEvents(previous)...)
+		m.output.Events = append(m.output.Events, m.state.ListEvents(previous)...)
 	}
 }
 
@@ -331,6 +333,6 @@ func (m *member) resetGeneration() {
 	if m.id != 0 && !m.hasEnded {
 		m.endIncarnation("an operator has recovered the cluster without it")
 	}
-	m.state, m.target, m.targetTerm, m.hasContact = nil, Peer{}, 0, false
+	m.state, m.target, m.targetTerm, m.hasContact = nil, replicated.Peer{}, 0, false
 	m.sendNow()
 }

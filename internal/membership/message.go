@@ -1,14 +1,14 @@
 package membership
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -20,12 +20,12 @@ type Message struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Generation rises when Recover replaces the voters' state. Nodes of
 	// different generations do not cooperate.
-	Generation  uint32 `json:"generation"`
-	From        Peer   `json:"from"`
-	Incarnation uint64 `json:"incarnation"`
+	Generation  uint32          `json:"generation"`
+	From        replicated.Peer `json:"from"`
+	Incarnation uint64          `json:"incarnation"`
 	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.
-	To            Peer   `json:"to"`
-	ToIncarnation uint64 `json:"to_incarnation,omitempty"`
+	To            replicated.Peer `json:"to"`
+	ToIncarnation uint64          `json:"to_incarnation,omitempty"`
 
 	Raft      *raftMessage `json:"raft,omitempty"`
 	LogQuery  *logQuery    `json:"log_query,omitempty"`
@@ -76,14 +76,14 @@ type raftMessage struct {
 // logQuery is sent by a restarted voter. The receiver raises its term to at
 // least MinTerm and answers with what is on its disk afterwards.
 type logQuery struct {
-	VoterID uint64  `json:"voter_id"`
-	MinTerm uint64  `json:"min_term"`
-	Voters  []voter `json:"voters"`
+	VoterID uint64             `json:"voter_id"`
+	MinTerm uint64             `json:"min_term"`
+	Voters  []replicated.Voter `json:"voters"`
 }
 
 type logReport struct {
 	// Log is nil if the disk holds none.
-	Log *raftLog `json:"log"`
+	Log *store.Log `json:"log"`
 	// IsCurrent says that the sender's disk cannot be an old one.
 	IsCurrent bool `json:"current,omitempty"`
 	// SavedEpoch includes the epochs that the sender has skipped.
@@ -156,10 +156,10 @@ type renewal struct {
 
 // update is sent by the coordinator. An empty one announces it or probes a member.
 type update struct {
-	Term    uint64    `json:"term"`
-	State   *state    `json:"state,omitempty"`
-	Changes []*change `json:"changes,omitempty"`
-	Grant   *grant    `json:"grant,omitempty"`
+	Term    uint64               `json:"term"`
+	State   *replicated.State    `json:"state,omitempty"`
+	Changes []*replicated.Change `json:"changes,omitempty"`
+	Grant   *grant               `json:"grant,omitempty"`
 	// shared, if set, has the same State and Changes.
 	shared *sharedDelta
 }
@@ -171,9 +171,9 @@ type grant struct {
 
 // redirect names the coordinator, if the sender knows one, and answers joinRequest.Lookups.
 type redirect struct {
-	Term        uint64 `json:"term"`
-	Coordinator Peer   `json:"coordinator"`
-	Peers       []Peer `json:"peers,omitempty"`
+	Term        uint64            `json:"term"`
+	Coordinator replicated.Peer   `json:"coordinator"`
+	Peers       []replicated.Peer `json:"peers,omitempty"`
 	// IsQueued says that the sender knows a coordinator and will name it in the joiner's turn.
 	IsQueued bool `json:"queued,omitempty"`
 }
@@ -208,42 +208,17 @@ type Response struct {
 	Status *Status `json:"status,omitempty"`
 }
 
-// decodeJSON decodes and validates a T.
-func decodeJSON[T any, P interface {
-	*T
-	validate() error
-}](data []byte) (*T, error) {
-	value := new(T)
-	if err := json.Unmarshal(data, value); err != nil {
-		return nil, err
-	}
-	if err := P(value).validate(); err != nil {
-		return nil, err
-	}
-	return value, nil
-}
-
-// appendJSON encodes one of this package's types, none of which can fail to encode.
-func appendJSON(buffer []byte, value any) []byte {
-	output := bytes.NewBuffer(buffer)
-	if err := json.NewEncoder(output).Encode(value); err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
-	return bytes.TrimSuffix(output.Bytes(), []byte("\n"))
-}
-
-func encodeJSON(value any) []byte { return appendJSON(nil, value) }
-
-func (m *Message) validate() error {
+// Validate returns an error if a decoded value is inconsistent.
+func (m *Message) Validate() error {
 	if m.From.Node == 0 || m.From.Address == "" || m.Incarnation == 0 {
 		return fmt.Errorf("sender with node number %d and incarnation %d is incomplete", m.From.Node, m.Incarnation)
 	}
 	errs := []error{checkLabel("address", m.From.Address)}
 	if m.Join != nil {
-		errs = append(errs, m.Join.validate())
+		errs = append(errs, m.Join.Validate())
 	}
 	if m.LogReport != nil && m.LogReport.Log != nil {
-		errs = append(errs, m.LogReport.Log.validate())
+		errs = append(errs, m.LogReport.Log.Validate())
 	}
 	if m.LogReport != nil && m.LogReport.SavedEpoch >= view.MaxEpoch {
 		errs = append(errs, fmt.Errorf("saved epoch %d is not below %d", m.LogReport.SavedEpoch, view.MaxEpoch))
@@ -252,12 +227,12 @@ func (m *Message) validate() error {
 		errs = append(errs, fmt.Errorf("the epoch of a witness message is not below %d", view.MaxEpoch))
 	}
 	if m.Update != nil {
-		errs = append(errs, m.Update.validate())
+		errs = append(errs, m.Update.Validate())
 	}
 	return errors.Join(errs...)
 }
 
-func (j *joinRequest) validate() error {
+func (j *joinRequest) Validate() error {
 	switch {
 	case j.CapBytes <= 0:
 		return fmt.Errorf("memory cap of %d bytes is not positive", j.CapBytes)
@@ -269,17 +244,17 @@ func (j *joinRequest) validate() error {
 	return errors.Join(checkLabel("name", j.Name), j.Fence.Validate())
 }
 
-func (u *update) validate() error {
+func (u *update) Validate() error {
 	for _, c := range u.Changes {
 		if c == nil {
 			return errors.New("update has a null change")
 		}
-		if err := c.validate(); err != nil {
+		if err := c.Validate(); err != nil {
 			return err
 		}
 	}
 	if u.State != nil {
-		return u.State.validate()
+		return u.State.Validate()
 	}
 	return nil
 }

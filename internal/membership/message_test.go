@@ -6,6 +6,9 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // listSampleMessages returns the first message of each kind from a simulated cluster.
@@ -52,12 +55,12 @@ func FuzzDecodeMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded := encodeJSON(message)
-		if again, err := DecodeMessage(encoded); err != nil || !bytes.Equal(encodeJSON(again), encoded) {
+		encoded := codec.EncodeJSON(message)
+		if again, err := DecodeMessage(encoded); err != nil || !bytes.Equal(codec.EncodeJSON(again), encoded) {
 			t.Fatalf("%s does not survive a round trip: %v", encoded, err)
 		}
 		message.To.Node, message.ToIncarnation = 0, 1
-		for _, stored := range []*StoredState{nil, initial} {
+		for _, stored := range []*store.State{nil, initial} {
 			machine, err := NewMachine(newValidConfig(), stored, 0, 0)
 			requireNoError(t, err)
 			machine.Receive(message)
@@ -78,7 +81,7 @@ func TestSharedDeltaSurvivesEncoding(t *testing.T) {
 		encoded := message.AppendTo(nil)
 		decoded, err := DecodeMessage(encoded)
 		requireNoError(t, err)
-		if text := encodeJSON(decoded); !bytes.Equal(text, encodeJSON(message)) || bytes.Contains(text, []byte(testSecret)) {
+		if text := codec.EncodeJSON(decoded); !bytes.Equal(text, codec.EncodeJSON(message)) || bytes.Contains(text, []byte(testSecret)) {
 			t.Errorf("decoded update %s differs from the one sent, or has a fence secret", text)
 		}
 		if _, err := DecodeMessage(encoded[:len(encoded)-8]); err == nil {

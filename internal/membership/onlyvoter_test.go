@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 func (s *simulator) requireWaitReason(host *simHost, expected string) {
@@ -16,7 +17,7 @@ func (s *simulator) requireWaitReason(host *simHost, expected string) {
 	}
 }
 
-func (s *simulator) restartOnRestoredDisk(host *simHost, stored *StoredState) {
+func (s *simulator) restartOnRestoredDisk(host *simHost, stored *store.State) {
 	s.powerOff(host)
 	s.restoreDisk(host, stored)
 	s.startProcess(host)

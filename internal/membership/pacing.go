@@ -26,9 +26,9 @@ func ScaleBoundedInterval(interval time.Duration, clusterSize int) time.Duration
 	return scaleInterval(interval, min(clusterSize, referenceClusterSize))
 }
 
-// estimateClusterSize takes node numbers as hints: this node's own until it has
+// EstimateClusterSize takes node numbers as hints: this node's own until it has
 // seen a state, and those of recent joiners, since a forming cluster has few members.
-func (m *Machine) estimateClusterSize() int {
+func (m *Machine) EstimateClusterSize() int {
 	size := int(min(m.config.Node, referenceClusterSize))
 	if m.member.state != nil {
 		size = len(m.member.state.Members)
@@ -89,5 +89,5 @@ func (c *coordinator) canResend(s *session) bool {
 // canAffordElection reports whether a handover may start. In a large cluster the members
 // must first have connected to this coordinator, which is itself a cause of delays.
 func (c *coordinator) canAffordElection() bool {
-	return c.now-max(c.startTime, c.admissionTime) >= scaleInterval(2*c.config.FailureTimeout, c.estimateClusterSize())
+	return c.now-max(c.startTime, c.admissionTime) >= scaleInterval(2*c.config.FailureTimeout, c.EstimateClusterSize())
 }

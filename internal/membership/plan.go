@@ -3,23 +3,24 @@ package membership
 import (
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // draft is the state that the coordinator's next change will produce. One
 // change is proposed at a time, so everything that became due meanwhile shares it.
 type draft struct {
-	state
+	replicated.State
 	// departed lists the members that the draft removes.
-	departed []departure
+	departed []replicated.Departure
 	// minEpoch is above every epoch that the draft's joiners have saved, or that the disk may have lost.
 	minEpoch uint32
 }
 
-func (d *draft) removeMember(member record) {
-	index, _ := searchMember(d.Members, member.ID)
+func (d *draft) removeMember(member replicated.Record) {
+	index, _ := replicated.SearchMember(d.Members, member.ID)
 	d.Members = slices.Delete(d.Members, index, index+1)
-	d.departed = append(d.departed, departure{
+	d.departed = append(d.departed, replicated.Departure{
 		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name, JoinEpoch: member.JoinEpoch,
 		Cause: member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
 	})
@@ -27,7 +28,7 @@ func (d *draft) removeMember(member record) {
 
 func (c *coordinator) proposeNextChange() {
 	current := c.getState()
-	d := &draft{state: *current, minEpoch: c.member.savedEpoch + 1}
+	d := &draft{State: *current, minEpoch: c.member.savedEpoch + 1}
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
@@ -44,10 +45,10 @@ func (c *coordinator) proposeNextChange() {
 	c.planShutdown(d)
 	c.planVoters(d)
 
-	next := &change{Departures: d.departed}
+	next := &replicated.Change{Departures: d.departed}
 	changesView := len(d.departed) > 0 || c.needsEpoch && mayChangeView
 	for _, member := range d.Members {
-		if old := current.findMember(member.ID); old == nil || *old != member {
+		if old := current.FindMember(member.ID); old == nil || *old != member {
 			next.Members = append(next.Members, member)
 			changesView = changesView || old == nil || old.Member != member.Member
 		}
@@ -58,19 +59,19 @@ func (c *coordinator) proposeNextChange() {
 			return
 		}
 		next.Moves = d.listShardMoves()
-		next.recordEpoch(d.Version, d.Epoch)
+		recordEpoch(next, d.Version, d.Epoch)
 	} else if len(next.Members) == 0 && d.PolicyPaused == current.PolicyPaused &&
 		slices.Equal(d.Voters, current.Voters) && slices.Equal(d.PreviousVoters, current.PreviousVoters) {
 		return
 	}
-	next.header = d.header
+	next.Header = d.Header
 	c.isProposing, c.needsEpoch = true, c.needsEpoch && !changesView
 	c.paceChange()
 	c.replica.proposeChange(next)
 }
 
 // recordEpoch marks the joins and departures of the change to version with the epoch of its view.
-func (c *change) recordEpoch(version uint64, epoch uint32) {
+func recordEpoch(c *replicated.Change, version uint64, epoch uint32) {
 	for index := range c.Members {
 		if member := &c.Members[index]; member.JoinVersion == version {
 			member.JoinEpoch = epoch
@@ -84,12 +85,12 @@ func (c *change) recordEpoch(version uint64, epoch uint32) {
 func (d *draft) listShardMoves() [][2]uint16 {
 	var dead []view.MemberID
 	for index := range d.Members {
-		if d.Members[index].Stage != stageAlive {
+		if d.Members[index].Stage != replicated.StageAlive {
 			dead = append(dead, d.Members[index].ID)
 		}
 	}
 	var moves [][2]uint16
-	for index, shard := range view.AssignShards(d.Shards, listViewMembers(d.Members), dead, d.Epoch) {
+	for index, shard := range view.AssignShards(d.Shards, replicated.ListViewMembers(d.Members), dead, d.Epoch) {
 		if shard.Owner != d.Shards[index].Owner {
 			moves = append(moves, [2]uint16{uint16(index), uint16(shard.Owner)})
 		}
@@ -112,18 +113,18 @@ func (c *coordinator) planCaps(d *draft) {
 // voters go in one change and stay voters, so that the cluster keeps its redundancy.
 func (c *coordinator) planDrains(d *draft) {
 	members := c.getState().Members
-	canLeave := func(member *record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
-	isShutdown := findFirst(members, func(member *record) bool { return !canLeave(member) }) == nil
+	canLeave := func(member *replicated.Record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
+	isShutdown := replicated.FindFirst(members, func(member *replicated.Record) bool { return !canLeave(member) }) == nil
 	isHeld := c.isRecovering && len(d.departed) == 0 // A departure makes a view anyway.
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {
-		case canLeave(member) && (isShutdown || s.keepsVote() || findVoterOfNode(d.Voters, member.Node) == nil):
+		case canLeave(member) && (isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
 		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
-			d.findMember(member.ID).Draining = true
+			d.FindMember(member.ID).Draining = true
 		case s.deathCause == "" && s.renewal != nil && !s.renewal.IsDraining && member.Draining && !isHeld:
-			d.findMember(member.ID).Draining = false // The drain was canceled.
+			d.FindMember(member.ID).Draining = false // The drain was canceled.
 		}
 	}
 }

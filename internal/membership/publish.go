@@ -1,6 +1,10 @@
 package membership
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+)
 
 // retainedChangeCount changes are kept for members that lag; others get the whole state.
 const retainedChangeCount = 64
@@ -20,7 +24,7 @@ func (c *coordinator) newUpdate(version uint64) *update {
 		delta = &sharedDelta{update: update{Changes: slices.Clip(c.changes[len(c.changes)-int(changeCount):])}}
 		if changeCount == 0 {
 			delta.update = update{State: new(*current)}
-			delta.update.State.Members = removeSecrets(current.Members)
+			delta.update.State.Members = replicated.RemoveSecrets(current.Members)
 		}
 		c.deltas[changeCount] = delta
 	}
@@ -31,8 +35,8 @@ func (c *coordinator) newUpdate(version uint64) *update {
 	return u
 }
 
-func (c *coordinator) sendUpdate(member *record, lease *grant) {
-	if member.Stage == stageAlive && !c.isWitnessed(member) || c.announcement.isPending[member.Address] {
+func (c *coordinator) sendUpdate(member *replicated.Record, lease *grant) {
+	if member.Stage == replicated.StageAlive && !c.isWitnessed(member) || c.announcement.isPending[member.Address] {
 		return
 	}
 	s := c.sessions[member.ID]
@@ -41,24 +45,24 @@ func (c *coordinator) sendUpdate(member *record, lease *grant) {
 		s.sentVersion, s.stateSendTime = c.getState().Version, c.now
 	}
 	u.Grant = lease
-	c.send(&Message{To: member.getPeer(), ToIncarnation: member.Incarnation, Update: u})
+	c.send(&Message{To: member.GetPeer(), ToIncarnation: member.Incarnation, Update: u})
 }
 
 // publishChange sends the change that led from previous to the current state to all members.
-func (c *coordinator) publishChange(previous *state, applied *change) {
+func (c *coordinator) publishChange(previous *replicated.State, applied *replicated.Change) {
 	c.isProposing = false
 	clear(c.deltas)
 	c.planSoon(c.now)
 	c.logChange(previous, applied)
 	public := *applied
-	public.Members = removeSecrets(applied.Members)
+	public.Members = replicated.RemoveSecrets(applied.Members)
 	c.changes = append(c.changes[max(0, len(c.changes)-retainedChangeCount):], &public)
 
 	for _, departed := range applied.Departures {
-		if member := previous.findMember(departed.ID); member.Stage == stageAlive && departed.Cause == "" {
+		if member := previous.FindMember(departed.ID); member.Stage == replicated.StageAlive && departed.Cause == "" {
 			c.sendUpdate(member, nil)
 		}
-		if c.isFromBeforeRestart(previous.findMember(departed.ID)) { // Its locks ended with the cluster.
+		if c.isFromBeforeRestart(previous.FindMember(departed.ID)) { // Its locks ended with the cluster.
 			c.recoveredEpoch = applied.Epoch
 		}
 		delete(c.sessions, departed.ID)
@@ -76,9 +80,9 @@ func (c *coordinator) publishChange(previous *state, applied *change) {
 	c.answerRequests()
 }
 
-func (c *coordinator) logChange(previous *state, applied *change) {
+func (c *coordinator) logChange(previous *replicated.State, applied *replicated.Change) {
 	for _, member := range applied.Members {
-		if old := previous.findMember(member.ID); old != nil && old.Stage == stageAlive && member.Stage != stageAlive {
+		if old := previous.FindMember(member.ID); old != nil && old.Stage == replicated.StageAlive && member.Stage != replicated.StageAlive {
 			c.logger.Warn("declared a member dead", "dead_node", member.Node, "cause", member.Cause)
 		}
 	}

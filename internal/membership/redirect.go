@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // maxRedirectedCount joiners of one seed may be connecting to the coordinator at a time.
@@ -21,7 +23,7 @@ type redirectQueue struct {
 func (m *member) sendRedirect(request *Message) {
 	answer, q, node := m.newRedirect(request), &m.redirects, request.From.Node
 	_, isRedirected := q.deadlines[node]
-	isPaced := request.Join != nil && node > smallClusterSize || request.Renewal != nil && m.estimateClusterSize() > maxAnnouncementCount
+	isPaced := request.Join != nil && node > smallClusterSize || request.Renewal != nil && m.EstimateClusterSize() > maxAnnouncementCount
 	if !isPaced || answer.Coordinator.Address == "" || isRedirected || m.hasEnded {
 		m.reply(request, &Message{Redirect: answer})
 		return
@@ -59,7 +61,7 @@ func (m *member) newRedirect(request *Message) *redirect {
 	if request.Join != nil {
 		for _, node := range request.Join.Lookups {
 			if address, exists := m.addresses[node]; exists {
-				answer.Peers = append(answer.Peers, Peer{Node: node, Address: address})
+				answer.Peers = append(answer.Peers, replicated.Peer{Node: node, Address: address})
 			}
 		}
 	}

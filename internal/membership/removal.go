@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // FenceJob is one attempt to run a dead member's fence agents or the post-fence command.
@@ -46,7 +47,7 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 		m.member.sendNow() // The new coordinator waits to hear that the job has ended.
 		return
 	}
-	member := c.getState().findNode(job.Target.Node)
+	member := c.getState().FindNode(job.Target.Node)
 	if member == nil || member.Incarnation != job.Target.Incarnation {
 		return
 	}
@@ -63,7 +64,7 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 	}
 }
 
-func (c *coordinator) decideDeath(member *record, cause string) {
+func (c *coordinator) decideDeath(member *replicated.Record, cause string) {
 	if s := c.sessions[member.ID]; s.deathCause == "" {
 		s.deathCause = cause
 		c.detector.RemoveMember(member.ID)
@@ -72,7 +73,7 @@ func (c *coordinator) decideDeath(member *record, cause string) {
 }
 
 // isFromBeforeRestart reports whether member has not been heard since the whole cluster was down.
-func (c *coordinator) isFromBeforeRestart(member *record) bool {
+func (c *coordinator) isFromBeforeRestart(member *replicated.Record) bool {
 	isRestart := member.JoinVersion < c.getState().RestartVersion || !c.hasSurvivor && c.member.id == 0
 	return isRestart && c.sessions[member.ID].renewal == nil
 }
@@ -80,7 +81,7 @@ func (c *coordinator) isFromBeforeRestart(member *record) bool {
 // getRestartDeadline returns the time until which member's silence is
 // expected. After a restart of the whole cluster the machines come up one by
 // one, and an agent would turn off those that are still booting.
-func (c *coordinator) getRestartDeadline(member *record) time.Duration {
+func (c *coordinator) getRestartDeadline(member *replicated.Record) time.Duration {
 	if !c.isFromBeforeRestart(member) || member.IsIdle || member.Fence.Method != fence.MethodAgent {
 		return 0
 	}
@@ -93,7 +94,7 @@ func (c *coordinator) getRestartDeadline(member *record) time.Duration {
 }
 
 // getFenceConfig falls back on the coordinator's post-fence command for a member that has none.
-func (c *coordinator) getFenceConfig(member *record) fence.Config {
+func (c *coordinator) getFenceConfig(member *replicated.Record) fence.Config {
 	config := *member.Fence
 	if len(config.PostFenceCommand) == 0 {
 		config.PostFenceCommand, config.PostFenceTimeout = c.config.Fence.PostFenceCommand, c.config.Fence.PostFenceTimeout
@@ -102,12 +103,12 @@ func (c *coordinator) getFenceConfig(member *record) fence.Config {
 }
 
 // isFenced reports whether member, whose death is decided, can no longer use its locks.
-func (c *coordinator) isFenced(member *record) bool {
+func (c *coordinator) isFenced(member *replicated.Record) bool {
 	s := c.sessions[member.ID]
-	if member.Stage == stageFenced || !s.needsAgent() {
+	if member.Stage == replicated.StageFenced || !s.needsAgent() {
 		return true
 	}
-	if member.Stage != stageDead || member.Fence.Method != fence.MethodLease {
+	if member.Stage != replicated.StageDead || member.Fence.Method != fence.MethodLease {
 		return false
 	}
 	expiryTime := s.grantTime + member.FailureTimeout
@@ -139,21 +140,21 @@ func (c *coordinator) planRemovals(d *draft) {
 			continue
 		}
 		isFenced := c.isFenced(&member)
-		if member.Stage == stageAlive {
-			member.Stage, member.Cause = stageDead, s.deathCause
+		if member.Stage == replicated.StageAlive {
+			member.Stage, member.Cause = replicated.StageDead, s.deathCause
 			member.History = c.newFailureHistory(&member)
 			if !isFenced {
 				member.AgentTimeout = member.Fence.GetAgentTimeout()
 			}
 		}
 		if isFenced {
-			member.Stage = stageFenced
+			member.Stage = replicated.StageFenced
 		}
 		needsPostFence := len(c.getFenceConfig(&member).PostFenceCommand) > 0
 		if isFenced && (!needsPostFence || s.isPostFenceDone && !c.isJobReported(member.Node)) {
 			d.removeMember(member)
 		} else {
-			*d.findMember(member.ID) = member
+			*d.FindMember(member.ID) = member
 		}
 	}
 }
@@ -162,12 +163,12 @@ func (c *coordinator) planRemovals(d *draft) {
 func (c *coordinator) startJobs() {
 	for index := range c.getState().Members {
 		member := &c.getState().Members[index]
-		if _, isRunning := c.runningJobs[member.Incarnation]; member.Stage == stageAlive || isRunning {
+		if _, isRunning := c.runningJobs[member.Incarnation]; member.Stage == replicated.StageAlive || isRunning {
 			continue
 		}
 		s, config := c.sessions[member.ID], c.getFenceConfig(member)
-		needsAgent := member.Stage == stageDead && config.Method == fence.MethodAgent && s.needsAgent()
-		needsPostFence := member.Stage == stageFenced && len(config.PostFenceCommand) > 0 && !s.isPostFenceDone
+		needsAgent := member.Stage == replicated.StageDead && config.Method == fence.MethodAgent && s.needsAgent()
+		needsPostFence := member.Stage == replicated.StageFenced && len(config.PostFenceCommand) > 0 && !s.isPostFenceDone
 		startTime := s.retryTime
 		if needsAgent && c.joins[member.Node] == nil {
 			startTime = max(startTime, c.getRestartDeadline(member))

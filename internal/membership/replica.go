@@ -11,6 +11,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 const (
@@ -28,7 +32,7 @@ type replica struct {
 	*Machine
 	id          uint64
 	node        *raft.RawNode
-	storage     *logStorage
+	storage     *store.LogStorage
 	changeTimes changeTimes
 
 	// ready waits for the disk write with the serial number readySerial.
@@ -54,8 +58,8 @@ type replica struct {
 	quorumDeadline time.Duration
 }
 
-func newReplica(m *Machine, stored *raftLog) *replica {
-	r := &replica{Machine: m, id: stored.VoterID, storage: newLogStorage(stored), changeTimes: newChangeTimes()}
+func newReplica(m *Machine, stored *store.Log) *replica {
+	r := &replica{Machine: m, id: stored.VoterID, storage: store.NewLogStorage(stored), changeTimes: newChangeTimes()}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.storage, Applied: stored.Index, Logger: silentLogger,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
@@ -65,7 +69,7 @@ func newReplica(m *Machine, stored *raftLog) *replica {
 	requireSuccess(err)
 	r.node, r.witnessedVersion = node, 0
 	if stored.State != nil {
-		r.witnessedVersion = stored.getPosition().Version
+		r.witnessedVersion = stored.GetPosition().Version
 	}
 	r.scheduleElection()
 	return r
@@ -83,12 +87,12 @@ func decodeRaftMessage(data []byte) (*raftpb.Message, error) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		for _, entry := range message.GetEntries() {
-			if _, _, err := newLogEntry(entry).decode(); err != nil {
+			if _, _, err := store.NewLogEntry(entry).Decode(); err != nil {
 				return nil, err
 			}
 		}
 	case raftpb.MsgSnap:
-		if _, err := decodeJSON[state](message.GetSnapshot().GetData()); err != nil {
+		if _, err := codec.DecodeJSON[replicated.State](message.GetSnapshot().GetData()); err != nil {
 			return nil, err
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
@@ -144,8 +148,8 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 
 // hasRemovedItself reports whether message is a late one from a leader that has stepped down on its removal.
 func (r *replica) hasRemovedItself(message *raftpb.Message) bool {
-	applied := r.storage.state
-	return applied != nil && findVoter(applied.PreviousVoters, message.GetFrom()) != nil && findVoter(applied.Voters, message.GetFrom()) == nil
+	applied := r.storage.State
+	return applied != nil && replicated.FindVoter(applied.PreviousVoters, message.GetFrom()) != nil && replicated.FindVoter(applied.Voters, message.GetFrom()) == nil
 }
 
 // raiseTerm makes the replica a follower in term, unless its term is already as high.
@@ -170,7 +174,7 @@ func (r *replica) scheduleElection() {
 	delay := r.electionBackoff.takeDelay(r.timing.retry, r.timing.election/2)
 	r.electionTime = max(r.now, r.minElectionTime) + delay + r.drawDuration(2*delay)
 	// A member campaigns first: this node may be about to fail again, or to be fenced.
-	if r.member.id == 0 && r.storage.state != nil && len(r.storage.state.Members) > 0 {
+	if r.member.id == 0 && r.storage.State != nil && len(r.storage.State.Members) > 0 {
 		r.electionTime += 4 * r.timing.retry
 	}
 }
@@ -202,7 +206,7 @@ func (r *replica) updateRole() {
 }
 
 func (r *replica) runTimers() {
-	if r.leaderTerm != 0 && r.now >= r.quorumDeadline && len(r.storage.state.Voters) == 1 {
+	if r.leaderTerm != 0 && r.now >= r.quorumDeadline && len(r.storage.State.Voters) == 1 {
 		r.quorumDeadline = r.now + r.timing.quorum // It was stalled, and no other node can lead.
 	}
 	if r.leaderTerm != 0 && r.now >= r.quorumDeadline {
@@ -231,7 +235,7 @@ func (r *replica) runTimers() {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.storage.state != nil && findVoter(r.storage.state.Voters, r.id) != nil && !r.hasRetired(r.id)
+	return r.storage.State != nil && replicated.FindVoter(r.storage.State.Voters, r.id) != nil && !r.hasRetired(r.id)
 }
 
 // processReady handles one batch of Raft's output, and reports whether it made progress.
@@ -244,7 +248,7 @@ func (r *replica) processReady() bool {
 		return true
 	}
 	if !r.node.HasReady() {
-		if r.leaderTerm == 0 || r.coordinator != nil || r.storage.appliedTerm != r.leaderTerm {
+		if r.leaderTerm == 0 || r.coordinator != nil || r.storage.AppliedTerm != r.leaderTerm {
 			return false
 		}
 		r.startCoordinator() // Every entry of an earlier term is applied.
@@ -253,17 +257,17 @@ func (r *replica) processReady() bool {
 
 	ready := r.node.Ready()
 	r.ready, r.readyTime, r.readySerial = &ready, r.now, 0
-	isSameTerm := ready.HardState == nil || ready.GetTerm() == r.storage.hardState.GetTerm()
+	isSameTerm := ready.HardState == nil || ready.GetTerm() == r.storage.HardState.GetTerm()
 	hasSnapshot := !raft.IsEmptySnap(ready.Snapshot)
 	if hasSnapshot {
-		restored, err := decodeJSON[state](ready.Snapshot.GetData())
+		restored, err := codec.DecodeJSON[replicated.State](ready.Snapshot.GetData())
 		requireSuccess(err)
 		r.witnessedVersion = restored.Version
-		r.storage.restoreState(restored, ready.Snapshot.GetMetadata().GetIndex(), ready.Snapshot.GetMetadata().GetTerm())
+		r.storage.RestoreState(restored, ready.Snapshot.GetMetadata().GetIndex(), ready.Snapshot.GetMetadata().GetTerm())
 	}
 	requireSuccess(r.storage.Append(ready.Entries))
 	if !raft.IsEmptyHardState(ready.HardState) {
-		r.storage.setHardState(ready.HardState)
+		r.storage.UpdateHardState(ready.HardState)
 		r.disk.requestWrite() // Nothing waits for a new commit index.
 	}
 	if ready.MustSync || hasSnapshot {
@@ -308,21 +312,21 @@ func (r *replica) finishReady() {
 			r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 		}
 	}
-	r.storage.compactLog()
+	r.storage.CompactLog()
 	r.updateRole()
 }
 
 func (r *replica) applyEntry(entry *raftpb.Entry) {
-	c, confChange, err := newLogEntry(entry).decode()
+	c, confChange, err := store.NewLogEntry(entry).Decode()
 	requireSuccess(err)
-	r.storage.appliedIndex, r.storage.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	r.storage.AppliedIndex, r.storage.AppliedTerm = entry.GetIndex(), entry.GetTerm()
 	if c == nil {
 		return
 	}
-	previous := r.storage.state
-	r.storage.state, err = previous.applyChange(c)
+	previous := r.storage.State
+	r.storage.State, err = previous.ApplyChange(c)
 	requireSuccess(err)
-	r.changeTimes.recordChange(r.now, c, r.storage.state)
+	r.changeTimes.recordChange(r.now, c, r.storage.State)
 	if len(previous.Voters) > 1 {
 		r.witnessedVersion = c.Version
 	}
@@ -339,15 +343,15 @@ func (r *replica) applyEntry(entry *raftpb.Entry) {
 }
 
 // proposeChange appends c, which adds or removes at most one voter, to the leader's log.
-func (r *replica) proposeChange(c *change) {
-	data := encodeJSON(c)
+func (r *replica) proposeChange(c *replicated.Change) {
+	data := codec.EncodeJSON(c)
 	propose := func(changeType raftpb.ConfChangeType, voterID uint64) {
 		requireSuccess(r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(voterID), Context: data}))
 	}
-	current := r.storage.state.Voters
-	if added := findFirst(c.Voters, func(v *voter) bool { return findVoter(current, v.ID) == nil }); added != nil {
+	current := r.storage.State.Voters
+	if added := replicated.FindFirst(c.Voters, func(v *replicated.Voter) bool { return replicated.FindVoter(current, v.ID) == nil }); added != nil {
 		propose(raftpb.ConfChangeAddNode, added.ID)
-	} else if removed := findFirst(current, func(v *voter) bool { return findVoter(c.Voters, v.ID) == nil }); removed != nil {
+	} else if removed := replicated.FindFirst(current, func(v *replicated.Voter) bool { return replicated.FindVoter(c.Voters, v.ID) == nil }); removed != nil {
 		propose(raftpb.ConfChangeRemoveNode, removed.ID)
 	} else {
 		requireSuccess(r.node.Propose(data))
@@ -355,9 +359,9 @@ func (r *replica) proposeChange(c *change) {
 }
 
 // findRoute returns where voterID is, and the incarnation that was appointed as it.
-func (r *replica) findRoute(voterID uint64) (peer Peer, appointee uint64) {
-	if r.storage.state != nil {
-		if v := findVoter(r.storage.state.Voters, voterID); v != nil {
+func (r *replica) findRoute(voterID uint64) (peer replicated.Peer, appointee uint64) {
+	if r.storage.State != nil {
+		if v := replicated.FindVoter(r.storage.State.Voters, voterID); v != nil {
 			peer, appointee = v.Peer, v.Incarnation
 		}
 	}

@@ -3,6 +3,8 @@ package membership
 import (
 	"fmt"
 	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // pendingRequest is a request that is answered once its effect is committed.
@@ -22,7 +24,7 @@ func (c *coordinator) handleRequest(message *Message) {
 	pending := pendingRequest{message: message, incarnation: request.Incarnation}
 	switch request.Kind {
 	case requestProbe:
-		c.scheduleRedial(current.findNode(request.Node))
+		c.scheduleRedial(current.FindNode(request.Node))
 		return
 	case RequestStatus:
 		c.respond(message, Response{Status: new(c.newStatus(current, c))})
@@ -46,7 +48,7 @@ func (c *coordinator) handleRequest(message *Message) {
 
 func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
 	node := pending.message.Request.Node
-	member := c.getState().findNode(node)
+	member := c.getState().FindNode(node)
 	switch {
 	case pending.incarnation != 0 && (member == nil || member.Incarnation != pending.incarnation):
 		return nil // That incarnation has been removed meanwhile.
@@ -54,11 +56,11 @@ func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
 		return fmt.Errorf("node %d is not a member, so it needs no fence", node)
 	case c.isOnlyVoter() && c.detector.IsOverdue(member.ID): // It may have no other node to confirm the death.
 		c.decideDeath(member, "an operator has confirmed its fence")
-	case member.Stage == stageAlive:
+	case member.Stage == replicated.StageAlive:
 		return fmt.Errorf("node %d has not been declared dead", node)
 	}
 	pending.incarnation = member.Incarnation
-	if s := c.sessions[member.ID]; member.Stage != stageFenced && !s.isAcknowledged {
+	if s := c.sessions[member.ID]; member.Stage != replicated.StageFenced && !s.isAcknowledged {
 		c.logger.Warn("an operator has confirmed a fence", "dead_node", node, "operator_node", pending.message.From.Node)
 		s.fenceProgress = fenceProgress{isAcknowledged: true}
 		if _, isRunning := c.runningJobs[member.Incarnation]; isRunning {
@@ -73,14 +75,14 @@ func (c *coordinator) answerRequests() {
 	c.requests = slices.DeleteFunc(c.requests, func(pending pendingRequest) bool {
 		isDone := !c.isProposing && current.PolicyPaused == c.policyPaused
 		if request := pending.message.Request; request.Kind == RequestFenceAck {
-			member := current.findNode(request.Node)
-			isDone = member == nil || member.Incarnation != pending.incarnation || member.Stage == stageFenced
+			member := current.FindNode(request.Node)
+			isDone = member == nil || member.Incarnation != pending.incarnation || member.Stage == replicated.StageFenced
 		} else if request.Kind == RequestRemoveVoter {
-			if err := current.checkVoterRemoval(request.Node); err != nil {
+			if err := checkVoterRemoval(current, request.Node); err != nil {
 				c.respond(pending.message, Response{Error: err.Error()})
 				return true
 			}
-			isDone = findVoterOfNode(current.Voters, request.Node) == nil
+			isDone = replicated.FindVoterOfNode(current.Voters, request.Node) == nil
 		}
 		if isDone {
 			c.respond(pending.message, Response{})

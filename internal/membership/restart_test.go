@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // maxEpochWait is what the epoch limit adds to a start after a power loss, which takes up to three views.
@@ -57,7 +59,7 @@ func TestFullRestartRaisesEpochAboveWallClockFloor(t *testing.T) {
 
 func TestJoinRaisesEpochAboveSavedEpoch(t *testing.T) {
 	s := newSimulator(t, simOptions{nodeCount: 4, voterCount: 3})
-	s.writeDisk(s.getLastHost(), &StoredState{ClusterID: testClusterID, Node: 4, Generation: 1, Epoch: 50_000_000})
+	s.writeDisk(s.getLastHost(), &store.State{ClusterID: testClusterID, Node: 4, Generation: 1, Epoch: 50_000_000})
 	s.startStoppedHosts()
 	s.waitUntilHealthy(2 * time.Second)
 	if epoch := s.checks.latest.Epoch; epoch <= 50_000_000 {
@@ -199,7 +201,7 @@ func TestEmptyDiskDoesNotReplaceTheOnlyVoter(t *testing.T) {
 			s.runFor(time.Second)
 			s.powerOffAll()
 			// The former voter stopped when it had just handed over.
-			s.writeDisk(former, former.diskHistory[slices.IndexFunc(former.diskHistory, func(stored *StoredState) bool {
+			s.writeDisk(former, former.diskHistory[slices.IndexFunc(former.diskHistory, func(stored *store.State) bool {
 				return stored.Log.State.Voters[0].Node == only.node
 			})])
 			s.writeDisk(only, nil)
@@ -268,7 +270,7 @@ func TestRecoverStartsNewGeneration(t *testing.T) {
 		s.requireNoCoordinator()
 
 		s.powerOff(s.hosts[0])
-		config := RecoverConfig{ClusterID: testClusterID, Self: Peer{Node: 1, Address: "host-1"}, ShardCount: 64}
+		config := RecoverConfig{ClusterID: testClusterID, Self: replicated.Peer{Node: 1, Address: "host-1"}, ShardCount: 64}
 		recovered, err := NewRecoveredState(s.hosts[0].disk.state.Load(), config, simStartTime.Add(s.now-24*time.Hour))
 		s.requireSuccess(err)
 		s.writeDisk(s.hosts[0], recovered)
@@ -292,7 +294,7 @@ func TestFailuresLeaveTwoVoters(t *testing.T) {
 		s.waitUntilHealthy(time.Second)
 		s.failingAgents[others[1].node], others[1].process.stallTime = true, s.now
 		s.holdChanges(others[1])
-		if s.runFor(30 * time.Second); len(s.checks.latest.Voters) != 2 || s.checks.latest.findNode(others[1].node).Stage != stageDead {
+		if s.runFor(30 * time.Second); len(s.checks.latest.Voters) != 2 || s.checks.latest.FindNode(others[1].node).Stage != replicated.StageDead {
 			s.failf("voters = %v, expected two, of which one is dead", listVoterNodes(s.checks.latest.Voters))
 		}
 	})

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -24,7 +26,7 @@ func runSeeds(t *testing.T, options simOptions, scenario func(*simulator)) {
 }
 
 func (s *simulator) isMember(p *simProcess) bool {
-	member := s.checks.latest.findNode(p.host.node)
+	member := s.checks.latest.FindNode(p.host.node)
 	return member != nil && member.Incarnation == p.incarnation
 }
 
@@ -97,7 +99,7 @@ func TestFailureDetectionTimes(t *testing.T) {
 				s.requireBetween("the removal", s.measureRemoval(p), test.lowest, test.highest)
 				s.waitUntilHealthy(3 * time.Second)
 				event := s.hosts[4].process.events[len(s.hosts[4].process.events)-1]
-				if event.Type != EventFenced || event.Incarnation != p.incarnation {
+				if event.Type != replicated.EventFenced || event.Incarnation != p.incarnation {
 					s.failf("last event = %+v, expected the fence of node %d", event, host.node)
 				}
 			})
@@ -156,7 +158,7 @@ func TestVoterWithFaultyDiskIsReplacedAndStaysAMember(t *testing.T) {
 			}
 			s.killProcess(dying.host) // The change needs a disk write.
 			s.requireUnbrokenLeases(20 * time.Second)
-			if s.isMember(dying) || !s.isMember(faulty.process) || findVoterOfNode(s.checks.latest.Voters, faulty.node) != nil || !s.isHealthy() {
+			if s.isMember(dying) || !s.isMember(faulty.process) || replicated.FindVoterOfNode(s.checks.latest.Voters, faulty.node) != nil || !s.isHealthy() {
 				s.failf("expected node %d as a member and not as a voter, and node %d removed", faulty.node, dying.host.node)
 			}
 		})
@@ -312,7 +314,7 @@ func TestDrainNeedsNoFence(t *testing.T) {
 			s.waitUntil(2*time.Second, "the departure", func() bool { return p.hasLeft && p.host.process == nil })
 			s.waitUntilHealthy(time.Second)
 			events := s.findCoordinator().process.events
-			if last := events[len(events)-1]; p.host.isOff || last.Type != EventLeft || last.Node != p.host.node {
+			if last := events[len(events)-1]; p.host.isOff || last.Type != replicated.EventLeft || last.Node != p.host.node {
 				s.failf("last event = %+v, expected that node %d left without a fence", last, p.host.node)
 			}
 		}
@@ -371,7 +373,7 @@ func TestLoadAndPolicyReachEveryMember(t *testing.T) {
 		}
 		status := s.submitRequest(s.getLastHost().process, Request{Kind: RequestStatus}).Status
 		if node := status.Nodes[1]; len(status.Nodes) != 6 || node.State != wire.NodeActive || !node.IsVoter || node.Load.UsedBytes != 2 ||
-			status.CoordinatorNode != s.findCoordinator().node || strings.Contains(string(encodeJSON(status)), testSecret) {
+			status.CoordinatorNode != s.findCoordinator().node || strings.Contains(string(codec.EncodeJSON(status)), testSecret) {
 			s.failf("status = %+v", status)
 		}
 	})

@@ -3,6 +3,8 @@ package membership
 import (
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // search is a node's way to a coordinator that it does not hear. In a small
@@ -22,21 +24,21 @@ type search struct {
 // sendToCoordinator also sends message to nodes that may know a newer
 // coordinator, if the presumed one is silent.
 func (m *member) sendToCoordinator(message Message) {
-	targets := []Peer{m.target}
+	targets := []replicated.Peer{m.target}
 	if !m.hasCoordinator() {
 		targets = append(targets, m.selectSearchTargets()...)
 	}
 	for index, peer := range targets {
-		if !slices.ContainsFunc(targets[:index], func(p Peer) bool { return p.Address == peer.Address }) {
+		if !slices.ContainsFunc(targets[:index], func(p replicated.Peer) bool { return p.Address == peer.Address }) {
 			addressed := message
-			addressed.To = Peer{Address: peer.Address}
+			addressed.To = replicated.Peer{Address: peer.Address}
 			m.send(&addressed)
 		}
 	}
 }
 
-func (m *member) selectSearchTargets() []Peer {
-	targets, clusterSize, s := m.listSearchTargets(), m.estimateClusterSize(), &m.search
+func (m *member) selectSearchTargets() []replicated.Peer {
+	targets, clusterSize, s := m.listSearchTargets(), m.EstimateClusterSize(), &m.search
 	if clusterSize <= smallClusterSize || len(targets) == 0 || m.replica != nil || m.catchUp != nil || m.id == 0 && m.config.Node <= smallClusterSize {
 		return targets
 	}
@@ -60,7 +62,7 @@ func (m *member) selectSearchTargets() []Peer {
 	if m.now < s.pauseTime {
 		return nil
 	}
-	return []Peer{{Address: s.address}}
+	return []replicated.Peer{{Address: s.address}}
 }
 
 // skipSearchTarget moves on from an address that cannot help.
@@ -70,7 +72,7 @@ func (m *member) skipSearchTarget(address string) {
 	}
 }
 
-func (m *member) listVoterPeers() []Peer {
+func (m *member) listVoterPeers() []replicated.Peer {
 	peers := slices.Clone(m.voterHints)
 	if m.catchUp != nil {
 		for _, v := range m.catchUp.listVoters() {
@@ -83,10 +85,10 @@ func (m *member) listVoterPeers() []Peer {
 }
 
 // listSearchTargets returns the voters and the seeds, without this node.
-func (m *member) listSearchTargets() []Peer {
-	var targets []Peer
+func (m *member) listSearchTargets() []replicated.Peer {
+	var targets []replicated.Peer
 	add := func(address string) {
-		if peer := (Peer{Address: address}); address != "" && !m.ownAddresses[address] && !slices.Contains(targets, peer) {
+		if peer := (replicated.Peer{Address: address}); address != "" && !m.ownAddresses[address] && !slices.Contains(targets, peer) {
 			targets = append(targets, peer)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -165,7 +166,7 @@ func (s *simulator) listDeadNodes() (nodes []uint32) {
 	isDead := map[uint64]bool{}
 	for _, committed := range s.checks.states {
 		for _, member := range committed.Members {
-			isDead[member.Incarnation] = isDead[member.Incarnation] || member.Stage != stageAlive
+			isDead[member.Incarnation] = isDead[member.Incarnation] || member.Stage != replicated.StageAlive
 		}
 		for _, departed := range committed.Departures {
 			isDead[departed.Incarnation] = departed.Cause != ""

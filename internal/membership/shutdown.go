@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // A daemon that is stopped leaves the view and stays a voter, so that any
@@ -38,39 +40,24 @@ func (m *Machine) Stop() {
 	m.Drain()
 }
 
-func (h *header) listStoppedVoters() []voter {
-	return slices.DeleteFunc(slices.Clone(h.Voters), func(v voter) bool { return !v.IsStopped })
-}
-
-// isQuorumStopped reports whether the voters that have not been stopped are too few for a quorum.
-func (h *header) isQuorumStopped() bool {
-	return len(h.Voters)-len(h.listStoppedVoters()) < getQuorumSize(len(h.Voters))
-}
-
-// isSuspended reports whether the cluster has reached step 2.
-func (s *state) isSuspended() bool {
-	isDraining := func(member *record) bool { return member.Stage == stageAlive && member.Draining }
-	return s.isQuorumStopped() && findFirst(s.Members, isDraining) == nil
-}
-
 // mayAcceptLease requires that the member has joined and has not ended.
 func (m *member) mayAcceptLease() bool {
-	return !m.isLeaving && !m.state.isSuspended() && !m.state.findMember(m.id).IsIdle
+	return !m.isLeaving && !m.state.IsSuspended() && !m.state.FindMember(m.id).IsIdle
 }
 
 // isIdle reports whether the member holds no lock, and can get none in its present state.
 func (m *member) isIdle() bool {
-	return m.state.isSuspended() && m.leaseDeadline == 0 && m.config.IsIdle()
+	return m.state.IsSuspended() && m.leaseDeadline == 0 && m.config.IsIdle()
 }
 
 // runShutdownTimers takes this node through the steps.
 func (m *Machine) runShutdownTimers() {
 	latest := m.member.state
-	if m.shutdown.isLingering && m.replica != nil && m.replica.storage.state != nil &&
-		m.replica.storage.state.Version > latest.Version {
-		latest = m.replica.storage.state
+	if m.shutdown.isLingering && m.replica != nil && m.replica.storage.State != nil &&
+		m.replica.storage.State.Version > latest.Version {
+		latest = m.replica.storage.State
 	}
-	if latest == nil || !latest.isSuspended() {
+	if latest == nil || !latest.IsSuspended() {
 		m.shutdown.suspensionTime = 0
 	} else if m.shutdown.suspensionTime == 0 {
 		m.shutdown.suspensionTime = m.now
@@ -83,10 +70,10 @@ func (m *Machine) runShutdownTimers() {
 		m.shutdown.isLingering, m.output.HasLeft = false, true
 	case isMember && m.shutdown.suspensionTime != 0:
 		m.member.followSuspension()
-	case isMember && latest.findMember(m.member.id).IsIdle && m.shutdown.reportedVersion != latest.Version:
+	case isMember && latest.FindMember(m.member.id).IsIdle && m.shutdown.reportedVersion != latest.Version:
 		m.shutdown.reportedVersion = latest.Version
 		m.member.sendNow() // The renewal ends its time as an idle member.
-	case isMember && !latest.findMember(m.member.id).IsIdle && m.shutdown.reportedVersion != 0:
+	case isMember && !latest.FindMember(m.member.id).IsIdle && m.shutdown.reportedVersion != 0:
 		m.shutdown.reportedVersion = 0
 		m.member.sendNow() // It can have a lease again.
 	}
@@ -99,7 +86,7 @@ func (m *member) followSuspension() {
 		m.setLease(0)
 	}
 	switch {
-	case m.state.findMember(m.id).IsIdle || m.shutdown.reportedVersion == m.state.Version:
+	case m.state.FindMember(m.id).IsIdle || m.shutdown.reportedVersion == m.state.Version:
 	case m.isIdle():
 		m.shutdown.reportedVersion = m.state.Version
 		m.sendNow()
@@ -109,8 +96,8 @@ func (m *member) followSuspension() {
 }
 
 // isNeededAsVoter reports whether this node, which has left, must not exit in the state latest.
-func (m *Machine) isNeededAsVoter(latest *state) bool {
-	if m.replica == nil || findVoterOfNode(latest.Voters, m.config.Node) == nil || !latest.isQuorumStopped() {
+func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
+	if m.replica == nil || replicated.FindVoterOfNode(latest.Voters, m.config.Node) == nil || !latest.IsQuorumStopped() {
 		return false
 	}
 	if m.replica.leaderTerm != 0 {
@@ -119,19 +106,19 @@ func (m *Machine) isNeededAsVoter(latest *state) bool {
 	if m.now-max(m.replica.leaderTime, m.shutdown.leadTime) > m.timing.quorum {
 		return false // The quorum has ended already.
 	}
-	if !latest.isSuspended() {
+	if !latest.IsSuspended() {
 		return true
 	}
-	mayHoldLocks := func(member *record) bool { return member.Stage == stageAlive && !member.IsIdle }
+	mayHoldLocks := func(member *replicated.Record) bool { return member.Stage == replicated.StageAlive && !member.IsIdle }
 	timeout := m.timing.renewal + scaleInterval(m.config.FailureTimeout, len(latest.Members))
-	return findFirst(latest.Members, mayHoldLocks) != nil && m.now < m.shutdown.suspensionTime+timeout
+	return replicated.FindFirst(latest.Members, mayHoldLocks) != nil && m.now < m.shutdown.suspensionTime+timeout
 }
 
 // monitorSuspendedMembers keeps the members that decline their lease from becoming
 // suspects. A silent idle member needs no verdict, since its removal takes no lock.
 func (c *coordinator) monitorSuspendedMembers() {
 	current := c.getState()
-	isSuspended := current.isSuspended()
+	isSuspended := current.IsSuspended()
 	for index := range current.Members {
 		member := &current.Members[index]
 		s := c.sessions[member.ID]
@@ -150,8 +137,8 @@ func (c *coordinator) monitorSuspendedMembers() {
 func (c *coordinator) planShutdown(d *draft) {
 	for index := range d.Voters {
 		v := &d.Voters[index]
-		hasLeft := func(departed departure) bool { return departed.Node == v.Node && departed.Cause == "" }
-		switch member := d.findNode(v.Node); {
+		hasLeft := func(departed replicated.Departure) bool { return departed.Node == v.Node && departed.Cause == "" }
+		switch member := d.FindNode(v.Node); {
 		case member == nil:
 			v.IsStopped = v.IsStopped || slices.ContainsFunc(d.departed, hasLeft)
 		case member.Draining:
@@ -161,14 +148,14 @@ func (c *coordinator) planShutdown(d *draft) {
 			delete(c.voterContacts, v.ID) // Its silence so far was no failure.
 		}
 	}
-	current, isSuspended := c.getState(), d.isSuspended()
+	current, isSuspended := c.getState(), d.IsSuspended()
 	for index := range d.Members {
 		member := &d.Members[index]
 		switch s := c.sessions[member.ID]; {
 		case s == nil || s.renewal == nil || s.deathCause != "" || s.renewal.Version != current.Version:
 		case isSuspended:
 			member.IsIdle = member.IsIdle || s.renewal.IsIdle
-		case !current.isSuspended(): // The renewal shows that the daemon has outlived the suspension.
+		case !current.IsSuspended(): // The renewal shows that the daemon has outlived the suspension.
 			member.IsIdle = false
 		}
 	}
@@ -185,14 +172,14 @@ func (m *Machine) describeMissingQuorum() string {
 	slices.Sort(nodes)
 	switch known := m.member.state; {
 	case len(nodes) == 0:
-		return "no coordinator answers: a majority of the voters is down or unreachable" + recoveryHint
+		return "no coordinator answers: a majority of the voters is down or unreachable" + RecoveryHint
 	case len(nodes) == 1:
 		return fmt.Sprintf("no coordinator answers: node %d is the only voter, and is stopped, down or unreachable; "+
-			"nothing is granted or fenced until it runs again"+recoveryHint, nodes[0])
-	case known != nil && known.isQuorumStopped():
+			"nothing is granted or fenced until it runs again"+RecoveryHint, nodes[0])
+	case known != nil && known.IsQuorumStopped():
 		return fmt.Sprintf("the voters on nodes %v were stopped, and service needs %d of those on nodes %v: start them",
-			listVoterNodes(known.listStoppedVoters()), getQuorumSize(len(nodes)), nodes)
+			listVoterNodes(known.ListStoppedVoters()), replicated.GetQuorumSize(len(nodes)), nodes)
 	}
 	return fmt.Sprintf("no coordinator answers: a majority of the voters is down or unreachable; "+
-		"start those on nodes %v"+recoveryHint, nodes)
+		"start those on nodes %v"+RecoveryHint, nodes)
 }

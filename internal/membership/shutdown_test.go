@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // simLeaveTimeout is the time after which a stopping daemon exits without having left.
@@ -84,7 +85,7 @@ func TestAnyMajorityOfVotersServesAfterStopsInAnyOrder(t *testing.T) {
 					s.runFor(s.drawDuration(20*time.Second) >> (10 * s.random.IntN(2)))
 				}
 				var started []*simHost
-				for _, index := range s.random.Perm(len(voters))[:getQuorumSize(len(voters))] {
+				for _, index := range s.random.Perm(len(voters))[:replicated.GetQuorumSize(len(voters))] {
 					started = append(started, s.startProcess(s.hosts[index]).host)
 				}
 				s.waitUntilServing(15*time.Second, started...)
@@ -102,7 +103,7 @@ func TestMembersOutliveTheStopOfAMajority(t *testing.T) {
 	for _, voterCount := range []int{1, 3} {
 		runSeeds(t, simOptions{nodeCount: 5, voterCount: voterCount, method: fence.MethodLease}, func(s *simulator) {
 			s.getLastHost().process.holdsLocks = true
-			for _, host := range s.hosts[:getQuorumSize(voterCount)] {
+			for _, host := range s.hosts[:replicated.GetQuorumSize(voterCount)] {
 				s.stopDaemon(host)
 			}
 			s.runFor(time.Minute)

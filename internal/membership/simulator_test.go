@@ -12,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -79,11 +82,11 @@ type simHost struct {
 	processes []*simProcess
 
 	disk           memoryStorage
-	diskHistory    []*StoredState
+	diskHistory    []*store.State
 	diskResumeTime time.Duration
 	isDiskFull     bool
 	// maxProvenance models the stamp. isDiskClosed is set from an orderly exit until the next write.
-	maxProvenance provenance
+	maxProvenance store.Provenance
 	isDiskClosed  bool
 	// hasRestoredDisk is set from restoreDisk until the node serves as a voter.
 	hasRestoredDisk bool
@@ -97,7 +100,7 @@ type simProcess struct {
 	resumeTime  time.Duration
 	timerTime   time.Duration
 	// pendingWrite may or may not reach the disk if the process dies.
-	pendingWrite *StoredState
+	pendingWrite *store.State
 	jobs         map[uint64]*simJob
 
 	hasClients, holdsLocks, isAcknowledged, isPostFenceDone bool
@@ -155,7 +158,7 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 	}
 	s.packets = packetNetwork{simulator: s, arrivalTimes: map[[2]*simHost]time.Duration{}}
 	s.checks = newInvariantChecker(s)
-	var voters []Peer
+	var voters []replicated.Peer
 	for index := range options.nodeCount {
 		host := &simHost{node: uint32(index + 1), address: fmt.Sprint("host-", index+1), clockRate: 1}
 		if options.hasDrift {
@@ -163,7 +166,7 @@ func newSimulator(t testing.TB, options simOptions) *simulator {
 		}
 		s.hosts = append(s.hosts, host)
 		if index < cmp.Or(options.initialVoterCount, options.voterCount) {
-			voters = append(voters, Peer{Node: host.node, Address: host.address})
+			voters = append(voters, replicated.Peer{Node: host.node, Address: host.address})
 		}
 	}
 	for _, host := range s.hosts {
@@ -354,10 +357,10 @@ func (s *simulator) startProcess(host *simHost) *simProcess {
 	stored, err := host.disk.Load()
 	s.requireSuccess(err)
 	if stored != nil { // The stored format must preserve everything.
-		written := stored.provenance
-		stored, err = decodeJSON[StoredState](encodeJSON(stored))
+		written := stored.Provenance
+		stored, err = codec.DecodeJSON[store.State](codec.EncodeJSON(stored))
 		s.requireSuccess(err)
-		stored.provenance = min(written, host.maxProvenance)
+		stored.Provenance = min(written, host.maxProvenance)
 	}
 	p.machine, err = NewMachine(s.newConfig(p), stored, s.random.Uint64(), s.readClock(host))
 	s.requireSuccess(err)
@@ -393,9 +396,9 @@ func (s *simulator) powerOff(host *simHost) {
 	host.isOff = true
 	s.killProcess(host)
 	s.stopClients(host)
-	host.maxProvenance = min(host.maxProvenance, provenanceClosed)
+	host.maxProvenance = min(host.maxProvenance, store.ProvenanceClosed)
 	if !host.isDiskClosed {
-		host.maxProvenance = min(host.maxProvenance, provenanceUnknown)
+		host.maxProvenance = min(host.maxProvenance, store.ProvenanceUnknown)
 	}
 }
 
@@ -482,9 +485,9 @@ func (s *simulator) exitProcess(p *simProcess) {
 func (p *simProcess) recordOutput(output *Output) {
 	p.view = cmp.Or(output.View, p.view)
 	p.events = append(p.events, output.Events...)
-	notify(func(deadline time.Duration) { p.leaseDeadline = deadline }, output.Lease)
-	notify(func(load view.ClusterLoad) { p.load = load }, output.Load)
-	notify(func(isPaused bool) { p.policyPaused = isPaused }, output.PolicyPaused)
+	p.leaseDeadline = *cmp.Or(output.Lease, &p.leaseDeadline)
+	p.load = *cmp.Or(output.Load, &p.load)
+	p.policyPaused = *cmp.Or(output.PolicyPaused, &p.policyPaused)
 	for _, response := range output.Responses {
 		p.responses[response.ID] = response
 	}

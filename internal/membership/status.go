@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -17,8 +18,8 @@ const (
 	StagePostFence = "post_fence_command"
 )
 
-// recoveryHint ends the wait reasons that a lost disk can make permanent.
-const recoveryHint = "; only if the voters' state is lost for good, see `loftlock recover`"
+// RecoveryHint ends the wait reasons that a lost disk can make permanent.
+const RecoveryHint = "; only if the voters' state is lost for good, see `loftlock recover`"
 
 // Status describes the cluster. Load reports, suspension and fence attempts
 // are present only if the coordinator supplied them.
@@ -41,11 +42,12 @@ func (m *Machine) GetStatus() Status {
 	if m.coordinator == nil && m.member.hasCoordinator() && m.member.target.Node != m.config.Node {
 		status.CoordinatorNode = m.member.target.Node
 	}
-	m.describeLocalNode(&status)
+	m.DescribeLocalNode(&status)
 	return status
 }
 
-func (m *Machine) describeLocalNode(status *Status) {
+// DescribeLocalNode sets the fields of status that describe this node.
+func (m *Machine) DescribeLocalNode(status *Status) {
 	status.Node, status.IsVoter, status.WaitReason = m.config.Node, slices.Contains(status.Voters, m.config.Node), ""
 	switch {
 	case m.member.hasCoordinator():
@@ -53,7 +55,7 @@ func (m *Machine) describeLocalNode(status *Status) {
 	case m.catchUp != nil:
 		status.WaitReason = m.catchUp.describeWait()
 	case m.generation == 0:
-		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster"+recoveryHint, m.config.Seeds)
+		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster"+RecoveryHint, m.config.Seeds)
 	default:
 		status.WaitReason = m.describeMissingQuorum()
 	}
@@ -66,9 +68,9 @@ func (m *Machine) describeLocalNode(status *Status) {
 }
 
 // newStatus describes s, with the details that c knows unless c is nil.
-func (m *Machine) newStatus(s *state, c *coordinator) Status {
+func (m *Machine) newStatus(s *replicated.State, c *coordinator) Status {
 	var status Status
-	status.Voters, status.StoppedVoters = listVoterNodes(s.Voters), listVoterNodes(s.listStoppedVoters())
+	status.Voters, status.StoppedVoters = listVoterNodes(s.Voters), listVoterNodes(s.ListStoppedVoters())
 	status.Epoch, status.PolicyPaused, status.Fences = s.Epoch, s.PolicyPaused, []wire.FenceStatus{}
 	if c != nil {
 		status.CoordinatorNode = m.config.Node
@@ -85,7 +87,7 @@ func (m *Machine) newStatus(s *state, c *coordinator) Status {
 		if c != nil {
 			c.describeSession(member, &node)
 		}
-		if member.Stage != stageAlive {
+		if member.Stage != replicated.StageAlive {
 			node.State, node.Error = wire.NodeDead, member.Cause
 			status.Fences = append(status.Fences, newFenceStatus(member, c))
 		}
@@ -95,7 +97,7 @@ func (m *Machine) newStatus(s *state, c *coordinator) Status {
 	return status
 }
 
-func (c *coordinator) describeSession(member *record, node *wire.NodeStatus) {
+func (c *coordinator) describeSession(member *replicated.Record, node *wire.NodeStatus) {
 	s := c.sessions[member.ID]
 	if s.renewal != nil {
 		node.Load, node.LoadAgeSeconds = s.renewal.Report, (c.now - s.renewalTime).Seconds()
@@ -108,10 +110,10 @@ func (c *coordinator) describeSession(member *record, node *wire.NodeStatus) {
 	}
 }
 
-func newFenceStatus(member *record, c *coordinator) wire.FenceStatus {
+func newFenceStatus(member *replicated.Record, c *coordinator) wire.FenceStatus {
 	status := wire.FenceStatus{Node: member.Node, Name: member.Name, Incarnation: member.Incarnation}
 	switch {
-	case member.Stage == stageFenced:
+	case member.Stage == replicated.StageFenced:
 		status.Stage = StagePostFence
 	case c == nil:
 		status.Stage = StageFence

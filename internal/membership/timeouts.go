@@ -21,7 +21,7 @@ func (r *replica) getRecentDelay() time.Duration {
 // getElectionTimeout is longer in a large cluster, where an election makes
 // every member reconnect, and longer still after the leader has been slow.
 func (r *replica) getElectionTimeout() time.Duration {
-	clusterSize := r.estimateClusterSize()
+	clusterSize := r.EstimateClusterSize()
 	if clusterSize <= smallClusterSize {
 		return r.timing.election
 	}
@@ -32,5 +32,5 @@ func (r *replica) getElectionTimeout() time.Duration {
 // getQuorumTimeout outlasts the election timeout: stepping down only helps if the others still hear this leader.
 func (r *replica) getQuorumTimeout() time.Duration {
 	excess := r.getElectionTimeout() - r.timing.election
-	return r.timing.quorum + excess + ScaleBoundedInterval(r.timing.quorum, r.estimateClusterSize())
+	return r.timing.quorum + excess + ScaleBoundedInterval(r.timing.quorum, r.EstimateClusterSize())
 }

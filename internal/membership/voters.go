@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // voterContact is the latest Raft response of a voter. Before the first one,
@@ -18,15 +20,15 @@ func (c *coordinator) noteVoterResponse(voterID, incarnation uint64) {
 	c.voterContacts[voterID] = voterContact{time: c.now, incarnation: incarnation}
 }
 
-func (c *coordinator) isResponsive(v voter) bool {
+func (c *coordinator) isResponsive(v replicated.Voter) bool {
 	contact := c.voterContacts[v.ID]
 	return v.ID == c.replica.id || contact.incarnation != 0 && c.now-contact.time <= 2*c.timing.heartbeat
 }
 
 // hasFailed reports whether v has been silent for the failure timeout, as it is
 // with a stalled or full disk, or belongs to a dead member without a successor.
-func (c *coordinator) hasFailed(v voter) bool {
-	member := c.getState().findNode(v.Node)
+func (c *coordinator) hasFailed(v replicated.Voter) bool {
+	member := c.getState().FindNode(v.Node)
 	if v.IsStopped || member != nil && member.IsIdle {
 		return false
 	}
@@ -38,7 +40,7 @@ func (c *coordinator) hasFailed(v voter) bool {
 		return true
 	}
 	if member == nil {
-		departed := c.getState().findDeparture(v.Node, contact.incarnation)
+		departed := c.getState().FindDeparture(v.Node, contact.incarnation)
 		return departed != nil && departed.Cause != ""
 	}
 	s := c.sessions[member.ID]
@@ -54,7 +56,7 @@ func (c *coordinator) planVoters(d *draft) {
 		if _, exists := c.voterContacts[v.ID]; !exists {
 			c.voterContacts[v.ID] = voterContact{time: c.now}
 		}
-		if member := d.findNode(v.Node); member != nil && member.Stage == stageAlive {
+		if member := d.FindNode(v.Node); member != nil && member.Stage == replicated.StageAlive {
 			d.Voters[index].Address = member.Address
 		}
 	}
@@ -62,7 +64,7 @@ func (c *coordinator) planVoters(d *draft) {
 		d.PreviousVoters = nil
 		return
 	}
-	if !c.hasRecentQuorum() || d.isQuorumStopped() {
+	if !c.hasRecentQuorum() || d.IsQuorumStopped() {
 		return
 	}
 
@@ -75,8 +77,8 @@ func (c *coordinator) planVoters(d *draft) {
 		}
 	}
 	voters := c.orderForRemoval(d)
-	draining := slices.DeleteFunc(slices.Clone(voters), func(v voter) bool {
-		member := d.findNode(v.Node)
+	draining := slices.DeleteFunc(slices.Clone(voters), func(v replicated.Voter) bool {
+		member := d.FindNode(v.Node)
 		return member == nil || !member.Draining || v.IsStopped
 	})
 	isOverfull := len(voters) > d.VoterCount
@@ -85,14 +87,14 @@ func (c *coordinator) planVoters(d *draft) {
 		return
 	}
 	// Planned changes wait until every running voter, a new one too, has stored its log.
-	if slices.ContainsFunc(voters, func(v voter) bool { return !v.IsStopped && !c.isResponsive(v) }) {
+	if slices.ContainsFunc(voters, func(v replicated.Voter) bool { return !v.IsStopped && !c.isResponsive(v) }) {
 		c.planSoon(c.now + 4*c.timing.retry)
 		return
 	}
 	if isOverfull {
 		c.removeVoter(d, append(draining, voters...)[0])
 	} else if !c.addVoter(d, candidates, len(draining) > 0) {
-		if leaving := findFirst(draining, func(v *voter) bool { return c.mustShrinkFor(d, *v) }); leaving != nil {
+		if leaving := replicated.FindFirst(draining, func(v *replicated.Voter) bool { return c.mustShrinkFor(d, *v) }); leaving != nil {
 			c.removeVoter(d, *leaving)
 		}
 	}
@@ -100,12 +102,12 @@ func (c *coordinator) planVoters(d *draft) {
 
 // mustShrinkFor reports whether the draining voter v, which has no replacement,
 // has waited long enough for the other members to leave together with it.
-func (c *coordinator) mustShrinkFor(d *draft, v voter) bool {
+func (c *coordinator) mustShrinkFor(d *draft, v replicated.Voter) bool {
 	delay := c.config.FailureTimeout / 2
-	if slices.ContainsFunc(d.Members, func(member record) bool { return !member.Draining }) {
+	if slices.ContainsFunc(d.Members, func(member replicated.Record) bool { return !member.Draining }) {
 		delay = c.timing.heartbeat
 	}
-	s := c.sessions[d.findNode(v.Node).ID]
+	s := c.sessions[d.FindNode(v.Node).ID]
 	if s.isLeaving() && c.now < s.leaveTime+delay {
 		c.planSoon(s.leaveTime + delay)
 		return false
@@ -114,27 +116,24 @@ func (c *coordinator) mustShrinkFor(d *draft, v voter) bool {
 }
 
 // removeVoter does nothing unless the remaining voters have a responsive quorum.
-func (c *coordinator) removeVoter(d *draft, removed voter) {
-	remaining := slices.DeleteFunc(slices.Clone(d.Voters), func(v voter) bool { return v.ID == removed.ID })
+func (c *coordinator) removeVoter(d *draft, removed replicated.Voter) {
+	remaining := slices.DeleteFunc(slices.Clone(d.Voters), func(v replicated.Voter) bool { return v.ID == removed.ID })
 	responsiveCount := 0
 	for _, v := range remaining {
 		if c.isResponsive(v) && !v.IsStopped {
 			responsiveCount++
 		}
 	}
-	if responsiveCount >= getQuorumSize(len(remaining)) {
+	if responsiveCount >= replicated.GetQuorumSize(len(remaining)) {
 		d.PreviousVoters, d.Voters = d.Voters, remaining
 	}
 }
 
-// isConfiguredVoter reports whether node is one of those that a new cluster makes its voters.
-func (h *header) isConfiguredVoter(node uint32) bool { return node <= uint32(h.VoterCount) }
-
 // orderForRemoval returns the substitutes before the configured voters. Among
 // equals the coordinator is last, because its removal causes an election.
-func (c *coordinator) orderForRemoval(d *draft) []voter {
-	getRank := func(v voter) (rank int) {
-		if d.isConfiguredVoter(v.Node) {
+func (c *coordinator) orderForRemoval(d *draft) []replicated.Voter {
+	getRank := func(v replicated.Voter) (rank int) {
+		if d.IsConfiguredVoter(v.Node) {
 			rank = 2
 		}
 		if v.ID == c.replica.id {
@@ -142,26 +141,26 @@ func (c *coordinator) orderForRemoval(d *draft) []voter {
 		}
 		return rank
 	}
-	return slices.SortedStableFunc(slices.Values(d.Voters), func(a, b voter) int { return getRank(a) - getRank(b) })
+	return slices.SortedStableFunc(slices.Values(d.Voters), func(a, b replicated.Voter) int { return getRank(a) - getRank(b) })
 }
 
 // listCandidates returns the members that can become voters. If isGroupFull,
 // those are the configured voters that are due to take their vote back.
-func (c *coordinator) listCandidates(d *draft, isGroupFull bool) (candidates []*record) {
+func (c *coordinator) listCandidates(d *draft, isGroupFull bool) (candidates []*replicated.Record) {
 	for index := range d.Members {
 		member := &d.Members[index]
 		s := c.sessions[member.ID]
-		if isGroupFull && !d.isConfiguredVoter(member.Node) || s == nil || !s.isRenewing(c.now, member.FailureTimeout) {
+		if isGroupFull && !d.IsConfiguredVoter(member.Node) || s == nil || !s.isRenewing(c.now, member.FailureTimeout) {
 			continue
 		}
 		minUptime := member.FailureTimeout
-		if isGroupFull && d.findLastDeparture(member.Node).History != nil {
+		if isGroupFull && d.FindLastDeparture(member.Node).History != nil {
 			minUptime *= earlyFailureFactor
 		}
 		// An only voter's handover depends on one disk, so it needs a drain.
 		isDue := d.VoterCount > 1 && !s.renewal.HasLostVote && c.now-s.createTime >= minUptime
 		isHealthy := s.deathCause == "" && !s.renewal.HasDiskFault && !member.Draining && c.isWitnessed(member)
-		if isHealthy && (!isGroupFull || isDue) && findVoterOfNode(d.Voters, member.Node) == nil {
+		if isHealthy && (!isGroupFull || isDue) && replicated.FindVoterOfNode(d.Voters, member.Node) == nil {
 			candidates = append(candidates, member)
 		}
 	}
@@ -175,8 +174,8 @@ func (c *coordinator) isRemovalRequested(node uint32) bool {
 }
 
 // checkVoterRemoval returns an error unless node is a stopped voter, or has just ceased to be one.
-func (s *state) checkVoterRemoval(node uint32) error {
-	switch v := findVoterOfNode(slices.Concat(s.Voters, s.PreviousVoters), node); {
+func checkVoterRemoval(s *replicated.State, node uint32) error {
+	switch v := replicated.FindVoterOfNode(slices.Concat(s.Voters, s.PreviousVoters), node); {
 	case v == nil:
 		return fmt.Errorf("node %d is not a voter: the voters are nodes %v", node, listVoterNodes(s.Voters))
 	case !v.IsStopped:
@@ -185,24 +184,24 @@ func (s *state) checkVoterRemoval(node uint32) error {
 	return nil
 }
 
-func (c *coordinator) addVoter(d *draft, candidates []*record, isReplacement bool) bool {
+func (c *coordinator) addVoter(d *draft, candidates []*replicated.Record, isReplacement bool) bool {
 	// Two voters stop at either one's failure, so they are only a step toward three.
 	if len(candidates) == 0 || len(d.Voters) == 1 && len(candidates) == 1 && !isReplacement {
 		return false
 	}
-	hasFailedRecently := func(member *record) bool { return d.findLastDeparture(member.Node).History != nil }
+	hasFailedRecently := func(member *replicated.Record) bool { return d.FindLastDeparture(member.Node).History != nil }
 	if reliable := slices.DeleteFunc(slices.Clone(candidates), hasFailedRecently); len(reliable) > 0 {
 		candidates = reliable
 	}
-	chosen := slices.MinFunc(candidates, func(a, b *record) int { return cmp.Compare(a.Node, b.Node) })
+	chosen := slices.MinFunc(candidates, func(a, b *replicated.Record) int { return cmp.Compare(a.Node, b.Node) })
 	d.PreviousVoters = d.Voters
-	d.Voters = append(slices.Clone(d.Voters), voter{
-		Peer: chosen.getPeer(), ID: newVoterID(d.Version, uint32(c.term)), Incarnation: chosen.Incarnation,
+	d.Voters = append(slices.Clone(d.Voters), replicated.Voter{
+		Peer: chosen.GetPeer(), ID: replicated.NewVoterID(d.Version, uint32(c.term)), Incarnation: chosen.Incarnation,
 	})
 	return true
 }
 
-func listVoterNodes(voters []voter) []uint32 {
+func listVoterNodes(voters []replicated.Voter) []uint32 {
 	nodes := make([]uint32, len(voters))
 	for index, v := range voters {
 		nodes[index] = v.Node

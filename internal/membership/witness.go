@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // An only voter commits with one disk, so no other voter can show that this
@@ -13,43 +16,17 @@ import (
 // admission only after a write quorum of them has stored the position of that
 // change. diskCheck reads them back after a restart.
 
-// position orders the states of one generation, also across a lost part of the history.
-type position struct {
-	Term    uint64 `json:"term"`
-	Version uint64 `json:"version"`
-}
-
-func (p position) compare(other position) int {
-	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Version, other.Version))
-}
-
-// witnessRecord is what every node stores about the history. Its fields only rise.
-type witnessRecord struct {
-	// Position is the latest that the node has seen committed.
-	Position position `json:"position"`
-	// ReservedTerm is the highest term with which a restarted only voter may have resumed.
-	ReservedTerm uint64 `json:"reserved_term,omitempty"`
-}
-
-func (r witnessRecord) merge(other witnessRecord) witnessRecord {
-	if other.Position.compare(r.Position) > 0 {
-		r.Position = other.Position
-	}
-	r.ReservedTerm = max(r.ReservedTerm, other.ReservedTerm)
-	return r
-}
-
 // witnessQuery has the receiver raise its stored values to those given, and report them.
 type witnessQuery struct {
-	Record witnessRecord `json:"record"`
-	Epoch  uint32        `json:"epoch,omitempty"`
+	Record store.WitnessRecord `json:"record"`
+	Epoch  uint32              `json:"epoch,omitempty"`
 }
 
 type witnessReport struct {
 	// Address is the one to which the query was sent.
-	Address string        `json:"address"`
-	Record  witnessRecord `json:"record"`
-	Epoch   uint32        `json:"epoch"`
+	Address string              `json:"address"`
+	Record  store.WitnessRecord `json:"record"`
+	Epoch   uint32              `json:"epoch"`
 	// HasLease proves that the sender had not been fenced by the expiry of its lease.
 	HasLease bool `json:"has_lease,omitempty"`
 }
@@ -57,8 +34,8 @@ type witnessReport struct {
 // termLimit rejects the messages of a node's other incarnations below a term.
 type termLimit struct{ incarnation, term uint64 }
 
-func (m *Machine) raiseWitnessRecord(record witnessRecord) {
-	if merged := m.witness.merge(record); merged != m.witness {
+func (m *Machine) raiseWitnessRecord(record store.WitnessRecord) {
+	if merged := m.witness.Merge(record); merged != m.witness {
 		m.witness = merged
 		m.disk.requestWrite()
 	}
@@ -71,7 +48,7 @@ func (m *Machine) handleWitnessQuery(message *Message) {
 	if query.Record.ReservedTerm > m.termLimits[message.From.Node].term {
 		m.termLimits[message.From.Node] = termLimit{incarnation: message.Incarnation, term: query.Record.ReservedTerm}
 	}
-	m.witnessQueries[Peer{Node: message.From.Node, Address: message.To.Address}] = message
+	m.witnessQueries[replicated.Peer{Node: message.From.Node, Address: message.To.Address}] = message
 }
 
 // isSuperseded reports whether message, which has the given term, is a late one
@@ -87,9 +64,11 @@ func (m *Machine) answerWitnessQueries() {
 	}
 	record := m.witness
 	if log := m.exportLog(); log != nil && log.State != nil {
-		record = record.merge(witnessRecord{Position: log.getPosition()})
+		record = record.Merge(store.WitnessRecord{Position: log.GetPosition()})
 	}
-	comparePeers := func(a, b Peer) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Address, b.Address)) }
+	comparePeers := func(a, b replicated.Peer) int {
+		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Address, b.Address))
+	}
 	for _, key := range slices.SortedFunc(maps.Keys(m.witnessQueries), comparePeers) {
 		m.reply(m.witnessQueries[key], &Message{WitnessReport: &witnessReport{
 			Address: key.Address, Record: record, Epoch: m.member.savedEpoch, HasLease: m.member.leaseDeadline > m.now,
@@ -127,7 +106,7 @@ type witnessContact struct {
 func (c *coordinator) isOnlyVoter() bool { return len(c.getState().Voters) == 1 }
 
 // isWitnessed reports whether member may learn of its admission.
-func (c *coordinator) isWitnessed(member *record) bool {
+func (c *coordinator) isWitnessed(member *replicated.Record) bool {
 	return member.JoinVersion <= c.witnessedVersion ||
 		c.isOnlyVoter() && (len(c.listWitnesses()) == 0 || c.canServeAlone(member.Node))
 }
@@ -143,15 +122,17 @@ func (c *coordinator) queryWitnesses() {
 		return
 	}
 	current := c.getState()
-	needsWitness := func(member record) bool { return member.Stage == stageAlive && !c.isWitnessed(&member) }
+	needsWitness := func(member replicated.Record) bool {
+		return member.Stage == replicated.StageAlive && !c.isWitnessed(&member)
+	}
 	if len(c.joins) == 0 && !slices.ContainsFunc(current.Members, needsWitness) {
 		return
 	}
 	if c.now >= c.witnessQueryTime || current.Version != c.witnessQueryVersion {
 		c.witnessQueryTime, c.witnessQueryVersion = c.now+c.timing.heartbeat/2, current.Version
-		query := &witnessQuery{Record: witnessRecord{Position: position{Term: c.term, Version: current.Version}}}
+		query := &witnessQuery{Record: store.WitnessRecord{Position: store.Position{Term: c.term, Version: current.Version}}}
 		for _, address := range c.listWitnesses() {
-			c.send(&Message{To: Peer{Address: address}, WitnessQuery: query})
+			c.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: query})
 		}
 	}
 	c.planSoon(c.witnessQueryTime)

@@ -15,6 +15,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -82,7 +83,7 @@ func Create(directory string, nodeSpecifiers []string, options Options) ([]Node,
 		node.Config.Seeds = template.Seeds
 		// A smaller cluster starts with one voter, and gains more as nodes join.
 		if node.IsVoter = index == 0 || index < voterCount && voterCount <= len(nodes); node.IsVoter {
-			bootstrap.Voters = append(bootstrap.Voters, membership.Peer{Node: node.Config.Node, Address: node.Config.Address})
+			bootstrap.Voters = append(bootstrap.Voters, replicated.Peer{Node: node.Config.Node, Address: node.Config.Address})
 		}
 	}
 

@@ -4,6 +4,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 // RecoverOptions describes the cluster that Recover starts again.
@@ -30,7 +31,7 @@ func Recover(settings *config.Config, options RecoverOptions) (epoch uint32, err
 	defer lock.Close()
 	return membership.Recover(settings.DataDirectory, membership.RecoverConfig{
 		ClusterID:   key.GetClusterID(),
-		Self:        membership.Peer{Node: settings.Node, Address: settings.Address},
+		Self:        replicated.Peer{Node: settings.Node, Address: settings.Address},
 		VoterCount:  options.VoterCount,
 		GroupDigits: options.GroupDigits,
 		MinEpoch:    options.MinEpoch,

@@ -17,6 +17,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -135,7 +136,7 @@ func (c *Cluster) bootstrap() error {
 	}
 	first := membership.BootstrapConfig{ClusterID: key.GetClusterID(), GroupDigits: settings.GroupDigits}
 	for _, node := range c.nodes[:countVoters(len(c.nodes))] {
-		first.Voters = append(first.Voters, membership.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
+		first.Voters = append(first.Voters, replicated.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
 	}
 	for _, voter := range first.Voters {
 		first.Node = voter.Node

@@ -8,6 +8,8 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
@@ -24,9 +26,9 @@ const (
 
 // host is a machine, which outlives its daemons.
 type host struct {
-	peer  membership.Peer
+	peer  replicated.Peer
 	drift float64
-	disk  *membership.StoredState
+	disk  *store.State
 	// stoppedIncarnations lists the host's earlier daemons, whose clients are gone.
 	stoppedIncarnations      []uint64
 	isolatedUntil, restartAt time.Duration
@@ -74,9 +76,9 @@ func RunWithMembership(seed uint64, trace io.Writer) (Result, error) {
 }
 
 func (c *hostedCluster) createHosts(count int) {
-	var voters []membership.Peer
+	var voters []replicated.Peer
 	for index := range count {
-		peer := membership.Peer{Node: uint32(index + 1), Address: fmt.Sprint("host-", index+1)}
+		peer := replicated.Peer{Node: uint32(index + 1), Address: fmt.Sprint("host-", index+1)}
 		c.hosts = append(c.hosts, &host{peer: peer, drift: drawElement(c.random, -maxDrift, 0, maxDrift)})
 		if index < 3 {
 			voters = append(voters, peer)

@@ -1,4 +1,4 @@
-package membership
+package store
 
 import (
 	"bytes"
@@ -16,6 +16,8 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 )
 
 const (
@@ -38,16 +40,17 @@ var (
 	stateKey    = []byte("state")
 	checksumKey = []byte("checksum")
 
-	errDamaged     = errors.New("the file is damaged")
+	// ErrDamaged is wrapped by the error of a Load that found an unreadable file.
+	ErrDamaged     = errors.New("the file is damaged")
 	errInUse       = errors.New("it is in use by another process")
 	errLaterFormat = errors.New("a later release wrote it")
 )
 
-// fileStorage is the Storage in a data directory, on which it holds a lock.
+// File is the Storage in a data directory, on which it holds a lock.
 //
 // bbolt trusts its pages, so the file that was found is only read. The first
 // Save replaces it with a new one, which also migrates the format.
-type fileStorage struct {
+type File struct {
 	path      string
 	directory *os.File
 	// database is nil before the first Save, and after a failed one.
@@ -57,7 +60,8 @@ type fileStorage struct {
 	stamp *stamp
 }
 
-func openFileStorage(dataDirectory string) (*fileStorage, error) {
+// OpenFile creates dataDirectory if necessary, and locks it.
+func OpenFile(dataDirectory string) (*File, error) {
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return nil, err
 	}
@@ -69,7 +73,7 @@ func openFileStorage(dataDirectory string) (*fileStorage, error) {
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", dataDirectory, errInUse), directory.Close())
 	}
-	return &fileStorage{path: filepath.Join(dataDirectory, FileName), directory: directory}, nil
+	return &File{path: filepath.Join(dataDirectory, FileName), directory: directory}, nil
 }
 
 // syncPath makes a file, or the names in a directory, durable. It skips a path that the process may not read.
@@ -103,8 +107,9 @@ func callGuarded(function func() error) (err error) {
 	return function()
 }
 
-func (s *fileStorage) Load() (*StoredState, error) {
-	var stored *StoredState
+// Load implements Storage.
+func (s *File) Load() (*State, error) {
+	var stored *State
 	err := callGuarded(func() (err error) {
 		stored, err = readDatabase(s.path)
 		return err
@@ -116,7 +121,7 @@ func (s *fileStorage) Load() (*StoredState, error) {
 		err = errInUse
 	case indicatesDamage(err):
 		s.isDamaged = true
-		err = fmt.Errorf("%w: %w", errDamaged, err)
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil, fmt.Errorf("read %s: %w", s.path, err)
 }
@@ -129,7 +134,7 @@ func indicatesDamage(err error) bool {
 	return !errors.Is(err, errLaterFormat)
 }
 
-func readDatabase(path string) (stored *StoredState, err error) {
+func readDatabase(path string) (stored *State, err error) {
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
 		return nil, errors.New("it is empty")
 	}
@@ -152,8 +157,8 @@ func readDatabase(path string) (stored *StoredState, err error) {
 		if !bytes.Equal(bucket.Get(checksumKey), encodeChecksum(data)) {
 			return errors.New("its checksum does not match")
 		}
-		if stored, err = decodeJSON[StoredState](data); err == nil {
-			stored.provenance = readProvenance(path, computeChecksum(data))
+		if stored, err = codec.DecodeJSON[State](data); err == nil {
+			stored.Provenance = readProvenance(path, computeChecksum(data))
 		}
 		return err
 	})
@@ -171,8 +176,9 @@ func checkFormat(format []byte) error {
 	return nil
 }
 
-func (s *fileStorage) Save(stored *StoredState) error {
-	data := encodeJSON(stored)
+// Save implements Storage.
+func (s *File) Save(stored *State) error {
+	data := codec.EncodeJSON(stored)
 	if !s.isIntact() {
 		s.abandonDatabase()
 	}
@@ -187,7 +193,7 @@ func (s *fileStorage) Save(stored *StoredState) error {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}
 	if written, err := newStamp(s.path, computeChecksum(data)); err == nil {
-		written.Provenance = stored.provenance
+		written.Provenance = stored.Provenance
 		s.stamp = &written
 		_ = written.write(s.path) // The state is durable without it.
 	}
@@ -195,7 +201,7 @@ func (s *fileStorage) Save(stored *StoredState) error {
 }
 
 // isIntact reports whether the last Save succeeded, and nothing has changed or replaced the file since.
-func (s *fileStorage) isIntact() bool {
+func (s *File) isIntact() bool {
 	if s.stamp == nil {
 		return false
 	}
@@ -204,7 +210,7 @@ func (s *fileStorage) isIntact() bool {
 }
 
 // abandonDatabase does not wait for the close, since a panic can leave bbolt's mutexes locked.
-func (s *fileStorage) abandonDatabase() {
+func (s *File) abandonDatabase() {
 	if s.database != nil {
 		go s.database.Close()
 		s.database = nil
@@ -212,7 +218,7 @@ func (s *fileStorage) abandonDatabase() {
 }
 
 // replaceDatabase atomically replaces the file with a new one that holds data.
-func (s *fileStorage) replaceDatabase(data []byte) (err error) {
+func (s *File) replaceDatabase(data []byte) (err error) {
 	temporaryPath := s.path + ".new"
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
@@ -248,7 +254,8 @@ func writeDatabase(database *bbolt.DB, data []byte) error {
 	})
 }
 
-func (s *fileStorage) Close() error {
+// Close implements Storage.
+func (s *File) Close() error {
 	var err error
 	if s.isIntact() {
 		s.stamp.IsClosed = true

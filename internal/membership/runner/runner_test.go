@@ -1,4 +1,4 @@
-package membership
+package runner
 
 import (
 	"errors"
@@ -14,15 +14,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
 )
 
 const (
-	waitTimeout = 30 * time.Second
-	testKey     = "the key"
+	waitTimeout   = 30 * time.Second
+	testClusterID = "test"
+	testSecret    = "hunter2-secret"
+	testKey       = "the key"
 )
 
 // testCluster runs Runners over loopback, with real files and fence programs.
@@ -31,7 +37,7 @@ type testCluster struct {
 	directory string
 	nodes     []*testNode
 	// configure adjusts each node's configuration before it starts.
-	configure func(*RunnerConfig)
+	configure func(*Options)
 }
 
 type testNode struct {
@@ -63,7 +69,7 @@ func listenForTest(t testing.TB, address, key string) *transport.Transport {
 	return port
 }
 
-func startRunner(t testing.TB, config RunnerConfig) *Runner {
+func startRunner(t testing.TB, config Options) *Runner {
 	t.Helper()
 	started, err := Start(config)
 	requireNoError(t, err)
@@ -73,19 +79,19 @@ func startRunner(t testing.TB, config RunnerConfig) *Runner {
 
 // newTestCluster bootstraps three voters. The fence agent fails while the file "fail" exists.
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
-	c := &testCluster{t: t, directory: t.TempDir(), configure: func(*RunnerConfig) {}}
-	var voters []Peer
+	c := &testCluster{t: t, directory: t.TempDir(), configure: func(*Options) {}}
+	var voters []replicated.Peer
 	for index := range nodeCount {
 		// A random loopback address keeps a stopped node's port from being given to another test.
 		port := listenForTest(t, fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+index), testKey)
 		n := &testNode{node: uint32(index + 1), address: port.Addr().String(), port: port}
 		c.nodes = append(c.nodes, n)
 		if index < 3 {
-			voters = append(voters, Peer{Node: n.node, Address: n.address})
+			voters = append(voters, replicated.Peer{Node: n.node, Address: n.address})
 		}
 	}
 	for _, n := range c.nodes {
-		requireNoError(t, Bootstrap(c.getDataDirectory(n), BootstrapConfig{ClusterID: testClusterID, Node: n.node, Voters: voters}))
+		requireNoError(t, membership.Bootstrap(c.getDataDirectory(n), membership.BootstrapConfig{ClusterID: testClusterID, Node: n.node, Voters: voters}))
 	}
 	t.Cleanup(c.stopAll)
 	return c
@@ -104,8 +110,8 @@ func (c *testCluster) startNode(n *testNode) {
 	n.leaseDeadline.Store(0)
 	stopped := slices.Clone(n.incarnations)
 	n.incarnations = append(n.incarnations, rand.Uint64()|1)
-	config := RunnerConfig{
-		Config: Config{
+	config := Options{
+		Config: membership.Config{
 			ClusterID: testClusterID, Node: n.node, Incarnation: n.incarnations[len(stopped)], Address: n.address, CapBytes: 1 << 30,
 			Seeds: []string{c.nodes[0].address, c.nodes[1].address, c.nodes[2].address}, FailureTimeout: 3 * time.Second,
 			ListStoppedIncarnations: func() []uint64 { return stopped },
@@ -235,12 +241,12 @@ func TestRunnerReportsFailedFenceUntilAcknowledged(t *testing.T) {
 	requireNoError(t, os.WriteFile(filepath.Join(c.directory, "fail"), nil, 0o600))
 	c.stopNode(c.nodes[4])
 	operator := c.nodes[3].runner
-	var status Status
+	var status membership.Status
 	c.waitUntil("a failed attempt in the status", func() bool {
 		status = operator.GetStatus(t.Context())
 		return len(status.Fences) == 1 && status.Fences[0].LastError != ""
 	})
-	if text := string(encodeJSON(status)); strings.Contains(text, testSecret) || !strings.Contains(text, "passwd=[redacted]") || status.Node != 4 {
+	if text := string(codec.EncodeJSON(status)); strings.Contains(text, testSecret) || !strings.Contains(text, "passwd=[redacted]") || status.Node != 4 {
 		t.Errorf("status = %s, expected node 4's with the secret redacted", text)
 	}
 	if c.nodes[3].view.Load().FindNode(5) == nil {
@@ -266,13 +272,20 @@ func TestRunnerLeavesWithoutFence(t *testing.T) {
 	}
 }
 
+// discardingStorage is the disk of a node that never restarts.
+type discardingStorage struct{ initial *store.State }
+
+func (s *discardingStorage) Load() (*store.State, error) { return s.initial, nil }
+func (*discardingStorage) Save(*store.State) error       { return nil }
+func (*discardingStorage) Close() error                  { return nil }
+
 // stallingStorage blocks in Save while its mutex is held.
 type stallingStorage struct {
-	Storage
+	store.Storage
 	sync.Mutex
 }
 
-func (s *stallingStorage) Save(stored *StoredState) error {
+func (s *stallingStorage) Save(stored *store.State) error {
 	s.Lock()
 	defer s.Unlock()
 	return s.Storage.Save(stored)
@@ -282,8 +295,8 @@ func TestRunnerSurvivesStalledDiskOfCoordinator(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 4)
 	storages := map[uint32]*stallingStorage{}
-	c.configure = func(config *RunnerConfig) {
-		storage, err := openFileStorage(config.DataDirectory)
+	c.configure = func(config *Options) {
+		storage, err := store.OpenFile(config.DataDirectory)
 		requireNoError(t, err)
 		storages[config.Node] = &stallingStorage{Storage: storage}
 		config.Storage = storages[config.Node]
@@ -301,7 +314,7 @@ func TestRunnerLearnsOfItsDeath(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 4)
 	var stallDuration atomic.Int64
-	c.configure = func(config *RunnerConfig) {
+	c.configure = func(config *Options) {
 		if config.Node == 4 {
 			config.GetStallDuration = func() time.Duration { return time.Duration(stallDuration.Load()) }
 		}
@@ -309,7 +322,7 @@ func TestRunnerLearnsOfItsDeath(t *testing.T) {
 	c.startAll()
 	stallDuration.Store(int64(time.Hour))
 	c.waitUntil("the call of OnDead", c.nodes[3].isDead.Load)
-	if err := c.nodes[3].runner.Leave(t.Context()); !errors.Is(err, ErrDeclaredDead) {
+	if err := c.nodes[3].runner.Leave(t.Context()); !errors.Is(err, membership.ErrDeclaredDead) {
 		t.Errorf("Leave = %v, expected ErrDeclaredDead", err)
 	}
 }
@@ -318,10 +331,10 @@ func TestRunnerLearnsOfItsDeath(t *testing.T) {
 func TestRunnerServesLargeClusterThroughFailover(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 80)
-	c.configure = func(config *RunnerConfig) {
-		config.FailureTimeout = DefaultFailureTimeout
+	c.configure = func(config *Options) {
+		config.FailureTimeout = membership.DefaultFailureTimeout
 		if config.Node > 5 {
-			config.Storage = &memoryStorage{}
+			config.Storage = &discardingStorage{}
 		}
 	}
 	c.startAll()
@@ -332,7 +345,7 @@ func TestRunnerServesLargeClusterThroughFailover(t *testing.T) {
 func TestRunnerNamesAWrongKey(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 4)
-	c.configure = func(config *RunnerConfig) {
+	c.configure = func(config *Options) {
 		if config.Node == 4 {
 			config.Transport = listenForTest(t, "127.0.0.1:0", "another key")
 		}

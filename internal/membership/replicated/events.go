@@ -1,4 +1,4 @@
-package membership
+package replicated
 
 import (
 	"cmp"
@@ -15,17 +15,17 @@ const (
 	EventLeft   = "left"
 )
 
-// listEvents returns the changes of membership since previous in the order of their epochs,
+// ListEvents returns the changes of membership since previous in the order of their epochs,
 // also those of views that the node has skipped. Within one view, removals come first.
 // A change whose epoch s does not record counts as part of the last view.
-func (s *state) listEvents(previous *view.View) []wire.MembershipEvent {
+func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
 	var removals, joins []wire.MembershipEvent
 	newEvent := func(eventType string, member view.Member, epoch uint32) wire.MembershipEvent {
 		return wire.MembershipEvent{Type: eventType, Node: member.Node, Name: member.Name, Incarnation: member.Incarnation, Epoch: cmp.Or(epoch, s.Epoch)}
 	}
 	addRemoval := func(member view.Member) {
 		eventType, epoch := EventFenced, uint32(0)
-		if departed := s.findDeparture(member.Node, member.Incarnation); departed != nil {
+		if departed := s.FindDeparture(member.Node, member.Incarnation); departed != nil {
 			if epoch = departed.Epoch; departed.Cause == "" {
 				eventType = EventLeft
 			}
@@ -33,7 +33,7 @@ func (s *state) listEvents(previous *view.View) []wire.MembershipEvent {
 		removals = append(removals, newEvent(eventType, member, epoch))
 	}
 	for _, member := range previous.Members {
-		if current := s.findMember(member.ID); current == nil || current.Incarnation != member.Incarnation {
+		if current := s.FindMember(member.ID); current == nil || current.Incarnation != member.Incarnation {
 			addRemoval(member)
 		}
 	}

@@ -1,4 +1,4 @@
-package membership
+package runner
 
 import (
 	"fmt"
@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -60,17 +62,17 @@ func readCPUTime(b *testing.B) time.Duration {
 // startBenchmarkNode bootstraps a cluster of five voters if seed is empty.
 func startBenchmarkNode(b *testing.B, node uint32, seed string) *Runner {
 	port := listenForTest(b, "127.0.0.1:0", testKey)
-	address, storage := port.Addr().String(), &memoryStorage{}
+	address, storage := port.Addr().String(), &discardingStorage{}
 	var seeds []string
 	if seed == "" {
-		initial, err := NewInitialState(BootstrapConfig{ClusterID: testClusterID, Node: node, Voters: []Peer{{node, address}}, VoterCount: 5})
+		initial, err := membership.NewInitialState(membership.BootstrapConfig{ClusterID: testClusterID, Node: node, Voters: []replicated.Peer{{Node: node, Address: address}}, VoterCount: 5})
 		requireNoError(b, err)
-		requireNoError(b, storage.Save(initial))
+		storage.initial = initial
 	} else {
 		seeds = []string{seed}
 	}
-	runner := startRunner(b, RunnerConfig{
-		Config: Config{
+	runner := startRunner(b, Options{
+		Config: membership.Config{
 			ClusterID: testClusterID, Node: node, Name: fmt.Sprint("render-", node), Incarnation: 1<<63 + uint64(node),
 			Address: address, CapBytes: 1_500_000_000, Seeds: seeds, Fence: fence.Config{Method: fence.MethodLease},
 			GetLoadReport: func() view.LoadReport {

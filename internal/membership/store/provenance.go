@@ -1,4 +1,4 @@
-package membership
+package store
 
 import (
 	"encoding/json"
@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 )
 
 const (
@@ -14,20 +16,20 @@ const (
 	bootIDPath  = "/proc/sys/kernel/random/boot_id"
 )
 
-// provenance is the evidence that a StoredState is the last one that its node
+// Provenance is the evidence that a State is the last one that its node
 // wrote, and that the node had caught up. Higher values are stronger.
-type provenance int8
+type Provenance int8
 
 const (
-	// provenanceCopied means that the file is not the one that the daemon last wrote.
-	provenanceCopied provenance = iota - 1
-	// provenanceUnknown follows a power loss, which looks the same as the restore of a machine's snapshot.
-	provenanceUnknown
-	// provenanceClosed means that the daemon closed this very file before a reboot.
+	// ProvenanceCopied means that the file is not the one that the daemon last wrote.
+	ProvenanceCopied Provenance = iota - 1
+	// ProvenanceUnknown follows a power loss, which looks the same as the restore of a machine's snapshot.
+	ProvenanceUnknown
+	// ProvenanceClosed means that the daemon closed this very file before a reboot.
 	// Only a block-level snapshot of the stopped node looks the same.
-	provenanceClosed
-	// provenanceCurrent means that the daemon wrote this very file since the last boot.
-	provenanceCurrent
+	ProvenanceClosed
+	// ProvenanceCurrent means that the daemon wrote this very file since the last boot.
+	ProvenanceCurrent
 )
 
 // fileIdentity differs for every copy of a file, because no program can set a change time.
@@ -41,7 +43,7 @@ type fileIdentity struct {
 type stamp struct {
 	File       fileIdentity `json:"file"`
 	BootID     string       `json:"boot_id"`
-	Provenance provenance   `json:"provenance"`
+	Provenance Provenance   `json:"provenance"`
 	IsClosed   bool         `json:"closed"`
 }
 
@@ -57,28 +59,28 @@ func newStamp(path string, stateChecksum uint32) (stamp, error) {
 }
 
 // readProvenance compares the database at path with its stamp.
-func readProvenance(path string, stateChecksum uint32) provenance {
+func readProvenance(path string, stateChecksum uint32) Provenance {
 	var recorded stamp
 	content, readError := os.ReadFile(path + stampSuffix)
 	actual, err := newStamp(path, stateChecksum)
 	if errors.Join(readError, err, json.Unmarshal(content, &recorded)) != nil {
-		return provenanceUnknown
+		return ProvenanceUnknown
 	}
 	isSameBoot := recorded.BootID == actual.BootID
 	switch {
 	case !isSameBoot && !recorded.IsClosed: // The last stamp may not have reached the disk.
-		return min(recorded.Provenance, provenanceUnknown)
+		return min(recorded.Provenance, ProvenanceUnknown)
 	case recorded.File != actual.File:
-		return provenanceCopied
+		return ProvenanceCopied
 	case !isSameBoot:
-		return min(recorded.Provenance, provenanceClosed)
+		return min(recorded.Provenance, ProvenanceClosed)
 	}
 	return recorded.Provenance
 }
 
 // write stores the stamp of the database at path. Only a closed one needs to outlive the page cache.
 func (s stamp) write(path string) error {
-	if err := os.WriteFile(path+stampSuffix, encodeJSON(s), 0o600); err != nil || !s.IsClosed {
+	if err := os.WriteFile(path+stampSuffix, codec.EncodeJSON(s), 0o600); err != nil || !s.IsClosed {
 		return err
 	}
 	// bbolt's fdatasync does not cover the change time.

@@ -1,4 +1,5 @@
-package membership
+// Package runner drives a membership.Machine with connections, a disk, timers and fence agents.
+package runner
 
 import (
 	"cmp"
@@ -11,7 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
@@ -30,12 +33,12 @@ const (
 // ErrClosed is returned by the methods of a closed Runner.
 var ErrClosed = errors.New("membership has stopped")
 
-// RunnerConfig connects a Machine to its node.
-type RunnerConfig struct {
-	Config
+// Options connects a Machine to its node.
+type Options struct {
+	membership.Config
 	// DataDirectory holds the file FileName. It is not used if Storage is set.
 	DataDirectory string
-	Storage       Storage
+	Storage       store.Storage
 	// Now is a monotonic clock that counts suspend time. The default is boottime.Now.
 	Now func() time.Duration
 	// Transport must pass the connections of transport.ChannelMembership to HandleConnection.
@@ -54,7 +57,7 @@ type RunnerConfig struct {
 // Runner runs a Machine. The goroutine that
 // has an input runs the machine, and nothing that can block holds the mutex.
 type Runner struct {
-	config      RunnerConfig
+	config      Options
 	messenger   *transport.Messenger
 	clusterSize atomic.Int64
 	// stopped ends with Close. tasks counts the disk write and the fence jobs.
@@ -69,17 +72,17 @@ type Runner struct {
 	loadError error
 
 	mutex      sync.Mutex
-	machine    *Machine
+	machine    *membership.Machine
 	isClosed   bool
 	timer      *time.Timer
 	deadline   time.Duration
 	cancelJobs map[uint64]context.CancelFunc
-	responses  map[uint64]chan Response
+	responses  map[uint64]chan membership.Response
 }
 
 // Start opens the node's storage and begins to join the cluster.
-func Start(config RunnerConfig) (*Runner, error) {
-	config.Config = config.applyDefaults()
+func Start(config Options) (*Runner, error) {
+	config.Config = config.ApplyDefaults()
 	if config.Now == nil {
 		config.Now = boottime.Now
 	}
@@ -87,7 +90,7 @@ func Start(config RunnerConfig) (*Runner, error) {
 		return nil, errors.New("the runner's Transport is nil")
 	}
 	if config.Storage == nil {
-		storage, err := openFileStorage(config.DataDirectory)
+		storage, err := store.OpenFile(config.DataDirectory)
 		if err != nil {
 			return nil, err
 		}
@@ -95,23 +98,23 @@ func Start(config RunnerConfig) (*Runner, error) {
 	}
 	r := &Runner{
 		config: config, jobSlots: make(chan struct{}, maxConcurrentJobs), ended: make(chan struct{}),
-		cancelJobs: map[uint64]context.CancelFunc{}, responses: map[uint64]chan Response{},
+		cancelJobs: map[uint64]context.CancelFunc{}, responses: map[uint64]chan membership.Response{},
 	}
 	stored, err := config.Storage.Load()
-	if errors.Is(err, errDamaged) { // An empty disk counts for no quorum, so this is safe.
+	if errors.Is(err, store.ErrDamaged) { // An empty disk counts for no quorum, so this is safe.
 		r.config.Logger.Error("starting without the stored state; the node catches up from the voters", "error", err)
 		r.loadError, err = err, nil
 	}
 	if err == nil {
-		r.machine, err = NewMachine(r.config.Config, stored, rand.Uint64(), config.Now())
+		r.machine, err = membership.NewMachine(r.config.Config, stored, rand.Uint64(), config.Now())
 	}
 	if err != nil {
 		return nil, errors.Join(err, config.Storage.Close())
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
 	r.messenger = r.newMessenger()
-	r.timer = time.AfterFunc(time.Hour, func() { r.step(func(*Machine) { r.deadline = 0 }) })
-	r.step(func(*Machine) {})
+	r.timer = time.AfterFunc(time.Hour, func() { r.step(func(*membership.Machine) { r.deadline = 0 }) })
+	r.step(func(*membership.Machine) {})
 	return r, nil
 }
 
@@ -124,16 +127,16 @@ func (r *Runner) newMessenger() *transport.Messenger {
 	return transport.NewMessenger(transport.MessengerOptions{
 		Transport: r.config.Transport, Address: r.config.Address, GetTimeouts: r.getTimeouts,
 		HandleMessage: func(data []byte) error {
-			message, err := DecodeMessage(data)
+			message, err := membership.DecodeMessage(data)
 			if err == nil {
-				r.step(func(m *Machine) { m.Receive(message) })
+				r.step(func(m *membership.Machine) { m.Receive(message) })
 			}
 			return err
 		},
-		HandleDisconnect: func(address string) { r.step(func(m *Machine) { m.HandleDisconnect(address) }) },
+		HandleDisconnect: func(address string) { r.step(func(m *membership.Machine) { m.HandleDisconnect(address) }) },
 		HandleRefusal: func(address string, dialDuration time.Duration) {
 			dialTime := r.config.Now() - dialDuration
-			r.step(func(m *Machine) { m.HandleRefusal(address, dialTime) })
+			r.step(func(m *membership.Machine) { m.HandleRefusal(address, dialTime) })
 		},
 	})
 }
@@ -142,7 +145,7 @@ func (r *Runner) newMessenger() *transport.Messenger {
 // handshake has cost a busy peer as much as a finished one.
 func (r *Runner) getTimeouts() transport.MessengerTimeouts {
 	timeout, clusterSize := r.config.FailureTimeout/2, int(r.clusterSize.Load())
-	scaled := ScaleBoundedInterval(timeout, clusterSize)
+	scaled := membership.ScaleBoundedInterval(timeout, clusterSize)
 	timeouts := transport.MessengerTimeouts{
 		Dial: timeout, MinAnswer: timeout + scaled, MaxAnswer: timeout + 5*scaled, Idle: idleTimeoutFactor * r.config.FailureTimeout,
 	}
@@ -169,16 +172,20 @@ func (r *Runner) Close() error {
 }
 
 // ReportRefused passes on the hint that node refused a connection.
-func (r *Runner) ReportRefused(node uint32) { r.step(func(m *Machine) { m.ReportRefused(node) }) }
+func (r *Runner) ReportRefused(node uint32) {
+	r.step(func(m *membership.Machine) { m.ReportRefused(node) })
+}
 
 // Drain asks for a view in which this member is draining.
-func (r *Runner) Drain() { r.step((*Machine).Drain) }
+func (r *Runner) Drain() { r.step((*membership.Machine).Drain) }
 
 // CancelDrain asks for a view in which this member is not draining. It has no effect after Leave.
-func (r *Runner) CancelDrain() { r.step((*Machine).CancelDrain) }
+func (r *Runner) CancelDrain() { r.step((*membership.Machine).CancelDrain) }
 
 // SetCapBytes asks for a view in which this member has the memory cap capBytes.
-func (r *Runner) SetCapBytes(capBytes int64) { r.step(func(m *Machine) { m.SetCapBytes(capBytes) }) }
+func (r *Runner) SetCapBytes(capBytes int64) {
+	r.step(func(m *membership.Machine) { m.SetCapBytes(capBytes) })
+}
 
 // ListFenceMembers returns the live members if this node is the coordinator, which would
 // run their fence agents, and whether a dead member is still to be fenced.
@@ -189,7 +196,7 @@ func (r *Runner) ListFenceMembers() (members []fence.Member, isFencePending bool
 }
 
 // Stop is Drain for a node that will start again: if it is a voter, it stays one.
-func (r *Runner) Stop() { r.step((*Machine).Stop) }
+func (r *Runner) Stop() { r.step((*membership.Machine).Stop) }
 
 // CanFinishLeaving reports whether a further wait for Leave is useful: a coordinator
 // still answers this member, or draining members still need this node's vote.
@@ -203,7 +210,7 @@ func (r *Runner) CanFinishLeaving() bool {
 // Leave ends the lease and returns once this member has been removed without a
 // fence. The node must hold no lock. The lease stays ended if ctx ends first.
 func (r *Runner) Leave(ctx context.Context) error {
-	r.step((*Machine).Leave)
+	r.step((*membership.Machine).Leave)
 	select {
 	case <-r.ended:
 		return r.death
@@ -223,49 +230,49 @@ func (r *Runner) AcknowledgeFence(ctx context.Context, node uint32) error {
 		ctx, cancel = context.WithTimeout(ctx, r.config.FailureTimeout/2)
 		defer cancel()
 	}
-	_, err := r.submit(ctx, Request{Kind: RequestFenceAck, Node: node})
+	_, err := r.submit(ctx, membership.Request{Kind: membership.RequestFenceAck, Node: node})
 	if isOnlyVoter && errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("node %d is the only voter, so no other node can record its fence or take over: "+
-			"start it again"+recoveryHint, node)
+			"start it again"+membership.RecoveryHint, node)
 	}
 	return err
 }
 
 // RemoveVoter takes the vote from the stopped voter with the given node number, and returns once that is committed.
 func (r *Runner) RemoveVoter(ctx context.Context, node uint32) error {
-	_, err := r.submit(ctx, Request{Kind: RequestRemoveVoter, Node: node})
+	_, err := r.submit(ctx, membership.Request{Kind: membership.RequestRemoveVoter, Node: node})
 	return err
 }
 
 // SetPolicyPaused sets the cluster-wide flag, and returns once it is committed.
 func (r *Runner) SetPolicyPaused(ctx context.Context, isPaused bool) error {
-	request := Request{Kind: RequestResumePolicy}
+	request := membership.Request{Kind: membership.RequestResumePolicy}
 	if isPaused {
-		request.Kind = RequestPausePolicy
+		request.Kind = membership.RequestPausePolicy
 	}
 	_, err := r.submit(ctx, request)
 	return err
 }
 
 // GetStatus returns the coordinator's status, or the local one if no coordinator answers in time.
-func (r *Runner) GetStatus(ctx context.Context) Status {
+func (r *Runner) GetStatus(ctx context.Context) membership.Status {
 	local := r.GetLocalStatus()
 	if local.CoordinatorNode == 0 || local.CoordinatorNode == local.Node {
 		return local
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout+ScaleBoundedInterval(2*statusTimeout, len(local.Nodes)))
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout+membership.ScaleBoundedInterval(2*statusTimeout, len(local.Nodes)))
 	defer cancel()
-	response, err := r.submit(ctx, Request{Kind: RequestStatus})
+	response, err := r.submit(ctx, membership.Request{Kind: membership.RequestStatus})
 	if err != nil || response.Status == nil {
 		return r.GetLocalStatus()
 	}
 	status := *response.Status
-	r.step(func(m *Machine) { m.describeLocalNode(&status) })
+	r.step(func(m *membership.Machine) { m.DescribeLocalNode(&status) })
 	return status
 }
 
 // GetLocalStatus returns what this node knows without asking another.
-func (r *Runner) GetLocalStatus() Status {
+func (r *Runner) GetLocalStatus() membership.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.machine.SetTime(r.config.Now())
@@ -279,14 +286,14 @@ func (r *Runner) GetLocalStatus() Status {
 	return status
 }
 
-func (r *Runner) submit(ctx context.Context, request Request) (Response, error) {
+func (r *Runner) submit(ctx context.Context, request membership.Request) (membership.Response, error) {
 	var id uint64
-	responses := make(chan Response, 1)
-	r.step(func(m *Machine) {
+	responses := make(chan membership.Response, 1)
+	r.step(func(m *membership.Machine) {
 		id = m.Submit(request)
 		r.responses[id] = responses
 	})
-	defer r.step(func(m *Machine) {
+	defer r.step(func(m *membership.Machine) {
 		m.CancelRequest(id)
 		delete(r.responses, id)
 	})
@@ -297,15 +304,15 @@ func (r *Runner) submit(ctx context.Context, request Request) (Response, error) 
 		}
 		return response, nil
 	case <-r.stopped.Done():
-		return Response{}, ErrClosed
+		return membership.Response{}, ErrClosed
 	case <-ctx.Done():
 		reason := cmp.Or(r.GetLocalStatus().WaitReason, "the coordinator has not answered")
-		return Response{}, fmt.Errorf("%s: %w", reason, ctx.Err())
+		return membership.Response{}, fmt.Errorf("%s: %w", reason, ctx.Err())
 	}
 }
 
 // step gives the machine one input and carries out its output.
-func (r *Runner) step(input func(*Machine)) {
+func (r *Runner) step(input func(*membership.Machine)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
@@ -316,14 +323,14 @@ func (r *Runner) step(input func(*Machine)) {
 	input(r.machine)
 	output := r.machine.Run()
 
-	r.clusterSize.Store(int64(r.machine.estimateClusterSize()))
+	r.clusterSize.Store(int64(r.machine.EstimateClusterSize()))
 	for _, message := range output.Messages {
 		r.messenger.Send(message.To.Address, message)
 	}
 	if stored := output.Write; stored != nil {
 		r.tasks.Go(func() {
 			err := r.config.Storage.Save(stored)
-			r.step(func(m *Machine) { m.FinishWrite(err) })
+			r.step(func(m *membership.Machine) { m.FinishWrite(err) })
 		})
 	}
 	for _, job := range output.StartedJobs {
@@ -341,7 +348,7 @@ func (r *Runner) step(input func(*Machine)) {
 	}
 }
 
-func (r *Runner) startJob(job FenceJob) {
+func (r *Runner) startJob(job membership.FenceJob) {
 	ctx, cancel := context.WithCancel(r.stopped)
 	r.cancelJobs[job.Target.Incarnation] = cancel
 	r.tasks.Go(func() {
@@ -349,14 +356,14 @@ func (r *Runner) startJob(job FenceJob) {
 		r.jobSlots <- struct{}{}
 		err := job.Run(ctx)
 		<-r.jobSlots
-		r.step(func(m *Machine) {
+		r.step(func(m *membership.Machine) {
 			delete(r.cancelJobs, job.Target.Incarnation)
 			m.FinishJob(job, err)
 		})
 	})
 }
 
-func (r *Runner) publish(output *Output) {
+func (r *Runner) publish(output *membership.Output) {
 	if output.View != nil && r.config.OnView != nil {
 		r.config.OnView(output.View)
 	}

@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
+)
+
+// diskState tracks the writes of the store.State, of which one is in progress at most.
+type diskState struct {
+	requestedSerial, startedSerial, durableSerial uint64
+
+	isWriting bool
+	startTime time.Duration
+	retryTime time.Duration
+	lastError error
+}
+
+// requestWrite returns the value of durableSerial from which the present state is durable.
+func (d *diskState) requestWrite() uint64 {
+	d.requestedSerial++
+	return d.requestedSerial
+}
+
+func (d *diskState) isClean() bool { return d.durableSerial == d.requestedSerial }
+
+func (m *Machine) startWrite() {
+	d := &m.disk
+	if d.isClean() || d.isWriting {
+		return
+	}
+	if m.now < d.retryTime {
+		m.wakeAt(d.retryTime)
+		return
+	}
+	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
+	m.output.Write = &store.State{
+		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation,
+		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
+		Witness: m.witness, Log: m.exportLog(), Provenance: m.provenance,
+	}
+}
+
+// FinishWrite reports the result of Output.Write. A failed write is retried.
+func (m *Machine) FinishWrite(err error) {
+	d := &m.disk
+	if err == nil {
+		d.durableSerial = d.startedSerial
+	} else {
+		d.retryTime = m.now + m.timing.renewal
+	}
+	if err != nil && d.lastError == nil {
+		m.logger.Error("cannot store the membership state; retrying", "error", err)
+	}
+	d.isWriting, d.lastError = false, err
+}
+
+// getDiskFault returns an error if the disk is failing or stalled.
+func (m *Machine) getDiskFault() error {
+	if duration := m.now - m.disk.startTime; m.disk.isWriting && duration > m.timing.election {
+		return fmt.Errorf("a write has not finished after %v", duration.Round(time.Millisecond))
+	}
+	return m.disk.lastError
+}

@@ -1,0 +1,275 @@
+// Package replicated defines the state that the voters replicate, and the changes that lead from one state to the next.
+package replicated
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+const (
+	// MaxDepartureCount bounds the history of removed members.
+	MaxDepartureCount = 256
+	maxShardCount     = 1 << 16
+	// maxVoterCount allows for one replacement beside five voters.
+	maxVoterCount = 6
+)
+
+// Peer is a node and the address at which it accepts connections.
+type Peer struct {
+	// Node is zero if only the address is known.
+	Node    uint32 `json:"node"`
+	Address string `json:"address"`
+}
+
+// FailureHistory is what a node's next admission depends on. It is replicated and immutable.
+type FailureHistory struct {
+	// EarlyFailureCount is the number of the node's consecutive incarnations that have failed early.
+	EarlyFailureCount int `json:"early_failure_count,omitempty"`
+	// UnreachedNodes is detector.Death.UnreachedNodes.
+	UnreachedNodes []uint32 `json:"unreached_nodes,omitempty"`
+}
+
+// stage is the committed progress of a member's removal. It only advances.
+type stage uint8
+
+const (
+	StageAlive  stage = iota
+	StageDead         // declared dead; waits for the fence
+	StageFenced       // waits for post_fence_command
+)
+
+// Record is the replicated state of one member.
+type Record struct {
+	view.Member
+	FailureTimeout time.Duration `json:"failure_timeout"`
+	JoinVersion    uint64        `json:"join_version"`
+	JoinEpoch      uint32        `json:"join_epoch,omitempty"`
+	Stage          stage         `json:"stage,omitempty"`
+	// IsIdle says that the member holds no lock and accepts no lease; see shutdown.go.
+	IsIdle bool `json:"idle,omitempty"`
+	// Cause says why the member was declared dead.
+	Cause string `json:"cause,omitempty"`
+	// History is set with Cause, unless it is empty.
+	History *FailureHistory `json:"history,omitempty"`
+	// AgentTimeout is not zero if a fence agent may have been started against the member.
+	AgentTimeout time.Duration `json:"agent_timeout,omitempty"`
+	// Fence may hold secrets. It is nil in what the coordinator sends to members.
+	Fence *fence.Config `json:"fence,omitempty"`
+}
+
+// GetPeer returns the member's node and address.
+func (r *Record) GetPeer() Peer { return Peer{Node: r.Node, Address: r.Address} }
+
+// Departure describes a removed member.
+type Departure struct {
+	ID          view.MemberID `json:"id"`
+	Node        uint32        `json:"node"`
+	Incarnation uint64        `json:"incarnation"`
+	Name        string        `json:"name,omitempty"`
+	// JoinEpoch and Epoch are those of the first views with and without the member.
+	JoinEpoch uint32 `json:"join_epoch,omitempty"`
+	Epoch     uint32 `json:"epoch,omitempty"`
+	// Cause is empty if the member left after a drain.
+	Cause        string          `json:"cause,omitempty"`
+	AgentTimeout time.Duration   `json:"agent_timeout,omitempty"`
+	History      *FailureHistory `json:"history,omitempty"`
+}
+
+// Voter is one appointment of a node to the Raft group.
+type Voter struct {
+	Peer
+	// ID is the Raft ID. Each appointment has a new and higher one.
+	ID uint64 `json:"id"`
+	// Incarnation was appointed. It alone knows that ID has no history, and may
+	// start with an empty log. It is zero for an initial voter.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// IsStopped is set from an orderly stop of the daemon until it joins again. Its silence is no failure.
+	IsStopped bool `json:"stopped,omitempty"`
+}
+
+// NewVoterID returns the ID of the voter that the given state version appoints.
+func NewVoterID(version uint64, discriminator uint32) uint64 {
+	return version<<32 | uint64(discriminator)
+}
+
+// GetQuorumSize returns the number of voters that are a majority of voterCount.
+func GetQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+
+// GetAppointmentVersion returns the state version that appointed voterID.
+func GetAppointmentVersion(voterID uint64) uint64 { return voterID >> 32 }
+
+// FindVoter returns the voter with the given Raft ID, or nil.
+func FindVoter(voters []Voter, id uint64) *Voter {
+	return FindFirst(voters, func(v *Voter) bool { return v.ID == id })
+}
+
+// FindVoterOfNode returns the voter on node, or nil.
+func FindVoterOfNode(voters []Voter, node uint32) *Voter {
+	return FindFirst(voters, func(v *Voter) bool { return v.Node == node })
+}
+
+// FindFirst returns a pointer to the first of items that matches, or nil.
+func FindFirst[T any](items []T, matches func(*T) bool) *T {
+	for index := range items {
+		if matches(&items[index]) {
+			return &items[index]
+		}
+	}
+	return nil
+}
+
+// Header is the part of the state that every change carries in full.
+type Header struct {
+	// Version counts changes. Epoch rises only with those that alter the view.
+	Version uint64 `json:"version"`
+	Epoch   uint32 `json:"epoch"`
+	// RestartVersion is the version of the first join after the whole cluster was down.
+	RestartVersion uint64        `json:"restart_version"`
+	LastMemberID   view.MemberID `json:"last_member_id"`
+	GroupDigits    int           `json:"group_digits"`
+	PolicyPaused   bool          `json:"policy_paused,omitempty"`
+	// VoterCount is the number of voters that the coordinator maintains.
+	VoterCount int     `json:"voter_count"`
+	Voters     []Voter `json:"voters"`
+	// PreviousVoters is set from a change of Voters until the next change.
+	// Until that one commits, a voter may still act on the previous list.
+	PreviousVoters []Voter `json:"previous_voters,omitempty"`
+}
+
+// HasRetired reports whether voterID was appointed and can no longer be part of a quorum.
+func (h *Header) HasRetired(voterID uint64) bool {
+	return h.Version >= GetAppointmentVersion(voterID) &&
+		FindVoter(h.Voters, voterID) == nil && FindVoter(h.PreviousVoters, voterID) == nil
+}
+
+// ListStoppedVoters returns the voters whose daemons were stopped.
+func (h *Header) ListStoppedVoters() []Voter {
+	return slices.DeleteFunc(slices.Clone(h.Voters), func(v Voter) bool { return !v.IsStopped })
+}
+
+// IsQuorumStopped reports whether the voters that have not been stopped are too few for a quorum.
+func (h *Header) IsQuorumStopped() bool {
+	return len(h.Voters)-len(h.ListStoppedVoters()) < GetQuorumSize(len(h.Voters))
+}
+
+// IsConfiguredVoter reports whether node is one of those that a new cluster makes its voters.
+func (h *Header) IsConfiguredVoter(node uint32) bool { return node <= uint32(h.VoterCount) }
+
+// State is what Raft replicates. A state and its slices are immutable.
+type State struct {
+	Header
+	Members    []Record    `json:"members"` // sorted by ID
+	Shards     ShardTable  `json:"shards"`
+	Departures []Departure `json:"departures,omitempty"` // oldest first
+}
+
+// Change leads from the state with Version-1 to the one with Version. It holds
+// results, not commands, so that different releases cannot apply it differently.
+type Change struct {
+	Header
+	Members    []Record    `json:"members,omitempty"` // added or modified
+	Departures []Departure `json:"departures,omitempty"`
+	// Moves holds pairs of a shard index and its new owner.
+	Moves [][2]uint16 `json:"moves,omitempty"`
+}
+
+// SearchMember returns the index at which members, sorted by ID, has or would have id.
+func SearchMember(members []Record, id view.MemberID) (index int, found bool) {
+	return slices.BinarySearchFunc(members, id, func(r Record, id view.MemberID) int { return cmp.Compare(r.ID, id) })
+}
+
+// FindMember returns the member with the given id, or nil.
+func (s *State) FindMember(id view.MemberID) *Record {
+	if index, found := SearchMember(s.Members, id); found {
+		return &s.Members[index]
+	}
+	return nil
+}
+
+// FindNode returns the member that is the current incarnation of node, or nil.
+func (s *State) FindNode(node uint32) *Record {
+	return FindFirst(s.Members, func(r *Record) bool { return r.Node == node })
+}
+
+// FindDeparture returns the departure of the given incarnation of node, or nil.
+func (s *State) FindDeparture(node uint32, incarnation uint64) *Departure {
+	return FindFirst(s.Departures, func(d *Departure) bool { return d.Node == node && d.Incarnation == incarnation })
+}
+
+// FindLastDeparture returns the latest departure of node, or an empty one.
+func (s *State) FindLastDeparture(node uint32) Departure {
+	for index := len(s.Departures) - 1; index >= 0; index-- {
+		if s.Departures[index].Node == node {
+			return s.Departures[index]
+		}
+	}
+	return Departure{}
+}
+
+// ApplyChange returns the state that follows s.
+func (s *State) ApplyChange(c *Change) (*State, error) {
+	if c.Version != s.Version+1 || c.Epoch < s.Epoch {
+		return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d", c.Version, c.Epoch, s.Version, s.Epoch)
+	}
+	next := &State{Header: c.Header, Members: slices.Clone(s.Members), Shards: s.Shards, Departures: s.Departures}
+	for _, departed := range c.Departures {
+		if index, found := SearchMember(next.Members, departed.ID); found {
+			next.Members = slices.Delete(next.Members, index, index+1)
+		}
+	}
+	if len(c.Departures) > 0 {
+		all := slices.Concat(s.Departures, c.Departures)
+		next.Departures = all[max(0, len(all)-MaxDepartureCount):]
+	}
+	for _, member := range c.Members {
+		if index, found := SearchMember(next.Members, member.ID); found {
+			next.Members[index] = member
+		} else {
+			next.Members = slices.Insert(next.Members, index, member)
+		}
+	}
+	if len(c.Moves) > 0 {
+		next.Shards = slices.Clone(s.Shards)
+	}
+	for _, move := range c.Moves {
+		if int(move[0]) >= len(next.Shards) {
+			return nil, fmt.Errorf("change moves shard %d of %d", move[0], len(next.Shards))
+		}
+		next.Shards[move[0]] = view.Shard{Owner: view.MemberID(move[1]), Epoch: c.Epoch}
+	}
+	return next, nil
+}
+
+// IsSuspended reports whether the cluster has reached step 2.
+func (s *State) IsSuspended() bool {
+	isDraining := func(member *Record) bool { return member.Stage == StageAlive && member.Draining }
+	return s.IsQuorumStopped() && FindFirst(s.Members, isDraining) == nil
+}
+
+// ListViewMembers returns the part of each record that a view has.
+func ListViewMembers(records []Record) []view.Member {
+	members := make([]view.Member, len(records))
+	for index := range records {
+		members[index] = records[index].Member
+	}
+	return members
+}
+
+// NewView returns the view that s describes.
+func (s *State) NewView() *view.View {
+	return &view.View{Epoch: s.Epoch, GroupDigits: s.GroupDigits, Members: ListViewMembers(s.Members), Shards: s.Shards}
+}
+
+// RemoveSecrets returns a copy of records without the fence configurations.
+func RemoveSecrets(records []Record) []Record {
+	records = slices.Clone(records)
+	for index := range records {
+		records[index].Fence = nil
+	}
+	return records
+}

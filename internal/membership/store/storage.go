@@ -1,0 +1,54 @@
+// Package store holds what a node keeps on disk: its Raft log, its record of the history, and the file for both.
+package store
+
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+)
+
+// State is everything that a node keeps on disk. It is immutable and is always replaced as a whole.
+type State struct {
+	// ClusterID is empty until the node has met a cluster.
+	ClusterID  string `json:"cluster_id"`
+	Node       uint32 `json:"node"`
+	Generation uint32 `json:"generation"`
+	// Epoch is the highest epoch that the node has seen.
+	Epoch uint32 `json:"epoch"`
+	// Voters are the last known voters, which the node contacts beside the seeds.
+	Voters []replicated.Peer `json:"voters"`
+	// RetiredVersion is the latest state version known to have no use for the node as a voter.
+	RetiredVersion uint64 `json:"retired_version,omitempty"`
+	// Witness lets an only voter check its disk against this one.
+	Witness WitnessRecord `json:"witness,omitzero"`
+	// Log is nil on a node that is not a voter and has not recently been one.
+	Log *Log `json:"log,omitempty"`
+
+	// Provenance is kept outside the database, so that a copy does not inherit it.
+	Provenance Provenance `json:"-"`
+}
+
+// Validate returns an error if a decoded value is inconsistent.
+func (s *State) Validate() error {
+	if s.Log == nil {
+		return nil
+	}
+	return s.Log.Validate()
+}
+
+// CheckOwner returns an error unless the state belongs to node.
+func (s *State) CheckOwner(node uint32) error {
+	if s.Node != node {
+		return fmt.Errorf("the data directory belongs to node %d, not to node %d", s.Node, node)
+	}
+	return nil
+}
+
+// Storage holds one State.
+type Storage interface {
+	// Load returns nil if nothing has been saved. An error that wraps ErrDamaged counts as an empty disk.
+	Load() (*State, error)
+	// Save replaces the state atomically, and returns once it is durable.
+	Save(*State) error
+	Close() error
+}
