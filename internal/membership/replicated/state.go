@@ -37,6 +37,7 @@ type FailureHistory struct {
 // stage is the committed progress of a member's removal. It only advances.
 type stage uint8
 
+// The values of Stage.
 const (
 	StageAlive  stage = iota
 	StageDead         // declared dead; waits for the fence
