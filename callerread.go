@@ -57,5 +57,6 @@ func (c *Client) flushAndReadAsCaller() {
 
 // canDeliver reports whether the current goroutine may run the queued deliveries.
 func (r *eventReader) canDeliver() bool {
-	return !r.isCaller || !slices.ContainsFunc(r.deliveries, func(next delivery) bool { return next.target.waiter == nil })
+	isCallback := func(next delivery) bool { return next.target.waiter == nil }
+	return !r.isCaller || !slices.ContainsFunc(r.deliveries, isCallback)
 }

@@ -106,3 +106,6 @@ Three alternating runs with `GOMAXPROCS=4`, at a load average near 100 on 32 vCP
 | Voluntary context switches | 2.4 to 2.6 | 0.9 to 1.5 |
 | CPU time with 3 goroutines, µs | 78 to 116 | 81 to 101 |
 | CPU time with 256 goroutines, µs | 11 to 19 | 13 to 19 |
+
+Four more pairs, at a load average near 60, gave wall-time ratios of 1.4 to 2.9 before and 0.6 to 1.1 after. The pipelined form
+took 583 to 630 ns before and 600 to 647 after, and 256 goroutines 4.9 to 6.2 µs before and 4.6 to 7.4 after.

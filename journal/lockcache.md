@@ -17,7 +17,7 @@ Measured on a loaded 32-vCPU AMD EPYC KVM guest:
 | `Cache.Pin` with a 130-byte name, in that run | 178 to 179 |
 
 So a hit takes no mutex: it adds to the counter of its mode, and then checks a word that says which modes may do so. Nearly
-all that remains is the clock, and the aim is missed by about a tenth on this machine. Reading one clock would meet it, and
+all that remains is the clock, and the aim is missed narrowly: a later run gave 98 to 105 ns. Reading one clock would meet it, and
 was rejected. With the monotonic clock alone, a pin could succeed after the machine had slept through its lease. With the
 wall clock alone, it could after a step backward.
 

@@ -24,6 +24,7 @@ func TestCacheAgainstCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, loftlock.Resource, clusterClients){
 		"ConcurrentPinsExcludeAndStayCoherent": testConcurrentPins,
 		"ReaderUnderRetainedEXAdmitsReaders":   testReaderUnderRetainedEX,
+		"FailedTryLockRevokesIdleLock":         testFailedTryLock,
 		"EvictionSkipsPinnedLocks":             testEviction,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,7 +97,9 @@ func testConcurrentPins(t *testing.T, target loftlock.Resource, clients clusterC
 		cache := lockcache.New(client, lockcache.Config{
 			MaxLockCount: node + 2,
 			Options:      []loftlock.Option{loftlock.AllowDelegation()},
-			OnRevoke:     func(entry *lockcache.Entry, _ lockcache.Reason) { files[entry.Resource().Name].writeBack(node) },
+			OnRevoke: func(entry *lockcache.Entry, _ lockcache.Reason) {
+				files[entry.Resource().Name].writeBack(node)
+			},
 		})
 		caches = append(caches, cache)
 		for worker := range workersPerNode {
@@ -128,7 +131,9 @@ func testConcurrentPins(t *testing.T, target loftlock.Resource, clients clusterC
 }
 
 // pinRandomMode gives one call in five a timeout that is likely to expire during a miss.
-func pinRandomMode(t *testing.T, random *rand.Rand, cache *lockcache.Cache, name string) (lockcache.Pin, loftlock.Mode, bool) {
+func pinRandomMode(
+	t *testing.T, random *rand.Rand, cache *lockcache.Cache, name string,
+) (lockcache.Pin, loftlock.Mode, bool) {
 	mode := []loftlock.Mode{loftlock.CR, loftlock.PR, loftlock.PR, loftlock.EX}[random.IntN(4)]
 	timeout, mayExpire := time.Minute, random.IntN(5) == 0
 	if mayExpire {
@@ -157,6 +162,18 @@ func testReaderUnderRetainedEX(t *testing.T, target loftlock.Resource, clients c
 	reader, err := clients[1].Lock(clustertest.NewContext(t), target, loftlock.PR)
 	requireError(t, err, nil)
 	requireError(t, reader.Convert(clustertest.NewContext(t), loftlock.EX, loftlock.NoWait()), loftlock.ErrWouldBlock)
+}
+
+func testFailedTryLock(t *testing.T, target loftlock.Resource, clients clusterClients) {
+	cache := lockcache.New(clients[0], lockcache.Config{Options: []loftlock.Option{loftlock.AllowDelegation()}})
+	requirePin(t, cache, target, loftlock.PR).Unpin()
+	ctx := clustertest.NewContext(t)
+	_, err := clients[1].TryLock(ctx, target, loftlock.EX)
+	requireError(t, err, loftlock.ErrWouldBlock)
+	clustertest.WaitUntil(t, "a later try-lock succeeds", func() bool {
+		_, err := clients[1].TryLock(ctx, target, loftlock.EX)
+		return err == nil
+	})
 }
 
 func testEviction(t *testing.T, target loftlock.Resource, clients clusterClients) {

@@ -172,7 +172,9 @@ func (e *Entry) finishRequest(result loftlock.Result, isPrefetch bool) {
 			e.startRevocation(ReasonReleased)
 		}
 	case isRefused && len(e.waiters) > 0:
-		time.AfterFunc(refusal.RetryAfter, func() { e.finishRequest(loftlock.Result{Err: context.Canceled}, isPrefetch) })
+		time.AfterFunc(refusal.RetryAfter, func() {
+			e.finishRequest(loftlock.Result{Err: context.Canceled}, isPrefetch)
+		})
 	case isPrefetch || errors.Is(result.Err, context.Canceled):
 		e.state = stateUnlocked // The failure does not concern the present waiters, which get a new request.
 	default:

@@ -146,7 +146,9 @@ func TestRevocationWaitsForPinsAndCallback(t *testing.T) {
 			})
 			pin := f.pinNewLock(loftlock.EX)
 			f.SendEvents(wire.Event{Type: eventType, Handle: testHandle, Mode: resource.PR})
-			clustertest.WaitUntil(t, "the revocation starts", func() bool { return !f.canPin(lockcache.PriorityNormal) })
+			clustertest.WaitUntil(t, "the revocation starts", func() bool {
+				return !f.canPin(lockcache.PriorityNormal)
+			})
 			requireEqual(t, "reentrant pin before the callback", f.canPin(lockcache.PriorityReentrant), true)
 			requireEqual(t, "writeback pin before the callback", f.canPin(lockcache.PriorityWriteback), false)
 

@@ -12,7 +12,8 @@ import (
 
 const (
 	stallName = "stall"
-	// In the stalls scenario, a stall lasts minStallDuration to stallDuration, and the next starts within maxStallInterval.
+	// In the stalls scenario, a stall lasts minStallDuration to stallDuration,
+	// and the next starts within maxStallInterval.
 	minStallDuration = 200 * time.Millisecond
 	maxStallInterval = 2 * time.Second
 	// stallFailureStart is the fraction of the measurement after which the last node dies during the next stall.

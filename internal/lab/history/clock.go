@@ -58,7 +58,8 @@ func readClockCorrection(path string) (correction ClockCorrection, err error) {
 	}
 	var previous ClockSample
 	for index, sample := range samples {
-		isOrdered := previous.Received < sample.Sent && sample.Sent <= sample.Received && previous.Reference < sample.Reference
+		isOrdered := previous.Received < sample.Sent && sample.Sent <= sample.Received &&
+			previous.Reference < sample.Reference
 		if !isOrdered || max(sample.Received, sample.Reference) >= maxTime {
 			return correction, fmt.Errorf("%s: the times of sample %d are out of order or out of range", path, index+1)
 		}

@@ -48,7 +48,8 @@ func TestMeasuredOffsetsSeparateDriftFromViolations(t *testing.T) {
 		{name: "handoff to the fast node", grantTime: 399_999, sequence: 9},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			script := holder + fmt.Sprintf("%[1]d 1 request EX; %[1]d 1 granted %[2]d; %[1]d 1 release", test.grantTime, test.sequence)
+			script := holder + fmt.Sprintf("%[1]d 1 request EX; %[1]d 1 granted %[2]d; %[1]d 1 release",
+				test.grantTime, test.sequence)
 			directory := writeScript(t, Session{ClockUncertainty: 100 * time.Millisecond}, script)
 			requireViolation(t, directory, test.uncorrected)
 			writeClockSamples(t, directory, 1, getExactTime)
@@ -69,7 +70,8 @@ func TestCorrectionStaysWithinItsErrorBound(t *testing.T) {
 		for now := 50; now < 1_100_000; now += 50 {
 			corrected := correction.CorrectTime(time.Duration(getLocalTime(now)) * time.Millisecond)
 			if (corrected-time.Duration(now)*time.Millisecond).Abs() > bound || corrected < previous {
-				t.Fatalf("%d ms is corrected to %v after %v, with an error bound of %v", now, corrected, previous, bound)
+				t.Fatalf("%d ms is corrected to %v after %v, with an error bound of %v",
+					now, corrected, previous, bound)
 			}
 			previous = corrected
 		}

@@ -51,7 +51,8 @@ func (c *Cluster) removeUnknownKeys(number int, examplePath string) error {
 		return err
 	}
 	filterTable(document, example, "", func(key string) bool {
-		return key == "listen" || key == "fence.device" || c.options.Settings[key] != nil || c.options.NodeSettings[number][key] != nil
+		return key == "listen" || key == "fence.device" ||
+			c.options.Settings[key] != nil || c.options.NodeSettings[number][key] != nil
 	})
 	content, err := toml.Marshal(document)
 	if err != nil {

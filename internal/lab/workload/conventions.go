@@ -69,7 +69,8 @@ func (s Shape) ContinuesGroup(file File, digitCount int) bool {
 	}
 	_, frame := file.split()
 	shape := s.resolve(file)
-	return shape == Frames && (firstFrame+frame)%groupSize != 0 || shape == Inodes && (firstInode+uint64(file))%groupSize != 0
+	return shape == Frames && (firstFrame+frame)%groupSize != 0 ||
+		shape == Inodes && (firstInode+uint64(file))%groupSize != 0
 }
 
 // appendFlatName appends the name of file if shape has no directories.
@@ -103,13 +104,15 @@ func appendStoreName(name []byte, shape Shape, file File) (_ []byte, isInStore b
 		return append(append(name, '/'), digest[2:]...), true
 	case OneDirectory:
 		digest := formatDigest(file)
-		return append(append(append(name, "/mnt/studio/pipeline/texture_cache/converted/"...), digest[:]...), ".tx"...), true
+		name = append(name, "/mnt/studio/pipeline/texture_cache/converted/"...)
+		return append(append(name, digest[:]...), ".tx"...), true
 	case SharedDirectories:
 		name = append(name, "/mnt/studio/pipeline/farm/task_output/batch"...)
 		name = strconv.AppendUint(name, sequence/sharedDirectorySequenceCount, 10)
 		return append(appendUUID(append(name, '/'), file), ".json"...), true
 	case SourceTrees:
-		return appendSourcePath(name, sequence, frame, smallDirectoryFileCount<<(mixBits(^sequence)%sourceSizeCount)), true
+		sizeExponent := mixBits(^sequence) % sourceSizeCount
+		return appendSourcePath(name, sequence, frame, smallDirectoryFileCount<<sizeExponent), true
 	case SmallDirectories:
 		return appendSourcePath(name, sequence, frame, smallDirectoryFileCount), true
 	default:
@@ -124,7 +127,8 @@ func appendFrameSuffix(name []byte, shape Shape, file File) []byte {
 	if shape == Tiles && variant%2 == 0 {
 		const tileCount = tileGridSize * tileGridSize
 		column, row := 1+frame%tileGridSize, 1+frame%tileCount/tileGridSize
-		return fmt.Appendf(name, "_tile_%dx%d_%dx%d_%d.exr", column, row, tileGridSize, tileGridSize, firstFrame+frame/tileCount)
+		return fmt.Appendf(name, "_tile_%dx%d_%dx%d_%d.exr",
+			column, row, tileGridSize, tileGridSize, firstFrame+frame/tileCount)
 	}
 	name = strconv.AppendUint(append(name, '.'), firstFrame+frame, 10)
 	switch {

@@ -24,7 +24,9 @@ const (
 )
 
 // launchMix makes half of the requests lookups, and about one in 20,000 a publication.
-var launchMix = activityMix{SearchDirectory: 25, ReadJobAsset: 60, Playback: 12, WriteFrame: 2.9975, PublishJobAsset: 0.0025}
+var launchMix = activityMix{
+	SearchDirectory: 25, ReadJobAsset: 60, Playback: 12, WriteFrame: 2.9975, PublishJobAsset: 0.0025,
+}
 
 // isLaunching reports whether the node loads a job when the traffic has run for elapsed. A saturating node always does.
 func (g *Generator) isLaunching(elapsed time.Duration) bool {

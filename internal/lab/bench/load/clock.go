@@ -82,7 +82,8 @@ func sendProbe(reference *clockReference, clock history.Clock) (sample history.C
 func measureClock(reference *clockReference, clock history.Clock) (best history.ClockSample, err error) {
 	for range probeCount {
 		var sample history.ClockSample
-		if sample, err = sendProbe(reference, clock); err == nil && (best.Sent == 0 || sample.GetError() < best.GetError()) {
+		sample, err = sendProbe(reference, clock)
+		if err == nil && (best.Sent == 0 || sample.GetError() < best.GetError()) {
 			best = sample
 		}
 	}
@@ -112,7 +113,9 @@ func (p *Process) followReferenceClock() (err error) {
 	}
 	offset := first.GetOffset()
 	p.clock = p.clock.Add(offset)
-	p.clockSamples.Append(history.ClockSample{Sent: first.Sent + offset, Reference: first.Reference, Received: first.Received + offset})
+	first.Sent += offset
+	first.Received += offset
+	p.clockSamples.Append(first)
 	p.observers.Go(func() {
 		for Sleep(p.ctx, clockSampleInterval) == nil {
 			// A missing sample widens the uncertainty that the checker computes.
