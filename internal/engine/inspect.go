@@ -35,3 +35,6 @@ func (e *Engine) CountRecordBytes() int64 {
 func (e *Engine) CountSpareBytes() int64 {
 	return store.ToBytes(node.SpareCells) + e.node.CapBytes/master.CapPerAbortReserve
 }
+
+// CountDelegatedGrants returns the number of locks that the node has granted as a delegate.
+func (e *Engine) CountDelegatedGrants() uint64 { return e.requester.Counters.DelegatedGrantCount }

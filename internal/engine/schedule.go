@@ -73,6 +73,8 @@ func (e *Engine) createTasks() {
 		{r.CanFireTimers, r.FireTimers},
 		{r.CanResumeGroups, r.ResumeGroups},
 		{m.CanResumeQueues, m.ResumeQueues},
+		{r.CanReturnSlots, r.ReturnSlots},
+		{m.CanResumeRecalls, m.ResumeRecalls},
 		{m.CanResumeParked, m.ResumeParked},
 		// These free memory, and must keep up with the clients.
 		{r.CanEvict, r.Evict},
@@ -160,6 +162,7 @@ func (e *Engine) runHousekeeping() {
 		e.directory.RunHousekeeping()
 		e.master.RunHousekeeping()
 		e.rebalancer.RunHousekeeping()
+		e.requester.RetryRegistrations()
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.Memory.RecentRefusals *= refusalDecay

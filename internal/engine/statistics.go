@@ -56,7 +56,7 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		HeldLocks:                 requests.HeldLocks,
 		PendingRequests:           int64(e.requester.CountRequests()),
 		OperationCount:            e.node.Activity.Client.Count,
-		LocalGrantCount:           requests.LocalGrantCount,
+		LocalGrantCount:           requests.LocalGrantCount + requests.DelegatedGrantCount,
 		RemoteGrantCount:          requests.RemoteGrantCount,
 		LookupCount:               requests.LookupCount,
 		RefusedCount:              requests.RefusedCount,

@@ -48,8 +48,10 @@ const (
 const (
 	MaxFileCount = 1000
 	// SealFileIndex has the locks that keep a fragment sealed.
-	SealFileIndex  = 1022
-	FileIndexLimit = 2048
+	SealFileIndex = 1022
+	// DelegationFileIndex has the locks of a group's delegates.
+	DelegationFileIndex = 1023
+	FileIndexLimit      = 2048
 )
 
 // File names a file within its group.
@@ -61,7 +63,7 @@ type File struct {
 }
 
 // IsInternal reports whether the file holds a group's internal locks, and so has no name.
-func (f File) IsInternal() bool { return f.Index == SealFileIndex }
+func (f File) IsInternal() bool { return f.Index == SealFileIndex || f.Index == DelegationFileIndex }
 
 // IsEqual reports whether f and other name the same file of a group.
 func (f File) IsEqual(other File) bool {

@@ -224,7 +224,9 @@ func TestListMatchesSlice(t *testing.T) {
 			expected = slices.Delete(expected, index, index+1)
 		}
 		var actual []Cell
-		for cell := head; cell != 0; cell = testList.GetNext(a, head, cell) { actual = append(actual, cell) }
+		for cell := head; cell != 0; cell = testList.GetNext(a, head, cell) {
+			actual = append(actual, cell)
+		}
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("list is %v, expected %v", actual, expected)
 		}

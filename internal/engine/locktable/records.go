@@ -87,6 +87,9 @@ const (
 	lockUnacknowledged
 )
 
+// IsWaiting reports whether the lock is in the wait queue.
+func (l *Lock) IsWaiting() bool { return l.state == lockWaiting }
+
 // NeedsAcknowledgement reports whether the requester must acknowledge the lock's grant.
 func (l *Lock) NeedsAcknowledgement() bool { return l.state == lockUnacknowledged }
 

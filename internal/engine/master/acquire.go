@@ -29,9 +29,9 @@ func (m *Master) receiveAcquisition(cell arena.Cell, groupCopy *Copy, owner view
 	m.Activity.Master.Count += uint64(message.ItemCount)
 	m.dropParked(owner, getFirstAddress(message))
 	if m.isBehindParked(message) {
-		m.park(owner, message, 0)
-	} else if blocker, isAnswered := m.acquire(cell, groupCopy, owner, message); !isAnswered {
-		m.park(owner, message, blocker)
+		m.park(owner, message, obstacle{})
+	} else if cause := m.acquire(cell, groupCopy, owner, message, false); cause.isPresent {
+		m.park(owner, message, cause)
 	}
 }
 
@@ -47,48 +47,103 @@ var answerOutcomes = [...]peer.Outcome{
 	locktable.Refused:    peer.OutcomeRefused,
 }
 
-// acquire takes the message's locks in order, up to the first that is not granted at once, and answers.
-// If it cannot decide yet, it changes nothing and returns the member for whose credit the decision waits.
-func (m *Master) acquire(
-	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire,
-) (blocker view.MemberID, isAnswered bool) {
+// acquire decides and answers a request, or returns what keeps it from being decided.
+func (m *Master) acquire(cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool) obstacle {
 	previousLength := m.Cells.Len()
-	answer := peer.Answer{LockAddress: getFirstAddress(message)}
-	answer.Outcome, answer.Limit = m.routeInFragment(cell, groupCopy, message)
+	answer := peer.Answer{LockAddress: getFirstAddress(message), WasParked: wasParked}
+	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
+	case cause.round != nil && cause.round.isStarved:
+		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
+	case cause.isPresent:
+		return cause
+	}
 	if answer.Outcome != peer.OutcomeGranted {
 		m.sendAnswer(owner, &answer)
-		return 0, true
+		return obstacle{}
 	}
-	answer.Limit = m.findExceededLimit(cell, groupCopy, &message.Acquisition)
+	cause := m.takeLocks(cell, groupCopy, owner, &message.Acquisition, &answer)
+	m.deleteSealIfUnused(cell, groupCopy, message.File.Index)
+	m.chargeCopy(cell, groupCopy, previousLength)
+	if m.Policy != nil && !cause.isPresent && !message.File.IsInternal() {
+		m.Policy.RecordAccess(cell, groupCopy, owner)
+	}
+	groupCopy.UsedAt = placement.ToShortTick(m.Now)
+	return cause
+}
+
+// prepareGroup applies the group's seal and delegations to a request.
+// It sets the answer's outcome if the request does not reach the lock table.
+func (m *Master) prepareGroup(
+	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
+) obstacle {
+	switch current := m.findRound(cell, groupCopy); {
+	case acquisition.File.Index == resource.SealFileIndex:
+		return m.prepareSeal(cell, groupCopy, acquisition, answer)
+	case acquisition.File.Index == resource.DelegationFileIndex:
+		if !m.canDelegate(cell, groupCopy, acquisition) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
+			answer.Outcome = peer.OutcomeWouldBlock
+		}
+	case m.isRedirected(cell, groupCopy, acquisition.File):
+		if current != nil && groupCopy.flags&isSealed == 0 {
+			return m.awaitRoundEnd(cell, current) // as the request for the seal would
+		}
+		answer.Outcome = peer.OutcomeRedirected
+	case current != nil && !m.isWaiting(cell, owner, answer.LockID):
+		var mustWait bool
+		answer.SharedItems, mustWait = m.prepareRequest(cell, current, acquisition)
+		answer.SharedSequence = current.sequence
+		if mustWait {
+			return obstacle{isPresent: true, round: current}
+		}
+	}
+	return obstacle{}
+}
+
+// isWaiting reports whether a lock is in its queue, so that a request for it is a repetition.
+func (m *Master) isWaiting(cell arena.Cell, owner view.MemberID, lockID uint32) bool {
+	lockCell := m.Table.FindLock(cell, owner, lockID)
+	return lockCell != 0 && m.Table.GetLock(lockCell).IsWaiting()
+}
+
+// takeLocks takes a request's locks in order, up to the first that is not granted at once, and answers.
+func (m *Master) takeLocks(
+	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
+) obstacle {
+	answer.Limit = m.findExceededLimit(cell, groupCopy, acquisition)
 	request := locktable.Request{
-		Address:        locktable.Address{Group: cell, File: message.File},
-		Holder:         locktable.Holder{Owner: owner, Options: message.Options},
-		IsTry:          message.IsTry,
-		IgnoresWaiters: message.IgnoresWaiters,
+		Address:        locktable.Address{Group: cell, File: acquisition.File},
+		Holder:         locktable.Holder{Owner: owner, Options: acquisition.Options},
+		IsTry:          acquisition.IsTry,
+		IgnoresWaiters: acquisition.IgnoresWaiters,
 		MayCreate:      answer.Limit == peer.LimitNone,
 	}
 	request.MayConvert = request.MayCreate || m.Memory.CanAllocate(locktable.ConversionCells, m.Memory.Rebuild)
 	var locks [resource.KindCount]arena.Cell
-	for index, item := range message.Items[:message.ItemCount] {
+	for index, item := range acquisition.Items[:acquisition.ItemCount] {
 		request.Kind, request.ID, request.Mode = item.Kind, item.LockID, item.Mode
 		lockCell, outcome := m.Table.Acquire(&request)
 		if outcome == locktable.Undecided { // a conversion, which is the only item
-			return m.Table.GetBlockingMember(m.Table.GetLock(lockCell)), false
+			return obstacle{isPresent: true, member: m.Table.GetBlockingMember(m.Table.GetLock(lockCell))}
 		}
 		locks[index], answer.Outcome = lockCell, answerOutcomes[outcome]
 		if outcome != locktable.Granted {
 			break
 		}
 		lock := m.Table.GetLock(lockCell)
-		m.sendValue(message.Reference, lock, network.Reply)
-		if message.File.Index == resource.SealFileIndex {
+		switch acquisition.File.Index {
+		case resource.SealFileIndex:
 			network.Send(m.Network, owner, peer.Seal{LockAddress: answer.LockAddress, Filter: m.seals[cell]})
+		case resource.DelegationFileIndex:
+			m.grantDelegation(cell, groupCopy, lock, acquisition)
+		default:
+			m.sendValue(answer.Reference, lock, network.Reply)
 		}
 		answer.NeedsAcknowledgement = answer.NeedsAcknowledgement || lock.NeedsAcknowledgement()
 		answer.GrantedCount++
 	}
 	answer.Sequence = m.AdvanceClock(1)
-	m.sendAnswer(owner, &answer)
+	answer.OffersDelegation = !acquisition.File.IsInternal() && m.recordUse(cell, groupCopy, owner, acquisition)
+	m.sendAnswer(owner, answer)
 	for _, lockCell := range locks {
 		if lockCell != 0 {
 			m.Table.Announce(lockCell)
@@ -97,13 +152,7 @@ func (m *Master) acquire(
 	if answer.Outcome == peer.OutcomeWouldBlock {
 		m.Table.NotifyFailedTry(&request)
 	}
-	m.deleteSealIfUnused(cell, groupCopy, message.File.Index)
-	m.chargeCopy(cell, groupCopy, previousLength)
-	if m.Policy != nil {
-		m.Policy.RecordAccess(cell, groupCopy, owner)
-	}
-	groupCopy.UsedAt = placement.ToShortTick(m.Now)
-	return 0, true
+	return obstacle{}
 }
 
 func (m *Master) sendAnswer(owner view.MemberID, answer *peer.Answer) {

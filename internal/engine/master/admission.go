@@ -4,6 +4,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -18,7 +19,11 @@ const (
 
 // countAcquisitionCells returns the most cells that an acquisition takes in the lock table.
 func countAcquisitionCells(acquisition *peer.Acquisition) int {
-	return 1 + locktable.CountFileCells(acquisition.File) + int(acquisition.ItemCount)*locktable.LockCells
+	count := 1 + locktable.CountFileCells(acquisition.File) + int(acquisition.ItemCount)*locktable.LockCells
+	if acquisition.File.Index == resource.DelegationFileIndex {
+		count += roundCells + delegateCells
+	}
+	return count
 }
 
 // canAdmit reports whether a request may take cellCount more cells.

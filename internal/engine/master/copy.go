@@ -50,6 +50,9 @@ const (
 	isPinned copyFlags = 1 << iota
 	isListedAsIdle
 	isSealed
+	hasRound
+	// The bits from writeScoreUnit up count down the requests that can be delegated, after one that cannot.
+	writeScoreUnit
 )
 
 // IsPinned reports whether an operator has pinned the group.
@@ -143,6 +146,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	groupCopy.State = discarded
 	m.endTransition(cell, MigrationAborted)
 	m.deleteSeal(cell, groupCopy)
+	m.deleteRound(cell, groupCopy)
 	if groupCopy.Usage != 0 {
 		m.Cells.Free(groupCopy.Usage)
 	}

@@ -57,6 +57,7 @@ type Master struct {
 	idle   node.IdleCache
 	unused container.Queue[unusedCopy]
 	seals  map[arena.Cell]resource.Filter // by copy
+	rounds map[arena.Cell]*round          // by copy
 	parked parkedState
 	// transitions holds the migration or rebuild of each copy that has one.
 	transitions map[arena.Cell]*transition
@@ -64,6 +65,7 @@ type Master struct {
 
 	// These hold the work that waits for credit or for a later step.
 	queues    network.WaitQueue[arena.Cell]
+	recalls   network.WaitQueue[arena.Cell]
 	transfers network.WaitQueue[*transition]
 	discards  network.WaitQueue[*discard]
 
@@ -78,6 +80,8 @@ func New(host *node.Node) (*Master, error) {
 		idle:        host.NewIdleCache(),
 		unused:      container.NewQueue[unusedCopy](host.Memory.HeapBytes),
 		seals:       make(map[arena.Cell]resource.Filter),
+		rounds:      make(map[arena.Cell]*round),
+		recalls:     network.NewWaitQueue[arena.Cell](host.Network),
 		parked:      newParkedState(host.Network),
 		transitions: make(map[arena.Cell]*transition),
 		queues:      network.NewWaitQueue[arena.Cell](host.Network),
@@ -98,6 +102,8 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleUpdate)
 	peer.Handle(router, m.handleRelease)
 	peer.Handle(router, m.handleAcknowledge)
+	peer.Handle(router, m.handleRecalled)
+	peer.Handle(router, m.handleRegister)
 	peer.Handle(router, m.handleForward)
 	peer.Handle(router, m.handleCreate)
 	peer.Handle(router, m.handleOffer)

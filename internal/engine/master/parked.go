@@ -15,6 +15,14 @@ import (
 // parkedCells is the memory that a parked request reserves, with the longest leaf.
 const parkedCells = 24
 
+// obstacle is what keeps a request from being decided.
+type obstacle struct {
+	isPresent bool
+	// The request waits for the delegates of round or, if that is nil, for member to have credit.
+	round  *round
+	member view.MemberID
+}
+
 type parkedRequest struct {
 	owner     view.MemberID
 	message   peer.Acquire
@@ -59,13 +67,14 @@ func (m *Master) isBehindParked(message *peer.Acquire) bool {
 	return len(m.parked.lists) > 0 && m.parked.lists[getParkedKey(message)] != nil
 }
 
-// park keeps a request until blocker has credit and the requests before it are answered, or refuses it.
-func (m *Master) park(owner view.MemberID, message *peer.Acquire, blocker view.MemberID) {
+// park keeps a request until its obstacle is gone and the requests before it are answered, or refuses it.
+func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause obstacle) {
 	if !m.Memory.CanAllocate(parkedCells, m.Memory.Rebuild) {
 		m.refuseUnparked(owner, message)
 		return
 	}
 	m.Cells.Reserve(parkedCells)
+	m.Network.Acknowledge(owner)
 	request := &parkedRequest{owner: owner, message: *message}
 	request.message.File.Leaf = slices.Clone(message.File.Leaf)
 	for index := range message.ItemCount {
@@ -74,17 +83,25 @@ func (m *Master) park(owner view.MemberID, message *peer.Acquire, blocker view.M
 	key := getParkedKey(message)
 	if m.parked.lists[key] == nil {
 		m.parked.lists[key] = new(container.NewQueue[*parkedRequest](m.Memory.HeapBytes))
-		m.parked.waiting.Add(blocker, network.Notice, key)
+		m.awaitObstacle(key, cause)
 	}
 	m.parked.lists[key].Push(request)
+}
+
+func (m *Master) awaitObstacle(key parkedKey, cause obstacle) {
+	if cause.round != nil {
+		cause.round.parked = append(cause.round.parked, key)
+	} else {
+		m.parked.waiting.Add(cause.member, network.Notice, key)
+	}
 }
 
 // refuseUnparked answers a request that there is no memory to park. It may repeat one
 // that has a position in the queue, so it is decided out of turn if it can be.
 func (m *Master) refuseUnparked(owner view.MemberID, message *peer.Acquire) {
 	cell, groupCopy := m.FindActiveCopy(message.Reference)
-	if _, isAnswered := m.acquire(cell, groupCopy, owner, message); !isAnswered {
-		refusal := peer.Answer{LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitAdmission}
+	if m.acquire(cell, groupCopy, owner, message, false).isPresent {
+		refusal := peer.Answer{LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking}
 		m.sendAnswer(owner, &refusal)
 	}
 }
@@ -115,8 +132,8 @@ func (m *Master) resumeParkedList(key parkedKey) {
 	}
 	if request := *list.GetFirst(); !request.isDropped && m.IsAlive(request.owner) {
 		if cell, groupCopy := m.findServedCopy(request.owner, key.Reference); groupCopy != nil {
-			if blocker, isAnswered := m.acquire(cell, groupCopy, request.owner, &request.message); !isAnswered {
-				m.parked.waiting.Add(blocker, network.Notice, key)
+			if cause := m.acquire(cell, groupCopy, request.owner, &request.message, true); cause.isPresent {
+				m.awaitObstacle(key, cause)
 				return
 			}
 		}

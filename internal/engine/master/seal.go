@@ -33,7 +33,8 @@ func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
 	if store.ToBytes(int(groupCopy.CellCount)) > m.Memory.Group/2 {
 		limit = min(limit, minFragmentFiles)
 	}
-	return int(groupCopy.CellCount) >= limit && m.Table.CountNamedFiles(cell) >= limit
+	return int(groupCopy.CellCount) >= limit && m.Table.CountNamedFiles(cell) >= limit &&
+		resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))) < resource.MaxFragmentDepth
 }
 
 // IsInChild reports whether the locks of a file are in a child of the fragment.
@@ -41,26 +42,30 @@ func (m *Master) IsInChild(cell arena.Cell, file resource.File) bool {
 	return m.GetCopy(cell).flags&isSealed != 0 && !m.seals[cell].Contains(file.Leaf)
 }
 
-// routeInFragment returns peer.OutcomeGranted if the lock table is to decide a request, and else its answer.
-func (m *Master) routeInFragment(cell arena.Cell, groupCopy *Copy, message *peer.Acquire) (peer.Outcome, peer.Limit) {
-	file, hasSeal := message.File, groupCopy.flags&isSealed != 0
-	isForSeal := file.Index == resource.SealFileIndex
-	switch {
-	case len(file.Leaf) == 0 && (!isForSeal || hasSeal), hasSeal && !m.IsInChild(cell, file):
-		return peer.OutcomeGranted, 0
-	case !hasSeal && !m.isFull(cell, groupCopy) && isForSeal:
-		return peer.OutcomeWouldBlock, 0
-	case !hasSeal && (!m.isFull(cell, groupCopy) || m.Table.HasFile(cell, file)):
-		return peer.OutcomeGranted, 0
-	case !isForSeal:
-		return peer.OutcomeRedirected, 0
-	case !m.canAdmit(&message.Acquisition, sealCells+countAcquisitionCells(&message.Acquisition)):
-		return peer.OutcomeRefused, peer.LimitAdmission
+// isRedirected reports whether a request for a client's file must go to a child, for which its node needs the seal.
+func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.File) bool {
+	if len(file.Leaf) == 0 || groupCopy.flags&isSealed != 0 {
+		return len(file.Leaf) > 0 && m.IsInChild(cell, file)
 	}
-	filter := make(resource.Filter, min(m.Table.CountNamedFiles(cell)*resource.FilterBytesPerLeaf, peer.MaxSealLength))
-	m.Table.EachLeaf(cell, filter.Add)
-	m.storeSeal(cell, groupCopy, filter)
-	return peer.OutcomeGranted, 0
+	return m.isFull(cell, groupCopy) && !m.Table.HasFile(cell, file)
+}
+
+// prepareSeal seals a fragment for the first request for its seal lock, if it can.
+func (m *Master) prepareSeal(cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition, answer *peer.Answer) obstacle {
+	switch current := m.findRound(cell, groupCopy); {
+	case groupCopy.flags&isSealed != 0:
+	case !m.isFull(cell, groupCopy):
+		answer.Outcome = peer.OutcomeWouldBlock
+	case !m.canAdmit(acquisition, sealCells+countAcquisitionCells(acquisition)):
+		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitAdmission
+	case current != nil: // the delegates may hold files that the master does not know
+		return m.awaitRoundEnd(cell, current)
+	default:
+		filter := make(resource.Filter, min(m.Table.CountNamedFiles(cell)*resource.FilterBytesPerLeaf, peer.MaxSealLength))
+		m.Table.EachLeaf(cell, filter.Add)
+		m.storeSeal(cell, groupCopy, filter)
+	}
+	return obstacle{}
 }
 
 func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {

@@ -134,6 +134,9 @@ func (m *Master) importEntries(reference peer.Reference, payload []byte) {
 	for entry := &reader.Entry; m.Cells.Len() < limit && reader.Next(); {
 		lockCell, queue := m.Table.Import(current.cell, entry)
 		current.addQueue(queue)
+		if entry.File.Index == resource.DelegationFileIndex {
+			m.importDelegate(current.cell, groupCopy, entry)
+		}
 		if current.rebuild == nil {
 			current.addOwner(entry.Owner)
 		} else if entry.IsWaiting() {
@@ -176,6 +179,10 @@ func (m *Master) activate(current *transition, generation uint64) {
 	groupCopy.generation.Store(generation)
 	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
 	m.chargeCopy(current.cell, groupCopy, previousLength)
+	if aborted := m.findRound(current.cell, groupCopy); aborted != nil {
+		aborted.delegated = peer.Slots{} // the announcement ends the delegations
+		m.wakeParked(aborted)
+	}
 	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
 		m.requirePurge()
 	}

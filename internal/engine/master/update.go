@@ -5,6 +5,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -57,6 +58,9 @@ func (m *Master) startWeakening(
 
 func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Cell) {
 	fileIndex := m.Table.GetFileIndex(m.Table.GetLock(lockCell))
+	if fileIndex == resource.DelegationFileIndex {
+		m.removeDelegate(cell, groupCopy, m.Table.GetLock(lockCell))
+	}
 	m.Table.Release(lockCell)
 	m.deleteSealIfUnused(cell, groupCopy, fileIndex)
 }

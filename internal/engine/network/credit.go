@@ -29,10 +29,10 @@ var classes = func() (classes [peer.TypeCount]Class) {
 	}
 	for class, types := range [...][]peer.Type{
 		Request: {peer.TypeAcquire, peer.TypeLookup},
-		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeQuery},
+		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeQuery},
 		Notice: {
 			peer.TypeGranted, peer.TypeTicket, peer.TypeBlocking, peer.TypeForward, peer.TypeCreate, peer.TypeOffer,
-			peer.TypeQueryMaster,
+			peer.TypeQueryMaster, peer.TypeRecall,
 		},
 		Bulk: {
 			peer.TypeEntries, peer.TypeSealCopy, peer.TypeCollect, peer.TypeKeyRequest, peer.TypeCollectEnd,
@@ -139,7 +139,7 @@ func (n *Network) HasProcessed(id view.MemberID, offset uint64) bool {
 
 // HandleFlush is the handler of peer.Flush.
 func (n *Network) HandleFlush(sender view.MemberID, _ peer.Flush) {
-	n.findPeer(sender).sendAcknowledgement()
+	n.Acknowledge(sender)
 }
 
 func (m *member) sendAcknowledgement() {

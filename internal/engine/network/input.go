@@ -51,6 +51,7 @@ func (m *member) CanReceive(clock uint64) bool {
 func (m *member) ReceiveFrame(clock uint64, body []byte) error {
 	m.network.Clock = max(m.network.Clock, clock)
 	m.returnCredit()
+	m.releaseHeldOutput()
 	return m.network.Dispatch(m.id, body)
 }
 

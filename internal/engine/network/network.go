@@ -31,6 +31,7 @@ type member struct {
 	id      view.MemberID
 	link    *link.Link // nil for the node itself
 	credit
+	pacing
 
 	isReady bool // the member is in Network.ready
 	// hasLazyOutput is set while output waits for other traffic or for CheckLinks.

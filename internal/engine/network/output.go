@@ -106,6 +106,7 @@ func (n *Network) TakeReadyPeers() []view.MemberID {
 		receiver := n.findMember(id)
 		receiver.isReady, receiver.hasLazyOutput = false, false
 		receiver.flushedAt, receiver.flushedOffset = *n.now, receiver.link.GetMessageEndOffset()
+		receiver.recordWrite()
 	}
 	return n.taken
 }

@@ -34,6 +34,9 @@ type Config struct {
 	// FragmentFileLimit is the number of files at which a fragment is full. Zero
 	// selects the default. A simulation lowers it, so that a few names reach the children.
 	FragmentFileLimit int
+	// DelegatesEagerly lets a master delegate a group that is also being written. It gains nothing
+	// but recalls, which a simulation needs; see journal/delegation.md.
+	DelegatesEagerly bool
 }
 
 // MaxCapGrowth is the factor by which the cap can be raised while the node runs.

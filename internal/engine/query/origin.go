@@ -61,6 +61,7 @@ func (s *Service) startQuery(lockspace, name []byte, message peer.Query, finish 
 func (s *Service) sendQuery(pending *query) {
 	message := &pending.message
 	message.QueryID, message.Hash = peer.QueryID{Origin: s.Self, Token: s.AllocateToken()}, resource.HashKey(message.Key)
+	message.SkipsDelegates = pending.deadline-s.Now < queryTimeout-describeTimeout
 	pending.epoch, pending.resendAt = s.View.Epoch, 0
 	s.clearDump(&pending.dump)
 	if directory := s.GetDirectory(message.Hash); s.Network.HasCredit(directory, network.Urgent) {

@@ -44,7 +44,7 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 	case s.master.IsInChild(cell, message.File):
 		s.endQuery(id, peer.QueryRedirected)
 	case action == peer.ActionDump:
-		s.sendDump(id, locktable.Address{Group: cell, File: message.File, Kind: message.Kind})
+		s.sendDump(id, locktable.Address{Group: cell, File: message.File, Kind: message.Kind}, message.SkipsDelegates)
 	case target != 0 && !s.IsAlive(target):
 		s.endQuery(id, peer.QueryDeclined)
 	case target == 0 || target == s.Self:
@@ -75,8 +75,10 @@ type count struct {
 }
 
 // sendDump sends the entries in one step, so that they describe one moment.
-func (s *Service) sendDump(id peer.QueryID, address locktable.Address) {
-	if !s.Network.HasCredit(id.Origin, network.Reply) || s.counts.Len() >= maxCountCount {
+func (s *Service) sendDump(id peer.QueryID, address locktable.Address, skipsDelegates bool) {
+	delegateCount := s.master.RecallResource(address)
+	if delegateCount > 0 && !skipsDelegates ||
+		!s.Network.HasCredit(id.Origin, network.Reply) || s.counts.Len() >= maxCountCount {
 		s.endQuery(id, peer.QueryRetry)
 		return
 	}
@@ -95,6 +97,7 @@ func (s *Service) sendDump(id peer.QueryID, address locktable.Address) {
 	}
 	started := &count{id: id, omittedCount: -len(cells)}
 	started.end = peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(address.Group).IsPinned()}
+	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
 	if len(cells) == limit {
 		table.Cursors.Set(&started.cursor, table.GetFirstLock(address))
 	}
@@ -112,7 +115,7 @@ func (s *Service) continueCount(current *count) {
 			return
 		}
 	}
-	current.end.OmittedCount = uint32(max(current.omittedCount, 0))
+	current.end.OmittedCount += uint32(max(current.omittedCount, 0))
 	network.Send(s.Network, current.id.Origin, current.end)
 }
 

@@ -175,6 +175,9 @@ func (r *Rebalancer) isSheddable(groupCopy *master.Copy, bytes int64) bool {
 		return shedding.Trigger == placement.TriggerDrain
 	}
 	mayShed := func(includesBusy bool) bool {
+		if groupCopy.HasDelegates() && !includesBusy {
+			return false // its use is hidden, and a move would end the delegations
+		}
 		return groupCopy.Usage == 0 || r.Placement.MayShed(&r.getUsage(groupCopy).Usage, includesBusy, r.Now)
 	}
 	isForMemory := shedding.Trigger == placement.TriggerMemory

@@ -43,7 +43,10 @@ func (r *Requester) admitRequest(key []byte, request *lockRequest) bool {
 		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
 		return false
 	}
-	r.startRequest(r.findOrCreateLocation(key, request.file), request)
+	groupCell := r.findOrCreateLocation(key, request.file)
+	if request.requestFlags&requestAllowsDelegation == 0 || !r.grantAsDelegate(groupCell, request) {
+		r.startRequest(groupCell, request)
+	}
 	return true
 }
 
@@ -60,12 +63,18 @@ func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 	return peer.LimitNone
 }
 
-// startRequest stores a request with its locks, and sends it. It returns the first lock.
-func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) arena.Cell {
+// prepareBinding returns the binding to which a request's locks must be appended next.
+func (r *Requester) prepareBinding(groupCell arena.Cell, request *lockRequest) arena.Cell {
 	bindingCell := r.findOrCreateBinding(groupCell, request.owner)
 	if len(request.file.Leaf) > 0 {
 		r.addLeaf(r.getBinding(bindingCell), request.file.Leaf)
 	}
+	return bindingCell
+}
+
+// startRequest stores a request with its locks, and sends it. It returns the first lock.
+func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) arena.Cell {
+	bindingCell := r.prepareBinding(groupCell, request)
 	cell := r.createRequest(bindingCell, request.id, request.requestFlags)
 	r.getRequest(cell).path = request.path
 	index := 0
@@ -100,5 +109,6 @@ var limitDescriptions = [...]string{
 	peer.LimitAdmission: "node %d is at the admission watermark of its memory_cap",
 	peer.LimitResource:  "node %d is at the limit for the locks and waiters of one resource",
 	peer.LimitDirectory: "node %d has no memory under its memory_cap for the directory entry",
+	peer.LimitParking:   "node %d has no memory under its memory_cap for a request that must wait for other nodes",
 	peer.LimitCluster:   "node %d has found no node with memory under its memory_cap to master the resource",
 }

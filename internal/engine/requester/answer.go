@@ -63,12 +63,10 @@ func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
 	if cell == 0 {
 		return // withdrawn; the master will get the withdrawal
 	}
-	grant := peer.Granted{
-		LockAddress:          message.LockAddress,
-		Sequence:             message.Sequence,
-		NeedsAcknowledgement: message.NeedsAcknowledgement,
-	}
-	if r.acceptGrants(sender, cell, message.GrantedCount, &grant) {
+	if r.acceptGrants(sender, cell, &message) {
+		if message.OffersDelegation {
+			r.requestDelegation(groupCell)
+		}
 		return
 	}
 	request := r.getRequest(cell)
@@ -77,7 +75,9 @@ func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
 		request.path |= wire.PathQueued
 		return
 	}
-	request.flags &^= requestWasSent // the master has kept only the granted locks
+	if message.Limit != peer.LimitParking {
+		request.flags &^= requestWasSent // the master has kept only the granted locks
+	}
 	switch message.Outcome {
 	case peer.OutcomeWouldBlock:
 		r.failRequest(cell, failure{status: wire.StatusWouldBlock})
@@ -90,19 +90,23 @@ func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
 	}
 }
 
-// acceptGrants records that the next count locks of a request are granted, and
+// acceptGrants records that the next locks of a request are granted, and
 // reports whether that completed the request.
-func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, count uint8, grant *peer.Granted) bool {
-	request := r.getRequest(cell)
+func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, grant *peer.Answer) bool {
+	request, count := r.getRequest(cell), grant.GrantedCount
 	detail := r.getDetail(request.detail)
 	locks := detail.getLocks()
-	for _, lockCell := range locks[request.grantedCount:][:count] {
+	for index, lockCell := range locks[request.grantedCount:][:count] {
 		lock, mode := r.getLock(lockCell), request.modes[request.grantedCount]
 		if lock.has(lockHasHandle) {
 			mode = mode.Join(lock.getMode())
 		}
 		r.clearTicket(cell, request)
-		r.recordGrant(lock, mode, grant.Sequence)
+		if grant.SharedItems>>index&1 != 0 {
+			r.recordGrant(lock, mode, grant.SharedSequence)
+		} else {
+			r.recordGrant(lock, mode, grant.Sequence)
+		}
 		request.grantedCount++
 		if grant.NeedsAcknowledgement {
 			r.acknowledge(sender, peer.LockAddress{Reference: grant.Reference, LockID: uint32(lockCell)})
@@ -113,7 +117,7 @@ func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, count ui
 	}
 	switch {
 	case r.getBinding(detail.binding).session == internalSession:
-	case sender == r.Self:
+	case sender == r.Self && !grant.WasParked:
 		r.Counters.LocalGrantCount += uint64(count)
 	default:
 		r.Counters.RemoteGrantCount += uint64(count)
@@ -132,7 +136,9 @@ func (r *Requester) acknowledge(master view.MemberID, address peer.LockAddress) 
 
 func (r *Requester) handleGranted(sender view.MemberID, message peer.Granted) {
 	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestQueued); cell != 0 {
-		if !r.acceptGrants(sender, cell, 1, &message) {
+		grant := peer.Answer{LockAddress: message.LockAddress, GrantedCount: 1, Sequence: message.Sequence}
+		grant.NeedsAcknowledgement = message.NeedsAcknowledgement
+		if !r.acceptGrants(sender, cell, &grant) {
 			r.resubmitRequest(groupCell, cell) // the master took no lock after the one that waited
 		}
 		return

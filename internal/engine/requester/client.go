@@ -97,6 +97,9 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 		lockFlags:    toLockFlags(request.Flags),
 		requestFlags: toRequestFlags(request.Flags),
 	}
+	if request.Flags&(wire.FlagAllowDelegation|wire.FlagValue) == wire.FlagAllowDelegation && request.Owner == 0 {
+		parsed.requestFlags |= requestAllowsDelegation
+	}
 	r.keyBuffer, parsed.file = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name, r.View.GroupDigits)
 	if r.admitRequest(r.keyBuffer, &parsed) {
 		r.Activity.Client.Count += uint64(countLocks(request.Modes))
@@ -135,6 +138,10 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 
 func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 	groupCell := r.getBinding(lock.parent).group
+	if lock.isOnlyLocal() {
+		r.startRegistration(groupCell, lock)
+		r.markDirty(arena.Cell(request.Handle), lock)
+	}
 	cell := r.createRequest(lock.parent, request.ID, toRequestFlags(request.Flags))
 	r.addRequestLock(cell, 0, arena.Cell(request.Handle), request.Mode)
 	if lock.has(lockUnconfirmed) {

@@ -90,6 +90,9 @@ func (r *Requester) startCollection(started *collection) arena.Cell {
 	if location.state == locationUnknown {
 		r.backOff(started.group, maxBackoffLevel) // in case this rebuild fails; else its announcement comes first
 	}
+	if held := r.findGrantedDelegation(started.group); held != nil {
+		r.releaseInternalLock(started.group, held.lock) // every later master collects the delegated locks too
+	}
 	return r.sendRecords(started, r.getFirstLock(location.bindings))
 }
 
@@ -111,6 +114,7 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 		if r.Cells.GetTag(lock.links.Previous) == store.TagLeaf {
 			previousFile = resource.FileIndexLimit
 		}
+		r.clearDelegated(lock)
 		if r.isDurable(lock) {
 			r.addRecord(job, cell, lock, lock.getFileIndex() != previousFile)
 			previousFile = lock.getFileIndex()

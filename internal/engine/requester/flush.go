@@ -5,6 +5,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -29,7 +30,11 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 		}
 		message := peer.Acquire{Reference: getReference(group, location)}
 		r.fillAcquisition(&message.Acquisition, group, request)
-		network.SendAs(r.Network, location.master, class, message)
+		if message.File.Index == resource.DelegationFileIndex {
+			network.SendLazily(r.Network, location.master, message) // with the release of the lock that earned the offer
+		} else {
+			network.SendRequest(r.Network, location.master, class, message)
+		}
 		request.state = requestInFlight
 		cell = requestList.GetNext(r.Cells, location.requests, cell)
 		location.setFirstUnsent(cell)
@@ -64,6 +69,8 @@ func (r *Requester) fillAcquisition(acquisition *peer.Acquisition, group *store.
 	}
 	acquisition.File, acquisition.Options = r.getFile(group, lock), lock.getOptions(binding)
 	acquisition.IsTry, acquisition.IgnoresWaiters = request.has(requestTry), request.has(requestIgnoresWaiters)
+	acquisition.AllowsDelegation = request.has(requestAllowsDelegation)
+	acquisition.HasSeal = group.Shape == resource.Fragment && r.findGrantedSeal(binding.group) != nil
 	if binding.session != internalSession {
 		acquisition.HeadroomBits = r.sessions.byID[binding.session].getHeadroomBits()
 	}

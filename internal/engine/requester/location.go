@@ -91,10 +91,12 @@ func (r *Requester) evictLocation(groupCell arena.Cell, isForced bool) {
 		return
 	}
 	location.flags &^= isListedAsIdle
+	isExpired := isForced || r.GetElapsed(location.usedAt) > node.IdleTimeout
 	switch {
 	case location.bindings != 0:
+		r.evictDelegation(groupCell, isExpired)
 		r.releaseUnusedSeal(groupCell)
-	case !isForced && r.GetElapsed(location.usedAt) <= node.IdleTimeout:
+	case !isExpired:
 		r.listAsIdle(groupCell)
 	default:
 		// If the directory does not get this, a recovery only waits for one more node.

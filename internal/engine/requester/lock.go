@@ -68,7 +68,7 @@ func (r *Requester) deleteBinding(cell arena.Cell) {
 	}
 	r.freeCell(cell)
 	r.freeSessionIfUnused(binding.session)
-	if r.getLocationOf(group).bindings == 0 || group.Shape == resource.Fragment && r.seals[binding.group] != nil {
+	if r.getLocationOf(group).bindings == 0 || r.hasInternalLocks(binding.group) {
 		r.listAsIdle(binding.group)
 	}
 }
@@ -135,6 +135,7 @@ func (r *Requester) countLock(id SessionID, lock *lockRecord, change int) {
 // deleteLock frees a lock that no master has.
 func (r *Requester) deleteLock(cell arena.Cell) {
 	lock := r.getLock(cell)
+	r.clearDelegated(lock)
 	r.inGroup.skipLock(cell)
 	r.inSession.skipLock(cell)
 	if lock.has(lockHasFailure) {

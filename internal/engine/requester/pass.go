@@ -12,7 +12,7 @@ import (
 //
 //	needsReset    marks what an earlier master has not answered as unsent
 //	needsRefusal  refuses the requests without a ticket, since no master can take them for now
-//	needsUpdates  sends the downgrades and releases that had no master or no credit
+//	needsUpdates  sends the downgrades and releases that had no master or no credit, and registrations
 
 // passCost is the memory that an unfinished pass is charged.
 const passCost = 128
@@ -42,6 +42,7 @@ func (r *Requester) runPasses(groupCell arena.Cell, location *locationRecord) bo
 		}
 		if !isRepeated {
 			location.flags &^= kind
+			r.scheduleReturn(groupCell, r.delegations[groupCell])
 		}
 	}
 	return true
@@ -87,6 +88,9 @@ func (r *Requester) cancelRefusal(groupCell arena.Cell, location *locationRecord
 // visitInPass reports false if the lock must wait for credit.
 func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, lock *lockRecord) bool {
 	location := r.getLocation(groupCell)
+	if r.needsRegistration(groupCell, lock) {
+		r.startRegistration(groupCell, lock)
+	}
 	switch {
 	case kind == needsReset:
 		if lock.has(lockUnconfirmed) {

@@ -131,6 +131,8 @@ const (
 	lockReadsValue   // memory for a copy of the value block is reserved
 	lockHasValue     // a copy of the value block is attached
 	lockChangedValue // the master must store that copy, or invalidate the value block if there is none
+	lockDelegated    // the node has granted the lock, and no master has confirmed its registration
+	lockRegistering  // that registration has started
 
 	lockUnconfirmed = lockDirty | lockUpdating
 )
@@ -140,6 +142,11 @@ func (l *lockRecord) getFileIndex() uint16       { return l.packed >> 5 }
 func (l *lockRecord) getKind() resource.Kind     { return resource.Kind(l.packed >> 3 & 3) }
 func (l *lockRecord) getMode() resource.Mode     { return resource.Mode(l.packed & 7) }
 func (l *lockRecord) setMode(mode resource.Mode) { l.packed = l.packed&^7 | uint16(mode) }
+
+// isOnlyLocal reports whether no master can know of the lock.
+func (l *lockRecord) isOnlyLocal() bool {
+	return l.flags&(lockDelegated|lockRegistering) == lockDelegated
+}
 
 // isHeld reports whether a client holds the lock.
 func (l *lockRecord) isHeld() bool { return l.flags&(lockHasHandle|lockReleasing) == lockHasHandle }
@@ -175,6 +182,7 @@ const (
 	requestTry requestFlags = 1 << iota
 	requestIgnoresWaiters
 	requestReportsQueued
+	requestAllowsDelegation
 	requestHasOwner // WaitCells are reserved
 	requestWasSent  // some master may have the locks that are not granted
 	requestInLookup // the unanswered lookup carries the request

@@ -20,6 +20,10 @@ func (r *Requester) releaseLock(cell arena.Cell, lock *lockRecord) {
 
 // markDirty sends the lock's weakened state to the master, now or once it is located and its link has credit.
 func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
+	if lock.isOnlyLocal() {
+		r.finishUpdate(cell, lock)
+		return
+	}
 	lock.flags |= lockDirty
 	groupCell := r.getLockBinding(lock).group
 	location := r.getLocation(groupCell)
@@ -42,10 +46,18 @@ func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
 	if lock.has(lockChangedValue) {
 		change = peer.ValueChange{IsChanged: true, Value: r.loadValueCopy(cell, lock, 0)}
 	}
-	if lock.has(lockReleasing) {
-		release := peer.Release{LockAddress: address, ValueChange: change, IsAwaited: lock.has(lockConfirm | lockHasFailure)}
-		network.Send(r.Network, location.master, release)
-	} else {
+	switch isAwaited := lock.has(lockConfirm | lockHasFailure); {
+	case lock.has(lockReleasing) && isAwaited:
+		release := peer.Release{LockAddress: address, ValueChange: change, IsAwaited: true}
+		network.SendRequest(r.Network, location.master, network.Urgent, release)
+	case lock.has(lockReleasing):
+		network.SendPaced(r.Network, location.master, peer.Release{LockAddress: address, ValueChange: change})
+	case lock.has(lockDelegated):
+		network.Send(r.Network, location.master, peer.Register{
+			LockAddress: address, File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(),
+			Options: lock.getOptions(r.getLockBinding(lock)),
+		})
+	default:
 		network.Send(r.Network, location.master, peer.Update{LockAddress: address, ValueChange: change, Mode: lock.getMode()})
 	}
 }
@@ -64,6 +76,7 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 		return
 	}
 	lock.flags &^= lockUpdating
+	r.clearDelegated(lock)
 	if lock.has(lockDirty) {
 		r.markDirty(arena.Cell(address.LockID), lock)
 	} else {
@@ -83,6 +96,9 @@ func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
 	if lock.has(lockReleasing) {
 		r.deleteLock(cell)
 		return
+	}
+	if lock.has(lockRegistering) {
+		r.clearDelegated(lock) // the group is unmastered
 	}
 	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
 	if !lock.has(lockReadsValue) {

@@ -118,7 +118,7 @@ func (r *Requester) completeRequest(cell arena.Cell) {
 	id, locks := r.getBinding(detail.binding).session, detail.getLocks()
 	r.deliverGrant(id, detail.id, request.path, locks)
 	if id == internalSession {
-		r.listAsIdle(r.getBinding(detail.binding).group) // in case the lock is never used
+		r.finishInternalRequest(r.getBinding(detail.binding).group)
 	}
 	if first := r.getLock(locks[0]); first.getMode() != request.modes[0] {
 		first.setMode(request.modes[0]) // a conversion between PR and CW has been granted as PW

@@ -39,7 +39,7 @@ type Output interface {
 type Counters struct {
 	LocalGrantCount, RemoteGrantCount        uint64
 	LookupCount, RefusedCount, DeadlockCount uint64
-	ReclaimCount                             uint64
+	DelegatedGrantCount, ReclaimCount        uint64
 	// HeldLocks counts the locks that clients hold, and ClientLocks also those that are requested or being released.
 	HeldLocks, ClientLocks int64
 }
@@ -61,6 +61,10 @@ type Requester struct {
 	idle        node.IdleCache
 	seals       map[arena.Cell]*seal // by group
 	sealRefusal sealRefusal
+
+	delegations map[arena.Cell]*delegation // by group
+	// dueDelegations holds the groups that may have slots to return, and starvedGroups those with refused registrations.
+	dueDelegations, starvedGroups container.Queue[arena.Cell]
 
 	// inGroup and inSession are the two orders in which locks are visited.
 	inGroup, inSession traversal
@@ -86,13 +90,16 @@ type Requester struct {
 // New returns the requester of host, and registers its message handlers there.
 func New(host *node.Node, output Output) (*Requester, error) {
 	r := &Requester{
-		Node:        host,
-		output:      output,
-		idle:        host.NewIdleCache(),
-		seals:       make(map[arena.Cell]*seal),
-		passes:      make(map[arena.Cell]*pass),
-		blocked:     network.NewWaitQueue[arena.Cell](host.Network),
-		collections: network.NewWaitQueue[*collection](host.Network),
+		Node:           host,
+		output:         output,
+		idle:           host.NewIdleCache(),
+		seals:          make(map[arena.Cell]*seal),
+		delegations:    make(map[arena.Cell]*delegation),
+		dueDelegations: container.NewQueue[arena.Cell](host.Memory.HeapBytes),
+		starvedGroups:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
+		passes:         make(map[arena.Cell]*pass),
+		blocked:        network.NewWaitQueue[arena.Cell](host.Network),
+		collections:    network.NewWaitQueue[*collection](host.Network),
 	}
 	r.sessions.byID = []*session{internalSession: {}}
 	r.sessions.closing = container.NewQueue[SessionID](host.Memory.HeapBytes)
@@ -119,6 +126,9 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleBlocking)
 	peer.Handle(router, r.handleValue)
 	peer.Handle(router, r.handleSeal)
+	peer.Handle(router, r.handleDelegation)
+	peer.Handle(router, r.handleRecall)
+	peer.Handle(router, r.handleRegistrationRefused)
 	peer.Handle(router, r.handleUpdated)
 	peer.Handle(router, r.handleReleased)
 	peer.Handle(router, r.handleLocated)

@@ -41,13 +41,6 @@ func (r *Requester) findGrantedSeal(groupCell arena.Cell) *seal {
 	return nil
 }
 
-func newInternalRequest(id uint32, fileIndex uint16, kind resource.Kind) lockRequest {
-	request := lockRequest{id: id, file: resource.File{Index: fileIndex}, requestFlags: requestTry}
-	request.modes = [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
-	request.modes[kind] = resource.NL
-	return request
-}
-
 // redirectRequest handles a new request that the master has not taken, because its file belongs to a child.
 func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 	id := r.getBinding(r.getDetail(r.getRequest(cell).detail).binding).session
@@ -61,7 +54,7 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 		return
 	}
 	if r.seals[groupCell] == nil {
-		request := newInternalRequest(r.AllocateToken(), resource.SealFileIndex, resource.Meta)
+		request := newInternalRequest(r.AllocateToken(), resource.SealFileIndex)
 		if limit := r.checkAdmission(id, sealCells+request.countCells()); limit != peer.LimitNone {
 			r.failRequest(cell, r.recordRefusal(limit, r.Self, 0))
 			return
@@ -120,18 +113,7 @@ func (r *Requester) leaveParent(key []byte) {
 // releaseUnusedSeal keeps the seal while the group has requests, since one of them may have asked for it.
 func (r *Requester) releaseUnusedSeal(groupCell arena.Cell) {
 	held := r.findGrantedSeal(groupCell)
-	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 {
-		lock := r.getLock(held.lock)
-		r.dropInternalLock(groupCell, lock, failure{})
-		r.releaseLock(held.lock, lock)
+	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 && r.delegations[groupCell] == nil {
+		r.releaseInternalLock(groupCell, held.lock)
 	}
-}
-
-// dropInternalLock frees the state that belongs to an internal lock that has failed or is about to be released.
-func (r *Requester) dropInternalLock(groupCell arena.Cell, _ *lockRecord, reason failure) {
-	if reason.status == wire.StatusMemoryLimit {
-		r.sealRefusal = sealRefusal{groupCell, reason}
-	}
-	delete(r.seals, groupCell)
-	r.reserveCells(-sealCells)
 }

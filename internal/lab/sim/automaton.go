@@ -33,6 +33,7 @@ const (
 	inputLock
 	inputCancel
 	inputUnlock
+	inputRead // a request for PR that allows delegation
 )
 
 type input struct {
@@ -59,6 +60,8 @@ type observation struct {
 	epoch            uint32
 	tickCount        int
 	isMaster         bool
+	readCount        int
+	delegatedCount   uint64
 }
 
 // localState is a node after the inputs on the path from its root.
@@ -108,6 +111,7 @@ func (a *automaton) apply(from *localState, next input) *localState {
 	}
 	a.current = &localState{parent: from, input: next, output: a.execute(next)}
 	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(), func(group master.CopyDescription) bool { return group.IsActive })
+	a.seen.delegatedCount = a.engine.CountDelegatedGrants()
 	a.current.observation = a.seen
 	if err := a.engine.CheckAccounting(); err != nil {
 		panic(violation(err.Error()))
@@ -163,6 +167,12 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 	case inputLock:
 		a.seen.phase = phaseWaiting
 		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.EX), Flags: wire.FlagReportQueued})
+	case inputRead:
+		a.seen.phase = phaseWaiting
+		a.seen.readCount++
+		a.engine.HandleRequest(a.session, &wire.Request{
+			Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation,
+		})
 	case inputCancel:
 		a.seen.phase = phaseCanceling
 		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestCancel})

@@ -104,6 +104,7 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		FailureTimeout: failureTimeout, DeadlockTimeout: deadlockTimeout, Policy: s.scenario.policy,
 		FragmentFileLimit: s.scenario.fragmentFileLimit,
 	}
+	config.DelegatesEagerly = s.isScripted || config.Seed%8 != 0
 	if config.Seed%2 == 0 {
 		config.SliceLength = 1 + int(config.Seed/2%4)
 	}
@@ -283,6 +284,7 @@ func (s *simulation) closeEngine(target *node) {
 		s.result.MigrationCount += int(count)
 	}
 	s.result.RebuiltCount += int(statistics.RebuiltGroupCount)
+	s.result.DelegatedCount += int(target.engine.CountDelegatedGrants())
 	target.engine.Close()
 }
 

@@ -24,6 +24,9 @@ type Configuration struct {
 	MayTimeOut bool
 	// MayCancel lets Waiter cancel at any point.
 	MayCancel bool
+	// HasDelegate starts with a PR that Holder has granted as a delegate. Waiter sends its request at any
+	// point, and Holder takes PR once more after its release. SkipsMove leaves the group at Master.
+	HasDelegate, SkipsMove bool
 }
 
 // Exploration counts what a search visited.
@@ -32,6 +35,9 @@ type Exploration struct {
 	// has finished, and LocalStateCount the distinct states of single engines.
 	StateCount, FinalCount, LocalStateCount int
 }
+
+// maxReadCount counts a delegate's requests: one earns the delegation, one is held at the start, and one follows.
+const maxReadCount = 3
 
 // maxTickCount is the number of ticks within which every client must finish.
 const maxTickCount = 8
@@ -58,9 +64,9 @@ type globalState struct {
 	// nodes has nil for the fenced node.
 	nodes [exploredNodeCount]*localState
 	// channels is indexed by sender and receiver.
-	channels     [exploredNodeCount][exploredNodeCount]*channel
-	maxSequence  uint64
-	crashedIndex int
+	channels                      [exploredNodeCount][exploredNodeCount]*channel
+	maxSequence, maxWriteSequence uint64
+	crashedIndex                  int
 }
 
 type explorer struct {
@@ -102,7 +108,7 @@ func Explore(configuration Configuration) (result Exploration, err error) {
 func (x *explorer) formatPath() string {
 	var text strings.Builder
 	for _, step := range x.path {
-		name := [...]string{"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock"}[step.input.kind]
+		name := [...]string{"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock", "read"}[step.input.kind]
 		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind <= inputMove {
 			fmt.Fprintf(&text, " node %d", step.input.peer)
 		}
@@ -122,11 +128,19 @@ func (x *explorer) buildInitialState() globalState {
 	for index := range exploredNodeCount {
 		state = x.takeStep(state, exploredStep{index, input{kind: inputTick}})
 	}
-	for _, step := range []exploredStep{{0, input{kind: inputMove, peer: x.Master}}, {x.Holder, input{kind: inputLock}}, {x.Waiter, input{kind: inputLock}}} {
+	steps := []exploredStep{{x.Holder, input{kind: inputLock}}, {x.Waiter, input{kind: inputLock}}}
+	if read := (exploredStep{x.Holder, input{kind: inputRead}}); x.HasDelegate {
+		steps = []exploredStep{read, {x.Holder, input{kind: inputUnlock}}, read}
+	}
+	for _, step := range append([]exploredStep{{0, input{kind: inputMove, peer: x.Master}}}, steps...) {
 		state = x.deliverAll(x.takeStep(x.deliverAll(state), step))
 	}
-	if !state.nodes[x.Master].isMaster || state.nodes[x.Holder].phase != phaseHolding || state.nodes[x.Waiter].ticket == 0 {
+	holder := state.nodes[x.Holder]
+	if !state.nodes[x.Master].isMaster || holder.phase != phaseHolding || state.nodes[x.Waiter].ticket+holder.delegatedCount == 0 {
 		panic(violation("the initial state was not reached"))
+	}
+	if x.SkipsMove {
+		return state
 	}
 	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: x.Target}})
 }
@@ -166,7 +180,9 @@ func (x *explorer) listRequiredSteps(state *globalState) []exploredStep {
 		}
 		if local.phase == phaseHolding {
 			steps = append(steps, exploredStep{index, input{kind: inputUnlock}})
-		} else if local.phase == phaseIdle && x.HasLateRequest {
+		} else if local.phase == phaseDone && local.readCount > 0 && local.readCount < maxReadCount {
+			steps = append(steps, exploredStep{index, input{kind: inputRead}})
+		} else if local.phase == phaseIdle && (x.HasLateRequest || index == x.Waiter) {
 			steps = append(steps, exploredStep{index, input{kind: inputLock}})
 		}
 	}
@@ -251,14 +267,25 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 		case local.isMaster && other.isMaster:
 			panic(violation("exclusion: two nodes serve the group"))
 		case isGranted && other.phase == phaseHolding:
-			panic(violation("exclusion: two clients hold EX"))
-		case isGranted && index == x.Waiter && other.phase == phaseWaiting:
+			panic(violation("exclusion: two clients hold conflicting locks"))
+		case isGranted && index == x.Waiter && other.phase == phaseWaiting && !x.HasDelegate:
 			panic(violation("order: the late request passed the waiter"))
 		}
 	}
-	if isGranted && local.sequence <= state.maxSequence {
-		panic(violation(fmt.Sprintf("sequence: %#x after %#x", local.sequence, state.maxSequence)))
+	if isGranted {
+		state.checkSequence(local)
 	}
-	state.maxSequence = max(state.maxSequence, local.sequence)
 	return state
+}
+
+// checkSequence requires that a grant's number is above those of all earlier grants that conflict with it.
+func (s *globalState) checkSequence(granted *localState) {
+	floor := s.maxWriteSequence
+	if granted.readCount == 0 {
+		floor, s.maxWriteSequence = s.maxSequence, granted.sequence
+	}
+	if granted.sequence <= floor {
+		panic(violation(fmt.Sprintf("sequence: %#x after %#x", granted.sequence, floor)))
+	}
+	s.maxSequence = max(s.maxSequence, granted.sequence)
 }

@@ -10,9 +10,9 @@ var explorationLevel = flag.Int("exploration-level", 0, "size of TestExplore's c
 
 func TestExplore(t *testing.T) {
 	optionsByLevel := [][]Configuration{
-		{{MayCrash: true}, {MayTimeOut: true}, {HasLateRequest: true}, {MayCancel: true}},
-		{{MayCrash: true, MayTimeOut: true}, {MayCrash: true, MayCancel: true}, {HasLateRequest: true, MayTimeOut: true}},
-		{{MayCrash: true, HasLateRequest: true}},
+		{{MayCrash: true}, {MayTimeOut: true}, {HasLateRequest: true}, {MayCancel: true}, {HasDelegate: true}, {HasDelegate: true, SkipsMove: true, MayCrash: true, MayCancel: true}},
+		{{MayCrash: true, MayTimeOut: true}, {MayCrash: true, MayCancel: true}, {HasLateRequest: true, MayTimeOut: true}, {HasDelegate: true, MayTimeOut: true}},
+		{{MayCrash: true, HasLateRequest: true}, {MayCrash: true, HasDelegate: true}},
 	}
 	// The directory is neither end of the migration, its source, and its target.
 	roles := []Configuration{{Master: 1, Target: 2, Holder: 2, Waiter: 0}, {Master: 0, Target: 1, Holder: 1, Waiter: 2}, {Master: 1, Target: 0, Holder: 1, Waiter: 2}}
@@ -20,6 +20,9 @@ func TestExplore(t *testing.T) {
 		for _, role := range roles {
 			configuration := options
 			configuration.Master, configuration.Target, configuration.Holder, configuration.Waiter = role.Master, role.Target, role.Holder, role.Waiter
+			if options.HasDelegate && role.Holder == role.Master { // a master is not its own delegate
+				configuration.Holder, configuration.Waiter = role.Waiter, role.Holder
+			}
 			t.Run(fmt.Sprint(configuration), func(t *testing.T) {
 				t.Parallel()
 				result, err := Explore(configuration)

@@ -185,6 +185,9 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 		}
 	}
 	floor := granted.sequenceFloors[kind]
+	if granted.flags&wire.FlagAllowDelegation != 0 && resource.PR.Covers(mode) && floor > 0 {
+		floor-- // the number may stay the same, unless a conflicting grant had it
+	}
 	for earlierMode, sequence := range state.maxSequences {
 		if resource.Mode(earlierMode).ConflictsWith(mode) {
 			floor = max(floor, sequence)

@@ -64,8 +64,17 @@ var mutations = []mutation{
 	{"credit for requests", "requester/flush.go", "if r.Network.HasCredit(member, class) {", "if true {"},
 	{"credit for grants", "master/listener.go", "return l.Network.HasCredit(owner, network.Notice)", "return true"},
 	{"seal keeps the present files", "master/seal.go", "m.Table.EachLeaf(cell, filter.Add)", ""},
-	{"sealed fragment redirects", "master/seal.go", "hasSeal && !m.IsInChild(cell, file):", "hasSeal:"},
+	{"sealed fragment redirects", "master/seal.go", "len(file.Leaf) > 0 && m.IsInChild(cell, file)", "false"},
 	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},
+	{"seal waits for the delegates", "master/seal.go", "case current != nil:", "case current != nil && false:"},
+	{"delegate needs the seal", "master/delegation.go", " && !acquisition.HasSeal", " && acquisition == nil"},
+	{"writer waits for the recall", "master/acquire.go", "if mustWait {", "if mustWait && false {"},
+	{"only readable slots are delegated", "locktable/readable.go", "slots.Remove(file.getIndex(), kind)", ""},
+	{"delegate obeys a recall", "requester/delegation.go", " && held.slots.Contains(request.file.Index, resource.Kind(kind))", " && kind >= 0"},
+	{"suspended delegate grants nothing", "requester/delegation.go", " || !r.CanServe()", ""},
+	{"registration precedes the return", "requester/delegation.go", ", held.lockCount > 0 && location.has(needsUpdates):", ":"},
+	{"new master waits for old delegates", "master/delegation.go", "peer.AllSlots(), peer.AllSlots()", "peer.Slots{}, peer.Slots{}"},
+	{"master shares the round's number", "master/recall.go", "shared |= 1 << index", "shared |= 0 << index"},
 }
 
 // detectors lists the tests that may catch a mutation, in the order of trial.

@@ -16,6 +16,7 @@ import (
 type Result struct {
 	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount int
 	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount          int
+	DelegatedCount                                                      int
 	// Digest summarizes every client event, for the check that a seed replays.
 	Digest uint64
 }

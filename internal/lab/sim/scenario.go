@@ -77,7 +77,9 @@ type scenario struct {
 	hasHashCollision bool
 	// With a fragmentFileLimit, the odd groups are directories of leafCount names that form no sequence.
 	fragmentFileLimit, leafCount int
-	policy                       placement.Options
+	// readPercent of the requests are shared ones that allow delegation.
+	readPercent int
+	policy      placement.Options
 	// maxTimeStep bounds one advance of the clock.
 	maxTimeStep time.Duration
 	weights     [actionCount]int
@@ -126,6 +128,7 @@ func drawScenario(random *rand.Rand) scenario {
 	if s.workload.lacksMemory() && random.IntN(2) == 0 {
 		s.capBytes = max(engine.MinCapBytes, placement.ComputeMinCap(s.nodeCount+1)) // the least that is allowed
 	}
+	s.readPercent = drawElement(random, 0, 0, 40, 75, 92)
 	if random.IntN(2) == 0 {
 		s.fragmentFileLimit, s.leafCount = 1+random.IntN(3), 2+random.IntN(6)
 	}

@@ -29,7 +29,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 // The model checks each event too, including its sequence number.
 //
 //	start NODES [small]                   small selects smallCapBytes
-//	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner
+//	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
 //	move|pin NAME NODE; unpin|dump NAME
@@ -178,6 +178,8 @@ func formatEvent(c *client, event *wire.Event) string {
 		return "queued"
 	case wire.EventFailed:
 		return "failed: " + [...]string{"", "would block", "deadlock", "memory limit", "canceled"}[event.Status]
+	case wire.EventContended:
+		return "failed a try for " + event.Mode.String()
 	case wire.EventBlocking:
 		return "blocks " + event.Mode.String()
 	default:
@@ -260,7 +262,10 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 		options = releaseOptions{flags: wire.FlagAcknowledge}
 	)
 	for _, word := range words {
-		flags |= map[string]wire.Flags{"try": wire.FlagTry, "notify": wire.FlagNotify, "value": wire.FlagValue, "reclaimable": wire.FlagReclaimable}[word]
+		flags |= map[string]wire.Flags{
+			"try": wire.FlagTry, "notify": wire.FlagNotify, "value": wire.FlagValue, "reclaimable": wire.FlagReclaimable,
+			"delegate": wire.FlagAllowDelegation, "notify-try": wire.FlagNotifyTry, "ignore-waiters": wire.FlagIgnoreWaiters,
+		}[word]
 		if text, isValue := strings.CutPrefix(word, "value="); isValue {
 			options.value = new(resource.Value)
 			copy(options.value[:], text)

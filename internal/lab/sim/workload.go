@@ -75,8 +75,8 @@ func (s *simulation) drawFlags(flags ...wire.Flags) (drawn wire.Flags) {
 }
 
 func (s *simulation) drawRareFlags() wire.Flags {
-	const flags = wire.FlagIgnoreWaiters | wire.FlagNotifyTry
-	return s.drawFlags(wire.FlagIgnoreWaiters, wire.FlagNotifyTry) & s.drawFlags(flags)
+	const flags = wire.FlagIgnoreWaiters | wire.FlagNotifyTry | wire.FlagAllowDelegation
+	return s.drawFlags(wire.FlagIgnoreWaiters, wire.FlagNotifyTry, wire.FlagAllowDelegation) & s.drawFlags(flags)
 }
 
 func (s *simulation) drawMode() resource.Mode {
@@ -113,6 +113,8 @@ func (c *client) act() {
 		c.actAsOwner(lock, draw)
 	case s.scenario.workload == workloadPressure && draw%3 == 0:
 		c.changeFillerLocks()
+	case draw < 70 && len(c.requests) < 3 && s.random.IntN(100) < s.scenario.readPercent:
+		c.read(lock)
 	case draw < 35 && len(c.requests) < 3:
 		modes := selectWrite(s.drawMode())
 		if draw < 10 {
@@ -129,6 +131,18 @@ func (c *client) act() {
 	case lock.conversion == nil || draw > 95:
 		c.unlock(lock, s.drawReleaseOptions(lock))
 	}
+}
+
+// read takes a shared lock that allows delegation, or releases lock if the client has many.
+func (c *client) read(lock *heldLock) {
+	s := c.simulation
+	if len(c.locks) > s.random.IntN(4) && lock != nil && lock.conversion == nil {
+		c.unlock(lock, s.drawReleaseOptions(lock))
+		return
+	}
+	modes := selectWrite(drawElement(s.random, resource.PR, resource.PR, resource.CR, resource.NL))
+	modes[resource.Open] = drawElement(s.random, resource.NoMode, resource.NoMode, resource.CR)
+	c.lock(s.drawName(), modes, wire.FlagAllowDelegation|s.drawFlags(wire.FlagTry, wire.FlagNotify), 0)
 }
 
 func (c *client) changeMode(lock *heldLock, mode resource.Mode) {
@@ -190,6 +204,9 @@ func (c *client) lockFillerGroup() {
 	}
 	stem, flags, refusedCount := s.drawFillerStem(), s.drawFlags(wire.FlagValue), s.result.RefusedCount
 	flags &= s.drawFlags(wire.FlagValue) // value copies would hide how much larger a master's records are
+	if s.scenario.readPercent > 0 {
+		flags |= wire.FlagAllowDelegation
+	}
 	for file := 0; file < s.scenario.fillerFileCount && s.result.RefusedCount == refusedCount; file++ {
 		c.lock(fmt.Sprintf("%s.%02d", stem, file), selectWrite(resource.PR), flags|wire.FlagTry, 0)
 	}

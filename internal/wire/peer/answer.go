@@ -29,22 +29,28 @@ const (
 	LimitResource        // the locks of one resource
 	LimitDirectory       // the entries of a directory shard
 	LimitCluster         // no node has memory for the group
+	// LimitParking is the memory for a request that must wait. The master may have its locks from an earlier one.
+	LimitParking
 	limitCount
 )
 
 // Answer answers an Acquisition, which it names by its first lock.
 type Answer struct {
 	LockAddress
-	// GrantedCount items are granted, each with Sequence.
-	GrantedCount uint8
-	Sequence     uint64
-	Outcome      Outcome
+	// GrantedCount items are granted, with SharedSequence if they have a bit in SharedItems, and else with Sequence.
+	GrantedCount   uint8
+	Sequence       uint64
+	SharedItems    uint8
+	SharedSequence uint64
+	Outcome        Outcome
 	// Limit and RetryMilliseconds belong to OutcomeRefused.
 	Limit                Limit
 	RetryMilliseconds    uint16
 	NeedsAcknowledgement bool
 	// NeedsBackpressure says that the master is close to refusing locks and is shedding groups.
 	NeedsBackpressure bool
+	// OffersDelegation invites a request for the delegation lock. WasParked says that the request has waited for a peer.
+	OffersDelegation, WasParked bool
 }
 
 func (m Answer) Code(c *Coder) Answer {
@@ -52,7 +58,11 @@ func (m Answer) Code(c *Coder) Answer {
 	m.code(c)
 	code8(c, &m.GrantedCount)
 	code64(c, &m.Sequence)
-	codeFlags(c, &m.NeedsAcknowledgement, &m.NeedsBackpressure)
+	codeFlags(c, &m.NeedsAcknowledgement, &m.NeedsBackpressure, &m.OffersDelegation, &m.WasParked)
+	code8(c, &m.SharedItems)
+	if m.SharedItems != 0 {
+		code64(c, &m.SharedSequence)
+	}
 	codeEnum(c, &m.Outcome, outcomeCount)
 	if m.Outcome == OutcomeRefused {
 		codeEnum(c, &m.Limit, limitCount)

@@ -34,6 +34,8 @@ type Query struct {
 	Kind resource.Kind
 	// Target is the next master, or zero.
 	Target view.MemberID
+	// SkipsDelegates lets a dump leave out the locks of delegates that have not answered its recall.
+	SkipsDelegates bool
 }
 
 func (m Query) Code(c *Coder) Query {
@@ -51,6 +53,7 @@ func codeQuery(c *Coder, m *Query) {
 	codeFile(c, &m.File)
 	codeEnum(c, &m.Kind, resource.KindCount)
 	code16(c, &m.Target)
+	codeFlags(c, &m.SkipsDelegates)
 }
 
 // QueryMaster passes a Query from the directory to the master of Generation.

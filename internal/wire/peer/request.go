@@ -31,6 +31,10 @@ type Acquisition struct {
 	IsTry     bool
 	// IgnoresWaiters makes a try-lock fail only on a conflict with a holder.
 	IgnoresWaiters bool
+	// AllowsDelegation lets an item for NL, CR or PR share its sequence number.
+	AllowsDelegation bool
+	// HasSeal says that the requester holds the seal lock of the fragment.
+	HasSeal bool
 	// HeadroomBits is the bit length of the number of bytes that the request must leave free for smaller connections.
 	HeadroomBits uint8
 }
@@ -43,7 +47,7 @@ func (a *Acquisition) code(c *Coder) {
 	codeFile(c, &a.File)
 	code8(c, &a.Options)
 	code8(c, &a.HeadroomBits)
-	codeFlags(c, &a.IsTry, &a.IgnoresWaiters)
+	codeFlags(c, &a.IsTry, &a.IgnoresWaiters, &a.AllowsDelegation, &a.HasSeal)
 	codeEnum(c, &a.ItemCount, resource.KindCount+1)
 	for index := range min(a.ItemCount, resource.KindCount) {
 		item := &a.Items[index]
@@ -56,8 +60,11 @@ func (a *Acquisition) code(c *Coder) {
 			codePadding(c, valueMessageLength)
 		}
 	}
-	if a.File.Index == resource.SealFileIndex {
+	switch a.File.Index {
+	case resource.SealFileIndex:
 		codePadding(c, MaxSealLength)
+	case resource.DelegationFileIndex:
+		codePadding(c, delegationLength)
 	}
 }
 

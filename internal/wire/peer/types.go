@@ -20,6 +20,12 @@ const (
 	TypeUpdated
 	TypeReleased
 
+	TypeDelegation
+	TypeRecall
+	TypeRecalled
+	TypeRegister
+	TypeRegistrationRefused
+
 	TypeLookup
 	TypeForward
 	TypeCreate

@@ -1,0 +1,169 @@
+package master
+
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// This file takes slots back from the delegates of a round.
+
+// prepareRequest recalls what a request needs. It returns a bit for each item that gets
+// the round's sequence number, and whether the request must wait for a delegate.
+func (m *Master) prepareRequest(cell arena.Cell, current *round, acquisition *peer.Acquisition) (shared uint8, mustWait bool) {
+	fileIndex := acquisition.File.Index
+	for index, item := range acquisition.Items[:acquisition.ItemCount] {
+		switch isShared := current.shared.Contains(fileIndex, item.Kind); {
+		case isShared && isDelegable(acquisition, item):
+			shared |= 1 << index
+			continue
+		case isShared:
+			m.recallSlot(cell, current, fileIndex, item.Kind)
+		case isDelegable(acquisition, item):
+			m.countMiss(current, locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind})
+		}
+		mustWait = mustWait || current.held.Contains(fileIndex, item.Kind)
+	}
+	return shared, mustWait
+}
+
+func (m *Master) recallSlot(cell arena.Cell, current *round, fileIndex uint16, kind resource.Kind) {
+	if m.Now-current.recallPeriodStart > recallPeriod {
+		current.recallPeriodStart, current.recallCounts = m.Now, [resource.KindCount]int{}
+	}
+	current.recallCounts[kind]++
+	current.shared.Remove(fileIndex, kind)
+	current.delegated.Remove(fileIndex, kind)
+	if current.recallCounts[kind] > maxRecallCount {
+		clear(current.delegated[kind][:])
+	}
+	m.sendRecalls(cell)
+}
+
+func (m *Master) countMiss(current *round, address locktable.Address) {
+	if m.Table.IsReadable(address) {
+		current.missCount++
+	}
+	if current.missCount > missesPerDelegate*len(current.delegates) {
+		m.endRound(address.Group, current)
+	}
+}
+
+// endRound recalls everything. Until the last delegate has answered, the master's own grants keep the round's number.
+func (m *Master) endRound(cell arena.Cell, current *round) {
+	if current.delegated != (peer.Slots{}) {
+		current.delegated = peer.Slots{}
+		m.sendRecalls(cell)
+	}
+}
+
+func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) obstacle {
+	m.endRound(cell, current)
+	return obstacle{isPresent: true, round: current}
+}
+
+// RecallResource has the delegates register their locks on a resource. It returns the number that have yet to.
+func (m *Master) RecallResource(address locktable.Address) (pendingCount int) {
+	current := m.findRound(address.Group, m.GetCopy(address.Group))
+	if current == nil {
+		return 0
+	}
+	current.delegated.Remove(address.File.Index, address.Kind)
+	m.sendRecalls(address.Group)
+	for index := range current.delegates {
+		if current.delegates[index].held.Contains(address.File.Index, address.Kind) {
+			pendingCount++
+		}
+	}
+	return pendingCount
+}
+
+// sendRecalls tells the delegates of an active copy, whose cell may have been freed, of the slots that they must return.
+func (m *Master) sendRecalls(cell arena.Cell) {
+	current := m.rounds[cell]
+	if current == nil || m.GetCopy(cell).State != Active {
+		return
+	}
+	reference := m.GetReference(m.GetCopy(cell))
+	m.Cells.AddWork(len(current.delegates))
+	for index := range current.delegates {
+		receiver := &current.delegates[index]
+		switch kept := receiver.allowed; {
+		case !kept.Intersect(&current.delegated):
+		case m.Network.HasCredit(receiver.member, network.Notice):
+			receiver.allowed, receiver.isWaiting = kept, false
+			address := peer.LockAddress{Reference: reference, LockID: receiver.lockID}
+			network.Send(m.Network, receiver.member, peer.Recall{LockAddress: address, Kept: kept})
+		case !receiver.isWaiting:
+			receiver.isWaiting = true
+			m.recalls.Add(receiver.member, network.Notice, cell)
+		}
+	}
+}
+
+// CanResumeRecalls reports whether ResumeRecalls has work.
+func (m *Master) CanResumeRecalls() bool { return m.recalls.CanResume() }
+
+// ResumeRecalls sends the recalls that have waited for credit, while the work budget lasts.
+func (m *Master) ResumeRecalls() { m.recalls.Resume(m.sendRecalls) }
+
+func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
+	cell, _ := m.FindActiveCopy(message.Reference)
+	if current := m.rounds[cell]; current != nil {
+		if index := current.findDelegate(sender, message.LockID); index >= 0 {
+			current.delegates[index].held.Intersect(&message.Kept)
+			m.updateHeldSlots(current)
+		}
+	}
+}
+
+func (m *Master) updateHeldSlots(current *round) {
+	previous := current.held
+	current.held, current.isStarved = peer.Slots{}, false
+	for index := range current.delegates {
+		current.held.Unite(&current.delegates[index].held)
+	}
+	m.Cells.AddWork(len(current.delegates))
+	if previous.Intersect(&current.held) {
+		m.wakeParked(current)
+	}
+}
+
+func (m *Master) wakeParked(current *round) {
+	for _, key := range current.parked {
+		m.parked.waiting.Schedule(key)
+	}
+	current.parked = nil
+}
+
+// handleRegister adds a lock that a delegate has granted, or applies its downgrade if it is known.
+func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
+	cell, groupCopy := m.findServedCopy(sender, message.Reference)
+	if groupCopy == nil {
+		return
+	}
+	if m.Table.FindLock(cell, sender, message.LockID) == 0 {
+		current := m.rounds[cell]
+		if current == nil || !current.held.Contains(message.File.Index, message.Kind) || m.IsInChild(cell, message.File) {
+			panic(fmt.Sprintf("master: member %d registers lock %d without a delegation", sender, message.LockID))
+		}
+		current.isStarved = !m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)
+		if current.isStarved {
+			network.Send(m.Network, sender, peer.RegistrationRefused{LockAddress: message.LockAddress})
+			m.wakeParked(current)
+			return
+		}
+		previousLength := m.Cells.Len()
+		m.Table.Import(cell, &peer.Entry{
+			Owner: sender, LockID: message.LockID, Options: message.Options,
+			File: message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: resource.NoMode,
+		})
+		m.chargeCopy(cell, groupCopy, previousLength)
+	}
+	m.handleUpdate(sender, peer.Update{LockAddress: message.LockAddress, Mode: message.Mode})
+}

@@ -1,0 +1,211 @@
+package requester
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A node that holds a group's delegation lock grants NL, CR and PR on the delegated slots by itself; see
+// master/delegation.go. Such a lock has lockDelegated until the master knows of it. It is registered when its slot
+// is recalled, before it is converted, and when the group gets another master. The node returns a slot, or the whole
+// delegation, only once the master has confirmed those registrations.
+
+const (
+	// delegationCells is the memory that is reserved for a delegation.
+	delegationCells = 8
+	// maxFragmentLocks bounds the delegated locks in a fragment without a seal, whose master must notice that it is full.
+	maxFragmentLocks = 256
+)
+
+type delegation struct {
+	lock     arena.Cell
+	sequence uint64
+	// The node may grant on slots. The master believes that it may have locks in reported.
+	slots, reported peer.Slots
+	// lockCount counts the locks with lockDelegated, and registeringCount those with lockRegistering.
+	lockCount, registeringCount int
+	isDue                       bool // the group is in Requester.dueDelegations
+	mustRetry                   bool // the group is in Requester.starvedGroups
+}
+
+// findGrantedDelegation returns the delegation of a group if the node holds its lock, or nil.
+func (r *Requester) findGrantedDelegation(groupCell arena.Cell) *delegation {
+	if held := r.delegations[groupCell]; held != nil && r.getLock(held.lock).isHeld() {
+		return held
+	}
+	return nil
+}
+
+// requestDelegation takes up a master's offer, if the node has memory to spare.
+func (r *Requester) requestDelegation(groupCell arena.Cell) {
+	if r.delegations[groupCell] != nil || r.Memory.IsUnderPressure() || r.IsDraining {
+		return
+	}
+	request := newInternalRequest(r.AllocateToken(), resource.DelegationFileIndex)
+	r.reserveCells(delegationCells)
+	r.delegations[groupCell] = &delegation{lock: r.startRequest(groupCell, &request)}
+}
+
+func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
+	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight); cell != 0 {
+		held := r.delegations[groupCell]
+		held.sequence, held.slots, held.reported = message.Sequence, message.Slots, message.Slots
+		r.scheduleReturn(groupCell, held)
+	}
+}
+
+// grantAsDelegate grants a request if the node's delegation covers all of it, and reports whether it did.
+func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) bool {
+	held := r.findGrantedDelegation(groupCell)
+	if held == nil || !r.CanServe() {
+		return false
+	}
+	if len(request.file.Leaf) > 0 && held.lockCount >= maxFragmentLocks && r.findGrantedSeal(groupCell) == nil {
+		return false
+	}
+	for kind, mode := range request.modes {
+		isCovered := resource.PR.Covers(mode) && held.slots.Contains(request.file.Index, resource.Kind(kind))
+		if mode != resource.NoMode && !isCovered {
+			return false
+		}
+	}
+	bindingCell, locks := r.prepareBinding(groupCell, request), make([]arena.Cell, 0, resource.KindCount)
+	for kind, mode := range request.modes {
+		if mode != resource.NoMode {
+			cell := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags|lockDelegated)
+			r.recordGrant(r.getLock(cell), mode, held.sequence)
+			locks = append(locks, cell)
+		}
+	}
+	held.lockCount += len(locks)
+	r.Counters.DelegatedGrantCount += uint64(len(locks))
+	r.getLocation(groupCell).usedAt = placement.ToShortTick(r.Now)
+	r.deliverGrant(request.owner.Session, request.id, request.path, locks)
+	return true
+}
+
+func (r *Requester) handleRecall(_ view.MemberID, message peer.Recall) {
+	if lock, groupCell := r.findAddressedLock(message.LockAddress); lock != nil && lock.isHeld() {
+		r.restrictDelegation(groupCell, &message.Kept)
+		r.flushGroup(groupCell)
+	}
+}
+
+// restrictDelegation stops the grants outside kept, and has the next flush register the locks there.
+func (r *Requester) restrictDelegation(groupCell arena.Cell, kept *peer.Slots) {
+	held := r.delegations[groupCell]
+	if held == nil || !held.slots.Intersect(kept) {
+		return
+	}
+	if held.lockCount > held.registeringCount {
+		r.requireUpdates(groupCell, r.getLocation(groupCell))
+	}
+	r.scheduleReturn(groupCell, held)
+}
+
+// needsRegistration reports whether a lock is delegated, not being registered, and on a slot that the node has lost.
+func (r *Requester) needsRegistration(groupCell arena.Cell, lock *lockRecord) bool {
+	if !lock.isOnlyLocal() {
+		return false
+	}
+	held := r.delegations[groupCell]
+	return held != nil && !held.slots.Contains(lock.getFileIndex(), lock.getKind())
+}
+
+// startRegistration makes the next update of a delegated lock register it.
+func (r *Requester) startRegistration(groupCell arena.Cell, lock *lockRecord) {
+	lock.flags |= lockRegistering | lockDirty
+	if held := r.delegations[groupCell]; held != nil {
+		held.registeringCount++
+	}
+}
+
+// clearDelegated notes that a lock needs no delegation any more: a master has it, will collect it, or it has ended.
+func (r *Requester) clearDelegated(lock *lockRecord) {
+	if !lock.has(lockDelegated) {
+		return
+	}
+	groupCell := r.getLockBinding(lock).group
+	if held := r.delegations[groupCell]; held != nil {
+		held.lockCount--
+		if lock.has(lockRegistering) {
+			held.registeringCount--
+			r.scheduleReturn(groupCell, held)
+		}
+	}
+	lock.flags &^= lockDelegated | lockRegistering
+}
+
+// scheduleReturn has ReturnSlots look at a delegation, which may be nil.
+func (r *Requester) scheduleReturn(groupCell arena.Cell, held *delegation) {
+	if held != nil && !held.isDue && held.registeringCount == 0 {
+		held.isDue = true
+		r.dueDelegations.Push(groupCell)
+	}
+}
+
+// CanReturnSlots reports whether ReturnSlots has work.
+func (r *Requester) CanReturnSlots() bool { return r.dueDelegations.Len() > 0 }
+
+// ReturnSlots answers the recalls whose registrations are confirmed, while the work budget lasts.
+func (r *Requester) ReturnSlots() {
+	for r.CanReturnSlots() && r.Cells.HasWorkBudget() {
+		groupCell := r.dueDelegations.Pop()
+		held := r.delegations[groupCell]
+		if held == nil {
+			continue
+		}
+		held.isDue = false
+		location := r.getLocation(groupCell)
+		switch {
+		case !r.getLock(held.lock).isHeld(), held.registeringCount > 0, held.lockCount > 0 && location.has(needsUpdates):
+		case held.slots == peer.Slots{} && held.lockCount == 0:
+			r.releaseInternalLock(groupCell, held.lock)
+		case held.slots != held.reported && r.isFollowing(location):
+			held.reported = held.slots
+			address := peer.LockAddress{Reference: getReference(r.Groups.Get(groupCell), location), LockID: uint32(held.lock)}
+			network.Send(r.Network, location.master, peer.Recalled{LockAddress: address, Kept: held.slots})
+		}
+	}
+}
+
+func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer.RegistrationRefused) {
+	lock, groupCell := r.findAddressedLock(message.LockAddress)
+	if lock == nil || lock.flags&(lockUpdating|lockReleasing) != lockUpdating {
+		return
+	}
+	lock.flags = lock.flags&^lockUpdating | lockDirty
+	if lock.has(lockHasRequest) {
+		r.failRequest(lock.parent, r.recordRefusal(peer.LimitAdmission, sender, 0))
+	}
+	if held := r.delegations[groupCell]; !held.mustRetry {
+		held.mustRetry = true
+		r.starvedGroups.Push(groupCell)
+	}
+}
+
+// RetryRegistrations has the registrations repeated for which a master had no memory.
+func (r *Requester) RetryRegistrations() {
+	for r.starvedGroups.Len() > 0 {
+		if groupCell := r.starvedGroups.Pop(); r.delegations[groupCell] != nil {
+			r.delegations[groupCell].mustRetry = false
+			r.requireUpdates(groupCell, r.getLocation(groupCell))
+			r.blockGroup(groupCell, 0, network.Urgent)
+		}
+	}
+}
+
+// evictDelegation returns a delegation under which no lock is held, once it has been idle for long enough.
+func (r *Requester) evictDelegation(groupCell arena.Cell, isExpired bool) {
+	switch held := r.findGrantedDelegation(groupCell); {
+	case held == nil || held.lockCount > 0:
+	case isExpired:
+		r.releaseInternalLock(groupCell, held.lock)
+	default:
+		r.listAsIdle(groupCell)
+	}
+}
