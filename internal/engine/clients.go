@@ -39,6 +39,16 @@ func (e *Engine) DumpLocks(lockspace, name []byte, kind resource.Kind, finish fu
 	e.queries.DumpLocks(lockspace, name, kind, finish)
 }
 
+// DumpRanges finds the range locks with which a request of session id for queried in mode would conflict.
+// The engine calls finish exactly once.
+func (e *Engine) DumpRanges(
+	id SessionID, lockspace, name []byte, kind resource.Kind, queried resource.Range, mode resource.Mode,
+	finish func(wire.LockDump, error),
+) {
+	queried.Session = uint16(id)
+	e.queries.DumpRanges(lockspace, name, kind, queried, mode, finish)
+}
+
 // Remaster moves, pins or unpins the group of a name. The engine calls finish exactly once.
 func (e *Engine) Remaster(action string, lockspace, name []byte, nodeNumber uint32, finish func(error)) {
 	e.queries.Remaster(action, lockspace, name, nodeNumber, finish)

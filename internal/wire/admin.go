@@ -74,4 +74,6 @@ type LockEntry struct {
 	Sequence   uint64        `json:"sequence,omitempty"`
 	Ticket     uint64        `json:"ticket,omitempty"`
 	AgeSeconds int64         `json:"age_seconds"`
+	// Range is nil unless the lock is a range lock.
+	Range *resource.Range `json:"range,omitempty"`
 }

@@ -15,7 +15,7 @@ const (
 	// RequestHello (MinVersion, MaxVersion) is the first frame. EventWelcome or
 	// EventFatal answers it. A client may send further requests without waiting.
 	RequestHello RequestType = iota + 1
-	// RequestLock (ID, Flags, Owner, Modes, Lockspace, Name) asks for the kinds
+	// RequestLock (ID, Flags, Owner, Modes, Range, Lockspace, Name) asks for the kinds
 	// of one file whose mode is not NoMode. Exactly one EventGranted or
 	// EventFailed answers it.
 	RequestLock
@@ -55,6 +55,7 @@ const (
 	FlagAllowDelegation                   // a shared lock may have the same sequence number as compatible ones
 	FlagNotifyTry                         // send EventContended when the lock fails another request's FlagTry
 	FlagIgnoreWaiters                     // with FlagTry, only granted locks can make the request fail
+	flagRange                             // the frame has a range; Request.Flags never has this flag
 )
 
 func appendFlags(buffer []byte, flags Flags) []byte {
@@ -65,6 +66,17 @@ func (r *Reader) readFlags() Flags {
 	flags := r.ReadUvarint()
 	r.Require(flags <= math.MaxUint16)
 	return Flags(flags)
+}
+
+// AppendRange appends a range without its session.
+func AppendRange(buffer []byte, appended *resource.Range) []byte {
+	order := binary.LittleEndian
+	return appendUint32(order.AppendUint64(order.AppendUint64(buffer, appended.Start), appended.Last), appended.Owner)
+}
+
+// ReadRange reads what AppendRange has appended.
+func (r *Reader) ReadRange() *resource.Range {
+	return &resource.Range{Start: r.ReadUint64(), Last: r.ReadUint64(), Owner: r.ReadUint32()}
 }
 
 // Request is one decoded frame from a client.
@@ -82,6 +94,8 @@ type Request struct {
 	Owner                  uint32
 	MinVersion, MaxVersion uint16
 	Lockspace, Name        []byte
+	// Range, if not nil, makes a RequestLock ask for those bytes of one kind, in PR or EX.
+	Range *resource.Range
 	// Value is the value block to store, or nil. Only a PW or EX holder may set it.
 	Value   *resource.Value
 	Payload []byte
@@ -96,7 +110,12 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = appendUint16(appendUint16(buffer, r.MinVersion), r.MaxVersion)
 	case RequestLock:
 		buffer = appendUint32(appendUint32(buffer, r.ID), r.Owner)
-		buffer = append(appendFlags(buffer, r.Flags), byte(r.Modes[0]), byte(r.Modes[1]), byte(r.Modes[2]), byte(len(r.Lockspace)))
+		if r.Range == nil {
+			buffer = appendFlags(buffer, r.Flags)
+		} else {
+			buffer = AppendRange(appendFlags(buffer, r.Flags|flagRange), r.Range)
+		}
+		buffer = append(buffer, byte(r.Modes[0]), byte(r.Modes[1]), byte(r.Modes[2]), byte(len(r.Lockspace)))
 		buffer = append(append(buffer, r.Lockspace...), r.Name...)
 	case RequestConvert:
 		buffer = append(appendFlags(appendUint32(appendUint32(buffer, r.ID), r.Handle), r.Flags), byte(r.Mode))
@@ -124,6 +143,9 @@ func (r *Request) Decode(body []byte) error {
 		reader.ReadBytes(reader.Len()) // later versions may append fields
 	case RequestLock:
 		r.ID, r.Owner, r.Flags = reader.ReadUint32(), reader.ReadUint32(), reader.readFlags()
+		if r.Flags&flagRange != 0 {
+			r.Flags, r.Range = r.Flags&^flagRange, reader.ReadRange()
+		}
 		for kind := range r.Modes {
 			r.Modes[kind] = resource.Mode(reader.ReadUint8())
 		}

@@ -90,13 +90,13 @@ func (p *blockersProbe) advance(d *Detector) (view.MemberID, bool) {
 	if waiter == 0 {
 		return 0, true
 	}
-	first, weakest := table.FindBlockers(waiter, p.Ticket)
+	blockers := table.FindBlockers(waiter, p.Ticket)
 	if !p.hasStarted {
-		cell, p.hasStarted = first, true
+		cell, p.hasStarted = blockers.First, true
 	}
-	for count := 0; cell != 0 && table.GetLock(cell).Mode >= weakest; count++ {
+	for count := 0; cell != 0 && table.GetLock(cell).Mode >= blockers.Weakest; count++ {
 		blocker := table.GetLock(cell)
-		isProbed := cell != waiter && blocker.Options&peer.OptionOwner != 0
+		isProbed := blocker.Options&peer.OptionOwner != 0 && blockers.Contains(cell)
 		switch {
 		case count > 0 && !d.Cells.HasWorkBudget():
 			table.Cursors.Set(&p.cursor, cell)

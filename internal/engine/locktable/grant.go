@@ -10,6 +10,9 @@ const ticketWindow = 128
 
 // grantWaiters grants each waiter that conflicts with no holder and no earlier waiter, and reports whether it finished.
 func (t *Table) grantWaiters(q queue) bool {
+	if q.file.hasRanges() {
+		return t.grantRanges(q)
+	}
 	for count := 0; ; count++ {
 		cell := t.findGrantableWaiter(q)
 		if cell == 0 {
@@ -49,15 +52,15 @@ func (t *Table) grantReaders(q queue) bool {
 	if t.findStrongestMode(q.file, q.kind, 0) == resource.EX {
 		return true
 	}
-	for count := 0; q.readerCursor != 0; count++ {
-		switch mode := t.getWaiter(q.readerCursor).getMode(); {
+	for count := 0; q.waiterCursor != 0; count++ {
+		switch mode := t.getWaiter(q.waiterCursor).getMode(); {
 		case mode == resource.EX:
 			return true
 		case !t.checkBudget(q, count):
 			return false
 		case mode != resource.CR:
-			q.readerCursor = t.getNextWaiter(q, q.readerCursor)
-		case !t.grantWaiter(q, q.readerCursor):
+			q.waiterCursor = t.getNextWaiter(q, q.waiterCursor)
+		case !t.grantWaiter(q, q.waiterCursor):
 			return false
 		}
 	}

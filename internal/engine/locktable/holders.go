@@ -21,7 +21,7 @@ func (t *Table) findModeList(file *fileRecord, kind resource.Kind, mode resource
 }
 
 func (t *Table) linkHolder(file *fileRecord, cell arena.Cell, lock *Lock) {
-	if strongest := t.findStrongestMode(file, lock.Kind, 0); strongest.ConflictsWith(lock.Mode) {
+	if strongest := t.findStrongestMode(file, lock.Kind, 0); strongest.ConflictsWith(lock.Mode) && !file.hasRanges() {
 		panic(fmt.Sprintf("locktable: lock %d of member %d would hold %v beside %v",
 			lock.ID, lock.Owner, lock.Mode, strongest))
 	}

@@ -62,7 +62,7 @@ func (t *Table) notifyHolders(q queue) {
 	if t.getWaiter(q.waiters).getMode() == resource.EX {
 		weakest = resource.CR
 	}
-	if q.flags&queueIsNotified == 0 && t.scanHolders(q, weakest, (*Table).notifyHolder) {
+	if q.flags&queueIsNotified == 0 && !q.file.hasRanges() && t.scanHolders(q, weakest, (*Table).notifyHolder) {
 		q.flags |= queueIsNotified
 	}
 }
@@ -70,10 +70,11 @@ func (t *Table) notifyHolders(q queue) {
 // notifyHolder notifies the lock if it blocks the first waiter. It reports false if that must wait for credit.
 func (t *Table) notifyHolder(q queue, cell arena.Cell) bool {
 	lock, waiter := t.GetLock(cell), t.getWaiter(q.waiters)
-	if cell == waiter.Parent || !lock.Mode.ConflictsWith(waiter.getMode()) {
-		return true
-	}
-	mode := waiter.getRequestedMode()
+	return cell == waiter.Parent || !lock.Mode.ConflictsWith(waiter.getMode()) || q.file.hasRanges() ||
+		t.notifyOnce(q, lock, waiter.getRequestedMode())
+}
+
+func (t *Table) notifyOnce(q queue, lock *Lock, mode resource.Mode) bool {
 	if lock.Options&peer.OptionNotify == 0 || lock.notifiedModes.Contains(mode) {
 		return true
 	}
@@ -94,7 +95,8 @@ func (t *Table) NotifyFailedTry(request *Request) {
 			return
 		}
 		isRequester := lock.Owner == request.Owner && lock.ID == request.ID
-		if lock.Options&peer.OptionNotifyTry != 0 && !isRequester && t.listener.HasCredit(lock.Owner) {
+		if lock.Options&peer.OptionNotifyTry != 0 && !isRequester && t.listener.HasCredit(lock.Owner) &&
+			(request.Range == nil || request.getClaim().conflictsWith(new(t.loadClaim(cell, lock.Mode)))) {
 			t.listener.HandleBlocking(lock, request.Mode, true)
 		}
 		cell = t.GetNextLock(cell)

@@ -70,7 +70,7 @@ func (t *Table) enqueue(lockCell arena.Cell, requestedMode resource.Mode, ticket
 	waiter.ticket.Store(ticket)
 	waiterList.PushBack(t.cells, &q.waiters, cell)
 	q.firstUnacknowledged = cmp.Or(q.firstUnacknowledged, cell)
-	q.readerCursor = cmp.Or(q.readerCursor, cell)
+	q.waiterCursor = cmp.Or(q.waiterCursor, cell)
 	if mode >= resource.CW {
 		q.waiterCounts[mode-resource.CW]++
 	}
@@ -89,8 +89,8 @@ func (t *Table) dequeue(q queue, cell arena.Cell) {
 	if q.firstUnacknowledged == cell {
 		q.firstUnacknowledged = next
 	}
-	if q.readerCursor == cell {
-		q.readerCursor = next
+	if q.waiterCursor == cell {
+		q.waiterCursor = next
 	}
 	waiterList.Remove(t.cells, &q.waiters, cell)
 	t.attachments.Detach(cell)

@@ -20,6 +20,7 @@ const (
 	tagQueueDetail
 	tagWaiter
 	tagValue
+	tagRange
 	// FirstUserTag is the first tag that this package does not use.
 	FirstUserTag
 )
@@ -112,8 +113,9 @@ type queueDetail struct {
 	blockedOn view.MemberID
 	// waiterCounts counts the waiters for CW, PR, PW and EX.
 	waiterCounts [4]uint32
-	// No waiter before readerCursor, or none if it is zero, asks for CR or EX.
-	readerCursor arena.Cell
+	// No waiter before waiterCursor, or none if it is zero, asks for CR or EX.
+	// Among waiters for ranges, it is the next one to examine.
+	waiterCursor arena.Cell
 	// holderCursor is the next lock of the pass that queueIsScanning marks, or zero at its end.
 	holderCursor arena.Cell
 }

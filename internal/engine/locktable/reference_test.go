@@ -123,7 +123,7 @@ func (c *comparison) findCell(lock *referenceLock) arena.Cell {
 
 func (c *comparison) sendAcquire(lock *referenceLock, mode resource.Mode, mayWait bool) Outcome {
 	cell, outcome := c.table.Acquire(&Request{
-		Address: Address{Group: c.group}, Holder: Holder{getOwner(lock), lock.id, peer.OptionNotify},
+		Address: Address{Group: c.group}, Holder: Holder{getOwner(lock), lock.id, peer.OptionNotify, nil},
 		Mode: mode, MayCreate: true, MayConvert: true, IsTry: !mayWait,
 	})
 	if cell != 0 {
@@ -244,8 +244,8 @@ func (c *comparison) Check(t *rapid.T) {
 			t.Fatalf("lock %d blocks the first waiter without a notification", lock.id)
 		}
 		for _, waiter := range c.queue {
-			first, weakest := c.table.FindBlockers(c.findCell(waiter), c.table.DescribeLock(c.findCell(waiter)).Ticket)
-			isBlocker := first != 0 && lock.mode >= weakest && waiter != lock
+			blockers := c.table.FindBlockers(c.findCell(waiter), c.table.DescribeLock(c.findCell(waiter)).Ticket)
+			isBlocker := blockers.First != 0 && lock.mode >= blockers.Weakest && blockers.Contains(c.findCell(lock))
 			if isBlocker != (waiter != lock && slices.Contains(blocked, waiter)) {
 				t.Fatalf("FindBlockers of waiter %d reports %t for lock %d", waiter.id, isBlocker, lock.id)
 			}

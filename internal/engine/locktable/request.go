@@ -12,6 +12,8 @@ type Holder struct {
 	Owner   view.MemberID
 	ID      uint32
 	Options peer.LockOptions
+	// Range is nil unless the lock's file holds range locks.
+	Range *resource.Range
 }
 
 // Request asks for a new lock, or for the conversion of an existing one.
@@ -48,20 +50,28 @@ func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
 	if cell := t.findRequestedLock(fileCell, request); cell != 0 {
 		return cell, t.convert(cell, request)
 	}
+	outcome := Granted
 	switch {
 	case !request.MayCreate:
-		return 0, Refused
+		outcome = Refused
 	case fileCell == 0:
 		fileCell = t.createFile(request.Group, request.File)
-	case t.canGrantNewLock(fileCell, request):
+	case request.Range != nil:
+		outcome = t.decideRange(fileCell, request)
+	case !t.canGrantNewLock(fileCell, request):
+		outcome = Queued
+	}
+	switch {
+	case outcome == Granted:
+		return t.createLock(fileCell, request.Kind, request.Holder, request.Mode), Granted
+	case outcome == Refused:
+		return 0, Refused
 	case request.IsTry:
 		return 0, WouldBlock
-	default:
-		cell := t.createLock(fileCell, request.Kind, request.Holder, resource.NL)
-		t.enqueue(cell, request.Mode, t.listener.AllocateTicket(), ticketUnsent)
-		return cell, Queued
 	}
-	return t.createLock(fileCell, request.Kind, request.Holder, request.Mode), Granted
+	cell := t.createLock(fileCell, request.Kind, request.Holder, resource.NL)
+	t.enqueue(cell, request.Mode, t.listener.AllocateTicket(), ticketUnsent)
+	return cell, Queued
 }
 
 // findRequestedLock returns the lock that request repeats or converts, or zero. It
@@ -155,8 +165,11 @@ func (t *Table) Announce(cell arena.Cell) {
 	lock := t.GetLock(cell)
 	if t.getFile(lock.file).has(hasQueue, lock.Kind) {
 		q := t.getQueue(lock.file, lock.Kind)
-		if lock.state != lockWaiting && q.waiters != 0 && !t.notifyHolder(q, cell) {
-			q.restartNotifications()
+		if lock.state != lockWaiting && q.waiters != 0 {
+			q.restartRangePass()
+			if !t.notifyHolder(q, cell) {
+				q.restartNotifications()
+			}
 		}
 		t.processQueue(q)
 	}
@@ -181,7 +194,9 @@ func (t *Table) Release(cell arena.Cell) {
 		return
 	}
 	if t.getFile(fileCell).has(hasQueue, kind) {
-		t.processQueue(t.getQueue(fileCell, kind))
+		q := t.getQueue(fileCell, kind)
+		q.restartRangePass()
+		t.processQueue(q)
 	}
 	t.updateValueReservation(fileCell, kind)
 }
@@ -201,19 +216,29 @@ func (t *Table) Acknowledge(cell arena.Cell) {
 	t.processQueue(t.getQueue(lock.file, lock.Kind))
 }
 
-// FindBlockers returns the locks whose held modes keep the lock, which waits with ticket, from being granted, directly
-// or through earlier waiters. They are the locks from first on that hold at least weakest, except the lock itself.
-func (t *Table) FindBlockers(cell arena.Cell, ticket uint64) (first arena.Cell, weakest resource.Mode) {
+// Blockers describes a set of locks: those from First on that hold at least Weakest and for which Contains holds.
+type Blockers struct {
+	First    arena.Cell
+	Weakest  resource.Mode
+	Contains func(lock arena.Cell) bool
+}
+
+// FindBlockers returns the locks whose held modes keep the lock, which waits
+// with ticket, from being granted, directly or through earlier waiters.
+func (t *Table) FindBlockers(cell arena.Cell, ticket uint64) Blockers {
 	lock := t.GetLock(cell)
 	if lock.state != lockWaiting || t.findWaiter(cell).ticket.Load() != ticket {
-		return 0, resource.NoMode
+		return Blockers{Weakest: resource.NoMode}
 	}
 	q := t.getQueue(lock.file, lock.Kind)
+	blockers := Blockers{q.file.locks[q.kind], resource.CW, func(other arena.Cell) bool { return other != cell }}
 	switch {
 	case q.flags&queueHasPendingGrants != 0:
-		return 0, resource.NoMode
-	case q.readerCursor != 0 && t.getWaiter(q.readerCursor).ticket.Load() <= ticket:
-		return q.file.locks[q.kind], resource.CR // the cursor is at the first waiter for EX, unless EX is held
+		return Blockers{Weakest: resource.NoMode}
+	case q.file.hasRanges():
+		return t.findRangeBlockers(q, cell)
+	case q.waiterCursor != 0 && t.getWaiter(q.waiterCursor).ticket.Load() <= ticket:
+		blockers.Weakest = resource.CR // the cursor is at the first waiter for EX, unless EX is held
 	}
-	return q.file.locks[q.kind], resource.CW
+	return blockers
 }

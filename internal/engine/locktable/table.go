@@ -55,6 +55,7 @@ type Table struct {
 	files         *arena.Index
 	locks         *arena.Index
 	attachments   arena.Attachments
+	ranges        RangeStore
 	listener      Listener
 	resourceCount int
 	// Cursors holds the callers' positions among the locks of a resource, in the order of GetNextLock.
@@ -63,6 +64,7 @@ type Table struct {
 	value      resource.Value // the result of GetValue
 	loadedName []byte
 	builtName  []byte
+	rangeSet   rangeSet
 }
 
 // New returns an empty table. Its indexes use at most 2.6 bytes per cell of the arena's capacity.
@@ -82,6 +84,7 @@ func New(cells *arena.Arena, listener Listener) (*Table, error) {
 		t.Close()
 		return nil, err
 	}
+	t.ranges = RangeStore{cells, t.attachments, tagRange}
 	return t, nil
 }
 
@@ -135,6 +138,9 @@ func (t *Table) createLock(fileCell arena.Cell, kind resource.Kind, holder Holde
 		t.countResource(file, 1)
 	}
 	t.linkHolder(file, cell, lock)
+	if holder.Range != nil {
+		t.ranges.Store(cell, holder.Range)
+	}
 	return cell
 }
 
@@ -146,6 +152,9 @@ func (t *Table) deleteLock(cell arena.Cell) bool {
 	t.leaveQueue(cell, lock)
 	t.unlinkHolder(file, cell, lock)
 	t.locks.Remove(hashLock(lock.Owner, lock.ID), cell)
+	if file.hasRanges() {
+		t.ranges.Delete(cell)
+	}
 	t.cells.Free(cell)
 	if file.locks[kind] != 0 {
 		return true

@@ -23,6 +23,9 @@ func (t *Table) DescribeLock(cell arena.Cell) peer.Entry {
 		entry.RequestedMode, entry.Ticket = waiter.getRequestedMode(), waiter.ticket.Load()
 		entry.IsUnacknowledged = waiter.getState() != ticketAcknowledged
 	}
+	if t.getFile(lock.file).hasRanges() {
+		entry.Range = new(t.ranges.Load(cell))
+	}
 	return entry
 }
 
@@ -49,6 +52,7 @@ func (t *Table) ListLocks(address Address, limit int) (cells []arena.Cell) {
 
 func (q queue) suspend() arena.Cell {
 	q.flags, q.blockedOn = queueHasPendingGrants|queueRepeatsGrants, 0
+	q.restartRangePass()
 	return q.cell
 }
 
@@ -104,7 +108,9 @@ func CountEntryCells(entry *peer.Entry) int {
 	if entry.IsWaiting() || entry.IsUnacknowledged {
 		count += WaitCells
 	}
-	if entry.IsWaiting() || entry.Value != nil || entry.Mode.CanWriteValue() {
+	if entry.Range != nil {
+		count += RangeCells
+	} else if entry.IsWaiting() || entry.Value != nil || entry.Mode.CanWriteValue() {
 		count += ValueCells
 	}
 	return count
@@ -117,7 +123,7 @@ func (t *Table) Import(group arena.Cell, entry *peer.Entry) (cell, suspended are
 	if fileCell == 0 {
 		fileCell = t.createFile(group, entry.File)
 	}
-	cell = t.createLock(fileCell, entry.Kind, Holder{entry.Owner, entry.LockID, entry.Options}, entry.Mode)
+	cell = t.createLock(fileCell, entry.Kind, Holder{entry.Owner, entry.LockID, entry.Options, entry.Range}, entry.Mode)
 	needsQueue := entry.IsWaiting() || entry.IsUnacknowledged
 	if needsQueue && !t.getFile(fileCell).has(hasQueue, entry.Kind) {
 		suspended = t.findOrCreateQueue(fileCell, entry.Kind).suspend()
@@ -146,7 +152,7 @@ func (t *Table) MoveWaiterToEnd(lockCell arena.Cell) {
 	q := t.getQueue(lock.file, lock.Kind)
 	waiterList.Remove(t.cells, &q.waiters, cell)
 	waiterList.PushBack(t.cells, &q.waiters, cell)
-	q.firstUnacknowledged, q.readerCursor = q.waiters, q.waiters
+	q.firstUnacknowledged, q.waiterCursor = q.waiters, q.waiters
 }
 
 // Discard frees the cursor's next lock without granting anything, and reports whether there was one.

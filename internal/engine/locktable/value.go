@@ -45,7 +45,7 @@ func (t *Table) updateValueReservation(fileCell arena.Cell, kind resource.Kind) 
 		modes := t.getQueue(fileCell, kind).getWaiterModes()
 		hasWriter = modes.Contains(resource.PW) || modes.Contains(resource.EX)
 	}
-	switch isNeeded := hasWriter && !file.has(hasValue, kind); {
+	switch isNeeded := hasWriter && !file.has(hasValue, kind) && !file.hasRanges(); {
 	case isNeeded == file.has(hasValueReservation, kind):
 	case isNeeded:
 		file.flags |= hasValueReservation << kind

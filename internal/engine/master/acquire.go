@@ -1,6 +1,8 @@
 package master
 
 import (
+	"cmp"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -88,7 +90,7 @@ func (m *Master) prepareGroup(
 			return m.awaitRoundEnd(cell, current) // as the request for the seal would
 		}
 		answer.Outcome = peer.OutcomeRedirected
-	case current != nil && !m.isWaiting(cell, owner, answer.LockID):
+	case current != nil && acquisition.Range == nil && !m.isWaiting(cell, owner, answer.LockID):
 		var mustWait bool
 		answer.SharedItems, mustWait = m.prepareRequest(cell, current, acquisition)
 		answer.SharedSequence = current.sequence
@@ -112,7 +114,7 @@ func (m *Master) takeLocks(
 	answer.Limit = m.findExceededLimit(cell, groupCopy, acquisition)
 	request := locktable.Request{
 		Address:        locktable.Address{Group: cell, File: acquisition.File},
-		Holder:         locktable.Holder{Owner: owner, Options: acquisition.Options},
+		Holder:         locktable.Holder{Owner: owner, Options: acquisition.Options, Range: acquisition.Range},
 		IsTry:          acquisition.IsTry,
 		IgnoresWaiters: acquisition.IgnoresWaiters,
 		MayCreate:      answer.Limit == peer.LimitNone,
@@ -142,7 +144,8 @@ func (m *Master) takeLocks(
 		answer.GrantedCount++
 	}
 	answer.Sequence = m.AdvanceClock(1)
-	answer.OffersDelegation = !acquisition.File.IsInternal() && m.recordUse(cell, groupCopy, owner, acquisition)
+	answer.OffersDelegation = acquisition.File.Index < resource.MaxFileCount &&
+		m.recordUse(cell, groupCopy, owner, acquisition)
 	m.sendAnswer(owner, answer)
 	for _, lockCell := range locks {
 		if lockCell != 0 {
@@ -157,7 +160,7 @@ func (m *Master) takeLocks(
 
 func (m *Master) sendAnswer(owner view.MemberID, answer *peer.Answer) {
 	if answer.Outcome == peer.OutcomeRefused {
-		answer.RetryMilliseconds = m.RecordRefusal()
+		answer.Limit, answer.RetryMilliseconds = cmp.Or(answer.Limit, peer.LimitResource), m.RecordRefusal()
 	}
 	answer.NeedsBackpressure = m.Policy != nil && m.Policy.NeedsBackpressure()
 	network.Send(m.Network, owner, *answer)

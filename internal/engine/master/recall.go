@@ -70,7 +70,7 @@ func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) obstacle {
 // RecallResource has the delegates register their locks on a resource. It returns the number that have yet to.
 func (m *Master) RecallResource(address locktable.Address) (pendingCount int) {
 	current := m.findRound(address.Group, m.GetCopy(address.Group))
-	if current == nil {
+	if current == nil || address.File.HasRanges() {
 		return 0
 	}
 	current.delegated.Remove(address.File.Index, address.Kind)

@@ -50,7 +50,9 @@ func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
 	}
 	*s.Memory.HeapBytes += dumpEntryCost
 	pending.dump.entries = append(pending.dump.entries, dumpEntry{
-		LockEntry:     wire.LockEntry{Node: member.Node, Host: member.Name, Mode: message.Mode, Ticket: message.Ticket},
+		LockEntry: wire.LockEntry{
+			Node: member.Node, Host: member.Name, Mode: message.Mode, Ticket: message.Ticket, Range: message.Range,
+		},
 		owner:         member.ID,
 		lockID:        message.LockID,
 		requestedMode: message.RequestedMode,

@@ -21,6 +21,19 @@ func (s *Service) DumpLocks(lockspace, name []byte, kind resource.Kind, finish f
 	s.startQuery(lockspace, name, peer.Query{Action: peer.ActionDump, Kind: kind}, finish)
 }
 
+// DumpRanges finds the range locks, held or waiting, with which a session's request for queried in mode would
+// conflict. It changes nothing. The service calls finish exactly once.
+func (s *Service) DumpRanges(
+	lockspace, name []byte, kind resource.Kind, queried resource.Range, mode resource.Mode,
+	finish func(wire.LockDump, error),
+) {
+	if !kind.IsValid() || !mode.IsValid() || queried.Start > queried.Last {
+		finish(wire.LockDump{}, fmt.Errorf("invalid kind %d, mode %d or range %d-%d", kind, mode, queried.Start, queried.Last))
+		return
+	}
+	s.startQuery(lockspace, name, peer.Query{Action: peer.ActionDump, Kind: kind, Range: &queried, Mode: mode}, finish)
+}
+
 var remasterActions = map[string]peer.Action{
 	wire.RemasterMove:  peer.ActionMove,
 	wire.RemasterPin:   peer.ActionPin,
@@ -53,6 +66,9 @@ func (s *Service) startQuery(lockspace, name []byte, message peer.Query, finish 
 		return
 	}
 	message.Key, message.File = resource.AppendGroupKey(nil, lockspace, slices.Clone(name), s.View.GroupDigits)
+	if message.Range != nil {
+		message.File.Index |= resource.RangeIndexBit
+	}
 	started := &query{message: message, rootKeyLength: len(message.Key), deadline: s.Now + queryTimeout, finish: finish}
 	s.queries = append(s.queries, started)
 	s.sendQuery(started)

@@ -44,7 +44,7 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 	case s.master.IsInChild(cell, message.File):
 		s.endQuery(id, peer.QueryRedirected)
 	case action == peer.ActionDump:
-		s.sendDump(id, locktable.Address{Group: cell, File: message.File, Kind: message.Kind}, message.SkipsDelegates)
+		s.sendDump(cell, &message.Query)
 	case target != 0 && !s.IsAlive(target):
 		s.endQuery(id, peer.QueryDeclined)
 	case target == 0 || target == s.Self:
@@ -75,16 +75,27 @@ type count struct {
 }
 
 // sendDump sends the entries in one step, so that they describe one moment.
-func (s *Service) sendDump(id peer.QueryID, address locktable.Address, skipsDelegates bool) {
+func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
+	id, address := message.QueryID, locktable.Address{Group: group, File: message.File, Kind: message.Kind}
 	delegateCount := s.master.RecallResource(address)
-	if delegateCount > 0 && !skipsDelegates ||
+	if delegateCount > 0 && !message.SkipsDelegates ||
 		!s.Network.HasCredit(id.Origin, network.Reply) || s.counts.Len() >= maxCountCount {
 		s.endQuery(id, peer.QueryRetry)
 		return
 	}
 	table := s.master.Table
 	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
-	cells := table.ListLocks(address, limit)
+	started := &count{id: id, end: peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(group).IsPinned()}}
+	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
+	var cells []arena.Cell
+	if message.Range != nil {
+		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}
+		cells = table.ListConflictingRanges(&locktable.Request{Address: address, Holder: holder, Mode: message.Mode})
+		cells, started.omittedCount = cells[:min(len(cells), limit)], len(cells)-limit
+	} else if cells = table.ListLocks(address, limit); len(cells) == limit {
+		started.omittedCount = -limit
+		table.Cursors.Set(&started.cursor, table.GetFirstLock(address))
+	}
 	for _, cell := range cells {
 		entry := table.DescribeLock(cell)
 		if entry.IsUnacknowledged {
@@ -92,14 +103,8 @@ func (s *Service) sendDump(id peer.QueryID, address locktable.Address, skipsDele
 		}
 		network.Send(s.Network, id.Origin, peer.QueryEntry{
 			Token: id.Token, Owner: entry.Owner, LockID: entry.LockID,
-			Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket,
+			Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket, Range: entry.Range,
 		})
-	}
-	started := &count{id: id, omittedCount: -len(cells)}
-	started.end = peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(address.Group).IsPinned()}
-	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
-	if len(cells) == limit {
-		table.Cursors.Set(&started.cursor, table.GetFirstLock(address))
 	}
 	s.continueCount(started)
 }

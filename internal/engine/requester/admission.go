@@ -12,9 +12,10 @@ import (
 
 // lockRequest is a checked request for new locks.
 type lockRequest struct {
-	id    uint32
-	owner Owner
-	file  resource.File
+	id        uint32
+	owner     Owner
+	file      resource.File
+	byteRange *resource.Range // nil unless file has ranges
 	// modes is indexed by kind.
 	modes        [resource.KindCount]resource.Mode
 	lockFlags    lockFlags
@@ -27,6 +28,8 @@ func (l *lockRequest) countCells() int {
 	lockCells := 1
 	if l.lockFlags&lockReadsValue != 0 {
 		lockCells += locktable.ValueCells
+	} else if l.byteRange != nil {
+		lockCells += locktable.RangeCells
 	}
 	count := bindingCells + countRequestCells(l.owner.ID != 0) + lockCells*countLocks(l.modes)
 	if len(l.file.Leaf) > 0 {
@@ -82,6 +85,7 @@ func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) are
 		if mode != resource.NoMode {
 			lockCell := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags)
 			r.addRequestLock(cell, index, lockCell, mode)
+			r.storeRange(lockCell, request.byteRange)
 			index++
 		}
 	}

@@ -57,6 +57,11 @@ func checkLockRequest(request *wire.Request) error {
 	if countLocks(request.Modes) == 0 {
 		return errors.New("lock request names no kind")
 	}
+	if request.Range != nil {
+		if err := checkRangeRequest(request); err != nil {
+			return err
+		}
+	}
 	return resource.CheckName(len(request.Lockspace), len(request.Name))
 }
 
@@ -101,6 +106,9 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 		parsed.requestFlags |= requestAllowsDelegation
 	}
 	r.keyBuffer, parsed.file = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name, r.View.GroupDigits)
+	if request.Range != nil {
+		parsed.setRange(*request.Range)
+	}
 	if r.admitRequest(r.keyBuffer, &parsed) {
 		r.Activity.Client.Count += uint64(countLocks(request.Modes))
 	}
@@ -125,6 +133,8 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 		r.rejectRequest(id, request, fmt.Errorf("unknown lock mode %d", request.Mode))
 	case lock.has(lockHasRequest | lockHasFailure):
 		r.rejectRequest(id, request, errors.New("the lock already has an unanswered conversion"))
+	case lock.hasRange():
+		r.rejectRequest(id, request, errors.New("a range lock cannot be converted: its owner locks the range again"))
 	case lock.getMode().Covers(request.Mode):
 		r.rejectRequest(id, request, fmt.Errorf("%v to %v is a downgrade, not a conversion", lock.getMode(), request.Mode))
 	case !r.Memory.CanAllocate(countRequestCells(r.getBinding(lock.parent).hasOwner), r.Memory.Rebuild):
@@ -158,6 +168,8 @@ func (r *Requester) handleWeakenRequest(id SessionID, request *wire.Request) err
 		return err
 	case request.Value != nil && !lock.getMode().CanWriteValue():
 		return fmt.Errorf("a holder of %v cannot set the value block", lock.getMode())
+	case lock.hasRange() && (request.Value != nil || request.Type == wire.RequestDowngrade && request.Mode != resource.PR):
+		return fmt.Errorf("range lock %d has no value block, and no mode but PR and EX", request.Handle)
 	case request.Type == wire.RequestUnlock:
 		r.unlock(cell, request.Flags, request.Value)
 	case !request.Mode.IsValid() || !lock.getMode().Covers(request.Mode):

@@ -150,6 +150,7 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 	entry := peer.Entry{
 		Owner: r.Self, LockID: uint32(cell), Options: lock.getOptions(r.getLockBinding(lock)),
 		File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(), RequestedMode: resource.NoMode,
+		Range: r.loadRange(cell, lock),
 	}
 	if entry.Mode == resource.NoMode {
 		entry.Mode = resource.NL

@@ -66,6 +66,7 @@ func (r *Requester) fillAcquisition(acquisition *peer.Acquisition, group *store.
 		mode := request.modes[int(request.grantedCount)+offset]
 		acquisition.Items[offset] = peer.Item{LockID: uint32(cell), Kind: lock.getKind(), Mode: mode}
 		acquisition.ItemCount++
+		acquisition.Range = r.loadRange(cell, lock)
 	}
 	acquisition.File, acquisition.Options = r.getFile(group, lock), lock.getOptions(binding)
 	acquisition.IsTry, acquisition.IgnoresWaiters = request.has(requestTry), request.has(requestIgnoresWaiters)

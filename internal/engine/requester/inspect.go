@@ -53,7 +53,7 @@ func (r *Requester) CheckAccounting() error {
 			cellCount += arena.CountNameCells(len(r.Cells.AppendName(r.leafBuffer[:0], cell, store.TagLeaf)))
 		case store.TagRequest:
 			cellCount += countRequestCells(r.getRequest(cell).has(requestHasOwner))
-		case store.TagBinding, store.TagOwner, store.TagFailure:
+		case store.TagBinding, store.TagOwner, store.TagRange, store.TagFailure:
 			cellCount++
 		}
 	}

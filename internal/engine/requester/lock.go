@@ -144,6 +144,7 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	bindingCell := lock.parent
 	binding := r.getBinding(bindingCell)
 	r.storeValueCopy(cell, lock, nil)
+	r.deleteRange(cell, lock)
 	r.countLock(binding.session, lock, -1)
 	links := lock.links
 	lockList.Remove(r.Cells, &binding.locks, cell)

@@ -77,6 +77,7 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		id:           detail.id,
 		owner:        r.getOwner(detail.binding),
 		file:         r.getFile(group, first),
+		byteRange:    r.loadRange(detail.locks[0], first),
 		modes:        [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
 		lockFlags:    first.flags,
 		requestFlags: request.flags &^ requestInLookup,

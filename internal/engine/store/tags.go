@@ -15,6 +15,7 @@ const (
 	TagLock
 	TagLeaf
 	TagValueCopy
+	TagRange
 	TagRequest
 	TagRequestDetail
 	TagFailure

@@ -56,13 +56,13 @@ func (c *client) send(message wire.Request) {
 }
 
 func (c *client) lock(name string, modes [resource.KindCount]resource.Mode, flags wire.Flags, owner uint32) {
-	pending := c.startRequest(name, modes, flags, nil)
+	pending := c.startRequest(&request{name: name, modes: modes, flags: flags})
 	c.send(wire.Request{Type: wire.RequestLock, ID: pending.id, Name: []byte(name), Modes: modes, Flags: flags | wire.FlagReportQueued, Owner: owner})
 }
 
-func (c *client) startRequest(name string, modes [resource.KindCount]resource.Mode, flags wire.Flags, converted *heldLock) *request {
+func (c *client) startRequest(pending *request) *request {
 	c.lastID++
-	pending := &request{client: c, id: c.lastID, name: name, modes: modes, flags: flags, converted: converted}
+	pending.client, pending.id = c, c.lastID
 	c.requests = append(c.requests, pending)
 	c.simulation.model.addRequest(pending)
 	return pending
@@ -84,7 +84,7 @@ func (c *client) downgrade(lock *heldLock, mode resource.Mode, options releaseOp
 func (c *client) convert(lock *heldLock, mode resource.Mode, flags wire.Flags) {
 	modes := [resource.KindCount]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
 	modes[lock.key.kind] = mode
-	lock.conversion = c.startRequest(lock.key.name, modes, flags, lock)
+	lock.conversion = c.startRequest(&request{name: lock.key.name, modes: modes, flags: flags, converted: lock})
 	c.send(wire.Request{Type: wire.RequestConvert, ID: lock.conversion.id, Handle: lock.handle, Mode: mode, Flags: flags | wire.FlagReportQueued})
 }
 
@@ -197,8 +197,10 @@ func (c *client) receiveGrant(granted *request, event *wire.Event) {
 		}
 		lock := granted.converted
 		if lock == nil {
-			key := resourceKey{granted.name, resource.Kind(kind)}
-			lock = &heldLock{client: c, key: key, handle: grants[0].Handle, flags: granted.flags, isFiller: strings.HasPrefix(granted.name, "/filler")}
+			lock = &heldLock{
+				client: c, key: granted.getKey(resource.Kind(kind)), handle: grants[0].Handle, flags: granted.flags,
+				isFiller: strings.HasPrefix(granted.name, "/filler"), byteRange: granted.byteRange,
+			}
 			c.locks = append(c.locks, lock)
 		}
 		lock.isBlocking = false

@@ -19,7 +19,7 @@ func (m *model) markCycle(added *request) {
 	var path []*request
 	for current := added; len(path) <= len(m.resources); {
 		path = append(path, current)
-		holders := m.getResource(resourceKey{current.name, resource.Write}).holders
+		holders := m.getResource(current.getKey(resource.Write)).holders
 		if len(holders) == 0 || len(holders[0].client.requests) == 0 {
 			return
 		}
@@ -73,14 +73,16 @@ func (m *model) appendAwaited(awaited []*request, waiter *request) []*request {
 			awaited = append(awaited, other)
 		}
 	}
-	state := m.getResource(resourceKey{waiter.name, kind})
+	state := m.getResource(waiter.getKey(kind))
 	for _, other := range slices.Concat(state.requests, state.abandoned) {
-		if other.tickets[kind] < ticket && other.getQueuedMode(kind).ConflictsWith(waiter.modes[kind]) {
+		if other.tickets[kind] < ticket && other.getQueuedMode(kind).ConflictsWith(waiter.modes[kind]) &&
+			other.byteRange.meets(waiter.byteRange) {
 			add(other)
 		}
 	}
 	for _, holder := range state.holders {
-		if holder != waiter.converted && holder.mode.ConflictsWith(mode) && len(holder.client.requests) > 0 {
+		if holder != waiter.converted && holder.mode.ConflictsWith(mode) && len(holder.client.requests) > 0 &&
+			holder.byteRange.meets(waiter.byteRange) {
 			add(holder.client.requests[0])
 		}
 	}

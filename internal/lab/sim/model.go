@@ -12,8 +12,9 @@ import (
 // release or is fenced, so a grant that breaks retention also breaks exclusion.
 
 type resourceKey struct {
-	name string
-	kind resource.Kind
+	name      string
+	kind      resource.Kind
+	hasRanges bool
 }
 
 type resourceState struct {
@@ -23,6 +24,8 @@ type resourceState struct {
 	abandoned []*request
 	// maxSequences holds the highest sequence number granted in each mode.
 	maxSequences [resource.EX + 1]uint64
+	// rangeGrants holds every grant of a range.
+	rangeGrants []heldLock
 	// value is the last value block written, or nil after a writer failed.
 	value *resource.Value
 	// valueViewCount is the number of views when value was written, or zero if the value may have ended since.
@@ -38,6 +41,8 @@ type heldLock struct {
 	conversion *request
 	isBlocking bool
 	isFiller   bool
+	byteRange  *ownedRange
+	sequence   uint64
 }
 
 type request struct {
@@ -48,6 +53,9 @@ type request struct {
 	flags      wire.Flags
 	converted  *heldLock
 	isCanceled bool
+	byteRange  *ownedRange
+	// mayPass is set once the owner of byteRange may have had another lock on the resource, which may block waiters.
+	mayPass bool
 	// sequenceFloors holds each resource's highest sequence number when the request was sent.
 	sequenceFloors [resource.KindCount]uint64
 	tickets        [resource.KindCount]uint64
@@ -79,10 +87,14 @@ func (m *model) getResource(key resourceKey) *resourceState {
 	return m.resources[key]
 }
 
+func (r *request) getKey(kind resource.Kind) resourceKey {
+	return resourceKey{r.name, kind, r.byteRange != nil}
+}
+
 func (m *model) eachResource(pending *request, visit func(resource.Kind, *resourceState)) {
 	for kind, mode := range pending.modes {
 		if mode != resource.NoMode {
-			visit(resource.Kind(kind), m.getResource(resourceKey{pending.name, resource.Kind(kind)}))
+			visit(resource.Kind(kind), m.getResource(pending.getKey(resource.Kind(kind))))
 		}
 	}
 }
@@ -95,6 +107,7 @@ func (m *model) addRequest(added *request) {
 				added.predecessors[kind] = append(added.predecessors[kind], earlier)
 			}
 		}
+		state.markPassingRequests(added)
 		state.requests = append(state.requests, added)
 	})
 	m.markCycle(added)
@@ -137,7 +150,7 @@ func (m *model) removeClient(failed *client) {
 	for _, pending := range failed.requests {
 		m.removeRequest(pending)
 		if m.simulation.scenario.workload == workloadMixedDeadlock && pending.tickets[resource.Write] != 0 {
-			state := m.getResource(resourceKey{pending.name, resource.Write})
+			state := m.getResource(pending.getKey(resource.Write))
 			state.abandoned = append(state.abandoned, pending)
 		}
 	}
@@ -180,7 +193,7 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 	s, state, kind := m.simulation, m.getResource(lock.key), lock.key.kind
 	s.result.GrantCount++
 	for _, holder := range state.holders {
-		if holder != lock && holder.mode.ConflictsWith(mode) {
+		if holder != lock && holder.mode.ConflictsWith(mode) && holder.byteRange.meets(lock.byteRange) {
 			s.failf("exclusion: %v got %v on %v while %v holds %v", lock.client, mode, lock.key, holder.client, holder.mode)
 		}
 	}
@@ -189,8 +202,13 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 		floor-- // the number may stay the same, unless a conflicting grant had it
 	}
 	for earlierMode, sequence := range state.maxSequences {
-		if resource.Mode(earlierMode).ConflictsWith(mode) {
+		if resource.Mode(earlierMode).ConflictsWith(mode) && lock.byteRange == nil {
 			floor = max(floor, sequence)
+		}
+	}
+	for _, earlier := range state.rangeGrants {
+		if earlier.mode.ConflictsWith(mode) && earlier.byteRange.meets(lock.byteRange) {
+			floor = max(floor, earlier.sequence)
 		}
 	}
 	if grant.Sequence <= floor {
@@ -209,7 +227,11 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 	if grant.Value == nil && isValueKept && lock.flags&wire.FlagValue != 0 && mode.ConflictsWith(resource.PW) {
 		s.failf("value block: %v got none on %v, expected %x", lock.client, lock.key, state.value)
 	}
-	lock.mode = mode
+	lock.mode, lock.sequence = mode, grant.Sequence
+	if lock.byteRange != nil {
+		s.result.RangeCount++
+		state.rangeGrants = append(state.rangeGrants, *lock)
+	}
 	if granted.converted == nil {
 		state.holders = append(state.holders, lock)
 	}
@@ -218,7 +240,8 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 // checkOrder requires that no conflicting request that was queued before granted still waits.
 func (m *model) checkOrder(granted *request, state *resourceState, kind resource.Kind) {
 	for _, waiting := range state.requests {
-		if waiting.isCanceled || !waiting.modes[kind].ConflictsWith(granted.modes[kind]) || waiting.mayBeFailing(kind) {
+		if waiting.isCanceled || !waiting.modes[kind].ConflictsWith(granted.modes[kind]) || waiting.mayBeFailing(kind) ||
+			!waiting.byteRange.meets(granted.byteRange) || granted.mayPass {
 			continue
 		}
 		ticket := granted.tickets[kind]

@@ -16,7 +16,7 @@ import (
 type Result struct {
 	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount int
 	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount          int
-	DelegatedCount                                                      int
+	DelegatedCount, RangeCount                                          int
 	// Digest summarizes every client event, for the check that a seed replays.
 	Digest uint64
 }

@@ -79,7 +79,9 @@ type scenario struct {
 	fragmentFileLimit, leafCount int
 	// readPercent of the requests are shared ones that allow delegation.
 	readPercent int
-	policy      placement.Options
+	// rangePercent of the other requests are for ranges.
+	rangePercent int
+	policy       placement.Options
 	// maxTimeStep bounds one advance of the clock.
 	maxTimeStep time.Duration
 	weights     [actionCount]int
@@ -131,6 +133,9 @@ func drawScenario(random *rand.Rand) scenario {
 	s.readPercent = drawElement(random, 0, 0, 40, 75, 92)
 	if random.IntN(2) == 0 {
 		s.fragmentFileLimit, s.leafCount = 1+random.IntN(3), 2+random.IntN(6)
+	}
+	if s.workload != workloadDeadlock {
+		s.rangePercent = drawElement(random, 0, 0, 0, 30, 90)
 	}
 	return s
 }

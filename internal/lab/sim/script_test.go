@@ -30,6 +30,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //
 //	start NODES [small]                   small selects smallCapBytes
 //	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters
+//	range CLIENT NAME MODE FIRST-LAST [OPTION...]; conflicts CLIENT NAME MODE FIRST-LAST
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
 //	move|pin NAME NODE; unpin|dump NAME
@@ -209,9 +210,7 @@ func (i *interpreter) executeQuery(words []string) {
 	operator, name := i.nodes[0], []byte(words[1])
 	i.enter(operator)
 	if words[0] == "dump" {
-		operator.engine.DumpLocks(nil, name, resource.Write, func(dump wire.LockDump, err error) {
-			i.printf("master=%d pinned=%t granted=%v waiting=%v error=%v", dump.MasterNode, dump.Pinned, formatEntries(dump.Granted), formatEntries(dump.Waiting), err)
-		})
+		operator.engine.DumpLocks(nil, name, resource.Write, i.printDump)
 	} else {
 		destination, _ := strconv.Atoi(words[len(words)-1]) // zero for unpin
 		operator.engine.Remaster(words[0], nil, name, uint32(destination), func(err error) {
@@ -221,6 +220,17 @@ func (i *interpreter) executeQuery(words []string) {
 		})
 	}
 	i.runEngine(operator)
+}
+
+func (i *interpreter) printDump(dump wire.LockDump, err error) {
+	i.printf("master=%d pinned=%t granted=%v waiting=%v error=%v", dump.MasterNode, dump.Pinned, formatEntries(dump.Granted), formatEntries(dump.Waiting), err)
+}
+
+// parseRange returns a range whose owner is the client.
+func parseRange(text string) resource.Range {
+	parsed := resource.Range{Owner: 1}
+	requireValue(fmt.Sscanf(text, "%d-%d", &parsed.Start, &parsed.Last))
+	return parsed
 }
 
 func formatEntries(entries []wire.LockEntry) (texts []string) {
@@ -279,6 +289,11 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 	switch words[0] {
 	case "lock":
 		c.lock(words[2], selectWrite(requireValue(resource.ParseMode(words[3]))), flags, owner)
+	case "range":
+		c.lockRange(words[2], parseRange(words[4]), requireValue(resource.ParseMode(words[3])), flags, owner)
+	case "conflicts":
+		mode := requireValue(resource.ParseMode(words[3]))
+		c.node.engine.DumpRanges(c.session, nil, []byte(words[2]), resource.Write, parseRange(words[4]), mode, i.printDump)
 	case "convert":
 		c.convert(findLock(), requireValue(resource.ParseMode(words[3])), flags)
 	case "downgrade":

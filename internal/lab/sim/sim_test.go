@@ -63,13 +63,14 @@ func (r *Result) add(other Result) {
 	r.RebuiltCount += other.RebuiltCount
 	r.UnmasteredCount += other.UnmasteredCount
 	r.DelegatedCount += other.DelegatedCount
+	r.RangeCount += other.RangeCount
 	r.FencedCount += other.FencedCount
 }
 
 func TestSeeds(t *testing.T) {
 	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return Run(seed, nil) })
 	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.QueuedCount, total.RefusedCount, total.VictimCount, total.ValidValueCount,
-		total.MigrationCount, total.RebuiltCount, total.UnmasteredCount, total.FencedCount, total.DelegatedCount) == 0 {
+		total.MigrationCount, total.RebuiltCount, total.UnmasteredCount, total.FencedCount, total.DelegatedCount, total.RangeCount) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

@@ -86,7 +86,7 @@ func (s *simulation) drawMode() resource.Mode {
 func (s *simulation) drawReleaseOptions(lock *heldLock) releaseOptions {
 	options := releaseOptions{flags: s.drawFlags(wire.FlagAcknowledge)}
 	switch draw := s.random.IntN(16); {
-	case !lock.mode.CanWriteValue():
+	case !lock.mode.CanWriteValue() || lock.byteRange != nil:
 	case draw == 0:
 		options.flags |= wire.FlagInvalidate
 	case draw < 10:
@@ -115,6 +115,9 @@ func (c *client) act() {
 		c.changeFillerLocks()
 	case draw < 70 && len(c.requests) < 3 && s.random.IntN(100) < s.scenario.readPercent:
 		c.read(lock)
+	case draw < 35 && len(c.requests) < 3 && s.random.IntN(100) < s.scenario.rangePercent:
+		flags := s.drawFlags(wire.FlagTry, wire.FlagNotify) | s.drawRareFlags()
+		c.lockRange(s.drawName(), s.drawRange(), drawElement(s.random, resource.PR, resource.EX), flags, 0)
 	case draw < 35 && len(c.requests) < 3:
 		modes := selectWrite(s.drawMode())
 		if draw < 10 {
@@ -146,6 +149,9 @@ func (c *client) read(lock *heldLock) {
 }
 
 func (c *client) changeMode(lock *heldLock, mode resource.Mode) {
+	if lock.byteRange != nil {
+		mode = resource.PR
+	}
 	if s := c.simulation; lock.mode.Covers(mode) {
 		c.downgrade(lock, mode, s.drawReleaseOptions(lock))
 	} else {
@@ -165,6 +171,8 @@ func (c *client) actAsOwner(lock *heldLock, draw int) {
 		if isMixed && draw < 4 && !c.requests[0].isCanceled {
 			c.cancel(c.requests[0])
 		}
+	case len(c.locks) < 3 && draw < 60 && s.random.IntN(100) < s.scenario.rangePercent:
+		c.lockRange(s.drawName(), s.drawRange(), drawElement(s.random, resource.PR, resource.EX), 0, 1)
 	case len(c.locks) < 3 && draw < 60:
 		c.lock(s.drawName(), selectWrite(mode), 0, 1)
 	case lock == nil:

@@ -209,6 +209,30 @@ func codeFile(c *Coder, file *resource.File) {
 	c.require(file.Index < resource.FileIndexLimit)
 }
 
+func codeRange(c *Coder, coded **resource.Range, isPresent bool) {
+	switch {
+	case !isPresent:
+	case c.isDecoding:
+		reader := wire.NewReader(c.readBytes(rangeLength))
+		*coded = readRange(&reader)
+	default:
+		c.data = appendRange(c.data, *coded)
+	}
+}
+
+// rangeLength is the encoded size of a range with its session.
+const rangeLength = 22
+
+func appendRange(buffer []byte, coded *resource.Range) []byte {
+	return binary.LittleEndian.AppendUint16(wire.AppendRange(buffer, coded), coded.Session)
+}
+
+func readRange(reader *wire.Reader) *resource.Range {
+	decoded := reader.ReadRange()
+	decoded.Session = reader.ReadUint16()
+	return decoded
+}
+
 func codeValue(c *Coder, value **resource.Value) {
 	isPresent := *value != nil
 	codeFlags(c, &isPresent)

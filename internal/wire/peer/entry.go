@@ -23,6 +23,8 @@ type Entry struct {
 	Ticket           uint64
 	// Value, if not nil, is the current value block of the resource.
 	Value *resource.Value
+	// Range is nil unless File has ranges.
+	Range *resource.Range
 }
 
 // The payload of an Entries or a CollectEnd is empty, or a count of one
@@ -34,6 +36,7 @@ type Entry struct {
 //	file      with entryHasFile, twice the difference as a signed varint; 1 more if a length and a leaf follow
 //	owner     2 bytes, with entryHasOwner
 //	details   requested mode, flags, a waiter's ticket and the value block, with entryHasDetails
+//	range     if the file has ranges
 const (
 	entryHasFile = 1 << (5 + iota)
 	entryHasOwner
@@ -100,6 +103,9 @@ func (w *EntryWriter) Append(entry *Entry) {
 	if entry.Options != base.options || entry.IsWaiting() || entry.IsUnacknowledged || entry.Value != nil {
 		header |= entryHasDetails
 		buffer = entry.appendDetails(buffer)
+	}
+	if entry.Range != nil {
+		buffer = appendRange(buffer, entry.Range)
 	}
 	buffer[headerIndex] = header
 	w.payload, w.base = buffer, entryBase{entry.LockID, entry.Owner, base.file, entry.Options}
@@ -179,6 +185,10 @@ func (r *EntryReader) Next() bool {
 	entry.RequestedMode, entry.IsUnacknowledged, entry.Ticket, entry.Value = resource.NoMode, false, 0, nil
 	if header&entryHasDetails != 0 {
 		entry.readDetails(reader)
+	}
+	entry.Range = nil
+	if entry.File.HasRanges() {
+		entry.Range = readRange(reader)
 	}
 	reader.Require(entry.Kind.IsValid() && entry.Mode.IsValid() && entry.File.Index < resource.FileIndexLimit)
 	return reader.IsValid()

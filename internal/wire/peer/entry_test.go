@@ -54,6 +54,9 @@ func generateEntries(count int) (entries []Entry) {
 				change()
 			}
 		}
+		if entry.File.HasRanges() {
+			entry.Range = &resource.Range{Start: random.Uint64(), Last: random.Uint64(), Owner: random.Uint32(), Session: 7}
+		}
 		entries, previous = append(entries, entry), entry
 	}
 	return entries

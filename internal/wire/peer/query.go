@@ -32,6 +32,9 @@ type Query struct {
 	// File and Kind name the resource.
 	File resource.File
 	Kind resource.Kind
+	// If File has ranges, a dump lists the locks with which a request for Range in Mode would conflict.
+	Range *resource.Range
+	Mode  resource.Mode
 	// Target is the next master, or zero.
 	Target view.MemberID
 	// SkipsDelegates lets a dump leave out the locks of delegates that have not answered its recall.
@@ -52,6 +55,8 @@ func codeQuery(c *Coder, m *Query) {
 	codeEnum(c, &m.Action, actionCount)
 	codeFile(c, &m.File)
 	codeEnum(c, &m.Kind, resource.KindCount)
+	codeRange(c, &m.Range, m.File.HasRanges())
+	codeMode(c, &m.Mode)
 	code16(c, &m.Target)
 	codeFlags(c, &m.SkipsDelegates)
 }
@@ -78,6 +83,7 @@ type QueryEntry struct {
 	// RequestedMode is NoMode unless the lock waits. Ticket is zero until its node has acknowledged it.
 	RequestedMode resource.Mode
 	Ticket        uint64
+	Range         *resource.Range
 }
 
 func (m QueryEntry) Code(c *Coder) QueryEntry {
@@ -88,6 +94,9 @@ func (m QueryEntry) Code(c *Coder) QueryEntry {
 	codeMode(c, &m.Mode)
 	code8(c, &m.RequestedMode)
 	code64(c, &m.Ticket)
+	hasRange := m.Range != nil
+	codeFlags(c, &hasRange)
+	codeRange(c, &m.Range, hasRange)
 	return m
 }
 

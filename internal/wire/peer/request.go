@@ -25,6 +25,7 @@ type Item struct {
 // Acquisition asks for locks of one file in order, or for the conversion of one.
 type Acquisition struct {
 	File      resource.File
+	Range     *resource.Range // nil unless File has ranges
 	Items     [resource.KindCount]Item
 	ItemCount uint8
 	Options   LockOptions
@@ -45,6 +46,7 @@ const valueMessageLength = headerLength + 16 + 1 + resource.ValueSize
 func (a *Acquisition) code(c *Coder) {
 	code32(c, &a.Items[0].LockID)
 	codeFile(c, &a.File)
+	codeRange(c, &a.Range, a.File.HasRanges())
 	code8(c, &a.Options)
 	code8(c, &a.HeadroomBits)
 	codeFlags(c, &a.IsTry, &a.IgnoresWaiters, &a.AllowsDelegation, &a.HasSeal)
