@@ -57,6 +57,8 @@ type clientSettings struct {
 	SocketPath, HistoryDirectory  string
 	Seed                          uint64
 	FenceStopsClients             bool
+	// IsIdle leaves only the resident locks, which cause no traffic once their waiters are queued.
+	IsIdle bool
 	// ClockUncertainty is zero if all nodes share one kernel.
 	ClockUncertainty time.Duration
 }
@@ -118,8 +120,15 @@ func runLoad(running context.Context, client *loftlock.Client, settings clientSe
 	var loops sync.WaitGroup
 	loops.Go(func() { recordFences(running, client, events) })
 	loops.Go(l.holdResidentLock)
-	loops.Go(l.sendProbes)
-	loops.Go(l.lockContendedResources)
+	loops.Go(func() {
+		for sleepFor(running, probeInterval) {
+			l.session.MarkAlive()
+		}
+	})
+	if !settings.IsIdle {
+		loops.Go(l.sendProbes)
+		loops.Go(l.lockContendedResources)
+	}
 	for node := 1; node <= settings.NodeCount; node++ {
 		if node != settings.Node {
 			loops.Go(func() { l.waitForResidentLock(node) })
@@ -173,7 +182,6 @@ func (l *load) sendProbes() {
 		if index%2 == 1 {
 			offset %= reusedProbeCount
 		}
-		l.session.MarkAlive()
 		probes.Go(func() { l.lockAndRelease(firstNumber+offset, loftlock.PR) })
 	}
 	probes.Wait()

@@ -104,6 +104,7 @@ func (c *cluster) addMachine(node int, testCell cell) {
 		settings: clientSettings{
 			NodeCount: testCell.getNodeCount(), HistoryDirectory: c.getHistoryDirectory(), Seed: *seed,
 			FenceStopsClients: testCell.fenceMethod == agentFencing,
+			IsIdle:            testCell.fault.hasOneBusyNode && node != testCell.getNodeCount(),
 		},
 	}
 	if testCell.fault.needsDisks {

@@ -208,6 +208,11 @@ func (tr *trial) chooseTargets(status loftlock.ClusterStatus) {
 			tr.voters = append(tr.voters, int(node.Node))
 		}
 	}
+	if tr.cell.fault.hasOneBusyNode {
+		// The busy node becomes the healthy member toward which the filters apply.
+		index := slices.Index(tr.members, len(tr.machines))
+		tr.members[1], tr.members[index] = tr.members[index], tr.members[1]
+	}
 	nodeByRole := map[string]int{coordinatorRole: tr.coordinator, voterRole: tr.voters[0], memberRole: tr.members[0]}
 	tr.expected = expectation{
 		faultyNode: nodeByRole[tr.cell.role], isHarmless: tr.cell.fault.isHarmless, waitLimit: tr.cell.getWaitLimit(),

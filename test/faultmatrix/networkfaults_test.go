@@ -38,9 +38,11 @@ var (
 		isInFirewall: true,
 	}
 
-	// partialActions leave a part of the traffic intact: a wrong MTU, and a full connection tracking table.
+	// partialActions leave a part of the traffic intact:
+	// a wrong MTU, a congested port, and a full connection tracking table.
 	partialActions = []filterAction{
 		{name: "drop-large", rule: "ip length > 400 counter drop", mayMatchNothing: true},
+		{name: "throttle", rule: "limit rate over 10/second counter drop"},
 		{name: "drop-new", rule: "tcp flags & (syn | ack) == syn counter drop", mayMatchNothing: true},
 		{
 			name: "reset-new", rule: "tcp flags & (syn | ack) == syn counter reject with tcp reset",
@@ -48,6 +50,13 @@ var (
 		},
 	}
 )
+
+func newLossAction(percentage int) filterAction {
+	return filterAction{
+		name: fmt.Sprint("loss", percentage),
+		rule: fmt.Sprintf("numgen random mod 100 < %d counter drop", percentage),
+	}
+}
 
 // peerSet selects the nodes toward which a filter applies.
 type peerSet struct {
@@ -64,12 +73,17 @@ var (
 		selectNodes: func(tr *trial) []int { return tr.listAllNodes()[:*voterCount] },
 	}
 	nonVoterPeers = peerSet{name: "members", selectNodes: func(tr *trial) []int { return tr.members }}
-	peerSubsets   = []peerSet{
+	oneVoterPeer  = peerSet{name: "one-voter", selectNodes: func(tr *trial) []int { return tr.voters[1:2] }}
+	twoPeers      = peerSet{
+		name:        "two-nodes",
+		selectNodes: func(tr *trial) []int { return []int{tr.voters[1], tr.members[1]} },
+	}
+	peerSubsets = []peerSet{
 		voterPeers,
 		nonVoterPeers,
-		{name: "one-voter", selectNodes: func(tr *trial) []int { return tr.voters[1:2] }},
+		oneVoterPeer,
 		{name: "one-member", selectNodes: func(tr *trial) []int { return tr.members[1:2] }},
-		{name: "two-nodes", selectNodes: func(tr *trial) []int { return []int{tr.voters[1], tr.members[1]} }},
+		twoPeers,
 		{"coordinator", func(tr *trial) []int { return []int{tr.coordinator} }, true},
 		{"non-coordinators", func(tr *trial) []int { return tr.listAllNodes()[1:] }, true},
 	}
@@ -105,6 +119,11 @@ func listNetworkFaults() (faults []fault) {
 		partial := filter{resetAction, bothDirections, peers}
 		faults = append(faults, partial.newFault("-brief", dutyCycle{2 * time.Second, forever}))
 	}
+	for _, peers := range []peerSet{nonVoterPeers, twoPeers} {
+		idleFault := filter{dropAction, bothDirections, peers}.newFault("-idle", lasting)
+		idleFault.hasOneBusyNode = true
+		faults = append(faults, idleFault, filter{newLossAction(50), bothDirections, peers}.newFault("", lasting))
+	}
 	for _, action := range partialActions {
 		faults = append(faults, filter{action, bothDirections, allPeers}.newFault("", lasting))
 	}
@@ -115,10 +134,7 @@ func listNetworkFaults() (faults []fault) {
 		{5, bothDirections}, {15, bothDirections}, {25, bothDirections}, {30, bothDirections}, {50, bothDirections},
 		{40, inbound}, {40, outbound},
 	} {
-		action := filterAction{
-			name: fmt.Sprint("loss", loss.percentage),
-			rule: fmt.Sprintf("numgen random mod 100 < %d counter drop", loss.percentage),
-		}
+		action := newLossAction(loss.percentage)
 		faults = append(faults, filter{action, loss.direction, allPeers}.newFault("", lasting))
 	}
 	for _, flap := range []struct {
@@ -131,6 +147,9 @@ func listNetworkFaults() (faults []fault) {
 		{dropAction, allPeers, newDutyCycle(5000, 2000)},
 		{dropAction, allPeers, newDutyCycle(8000, 5000)},
 		{dropAction, nonVoterPeers, newDutyCycle(6000, 1000)},
+		{dropAction, twoPeers, newDutyCycle(9000, 2000)},
+		{dropAction, voterPeers, newDutyCycle(2000, 500)},
+		{dropAction, oneVoterPeer, newDutyCycle(6000, 300)},
 		{resetAction, allPeers, newDutyCycle(700, 2000)},
 	} {
 		flapping := filter{flap.action, bothDirections, flap.peers}

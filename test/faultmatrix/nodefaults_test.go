@@ -27,6 +27,8 @@ type fault struct {
 	breaksLinks         bool
 	affectsSeveralNodes bool
 	needsDisks          bool
+	// hasOneBusyNode makes the clients of all nodes but the last idle, so that most links carry no lock traffic.
+	hasOneBusyNode bool
 }
 
 // forever outlasts any cell.
@@ -93,6 +95,7 @@ func listNodeFaults() []fault {
 		newJoinFault("crash-loop-joined-10ms", joinedMessage, 10*time.Millisecond, killDaemon),
 		newJoinFault("crash-loop-joined-2s", joinedMessage, 2*time.Second, killDaemon),
 		newJoinFault("reboot-loop-joined", joinedMessage, 0, rebootMachine),
+		newJoinFault("stall-loop-joined", joinedMessage, 0, stallDaemon),
 		newDiskFault("disk-slow-300ms", faultydisk.Fault{SyncDelay: 300 * time.Millisecond}),
 		newDiskFault("disk-slow-2s", faultydisk.Fault{SyncDelay: 2 * time.Second}),
 		newDiskFault("disk-stall", faultydisk.Stall),
@@ -130,6 +133,12 @@ func newStallFault(name string, cycle dutyCycle) fault {
 }
 
 func killDaemon(_ *machine, daemon *process) { daemon.sendSignal(syscall.SIGKILL) }
+
+// stallDaemon stops daemon for long enough to be declared dead.
+func stallDaemon(_ *machine, daemon *process) {
+	daemon.sendSignal(syscall.SIGSTOP)
+	time.AfterFunc(leaseFenceDuration+time.Second, func() { daemon.sendSignal(syscall.SIGCONT) })
+}
 
 func rebootMachine(m *machine, daemon *process) {
 	daemon.sendSignal(syscall.SIGSTOP)

@@ -26,6 +26,9 @@ var (
 		"TestCollectedHistory: the longest wait of a healthy node")
 )
 
+// maxSessionsPerRun is far above the number of times that a fault restarts a client.
+const maxSessionsPerRun = 1000
+
 // TestOneMachine runs one node and its load until SIGTERM.
 func TestOneMachine(t *testing.T) {
 	if *nodeDirectory == "" {
@@ -45,6 +48,11 @@ func TestOneMachine(t *testing.T) {
 			ClockUncertainty: *clockUncertainty,
 		},
 	}
+	// After a power loss, the directory has the sessions of the previous run.
+	sessionPaths, err := history.ListFiles(*historyDirectory, history.SessionSuffix)
+	requireNoError(t, err)
+	m.settings.SessionIndex = len(sessionPaths) * maxSessionsPerRun
+
 	running, stop := signal.NotifyContext(t.Context(), syscall.SIGTERM)
 	defer stop()
 	m.enableBoot()
