@@ -14,7 +14,7 @@ switched, and unusable devices passed `serve --check`. The source of fence-agent
 
 | Question | Options | Chosen, and why |
 |---|---|---|
-| How to learn that a program is a ClusterLabs agent | Ask for its metadata; its name; its file | Its file. A script that ignores the action would fence the node at each start, and the real agent with arguments would reboot it. Four of our own tests have such scripts |
+| How to learn that a program is a ClusterLabs agent | Ask for its metadata; its name; its file | Its file. A script that ignores the action would fence the node at each start, and the real agent with arguments would reboot it. Several of our own tests have such scripts |
 | `arguments` | Translate them through the metadata; refuse them | Refuse. Translation is a second parser that must match getopt's, and keeps passwords on a command line |
 | Default timeout | A larger constant; the agent's own bound | The bound: 482 s for `fence_ipmilan`. The agents' `power_timeout` defaults range from 20 to 300, so no constant fits. The price is a longer wait for a hung agent, and for a join after a coordinator change with an unheard voter |
 | Reboot | The agent's; `off` and then `on` | Two runs. A failure after the node was off is then no reason to retry, and `method=cycle`, the default of four agents, never applies |

@@ -40,3 +40,7 @@ real-time priority one busy client could take whole cores from the kernel thread
 
 A mount from fstab runs as a transient service, because a process left in the `.mount` unit would not be restarted after the
 daemon's restart or late join. The first version could not mount again after `umount`: systemd kept the old service loaded.
+The second did not mount again after a restart of the daemon, because a drained mount exits with status 0, as after `umount`.
+
+In `test/guest/systemd.sh`, a 768 MiB guest swapped out 650,000 pages beside 100 busy processes. The daemon had 23 MiB resident
+and nothing in swap, and was not suspended.

@@ -88,7 +88,8 @@ func (d *Daemon) checkPredecessorStopped() (hasPredecessor bool, err error) {
 	text, hasPredecessor := strings.CutPrefix(string(record), d.fencing.bootID)
 	predecessor, _ := strconv.ParseUint(text, 10, 64) // Zero is no incarnation.
 	if hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), predecessor) {
-		return true, errors.New("the data directory does not show that the previous daemon's clients have exited: reboot")
+		return true, errors.New(
+			"the data directory does not show that the previous daemon's clients have exited: reboot")
 	}
 	return hasPredecessor, nil
 }
@@ -141,6 +142,7 @@ func (d *Daemon) writeFenceMetrics(w metricWriter) {
 	const name = "loftlock_fence_device_up"
 	w.writeFamily(name, "gauge", "On the coordinator, 1 if a member's fence device passed its latest check.", "", nil)
 	for _, status := range d.fencing.monitor.ListStatuses() {
-		fmt.Fprintf(w, "%s{node=\"%d\",device=\"%d\"} %v\n", name, status.Node, status.DeviceNumber, convertBool(status.IsUp))
+		fmt.Fprintf(w, "%s{node=\"%d\",device=\"%d\"} %v\n",
+			name, status.Node, status.DeviceNumber, convertBool(status.IsUp))
 	}
 }

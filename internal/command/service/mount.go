@@ -70,7 +70,7 @@ func (m Mount) Start(ctx context.Context, flags *pflag.FlagSet) error {
 		return fmt.Errorf("%q is already mounted", m.Mountpoint)
 	}
 	if m.isListed(ctx, "--fstab") && !m.isListed(ctx, "--fstab", "--options=_netdev") {
-		return fmt.Errorf("the fstab entry of %q lacks _netdev, so a boot would wait for it before the network", m.Mountpoint)
+		return fmt.Errorf("the fstab entry of %q lacks _netdev, without which a boot would fail", m.Mountpoint)
 	}
 	program, err := os.Executable()
 	if err != nil {
@@ -111,7 +111,8 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		"--property=Wants=" + shutdownUnit, "--property=Before=" + shutdownUnit,
 		"--property=RequiresMountsFor=" + strconv.Quote(m.Source),
 		"--property=Restart=on-failure", "--property=RestartSec=2s", "--property=StartLimitIntervalSec=0",
-		// A drain and umount both end the mount with status 0. Only a drain leaves it in the table, and needs a restart.
+		// A drain and umount both end the mount with status 0.
+		// Only a drain leaves it in the mount table, and needs a restart.
 		"--setenv=MOUNTPOINT=" + m.Mountpoint,
 		`--property=ExecStopPost=sh -c '! findmnt --types=fuse.loftlock --mountpoint "$$MOUNTPOINT" >/dev/null'`,
 		// The mount's watchdog must outlive it.
@@ -136,7 +137,8 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 // removeService stops an earlier call's service, which stays loaded until its watchdog has exited.
 func removeService(ctx context.Context, unit string) error {
 	_, _ = runProgram(ctx, "systemctl", "stop", unit) // It fails if there is none.
-	ctx, cancel := context.WithTimeoutCause(ctx, mountTimeout, fmt.Errorf("%s is still loaded after %v", unit, mountTimeout))
+	cause := fmt.Errorf("%s is still loaded after %v", unit, mountTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, mountTimeout, cause)
 	defer cancel()
 	return waitUntil(ctx, func() bool {
 		state, _ := runProgram(ctx, "systemctl", "show", "--property=LoadState", "--value", unit)

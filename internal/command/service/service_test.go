@@ -24,7 +24,8 @@ func TestOptionsBecomeFlags(t *testing.T) {
 		return Mount{Source: "/a", Mountpoint: "/b", Options: strings.Split(options, ",")}.buildArguments(flags)
 	}
 	actual, err := buildArguments("rw,_netdev,allow_other,x-systemd.after=c,lockspace=a_b=c")
-	if expected := []string{"mount", "--allow-other", "--lockspace=a_b=c", "/a", "/b"}; !slices.Equal(actual, expected) {
+	expected := []string{"mount", "--allow-other", "--lockspace=a_b=c", "/a", "/b"}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("arguments = %q (error %v), expected %q", actual, err, expected)
 	}
 	for _, option := range []string{"ro", "noexec", "remount", "no_locks", "lockspace", "max_cached_files=many"} {

@@ -122,11 +122,13 @@ func TestPrepareRefusesDevicesThatCannotFence(t *testing.T) {
 
 func TestPrepareFindsWhatTheHostLacks(t *testing.T) {
 	for _, parameters := range [][]string{
-		{"ipmitool_path=/absent"}, {"sudo_path=/absent", "use_sudo=1"}, {"password_script=/absent"}, {"password_script=true"},
+		{"ipmitool_path=/absent"}, {"sudo_path=/absent", "use_sudo=1"},
+		{"password_script=/absent"}, {"password_script=true"},
 	} {
 		device, _ := newIPMIDevice(t, "", parameters...)
 		_, err := prepareDevices(t, device)
-		if hostError, ok := errors.AsType[*HostError](err); !ok || !strings.HasPrefix(parameters[0], hostError.Key+"=") {
+		hostError, ok := errors.AsType[*HostError](err)
+		if !ok || !strings.HasPrefix(parameters[0], hostError.Key+"=") {
 			t.Errorf("parameters %q: error = %v, expected a HostError for the first", parameters, err)
 		}
 	}
@@ -134,7 +136,8 @@ func TestPrepareFindsWhatTheHostLacks(t *testing.T) {
 
 func TestPrepareAcceptsWorkingDevices(t *testing.T) {
 	// The agent would run sudo_path for any value of use_sudo.
-	device, directory := newIPMIDevice(t, "", "login={name}", "password-script=echo x", "use_sudo=0", "sudo_path=/absent")
+	device, directory := newIPMIDevice(t, "",
+		"login={name}", "password-script=echo x", "use_sudo=0", "sudo_path=/absent")
 	if err := RunAgents(t.Context(), requirePrepared(t, device), testTarget); err != nil {
 		t.Error(err)
 	}
@@ -166,7 +169,8 @@ func TestPowerSuppliesThatRebootInTurnAreNoFence(t *testing.T) {
 		var devices []Device
 		for range 2 {
 			path := writeFile(t, filepath.Join(t.TempDir(), "state"), "on")
-			devices = append(devices, Device{Agent: program, Arguments: []string{"--status-file", path}, Group: "power"})
+			device := Device{Agent: program, Arguments: []string{"--status-file", path}, Group: "power"}
+			devices = append(devices, device)
 		}
 		checkErrorText(t, runDevices(t.Context(), devices...), expected)
 	}
@@ -197,7 +201,8 @@ func TestDefaultTimeoutCoversTheAgentsOwn(t *testing.T) {
 		device, _ := newIPMIDevice(t, "", parameter)
 		device.Action = actionReboot
 		config := requirePrepared(t, device)
-		if timeout := config.Devices[0].Timeout; timeout.Seconds() < minSeconds || config.GetAgentTimeout() != 2*timeout {
+		timeout := config.Devices[0].Timeout
+		if timeout.Seconds() < minSeconds || config.GetAgentTimeout() != 2*timeout {
 			t.Errorf("%s: timeout = %v and %v for the reboot, expected at least %v s and twice that",
 				parameter, timeout, config.GetAgentTimeout(), minSeconds)
 		}
@@ -260,7 +265,8 @@ func TestReservationKeysAreNormalized(t *testing.T) {
 	} {
 		device.Parameters["devices"] = "/a, /b"
 		prepared := requirePrepared(t, device).Devices[0]
-		if prepared.Parameters[name] != "a7" || prepared.Parameters["devices"] != "/a,/b" || !prepared.Traits.NeedsUnfencing {
+		if prepared.Parameters[name] != "a7" || prepared.Parameters["devices"] != "/a,/b" ||
+			!prepared.Traits.NeedsUnfencing {
 			t.Errorf("%v has parameters %v and traits %+v", device, prepared.Parameters, prepared.Traits)
 		}
 	}

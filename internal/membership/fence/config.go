@@ -129,7 +129,8 @@ func (c Config) Validate() error {
 			return fmt.Errorf("fence device %d (%q): %w", index+1, device, err)
 		}
 		isSameGroup := func(other Device) bool { return other.Group == device.Group }
-		if device.Group != "" && slices.ContainsFunc(c.Devices[:index], isSameGroup) && !isSameGroup(c.Devices[index-1]) {
+		if device.Group != "" && slices.ContainsFunc(c.Devices[:index], isSameGroup) &&
+			!isSameGroup(c.Devices[index-1]) {
 			return fmt.Errorf("the fence devices of group %q are not adjacent", device.Group)
 		}
 	}
@@ -176,7 +177,8 @@ func (d Device) validate() error {
 	case d.Protocol != "" && d.Protocol != ProtocolClusterLabs && d.Protocol != ProtocolCustom:
 		return fmt.Errorf(`protocol %q is unknown: choose %q or %q`, d.Protocol, ProtocolClusterLabs, ProtocolCustom)
 	case d.Action == actionReboot && d.Group != "":
-		return fmt.Errorf(`action "reboot" would not turn off all devices of group %q at the same time: use "off"`, d.Group)
+		return fmt.Errorf(`action "reboot" would not turn off all devices of group %q at the same time: use "off"`,
+			d.Group)
 	}
 	for _, key := range slices.Sorted(maps.Keys(d.Parameters)) {
 		value := d.Parameters[key]

@@ -60,7 +60,7 @@ func (c Config) checkAgentRoles() error {
 		canFence = canFence || !needsCrash
 	}
 	if !canFence {
-		return fmt.Errorf("%s succeeds only after a kernel crash: add a device that follows it, outside its group", crashAgent)
+		return fmt.Errorf("%s succeeds only after a kernel crash: add a device outside its group", crashAgent)
 	}
 	return nil
 }
@@ -85,12 +85,17 @@ func (d *Device) prepare(ctx context.Context, target Target) error {
 		return err
 	}
 	settings.removeDisabledFlags()
-	if _, isSet := d.Parameters["nodename"]; !isSet && settings.hasParameter("nodename") && settings.hasParameter("plug") {
+	_, hasNodeName := d.Parameters["nodename"]
+	if !hasNodeName && settings.hasParameter("nodename") && settings.hasParameter("plug") {
 		// For fence_scsi and fence_pve it is an old name of another parameter, which it would override.
 		settings.setValue("nodename", "")
 	}
 	d.Traits = settings.getTraits()
-	err = cmp.Or(d.checkAction(settings), d.normalizeReservation(settings), settings.checkParameters(), d.setTimeout(settings))
+	err = cmp.Or(
+		d.checkAction(settings),
+		d.normalizeReservation(settings),
+		settings.checkParameters(),
+		d.setTimeout(settings))
 	if err != nil {
 		return err
 	}

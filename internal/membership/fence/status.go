@@ -151,7 +151,8 @@ func (m *Monitor) checkMember(ctx context.Context, member Member, interval time.
 		}
 		if err != nil {
 			interval = min(interval, recheckInterval)
-			logger.Error("a fence device failed its check", "target_node", member.Target.Node, "device", device, "error", err)
+			logger.Error("a fence device failed its check",
+				"target_node", member.Target.Node, "device", device, "error", err)
 		}
 		statuses = append(statuses, DeviceStatus{Node: member.Target.Node, DeviceNumber: index + 1, IsUp: err == nil})
 	}

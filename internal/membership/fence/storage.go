@@ -57,7 +57,7 @@ func (d Device) normalizeReservation(settings agentSettings) error {
 	text := settings.getValue(name)
 	key, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(text), "0x"), 16, 64)
 	if err != nil || key == 0 {
-		return fmt.Errorf(`parameter %q is %q: expected a nonzero hexadecimal key that only this node has, such as "{node}"`,
+		return fmt.Errorf(`parameter %q is %q: expected a unique nonzero hexadecimal key, such as "{node}"`,
 			name, text)
 	}
 	settings.setValue(name, strconv.FormatUint(key, 16))
@@ -82,7 +82,7 @@ func (d Device) checkReservations(ctx context.Context, target Target) error {
 			return fmt.Errorf("read the reservation of %q: %w%s", path, err, quoteOutput(output))
 		}
 		if !reservationPattern.MatchString(output) {
-			return fmt.Errorf("%q has no reservation, so it accepts every node's writes: restart every daemon to reserve it", path)
+			return fmt.Errorf("%q has no reservation, so it accepts all writes: restart every daemon", path)
 		}
 	}
 	return nil

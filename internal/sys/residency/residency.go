@@ -105,7 +105,8 @@ func setNice() error {
 		for _, thread := range threads {
 			threadID, _ := strconv.Atoi(thread.Name())
 			isChanged[threadID] = true
-			if err := unix.Setpriority(unix.PRIO_PROCESS, threadID, minNice); err != nil && !errors.Is(err, unix.ESRCH) {
+			err := unix.Setpriority(unix.PRIO_PROCESS, threadID, minNice)
+			if err != nil && !errors.Is(err, unix.ESRCH) {
 				return fmt.Errorf("set the nice value %d: %w", minNice, err)
 			}
 		}
