@@ -44,7 +44,7 @@ func TestDeathOfHeavyMasterOverloadsOnlyNaivePlacement(t *testing.T) {
 			for _, survivor := range c.engines {
 				peakBytes, resourceCount = max(peakBytes, survivor.node.Memory.PeakBytes), resourceCount+survivor.GetLoadReport().MasteredResources
 			}
-			admissionBytes := c.engines[0].node.Memory.Watermarks.Admission
+			admissionBytes := c.engines[0].node.Memory.Admission
 			if baseline == "" && peakBytes > admissionBytes || baseline != "" && peakBytes <= capBytes || resourceCount != int64(fileCount) {
 				t.Errorf("%d of %d resources are rebuilt, with a peak of %d bytes; the admission watermark is %d and the cap %d",
 					resourceCount, fileCount, peakBytes, admissionBytes, capBytes)

@@ -61,7 +61,8 @@ type Engine struct {
 // New returns the engine of config.Self, which must be a member of firstView.
 func New(config Config, firstView *view.View, output Output, now time.Duration) (*Engine, error) {
 	if config.CapBytes < MinCapBytes || config.CapBytes > MaxCapBytes {
-		return nil, fmt.Errorf("memory cap of %d bytes is outside %d to %d", config.CapBytes, MinCapBytes, int64(MaxCapBytes))
+		return nil, fmt.Errorf("memory cap of %d bytes is outside %d to %d",
+			config.CapBytes, MinCapBytes, int64(MaxCapBytes))
 	}
 	if firstView.FindMember(config.Self) == nil {
 		return nil, fmt.Errorf("member %d is not in the view of epoch %d", config.Self, firstView.Epoch)
@@ -134,7 +135,8 @@ func (e *Engine) SetCapBytes(capBytes int64) error {
 	minBytes := max(MinCapBytes, placement.ComputeMinCap(len(members)))
 	maxBytes := min(node.MaxCapGrowth*e.firstCapBytes, MaxCapBytes)
 	if capBytes < minBytes || capBytes > maxBytes {
-		return fmt.Errorf("a memory cap of %d bytes is outside %d to %d, the range of the running node", capBytes, minBytes, maxBytes)
+		return fmt.Errorf("a memory cap of %d bytes is outside %d to %d, the range of the running node",
+			capBytes, minBytes, maxBytes)
 	}
 	// Freed memory may stay resident, so the peak is what must fit.
 	if admissionBytes := placement.ComputeWatermarks(capBytes, members).Admission; capBytes < memory.CapBytes &&

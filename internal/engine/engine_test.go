@@ -57,7 +57,7 @@ func TestNameChurnStrandsNoMemory(t *testing.T) {
 func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 	c := newTestCluster(t, 2, 2<<20, firstNodeMasters)
 	handles, requester := c.fill(1, "%07d"), c.engines[1]
-	requester.SetExternalBytes(requester.node.Memory.Watermarks.Rebuild - requester.node.Memory.GetUsedBytes())
+	requester.SetExternalBytes(requester.node.Memory.Rebuild - requester.node.Memory.GetUsedBytes())
 	c.stalled = c.engines[0]
 	for _, handle := range handles {
 		c.unlock(1, handle)
@@ -72,7 +72,7 @@ func TestReleasesToStalledMasterStayUnderCap(t *testing.T) {
 func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
 	handles, requester := c.fill(2, strings.Repeat("long", 250)+"%d/x"), c.engines[2]
-	requester.SetExternalBytes(requester.node.Memory.Watermarks.Rebuild - requester.node.Memory.GetUsedBytes())
+	requester.SetExternalBytes(requester.node.Memory.Rebuild - requester.node.Memory.GetUsedBytes())
 	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
 	requester.ApplyView(&c.view)
 	c.stalled = c.engines[1]
@@ -89,7 +89,7 @@ func TestLookupsAtStalledDirectoryStayUnderCap(t *testing.T) {
 func TestOverflowedShardReturnsAfterReleases(t *testing.T) {
 	c := newTestCluster(t, 3, 2<<20, firstNodeMasters)
 	handles, directory := c.fill(2, strings.Repeat("long", 100)+"%d/x"), c.engines[1]
-	directory.SetExternalBytes(directory.node.Memory.Watermarks.Admission)
+	directory.SetExternalBytes(directory.node.Memory.Admission)
 	c.stalled = c.engines[0]
 	c.view.Epoch, c.view.Members, c.view.Shards = 2, c.view.Members[1:], []view.Shard{{Owner: 2, Epoch: 2}}
 	for _, survivor := range c.engines[1:] {

@@ -99,7 +99,7 @@ func TestDrainToNearlyFullNodeKeepsValueBlock(t *testing.T) {
 	c.exchange()
 
 	target := c.engines[1]
-	target.SetExternalBytes(target.node.Memory.Watermarks.Rebuild - target.node.Memory.GetUsedBytes() - 24<<10)
+	target.SetExternalBytes(target.node.Memory.Rebuild - target.node.Memory.GetUsedBytes() - 24<<10)
 	c.engines[0].offerByName(name, 2, placement.TriggerDrain)
 	c.exchange()
 	target.SetExternalBytes(0)

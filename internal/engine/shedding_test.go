@@ -30,7 +30,7 @@ func newMasterCluster(t *testing.T, groupCount int) *testCluster {
 
 // fillToAdmission charges the node's cap up to freeBytes below its admission watermark.
 func fillToAdmission(e *Engine, freeBytes int64) {
-	e.SetExternalBytes(e.node.Memory.ExternalBytes + e.node.Memory.Watermarks.Admission - freeBytes - e.node.Memory.GetUsedBytes())
+	e.SetExternalBytes(e.node.Memory.ExternalBytes + e.node.Memory.Admission - freeBytes - e.node.Memory.GetUsedBytes())
 }
 
 func TestNodeNeedsBackpressureOnlyWhileGroupsMove(t *testing.T) {

@@ -148,7 +148,7 @@ func BenchmarkRecovery(b *testing.B) {
 			for b.Loop() {
 				c := newSpeedCluster(b, nodeCount, false)
 				for _, holder := range []*Engine{c.engines[nodeCount-1], c.engines[0], c.engines[1]} {
-					holder.node.Memory.Watermarks.Shed = holder.node.CapBytes
+					holder.node.Memory.Shed = holder.node.CapBytes
 					for index := range fileCount {
 						name := fmt.Appendf(nil, format, speedNamePrefix, index)
 						holder.HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: uint32(index), Name: name, Modes: [resource.KindCount]resource.Mode{resource.PR, resource.PR, resource.CR}})

@@ -151,7 +151,9 @@ func (e *Event) Decode(body []byte) error {
 		e.ID, e.Path, e.GrantCount = reader.ReadUint32(), Path(reader.ReadUint8()), reader.ReadUint8()
 		reader.Require(e.GrantCount >= 1 && e.GrantCount <= resource.KindCount)
 		for index := range min(e.GrantCount, resource.KindCount) {
-			e.Grants[index] = Grant{Handle: reader.ReadUint32(), Sequence: reader.ReadUint64(), Value: reader.readValue()}
+			e.Grants[index] = Grant{
+				Handle: reader.ReadUint32(), Sequence: reader.ReadUint64(), Value: reader.readValue(),
+			}
 		}
 	case EventFailed:
 		e.ID, e.Status, e.RetryMilliseconds = reader.ReadUint32(), Status(reader.ReadUint8()), reader.ReadUint32()

@@ -50,7 +50,8 @@ func finishFrame(buffer []byte, start int) []byte {
 
 func checkFrameEnd(reader *Reader, messageType uint8, length int) error {
 	if !reader.IsValid() || reader.Len() != 0 {
-		return fmt.Errorf("%w: type %d is unknown or does not match the body of %d bytes", ErrMalformed, messageType, length)
+		return fmt.Errorf("%w: type %d is unknown or does not match the body of %d bytes",
+			ErrMalformed, messageType, length)
 	}
 	return nil
 }

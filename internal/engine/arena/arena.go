@@ -84,7 +84,8 @@ const MaxCapacity = 1<<32 - blockCells - 1
 // New returns an arena of capacity cells, with address space for maxCapacity. Pages become resident on use.
 func New(capacity, maxCapacity int) (*Arena, error) {
 	if capacity < 1 || capacity > maxCapacity || maxCapacity > MaxCapacity {
-		return nil, fmt.Errorf("arena capacity of %d cells, up to %d, is outside the index range", capacity, maxCapacity)
+		return nil, fmt.Errorf("arena capacity of %d cells, up to %d, is outside the index range",
+			capacity, maxCapacity)
 	}
 	a := &Arena{maxCapacity: maxCapacity}
 	if err := a.mapMemory((maxCapacity/blockCells+1)*blockBytes, 4*hugePageSize); err != nil {

@@ -44,7 +44,8 @@ func NewIndex(a *Arena, initialBuckets, cellsPerBucket int, computeHash func(Cel
 	return x, nil
 }
 
-// SkipLowBits makes an empty index use the lowest bitCount bits of a hash last, for hashes in which those are not uniform.
+// SkipLowBits makes an empty index use the lowest bitCount bits of a hash last, for hashes in which those are not
+// uniform.
 func (x *Index) SkipLowBits(bitCount int) { x.skippedBitCount = bitCount }
 
 // Close unmaps the index. It accepts a nil receiver.

@@ -30,7 +30,8 @@ type region struct {
 
 // mapMemory maps length bytes, of which about the first smallPageLength have small pages.
 func (r *region) mapMemory(length, smallPageLength int) (err error) {
-	r.memory, err = unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	r.memory, err = unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		return fmt.Errorf("map %d bytes of lock memory: %w", length, err)
 	}

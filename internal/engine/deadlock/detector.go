@@ -5,7 +5,7 @@
 // are older than its initiator, so only the youngest request of a cycle gets its probe back.
 //
 // The probe saw the edges at different times, so it carries the age of the youngest. If that is well above the time
-// for which the probe has travelled, every edge existed when it started, and the initiator fails. A probe that meets
+// for which the probe has traveled, every edge existed when it started, and the initiator fails. A probe that meets
 // a migration or a recovery ends there, and the initiator starts again after another timeout.
 package deadlock
 

@@ -107,7 +107,9 @@ func (p *blockersProbe) advance(d *Detector) (view.MemberID, bool) {
 			return blocker.Owner, false
 		default:
 			address := peer.LockAddress{Reference: p.Reference, LockID: blocker.ID}
-			network.Send(d.Network, blocker.Owner, peer.ProbeHolder{LockAddress: address, Mode: blocker.Mode, Search: p.Search})
+			network.Send(d.Network, blocker.Owner, peer.ProbeHolder{
+				LockAddress: address, Mode: blocker.Mode, Search: p.Search,
+			})
 		}
 		cell = table.GetNextLock(cell)
 	}

@@ -18,7 +18,8 @@ const (
 	maxAssignedGroups = 4096
 	// collectBytes is the memory, apart from the key, that an assignment takes on one of its users.
 	collectBytes = 96
-	// reservationsPerGroupLimit bounds the reservations of all directories, which overestimate, to about a third of a cap.
+	// reservationsPerGroupLimit bounds the reservations of all directories, which overestimate, to about a third of a
+	// cap.
 	reservationsPerGroupLimit = 8
 )
 

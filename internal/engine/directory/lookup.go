@@ -61,7 +61,9 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 	case lookup.DeclineCount > 0:
 		master = d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, d.Now)
 	case d.IsAlive(lookup.Requester):
-		use := placement.FirstUse{Directory: d.Self, User: lookup.Requester, AcceptsMastership: lookup.AcceptsMastership}
+		use := placement.FirstUse{
+			Directory: d.Self, User: lookup.Requester, AcceptsMastership: lookup.AcceptsMastership,
+		}
 		master = d.Placement.ChooseFirstMaster(use, d.Now)
 	}
 	if !d.Network.HasCredit(master, network.Notice) {

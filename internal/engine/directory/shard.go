@@ -13,7 +13,8 @@ import (
 type shardState struct {
 	// isComplete is set while the node owns the shard and has all of its entries.
 	isComplete bool
-	// hasOverflowed is set if the running round of reports, and wasTooLarge if the last one, lacked memory for an entry.
+	// hasOverflowed is set if the running round of reports, and wasTooLarge if the last one, lacked memory for an
+	// entry.
 	hasOverflowed, wasTooLarge bool
 }
 

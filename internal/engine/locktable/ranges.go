@@ -11,8 +11,9 @@ import (
 // any other, and only the decisions differ; see rangeset.go. Each compares all locks of the resource.
 
 const (
-	// MaxRangeCount bounds the range locks of a resource, and MaxRangeWaiterCount those of them that wait.
-	MaxRangeCount       = 4096
+	// MaxRangeCount bounds the range locks of a resource.
+	MaxRangeCount = 4096
+	// MaxRangeWaiterCount bounds the range locks of a resource that wait.
 	MaxRangeWaiterCount = 1024
 	// comparisonsPerWork comparisons of ranges cost as much as a record access.
 	comparisonsPerWork = 8
@@ -110,7 +111,8 @@ func (t *Table) grantNextRange(q queue) bool {
 func (t *Table) notifyRangeHolders(q queue, set *rangeSet, waiter *claim) bool {
 	set.comparisonCount += len(set.holders)
 	for index := range set.holders {
-		if holder := &set.holders[index]; waiter.conflictsWith(holder) && !t.notifyOnce(q, t.GetLock(holder.lock), waiter.mode) {
+		holder := &set.holders[index]
+		if waiter.conflictsWith(holder) && !t.notifyOnce(q, t.GetLock(holder.lock), waiter.mode) {
 			return false
 		}
 	}

@@ -53,7 +53,9 @@ func (s *RangeStore) Store(lock arena.Cell, stored *resource.Range) {
 func (s *RangeStore) Load(lock arena.Cell) resource.Range {
 	bounds := arena.Get[boundsRecord](s.Cells, s.Attachments.Find(lock, s.Tag, boundsKey), s.Tag)
 	owner := arena.Get[rangeOwnerRecord](s.Cells, s.Attachments.Find(lock, s.Tag, ownerKey), s.Tag)
-	return resource.Range{Start: bounds.start.Load(), Last: bounds.last.Load(), Owner: owner.owner, Session: owner.session}
+	return resource.Range{
+		Start: bounds.start.Load(), Last: bounds.last.Load(), Owner: owner.owner, Session: owner.session,
+	}
 }
 
 // Delete frees the range of a lock that has one.

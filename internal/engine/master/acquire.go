@@ -50,7 +50,9 @@ var answerOutcomes = [...]peer.Outcome{
 }
 
 // acquire decides and answers a request, or returns what keeps it from being decided.
-func (m *Master) acquire(cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool) obstacle {
+func (m *Master) acquire(
+	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool,
+) obstacle {
 	previousLength := m.Cells.Len()
 	answer := peer.Answer{LockAddress: getFirstAddress(message), WasParked: wasParked}
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {

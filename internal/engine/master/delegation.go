@@ -103,7 +103,9 @@ func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy, acquisition *peer
 }
 
 // grantDelegation precedes the answer that grants a delegation lock, which may repeat an earlier one.
-func (m *Master) grantDelegation(cell arena.Cell, groupCopy *Copy, lock *locktable.Lock, acquisition *peer.Acquisition) {
+func (m *Master) grantDelegation(
+	cell arena.Cell, groupCopy *Copy, lock *locktable.Lock, acquisition *peer.Acquisition,
+) {
 	isNewRound := !groupCopy.HasDelegates()
 	current, added := m.findOrAddDelegate(cell, groupCopy, lock.Owner, lock.ID)
 	if isNewRound {

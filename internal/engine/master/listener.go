@@ -26,7 +26,9 @@ func (l *tableListener) HandleGrant(lock *locktable.Lock) {
 	m := (*Master)(l)
 	address := m.GetAddress(lock)
 	m.sendValue(address.Reference, lock, network.Notice)
-	grant := peer.Granted{LockAddress: address, Sequence: m.AdvanceClock(1), NeedsAcknowledgement: lock.NeedsAcknowledgement()}
+	grant := peer.Granted{
+		LockAddress: address, Sequence: m.AdvanceClock(1), NeedsAcknowledgement: lock.NeedsAcknowledgement(),
+	}
 	network.Send(m.Network, lock.Owner, grant)
 }
 
@@ -35,7 +37,9 @@ func (l *tableListener) HandleTicket(lock *locktable.Lock, ticket uint64) {
 }
 
 func (l *tableListener) HandleBlocking(lock *locktable.Lock, mode resource.Mode, isTry bool) {
-	network.Send(l.Network, lock.Owner, peer.Blocking{LockAddress: (*Master)(l).GetAddress(lock), Mode: mode, IsTry: isTry})
+	network.Send(l.Network, lock.Owner, peer.Blocking{
+		LockAddress: (*Master)(l).GetAddress(lock), Mode: mode, IsTry: isTry,
+	})
 }
 
 // GetAddress returns the name of a lock in messages to its node.

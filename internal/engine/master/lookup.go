@@ -17,7 +17,8 @@ func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 	self := m.Describe()
 	limitBytes := self.GetShedLevel()
 	if message.DeclineCount >= placement.MaxCreateAttempts/2 {
-		limitBytes = m.Memory.Admission - m.Memory.GetHeadroom(message.Acquisition.HeadroomBits) // the others are no emptier
+		// The others are no emptier.
+		limitBytes = m.Memory.Admission - m.Memory.GetHeadroom(message.Acquisition.HeadroomBits)
 	}
 	cellCount := store.CountGroupCells(len(message.Key)) + countAcquisitionCells(&message.Acquisition)
 	if !m.Memory.CanAllocate(cellCount, limitBytes) {
@@ -45,10 +46,14 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	// In a later epoch the requester may have looked the group up
 	// again, and since have finished with the lock IDs in this message.
 	hasAcquisition := message.Acquisition.ItemCount > 0 && message.Epoch == m.View.Epoch
-	located := peer.Located{Reference: reference, Token: message.Token, Directory: directory, HasAcquisition: hasAcquisition}
+	located := peer.Located{
+		Reference: reference, Token: message.Token, Directory: directory, HasAcquisition: hasAcquisition,
+	}
 	network.Send(m.Network, message.Requester, located)
 	if hasAcquisition {
-		m.receiveAcquisition(cell, groupCopy, message.Requester, &peer.Acquire{Reference: reference, Acquisition: message.Acquisition})
+		m.receiveAcquisition(cell, groupCopy, message.Requester, &peer.Acquire{
+			Reference: reference, Acquisition: message.Acquisition,
+		})
 	}
 }
 

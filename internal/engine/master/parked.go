@@ -101,7 +101,9 @@ func (m *Master) awaitObstacle(key parkedKey, cause obstacle) {
 func (m *Master) refuseUnparked(owner view.MemberID, message *peer.Acquire) {
 	cell, groupCopy := m.FindActiveCopy(message.Reference)
 	if m.acquire(cell, groupCopy, owner, message, false).isPresent {
-		refusal := peer.Answer{LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking}
+		refusal := peer.Answer{
+			LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking,
+		}
 		m.sendAnswer(owner, &refusal)
 	}
 }

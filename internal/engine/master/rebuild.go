@@ -70,7 +70,8 @@ func (m *Master) evaluateAssignment(message *peer.Assign) peer.AssignOutcome {
 	case !m.Memory.CanAllocate(cellCount, limitBytes*m.Placement.GetRebuildOvercommit()) &&
 		(message.CellCount != 0 || len(m.transitions) > 0):
 		return peer.AssignNoMemory
-	case message.CellCount != 0 && !message.IsForced && !m.Placement.PrefersRebuild(m.Describe(), store.ToBytes(cellCount)):
+	case message.CellCount != 0 && !message.IsForced &&
+		!m.Placement.PrefersRebuild(m.Describe(), store.ToBytes(cellCount)):
 		return peer.AssignUnbalanced
 	}
 	return peer.AssignRebuilt
@@ -118,7 +119,8 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 		return
 	}
 	current.rebuild.measuredCells += message.CellCount
-	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited, func(id view.MemberID) bool { return id == sender })
+	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited,
+		func(id view.MemberID) bool { return id == sender })
 	if len(current.rebuild.awaited) == 0 {
 		m.continueRebuild(current)
 	}

@@ -15,7 +15,9 @@ import (
 
 // prepareRequest recalls what a request needs. It returns a bit for each item that gets
 // the round's sequence number, and whether the request must wait for a delegate.
-func (m *Master) prepareRequest(cell arena.Cell, current *round, acquisition *peer.Acquisition) (shared uint8, mustWait bool) {
+func (m *Master) prepareRequest(
+	cell arena.Cell, current *round, acquisition *peer.Acquisition,
+) (shared uint8, mustWait bool) {
 	fileIndex := acquisition.File.Index
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
 		switch isShared := current.shared.Contains(fileIndex, item.Kind); {
@@ -83,7 +85,8 @@ func (m *Master) RecallResource(address locktable.Address) (pendingCount int) {
 	return pendingCount
 }
 
-// sendRecalls tells the delegates of an active copy, whose cell may have been freed, of the slots that they must return.
+// sendRecalls tells the delegates of an active copy, whose cell may have been freed, of the slots that they must
+// return.
 func (m *Master) sendRecalls(cell arena.Cell) {
 	current := m.rounds[cell]
 	if current == nil || m.GetCopy(cell).State != Active {
@@ -149,7 +152,8 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 	}
 	if m.Table.FindLock(cell, sender, message.LockID) == 0 {
 		current := m.rounds[cell]
-		if current == nil || !current.held.Contains(message.File.Index, message.Kind) || m.IsInChild(cell, message.File) {
+		if current == nil || !current.held.Contains(message.File.Index, message.Kind) ||
+			m.IsInChild(cell, message.File) {
 			panic(fmt.Sprintf("master: member %d registers lock %d without a delegation", sender, message.LockID))
 		}
 		current.isStarved = !m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)

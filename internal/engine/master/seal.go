@@ -51,7 +51,9 @@ func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.Fi
 }
 
 // prepareSeal seals a fragment for the first request for its seal lock, if it can.
-func (m *Master) prepareSeal(cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition, answer *peer.Answer) obstacle {
+func (m *Master) prepareSeal(
+	cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition, answer *peer.Answer,
+) obstacle {
 	switch current := m.findRound(cell, groupCopy); {
 	case groupCopy.flags&isSealed != 0:
 	case !m.isFull(cell, groupCopy):
@@ -61,7 +63,8 @@ func (m *Master) prepareSeal(cell arena.Cell, groupCopy *Copy, acquisition *peer
 	case current != nil: // the delegates may hold files that the master does not know
 		return m.awaitRoundEnd(cell, current)
 	default:
-		filter := make(resource.Filter, min(m.Table.CountNamedFiles(cell)*resource.FilterBytesPerLeaf, peer.MaxSealLength))
+		filterLength := min(m.Table.CountNamedFiles(cell)*resource.FilterBytesPerLeaf, peer.MaxSealLength)
+		filter := make(resource.Filter, filterLength)
 		m.Table.EachLeaf(cell, filter.Add)
 		m.storeSeal(cell, groupCopy, filter)
 	}
@@ -71,7 +74,8 @@ func (m *Master) prepareSeal(cell arena.Cell, groupCopy *Copy, acquisition *peer
 func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {
 	if groupCopy.flags&isSealed != 0 {
 		if !bytes.Equal(m.seals[cell], filter) {
-			panic(fmt.Sprintf("master: fragment %q has two different seals", m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))))
+			panic(fmt.Sprintf("master: fragment %q has two different seals",
+				m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))))
 		}
 		return
 	}

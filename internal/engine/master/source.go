@@ -70,7 +70,8 @@ func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
 	cellCount := int(groupCopy.CellCount+groupCopy.CellCount/cellsPerGrowthCell) + minGrowthCells
 	abortCells := m.countAnnouncementCells(cellCount, int(group.KeyLength))
 	if !m.IsAlive(migration.Target) || !m.Network.HasCredit(migration.Target, network.Notice) ||
-		m.Counters.OutgoingCount > 0 && !m.Memory.CanAllocate(abortCells, m.Memory.Records+m.CapBytes/CapPerAbortReserve) {
+		m.Counters.OutgoingCount > 0 &&
+			!m.Memory.CanAllocate(abortCells, m.Memory.Records+m.CapBytes/CapPerAbortReserve) {
 		return false
 	}
 	started := m.startTransition(&transition{

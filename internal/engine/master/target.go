@@ -78,7 +78,9 @@ func (m *Master) handleCommitResult(_ view.MemberID, message peer.CommitResult) 
 	}
 	isCommitted := message.NextGeneration != 0
 	if current.outgoing == nil {
-		network.Send(m.Network, current.peer, peer.MigrationEnd{MigrationID: m.getMigrationID(current), IsCommitted: isCommitted})
+		network.Send(m.Network, current.peer, peer.MigrationEnd{
+			MigrationID: m.getMigrationID(current), IsCommitted: isCommitted,
+		})
 	}
 	if !isCommitted {
 		m.deleteCopy(current.cell)

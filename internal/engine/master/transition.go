@@ -173,7 +173,8 @@ func (m *Master) chargeImport(current *transition, groupCopy *Copy, previousLeng
 func (m *Master) activate(current *transition, generation uint64) {
 	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
 	if previous := groupCopy.generation.Load(); generation < previous || groupCopy.State == Active {
-		panic(fmt.Sprintf("master: a copy of generation %#x in state %d is activated as %#x", previous, groupCopy.State, generation))
+		panic(fmt.Sprintf("master: a copy of generation %#x in state %d is activated as %#x",
+			previous, groupCopy.State, generation))
 	}
 	groupCopy.State = Active
 	groupCopy.generation.Store(generation)

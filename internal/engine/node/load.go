@@ -80,6 +80,7 @@ func (n *Node) Describe() placement.Node {
 func (n *Node) RecordRefusal() uint16 {
 	memory := &n.Memory
 	memory.RecentRefusals++
-	hint := placement.ComputeRetryHint(memory.GetUsedBytes(), memory.Admission, memory.RecentRefusals, n.Random.Float64())
+	hint := placement.ComputeRetryHint(memory.GetUsedBytes(), memory.Admission, memory.RecentRefusals,
+		n.Random.Float64())
 	return uint16(hint.Milliseconds())
 }

@@ -71,7 +71,8 @@ func (n *Node) isBalancedWith(bytes int64, factor float64) bool {
 
 // OffersFirstUse reports whether the node offers to master a new group that it uses first.
 func (n *Node) OffersFirstUse() bool {
-	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) && n.isBalancedWith(0, firstUseLimit)
+	return !n.IsDraining && n.UsedBytes < scale(n.GetShedLevel(), memoryAcceptFraction) &&
+		n.isBalancedWith(0, firstUseLimit)
 }
 
 // GetFill returns the node's usage in thousandths of its admission watermark.
@@ -117,7 +118,8 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, metric int64) bool {
 // PrefersRebuild reports whether a dead node's group of the given size keeps the
 // node balanced and open to new locks.
 func (n *Node) PrefersRebuild(bytes int64) bool {
-	return !n.IsDraining && n.UsedBytes+bytes <= scale(n.GetShedLevel(), memoryAcceptFraction) && n.isBalancedWith(bytes, rebuildLimit)
+	return !n.IsDraining && n.UsedBytes+bytes <= scale(n.GetShedLevel(), memoryAcceptFraction) &&
+		n.isBalancedWith(bytes, rebuildLimit)
 }
 
 // IsOverloaded reports whether the node should move busy shared groups away.

@@ -156,7 +156,8 @@ func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) floa
 	metrics := node.reported
 	metrics.UsedBytes += node.sentBytes
 	metrics.MasteredBytes += node.sentBytes
-	mean := goal.ComputeScore(LoadMetrics{l.cluster.UsedBytes, l.cluster.MasteredBytes, l.GetMeanRate()}, l.cluster.CapBytes)
+	total := LoadMetrics{l.cluster.UsedBytes, l.cluster.MasteredBytes, l.GetMeanRate()}
+	mean := goal.ComputeScore(total, l.cluster.CapBytes)
 	weight := math.Exp2(-float64(now-node.reportedAt) / float64(reportHalfLife))
 	return mean + (goal.ComputeScore(metrics, node.member.CapBytes)-mean)*weight
 }
@@ -206,11 +207,14 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 }
 
 // EachCandidate yields the members that ChooseTarget draws from, with their last reports.
-func (l *Loads) EachCandidate(bytes int64, excluded view.MemberID, now time.Duration) iter.Seq2[view.Member, LoadMetrics] {
+func (l *Loads) EachCandidate(
+	bytes int64, excluded view.MemberID, now time.Duration,
+) iter.Seq2[view.Member, LoadMetrics] {
 	return func(yield func(view.Member, LoadMetrics) bool) {
 		for index := range l.nodes {
 			node := &l.nodes[index]
-			if node.member.ID != excluded && !node.member.Draining && node.mayAccept(bytes, now) && !yield(node.member, node.reported) {
+			if node.member.ID != excluded && !node.member.Draining && node.mayAccept(bytes, now) &&
+				!yield(node.member, node.reported) {
 				return
 			}
 		}

@@ -20,7 +20,8 @@ type Policy interface {
 
 	// CountSpareBytes returns the memory that node, a directory, may fill with orphans of unknown size.
 	CountSpareBytes(node Node) int64
-	// ChooseRebuildTarget returns the node to assign an orphaned group to, or zero. Nodes have declined it declineCount times.
+	// ChooseRebuildTarget returns the node to assign an orphaned group to, or zero.
+	// Nodes have declined it declineCount times.
 	ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID
 	// PrefersRebuild reports whether node takes an orphaned group that other nodes may have room for.
 	PrefersRebuild(node Node, bytes int64) bool
@@ -107,7 +108,9 @@ const MaxCreateAttempts = 8
 const BalancedRebuildAttempts = 3
 
 // ChooseRebuildTarget returns the better of two random nodes: by mastered bytes at first, and then by free memory.
-func (s *Standard) ChooseRebuildTarget(_ []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID {
+func (s *Standard) ChooseRebuildTarget(
+	_ []view.MemberID, bytes int64, declineCount int, now time.Duration,
+) view.MemberID {
 	if declineCount < BalancedRebuildAttempts {
 		return s.Loads.ChooseTarget(GoalBalance, bytes, 0, now)
 	}

@@ -30,7 +30,8 @@ type Vote struct {
 
 // ComputeMoveCost returns the number of remote requests that cost as much as the move of cellCount cells.
 func ComputeMoveCost(cellCount uint32) uint8 {
-	return uint8(min(minMoveCost+cellCount/cellsPerSmallRequest, largeMoveCost+cellCount/cellsPerLargeRequest, maxMoveCost))
+	return uint8(min(minMoveCost+cellCount/cellsPerSmallRequest, largeMoveCost+cellCount/cellsPerLargeRequest,
+		maxMoveCost))
 }
 
 // Record counts a request of user that came idleTime after the last, and reports whether its lead repays cost.

@@ -117,6 +117,8 @@ func (d *dump) buildResult() wire.LockDump {
 	slices.SortStableFunc(result.Granted, func(first, second wire.LockEntry) int {
 		return cmp.Compare(first.Sequence, second.Sequence)
 	})
-	slices.SortFunc(result.Waiting, func(first, second wire.LockEntry) int { return cmp.Compare(first.Ticket, second.Ticket) })
+	slices.SortFunc(result.Waiting, func(first, second wire.LockEntry) int {
+		return cmp.Compare(first.Ticket, second.Ticket)
+	})
 	return result
 }

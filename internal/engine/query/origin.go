@@ -28,7 +28,8 @@ func (s *Service) DumpRanges(
 	finish func(wire.LockDump, error),
 ) {
 	if !kind.IsValid() || !mode.IsValid() || queried.Start > queried.Last {
-		finish(wire.LockDump{}, fmt.Errorf("invalid kind %d, mode %d or range %d-%d", kind, mode, queried.Start, queried.Last))
+		finish(wire.LockDump{}, fmt.Errorf("invalid kind %d, mode %d or range %d-%d",
+			kind, mode, queried.Start, queried.Last))
 		return
 	}
 	s.startQuery(lockspace, name, peer.Query{Action: peer.ActionDump, Kind: kind, Range: &queried, Mode: mode}, finish)
@@ -76,7 +77,8 @@ func (s *Service) startQuery(lockspace, name []byte, message peer.Query, finish 
 
 func (s *Service) sendQuery(pending *query) {
 	message := &pending.message
-	message.QueryID, message.Hash = peer.QueryID{Origin: s.Self, Token: s.AllocateToken()}, resource.HashKey(message.Key)
+	message.QueryID = peer.QueryID{Origin: s.Self, Token: s.AllocateToken()}
+	message.Hash = resource.HashKey(message.Key)
 	message.SkipsDelegates = pending.deadline-s.Now < queryTimeout-describeTimeout
 	pending.epoch, pending.resendAt = s.View.Epoch, 0
 	s.clearDump(&pending.dump)

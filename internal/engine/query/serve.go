@@ -51,7 +51,9 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 		s.master.SetPinned(cell, action == peer.ActionPin || action == peer.ActionMove && groupCopy.IsPinned())
 		s.endQuery(id, peer.QueryDone)
 	default:
-		migration := master.Migration{Target: target, Trigger: placement.TriggerOperator, PinsGroup: action == peer.ActionPin}
+		migration := master.Migration{
+			Target: target, Trigger: placement.TriggerOperator, PinsGroup: action == peer.ActionPin,
+		}
 		migration.Finish = func(result master.MigrationResult) { s.endQuery(id, migrationResults[result]) }
 		if !s.master.StartMigration(cell, migration) {
 			s.endQuery(id, peer.QueryRetry)
@@ -126,5 +128,7 @@ func (s *Service) continueCount(current *count) {
 
 func (s *Service) handleDescribe(sender view.MemberID, message peer.Describe) {
 	details := s.requester.DescribeLock(&message)
-	network.Send(s.Network, sender, peer.Description{Token: message.Token, EntryIndex: message.EntryIndex, LockDetails: details})
+	network.Send(s.Network, sender, peer.Description{
+		Token: message.Token, EntryIndex: message.EntryIndex, LockDetails: details,
+	})
 }

@@ -59,7 +59,8 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	if target := r.Placement.ProposeMove(r.Now); target != 0 && target != r.Self && r.canMigrate(cell, groupCopy) {
 		r.offerGroup(cell, target, placement.TriggerOperator)
 	}
-	vote, cost := placement.Vote{Candidate: groupCopy.Candidate, Lead: groupCopy.Lead}, placement.ComputeMoveCost(groupCopy.CellCount)
+	vote := placement.Vote{Candidate: groupCopy.Candidate, Lead: groupCopy.Lead}
+	cost := placement.ComputeMoveCost(groupCopy.CellCount)
 	isRepeated := vote.Lead > 1 || vote.Lead == 1 && vote.Candidate != user
 	if groupCopy.Usage == 0 && isRepeated && r.GetElapsed(groupCopy.UsedAt) <= coldTime {
 		r.createUsage(groupCopy, r.Memory.Shed)

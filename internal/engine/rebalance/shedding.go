@@ -123,7 +123,8 @@ func (r *Rebalancer) updateShedding() {
 		shedding.recordProgress(r.Now)
 		shedding.takesAnyGroup, shedding.hasPreferredGroup = false, true
 	}
-	if next.Trigger == placement.TriggerMemory && shedding.pause != 0 && next.Metric >= shedding.rejectedMetric+retryFill {
+	if next.Trigger == placement.TriggerMemory && shedding.pause != 0 &&
+		next.Metric >= shedding.rejectedMetric+retryFill {
 		shedding.endPause()
 	}
 	shedding.Shedding, shedding.lowestBytes = next, r.Memory.GetUsedBytes()

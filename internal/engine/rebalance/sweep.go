@@ -96,7 +96,8 @@ func (r *Rebalancer) Sweep() {
 
 func (r *Rebalancer) sweepCopy(cell arena.Cell, groupCopy *master.Copy) {
 	if groupCopy.Usage != 0 {
-		if usage, now := r.getUsage(groupCopy), placement.ToTick(r.Now); usage.IsExpired(now) && r.master.IsStable(cell) {
+		usage, now := r.getUsage(groupCopy), placement.ToTick(r.Now)
+		if usage.IsExpired(now) && r.master.IsStable(cell) {
 			r.Cells.Free(groupCopy.Usage)
 			groupCopy.Usage = 0
 		} else {

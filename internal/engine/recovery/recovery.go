@@ -136,7 +136,9 @@ func (r *Recovery) finishStep(step uint32) {
 func (r *Recovery) RunHousekeeping() {
 	if r.phase == phaseIdle && !r.isNextRequested && r.directory.HasIncompleteShards() && r.directory.IsRetryDue() {
 		r.isNextRequested = true
-		network.Send(r.Network, r.View.Members[0].ID, peer.Reached{BarrierStep: r.describeStep(r.barrier.reachedStep + 1)})
+		network.Send(r.Network, r.View.Members[0].ID, peer.Reached{
+			BarrierStep: r.describeStep(r.barrier.reachedStep + 1),
+		})
 	}
 }
 

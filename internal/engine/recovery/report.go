@@ -63,11 +63,12 @@ func (r *Recovery) sendReports() bool {
 			return false
 		}
 		last := len(state.groups) - 1
-		if last < 0 {
+		switch {
+		case last < 0:
 			r.scanGroups()
-		} else if r.reportGroup(state.groups[last]) {
+		case r.reportGroup(state.groups[last]):
 			state.groups = state.groups[:last]
-		} else {
+		default:
 			return false
 		}
 	}
@@ -97,7 +98,9 @@ func (r *Recovery) reportGroup(cell arena.Cell) bool {
 		state.blockedOn = directory
 		return false
 	}
-	report := peer.Report{Hash: group.Hash, Epoch: r.View.Epoch, MasterGeneration: r.master.GetReportedGeneration(&group)}
+	report := peer.Report{
+		Hash: group.Hash, Epoch: r.View.Epoch, MasterGeneration: r.master.GetReportedGeneration(&group),
+	}
 	report.IsUser = r.requester.PrepareReport(cell)
 	if report.IsUser || report.MasterGeneration != 0 {
 		report.Key = r.Groups.LoadKey(&group)

@@ -105,7 +105,8 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 	if request.Flags&(wire.FlagAllowDelegation|wire.FlagValue) == wire.FlagAllowDelegation && request.Owner == 0 {
 		parsed.requestFlags |= requestAllowsDelegation
 	}
-	r.keyBuffer, parsed.file = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name, r.View.GroupDigits)
+	r.keyBuffer, parsed.file = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name,
+		r.View.GroupDigits)
 	if request.Range != nil {
 		parsed.setRange(*request.Range)
 	}
@@ -136,7 +137,8 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 	case lock.hasRange():
 		r.rejectRequest(id, request, errors.New("a range lock cannot be converted: its owner locks the range again"))
 	case lock.getMode().Covers(request.Mode):
-		r.rejectRequest(id, request, fmt.Errorf("%v to %v is a downgrade, not a conversion", lock.getMode(), request.Mode))
+		r.rejectRequest(id, request, fmt.Errorf("%v to %v is a downgrade, not a conversion",
+			lock.getMode(), request.Mode))
 	case !r.Memory.CanAllocate(countRequestCells(r.getBinding(lock.parent).hasOwner), r.Memory.Rebuild):
 		r.reportFailure(id, request.ID, r.recordRefusal(peer.LimitAdmission, r.Self, 0))
 	default:
@@ -168,7 +170,8 @@ func (r *Requester) handleWeakenRequest(id SessionID, request *wire.Request) err
 		return err
 	case request.Value != nil && !lock.getMode().CanWriteValue():
 		return fmt.Errorf("a holder of %v cannot set the value block", lock.getMode())
-	case lock.hasRange() && (request.Value != nil || request.Type == wire.RequestDowngrade && request.Mode != resource.PR):
+	case lock.hasRange() &&
+		(request.Value != nil || request.Type == wire.RequestDowngrade && request.Mode != resource.PR):
 		return fmt.Errorf("range lock %d has no value block, and no mode but PR and EX", request.Handle)
 	case request.Type == wire.RequestUnlock:
 		r.unlock(cell, request.Flags, request.Value)

@@ -75,7 +75,9 @@ func (r *Requester) startCollection(started *collection) arena.Cell {
 	if started.PreviousGeneration == 0 {
 		started.group, location = r.findLocationByKey(started.Hash, started.Key)
 	} else {
-		started.group, location = r.findLocation(peer.Reference{Hash: started.Hash, Generation: started.PreviousGeneration})
+		started.group, location = r.findLocation(peer.Reference{
+			Hash: started.Hash, Generation: started.PreviousGeneration,
+		})
 		if location == nil && r.hasLocationWithHash(started.Hash) {
 			network.SendBatched(r.Network, started.master, peer.KeyRequest{Reference: started.Reference})
 			return 0
@@ -125,7 +127,9 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 		r.sendEntries(job)
 		return next
 	}
-	end := peer.CollectEnd{Reference: job.Reference, Payload: r.entryWriter.TakePayload(), CellCount: uint32(job.cellCount)}
+	end := peer.CollectEnd{
+		Reference: job.Reference, Payload: r.entryWriter.TakePayload(), CellCount: uint32(job.cellCount),
+	}
 	network.SendBatched(r.Network, job.master, end)
 	return 0
 }
@@ -176,7 +180,9 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 		return
 	}
 	if entry.File.Index == resource.SealFileIndex {
-		network.SendBatched(r.Network, job.master, peer.SealCopy{Reference: job.Reference, Filter: r.seals[job.group].filter})
+		network.SendBatched(r.Network, job.master, peer.SealCopy{
+			Reference: job.Reference, Filter: r.seals[job.group].filter,
+		})
 	}
 	r.entryWriter.Append(&entry)
 }

@@ -17,7 +17,8 @@ import (
 const (
 	// delegationCells is the memory that is reserved for a delegation.
 	delegationCells = 8
-	// maxFragmentLocks bounds the delegated locks in a fragment without a seal, whose master must notice that it is full.
+	// maxFragmentLocks bounds the delegated locks in a fragment without a seal, whose master must notice that it is
+	// full.
 	maxFragmentLocks = 256
 )
 
@@ -162,12 +163,15 @@ func (r *Requester) ReturnSlots() {
 		held.isDue = false
 		location := r.getLocation(groupCell)
 		switch {
-		case !r.getLock(held.lock).isHeld(), held.registeringCount > 0, held.lockCount > 0 && location.has(needsUpdates):
+		case !r.getLock(held.lock).isHeld(), held.registeringCount > 0,
+			held.lockCount > 0 && location.has(needsUpdates):
 		case held.slots == peer.Slots{} && held.lockCount == 0:
 			r.releaseInternalLock(groupCell, held.lock)
 		case held.slots != held.reported && r.isFollowing(location):
 			held.reported = held.slots
-			address := peer.LockAddress{Reference: getReference(r.Groups.Get(groupCell), location), LockID: uint32(held.lock)}
+			address := peer.LockAddress{
+				Reference: getReference(r.Groups.Get(groupCell), location), LockID: uint32(held.lock),
+			}
 			network.Send(r.Network, location.master, peer.Recalled{LockAddress: address, Kept: held.slots})
 		}
 	}

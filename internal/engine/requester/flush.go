@@ -31,7 +31,8 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 		message := peer.Acquire{Reference: getReference(group, location)}
 		r.fillAcquisition(&message.Acquisition, group, request)
 		if message.File.Index == resource.DelegationFileIndex {
-			network.SendLazily(r.Network, location.master, message) // with the release of the lock that earned the offer
+			// It goes out with the release of the lock that earned the offer.
+			network.SendLazily(r.Network, location.master, message)
 		} else {
 			network.SendRequest(r.Network, location.master, class, message)
 		}

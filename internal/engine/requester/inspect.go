@@ -20,7 +20,8 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 	details := peer.LockDetails{State: peer.LockWaiting, PID: uint32(client.pid)}
 	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
 	if lock.getMode().IsValid() {
-		details.State, details.Sequence, details.AgeSeconds = peer.LockGranted, lock.sequence.Load(), r.getAgeSeconds(lock)
+		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
+		details.AgeSeconds = r.getAgeSeconds(lock)
 	}
 	return details
 }

@@ -107,7 +107,9 @@ func (r *Requester) getFile(group *store.Group, lock *lockRecord) resource.File 
 }
 
 // createLock appends a lock without a grant to a binding, which becomes its parent.
-func (r *Requester) createLock(bindingCell arena.Cell, fileIndex uint16, kind resource.Kind, flags lockFlags) arena.Cell {
+func (r *Requester) createLock(
+	bindingCell arena.Cell, fileIndex uint16, kind resource.Kind, flags lockFlags,
+) arena.Cell {
 	cell, binding := r.allocateCell(store.TagLock), r.getBinding(bindingCell)
 	lock := r.getLock(cell)
 	lock.flags, lock.parent = flags, bindingCell

@@ -49,7 +49,8 @@ func (r *Requester) PrefetchRequests(requests []wire.Request) {
 		if request := &requests[index]; request.Type != wire.RequestLock {
 			locks = r.AppendLockID(locks, request.Handle)
 		} else if len(request.Name) <= resource.MaxNameLength {
-			r.keyBuffer, _ = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name, r.View.GroupDigits)
+			r.keyBuffer, _ = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name,
+				r.View.GroupDigits)
 			hash := resource.HashKey(r.keyBuffer)
 			r.Groups.PrefetchBucket(hash)
 			hashes = append(hashes, hash)

@@ -21,7 +21,8 @@ func checkRangeRequest(request *wire.Request) error {
 	case request.Flags&wire.FlagValue != 0:
 		return errors.New("a range lock has no value block")
 	case request.Range.Start > request.Range.Last:
-		return fmt.Errorf("the range starts at byte %d, after its last byte %d", request.Range.Start, request.Range.Last)
+		return fmt.Errorf("the range starts at byte %d, after its last byte %d",
+			request.Range.Start, request.Range.Last)
 	}
 	return nil
 }

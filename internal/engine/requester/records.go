@@ -234,7 +234,8 @@ const (
 	lockList           = arena.List(unsafe.Offsetof(lockRecord{}.links))
 	requestList        = arena.List(unsafe.Offsetof(requestRecord{}.links))
 
-	// These constants overflow, and compilation fails, if locks and leaves cannot share a list or a record exceeds a cell.
+	// These constants overflow, and compilation fails, if locks and leaves cannot share a list or a record exceeds a
+	// cell.
 	_ = (lockList - arena.NameList) + (arena.NameList - lockList)
 	_ = arena.CellSize - max(unsafe.Sizeof(locationRecord{}), unsafe.Sizeof(bindingRecord{}),
 		unsafe.Sizeof(ownerRecord{}), unsafe.Sizeof(lockRecord{}), unsafe.Sizeof(requestRecord{}),

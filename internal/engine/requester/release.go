@@ -58,7 +58,9 @@ func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
 			Options: lock.getOptions(r.getLockBinding(lock)),
 		})
 	default:
-		network.Send(r.Network, location.master, peer.Update{LockAddress: address, ValueChange: change, Mode: lock.getMode()})
+		network.Send(r.Network, location.master, peer.Update{
+			LockAddress: address, ValueChange: change, Mode: lock.getMode(),
+		})
 	}
 }
 

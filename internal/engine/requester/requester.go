@@ -66,7 +66,8 @@ type Requester struct {
 	sealRefusal sealRefusal
 
 	delegations map[arena.Cell]*delegation // by group
-	// dueDelegations holds the groups that may have slots to return, and starvedGroups those with refused registrations.
+	// dueDelegations holds the groups that may have slots to return, and starvedGroups those with refused
+	// registrations.
 	dueDelegations, starvedGroups container.Queue[arena.Cell]
 
 	// inGroup and inSession are the two orders in which locks are visited.

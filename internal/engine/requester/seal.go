@@ -71,7 +71,8 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 	detail := r.deleteRequest(cell)
 	first := r.getLock(detail.locks[0])
 	if first.getMode() != resource.NoMode {
-		panic(fmt.Sprintf("requester: lock %d holds %v in a fragment that lacks its file", detail.locks[0], first.getMode()))
+		panic(fmt.Sprintf("requester: lock %d holds %v in a fragment that lacks its file",
+			detail.locks[0], first.getMode()))
 	}
 	moved := lockRequest{
 		id:           detail.id,
@@ -114,7 +115,8 @@ func (r *Requester) leaveParent(key []byte) {
 // releaseUnusedSeal keeps the seal while the group has requests, since one of them may have asked for it.
 func (r *Requester) releaseUnusedSeal(groupCell arena.Cell) {
 	held := r.findGrantedSeal(groupCell)
-	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 && r.delegations[groupCell] == nil {
+	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 &&
+		r.delegations[groupCell] == nil {
 		r.releaseInternalLock(groupCell, held.lock)
 	}
 }

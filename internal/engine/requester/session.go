@@ -110,7 +110,8 @@ func (r *Requester) abandonLock(cell arena.Cell, lock *lockRecord) bool {
 }
 
 func (r *Requester) freeSessionIfUnused(id SessionID) {
-	if closed := r.sessions.byID[id]; !closed.isOpen && !closed.isClosing && closed.bindings == 0 && id != internalSession {
+	closed := r.sessions.byID[id]
+	if !closed.isOpen && !closed.isClosing && closed.bindings == 0 && id != internalSession {
 		r.sessions.free = append(r.sessions.free, id)
 	}
 }

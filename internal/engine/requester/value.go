@@ -64,7 +64,8 @@ func (r *Requester) loadValueCopy(cell arena.Cell, lock *lockRecord, index int) 
 
 func (r *Requester) handleValue(_ view.MemberID, message peer.Value) {
 	const expected = lockHasRequest | lockReadsValue
-	if lock, _ := r.findAddressedLock(message.LockAddress); lock != nil && lock.flags&(expected|lockUnconfirmed) == expected {
+	if lock, _ := r.findAddressedLock(message.LockAddress); lock != nil &&
+		lock.flags&(expected|lockUnconfirmed) == expected {
 		r.storeValueCopy(arena.Cell(message.LockID), lock, message.Value)
 	}
 }

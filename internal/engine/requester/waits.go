@@ -38,7 +38,9 @@ func (r *Requester) LocateWaiter(cell arena.Cell) (master view.MemberID, address
 	if !r.isFollowing(location) || request.state != requestQueued {
 		return 0, address
 	}
-	address = peer.LockAddress{Reference: getReference(group, location), LockID: uint32(detail.locks[request.grantedCount])}
+	address = peer.LockAddress{
+		Reference: getReference(group, location), LockID: uint32(detail.locks[request.grantedCount]),
+	}
 	return location.master, address
 }
 

@@ -178,7 +178,9 @@ func (n *node) advanceJob(current *job) {
 		return
 	}
 	current.isConverted = true
-	n.sendRequest(&wire.Request{Type: wire.RequestConvert, ID: current.id, Handle: current.handles[resource.Write], Mode: current.NextMode})
+	n.sendRequest(&wire.Request{
+		Type: wire.RequestConvert, ID: current.id, Handle: current.handles[resource.Write], Mode: current.NextMode,
+	})
 }
 
 func (n *node) finishJob(current *job) {

@@ -87,7 +87,9 @@ func (c *cluster) addNodes(nodeCount int) {
 	next.Epoch, next.Members = next.Epoch+1, slices.Clone(next.Members)
 	for range nodeCount {
 		number := len(next.Members) + 1
-		next.Members = append(next.Members, view.Member{ID: view.MemberID(number), Node: uint32(number), CapBytes: c.capBytes})
+		next.Members = append(next.Members, view.Member{
+			ID: view.MemberID(number), Node: uint32(number), CapBytes: c.capBytes,
+		})
 	}
 	next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
 	c.view = &next
@@ -99,7 +101,8 @@ func (c *cluster) addNodes(nodeCount int) {
 		n := &node{cluster: c, id: member.ID, jobs: make(map[uint32]*job)}
 		var err error
 		config := engine.Config{
-			Self: member.ID, CapBytes: member.CapBytes, Seed: c.Seed, FailureTimeout: time.Minute, Policy: placement.Options{Variant: c.variant},
+			Self: member.ID, CapBytes: member.CapBytes, Seed: c.Seed, FailureTimeout: time.Minute,
+			Policy: placement.Options{Variant: c.variant},
 		}
 		if n.engine, err = engine.New(config, c.view, n, c.now); err == nil {
 			n.session, err = n.engine.OpenSession(0, "")
@@ -179,7 +182,9 @@ func (c *cluster) renewLease(renewing *node) {
 	}
 	for range sampleCount {
 		if n := c.nodes[c.random.IntN(len(c.nodes))]; n != renewing {
-			summary.Samples = append(summary.Samples, view.LoadSample{Member: n.id, Age: c.now - n.reportedAt, Report: n.report})
+			summary.Samples = append(summary.Samples, view.LoadSample{
+				Member: n.id, Age: c.now - n.reportedAt, Report: n.report,
+			})
 		}
 	}
 	renewing.engine.SetClusterLoad(summary)

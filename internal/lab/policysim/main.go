@@ -55,7 +55,9 @@ func (c *cluster) printFigures() {
 	var usedBytes, peakBytes, requesterBytes int64
 	for _, n := range c.nodes {
 		statistics := n.engine.GetStatistics()
-		usedBytes, peakBytes, requesterBytes = usedBytes+statistics.UsedBytes, max(peakBytes, statistics.PeakBytes), max(requesterBytes, statistics.RequesterBytes)
+		usedBytes += statistics.UsedBytes
+		peakBytes = max(peakBytes, statistics.PeakBytes)
+		requesterBytes = max(requesterBytes, statistics.RequesterBytes)
 		for trigger, count := range statistics.Migrations {
 			if count > 0 {
 				migrations[trigger] += count

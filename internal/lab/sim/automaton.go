@@ -88,10 +88,14 @@ func toMemberID(index int) view.MemberID { return view.MemberID(index + 1) }
 
 // buildExploredView returns the first view, in which node 0 is the directory, or the one after crashedIndex is fenced.
 func buildExploredView(crashedIndex int) *view.View {
-	built := &view.View{Epoch: 1, GroupDigits: resource.DefaultGroupDigits, Shards: []view.Shard{{Owner: toMemberID(0), Epoch: 1}}}
+	built := &view.View{
+		Epoch: 1, GroupDigits: resource.DefaultGroupDigits, Shards: []view.Shard{{Owner: toMemberID(0), Epoch: 1}},
+	}
 	for index := range exploredNodeCount {
 		if index != crashedIndex {
-			built.Members = append(built.Members, view.Member{ID: toMemberID(index), Node: uint32(index + 1), CapBytes: engine.MinCapBytes})
+			built.Members = append(built.Members, view.Member{
+				ID: toMemberID(index), Node: uint32(index + 1), CapBytes: engine.MinCapBytes,
+			})
 		}
 	}
 	if crashedIndex >= 0 {
@@ -110,7 +114,8 @@ func (a *automaton) apply(from *localState, next input) *localState {
 		a.replay(from)
 	}
 	a.current = &localState{parent: from, input: next, output: a.execute(next)}
-	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(), func(group master.CopyDescription) bool { return group.IsActive })
+	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(),
+		func(group master.CopyDescription) bool { return group.IsActive })
 	a.seen.delegatedCount = a.engine.CountDelegatedGrants()
 	a.current.observation = a.seen
 	if err := a.engine.CheckAccounting(); err != nil {
@@ -166,12 +171,16 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 		a.engine.SetTime(time.Duration(a.seen.tickCount) * tickDuration)
 	case inputLock:
 		a.seen.phase = phaseWaiting
-		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.EX), Flags: wire.FlagReportQueued})
+		a.engine.HandleRequest(a.session, &wire.Request{
+			Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.EX),
+			Flags: wire.FlagReportQueued,
+		})
 	case inputRead:
 		a.seen.phase = phaseWaiting
 		a.seen.readCount++
 		a.engine.HandleRequest(a.session, &wire.Request{
-			Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation,
+			Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.PR),
+			Flags: wire.FlagAllowDelegation,
 		})
 	case inputCancel:
 		a.seen.phase = phaseCanceling

@@ -57,7 +57,10 @@ func (c *client) send(message wire.Request) {
 
 func (c *client) lock(name string, modes [resource.KindCount]resource.Mode, flags wire.Flags, owner uint32) {
 	pending := c.startRequest(&request{name: name, modes: modes, flags: flags})
-	c.send(wire.Request{Type: wire.RequestLock, ID: pending.id, Name: []byte(name), Modes: modes, Flags: flags | wire.FlagReportQueued, Owner: owner})
+	c.send(wire.Request{
+		Type: wire.RequestLock, ID: pending.id, Name: []byte(name), Modes: modes, Flags: flags | wire.FlagReportQueued,
+		Owner: owner,
+	})
 }
 
 func (c *client) startRequest(pending *request) *request {
@@ -85,7 +88,10 @@ func (c *client) convert(lock *heldLock, mode resource.Mode, flags wire.Flags) {
 	modes := [resource.KindCount]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
 	modes[lock.key.kind] = mode
 	lock.conversion = c.startRequest(&request{name: lock.key.name, modes: modes, flags: flags, converted: lock})
-	c.send(wire.Request{Type: wire.RequestConvert, ID: lock.conversion.id, Handle: lock.handle, Mode: mode, Flags: flags | wire.FlagReportQueued})
+	c.send(wire.Request{
+		Type: wire.RequestConvert, ID: lock.conversion.id, Handle: lock.handle, Mode: mode,
+		Flags: flags | wire.FlagReportQueued,
+	})
 }
 
 // releaseOptions holds the optional parts of a downgrade or an unlock.
@@ -133,7 +139,8 @@ func (n *node) CloseSession(session engine.SessionID, reason error) {
 func (n *node) DeliverEvent(session engine.SessionID, event *wire.Event) {
 	index := slices.IndexFunc(n.clients, func(candidate *client) bool { return candidate.session == session })
 	if index < 0 {
-		n.clients[0].simulation.failf("node %d delivered event %d to the closed session %d", n.member.ID, event.Type, session)
+		n.clients[0].simulation.failf("node %d delivered event %d to the closed session %d",
+			n.member.ID, event.Type, session)
 	}
 	n.clients[index].receive(event)
 }
@@ -141,9 +148,11 @@ func (n *node) DeliverEvent(session engine.SessionID, event *wire.Event) {
 func (c *client) receive(event *wire.Event) {
 	s := c.simulation
 	if s.trace != nil {
-		s.tracef("%v receives type=%d id=%d handle=%d status=%d ticket=%#x grants=%v", c, event.Type, event.ID, event.Handle, event.Status, event.Ticket, event.Grants[:event.GrantCount])
+		s.tracef("%v receives type=%d id=%d handle=%d status=%d ticket=%#x grants=%v",
+			c, event.Type, event.ID, event.Handle, event.Status, event.Ticket, event.Grants[:event.GrantCount])
 	}
-	s.result.Digest = s.result.Digest*1099511628211 ^ (uint64(event.Type)<<56 + uint64(s.step)<<24 + uint64(event.ID) + event.Grants[0].Sequence)
+	eventHash := uint64(event.Type)<<56 + uint64(s.step)<<24 + uint64(event.ID) + event.Grants[0].Sequence
+	s.result.Digest = s.result.Digest*1099511628211 ^ eventHash
 	if c.onEvent != nil {
 		c.onEvent(event)
 	}

@@ -63,7 +63,10 @@ func (s *simulation) findNode(id view.MemberID) *node {
 }
 
 func (s *simulation) commitView() {
-	next := &view.View{Epoch: uint32(len(s.views) + 1), GroupDigits: resource.DefaultGroupDigits, Shards: make([]view.Shard, s.scenario.shardCount)}
+	next := &view.View{
+		Epoch: uint32(len(s.views) + 1), GroupDigits: resource.DefaultGroupDigits,
+		Shards: make([]view.Shard, s.scenario.shardCount),
+	}
 	for _, member := range s.nodes {
 		next.Members = append(next.Members, member.member)
 	}
@@ -147,7 +150,8 @@ func (s *simulation) enter(target *node) {
 // squeeze has the node's other buffers take all memory up to about one of its watermarks.
 func (s *simulation) squeeze(target *node) {
 	marks := placement.ComputeWatermarks(target.member.CapBytes, target.view.Members)
-	limitBytes := drawElement(s.random, marks.Shed, marks.Admission, marks.Rebuild, marks.Records, marks.Records) - s.random.Int64N(600)
+	limitBytes := drawElement(s.random, marks.Shed, marks.Admission, marks.Rebuild, marks.Records,
+		marks.Records) - s.random.Int64N(600)
 	target.externalBytes = max(limitBytes-(target.engine.GetLoadReport().UsedBytes-target.externalBytes), 0)
 	target.squeezedUntil = s.now + s.drawDuration(60*s.scenario.maxTimeStep)
 	target.engine.SetExternalBytes(target.externalBytes)
@@ -174,7 +178,8 @@ func (s *simulation) runEngine(target *node) {
 		s.sendOutput(target, id)
 	}
 	if report := target.engine.GetLoadReport(); report.PeakBytes > target.member.CapBytes {
-		s.failf("cap: node %d used %d bytes of %d: %+v", target.member.ID, report.PeakBytes, target.member.CapBytes, target.engine.GetStatistics())
+		s.failf("cap: node %d used %d bytes of %d: %+v",
+			target.member.ID, report.PeakBytes, target.member.CapBytes, target.engine.GetStatistics())
 	}
 }
 
@@ -235,7 +240,9 @@ func (s *simulation) setView(target *node, next *view.View) {
 
 func (s *simulation) injectNodeFault(kind action, target *node) {
 	duration := s.drawDuration(20 * s.scenario.maxTimeStep)
-	hasSuccessor := slices.ContainsFunc(s.nodes, func(other *node) bool { return other != target && !other.isDoomed && !other.member.Draining })
+	hasSuccessor := slices.ContainsFunc(s.nodes, func(other *node) bool {
+		return other != target && !other.isDoomed && !other.member.Draining
+	})
 	s.tracef("fault %d on node %d", kind, target.member.ID)
 	switch {
 	case kind == actionPauseNode:

@@ -50,7 +50,9 @@ func (m *model) markMixedCycles() {
 		return
 	}
 	for _, state := range m.resources {
-		state.abandoned = slices.DeleteFunc(state.abandoned, func(abandoned *request) bool { return !m.isQueuedAtMaster(abandoned) })
+		state.abandoned = slices.DeleteFunc(state.abandoned, func(abandoned *request) bool {
+			return !m.isQueuedAtMaster(abandoned)
+		})
 	}
 	for _, owner := range m.simulation.listClients() {
 		for _, start := range owner.requests {
@@ -100,7 +102,8 @@ func (r *request) getQueuedMode(kind resource.Kind) resource.Mode {
 func (m *model) isQueuedAtMaster(waiter *request) bool {
 	for _, member := range m.simulation.nodes {
 		for _, group := range member.engine.ListGroupCopies() {
-			if slices.ContainsFunc(group.Waiters, func(queued peer.Entry) bool { return queued.Ticket == waiter.tickets[resource.Write] }) {
+			hasTicket := func(queued peer.Entry) bool { return queued.Ticket == waiter.tickets[resource.Write] }
+			if slices.ContainsFunc(group.Waiters, hasTicket) {
 				return true
 			}
 		}

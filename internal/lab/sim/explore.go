@@ -108,7 +108,9 @@ func Explore(configuration Configuration) (result Exploration, err error) {
 func (x *explorer) formatPath() string {
 	var text strings.Builder
 	for _, step := range x.path {
-		name := [...]string{"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock", "read"}[step.input.kind]
+		name := [...]string{
+			"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock", "read",
+		}[step.input.kind]
 		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind <= inputMove {
 			fmt.Fprintf(&text, " node %d", step.input.peer)
 		}
@@ -136,7 +138,8 @@ func (x *explorer) buildInitialState() globalState {
 		state = x.deliverAll(x.takeStep(x.deliverAll(state), step))
 	}
 	holder := state.nodes[x.Holder]
-	if !state.nodes[x.Master].isMaster || holder.phase != phaseHolding || state.nodes[x.Waiter].ticket+holder.delegatedCount == 0 {
+	if !state.nodes[x.Master].isMaster || holder.phase != phaseHolding ||
+		state.nodes[x.Waiter].ticket+holder.delegatedCount == 0 {
 		panic(violation("the initial state was not reached"))
 	}
 	if x.SkipsMove {
@@ -158,7 +161,9 @@ func (x *explorer) listDeliveries(state *globalState) (steps []exploredStep) {
 			// A node defers the frames of a later epoch, so their delivery
 			// before the view would add no order.
 			if queue != x.emptyChannel && getSenderEpoch(queue.first) <= state.nodes[receiver].epoch {
-				steps = append(steps, exploredStep{receiver, input{kind: inputBytes, peer: sender, data: queue.first[1:]}})
+				steps = append(steps, exploredStep{
+					receiver, input{kind: inputBytes, peer: sender, data: queue.first[1:]},
+				})
 			}
 		}
 	}
@@ -178,11 +183,12 @@ func (x *explorer) listRequiredSteps(state *globalState) []exploredStep {
 		if state.crashedIndex >= 0 && local.epoch == 1 {
 			steps = append(steps, exploredStep{index, input{kind: inputView, peer: state.crashedIndex}})
 		}
-		if local.phase == phaseHolding {
+		switch {
+		case local.phase == phaseHolding:
 			steps = append(steps, exploredStep{index, input{kind: inputUnlock}})
-		} else if local.phase == phaseDone && local.readCount > 0 && local.readCount < maxReadCount {
+		case local.phase == phaseDone && local.readCount > 0 && local.readCount < maxReadCount:
 			steps = append(steps, exploredStep{index, input{kind: inputRead}})
-		} else if local.phase == phaseIdle && (x.HasLateRequest || index == x.Waiter) {
+		case local.phase == phaseIdle && (x.HasLateRequest || index == x.Waiter):
 			steps = append(steps, exploredStep{index, input{kind: inputLock}})
 		}
 	}

@@ -39,7 +39,8 @@ func InjectAtEveryStep(seed uint64, procedure Procedure) (stepCount, runCount in
 	for step := range stepCount + 1 {
 		injections := []injection{{step, actionJoin, 0}, {step, actionAdvanceTime, 0}}
 		for nodeIndex := range injectionNodeCount {
-			injections = append(injections, injection{step, actionCrash, nodeIndex}, injection{step, actionDrain, nodeIndex})
+			injections = append(injections, injection{step, actionCrash, nodeIndex},
+				injection{step, actionDrain, nodeIndex})
 		}
 		for _, injected := range injections {
 			if _, err = runInjection(seed, procedure, injected); err != nil {
@@ -75,7 +76,10 @@ func runInjection(seed uint64, procedure Procedure, injected injection) (stepCou
 
 // newSmallScenario returns a scenario of one group with one file.
 func newSmallScenario() scenario {
-	return scenario{shardCount: 8, capBytes: 4 << 20, groupCount: 1, filesInGroup: 1, maxTimeStep: time.Millisecond, weights: [actionCount]int{actionClient: 16}}
+	return scenario{
+		shardCount: 8, capBytes: 4 << 20, groupCount: 1, filesInGroup: 1, maxTimeStep: time.Millisecond,
+		weights: [actionCount]int{actionClient: 16},
+	}
 }
 
 // startProcedure builds a queue on a random master and starts the procedure.
@@ -93,7 +97,8 @@ func (s *simulation) startProcedure(procedure Procedure) {
 	s.settle()
 	for _, member := range s.nodes {
 		s.enter(member)
-		member.clients[0].lock(name, selectWrite(drawElement(s.random, resource.PR, resource.EX)), wire.FlagValue|wire.FlagNotify, 0)
+		member.clients[0].lock(name, selectWrite(drawElement(s.random, resource.PR, resource.EX)),
+			wire.FlagValue|wire.FlagNotify, 0)
 		s.runEngine(member)
 		s.settle()
 	}

@@ -67,7 +67,9 @@ func RunWithMembership(seed uint64, trace io.Writer) (Result, error) {
 			s.takeStep(actionCount)
 		}
 		s.checkLiveness()
-		for deadline := s.now + livenessTimeout; slices.ContainsFunc(s.hosted.hosts, func(h *host) bool { return !s.hosted.isServing(h) }); s.takeStep(actionMigrate) {
+		isStarting := func(h *host) bool { return !s.hosted.isServing(h) }
+		deadline := s.now + livenessTimeout
+		for ; slices.ContainsFunc(s.hosted.hosts, isStarting); s.takeStep(actionMigrate) {
 			if s.now > deadline {
 				s.failf("resumption: a host does not serve after %v without faults", livenessTimeout)
 			}
@@ -87,7 +89,8 @@ func (c *hostedCluster) createHosts(count int) {
 	for _, h := range c.hosts {
 		var err error
 		h.disk, err = membership.NewInitialState(membership.BootstrapConfig{
-			ClusterID: clusterID, Node: h.peer.Node, Voters: voters, GroupDigits: resource.DefaultGroupDigits, ShardCount: c.scenario.shardCount,
+			ClusterID: clusterID, Node: h.peer.Node, Voters: voters, GroupDigits: resource.DefaultGroupDigits,
+			ShardCount: c.scenario.shardCount,
 		})
 		if err != nil {
 			c.failf("bootstrap node %d: %v", h.peer.Node, err)
@@ -107,7 +110,9 @@ func (c *hostedCluster) startDaemon(h *host) {
 		ClusterID: clusterID, Node: h.peer.Node, Incarnation: c.lastIncarnation, Address: h.peer.Address,
 		CapBytes: c.scenario.capBytes, FailureTimeout: failureTimeout, Fence: fence.Config{Method: c.method},
 		ListStoppedIncarnations: func() []uint64 { return h.stoppedIncarnations },
-		GetWallTime:             func() time.Time { return time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC).Add(c.now) },
+		GetWallTime: func() time.Time {
+			return time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC).Add(c.now)
+		},
 		GetLoadReport: func() view.LoadReport {
 			if h.node == nil {
 				return view.LoadReport{}
@@ -158,7 +163,8 @@ func (c *hostedCluster) runHosts() {
 			h.runAt = 0
 		}
 		for h.machine != nil {
-			if index := slices.IndexFunc(h.inputs, func(next delayedInput) bool { return next.dueAt <= c.now }); index >= 0 {
+			isDue := func(next delayedInput) bool { return next.dueAt <= c.now }
+			if index := slices.IndexFunc(h.inputs, isDue); index >= 0 {
 				apply := h.inputs[index].apply
 				h.inputs = slices.Delete(h.inputs, index, index+1)
 				apply()

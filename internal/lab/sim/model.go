@@ -61,7 +61,8 @@ type request struct {
 	tickets        [resource.KindCount]uint64
 	// lostTickets holds the tickets that a master had assigned when it was fenced.
 	lostTickets [resource.KindCount]uint64
-	// lastLostTickets holds the highest ticket in that master's copy of the group. Higher ones were assigned after the fence.
+	// lastLostTickets holds the highest ticket in that master's copy of the group.
+	// Higher ones were assigned after the fence.
 	lastLostTickets [resource.KindCount]uint64
 	// predecessors holds the conflicting requests that had a ticket when this one was sent.
 	predecessors [resource.KindCount][]*request
@@ -158,7 +159,8 @@ func (m *model) removeClient(failed *client) {
 
 func (m *model) recordTicket(queued *request, kind resource.Kind, ticket uint64) {
 	if known := queued.tickets[kind]; known != 0 && known != ticket {
-		m.simulation.failf("order: request %d of %v had ticket %#x and got %#x", queued.id, queued.client, known, ticket)
+		m.simulation.failf("order: request %d of %v had ticket %#x and got %#x",
+			queued.id, queued.client, known, ticket)
 	}
 	m.simulation.result.QueuedCount++
 	queued.tickets[kind] = ticket
@@ -181,7 +183,8 @@ func (m *model) recordQueueOrder(master *node) {
 			for _, candidate := range owner.clients {
 				for _, pending := range candidate.requests {
 					if found && candidate.session == session && pending.id == requestID && pending.converted == nil {
-						pending.lostTickets[waiter.Kind], pending.lastLostTickets[waiter.Kind] = waiter.Ticket, lastTicket
+						pending.lostTickets[waiter.Kind] = waiter.Ticket
+						pending.lastLostTickets[waiter.Kind] = lastTicket
 					}
 				}
 			}
@@ -194,7 +197,8 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 	s.result.GrantCount++
 	for _, holder := range state.holders {
 		if holder != lock && holder.mode.ConflictsWith(mode) && holder.byteRange.meets(lock.byteRange) {
-			s.failf("exclusion: %v got %v on %v while %v holds %v", lock.client, mode, lock.key, holder.client, holder.mode)
+			s.failf("exclusion: %v got %v on %v while %v holds %v",
+				lock.client, mode, lock.key, holder.client, holder.mode)
 		}
 	}
 	floor := granted.sequenceFloors[kind]
@@ -240,13 +244,15 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 // checkOrder requires that no conflicting request that was queued before granted still waits.
 func (m *model) checkOrder(granted *request, state *resourceState, kind resource.Kind) {
 	for _, waiting := range state.requests {
-		if waiting.isCanceled || !waiting.modes[kind].ConflictsWith(granted.modes[kind]) || waiting.mayBeFailing(kind) ||
+		if waiting.isCanceled || !waiting.modes[kind].ConflictsWith(granted.modes[kind]) ||
+			waiting.mayBeFailing(kind) ||
 			!waiting.byteRange.meets(granted.byteRange) || granted.mayPass {
 			continue
 		}
 		ticket := granted.tickets[kind]
 		isEarlier := ticket != 0 && (waiting.tickets[kind] != 0 && waiting.tickets[kind] < ticket ||
-			waiting.lostTickets[kind] < ticket && ticket <= waiting.lastLostTickets[kind] && granted.lostTickets[kind] == ticket)
+			waiting.lostTickets[kind] < ticket && ticket <= waiting.lastLostTickets[kind] &&
+				granted.lostTickets[kind] == ticket)
 		// A conversion may pass the waiters that its held mode blocks.
 		if isEarlier || granted.converted == nil && slices.Contains(granted.predecessors[kind], waiting) {
 			m.simulation.failf("order: request %d of %v was granted on %s %v before request %d of %v",

@@ -42,16 +42,20 @@ func (s *simulation) canDeliver(pair *connection, direction int) bool {
 
 func (s *simulation) canOpen(pair *connection) bool {
 	first, second := pair.ends[0], pair.ends[1]
-	return !pair.isOpen && s.isRunning(first) && s.isRunning(second) && s.knowsPeer(first, second) && s.knowsPeer(second, first)
+	return !pair.isOpen && s.isRunning(first) && s.isRunning(second) && s.knowsPeer(first, second) &&
+		s.knowsPeer(second, first)
 }
 
 // deliverBytes opens a connection or delivers some of the bytes of one direction.
 func (s *simulation) deliverBytes() {
 	s.connections = slices.DeleteFunc(s.connections, func(pair *connection) bool {
-		return pair.ends[0].isCrashed && len(pair.inTransit[0]) == 0 || pair.ends[1].isCrashed && len(pair.inTransit[1]) == 0
+		return pair.ends[0].isCrashed && len(pair.inTransit[0]) == 0 ||
+			pair.ends[1].isCrashed && len(pair.inTransit[1]) == 0
 	})
 	direction := s.random.IntN(2)
-	pair := pick(s.random, s.connections, func(pair *connection) bool { return s.canOpen(pair) || s.canDeliver(pair, direction) })
+	pair := pick(s.random, s.connections, func(pair *connection) bool {
+		return s.canOpen(pair) || s.canDeliver(pair, direction)
+	})
 	switch {
 	case pair == nil:
 	case !pair.isOpen:

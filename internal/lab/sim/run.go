@@ -75,7 +75,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 
 // simulate calls run with an empty cluster, and turns a failed check or a panic into an error.
 func simulate(seed uint64, trace io.Writer, run func(*simulation)) (result Result, err error) {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, now: time.Second, queryCounts: map[*node]int{}}
+	s := &simulation{
+		random: rand.New(rand.NewPCG(seed, 0)), trace: trace, now: time.Second, queryCounts: map[*node]int{},
+	}
 	s.model = newModel(s)
 	defer func() {
 		switch cause := recover().(type) {
@@ -146,10 +148,12 @@ func (s *simulation) actOnNode(kind action, target *node) {
 		name, destination := s.drawName(), drawElement(s.random, s.nodes...).member.Node
 		s.tracef("node %d moves %s to %d", target.member.ID, name, destination)
 		s.queryCounts[target]++
-		target.engine.Remaster(wire.RemasterMove, nil, []byte(name), destination, func(error) { s.queryCounts[target]-- })
+		target.engine.Remaster(wire.RemasterMove, nil, []byte(name), destination,
+			func(error) { s.queryCounts[target]-- })
 	case actionDump:
 		s.queryCounts[target]++
-		target.engine.DumpLocks(nil, []byte(s.drawName()), resource.Write, func(wire.LockDump, error) { s.queryCounts[target]-- })
+		target.engine.DumpLocks(nil, []byte(s.drawName()), resource.Write,
+			func(wire.LockDump, error) { s.queryCounts[target]-- })
 	case actionSqueeze:
 		s.squeeze(target)
 	case actionCloseSession:
@@ -169,7 +173,8 @@ func (s *simulation) checkClientsFinish() {
 	s.scenario.maxTimeStep = 100 * time.Millisecond
 	s.scenario.weights[actionDeliver] = 10 * s.scenario.weights[actionClient]
 	s.scenario.weights[actionAdvanceTime] = s.scenario.weights[actionClient] / 2
-	s.scenario.weights[actionApplyView], s.scenario.weights[actionFence] = s.scenario.weights[actionClient], s.scenario.weights[actionClient]/8
+	s.scenario.weights[actionApplyView] = s.scenario.weights[actionClient]
+	s.scenario.weights[actionFence] = s.scenario.weights[actionClient] / 8
 	s.endFaults()
 	for deadline := s.now + livenessTimeout; !s.areClientsDone(); s.takeStep(actionMigrate) {
 		if s.now > deadline {
@@ -187,7 +192,8 @@ func (s *simulation) checkLiveness() {
 			return
 		}
 		if s.now > deadline {
-			s.failf("node %d keeps lock memory or a query %v after the last release: %+v", leaking.member.ID, livenessTimeout, leaking.engine.GetStatistics())
+			s.failf("node %d keeps lock memory or a query %v after the last release: %+v",
+				leaking.member.ID, livenessTimeout, leaking.engine.GetStatistics())
 		}
 		s.advanceTime(3 * time.Second)
 		for range 100 {
@@ -199,7 +205,8 @@ func (s *simulation) checkLiveness() {
 func (s *simulation) findLeakingNode() *node {
 	return pick(s.random, s.nodes, func(candidate *node) bool {
 		statistics := candidate.engine.GetStatistics()
-		return statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0 || s.queryCounts[candidate] != 0
+		return statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0 ||
+			s.queryCounts[candidate] != 0
 	})
 }
 

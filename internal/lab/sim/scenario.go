@@ -69,7 +69,8 @@ type scenario struct {
 	groupCount   int
 	filesInGroup int
 	stepCount    int
-	// The first protectedNodeCount nodes never fail, and only they fill the cluster, so that their locks outgrow the survivors.
+	// The first protectedNodeCount nodes never fail, and only they fill the cluster, so that their locks outgrow the
+	// survivors.
 	protectedNodeCount int
 	// The groups that fill the cluster have fillerFileCount files and fillerNameLength bytes of padding in their names.
 	fillerFileCount, fillerNameLength int
@@ -89,22 +90,28 @@ type scenario struct {
 
 func drawScenario(random *rand.Rand) scenario {
 	s := scenario{
-		workload: drawElement(random, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed,
-			workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadPressure, workloadDeadlock, workloadMixedDeadlock, workloadMixedDeadlock),
+		workload: drawElement(random, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed,
+			workloadMixed, workloadMixed, workloadMixed,
+			workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadPressure, workloadDeadlock,
+			workloadMixedDeadlock, workloadMixedDeadlock),
 		hasHashCollision: random.IntN(3) == 0,
-		policy:           drawElement(random, placement.Options{}, placement.Options{}, placement.Options{Variant: experiment.Variant{Baseline: experiment.Undamped}}, placement.Options{Variant: experiment.Variant{ForcedMigrationRate: 5}}),
-		nodeCount:        2 + random.IntN(5),
-		shardCount:       4 << random.IntN(3),
-		capBytes:         4 << 20,
-		groupCount:       1 + random.IntN(4),
-		filesInGroup:     1 + random.IntN(3),
-		stepCount:        4000,
-		maxTimeStep:      drawElement(random, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second),
+		policy: drawElement(random, placement.Options{}, placement.Options{},
+			placement.Options{Variant: experiment.Variant{Baseline: experiment.Undamped}},
+			placement.Options{Variant: experiment.Variant{ForcedMigrationRate: 5}}),
+		nodeCount:    2 + random.IntN(5),
+		shardCount:   4 << random.IntN(3),
+		capBytes:     4 << 20,
+		groupCount:   1 + random.IntN(4),
+		filesInGroup: 1 + random.IntN(3),
+		stepCount:    4000,
+		maxTimeStep: drawElement(random, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond,
+			3*time.Second),
 	}
 	maxWeights := [actionCount]int{
 		actionDeliver: 6000, actionClient: 2000, actionAdvanceTime: 600, actionApplyView: 600, actionFence: 100,
-		actionMigrate: 400, actionBreakConnection: 60, actionStallConnection: 100, actionPauseNode: 20, actionSuspendNode: 10,
-		actionCrash: 30, actionIsolate: 10, actionJoin: 40, actionDrain: 5, actionCloseSession: 30, actionNewEpoch: 10,
+		actionMigrate: 400, actionBreakConnection: 60, actionStallConnection: 100, actionPauseNode: 20,
+		actionSuspendNode: 10, actionCrash: 30, actionIsolate: 10, actionJoin: 40, actionDrain: 5,
+		actionCloseSession: 30, actionNewEpoch: 10,
 		actionDump: 20,
 	}
 	for kind, maxWeight := range maxWeights {

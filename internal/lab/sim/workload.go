@@ -123,9 +123,11 @@ func (c *client) act() {
 		if draw < 10 {
 			modes[0], modes[2] = s.drawMode(), drawElement(s.random, resource.NoMode, s.drawMode())
 		}
-		c.lock(s.drawName(), modes, s.drawFlags(wire.FlagTry, wire.FlagNotify, wire.FlagValue, wire.FlagValue, wire.FlagReclaimable)|s.drawRareFlags(), 0)
+		c.lock(s.drawName(), modes, s.drawFlags(wire.FlagTry, wire.FlagNotify, wire.FlagValue, wire.FlagValue,
+			wire.FlagReclaimable)|s.drawRareFlags(), 0)
 	case draw < 40:
-		if pending := pick(s.random, c.requests, func(pending *request) bool { return !pending.isCanceled }); pending != nil {
+		isCancelable := func(pending *request) bool { return !pending.isCanceled }
+		if pending := pick(s.random, c.requests, isCancelable); pending != nil {
 			c.cancel(pending)
 		}
 	case lock == nil:
@@ -202,7 +204,8 @@ func (c *client) changeFillerLocks() {
 }
 
 func (s *simulation) drawFillerStem() string {
-	return fmt.Sprintf("/filler/%s/%d", strings.Repeat("x", s.scenario.fillerNameLength), s.random.IntN(100+2000/s.scenario.fillerFileCount))
+	return fmt.Sprintf("/filler/%s/%d", strings.Repeat("x", s.scenario.fillerNameLength),
+		s.random.IntN(100+2000/s.scenario.fillerFileCount))
 }
 
 func (c *client) lockFillerGroup() {

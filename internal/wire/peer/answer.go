@@ -49,10 +49,12 @@ type Answer struct {
 	NeedsAcknowledgement bool
 	// NeedsBackpressure says that the master is close to refusing locks and is shedding groups.
 	NeedsBackpressure bool
-	// OffersDelegation invites a request for the delegation lock. WasParked says that the request has waited for a peer.
+	// OffersDelegation invites a request for the delegation lock.
+	// WasParked says that the request has waited for a peer.
 	OffersDelegation, WasParked bool
 }
 
+// Code implements Message.
 func (m Answer) Code(c *Coder) Answer {
 	c.begin(TypeAnswer)
 	m.code(c)
@@ -78,6 +80,7 @@ type Granted struct {
 	NeedsAcknowledgement bool
 }
 
+// Code implements Message.
 func (m Granted) Code(c *Coder) Granted {
 	c.begin(TypeGranted)
 	m.code(c)
@@ -92,6 +95,7 @@ type Ticket struct {
 	Ticket uint64
 }
 
+// Code implements Message.
 func (m Ticket) Code(c *Coder) Ticket {
 	c.begin(TypeTicket)
 	m.code(c)
@@ -106,6 +110,7 @@ type Blocking struct {
 	IsTry bool
 }
 
+// Code implements Message.
 func (m Blocking) Code(c *Coder) Blocking {
 	c.begin(TypeBlocking)
 	m.code(c)
@@ -120,6 +125,7 @@ type Value struct {
 	Value *resource.Value
 }
 
+// Code implements Message.
 func (m Value) Code(c *Coder) Value {
 	c.begin(TypeValue)
 	m.code(c)
@@ -136,6 +142,7 @@ type Seal struct {
 	Filter resource.Filter
 }
 
+// Code implements Message.
 func (m Seal) Code(c *Coder) Seal {
 	c.begin(TypeSeal)
 	m.code(c)
@@ -151,6 +158,7 @@ func codeFilter(c *Coder, filter *resource.Filter) {
 // Updated confirms an Update.
 type Updated struct{ LockAddress }
 
+// Code implements Message.
 func (m Updated) Code(c *Coder) Updated {
 	c.begin(TypeUpdated)
 	m.code(c)
@@ -160,6 +168,7 @@ func (m Updated) Code(c *Coder) Updated {
 // Released confirms a Release.
 type Released struct{ LockAddress }
 
+// Code implements Message.
 func (m Released) Code(c *Coder) Released {
 	c.begin(TypeReleased)
 	m.code(c)

@@ -56,6 +56,7 @@ type ProbeWaiter struct {
 	Search Search
 }
 
+// Code implements Message.
 func (m ProbeWaiter) Code(c *Coder) ProbeWaiter {
 	c.begin(TypeProbeWaiter)
 	m.code(c)
@@ -71,6 +72,7 @@ type ProbeHolder struct {
 	Search Search
 }
 
+// Code implements Message.
 func (m ProbeHolder) Code(c *Coder) ProbeHolder {
 	c.begin(TypeProbeHolder)
 	m.code(c)

@@ -63,6 +63,7 @@ type Delegation struct {
 // delegationLength is the encoded size of a Delegation.
 const delegationLength = headerLength + 16 + 8 + 48
 
+// Code implements Message.
 func (m Delegation) Code(c *Coder) Delegation {
 	c.begin(TypeDelegation)
 	m.code(c)
@@ -77,6 +78,7 @@ type Recall struct {
 	Kept Slots
 }
 
+// Code implements Message.
 func (m Recall) Code(c *Coder) Recall {
 	c.begin(TypeRecall)
 	m.code(c)
@@ -90,6 +92,7 @@ type Recalled struct {
 	Kept Slots
 }
 
+// Code implements Message.
 func (m Recalled) Code(c *Coder) Recalled {
 	c.begin(TypeRecalled)
 	m.code(c)
@@ -106,6 +109,7 @@ type Register struct {
 	Options LockOptions
 }
 
+// Code implements Message.
 func (m Register) Code(c *Coder) Register {
 	c.begin(TypeRegister)
 	m.code(c)
@@ -119,6 +123,7 @@ func (m Register) Code(c *Coder) Register {
 // RegistrationRefused says that the master has no memory for a Register now.
 type RegistrationRefused struct{ LockAddress }
 
+// Code implements Message.
 func (m RegistrationRefused) Code(c *Coder) RegistrationRefused {
 	c.begin(TypeRegistrationRefused)
 	m.code(c)

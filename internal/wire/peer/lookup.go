@@ -30,6 +30,7 @@ type Lookup struct {
 	DeclineCount uint8
 }
 
+// Code implements Message.
 func (m Lookup) Code(c *Coder) Lookup {
 	c.begin(TypeLookup)
 	codeLookup(c, &m)
@@ -51,6 +52,7 @@ type Forward struct {
 	Generation uint64
 }
 
+// Code implements Message.
 func (m Forward) Code(c *Coder) Forward {
 	c.begin(TypeForward)
 	codeLookup(c, &m.Lookup)
@@ -64,6 +66,7 @@ type Create struct {
 	Generation uint64
 }
 
+// Code implements Message.
 func (m Create) Code(c *Coder) Create {
 	c.begin(TypeCreate)
 	codeLookup(c, &m.Lookup)
@@ -77,6 +80,7 @@ type Decline struct {
 	Generation uint64
 }
 
+// Code implements Message.
 func (m Decline) Code(c *Coder) Decline {
 	c.begin(TypeDecline)
 	codeLookup(c, &m.Lookup)
@@ -87,6 +91,7 @@ func (m Decline) Code(c *Coder) Decline {
 // Bounce returns a lookup that the master cannot answer now to the directory, which sends the Retry.
 type Bounce struct{ LookupID }
 
+// Code implements Message.
 func (m Bounce) Code(c *Coder) Bounce {
 	c.begin(TypeBounce)
 	m.code(c)
@@ -102,6 +107,7 @@ type Located struct {
 	HasAcquisition bool
 }
 
+// Code implements Message.
 func (m Located) Code(c *Coder) Located {
 	c.begin(TypeLocated)
 	m.code(c)
@@ -128,6 +134,7 @@ type Retry struct {
 	Reason      RetryReason
 }
 
+// Code implements Message.
 func (m Retry) Code(c *Coder) Retry {
 	c.begin(TypeRetry)
 	code32(c, &m.Hash)
@@ -142,6 +149,7 @@ type Unmastered struct {
 	Token uint32
 }
 
+// Code implements Message.
 func (m Unmastered) Code(c *Coder) Unmastered {
 	c.begin(TypeUnmastered)
 	m.code(c)
@@ -152,6 +160,7 @@ func (m Unmastered) Code(c *Coder) Unmastered {
 // NotMaster tells a requester that the reference is no longer served.
 type NotMaster struct{ Reference }
 
+// Code implements Message.
 func (m NotMaster) Code(c *Coder) NotMaster {
 	c.begin(TypeNotMaster)
 	m.code(c)
@@ -161,6 +170,7 @@ func (m NotMaster) Code(c *Coder) NotMaster {
 // Remove tells the directory that the master has dropped the empty group.
 type Remove struct{ Reference }
 
+// Code implements Message.
 func (m Remove) Code(c *Coder) Remove {
 	c.begin(TypeRemove)
 	m.code(c)
@@ -170,6 +180,7 @@ func (m Remove) Code(c *Coder) Remove {
 // Forget tells the directory that the sender has no record of the group any more.
 type Forget struct{ Reference }
 
+// Code implements Message.
 func (m Forget) Code(c *Coder) Forget {
 	c.begin(TypeForget)
 	m.code(c)

@@ -23,6 +23,7 @@ type Offer struct {
 	Metric  int64
 }
 
+// Code implements Message.
 func (m Offer) Code(c *Coder) Offer {
 	c.begin(TypeOffer)
 	m.code(c)
@@ -36,6 +37,7 @@ func (m Offer) Code(c *Coder) Offer {
 // Accept says that the target has reserved the memory.
 type Accept struct{ MigrationID }
 
+// Code implements Message.
 func (m Accept) Code(c *Coder) Accept {
 	c.begin(TypeAccept)
 	m.code(c)
@@ -45,6 +47,7 @@ func (m Accept) Code(c *Coder) Accept {
 // Reject is the target's veto on an Offer.
 type Reject struct{ MigrationID }
 
+// Code implements Message.
 func (m Reject) Code(c *Coder) Reject {
 	c.begin(TypeReject)
 	m.code(c)
@@ -57,6 +60,7 @@ type Entries struct {
 	Payload []byte
 }
 
+// Code implements Message.
 func (m Entries) Code(c *Coder) Entries {
 	c.begin(TypeEntries)
 	m.code(c)
@@ -70,6 +74,7 @@ type SealCopy struct {
 	Filter resource.Filter
 }
 
+// Code implements Message.
 func (m SealCopy) Code(c *Coder) SealCopy {
 	c.begin(TypeSealCopy)
 	m.code(c)
@@ -84,6 +89,7 @@ type TransferEnd struct {
 	PolicyState []byte
 }
 
+// Code implements Message.
 func (m TransferEnd) Code(c *Coder) TransferEnd {
 	c.begin(TypeTransferEnd)
 	m.code(c)
@@ -99,6 +105,7 @@ type Commit struct {
 	IsUser bool
 }
 
+// Code implements Message.
 func (m Commit) Code(c *Coder) Commit {
 	c.begin(TypeCommit)
 	m.code(c)
@@ -115,6 +122,7 @@ type CommitResult struct {
 	IsPostponed bool
 }
 
+// Code implements Message.
 func (m CommitResult) Code(c *Coder) CommitResult {
 	c.begin(TypeCommitResult)
 	m.code(c)
@@ -129,6 +137,7 @@ type MigrationEnd struct {
 	IsCommitted bool
 }
 
+// Code implements Message.
 func (m MigrationEnd) Code(c *Coder) MigrationEnd {
 	c.begin(TypeMigrationEnd)
 	m.code(c)
@@ -139,6 +148,7 @@ func (m MigrationEnd) Code(c *Coder) MigrationEnd {
 // Abort tells the target to drop its reservation.
 type Abort struct{ MigrationID }
 
+// Code implements Message.
 func (m Abort) Code(c *Coder) Abort {
 	c.begin(TypeAbort)
 	m.code(c)
@@ -151,6 +161,7 @@ type Mastered struct {
 	Key []byte
 }
 
+// Code implements Message.
 func (m Mastered) Code(c *Coder) Mastered {
 	c.begin(TypeMastered)
 	m.code(c)
@@ -161,6 +172,7 @@ func (m Mastered) Code(c *Coder) Mastered {
 // RebalanceRequest says that the sender is below its share, and asks for groups.
 type RebalanceRequest struct{ Bytes int64 }
 
+// Code implements Message.
 func (m RebalanceRequest) Code(c *Coder) RebalanceRequest {
 	c.begin(TypeRebalanceRequest)
 	code64(c, &m.Bytes)

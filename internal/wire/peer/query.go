@@ -41,6 +41,7 @@ type Query struct {
 	SkipsDelegates bool
 }
 
+// Code implements Message.
 func (m Query) Code(c *Coder) Query {
 	c.begin(TypeQuery)
 	codeQuery(c, &m)
@@ -67,6 +68,7 @@ type QueryMaster struct {
 	Generation uint64
 }
 
+// Code implements Message.
 func (m QueryMaster) Code(c *Coder) QueryMaster {
 	c.begin(TypeQueryMaster)
 	codeQuery(c, &m.Query)
@@ -86,6 +88,7 @@ type QueryEntry struct {
 	Range         *resource.Range
 }
 
+// Code implements Message.
 func (m QueryEntry) Code(c *Coder) QueryEntry {
 	c.begin(TypeQueryEntry)
 	code32(c, &m.Token)
@@ -122,6 +125,7 @@ type QueryEnd struct {
 	OmittedCount uint32
 }
 
+// Code implements Message.
 func (m QueryEnd) Code(c *Coder) QueryEnd {
 	c.begin(TypeQueryEnd)
 	code32(c, &m.Token)
@@ -141,6 +145,7 @@ type Describe struct {
 	Kind                            resource.Kind
 }
 
+// Code implements Message.
 func (m Describe) Code(c *Coder) Describe {
 	c.begin(TypeDescribe)
 	code32(c, &m.Hash)
@@ -180,6 +185,7 @@ type Description struct {
 	LockDetails
 }
 
+// Code implements Message.
 func (m Description) Code(c *Coder) Description {
 	c.begin(TypeDescription)
 	code32(c, &m.Token)

@@ -35,6 +35,7 @@ type Assign struct {
 	IsForced bool
 }
 
+// Code implements Message.
 func (m Assign) Code(c *Coder) Assign {
 	c.begin(TypeAssign)
 	m.code(c)
@@ -66,6 +67,7 @@ type AssignResult struct {
 	CellCount uint32
 }
 
+// Code implements Message.
 func (m AssignResult) Code(c *Coder) AssignResult {
 	c.begin(TypeAssignResult)
 	m.code(c)
@@ -84,6 +86,7 @@ type Collect struct {
 	IsSizeOnly bool
 }
 
+// Code implements Message.
 func (m Collect) Code(c *Coder) Collect {
 	c.begin(TypeCollect)
 	m.code(c)
@@ -98,6 +101,7 @@ func (m Collect) Code(c *Coder) Collect {
 // KeyRequest asks for a Collect with the key, because the sender does not follow the previous generation.
 type KeyRequest struct{ Reference }
 
+// Code implements Message.
 func (m KeyRequest) Code(c *Coder) KeyRequest {
 	c.begin(TypeKeyRequest)
 	m.code(c)
@@ -112,6 +116,7 @@ type CollectEnd struct {
 	CellCount uint32
 }
 
+// Code implements Message.
 func (m CollectEnd) Code(c *Coder) CollectEnd {
 	c.begin(TypeCollectEnd)
 	m.code(c)
@@ -123,6 +128,7 @@ func (m CollectEnd) Code(c *Coder) CollectEnd {
 // Rebuilt tells a user that the generation of a Collect is now served.
 type Rebuilt struct{ Reference }
 
+// Code implements Message.
 func (m Rebuilt) Code(c *Coder) Rebuilt {
 	c.begin(TypeRebuilt)
 	m.code(c)
@@ -145,6 +151,7 @@ func (s *BarrierStep) code(c *Coder) {
 // Arrived tells a parent that the sender's subtree has finished the step.
 type Arrived struct{ BarrierStep }
 
+// Code implements Message.
 func (m Arrived) Code(c *Coder) Arrived {
 	c.begin(TypeArrived)
 	m.code(c)
@@ -154,6 +161,7 @@ func (m Arrived) Code(c *Coder) Arrived {
 // Reached tells a child that all members have finished the step. Sent to the root, it starts another round.
 type Reached struct{ BarrierStep }
 
+// Code implements Message.
 func (m Reached) Code(c *Coder) Reached {
 	c.begin(TypeReached)
 	m.code(c)
@@ -169,6 +177,7 @@ type Report struct {
 	IsUser           bool
 }
 
+// Code implements Message.
 func (m Report) Code(c *Coder) Report {
 	c.begin(TypeReport)
 	code32(c, &m.Hash)

@@ -76,6 +76,7 @@ type Acquire struct {
 	Acquisition
 }
 
+// Code implements Message.
 func (m Acquire) Code(c *Coder) Acquire {
 	c.begin(TypeAcquire)
 	m.Reference.code(c)
@@ -98,6 +99,7 @@ type Update struct {
 	Mode resource.Mode
 }
 
+// Code implements Message.
 func (m Update) Code(c *Coder) Update {
 	c.begin(TypeUpdate)
 	m.code(c)
@@ -115,6 +117,7 @@ type Release struct {
 	IsAwaited bool
 }
 
+// Code implements Message.
 func (m Release) Code(c *Coder) Release {
 	c.begin(TypeRelease)
 	m.code(c)
@@ -128,6 +131,7 @@ func (m Release) Code(c *Coder) Release {
 // Acknowledge says that the requester has stored the lock's ticket or grant.
 type Acknowledge struct{ LockAddress }
 
+// Code implements Message.
 func (m Acknowledge) Code(c *Coder) Acknowledge {
 	c.begin(TypeAcknowledge)
 	m.code(c)

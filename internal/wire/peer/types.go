@@ -113,6 +113,7 @@ type Load struct {
 	MasterRate uint32
 }
 
+// Code implements Message.
 func (m Load) Code(c *Coder) Load {
 	c.begin(TypeLoad)
 	code32(c, &m.UsedKiB)
@@ -124,6 +125,7 @@ func (m Load) Code(c *Coder) Load {
 // Flush asks the receiver to acknowledge the link's input without delay.
 type Flush struct{}
 
+// Code implements Message.
 func (m Flush) Code(c *Coder) Flush {
 	c.begin(TypeFlush)
 	return m
