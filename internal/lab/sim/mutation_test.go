@@ -76,7 +76,7 @@ var mutations = []mutation{
 	{"only readable slots are delegated", "locktable/readable.go", "slots.Remove(file.getIndex(), kind)", ""},
 	{"delegate obeys a recall", "requester/delegation.go", " && held.slots.Contains(request.file.Index, resource.Kind(kind))", " && kind >= 0"},
 	{"suspended delegate grants nothing", "requester/delegation.go", " || !r.CanServe()", ""},
-	{"registration precedes the return", "requester/delegation.go", ", held.lockCount > 0 && location.has(needsUpdates):", ":"},
+	{"registration precedes the return", "requester/delegation.go", "held.lockCount > 0 && location.has(needsUpdates):", "false:"},
 	{"new master waits for old delegates", "master/delegation.go", "peer.AllSlots(), peer.AllSlots()", "peer.Slots{}, peer.Slots{}"},
 	{"master shares the round's number", "master/recall.go", "shared |= 1 << index", "shared |= 0 << index"},
 }
