@@ -126,3 +126,10 @@ simulator found a group that it never freed.
 The refusal at 66% on eight nodes was their admission watermark, which reserves two of eight caps. Opaque names are at
 the edge: the busiest node's own records and its directory shards alone come to about 84% of its cap. At 10 × only
 half of the hot shots' grants were local, presumably because the fullest nodes decline them.
+
+## Replaced by one budget on each node
+
+The quota, its borrowing between nodes and the cohorts of single files existed because each name without digits was a
+group. With fragments ([fragments.md](fragments.md)) a shot is a few groups, whatever its names. All three were deleted. Each
+node now has one token bucket in bytes, and affinity is a weighted vote that does not decay. Flat names still move one by one,
+at more than the 500 a second that the quota allowed.
