@@ -13,7 +13,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
-// namespaceVariable is set once the test runs in its own mount and network namespaces.
+// namespaceVariable is set once the test runs in its own network namespace.
 const namespaceVariable = "LOFTLOCK_MATRIX_NAMESPACE"
 
 var (
@@ -54,14 +54,11 @@ func runMain(m *testing.M) (exitCode int, err error) {
 	if os.Getenv(namespaceVariable) != "" || *nodeDirectory != "" {
 		return m.Run(), nil
 	}
-	// In its own namespaces the test leaves no mount behind, and no packet can leave the machine.
+	// From its own network namespace, no packet of the test can leave the machine.
 	child := exec.Command(testExecutable, os.Args[1:]...)
 	child.Env = append(os.Environ(), namespaceVariable+"=1")
 	child.Stdout, child.Stderr = os.Stdout, os.Stderr
-	child.SysProcAttr = &syscall.SysProcAttr{
-		Unshareflags: syscall.CLONE_NEWNS | syscall.CLONE_NEWNET,
-		Pdeathsig:    syscall.SIGKILL,
-	}
+	child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
 	if err := child.Start(); errors.Is(err, os.ErrPermission) {
 		return m.Run(), nil // skipWithoutNamespaces skips the tests that need them.
 	} else if err != nil {

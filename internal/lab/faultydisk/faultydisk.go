@@ -61,7 +61,11 @@ func MountDirectory(t testing.TB, sourceDirectory, mountPoint string) *Disk {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		if err := server.Unmount(); err != nil {
+		// A mount namespace that any process has created meanwhile has a copy of the mount, for
+		// whose end Unmount would wait. MNT_FORCE aborts the connection, but needs root.
+		if syscall.Unmount(mountPoint, syscall.MNT_FORCE|syscall.MNT_DETACH) == nil {
+			server.Wait()
+		} else if err := server.Unmount(); err != nil {
 			t.Errorf("unmount %s: %v", mountPoint, err)
 		}
 	})
