@@ -50,7 +50,9 @@ func (t *changeTimes) recordChange(now time.Duration, applied *replicated.Change
 	}
 	if len(t.removals) > 2*replicated.MaxDepartureCount {
 		maps.DeleteFunc(t.removals, func(incarnation uint64, _ time.Duration) bool {
-			return !slices.ContainsFunc(current.Departures, func(d replicated.Departure) bool { return d.Incarnation == incarnation })
+			return !slices.ContainsFunc(current.Departures, func(d replicated.Departure) bool {
+				return d.Incarnation == incarnation
+			})
 		})
 	}
 }
@@ -84,12 +86,14 @@ func (c *coordinator) findRejoinObstacle(join *pendingJoin) string {
 	}
 	var unprovenNodes []uint32
 	for _, peer := range c.listProofPeers(&departed) {
-		if !slices.ContainsFunc(join.probeResults, func(r detector.Result) bool { return r.ID == peer.ID && r.IsReliable() }) {
+		isProof := func(result detector.Result) bool { return result.ID == peer.ID && result.IsReliable() }
+		if !slices.ContainsFunc(join.probeResults, isProof) {
 			unprovenNodes = append(unprovenNodes, peer.Node)
 		}
 	}
 	if len(unprovenNodes) > 0 {
-		return fmt.Sprintf("node %d was removed for broken links, and does not reliably reach nodes %v yet", node, unprovenNodes)
+		return fmt.Sprintf("node %d was removed for broken links, and does not reliably reach nodes %v yet",
+			node, unprovenNodes)
 	}
 	return ""
 }

@@ -20,7 +20,8 @@ type probing struct {
 
 func (m *Machine) handleProbeRequest(message *Message) {
 	p := &m.probing
-	if p.request != nil && message.ProbeRequest.Term < p.request.ProbeRequest.Term && m.now-p.requestTime < m.timing.election {
+	isFromEarlierTerm := p.request != nil && message.ProbeRequest.Term < p.request.ProbeRequest.Term
+	if isFromEarlierTerm && m.now-p.requestTime < m.timing.election {
 		return
 	}
 	p.request, p.requestTime = message, m.now
@@ -35,7 +36,8 @@ func (m *Machine) sendProbeReport() {
 func (m *Machine) sendProbes() {
 	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
 	for _, target := range targets {
-		m.send(&Message{To: replicated.Peer{Address: target.Address}, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
+		peer := replicated.Peer{Address: target.Address}
+		m.send(&Message{To: peer, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
 	}
 	m.wakeAt(deadline)
 }
@@ -64,7 +66,8 @@ func (c *coordinator) handleProbeReport(message *Message) {
 		join.probeResults = results
 	}
 	c.detector.RecordResults(c.now, node, results)
-	if slices.ContainsFunc(results, func(result detector.Result) bool { return result.IsRefused || c.detector.IsOverdue(result.ID) }) {
+	isDecisive := func(result detector.Result) bool { return result.IsRefused || c.detector.IsOverdue(result.ID) }
+	if slices.ContainsFunc(results, isDecisive) {
 		c.planSoon(c.now)
 	}
 }
@@ -90,7 +93,8 @@ func (c *coordinator) detectFailures() {
 		c.sendToNode(c.findPeer(request.Node), Message{ProbeRequest: &probeRequest{Term: c.term, Request: request}})
 	}
 	if decision.Successor != 0 {
-		c.logger.Warn("handing over as the coordinator", "successor_node", decision.Successor, "reason", decision.HandoverReason)
+		c.logger.Warn("handing over as the coordinator",
+			"successor_node", decision.Successor, "reason", decision.HandoverReason)
 		c.replica.transferLeadership(replicated.FindVoterOfNode(current.Voters, decision.Successor).ID)
 	}
 	c.planSoon(decision.Deadline)
@@ -108,7 +112,9 @@ func (c *coordinator) findPeer(node uint32) replicated.Peer {
 }
 
 func (c *coordinator) findMemberAt(address string) *replicated.Record {
-	return replicated.FindFirst(c.getState().Members, func(r *replicated.Record) bool { return r.Address == address && r.Stage == replicated.StageAlive })
+	return replicated.FindFirst(c.getState().Members, func(r *replicated.Record) bool {
+		return r.Address == address && r.Stage == replicated.StageAlive
+	})
 }
 
 func (c *coordinator) handleDisconnect(address string) {

@@ -142,9 +142,9 @@ func (s *simulator) restoreDisk(host *simHost, stored *store.State) {
 	}
 }
 
-// injectAmnesia restarts a voter on a disk from just before the vote or acknowledgement in message.
-func (f *faultInjector) injectAmnesia(p *simProcess, message *Message) {
-	if message.Raft == nil || !f.drawChance(f.amnesiaRate) {
+// injectDiskRollback restarts a voter on a disk from just before the vote or acknowledgement in message.
+func (f *faultInjector) injectDiskRollback(p *simProcess, message *Message) {
+	if message.Raft == nil || !f.drawChance(f.rollbackRate) {
 		return
 	}
 	decoded, err := decodeRaftMessage(message.Raft.Data)

@@ -69,8 +69,8 @@ type faultInjector struct {
 	staleVoterID uint64
 	// mayNeedRecovery is set while the stale disk is one that isIrreplaceable.
 	mayNeedRecovery bool
-	// amnesiaRate is the chance that a voter loses a vote or an acknowledgement right after sending it.
-	amnesiaRate float64
+	// rollbackRate is the chance that a voter loses a vote or an acknowledgement right after sending it.
+	rollbackRate float64
 }
 
 func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults ...func(*faultInjector, *simHost)) *simulator {
@@ -84,7 +84,7 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 		options.initialVoterCount = 1
 	}
 	f := &faultInjector{simulator: newSimulator(t, options)}
-	f.observeSend = f.injectAmnesia
+	f.observeSend = f.injectDiskRollback
 	f.startStoppedHosts()
 
 	// Each seed has its own mix of faults, since a uniform mix rarely repeats one fault.
@@ -104,7 +104,7 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 	for _, fault := range extraFaults {
 		faults = append(faults, func(host *simHost) { fault(f, host) })
 	}
-	f.jobFailureRate, f.amnesiaRate = []float64{0, 0.3}[random.IntN(2)], []float64{0, 0.05, 0.5}[random.IntN(3)]
+	f.jobFailureRate, f.rollbackRate = []float64{0, 0.3}[random.IntN(2)], []float64{0, 0.05, 0.5}[random.IntN(3)]
 	maxGap := []time.Duration{500 * time.Millisecond, 3 * time.Second, 10 * time.Second}[random.IntN(3)]
 	for f.now < faultPhaseDuration {
 		f.runFor(f.drawDuration(maxGap) >> (4 * f.random.IntN(2)))
@@ -127,7 +127,7 @@ func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults
 // the loss of an irreplaceable disk the cluster may instead stop and ask for a recovery.
 func (f *faultInjector) checkLiveness() {
 	f.tracef("faults end")
-	f.lossRate, f.duplicateRate, f.slowRate, f.jobFailureRate, f.amnesiaRate = 0, 0, 0, 0, 0
+	f.lossRate, f.duplicateRate, f.slowRate, f.jobFailureRate, f.rollbackRate = 0, 0, 0, 0, 0
 	clear(f.cuts)
 	for _, host := range f.hosts {
 		host.isDiskFull = false

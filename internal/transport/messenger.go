@@ -230,7 +230,8 @@ func (m *Messenger) dial(address string) (*Conn, error) {
 		return nil, err
 	}
 	greeting := binary.LittleEndian.AppendUint32(nil, uint32(len(m.options.Address)))
-	return m.options.Transport.runClientHandshake(ctx, socket, ChannelMembership, append(greeting, m.options.Address...))
+	greeting = append(greeting, m.options.Address...)
+	return m.options.Transport.runClientHandshake(ctx, socket, ChannelMembership, greeting)
 }
 
 // handleDialFailure drops the messages up to last, which preceded the attempt at startTime, and reports err.

@@ -69,7 +69,8 @@ func (m *Messenger) HandleConnection(ctx context.Context, conn *Conn) {
 
 func (m *Messenger) logInvalidFrame(conn *Conn, err error) {
 	if errors.Is(err, errInvalidFrame) {
-		m.options.Transport.options.Logger.Warn("closed a membership connection", "address", conn.RemoteAddr(), "error", err)
+		m.options.Transport.options.Logger.Warn("closed a membership connection",
+			"address", conn.RemoteAddr(), "error", err)
 	}
 }
 

@@ -28,7 +28,9 @@ func (c *quorumClock) getTime(now time.Duration) time.Duration {
 func (c *quorumClock) isRunning(now time.Duration) bool { return now-c.checkTime <= c.timing.quorumGap }
 
 func (c *quorumClock) recordCheck(startTime time.Duration) {
-	c.lateTimes = slices.DeleteFunc(c.lateTimes, func(late time.Duration) bool { return startTime-late > 2*c.timing.timeout })
+	c.lateTimes = slices.DeleteFunc(c.lateTimes, func(late time.Duration) bool {
+		return startTime-late > 2*c.timing.timeout
+	})
 	if !c.isRunning(startTime) {
 		c.lateTimes = append(c.lateTimes, startTime)
 	}
@@ -71,7 +73,8 @@ func (d *Detector) newSnapshot() (snapshot Snapshot) {
 func (d *Detector) Restore(snapshot Snapshot) {
 	for _, suspicion := range snapshot.Members {
 		if m := d.byID[suspicion.ID]; m != nil {
-			m.leaseTime, m.downtime, m.formerCoordinator = -suspicion.Age, suspicion.Downtime, suspicion.FormerCoordinator
+			m.leaseTime, m.downtime = -suspicion.Age, suspicion.Downtime
+			m.formerCoordinator = suspicion.FormerCoordinator
 		}
 	}
 	for _, suspicion := range snapshot.Links {

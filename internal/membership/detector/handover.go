@@ -42,7 +42,8 @@ func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Dec
 		reason = "other voters reach members that it does not"
 	case isLinkEnd:
 		reason = "it is an end of a broken link"
-	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2: // No one voter explains it.
+	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2:
+		// The quorum has a voter to spare, so no single other voter explains the delays.
 		reason = "its quorum checks are repeatedly late"
 	default:
 		return
@@ -105,7 +106,8 @@ func (d *Detector) selectSuccessor(missed []*memberState) uint32 {
 				failureCount++
 			}
 		}
-		if best == nil || failureCount < bestCount || failureCount == bestCount && candidate.steadyTime < best.steadyTime {
+		if best == nil || failureCount < bestCount ||
+			failureCount == bestCount && candidate.steadyTime < best.steadyTime {
 			best, bestCount = candidate, failureCount
 		}
 	}

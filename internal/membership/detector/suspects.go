@@ -114,7 +114,9 @@ func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
 	return t
 }
 
-func (d *Detector) judgeSuspects(now, elapsed time.Duration, suspects []*memberState, observers []uint32, decision *Decision) {
+func (d *Detector) judgeSuspects(
+	now, elapsed time.Duration, suspects []*memberState, observers []uint32, decision *Decision,
+) {
 	exceedsReserve := d.exceedsReserve(len(suspects))
 	for _, m := range suspects {
 		results := d.countResults(m, observers)

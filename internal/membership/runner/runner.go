@@ -147,7 +147,8 @@ func (r *Runner) getTimeouts() transport.MessengerTimeouts {
 	timeout, clusterSize := r.config.FailureTimeout/2, int(r.clusterSize.Load())
 	scaled := membership.ScaleBoundedInterval(timeout, clusterSize)
 	timeouts := transport.MessengerTimeouts{
-		Dial: timeout, MinAnswer: timeout + scaled, MaxAnswer: timeout + 5*scaled, Idle: idleTimeoutFactor * r.config.FailureTimeout,
+		Dial: timeout, MinAnswer: timeout + scaled, MaxAnswer: timeout + 5*scaled,
+		Idle: idleTimeoutFactor * r.config.FailureTimeout,
 	}
 	if scaled > 0 {
 		timeouts.Dial, timeouts.MaxRedial = 4*timeout, timeout+scaled
@@ -260,7 +261,8 @@ func (r *Runner) GetStatus(ctx context.Context) membership.Status {
 	if local.CoordinatorNode == 0 || local.CoordinatorNode == local.Node {
 		return local
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout+membership.ScaleBoundedInterval(2*statusTimeout, len(local.Nodes)))
+	timeout := statusTimeout + membership.ScaleBoundedInterval(2*statusTimeout, len(local.Nodes))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := r.submit(ctx, membership.Request{Kind: membership.RequestStatus})
 	if err != nil || response.Status == nil {

@@ -1,0 +1,154 @@
+package detector
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file has the second half of rule 5: whether a link is broken, and which end is at fault.
+
+// maxUnreachedCount bounds Death.UnreachedNodes, which is replicated.
+const maxUnreachedCount = 16
+
+// isSteady reports whether the member with the given id can be expected to answer probes.
+func (d *Detector) isSteady(id view.MemberID) bool {
+	return d.byID[id] != nil && d.quorumTime >= d.byID[id].steadyTime
+}
+
+// listFailedPeers returns the steady members with which m has a failing link, or which do not answer its probes.
+func (d *Detector) listFailedPeers(m *memberState) (peers []view.MemberID) {
+	for ends, link := range d.links {
+		if index := slices.Index(ends[:], m.ID); index >= 0 && link.isFailing() {
+			peers = append(peers, ends[1-index])
+		}
+	}
+	for id, result := range d.reports[m.Node].results {
+		if result.countSilentRounds() >= silentRoundCount {
+			peers = append(peers, id)
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(id view.MemberID) bool { return !d.isSteady(id) })
+}
+
+// linkEnd summarizes the probes that one end of a link has sent to further peers.
+type linkEnd struct {
+	*memberState
+	// isComplete is set if the end has probed the other end and its further peers for silentRoundCount rounds.
+	isComplete bool
+	// isLossy is set if lossyPeers has most of the further peers. One is too few, since it may be at fault itself.
+	isLossy        bool
+	lossyPeers     []view.MemberID
+	slowRoundCount int
+}
+
+func (d *Detector) summarizeEnd(id, otherID view.MemberID) linkEnd {
+	end := linkEnd{memberState: d.byID[id]}
+	results := d.reports[end.Node].results
+	peerCount, completeCount := 0, 0
+	for _, peer := range d.samplePeers() {
+		if peer.ID == id || peer.ID == otherID || !d.isSteady(peer.ID) {
+			continue
+		}
+		peerCount++
+		if result := results[peer.ID]; result != nil && result.RoundCount >= silentRoundCount {
+			completeCount++
+			end.slowRoundCount += bits.OnesCount16(result.SlowRounds)
+			if result.countLosses() >= minLossCount {
+				end.lossyPeers = append(end.lossyPeers, peer.ID)
+			}
+		}
+	}
+	// Members that have just joined must not delay the verdict.
+	end.isComplete = results[otherID] != nil && completeCount >= peerCount*9/10
+	end.isLossy = len(end.lossyPeers) > max(1, peerCount/2)
+	return end
+}
+
+// isOnlyLossyEnd takes other as the control: it shows that the further peers themselves answer.
+func isOnlyLossyEnd(end, other linkEnd) bool {
+	return end.isLossy && len(other.lossyPeers) <= len(end.lossyPeers)/4
+}
+
+func (d *Detector) isBroken(link *linkState, first, second linkEnd) bool {
+	// Further rounds may still show which end is faulty.
+	lowerCount := min(first.slowRoundCount, second.slowRoundCount)
+	isConclusive := max(first.slowRoundCount, second.slowRoundCount) >= 2*lowerCount+silentRoundCount
+	if link.ProbeAge >= d.timing.timeout/2 && isConclusive || link.ProbeAge >= d.timing.timeout*3/4 {
+		return true
+	}
+	return link.ReportAge >= d.getReportTimeout() ||
+		!d.isCongested() && (isOnlyLossyEnd(first, second) || isOnlyLossyEnd(second, first))
+}
+
+// judgeLinks declares one end of each broken link dead. It reports whether a link waits for another coordinator.
+func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHandover bool) {
+	isImpartial := func(m *memberState) bool { return len(d.listFailedPeers(m)) == 0 }
+	for _, link := range links {
+		if d.links[link.Ends] == nil {
+			continue // One end has just been declared dead.
+		}
+		first, second := d.summarizeEnd(link.Ends[0], link.Ends[1]), d.summarizeEnd(link.Ends[1], link.Ends[0])
+		switch {
+		case !first.isComplete || !second.isComplete || !d.isBroken(link, first, second):
+		case (first.Node == d.self || second.Node == d.self) && slices.ContainsFunc(d.listCandidates(), isImpartial):
+			needsHandover = true
+		case d.compareEnds(first, second) > 0:
+			d.removeEnd(first, second, decision)
+		default:
+			d.removeEnd(second, first, decision)
+		}
+	}
+	return needsHandover
+}
+
+// compareEnds is positive if first should be removed rather than second.
+// Without a difference in failures, it spares the coordinator, a voter, and the holder of more locks.
+func (d *Detector) compareEnds(first, second linkEnd) int {
+	getRank := func(end linkEnd) int {
+		switch {
+		case end.Node == d.self:
+			return 2
+		case d.isVoter(end.Node):
+			return 1
+		}
+		return 0
+	}
+	countFailures := func(end, other linkEnd) int {
+		peers := d.listFailedPeers(end.memberState)
+		if isOnlyLossyEnd(end, other) {
+			peers = append(peers, end.lossyPeers...)
+		}
+		return len(slices.DeleteFunc(peers, func(id view.MemberID) bool { return id == other.ID }))
+	}
+	return cmp.Or(
+		cmp.Compare(countFailures(first, second), countFailures(second, first)),
+		cmp.Compare(first.slowRoundCount, second.slowRoundCount),
+		cmp.Compare(getRank(second), getRank(first)),
+		cmp.Compare(second.renewal.HeldLocks, first.renewal.HeldLocks),
+		cmp.Compare(first.ID, second.ID))
+}
+
+// removeEnd declares faulty dead, unless the quorum needs it.
+func (d *Detector) removeEnd(faulty, other linkEnd, decision *Decision) {
+	if d.isVoter(faulty.Node) && !d.hasSpareVoter() {
+		// One of several voters waits until the group is whole again. An only voter cannot be replaced.
+		failureCount := max(len(d.listFailedPeers(faulty.memberState)), 1+len(faulty.lossyPeers))
+		if len(d.voters) > 1 || d.exceedsReserve(failureCount) {
+			return
+		}
+		faulty, other = other, faulty
+	}
+	death := Death{ID: faulty.ID, Cause: "it cannot exchange messages with other members"}
+	peers := slices.Concat([]view.MemberID{other.ID}, d.listFailedPeers(faulty.memberState), faulty.lossyPeers)
+	for _, id := range peers {
+		node := d.byID[id].Node
+		if len(death.UnreachedNodes) < maxUnreachedCount && !slices.Contains(death.UnreachedNodes, node) {
+			death.UnreachedNodes = append(death.UnreachedNodes, node)
+		}
+	}
+	d.declareDeath(death, decision)
+}
