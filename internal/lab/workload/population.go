@@ -211,7 +211,7 @@ func (p *Population) addRendered(random *rand.Rand, fileCount, totalFileCount in
 			heavyDeficit -= float64(files.Count)
 			extraDeficit -= float64(files.Count)
 			p.addHolder(0, files)
-			if p.addHolder(1, files); p.node == len(p.lengths)%2 {
+			if p.addHolder(1, files); p.node == len(p.lengths)%p.NodeCount {
 				p.Placements = append(p.Placements, Placement{Range: files, Node: p.GetHeavyNode(), IsPinned: true})
 			}
 			continue

@@ -122,24 +122,23 @@ func (p *Process) forEachPlacedGroup(ctx context.Context, placements []workload.
 	defer cancel(nil)
 	var group sync.WaitGroup
 	semaphore := make(chan struct{}, placementDepth)
-	var name []byte
 	for _, placement := range placements {
-		for offset := 0; offset < placement.Count && ctx.Err() == nil; offset++ {
-			// The daemons may be of another version, so only the numbered names have known groups.
-			file := placement.First + workload.File(offset)
-			if offset > 0 && p.options.Names.ContinuesGroup(file, p.options.GroupDigits) {
-				continue
-			}
-			name = p.options.Names.AppendName(name[:0], file)
-			target := loftlock.Resource{Name: string(name)}
-			semaphore <- struct{}{}
-			group.Go(func() {
+		semaphore <- struct{}{}
+		// Concurrent requests for one group would each wait for its move and then be repeated.
+		group.Go(func() {
+			for offset := 0; offset < placement.Count && ctx.Err() == nil; offset++ {
+				// The daemons may be of another version, so only the numbered names have known groups.
+				file := placement.First + workload.File(offset)
+				if offset > 0 && p.options.Names.ContinuesGroup(file, p.options.GroupDigits) {
+					continue
+				}
+				target := loftlock.Resource{Name: string(p.options.Names.AppendName(nil, file))}
 				if err := retryWhileUnavailable(ctx, func() error { return apply(ctx, target, placement) }); err != nil {
 					cancel(fmt.Errorf("place the group of %q on node %d: %w", target.Name, p.nodeNumbers[placement.Node], err))
 				}
-				<-semaphore
-			})
-		}
+			}
+			<-semaphore
+		})
 	}
 	group.Wait()
 	return context.Cause(ctx)
