@@ -70,6 +70,9 @@ type Resolution struct {
 	volume    volume
 }
 
+// IsOnMount reports whether the path is on a Loftlock mount, and has names in the mount's lockspace.
+func (r *Resolution) IsOnMount() bool { return r.volume.loftlockMountpoint != "" }
+
 // Resolve returns the names of file, which need not exist. It locks nothing.
 func Resolve(ctx context.Context, file loftlock.File) (*Resolution, error) {
 	typedName := file.Resource(loftlock.Write).Name

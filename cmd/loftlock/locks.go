@@ -16,18 +16,30 @@ func init() { commandConstructors = append(commandConstructors, newLocksCommand)
 
 func newLocksCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "locks NAME",
-		Short: "Show who holds and who waits for a resource",
+		Use:   "locks {NAME | --node NODE | --pid PID | --directory DIRECTORY | --waiting}",
+		Short: "Show who holds and who waits for a resource, or list locks",
 		Long: `Show the master, the holders and the waiters in queue order. Without --kind and --json,
-show all three kinds of NAME.`,
-		Args: requireArguments("NAME"),
+show all three kinds of NAME.
+
+Without NAME, list the locks that match all of --node, --pid, --directory and --waiting, in all
+lockspaces and kinds unless those are given. Waiters come before holders, the oldest first.`,
 	}
+	listing := addListingFlags(command)
+	command.Args = listing.checkArguments
 	daemon := addDaemonFlags(command, defaultAdminTimeout)
 	selection := addResourceFlags(command, true)
-	isJSON := command.Flags().Bool("json", false, "print one JSON object, for one kind")
+	isJSON := command.Flags().Bool("json", false, "print one JSON object; with NAME, for one kind")
 	var isExact bool
 	addExactFlag(command, &isExact)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if listing.isListing() {
+			return daemon.callDaemon(command.Context(), func(ctx context.Context, client *loftlock.Client) error {
+				if err := listing.completeFilter(ctx, client, selection, isExact); err != nil {
+					return err
+				}
+				return listing.printListing(ctx, client, *isJSON)
+			})
+		}
 		target, err := selection.parseResource(arguments[0])
 		if err != nil {
 			return err

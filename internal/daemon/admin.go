@@ -148,6 +148,8 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		d.requestNodeStatus(call, request.Node)
 	case wire.AdminLocks:
 		d.dumpLocks(call, &request)
+	case wire.AdminList:
+		d.requestListing(call, &request)
 	case wire.AdminWatch:
 		c.isWatching = true
 		call.finishEmpty(nil)

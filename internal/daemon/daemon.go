@@ -54,6 +54,7 @@ type Daemon struct {
 	transport     *transport.Transport
 	runner        *runner.Runner
 	statusPool    statusPool
+	listingSlots  listingSlots
 	registry      *registry.Registry
 	registryQueue registryQueue
 	fencing       fencingState
@@ -133,6 +134,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default())).With("node", settings.Node)
 	d.addCleanup(d.logs.Flush)
 	d.clients = make(map[*client]struct{})
+	d.listingSlots = newListingSlots()
 	d.loadReport.Store(&view.LoadReport{})
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	if err := d.openResources(); err != nil {

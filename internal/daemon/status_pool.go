@@ -12,7 +12,7 @@ import (
 )
 
 // On the admin channel a query is the byte statusQuery, and its answer is a
-// NodeStatus in JSON. remote.go has the other query.
+// NodeStatus in JSON. remote.go and listing_remote.go have the other queries.
 const (
 	statusQuery           = 's'
 	maxStatusAnswerLength = 1 << 20
@@ -98,6 +98,9 @@ func (d *Daemon) serveAdminQueries(ctx context.Context, conn *transport.Conn) {
 		_, err := io.ReadFull(conn, query[:])
 		if query[0] == drainQuery && stopClosing() {
 			d.serveRemoteDrain(conn)
+		}
+		if query[0] == listingQuery {
+			d.serveRemoteListing(ctx, conn)
 		}
 		if err != nil || query[0] != statusQuery {
 			return

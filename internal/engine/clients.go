@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/requester"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -52,4 +53,10 @@ func (e *Engine) DumpRanges(
 // Remaster moves, pins or unpins the group of a name. The engine calls finish exactly once.
 func (e *Engine) Remaster(action string, lockspace, name []byte, nodeNumber uint32, finish func(error)) {
 	e.queries.Remaster(action, lockspace, name, nodeNumber, finish)
+}
+
+// ListLocks does one step of a listing of the locks of the node's clients. It also works on a suspended node.
+func (e *Engine) ListLocks(cursor int, filter *wire.LockFilter, collector requester.LockCollector) (nextCursor int) {
+	e.startBackgroundStep()
+	return e.requester.ListLocks(cursor, filter, collector)
 }

@@ -180,3 +180,16 @@ func GetParent(key []byte) []byte {
 	_, stem := SplitGroupKey(key)
 	return stem[:max(bytes.LastIndexByte(stem, '/'), 0)]
 }
+
+// AppendName appends the name for which AppendGroupKey has returned file and key, or an ancestor of key.
+func AppendName(name, key []byte, file File, digitCount int) []byte {
+	_, stem := SplitGroupKey(key)
+	switch GetShape(key) {
+	case Single:
+		return append(name, stem...)
+	case Fragment:
+		return append(append(name, stem[:len(stem)-GetDepth(key)]...), file.Leaf...)
+	}
+	offset := binary.LittleEndian.Uint16(key[1:])
+	return fmt.Appendf(name, "%s%0*d%s", stem[:offset], digitCount, file.Index&^RangeIndexBit, stem[offset:])
+}

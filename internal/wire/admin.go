@@ -16,6 +16,7 @@ const (
 	AdminRemoveVoter = "remove-voter" // Node; an operator command
 	AdminDrainNode   = "drain-node"   // Action, Node; an operator command
 	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
+	AdminList        = "list"         // Filter, Node (zero for all); answered with LockListing
 )
 
 // DrainCancel is the action of an AdminDrain that ends a drain.
@@ -39,6 +40,7 @@ type AdminRequest struct {
 	Name      []byte        `json:"name,omitempty"`
 	Kind      resource.Kind `json:"kind"`
 	Node      uint32        `json:"node,omitempty"`
+	Filter    *LockFilter   `json:"filter,omitempty"`
 }
 
 // MembershipEvent is the payload of EventMembership.

@@ -1,0 +1,182 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// Each node scans the locks of its own clients for a listing. The operator's daemon merges the results.
+
+// maxRunningListingCount bounds the scans and the merges of a node, and so their memory.
+const maxRunningListingCount = 2
+
+// listingSlots holds two semaphores. With one, the merges of two nodes could each wait for the other's scan.
+type listingSlots struct{ scans, merges chan struct{} }
+
+func newListingSlots() listingSlots {
+	return listingSlots{make(chan struct{}, maxRunningListingCount), make(chan struct{}, maxRunningListingCount)}
+}
+
+// lockScan is the listing of this node's locks. It runs in the loop, one step in each iteration.
+type lockScan struct {
+	lockSelection
+	daemon    *Daemon
+	filter    *wire.LockFilter
+	cursor    int
+	startTime time.Duration
+	done      chan struct{}
+}
+
+// GetWaitTime implements requester.LockCollector. One reference time keeps the node's waiters in order.
+func (s *lockScan) GetWaitTime(session engine.SessionID, requestID uint32) time.Duration {
+	request, isPending := s.daemon.sessions[session].pending.byID[requestID]
+	if !isPending {
+		return 0
+	}
+	return max(s.startTime-request.arrivalTime, 0)
+}
+
+func (s *lockScan) runStep(ctx context.Context) {
+	d := s.daemon
+	s.startTime = cmp.Or(s.startTime, d.now)
+	if d.engine != nil { // A member that has not yet received its first view has no locks.
+		s.cursor = d.engine.ListLocks(s.cursor, s.filter, s)
+	}
+	if s.cursor == 0 {
+		close(s.done)
+	} else if ctx.Err() == nil {
+		d.post(func() { s.runStep(ctx) })
+	}
+}
+
+// scanLocks runs outside the loop. It calls consume with the sorted result, unless ctx ends first.
+func (d *Daemon) scanLocks(
+	ctx context.Context, filter *wire.LockFilter, consume func(matchCount int, locks []*wire.ListedLock),
+) error {
+	select {
+	case d.listingSlots.scans <- struct{}{}:
+		defer func() { <-d.listingSlots.scans }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	scan := &lockScan{daemon: d, filter: filter, done: make(chan struct{})}
+	scan.limit = filter.Limit
+	d.post(func() { scan.runStep(ctx) })
+	select {
+	case <-scan.done:
+		consume(scan.matchCount, scan.sortLocks())
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// lockMerge combines the scans of several nodes.
+type lockMerge struct {
+	mutex       sync.Mutex
+	selection   lockSelection
+	silentNodes []wire.SilentNode
+}
+
+func (m *lockMerge) addMatches(matchCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.selection.matchCount += matchCount
+}
+
+// addLock takes the next of member's sorted locks, and reports whether the later ones may still be needed.
+func (m *lockMerge) addLock(member *view.Member, lock *wire.ListedLock) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if getRank(lock) <= m.selection.omittedRank {
+		return false
+	}
+	lock.Node, lock.Host = member.Node, member.Name
+	m.selection.AddLock(lock)
+	return true
+}
+
+func (m *lockMerge) addSilentNode(member *view.Member, reason error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.silentNodes = append(m.silentNodes, wire.SilentNode{Node: member.Node, Host: member.Name, Error: reason.Error()})
+}
+
+// requestListing answers call with the locks of request.Node, or of all members if that is zero.
+func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
+	filter := cmp.Or(request.Filter, &wire.LockFilter{})
+	if err := filter.Check(); err != nil {
+		call.fail(wire.StatusInvalid, err)
+		return
+	}
+	filter.Limit = cmp.Or(filter.Limit, wire.DefaultListedCount)
+	member := d.findMember(call, cmp.Or(request.Node, d.config.Node))
+	if member == nil {
+		return
+	}
+	members := d.view.Members
+	if request.Node != 0 {
+		members = []view.Member{*member}
+	}
+	call.finishAsync(func(ctx context.Context) (any, error) { return d.collectListing(ctx, members, filter) })
+}
+
+func (d *Daemon) collectListing(
+	ctx context.Context, members []view.Member, filter *wire.LockFilter,
+) (*wire.LockListing, error) {
+	select {
+	case d.listingSlots.merges <- struct{}{}:
+		defer func() { <-d.listingSlots.merges }()
+	case <-ctx.Done():
+		return nil, errors.New("the daemon is busy with other listings: try again")
+	}
+	merge := &lockMerge{selection: lockSelection{limit: filter.Limit}}
+	var queries sync.WaitGroup
+	slots := make(chan struct{}, maxConcurrentQueryCount)
+	for _, member := range members {
+		slots <- struct{}{}
+		queries.Go(func() {
+			defer func() { <-slots }()
+			switch err := d.mergeMemberLocks(ctx, merge, &member, filter); {
+			case err == nil:
+			case ctx.Err() != nil:
+				merge.addSilentNode(&member, fmt.Errorf("its scan did not end within %v", coordinatorTimeout))
+			case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded):
+				merge.addSilentNode(&member, fmt.Errorf("it did not answer within %v", listingIdleTimeout))
+			default:
+				merge.addSilentNode(&member, err)
+			}
+		})
+	}
+	queries.Wait()
+	slices.SortFunc(merge.silentNodes, func(first, second wire.SilentNode) int {
+		return cmp.Compare(first.Node, second.Node)
+	})
+	locks := merge.selection.sortLocks()
+	omittedCount := merge.selection.matchCount - len(locks)
+	return &wire.LockListing{Locks: locks, OmittedCount: omittedCount, SilentNodes: merge.silentNodes}, nil
+}
+
+func (d *Daemon) mergeMemberLocks(
+	ctx context.Context, merge *lockMerge, member *view.Member, filter *wire.LockFilter,
+) error {
+	if member.Node != d.config.Node {
+		return d.mergeRemoteLocks(ctx, merge, member, filter)
+	}
+	return d.scanLocks(ctx, filter, func(matchCount int, locks []*wire.ListedLock) {
+		merge.addMatches(matchCount)
+		for _, lock := range locks {
+			merge.addLock(member, lock)
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package daemon
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/transport"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const (
+	// listingQuery is followed by a remoteListing in JSON. The answer is a newline for each heartbeat during the
+	// scan, a listingHeader and one JSON object for each lock, so that the receiver holds one at a time.
+	listingQuery = 'l'
+	// A node is silent after listingIdleTimeout without a byte. A long scan is therefore no stall.
+	listingIdleTimeout       = 2 * time.Second
+	listingHeartbeatInterval = listingIdleTimeout / 8
+)
+
+type remoteListing struct {
+	Incarnation uint64          `json:"incarnation"`
+	Filter      wire.LockFilter `json:"filter"`
+}
+
+type listingHeader struct {
+	MatchCount int    `json:"match_count"`
+	LockCount  int    `json:"lock_count"`
+	Error      string `json:"error,omitempty"`
+}
+
+// idleTimeoutReader fails a Read that takes listingIdleTimeout.
+type idleTimeoutReader struct{ conn *transport.Conn }
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(listingIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return r.conn.Read(buffer)
+}
+
+func (d *Daemon) mergeRemoteLocks(
+	ctx context.Context, merge *lockMerge, member *view.Member, filter *wire.LockFilter,
+) error {
+	dialContext, cancel := context.WithTimeout(ctx, listingIdleTimeout)
+	defer cancel()
+	conn, err := d.transport.Dial(dialContext, member.Address, transport.ChannelAdmin)
+	if err != nil {
+		return cmp.Or(dialContext.Err(), err)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_, err = conn.Write([]byte{listingQuery})
+	if err := cmp.Or(err, json.NewEncoder(conn).Encode(remoteListing{member.Incarnation, *filter})); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(idleTimeoutReader{conn})
+	var header listingHeader
+	if err := decoder.Decode(&header); err != nil || header.Error != "" {
+		return cmp.Or(err, errors.New(header.Error))
+	}
+	merge.addMatches(header.MatchCount)
+	for range header.LockCount {
+		lock := new(wire.ListedLock)
+		if err := decoder.Decode(lock); err != nil || !merge.addLock(member, lock) {
+			return err
+		}
+	}
+	return nil
+}
+
+// serveRemoteListing answers a listingQuery. The other side reports an answer that is incomplete.
+func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
+	var request remoteListing
+	if err := json.NewDecoder(io.LimitReader(conn, wire.MaxRequestFrameLength)).Decode(&request); err != nil {
+		return
+	}
+	output := bufio.NewWriter(conn)
+	defer output.Flush()
+	encoder := json.NewEncoder(output)
+	if request.Incarnation != d.incarnation {
+		_ = encoder.Encode(listingHeader{Error: "another incarnation of the node has started"})
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heartbeatsEnded := make(chan struct{})
+	go func() {
+		defer close(heartbeatsEnded)
+		d.sendListingHeartbeats(ctx, conn)
+		cancel()
+	}()
+	_ = d.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) {
+		cancel()
+		<-heartbeatsEnded
+		err := encoder.Encode(listingHeader{MatchCount: matchCount, LockCount: len(locks)})
+		for index := 0; index < len(locks) && err == nil; index++ {
+			// A receiver that has stalled must not keep the scan's slot.
+			err = cmp.Or(conn.SetWriteDeadline(time.Now().Add(listingIdleTimeout)), encoder.Encode(locks[index]))
+		}
+	})
+}
+
+// sendListingHeartbeats returns when ctx ends, the daemon stops or the other side has closed conn.
+func (d *Daemon) sendListingHeartbeats(ctx context.Context, conn *transport.Conn) {
+	ticker := time.NewTicker(listingHeartbeatInterval)
+	defer ticker.Stop()
+	for d.runInline(func() {}) == nil { // It blocks while the loop is stalled.
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if _, err := conn.Write([]byte{'\n'}); err != nil {
+			return
+		}
+	}
+}

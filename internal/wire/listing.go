@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
+
+const (
+	// DefaultListedCount is the length of a listing whose filter has no limit.
+	DefaultListedCount = 100
+	// MaxListedCount is the highest limit of a listing.
+	MaxListedCount = 4096
+
+	// These limits keep a filter within MaxRequestFrameLength.
+	maxDirectoryCount = 16
+	maxDirectoryBytes = 10 << 10
+)
+
+// LockFilter selects the locks of an AdminList. A field that is zero selects all.
+type LockFilter struct {
+	PID       int32          `json:"pid,omitempty"`
+	Lockspace []byte         `json:"lockspace,omitempty"`
+	Kind      *resource.Kind `json:"kind,omitempty"`
+	// Directories selects the names that start with one of its elements, each of which ends with a slash.
+	Directories   [][]byte `json:"directories,omitempty"`
+	IsWaitingOnly bool     `json:"waiting,omitempty"`
+	Limit         int      `json:"limit,omitempty"`
+}
+
+// Check returns an error if a field is outside its limits.
+func (f *LockFilter) Check() error {
+	directoryBytes := 0
+	for _, directory := range f.Directories {
+		if len(directory) == 0 || directory[len(directory)-1] != '/' {
+			return fmt.Errorf("directory %q does not end with a slash", directory)
+		}
+		directoryBytes += len(directory)
+	}
+	switch {
+	case f.PID < 0:
+		return fmt.Errorf("pid %d is negative", f.PID)
+	case f.Limit < 0 || f.Limit > MaxListedCount:
+		return fmt.Errorf("limit is %d: expected 1 to %d", f.Limit, MaxListedCount)
+	case len(f.Directories) > maxDirectoryCount || directoryBytes > maxDirectoryBytes:
+		return fmt.Errorf("the filter has %d directories of %d bytes in all: the limits are %d and %d",
+			len(f.Directories), directoryBytes, maxDirectoryCount, maxDirectoryBytes)
+	}
+	return resource.CheckName(len(f.Lockspace), 1)
+}
+
+// LockListing is the answer to AdminList.
+type LockListing struct {
+	// Locks holds the waiters and then the holders, each with the oldest first.
+	Locks        []*ListedLock `json:"locks"`
+	OmittedCount int           `json:"omitted_count"`
+	SilentNodes  []SilentNode  `json:"silent_nodes"`
+}
+
+// ListedLock is one holder or waiter, as its own node describes it.
+type ListedLock struct {
+	Lockspace []byte          `json:"lockspace"`
+	Name      []byte          `json:"name"`
+	Kind      resource.Kind   `json:"kind"`
+	Mode      resource.Mode   `json:"mode"`
+	IsWaiting bool            `json:"waiting,omitempty"`
+	Range     *resource.Range `json:"range,omitempty"`
+	Node      uint32          `json:"node,omitempty"`
+	PID       int32           `json:"pid"`
+	Host      string          `json:"host,omitempty"`
+	Command   string          `json:"command"`
+	Sequence  uint64          `json:"sequence,omitempty"`
+	Ticket    uint64          `json:"ticket,omitempty"`
+	Age       time.Duration   `json:"age_nanoseconds"`
+}
+
+// SilentNode is a member whose locks are missing from a listing.
+type SilentNode struct {
+	Node  uint32 `json:"node"`
+	Host  string `json:"host"`
+	Error string `json:"error"`
+}
