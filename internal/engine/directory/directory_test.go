@@ -1,0 +1,45 @@
+package directory
+
+import (
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node/nodetest"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
+	host := nodetest.NewNode(t)
+	creates, forwards := nodetest.NewRecorder[peer.Create](host), nodetest.NewRecorder[peer.Forward](host)
+	results := nodetest.NewRecorder[peer.CommitResult](host)
+	tested := New(host)
+	tested.ApplyView(&view.View{Shards: make([]view.Shard, 1)})
+	nodetest.SendMessage(host, peer.Commit{})
+	if result := results.TakeMessages(t, 1)[0]; !result.IsPostponed {
+		t.Fatalf("an incomplete shard answered a commit with %+v", result)
+	}
+	tested.CompleteShards()
+
+	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
+	lookup := peer.Lookup{LookupID: peer.LookupID{Hash: resource.HashKey(key), Requester: host.Self}, Key: key}
+	nodetest.SendMessage(host, lookup)
+	first := peer.Reference{Hash: lookup.Hash, Generation: creates.TakeMessages(t, 1)[0].Generation}
+	nodetest.SendMessage(host, peer.Commit{Reference: first})
+	nodetest.SendMessage(host, peer.Commit{Reference: first})
+	commits := results.TakeMessages(t, 2)
+	second := peer.Reference{Hash: lookup.Hash, Generation: commits[0].NextGeneration}
+	if second.Generation <= first.Generation || commits[1].NextGeneration != 0 {
+		t.Fatalf("two commits of one generation have the results %+v, expected one success", commits)
+	}
+
+	nodetest.SendMessage(host, peer.Remove{Reference: first}) // It is stale.
+	nodetest.SendMessage(host, lookup)
+	if generation := forwards.TakeMessages(t, 1)[0].Generation; generation != second.Generation {
+		t.Errorf("the lookup went to generation %#x, expected %#x", generation, second.Generation)
+	}
+	nodetest.SendMessage(host, peer.Remove{Reference: second})
+	if err := tested.CheckAccounting(); err != nil || host.Cells.Len() != 0 {
+		t.Errorf("%d cells remain after the removal: %v", host.Cells.Len(), err)
+	}
+}

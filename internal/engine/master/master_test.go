@@ -1,0 +1,50 @@
+package master
+
+import (
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node/nodetest"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+func TestMasterQueuesAConflictAndGrantsItAfterTheRelease(t *testing.T) {
+	host := nodetest.NewNode(t)
+	answers, grants := nodetest.NewRecorder[peer.Answer](host), nodetest.NewRecorder[peer.Granted](host)
+	tickets, releases := nodetest.NewRecorder[peer.Ticket](host), nodetest.NewRecorder[peer.Released](host)
+	locations, rejections := nodetest.NewRecorder[peer.Located](host), nodetest.NewRecorder[peer.NotMaster](host)
+	tested, err := New(host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tested.Close()
+	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
+	reference := peer.Reference{Hash: resource.HashKey(key), Generation: host.AdvanceClock(1)}
+	lookup := peer.Lookup{LookupID: peer.LookupID{Hash: reference.Hash, Requester: host.Self}, Key: key}
+	nodetest.SendMessage(host, peer.Create{Lookup: lookup, Generation: reference.Generation})
+	locations.TakeMessages(t, 1)
+	sendAcquire := func(reference peer.Reference, lockID uint32) {
+		acquisition := peer.Acquisition{ItemCount: 1}
+		acquisition.Items[0] = peer.Item{LockID: lockID, Mode: resource.EX}
+		nodetest.SendMessage(host, peer.Acquire{Reference: reference, Acquisition: acquisition})
+	}
+
+	sendAcquire(peer.Reference{Hash: reference.Hash, Generation: reference.Generation + 1}, 1)
+	rejections.TakeMessages(t, 1)
+	sendAcquire(reference, 1)
+	sendAcquire(reference, 2)
+	answered := answers.TakeMessages(t, 2)
+	if answered[0].GrantedCount != 1 || answered[1].Outcome != peer.OutcomeQueued {
+		t.Fatalf("the answers are %+v, expected a grant and a queued request", answered)
+	}
+	tickets.TakeMessages(t, 1)
+	grants.TakeMessages(t, 0)
+	nodetest.SendMessage(host, peer.Release{LockAddress: answered[0].LockAddress})
+	releases.TakeMessages(t, 1)
+	if grant := grants.TakeMessages(t, 1)[0]; grant.LockID != 2 || grant.Sequence <= answered[0].Sequence {
+		t.Errorf("the grant is %+v, expected lock 2 with a sequence number above %d", grant, answered[0].Sequence)
+	}
+	if err := tested.CheckAccounting(); err != nil {
+		t.Error(err)
+	}
+}
