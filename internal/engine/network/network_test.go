@@ -47,7 +47,9 @@ func newTestNode(t *testing.T, id view.MemberID) *testNode {
 	return n
 }
 
-func newMessage(hash int) peer.Forget { return peer.Forget{Reference: peer.Reference{Hash: uint32(hash)}} }
+func newMessage(hash int) peer.Forget {
+	return peer.Forget{Reference: peer.Reference{Hash: uint32(hash)}}
+}
 
 // writeOutput passes the output to receiver if it is ready, and reports whether it was.
 func (n *testNode) writeOutput(receiver *testNode) bool {
