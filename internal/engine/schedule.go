@@ -162,7 +162,7 @@ func (e *Engine) runHousekeeping() {
 		e.directory.RunHousekeeping()
 		e.master.RunHousekeeping()
 		e.rebalancer.RunHousekeeping()
-		e.requester.RetryRegistrations()
+		e.requester.RetryRefused()
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.Memory.RecentRefusals *= refusalDecay

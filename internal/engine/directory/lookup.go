@@ -134,8 +134,10 @@ func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generat
 	switch _, entry := d.findEntryByKey(query.Hash, query.Key); {
 	case entry == nil && query.Target != 0:
 		return 0, 0, peer.QueryDeclined
-	case entry == nil || entry.flags&isUnmastered != 0 && query.Action == peer.ActionDump:
+	case entry == nil:
 		return 0, 0, peer.QueryNoMaster
+	case entry.flags&isUnmastered != 0 && query.Action == peer.ActionDump:
+		return 0, 0, peer.QueryUnmastered
 	case !d.isServed(entry):
 		return 0, 0, peer.QueryRetry
 	default:

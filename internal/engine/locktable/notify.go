@@ -6,7 +6,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// maxTryNotifications bounds the holders that one failed try-lock examines. The next one reaches further.
+// maxTryNotifications bounds the holders of a whole resource that one failed try-lock examines.
+// The next one reaches further once those have released it.
 const maxTryNotifications = 256
 
 // scanHolders continues a pass over the locks that hold at least weakest, and reports
@@ -89,7 +90,7 @@ func (t *Table) notifyOnce(q queue, lock *Lock, mode resource.Mode) bool {
 // NotifyFailedTry tells the holders with peer.OptionNotifyTry that they conflict with a request that got WouldBlock.
 func (t *Table) NotifyFailedTry(request *Request) {
 	cell := t.GetFirstLock(request.Address)
-	for count := 0; cell != 0 && count < maxTryNotifications; count++ {
+	for count := 0; cell != 0 && (count < maxTryNotifications || request.Range != nil); count++ {
 		lock := t.GetLock(cell)
 		if !lock.Mode.ConflictsWith(request.Mode) {
 			return

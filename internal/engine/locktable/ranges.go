@@ -29,6 +29,7 @@ func (r *Request) getClaim() *claim { return &claim{Range: *r.Range, member: r.O
 
 // loadRanges returns the locks of a resource. The next call overwrites them.
 func (t *Table) loadRanges(fileCell arena.Cell, kind resource.Kind) *rangeSet {
+	t.chargeComparisons()
 	set, file := &t.rangeSet, t.getFile(fileCell)
 	set.holders, set.waiters = set.holders[:0], set.waiters[:0]
 	for cell := file.locks[kind]; cell != 0 && t.GetLock(cell).Mode != resource.NL; cell = t.GetNextLock(cell) {
@@ -68,18 +69,24 @@ func (t *Table) decideRange(fileCell arena.Cell, request *Request) Outcome {
 	return Queued
 }
 
-// restartRangePass has every waiter for a range examined again.
+// restartRangePass has every waiter for a range examined again. A running pass ends first, so that it ends at all.
 func (q queue) restartRangePass() {
-	if q.file.hasRanges() {
-		q.waiterCursor = q.waiters
+	switch {
+	case !q.file.hasRanges():
+	case q.waiterCursor == 0:
+		q.waiterCursor, q.flags = q.waiters, q.flags&^queueRepeatsPass
+	default:
+		q.flags |= queueRepeatsPass
 	}
 }
 
 // grantRanges grants each waiter from the cursor on, or notifies the holders that block it. It reports whether
 // it finished.
 func (t *Table) grantRanges(q queue) bool {
-	for count := 0; q.waiterCursor != 0; count++ {
-		if !t.checkBudget(q, count) || !t.grantNextRange(q) {
+	for count := 0; q.waiterCursor != 0 || q.flags&queueRepeatsPass != 0; count++ {
+		if q.waiterCursor == 0 {
+			q.restartRangePass()
+		} else if !t.checkBudget(q, count) || !t.grantNextRange(q) {
 			return false
 		}
 	}
@@ -123,6 +130,7 @@ func (t *Table) notifyRangeHolders(q queue, set *rangeSet, waiter *claim) bool {
 func (t *Table) findRangeBlockers(q queue, cell arena.Cell) Blockers {
 	set := t.loadRanges(q.Parent, q.kind)
 	awaited := set.listAwaited(slices.IndexFunc(set.waiters, func(waiter claim) bool { return waiter.lock == cell }))
+	t.chargeComparisons()
 	return Blockers{q.file.locks[q.kind], resource.CR, func(other arena.Cell) bool {
 		defer t.chargeComparisons()
 		return set.conflictsWithAny(new(t.loadClaim(other, t.GetLock(other).Mode)), awaited)

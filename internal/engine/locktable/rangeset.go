@@ -94,10 +94,13 @@ func (s *rangeSet) canGrant(request *claim, position int) bool {
 	return true
 }
 
+// maxSearchComparisons bounds listAwaited. Only a chain of hundreds of partly overlapping waiters reaches it.
+const maxSearchComparisons = 1 << 17
+
 // listAwaited returns the waiter at position, and the waiters for which it waits directly or through others.
 func (s *rangeSet) listAwaited(position int) []claim {
 	queued, awaited := []queuedClaim{{claim: &s.waiters[position], position: position}}, []claim{s.waiters[position]}
-	for index := position - 1; index >= 0; index-- {
+	for index := position - 1; index >= 0 && s.comparisonCount < maxSearchComparisons; index-- {
 		for later := range queued {
 			if s.waitsBehind(&queued[later], index) {
 				queued = append(queued, queuedClaim{claim: &s.waiters[index], position: index})

@@ -6,12 +6,13 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// isReadable reports whether a resource has no waiter, and no holder that conflicts with PR.
+// isReadable reports whether a resource has no waiter and no holder that conflicts with PR. It must
+// also have no value block, which the master would drop with the last lock that it knows of.
 func (t *Table) isReadable(file *fileRecord, kind resource.Kind) bool {
-	return !file.has(hasQueue, kind) && !t.findStrongestMode(file, kind, 0).ConflictsWith(resource.PR)
+	return !file.has(hasQueue|hasValue, kind) && !t.findStrongestMode(file, kind, 0).ConflictsWith(resource.PR)
 }
 
-// IsReadable reports whether any request for NL, CR or PR on a resource would be granted at once.
+// IsReadable reports whether a resource can be delegated.
 func (t *Table) IsReadable(address Address) bool {
 	cell := t.findFile(address.Group, address.File)
 	return cell == 0 || t.isReadable(t.getFile(cell), address.Kind)

@@ -132,6 +132,8 @@ const (
 	queueIsNotified
 	// queueIsScheduled is set while the queue waits for the next step's work budget.
 	queueIsScheduled
+	// queueRepeatsPass is set if the waiters for ranges before the cursor must be examined again.
+	queueRepeatsPass
 )
 
 // queue joins the records of one resource's queue.

@@ -2,6 +2,7 @@ package master
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
@@ -80,7 +81,11 @@ func (m *Master) acquire(
 func (m *Master) prepareGroup(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) obstacle {
-	switch current := m.findRound(cell, groupCopy); {
+	current := m.findRound(cell, groupCopy)
+	if current != nil && !slices.ContainsFunc(current.delegates, func(d delegate) bool { return m.IsAlive(d.member) }) {
+		m.retireSequence(cell, current)
+	}
+	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
 		return m.prepareSeal(cell, groupCopy, acquisition, answer)
 	case acquisition.File.Index == resource.DelegationFileIndex:

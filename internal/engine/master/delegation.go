@@ -7,6 +7,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -96,10 +97,14 @@ func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy, acquisition *peer
 	if current := m.findRound(cell, groupCopy); current != nil {
 		return current.delegated != peer.Slots{}
 	}
-	if groupCopy.flags&isSealed == 0 && m.isFull(cell, groupCopy) {
-		return false // a round would delay the seal
-	}
-	return (groupCopy.flags < writeScoreUnit || m.DelegatesEagerly) && !m.Memory.IsUnderPressure() && !m.IsDraining
+	return (groupCopy.flags < writeScoreUnit || m.DelegatesEagerly) && !m.Memory.IsUnderPressure() && !m.IsDraining &&
+		m.hasRoomForDelegates(cell, groupCopy)
+}
+
+// hasRoomForDelegates reports whether a group can take the locks that all members may grant without telling it.
+func (m *Master) hasRoomForDelegates(cell arena.Cell, groupCopy *Copy) bool {
+	return store.ToBytes(int(groupCopy.CellCount)) < m.Memory.Group &&
+		(groupCopy.flags&isSealed != 0 || !m.isFull(cell, groupCopy))
 }
 
 // grantDelegation precedes the answer that grants a delegation lock, which may repeat an earlier one.
@@ -128,7 +133,7 @@ func (m *Master) findOrAddDelegate(
 ) (*round, *delegate) {
 	if !groupCopy.HasDelegates() {
 		groupCopy.flags |= hasRound
-		m.rounds[cell] = &round{}
+		m.rounds[cell] = &round{recallPeriodStart: m.Now - recallPeriod - 1}
 		m.Cells.Reserve(roundCells)
 	}
 	current := m.rounds[cell]

@@ -1,9 +1,9 @@
 package master
 
 import (
+	"container/list"
 	"slices"
 
-	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -12,8 +12,11 @@ import (
 // A request that cannot be decided yet is parked. It has no effect until it is taken up again, as if it
 // had been delayed on its way, except that its withdrawal must not overtake it.
 
-// parkedCells is the memory that a parked request reserves, with the longest leaf.
-const parkedCells = 24
+// The memory that a parked request, with the longest leaf, and a list of them reserve.
+const (
+	parkedCells     = 24
+	parkedListCells = 4
+)
 
 // obstacle is what keeps a request from being decided.
 type obstacle struct {
@@ -24,9 +27,9 @@ type obstacle struct {
 }
 
 type parkedRequest struct {
-	owner     view.MemberID
-	message   peer.Acquire
-	isDropped bool
+	owner   view.MemberID
+	message peer.Acquire
+	element *list.Element
 }
 
 type parkedLock struct {
@@ -41,7 +44,7 @@ type parkedKey struct {
 }
 
 type parkedState struct {
-	lists  map[parkedKey]*container.Queue[*parkedRequest]
+	lists  map[parkedKey]*list.List // of *parkedRequest; a list may be empty
 	byLock map[parkedLock]*parkedRequest
 	// waiting holds the lists to try again.
 	waiting network.WaitQueue[parkedKey]
@@ -49,7 +52,7 @@ type parkedState struct {
 
 func newParkedState(links *network.Network) parkedState {
 	return parkedState{
-		lists:   make(map[parkedKey]*container.Queue[*parkedRequest]),
+		lists:   make(map[parkedKey]*list.List),
 		byLock:  make(map[parkedLock]*parkedRequest),
 		waiting: network.NewWaitQueue[parkedKey](links),
 	}
@@ -64,12 +67,16 @@ func (p *parkedRequest) getLock(index uint8) parkedLock {
 }
 
 func (m *Master) isBehindParked(message *peer.Acquire) bool {
-	return len(m.parked.lists) > 0 && m.parked.lists[getParkedKey(message)] != nil
+	if len(m.parked.lists) == 0 {
+		return false
+	}
+	requests := m.parked.lists[getParkedKey(message)]
+	return requests != nil && requests.Len() > 0
 }
 
 // park keeps a request until its obstacle is gone and the requests before it are answered, or refuses it.
 func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause obstacle) {
-	if !m.Memory.CanAllocate(parkedCells, m.Memory.Rebuild) {
+	if !m.canPark(owner, message) {
 		m.refuseUnparked(owner, message)
 		return
 	}
@@ -82,10 +89,19 @@ func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause obstacle
 	}
 	key := getParkedKey(message)
 	if m.parked.lists[key] == nil {
-		m.parked.lists[key] = new(container.NewQueue[*parkedRequest](m.Memory.HeapBytes))
+		m.parked.lists[key] = list.New()
+		m.Cells.Reserve(parkedListCells)
 		m.awaitObstacle(key, cause)
 	}
-	m.parked.lists[key].Push(request)
+	request.element = m.parked.lists[key].PushBack(request)
+}
+
+// canPark applies the limit of a conversion or of a new lock.
+func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
+	if cell, _ := m.FindActiveCopy(message.Reference); m.Table.FindLock(cell, owner, message.Items[0].LockID) != 0 {
+		return m.Memory.CanAllocate(parkedCells+parkedListCells, m.Memory.Rebuild)
+	}
+	return m.canAdmit(&message.Acquisition, parkedCells+parkedListCells)
 }
 
 func (m *Master) awaitObstacle(key parkedKey, cause obstacle) {
@@ -114,7 +130,8 @@ func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
 		return
 	}
 	if request := m.parked.byLock[parkedLock{owner, address}]; request != nil {
-		request.isDropped = true
+		m.parked.lists[getParkedKey(&request.message)].Remove(request.element)
+		m.Cells.Reserve(-parkedCells)
 		for index := range request.message.ItemCount {
 			delete(m.parked.byLock, request.getLock(index))
 		}
@@ -128,26 +145,21 @@ func (m *Master) CanResumeParked() bool { return m.parked.waiting.CanResume() }
 func (m *Master) ResumeParked() { m.parked.waiting.Resume(m.resumeParkedList) }
 
 func (m *Master) resumeParkedList(key parkedKey) {
-	list := m.parked.lists[key]
-	if list == nil {
-		return
-	}
-	if request := *list.GetFirst(); !request.isDropped && m.IsAlive(request.owner) {
-		if cell, groupCopy := m.findServedCopy(request.owner, key.Reference); groupCopy != nil {
+	requests := m.parked.lists[key]
+	if requests.Len() > 0 {
+		request, _ := requests.Front().Value.(*parkedRequest)
+		if cell, groupCopy := m.findServedCopy(request.owner, key.Reference); groupCopy != nil && m.IsAlive(request.owner) {
 			if cause := m.acquire(cell, groupCopy, request.owner, &request.message, true); cause.isPresent {
 				m.awaitObstacle(key, cause)
 				return
 			}
 		}
-	}
-	if request := list.Pop(); !request.isDropped {
 		m.dropParked(request.owner, getFirstAddress(&request.message))
 	}
-	m.Cells.Reserve(-parkedCells)
-	if list.Len() > 0 {
+	if requests.Len() > 0 {
 		m.parked.waiting.Schedule(key)
 	} else {
-		list.Clear()
 		delete(m.parked.lists, key)
+		m.Cells.Reserve(-parkedListCells)
 	}
 }

@@ -20,14 +20,18 @@ func (m *Master) prepareRequest(
 ) (shared uint8, mustWait bool) {
 	fileIndex := acquisition.File.Index
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
+		address := locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}
 		switch isShared := current.shared.Contains(fileIndex, item.Kind); {
 		case isShared && isDelegable(acquisition, item):
 			shared |= 1 << index
+			if !current.delegated.Contains(fileIndex, item.Kind) && m.Now-current.recallPeriodStart > recallPeriod {
+				m.countMiss(current, address)
+			}
 			continue
 		case isShared:
 			m.recallSlot(cell, current, fileIndex, item.Kind)
 		case isDelegable(acquisition, item):
-			m.countMiss(current, locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind})
+			m.countMiss(current, address)
 		}
 		mustWait = mustWait || current.held.Contains(fileIndex, item.Kind)
 	}
@@ -62,6 +66,13 @@ func (m *Master) endRound(cell arena.Cell, current *round) {
 		current.delegated = peer.Slots{}
 		m.sendRecalls(cell)
 	}
+}
+
+// retireSequence ends a round and the use of its number. Only a live delegate's seal locks keep a name from
+// passing through another fragment, in which it may get a higher number.
+func (m *Master) retireSequence(cell arena.Cell, current *round) {
+	current.shared = peer.Slots{}
+	m.endRound(cell, current)
 }
 
 func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) obstacle {
@@ -168,6 +179,9 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 			File: message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: resource.NoMode,
 		})
 		m.chargeCopy(cell, groupCopy, previousLength)
+		if !m.hasRoomForDelegates(cell, groupCopy) {
+			m.endRound(cell, current)
+		}
 	}
 	m.handleUpdate(sender, peer.Update{LockAddress: message.LockAddress, Mode: message.Mode})
 }

@@ -17,6 +17,7 @@ func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
 		return
 	}
 	network.Send(m.Network, sender, peer.Updated{LockAddress: message.LockAddress})
+	m.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
 	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		m.Table.Downgrade(lockCell, message.Mode)
@@ -34,6 +35,7 @@ func (m *Master) handleRelease(sender view.MemberID, message peer.Release) {
 	} else {
 		network.SendLazily(m.Network, sender, peer.Released{LockAddress: message.LockAddress})
 	}
+	m.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
 	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		m.releaseLock(cell, groupCopy, lockCell)
@@ -48,7 +50,6 @@ func (m *Master) startWeakening(
 	cell arena.Cell, owner view.MemberID, address peer.LockAddress, change peer.ValueChange,
 ) arena.Cell {
 	m.Activity.Master.Count++
-	m.dropParked(owner, address)
 	lockCell := m.Table.FindLock(cell, owner, address.LockID)
 	if lockCell != 0 && change.IsChanged {
 		m.Table.SetValue(m.Table.GetLock(lockCell), change.Value)

@@ -107,6 +107,8 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	case message.Result == peer.QueryRedirected:
 		pending.message.Key = resource.AppendChild(pending.message.Key, pending.message.File.Leaf)
 		s.sendQuery(pending)
+	case message.Result == peer.QueryUnmastered:
+		s.finishQuery(pending, errors.New("the group has locks, but no node has the memory to master it"))
 	case message.Result == peer.QueryDeclined:
 		s.finishQuery(pending, errors.New("the target node declined the group: it is draining or has no memory for it"))
 	case message.Result == peer.QueryNoMaster && pending.message.Action == peer.ActionPin:

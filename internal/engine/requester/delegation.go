@@ -4,6 +4,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -17,9 +18,10 @@ import (
 const (
 	// delegationCells is the memory that is reserved for a delegation.
 	delegationCells = 8
-	// maxFragmentLocks bounds the delegated locks in a fragment without a seal, whose master must notice that it is
-	// full.
-	maxFragmentLocks = 256
+	// In a fragment without a seal, whose master must notice that it is full, all members together
+	// may have maxFragmentLocks unregistered locks. Each may always have minLockLimit.
+	maxFragmentLocks = 4096
+	minLockLimit     = 9
 )
 
 type delegation struct {
@@ -29,6 +31,7 @@ type delegation struct {
 	slots, reported peer.Slots
 	// lockCount counts the locks with lockDelegated, and registeringCount those with lockRegistering.
 	lockCount, registeringCount int
+	isAtLimit                   bool // the running pass registers every lock
 	isDue                       bool // the group is in Requester.dueDelegations
 	mustRetry                   bool // the group is in Requester.starvedGroups
 }
@@ -65,7 +68,11 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 	if held == nil || !r.CanServe() {
 		return false
 	}
-	if len(request.file.Leaf) > 0 && held.lockCount >= maxFragmentLocks && r.findGrantedSeal(groupCell) == nil {
+	if held.lockCount >= minLockLimit && held.lockCount >= r.computeLockLimit(groupCell, request.file) {
+		if held.registeringCount == 0 && !held.isAtLimit {
+			held.isAtLimit = true
+			r.requireUpdates(groupCell, r.getLocation(groupCell))
+		}
 		return false
 	}
 	for kind, mode := range request.modes {
@@ -89,6 +96,15 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 	return true
 }
 
+// computeLockLimit returns the node's share of the unregistered locks that the group's master can take.
+func (r *Requester) computeLockLimit(groupCell arena.Cell, file resource.File) int {
+	limit := int(r.Memory.Group / store.CellCost)
+	if len(file.Leaf) > 0 && r.findGrantedSeal(groupCell) == nil {
+		limit = min(limit, maxFragmentLocks)
+	}
+	return limit / len(r.View.Members)
+}
+
 func (r *Requester) handleRecall(_ view.MemberID, message peer.Recall) {
 	if lock, groupCell := r.findAddressedLock(message.LockAddress); lock != nil && lock.isHeld() {
 		r.restrictDelegation(groupCell, &message.Kept)
@@ -108,13 +124,13 @@ func (r *Requester) restrictDelegation(groupCell arena.Cell, kept *peer.Slots) {
 	r.scheduleReturn(groupCell, held)
 }
 
-// needsRegistration reports whether a lock is delegated, not being registered, and on a slot that the node has lost.
+// needsRegistration reports whether a lock is unknown to the master, and must not stay so.
 func (r *Requester) needsRegistration(groupCell arena.Cell, lock *lockRecord) bool {
 	if !lock.isOnlyLocal() {
 		return false
 	}
 	held := r.delegations[groupCell]
-	return held != nil && !held.slots.Contains(lock.getFileIndex(), lock.getKind())
+	return held != nil && (held.isAtLimit || !held.slots.Contains(lock.getFileIndex(), lock.getKind()))
 }
 
 // startRegistration makes the next update of a delegated lock register it.
@@ -162,6 +178,7 @@ func (r *Requester) ReturnSlots() {
 		}
 		held.isDue = false
 		location := r.getLocation(groupCell)
+		held.isAtLimit = held.isAtLimit && location.has(needsUpdates)
 		switch {
 		case !r.getLock(held.lock).isHeld(), held.registeringCount > 0,
 			held.lockCount > 0 && location.has(needsUpdates):
@@ -192,8 +209,9 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 	}
 }
 
-// RetryRegistrations has the registrations repeated for which a master had no memory.
-func (r *Requester) RetryRegistrations() {
+// RetryRefused has the registrations repeated, and lets the seals be asked for again, for which a master had no memory.
+func (r *Requester) RetryRefused() {
+	r.sealRefusal = sealRefusal{}
 	for r.starvedGroups.Len() > 0 {
 		if groupCell := r.starvedGroups.Pop(); r.delegations[groupCell] != nil {
 			r.delegations[groupCell].mustRetry = false

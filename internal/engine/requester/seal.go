@@ -80,7 +80,7 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		file:         r.getFile(group, first),
 		byteRange:    r.loadRange(detail.locks[0], first),
 		modes:        [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
-		lockFlags:    first.flags,
+		lockFlags:    first.flags &^ lockHasValue,
 		requestFlags: request.flags &^ requestInLookup,
 		path:         request.path | wire.PathFirstUse,
 	}

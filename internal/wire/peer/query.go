@@ -113,6 +113,7 @@ const (
 	QueryNoMaster
 	QueryDeclined
 	QueryRedirected // the file belongs to a child of the fragment
+	QueryUnmastered // the group has locks, but no node has memory to master it
 	queryResultCount
 )
 
