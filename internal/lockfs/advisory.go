@@ -6,11 +6,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+)
+
+// No event says that a request could now pass the waiters, so it is repeated at these intervals.
+const (
+	// sharedRetryInterval is long, since the request is also queued.
+	sharedRetryInterval  = 250 * time.Millisecond
+	upgradeRetryInterval = 10 * time.Millisecond
 )
 
 // notifyDaemonOfBlocking asks for notifications that only the daemon uses: it kills a stalled mount that blocks others.
@@ -127,24 +136,78 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 		options = append(options, loftlock.WithOwner(uint32(request.owner.id^request.owner.id>>32)))
 	}
 	var lock *loftlock.Lock
-	tryLock := func() (err error) {
-		lock, err = state.session.client.TryLock(ctx, request.resource, request.mode,
-			append(options, loftlock.IgnoreWaiters())...)
-		return err
-	}
-	err := loftlock.ErrWouldBlock
-	if !request.isBlocking {
-		err = fs.tryTwice(ctx, request.node, tryLock)
-	} else if request.mode == loftlock.PR {
-		err = tryLock()
-	}
-	if request.isBlocking && errors.Is(err, loftlock.ErrWouldBlock) {
-		lock, err = state.session.client.Lock(ctx, request.resource, request.mode, options...)
+	var err error
+	switch client := state.session.client; {
+	case !request.isBlocking:
+		err = fs.tryTwice(ctx, request.node, func() (err error) {
+			lock, err = client.TryLock(ctx, request.resource, request.mode, append(options, loftlock.IgnoreWaiters())...)
+			return err
+		})
+	case request.mode == loftlock.PR:
+		lock, err = waitForSharedLock(ctx, client, request.resource, options)
+	default:
+		lock, err = client.Lock(ctx, request.resource, request.mode, options...)
 	}
 	if err != nil {
 		return err
 	}
 	return fs.recordGrant(state, nil, lock, request.handleID)
+}
+
+// waitForSharedLock waits in the queue of target, and passes it if all holders are shared. That can become true during
+// the wait, when a writer ahead may be waiting for a holder that waits for this caller.
+func waitForSharedLock(
+	ctx context.Context, client *loftlock.Client, target loftlock.Resource, options []loftlock.Option,
+) (*loftlock.Lock, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tryOptions := append(slices.Clone(options), loftlock.IgnoreWaiters())
+	lock, err := client.TryLock(ctx, target, loftlock.PR, tryOptions...)
+	if !errors.Is(err, loftlock.ErrWouldBlock) {
+		return lock, err
+	}
+	queued := make(chan loftlock.Result, 1)
+	go func() {
+		lock, err := client.Lock(ctx, target, loftlock.PR, options...)
+		queued <- loftlock.Result{Lock: lock, Err: err}
+	}()
+	for err != nil {
+		select {
+		case result := <-queued:
+			return result.Lock, result.Err
+		case <-time.After(sharedRetryInterval):
+			lock, err = client.TryLock(ctx, target, loftlock.PR, tryOptions...)
+		}
+	}
+	cancel()
+	if result := <-queued; result.Err == nil {
+		_ = result.Lock.UnlockAsync() // It fails only if the lock is lost.
+	}
+	return lock, nil
+}
+
+// waitForUpgrade converts held from PR to EX. Two owners that wait for that deadlock, so the first takes the file's
+// upgrade lock. The lock manager also refuses to queue a conversion behind a writer, which is no deadlock on Linux.
+// It is then repeated until the other holders have left.
+func (fs *fileSystem) waitForUpgrade(ctx context.Context, target *node, held *loftlock.Lock) error {
+	upgrade, err := fs.client.TryLock(ctx, fs.getResource(upgradeFamily, target, loftlock.Write), loftlock.EX)
+	if errors.Is(err, loftlock.ErrWouldBlock) {
+		return loftlock.ErrDeadlock
+	}
+	if err != nil {
+		return err
+	}
+	defer upgrade.Unlock(fs.lifetime) //nolint:errcheck // After any error the lock is released or lost.
+	for {
+		var wasQueued atomic.Bool
+		err := held.Convert(ctx, loftlock.EX, loftlock.OnQueued(func(loftlock.QueuePosition) { wasQueued.Store(true) }))
+		if !errors.Is(err, loftlock.ErrDeadlock) || wasQueued.Load() {
+			return err
+		}
+		if err := sleepContext(ctx, upgradeRetryInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // convertAdvisoryLock converts held and ties it to the request's handle, or returns ErrReleased.
@@ -166,7 +229,7 @@ func (fs *fileSystem) convertAdvisoryLock(
 		fs.releaseOwnerLock(request.from, request.node, request.owner)
 		return loftlock.ErrReleased
 	case request.isBlocking:
-		err = held.Convert(ctx, request.mode)
+		err = fs.waitForUpgrade(ctx, request.node, held)
 	}
 	if err != nil {
 		return err

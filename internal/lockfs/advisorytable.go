@@ -58,6 +58,20 @@ func (t *advisoryTable) getHeldCount() int {
 	return t.heldCount
 }
 
+func (t *advisoryTable) listLockedInodes() (inodes []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for target, file := range t.files {
+		for _, state := range file.locks {
+			if state.lock != nil {
+				inodes = append(inodes, target.inode)
+				break
+			}
+		}
+	}
+	return inodes
+}
+
 // getHeldLock returns the lock of owner on target, or nil, and the handle through which it was last changed.
 func (t *advisoryTable) getHeldLock(target *node, owner advisoryOwner) (lock *loftlock.Lock, handleID uint64) {
 	t.mutex.Lock()

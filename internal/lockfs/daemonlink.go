@@ -37,7 +37,9 @@ const (
 type daemonLink struct {
 	link *mountlink.Conn
 	// drained is closed when the mount is to stop for a drain.
-	drained    chan struct{}
+	drained chan struct{}
+	// lost receives the error of the first connection that ends while it is in use.
+	lost       chan error
 	querySlots chan struct{}
 
 	// mutex guards the fields below and those of every session.
@@ -66,7 +68,7 @@ func dialDaemon(ctx context.Context, socketPath string) (*daemonLink, error) {
 	}
 	return &daemonLink{
 		link: link, drained: make(chan struct{}), querySlots: make(chan struct{}, maxQueryCount),
-		sessions: map[int32]*session{},
+		sessions: map[int32]*session{}, lost: make(chan error, 1),
 	}, nil
 }
 
@@ -102,8 +104,11 @@ func (d *daemonLink) referenceSession(lifetime context.Context, pid int32) *sess
 		d.lastSessionID++
 		created := &session{Session: mountlink.Session{ID: d.lastSessionID, PID: pid}, connected: make(chan struct{})}
 		go func() {
-			defer close(created.connected)
 			created.client, created.err = d.openClient(lifetime, created.Session)
+			close(created.connected)
+			if created.err == nil {
+				d.watchSession(created)
+			}
 		}()
 		found, d.sessions[pid] = created, created
 	}
@@ -113,6 +118,15 @@ func (d *daemonLink) referenceSession(lifetime context.Context, pid int32) *sess
 	}
 	found.referenceCount++
 	return found
+}
+
+func (d *daemonLink) watchSession(watched *session) {
+	<-watched.client.Done()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if watched.referenceCount > 0 && len(d.lost) == 0 {
+		d.lost <- watched.client.Err()
+	}
 }
 
 func (s *session) hasFailed() bool {

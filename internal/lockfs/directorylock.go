@@ -14,7 +14,7 @@ const directoryLockCheckInterval = time.Second
 
 // reportDirectoryLocks warns of each flock on a directory that it finds, until the mount stops. Linux grants such a
 // lock without a FUSE request, so the mount can neither extend it to other nodes nor refuse it.
-func (fs *fileSystem) reportDirectoryLocks(warn func(message string)) {
+func (fs *fileSystem) reportDirectoryLocks() {
 	devicePrefix := fmt.Sprintf("%02x:%02x:", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
 	var reported map[string]bool
 	for sleepContext(fs.lifetime, directoryLockCheckInterval) == nil {
@@ -32,7 +32,7 @@ func (fs *fileSystem) reportDirectoryLocks(warn func(message string)) {
 			message := fmt.Sprintf("process %s has locked the directory with inode %s, and Linux keeps that lock local to "+
 				"this node: lock a file, or use `loftlock run`", fields[4], strings.TrimPrefix(fields[5], devicePrefix))
 			if !reported[message] && !current[message] {
-				warn(message)
+				fs.warn(message)
 			}
 			current[message] = true
 		}

@@ -35,6 +35,11 @@ type fileSystem struct {
 	lockspace string
 	advisory  advisoryTable
 	counters  counters
+	// lostLocks has the records that earlier mounts have left.
+	lostLocks atomic.Pointer[[]lostLocks]
+	// refusedHolders has the process IDs that hasLostLock has reported.
+	refusedHolders sync.Map
+	warn           func(message string)
 
 	kernel   fusedev.Device
 	server   *fusedev.Server

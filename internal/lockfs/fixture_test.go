@@ -123,6 +123,9 @@ func (f *fixture) startMount(number int, mountpoint string, flags ...string) *mo
 			}
 		}
 		_ = fusedev.Detach(mountpoint) // It fails unless the process has left its mount.
+		for _, path := range listLostLockRecords(mountpoint) {
+			f.check(os.Remove(path))
+		}
 	})
 	if !strings.HasPrefix(line, "ready") {
 		f.Fatalf("the mount on node %d exited with status %d:\n%s", number, f.waitForExit(mount), &mount.stderr)
@@ -143,6 +146,12 @@ func (f *fixture) expectCurrentDescriptorTable(mount *mountProcess) {
 		}
 	}
 	f.Fatalf("none of the mount's %d descriptors is /dev/fuse", len(paths))
+}
+
+func listLostLockRecords(mountpoint string) []string {
+	directory, prefix := getLostLockLocation(mountpoint)
+	paths, _ := filepath.Glob(filepath.Join(directory, prefix+"*")) // The pattern is valid.
+	return paths
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,6 +83,25 @@ func TestOrphanedLockEndsWithUnlockOrExit(t *testing.T) {
 	stopHolder() // This process still has the file open on the old mount.
 	f.waitForTryLock("flock", exited[1])
 	f.waitForTryLock("posix", exited[1])
+}
+
+// With the lease method nothing stops the holder, which is this process.
+func TestHolderOfLostLockCannotWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{FenceMethod: "lease"})
+	lockFile := f.openFile(f.mounts[2].getPath("lock"), os.O_CREATE)
+	f.check(errors.Join(setFlock(lockFile, unix.LOCK_EX), f.cluster.KillNode(3)))
+	f.waitForExit(f.mounts[2])
+	f.check(f.cluster.RestartNode(clustertest.NewContext(t), 3))
+	f.commandPrefix = []string{"sh", "-c", `exec "$@" 2> /dev/null`, "sh"} // The mount warns.
+	f.mounts[2] = f.startMount(3, f.mounts[2].mountpoint)
+	f.expectError("a write by the holder", os.WriteFile(f.mounts[2].getPath("output"), nil, 0o644), unix.EIO)
+	f.runScript(`cat "$3/lock"; ! touch "$3/output"`)
+	f.expectError("close", lockFile.Close(), unix.ENOTCONN)
+	f.writeFile(f.mounts[2].getPath("output"), "")
+	clustertest.WaitUntil(t, "the record is removed", func() bool {
+		return len(listLostLockRecords(f.mounts[2].mountpoint)) == 0
+	})
 }
 
 func TestStalledMountIsKilled(t *testing.T) {

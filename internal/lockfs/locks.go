@@ -28,11 +28,12 @@ const (
 
 // The families of lock names. Each is followed by a slash and the inode number, so 100 consecutive inodes form a group.
 const (
-	inodeFamily = "inode"
-	nameFamily  = "name"
-	flockFamily = "flock"
-	fcntlFamily = "fcntl"
-	closeFamily = "close"
+	inodeFamily   = "inode"
+	nameFamily    = "name"
+	flockFamily   = "flock"
+	fcntlFamily   = "fcntl"
+	closeFamily   = "close"
+	upgradeFamily = "upgrade"
 )
 
 func (fs *fileSystem) getResource(family string, target *node, kind loftlock.Kind) loftlock.Resource {
@@ -120,6 +121,10 @@ func (fs *fileSystem) withLocks(from caller, operation func() error, claims ...c
 
 // pinLocks sorts claims into lock order and pins them all, or none. Claims on the same lock must be equal.
 func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err error) {
+	isChange := slices.ContainsFunc(claims, func(required claim) bool { return required.mode == loftlock.EX })
+	if isChange && fs.hasLostLock(from.threadID) {
+		return nil, errLocksUnavailable
+	}
 	slices.SortFunc(claims, compareClaims)
 	for index, next := range claims {
 		if index > 0 && next == claims[index-1] {

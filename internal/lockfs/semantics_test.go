@@ -29,16 +29,18 @@ var (
 func TestLockSemantics(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
-		"Differential":        testDifferential,
-		"QueryHasNoEffect":    testQueryHasNoEffect,
-		"TryLockHasNoEffect":  testTryLockHasNoEffect,
-		"TryLockAfterClose":   testTryLockAfterClose,
-		"WaiterBlocksNobody":  testWaiterBlocksNobody,
-		"SeekEndUnderLock":    testSeekEndUnderLock,
-		"SizeAfterGrant":      testSizeAfterGrant,
-		"HolderProcess":       testHolderProcess,
-		"VirtualAttributes":   testVirtualAttributes,
-		"LockOnPathOfNewFile": testLockOnPathOfNewFile,
+		"Differential":             testDifferential,
+		"QueryHasNoEffect":         testQueryHasNoEffect,
+		"TryLockHasNoEffect":       testTryLockHasNoEffect,
+		"TryLockAfterClose":        testTryLockAfterClose,
+		"WaiterBlocksNobody":       testWaiterBlocksNobody,
+		"QueuedReaderPassesWriter": testQueuedReaderPassesWriter,
+		"UpgradeBehindWriter":      testUpgradeBehindWriter,
+		"SeekEndUnderLock":         testSeekEndUnderLock,
+		"SizeAfterGrant":           testSizeAfterGrant,
+		"HolderProcess":            testHolderProcess,
+		"VirtualAttributes":        testVirtualAttributes,
+		"LockOnPathOfNewFile":      testLockOnPathOfNewFile,
 	})
 }
 
@@ -154,6 +156,31 @@ func testWaiterBlocksNobody(f *fixture) {
 		}
 		f.check(f.waitForResult(writer))
 	}
+}
+
+func testQueuedReaderPassesWriter(f *fixture) {
+	f.Skip("the engine does not implement wire.FlagIgnoreWaiters yet")
+	files, client := f.openOnEachMount("downgraded"), clustertest.Dial(f, f.cluster, 1)
+	target := f.getResource("flock", "downgraded", loftlock.Write)
+	f.check(setFlock(files[0], unix.LOCK_EX))
+	writer := startOperation(func() error { return setFlock(files[1], unix.LOCK_EX) })
+	f.waitForWaiters(client, target, 1)
+	reader := startOperation(func() error { return setFlock(files[2], unix.LOCK_SH) })
+	f.waitForWaiters(client, target, 2)
+	f.check(errors.Join(setFlock(files[0], unix.LOCK_SH), f.waitForResult(reader)))
+	f.check(errors.Join(setFlock(files[0], unix.LOCK_UN), setFlock(files[2], unix.LOCK_UN), f.waitForResult(writer)))
+}
+
+func testUpgradeBehindWriter(f *fixture) {
+	files := f.openOnEachMount("upgraded")
+	for _, reader := range files[:2] {
+		f.check(setRecordLock(reader, unix.F_SETLK, unix.F_RDLCK, 0))
+	}
+	writer := startOperation(func() error { return setRecordLock(files[2], unix.F_SETLKW, unix.F_WRLCK, 0) })
+	f.waitForWaiters(clustertest.Dial(f, f.cluster, 1), f.getResource("fcntl", "upgraded", loftlock.Write), 1)
+	upgrade := startOperation(func() error { return setRecordLock(files[0], unix.F_SETLKW, unix.F_WRLCK, 0) })
+	f.expectPending("the upgrade", upgrade)
+	f.check(errors.Join(files[1].Close(), f.waitForResult(upgrade), files[0].Close(), f.waitForResult(writer)))
 }
 
 // Other threads' stat calls make the kernel discard the reply that SEEK_END has asked for.

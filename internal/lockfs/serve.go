@@ -83,6 +83,7 @@ func Serve(ctx context.Context, options Options) error {
 	if err := fs.claimLockspace(ctx); err != nil {
 		return fmt.Errorf("source %q: %w", options.Source, err)
 	}
+	fs.lostLocks.Store(new(loadLostLocks(options.Mountpoint)))
 	unix.Umask(0)
 	fs.kernel, err = fusedev.Mount(options.Mountpoint,
 		fusedev.MountOptions{Source: options.Source, Subtype: fs.String(), AllowOther: options.AllowOther})
@@ -94,7 +95,8 @@ func Serve(ctx context.Context, options Options) error {
 		return errors.Join(fmt.Errorf("mount on %q: %w", options.Mountpoint, err), fusedev.Detach(options.Mountpoint))
 	}
 	go fs.expireDescriptors()
-	go fs.reportDirectoryLocks(options.OnWarning)
+	go fs.expireLostLocks()
+	go fs.reportDirectoryLocks()
 	options.OnReady()
 
 	select {
@@ -105,9 +107,10 @@ func Serve(ctx context.Context, options Options) error {
 	case <-fs.daemon.drained:
 		options.OnWarning(fmt.Sprintf("the node is draining, and %q fails until it is mounted again or unmounted",
 			options.Mountpoint))
-	case <-fs.client.Done():
+	case cause := <-fs.daemon.lost:
 		err = fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w",
-			options.Mountpoint, fs.client.Err())
+			options.Mountpoint, cause)
+		err = errors.Join(err, fs.saveLostLocks(options.Mountpoint))
 	}
 	stop(errLocksUnavailable)
 	return errors.Join(err, fs.stopServer())
@@ -131,6 +134,7 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err
 		OnRevoke:             fs.handleRevocation,
 	})
 	go fs.reportStatus()
+	go fs.daemon.watchSession(&session{client: fs.client, referenceCount: 1})
 	return nil
 }
 
@@ -221,6 +225,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		lockspace:     cmp.Or(options.Lockspace, resource.DefaultLockspace),
 		advisory:      advisoryTable{files: map[*node]*advisoryFile{}},
+		warn:          options.OnWarning,
 		source:        opened,
 		owner:         fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
 		maxIdleCount:  options.MaxCachedFiles,

@@ -3,7 +3,8 @@
 Usage: differential.py FIRST_SEED SEED_COUNT SOURCE MOUNTPOINT...
 
 A program is a sequence of system calls by several processes. Each call has returned before the
-next starts, so the source's kernel defines the one right result.
+next starts, so the source's kernel defines the one right result. Meanwhile other
+processes query the locks on the mounts, which must have no effect.
 """
 
 import errno
@@ -55,6 +56,10 @@ def serve_calls(connection: Connection, directory: str) -> None:
                 result = call_fcntl(descriptors[slot], *arguments)
             elif name == "fork":
                 connection = fork_process(connection)
+            elif name == "poll":
+                while not connection.poll(0.001):
+                    for descriptor in descriptors.values():
+                        call_fcntl(descriptor, fcntl.F_GETLK, fcntl.F_WRLCK, 0, 0)
         except OSError as error:
             result = errno.errorcode[error.errno or 0]
         connection.send(result)
@@ -128,6 +133,9 @@ class Program:
             )
             for mountpoint in mountpoints
         ]
+        self.poller = start_process(f"{mountpoints[-1]}/tested-{seed}")
+        for call in [("open", 0, "a"), ("open", 1, "b"), ("poll", None)]:
+            self.poller.send(call)
 
     def compare_call(
         self, process: Process, call: Call, blocking_call: Call = ()

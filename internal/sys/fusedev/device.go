@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -133,13 +134,24 @@ func runHelper(command *exec.Cmd) error {
 // Detach unmounts mountpoint even if it has open files.
 func Detach(mountpoint string) error {
 	err := unix.Unmount(mountpoint, unix.MNT_DETACH)
-	if errors.Is(err, unix.EPERM) {
+	// systemd keeps sending SIGTERM until it finds no new process in the unit, and so can kill the helper.
+	for needsHelper := errors.Is(err, unix.EPERM); needsHelper; {
 		err = runHelper(exec.Command("fusermount3", "-u", "-z", "--", mountpoint))
+		needsHelper = wasTerminated(err)
 	}
 	if err != nil {
 		return fmt.Errorf("unmount %q: %w", mountpoint, err)
 	}
 	return nil
+}
+
+func wasTerminated(err error) bool {
+	exit, hasExited := errors.AsType[*exec.ExitError](err)
+	if !hasExited {
+		return false
+	}
+	status, _ := exit.Sys().(syscall.WaitStatus)
+	return status.Signal() == syscall.SIGTERM
 }
 
 // Clone returns another descriptor of the connection, which lasts until both are closed. Closing one fails the

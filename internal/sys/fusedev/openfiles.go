@@ -44,10 +44,19 @@ func FindOpenFiles(device uint64, suspectedPIDs []int32) (isOpen func(inode uint
 			}
 		}
 	}
-	return func(inode uint64) bool {
-		_, isFound := scan.inodes[inode]
-		return isFound || scan.isIncomplete
-	}
+	return scan.isOpen
+}
+
+// FindProcessFiles is FindOpenFiles for one process. One that may not be inspected has no files.
+func FindProcessFiles(device uint64, pid int) (isOpen func(inode uint64) bool) {
+	scan := openFileScan{device: device, inodes: map[uint64]struct{}{}}
+	_ = scan.addProcess(int64(pid))
+	return scan.isOpen
+}
+
+func (s *openFileScan) isOpen(inode uint64) bool {
+	_, isFound := s.inodes[inode]
+	return isFound || s.isIncomplete
 }
 
 func (s *openFileScan) addProcess(pid int64) error {
