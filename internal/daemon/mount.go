@@ -116,7 +116,8 @@ func (m *mount) serveLink(link *mountlink.Conn) {
 	var err error
 	for err == nil {
 		var message mountlink.Message
-		if err = link.Receive(&message); err == nil && d.runInline(func() { err = m.handleMessage(&message, link) }) != nil {
+		if err = link.Receive(&message); err == nil &&
+			d.runInline(func() { err = m.handleMessage(&message, link) }) != nil {
 			err = ErrStopped
 		}
 	}
@@ -230,7 +231,8 @@ func (m *mount) detectStall(ctx context.Context) {
 		if !mustKill {
 			continue
 		}
-		d.logger.Error("killing a mount that is stalled while others wait for it", "pid", process.PID, "mountpoint", mountpoint)
+		d.logger.Error("killing a mount that is stalled while others wait for it", "pid", process.PID, "mountpoint",
+			mountpoint)
 		err := errors.New("the process is not visible to the daemon")
 		if process.PID > 0 && process.IsRunning() {
 			err = unix.Kill(int(process.PID), unix.SIGKILL)
@@ -321,5 +323,6 @@ func (d *Daemon) writeMountMetrics(w metricWriter) {
 	w.writeCounter("loftlock_mount_requests_total", "FUSE requests.", float64(total.RequestCount))
 	w.writeCounter("loftlock_mount_lock_waits_total", "I/O locks that were not cached.", float64(total.LockWaitCount))
 	w.writeCounter("loftlock_mount_lock_wait_seconds_total", "Time waited for I/O locks.", total.LockWaitTime.Seconds())
-	w.writeCounter("loftlock_mount_conflicts_total", "I/O locks given up for another holder.", float64(total.ConflictCount))
+	w.writeCounter("loftlock_mount_conflicts_total", "I/O locks given up for another holder.",
+		float64(total.ConflictCount))
 }

@@ -87,8 +87,10 @@ func (fs *fileSystem) setAdvisoryLock(request advisoryRequest, lock fuse.FileLoc
 		return context.Cause(ctx)
 	}
 	err := state.session.waitUntilActive(ctx)
-	if err == nil {
+	if err == nil && request.isBlocking {
 		err = retryAfterRefusal(ctx, func() error { return fs.acquireAdvisoryLock(ctx, request, state) })
+	} else if err == nil {
+		err = fs.acquireAdvisoryLock(ctx, request, state)
 	}
 	if err == nil {
 		fs.synchronizeSizeAfterGrant(request.from, request.node)
@@ -140,7 +142,8 @@ func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryR
 	switch client := state.session.client; {
 	case !request.isBlocking:
 		err = fs.tryTwice(ctx, request.node, func() (err error) {
-			lock, err = client.TryLock(ctx, request.resource, request.mode, append(options, loftlock.IgnoreWaiters())...)
+			lock, err = client.TryLock(ctx, request.resource, request.mode,
+				append(options, loftlock.IgnoreWaiters())...)
 			return err
 		})
 	case request.mode == loftlock.PR:
@@ -258,7 +261,8 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 		defer fs.mutex.Unlock()
 		target.unheldName = cachedEntry{parent.id, name}
 		return nil
-	case !slices.ContainsFunc(holders, func(holder loftlock.LockEntry) bool { return holder.Mode.ConflictsWith(request.mode) }):
+	case !slices.ContainsFunc(holders,
+		func(holder loftlock.LockEntry) bool { return holder.Mode.ConflictsWith(request.mode) }):
 		return nil
 	case !request.isBlocking:
 		return loftlock.ErrWouldBlock

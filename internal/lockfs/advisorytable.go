@@ -139,8 +139,9 @@ func (fs *fileSystem) recordGrant(state *advisoryLock, previous, lock *loftlock.
 	}
 	state.lock, state.handleID = lock, handleID
 	return fs.daemon.link.Send(mountlink.Message{Retain: &mountlink.Holder{
-		Lock:  mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()},
-		Owner: fusedev.LockOwner{NodeID: state.node.id, FileHandle: handleID, ID: state.owner.id, IsFlock: state.owner.isFlock},
+		Lock: mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()},
+		Owner: fusedev.LockOwner{NodeID: state.node.id, FileHandle: handleID, ID: state.owner.id,
+			IsFlock: state.owner.isFlock},
 		Inode: state.node.inode,
 	}})
 }

@@ -40,6 +40,21 @@ func readWriteCount(threadID uint32) (count uint64, isCounted bool) {
 	return readThreadNumber(threadID, "io", "syscw", 10)
 }
 
+// newAppendCall describes the write call in which the thread is now.
+func newAppendCall(threadID uint32) *appendCall {
+	call := &appendCall{threadID: threadID, finishTime: time.Now()}
+	call.writeCount, call.isCounted = readWriteCount(threadID)
+	return call
+}
+
+func (c *appendCall) hasEnded() bool {
+	if time.Since(c.finishTime) > appendTimeout {
+		return true
+	}
+	writeCount, isCounted := readWriteCount(c.threadID)
+	return writeCount != c.writeCount || isCounted != c.isCounted
+}
+
 func (fs *fileSystem) identifyAppend(from caller, target *node, length int) *appendCall {
 	fs.mutex.Lock()
 	previous := target.lastAppend
@@ -47,18 +62,15 @@ func (fs *fileSystem) identifyAppend(from caller, target *node, length int) *app
 	call := &appendCall{threadID: from.threadID}
 	isSameThread := previous != nil && previous.threadID == from.threadID
 	if isSameThread || length >= minSplitAppendBytes {
-		call.writeCount, call.isCounted = readWriteCount(from.threadID)
+		call = newAppendCall(from.threadID)
 		call.isContinuation = isSameThread && call.writeCount == previous.writeCount
 	}
 	return call
 }
 
 // appendData ignores the kernel's offset, which is its last known size. The caller has pinned the write lock.
-func (fs *fileSystem) appendData(opened *handle, call *appendCall, data []byte) (offset int64, length int, err error) {
-	size, err := readSize(opened.descriptor)
-	if err == nil {
-		length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, 0, unix.RWF_APPEND)
-	}
+func (fs *fileSystem) appendData(opened *handle, call *appendCall, data []byte) (int, error) {
+	length, err := unix.Pwritev2(opened.descriptor, [][]byte{data}, 0, unix.RWF_APPEND)
 	call.finishTime = time.Now()
 	if length < minSplitAppendBytes || !call.isCounted && length < minUncountedAppendBytes {
 		call = nil
@@ -66,7 +78,7 @@ func (fs *fileSystem) appendData(opened *handle, call *appendCall, data []byte) 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	opened.node.lastAppend = call
-	return int64(size), length, err
+	return length, err
 }
 
 // waitForAppend returns once no append to target is between two requests, during the revocation of its write lock.
@@ -78,10 +90,9 @@ func (fs *fileSystem) waitForAppend(target *node) {
 		if call == nil {
 			return
 		}
-		writeCount, isCounted := readWriteCount(call.threadID)
-		hasEnded := writeCount != call.writeCount || isCounted != call.isCounted
+		hasEnded := call.hasEnded()
 		fs.mutex.Lock()
-		if hasEnded || time.Since(call.finishTime) > appendTimeout || time.Now().After(deadline) {
+		if hasEnded || time.Now().After(deadline) {
 			target.lastAppend = nil
 			fs.mutex.Unlock()
 			return

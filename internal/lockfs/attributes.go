@@ -28,8 +28,17 @@ func claimAttributes(target *node) []claim {
 func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.Attr) (timeout time.Duration, err error) {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
+	// A reply with a new size makes its receiver zero the cached data past that size, at an unknown later time. So while
+	// the file has a reader, only synchronizeSize changes the size. The kernel shows nobody a reply without locks.
+	reader := caller{threadID: target.size.readerThreadID.Load()}
+	if reader.threadID != 0 && isLocked {
+		_ = fs.synchronizeSizeLocked(reader, target) // readAttributes reports a failure of the source.
+	}
 	if err := readAttributes(target, out); err != nil {
 		return 0, err
+	}
+	if reader.threadID != 0 && !isLocked && target.size.isExactly(target.size.minimum) {
+		out.Size = target.size.minimum
 	}
 	target.size.addCandidate(out.Size)
 	if !isLocked {
@@ -45,7 +54,7 @@ func readAttributes(target *node, out *fuse.Attr) error {
 	var stat unix.Statx_t
 	err := readStat(target.descriptor, "", &stat)
 	*out = fuse.Attr{
-		Ino: stat.Ino, Size: stat.Size, Blocks: stat.Blocks, Blksize: preferredIOBytes,
+		Ino: stat.Ino, Size: target.size.limitSize(stat.Size), Blocks: stat.Blocks, Blksize: preferredIOBytes,
 		Atime: uint64(stat.Atime.Sec), Mtime: uint64(stat.Mtime.Sec), Ctime: uint64(stat.Ctime.Sec),
 		Atimensec: stat.Atime.Nsec, Mtimensec: stat.Mtime.Nsec, Ctimensec: stat.Ctime.Nsec,
 		Mode: uint32(stat.Mode), Nlink: stat.Nlink, Owner: fuse.Owner{Uid: stat.Uid, Gid: stat.Gid},
@@ -64,7 +73,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.withLocks(from, func() error {
 			// The kernel names a handle for read and SEEK_END, which then use its own size and not the reply.
 			if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-				if err := fs.synchronizeSize(from, target); err != nil {
+				if err := fs.synchronizeSize(from, target); err != nil && !errors.Is(err, errSizeChanging) {
 					return err
 				}
 			}
@@ -92,6 +101,9 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 			}
 			if err := fs.changeAttributes(target, in); err != nil {
 				return err
+			}
+			if in.Valid&fuse.FATTR_SIZE != 0 {
+				return readAttributes(target, &out.Attr) // A read may hold the size's mutex until the kernel has this reply.
 			}
 			_, err := fs.reportAttributes(target, false, &out.Attr)
 			return err
@@ -139,9 +151,12 @@ func encodeTime(isSet, isNow bool, seconds uint64, nanoseconds uint32) unix.Time
 }
 
 // withMetaLock runs operation on the node of header with its meta lock pinned in mode.
-func (fs *fileSystem) withMetaLock(cancel <-chan struct{}, header *fuse.InHeader, mode loftlock.Mode, operation func(*node) error) fuse.Status {
+func (fs *fileSystem) withMetaLock(
+	cancel <-chan struct{}, header *fuse.InHeader, mode loftlock.Mode, operation func(*node) error,
+) fuse.Status {
 	return fs.withNode(header.NodeId, func(target *node) error {
-		return fs.withLocks(newCaller(cancel, header), func() error { return operation(target) }, claimMeta(target, mode))
+		return fs.withLocks(newCaller(cancel, header), func() error { return operation(target) },
+			claimMeta(target, mode))
 	})
 }
 
@@ -157,7 +172,9 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (conten
 }
 
 // readExtendedAttributes runs read, which returns a length, under the meta lock.
-func (fs *fileSystem) readExtendedAttributes(cancel <-chan struct{}, header *fuse.InHeader, read func(path string) (int, error)) (length uint32, status fuse.Status) {
+func (fs *fileSystem) readExtendedAttributes(
+	cancel <-chan struct{}, header *fuse.InHeader, read func(path string) (int, error),
+) (length uint32, status fuse.Status) {
 	status = fs.withMetaLock(cancel, header, loftlock.PR, func(target *node) error {
 		fs.mutex.Lock()
 		target.cache.hasAttributes[metaSlot] = true // The kernel caches access control lists.
@@ -170,7 +187,9 @@ func (fs *fileSystem) readExtendedAttributes(cancel <-chan struct{}, header *fus
 }
 
 // GetXAttr implements fuse.RawFileSystem.
-func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
+func (fs *fileSystem) GetXAttr(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte,
+) (uint32, fuse.Status) {
 	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
 		return fs.getVirtualAttribute(newCaller(cancel, header), header.NodeId, key, value)
 	}
@@ -210,7 +229,8 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 
 // ListXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, names []byte) (uint32, fuse.Status) {
-	return fs.readExtendedAttributes(cancel, header, func(path string) (int, error) { return unix.Listxattr(path, names) })
+	return fs.readExtendedAttributes(cancel, header,
+		func(path string) (int, error) { return unix.Listxattr(path, names) })
 }
 
 // SetXAttr implements fuse.RawFileSystem.
@@ -222,5 +242,6 @@ func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.withMetaLock(cancel, header, loftlock.EX, func(target *node) error { return unix.Removexattr(target.getPath(), name) })
+	return fs.withMetaLock(cancel, header, loftlock.EX,
+		func(target *node) error { return unix.Removexattr(target.getPath(), name) })
 }

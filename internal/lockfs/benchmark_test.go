@@ -57,7 +57,8 @@ func BenchmarkPrograms(b *testing.B) {
 				}
 				return time.Since(start).Seconds() * 1000
 			}
-			names, roots := []string{"source", "bindfs", "mount"}, []string{f.source, bindfsMountpoint, f.mounts[0].mountpoint}
+			names, roots := []string{"source", "bindfs", "mount"}, []string{f.source, bindfsMountpoint,
+				f.mounts[0].mountpoint}
 			for _, name := range names {
 				runIn(f.source, "mkdir "+name+"; cd "+name+"; "+program.prepare)
 			}

@@ -55,7 +55,10 @@ func (fs *fileSystem) startAnnouncement(ctx context.Context, target *node) <-cha
 	go func() {
 		lock, err := lockWithRetry(ctx, fs.client, fs.getResource(closeFamily, target, loftlock.Write), loftlock.PR,
 			loftlock.OnQueued(func(loftlock.QueuePosition) { signalQueued() }),
-			loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) { signalBlocking() }), loftlock.InlineNotifications())
+			loftlock.OnBlocking(func(*loftlock.Lock,
+				loftlock.Mode) {
+				signalBlocking()
+			}), loftlock.InlineNotifications())
 		signalQueued()
 		if err != nil {
 			return

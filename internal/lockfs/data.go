@@ -15,15 +15,14 @@ const maxCopyBytes = 64 << 20
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
 	length := 0
-	read := func() (err error) {
-		length, err = unix.Pread(opened.descriptor, buffer[:in.Size], int64(in.Offset))
-		return err
-	}
 	var err error
 	if isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0; isDirect {
-		err = fs.withLocks(from, read, claimData(opened.node, loftlock.PR))
+		err = fs.withLocks(from, func() (err error) {
+			length, err = unix.Pread(opened.descriptor, buffer[:in.Size], int64(in.Offset))
+			return err
+		}, claimData(opened.node, loftlock.PR))
 	} else {
-		err = fs.readPages(from, opened.node, byteRange{int64(in.Offset), int64(in.Offset) + int64(in.Size)}, read)
+		length, err = fs.readPages(from, opened, buffer[:in.Size], int64(in.Offset))
 	}
 	return fuse.ReadResultData(buffer[:max(length, 0)]), toStatus(err)
 }
@@ -50,18 +49,31 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 				return err
 			}
 		}
+		if isWriteback {
+			length, err = unix.Pwrite(opened.descriptor, data, offset)
+			return err
+		}
+		previousSize, err := target.size.beginWrite(opened.descriptor)
+		if err != nil {
+			return err
+		}
 		if call != nil {
-			offset, length, err = fs.appendData(opened, call, data)
+			offset = int64(previousSize)
+			length, err = fs.appendData(opened, call, data)
 		} else {
 			length, err = unix.Pwrite(opened.descriptor, data, offset)
 		}
-		if length > 0 && !isWriteback {
-			target.size.recordWrite(in.Offset + uint64(length))
-		}
 		return err
 	}, required)
-	if length > 0 && !isWriteback {
-		fs.invalidateWrittenPages(target, offset, int64(length))
+	if !isWriteback {
+		if length > 0 {
+			fs.invalidateWrittenPages(target, offset, int64(length))
+		}
+		var staleAppend *appendCall
+		if offset < int64(in.Offset) {
+			staleAppend = newAppendCall(from.threadID)
+		}
+		target.size.endWrite(in.Offset+uint64(max(length, 0)), staleAppend)
 	}
 	return uint32(max(length, 0)), toStatus(err)
 }
@@ -93,7 +105,8 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 	}
 	length := 0
 	err := fs.withLocks(newCaller(cancel, &in.InHeader), func() (err error) {
-		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor, new(int64(in.OffOut)), int(min(in.Len, maxCopyBytes)), 0)
+		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
+			new(int64(in.OffOut)), int(min(in.Len, maxCopyBytes)), 0)
 		return err
 	}, claims...)
 	return uint32(max(length, 0)), toStatus(err)

@@ -14,7 +14,9 @@ import (
 )
 
 // Lookup implements fuse.RawFileSystem. A missing name is not cached.
-func (fs *fileSystem) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) Lookup(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
+) fuse.Status {
 	return fs.withMetaLock(cancel, header, loftlock.PR, func(parent *node) error {
 		child, err := fs.findChild(parent, name, new(unix.Statx_t))
 		if err != nil {
@@ -59,7 +61,9 @@ func (fs *fileSystem) reportNewEntry(parent *node, name string, out *fuse.EntryO
 }
 
 // createEntry runs create, which adds name to parent, as the caller and under the directory's lock.
-func (fs *fileSystem) createEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, create func(parent *node) error) fuse.Status {
+func (fs *fileSystem) createEntry(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, create func(parent *node) error,
+) fuse.Status {
 	return fs.withMetaLock(cancel, header, loftlock.EX, func(parent *node) error {
 		if err := fs.runAsCreator(header.Caller, func() error { return create(parent) }); err != nil {
 			return err
@@ -83,8 +87,11 @@ func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name strin
 }
 
 // Symlink implements fuse.RawFileSystem.
-func (fs *fileSystem) Symlink(cancel <-chan struct{}, header *fuse.InHeader, content, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createEntry(cancel, header, name, out, func(parent *node) error { return unix.Symlinkat(content, parent.descriptor, name) })
+func (fs *fileSystem) Symlink(
+	cancel <-chan struct{}, header *fuse.InHeader, content, name string, out *fuse.EntryOut,
+) fuse.Status {
+	return fs.createEntry(cancel, header, name, out,
+		func(parent *node) error { return unix.Symlinkat(content, parent.descriptor, name) })
 }
 
 // withTwoNodes is withNode for two nodes, which may be the same.
@@ -103,7 +110,8 @@ func (fs *fileSystem) withTwoNodes(firstID, secondID uint64, operation func(firs
 func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.withTwoNodes(in.NodeId, in.Oldnodeid, func(parent, target *node) error {
 		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
-			if err := unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name, unix.AT_SYMLINK_FOLLOW); err != nil {
+			if err := unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name,
+				unix.AT_SYMLINK_FOLLOW); err != nil {
 				return err
 			}
 			return fs.reportNewEntry(parent, name, out)
@@ -151,7 +159,8 @@ func (fs *fileSystem) tryChangeEntries(from caller, change func() error, entries
 			var findErr error
 			if next.child, findErr = fs.findChild(next.parent, next.name, new(unix.Statx_t)); findErr == nil {
 				children = append(children, next.child)
-				childClaims = append(childClaims, claimName(next.child, loftlock.EX), claimMeta(next.child, loftlock.EX))
+				childClaims = append(childClaims, claimName(next.child, loftlock.EX),
+					claimMeta(next.child, loftlock.EX))
 			} else if !errors.Is(findErr, unix.ENOENT) {
 				return findErr
 			}
@@ -280,6 +289,10 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	directory := fs.getHandle(in.Fh)
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
 		if _, err := unix.Seek(directory.descriptor, int64(in.Offset), io.SeekStart); err != nil {
+			var stat unix.Statx_t
+			if readStat(directory.descriptor, "", &stat) == nil && stat.Nlink == 0 {
+				return unix.ENOENT // ext4 rejects the offsets of a directory once it is removed.
+			}
 			return err
 		}
 		buffer, _ := direntBuffers.Get().(*direntBuffer)

@@ -24,13 +24,15 @@ func (fs *fileSystem) reportDirectoryLocks() {
 		}
 		current := map[string]bool{}
 		for line := range strings.Lines(string(table)) {
-			// The kernel lists only the locks that it manages itself, as in "1: FLOCK ADVISORY WRITE 123 00:2f:456 0 EOF".
+			// The kernel lists only the locks that it manages itself, as in "1: FLOCK ADVISORY WRITE 123 00:2f:456 0
+			// EOF".
 			fields := strings.Fields(line)
 			if len(fields) < 6 || !strings.HasPrefix(fields[5], devicePrefix) {
 				continue
 			}
-			message := fmt.Sprintf("process %s has locked the directory with inode %s, and Linux keeps that lock local to "+
-				"this node: lock a file, or use `loftlock run`", fields[4], strings.TrimPrefix(fields[5], devicePrefix))
+			message := fmt.Sprintf("process %s has locked the directory with inode %s, "+
+				"and Linux keeps that lock local to this node: lock a file, or use `loftlock run`",
+				fields[4], strings.TrimPrefix(fields[5], devicePrefix))
 			if !reported[message] && !current[message] {
 				fs.warn(message)
 			}

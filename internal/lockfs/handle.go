@@ -35,6 +35,10 @@ func (fs *fileSystem) addHandle(opened *handle) uint64 {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	fs.addReference(opened.node)
+	opened.node.handleCount++
+	if opened.isWritable() {
+		opened.node.writableCount++
+	}
 	fs.lastID++
 	fs.handles[fs.lastID] = opened
 	return fs.lastID
@@ -205,6 +209,13 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	closeDescriptor(opened.descriptor)
 	fs.mutex.Lock()
 	delete(fs.handles, id)
+	if opened.isWritable() {
+		opened.node.writableCount--
+	}
+	opened.node.handleCount--
+	if opened.node.handleCount == 0 {
+		opened.node.size.readerThreadID.Store(0)
+	}
 	if opened.accessMode == unix.O_RDWR {
 		opened.node.cache.readWriteCount--
 	}

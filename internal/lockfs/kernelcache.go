@@ -115,7 +115,8 @@ func (fs *fileSystem) invalidateInode(target *node, offset, length int64) {
 }
 
 // prepareLookup requests the locks under which the kernel may cache the entry and the attributes of child, unless the
-// entry is contended. The caller has pinned the meta lock of parent, so the wait is out of lock order and must be short.
+// entry is contended. The caller has pinned the meta lock of parent, so the wait is out of lock order and must be
+// short.
 func (fs *fileSystem) prepareLookup(parent, child *node) (isCacheable bool) {
 	fs.mutex.Lock()
 	isContended := child.cache.hasRecentConflict(nameSlot) ||
@@ -192,7 +193,8 @@ func (fs *fileSystem) invalidateEntries(target *node, isConflict bool) {
 	if isConflict {
 		go fs.runBlockingCall(func() {
 			for _, cached := range entries {
-				if err := fs.kernel.InvalidateEntry(cached.parentID, cached.name); err != nil && !errors.Is(err, unix.ENOENT) {
+				if err := fs.kernel.InvalidateEntry(cached.parentID, cached.name); err != nil &&
+					!errors.Is(err, unix.ENOENT) {
 					return
 				}
 			}

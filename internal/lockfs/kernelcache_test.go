@@ -30,6 +30,7 @@ func TestKernelCache(t *testing.T) {
 		"EntriesThatStay":          testEntriesThatStay,
 		"CachedData":               testCachedData,
 		"ReadDuringTruncation":     testReadDuringTruncation,
+		"ReadDuringLocalChanges":   testReadDuringLocalChanges,
 		"VectoredAppends":          testVectoredAppends,
 	})
 }
@@ -89,7 +90,8 @@ func testCachedEntries(f *fixture) {
 		f.cachePath(f.mounts[1], paths[1]+"/a")
 		f.runScript(`cd "$1/` + name + `"; ` + script)
 		var actual, expected unix.Stat_t
-		actualErr, expectedErr := unix.Stat(paths[1]+"/a", &actual), unix.Stat(filepath.Join(f.source, name, "a"), &expected)
+		actualErr, expectedErr := unix.Stat(paths[1]+"/a", &actual), unix.Stat(filepath.Join(f.source, name, "a"),
+			&expected)
 		if !errors.Is(actualErr, expectedErr) || actual.Ino != expected.Ino {
 			f.Errorf("after %q, stat gave inode %d and error %v: expected %d and %v",
 				script, actual.Ino, actualErr, expected.Ino, expectedErr)
@@ -150,18 +152,29 @@ func testCachedData(f *fixture) {
 	}
 }
 
-// The kernel fills a page with zeros up to the size that it knows.
 func testReadDuringTruncation(f *fixture) {
 	paths := f.makeDirectory("truncated", "xxxx")
-	reader, writer := f.openFile(paths[1]+"/xxxx", os.O_RDONLY), f.openFile(paths[0]+"/xxxx", os.O_WRONLY)
+	f.expectNoZeros(paths[1]+"/xxxx", paths[0]+"/xxxx", 300, 57)
+}
+
+func testReadDuringLocalChanges(f *fixture) {
+	path := f.makeDirectory("changed", "xxxx")[0] + "/xxxx"
+	f.expectNoZeros(path, path, 2000, 0) // A local truncation within a page shows zeros on ext4 too.
+}
+
+// expectNoZeros reads a file while it grows and shrinks. The kernel fills a page with zeros up to the size that it has.
+func (f *fixture) expectNoZeros(readerPath, writerPath string, changeCount, truncatedSize int64) {
+	reader, writer := f.openFile(readerPath, os.O_RDONLY), f.openFile(writerPath, os.O_WRONLY)
 	var roundCount atomic.Int64
 	f.repeatInBackground(func() error {
 		_, err := writer.WriteAt(bytes.Repeat([]byte("x"), 10000), 0)
-		return errors.Join(err, writer.Truncate(roundCount.Add(1)))
+		roundCount.Add(1)
+		return errors.Join(err, writer.Truncate(truncatedSize))
 	})
+	f.repeatInBackground(func() error { return unix.Stat(readerPath, new(unix.Stat_t)) })
 	buffer := make([]byte, 10000)
 	f.check(f.waitForResult(startOperation(func() error {
-		for roundCount.Load() < 300 {
+		for roundCount.Load() < changeCount {
 			length, err := unix.Pread(int(reader.Fd()), buffer, 0)
 			if err != nil || slices.Contains(buffer[:length], 0) {
 				return errors.Join(fmt.Errorf("a read of %d bytes returned data that was never written", length), err)

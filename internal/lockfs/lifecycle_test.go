@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,7 +18,8 @@ import (
 
 func (f *fixture) waitForTryLock(lockType string, file *os.File) {
 	f.Helper()
-	clustertest.WaitUntil(f, "the "+lockType+" lock is released", func() bool { return tryLockFunctions[lockType](file) == nil })
+	clustertest.WaitUntil(f, "the "+lockType+" lock is released",
+		func() bool { return tryLockFunctions[lockType](file) == nil })
 }
 
 func TestAdvisoryLocksOutliveTheMount(t *testing.T) {
@@ -28,7 +28,10 @@ func TestAdvisoryLocksOutliveTheMount(t *testing.T) {
 	for name, endMount := range map[string]func(*mountProcess) error{
 		"SIGTERM": func(mount *mountProcess) error { return mount.command.Process.Signal(syscall.SIGTERM) },
 		"SIGKILL": func(mount *mountProcess) error { return mount.command.Process.Kill() },
-		"Abort":   func(mount *mountProcess) error { return unix.Unmount(mount.mountpoint, unix.MNT_FORCE|unix.MNT_DETACH) },
+		"Abort": func(mount *mountProcess) error {
+			return unix.Unmount(mount.mountpoint,
+				unix.MNT_FORCE|unix.MNT_DETACH)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,7 +116,10 @@ func TestStalledMountIsKilled(t *testing.T) {
 	f.expectContent(f.mounts[1].getPath("file"), "old")
 	f.check(f.mounts[1].command.Process.Signal(syscall.SIGSTOP))
 	t.Cleanup(func() { _ = f.mounts[1].command.Process.Signal(syscall.SIGCONT) }) // It fails unless the test has failed.
-	f.check(f.waitForResult(startOperation(func() error { return os.WriteFile(f.mounts[0].getPath("file"), nil, 0o644) })))
+	f.check(f.waitForResult(startOperation(func() error {
+		return os.WriteFile(f.mounts[0].getPath("file"), nil,
+			0o644)
+	})))
 	if code := f.waitForExit(f.mounts[1]); code != -1 {
 		t.Errorf("the stalled mount exited with status %d: expected a signal", code)
 	}
@@ -135,7 +141,8 @@ func TestDrainServesTheMountUntilItIsIdle(t *testing.T) {
 	f := newFixture(t, localcluster.Options{})
 	mount := f.mounts[1]
 	log := f.openFile(mount.getPath("render.log"), os.O_CREATE|os.O_WRONLY)
-	expected := fmt.Sprintf("(process %d), which has open files of processes [%d]", mount.command.Process.Pid, os.Getpid())
+	expected := fmt.Sprintf("(process %d), which has open files of processes [%d]", mount.command.Process.Pid,
+		os.Getpid())
 	clustertest.WaitUntil(t, "the drain names "+expected, func() bool {
 		output, err := f.runCommand("drain", "--timeout", "1s")
 		return err != nil && strings.Contains(output, "is still draining") && strings.Contains(output, expected)
@@ -157,7 +164,8 @@ func TestDrainServesTheMountUntilItIsIdle(t *testing.T) {
 func TestDrainCancellation(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
-	client, ctx, target := clustertest.Dial(t, f.cluster, 2), clustertest.NewContext(t), loftlock.Resource{Name: "probe"}
+	client, ctx, target := clustertest.Dial(t, f.cluster,
+		2), clustertest.NewContext(t), loftlock.Resource{Name: "probe"}
 	if output, err := f.runCommand("drain", "--cancel"); err == nil || !strings.Contains(output, "not draining") {
 		t.Errorf("drain --cancel without a drain returned %v: %s", err, output)
 	}

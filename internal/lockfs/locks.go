@@ -37,7 +37,8 @@ const (
 )
 
 func (fs *fileSystem) getResource(family string, target *node, kind loftlock.Kind) loftlock.Resource {
-	return loftlock.Resource{Lockspace: fs.lockspace, Name: family + "/" + strconv.FormatUint(target.inode, 10), Kind: kind}
+	return loftlock.Resource{Lockspace: fs.lockspace, Name: family + "/" + strconv.FormatUint(target.inode, 10),
+		Kind: kind}
 }
 
 // lockKey is the data of a lockcache.Entry.
@@ -56,7 +57,8 @@ func (fs *fileSystem) getLock(key lockKey) *lockcache.Entry {
 	if key.slot == nameSlot {
 		family = nameFamily
 	}
-	kind := [slotCount]loftlock.Kind{loftlock.Meta, loftlock.Write, loftlock.Open, loftlock.Open, loftlock.Meta}[key.slot]
+	kind := [slotCount]loftlock.Kind{loftlock.Meta, loftlock.Write, loftlock.Open, loftlock.Open,
+		loftlock.Meta}[key.slot]
 	pointer.CompareAndSwap(nil, fs.locks.NewEntry(fs.getResource(family, key.node, kind), key))
 	return pointer.Load()
 }
@@ -212,7 +214,8 @@ func (n *node) revokeLocks() {
 // handleRevocation runs before each release, and ends what the kernel and the source cache under the lock.
 func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.Reason) {
 	key, _ := entry.Data().(lockKey)
-	isConflict := reason == lockcache.ReasonBlocking || reason == lockcache.ReasonTryLock || reason == lockcache.ReasonUpgrade
+	isConflict := reason == lockcache.ReasonBlocking || reason == lockcache.ReasonTryLock ||
+		reason == lockcache.ReasonUpgrade
 	if isConflict {
 		fs.counters.conflictCount.Add(1)
 		fs.mutex.Lock()
@@ -224,7 +227,11 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 		fs.invalidateEntries(key.node, isConflict)
 	case writeSlot:
 		fs.waitForAppend(key.node)
-		fs.invalidatePages(key.node)
+		for isComplete := false; !isComplete; isComplete = key.node.size.refreshCount.Load() == 0 {
+			fs.waitForRefreshes(key.node)
+			fs.invalidatePages(key.node)
+		}
+		key.node.size.sizeBeforeWrite.Store(nil)
 		fallthrough
 	case metaSlot:
 		fs.invalidateAttributes(key)

@@ -14,8 +14,8 @@ import (
 
 // Mounts of one directory, or of a directory and its descendant, must use one lockspace. Each mount holds two shared
 // locks for its source and for each ancestor: one named after the directory, and one after the directory and the
-// lockspace. A holder of the first that lacks the second uses another lockspace. A mount takes its locks before it looks
-// at those of others, so of two that start together at least one sees the other.
+// lockspace. A holder of the first that lacks the second uses another lockspace. A mount takes its locks before it
+// looks at those of others, so of two that start together at least one sees the other.
 
 const (
 	// registryLockspace holds only those locks.
@@ -74,8 +74,8 @@ func (fs *fileSystem) checkLockspaces(ctx context.Context, name string) error {
 	for _, holder := range allHolders {
 		matchCounts[holder.Node]--
 		if matchCounts[holder.Node] < 0 {
-			return fmt.Errorf("a mount on node %d serves the same files in a lockspace other than %q, so their locks would "+
-				"not conflict: use the same --lockspace on every node", holder.Node, fs.lockspace)
+			return fmt.Errorf("a mount on node %d serves the same files in a lockspace other than %q, "+
+				"so their locks would not conflict: use the same --lockspace on every node", holder.Node, fs.lockspace)
 		}
 	}
 	return nil

@@ -19,8 +19,8 @@ import (
 )
 
 // If a node loses its locks and stays powered, for example when its daemon restarts, the holders of advisory locks are
-// not told. Their open files fail, but they could write by path through the next mount. So the old mount leaves a record
-// of the locked files, and the next one refuses changes from the processes that have them open.
+// not told. Their open files fail, but they could write by path through the next mount. So the old mount leaves a
+// record of the locked files, and the next one refuses changes from the processes that have them open.
 
 // lostLockPollInterval separates the searches of /proc for the last holder.
 const lostLockPollInterval = time.Second
@@ -64,7 +64,8 @@ func loadLostLocks(mountpoint string) (records []lostLocks) {
 	for _, entry := range entries {
 		record := lostLocks{path: filepath.Join(directory, entry.Name())}
 		var stat unix.Stat_t
-		if !strings.HasPrefix(entry.Name(), prefix) || unix.Lstat(record.path, &stat) != nil || int(stat.Uid) != os.Geteuid() {
+		if !strings.HasPrefix(entry.Name(), prefix) || unix.Lstat(record.path, &stat) != nil ||
+			int(stat.Uid) != os.Geteuid() {
 			continue
 		}
 		if content, err := os.ReadFile(record.path); err == nil && json.Unmarshal(content, &record) == nil {

@@ -59,6 +59,8 @@ type node struct {
 	idleElement, descriptorElement *list.Element
 	idleSince                      time.Time
 	isPrefetched                   bool // kept until the first lookup
+	handleCount                    int
+	writableCount                  int // of the handles
 	wasOpened                      bool
 	// wasUnlinked makes the last reference close descriptor.
 	wasUnlinked bool
@@ -92,7 +94,8 @@ func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (i
 	if err != nil {
 		return noDescriptor, err
 	}
-	if err = readStat(descriptor, "", stat); err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) != fs.source.device {
+	if err = readStat(descriptor, "", stat); err == nil &&
+		unix.Mkdev(stat.Dev_major, stat.Dev_minor) != fs.source.device {
 		err = unix.EXDEV
 	}
 	if err != nil {

@@ -3,8 +3,11 @@ package lockfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
@@ -13,6 +16,10 @@ import (
 const (
 	// minPageLifetime lets a thread that faulted use its page before it is dropped again.
 	minPageLifetime = time.Millisecond
+	// readRetryInterval separates the attempts of a read while a local call changes the size.
+	readRetryInterval = time.Millisecond
+	// shortReadTimeout bounds the wait for a reader. A page fault has no end that /proc shows.
+	shortReadTimeout = 50 * time.Millisecond
 	// forceInterval is how long an invalidation pass runs before it is assumed to wait for a read.
 	forceInterval = 10 * time.Millisecond
 )
@@ -27,34 +34,88 @@ type pageRead struct {
 	// isSkipped is set once an invalidation pass has left the pages out.
 	isSkipped bool
 	// forcedPin is a pin of the lock that is being revoked, which the revocation gives to the read.
-	forcedPin  *lockcache.Pin
-	cancelWait context.CancelFunc
+	forcedPin   *lockcache.Pin
+	waitContext context.Context
+	cancelWait  context.CancelFunc
 }
 
-// readPages runs read, which fills the page cache of target in pages, with the write lock pinned.
-func (fs *fileSystem) readPages(from caller, target *node, pages byteRange, read func() error) error {
+// readPages fills buffer, which becomes the page cache of opened at offset.
+func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+	target, pages := opened.node, byteRange{offset, offset + int64(len(buffer))}
+	read := fs.addPendingRead(target, pages)
 	for {
-		pin, isSufficient, err := fs.pinForPages(from, target, pages)
+		pin, isSufficient, err := fs.pinForPages(from, target, read)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if isSufficient {
-			defer pin.Unpin()
-			// After a short read the kernel would return zeros up to its own size.
-			return cmp.Or(read(), fs.synchronizeSize(from, target))
+			length, err := fs.readPinnedPages(from, opened, buffer, offset)
+			// A forced read must end, since the call that changes the size may wait for the revocation.
+			if !errors.Is(err, errSizeChanging) || read.forcedPin != nil {
+				pin.Unpin()
+				return length, err
+			}
 		}
+		read = fs.addPendingRead(target, pages)
 		pin.Unpin()
+		time.Sleep(readRetryInterval)
 	}
 }
 
-// pinForPages pins the write lock of target. isSufficient is false if the file was opened for writing meanwhile.
-func (fs *fileSystem) pinForPages(from caller, target *node, pages byteRange) (pin lockcache.Pin, isSufficient bool, err error) {
-	cache, required := &target.cache, claimData(target, loftlock.PR)
-	waitContext, cancelWait := context.WithCancel(fs.lifetime)
-	defer cancelWait()
-	read := &pageRead{byteRange: pages, cancelWait: cancelWait}
+// readPinnedPages returns errSizeChanging if the kernel would add zeros to a short read, up to its own size.
+func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+	target := opened.node
+	length, err := unix.Pread(opened.descriptor, buffer, offset)
+	if err != nil {
+		return 0, err
+	}
+	err = fs.synchronizeSize(from, target)
+	if length == len(buffer) {
+		return length, nil
+	}
 	fs.mutex.Lock()
-	cache.pendingReads = append(cache.pendingReads, read)
+	hasWriter := target.writableCount > 0
+	fs.mutex.Unlock()
+	if hasWriter && err == nil {
+		count, _ := readThreadNumber(from.threadID, "io", "syscr", 10)
+		target.size.lastShortRead.Store(&shortRead{from.threadID, count, time.Now().Add(shortReadTimeout)})
+	}
+	return length, err
+}
+
+// shortRead is a read call that has got the zeros past the end of a file. It compares them with the size afterwards.
+type shortRead struct {
+	threadID  uint32
+	readCount uint64
+	deadline  time.Time
+}
+
+func (r *shortRead) waitForEnd() {
+	for time.Now().Before(r.deadline) {
+		if count, isCounted := readThreadNumber(r.threadID, "io", "syscr", 10); !isCounted || count != r.readCount {
+			return
+		}
+		time.Sleep(appendPollInterval)
+	}
+}
+
+func (fs *fileSystem) addPendingRead(target *node, pages byteRange) *pageRead {
+	read := &pageRead{byteRange: pages}
+	read.waitContext, read.cancelWait = context.WithCancel(fs.lifetime)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target.cache.pendingReads = append(target.cache.pendingReads, read)
+	return read
+}
+
+// pinForPages pins the write lock of target for read, which is then no longer pending. isSufficient is false if the
+// file was opened for writing meanwhile.
+func (fs *fileSystem) pinForPages(
+	from caller, target *node, read *pageRead,
+) (pin lockcache.Pin, isSufficient bool, err error) {
+	defer read.cancelWait()
+	cache, required := &target.cache, claimData(target, loftlock.PR)
+	fs.mutex.Lock()
 	if cache.readWriteCount > 0 {
 		required.mode = loftlock.EX
 	}
@@ -62,7 +123,7 @@ func (fs *fileSystem) pinForPages(from caller, target *node, pages byteRange) (p
 
 	pin, isPinned := fs.tryPin(required)
 	if !isPinned {
-		ctx, cancel := from.newContext(waitContext, false)
+		ctx, cancel := from.newContext(read.waitContext, false)
 		defer cancel()
 		pin, err = fs.waitForPin(ctx, required)
 	}
@@ -166,5 +227,8 @@ func (fs *fileSystem) invalidateWrittenPages(target *node, offset, length int64)
 	fs.mutex.Unlock()
 	if hasPages {
 		fs.invalidateInode(target, offset, length)
+	}
+	if read := target.size.lastShortRead.Swap(nil); read != nil {
+		read.waitForEnd()
 	}
 }

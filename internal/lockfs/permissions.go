@@ -79,7 +79,8 @@ func setThreadOwner(owner fuse.Owner) error {
 	if err := unix.Capget(&header, &capabilities[0]); err != nil {
 		return err
 	}
-	err := errors.Join(unix.Setfsgid(int(owner.Gid)), unix.Setfsuid(int(owner.Uid)), unix.Capset(&header, &capabilities[0]))
+	err := errors.Join(unix.Setfsgid(int(owner.Gid)), unix.Setfsuid(int(owner.Uid)),
+		unix.Capset(&header, &capabilities[0]))
 	// These calls never report a failure, and an invalid ID reads the current one.
 	userID, _ := unix.SetfsuidRetUid(-1)
 	groupID, _ := unix.SetfsgidRetGid(-1)

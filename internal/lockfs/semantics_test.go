@@ -135,10 +135,14 @@ func testWaiterBlocksNobody(f *fixture) {
 	client := clustertest.Dial(f, f.cluster, 1)
 	for family, setLock := range map[string]func(*os.File, int16) error{
 		"flock": func(file *os.File, lockType int16) error {
-			operations := map[int16]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}
+			operations := map[int16]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX,
+				unix.F_UNLCK: unix.LOCK_UN}
 			return setFlock(file, operations[lockType])
 		},
-		"fcntl": func(file *os.File, lockType int16) error { return setRecordLock(file, unix.F_OFD_SETLKW, lockType, 0) },
+		"fcntl": func(file *os.File,
+			lockType int16) error {
+			return setRecordLock(file, unix.F_OFD_SETLKW, lockType, 0)
+		},
 	} {
 		name := "nested-" + family
 		files := append(f.openOnEachMount(name), f.openFile(f.mounts[0].getPath(name), os.O_RDWR))
@@ -255,9 +259,11 @@ sys.stdin.read()'`, "python3")
 func testHolderProcess(f *fixture) {
 	pid, _ := f.startHolder(f.mounts[0].getPath("owned"))
 	for _, family := range []string{"flock", "fcntl"} {
-		dump, err := clustertest.Dial(f, f.cluster, 2).GetLocks(f.Context(), f.getResource(family, "owned", loftlock.Write))
+		dump, err := clustertest.Dial(f, f.cluster, 2).GetLocks(f.Context(),
+			f.getResource(family, "owned", loftlock.Write))
 		f.check(err)
-		if len(dump.Granted) != 1 || int(dump.Granted[0].PID) != pid || !strings.HasPrefix(dump.Granted[0].Command, "python") {
+		if len(dump.Granted) != 1 || int(dump.Granted[0].PID) != pid ||
+			!strings.HasPrefix(dump.Granted[0].Command, "python") {
 			f.Errorf("the %s holders are %+v: expected Python process %d", family, dump.Granted, pid)
 		}
 	}
@@ -265,7 +271,8 @@ func testHolderProcess(f *fixture) {
 		expectedPID := []int{pid, 0}[index]
 		holder, err := queryRecordLock(file, unix.F_RDLCK)
 		if err != nil || holder.Type != unix.F_WRLCK || int(holder.Pid) != expectedPID {
-			f.Errorf("F_GETLK on node %d returned %+v and error %v: expected process %d", index+1, holder, err, expectedPID)
+			f.Errorf("F_GETLK on node %d returned %+v and error %v: expected process %d", index+1, holder, err,
+				expectedPID)
 		}
 	}
 }

@@ -177,7 +177,8 @@ func resolveOptions(options *Options) (err error) {
 	case options.MaxCachedFiles < 1:
 		return fmt.Errorf("the limit of cached files is %d: expected at least 1", options.MaxCachedFiles)
 	case len(options.Lockspace) > loftlock.MaxLockspaceLength:
-		return fmt.Errorf("the lockspace has %d bytes: expected at most %d", len(options.Lockspace), loftlock.MaxLockspaceLength)
+		return fmt.Errorf("the lockspace has %d bytes: expected at most %d", len(options.Lockspace),
+			loftlock.MaxLockspaceLength)
 	case options.AllowOther && os.Geteuid() != 0:
 		return errors.New("a mount for other users needs root, to create files in their name")
 	}
@@ -192,7 +193,8 @@ func resolveOptions(options *Options) (err error) {
 	if options.Mountpoint, err = resolveDirectory(options.Mountpoint); err != nil {
 		return fmt.Errorf("mountpoint: %w", err)
 	}
-	if options.Mountpoint != options.Source && strings.HasPrefix(options.Mountpoint, strings.TrimSuffix(options.Source, "/")+"/") {
+	if options.Mountpoint != options.Source &&
+		strings.HasPrefix(options.Mountpoint, strings.TrimSuffix(options.Source, "/")+"/") {
 		return fmt.Errorf("mountpoint %q is inside source %q", options.Mountpoint, options.Source)
 	}
 	return nil

@@ -1,28 +1,21 @@
 package lockfs
 
 import (
-	"fmt"
-	"os"
-	"runtime"
-	"slices"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// SEEK_END, cached reads and page faults use the size in the kernel's inode. The kernel discards a reply with attributes
-// if another reply, a write or an invalidation has overtaken it, so a reply alone does not set that size.
+// SEEK_END, cached reads and page faults use the size in the kernel's inode. The kernel discards a reply with
+// attributes if another reply, a write or an invalidation has overtaken it, so a reply alone does not set that size.
 
-const (
-	// maxRefreshCount bounds the refreshes of one synchronization. The kernel discards all during a local truncation.
-	maxRefreshCount = 8
-	// refreshPollInterval separates the checks of the kernel's size while a refresh runs.
-	refreshPollInterval = 100 * time.Microsecond
-)
+// errSizeChanging says that a local call keeps the kernel from having the right size until it has returned.
+var errSizeChanging = errors.New("a local call is changing the size")
 
 // kernelSize bounds the size that the kernel has, or will have after the replies in transit.
 type kernelSize struct {
@@ -31,6 +24,18 @@ type kernelSize struct {
 	mutex            sync.Mutex
 	minimum, maximum uint64
 	isReported       bool
+	// sizeBeforeWrite is reported in place of a larger size until a local write has invalidated its pages. Readers
+	// would otherwise see the zeros that follow the old end of the file in its last page.
+	sizeBeforeWrite atomic.Pointer[uint64]
+	// refreshCount is the number of unfinished calls of refreshKernelSize.
+	refreshCount atomic.Int64
+	// readerThreadID is the last thread that has used the size, while the file is open.
+	readerThreadID atomic.Uint32
+	// staleAppend is the last append that began past the end of the file. Its reply makes the size too large.
+	staleAppend   *appendCall
+	lastShortRead atomic.Pointer[shortRead]
+	// descriptorHint is the name in /proc/PID/fd under which openCallerFile last found the file.
+	descriptorHint string
 }
 
 // isExactly needs the mutex.
@@ -44,22 +49,46 @@ func (k *kernelSize) addCandidate(size uint64) {
 	k.minimum, k.maximum = min(k.minimum, size), max(k.maximum, size)
 }
 
-// recordWrite follows the kernel, which extends its size to the end of a write.
-func (k *kernelSize) recordWrite(end uint64) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.minimum, k.maximum = max(k.minimum, end), max(k.maximum, end)
-}
-
-// recordTruncation runs truncate, whose reply the kernel never discards.
+// recordTruncation runs truncate. The kernel keeps its old size until it has processed the reply.
 func (k *kernelSize) recordTruncation(size uint64, truncate func() error) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	err := truncate()
 	if err == nil {
-		k.minimum, k.maximum = size, size
+		k.addCandidate(size)
 	}
 	return err
+}
+
+// limitSize returns the part of the source's size that the kernel may know.
+func (k *kernelSize) limitSize(size uint64) uint64 {
+	if limit := k.sizeBeforeWrite.Load(); limit != nil {
+		return min(size, *limit)
+	}
+	return size
+}
+
+// beginWrite returns the size of descriptor, and hides its growth until endWrite. The kernel serializes direct writes.
+func (k *kernelSize) beginWrite(descriptor int) (size uint64, err error) {
+	size, err = readSize(descriptor)
+	if err == nil {
+		k.sizeBeforeWrite.Store(&size)
+	}
+	return size, err
+}
+
+// endWrite precedes the reply that extends the kernel's size to end. It waits for the refreshes, because each zeroes
+// the cached data past the size that it got.
+func (k *kernelSize) endWrite(end uint64, staleAppend *appendCall) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for k.refreshCount.Load() > 0 {
+		k.mutex.Unlock()
+		time.Sleep(refreshPollInterval)
+		k.mutex.Lock()
+	}
+	k.sizeBeforeWrite.Store(nil)
+	k.maximum, k.staleAppend = max(k.maximum, end), staleAppend
 }
 
 func readSize(descriptor int) (uint64, error) {
@@ -70,18 +99,25 @@ func readSize(descriptor int) (uint64, error) {
 
 // synchronizeSize gives the kernel the size of target, which from has open. The caller has pinned the write lock.
 func (fs *fileSystem) synchronizeSize(from caller, target *node) error {
+	target.size.mutex.Lock()
+	defer target.size.mutex.Unlock()
+	target.size.readerThreadID.Store(from.threadID)
+	return fs.synchronizeSizeLocked(from, target)
+}
+
+// synchronizeSizeLocked needs the size's mutex.
+func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) error {
 	bounds := &target.size
-	bounds.mutex.Lock()
-	defer bounds.mutex.Unlock()
 	size, err := readSize(target.descriptor)
+	size = bounds.limitSize(size)
 	if err != nil || bounds.isExactly(size) {
 		return err
 	}
 	bounds.addCandidate(size)
-	if fs.setKernelSize(from, target) {
-		bounds.minimum, bounds.maximum = size, size
+	if bounds.staleAppend != nil && !bounds.staleAppend.hasEnded() {
+		return errSizeChanging
 	}
-	return nil
+	return fs.setKernelSize(from, target, size)
 }
 
 // synchronizeSizeAfterGrant makes an advisory lock a coherency point for the calls that use the kernel's size without
@@ -96,104 +132,4 @@ func (fs *fileSystem) synchronizeSizeAfterGrant(from caller, target *node) {
 		// The lock is granted in any case, and the next access reports the error.
 		_ = fs.withLocks(from, func() error { return fs.synchronizeSize(from, target) }, claimData(target, loftlock.PR))
 	}
-}
-
-// sizeRefresh permits the replies to the requests of one call of setKernelSize.
-type sizeRefresh struct {
-	target *node
-	mutex  sync.Mutex
-	// hasEnded is set before the caller unpins the write lock.
-	hasEnded bool
-}
-
-// setKernelSize reports whether the kernel has the size of target. No notification sets it, so this process
-// calls stat on the descriptor of from until the kernel has accepted a reply.
-func (fs *fileSystem) setKernelSize(from caller, target *node) bool {
-	descriptor := fs.openCallerFile(from, target)
-	if descriptor == noDescriptor {
-		return false
-	}
-	fs.invalidateInode(target, attributesOnly, 0) // The kernel now discards the replies in transit.
-	refresh := &sizeRefresh{target: target}
-	// A refresh sets the size and then drops pages, which may wait for the caller's reply. So its end is not awaited.
-	finished := make(chan struct{}, 1)
-	finished <- struct{}{}
-	defer func() {
-		refresh.mutex.Lock()
-		defer refresh.mutex.Unlock()
-		refresh.hasEnded = true
-		go func() {
-			<-finished
-			closeDescriptor(descriptor)
-		}()
-	}()
-	for refreshCount := 0; ; {
-		var cached unix.Statx_t
-		size, err := readSize(target.descriptor)
-		if err != nil || readCachedStat(descriptor, "", &cached) != nil {
-			return false
-		}
-		if cached.Size == size || refreshCount > maxRefreshCount {
-			return cached.Size == size
-		}
-		select {
-		case <-finished:
-			refreshCount++
-			go func() {
-				fs.refreshKernelSize(descriptor, refresh)
-				finished <- struct{}{}
-			}()
-		case <-time.After(refreshPollInterval):
-		}
-	}
-}
-
-// refreshKernelSize makes the kernel request the attributes of descriptor, which is on this mount.
-func (fs *fileSystem) refreshKernelSize(descriptor int, refresh *sizeRefresh) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	threadID := uint32(unix.Gettid())
-	fs.refreshThreads.Store(threadID, refresh)
-	defer fs.refreshThreads.Delete(threadID)
-	fs.runBlockingCall(func() { _ = readCurrentStat(descriptor, new(unix.Statx_t)) }) // The caller checks the effect.
-}
-
-// answerSizeRefresh fills out if the request is from refreshKernelSize, whose caller has the pin and the size's mutex.
-func (fs *fileSystem) answerSizeRefresh(from caller, target *node, out *fuse.Attr) (isAnswered bool, err error) {
-	value, _ := fs.refreshThreads.Load(from.threadID)
-	refresh, isRefresh := value.(*sizeRefresh)
-	if !isRefresh {
-		return false, nil
-	}
-	refresh.mutex.Lock()
-	defer refresh.mutex.Unlock()
-	if refresh.hasEnded || refresh.target != target {
-		return true, unix.ECANCELED
-	}
-	return true, readAttributes(target, out)
-}
-
-// readCachedStat is readStat without a request to the file system.
-func readCachedStat(directory int, name string, stat *unix.Statx_t) error {
-	return unix.Statx(directory, name, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_SIZE, stat)
-}
-
-// openCallerFile returns an O_PATH descriptor of target on this mount, or noDescriptor if from has none. A path would
-// need lookups, which can wait for other locks.
-func (fs *fileSystem) openCallerFile(from caller, target *node) int {
-	directory := fmt.Sprintf("/proc/%d/fd/", from.threadID)
-	entries, _ := os.ReadDir(directory) // An invisible thread has none.
-	for _, entry := range slices.Backward(entries) {
-		descriptor, err := unix.Open(directory+entry.Name(), unix.O_PATH|unix.O_CLOEXEC, 0)
-		if err != nil {
-			continue
-		}
-		var stat unix.Statx_t
-		err = readCachedStat(descriptor, "", &stat)
-		if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.mountDevice && stat.Ino == target.inode {
-			return descriptor
-		}
-		closeDescriptor(descriptor)
-	}
-	return noDescriptor
 }

@@ -72,8 +72,9 @@ func checkCoherence(fileSystemType string, options []string) error {
 		return nil
 	}
 	if !isNFSType(fileSystemType) {
-		return fmt.Errorf("file system type %q is not known to be coherent: its caches may serve stale data, and its inode "+
-			"numbers may differ between nodes; use --assume-coherent if neither is the case", fileSystemType)
+		return fmt.Errorf("file system type %q is not known to be coherent: its caches may serve stale data, "+
+			"and its inode numbers may differ between nodes; use --assume-coherent if neither is the case",
+			fileSystemType)
 	}
 	for _, option := range options {
 		if cause, isUnsafe := unsafeNFSOptions[option]; isUnsafe {
@@ -107,7 +108,8 @@ func (s *source) reopenByHandle(target *node, failure error) (int, error) {
 		return noDescriptor, failure
 	}
 	defer closeDescriptor(root)
-	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(target.handleType, []byte(target.fileHandle)), pathFlags)
+	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(target.handleType, []byte(target.fileHandle)),
+		pathFlags)
 	if err != nil {
 		return noDescriptor, failure
 	}

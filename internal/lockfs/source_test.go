@@ -52,7 +52,8 @@ func testLockspaceMismatch(f *fixture) {
 // A Loftlock mount serves as the FUSE file system whose caches are unknown.
 func testUnknownType(f *fixture) {
 	f.expectRefusal(`type "fuse.loftlock" is not known to be coherent`, "--lockspace", "upper", f.mounts[0].mountpoint)
-	upper := f.withSource(f.mounts[0].mountpoint).startMount(1, f.TempDir(), "--lockspace", "upper", "--assume-coherent")
+	upper := f.withSource(f.mounts[0].mountpoint).startMount(1, f.TempDir(), "--lockspace", "upper",
+		"--assume-coherent")
 	f.writeFile(upper.getPath("stacked"), "content")
 	f.expectContent(f.mounts[1].getPath("stacked"), "content")
 }

@@ -43,7 +43,8 @@ func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 	defer reader.Close()
 	result := make(chan error)
 	go keepPrivateDescriptorTable(result)
-	command := exec.Command("/bin/sh", "-c", watchdogScript, "loftlock-mount-watchdog", strconv.Itoa(os.Getpid()), mountpoint)
+	command := exec.Command("/bin/sh", "-c", watchdogScript, "loftlock-mount-watchdog", strconv.Itoa(os.Getpid()),
+		mountpoint)
 	command.Dir, command.ExtraFiles = "/", []*os.File{reader}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := errors.Join(<-result, command.Run()); err != nil {

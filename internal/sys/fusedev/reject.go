@@ -69,11 +69,13 @@ func decodeUnlock(request Request) (unlock Unlock, isUnlock bool) {
 	case opcode == OpcodeRelease && decode(&release):
 		return Unlock{release.NodeId, func(owner LockOwner) bool { return owner.FileHandle == release.Fh }}, true
 	case opcode == OpcodeFlush && decode(&flush):
-		return Unlock{flush.NodeId, func(owner LockOwner) bool { return !owner.IsFlock && owner.ID == flush.LockOwner }}, true
+		return Unlock{flush.NodeId,
+			func(owner LockOwner) bool { return !owner.IsFlock && owner.ID == flush.LockOwner }}, true
 	case opcode != OpcodeSetLock && opcode != OpcodeSetLockWait || !decode(&lock) || lock.Lk.Typ != unix.F_UNLCK:
 		return unlock, false
 	case lock.LkFlags&fuse.LK_FLOCK != 0:
-		return Unlock{lock.NodeId, func(owner LockOwner) bool { return owner.IsFlock && owner.FileHandle == lock.Fh }}, true
+		return Unlock{lock.NodeId,
+			func(owner LockOwner) bool { return owner.IsFlock && owner.FileHandle == lock.Fh }}, true
 	}
 	unlock = Unlock{lock.NodeId, func(owner LockOwner) bool { return !owner.IsFlock && owner.ID == lock.Owner }}
 	return unlock, lock.Lk.Start == 0 && lock.Lk.End == math.MaxInt64

@@ -178,7 +178,8 @@ func (s *Server) waitForRequest(buffer []byte) (Request, error) {
 		s.readGate.RUnlock()
 		if err == nil {
 			// One event can stand for several requests. This wakes another worker if any is left.
-			return request, unix.EpollCtl(s.epoll, unix.EPOLL_CTL_MOD, int(s.device), &unix.EpollEvent{Events: pollEvents})
+			return request, unix.EpollCtl(s.epoll, unix.EPOLL_CTL_MOD, int(s.device),
+				&unix.EpollEvent{Events: pollEvents})
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			return nil, err
