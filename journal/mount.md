@@ -69,3 +69,49 @@ shared lock behind a waiter. A deadlock on another handle's lock now waits 25 ms
 A review of that code found an older fault. A signal during `F_SETLKW` from a write lock to a read lock gave `EINTR`, although the
 down-conversion took place. The caller then assumed its write lock while another node read: 485 of 3,000 rounds with a timer signal
 for POSIX locks, and 783 for OFD locks. Such a call now succeeds.
+
+## Caching entries and data after all
+
+With the choices above, a repeated `stat` took 196 times as long as on bindfs. Both obstacles had a solution. The 25 ms waits
+above are gone too (mount-advisory-locks.md).
+
+**Entries.** The directory's lock is the wrong cover, since each creation would drop all its entries. The file's `meta` lock is
+wrong too: an invalidated entry shows as deleted in `/proc` and breaks `getcwd`, which a remote `chmod` must not cause. Entries
+have their own lock, which only unlink and rename take in EX. The deadlock on the kernel's directory lock remains, and ends
+when the entries expire after 1 s.
+
+**Sizes.** The kernel discards a reply that another has overtaken, and `SEEK_END` and cached reads then use the old size. I
+expected a store notification of zero bytes to raise the size. It does not, and `TestCoherence` failed within 60 writes. A store
+of one byte locks a page, and cannot shrink a file. The mount now calls `stat` on the caller's own descriptor, through `/proc`,
+until the kernel shows the right size. It does so only when the size may differ from the kernel's.
+
+**Appends.** A `writev` of 1,000 one-byte buffers interleaved, since the hold applied only from 512 KiB. The thread's `syscw` in
+`/proc` changes exactly when the call ends, so a revocation now waits for that.
+
+The machine had a load average above 300 during these steps, so the table has the mount's CPU time and counts, not durations.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| A pooled buffer for listings, and edge-triggered polling, together | CPU of a warm `git status`, 715 requests | 210 ms | 39 ms |
+| The same, and one batch of lock requests for a new file | CPU of unpacking and removing a source tree | 1,560 ms | 1,140 ms |
+
+The profile before them had 37% in the garbage collector, from one large allocation for each listing. Requesting the name lock
+only at a file's second lookup saved locks in a scan, but `ls -l` then sent a lookup for each file in three passes. The first
+lookup now waits up to 5 ms for it.
+
+### Zeros that nobody wrote
+
+The coherence tests passed with the page cache, but a random mix of reads, appends and truncations on two mounts read zeros
+about once in 2,500 operations. The kernel pads the last page with zeros and trusts its size, so each moment at which the size
+is ahead of the page shows them. Each cause was found by removing the one before.
+
+| Cause | Fix |
+|---|---|
+| A `stat` reported a local write's size before its page was invalidated | The old size is reported until then |
+| The thread that receives a new size zeroes the page's tail later, perhaps after the next read | While a file has a reader, only the mount's own `stat` changes the size, and a release or write waits for it |
+| The kernel ignores sizes during a local truncation, and an append from a stale offset makes the size too large | A short read waits without its pin, and is repeated |
+| A reader got the page, and looked at the size only after the next local write | The write waits up to 50 ms for that read call |
+
+Repeating a read that a revocation had forced stalled both mounts for 23 s, so such a read fails instead. The mix then had no
+zeros and no error in 63,000 operations. For comparison, in a loop of one writer that truncates within a page and one reader,
+ext4 returned zeros in 191 of 9 million reads, and bindfs in 86,255 of 5.3 million.
