@@ -163,7 +163,6 @@ func testWaiterBlocksNobody(f *fixture) {
 }
 
 func testQueuedReaderPassesWriter(f *fixture) {
-	f.Skip("the engine does not implement wire.FlagIgnoreWaiters yet")
 	files, client := f.openOnEachMount("downgraded"), clustertest.Dial(f, f.cluster, 1)
 	target := f.getResource("flock", "downgraded", loftlock.Write)
 	f.check(setFlock(files[0], unix.LOCK_EX))
