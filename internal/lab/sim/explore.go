@@ -284,14 +284,14 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 	return state
 }
 
-// checkSequence requires that a grant's number is above those of all earlier grants that conflict with it.
+// checkSequence requires that a grant's number is below no earlier one, and above those of conflicting grants.
 func (s *globalState) checkSequence(granted *localState) {
 	floor := s.maxWriteSequence
 	if granted.readCount == 0 {
 		floor, s.maxWriteSequence = s.maxSequence, granted.sequence
 	}
-	if granted.sequence <= floor {
-		panic(violation(fmt.Sprintf("sequence: %#x after %#x", granted.sequence, floor)))
+	if granted.sequence <= floor || granted.sequence < s.maxSequence {
+		panic(violation(fmt.Sprintf("sequence: %#x after %#x", granted.sequence, s.maxSequence)))
 	}
 	s.maxSequence = max(s.maxSequence, granted.sequence)
 }

@@ -28,7 +28,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 // is the second client of node 2. Node 1 is the only directory while it lives.
 // The model checks each event too, including its sequence number.
 //
-//	start NODES [small]                   small selects smallCapBytes
+//	start NODES [small] [fragments]       they select smallCapBytes and smallFragmentFileLimit
 //	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters
 //	range CLIENT NAME MODE FIRST-LAST [OPTION...]; conflicts CLIENT NAME MODE FIRST-LAST
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
@@ -39,7 +39,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
 //	empty NODE
 //	lag|catch-up NODE                     the node gets no view in between
-//	suspend|renew NODE; fence NODE; drain NODE; join; wait DURATION
+//	suspend|renew NODE; fence NODE; drain|cancel-drain NODE; join; wait DURATION
 //	batch COMMAND, COMMAND...             no delivery between the commands
 type interpreter struct {
 	*simulation
@@ -50,6 +50,8 @@ const (
 	forever = 1000 * time.Hour
 	// smallCapBytes leaves more than two link chunks between the rebuild and record limits, where "fill rebuild" puts a node.
 	smallCapBytes = engine.MinCapBytes + 64<<10
+	// smallFragmentFileLimit makes a directory's third file seal its fragment.
+	smallFragmentFileLimit = 2
 )
 
 func TestScripts(t *testing.T) {
@@ -126,6 +128,9 @@ func (i *interpreter) execute(words []string) {
 	case "start":
 		if slices.Contains(words, "small") {
 			i.scenario.workload, i.scenario.capBytes = workloadSqueezed, smallCapBytes
+		}
+		if slices.Contains(words, "fragments") {
+			i.scenario.fragmentFileLimit = smallFragmentFileLimit
 		}
 		i.addNodes(1) // the only shard stays with its first owner
 		i.addNodes(requireValue(strconv.Atoi(words[1])) - 1)
@@ -259,6 +264,9 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		target.isLagging = command == "lag"
 	case "drain":
 		i.injectNodeFault(actionDrain, target)
+	case "cancel-drain":
+		target.member.Draining = false
+		i.commitView()
 	default:
 		i.failf("unknown command %q", command)
 	}
