@@ -150,3 +150,25 @@ func TestRaisedCapAdmitsMoreLocks(t *testing.T) {
 		t.Errorf("2 MiB more admit %d locks, and the first admitted %d", count, firstCount)
 	}
 }
+
+// The asset's 48,000 locks take twice placement.Watermarks.Group, but none of its resources is crowded.
+func TestAssetThatEveryNodeHoldsIsAdmitted(t *testing.T) {
+	skipUnderRaceDetector(t)
+	const nodeCount, fileCount = 400, 40
+	c := newTestCluster(t, nodeCount, 16<<20, placement.Options{})
+	request := wire.Request{Type: wire.RequestLock, Modes: [...]resource.Mode{resource.PR, resource.PR, resource.PR}}
+	for nodeIndex := range nodeCount {
+		for request.ID = range fileCount {
+			request.Name = fmt.Appendf(nil, "/asset/color.%04d.tx", request.ID)
+			c.send(nodeIndex, request)
+		}
+	}
+	events := c.advanceTime(10 * time.Second)
+	failures := slices.DeleteFunc(slices.Clone(events), func(event wire.Event) bool {
+		return event.Type == wire.EventGranted
+	})
+	if len(events) != nodeCount*fileCount || len(failures) != 0 {
+		t.Errorf("%d requests got %d answers with the failures %s",
+			nodeCount*fileCount, len(events), formatEvents(failures))
+	}
+}

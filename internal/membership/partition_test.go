@@ -139,3 +139,26 @@ func TestReportAboutPausedPeerEvictsNobody(t *testing.T) {
 		s.requireSameMembers(30 * time.Second)
 	})
 }
+
+func TestBrokenLinksRemoveOnlyTheirCommonEnds(t *testing.T) {
+	const voterCount = 3
+	for _, test := range []struct {
+		links         [][2]int // indexes of the nodes that are no voters
+		expectedCount int
+	}{
+		{[][2]int{{0, 1}}, 1},
+		{[][2]int{{0, 1}, {0, 2}, {0, 3}}, 1},
+		{[][2]int{{0, 2}, {0, 3}, {0, 4}, {1, 2}, {1, 3}, {1, 4}}, 2},
+	} {
+		runSeeds(t, simOptions{nodeCount: 16, voterCount: voterCount}, func(s *simulator) {
+			s.runFor(6 * time.Second)
+			for _, link := range test.links {
+				first, second := s.hosts[voterCount+link[0]], s.hosts[voterCount+link[1]]
+				s.cuts[[2]uint32{first.node, second.node}], s.cuts[[2]uint32{second.node, first.node}] = true, true
+				s.reportPairs([]*simHost{first, second, second, first})
+			}
+			s.runFor(time.Minute)
+			s.requireDepartureCount(test.expectedCount)
+		})
+	}
+}

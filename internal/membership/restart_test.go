@@ -57,6 +57,25 @@ func TestFullRestartRaisesEpochAboveWallClockFloor(t *testing.T) {
 	}
 }
 
+// Without a reboot the voters' disks are provably current, so no view waits for the epoch limit.
+func TestFullRestartWithoutRebootDoesNotWaitForEpochs(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		runSeeds(t, simOptions{nodeCount: 16, voterCount: voterCount, hasPostFence: true}, func(s *simulator) {
+			for _, host := range s.hosts {
+				s.killProcess(host)
+				s.stopClients(host)
+			}
+			s.runFor(time.Hour)
+			floor, _ := getEpochFloor(simStartTime.Add(s.now))
+			s.startStoppedHosts()
+			s.waitUntilHealthy(1500 * time.Millisecond)
+			if epoch := s.hosts[0].process.view.Epoch; epoch <= floor {
+				s.failf("epoch %d is not above the floor %d", epoch, floor)
+			}
+		})
+	}
+}
+
 func TestJoinRaisesEpochAboveSavedEpoch(t *testing.T) {
 	s := newSimulator(t, simOptions{nodeCount: 4, voterCount: 3})
 	s.writeDisk(s.getLastHost(), &store.State{ClusterID: testClusterID, Node: 4, Generation: 1, Epoch: 50_000_000})

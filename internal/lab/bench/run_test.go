@@ -138,20 +138,29 @@ func TestJoiningNodeTakesShardsAndGroups(t *testing.T) {
 }
 
 func TestIndependentLoadProcessesAreMerged(t *testing.T) {
+	t.Run("wall clock", func(t *testing.T) { checkMergedLoadProcesses(t, 0) })
+	t.Run("clock server", func(t *testing.T) {
+		reference, err := net.ListenPacket("udp", "127.0.0.1:0")
+		requireNoError(t, err)
+		go func() { _ = load.ServeClock(t.Context(), reference, history.NewWallClock().Add(time.Hour)) }()
+		checkMergedLoadProcesses(t, time.Hour, "--clock-server", reference.LocalAddr().String())
+	})
+}
+
+// checkMergedLoadProcesses runs load processes whose clockFlags select a clock that is clockOffset ahead.
+func checkMergedLoadProcesses(t *testing.T, clockOffset time.Duration, clockFlags ...string) {
+	t.Helper()
 	const nodeCount = 2
 	cluster, directory := clustertest.Start(t, localcluster.Options{NodeCount: nodeCount}), t.TempDir()
 	keyFile := filepath.Join(directory, "key")
 	requireNoError(t, config.NewKey().Write(keyFile))
-	// The start time is on the reference clock, which is an hour ahead.
-	reference, err := net.ListenPacket("udp", "127.0.0.1:0")
-	requireNoError(t, err)
-	go func() { _ = load.ServeClock(t.Context(), reference, history.NewWallClock().Add(time.Hour)) }()
-	startTime, results := strconv.FormatInt(time.Now().Add(time.Hour).Unix()+3, 10), make(chan error)
+	startTime, results := strconv.FormatInt(time.Now().Add(clockOffset).Unix()+3, 10), make(chan error)
 	for node := 1; node <= nodeCount; node++ {
 		command := exec.CommandContext(clustertest.NewContext(t), cluster.GetBinary(), "bench", "--nodes", strconv.Itoa(nodeCount),
 			"--resources", "900", "--rate", "1000", "--warmup", "0s", "--duration", "1s", "--preload-time", "3s", "--settle-time", "1s",
 			"--start-time", startTime, "--socket", cluster.GetSocketPath(node), "--echo-key-file", keyFile,
-			"--clock-server", reference.LocalAddr().String(), "--output", filepath.Join(directory, strconv.Itoa(node)))
+			"--output", filepath.Join(directory, strconv.Itoa(node)))
+		command.Args = append(command.Args, clockFlags...)
 		command.Stderr = t.Output()
 		go func() { results <- command.Run() }()
 	}

@@ -12,7 +12,11 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
-const maxMigrationRate = 500
+const (
+	maxMigrationRate = 500
+	// maxFlatMigrationRate is for groups of one file, of which the budget in bytes allows more.
+	maxFlatMigrationRate = 600
+)
 
 func startTestCluster(t *testing.T, s setup) *cluster {
 	t.Helper()
@@ -33,8 +37,13 @@ func startLoadedCluster(t *testing.T, s setup) *cluster {
 
 func (c *cluster) requireMigrationBound(t *testing.T) {
 	t.Helper()
-	if highest, _ := c.getMigrationRates(); highest > maxMigrationRate || c.countRefusals() > 0 {
-		t.Errorf("up to %.0f migrations a second and %d refusals, expected at most %d and none", highest, c.countRefusals(), maxMigrationRate)
+	maxRate := float64(maxMigrationRate)
+	if c.Names == workload.Flat {
+		maxRate = maxFlatMigrationRate
+	}
+	if highest, _ := c.getMigrationRates(); highest > maxRate || c.countRefusals() > 0 {
+		t.Errorf("up to %.0f migrations a second and %d refusals, expected at most %.0f and none",
+			highest, c.countRefusals(), maxRate)
 	}
 }
 
@@ -67,9 +76,7 @@ func TestAlternatingUsersWithStaleReports(t *testing.T) {
 			if highest, last := c.getMigrationRates(); last < highest/2 != (test.baseline == "") {
 				t.Errorf("the migrations a second went from %.0f to %.0f", highest, last)
 			}
-			if test.names != workload.Flat { // whose moves cost too little to be bounded by their number
-				c.requireMigrationBound(t)
-			}
+			c.requireMigrationBound(t)
 		})
 	}
 }

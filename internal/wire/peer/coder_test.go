@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
@@ -9,33 +10,101 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
+// messageCase holds the checks of one message type.
+type messageCase[M Message[M]] struct{}
+
+var messageCases = []interface {
+	addRoundTrip(router *Router, encoded *[]byte)
+	checkEveryField(t *testing.T)
+}{
+	messageCase[Acquire]{}, messageCase[Update]{}, messageCase[Release]{}, messageCase[Acknowledge]{},
+	messageCase[Answer]{}, messageCase[Granted]{}, messageCase[Ticket]{}, messageCase[Blocking]{},
+	messageCase[Value]{}, messageCase[Seal]{}, messageCase[Updated]{}, messageCase[Released]{},
+	messageCase[Delegation]{}, messageCase[Recall]{}, messageCase[Recalled]{}, messageCase[Register]{},
+	messageCase[RegistrationRefused]{}, messageCase[Lookup]{}, messageCase[Forward]{}, messageCase[Create]{},
+	messageCase[Decline]{}, messageCase[Bounce]{}, messageCase[Located]{}, messageCase[Retry]{},
+	messageCase[Unmastered]{}, messageCase[NotMaster]{}, messageCase[Remove]{}, messageCase[Forget]{},
+	messageCase[Offer]{}, messageCase[Accept]{}, messageCase[Reject]{}, messageCase[Entries]{},
+	messageCase[SealCopy]{}, messageCase[TransferEnd]{}, messageCase[Commit]{}, messageCase[CommitResult]{},
+	messageCase[MigrationEnd]{}, messageCase[Abort]{}, messageCase[Mastered]{}, messageCase[Assign]{},
+	messageCase[AssignResult]{}, messageCase[Collect]{}, messageCase[KeyRequest]{}, messageCase[CollectEnd]{},
+	messageCase[Rebuilt]{}, messageCase[Arrived]{}, messageCase[Reached]{}, messageCase[Report]{},
+	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
+	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
+	messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
+}
+
 // addRoundTrip makes router store the encoding of each M that it decodes.
-func addRoundTrip[M Message[M]](router *Router, encoded *[]byte) {
+func (messageCase[M]) addRoundTrip(router *Router, encoded *[]byte) {
 	Handle(router, func(_ view.MemberID, message M) { *encoded = Encode(new(Coder), message) })
+}
+
+func (messageCase[M]) checkEveryField(t *testing.T) {
+	t.Helper()
+	var expected M
+	fillFields(reflect.ValueOf(&expected).Elem(), rand.New(rand.NewPCG(1, 1)))
+	body := Encode(new(Coder), expected)[headerLength:]
+	if actual, isValid := Decode[M](new(Coder), body); !isValid || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%T: %+v decodes as %+v with isValid %t", expected, expected, actual, isValid)
+	}
+	for length := range len(body) {
+		if _, isValid := Decode[M](new(Coder), body[:length]); isValid {
+			t.Errorf("%T: %d of the body's %d bytes decode", expected, length, len(body))
+		}
+	}
+}
+
+// fillFields sets every field of target to a valid value other than zero.
+func fillFields(target reflect.Value, random *rand.Rand) {
+	switch kind := target.Kind(); {
+	case kind == reflect.Bool:
+		target.SetBool(true)
+	case kind == reflect.Uint8:
+		target.SetUint(1) // valid in every enumeration
+	case target.CanUint():
+		target.SetUint(random.Uint64() | 1)
+	case target.CanInt():
+		target.SetInt(random.Int64() | 1)
+	case kind == reflect.Slice:
+		key, _ := resource.AppendGroupKey(nil, nil, []byte("asset"), resource.DefaultGroupDigits)
+		target.SetBytes(key)
+	case kind == reflect.Pointer:
+		target.Set(reflect.New(target.Type().Elem()))
+		fillFields(target.Elem(), random)
+	case kind == reflect.Array:
+		for index := range target.Len() {
+			fillFields(target.Index(index), random)
+		}
+	default:
+		for _, field := range target.Fields() {
+			fillFields(field, random)
+		}
+	}
+	// These values make the optional fields present.
+	switch filled := target.Addr().Interface().(type) {
+	case *resource.File:
+		filled.Index = filled.Index%resource.MaxFileCount | resource.RangeIndexBit
+	case *Acquisition:
+		filled.ItemCount = resource.KindCount
+	case *Answer:
+		filled.Outcome = OutcomeRefused
+	case *Collect:
+		filled.PreviousGeneration = 0
+	}
 }
 
 func newRoundTripRouter(encoded *[]byte) *Router {
 	router := new(Router)
-	for _, add := range []func(*Router, *[]byte){
-		addRoundTrip[Acquire], addRoundTrip[Update], addRoundTrip[Release], addRoundTrip[Acknowledge],
-		addRoundTrip[Answer], addRoundTrip[Granted], addRoundTrip[Ticket], addRoundTrip[Blocking],
-		addRoundTrip[Value], addRoundTrip[Seal], addRoundTrip[Updated], addRoundTrip[Released],
-		addRoundTrip[Delegation], addRoundTrip[Recall], addRoundTrip[Recalled], addRoundTrip[Register],
-		addRoundTrip[RegistrationRefused], addRoundTrip[Lookup], addRoundTrip[Forward], addRoundTrip[Create],
-		addRoundTrip[Decline], addRoundTrip[Bounce], addRoundTrip[Located], addRoundTrip[Retry],
-		addRoundTrip[Unmastered], addRoundTrip[NotMaster], addRoundTrip[Remove], addRoundTrip[Forget],
-		addRoundTrip[Offer], addRoundTrip[Accept], addRoundTrip[Reject], addRoundTrip[Entries],
-		addRoundTrip[SealCopy], addRoundTrip[TransferEnd], addRoundTrip[Commit], addRoundTrip[CommitResult],
-		addRoundTrip[MigrationEnd], addRoundTrip[Abort], addRoundTrip[Mastered], addRoundTrip[Assign],
-		addRoundTrip[AssignResult], addRoundTrip[Collect], addRoundTrip[KeyRequest], addRoundTrip[CollectEnd],
-		addRoundTrip[Rebuilt], addRoundTrip[Arrived], addRoundTrip[Reached], addRoundTrip[Report],
-		addRoundTrip[Query], addRoundTrip[QueryMaster], addRoundTrip[QueryEntry], addRoundTrip[QueryEnd],
-		addRoundTrip[Describe], addRoundTrip[Description], addRoundTrip[ProbeWaiter], addRoundTrip[ProbeHolder],
-		addRoundTrip[Load], addRoundTrip[RebalanceRequest], addRoundTrip[Flush],
-	} {
-		add(router, encoded)
+	for _, message := range messageCases {
+		message.addRoundTrip(router, encoded)
 	}
 	return router
+}
+
+func TestEveryMessageKeepsItsFieldsAndRejectsTruncation(t *testing.T) {
+	for _, message := range messageCases {
+		message.checkEveryField(t)
+	}
 }
 
 func TestEachTypeHasOneMessage(t *testing.T) {
@@ -60,11 +129,6 @@ func TestAcquireSurvivesRoundTripAndPeek(t *testing.T) {
 	}
 	if hash, lockID, file := message.Peek(); hash != 7 || lockID != 11 || file != expected.File.Index {
 		t.Errorf("Peek returns hash %d, lock %d and file %d", hash, lockID, file)
-	}
-	for length := range len(message.Body) {
-		if _, isValid := Decode[Acquire](new(Coder), message.Body[:length]); isValid {
-			t.Errorf("%d of the body's %d bytes decode", length, len(message.Body))
-		}
 	}
 	answerLength := len(Encode(new(Coder), Answer{})) + 2*len(Encode(new(Coder), Value{Value: new(resource.Value)}))
 	if len(encoded) < answerLength {
