@@ -153,6 +153,7 @@ func BenchmarkNeighbor(b *testing.B) {
 				busyWaits = append(busyWaits, measureNeighbor(b, neighbor)...)
 				toggleScanners()
 				busyTime += time.Since(start)
+				measureNeighbor(b, neighbor) // The last releases are still on their way.
 				quietWaits = append(quietWaits, measureNeighbor(b, neighbor)...)
 			}
 			status, err := cluster.GetNodeStatus(b.Context(), 1)

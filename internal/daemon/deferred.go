@@ -83,9 +83,9 @@ func (c *client) startDeferredRequests() {
 			break
 		}
 		length += c.deferred.takeRequest(request)
-		started := c.pending.byID[request.ID]
+		started, _ := c.pending.findRequest(request.ID)
 		c.addInFlight(&started)
-		c.pending.byID[request.ID] = started
+		c.pending.updateRequest(request.ID, started)
 		c.submitRequest(request)
 	}
 	d.scheduler.handledCount += lockCount
@@ -111,7 +111,8 @@ func (c *client) failDeferredRequests(status wire.Status, reason error) {
 }
 
 func (c *client) answerDeferredRequest(failure *wire.Event) {
-	c.pending.removeRequest(failure.ID, c.pending.byID[failure.ID])
+	failed, _ := c.pending.findRequest(failure.ID)
+	c.pending.removeRequest(failure.ID, failed)
 	c.updateCharges()
 	c.sendEvent(failure)
 }

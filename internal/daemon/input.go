@@ -104,7 +104,7 @@ func (c *client) handleOperation(request *wire.Request) {
 }
 
 func (c *client) addPendingRequest(request *wire.Request) {
-	if _, isUsed := c.pending.byID[request.ID]; isUsed {
+	if _, isUsed := c.pending.findRequest(request.ID); isUsed {
 		c.closeWithError(fmt.Errorf("request ID %d is already in use", request.ID))
 		return
 	}
@@ -127,7 +127,7 @@ func (c *client) addPendingRequest(request *wire.Request) {
 }
 
 func (c *client) cancelRequest(request *wire.Request) {
-	switch canceled, isPending := c.pending.byID[request.ID]; {
+	switch canceled, isPending := c.pending.findRequest(request.ID); {
 	case canceled.flags&pendingDeferred != 0:
 		c.deferred.cancelRequest(canceled.frameOffset)
 		c.answerDeferredRequest(&wire.Event{Type: wire.EventFailed, ID: request.ID, Status: wire.StatusCanceled})
@@ -149,13 +149,13 @@ func (c *client) trackAnswer(event *wire.Event) (isRequested bool) {
 	if event.Type != wire.EventGranted && event.Type != wire.EventFailed && event.Type != wire.EventQueued {
 		return true
 	}
-	request, isPending := c.pending.byID[event.ID]
+	request, isPending := c.pending.findRequest(event.ID)
 	if !isPending {
 		panic(fmt.Sprintf("session %d: event type %d for unknown request %d", c.session, event.Type, event.ID))
 	}
 	c.removeInFlight(&request)
 	if event.Type == wire.EventQueued {
-		c.pending.byID[event.ID] = request
+		c.pending.updateRequest(event.ID, request)
 		return request.flags&pendingReportsQueued != 0
 	}
 	if event.Type == wire.EventGranted && request.flags&pendingConversion == 0 {

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,11 +10,6 @@ import (
 )
 
 const (
-	// pendingRequestBytes is the memory of one entry of pendingRequests.byID.
-	pendingRequestBytes = 48
-	// maxCompactedCount is the largest map that is copied in one step of the loop.
-	maxCompactedCount = 1024
-
 	// The lengths of the events that answer a request; see docs/protocol.md.
 	grantedEventLength = 11
 	grantLength        = 13
@@ -43,9 +37,7 @@ type pendingRequest struct {
 
 // pendingRequests holds the unanswered requests of one client.
 type pendingRequests struct {
-	byID map[uint32]pendingRequest
-	// peakCount is the highest length of byID, whose memory never shrinks.
-	peakCount int
+	requestTable
 	// maxAnswerLength is the most output that one of the requests can cause.
 	maxAnswerLength int
 	// arrivals has one element for each second in which some of the requests arrived, in ascending order.
@@ -58,11 +50,7 @@ type arrivalCount struct {
 }
 
 func (p *pendingRequests) addRequest(request *wire.Request, added pendingRequest) {
-	if p.byID == nil {
-		p.byID = make(map[uint32]pendingRequest)
-	}
-	p.byID[request.ID] = added
-	p.peakCount = max(p.peakCount, len(p.byID))
+	p.insertRequest(request.ID, added)
 	p.maxAnswerLength = max(p.maxAnswerLength, computeAnswerLength(request))
 	last := len(p.arrivals) - 1
 	if last >= 0 && compareArrivalSecond(p.arrivals[last], added.arrivalTime) == 0 {
@@ -73,8 +61,8 @@ func (p *pendingRequests) addRequest(request *wire.Request, added pendingRequest
 }
 
 func (p *pendingRequests) removeRequest(id uint32, removed pendingRequest) {
-	delete(p.byID, id)
-	if len(p.byID) == 0 {
+	p.deleteRequest(id)
+	if p.count == 0 {
 		p.maxAnswerLength = 0
 	}
 	index, _ := slices.BinarySearchFunc(p.arrivals, removed.arrivalTime, compareArrivalSecond)
@@ -98,15 +86,7 @@ func (p *pendingRequests) getLongestWait(now time.Duration) time.Duration {
 
 // countBytes includes the answers, so that a client that does not read them has already paid for their buffers.
 func (p *pendingRequests) countBytes() int64 {
-	return int64(p.peakCount*pendingRequestBytes + len(p.byID)*p.maxAnswerLength)
-}
-
-// compact frees the memory that a past burst has left in the map.
-func (p *pendingRequests) compact() {
-	if count := len(p.byID); count <= maxCompactedCount && count < p.peakCount/4 {
-		p.byID = maps.Collect(maps.All(p.byID))
-		p.peakCount = count
-	}
+	return int64(p.peakCount*pendingRequestBytes + p.count*p.maxAnswerLength)
 }
 
 // computeAnswerLength returns the length of the events that a successful request causes.

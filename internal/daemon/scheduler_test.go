@@ -88,7 +88,7 @@ func TestScannersQueueInFrontOfTheEngineAndShareItEqually(t *testing.T) {
 			node.serveWaitingClients()
 		}
 		for index, scanner := range clients[:scannerCount] {
-			if count := len(scanner.pending.byID) - scanner.deferred.count; count < minWindowCount || count > burstCount {
+			if count := scanner.pending.count - scanner.deferred.count; count < minWindowCount || count > burstCount {
 				t.Errorf("the engine has %d requests of scanner %d, expected %d to %d", count, index, minWindowCount, burstCount)
 			}
 		}
