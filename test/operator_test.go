@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -55,7 +56,7 @@ func TestDrainOfAnotherNodeFailsIfThatNodeDies(t *testing.T) {
 }
 
 func TestHangupReloadsTheConfiguration(t *testing.T) {
-	cluster := startCluster(t, localcluster.Options{NodeCount: 3, MemoryCap: 2 << 20})
+	cluster := startCluster(t, localcluster.Options{NodeCount: 3, NodeMemoryCaps: map[int]int64{1: 2 << 20}})
 	path := cluster.GetConfigPath(1)
 	original, err := os.ReadFile(path)
 	requireNoError(t, err)
@@ -72,5 +73,26 @@ func TestHangupReloadsTheConfiguration(t *testing.T) {
 	lock := cluster.lock(1, newResource("held"), loftlock.EX)
 	reload("memory_cap", `"much"`, `cannot reload the configuration.*much`)
 	reload("max_connections", "99", `need a restart.* keys=socket.max_connections\n`)
+	reload("memory_cap", `"100GiB"`, `memory_cap needs a restart.*100GiB`)
+
+	client, lockCount := cluster.dial(1), 0
+	lockUntilRefused := func() int {
+		for ctx := cluster.newContext(); ; lockCount++ {
+			name := fmt.Sprintf("%x%s", lockCount, strings.Repeat("n", 4000))
+			if _, err := client.Lock(ctx, newResource(name+"/file"), loftlock.EX); err != nil {
+				if _, isRefusal := errors.AsType[*loftlock.MemoryLimitError](err); !isRefusal {
+					t.Fatal(err)
+				}
+				return lockCount
+			}
+		}
+	}
+	firstCount := lockUntilRefused()
+	reload("memory_cap", `"512KiB"`, `memory_cap needs a restart.*512KiB`)
+	reload("memory_cap", `"12MiB"`, `reloaded the configuration.*memory_cap=12MiB`)
+	cluster.waitUntil("the node holds twice as many locks", func() bool { return lockUntilRefused() > 2*firstCount })
+	if status := cluster.getNodeStatus(1); status.CapBytes != 12<<20 || status.Engine.CapBytes != 12<<20 {
+		t.Errorf("the caps are %d and %d bytes, expected 12 MiB", status.CapBytes, status.Engine.CapBytes)
+	}
 	cluster.requireRetained(lock, newResource("held"), 2)
 }

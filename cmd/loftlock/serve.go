@@ -30,7 +30,8 @@ func newServeCommand() *cobra.Command {
 		Short: "Run this machine's daemon",
 		Long: `Run this machine's daemon in the foreground. It logs to standard error.
 
-SIGHUP reads the configuration again and logs the keys that need a restart.
+SIGHUP reads the configuration again, applies a new memory_cap, and logs the
+other changed keys, which need a restart.
 
 SIGTERM or SIGINT drains the node: it refuses new locks, waits up to
 drain_timeout for the clients to release theirs, and leaves the cluster.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"reflect"
 	"strings"
 
@@ -19,10 +20,35 @@ func (d *Daemon) Reload(loadSettings func() (*config.Config, error)) {
 		d.logger.Error("cannot reload the configuration, so the running one stays", "error", err)
 		return
 	}
+	if err := d.changeMemoryCap(int64(settings.MemoryCap)); err != nil {
+		d.logger.Warn("the new memory_cap needs a restart", "memory_cap", settings.MemoryCap.String(), "error", err)
+	}
+	settings.MemoryCap = d.config.MemoryCap
 	if keys := listChangedKeys("", reflect.ValueOf(*d.config), reflect.ValueOf(*settings)); len(keys) > 0 {
 		d.logger.Warn("changed settings need a restart", "keys", strings.Join(keys, ","))
 	}
 	d.logger.Info("reloaded the configuration", "memory_cap", bytesize.Size(d.capBytes.Load()).String())
+}
+
+// changeMemoryCap applies capBytes to this node at once. The other nodes learn it with the next view.
+func (d *Daemon) changeMemoryCap(capBytes int64) error {
+	if capBytes == d.capBytes.Load() {
+		return nil
+	}
+	refusal := errNotJoined
+	err := d.runInline(func() {
+		if d.engine != nil {
+			refusal = d.engine.SetCapBytes(capBytes)
+		}
+		if refusal == nil {
+			d.setMemoryCap(capBytes)
+		}
+	})
+	if err := cmp.Or(err, refusal); err != nil {
+		return err
+	}
+	d.runner.SetCapBytes(capBytes)
+	return nil
 }
 
 // listChangedKeys returns the TOML keys, after prefix, in which two structs of one type differ.
