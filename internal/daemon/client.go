@@ -45,8 +45,10 @@ type client struct {
 	clientSchedule
 	charges clientCharges
 
-	hasSession bool
-	session    engine.SessionID
+	// needsSession is set by the first lock request.
+	needsSession bool
+	hasSession   bool
+	session      engine.SessionID
 	// heldCount is the number of locks that the client may consider its own.
 	heldCount int
 
@@ -102,6 +104,9 @@ func (c *client) deliverEvent(event *wire.Event) {
 	}
 	if c.trackAnswer(event) {
 		c.sendEvent(event)
+	}
+	if c.connection != nil && c.connection.IsBlocked() {
+		c.compactRequests() // No further burst is read from it.
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxDeferredBytes is the memory of one client's deferred requests. Further ones wait in the socket.
-	maxDeferredBytes = 256 << 10
+	maxDeferredBytes = 16 << 10
+	// maxThrottledBytes replaces it while the client's lock requests do not advance at all.
+	maxThrottledBytes = 512 << 10
 	// canceledFrameType replaces the type of a deferred request that was canceled.
 	canceledFrameType = 0
 )
@@ -64,14 +66,14 @@ func (q *frameQueue) decrementCount() {
 
 func (q *frameQueue) countBytes() int64 { return int64(q.frames.Cap() + q.count*pendingRequestBytes) }
 
-// canDeferRequest keeps half of the node's limit for new clients, whose first request is always deferred.
+// canDeferRequest keeps half of the node's limit for clients with short queues.
 func (c *client) canDeferRequest() bool {
-	buffers := &c.daemon.buffers
-	limitBytes := buffers.limits.deferredBytes
-	if c.hasSession {
-		limitBytes /= 2
+	d, ownBytes := c.daemon, c.deferred.countBytes()
+	if ownBytes < maxDeferredBytes {
+		return d.buffers.deferredBytes < d.buffers.limits.deferredBytes
 	}
-	return c.deferred.countBytes() < maxDeferredBytes && buffers.deferredBytes < limitBytes
+	return ownBytes < maxThrottledBytes && c.throttle.isActive(d.scheduler.pressure, d.now) &&
+		d.buffers.deferredBytes < d.buffers.limits.deferredBytes/2
 }
 
 // startDeferredRequests passes one turn's worth of deferred requests to the engine.

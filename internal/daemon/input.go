@@ -78,6 +78,7 @@ func (c *client) canHandle(request *wire.Request) bool {
 			return true
 		}
 		c.resumeLength = c.deferred.frames.Len() / 2
+		c.requestSession()
 		return false
 	case wire.RequestUnlock, wire.RequestDowngrade:
 		return !c.hasSession || c.daemon.engine.CanHandle(request)
@@ -118,7 +119,7 @@ func (c *client) addPendingRequest(request *wire.Request) {
 		added.flags |= pendingDeferred
 		added.frameOffset = c.deferred.addRequest(request)
 		c.pending.addRequest(request, added)
-		c.openSession()
+		c.requestSession()
 		return
 	}
 	c.addInFlight(&added)

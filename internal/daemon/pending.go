@@ -110,7 +110,7 @@ func computeAnswerLength(request *wire.Request) int {
 	return length
 }
 
-// compactRequests runs with each lease renewal, which visits every client anyway.
+// compactRequests runs at least with each lease renewal, which visits every client anyway.
 func (c *client) compactRequests() {
 	c.pending.compact()
 	c.updateCharges()

@@ -193,7 +193,9 @@ func (c *client) removeInFlight(request *pendingRequest) {
 }
 
 func (c *client) mayResumeInput() bool {
-	return c.hasUnhandledInput && c.deferred.frames.Len() <= c.resumeLength
+	d := c.daemon
+	return c.hasUnhandledInput && (c.deferred.frames.Len() <= c.resumeLength ||
+		c.throttle.isActive(d.scheduler.pressure, d.now) && c.canDeferRequest())
 }
 
 // requestTurn queues the client if it has work left. One that waits for its session is queued when that opens.
@@ -220,13 +222,13 @@ func (d *Daemon) serveWaitingClients() {
 		s.waiting[0] = nil
 		s.waiting = s.waiting[1:]
 		s.idleTurnCount++
-		next.takeTurn()
 		next.isWaiting = false
 		if next.connection != nil && next.connection.IsBacklogged() && next.deferred.count == 0 {
 			next.connection.NotifyWritable() // HandleWritable asks for the next turn.
-		} else {
-			next.requestTurn()
+			continue
 		}
+		next.takeTurn()
+		next.requestTurn()
 	}
 	if s.handledCount > 0 {
 		s.idleTurnCount = 0

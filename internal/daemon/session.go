@@ -33,10 +33,15 @@ type registryQueue struct {
 	hasWriter    bool
 }
 
+func (c *client) requestSession() {
+	c.needsSession = true
+	c.openSession()
+}
+
 // openSession takes the next step toward a session, if a request waits for one.
 func (c *client) openSession() {
 	d := c.daemon
-	if c.hasSession || c.deferred.count == 0 || !d.isReady || c.registration == registering {
+	if c.hasSession || !c.needsSession || !d.isReady || c.registration == registering {
 		return
 	}
 	if c.registration == unregistered {
@@ -53,7 +58,7 @@ func (c *client) openSession() {
 		d.sessions = append(d.sessions, nil)
 	}
 	c.hasSession, c.session, d.sessions[session] = true, session, c
-	c.startDeferredRequests()
+	d.scheduler.idleTurnCount = 0
 	c.requestTurn()
 }
 

@@ -215,8 +215,8 @@ func (c *Connection) handleEvents(events uint32) {
 	}
 }
 
-// ReadInput reads once, even if the connection is paused, and passes all unconsumed input to the
-// handler. It does nothing if the connection IsBacklogged. It must not be called by a Handler.
+// ReadInput reads at most once, even if the connection is paused, and passes all unconsumed input to
+// the handler. It does nothing if the connection IsBacklogged. It must not be called by a Handler.
 func (c *Connection) ReadInput() {
 	if c.isClosed {
 		return
@@ -230,7 +230,7 @@ func (c *Connection) ReadInput() {
 		return
 	}
 	buffer, pool := c.loop.readBuffer[:c.options.ReadLength], &c.loop.pool
-	if isPeeking || c.input.length > 0 {
+	if isPeeking || c.input.length >= len(buffer) {
 		buffer = buffer[:max(len(buffer), MaxUnconsumedLength)]
 	}
 	var flags uintptr
@@ -238,6 +238,9 @@ func (c *Connection) ReadInput() {
 		flags = unix.MSG_PEEK
 	}
 	offset := c.input.moveBytes(pool, buffer)
+	if c.isPaused && offset > 0 && !c.hasHungUp {
+		buffer = buffer[:offset] // The handler has enough for now.
+	}
 	count, err := c.receive(buffer[offset:], flags)
 	consumedLength, end := 0, offset+count
 	if end > 0 {
