@@ -39,7 +39,7 @@ type lockScan struct {
 
 // GetWaitTime implements requester.LockCollector. One reference time keeps the node's waiters in order.
 func (s *lockScan) GetWaitTime(session engine.SessionID, requestID uint32) time.Duration {
-	request, isPending := s.daemon.sessions[session].pending.byID[requestID]
+	request, isPending := s.daemon.sessions[session].pending.findRequest(requestID)
 	if !isPending {
 		return 0
 	}
