@@ -38,7 +38,8 @@ func (r *Reader) Require(condition bool) {
 
 // skipBytes advances by length bytes and reports whether they exist.
 func (r *Reader) skipBytes(length int) bool {
-	if r.offset += length; r.offset > len(r.data) {
+	r.offset += length
+	if r.offset > len(r.data) {
 		r.offset, r.invalid = len(r.data), true
 		return false
 	}

@@ -29,7 +29,8 @@ type jobGroup struct {
 // orphaned, since a command cannot join a group of another session.
 func prepareJobGroup() (jobGroup, error) {
 	group := jobGroup{id: unix.Getpgrp()}
-	if group.isOrphaned = isGroupOrphaned(group.id); group.isOrphaned {
+	group.isOrphaned = isGroupOrphaned(group.id)
+	if group.isOrphaned {
 		return group, nil
 	}
 	return group, os.NewSyscallError("setpgid", unix.Setpgid(0, 0))

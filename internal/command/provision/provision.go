@@ -55,7 +55,8 @@ type Node struct {
 // Each of nodeSpecifiers is [NAME=]HOST[:PORT].
 func Create(directory string, nodeSpecifiers []string, options Options) ([]Node, error) {
 	if entries, err := os.ReadDir(directory); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty: choose another --dir, or use --add to add nodes to its cluster", directory)
+		return nil, fmt.Errorf("%s is not empty: choose another --dir, or use --add to add nodes to its cluster",
+			directory)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -77,13 +78,18 @@ func Create(directory string, nodeSpecifiers []string, options Options) ([]Node,
 		template.Seeds = append(template.Seeds, node.Config.Address)
 	}
 	key := config.NewKey()
-	bootstrap := membership.BootstrapConfig{ClusterID: key.GetClusterID(), VoterCount: voterCount, GroupDigits: options.GroupDigits}
+	bootstrap := membership.BootstrapConfig{
+		ClusterID: key.GetClusterID(), VoterCount: voterCount, GroupDigits: options.GroupDigits,
+	}
 	for index := range nodes {
 		node := &nodes[index]
 		node.Config.Seeds = template.Seeds
 		// A smaller cluster starts with one voter, and gains more as nodes join.
-		if node.IsVoter = index == 0 || index < voterCount && voterCount <= len(nodes); node.IsVoter {
-			bootstrap.Voters = append(bootstrap.Voters, replicated.Peer{Node: node.Config.Node, Address: node.Config.Address})
+		node.IsVoter = index == 0 || index < voterCount && voterCount <= len(nodes)
+		if node.IsVoter {
+			bootstrap.Voters = append(bootstrap.Voters, replicated.Peer{
+				Node: node.Config.Node, Address: node.Config.Address,
+			})
 		}
 	}
 
@@ -142,7 +148,9 @@ func checkClusterShape(voterCount, groupDigits int) error {
 }
 
 // planNodes numbers and checks the new nodes, and writes nothing.
-func planNodes(directory string, specifiers []string, template *config.Config, existing []*config.Config) (nodes []Node, err error) {
+func planNodes(
+	directory string, specifiers []string, template *config.Config, existing []*config.Config,
+) (nodes []Node, err error) {
 	if len(specifiers) == 0 {
 		return nil, errors.New("no node is given: expected [NAME=]HOST[:PORT] for each")
 	}
@@ -161,7 +169,8 @@ func planNodes(directory string, specifiers []string, template *config.Config, e
 				return nil, fmt.Errorf("node %q has the address of node %d", specifier, other.Node)
 			}
 			if strings.EqualFold(other.Name, settings.Name) {
-				return nil, fmt.Errorf("node %q has the name of node %d: give it another as NAME=%s", specifier, other.Node, settings.Address)
+				return nil, fmt.Errorf("node %q has the name of node %d: give it another as NAME=%s",
+					specifier, other.Node, settings.Address)
 			}
 		}
 		existing = append(existing, settings)

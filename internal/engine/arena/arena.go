@@ -193,7 +193,8 @@ func (a *Arena) initializeCell(cell Cell, tag Tag) {
 	}
 	blockIndex := cell >> blockShift
 	owner := &a.blocks[blockIndex]
-	if owner.liveCount++; owner.liveCount == blockCells {
+	owner.liveCount++
+	if owner.liveCount == blockCells {
 		a.openBlocks[blockIndex/64] &^= 1 << (blockIndex % 64)
 	}
 	a.liveCount++

@@ -59,7 +59,8 @@ func (r *region) extendTo(offset int) {
 
 func (r *region) populateNextPage() {
 	start := r.nextHugePage
-	if r.nextHugePage += hugePageSize; r.nextHugePage <= len(r.memory) {
+	r.nextHugePage += hugePageSize
+	if r.nextHugePage <= len(r.memory) {
 		page := r.memory[start:r.nextHugePage]
 		// On failure the page becomes resident on its first use.
 		r.populating.Go(func() { _ = unix.Madvise(page, unix.MADV_POPULATE_WRITE) })

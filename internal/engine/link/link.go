@@ -153,7 +153,7 @@ func (l *Link) Append(message []byte) {
 	}
 }
 
-// startFrame opens a frame with room for messageLength bytes.
+// startFrame opens a frame with capacity for messageLength bytes.
 func (l *Link) startFrame(messageLength int) {
 	l.sealFrame()
 	last := len(l.chunks) - 1
@@ -229,7 +229,8 @@ func (l *Link) acknowledge(offset uint64) error {
 		remaining := copy(l.chunks, l.chunks[freedCount:])
 		clear(l.chunks[remaining:])
 		l.chunks = l.chunks[:remaining]
-		if l.readChunk -= freedCount; l.readChunk < 0 {
+		l.readChunk -= freedCount
+		if l.readChunk < 0 {
 			l.readChunk, l.readIndex = 0, 0
 		}
 	}

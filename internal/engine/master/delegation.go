@@ -98,11 +98,11 @@ func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy, acquisition *peer
 		return current.delegated != peer.Slots{}
 	}
 	return (groupCopy.flags < writeScoreUnit || m.DelegatesEagerly) && !m.Memory.IsUnderPressure() && !m.IsDraining &&
-		m.hasRoomForDelegates(cell, groupCopy)
+		m.hasDelegationCapacity(cell, groupCopy)
 }
 
-// hasRoomForDelegates reports whether a group can take the locks that all members may grant without telling it.
-func (m *Master) hasRoomForDelegates(cell arena.Cell, groupCopy *Copy) bool {
+// hasDelegationCapacity reports whether a group can take the unregistered locks that all members may grant.
+func (m *Master) hasDelegationCapacity(cell arena.Cell, groupCopy *Copy) bool {
 	return store.ToBytes(int(groupCopy.CellCount)) < m.Memory.Group &&
 		(groupCopy.flags&isSealed != 0 || !m.isFull(cell, groupCopy))
 }

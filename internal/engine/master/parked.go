@@ -148,7 +148,8 @@ func (m *Master) resumeParkedList(key parkedKey) {
 	requests := m.parked.lists[key]
 	if requests.Len() > 0 {
 		request, _ := requests.Front().Value.(*parkedRequest)
-		if cell, groupCopy := m.findServedCopy(request.owner, key.Reference); groupCopy != nil && m.IsAlive(request.owner) {
+		cell, groupCopy := m.findServedCopy(request.owner, key.Reference)
+		if groupCopy != nil && m.IsAlive(request.owner) {
 			if cause := m.acquire(cell, groupCopy, request.owner, &request.message, true); cause.isPresent {
 				m.awaitObstacle(key, cause)
 				return

@@ -179,7 +179,7 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 			File: message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: resource.NoMode,
 		})
 		m.chargeCopy(cell, groupCopy, previousLength)
-		if !m.hasRoomForDelegates(cell, groupCopy) {
+		if !m.hasDelegationCapacity(cell, groupCopy) {
 			m.endRound(cell, current)
 		}
 	}

@@ -15,10 +15,10 @@ const (
 	balanceStartLimit  = 1.18 // start shedding cold groups
 	affinityLimit      = 1.24 // accept a group that the node dominates
 	urgentLimit        = 1.25 // shed fast enough to level in levelingTime
-	rebuildLimit       = 1.30 // accept a dead node's group while other nodes may have room
+	rebuildLimit       = 1.30 // accept a dead node's group while other nodes may have memory
 
 	// A group moves for balance only to a node that is emptier than its source by
-	// one of these factors. Both figures are current, so a stale share moves
+	// one of these factors. Both metrics are current, so a stale share moves
 	// nothing between equal nodes.
 	requestedMargin = 1.04
 	balanceMargin   = 1.08
@@ -43,7 +43,7 @@ const (
 	minOverloadRate = 10_000
 )
 
-// Node holds a node's own, current figures, and what it knows of the cluster.
+// Node holds a node's own, current metrics, and what it knows of the cluster.
 type Node struct {
 	LoadMetrics
 	CapBytes   int64
@@ -55,7 +55,7 @@ type Node struct {
 }
 
 // GetShedLevel returns the usage above which the node sheds groups. It follows
-// the mean from the shed watermark up, so that the last room of a nearly full
+// the mean from the shed watermark up, so that the last memory of a nearly full
 // cluster is shared out before any node refuses a lock.
 func (n *Node) GetShedLevel() int64 {
 	return max(n.Watermarks.Shed, min(scale(n.MeanUsedBytes, 1.08), scale(n.Watermarks.Admission, 0.98)))
@@ -84,7 +84,7 @@ func (n *Node) computeMastery(bytes int64) int64 {
 }
 
 // AcceptsFromFullerNode reports whether the node takes a group from a source that sheds
-// at sourceFill, even above its own limits. Both figures are current, and the
+// at sourceFill, even above its own limits. Both metrics are current, and the
 // margin keeps the group from returning.
 func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
 	const marginFill, maxFill = 15, 975

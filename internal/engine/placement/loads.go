@@ -86,7 +86,7 @@ func (l *Loads) SetCluster(cluster view.ClusterLoad, now time.Duration) {
 	l.cluster = cluster
 }
 
-// AddBytes adjusts a member's figures for bytes that were sent to it since its report.
+// AddBytes adjusts a member's metrics for bytes that were sent to it since its report.
 func (l *Loads) AddBytes(id view.MemberID, bytes int64) {
 	if node := l.find(id); node != nil {
 		node.sentBytes += bytes

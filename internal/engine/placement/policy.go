@@ -23,7 +23,7 @@ type Policy interface {
 	// ChooseRebuildTarget returns the node to assign an orphaned group to, or zero.
 	// Nodes have declined it declineCount times.
 	ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID
-	// PrefersRebuild reports whether node takes an orphaned group that other nodes may have room for.
+	// PrefersRebuild reports whether node takes an orphaned group that other nodes may have memory for.
 	PrefersRebuild(node Node, bytes int64) bool
 	// GetRebuildOvercommit returns the factor by which rebuilds may exceed their memory limit.
 	GetRebuildOvercommit() int64

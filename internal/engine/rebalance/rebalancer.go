@@ -140,7 +140,7 @@ func (r *Rebalancer) chargeMigration(trigger placement.Trigger, bytes, overheadB
 func (r *Rebalancer) recordRejection(groupCopy *master.Copy, migration *master.Migration, bytes int64) {
 	r.chargeMigration(migration.Trigger, -bytes, 0)
 	if migration.Trigger == r.shedding.Trigger {
-		// The added bytes stay in the target's figures, which makes it a less likely choice.
+		// The added bytes stay in the target's metrics, which makes it a less likely choice.
 		r.shedding.countRejection(r.Now)
 		if r.NeedsBackpressure() {
 			r.Loads.MarkFullFor(migration.Target, bytes, r.Now, minShedPause) // so that the next offers go elsewhere

@@ -39,7 +39,7 @@ type hotGroup struct {
 
 type sweepState struct {
 	scan store.Scan
-	// The budgets are the buckets left to visit: without a reason to hurry, and for groups to shed.
+	// The budgets are the buckets left to visit: in the periodic pass, and for groups to shed.
 	slowBudget, shedBudget int
 	// hadUsage is set if the last pass, and hasUsage if the running one, has left a usage record.
 	hadUsage, hasUsage bool

@@ -52,7 +52,7 @@ func (r *Requester) PrepareReport(groupCell arena.Cell) (isUser bool) {
 	case r.isFollowing(location):
 		return true
 	}
-	// If locks that are being released counted, no release could make room for a shard that does not fit.
+	// If locks that are being released counted, no release could free memory for a shard that does not fit.
 	cell := r.getFirstLock(location.bindings)
 	for count := 0; cell != 0; count++ {
 		if count == maxUserCheckCount || r.isDurable(r.getLock(cell)) {

@@ -69,7 +69,8 @@ func (s *source) readBatch(end time.Duration) {
 			batch := &s.batches[hash*uint64(len(s.batches))>>32]
 			*batch = append(*batch, step{*record, s.session, index})
 			lastTime := record.Time
-			if s.hasRecord = s.reader.Next(); !s.hasRecord {
+			s.hasRecord = s.reader.Next()
+			if !s.hasRecord {
 				s.addSessionEnd(lastTime)
 			}
 			continue
@@ -147,7 +148,9 @@ func openSources(path string, shardCount int) (sources []*source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		next := &source{reader: reader, session: uint32(index), hasRecord: reader.Next(), batches: make([][]step, shardCount)}
+		next := &source{
+			reader: reader, session: uint32(index), hasRecord: reader.Next(), batches: make([][]step, shardCount),
+		}
 		next.markers = []Record{
 			{Type: validityEnd, Time: reader.Session.ValidUntil},
 			{Type: retentionEnd, Time: reader.Session.getRetentionEnd()},
@@ -197,13 +200,15 @@ func checkEvents(report *Report, sessions []Session, events []Event) {
 			lastRemoval[event.Node] = event.Time
 		case event.Type == EventMemory && event.PeakBytes > event.CapBytes && !isOverCap[event.Node]:
 			isOverCap[event.Node] = true
-			report.addViolation(Cap, event.Time, event.Node, "lock memory reached %d bytes with a cap of %d", event.PeakBytes, event.CapBytes)
+			report.addViolation(Cap, event.Time, event.Node, "lock memory reached %d bytes with a cap of %d",
+				event.PeakBytes, event.CapBytes)
 		}
 	}
 	for _, session := range sessions {
 		removal, isRemoved := lastRemoval[session.Node]
 		if session.Ending == Lost && (!isRemoved || removal+report.ClockUncertainty < session.Start) {
-			report.addViolation(Retention, session.AliveUntil, session.Node, "a client lost its locks although its node was neither stopped nor fenced")
+			report.addViolation(Retention, session.AliveUntil, session.Node,
+				"a client lost its locks although its node was neither stopped nor fenced")
 		}
 	}
 }

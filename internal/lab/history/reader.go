@@ -41,7 +41,8 @@ func Open(path string) (*Reader, error) {
 		return nil, err
 	}
 	var header fileHeader
-	_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&header)), headerLength)) //nolint:gosec // The header holds no pointers.
+	//nolint:gosec // The header holds no pointers.
+	_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&header)), headerLength))
 	session := &header.session
 	isValid := header.magic == sessionMagic && header.length >= headerLength &&
 		min(session.ValidUntil, session.AliveUntil, session.ClockUncertainty) >= 0 &&
@@ -72,7 +73,8 @@ func (r *Reader) dropUnwrittenTail() {
 	}
 	if scanner.err != nil && len(scanner.unread) > 0 && scanner.unread[0] == 0 {
 		r.end = end
-		r.Session.ValidUntil, r.Session.AliveUntil = min(r.Session.ValidUntil, endTime), min(r.Session.AliveUntil, endTime)
+		r.Session.ValidUntil = min(r.Session.ValidUntil, endTime)
+		r.Session.AliveUntil = min(r.Session.AliveUntil, endTime)
 	}
 }
 
@@ -100,7 +102,8 @@ func (r *Reader) fillBuffer() {
 	start := copy(r.buffer, r.unread)
 	r.unread = r.buffer[:min(int64(len(r.buffer)), int64(start)+r.end-r.offset)]
 	count, err := r.file.ReadAt(r.unread[start:], r.offset)
-	if r.offset += int64(count); err != nil {
+	r.offset += int64(count)
+	if err != nil {
 		r.err = fmt.Errorf("%s: read at offset %d of %d: %w", r.file.Name(), r.offset, r.end, err)
 	}
 }

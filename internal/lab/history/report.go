@@ -105,7 +105,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(&text, "Checked %d grants (%d after a wait) in %d sessions: %d violations\n",
 		r.GrantCount, r.TicketCount, r.SessionCount, r.ViolationCount)
 	if r.ClockUncertainty > 0 {
-		fmt.Fprintf(&text, "  Events within %v of each other count as concurrent\n", r.ClockUncertainty.Round(time.Microsecond))
+		fmt.Fprintf(&text, "  Events within %v of each other count as concurrent\n",
+			r.ClockUncertainty.Round(time.Microsecond))
 	}
 	for _, promise := range Promises {
 		verdict := "ok"
@@ -115,7 +116,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "  %-11s %s\n", strings.ReplaceAll(string(promise), "_", " "), verdict)
 	}
 	for _, violation := range r.Violations {
-		fmt.Fprintf(&text, "%.6f node %d: %s: %s\n", violation.Time.Seconds(), violation.Node, violation.Promise, violation.Message)
+		fmt.Fprintf(&text, "%.6f node %d: %s: %s\n",
+			violation.Time.Seconds(), violation.Node, violation.Promise, violation.Message)
 	}
 	_, err := io.WriteString(output, text.String())
 	return err

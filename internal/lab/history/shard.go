@@ -40,7 +40,8 @@ type resourcePage struct {
 // conflicts with both first and second.
 func (r *resourceState) findLaterConflict(sequence uint64, first, second resource.Mode) (resource.Mode, bool) {
 	for index, published := range r.sequences {
-		if mode := resource.Mode(index); published > sequence && mode.ConflictsWith(first) && mode.ConflictsWith(second) {
+		if mode := resource.Mode(index); published > sequence && mode.ConflictsWith(first) &&
+			mode.ConflictsWith(second) {
 			return mode, true
 		}
 	}
@@ -107,7 +108,9 @@ func newShard(sessions []Session, outages []Event, uncertainty time.Duration) *s
 		pages: make(map[uint64]*resourcePage), queues: make(map[uint64]*queueState),
 	}
 	for index := range sessions {
-		s.sessions = append(s.sessions, sessionState{&sessions[index], make(map[uint64]heldLock), make(map[uint64]pendingRequest)})
+		s.sessions = append(s.sessions, sessionState{
+			&sessions[index], make(map[uint64]heldLock), make(map[uint64]pendingRequest),
+		})
 	}
 	return s
 }
@@ -126,7 +129,8 @@ func (s *shard) getPage(number uint64) *resourcePage {
 }
 
 func (s *shard) addViolation(promise Promise, current *step, number uint64, format string, arguments ...any) {
-	s.report.addViolation(promise, current.Time, s.sessions[current.session].Node, "resource %d: %s", number, fmt.Sprintf(format, arguments...))
+	s.report.addViolation(promise, current.Time, s.sessions[current.session].Node, "resource %d: %s",
+		number, fmt.Sprintf(format, arguments...))
 }
 
 func (s *shard) applyStep(current *step) {
@@ -173,7 +177,8 @@ func (s *shard) publishGrant(grant *step) {
 	for mode := resource.NL; mode <= resource.EX; mode++ {
 		mustDiffer := mode.ConflictsWith(grant.Mode) || uniqueModes.Contains(mode) && !grant.AllowsDelegation
 		if mustDiffer && sequences[mode] == grant.Value {
-			s.addViolation(Sequence, grant, grant.Resource, "grants of %s and %s have sequence number %d", mode, grant.Mode, grant.Value)
+			s.addViolation(Sequence, grant, grant.Resource, "grants of %s and %s have sequence number %d",
+				mode, grant.Mode, grant.Value)
 			break
 		}
 	}
@@ -198,7 +203,8 @@ func (s *shard) checkHeld(session *sessionState, current *step, lock heldLock, m
 		if current.Time > session.ValidUntil {
 			promise, holder = Retention, "held by a suspended, unfenced node"
 		}
-		s.addViolation(promise, current, lock.getResource(), "%s with sequence number %d was granted while %s with %d was %s",
+		s.addViolation(promise, current, lock.getResource(),
+			"%s with sequence number %d was granted while %s with %d was %s",
 			other, state.sequences[other], lock.getMode(), lock.sequence, holder)
 		lock.state |= isReportedBit
 	}
@@ -240,7 +246,8 @@ func (s *shard) applyRequest(session *sessionState, current *step) {
 func (s *shard) applyAnswer(session *sessionState, current *step) {
 	request, isPending := session.pending[current.Lock]
 	if !isPending {
-		s.addViolation(NoLoss, current, current.Resource, "lock %d got an answer without a pending request", current.Lock)
+		s.addViolation(NoLoss, current, current.Resource, "lock %d got an answer without a pending request",
+			current.Lock)
 		return
 	}
 	delete(session.pending, current.Lock)
@@ -252,7 +259,8 @@ func (s *shard) applyAnswer(session *sessionState, current *step) {
 	case current.Tag == FailureRefused && current.Value == 0:
 		s.addViolation(Cap, current, current.Resource, "a refusal has no retry hint")
 	case current.Tag == FailureOther && session.Ending == Closed:
-		s.addViolation(NoLoss, current, current.Resource, "the request for %s failed with an undocumented error", request.mode)
+		s.addViolation(NoLoss, current, current.Resource, "the request for %s failed with an undocumented error",
+			request.mode)
 	}
 }
 
@@ -271,7 +279,8 @@ func (s *shard) applyGrant(session *sessionState, current *step, request *pendin
 		}
 	}
 	if lock.sequence < floor || lock.sequence == floor && !request.mayShareSequence || lock.sequence == 0 {
-		s.addViolation(Sequence, current, current.Resource, "%s was granted with sequence number %d after a grant with %d", request.mode, lock.sequence, floor)
+		s.addViolation(Sequence, current, current.Resource,
+			"%s was granted with sequence number %d after a grant with %d", request.mode, lock.sequence, floor)
 		lock.state |= isReportedBit
 	} else {
 		grant := *current
@@ -302,7 +311,8 @@ func (s *shard) applyRelease(session *sessionState, current *step) {
 func (s *shard) endSession(session *sessionState, current *step) {
 	if session.Ending == Closed {
 		for _, request := range session.pending {
-			s.addViolation(NoLoss, current, request.resource, "the request for %s had no answer after %v", request.mode, current.Time-request.requestTime)
+			s.addViolation(NoLoss, current, request.resource, "the request for %s had no answer after %v",
+				request.mode, current.Time-request.requestTime)
 		}
 	}
 	for _, lock := range session.held {

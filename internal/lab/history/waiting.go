@@ -60,13 +60,17 @@ func (s *shard) checkWaiter(current *step, request *pendingRequest, queue *queue
 		if !mode.ConflictsWith(request.mode) {
 			continue
 		}
-		if other := queue.lastTickets[mode]; other.ticket != 0 && (other.ticket > request.ticket) != (other.sequence > sequence) {
-			s.addViolation(Order, current, current.Resource, "%s with ticket %d got sequence number %d, but %s with ticket %d got %d",
+		if other := queue.lastTickets[mode]; other.ticket != 0 &&
+			(other.ticket > request.ticket) != (other.sequence > sequence) {
+			s.addViolation(Order, current, current.Resource,
+				"%s with ticket %d got sequence number %d, but %s with ticket %d got %d",
 				request.mode, request.ticket, sequence, mode, other.ticket, other.sequence)
 			return
 		}
-		if other := queue.lastRequests[mode]; other.time > request.ticketTime+s.uncertainty && other.sequence < sequence {
-			s.addViolation(Order, current, current.Resource, "%s with ticket %d got sequence number %d, but %s, requested %v after that ticket, got %d",
+		if other := queue.lastRequests[mode]; other.time > request.ticketTime+s.uncertainty &&
+			other.sequence < sequence {
+			s.addViolation(Order, current, current.Resource,
+				"%s with ticket %d got sequence number %d, but %s, requested %v after that ticket, got %d",
 				request.mode, request.ticket, sequence, mode, other.time-request.ticketTime, other.sequence)
 			return
 		}
@@ -96,7 +100,8 @@ type deferredWait struct {
 func (s *shard) checkDeferredWaits(limit time.Duration) {
 	for len(s.deferredWaits) > 0 && s.deferredWaits[0].grant.Time < limit {
 		wait := &s.deferredWaits[0]
-		start := max(wait.request.requestTime, s.getResource(wait.grant.Resource).releaseTime, s.queues[wait.grant.Resource].holderEndTime)
+		start := max(wait.request.requestTime, s.getResource(wait.grant.Resource).releaseTime,
+			s.queues[wait.grant.Resource].holderEndTime)
 		s.checkStall(&s.sessions[wait.grant.session], &wait.grant, &wait.request, start)
 		s.deferredWaits = s.deferredWaits[1:]
 	}
@@ -114,7 +119,9 @@ func (s *shard) checkStall(session *sessionState, current *step, request *pendin
 		}
 	}
 	if current.Time-start > limit {
-		s.addViolation(Resumption, current, current.Resource, "the request for %s was not served for %v: the limit is %v", request.mode, current.Time-start, ResumptionLimit)
+		s.addViolation(Resumption, current, current.Resource,
+			"the request for %s was not served for %v: the limit is %v",
+			request.mode, current.Time-start, ResumptionLimit)
 	}
 }
 

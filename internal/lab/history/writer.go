@@ -42,7 +42,8 @@ func Create(path string, session Session) (*Writer, error) {
 		writer.headerPage, err = mapFile(file, 0, int(headerLength), unix.PROT_WRITE)
 	}
 	if err == nil {
-		writer.header = (*fileHeader)(unsafe.Pointer(&writer.headerPage[0])) //nolint:gosec // The page is aligned, and the header holds no pointers.
+		//nolint:gosec // The page is aligned, and the header holds no pointers.
+		writer.header = (*fileHeader)(unsafe.Pointer(&writer.headerPage[0]))
 		*writer.header = fileHeader{magic: sessionMagic, length: headerLength, session: session}
 		err = os.Link(file.Name(), path)
 	}

@@ -166,7 +166,8 @@ func (n *node) handleGrant(current *job, event *wire.Event) {
 func (n *node) countShotGrant(isLocal bool) {
 	elapsed := n.now - n.trafficStart
 	if start, _ := n.GetShotSchedule(int(n.id) - 1).GetTurn(elapsed); start > 0 && elapsed-start >= shotSettleTime {
-		if n.shotGrantCount++; isLocal {
+		n.shotGrantCount++
+		if isLocal {
 			n.localShotGrantCount++
 		}
 	}

@@ -104,7 +104,8 @@ func (c *cluster) addNodes(nodeCount int) {
 			Self: member.ID, CapBytes: member.CapBytes, Seed: c.Seed, FailureTimeout: time.Minute,
 			Policy: placement.Options{Variant: c.variant},
 		}
-		if n.engine, err = engine.New(config, c.view, n, c.now); err == nil {
+		n.engine, err = engine.New(config, c.view, n, c.now)
+		if err == nil {
 			n.session, err = n.engine.OpenSession(0, "")
 		}
 		if err != nil {

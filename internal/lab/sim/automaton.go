@@ -138,7 +138,8 @@ func (a *automaton) replay(state *localState) {
 	a.close()
 	var err error
 	config := engine.Config{Self: toMemberID(a.index), CapBytes: engine.MinCapBytes, FailureTimeout: failureTimeout}
-	if a.engine, err = engine.New(config, buildExploredView(-1), a, 0); err == nil {
+	a.engine, err = engine.New(config, buildExploredView(-1), a, 0)
+	if err == nil {
 		a.session, err = a.engine.OpenSession(0, "")
 	}
 	if err != nil {

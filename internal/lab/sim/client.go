@@ -32,7 +32,8 @@ func newClient(s *simulation, home *node) *client {
 
 func (c *client) connect() {
 	var err error
-	if c.session, err = c.node.engine.OpenSession(0, ""); err != nil {
+	c.session, err = c.node.engine.OpenSession(0, "")
+	if err != nil {
 		c.simulation.failf("open a session: %v", err)
 	}
 }

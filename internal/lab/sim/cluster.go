@@ -112,7 +112,8 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		config.SliceLength = 1 + int(config.Seed/2%4)
 	}
 	var err error
-	if added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added)); err != nil {
+	added.engine, err = engine.New(config, firstView, added, s.getLocalTime(added))
+	if err != nil {
 		s.failf("start node %d: %v", added.member.ID, err)
 	}
 	added.view = firstView

@@ -127,7 +127,8 @@ func (c *hostedCluster) startDaemon(h *host) {
 		config.Fence.Devices = []fence.Device{{Agent: "agent", Timeout: 5 * time.Second}}
 	}
 	var err error
-	if h.machine, err = membership.NewMachine(config, h.disk, c.random.Uint64(), c.readClock(h)); err != nil {
+	h.machine, err = membership.NewMachine(config, h.disk, c.random.Uint64(), c.readClock(h))
+	if err != nil {
 		c.failf("start node %d: %v", h.peer.Node, err)
 	}
 	h.incarnation, h.runAt, h.isRemoved = c.lastIncarnation, 0, false
@@ -141,7 +142,8 @@ func (c *hostedCluster) stopDaemon(h *host) {
 }
 
 func (c *hostedCluster) stopLockService(h *host) {
-	if h.isRemoved = true; h.node != nil {
+	h.isRemoved = true
+	if h.node != nil {
 		c.stopNode(h.node)
 		h.node = nil
 	}

@@ -223,7 +223,8 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 		m.checkOrder(granted, state, kind)
 	}
 	if grant.Value != nil && mode.ConflictsWith(resource.PW) {
-		if s.result.ValidValueCount++; state.value == nil || *state.value != *grant.Value {
+		s.result.ValidValueCount++
+		if state.value == nil || *state.value != *grant.Value {
 			s.failf("value block: %v got %x on %v, expected %x", lock.client, grant.Value, lock.key, state.value)
 		}
 	}

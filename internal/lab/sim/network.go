@@ -119,7 +119,8 @@ func (s *simulation) listEnabledSteps() (steps []func()) {
 // settle takes enabled steps, in a fixed order, until there is none. No time passes.
 func (s *simulation) settle() {
 	for steps := s.listEnabledSteps(); len(steps) > 0; steps = s.listEnabledSteps() {
-		if s.step++; s.step > maxScriptedStepCount {
+		s.step++
+		if s.step > maxScriptedStepCount {
 			s.failf("messages are still in transit after %d steps", s.step)
 		}
 		steps[0]()

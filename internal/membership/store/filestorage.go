@@ -171,7 +171,8 @@ func checkFormat(format []byte) error {
 		return errors.New("it has no valid format version")
 	}
 	if version > formatVersion {
-		return fmt.Errorf("%w: it has format version %q, and this release reads 1 to %d", errLaterFormat, format, formatVersion)
+		return fmt.Errorf("%w: it has format version %q, and this release reads 1 to %d",
+			errLaterFormat, format, formatVersion)
 	}
 	return nil
 }

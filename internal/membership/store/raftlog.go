@@ -160,7 +160,9 @@ func NewLogStorage(log *Log) *LogStorage {
 	s.RestoreState(log.State, log.Index, log.IndexTerm)
 	entries := make([]*raftpb.Entry, len(log.Entries))
 	for offset, entry := range log.Entries {
-		entries[offset] = &raftpb.Entry{Term: new(entry.Term), Index: new(log.Index + 1 + uint64(offset)), Data: entry.Data}
+		entries[offset] = &raftpb.Entry{
+			Term: new(entry.Term), Index: new(log.Index + 1 + uint64(offset)), Data: entry.Data,
+		}
 		if entry.IsConfChange {
 			entries[offset].Type = raftpb.EntryConfChange.Enum()
 		}

@@ -47,7 +47,7 @@ func (messageCase[M]) checkEveryField(t *testing.T) {
 	if actual, isValid := Decode[M](new(Coder), body); !isValid || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("%T: %+v decodes as %+v with isValid %t", expected, expected, actual, isValid)
 	}
-	for length := range len(body) {
+	for length := range body {
 		if _, isValid := Decode[M](new(Coder), body[:length]); isValid {
 			t.Errorf("%T: %d of the body's %d bytes decode", expected, length, len(body))
 		}
