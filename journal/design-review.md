@@ -185,3 +185,39 @@ the record limit seldom reached the cap. `TestMutations` did not show it, becaus
 | 24 KiB, cap of 768 KiB | 14 of 4,000 |
 
 The workload now has the last row's cap.
+
+## Fifth review: the engine's roles, delegation, seals and ranges
+
+A fifth model, which had written none of the code, read the three roles, `locktable`, `network`, `recovery`, `deadlock` and
+`query`. It read little of `rebalance` and `placement`, and none of `arena` and `link`. It found no break of exclusion, no
+holder that a rebuild from the user sets misses, and no link that pacing or credits block for good. Each fault in this table had
+a failing test before its fix. The random seeds had found none of them: most need sizes that a seed never reaches.
+
+| Fault | Measured | Fix |
+|---|---|---|
+| A purge freed a dead node's seal lock before its delegation lock. The parent's round then gave its old number to a child's name | The sequence number went down | The round's number ends with the seal or the last live delegate |
+| A delegated lock did not keep the value block | The value was lost | A resource with a value is not delegated |
+| Delegated locks bypassed the group limit | Ten delegates at 12% of their caps filled the master, or left the group unmastered after its death | Each member has a share of the limit |
+| A canceled request stayed parked | One client behind a stalled delegate took 15 of 16 MiB | It is freed at once, and parking obeys the admission watermark |
+| Delegates registered so many files that the seal's filter kept a large part of all names | 6 million accesses in one step | The members share a limit of unregistered locks |
+| The deadlock search among ranges was cubic | 1.2 s in one step | Its comparisons are bounded |
+| Each unrelated range operation restarted the pass over the waiters | A free range was not granted in 2,000 steps | A running pass ends first |
+| A slot that a dump or five writes had recalled was never delegated again | 0 of 1,000 grants were local | Its requests count as misses |
+
+Four more were found by reading and fixed: a redirected request kept the flag of a value block that it had lost, a dump of an
+unmastered group showed no holder and no error, a refused seal failed a later request, and a failed try-lock examined only the
+first 256 ranges.
+
+A second reading, of the fixes, reproduced two faults that were open when the review ended. While unrelated range operations
+continue on a resource with 2,100 ranges, a new waiter gets no ticket. With 4,000 ranges, one deadlock search takes 66 million accesses.
+
+### Structure
+
+| Finding | Change |
+|---|---|
+| The roles have their own packages without an import cycle, each message has its own type, and invariants are asserted where state enters | None |
+| No source file has over 600 lines. Three functions outside tests have over 60 lines or 45 statements, each by less than a tenth | Kept: they declare flags or open resources in sequence |
+| Among the 30 longest repetitions, only the public status and dump types repeat more than a list or a signature. They mirror those of `wire` | Kept, so that `go doc` shows their fields |
+| Long lines and field assignments in conditions, in the engine, the simulators, `history`, `provision` and `membership/store` | Wrapped and split. About 400 lines over 120 columns remain outside tests, most in `membership`, `bench` and `cmd/loftlock` |
+| The Python client's seven core modules import each other | Kept |
+| The cursor and the flags of a queue mean one thing for whole resources and another for ranges. Most faults above are in ranges or delegation | Kept. An interval tree would bound each range operation, which now reads all ranges of its resource |

@@ -1,4 +1,4 @@
-# Review of four loosened tests
+# Reviews of loosened tests
 
 Four commits changed a test or a benchmark so that it asked for less, or claimed to undo such a change. This is a model-made
 review of each, by a model that did not write them. None was both necessary and as strict as what it replaced.
@@ -32,3 +32,39 @@ only when it exceeds the slack between the record limit and the cap. That slack 
 or half the cap if that is less. For five members it was 128 KiB before the commit and 168 KiB after it, against 56 KiB
 before the reserve was tripled. So the commit made the check weaker still. A replacement that is as strict compares the
 records with the record limit after every step, and also runs at the least legal cap.
+
+## Outcome of the last three
+
+Another model, which wrote none of the replacements, checked them.
+
+| Commit | Replacement | Check |
+|---|---|---|
+| de80691 | At most 50 consecutive runs without work, and 1.28 million record accesses without input | Stricter than both earlier bounds. A mutant that spins for 99 runs fails in its first step |
+| b52b25e | Records are compared with the record limit after each step, and half of the seeds that lack memory use the least cap | With every memory check 16, 32 and 64 KiB too lenient, 0, 3 and 14 of 600 seeds fail, all by the new check. It allows 4 KiB and 1% of the cap, where the slack was 168 KiB |
+| d97e556 | Above 4.5% of a cap, only resources with many locks are refused | `TestAssetThatEveryNodeHoldsIsAdmitted`: 400 engines with 16 MiB get all 48,000 locks. Real daemons need 19 MiB for the links of 400 nodes |
+
+## Every test that changed from b52b25e to f2bbf51
+
+The same model read each changed or deleted test. These were not as strict as before:
+
+| Test | What was lost | Action |
+|---|---|---|
+| `TestHotShotsFollowTheirUsers` | Its `opaque` case. b52b25e has 90% of the grants local. With the same parameters the rewritten engine had 67%, and 71% with `flat` names | A regression of the product, not of the test. It was open when this review ended |
+| `unverified_location.txt` and the random seeds | Without an edit, they no longer caught the mutations "verified flag" and "epoch check of a forward". Four new mutations were not caught either | One new script for each of the six. No safeguard was redundant |
+| `TestPeerMessagesRejectTruncation` | One message type of 59 was still checked | Every type is checked for truncation, and for each field's round trip |
+| `TestAlternatingUsersWithStaleReports` | `flat` names had no bound on moves or refusals. `opaque` names became `uuids` | `flat` peaks at 545 moves a second, since the budget now counts bytes. Its bound is 600, without a refusal. `opaque` falls from 10 to 6 a second, which is not the required half, and stays out |
+| Three restart tests of `membership` | 2 to 6 s were added to their limits | Right for a power loss, after which views are 2 s apart; 4 s was too little. A new test keeps 1.5 s for a restart without a reboot |
+| `TestTakeCover` | Deleted with its function | Three of its graphs now run in the simulator. The fourth, a tree of seven nodes, now costs four nodes instead of three, because the end with more failures is removed |
+| `TestIndependentLoadProcessesAreMerged` | It ran only with a clock server | It runs with and without |
+
+These changed with the intended behavior: the drains in `TestRestartWithNewAddressesFindsVotersThatAreNoSeeds`, the serial power
+losses in `TestOldDiskOfOnlyVoterCannotForgetAMember`, the longer wait of joins for a recovery, the removal of idle members in
+the invariant checker, the cluster ID in `TestNewMachineRejectsBadConfig`, the leaves in the sizing formula, the heap of a
+`crypto/tls` connection, the equal numbers of delegated grants, and the tests of deleted code (quota, local queue, record layer,
+pollers and launcher).
+
+The others are as strict or stricter. The three rewritten scripts still reach a race, transcripts now show repeated events, the
+cycle model excuses fewer victims, and an idle node may access no record at all.
+
+The model excuses a range request from the order check whenever its owner has another lock on the resource, which is wider than
+the rule. That weakens no earlier check, but only `ranges.txt` tests which waiters such a request may pass.

@@ -10,8 +10,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-func (c *testCluster) lockRange(nodeIndex, id, owner int, requested resource.Range) {
-	c.send(nodeIndex, wire.Request{
+func (c *testCluster) lockRange(id, owner int, requested resource.Range) {
+	c.send(0, wire.Request{
 		Type: wire.RequestLock, ID: uint32(id), Owner: uint32(owner), Name: []byte("name"),
 		Modes: selectWrite(resource.EX), Range: &requested,
 	})
@@ -21,13 +21,13 @@ func TestRangeDeadlockSearchIsBounded(t *testing.T) {
 	c := newTestCluster(t, 1, 256<<20, placement.Options{})
 	const base = 1 << 20
 	for id := range 3000 {
-		c.lockRange(0, id, 2, resource.Range{Start: uint64(id), Last: uint64(id), Owner: uint32(1 + id%8)})
+		c.lockRange(id, 2, resource.Range{Start: uint64(id), Last: uint64(id), Owner: uint32(1 + id%8)})
 		c.exchange()
 	}
-	c.lockRange(0, 0, 0, resource.Range{Start: base, Last: base, Owner: 99})
+	c.lockRange(0, 0, resource.Range{Start: base, Last: base, Owner: 99})
 	c.exchange()
 	for id := range 1000 {
-		c.lockRange(0, id, id/999, resource.Range{Start: base + uint64(id), Last: base + uint64(id) + 1, Owner: uint32(1 + id%8)})
+		c.lockRange(id, id/999, resource.Range{Start: base + uint64(id), Last: base + uint64(id) + 1, Owner: uint32(1 + id%8)})
 		c.expectEvents(0, 0)
 	}
 	c.advanceTime(1500 * time.Millisecond)
@@ -38,16 +38,16 @@ func TestRangeWaiterIsNotStarvedByUnrelatedRanges(t *testing.T) {
 	const holderCount, waiterCount = 1500, 600
 	var handles []uint32
 	for id := range holderCount {
-		c.lockRange(0, id, 0, resource.Range{Start: uint64(id), Last: uint64(id)})
+		c.lockRange(id, 0, resource.Range{Start: uint64(id), Last: uint64(id)})
 		handles = append(handles, c.expectEvent(wire.EventGranted).Grants[0].Handle)
 	}
 	for id := range waiterCount {
-		c.lockRange(0, id, 0, resource.Range{Start: uint64(id), Last: uint64(id)})
+		c.lockRange(id, 0, resource.Range{Start: uint64(id), Last: uint64(id)})
 		c.expectEvents(0, 0)
 	}
 	c.unlock(0, handles[waiterCount-1])
 	unrelated := resource.Range{Start: 1 << 20, Last: 1 << 20}
-	c.lockRange(0, waiterCount, 0, unrelated)
+	c.lockRange(waiterCount, 0, unrelated)
 	for range 2000 {
 		c.engines[0].Run()
 		events := slices.Clone(c.events)
@@ -57,7 +57,7 @@ func TestRangeWaiterIsNotStarvedByUnrelatedRanges(t *testing.T) {
 				return
 			}
 			c.unlock(0, event.Grants[0].Handle)
-			c.lockRange(0, waiterCount, 0, unrelated)
+			c.lockRange(waiterCount, 0, unrelated)
 		}
 	}
 	t.Error("the waiter for a free range is not granted in 2000 steps")
