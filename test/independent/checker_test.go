@@ -106,6 +106,12 @@ var checkerCases = []struct {
 		s.addLock("a", "PR", 5, 10, 15)
 		s.addLock("b", "PR", selectValue[uint64](isViolating, 5, 4), 10, 15)
 	}},
+	{"sequence", "a delegated number for a request without the option", false, func(s *script, isViolating bool) {
+		s.addCall("a", "PR", 5, event{Delegable: true})
+		s.addCall("b", "PR", 20, event{Delegable: !isViolating})
+		s.addHold("a", 5, 10, 15, 0, 0)
+		s.addHold("b", 5, 25, 30, 0, 0)
+	}},
 	{"sequence", "down-conversion", false, func(s *script, isViolating bool) {
 		s.addLock("a", "EX", 5, 10, 15)
 		s.addCall("b", "PR", 14, event{Parent: "a", Downgrade: true})

@@ -110,7 +110,7 @@ func checkSequence(h *history, report reportFunc) {
 		highestGrants := make([]*request, len(grants)) // the highest of grants[:index+1]
 		bySequence := map[uint64]*request{}
 		for index, r := range grants {
-			if other := bySequence[r.Sequence]; other != nil {
+			if other := bySequence[r.Sequence]; other != nil && (!other.Delegable || !r.Delegable) {
 				report("%v and %v have one sequence number", other, r)
 			}
 			bySequence[r.Sequence] = r

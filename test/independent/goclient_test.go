@@ -70,6 +70,9 @@ func (w *worker) buildOptions(call event) []loftlock.Option {
 	if call.Try {
 		options = append(options, loftlock.NoWait())
 	}
+	if call.Delegable {
+		options = append(options, loftlock.AllowDelegation())
+	}
 	if call.Demote {
 		options = append(options, loftlock.DemoteOnDeadlock())
 	}

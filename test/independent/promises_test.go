@@ -266,6 +266,15 @@ func (c *cluster) checkRecord() {
 			counts[notification.Type+" notifications"]++
 		}
 	}
+	for _, resource := range assetResources {
+		isSeen := map[uint64]bool{}
+		for _, r := range selectNewGrants(h.byResource[resource]) {
+			if isSeen[r.Sequence] {
+				counts["delegated grants"]++
+			}
+			isSeen[r.Sequence] = true
+		}
+	}
 	for _, probes := range h.events[eventProbes] {
 		counts["blocked probes"] += probes.Count
 	}
@@ -283,7 +292,7 @@ func (c *cluster) checkRecord() {
 	c.t.Logf("checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
 	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled, "blocking notifications"}
 	if *isLong && *faultNames == "" {
-		expectedNames = append(expectedNames, "demotions", "ring victims", "membership events")
+		expectedNames = append(expectedNames, "demotions", "ring victims", "membership events", "delegated grants")
 	}
 	if slices.Contains(c.listInterfaces(), "mount") && *faultNames == "" {
 		expectedNames = append(expectedNames, "flock PR", "flock EX", "fcntl PR", "fcntl EX", "ofd PR", "ofd EX")

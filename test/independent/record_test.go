@@ -77,6 +77,7 @@ type event struct {
 	Async       bool   `json:",omitempty"` // the lock is taken, converted and released with the asynchronous methods
 	Invalidate  bool   `json:",omitempty"` // the release follows InvalidateValue
 	Reclaimable bool   `json:",omitempty"`
+	Delegable   bool   `json:",omitempty"` // the request has AllowDelegation and a mode to which that applies
 	Holding     string `json:",omitempty"` // the resource that the request's owner holds meanwhile
 	WithValue   bool   `json:",omitempty"`
 

@@ -26,6 +26,7 @@ var (
 	hotResources     = listResources("hot", 4)     // every mode, conversions and value blocks
 	sparseResources  = listResources("sparse", 12) // mostly free, so that a false ErrWouldBlock has no possible cause
 	commonResources  = listResources("common", 3)  // used through every interface
+	assetResources   = listResources("asset", 6)   // mostly read, with AllowDelegation
 	cancelResources  = listResources("cancel", 1)
 	fileResources    = listResources("file", 3)
 	orderedResources = listResources("ordered", 4) // owners lock in ascending order, so no request may be a victim
@@ -40,7 +41,7 @@ var (
 	// A migration repeats the blocking notifications, and would hide a missing one. So the last cached resource is not moved.
 	movedResources = slices.Concat(allResources[:len(allResources)-1], lockspaceResources)
 	allResources   = slices.Concat(hotResources, sparseResources, commonResources, cancelResources, fileResources, orderedResources, cyclicResources,
-		slices.Concat(ringResources...), demoteResources, cachedResources)
+		slices.Concat(ringResources...), assetResources, demoteResources, cachedResources)
 )
 
 // formatResidentResource names the lock that a node's client holds in EX for its whole life.
@@ -76,6 +77,7 @@ func (w *worker) startGoLoops() {
 	w.startLoop(80*time.Millisecond, func(random *rand.Rand) { w.lockAndRelease(random, commonResources, false) })
 	w.startLoop(40*time.Millisecond, w.probeResidentLock)
 	w.startLoop(80*time.Millisecond, w.lockFile)
+	w.startLoop(20*time.Millisecond, w.useAsset)
 	w.startOwnerLoops()
 	isCancellationConfirmed := true
 	w.startLoop(30*time.Millisecond, func(random *rand.Rand) { isCancellationConfirmed = w.cancelRequest(random, isCancellationConfirmed) })
@@ -195,6 +197,20 @@ func (w *worker) watchMembership() {
 func (w *worker) lockAndRelease(random *rand.Rand, resources []string, isTry bool) {
 	if held := w.acquireLock(event{Resource: drawElement(random, resources), Mode: drawMode(random), Try: isTry, Async: random.IntN(3) == 0}, 0); held != nil {
 		sleepRandomly(random, 4*time.Millisecond)
+		w.releaseLock(held)
+	}
+}
+
+// useAsset leaves out AllowDelegation rarely enough that the groups are delegated, and each such request recalls them.
+func (w *worker) useAsset(random *rand.Rand) {
+	const requestsPerRecall = 100
+	isTry, timeout := drawWait(random)
+	call := event{Resource: drawElement(random, assetResources), Mode: drawMode(random), Try: isTry}
+	if random.IntN(requestsPerRecall) != 0 {
+		call.Mode, call.Delegable = drawElement(random, []string{"NL", "CR", "PR", "PR"}), true
+	}
+	if held := w.acquireLock(call, timeout); held != nil {
+		sleepRandomly(random, 10*time.Millisecond)
 		w.releaseLock(held)
 	}
 }
