@@ -28,9 +28,13 @@ const (
 type waiter struct {
 	loop *Loop
 
-	// epollFile is a duplicate of the epoll descriptor.
-	epollFile *os.File
-	epollConn syscall.RawConn
+	// The runtime watches an outer epoll instance whose only source is the loop's own. That source
+	// is disabled while the loop is busy, or each packet would wake a thread in the runtime's poller.
+	outerDescriptor int
+	outerFile       *os.File
+	outerConn       syscall.RawConn
+	isBusy          bool
+
 	pollOnce  func(uintptr) bool
 	hasParked bool
 	// scheduleTime is when the goroutine last came from the scheduler.
@@ -40,11 +44,11 @@ type waiter struct {
 }
 
 func (w *waiter) open(loop *Loop) error {
-	descriptor, err := duplicateDescriptor(loop.epollDescriptor)
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return err
 	}
-	w.loop = loop
+	w.loop, w.outerDescriptor = loop, descriptor
 	w.pollOnce = func(uintptr) bool {
 		loop.pollEvents()
 		w.hasParked = w.hasParked || loop.eventCount == 0
@@ -53,17 +57,36 @@ func (w *waiter) open(loop *Loop) error {
 	// NewFile registers only a non-blocking descriptor with the runtime's
 	// poller, and only a registered file accepts a deadline.
 	nonblockError := unix.SetNonblock(descriptor, true)
-	w.epollFile = os.NewFile(uintptr(descriptor), "epoll")
-	w.epollConn, err = w.epollFile.SyscallConn()
-	return errors.Join(nonblockError, err, w.epollFile.SetDeadline(time.Time{}))
+	w.outerFile = os.NewFile(uintptr(descriptor), "epoll")
+	w.outerConn, err = w.outerFile.SyscallConn()
+	return errors.Join(nonblockError, err, w.outerFile.SetDeadline(time.Time{}),
+		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, loop.epollDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+}
+
+func (w *waiter) setBusy(isBusy bool) {
+	if w.isBusy == isBusy {
+		return
+	}
+	w.isBusy = isBusy
+	var event unix.EpollEvent
+	if !isBusy {
+		event.Events = unix.EPOLLIN
+	}
+	if err := unix.EpollCtl(w.outerDescriptor, unix.EPOLL_CTL_MOD, w.loop.epollDescriptor, &event); err != nil {
+		panic(fmt.Sprintf("set the events of epoll descriptor %d to %#x: %v", w.loop.epollDescriptor, event.Events, err))
+	}
 }
 
 func (w *waiter) close() {
-	_ = w.epollFile.Close() // Nothing was written to it, and it may be nil.
+	_ = w.outerFile.Close() // Nothing was written to it, and it may be nil.
 }
 
 func (w *waiter) waitForEvents() {
-	if err := w.epollConn.Read(w.pollOnce); err != nil {
+	if w.isBusy && w.pollOnce(0) {
+		return
+	}
+	w.setBusy(false) // Read polls again, so an event that arrived before this call is not missed.
+	if err := w.outerConn.Read(w.pollOnce); err != nil {
 		panic(fmt.Sprintf("wait for epoll descriptor %d: %v", w.loop.epollDescriptor, err))
 	}
 }
@@ -78,6 +101,7 @@ func (w *waiter) yieldIfBusy() {
 		w.scheduleTime = w.loop.now
 	case w.loop.now-w.scheduleTime >= yieldInterval:
 		w.scheduleTime = w.loop.now
+		w.setBusy(true)
 		runtime.Gosched()
 	}
 }

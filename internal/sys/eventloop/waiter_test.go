@@ -64,3 +64,20 @@ func TestLoadAfterAnIdlePeriodStarvesNoTimerOrSocket(t *testing.T) {
 		})
 	}
 }
+
+func TestLoopWakesAfterABusyPeriod(t *testing.T) {
+	loop := newTestLoop(t)
+	for !loop.waiter.isBusy {
+		loop.Wait(0)
+	}
+	if err := loop.waiter.outerFile.SetDeadline(time.Now().Add(starvationTimeout)); err != nil {
+		t.Fatal(err)
+	}
+	for loop.waiter.isBusy {
+		deadline := boottime.Now() + yieldInterval
+		if now := loop.Wait(deadline); now < deadline {
+			t.Fatalf("Wait returned at %v: expected at least %v", now, deadline)
+		}
+		loop.Dispatch()
+	}
+}
