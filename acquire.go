@@ -3,6 +3,7 @@ package loftlock
 import (
 	"context"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -79,12 +80,17 @@ func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Fl
 		c.mutex.Unlock()
 		return Request{}, err
 	}
+	if !c.supportsRanges && slices.ContainsFunc(options, func(option Option) bool { return option.byteRange != nil }) {
+		c.mutex.Unlock()
+		return Request{}, errRangesUnsupported
+	}
 	entry := c.requests.allocateEntry(wire.RequestLock, target)
 	entry.modes, entry.options.flags = modes, flags
 	entry.options.merge(options)
 	c.output.append(&wire.Request{
 		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags &^ c.unsupportedFlags, Owner: entry.options.owner,
 		Modes: modes.toProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
+		Range: entry.options.byteRange,
 	})
 	return c.submitEntryAndUnlock(entry), nil
 }

@@ -31,6 +31,8 @@ type LockEntry struct {
 	Sequence   uint64 `json:"sequence,omitempty"`
 	Ticket     uint64 `json:"ticket,omitempty"`
 	AgeSeconds int64  `json:"age_seconds"`
+	// Range is nil unless the entry is a range lock.
+	Range *EntryRange `json:"range,omitempty"`
 }
 
 // GetStatus returns the status of every member, as collected by the connected node.

@@ -25,6 +25,12 @@ func TestClientAgainstCluster(t *testing.T) {
 		"BlockedHolderPassesValue":          testBlockedHolderPassesValue,
 		"ConversionDeadlockDemotes":         testConversionDeadlockDemotes,
 		"CloseReleasesAndInvalidatesValue":  testCloseReleasesAndInvalidatesValue,
+		"RangeLock":                         testRangeLock,
+		"RangeOwnersMatchByteModel":         testRangeOwnersMatchByteModel,
+		"RangeOwnerChangesDuringWait":       testRangeOwnerChangesDuringWait,
+		"RangeOwnersDeadlock":               testRangeOwnersDeadlock,
+		"RefusedSplitChangesNothing":        testRefusedSplitChangesNothing,
+		"SplitAndMergeKeepBytesLocked":      testSplitAndMergeKeepBytesLocked,
 		"RandomCancellationsLeaveNoEntries": testRandomCancellationsLeaveNoEntries,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package loftlock
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -50,6 +51,9 @@ func (l *Lock) sendConversion(mode Mode, options []Option, target completion) (R
 		return Request{}, newModeError(mode)
 	}
 	l = l.getPrimary()
+	if l.hasState(stateRange) && mode != PR {
+		return Request{}, fmt.Errorf("%w: a range lock converts only to PR, not to %v", ErrInvalid, mode)
+	}
 	c := l.client
 	c.mutex.Lock()
 	err := l.checkHeld()

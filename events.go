@@ -185,8 +185,9 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 		return fmt.Errorf("the daemon chose protocol version %d: expected %d to %d", event.Version, wire.MinClientVersion, wire.MaxClientVersion)
 	}
 	if event.Version == 1 { // Such a daemon reads one byte of flags, and would take a second one for a mode.
-		r.client.unsupportedFlags = wire.FlagAllowDelegation | wire.FlagNotifyTry
+		r.client.unsupportedFlags = wire.FlagAllowDelegation | wire.FlagNotifyTry | wire.FlagIgnoreWaiters
 	}
+	r.client.supportsRanges = event.Version > 1
 	r.isWelcomed, r.client.node = true, event.Node
 	r.client.compareClocks(event.Clock)
 	err := r.handleLease(event.LeaseDeadline)

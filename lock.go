@@ -47,6 +47,7 @@ const (
 	stateInline                  // notifications run on the reading goroutine
 	stateNotifiable              // the lock is in Client.notifiable while it is held
 	stateComposite               // the lock has no grant of its own and represents lockExtension.members
+	stateRange                   // the lock covers a byte range
 )
 
 // newCompositeLock returns the Result.Lock of a request that was granted several locks.
@@ -86,6 +87,9 @@ func (c *Client) newLock(kind Kind, options *Option, handle uint32) *Lock {
 	state := lockState(kind) << stateKindShift
 	if options.onContended != nil || options.onReclaim != nil {
 		lock.extension = &lockExtension{onContended: options.onContended, onReclaim: options.onReclaim}
+	}
+	if options.byteRange != nil {
+		state |= stateRange
 	}
 	if options.isInline {
 		state |= stateInline
@@ -206,6 +210,9 @@ func (l *Lock) modifyValue(value *Value) error {
 	defer l.client.mutex.Unlock()
 	if err := l.checkHeld(); err != nil {
 		return err
+	}
+	if l.hasState(stateRange) {
+		return fmt.Errorf("%w: a range lock has no value block", ErrInvalid)
 	}
 	if mode := l.Mode(); !mode.CanWriteValue() {
 		return fmt.Errorf("%w: modifying the value block needs mode PW or EX, and the lock is held in %v", ErrInvalid, mode)

@@ -1,6 +1,9 @@
 package loftlock
 
-import "github.com/lofthouse-pictures/loftlock/internal/wire"
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
 
 // Option modifies a lock or conversion request. Creating one does not allocate.
 // A conversion ignores the options that last as long as the lock.
@@ -10,6 +13,7 @@ type Option struct {
 	isDemotedOnFailure bool
 	owner              uint32
 	tag                uint64
+	byteRange          *resource.Range
 	onBlocking         func(*Lock, Mode)
 	onContended        func(*Lock, Mode)
 	onReclaim          func(*Lock)
@@ -92,6 +96,9 @@ func (o *Option) merge(options []Option) {
 		}
 		if option.tag != 0 {
 			o.tag = option.tag
+		}
+		if option.byteRange != nil {
+			o.byteRange = option.byteRange
 		}
 		if option.onBlocking != nil {
 			o.onBlocking, o.flags = option.onBlocking, o.flags|wire.FlagNotify

@@ -100,7 +100,7 @@ func TestLocks(t *testing.T) {
 	f := startFixture(t)
 	tests := map[string]func(*testing.T, loftlock.Resource){
 		"exclusion": f.testExclusion, "notification": f.testNotification, "cancellation": f.testCancellation,
-		"callbacks": f.testCallbacks, "close": f.testClose, "contention": f.testContention,
+		"callbacks": f.testCallbacks, "close": f.testClose, "contention": f.testContention, "ranges": f.testRanges,
 	}
 	for name, test := range tests {
 		for masterName, master := range map[string]uint32{"local": embeddedNode, "remote": remoteNode} {
@@ -129,6 +129,20 @@ func (f *fixture) testExclusion(t *testing.T, target loftlock.Resource) {
 	checkError(t, err)
 	if value, isValid := second.Value(); !isValid || value[0] != 7 || second.Sequence() <= first.Sequence() {
 		t.Errorf("value %d (valid: %v) and sequence %d; expected 7 and more than %d", value[0], isValid, second.Sequence(), first.Sequence())
+	}
+}
+
+func (f *fixture) testRanges(t *testing.T, target loftlock.Resource) {
+	config := loftlock.RangeOwnerConfig{ID: 1}
+	local, remote := f.local.NewRangeOwner(target, config), f.remote.NewRangeOwner(target, config)
+	gap := loftlock.Range{Start: 5, Last: 9}
+	checkError(t, local.Lock(f.ctx, loftlock.AllBytes(), loftlock.EX))
+	expectError(t, remote.Lock(f.ctx, gap, loftlock.PR, loftlock.NoWait()), loftlock.ErrWouldBlock)
+	checkError(t, local.Unlock(f.ctx, gap))
+	checkError(t, remote.Lock(f.ctx, gap, loftlock.PR, loftlock.NoWait()))
+	conflict, err := local.FindConflict(f.ctx, loftlock.AllBytes(), loftlock.EX)
+	if err != nil || conflict == nil || conflict.Range.Bytes() != gap || conflict.Node != remoteNode {
+		t.Errorf("the conflict is %+v with error %v: expected bytes %v on node %d", conflict, err, gap, remoteNode)
 	}
 }
 

@@ -2,13 +2,14 @@ package pathlock
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// GetLocks returns the holders and waiters of all names as those of one lock. The
-// master is that of the primary name.
+// GetLocks returns the holders and waiters of all names as those of one lock,
+// followed by the range locks. The master is that of the primary name.
 func (r *Resolution) GetLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
 ) (loftlock.LockDump, error) {
@@ -26,7 +27,32 @@ func (r *Resolution) GetLocks(
 		}
 		mergeEntries(&merged, dump)
 	}
-	return merged, nil
+	err := r.appendRangeLocks(ctx, client, kind, &merged)
+	return merged, err
+}
+
+func (r *Resolution) appendRangeLocks(
+	ctx context.Context, client *loftlock.Client, kind loftlock.Kind, merged *loftlock.LockDump,
+) error {
+	for _, name := range append(slices.Clone(r.Names), r.fcntlName) {
+		if name.Name == "" {
+			continue
+		}
+		dump, err := client.GetRangeLocks(ctx, name.Resource(kind))
+		if errors.Is(err, errors.ErrUnsupported) { // Such a cluster has no range lock.
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if len(merged.Granted) == 0 && len(dump.Granted) > 0 {
+			merged.MasterNode, merged.Pinned = dump.MasterNode, dump.Pinned
+		}
+		merged.Granted = append(merged.Granted, dump.Granted...)
+		merged.Waiting = append(merged.Waiting, dump.Waiting...)
+		merged.OmittedCount += dump.OmittedCount
+	}
+	return nil
 }
 
 // mergeEntries adds the entries of the next name to merged. A caller appears once,

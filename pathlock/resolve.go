@@ -65,6 +65,8 @@ type Resolution struct {
 	PrimaryIndex int
 
 	exists bool
+	// fcntlName is the resource of the file's fcntl locks on a Loftlock mount. It is set if the file exists.
+	fcntlName Name
 	// directory is the nearest existing directory above Path.
 	directory string
 	volume    volume
@@ -130,6 +132,7 @@ func resolveNames(file loftlock.File, typedName string) (*Resolution, error) {
 		}
 		if r.exists {
 			r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
+			r.fcntlName = Name{Lockspace: r.volume.lockspace, Name: fmt.Sprint(r.volume.prefix, "fcntl/", deepest.number)}
 		}
 	}
 	for _, name := range r.Names {

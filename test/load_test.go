@@ -23,6 +23,9 @@ const (
 	// resource of its own locked, which the others try to take.
 	sharedResourceCount = 12
 	resourcesPerGroup   = 2
+	// They also contend for ranges within the first rangeByteCount bytes of one more resource.
+	rangeByteCount = 12
+	maxRangeLength = 5
 	// maxOperationDelay keeps the load light enough for several clusters on two cores.
 	maxOperationDelay = 10 * time.Millisecond
 	redialDelay       = 50 * time.Millisecond
@@ -74,7 +77,7 @@ func (l *load) startMigrations(node int) {
 	random := rand.New(rand.NewPCG(l.seed, ^uint64(0)))
 	l.workers.Go(func() {
 		for ; !l.isStopping.Load(); time.Sleep(maxOperationDelay) {
-			target := getLoadResource(random.Uint64N(l.getResourceCount()))
+			target := getLoadResource(random.Uint64N(l.getResourceCount() + 1))
 			// A move fails if the group is idle or the target is down.
 			_ = client.MoveGroup(ctx, target, uint32(1+random.IntN(l.cluster.GetNodeCount())))
 		}
@@ -172,7 +175,7 @@ func (w *worker) runSession(ctx context.Context, client *loftlock.Client, fileNa
 			ownLock = s.acquire(ctx, sharedResourceCount+uint64(w.index), loftlock.EX, loftlock.NoWait())
 		}
 		s.runOperation(ctx)
-		s.delay()
+		s.runRangeOperation(ctx)
 	}
 	return s.Close()
 }
@@ -204,6 +207,26 @@ func (s *session) runOperation(ctx context.Context) {
 		if s.Convert(ctx, lock, s.chooseMode()) {
 			s.grantCounts[s.node].Add(1)
 		}
+		s.delay()
+	}
+	s.Release(lock)
+}
+
+func (s *session) runRangeOperation(ctx context.Context) {
+	start := s.random.Uint64N(rangeByteCount)
+	bytes := loftlock.Range{Start: start, Last: min(start+s.random.Uint64N(maxRangeLength), rangeByteCount-1)}
+	var options []loftlock.Option
+	if s.random.IntN(5) == 0 {
+		options = append(options, loftlock.NoWait())
+	}
+	mode := []loftlock.Mode{loftlock.PR, loftlock.EX}[s.random.IntN(2)]
+	lock := s.AcquireRange(ctx, s.getResourceCount(), bytes, mode, options...)
+	s.delay()
+	if lock == nil {
+		return
+	}
+	if s.random.IntN(4) == 0 {
+		s.Convert(ctx, lock, loftlock.PR)
 		s.delay()
 	}
 	s.Release(lock)

@@ -32,6 +32,13 @@ func TestClientCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 
+	bytes := loftlock.WithRange(loftlock.Range{Start: 10, Last: 19}, 0)
+	_, err = clustertest.Dial(t, cluster, 2).Lock(t.Context(), loftlock.Resource{Name: "ranges"}, loftlock.EX, bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectOutput("locks ranges", 0, "granted  EX[10-19]")
+
 	expectOutput("--version", 0, "client protocol")
 	expectOutput("run --help", 0, "LOFTLOCK_SEQUENCE")
 	expectOutput("--socket "+cluster.GetSocketPath(3)+" run -n -E 9 --lockspace show --kind open "+target.Name+" -- true", 9, "")

@@ -150,6 +150,8 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		d.dumpLocks(call, &request)
 	case wire.AdminList:
 		d.requestListing(call, &request)
+	case wire.AdminRanges:
+		d.dumpRanges(call, &request)
 	case wire.AdminWatch:
 		c.isWatching = true
 		call.finishEmpty(nil)
@@ -184,7 +186,7 @@ func (d *Daemon) checkResource(call adminCall, request *wire.AdminRequest) bool 
 	return true
 }
 
-// queuedDump is an AdminLocks request that waits for its turn.
+// queuedDump is an AdminLocks or AdminRanges request that waits for its turn.
 type queuedDump struct {
 	call    adminCall
 	request *wire.AdminRequest
@@ -201,18 +203,37 @@ func (d *Daemon) dumpLocks(call adminCall, request *wire.AdminRequest) {
 	}
 }
 
+func (d *Daemon) dumpRanges(call adminCall, request *wire.AdminRequest) {
+	isModeValid := request.Mode == resource.PR || request.Mode == resource.EX
+	if !isModeValid || request.Range == nil || request.Range.Start > request.Range.Last {
+		call.fail(wire.StatusInvalid,
+			fmt.Errorf("mode is %v and range is %+v: expected PR or EX, and start <= last", request.Mode, request.Range))
+		return
+	}
+	d.dumpLocks(call, request)
+}
+
 func (d *Daemon) startDumps() {
 	for d.runningDumpCount < maxRunningDumpCount && len(d.queuedDumps) > 0 {
 		call, request := d.queuedDumps[0].call, d.queuedDumps[0].request
 		d.queuedDumps = slices.Delete(d.queuedDumps, 0, 1)
 		d.runningDumpCount++
-		d.engine.DumpLocks(request.Lockspace, request.Name, request.Kind, func(dump wire.LockDump, err error) {
+		finishDump := func(dump wire.LockDump, err error) {
 			d.computeAnswer(func(context.Context) (any, error) { return dump, err }, func(payload []byte, err error) {
 				call.finish(payload, err)
 				d.runningDumpCount--
 				d.startDumps()
 			})
-		})
+		}
+		if request.Command == wire.AdminLocks {
+			d.engine.DumpLocks(request.Lockspace, request.Name, request.Kind, finishDump)
+			continue
+		}
+		if !call.client.hasSession { // It owns no range, and its session number may be another client's.
+			request.Range.Owner = 0
+		}
+		d.engine.DumpRanges(call.client.session, request.Lockspace, request.Name, request.Kind, *request.Range,
+			request.Mode, finishDump)
 	}
 }
 

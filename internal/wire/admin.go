@@ -15,6 +15,7 @@ const (
 
 	AdminRemoveVoter = "remove-voter" // Node; an operator command
 	AdminDrainNode   = "drain-node"   // Action, Node; an operator command
+	AdminRanges      = "ranges"       // Lockspace, Name, Kind, Range, Mode; answered with a LockDump of the conflicts
 	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
 	AdminList        = "list"         // Filter, Node (zero for all); answered with LockListing
 )
@@ -34,13 +35,15 @@ const (
 // AdminRequest is the payload of RequestAdmin. Names are base64 in JSON,
 // because they are opaque bytes.
 type AdminRequest struct {
-	Command   string        `json:"command"`
-	Action    string        `json:"action,omitempty"`
-	Lockspace []byte        `json:"lockspace,omitempty"`
-	Name      []byte        `json:"name,omitempty"`
-	Kind      resource.Kind `json:"kind"`
-	Node      uint32        `json:"node,omitempty"`
-	Filter    *LockFilter   `json:"filter,omitempty"`
+	Command   string          `json:"command"`
+	Action    string          `json:"action,omitempty"`
+	Lockspace []byte          `json:"lockspace,omitempty"`
+	Name      []byte          `json:"name,omitempty"`
+	Kind      resource.Kind   `json:"kind"`
+	Node      uint32          `json:"node,omitempty"`
+	Range     *resource.Range `json:"range,omitempty"`
+	Mode      resource.Mode   `json:"mode,omitempty"`
+	Filter    *LockFilter     `json:"filter,omitempty"`
 }
 
 // MembershipEvent is the payload of EventMembership.

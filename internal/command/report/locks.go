@@ -49,7 +49,10 @@ func FormatLocks(lockspace, name string, dumps []KindDump) string {
 // blocksWaiter reports whether holder conflicts with a waiter of another process.
 func blocksWaiter(holder loftlock.LockEntry, waiters []loftlock.LockEntry) bool {
 	for _, waiter := range waiters {
-		if holder.Mode.ConflictsWith(waiter.Mode) && (holder.Node != waiter.Node || holder.PID != waiter.PID) {
+		overlaps := holder.Range == nil && waiter.Range == nil ||
+			holder.Range != nil && waiter.Range != nil && holder.Range.Bytes().Overlaps(waiter.Range.Bytes())
+		isOtherProcess := holder.Node != waiter.Node || holder.PID != waiter.PID
+		if overlaps && isOtherProcess && holder.Mode.ConflictsWith(waiter.Mode) {
 			return true
 		}
 	}
@@ -61,6 +64,10 @@ func addLockRow(entries *table, kind fmt.Stringer, state string, entry loftlock.
 	if entry.Sequence != 0 { // Only a holder whose node has answered has an age.
 		age = formatSeconds(entry.AgeSeconds)
 	}
-	entries.addRow(kind.String(), state, entry.Mode.String(), formatIdentifier(entry.Node), entry.Host,
+	mode := entry.Mode.String()
+	if entry.Range != nil {
+		mode = fmt.Sprintf("%s[%v]", mode, entry.Range.Bytes())
+	}
+	entries.addRow(kind.String(), state, mode, formatIdentifier(entry.Node), entry.Host,
 		formatIdentifier(entry.PID), formatIdentifier(entry.Sequence), age, entry.Command)
 }

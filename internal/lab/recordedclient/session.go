@@ -30,6 +30,8 @@ type Lock struct {
 
 	lock       *loftlock.Lock
 	lockNumber uint64
+	// resourceCount is the number of consecutive resources and lock numbers that represent the lock in the history.
+	resourceCount uint64
 	// isPending is true while a request for the lock has no answer.
 	isPending bool
 }
@@ -45,9 +47,23 @@ func NewSession(
 // Acquire locks resource number in mode. It returns nil if the request fails.
 // A deadline of ctx is recorded as a cancellation, and any other end of ctx as a lost request.
 func (s *Session) Acquire(ctx context.Context, number uint64, mode loftlock.Mode, options ...loftlock.Option) *Lock {
-	lock := &Lock{ResourceNumber: number}
+	return s.acquireLock(ctx, &Lock{ResourceNumber: number, resourceCount: 1}, s.getResource(number), mode, options)
+}
+
+// AcquireRange is Acquire for bytes of resource number. The history has one lock
+// per byte, on resource number+offset, so each byte is checked against every promise.
+func (s *Session) AcquireRange(
+	ctx context.Context, number uint64, bytes loftlock.Range, mode loftlock.Mode, options ...loftlock.Option,
+) *Lock {
+	lock := &Lock{ResourceNumber: number + bytes.Start, resourceCount: bytes.Last - bytes.Start + 1}
+	return s.acquireLock(ctx, lock, s.getResource(number), mode, append(options, loftlock.WithRange(bytes, 0)))
+}
+
+func (s *Session) acquireLock(
+	ctx context.Context, lock *Lock, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
+) *Lock {
 	isGranted := s.recordRequest(lock, mode, func(onQueued loftlock.Option) (err error) {
-		lock.lock, err = s.client.Lock(ctx, s.getResource(number), mode, append(options, onQueued)...)
+		lock.lock, err = s.client.Lock(ctx, target, mode, append(options, onQueued)...)
 		return err
 	})
 	if !isGranted {
@@ -123,14 +139,16 @@ func (s *Session) appendRecord(lock *Lock, record history.Record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if lock.lockNumber == 0 {
-		s.lockCount++
-		lock.lockNumber = s.lockCount
+		lock.lockNumber = s.lockCount + 1
+		s.lockCount += lock.resourceCount
 	}
 	if record.Type != history.Queued {
 		lock.isPending = record.Type == history.Request
 	} else if !lock.isPending {
 		return // The ticket belongs to a request that has timed out.
 	}
-	record.Resource, record.Lock = lock.ResourceNumber, lock.lockNumber
-	s.writer.Append(s.clock.Now(), record)
+	for index := range lock.resourceCount {
+		record.Resource, record.Lock = lock.ResourceNumber+index, lock.lockNumber+index
+		s.writer.Append(s.clock.Now(), record)
+	}
 }
