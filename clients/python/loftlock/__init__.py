@@ -21,11 +21,13 @@ from ._errors import (
 from ._filelock import AsyncFileLock, BaseFileLock, FileLock
 from ._grant import Grant
 from ._lock import AsyncLock, Lock
-from ._resource import Kind, Mode, clean_path
+from ._ranges import HeldRange, RangeOwner
+from ._resource import ALL_BYTES, Kind, Mode, clean_path
 
 __version__ = "0.1.0"
 
 __all__ = [
+    "ALL_BYTES",
     "AsyncFileLock",
     "AsyncLock",
     "BaseFileLock",
@@ -34,6 +36,7 @@ __all__ = [
     "DeadlockError",
     "FileLock",
     "Grant",
+    "HeldRange",
     "Kind",
     "Lock",
     "LockLostError",
@@ -41,6 +44,7 @@ __all__ = [
     "MemoryLimitError",
     "Mode",
     "NotHeldError",
+    "RangeOwner",
     "SelfDeadlockError",
     "StorageError",
     "SuspendedError",

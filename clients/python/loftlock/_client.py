@@ -13,7 +13,7 @@ from ._clock import compute_deadline
 from ._connection import Connection, Request
 from ._errors import UnavailableError
 from ._interrupts import mutex
-from ._resource import Kind, Name, encode_lockspace, encode_name
+from ._resource import ALL_BYTES, Kind, Mode, Name, encode_lockspace, encode_name
 from ._steps import Steps, Wait, run_steps
 
 SOCKET_VARIABLE = "LOFTLOCK_SOCKET"
@@ -88,12 +88,25 @@ class Client:
         lockspace: str | bytes = "",
         timeout: float | None = _DEFAULT_TIMEOUT,
     ) -> dict[str, Any]:
-        """Return what `loftlock locks --exact --json` prints, such as `granted` and `waiting`."""
+        """Return what `loftlock locks --exact --json` prints, without the range locks."""
         command = create_locks_command(
             encode_lockspace(lockspace), encode_name(name), Kind.parse(kind)
         )
         dump = self._call_admin(command, timeout)
         return dump | {key: dump.get(key) or [] for key in ("granted", "waiting")}
+
+    def get_range_locks(
+        self,
+        name: Name,
+        kind: Kind | str = Kind.WRITE,
+        *,
+        lockspace: str | bytes = "",
+        timeout: float | None = _DEFAULT_TIMEOUT,
+    ) -> dict[str, Any]:
+        """Like `get_locks`, for range locks. Each has a `range` with `start` and `last`."""
+        resource = (encode_lockspace(lockspace), encode_name(name), Kind.parse(kind))
+        query = (ALL_BYTES, Mode.EX, 0)
+        return run_steps(request_range_conflicts(self._get_connection(), resource, query, timeout))
 
     def _call_admin(self, command: dict[str, str], timeout: float | None) -> dict[str, Any]:
         return run_steps(request_admin(self._get_connection(), command, timeout))
@@ -109,8 +122,22 @@ def create_locks_command(lockspace: bytes, name: bytes, kind: Kind) -> dict[str,
     }
 
 
+def request_range_conflicts(
+    connection: Connection,
+    resource: tuple[bytes, bytes, Kind],
+    query: tuple[range, Mode, int],
+    timeout: float | None,
+) -> Steps[dict[str, Any]]:
+    """Return the holders and waiters that conflict with the range, mode and owner of `query`."""
+    connection.check_range_support()
+    byte_range, mode, range_owner = query
+    bounds = {"start": byte_range.start, "last": byte_range.stop - 1, "owner": range_owner}
+    fields = {"command": "ranges", "mode": mode.name, "range": bounds}
+    return request_admin(connection, {**create_locks_command(*resource), **fields}, timeout)
+
+
 def request_admin(
-    connection: Connection, command: dict[str, str], timeout: float | None
+    connection: Connection, command: dict[str, Any], timeout: float | None
 ) -> Steps[dict[str, Any]]:
     """Return the daemon's answer to an administrative `command`."""
     request, deadline = Request(), compute_deadline(timeout)

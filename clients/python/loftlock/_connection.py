@@ -25,7 +25,7 @@ from typing import TYPE_CHECKING
 
 from . import _wire
 from ._clock import ClockComparison, compute_deadline, read_boot_time
-from ._errors import ConnectionClosedError, LoftlockError
+from ._errors import ConnectionClosedError, LoftlockError, UnavailableError
 from ._interrupts import check_not_nested, is_mutex_owned, mutex, run_atomically
 from ._socket import BufferedSocket
 
@@ -69,6 +69,7 @@ class Connection:
 
     def __init__(self, socket_path: str, timeout: float | None) -> None:
         self.node = 0
+        self._version = 0
         self.lease_deadline = 0  # CLOCK_BOOTTIME in nanoseconds
         self.close_reason = ""  # empty while the connection is open
         self.is_inherited = False  # true in a forked child
@@ -122,6 +123,12 @@ class Connection:
         """Raise ConnectionClosedError if the connection has ended."""
         if self.close_reason:
             raise ConnectionClosedError(f"the connection has ended: {self.close_reason}")
+
+    def check_range_support(self) -> None:
+        """Raise UnavailableError if the daemon has no byte ranges."""
+        if self._version < _wire.RANGE_VERSION:
+            message = f"byte ranges need client protocol version {_wire.RANGE_VERSION}"
+            raise UnavailableError(f"{message}, not {self._version}: upgrade the daemon")
 
     def refresh_lease(self) -> bool:
         """Return whether the lease is valid, after reading what the reader thread has not seen."""
@@ -268,6 +275,7 @@ class Connection:
         version, self.node, deadline = _wire.WELCOME.unpack_from(body, 1)
         if version not in _wire.VERSIONS:
             raise _ProtocolError(f"protocol version is {version}: expected one of {_wire.VERSIONS}")
+        self._version = version
         if version >= _wire.CLOCK_VERSION:
             daemon_clock = _wire.CLOCK.unpack_from(body, 1 + _wire.WELCOME.size)
             self._clock_offset = self._clocks.compute_offset(*daemon_clock)

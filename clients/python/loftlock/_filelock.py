@@ -67,6 +67,8 @@ class BaseFileLock(BaseLock):
             warnings.warn("lifetime is ignored: a lock lasts as long as its holder", stacklevel=3)
         self._context_error_policy = context_error_policy
         self._on_acquired = on_acquired
+        if options.get("byte_range") is not None:
+            raise ValueError("a file lock has no byte_range: use Lock, or fcntl.lockf on a mount")
         super().__init__(clean_path(self._path), timeout, mode, thread_local, **options)
 
     @property

@@ -139,6 +139,8 @@ class Grant:
         yield from ()
         with mutex:
             self._check_held()
+            if self._options.byte_range:
+                raise ValueError(f"range lock {self._name!r} has no value block")
             if self.mode < Mode.PW:
                 raise ValueError(f"setting value needs mode PW or EX, not {self.mode.name}")
             self._has_value = True
@@ -165,6 +167,8 @@ class Grant:
         await run_steps_async(self._convert(Mode.parse(mode), timeout, blocking))
 
     def _convert(self, mode: Mode, timeout: float | None, blocking: bool) -> Steps[None]:
+        if self._options.byte_range and mode != Mode.PR:
+            raise ValueError(f"range lock {self._name!r} converts only to PR, not to {mode.name}")
         flags = _wire.FLAG_TRY if not blocking or timeout == 0 else 0
         deadline = compute_deadline(TRY_TIMEOUT if flags else timeout)
         conversion = object()

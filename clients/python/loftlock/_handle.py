@@ -165,6 +165,12 @@ class LockRequest(Request):
         self.listeners = listeners
         self.handles: list[Handle] = []
 
+    def send(self, owner: int, flags: int, target: bytes) -> None:
+        """Queue the request; see _wire.encode_lock."""
+        with mutex:
+            self.id = self.connection.allocate_id()
+            self.connection.append_request(self, _wire.encode_lock(self.id, owner, flags, target))
+
     def accept_grant(self, body: bytes) -> None:
         """Create the handles, and release them if the caller has stopped waiting."""
         if not self.handles:

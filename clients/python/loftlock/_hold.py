@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from . import _wire
-from ._client import create_locks_command, request_admin
+from ._client import create_locks_command, request_admin, request_range_conflicts
 from ._coherence import revalidate_caches
 from ._connection import CANCEL_TIMEOUT, Connection, Request, list_holds
 from ._errors import (
@@ -29,7 +29,7 @@ from ._handle import LockRequest, wait_or_cancel
 from ._interrupts import mutex
 from ._options import LockOptions
 from ._path import Resolution, ResourceName
-from ._resource import Kind, Mode
+from ._resource import Mode
 from ._steps import Steps, Wait
 
 if TYPE_CHECKING:
@@ -177,22 +177,19 @@ class Hold:
 
     def _append_request(self, name: ResourceName) -> LockRequest:
         connection, options = self.connection, self.options
-        header = [_wire.NO_MODE, _wire.NO_MODE, _wire.NO_MODE, len(name.lockspace)]
-        modes = []
-        for kind, mode in options.modes.items():
-            modes.append(name.select_mode(mode))
-            header[kind] = modes[-1]
+        modes = {kind: name.select_mode(mode) for kind, mode in options.modes.items()}
         listeners: list[Callable[[bytes], None]] = []
         if options.has_callback:
             listeners += [grant._run_callback for grant in self.grants]
-        request = LockRequest(connection, self.name, modes, listeners)
+        request = LockRequest(connection, self.name, list(modes.values()), listeners)
         self.requests.append(request)
         flags = options.flags | (_wire.FLAG_TRY if self.is_try else 0)
-        target = bytes(header) + name.lockspace + name.name
-        with mutex:
-            request.id = connection.allocate_id()
-            frame = _wire.encode_lock(request.id, options.owner, flags, target)
-            connection.append_request(request, frame)
+        target = _wire.encode_target(modes, name.lockspace, name.name)
+        if options.byte_range:
+            connection.check_range_support()
+            flags |= _wire.FLAG_RANGE
+            target = _wire.encode_range(options.byte_range, 0) + target
+        request.send(options.owner, flags, target)
         return request
 
     def _check_self_deadlock(self, name: ResourceName) -> Steps[None]:
@@ -203,25 +200,35 @@ class Hold:
             reason, held_mode = holder._explain_inability_to_release(self), grant._get_mode(name)
             if not reason or held_mode == Mode.NL or grant.kind not in self.options.modes:
                 continue
+            if not self.options.overlaps(holder.options):
+                continue
             mode = name.select_mode(self.options.modes[grant.kind])
             blocked_modes: list[Mode] = [held_mode]
             if not held_mode.conflicts_with(mode):  # It may block a waiter that is ahead.
-                modes = yield from self._list_waiting_modes(name, grant.kind)
+                modes = yield from self._list_waiting_modes(name, grant)
                 blocked_modes = list(filter(held_mode.conflicts_with, modes))
             if any(map(mode.conflicts_with, blocked_modes)):
                 message = f"waiting for lock {self.name!r} would never end: {grant!r} {reason}"
                 raise SelfDeadlockError(message)
 
-    def _list_waiting_modes(self, name: ResourceName, kind: Kind) -> Steps[list[Mode]]:
-        """Return the modes that wait ahead of this process's first waiter, if it has one."""
-        command = create_locks_command(name.lockspace, name.name, kind)
+    def _list_waiting_modes(self, name: ResourceName, grant: Grant) -> Steps[list[Mode]]:
+        """Return the modes that wait for what `grant` covers, ahead of this process's waiter."""
+        connection, resource = self.connection, (name.lockspace, name.name, grant.kind)
         modes: list[Mode] = []
         with contextlib.suppress(UnavailableError):
-            dump = yield from request_admin(self.connection, command, _MAX_CHECK_INTERVAL)
+            if byte_range := self.options.byte_range:
+                query = (byte_range, Mode.EX, 0)
+                steps = request_range_conflicts(connection, resource, query, _MAX_CHECK_INTERVAL)
+            else:
+                command = create_locks_command(*resource)
+                steps = request_admin(connection, command, _MAX_CHECK_INTERVAL)
+            dump = yield from steps
             for waiter in dump.get("waiting") or ():
                 if (waiter["node"], waiter["pid"]) == (self.connection.node, os.getpid()):
                     return modes
-                modes.append(Mode.parse(waiter["mode"]))
+                held, waited = grant._options.byte_range, waiter.get("range")
+                if not held or (waited["start"] < held.stop and held.start <= waited["last"]):
+                    modes.append(Mode.parse(waiter["mode"]))
         return []
 
     def _explain_inability_to_release(self, waiter: Hold) -> str:

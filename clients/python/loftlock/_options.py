@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, TypedDict
 
 from . import _wire
-from ._resource import Kind, Mode, encode_lockspace
+from ._resource import Kind, Mode, check_byte_range, encode_lockspace
 from ._steps import Call
 
 if TYPE_CHECKING:
@@ -27,6 +27,7 @@ class LockArguments(TypedDict, total=False):
     blocking: bool
     confirm_release: bool
     allow_delegation: bool
+    byte_range: range | None
     owner: int
     read_value: bool
     on_blocking: Callable[[Grant, Mode], object] | None
@@ -57,6 +58,7 @@ class LockOptions:
         allow_delegation: Lets the node grant NL, CR and PR without asking the master. It is off
             because compatible grants may then share a sequence number (journal/python-client.md).
             Use it for files that many nodes read.
+        byte_range: Lock only these bytes, in PR or EX. It conflicts only with other ranges.
         owner: A nonzero number names the thread of control for deadlock detection.
         read_value: Return the value block with each grant.
         on_blocking: Called when a grant blocks a waiter, with the waiter's mode.
@@ -78,6 +80,7 @@ class LockOptions:
     blocking: bool = True
     confirm_release: bool = True
     allow_delegation: bool = False
+    byte_range: range | None = None
     owner: int = 0
     read_value: bool = False
     on_blocking: Callable[[Grant, Mode], object] | None = None
@@ -96,6 +99,9 @@ class LockOptions:
             raise ValueError(message)
         self.encoded_lockspace = encode_lockspace(self.lockspace)
         self.modes = self._parse_modes()
+        if self.byte_range is not None:
+            for mode in self.modes.values():
+                check_byte_range(self.byte_range, mode)
         self.flags = (
             (_wire.FLAG_VALUE if self.read_value else 0)
             | (_wire.FLAG_NOTIFY if self.on_blocking else 0)
@@ -116,6 +122,13 @@ class LockOptions:
         if kind is not None:
             raise ValueError(f"kind is {kind!r}, but mode is a mapping that names the kinds")
         return dict(sorted((Kind.parse(key), Mode.parse(value)) for key, value in mode.items()))
+
+    def overlaps(self, other: LockOptions) -> bool:
+        """Return whether both lock the whole resource, or ranges with a common byte."""
+        first, second = self.byte_range, other.byte_range
+        if first is None or second is None:
+            return first is second
+        return first.start < second.stop and second.start < first.stop
 
     def create_call(self, function: Callable[[], object], is_shielded: bool = False) -> Call:
         """Return the step that calls the blocking `function`."""

@@ -9,6 +9,7 @@ from typing import AnyStr, TypeVar, Union
 
 MAX_NAME_LENGTH = 4096
 MAX_LOCKSPACE_LENGTH = 64
+ALL_BYTES = range(2**64)
 
 Name = Union[str, bytes, os.PathLike[str], os.PathLike[bytes]]
 _EnumT = TypeVar("_EnumT", bound="_NamedEnum")
@@ -64,6 +65,19 @@ class Kind(_NamedEnum):
     """A file's content."""
     OPEN = 2
     """Held while a file is open."""
+
+
+def check_byte_range(byte_range: object, mode: Mode) -> None:
+    """Raise ValueError unless `byte_range` can be locked in `mode`."""
+    if not (
+        isinstance(byte_range, range)
+        and byte_range.step == 1
+        and 0 <= byte_range.start < byte_range.stop <= ALL_BYTES.stop
+    ):
+        expected = "range(start, stop) with 0 <= start < stop <= 2**64"
+        raise ValueError(f"byte_range is {byte_range!r}: expected {expected}")
+    if mode not in (Mode.PR, Mode.EX):
+        raise ValueError(f"the mode of a range is {mode.name}: expected PR or EX")
 
 
 def clean_path(path: AnyStr) -> AnyStr:

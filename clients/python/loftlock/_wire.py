@@ -6,9 +6,11 @@ import struct
 from typing import Optional
 
 from ._errors import DeadlockError, LoftlockError, MemoryLimitError, Timeout, UnavailableError
+from ._resource import Kind, Mode
 
 VERSIONS = (1, 2)
 CLOCK_VERSION = 2  # the first whose Welcome has the daemon's clock
+RANGE_VERSION = 2  # the first with byte ranges
 VALUE_SIZE = 64
 NO_MODE = 7
 MAX_ID = 0xFFFFFFFF
@@ -21,6 +23,8 @@ FLAG_RECLAIMABLE = 0x08
 FLAG_ACKNOWLEDGE = 0x20
 FLAG_INVALIDATE = 0x40
 FLAG_ALLOW_DELEGATION = 0x80
+FLAG_IGNORE_WAITERS = 0x200
+FLAG_RANGE = 0x400
 
 PATH_REMOTE = 0x01
 PATH_QUEUED = 0x04
@@ -55,6 +59,7 @@ _VALUE = struct.Struct(f"{VALUE_SIZE}s")
 _FAILURE = struct.Struct("<IBI")
 _HEADER = struct.Struct("<IBI")
 _LOCK = struct.Struct("<IBIIB")
+_RANGE = struct.Struct("<QQI")
 _CONVERT = struct.Struct("<IBIIBB")
 _DOWNGRADE = struct.Struct("<IBIBBB")
 _UNLOCK = struct.Struct("<IBIBB")
@@ -64,8 +69,21 @@ GrantFields = tuple[int, int, Optional[bytes], int]  # handle, sequence number, 
 HELLO = struct.pack("<IBHH", 5, 1, *VERSIONS)
 
 
+def encode_target(modes: dict[Kind, Mode], lockspace: bytes, name: bytes) -> bytes:
+    """Encode the modes, the lockspace and the name of a Lock request."""
+    header = [NO_MODE, NO_MODE, NO_MODE, len(lockspace)]
+    for kind, mode in modes.items():
+        header[kind] = mode
+    return bytes(header) + lockspace + name
+
+
+def encode_range(byte_range: range, range_owner: int) -> bytes:
+    """Encode the range of a Lock request."""
+    return _RANGE.pack(byte_range.start, byte_range.stop - 1, range_owner)
+
+
 def encode_lock(request_id: int, owner: int, flags: int, target: bytes) -> bytes:
-    """Encode Lock. `target` is the modes, the lockspace with its length, and the name."""
+    """Encode Lock. `target` is from encode_target, after an encoded range if `flags` says so."""
     if flags >= 0x80:  # LEB128 then has a second byte.
         flags, target = flags & 0x7F | 0x80, bytes([flags >> 7]) + target
     return _LOCK.pack(10 + len(target), 2, request_id, owner, flags) + target
