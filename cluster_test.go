@@ -16,7 +16,9 @@ import (
 )
 
 func TestClientAgainstCluster(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
+	cluster := clustertest.Start(t, localcluster.Options{
+		NodeCount: 3, Settings: map[string]any{"deadlock_timeout": "200ms"},
+	})
 	for name, test := range map[string]func(*testing.T, loftlock.Resource, [3]*loftlock.Client){
 		"UnlockIsVisibleToTryLock":          testUnlockIsVisibleToTryLock,
 		"FailedLockFileKeepsNoLock":         testFailedLockFileKeepsNoLock,

@@ -39,9 +39,11 @@ type RangeOwnerConfig struct {
 //
 // It is safe for concurrent use. A call that waits for another owner delays no other call.
 type RangeOwner struct {
-	client *Client
-	target Resource
-	config RangeOwnerConfig
+	client   *Client
+	target   Resource
+	id       uint32
+	options  Option
+	onChange func(added, removed []HeldRange)
 
 	// semaphore guards the fields below. It is held across requests, but only those that cannot queue.
 	semaphore chan struct{}
@@ -52,7 +54,11 @@ type RangeOwner struct {
 
 // NewRangeOwner returns an owner that holds no byte of target.
 func (c *Client) NewRangeOwner(target Resource, config RangeOwnerConfig) *RangeOwner {
-	return &RangeOwner{client: c, target: target, config: config, semaphore: make(chan struct{}, 1)}
+	owner := &RangeOwner{
+		client: c, target: target, id: config.ID, onChange: config.OnChange, semaphore: make(chan struct{}, 1),
+	}
+	owner.options.merge(config.Options)
+	return owner
 }
 
 // Lock waits until the owner holds bytes in mode, which is PR or EX. The owner
@@ -105,7 +111,7 @@ func (o *RangeOwner) FindConflict(ctx context.Context, bytes Range, mode Mode) (
 	if err := o.checkArguments(bytes, mode); err != nil {
 		return nil, err
 	}
-	dump, err := o.client.getRangeConflicts(ctx, o.target, bytes.toProtocol(o.config.ID), mode)
+	dump, err := o.client.getRangeConflicts(ctx, o.target, bytes.toProtocol(o.id), mode)
 	if err != nil || len(dump.Granted) == 0 {
 		return nil, err
 	}
@@ -125,7 +131,7 @@ func (o *RangeOwner) ListRanges() []HeldRange {
 
 func (o *RangeOwner) checkArguments(bytes Range, mode Mode) error {
 	switch {
-	case o.config.ID == 0:
+	case o.id == 0:
 		return fmt.Errorf("%w: RangeOwnerConfig.ID is 0: expected a nonzero number", ErrInvalid)
 	case bytes.Start > bytes.Last:
 		return fmt.Errorf("%w: the range has Start %d > Last %d", ErrInvalid, bytes.Start, bytes.Last)
@@ -209,10 +215,9 @@ func planChange(neighbors []HeldRange, change HeldRange) []HeldRange {
 }
 
 func (o *RangeOwner) requestLock(ctx context.Context, part HeldRange, flags wire.Flags, options []Option) (*Lock, error) {
-	var merged Option
-	merged.merge(o.config.Options)
+	merged := o.options
 	merged.merge(options)
-	merged.byteRange = part.toProtocol(o.config.ID)
+	merged.byteRange = part.toProtocol(o.id)
 	return o.client.lockResource(ctx, o.target, part.Mode, flags, []Option{merged})
 }
 
@@ -237,8 +242,8 @@ func (o *RangeOwner) applyChange(ctx context.Context, change HeldRange, options 
 		}
 		newLocks[1+index] = part.Lock
 	}
-	if o.config.OnChange != nil {
-		o.config.OnChange(added, removed)
+	if o.onChange != nil {
+		o.onChange(added, removed)
 	}
 	awaited := o.unconfirmed
 	o.unconfirmed = nil

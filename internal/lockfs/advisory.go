@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,12 +13,11 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// No event says that a request could now pass the waiters, so it is repeated at these intervals.
-const (
-	// sharedRetryInterval is long, since the request is also queued.
-	sharedRetryInterval  = 250 * time.Millisecond
-	upgradeRetryInterval = 10 * time.Millisecond
-)
+// No event says that a queued request could now pass the waiters, so it is tried at this interval.
+const passRetryInterval = 250 * time.Millisecond
+
+// tryOptions make a request that only holders can fail.
+var tryOptions = []loftlock.Option{loftlock.NoWait(), loftlock.IgnoreWaiters()}
 
 // notifyDaemonOfBlocking asks for notifications that only the daemon uses: it kills a stalled mount that blocks others.
 var notifyDaemonOfBlocking = loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) {})
@@ -32,7 +29,8 @@ type advisoryRequest struct {
 	node       *node
 	owner      advisoryOwner
 	resource   loftlock.Resource
-	mode       loftlock.Mode
+	bytes      loftlock.Range
+	mode       loftlock.Mode // NoMode for an unlock
 	handleID   uint64
 	isBlocking bool
 }
@@ -40,18 +38,24 @@ type advisoryRequest struct {
 func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
 	request := advisoryRequest{
 		from: newCaller(cancel, &in.InHeader), pid: int32(in.Lk.Pid), node: fs.getHandle(in.Fh).node,
-		owner: advisoryOwner{id: in.Owner}, mode: loftlock.PR, handleID: in.Fh, isBlocking: isBlocking,
+		owner: advisoryOwner{id: in.Owner}, bytes: loftlock.Range{Start: in.Lk.Start, Last: in.Lk.End},
+		handleID: in.Fh, isBlocking: isBlocking,
 	}
 	family := fcntlFamily
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		request.owner, family = advisoryOwner{id: in.Fh, isFlock: true}, flockFamily
 	}
 	request.resource = fs.getResource(family, request.node, loftlock.Write)
-	if in.Lk.Typ == unix.F_WRLCK {
+	switch in.Lk.Typ {
+	case unix.F_RDLCK:
+		request.mode = loftlock.PR
+	case unix.F_WRLCK:
 		request.mode = loftlock.EX
+	default:
+		request.isBlocking = false
 	}
 	// The owner's lock may be the OFD lock of a closed file that had the same ID.
-	if held, handleID := fs.advisory.getHeldLock(request.node, request.owner); held != nil && handleID != in.Fh {
+	if isHolder, handleID := fs.advisory.findHolder(request.node, request.owner); isHolder && handleID != in.Fh {
 		_ = fs.waitForReleases(fs.lifetime, request.node) // If the mount stops, the request fails too.
 	}
 	return request
@@ -59,40 +63,44 @@ func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkI
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, false), in.Lk))
+	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, false)))
 }
 
 // SetLkw implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, true), in.Lk))
+	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, true)))
 }
 
-func (fs *fileSystem) setAdvisoryLock(request advisoryRequest, lock fuse.FileLock) error {
-	isWholeFile := lock.Start == 0 && lock.End == math.MaxInt64
-	switch held, _ := fs.advisory.getHeldLock(request.node, request.owner); {
-	case lock.Typ == unix.F_UNLCK && (isWholeFile || held == nil):
-		fs.releaseOwnerLock(request.from, request.node, request.owner)
-		return nil
-	case !isWholeFile:
-		return unix.ENOLCK
+// conflictsWithAll reports whether every lock of another owner blocks the request, which then never passes a waiter.
+func (r advisoryRequest) conflictsWithAll() bool {
+	return r.mode == loftlock.EX && r.bytes == wholeFile
+}
+
+func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
+	if request.mode == loftlock.NoMode {
+		if isHolder, _ := fs.advisory.findHolder(request.node, request.owner); !isHolder {
+			return nil
+		}
+		if request.bytes == wholeFile {
+			fs.releaseOwnerLock(request.from, request.node, request.owner)
+			return nil
+		}
 	}
 	state := fs.referenceAdvisoryLock(request)
 	defer fs.dropAdvisoryLock(state)
 	ctx, cancel := request.from.newContext(fs.lifetime, request.isBlocking)
 	defer cancel()
-	select {
-	case state.semaphore <- struct{}{}:
-		defer func() { <-state.semaphore }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	setLock := fs.setRecordLock
+	if request.owner.isFlock {
+		setLock = fs.acquireFlock
 	}
 	err := state.session.waitUntilActive(ctx)
 	if err == nil && request.isBlocking {
-		err = retryAfterRefusal(ctx, func() error { return fs.acquireAdvisoryLock(ctx, request, state) })
+		err = retryAfterRefusal(ctx, func() error { return setLock(ctx, request, state) })
 	} else if err == nil {
-		err = fs.acquireAdvisoryLock(ctx, request, state)
+		err = setLock(ctx, request, state)
 	}
-	if err == nil {
+	if err == nil && request.mode != loftlock.NoMode {
 		fs.synchronizeSizeAfterGrant(request.from, request.node)
 	}
 	return toAdvisoryErrno(ctx, err)
@@ -123,121 +131,99 @@ func (fs *fileSystem) tryTwice(ctx context.Context, target *node, attempt func()
 	return attempt()
 }
 
-// acquireAdvisoryLock follows Linux, where only holders and not waiters can block a request.
-func (fs *fileSystem) acquireAdvisoryLock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	if err := fs.waitForNameHolders(ctx, request); err != nil {
-		return err
-	}
-	if held, _ := fs.advisory.getHeldLock(request.node, request.owner); held != nil {
-		if err := fs.convertAdvisoryLock(ctx, request, state, held); !errors.Is(err, loftlock.ErrReleased) {
-			return err
-		}
-	}
-	options := []loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}
-	if !request.owner.isFlock {
-		options = append(options, loftlock.WithOwner(uint32(request.owner.id^request.owner.id>>32)))
-	}
-	var lock *loftlock.Lock
-	var err error
-	switch client := state.session.client; {
+// acquireFunction makes one request with options. It returns a lock only if the caller is to release it.
+type acquireFunction func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error)
+
+// acquireIgnoringWaiters follows Linux, where only holders and not waiters can block a request.
+func (fs *fileSystem) acquireIgnoringWaiters(
+	ctx context.Context, request advisoryRequest, acquire acquireFunction,
+) (lock *loftlock.Lock, err error) {
+	switch {
 	case !request.isBlocking:
 		err = fs.tryTwice(ctx, request.node, func() (err error) {
-			lock, err = client.TryLock(ctx, request.resource, request.mode,
-				append(options, loftlock.IgnoreWaiters())...)
+			lock, err = acquire(ctx, tryOptions...)
 			return err
 		})
-	case request.mode == loftlock.PR:
-		lock, err = waitForSharedLock(ctx, client, request.resource, options)
-	default:
-		lock, err = client.Lock(ctx, request.resource, request.mode, options...)
+		return lock, err
+	case request.conflictsWithAll():
+		return acquire(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	return fs.recordGrant(state, nil, lock, request.handleID)
-}
-
-// waitForSharedLock waits in the queue of target, and passes it if all holders are shared. That can become true during
-// the wait, when a writer ahead may be waiting for a holder that waits for this caller.
-func waitForSharedLock(
-	ctx context.Context, client *loftlock.Client, target loftlock.Resource, options []loftlock.Option,
-) (*loftlock.Lock, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	tryOptions := append(slices.Clone(options), loftlock.IgnoreWaiters())
-	lock, err := client.TryLock(ctx, target, loftlock.PR, tryOptions...)
-	if !errors.Is(err, loftlock.ErrWouldBlock) {
+	if lock, err = acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return lock, err
 	}
+	return waitForHolders(ctx, acquire)
+}
+
+// waitForHolders waits in the queue, and passes it if no holder conflicts. That can become true during the wait, when
+// a waiter ahead may be waiting for a holder that waits for this caller.
+func waitForHolders(ctx context.Context, acquire acquireFunction) (*loftlock.Lock, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	queued := make(chan loftlock.Result, 1)
 	go func() {
-		lock, err := client.Lock(ctx, target, loftlock.PR, options...)
+		lock, err := acquire(ctx)
 		queued <- loftlock.Result{Lock: lock, Err: err}
 	}()
-	for err != nil {
+	for {
 		select {
 		case result := <-queued:
 			return result.Lock, result.Err
-		case <-time.After(sharedRetryInterval):
-			lock, err = client.TryLock(ctx, target, loftlock.PR, tryOptions...)
+		case <-time.After(passRetryInterval):
+		}
+		if lock, err := acquire(ctx, tryOptions...); err == nil {
+			cancel()
+			if result := <-queued; result.Lock != nil {
+				_ = result.Lock.UnlockAsync() // It fails only if the lock is lost.
+			}
+			return lock, nil
 		}
 	}
-	cancel()
-	if result := <-queued; result.Err == nil {
-		_ = result.Lock.UnlockAsync() // It fails only if the lock is lost.
-	}
-	return lock, nil
 }
 
-// waitForUpgrade converts held from PR to EX. Two owners that wait for that deadlock, so the first takes the file's
-// upgrade lock. The lock manager also refuses to queue a conversion behind a writer, which is no deadlock on Linux.
-// It is then repeated until the other holders have left.
-func (fs *fileSystem) waitForUpgrade(ctx context.Context, target *node, held *loftlock.Lock) error {
-	upgrade, err := fs.client.TryLock(ctx, fs.getResource(upgradeFamily, target, loftlock.Write), loftlock.EX)
-	if errors.Is(err, loftlock.ErrWouldBlock) {
-		return loftlock.ErrDeadlock
+func (fs *fileSystem) acquireFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	select {
+	case state.semaphore <- struct{}{}:
+		defer func() { <-state.semaphore }()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
+	if err := fs.waitForNameHolders(ctx, request); err != nil {
+		return err
+	}
+	fs.advisory.mutex.Lock()
+	held := state.lock
+	fs.advisory.mutex.Unlock()
+	if held != nil {
+		if err := fs.convertFlock(ctx, request, state, held); !errors.Is(err, loftlock.ErrReleased) {
+			return err
+		}
+	}
+	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
+		options = append([]loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}, options...)
+		return state.session.client.Lock(ctx, request.resource, request.mode, options...)
+	}
+	lock, err := fs.acquireIgnoringWaiters(ctx, request, acquire)
 	if err != nil {
 		return err
 	}
-	defer upgrade.Unlock(fs.lifetime) //nolint:errcheck // After any error the lock is released or lost.
-	for {
-		var wasQueued atomic.Bool
-		err := held.Convert(ctx, loftlock.EX, loftlock.OnQueued(func(loftlock.QueuePosition) { wasQueued.Store(true) }))
-		if !errors.Is(err, loftlock.ErrDeadlock) || wasQueued.Load() {
-			return err
-		}
-		if err := sleepContext(ctx, upgradeRetryInterval); err != nil {
-			return err
-		}
-	}
+	return fs.recordFlock(state, lock)
 }
 
-// convertAdvisoryLock converts held and ties it to the request's handle, or returns ErrReleased.
-func (fs *fileSystem) convertAdvisoryLock(
+// convertFlock converts held, or returns ErrReleased.
+func (fs *fileSystem) convertFlock(
 	ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock,
-) (err error) {
+) error {
 	if held.Mode().Covers(request.mode) {
 		// It takes place even if ctx ends, and after a failure the caller would assume its previous mode.
-		err = held.Convert(fs.lifetime, request.mode)
-	} else {
-		err = fs.tryTwice(ctx, request.node, func() error {
-			return held.Convert(ctx, request.mode, loftlock.NoWait(), loftlock.IgnoreWaiters())
-		})
+		return held.Convert(fs.lifetime, request.mode)
 	}
-	switch {
-	case !errors.Is(err, loftlock.ErrWouldBlock):
-	case request.owner.isFlock:
-		// flock(2) gives up the old lock before it waits or fails, and so never deadlocks.
-		fs.releaseOwnerLock(request.from, request.node, request.owner)
-		return loftlock.ErrReleased
-	case request.isBlocking:
-		err = fs.waitForUpgrade(ctx, request.node, held)
-	}
-	if err != nil {
+	err := fs.tryTwice(ctx, request.node, func() error { return held.Convert(ctx, request.mode, tryOptions...) })
+	if !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	return fs.recordGrant(state, held, held, request.handleID)
+	// flock(2) gives up the old lock before it waits or fails, and so never deadlocks.
+	fs.releaseOwnerLock(request.from, request.node, state.owner)
+	return loftlock.ErrReleased
 }
 
 // waitForNameHolders makes flock conflict with a `loftlock run` that locked the path before the file existed. A later
@@ -248,7 +234,7 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 	parent, name := target.parent, target.name
 	isChecked := target.unheldName == cachedEntry{parent.id, name}
 	fs.mutex.Unlock()
-	if !request.owner.isFlock || isChecked {
+	if isChecked {
 		return nil
 	}
 	nameResource := loftlock.Resource{Lockspace: fs.lockspace, Name: fmt.Sprintf("entry/%d/%s", parent.inode, name)}
@@ -272,35 +258,4 @@ func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRe
 		return err
 	}
 	return lock.Unlock(ctx)
-}
-
-// GetLk implements fuse.RawFileSystem. It reports the process ID only of a holder on this node.
-func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	request := fs.decodeAdvisoryRequest(cancel, in, false)
-	ctx, stop := request.from.newContext(fs.lifetime, false)
-	defer stop()
-	err := fs.tryTwice(ctx, request.node, func() error {
-		out.Lk = fuse.FileLock{Typ: unix.F_UNLCK, End: math.MaxInt64}
-		holders, err := fs.listHolders(ctx, request.resource)
-		own, _ := fs.advisory.getHeldLock(request.node, request.owner)
-		for _, holder := range holders {
-			isLocal := holder.Node == fs.client.Node()
-			if !holder.Mode.ConflictsWith(request.mode) || isLocal && own != nil && holder.Sequence == own.Sequence() {
-				continue
-			}
-			out.Lk.Typ = unix.F_RDLCK
-			if holder.Mode.ConflictsWith(loftlock.PR) {
-				out.Lk.Typ = unix.F_WRLCK
-			}
-			if isLocal {
-				out.Lk.Pid = uint32(holder.PID)
-			}
-			return loftlock.ErrWouldBlock
-		}
-		return err
-	})
-	if errors.Is(err, loftlock.ErrWouldBlock) {
-		return fuse.OK
-	}
-	return toStatus(toAdvisoryErrno(ctx, err))
 }

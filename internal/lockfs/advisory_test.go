@@ -67,9 +67,7 @@ func testFcntl(f *fixture) {
 			f.Fatalf("F_GETLK returned type %d and error %v: expected type %d", probe.Type, err, expected)
 		}
 	}
-	f.expectError("a partial lock", setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK, 10), unix.ENOLCK)
 	f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK, 0))
-	f.expectError("a partial unlock", setRecordLock(files[0], unix.F_SETLK, unix.F_UNLCK, 10), unix.ENOLCK)
 	f.expectError("a conflicting lock", setRecordLock(files[1], unix.F_SETLK, unix.F_RDLCK, 0), unix.EAGAIN)
 	expectConflict(files[0], unix.F_UNLCK)
 	expectConflict(files[1], unix.F_WRLCK)

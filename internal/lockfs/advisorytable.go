@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -20,25 +21,33 @@ type advisoryOwner struct {
 	isFlock bool
 }
 
-// advisoryLock is one owner's lock on one file. Each has its own cluster lock,
+func (o advisoryOwner) owns(state *advisoryLock) bool { return state.owner == o }
+
+// advisoryLock is what one owner holds on one file. Each has its own cluster locks,
 // so local and remote owners wait in one queue.
 type advisoryLock struct {
 	node    *node
 	owner   advisoryOwner
 	session *session
-	// semaphore serializes the owner's requests. A release does not take it.
+	// semaphore serializes the flock requests. A release does not take it.
 	semaphore chan struct{}
+	// rangeOwnerID is unique among the file's owners.
+	rangeOwnerID uint32
 
 	// The fields below are guarded by advisoryTable.mutex.
-	lock     *loftlock.Lock // nil if none is held
-	handleID uint64
-	// useCount is the number of requests and unconfirmed releases.
-	useCount int
+	usesWALIndex bool
+	lock         *loftlock.Lock       // the flock lock, if one is held
+	ranges       *loftlock.RangeOwner // set once, by the first fcntl request
+	handleID     uint64
+	// linkErr is set if the daemon could not be told of a range.
+	linkErr error
+	// heldCount is the number of cluster locks, and useCount that of requests and unconfirmed releases.
+	heldCount, useCount int
 }
 
 // advisoryFile holds the advisory locks of one node.
 type advisoryFile struct {
-	locks map[advisoryOwner]*advisoryLock
+	locks []*advisoryLock // in ascending order of rangeOwnerID
 	// closeAnnounced and cancelAnnouncement are nil before announceClose.
 	closeAnnounced     <-chan struct{}
 	cancelAnnouncement context.CancelFunc
@@ -63,7 +72,7 @@ func (t *advisoryTable) listLockedInodes() (inodes []uint64) {
 	defer t.mutex.Unlock()
 	for target, file := range t.files {
 		for _, state := range file.locks {
-			if state.lock != nil {
+			if state.heldCount > 0 {
 				inodes = append(inodes, target.inode)
 				break
 			}
@@ -72,14 +81,26 @@ func (t *advisoryTable) listLockedInodes() (inodes []uint64) {
 	return inodes
 }
 
-// getHeldLock returns the lock of owner on target, or nil, and the handle through which it was last changed.
-func (t *advisoryTable) getHeldLock(target *node, owner advisoryOwner) (lock *loftlock.Lock, handleID uint64) {
+// findHolder reports whether owner has a lock on target, and returns the handle of its last request.
+func (t *advisoryTable) findHolder(target *node, owner advisoryOwner) (isHolder bool, handleID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if file := t.files[target]; file != nil && file.locks[owner] != nil {
-		return file.locks[owner].lock, file.locks[owner].handleID
+	if file := t.files[target]; file != nil {
+		if index := slices.IndexFunc(file.locks, owner.owns); index >= 0 {
+			return file.locks[index].heldCount > 0, file.locks[index].handleID
+		}
 	}
-	return nil, 0
+	return false, 0
+}
+
+// addLock gives state the lowest unused rangeOwnerID, and returns its index.
+func (f *advisoryFile) addLock(state *advisoryLock) (index int) {
+	for index < len(f.locks) && f.locks[index].rangeOwnerID == uint32(index+1) {
+		index++
+	}
+	state.rangeOwnerID = uint32(index + 1)
+	f.locks = slices.Insert(f.locks, index, state)
+	return index
 }
 
 // referenceAdvisoryLock returns the state of the request's owner, which the caller passes to dropAdvisoryLock.
@@ -89,19 +110,36 @@ func (fs *fileSystem) referenceAdvisoryLock(request advisoryRequest) *advisoryLo
 	defer table.mutex.Unlock()
 	file := table.files[request.node]
 	if file == nil {
-		file = &advisoryFile{locks: map[advisoryOwner]*advisoryLock{}}
+		file = &advisoryFile{}
 		table.files[request.node] = file
 	}
-	state := file.locks[request.owner]
-	if state == nil {
-		state = &advisoryLock{
+	index := slices.IndexFunc(file.locks, request.owner.owns)
+	if index < 0 {
+		index = file.addLock(&advisoryLock{
 			node: request.node, owner: request.owner, handleID: request.handleID,
-			session: fs.daemon.referenceSession(fs.lifetime, request.pid), semaphore: make(chan struct{}, 1),
+			session: fs.daemon.referenceSession(fs.lifetime, request.pid),
+		})
+		if request.owner.isFlock {
+			file.locks[index].semaphore = make(chan struct{}, 1)
 		}
-		file.locks[request.owner] = state
 	}
-	state.useCount++
-	return state
+	file.locks[index].useCount++
+	return file.locks[index]
+}
+
+// referenceHolders returns the selected states that have a lock on target. The caller passes each to dropAdvisoryLock.
+func (fs *fileSystem) referenceHolders(target *node, isSelected func(*advisoryLock) bool) (holders []*advisoryLock) {
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	if file := fs.advisory.files[target]; file != nil {
+		for _, state := range file.locks {
+			if state.heldCount > 0 && isSelected(state) {
+				state.useCount++
+				holders = append(holders, state)
+			}
+		}
+	}
+	return holders
 }
 
 func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
@@ -109,12 +147,12 @@ func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	state.useCount--
-	if state.useCount > 0 || state.lock != nil {
+	if state.useCount > 0 || state.heldCount > 0 {
 		return
 	}
 	fs.daemon.dropSession(state.session)
 	file := table.files[state.node]
-	delete(file.locks, state.owner)
+	file.locks = slices.DeleteFunc(file.locks, state.owner.owns)
 	if len(file.locks) > 0 {
 		return
 	}
@@ -124,52 +162,57 @@ func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
 	}
 }
 
-// recordGrant makes lock, which replaces previous, the lock of state. It tells the daemon, which keeps the lock if this
-// process ends. It returns ErrReleased if previous was released meanwhile.
-func (fs *fileSystem) recordGrant(state *advisoryLock, previous, lock *loftlock.Lock, handleID uint64) error {
+func (fs *fileSystem) recordFlock(state *advisoryLock, lock *loftlock.Lock) error {
 	fs.advisory.mutex.Lock()
 	defer fs.advisory.mutex.Unlock()
-	switch {
-	case state.lock != previous:
-		return loftlock.ErrReleased
-	case previous == nil:
-		fs.advisory.heldCount++
-	case state.handleID == handleID:
-		return nil
+	state.lock, state.heldCount = lock, 1
+	fs.advisory.heldCount++
+	return fs.sendRetain(state, lock)
+}
+
+// takeFlock returns the flock lock of state, which the caller releases, or nil.
+func (fs *fileSystem) takeFlock(state *advisoryLock) *loftlock.Lock {
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	lock := state.lock
+	if lock != nil {
+		fs.sendForget(state, lock)
+		state.lock, state.heldCount = nil, 0
+		fs.advisory.heldCount--
 	}
-	state.lock, state.handleID = lock, handleID
+	return lock
+}
+
+// sendForget undoes sendRetain. The caller holds the mutex.
+func (fs *fileSystem) sendForget(state *advisoryLock, lock *loftlock.Lock) {
+	forgotten := mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()}
+	_ = fs.daemon.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if the lock is lost.
+}
+
+// sendRetain makes the daemon keep lock if this process ends. The caller holds the mutex.
+func (fs *fileSystem) sendRetain(state *advisoryLock, lock *loftlock.Lock) error {
 	return fs.daemon.link.Send(mountlink.Message{Retain: &mountlink.Holder{
 		Lock: mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()},
-		Owner: fusedev.LockOwner{NodeID: state.node.id, FileHandle: handleID, ID: state.owner.id,
+		Owner: fusedev.LockOwner{NodeID: state.node.id, FileHandle: state.handleID, ID: state.owner.id,
 			IsFlock: state.owner.isFlock},
 		Inode: state.node.inode,
 	}})
 }
 
 func (fs *fileSystem) releaseOwnerLock(from caller, target *node, owner advisoryOwner) {
-	fs.releaseAdvisoryLocks(from, target, func(state *advisoryLock) bool { return state.owner == owner })
+	fs.releaseAdvisoryLocks(from, target, owner.owns)
 }
 
 // releaseAdvisoryLocks releases the selected locks on target, and returns once other nodes would see that.
 func (fs *fileSystem) releaseAdvisoryLocks(from caller, target *node, isSelected func(*advisoryLock) bool) {
-	released := map[*advisoryLock]*loftlock.Lock{}
-	fs.advisory.mutex.Lock()
-	if file := fs.advisory.files[target]; file != nil {
-		for _, state := range file.locks {
-			if state.lock == nil || !isSelected(state) {
-				continue
-			}
-			forgotten := mountlink.LockID{Session: state.session.ID, Handle: state.lock.Handle()}
-			_ = fs.daemon.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if the lock is lost.
-			released[state], state.lock = state.lock, nil
-			state.useCount++
-			fs.advisory.heldCount--
-		}
-	}
-	fs.advisory.mutex.Unlock()
-	for state, lock := range released {
+	for _, state := range fs.referenceHolders(target, isSelected) {
 		ctx, cancel := from.newContext(fs.lifetime, false)
-		_ = lock.Unlock(ctx) // After any error the lock is released or lost.
+		// After any error the locks are released or lost.
+		if state.owner.isFlock {
+			_ = fs.takeFlock(state).Unlock(ctx)
+		} else {
+			_ = state.ranges.Unlock(ctx, wholeFile)
+		}
 		cancel()
 		fs.dropAdvisoryLock(state)
 	}

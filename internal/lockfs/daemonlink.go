@@ -209,19 +209,28 @@ func lockWithRetry(
 
 // listHolders has no effect on target.
 func (fs *fileSystem) listHolders(ctx context.Context, target loftlock.Resource) ([]loftlock.LockEntry, error) {
+	var dump loftlock.LockDump
+	err := fs.runQuery(ctx, func() (err error) {
+		dump, err = fs.client.GetLocks(ctx, target)
+		return err
+	})
+	return dump.Granted, err
+}
+
+// runQuery repeats query until the daemon can serve it.
+func (fs *fileSystem) runQuery(ctx context.Context, query func() error) error {
 	select {
 	case fs.daemon.querySlots <- struct{}{}:
 		defer func() { <-fs.daemon.querySlots }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	for {
-		dump, err := fs.client.GetLocks(ctx, target)
-		if !errors.Is(err, loftlock.ErrUnavailable) {
-			return dump.Granted, err
+		if err := query(); !errors.Is(err, loftlock.ErrUnavailable) {
+			return err
 		}
 		if err := sleepContext(ctx, queryRetryInterval); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

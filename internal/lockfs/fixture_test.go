@@ -217,10 +217,18 @@ func (f *fixture) getResource(family, name string, kind loftlock.Kind) loftlock.
 	return loftlock.Resource{Lockspace: DefaultLockspace, Name: fmt.Sprintf("%s/%d", family, inode), Kind: kind}
 }
 
+// getLocks returns the locks that the mount takes on target.
+func (f *fixture) getLocks(client *loftlock.Client, target loftlock.Resource) (loftlock.LockDump, error) {
+	if strings.HasPrefix(target.Name, fcntlFamily) {
+		return client.GetRangeLocks(f.Context(), target)
+	}
+	return client.GetLocks(f.Context(), target)
+}
+
 func (f *fixture) waitForWaiters(client *loftlock.Client, target loftlock.Resource, expectedCount int) {
 	f.Helper()
 	clustertest.WaitUntil(f, fmt.Sprintf("%s has %d waiters", target.Name, expectedCount), func() bool {
-		dump, err := client.GetLocks(f.Context(), target)
+		dump, err := f.getLocks(client, target)
 		return err == nil && len(dump.Waiting) == expectedCount
 	})
 }

@@ -16,7 +16,7 @@ import (
 
 // The kernel reports a close late, and gives the next open file the same lock owner.
 func TestReopenedFileKeepsItsLock(t *testing.T) {
-	testLock := func(prefix string, setLock func(*os.File) error) func(*fixture) {
+	testLock := func(prefix string, setLock func(*os.File) error, options ...loftlock.Option) func(*fixture) {
 		return func(f *fixture) {
 			var group sync.WaitGroup
 			for index := range 16 { // Concurrent requests delay the mount's handling of a close.
@@ -29,7 +29,7 @@ func TestReopenedFileKeepsItsLock(t *testing.T) {
 						file, err := os.OpenFile(path, os.O_RDWR, 0)
 						if err == nil {
 							if err = setLock(file); err == nil {
-								_, err = client.TryLock(f.Context(), target, loftlock.EX)
+								_, err = client.TryLock(f.Context(), target, loftlock.EX, options...)
 							}
 							file.Close()
 						}
@@ -44,7 +44,8 @@ func TestReopenedFileKeepsItsLock(t *testing.T) {
 		}
 	}
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
-		"Flock":        testLock("flock", func(file *os.File) error { return setFlock(file, unix.LOCK_EX) }),
-		"OpenFileLock": testLock("fcntl", func(file *os.File) error { return setRecordLock(file, unix.F_OFD_SETLKW, unix.F_WRLCK, 0) }),
+		"Flock": testLock("flock", func(file *os.File) error { return setFlock(file, unix.LOCK_EX) }),
+		"OpenFileLock": testLock("fcntl", func(file *os.File) error { return setRecordLock(file, unix.F_OFD_SETLKW, unix.F_WRLCK, 0) },
+			loftlock.WithRange(wholeFile, 0)),
 	})
 }

@@ -258,8 +258,7 @@ sys.stdin.read()'`, "python3")
 func testHolderProcess(f *fixture) {
 	pid, _ := f.startHolder(f.mounts[0].getPath("owned"))
 	for _, family := range []string{"flock", "fcntl"} {
-		dump, err := clustertest.Dial(f, f.cluster, 2).GetLocks(f.Context(),
-			f.getResource(family, "owned", loftlock.Write))
+		dump, err := f.getLocks(clustertest.Dial(f, f.cluster, 2), f.getResource(family, "owned", loftlock.Write))
 		f.check(err)
 		if len(dump.Granted) != 1 || int(dump.Granted[0].PID) != pid ||
 			!strings.HasPrefix(dump.Granted[0].Command, "python") {

@@ -9,6 +9,7 @@ processes query the locks on the mounts, which must have no effect.
 
 import errno
 import fcntl
+import itertools
 import os
 import random
 import signal
@@ -23,16 +24,26 @@ MAX_PROCESS_COUNT = 6
 MAX_DESCRIPTOR_COUNT = 4
 CALL_TIMEOUT_SECONDS = 30
 FLOCK_FORMAT = "hhqqi4x"
+QUERY_COMMANDS = [fcntl.F_GETLK, fcntl.F_OFD_GETLK]
 Call = tuple[object, ...]
 
 
 def call_fcntl(
     descriptor: int, command: int, lock_type: int, start: int, length: int
-) -> int:
+) -> tuple[int, ...]:
+    """Returns the type, start and length of the result."""
     request = struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
-    return int(
-        struct.unpack(FLOCK_FORMAT, fcntl.fcntl(descriptor, command, request))[0]
-    )
+    result = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(descriptor, command, request))
+    return (result[0], *result[2:4])
+
+
+def reduce_query_result(result: object, call: Call) -> object:
+    """Keeps what is the same for every range lock that the query may return."""
+    if not isinstance(result, tuple) or result[0] == fcntl.F_UNLCK:
+        return result
+    if call[-1] != 1:
+        return "conflict"
+    return result if result[0] == fcntl.F_WRLCK else result[0]
 
 
 def serve_calls(connection: Connection, directory: str) -> None:
@@ -117,23 +128,27 @@ class Process:
 
 
 class Program:
-    def __init__(self, seed: int, source: str, mountpoints: list[str]) -> None:
+    def __init__(
+        self, seed: int, source: str, mountpoints: list[str], has_ranges: bool
+    ) -> None:
+        self.has_ranges = has_ranges
+        name = f"{seed}-{has_ranges}"
         self.seed = seed
         self.random = random.Random(seed)
         self.history: list[str] = []
         self.conflict_count = 0
-        os.mkdir(f"{source}/reference-{seed}")
-        os.mkdir(f"{mountpoints[0]}/tested-{seed}")
+        os.mkdir(f"{source}/reference-{name}")
+        os.mkdir(f"{mountpoints[0]}/tested-{name}")
         self.processes = [
             Process(
                 [
-                    start_process(f"{source}/reference-{seed}"),
-                    start_process(f"{mountpoint}/tested-{seed}"),
+                    start_process(f"{source}/reference-{name}"),
+                    start_process(f"{mountpoint}/tested-{name}"),
                 ]
             )
             for mountpoint in mountpoints
         ]
-        self.poller = start_process(f"{mountpoints[-1]}/tested-{seed}")
+        self.poller = start_process(f"{mountpoints[-1]}/tested-{name}")
         for call in [("open", 0, "a"), ("open", 1, "b"), ("poll", None)]:
             self.poller.send(call)
 
@@ -153,6 +168,9 @@ class Program:
         self.history.append(
             f"process {self.processes.index(process)}: {call} = {actual}"
         )
+        if self.has_ranges and call[0] == "fcntl" and call[2] in QUERY_COMMANDS:
+            actual = reduce_query_result(actual, call)
+            expected = reduce_query_result(expected, call)
         if actual != expected:
             sys.exit(
                 "\n".join([*self.history, f"seed {self.seed}: expected {expected}"])
@@ -192,8 +210,10 @@ class Program:
     def compare_record_lock(self, process: Process, slot: int, is_query: bool) -> None:
         choose = self.random.choice
         byte_range = (0, 0)
+        if self.has_ranges and self.random.random() < 0.9:
+            byte_range = (self.random.randrange(12), choose([0, 1, 1, 1, 2, 3, 5]))
         if is_query:
-            command = choose([fcntl.F_GETLK, fcntl.F_OFD_GETLK])
+            command = choose(QUERY_COMMANDS)
             lock_type = choose([fcntl.F_RDLCK, fcntl.F_WRLCK])
             self.compare_call(process, ("fcntl", slot, command, lock_type, *byte_range))
             return
@@ -210,8 +230,9 @@ class Program:
 def main() -> None:
     first_seed, seed_count = int(sys.argv[1]), int(sys.argv[2])
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    for seed in range(first_seed, first_seed + seed_count):
-        program = Program(seed, sys.argv[3], sys.argv[4:])
+    seeds = range(first_seed, first_seed + seed_count)
+    for seed, has_ranges in itertools.product(seeds, [False, True]):
+        program = Program(seed, sys.argv[3], sys.argv[4:], has_ranges)
         for step in range(STEP_COUNT):
             program.run_step(step)
         if program.conflict_count == 0:

@@ -1,0 +1,142 @@
+package lockfs
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// Record locks are those of fcntl(2), of a process or of an open file. Each owner on each file is a RangeOwner.
+
+// wholeFile is the range that the kernel sends for a start and a length of zero.
+var wholeFile = loftlock.Range{Last: math.MaxInt64}
+
+func (fs *fileSystem) newRangeOwner(request advisoryRequest, state *advisoryLock) *loftlock.RangeOwner {
+	return state.session.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{
+		ID: state.rangeOwnerID,
+		Options: []loftlock.Option{
+			notifyDaemonOfBlocking, loftlock.InlineNotifications(),
+			loftlock.WithOwner(uint32(state.owner.id ^ state.owner.id>>32)),
+		},
+		OnChange: func(added, removed []loftlock.HeldRange) { fs.recordRangeChange(state, added, removed) },
+	})
+}
+
+func (fs *fileSystem) recordRangeChange(state *advisoryLock, added, removed []loftlock.HeldRange) {
+	hasLock := func(ranges []loftlock.HeldRange, lock *loftlock.Lock) bool {
+		return slices.ContainsFunc(ranges, func(held loftlock.HeldRange) bool { return held.Lock == lock })
+	}
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	for _, held := range added {
+		if !hasLock(removed, held.Lock) {
+			state.linkErr = fs.sendRetain(state, held.Lock)
+		}
+	}
+	for _, held := range removed {
+		if !hasLock(added, held.Lock) {
+			fs.sendForget(state, held.Lock)
+		}
+	}
+	state.heldCount += len(added) - len(removed)
+	fs.advisory.heldCount += len(added) - len(removed)
+	if containsWALIndexByte(removed) && !containsWALIndexByte(added) {
+		state.usesWALIndex = false
+	}
+}
+
+// setRecordLock locks or unlocks the bytes of request. The session of state is connected.
+func (fs *fileSystem) setRecordLock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	fs.advisory.mutex.Lock()
+	if state.ranges == nil {
+		state.ranges = fs.newRangeOwner(request, state)
+	}
+	state.handleID = request.handleID
+	fs.advisory.mutex.Unlock()
+	switch {
+	case request.mode == loftlock.NoMode:
+		return state.ranges.Unlock(ctx, request.bytes)
+	case fs.isWALIndexRequest(request):
+		return fs.lockWALIndex(ctx, request, state)
+	}
+	return fs.acquireRecordLock(ctx, request, state)
+}
+
+func (fs *fileSystem) acquireRecordLock(ctx context.Context, request advisoryRequest, state *advisoryLock) (err error) {
+	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
+		return nil, state.ranges.Lock(ctx, request.bytes, request.mode, options...)
+	}
+	isHolder, _ := fs.advisory.findHolder(request.node, request.owner)
+	if isHolder && request.isBlocking && request.conflictsWithAll() {
+		err = fs.waitForUpgrade(ctx, request, state, acquire)
+	} else {
+		_, err = fs.acquireIgnoringWaiters(ctx, request, acquire)
+	}
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	return errors.Join(err, state.linkErr)
+}
+
+// waitForUpgrade locks the whole file in EX for an owner that holds a range. Two owners that wait for that deadlock.
+// The first takes the file's upgrade lock, so that the second fails at once and not after the deadlock timeout.
+func (fs *fileSystem) waitForUpgrade(
+	ctx context.Context, request advisoryRequest, state *advisoryLock, acquire acquireFunction,
+) error {
+	if _, err := acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
+		return err
+	}
+	// As a range lock, it does not conflict with that of another thread of the owner.
+	upgrade, err := state.session.client.TryLock(ctx, fs.getResource(upgradeFamily, request.node, loftlock.Write),
+		loftlock.EX, loftlock.WithRange(wholeFile, state.rangeOwnerID))
+	if errors.Is(err, loftlock.ErrWouldBlock) {
+		return loftlock.ErrDeadlock
+	}
+	if err != nil {
+		return err
+	}
+	defer upgrade.Unlock(ctx) //nolint:errcheck // After any error the lock is released or lost.
+	_, err = acquire(ctx)
+	return err
+}
+
+// GetLk implements fuse.RawFileSystem. It reports the process ID only of a holder on this node.
+func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	request := fs.decodeAdvisoryRequest(cancel, in, false)
+	if request.mode == loftlock.NoMode { // F_OFD_GETLK with F_UNLCK, which Linux before 6.6 also refuses
+		return fuse.EINVAL
+	}
+	ctx, stop := request.from.newContext(fs.lifetime, false)
+	defer stop()
+	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
+	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {
+		defer fs.dropAdvisoryLock(state)
+		owner = state.ranges
+	}
+	var holder *loftlock.LockEntry
+	err := fs.tryTwice(ctx, request.node, func() error {
+		return fs.runQuery(ctx, func() (err error) {
+			if holder, err = owner.FindConflict(ctx, request.bytes, request.mode); holder != nil {
+				return loftlock.ErrWouldBlock
+			}
+			return err
+		})
+	})
+	out.Lk = fuse.FileLock{Typ: unix.F_UNLCK}
+	if !errors.Is(err, loftlock.ErrWouldBlock) {
+		return toStatus(toAdvisoryErrno(ctx, err))
+	}
+	out.Lk = fuse.FileLock{Typ: unix.F_RDLCK, Start: holder.Range.Start, End: min(holder.Range.Last, wholeFile.Last)}
+	if holder.Mode == loftlock.EX {
+		out.Lk.Typ = unix.F_WRLCK
+	}
+	if holder.Node == fs.client.Node() {
+		out.Lk.Pid = uint32(holder.PID)
+	}
+	return fuse.OK
+}
