@@ -27,6 +27,7 @@ func TestClientAgainstCluster(t *testing.T) {
 		"BlockedHolderPassesValue":          testBlockedHolderPassesValue,
 		"ConversionDeadlockDemotes":         testConversionDeadlockDemotes,
 		"CloseReleasesAndInvalidatesValue":  testCloseReleasesAndInvalidatesValue,
+		"QueryFindsHolderDuringSplit":       testQueryFindsHolderDuringSplit,
 		"RangeLock":                         testRangeLock,
 		"RangeOwnersMatchByteModel":         testRangeOwnersMatchByteModel,
 		"RangeOwnerChangesDuringWait":       testRangeOwnerChangesDuringWait,

@@ -214,7 +214,9 @@ func planChange(neighbors []HeldRange, change HeldRange) []HeldRange {
 	return planned
 }
 
-func (o *RangeOwner) requestLock(ctx context.Context, part HeldRange, flags wire.Flags, options []Option) (*Lock, error) {
+func (o *RangeOwner) requestLock(
+	ctx context.Context, part HeldRange, flags wire.Flags, options []Option,
+) (*Lock, error) {
 	merged := o.options
 	merged.merge(options)
 	merged.byteRange = part.toProtocol(o.id)
@@ -268,7 +270,7 @@ func (o *RangeOwner) applyChange(ctx context.Context, change HeldRange, options 
 }
 
 // replaceLock releases the lock of previous, or converts it to the mode that it has in added. It appends the
-// confirmation to awaited, unless added covers previous: no other owner can observe that release before the next change.
+// confirmation to awaited, unless added covers previous: that release affects nobody before the next change.
 func (o *RangeOwner) replaceLock(previous HeldRange, added []HeldRange, awaited []<-chan Result) []<-chan Result {
 	isKept := slices.ContainsFunc(added, func(part HeldRange) bool { return part.Lock == previous.Lock })
 	isCovered := slices.ContainsFunc(added, func(part HeldRange) bool { return part.covers(previous) })

@@ -132,7 +132,8 @@ func resolveNames(file loftlock.File, typedName string) (*Resolution, error) {
 		}
 		if r.exists {
 			r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
-			r.fcntlName = Name{Lockspace: r.volume.lockspace, Name: fmt.Sprint(r.volume.prefix, "fcntl/", deepest.number)}
+			r.fcntlName.Lockspace = r.volume.lockspace
+			r.fcntlName.Name = fmt.Sprintf("%sfcntl/%d", r.volume.prefix, deepest.number)
 		}
 	}
 	for _, name := range r.Names {

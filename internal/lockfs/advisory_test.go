@@ -32,8 +32,8 @@ func (f *fixture) openOnEachMount(name string) (files []*os.File) {
 
 func setFlock(file *os.File, operation int) error { return unix.Flock(int(file.Fd()), operation) }
 
-func setRecordLock(file *os.File, command int, lockType int16, length int64) error {
-	return unix.FcntlFlock(file.Fd(), command, &unix.Flock_t{Type: lockType, Len: length})
+func setRecordLock(file *os.File, command int, lockType int16) error {
+	return setRange(file, command, lockType, 0, 0)
 }
 
 func testFlock(f *fixture) {
@@ -42,7 +42,7 @@ func testFlock(f *fixture) {
 	f.check(setFlock(files[0], unix.LOCK_EX))
 	f.expectError("a shared lock on another node", setFlock(files[1], unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 	f.expectError("a shared lock on the same node", setFlock(sameNode, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
-	f.check(setRecordLock(files[1], unix.F_SETLK, unix.F_WRLCK, 0))
+	f.check(setRecordLock(files[1], unix.F_SETLK, unix.F_WRLCK))
 	f.check(setFlock(files[0], unix.LOCK_SH))
 	f.check(setFlock(files[1], unix.LOCK_SH|unix.LOCK_NB))
 
@@ -67,30 +67,30 @@ func testFcntl(f *fixture) {
 			f.Fatalf("F_GETLK returned type %d and error %v: expected type %d", probe.Type, err, expected)
 		}
 	}
-	f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK, 0))
-	f.expectError("a conflicting lock", setRecordLock(files[1], unix.F_SETLK, unix.F_RDLCK, 0), unix.EAGAIN)
+	f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK))
+	f.expectError("a conflicting lock", setRecordLock(files[1], unix.F_SETLK, unix.F_RDLCK), unix.EAGAIN)
 	expectConflict(files[0], unix.F_UNLCK)
 	expectConflict(files[1], unix.F_WRLCK)
-	f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_RDLCK, 0))
+	f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_RDLCK))
 	expectConflict(files[0], unix.F_UNLCK)
-	f.check(setRecordLock(files[1], unix.F_SETLK, unix.F_RDLCK, 0))
+	f.check(setRecordLock(files[1], unix.F_SETLK, unix.F_RDLCK))
 	expectConflict(files[0], unix.F_RDLCK)
 
-	upgrade := startOperation(func() error { return setRecordLock(files[0], unix.F_SETLKW, unix.F_WRLCK, 0) })
+	upgrade := startOperation(func() error { return setRecordLock(files[0], unix.F_SETLKW, unix.F_WRLCK) })
 	f.waitForWaiters(clustertest.Dial(f, f.cluster, 1), f.getResource("fcntl", "fcntl", loftlock.Write), 1)
-	f.expectError("a second upgrade", setRecordLock(files[1], unix.F_SETLKW, unix.F_WRLCK, 0), unix.EDEADLK)
+	f.expectError("a second upgrade", setRecordLock(files[1], unix.F_SETLKW, unix.F_WRLCK), unix.EDEADLK)
 	// Closing any descriptor of the file releases the lock of the process.
 	f.check(f.openFile(f.mounts[1].getPath("fcntl"), os.O_RDONLY).Close())
 	f.check(f.waitForResult(upgrade))
 	f.check(files[0].Close())
-	f.check(setRecordLock(files[2], unix.F_SETLK, unix.F_WRLCK, 0))
+	f.check(setRecordLock(files[2], unix.F_SETLK, unix.F_WRLCK))
 }
 
 func testOpenFileLocks(f *fixture) {
 	files := f.openOnEachMount("ofd")
-	f.check(setRecordLock(files[0], unix.F_OFD_SETLK, unix.F_WRLCK, 0))
+	f.check(setRecordLock(files[0], unix.F_OFD_SETLK, unix.F_WRLCK))
 	f.check(f.openFile(f.mounts[0].getPath("ofd"), os.O_RDONLY).Close())
-	waiter := startOperation(func() error { return setRecordLock(files[1], unix.F_OFD_SETLKW, unix.F_WRLCK, 0) })
+	waiter := startOperation(func() error { return setRecordLock(files[1], unix.F_OFD_SETLKW, unix.F_WRLCK) })
 	f.expectPending("a conflicting lock", waiter)
 	f.check(files[0].Close())
 	f.check(f.waitForResult(waiter))

@@ -78,7 +78,7 @@ func TestOrphanedLockEndsWithUnlockOrExit(t *testing.T) {
 	f.check(errors.Join(tryLockFunctions["flock"](unlocked[0]), tryLockFunctions["posix"](unlocked[0])))
 	f.check(f.mounts[0].command.Process.Kill())
 	f.waitForExit(f.mounts[0])
-	f.check(errors.Join(setFlock(unlocked[0], unix.LOCK_UN), setRecordLock(unlocked[0], unix.F_SETLK, unix.F_UNLCK, 0)))
+	f.check(errors.Join(setFlock(unlocked[0], unix.LOCK_UN), setRecordLock(unlocked[0], unix.F_SETLK, unix.F_UNLCK)))
 	for _, lockType := range []string{"flock", "posix"} {
 		f.waitForTryLock(lockType, unlocked[1])
 		f.expectError("a "+lockType+" lock", tryLockFunctions[lockType](exited[1]), unix.EAGAIN)

@@ -76,7 +76,8 @@ func testWaiterBlocksNoRange(f *fixture) {
 	waiter := f.enqueueWriter(files[1], "passed", 0, 10)
 	f.check(f.waitForResult(startOperation(func() error {
 		return errors.Join(setRange(files[2], unix.F_SETLK, unix.F_WRLCK, 5, 1),
-			setRange(files[2], unix.F_SETLKW, unix.F_WRLCK, 7, 1), setRange(files[1], unix.F_SETLKW, unix.F_WRLCK, 10, 5))
+			setRange(files[2], unix.F_SETLKW, unix.F_WRLCK, 7, 1),
+			setRange(files[1], unix.F_SETLKW, unix.F_WRLCK, 10, 5))
 	})))
 	f.check(errors.Join(files[0].Close(), setRange(files[2], unix.F_SETLK, unix.F_UNLCK, 0, 9), f.waitForResult(waiter)))
 	f.expectHolder(files[2], 0, unix.Flock_t{Type: unix.F_WRLCK, Len: 15})

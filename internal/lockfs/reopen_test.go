@@ -45,7 +45,8 @@ func TestReopenedFileKeepsItsLock(t *testing.T) {
 	}
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"Flock": testLock("flock", func(file *os.File) error { return setFlock(file, unix.LOCK_EX) }),
-		"OpenFileLock": testLock("fcntl", func(file *os.File) error { return setRecordLock(file, unix.F_OFD_SETLKW, unix.F_WRLCK, 0) },
+		"OpenFileLock": testLock("fcntl",
+			func(file *os.File) error { return setRecordLock(file, unix.F_OFD_SETLKW, unix.F_WRLCK) },
 			loftlock.WithRange(wholeFile, 0)),
 	})
 }

@@ -86,8 +86,8 @@ func testQueryHasNoEffect(f *fixture) {
 		if holder, err := queryRecordLock(files[0], unix.F_WRLCK); err != nil || holder.Type != unix.F_UNLCK {
 			f.Fatalf("round %d: F_GETLK returned %+v and error %v: expected no holder", round, holder, err)
 		}
-		f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK, 0))
-		f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_UNLCK, 0))
+		f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK))
+		f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_UNLCK))
 	}
 }
 
@@ -108,8 +108,8 @@ func testTryLockHasNoEffect(f *fixture) {
 // tryLockFunctions has a non-blocking exclusive lock of each type.
 var tryLockFunctions = map[string]func(*os.File) error{
 	"flock": func(file *os.File) error { return setFlock(file, unix.LOCK_EX|unix.LOCK_NB) },
-	"posix": func(file *os.File) error { return setRecordLock(file, unix.F_SETLK, unix.F_WRLCK, 0) },
-	"ofd":   func(file *os.File) error { return setRecordLock(file, unix.F_OFD_SETLK, unix.F_WRLCK, 0) },
+	"posix": func(file *os.File) error { return setRecordLock(file, unix.F_SETLK, unix.F_WRLCK) },
+	"ofd":   func(file *os.File) error { return setRecordLock(file, unix.F_OFD_SETLK, unix.F_WRLCK) },
 }
 
 // Python runs the loops: in this process, a parallel test's fork would keep a closed file open until its exec.
@@ -141,7 +141,7 @@ func testWaiterBlocksNobody(f *fixture) {
 		},
 		"fcntl": func(file *os.File,
 			lockType int16) error {
-			return setRecordLock(file, unix.F_OFD_SETLKW, lockType, 0)
+			return setRecordLock(file, unix.F_OFD_SETLKW, lockType)
 		},
 	} {
 		name := "nested-" + family
@@ -177,11 +177,11 @@ func testQueuedReaderPassesWriter(f *fixture) {
 func testUpgradeBehindWriter(f *fixture) {
 	files := f.openOnEachMount("upgraded")
 	for _, reader := range files[:2] {
-		f.check(setRecordLock(reader, unix.F_SETLK, unix.F_RDLCK, 0))
+		f.check(setRecordLock(reader, unix.F_SETLK, unix.F_RDLCK))
 	}
-	writer := startOperation(func() error { return setRecordLock(files[2], unix.F_SETLKW, unix.F_WRLCK, 0) })
+	writer := startOperation(func() error { return setRecordLock(files[2], unix.F_SETLKW, unix.F_WRLCK) })
 	f.waitForWaiters(clustertest.Dial(f, f.cluster, 1), f.getResource("fcntl", "upgraded", loftlock.Write), 1)
-	upgrade := startOperation(func() error { return setRecordLock(files[0], unix.F_SETLKW, unix.F_WRLCK, 0) })
+	upgrade := startOperation(func() error { return setRecordLock(files[0], unix.F_SETLKW, unix.F_WRLCK) })
 	f.expectPending("the upgrade", upgrade)
 	f.check(errors.Join(files[1].Close(), f.waitForResult(upgrade), files[0].Close(), f.waitForResult(writer)))
 }

@@ -101,7 +101,8 @@ func TestSQLiteKeepsCommittedRowsAfterNodeDeath(t *testing.T) {
 	waitForProgress := func() {
 		for index := range rowCounts {
 			expected := min(rowCounts[index].Load()+progressRowCount, 1<<62)
-			clustertest.WaitUntil(t, "each writer commits rows", func() bool { return rowCounts[index].Load() >= expected })
+			clustertest.WaitUntil(t, "each writer commits rows",
+				func() bool { return rowCounts[index].Load() >= expected })
 		}
 	}
 	waitForProgress()
