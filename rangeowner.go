@@ -48,8 +48,8 @@ type RangeOwner struct {
 	// semaphore guards the fields below. It is held across requests, but only those that cannot queue.
 	semaphore chan struct{}
 	held      []HeldRange // disjoint and in ascending order
-	// unconfirmed has the results of the releases that no call has waited for yet.
-	unconfirmed []<-chan Result
+	// unconfirmed has the releases that no call has waited for yet.
+	unconfirmed []<-chan struct{}
 }
 
 // NewRangeOwner returns an owner that holds no byte of target.
@@ -247,52 +247,55 @@ func (o *RangeOwner) applyChange(ctx context.Context, change HeldRange, options 
 	if o.onChange != nil {
 		o.onChange(added, removed)
 	}
-	awaited := o.unconfirmed
-	o.unconfirmed = nil
-	for _, previous := range removed {
-		awaited = o.replaceLock(previous, added, awaited)
-	}
-	if change.Lock != nil {
-		awaited = o.replaceLock(change, added, awaited)
-	}
+	o.releaseReplacedLocks(ctx, removed, added, change)
 	o.held = slices.Replace(o.held, startIndex, endIndex, added...)
-	for _, confirmation := range awaited {
-		select {
-		case <-confirmation:
-		case <-ctx.Done():
-			o.unconfirmed = append(o.unconfirmed, confirmation)
-		}
-	}
 	if err := o.client.Err(); err != nil {
 		return newLossError(err)
 	}
 	return nil
 }
 
-// replaceLock releases the lock of previous, or converts it to the mode that it has in added. It appends the
-// confirmation to awaited, unless added covers previous: that release affects nobody before the next change.
-func (o *RangeOwner) replaceLock(previous HeldRange, added []HeldRange, awaited []<-chan Result) []<-chan Result {
-	isKept := slices.ContainsFunc(added, func(part HeldRange) bool { return part.Lock == previous.Lock })
-	isCovered := slices.ContainsFunc(added, func(part HeldRange) bool { return part.covers(previous) })
-	if isKept && isCovered {
-		return awaited
+// releaseReplacedLocks releases the locks of removed and change that are not in added, and converts those that have
+// a weaker mode there.
+func (o *RangeOwner) releaseReplacedLocks(ctx context.Context, removed, added []HeldRange, change HeldRange) {
+	awaited := o.unconfirmed
+	o.unconfirmed = nil
+	isKept := func(lock *Lock) bool {
+		return slices.ContainsFunc(added, func(part HeldRange) bool { return part.Lock == lock })
 	}
-	confirmation := make(chan Result, 1)
-	sendResult := func(result Result) { confirmation <- result }
-	var err error
-	if isKept {
-		_, err = previous.Lock.ConvertAsync(PR, sendResult)
-	} else {
-		err = previous.Lock.UnlockWithCallback(sendResult)
+	if change.Lock != nil && !isKept(change.Lock) {
+		o.unconfirmed = append(o.unconfirmed, startUnlock(change.Lock))
 	}
-	switch {
-	case err != nil: // applyChange reports the loss.
-	case isCovered:
-		o.unconfirmed = append(o.unconfirmed, confirmation)
-	default:
-		awaited = append(awaited, confirmation)
+	// Each call takes place even if ctx ends, and applyChange reports a loss.
+	for index, previous := range removed {
+		isCovered := slices.ContainsFunc(added, func(part HeldRange) bool { return part.covers(previous) })
+		switch {
+		case isKept(previous.Lock) && isCovered:
+		case isKept(previous.Lock):
+			_ = previous.Lock.Convert(ctx, PR)
+		case isCovered: // This release affects nobody before the next change.
+			o.unconfirmed = append(o.unconfirmed, startUnlock(previous.Lock))
+		case index < len(removed)-1:
+			awaited = append(awaited, startUnlock(previous.Lock))
+		default: // A synchronous caller reads its own answer, which saves waking a goroutine.
+			_ = previous.Lock.Unlock(ctx)
+		}
 	}
-	return awaited
+	for _, confirmed := range awaited {
+		select {
+		case <-confirmed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// startUnlock releases lock, and returns a channel that is closed when that is confirmed or the lock is lost.
+func startUnlock(lock *Lock) <-chan struct{} {
+	confirmed := make(chan struct{})
+	if lock.UnlockWithCallback(func(Result) { close(confirmed) }) != nil {
+		close(confirmed)
+	}
+	return confirmed
 }
 
 // discardLocks releases those of locks that are not nil.
