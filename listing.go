@@ -116,5 +116,8 @@ func convertListedLock(lock *wire.ListedLock) ListedLock {
 		Node: lock.Node, Host: lock.Host, PID: lock.PID, Command: lock.Command, Mode: decodeMode(lock.Mode),
 		Sequence: lock.Sequence, Ticket: lock.Ticket, AgeSeconds: int64(lock.Age / time.Second),
 	}
+	if bytes := lock.Range; bytes != nil {
+		converted.Range = &EntryRange{Start: bytes.Start, Last: bytes.Last, Owner: bytes.Owner}
+	}
 	return converted
 }

@@ -68,7 +68,7 @@ func TestLocksListsByNodeProcessDirectoryAndWait(t *testing.T) {
 	sequence, pid := holder.waitForGrant(), holder.command.Process.Pid
 	first := cluster.enqueue(3, target, loftlock.PW)
 	cluster.enqueue(3, target, loftlock.PR)
-	cluster.lock(1, newResource(directory+"/shots/\x1b\xff"), loftlock.CR)
+	cluster.lock(1, newResource(directory+"/shots/\x1b\xff"), loftlock.PR, loftlock.WithRange(loftlock.Range{Last: 9}, 0))
 	lockMany(t, cluster.dial(4), 5000, formatFrameName, loftlock.PR)
 
 	requireListing("--waiting", 0, `^STATE.*\nwaiting +\S+ +PW +write +3 .*comp.nk\nwaiting +\S+ +PR .*\n$`)
@@ -77,7 +77,8 @@ func TestLocksListsByNodeProcessDirectoryAndWait(t *testing.T) {
 	requireListing("--node "+cluster.getNodeStatus(4).Name, 0, "\nand 4,900 more\n$")
 	requireListing("--limit 4096", 0, "\nand 908 more\n$")
 	requireListing("--node 1", 0, `^STATE.*\ngranted.*shots/\\x1b\\xff"\n$`)
-	requireListing("--node 1 --json", 0, "name_base64")
+	requireListing("--node 1", 0, ` PR\[0-9\] `)
+	requireListing("--node 1 --json", 0, `(?s)"last": 9.*name_base64`)
 	requireListing("--node 1 --kind meta", 0, "^no matching")
 	requireListing("--node 1 --lockspace other", 0, "^no matching")
 	requireListing("--waiting --limit 1 --json", 0, fmt.Sprintf(`(?s)"ticket": %d,.*"omitted_count": 1`, first.ticket))

@@ -59,15 +59,19 @@ func blocksWaiter(holder loftlock.LockEntry, waiters []loftlock.LockEntry) bool 
 	return false
 }
 
+// formatMode returns the mode of entry, with its range if it has one.
+func formatMode(entry loftlock.LockEntry) string {
+	if entry.Range != nil {
+		return fmt.Sprintf("%v[%v]", entry.Mode, entry.Range.Bytes())
+	}
+	return entry.Mode.String()
+}
+
 func addLockRow(entries *table, kind fmt.Stringer, state string, entry loftlock.LockEntry) {
 	var age string
 	if entry.Sequence != 0 { // Only a holder whose node has answered has an age.
 		age = formatSeconds(entry.AgeSeconds)
 	}
-	mode := entry.Mode.String()
-	if entry.Range != nil {
-		mode = fmt.Sprintf("%s[%v]", mode, entry.Range.Bytes())
-	}
-	entries.addRow(kind.String(), state, mode, formatIdentifier(entry.Node), entry.Host,
+	entries.addRow(kind.String(), state, formatMode(entry), formatIdentifier(entry.Node), entry.Host,
 		formatIdentifier(entry.PID), formatIdentifier(entry.Sequence), age, entry.Command)
 }
