@@ -54,7 +54,7 @@ after 5 ms of unbroken work it took about 10 ms.
 
 ## TLS in the loop
 
-The next paragraph is the first design; peer-connections.md has the record layer that replaced it.
+The next paragraph is the first design; [deletions.md](deletions.md) has the present one.
 
 Handshakes run in goroutines, and the socket then moves into the loop. The `net.Conn` under `crypto/tls` hands over one
 whole record at a time, also during the handshake. So nothing is left buffered at the move, and `tls.Conn.Read` is never

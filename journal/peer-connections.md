@@ -28,6 +28,8 @@ the stack that its handshake had grown: 4.8 kB for each membership connection.
 
 ## The record layer
 
+It was deleted later; see [deletions.md](deletions.md).
+
 Resident kB for each peer, when connected and after the traffic:
 
 | Option | Machine | Accept | Dial | Membership |

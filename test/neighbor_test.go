@@ -145,6 +145,7 @@ func BenchmarkNeighbor(b *testing.B) {
 			cluster := clustertest.Start(b, selectBinary(localcluster.Options{NodeCount: 4, MemoryCap: 256 << 20}))
 			neighbor := clustertest.Dial(b, cluster, 1)
 			toggleScanners := startScanners(b, cluster.GetSocketPath(1), scanners.count, scanners.depth)
+			measureNeighbor(b, neighbor) // The cluster and the scanner processes are still starting.
 			var quietWaits, busyWaits []time.Duration
 			var busyTime time.Duration
 			for b.Loop() {
