@@ -17,7 +17,7 @@ import (
 
 const (
 	// The depths are the numbers of concurrent requests of each node.
-	preloadDepth   = 256
+	preloadDepth   = 1024
 	placementDepth = 56 // below the limit of 64 unanswered admin requests
 	auditDepth     = 64
 	scanDepth      = 64
