@@ -133,3 +133,6 @@ The quota, its borrowing between nodes and the cohorts of single files existed b
 group. With fragments ([fragments.md](fragments.md)) a shot is a few groups, whatever its names. All three were deleted. Each
 node now has one token bucket in bytes, and affinity is a weighted vote that does not decay. Flat names still move one by one,
 at more than the 500 a second that the quota allowed.
+
+A threshold of 8 requests for every group, in place of 2 for the smallest, was tried to save moves. A hot shot's local share
+fell from 87% to 31% with small directories and from 90% to 81% with mixed names, so it was dropped.

@@ -17,7 +17,7 @@ const (
 	// maxAssignedGroups bounds one directory's concurrent rebuilds.
 	maxAssignedGroups = 4096
 	// collectBytes is the memory, apart from the key, that an assignment takes on one of its users.
-	collectBytes = 96
+	collectBytes = 160
 	// reservationsPerGroupLimit bounds the reservations of all directories, which overestimate, to about a third of a
 	// cap.
 	reservationsPerGroupLimit = 8
@@ -63,6 +63,10 @@ func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
 		d.queueIfOrphaned(groupCell)
 		if entry.state == entryOrphaned && d.hasAssignmentCapacity(2) {
 			d.assignGroup(groupCell)
+		}
+		if entry.state == entryAssigned && d.Network.HasCredit(entry.master, network.Notice) {
+			reference := peer.Reference{Hash: d.Groups.Get(groupCell).Hash, Generation: entry.generation.Load()}
+			network.Send(d.Network, entry.master, peer.ExpediteRebuild{Reference: reference})
 		}
 	}
 }

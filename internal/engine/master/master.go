@@ -116,6 +116,7 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleMigrationEnd)
 	peer.Handle(router, m.handleAbort)
 	peer.Handle(router, m.handleAssign)
+	peer.Handle(router, m.handleExpediteRebuild)
 	peer.Handle(router, m.handleKeyRequest)
 	peer.Handle(router, m.handleCollectEnd)
 }

@@ -24,6 +24,7 @@ type rebuild struct {
 	requestedCount int
 	awaited        []view.MemberID
 	hasReservation bool
+	isExpedited    bool
 	measuredCells  uint32
 	waiters        container.Heap[arena.Cell] // by ticket
 }
@@ -103,6 +104,19 @@ func (m *Master) sendCollect(current *transition, user view.MemberID, previousGe
 		collect.Key = m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))
 	}
 	network.SendBatched(m.Network, user, collect)
+}
+
+func (m *Master) handleExpediteRebuild(_ view.MemberID, message peer.ExpediteRebuild) {
+	current := m.findTransition(message.Reference, rebuilding, measuring)
+	if current == nil || current.rebuild.isExpedited {
+		return
+	}
+	current.rebuild.isExpedited = true
+	for _, user := range current.rebuild.awaited {
+		if m.Network.HasCredit(user, network.Notice) {
+			network.SendBatched(m.Network, user, peer.ExpediteCollection(message))
+		}
+	}
 }
 
 // handleKeyRequest needs no credit, since the directory's window of assignments counts their keys.

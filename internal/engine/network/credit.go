@@ -32,7 +32,7 @@ var classes = func() (classes [peer.TypeCount]Class) {
 		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeQuery},
 		Notice: {
 			peer.TypeGranted, peer.TypeTicket, peer.TypeBlocking, peer.TypeForward, peer.TypeCreate, peer.TypeOffer,
-			peer.TypeQueryMaster, peer.TypeRecall,
+			peer.TypeQueryMaster, peer.TypeRecall, peer.TypeExpediteRebuild, peer.TypeExpediteCollection,
 		},
 		Bulk: {
 			peer.TypeEntries, peer.TypeSealCopy, peer.TypeCollect, peer.TypeKeyRequest, peer.TypeCollectEnd,

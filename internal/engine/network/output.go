@@ -11,7 +11,7 @@ const (
 	// loadInterval is the least time between two load reports on one link.
 	loadInterval = 500 * time.Millisecond
 	// A busy node collects batched messages until a link has bulkWriteBytes, or for bulkDelayPerMember for each member.
-	bulkWriteBytes     = 8 << 10
+	bulkWriteBytes     = 16 << 10
 	bulkDelayPerMember = 250 * time.Microsecond
 )
 

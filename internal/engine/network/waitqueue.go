@@ -22,6 +22,9 @@ type waitList[T any] struct {
 
 // WaitQueue holds work that waits for credit on a link, or only for the work budget of a later step.
 type WaitQueue[T any] struct {
+	// FinishesLists keeps the turn with a member for as long as it has items and credit.
+	FinishesLists bool
+
 	network *Network
 	// lists holds the lists that are not empty. They take turns, from nextIndex on.
 	lists     []*waitList[T]
@@ -84,6 +87,9 @@ func (q *WaitQueue[T]) ResumeOne(resume func(T)) bool {
 	list := q.lists[index]
 	q.length--
 	q.nextIndex = index + 1
+	if q.FinishesLists {
+		q.nextIndex = index
+	}
 	q.network.cells.AddWork(1 + len(q.lists)/listsPerWork)
 	resume(list.items.Pop())
 	if list.items.Len() == 0 {

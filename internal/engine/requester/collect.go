@@ -15,7 +15,7 @@ import (
 // This file gives a group's new master the node's records, in as many steps as that takes.
 
 // collectionCost is the memory that a waiting collection is charged, apart from its key.
-const collectionCost = 96
+const collectionCost = 160
 
 type collection struct {
 	master view.MemberID
@@ -25,26 +25,24 @@ type collection struct {
 	cursor    arena.Cursor
 	cellCount int
 	fileCount int
+	isDone    bool
 }
 
+// handleCollect leaves the work to a background task, which serves one master at a time and so fills large writes.
 func (r *Requester) handleCollect(sender view.MemberID, message peer.Collect) {
-	started := collection{master: sender, Collect: message}
-	var next arena.Cell
-	if r.Cells.HasWorkBudget() && r.Network.HasCredit(sender, network.Bulk) {
-		next = r.startCollection(&started)
-		if next == 0 {
-			return
-		}
-	}
-	waiting := started
-	waiting.Key = slices.Clone(message.Key)
-	r.pauseCollection(&waiting, next)
+	message.Key = slices.Clone(message.Key)
+	added := &collection{master: sender, Collect: message}
+	*r.Memory.HeapBytes += collectionCost + len(added.Key)
+	r.collectionsByReference[message.Reference] = added
+	r.collections.Add(sender, network.Bulk, added)
 }
 
-func (r *Requester) pauseCollection(paused *collection, next arena.Cell) {
-	r.inGroup.Set(&paused.cursor, next)
-	*r.Memory.HeapBytes += collectionCost + len(paused.Key)
-	r.collections.Add(paused.master, network.Bulk, paused)
+// handleExpediteCollection does a collection out of turn.
+func (r *Requester) handleExpediteCollection(sender view.MemberID, message peer.ExpediteCollection) {
+	job := r.collectionsByReference[message.Reference]
+	if job != nil && r.Cells.HasWorkBudget() && r.Network.HasCredit(sender, network.Bulk) {
+		r.continueCollection(job)
+	}
 }
 
 // CanResumeCollections reports whether ResumeCollections has work.
@@ -52,20 +50,35 @@ func (r *Requester) CanResumeCollections() bool { return r.collections.CanResume
 
 // ResumeCollections sends records to new masters while the work budget lasts.
 func (r *Requester) ResumeCollections() {
-	r.collections.Resume(func(resumed *collection) {
-		*r.Memory.HeapBytes -= collectionCost + len(resumed.Key)
-		next := r.inGroup.Take(&resumed.cursor)
-		if resumed.group == 0 {
-			next = r.startCollection(resumed)
-		} else if groupCell, _ := r.findLocation(resumed.Reference); groupCell != resumed.group && next != 0 {
-			return // this rebuild has been replaced
-		} else {
-			next = r.sendRecords(resumed, next)
+	r.collections.Resume(func(job *collection) {
+		if !job.isDone {
+			r.continueCollection(job)
 		}
-		if next != 0 {
-			r.pauseCollection(resumed, next)
+		if job.isDone {
+			*r.Memory.HeapBytes -= collectionCost + len(job.Key)
+		} else {
+			r.collections.Add(job.master, network.Bulk, job)
 		}
 	})
+	if r.collections.Len() == 0 {
+		r.collectionsByReference = make(map[peer.Reference]*collection) // a map never shrinks
+	}
+}
+
+func (r *Requester) continueCollection(job *collection) {
+	next := r.inGroup.Take(&job.cursor)
+	if job.group == 0 {
+		next = r.startCollection(job)
+	} else if groupCell, _ := r.findLocation(job.Reference); groupCell != job.group && next != 0 {
+		next = 0 // this rebuild has been replaced
+	} else {
+		next = r.sendRecords(job, next)
+	}
+	r.inGroup.Set(&job.cursor, next)
+	if next == 0 {
+		job.isDone = true
+		delete(r.collectionsByReference, job.Reference)
+	}
 }
 
 // startCollection returns the next lock to send, or zero if the collection has ended.

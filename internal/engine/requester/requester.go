@@ -73,11 +73,12 @@ type Requester struct {
 	// inGroup and inSession are the two orders in which locks are visited.
 	inGroup, inSession traversal
 	// passes holds the unfinished pass of each group that has one.
-	passes      map[arena.Cell]*pass
-	blocked     network.WaitQueue[arena.Cell] // groups
-	collections network.WaitQueue[*collection]
-	backoffs    backoffQueues
-	relocation  relocationState
+	passes                 map[arena.Cell]*pass
+	blocked                network.WaitQueue[arena.Cell] // groups
+	collections            network.WaitQueue[*collection]
+	collectionsByReference map[peer.Reference]*collection
+	backoffs               backoffQueues
+	relocation             relocationState
 
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
@@ -105,6 +106,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		blocked:        network.NewWaitQueue[arena.Cell](host.Network),
 		collections:    network.NewWaitQueue[*collection](host.Network),
 	}
+	r.collections.FinishesLists, r.collectionsByReference = true, make(map[peer.Reference]*collection)
 	r.sessions.byID = []*session{internalSession: {}}
 	r.sessions.closing = container.NewQueue[SessionID](host.Memory.HeapBytes)
 	r.inGroup.getNext, r.inSession.getNext = r.getNextInGroup, r.getNextInSession
@@ -143,6 +145,7 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleRetry)
 	peer.Handle(router, r.handleUnmastered)
 	peer.Handle(router, r.handleCollect)
+	peer.Handle(router, r.handleExpediteCollection)
 }
 
 // Close unmaps the indexes.

@@ -98,6 +98,26 @@ func (m Collect) Code(c *Coder) Collect {
 	return m
 }
 
+// ExpediteRebuild tells the target of an Assign that a request waits for the group.
+type ExpediteRebuild struct{ Reference }
+
+// Code implements Message.
+func (m ExpediteRebuild) Code(c *Coder) ExpediteRebuild {
+	c.begin(TypeExpediteRebuild)
+	m.code(c)
+	return m
+}
+
+// ExpediteCollection asks a user to answer a Collect before others.
+type ExpediteCollection struct{ Reference }
+
+// Code implements Message.
+func (m ExpediteCollection) Code(c *Coder) ExpediteCollection {
+	c.begin(TypeExpediteCollection)
+	m.code(c)
+	return m
+}
+
 // KeyRequest asks for a Collect with the key, because the sender does not follow the previous generation.
 type KeyRequest struct{ Reference }
 

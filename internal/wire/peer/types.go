@@ -53,6 +53,8 @@ const (
 	TypeAssign
 	TypeAssignResult
 	TypeCollect
+	TypeExpediteRebuild
+	TypeExpediteCollection
 	TypeKeyRequest
 	TypeCollectEnd
 	TypeRebuilt
