@@ -139,3 +139,15 @@ func TestSequenceRisesWhileDeadDelegateIsPurged(t *testing.T) {
 		t.Errorf("PR has sequence number %#x after EX had %#x", sequence, written)
 	}
 }
+
+func TestRecallDoesNotWaitForALazyConfirmation(t *testing.T) {
+	c := newTestCluster(t, 2, 16<<20, firstNodeMasters)
+	c.acquireDelegation(1, "name")
+	c.lock(1, 0, []byte("name"), resource.PR, wire.FlagAllowDelegation)
+	handle := c.expectEvent(wire.EventGranted).Grants[0].Handle
+	c.lock(0, 0, []byte("name"), resource.EX, 0)
+	c.engines[0].Run()
+	c.transfer(c.engines[0], c.engines[1]) // the recall, which starts the registration
+	c.unlock(1, handle)
+	c.expectEvent(wire.EventGranted)
+}

@@ -131,7 +131,7 @@ func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, grant *p
 }
 
 func (r *Requester) acknowledge(master view.MemberID, address peer.LockAddress) {
-	network.Send(r.Network, master, peer.Acknowledge{LockAddress: address})
+	network.SendPaced(r.Network, master, peer.Acknowledge{LockAddress: address})
 }
 
 func (r *Requester) handleGranted(sender view.MemberID, message peer.Granted) {

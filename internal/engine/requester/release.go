@@ -46,7 +46,7 @@ func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
 	if lock.has(lockChangedValue) {
 		change = peer.ValueChange{IsChanged: true, Value: r.loadValueCopy(cell, lock, 0)}
 	}
-	switch isAwaited := lock.has(lockConfirm | lockHasFailure); {
+	switch isAwaited := lock.has(lockConfirm | lockHasFailure | lockRegistering); {
 	case lock.has(lockReleasing) && isAwaited:
 		release := peer.Release{LockAddress: address, ValueChange: change, IsAwaited: true}
 		network.SendRequest(r.Network, location.master, network.Urgent, release)
