@@ -148,6 +148,9 @@ func TestRecallDoesNotWaitForALazyConfirmation(t *testing.T) {
 	c.lock(0, 0, []byte("name"), resource.EX, 0)
 	c.engines[0].Run()
 	c.transfer(c.engines[0], c.engines[1]) // the recall, which starts the registration
+	c.transfer(c.engines[1], c.engines[0])
+	c.engines[0].TakeReadyPeers()
 	c.unlock(1, handle)
+	c.transfer(c.engines[0], c.engines[1]) // the registration's confirmation, which the release has replaced
 	c.expectEvent(wire.EventGranted)
 }

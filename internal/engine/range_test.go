@@ -62,3 +62,47 @@ func TestRangeWaiterIsNotStarvedByUnrelatedRanges(t *testing.T) {
 	}
 	t.Error("the waiter for a free range is not granted in 2000 steps")
 }
+
+func TestRangeProbeWorkIsLinear(t *testing.T) {
+	const holderCount, maxWorkPerHolder = 4000, 100
+	c := newTestCluster(t, 1, 256<<20, placement.Options{})
+	for id := range holderCount {
+		c.lockRange(id, 2, resource.Range{Start: uint64(id), Last: uint64(id)})
+		c.expectEvent(wire.EventGranted)
+	}
+	c.lockRange(0, 1, resource.Range{})
+	c.expectEvents(0, 0)
+	previousWork := c.countWork()
+	c.advanceTime(1500 * time.Millisecond)
+	if work := c.countWork() - previousWork; work > maxWorkPerHolder*holderCount {
+		t.Errorf("one search accesses %d records, expected at most %d", work, maxWorkPerHolder*holderCount)
+	}
+}
+
+func TestRangeWaiterGetsTicketDespiteUnrelatedRanges(t *testing.T) {
+	const holderCount, waiterCount, maxStepCount = 1500, 600, 2000
+	c := newTestCluster(t, 1, 256<<20, placement.Options{})
+	for id := range holderCount + waiterCount {
+		c.lockRange(id, 0, resource.Range{Start: uint64(id % holderCount), Last: uint64(id % holderCount)})
+		c.exchange()
+	}
+	unrelated := resource.Range{Start: 1 << 20, Last: 1 << 20}
+	c.lockRange(0, 0, unrelated)
+	c.send(0, wire.Request{
+		Type: wire.RequestLock, ID: 1, Name: []byte("name"), Modes: selectWrite(resource.EX),
+		Range: new(resource.Range), Flags: wire.FlagReportQueued,
+	})
+	for range maxStepCount {
+		c.engines[0].Run()
+		events := slices.Clone(c.events)
+		c.events = c.events[:0]
+		for _, event := range events {
+			if event.Type == wire.EventQueued {
+				return
+			}
+			c.unlock(0, event.Grants[0].Handle)
+			c.lockRange(0, 0, unrelated)
+		}
+	}
+	t.Errorf("the waiter has no ticket after %d steps", maxStepCount)
+}

@@ -90,7 +90,10 @@ func (p *blockersProbe) advance(d *Detector) (view.MemberID, bool) {
 	if waiter == 0 {
 		return 0, true
 	}
+	previousWork := d.Cells.CountWork()
 	blockers := table.FindBlockers(waiter, p.Ticket)
+	// Each step repeats that call, which is long for ranges, so it must make as much progress as the call has cost.
+	minWork := 2*d.Cells.CountWork() - previousWork
 	if !p.hasStarted {
 		cell, p.hasStarted = blockers.First, true
 	}
@@ -98,7 +101,7 @@ func (p *blockersProbe) advance(d *Detector) (view.MemberID, bool) {
 		blocker := table.GetLock(cell)
 		isProbed := blocker.Options&peer.OptionOwner != 0 && blockers.Contains(cell)
 		switch {
-		case count > 0 && !d.Cells.HasWorkBudget():
+		case count > 0 && !d.Cells.HasWorkBudget() && d.Cells.CountWork() > minWork:
 			table.Cursors.Set(&p.cursor, cell)
 			return 0, false
 		case !isProbed:

@@ -131,6 +131,9 @@ func (t *Table) ResumeQueue(cell arena.Cell) {
 func (t *Table) processQueue(q queue) {
 	q.flags |= queueHasPendingGrants
 	if !t.repeatGrants(q) || !t.grantWaiters(q) {
+		if q.file.hasRanges() {
+			t.sendTickets(q) // traffic on other ranges may keep the passes going
+		}
 		return
 	}
 	q.flags &^= queueHasPendingGrants

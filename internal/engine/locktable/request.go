@@ -233,10 +233,10 @@ func (t *Table) FindBlockers(cell arena.Cell, ticket uint64) Blockers {
 	q := t.getQueue(lock.file, lock.Kind)
 	blockers := Blockers{q.file.locks[q.kind], resource.CW, func(other arena.Cell) bool { return other != cell }}
 	switch {
-	case q.flags&queueHasPendingGrants != 0:
-		return Blockers{Weakest: resource.NoMode}
 	case q.file.hasRanges():
 		return t.findRangeBlockers(q, cell)
+	case q.flags&queueHasPendingGrants != 0:
+		return Blockers{Weakest: resource.NoMode}
 	case q.waiterCursor != 0 && t.getWaiter(q.waiterCursor).ticket.Load() <= ticket:
 		blockers.Weakest = resource.CR // the cursor is at the first waiter for EX, unless EX is held
 	}

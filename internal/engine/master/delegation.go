@@ -36,8 +36,8 @@ const (
 )
 
 type delegate struct {
-	member view.MemberID
-	lockID uint32
+	member               view.MemberID
+	lockID, refusalCount uint32
 	// The delegate has been told to keep at most allowed, and may have unregistered locks in held.
 	allowed, held peer.Slots
 	isWaiting     bool // a recall waits for credit

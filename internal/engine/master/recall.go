@@ -129,7 +129,8 @@ func (m *Master) ResumeRecalls() { m.recalls.Resume(m.sendRecalls) }
 func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 	cell, _ := m.FindActiveCopy(message.Reference)
 	if current := m.rounds[cell]; current != nil {
-		if index := current.findDelegate(sender, message.LockID); index >= 0 {
+		if index := current.findDelegate(sender, message.LockID); index >= 0 &&
+			current.delegates[index].refusalCount == message.RefusalCount {
 			current.delegates[index].held.Intersect(&message.Kept)
 			m.updateHeldSlots(current)
 		}
@@ -155,6 +156,14 @@ func (m *Master) wakeParked(current *round) {
 	current.parked = nil
 }
 
+func (r *round) countRefusal(member view.MemberID) {
+	for index := range r.delegates {
+		if refused := &r.delegates[index]; refused.member == member {
+			refused.refusalCount++
+		}
+	}
+}
+
 // handleRegister adds a lock that a delegate has granted, or applies its downgrade if it is known.
 func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 	cell, groupCopy := m.findServedCopy(sender, message.Reference)
@@ -169,6 +178,7 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 		}
 		current.isStarved = !m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)
 		if current.isStarved {
+			current.countRefusal(sender)
 			network.Send(m.Network, sender, peer.RegistrationRefused{LockAddress: message.LockAddress})
 			m.wakeParked(current)
 			return

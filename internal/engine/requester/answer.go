@@ -63,9 +63,13 @@ func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
 	if cell == 0 {
 		return // withdrawn; the master will get the withdrawal
 	}
+	var offered *session
+	if message.OffersDelegation {
+		offered = r.getRequestSession(r.getRequest(cell))
+	}
 	if r.acceptGrants(sender, cell, &message) {
-		if message.OffersDelegation {
-			r.requestDelegation(groupCell)
+		if offered != nil {
+			r.requestDelegation(groupCell, offered)
 		}
 		return
 	}

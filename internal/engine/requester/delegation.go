@@ -3,6 +3,7 @@ package requester
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -12,8 +13,8 @@ import (
 
 // A node that holds a group's delegation lock grants NL, CR and PR on the delegated slots by itself; see
 // master/delegation.go. Such a lock has lockDelegated until the master knows of it. It is registered when its slot
-// is recalled, before it is converted, and when the group gets another master. The node returns a slot, or the whole
-// delegation, only once the master has confirmed those registrations.
+// is recalled, before it is converted, and when the group gets another master. The node returns a slot right behind
+// those registrations, and the whole delegation once the master has confirmed them.
 
 const (
 	// delegationCells is the memory that is reserved for a delegation.
@@ -31,6 +32,7 @@ type delegation struct {
 	slots, reported peer.Slots
 	// lockCount counts the locks with lockDelegated, and registeringCount those with lockRegistering.
 	lockCount, registeringCount int
+	refusalCount                uint32
 	isAtLimit                   bool // the running pass registers every lock
 	isDue                       bool // the group is in Requester.dueDelegations
 	mustRetry                   bool // the group is in Requester.starvedGroups
@@ -44,8 +46,12 @@ func (r *Requester) findGrantedDelegation(groupCell arena.Cell) *delegation {
 	return nil
 }
 
-// requestDelegation takes up a master's offer, if the node has memory to spare.
-func (r *Requester) requestDelegation(groupCell arena.Cell) {
+// requestDelegation takes up a master's offer, if the node has memory to spare. A client that
+// pipelines locks and keeps them would gain nothing, and would make each writer wait for a recall.
+func (r *Requester) requestDelegation(groupCell arena.Cell, client *session) {
+	if client.getRequestClass() != network.Urgent && !r.getLocation(groupCell).has(hasSentUpdates) {
+		return
+	}
 	if r.delegations[groupCell] != nil || r.Memory.IsUnderPressure() || r.IsDraining {
 		return
 	}
@@ -105,10 +111,12 @@ func (r *Requester) computeLockLimit(groupCell arena.Cell, file resource.File) i
 	return limit / len(r.View.Members)
 }
 
-func (r *Requester) handleRecall(_ view.MemberID, message peer.Recall) {
+func (r *Requester) handleRecall(sender view.MemberID, message peer.Recall) {
 	if lock, groupCell := r.findAddressedLock(message.LockAddress); lock != nil && lock.isHeld() {
 		r.restrictDelegation(groupCell, &message.Kept)
 		r.flushGroup(groupCell)
+	} else {
+		r.Network.Acknowledge(sender) // which carries the lazy release of an evicted delegation
 	}
 }
 
@@ -159,7 +167,7 @@ func (r *Requester) clearDelegated(lock *lockRecord) {
 
 // scheduleReturn has ReturnSlots look at a delegation, which may be nil.
 func (r *Requester) scheduleReturn(groupCell arena.Cell, held *delegation) {
-	if held != nil && !held.isDue && held.registeringCount == 0 {
+	if held != nil && !held.isDue {
 		held.isDue = true
 		r.dueDelegations.Push(groupCell)
 	}
@@ -180,32 +188,39 @@ func (r *Requester) ReturnSlots() {
 		location := r.getLocation(groupCell)
 		held.isAtLimit = held.isAtLimit && location.has(needsUpdates)
 		switch {
-		case !r.getLock(held.lock).isHeld(), held.registeringCount > 0,
-			held.lockCount > 0 && location.has(needsUpdates):
-		case held.slots == peer.Slots{} && held.lockCount == 0:
-			r.releaseInternalLock(groupCell, held.lock)
+		case !r.getLock(held.lock).isHeld(), held.mustRetry, held.lockCount > 0 && location.has(needsUpdates):
+		case held.slots == peer.Slots{}:
+			if held.lockCount == 0 {
+				r.releaseInternalLock(groupCell, held.lock)
+			}
 		case held.slots != held.reported && r.isFollowing(location):
 			held.reported = held.slots
 			address := peer.LockAddress{
 				Reference: getReference(r.Groups.Get(groupCell), location), LockID: uint32(held.lock),
 			}
-			network.Send(r.Network, location.master, peer.Recalled{LockAddress: address, Kept: held.slots})
+			recalled := peer.Recalled{LockAddress: address, Kept: held.slots, RefusalCount: held.refusalCount}
+			network.Send(r.Network, location.master, recalled)
 		}
 	}
 }
 
 func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer.RegistrationRefused) {
 	lock, groupCell := r.findAddressedLock(message.LockAddress)
-	if lock == nil || lock.flags&(lockUpdating|lockReleasing) != lockUpdating {
+	if lock == nil {
 		return
 	}
-	lock.flags = lock.flags&^lockUpdating | lockDirty
-	if lock.has(lockHasRequest) {
-		r.failRequest(lock.parent, r.recordRefusal(peer.LimitAdmission, sender, 0))
-	}
-	if held := r.delegations[groupCell]; !held.mustRetry {
+	held := r.delegations[groupCell]
+	held.refusalCount++
+	held.reported = peer.AllSlots()
+	if !held.mustRetry {
 		held.mustRetry = true
 		r.starvedGroups.Push(groupCell)
+	}
+	if lock.flags&(lockUpdating|lockReleasing) == lockUpdating {
+		lock.flags = lock.flags&^lockUpdating | lockDirty
+		if lock.has(lockHasRequest) {
+			r.failRequest(lock.parent, r.recordRefusal(peer.LimitAdmission, sender, 0))
+		}
 	}
 }
 
@@ -221,12 +236,18 @@ func (r *Requester) RetryRefused() {
 	}
 }
 
-// evictDelegation returns a delegation under which no lock is held, once it has been idle for long enough.
+// evictDelegation returns a delegation that has been idle for long enough.
 func (r *Requester) evictDelegation(groupCell arena.Cell, isExpired bool) {
 	switch held := r.findGrantedDelegation(groupCell); {
-	case held == nil || held.lockCount > 0:
-	case isExpired:
+	case held == nil:
+	case isExpired && held.lockCount == 0:
+		r.releasesLazily = held.slots == held.reported && held.slots != peer.Slots{}
 		r.releaseInternalLock(groupCell, held.lock)
+		r.releasesLazily = false
+	case r.GetElapsed(r.getLocation(groupCell).usedAt) > node.IdleTimeout:
+		r.restrictDelegation(groupCell, &peer.Slots{})
+		r.flushGroup(groupCell)
+	case isExpired: // for memory, which its locks need anyway
 	default:
 		r.listAsIdle(groupCell)
 	}

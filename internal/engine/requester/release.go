@@ -4,6 +4,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -50,6 +51,8 @@ func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
 	case lock.has(lockReleasing) && isAwaited:
 		release := peer.Release{LockAddress: address, ValueChange: change, IsAwaited: true}
 		network.SendRequest(r.Network, location.master, network.Urgent, release)
+	case r.releasesLazily && lock.getFileIndex() == resource.DelegationFileIndex:
+		network.SendLazily(r.Network, location.master, peer.Release{LockAddress: address})
 	case lock.has(lockReleasing):
 		network.SendPaced(r.Network, location.master, peer.Release{LockAddress: address, ValueChange: change})
 	case lock.has(lockDelegated):

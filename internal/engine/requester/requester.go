@@ -83,6 +83,8 @@ type Requester struct {
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
 	reclaimableCount     int
+	// releasesLazily is set during a release for which nobody can be waiting.
+	releasesLazily bool
 
 	// Scratch space that keeps the request path free of allocations.
 	event       wire.Event

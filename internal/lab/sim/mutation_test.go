@@ -67,6 +67,7 @@ var mutations = []mutation{
 	{"range passes the waiters that its owner blocks", "locktable/rangeset.go", "return !request.isPassed[index]", "return true"},
 	{"range owner includes the session", "locktable/rangeset.go", " && c.Session == other.Session", ""},
 	{"probe checks the overlap", "deadlock/probe.go", " && blockers.Contains(cell)", " && cell != waiter"},
+	{"refusal voids a return", "master/recall.go", "refused.refusalCount++", ""},
 	{"seal keeps the present files", "master/seal.go", "m.Table.EachLeaf(cell, filter.Add)", ""},
 	{"sealed fragment redirects", "master/seal.go", "len(file.Leaf) > 0 && m.IsInChild(cell, file)", "false"},
 	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},

@@ -90,12 +90,15 @@ func (m Recall) Code(c *Coder) Recall {
 type Recalled struct {
 	LockAddress
 	Kept Slots
+	// RefusalCount counts the delegation's refused registrations. The message is void if the master has refused more.
+	RefusalCount uint32
 }
 
 // Code implements Message.
 func (m Recalled) Code(c *Coder) Recalled {
 	c.begin(TypeRecalled)
 	m.code(c)
+	code32(c, &m.RefusalCount)
 	m.Kept.code(c)
 	return m
 }
