@@ -88,6 +88,9 @@ func (t *Table) grantWaiter(q queue, waiterCell arena.Cell) bool {
 // position would survive this master's death: that waiter has acknowledged its
 // ticket, or its ticket precedes this one in the stream to the same node.
 func (t *Table) sendTickets(q queue) {
+	if q.flags&queueHasFullWindow != 0 {
+		return
+	}
 	for count := 0; q.firstUnacknowledged != 0; count++ {
 		if t.getWaiter(q.firstUnacknowledged).getState() != ticketAcknowledged {
 			break
@@ -125,5 +128,8 @@ func (t *Table) sendTickets(q queue) {
 		}
 		waiter.setState(ticketSent)
 		t.listener.HandleTicket(lock, waiter.ticket.Load())
+	}
+	if cell != 0 {
+		q.flags |= queueHasFullWindow
 	}
 }

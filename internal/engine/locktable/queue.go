@@ -80,6 +80,7 @@ func (t *Table) dequeue(q queue, cell arena.Cell) {
 	waiter, next := t.getWaiter(cell), t.getNextWaiter(q, cell)
 	mode := waiter.getMode()
 	t.GetLock(waiter.Parent).state = lockGranted
+	q.flags &^= queueHasFullWindow
 	if mode >= resource.CW {
 		q.waiterCounts[mode-resource.CW]--
 	}

@@ -134,6 +134,8 @@ const (
 	queueIsScheduled
 	// queueRepeatsPass is set if the waiters for ranges before the cursor must be examined again.
 	queueRepeatsPass
+	// queueHasFullWindow is set while sendTickets has sent all that it may, so that a new waiter costs no scan.
+	queueHasFullWindow
 )
 
 // queue joins the records of one resource's queue.

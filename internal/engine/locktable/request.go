@@ -105,6 +105,7 @@ func (t *Table) convert(cell arena.Cell, request *Request) Outcome {
 	case lock.state == lockWaiting:
 		if waiter := t.findWaiter(cell); waiter.getState() != ticketAcknowledged {
 			waiter.setState(ticketUnsent) // the requester ignored a ticket that preceded this answer
+			t.getQueue(lock.file, lock.Kind).flags &^= queueHasFullWindow
 		}
 		return Queued
 	case lock.Mode.Covers(request.Mode):
@@ -213,7 +214,11 @@ func (t *Table) Acknowledge(cell arena.Cell) {
 		}
 	}
 	t.clearUnacknowledged(lock)
-	t.processQueue(t.getQueue(lock.file, lock.Kind))
+	q := t.getQueue(lock.file, lock.Kind)
+	if q.firstUnacknowledged != 0 && t.getWaiter(q.firstUnacknowledged).Parent == cell {
+		q.flags &^= queueHasFullWindow
+	}
+	t.processQueue(q)
 }
 
 // Blockers describes a set of locks: those from First on that hold at least Weakest and for which Contains holds.

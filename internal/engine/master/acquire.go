@@ -33,6 +33,7 @@ func (m *Master) receiveAcquisition(cell arena.Cell, groupCopy *Copy, owner view
 	m.dropParked(owner, getFirstAddress(message))
 	if m.isBehindParked(message) {
 		m.park(owner, message, obstacle{})
+		m.shortenParkedList(getParkedKey(message))
 	} else if cause := m.acquire(cell, groupCopy, owner, message, false); cause.isPresent {
 		m.park(owner, message, cause)
 	}
@@ -169,6 +170,7 @@ func (m *Master) sendAnswer(owner view.MemberID, answer *peer.Answer) {
 	if answer.Outcome == peer.OutcomeRefused {
 		answer.Limit, answer.RetryMilliseconds = cmp.Or(answer.Limit, peer.LimitResource), m.RecordRefusal()
 	}
+	answer.IsCrowded = m.Network.IsCrowded()
 	answer.NeedsBackpressure = m.Policy != nil && m.Policy.NeedsBackpressure()
 	network.Send(m.Network, owner, *answer)
 }

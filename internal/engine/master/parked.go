@@ -43,8 +43,14 @@ type parkedKey struct {
 	fileIndex uint16
 }
 
+// parkedList holds *parkedRequest, and may be empty.
+type parkedList struct {
+	list.List
+	hasObstacle bool
+}
+
 type parkedState struct {
-	lists  map[parkedKey]*list.List // of *parkedRequest; a list may be empty
+	lists  map[parkedKey]*parkedList
 	byLock map[parkedLock]*parkedRequest
 	// waiting holds the lists to try again.
 	waiting network.WaitQueue[parkedKey]
@@ -52,7 +58,7 @@ type parkedState struct {
 
 func newParkedState(links *network.Network) parkedState {
 	return parkedState{
-		lists:   make(map[parkedKey]*list.List),
+		lists:   make(map[parkedKey]*parkedList),
 		byLock:  make(map[parkedLock]*parkedRequest),
 		waiting: network.NewWaitQueue[parkedKey](links),
 	}
@@ -89,7 +95,7 @@ func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause obstacle
 	}
 	key := getParkedKey(message)
 	if m.parked.lists[key] == nil {
-		m.parked.lists[key] = list.New()
+		m.parked.lists[key] = new(parkedList)
 		m.Cells.Reserve(parkedListCells)
 		m.awaitObstacle(key, cause)
 	}
@@ -105,6 +111,7 @@ func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
 }
 
 func (m *Master) awaitObstacle(key parkedKey, cause obstacle) {
+	m.parked.lists[key].hasObstacle = true
 	if cause.round != nil {
 		cause.round.parked = append(cause.round.parked, key)
 	} else {
@@ -138,6 +145,31 @@ func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
 	}
 }
 
+// shortenParkedList answers two requests for one that has arrived. A busy
+// resource would otherwise refill the list as fast as ResumeParked empties it.
+func (m *Master) shortenParkedList(key parkedKey) {
+	requests := m.parked.lists[key]
+	for count := 0; count < 2 && !requests.hasObstacle; count++ {
+		requests.hasObstacle = m.answerFirstParked(requests).isPresent
+	}
+}
+
+// answerFirstParked answers and removes a list's first request, if any, or returns its obstacle.
+func (m *Master) answerFirstParked(requests *parkedList) (cause obstacle) {
+	if requests.Len() == 0 {
+		return cause
+	}
+	request, _ := requests.Front().Value.(*parkedRequest)
+	cell, groupCopy := m.findServedCopy(request.owner, request.message.Reference)
+	if groupCopy != nil && m.IsAlive(request.owner) {
+		cause = m.acquire(cell, groupCopy, request.owner, &request.message, true)
+	}
+	if !cause.isPresent {
+		m.dropParked(request.owner, getFirstAddress(&request.message))
+	}
+	return cause
+}
+
 // CanResumeParked reports whether ResumeParked has work.
 func (m *Master) CanResumeParked() bool { return m.parked.waiting.CanResume() }
 
@@ -146,17 +178,11 @@ func (m *Master) ResumeParked() { m.parked.waiting.Resume(m.resumeParkedList) }
 
 func (m *Master) resumeParkedList(key parkedKey) {
 	requests := m.parked.lists[key]
-	if requests.Len() > 0 {
-		request, _ := requests.Front().Value.(*parkedRequest)
-		cell, groupCopy := m.findServedCopy(request.owner, key.Reference)
-		if groupCopy != nil && m.IsAlive(request.owner) {
-			if cause := m.acquire(cell, groupCopy, request.owner, &request.message, true); cause.isPresent {
-				m.awaitObstacle(key, cause)
-				return
-			}
-		}
-		m.dropParked(request.owner, getFirstAddress(&request.message))
+	if cause := m.answerFirstParked(requests); cause.isPresent {
+		m.awaitObstacle(key, cause)
+		return
 	}
+	requests.hasObstacle = false
 	if requests.Len() > 0 {
 		m.parked.waiting.Schedule(key)
 	} else {

@@ -64,10 +64,12 @@ type Network struct {
 	byID    []*member
 	members []*member // in the order of the view
 
-	encoder       peer.Coder
-	ready, taken  []view.MemberID
-	bulkReceivers []*member
-	bulkFlushedAt time.Duration
+	encoder      peer.Coder
+	ready, taken []view.MemberID
+	// recentWriteCount is averagedStepCount times the moving average of a step's writes.
+	recentWriteCount int
+	bulkReceivers    []*member
+	bulkFlushedAt    time.Duration
 
 	// deferred holds the members whose input waits for the work budget.
 	deferred container.Queue[*member]

@@ -102,6 +102,9 @@ func (m *member) markReady() {
 // TakeReadyPeers returns the peers that have new output. The result is valid until the next call.
 func (n *Network) TakeReadyPeers() []view.MemberID {
 	n.taken, n.ready = n.ready, n.taken[:0]
+	if len(n.taken) > 0 {
+		n.recentWriteCount += min(len(n.taken), 4*crowdedPeerCount) - n.recentWriteCount/averagedStepCount
+	}
 	for _, id := range n.taken {
 		receiver := n.findMember(id)
 		receiver.isReady, receiver.hasLazyOutput = false, false

@@ -10,17 +10,26 @@ import (
 // master then gets fewer and larger writes the slower it is. A link that is not busy never reaches the limit.
 const maxWritesInFlight = 2
 
+// A node is crowded while its recent steps have each written to crowdedPeerCount peers on average. Its requesters
+// then keep only one write in flight, since a second would only wait at the node.
+const (
+	crowdedPeerCount  = 6
+	averagedStepCount = 8
+)
+
 type pacing struct {
-	// requestOffsets holds the ends of the last writes with requests, the oldest first.
+	// requestOffsets holds the end of the last request of the last writes that had one, the oldest first.
 	requestOffsets [maxWritesInFlight]uint64
-	// hasRequest is set if the output since the last write has a request, and isHeld if it waits for an answer.
-	hasRequest, isHeld bool
+	// lastRequestOffset is the end of the last request, which may be unwritten.
+	lastRequestOffset uint64
+	isHeld            bool // output waits for an answer
+	isCrowded         bool
 }
 
 // SendRequest is SendAs, with pacing, for a message that the receiver answers or acknowledges at once.
 func SendRequest[M peer.Message[M]](n *Network, id view.MemberID, class Class, message M) {
 	if receiver := n.enqueue(id, class, peer.Encode(&n.encoder, message)); receiver != nil {
-		receiver.hasRequest, receiver.isHeld = true, true
+		receiver.lastRequestOffset, receiver.isHeld = receiver.link.GetMessageEndOffset(), true
 		receiver.releaseHeldOutput()
 	}
 }
@@ -35,17 +44,29 @@ func SendPaced[M peer.Message[M]](n *Network, id view.MemberID, message M) {
 }
 
 func (m *member) releaseHeldOutput() {
-	if m.isHeld && m.link.GetAcknowledgedOffset() >= m.requestOffsets[0] {
+	awaited := m.requestOffsets[0]
+	if m.isCrowded {
+		awaited = m.requestOffsets[maxWritesInFlight-1]
+	}
+	if m.isHeld && m.link.GetAcknowledgedOffset() >= awaited {
 		m.markReady()
 	}
 }
 
 func (m *member) recordWrite() {
-	if m.hasRequest {
+	if m.lastRequestOffset != m.requestOffsets[maxWritesInFlight-1] {
 		copy(m.requestOffsets[:], m.requestOffsets[1:])
-		m.requestOffsets[maxWritesInFlight-1] = m.flushedOffset
+		m.requestOffsets[maxWritesInFlight-1] = m.lastRequestOffset
 	}
-	m.hasRequest, m.isHeld = false, false
+	m.isHeld = false
+}
+
+// IsCrowded reports whether the node's requesters should keep only one write in flight.
+func (n *Network) IsCrowded() bool { return n.recentWriteCount >= crowdedPeerCount*averagedStepCount }
+
+// SetCrowded records what a master's last answer has said.
+func (n *Network) SetCrowded(id view.MemberID, isCrowded bool) {
+	n.findMember(id).isCrowded = isCrowded
 }
 
 // Acknowledge tells a member that its request, which is not answered yet, has arrived.

@@ -56,6 +56,7 @@ func (r *Requester) findAddressedRequest(address peer.LockAddress, state request
 }
 
 func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
+	r.Network.SetCrowded(sender, message.IsCrowded)
 	if message.NeedsBackpressure {
 		r.BackpressureUntil = r.Now + backpressureTime
 	}
@@ -81,6 +82,9 @@ func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
 	}
 	if message.Limit != peer.LimitParking {
 		request.flags &^= requestWasSent // the master has kept only the granted locks
+	} else if request.ticket.Load() != 0 {
+		r.postponeRequest(groupCell, cell)
+		return
 	}
 	switch message.Outcome {
 	case peer.OutcomeWouldBlock:

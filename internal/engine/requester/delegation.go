@@ -228,11 +228,16 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 func (r *Requester) RetryRefused() {
 	r.sealRefusal = sealRefusal{}
 	for r.starvedGroups.Len() > 0 {
-		if groupCell := r.starvedGroups.Pop(); r.delegations[groupCell] != nil {
-			r.delegations[groupCell].mustRetry = false
-			r.requireUpdates(groupCell, r.getLocation(groupCell))
-			r.blockGroup(groupCell, 0, network.Urgent)
+		groupCell := r.starvedGroups.Pop()
+		location := r.checkLocation(groupCell)
+		if location == nil {
+			continue
 		}
+		if held := r.delegations[groupCell]; held != nil && held.mustRetry {
+			held.mustRetry = false
+			r.requireUpdates(groupCell, location)
+		}
+		r.blockGroup(groupCell, 0, network.Urgent)
 	}
 }
 

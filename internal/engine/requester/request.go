@@ -87,6 +87,15 @@ func (r *Requester) resubmitRequest(groupCell, cell arena.Cell) {
 	r.submitRequest(groupCell, cell)
 }
 
+// postponeRequest has a request with a ticket repeated later. A new master has granted
+// it, but lacks the memory to wait for its delegates before it gives the grant a number.
+func (r *Requester) postponeRequest(groupCell, cell arena.Cell) {
+	r.getLocation(groupCell).flags |= isBlocked
+	r.starvedGroups.Push(groupCell)
+	r.unlistRequest(groupCell, cell)
+	r.submitRequest(groupCell, cell)
+}
+
 // deleteRequest frees a request and returns a copy of its detail. The binding becomes its locks' parent.
 func (r *Requester) deleteRequest(cell arena.Cell) requestDetail {
 	request := r.getRequest(cell)

@@ -52,6 +52,8 @@ type Answer struct {
 	// OffersDelegation invites a request for the delegation lock.
 	// WasParked says that the request has waited for a peer.
 	OffersDelegation, WasParked bool
+	// IsCrowded asks for one write in flight at a time.
+	IsCrowded bool
 }
 
 // Code implements Message.
@@ -60,7 +62,7 @@ func (m Answer) Code(c *Coder) Answer {
 	m.code(c)
 	code8(c, &m.GrantedCount)
 	code64(c, &m.Sequence)
-	codeFlags(c, &m.NeedsAcknowledgement, &m.NeedsBackpressure, &m.OffersDelegation, &m.WasParked)
+	codeFlags(c, &m.NeedsAcknowledgement, &m.NeedsBackpressure, &m.OffersDelegation, &m.WasParked, &m.IsCrowded)
 	code8(c, &m.SharedItems)
 	if m.SharedItems != 0 {
 		code64(c, &m.SharedSequence)
