@@ -230,7 +230,6 @@ func testSplitAndMergeKeepBytesLocked(t *testing.T, target loftlock.Resource, cl
 }
 
 func testQueryFindsHolderDuringSplit(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {
-	t.Skip("query.dump.buildResult drops a range that is released after the master has listed it")
 	other := newRangeOwner(clients[1], target, 1)
 	repeatDuringSplits(t, newRangeOwner(clients[0], target, 1), func(ctx context.Context) {
 		found, err := other.FindConflict(ctx, newRange(9, 9), loftlock.PR)

@@ -99,7 +99,8 @@ func (d *dump) buildResult() wire.LockDump {
 	result := d.LockDump
 	result.Granted, result.Waiting = []wire.LockEntry{}, []wire.LockEntry{}
 	for _, entry := range d.entries {
-		if entry.state == peer.LockGone {
+		// A range that is gone may have been replaced by its pieces, so its bytes may have been locked throughout.
+		if entry.state == peer.LockGone && (entry.Range == nil || entry.requestedMode != resource.NoMode) {
 			continue
 		}
 		// At the master, a new request that waits holds NL.

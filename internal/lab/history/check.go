@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -87,59 +88,89 @@ func (s *source) addSessionEnd(lastTime time.Duration) {
 	s.markers = append(s.markers, Record{Type: sessionEnd, Time: max(lastTime, session.ValidUntil, session.AliveUntil)})
 }
 
-// Check checks the history at path, a directory or a single session file,
-// against the seven promises. It needs memory for the live locks and 64 bytes
-// for each resource. The error reports an unreadable history, never a violation.
-func Check(ctx context.Context, path string) (_ *Report, err error) {
-	events, err := ReadEvents(path)
+// maxPassBytes is the size of the session files that Check covers in one pass, with about eight times as much memory.
+const maxPassBytes = 2800 << 20
+
+// Check checks the history at path, a directory or a single session file, against the seven promises. It needs
+// memory for the live locks and 64 bytes for each resource, so it reads a large history once for each of
+// several parts of the resources. The error reports an unreadable history, never a violation.
+func Check(ctx context.Context, path string) (*Report, error) {
+	return checkInPasses(ctx, path, maxPassBytes)
+}
+
+func checkInPasses(ctx context.Context, path string, passBytes int64) (*Report, error) {
+	paths, err := ListFiles(path, SessionSuffix)
 	if err != nil {
 		return nil, err
 	}
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("%s contains no session file (*%s)", path, SessionSuffix)
+	}
+	var totalBytes int64
+	for _, sessionPath := range paths {
+		if info, err := os.Stat(sessionPath); err == nil { // else opening it fails
+			totalBytes += info.Size()
+		}
+	}
+	report, passCount := newReport(), int(totalBytes/passBytes)+1
+	for passIndex := range passCount {
+		if err := checkPass(ctx, report, path, passIndex, passCount); err != nil {
+			return nil, err
+		}
+		runtime.GC()
+	}
+	return report, nil
+}
+
+// checkPass adds one of passCount parts of the resources to report.
+func checkPass(ctx context.Context, report *Report, path string, passIndex, passCount int) (err error) {
+	events, err := ReadEvents(path)
+	if err != nil {
+		return err
+	}
 	shardCount := runtime.GOMAXPROCS(0)
-	sources, err := openSources(path, shardCount)
+	sources, err := openSources(path, shardCount*passCount)
 	defer func() {
 		for _, source := range sources {
 			err = errors.Join(err, source.reader.Close())
 		}
 	}()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	report := newReport()
 	sessions := make([]Session, len(sources))
 	for index, source := range sources {
 		sessions[index] = source.reader.Session
 		report.ClockUncertainty = max(report.ClockUncertainty, sessions[index].ClockUncertainty)
 	}
-	report.SessionCount = len(sessions)
-	checkEvents(report, sessions, events)
+	if passIndex == 0 {
+		report.SessionCount = len(sessions)
+		checkEvents(report, sessions, events)
+	}
 
 	outages := slices.DeleteFunc(events, func(event Event) bool { return event.Type != EventOutage })
 	shards := make([]*shard, shardCount)
 	for index := range shards {
 		shards[index] = newShard(sessions, outages, report.ClockUncertainty)
 	}
-	for checkBatch(sources, shards) {
+	for checkBatch(sources, shards, passIndex*shardCount) {
 		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
 	for _, shard := range shards {
 		shard.publishGrants(2*maxTime - 1)
 		if shard.err != nil {
-			return nil, fmt.Errorf("malformed history %s: %w", path, shard.err)
+			return fmt.Errorf("malformed history %s: %w", path, shard.err)
 		}
 		report.merge(shard.report)
 	}
-	return report, nil
+	return nil
 }
 
 // openSources returns the sources that it opened, also with an error.
 func openSources(path string, shardCount int) (sources []*source, err error) {
 	paths, err := ListFiles(path, SessionSuffix)
-	if err == nil && len(paths) == 0 {
-		err = fmt.Errorf("%s contains no session file (*%s)", path, SessionSuffix)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +192,7 @@ func openSources(path string, shardCount int) (sources []*source, err error) {
 }
 
 // checkBatch checks the next batchDuration of history. It returns false if none is left.
-func checkBatch(sources []*source, shards []*shard) bool {
+func checkBatch(sources []*source, shards []*shard, firstShardIndex int) bool {
 	start := time.Duration(maxTime + 1)
 	for _, source := range sources {
 		start = min(start, source.getNextTime())
@@ -178,7 +209,7 @@ func checkBatch(sources []*source, shards []*shard) bool {
 		group.Go(func() {
 			shard.steps = shard.steps[:0]
 			for _, source := range sources {
-				shard.steps = append(shard.steps, source.batches[shardIndex]...)
+				shard.steps = append(shard.steps, source.batches[firstShardIndex+shardIndex]...)
 			}
 			slices.SortFunc(shard.steps, compareSteps)
 			for index := range shard.steps {

@@ -323,10 +323,13 @@ func writeHandoffs(tb testing.TB, sessionCount, resourceCount, brokenResource ui
 }
 
 func TestCheckFindsOneViolationAmongManyBatches(t *testing.T) {
-	report, err := Check(t.Context(), writeHandoffs(t, 3, 60_000, 41_234))
-	requireNoError(t, err)
-	if report.GrantCount != 180_000 || report.ViolationCount != 1 || !strings.HasPrefix(report.Violations[0].Message, "resource 41234:") {
-		t.Errorf("%d grants and violations %v, expected 180000 and one on resource 41234", report.GrantCount, report.Violations)
+	directory := writeHandoffs(t, 3, 60_000, 41_234)
+	for _, passBytes := range []int64{maxPassBytes, 1 << 20} {
+		report, err := checkInPasses(t.Context(), directory, passBytes)
+		requireNoError(t, err)
+		if report.GrantCount != 180_000 || report.ViolationCount != 1 || !strings.HasPrefix(report.Violations[0].Message, "resource 41234:") {
+			t.Errorf("%d grants and violations %v, expected 180000 and one on resource 41234", report.GrantCount, report.Violations)
+		}
 	}
 }
 
