@@ -34,7 +34,8 @@ type LinkSuspicion struct {
 
 type linkState struct {
 	LinkSuspicion
-	isReported bool
+	// isSelected is set while the link is being examined.
+	isReported, isSelected bool
 }
 
 func (l *linkState) isFailing() bool { return l.isReported || l.ProbeAge > 0 }
@@ -103,15 +104,23 @@ func (d *Detector) sortLinks() []*linkState {
 	})
 }
 
-// selectLinks returns the links to examine. No two of them have a common end.
+// selectLinks returns the links to examine. No two of them have a common end. A link
+// stays selected while it fails, since the ends of another would have to start their probes anew.
 func (d *Detector) selectLinks() (selected []*linkState) {
-	isTaken := map[view.MemberID]bool{}
+	var kept, others []*linkState
 	for _, link := range d.sortLinks() {
-		first, second := d.byID[link.Ends[0]], d.byID[link.Ends[1]]
-		isAlive := !d.IsOverdue(first.ID) && !d.IsOverdue(second.ID)
-		if len(selected) < maxProbedLinkCount && isAlive && !isTaken[first.ID] && !isTaken[second.ID] {
+		if link.isSelected && link.isFailing() {
+			kept = append(kept, link)
+		} else {
+			others = append(others, link)
+		}
+	}
+	isTaken := map[view.MemberID]bool{}
+	for _, link := range slices.Concat(kept, others) {
+		link.isSelected = len(selected) < maxProbedLinkCount && !isTaken[link.Ends[0]] && !isTaken[link.Ends[1]]
+		if link.isSelected {
 			selected = append(selected, link)
-			isTaken[first.ID], isTaken[second.ID] = true, true
+			isTaken[link.Ends[0]], isTaken[link.Ends[1]] = true, true
 		}
 	}
 	return selected

@@ -120,7 +120,8 @@ func (d *Detector) judgeSuspects(
 	exceedsReserve := d.exceedsReserve(len(suspects))
 	for _, m := range suspects {
 		results := d.countResults(m, observers)
-		if !m.isLateWithOthers && 2*results.reachedCount < results.observerCount {
+		isDown := 2*results.reachedCount < results.observerCount || results.isMajority(results.lossyCount)
+		if isDown && !m.isLateWithOthers {
 			m.downtime = min(m.downtime+elapsed, 2*m.FailureTimeout)
 		}
 		if cause := d.findDeathCause(m, results, exceedsReserve); cause != "" {
