@@ -99,3 +99,17 @@ For the only voter, with 300 seeds of `TestRandomFaultsFromOneVoter`:
 | The epoch margin; rejecting late messages | No seed; `TestOnlyVoterSkipsLostEpochsAndLateChanges` |
 
 The seeds rarely lose a change that nobody else has seen, so the last five needed scripted schedules.
+
+## An only voter that served alone
+
+Two of about 3,750 random runs broke the invariant that a restore forgets no incarnation that has had a view. An only voter with a
+current stamp had admitted itself while its witness was down, and was later restored. No other disk had heard of that incarnation.
+
+| Option | Result |
+|---|---|
+| Never serve without a witness | Node 1 of two could not start alone, although it is a majority of the voters |
+| Demand `recover` after every copy of the only voter's directory | Misses a restore that looks like a power loss |
+| **Require that the machine's lock holders are stopped before such a restore** | The same condition as for a cluster of one node |
+
+The hazard remains for a restore beside running holders. In both runs the holders had been stopped. The checker now accepts exactly
+that case, and still requires rising epochs. A record of the clients outside the data directory would close the gap; it is not built.

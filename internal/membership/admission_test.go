@@ -97,3 +97,21 @@ func TestOnlyVoterThatHearsNobodyWaitsForAnOperator(t *testing.T) {
 		}
 	})
 }
+
+func TestStoppedVoterDelaysAFencedNodeOnlyBriefly(t *testing.T) {
+	s := newSimulator(t, simOptions{nodeCount: 6, voterCount: 5})
+	s.agentTimeout = 8 * time.Minute
+	s.startStoppedHosts()
+	s.waitUntilHealthy(5 * time.Second)
+	fenced, stopped := s.getLastHost().process, s.hosts[4].process
+	s.killProcess(fenced.host)
+	s.measureRemoval(fenced)
+	s.step(stopped, (*Machine).Stop)
+	s.step(stopped, (*Machine).Leave)
+	s.waitUntil(5*time.Second, "the voter's exit", func() bool { return stopped.host.process == nil })
+	s.runFor(3 * time.Second)
+	s.pauseProcess(s.findCoordinator(), 3*time.Second)
+	s.runFor(3 * time.Second)
+	successor := s.startProcess(fenced.host)
+	s.waitUntil(10*time.Second, "the admission", func() bool { return successor.view != nil })
+}

@@ -33,7 +33,7 @@ func TestRandomFaults(t *testing.T) {
 
 // Every cluster starts with one voter, and about every fourth fault is a stale disk.
 func TestRandomFaultsFromOneVoter(t *testing.T) {
-	runEachSeed(t, nil, *seedCount, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
+	runEachSeed(t, []uint64{1278}, *seedCount, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
 }
 
 func runEachSeed(t *testing.T, fixedSeeds []uint64, count uint64, run func(*testing.T, uint64)) {

@@ -63,7 +63,9 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		}
 		for _, member := range c.states[version].Members {
 			other := c.processes[member.Incarnation]
-			if resumed.FindMember(member.ID) == nil && other.view != nil {
+			// A voter that served without its witnesses is on no other disk. The restore must have stopped its clients.
+			isExempt := other.host == p.host && other.machine.resumption.isAlone && !other.hasClients
+			if resumed.FindMember(member.ID) == nil && other.view != nil && !isExempt {
 				c.failf("node %d resumed without node %d, which has had a view", p.host.node, member.Node)
 			}
 		}

@@ -123,16 +123,18 @@ func (c *coordinator) mayHaveUnreportedAgent(s *replicated.State, node uint32) b
 		return other != nil && other.createTime == c.startTime && (other.renewal == nil || other.renewal.Term != c.term)
 	}
 	isUnheardVoter := func(v replicated.Voter) bool {
-		return v.ID != c.replica.id && v.Node != node && c.voterContacts[v.ID].incarnation == 0
+		// A stopped voter may never answer. It runs an agent only if it froze while it waited to exit.
+		hasExited := v.IsStopped && c.now >= c.startTime+c.config.FailureTimeout
+		return v.ID != c.replica.id && v.Node != node && c.voterContacts[v.ID].incarnation == 0 && !hasExited
 	}
-	for _, departed := range slices.Backward(s.Departures) {
-		if departed.Node != node {
-			continue
-		}
-		return c.now < c.startTime+departed.AgentTimeout &&
-			(slices.ContainsFunc(s.Members, isUnheardMember) || slices.ContainsFunc(s.Voters, isUnheardVoter))
+	departed := s.FindLastDeparture(node)
+	// An agent starts only in an earlier term, and a deposed coordinator steps down within two failure timeouts.
+	lastStartTime := c.startTime
+	if removalTime, isKnown := c.replica.changeTimes.removals[departed.Incarnation]; isKnown {
+		lastStartTime = min(lastStartTime, removalTime+2*c.config.FailureTimeout)
 	}
-	return false
+	return c.now < lastStartTime+departed.AgentTimeout &&
+		(slices.ContainsFunc(s.Members, isUnheardMember) || slices.ContainsFunc(s.Voters, isUnheardVoter))
 }
 
 func (c *coordinator) planJoins(d *draft) {

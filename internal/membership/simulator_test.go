@@ -60,7 +60,7 @@ type simulator struct {
 	maxDelay                          time.Duration
 	cuts                              map[[2]uint32]bool
 	jobFailureRate                    float64
-	minJobDuration                    time.Duration
+	minJobDuration, agentTimeout      time.Duration
 	failingAgents                     map[uint32]bool
 	// holdMessage can withhold a message, and observeSend sees each one.
 	holdMessage func(*Message) bool
@@ -340,7 +340,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
 	if s.method == fence.MethodAgent {
-		config.Fence.Devices = []fence.Device{{Agent: "agent", Timeout: simAgentTimeout, Parameters: map[string]string{"passwd": testSecret}}}
+		config.Fence.Devices = []fence.Device{{Agent: "agent", Timeout: cmp.Or(s.agentTimeout, simAgentTimeout), Parameters: map[string]string{"passwd": testSecret}}}
 	}
 	if s.hasPostFence {
 		config.Fence.PostFenceCommand = []string{"replay"}
