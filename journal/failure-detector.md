@@ -174,3 +174,19 @@ columns marked "death". A stall or flap gives the time down and then the time up
 | stall-7s-500ms | 9.4 (2) / 7.0 (3) | 13.5 (2) / 11.5 (3) | 9.5 (2) / 6.3 (3) | 9.4 (2) / 6.2 (3) | 9.4 (2) / 6.3 (3) | 11.9 (2) / 11.0 (3) |
 | stall-500ms-100ms | 0.5 (0) / 0.5 (0) | 11.7 (0) / 8.0 (0) | 0.5 (0) / 0.5 (0) | 10.5 (0) / 8.4 (0) | 0.5 (0) / 0.5 (0) | 12.0 (0) / 7.5 (0) |
 | stuck-loop | 15.8 (1) / 18.2 (1) | 13.5 (1) / 17.6 (1) | 15.1 (1) / 12.2 (1) | 11.0 (1) / 12.2 (1) | 15.2 (1) / 12.2 (1) | 14.8 (1) / 11.4 (1) |
+
+## Detection time and idle cost
+
+| Time from the failure until every node has the new view | Bound that the simulation asserts, with an agent of up to 0.1 s |
+|---|---|
+| Killed member; killed coordinator | 0.2 s; 0.4 s |
+| Silent member; silent coordinator | 6.2 s; 8.4 s |
+| Killed or silent member under `lease` | 6.2 s |
+
+| Idle daemons on one machine | Coordinator | Median member |
+|---|---|---|
+| 96, two runs | 2.8 to 3.0% of a core; 26.5 to 27.0 MiB | 0.19 to 0.20%; 22.5 to 22.8 MiB |
+| 400, one run | 11% of a core; 34.8 MiB | 0.23%; 21.3 MiB |
+
+The cluster was `loftlock cluster up --nodes N --memory-cap 150MB --fence-method lease` on a 32-vCPU guest that other work kept
+busy. CPU time and resident memory come from `/proc`, over 15 to 20 s.

@@ -40,3 +40,22 @@ only that nothing is cut off.
 | `ipmi.sh`: `lanplus=1`, reboot, `power_wait=10` | 128 s, with one power cycle |
 | `scsi.sh` | 15 s |
 | `scsi.sh fence_mpath` | 16 s |
+
+## The devices that are refused
+
+`loftlock init`, `loftlock serve --check` and each start read a ClusterLabs agent's metadata and run its `validate-all`.
+They also refuse these faults, most of which `validate-all` accepts:
+
+| Fault | Why |
+|---|---|
+| `arguments` | The agent would ignore its standard input and reboot |
+| A missing or empty required parameter, an unknown name such as `IP`, two names of one parameter, a flag that is neither true nor false | The agent would only warn, and fail at the fence |
+| `missing_as_off`, `earlyexit`, `help` or `version` | The agent could report success while the node runs |
+| `fence_heuristics_ping`, `fence_compute`, `fence_evacuate` or `fence_ack_manual` without another agent in its `group` | They do not stop a node |
+| No device besides `fence_kdump` | It succeeds only after a kernel crash |
+| An agent without the action `off`; `action = "reboot"` for a storage agent | The fence could not be verified |
+| A `timeout` that ends before `delay` and `power_wait` have passed | The agent could never finish |
+| A missing agent, program (such as `ipmitool` or `ssh`) or key file; a `password_script` that prints nothing | `init` only warns, since it need not run on a node |
+| The power switches of a group report the running node as off | The parameters name another machine. `init` contacts no device. A device that does not answer within 5 s is a warning, since many BMCs cannot be reached from their own machine |
+
+A flag set to `"0"` is left out if that is its default, because most agents take any value of a flag for true.

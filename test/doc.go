@@ -19,6 +19,10 @@
 //   - security_test.go: Peers without the key; socket permissions; operator commands; secrets
 //   - serve_test.go: init and serve without the local cluster
 //   - supervisor_test.go: cluster up and cluster restart
+//   - varying_load_test.go: Load that starts, stops and changes rate suspends no node, on one core, two and all.
+//     -varying.nodes and -varying.duration scale it
+//   - buffer_test.go: Thousands of stalled connections to each listener take a small part of the cap
+//   - operator_test.go: drain NODE; SIGHUP
 //
 // Three faults are approximations. A full disk is a file size limit of zero, and a stalled disk is a FUSE mount whose
 // fsync hangs. No test changes the wall clock: a backward jump is modeled by an epoch far above the clock's floor.

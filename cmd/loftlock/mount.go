@@ -18,7 +18,7 @@ func newMountCommand() *cobra.Command {
 		Use:   "mount [flags] SOURCE MOUNTPOINT",
 		Short: "Mount a shared directory so that unmodified programs take locks",
 		Long: `Serve the shared directory SOURCE at MOUNTPOINT through FUSE, and take the meta, write
-and open locks for every access. flock(2) and whole-file fcntl locks work across nodes.
+and open locks for every access. flock(2) and fcntl(2) locks work across nodes.
 
 The command stays in the foreground, prints a line that starts with "ready", and
 unmounts on SIGINT or SIGTERM. If the locks are lost it exits with status 1, and

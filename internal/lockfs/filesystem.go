@@ -1,8 +1,3 @@
-// Package lockfs is a FUSE passthrough file system that takes Loftlock's locks
-// for unmodified programs. docs/mount.md describes its behavior.
-//
-// Two rules prevent deadlock. An operation pins locks in the order of compareClaims. A revocation waits only for
-// those pins and for kernel invalidations, none of which waits without limit for a cluster lock.
 package lockfs
 
 import (

@@ -1,9 +1,3 @@
-// Package membership maintains the view: it admits nodes, renews their leases,
-// declares them dead, has them fenced and removes them.
-//
-// Machine is the whole protocol as a deterministic state machine without I/O.
-// It builds on the packages detector, replicated and store, and package runner drives it.
-// docs/membership.md describes the protocol and its assumptions.
 package membership
 
 import (

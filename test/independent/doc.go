@@ -29,6 +29,7 @@
 //   - Exclusion: No two conflicting holds overlap in time. Holders also append to one file for each resource, in
 //     which conflicting writers must appear in order of sequence number.
 //   - Sequence: No number repeats, and a request gets a higher one than every grant that arrived before it was sent.
+//     Only two requests with AllowDelegation may share a number.
 //   - Retention: Clients hold one lock for their whole life, which other nodes keep trying to take. A connection ends
 //     only with its daemon, and a daemon exits only when told to or declared dead.
 //   - Order: A request passes no conflicting waiter that has a lower ticket, or whose ticket arrived before the

@@ -1,5 +1,3 @@
-// Package placement decides where groups are mastered. It holds policy only:
-// its functions take metrics and return choices, and no promise depends on them.
 package placement
 
 // Options configures the policy. The zero value is the shipped policy.

@@ -1,5 +1,3 @@
-// Package bench runs a workload on a cluster of real processes, injects faults,
-// and turns the load processes' files into a checked Result.
 package bench
 
 import (

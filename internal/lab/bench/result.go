@@ -10,7 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 )
 
-// Result holds the figures of one run. docs/benchmarks.md defines them. A figure
+// Result holds the figures of one run. The package comment defines them. A figure
 // that the run could not measure is zero.
 type Result struct {
 	load.Plan

@@ -1,8 +1,3 @@
-// Package history records what clients sent and received, and checks such a
-// record against Loftlock's seven promises.
-//
-// A history is a directory. Each client connection writes one session file
-// (Writer), and whoever observes the cluster writes event files (EventLog).
 package history
 
 import (

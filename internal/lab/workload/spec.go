@@ -1,6 +1,3 @@
-// Package workload generates a studio's files, held locks and lock traffic. It
-// does no I/O, and everything follows from a Spec, so that each load process
-// computes its own part without talking to the others.
 package workload
 
 import (
@@ -12,7 +9,7 @@ import (
 // Scenario selects the held locks and the traffic.
 type Scenario string
 
-// The scenarios. docs/benchmarks.md describes them.
+// The scenarios. The package comment describes them.
 const (
 	Studio        Scenario = "studio"
 	Footprint     Scenario = "footprint"

@@ -1,4 +1,3 @@
-// Package store holds what a node keeps on disk: its Raft log, its record of the history, and the file for both.
 package store
 
 import (

@@ -1,0 +1,16 @@
+// Package store holds what a node keeps on disk: its Raft log, its record of the history, and the file for both.
+//
+// # Format
+//
+// membership.db is a bbolt file with the bucket membership. A release refuses a later format version than its own. At
+// its first write after a start, the daemon atomically replaces the file with a new one in the current format.
+//
+//   - format: 2. Version 1 lacks some optional fields of state, such as stopped voters and idle members, and is read
+//     as it is
+//   - state: JSON, replaced as a whole: cluster ID, node number, generation, highest epoch, last known voters, and
+//     the optional witness record (latest term and version, reserved term). On a voter also the Raft ID, term, vote,
+//     commit index, applied state and later entries
+//   - checksum: CRC-32C of state, big-endian
+//
+// membership.db.stamp is JSON. Deleting it has the effect of a power loss.
+package store
