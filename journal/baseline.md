@@ -104,7 +104,7 @@ Steal was 4.0, 0.1 and 0.3% in A, 1.1% in B (0.2% without remastering), and 0.5,
 | 40,000, busy loops | C | 176, 213, 224 | 5669, 5931, 26214 | 159, 176, 260 | 5112, 5374, 61604 |
 
 In B's 14 s runs the hot shot's p50 was 157, 158 and 151, against 283, 297 and 319 without remastering. That is 0.53 times, which misses
-T8; one earlier pair of runs had given 0.43. Release to next grant had a p99 of 688, 1057 and 635. The daemons used 1.57, 1.56 and 1.53
+the goal of one half; one earlier pair of runs had given 0.43. Release to next grant had a p99 of 688, 1057 and 635. The daemons used 1.57, 1.56 and 1.53
 cores, and the echo daemons 1.26, 1.17 and 1.21.
 
 ### Recovery at 16 nodes

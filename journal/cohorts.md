@@ -1,5 +1,7 @@
 # Hot shots of files that do not group
 
+Cohorts of single files were replaced by [fragments.md](fragments.md); the count by directory remains.
+
 ## Problem
 
 With opaque names none of 380 shot moves became local on 96 machines. A shot is 600 groups, each used 1.7 times in a

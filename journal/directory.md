@@ -3,14 +3,14 @@
 ## Problem
 
 A requester must get exactly one outcome for each operation while groups migrate, connections break and nodes die. The
-starting design gave every operation an (incarnation, lock ID, operation number), never reused lock IDs, and had
+first plan gave every operation an (incarnation, lock ID, operation number), never reused lock IDs, and had
 masters drop requests below a low-water mark. Laying out the records showed what that costs: a 64-bit ID and an
 operation number on both sides, plus an index from ID to record at the requester. That is about 20 of the 64 bytes
 that the memory target allows for a further lock. It also leaves phantom locks, which exist until a release answers them.
 
 ## Options
 
-1. **Unreliable messages, idempotent operations** (the starting design). Every handler must expect any message twice
+1. **Unreliable messages, idempotent operations** (the first plan). Every handler must expect any message twice
    and in any order, and a broken connection needs a resend of every unanswered operation.
 2. **Reliable links, and duplicates only across generations.** A small layer retransmits by stream offset. A message is
    then lost only if a node dies, and reordered only across different masters.
@@ -51,7 +51,7 @@ This was the first design. [survey.md](survey.md) says why it was replaced.
 
 The directory must find every holder of an orphaned group without trusting cached locations. Broadcasting the names
 of 1 million ungroupable orphans to 95 nodes is 12 GB. Broadcasting 32-bit hashes is 380 MB, but a hash can match
-another group, so a report must be harmless. The starting design superseded generations in the report. I moved that to
+another group, so a report must be harmless. The first plan superseded generations in the report. I moved that to
 the collection, which names the group exactly. No live node needs to discard its copy in this case either: any other
 copy is frozen, and the orphan's new generation fails its commit.
 

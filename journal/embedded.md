@@ -19,7 +19,7 @@ both, `Lock` and `Unlock` took 1.9, 2.4, 1.7 and 1.9 µs per operation instead o
 
 Two million conversions added 867 system calls to the 171,221 of starting and stopping the benchmark's cluster.
 
-The target is not shown: docs/embedded.md has 0.96 to 1.56 µs at best, and no run had a quiet machine. The engine takes
+The target is not shown: the best runs then took 0.96 to 1.56 µs, and no run had a quiet machine. The engine takes
 about 60% of the time, the client 25% and the clock 6%, and no function more than 5% by itself. The engine encodes and
 decodes its messages to itself, and checks its background work after every request; those are the largest items left.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The engine was one package whose methods all shared one struct, so no role could be built or tested alone. Outside tests
+The engine was one package whose methods all shared one struct, so no role could be built or tested alone. Model-made black-box tests
 also found one kind of fault again and again: some step was proportional to a queue, a group or a connection, or
 allocated something that nobody had reserved. One step took 12 s, and a node reached 126% of its cap.
 

@@ -1,5 +1,7 @@
 # Leases and fencing
 
+The rules for declaring a node dead were replaced by [failure-detector.md](failure-detector.md).
+
 **Problem.** A dead node's locks may be released only when its applications have stopped, within 8 s of a silent
 failure, while a 3 s stall, an election or a minute without quorum must evict nobody.
 

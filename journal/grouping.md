@@ -1,5 +1,7 @@
 # Grouping
 
+The choice of digits, and the groups of names without a number, were replaced by [fragments.md](fragments.md).
+
 ## Problem
 
 A directory entry, a master record and three copies of a 130-byte name for each file cost more than the 88 bytes a

@@ -4,7 +4,7 @@
 
 The other tests were written with the implementation in view, so they can share its misreadings. A language model wrote
 test/independent from the promises, the user documentation, `go doc` and `--help`, without reading the implementation, the
-other tests or their checker. No person wrote or reviewed it. docs/guarantees.md lists the claims and their checks.
+other tests or their checker. No person wrote or reviewed it. test/independent/doc.go lists the claims and their checks.
 
 ## Design
 

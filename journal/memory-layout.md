@@ -9,7 +9,7 @@ short and long names alternate, and no index may pause to rehash.
 
 | Option | Verdict |
 |---|---|
-| Slabs of several sizes, compacted incrementally (the starting design) | Moving a record means fixing every index into it, including handles held by clients and peers. Rejected on paper. |
+| Slabs of several sizes, compacted incrementally (the first plan) | Moving a record means fixing every index into it, including handles held by clients and peers. Rejected on paper. |
 | One size of 32 bytes | Two records are already 64 bytes, before any index. |
 | One size of 24 bytes | The requester's lock has no room for its sequence number and age, which `locks` shows. |
 | One size of 28 bytes, long data as chains | 56 bytes and one 4-byte bucket. Chosen. |

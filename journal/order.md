@@ -23,7 +23,7 @@ it has been shown to be second.
 - The same-link shortcut is unsound just after a migration. The requester ignores a ticket for a request that it has
   not yet repeated to the new master, but may accept a later one. Migrated waiters therefore get no ticket until their
   request is repeated.
-- The starting design has the master count both PR and CW until the requester acknowledges a conversion between them.
+- The first plan has the master count both PR and CW until the requester acknowledges a conversion between them.
   The modes that are compatible with both are NL and CR, which is PW's row of the matrix. So the requester asks for PW
   and downgrades, and the master has no special case.
 

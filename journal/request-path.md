@@ -74,8 +74,8 @@ without names. They have no lock logic, so no engine can do better on these sock
 | Valkey, 4 shards | 1,506 | 386 | 184, 610 |
 
 So the path without any lock logic reaches 2.8 times the best peer, not 5, and 1.7 times one Valkey's 700 thousand per
-CPU-second, not 2. Its p99 is above sharded Valkey's, whose requests make half as many hops. T3 and T1's comparison with the
-peers need another path: fewer processes for each request, or spinning. Up to twice the present rate is left for the engine.
+CPU-second, not 2. Its p99 is above sharded Valkey's, whose requests make half as many hops. Those goals, and half of
+the best peer's p99, need another path: fewer processes for each request, or spinning. Up to twice the present rate is left for the engine.
 
 ## Result
 

@@ -23,4 +23,5 @@ more user time each second: about 8 µs for each wake-up, spread over a flat pro
 into a cache that the kernel and other processes have emptied.
 
 Saturation, forwarding against redirecting, and sharding are measured in [request-path.md](request-path.md). An earlier
-estimate here put T3 out of reach by a factor of four, and took the lock index's cache misses for negligible.
+estimate here put five times the best peer's throughput out of reach by a factor of four,
+and took the lock index's cache misses for negligible.

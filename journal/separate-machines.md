@@ -47,16 +47,16 @@ loftlock bench --scenario heavy-master --nodes 96 --resources 60000000 --warmup 
 
 | Target | Measured | Met |
 |---|---|---|
-| T1 | H8, with the failure: p99 0.91 × the floor, p99.9 0.67 ×. The floor's tail was long in this run: H6's p99 was 8.0 ms | Yes; the peers were not run here |
-| T4 | 145 resident bytes per resource with two holders; 428 for ungroupable names | Within 88 + 64; not within 300 + 64 |
-| T5 | Peak 19% of the cap, and 45% in O2; largest idle daemon 21.7 MB | Yes; the kernel enforced no limit |
-| T6, after the fence | 0.92 to 1.33 s; 4.7 s for ungroupable names | In one of four runs, or two with corrected clocks; not for ungroupable names |
-| T6, after a silent failure | 6.6 s (H10) | Yes |
-| T6, other groups' p99 | 1.5 to 1.8 × | Yes |
-| T7 | H8: 4.84 while pinned, 1.14 after the recovery, 1.16 at the end | Yes |
-| T8 | Median 0.45 s; 2,803 of 2,822 moves became local in H8. In O2, 8 of 334 | For frames |
-| T9 | At most 432 migrations a second in any run | For the limit |
-| T10 | Idle 0.19% of a core (median over 20 s; highest member 0.31%, coordinator 1.4%). Loaded 1.34 × the echo daemons | Idle only |
+| Latency (p99 ≤ 1.25 × the floor) | H8, with the failure: p99 0.91 × the floor, p99.9 0.67 ×. The floor's tail was long in this run: H6's p99 was 8.0 ms | Yes; the peers were not run here |
+| Bytes per resource | 145 resident bytes per resource with two holders; 428 for ungroupable names | Within 88 + 64; not within 300 + 64 |
+| Memory within the cap | Peak 19% of the cap, and 45% in O2; largest idle daemon 21.7 MB | Yes; the kernel enforced no limit |
+| Recovery within 1 s of the fence | 0.92 to 1.33 s; 4.7 s for ungroupable names | In one of four runs, or two with corrected clocks; not for ungroupable names |
+| Recovery within 8 s of a silent failure | 6.6 s (H10) | Yes |
+| Other groups' p99 in a recovery (≤ 2 ×) | 1.5 to 1.8 × | Yes |
+| Balance (≤ 1.25 × the mean) | H8: 4.84 while pinned, 1.14 after the recovery, 1.16 at the end | Yes |
+| A moved shot is local in 2 s | Median 0.45 s; 2,803 of 2,822 moves became local in H8. In O2, 8 of 334 | For frames |
+| At most 500 migrations a second | At most 432 migrations a second in any run | For the limit |
+| CPU (idle ≤ 0.5%, loaded ≤ 1.25 × the echo daemons) | Idle 0.19% of a core (median over 20 s; highest member 0.31%, coordinator 1.4%). Loaded 1.34 × the echo daemons | Idle only |
 
 Milliseconds, as p50 / p99 / p99.9, including the failure.
 
@@ -122,18 +122,18 @@ loftlock bench --nodes 96 --resources 60000000 --warmup 5s --settle-time 6s --ec
 
 | Target | Measured | Met |
 |---|---|---|
-| T1 | H6, with the failure: p99 1.18 × the floor, p99.9 1.43 ×. S3: 1.04 and 1.01. B2: 1.13 and 0.89 | Yes; the peers were not run here |
-| T2, revoking every reader | S3: p50 15.9 ms, p99 41.7. The time from a release to the next grant needs one clock | No |
-| T4 | 142 to 146 resident bytes per resource with two holders; 429 for ungroupable names | Within 88 + 64; not within 300 + 64 |
-| T5 | Peak 19% of the cap in H6, 45% in O and 75% in C; largest idle daemon 21.8 MB | Yes; the kernel enforced no limit |
-| T6, after the fence | 1.42 s (H6), 1.56 s (H7); 5.8 s for ungroupable names | No |
-| T6, after a silent failure | 7.0 s (H7) | Yes |
-| T6, other groups' p99 | 2.7 × (H6), 2.1 × (H7), 2.9 × (O) | No |
-| T7 | H6: 4.84 while pinned, 1.13 after the recovery, 1.15 at the end. S3: 1.18 | Yes |
-| T8 | Median 0.45 s; 2,803 of 2,822 moves became local in H6, and all 432 in S3, within 1.3 s. In O, 3 of 334 | For frames |
-| T9 | At most 466 migrations a second in any run. `stale-reports` was not run here | For the limit |
-| T10 | Idle 0.19% of a core (median; highest member 0.31%, coordinator 1.2%). Loaded 1.34 × the echo daemons | Idle only |
-| T11 | 747,395 operations a second. A tenth of the cap holds the full studio and survives a kill | Yes, with the cap scaled down in place of ten times the resources |
+| Latency (p99 ≤ 1.25 × the floor) | H6, with the failure: p99 1.18 × the floor, p99.9 1.43 ×. S3: 1.04 and 1.01. B2: 1.13 and 0.89 | Yes; the peers were not run here |
+| Contended latency (≤ 20 ms), revoking every reader | S3: p50 15.9 ms, p99 41.7. The time from a release to the next grant needs one clock | No |
+| Bytes per resource | 142 to 146 resident bytes per resource with two holders; 429 for ungroupable names | Within 88 + 64; not within 300 + 64 |
+| Memory within the cap | Peak 19% of the cap in H6, 45% in O and 75% in C; largest idle daemon 21.8 MB | Yes; the kernel enforced no limit |
+| Recovery within 1 s of the fence | 1.42 s (H6), 1.56 s (H7); 5.8 s for ungroupable names | No |
+| Recovery within 8 s of a silent failure | 7.0 s (H7) | Yes |
+| Other groups' p99 in a recovery (≤ 2 ×) | 2.7 × (H6), 2.1 × (H7), 2.9 × (O) | No |
+| Balance (≤ 1.25 × the mean) | H6: 4.84 while pinned, 1.13 after the recovery, 1.15 at the end. S3: 1.18 | Yes |
+| A moved shot is local in 2 s | Median 0.45 s; 2,803 of 2,822 moves became local in H6, and all 432 in S3, within 1.3 s. In O, 3 of 334 | For frames |
+| At most 500 migrations a second | At most 466 migrations a second in any run. `stale-reports` was not run here | For the limit |
+| CPU (idle ≤ 0.5%, loaded ≤ 1.25 × the echo daemons) | Idle 0.19% of a core (median; highest member 0.31%, coordinator 1.2%). Loaded 1.34 × the echo daemons | Idle only |
+| Three times the rate, ten times the resources | 747,395 operations a second. A tenth of the cap holds the full studio and survives a kill | Yes, with the cap scaled down in place of ten times the resources |
 
 Milliseconds, as p50 / p99 / p99.9. The columns of runs with a failure include it.
 
@@ -203,10 +203,10 @@ All daemons started within 0.4 s. **All were ready after 5.9 s**, in one term an
 | CPU under load A; B | 2.7%; 3.4% | 6.3%; 12% | Up to 5.8% | 13 to 16% |
 | Resident memory after load B, MB | 22.7 | 121, a holder | 25 to 30 | 45 (50 during it) |
 
-The idle coordinator's 32.7 MiB is just above T5's 32 MiB.
+The idle coordinator's 32.7 MiB is just above the goal of 32 MiB.
 
 Both loads were `heavy-master` for 28 s, with SIGKILL at 9 s. A node's resources and rate were 1/625 and 1/260 of the studio's
-in A, and 1/104 of each in B. There was no echo floor, so T10's loaded ratio is not measured.
+in A, and 1/104 of each in B. There was no echo floor, so the CPU ratio under load is not measured.
 
 | | A | B |
 |---|---|---|
@@ -389,14 +389,14 @@ refusal and no second failure.
 
 | Target | Measured | Met |
 |---|---|---|
-| T1, before the failure | p99 11.8 ms against the floor's 10.7 (1.10); p99.9 24.1 against 24.2 | Yes; the peers were not run here |
-| T2, revoking every reader | p50 18.6 ms. The p99 was 56 ms in S2, which had no failure | No |
-| T4 | 140 resident bytes per resource with two holders | Within 88 + 64 |
-| T5 | Peak 17% of the cap; largest idle daemon 28.2 MB | Yes |
-| T6 | Service back 3.4 s after the fence and 8.7 s after the kill. Other groups' p99 14.2 ms before and 27.0 during | No for the time; yes for other groups |
-| T7 | 4.84 while pinned, 1.12 after the recovery, 1.15 at the end | Yes |
-| T8 | Median 0.45 s; 2,803 of 2,822 moves became local | For the median |
-| T10 | 12.4 cores against the echo daemons' 8.9 (1.40) | No |
+| Latency (p99 ≤ 1.25 × the floor), before the failure | p99 11.8 ms against the floor's 10.7 (1.10); p99.9 24.1 against 24.2 | Yes; the peers were not run here |
+| Contended latency (≤ 20 ms), revoking every reader | p50 18.6 ms. The p99 was 56 ms in S2, which had no failure | No |
+| Bytes per resource | 140 resident bytes per resource with two holders | Within 88 + 64 |
+| Memory within the cap | Peak 17% of the cap; largest idle daemon 28.2 MB | Yes |
+| Recovery (≤ 1 s; other groups' p99 ≤ 2 ×) | Service back 3.4 s after the fence and 8.7 s after the kill. Other groups' p99 14.2 ms before and 27.0 during | No for the time; yes for other groups |
+| Balance (≤ 1.25 × the mean) | 4.84 while pinned, 1.12 after the recovery, 1.15 at the end | Yes |
+| A moved shot is local in 2 s | Median 0.45 s; 2,803 of 2,822 moves became local | For the median |
+| CPU (idle ≤ 0.5%, loaded ≤ 1.25 × the echo daemons) | 12.4 cores against the echo daemons' 8.9 (1.40) | No |
 
 | Class, including the failure | p50 / p99 / p99.9, ms |
 |---|---|

@@ -1,5 +1,7 @@
 # Finding the holders of a dead master's groups
 
+Replaced by [user-sets.md](user-sets.md); only lost shards still need a report from every member.
+
 ## Problem
 
 The first survey had each directory ask every member about every orphan, by hash ([directory.md](directory.md)). Two
@@ -34,7 +36,7 @@ A holder that visits a group to report its size may as well send the records. Th
 nobody else has been chosen yet. So the directory rebuilds the group itself, and the three visits become one pass and
 an announcement.
 
-That gives up the starting design's "at its main user". It costs little. Shards are shared out by cap, so the hash is
+That gives up the first plan's "at its main user". It costs little. Shards are shared out by cap, so the hash is
 an even placement, and a busy group follows its user within a second anyway. The assignment protocol stays for what the
 directory cannot take, so memory still decides.
 
