@@ -21,17 +21,12 @@ import struct
 import threading
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from . import _wire
 from ._clock import ClockComparison, compute_deadline, read_boot_time
 from ._errors import ConnectionClosedError, LoftlockError, UnavailableError
 from ._interrupts import check_not_nested, is_mutex_owned, mutex, run_atomically
 from ._socket import BufferedSocket
-
-if TYPE_CHECKING:
-    from ._grant import Grant
-    from ._hold import Hold
 
 # All times are in seconds.
 CANCEL_TIMEOUT = 0.25  # for the daemon to confirm a cancellation
@@ -78,7 +73,7 @@ class Connection:
         self.downgrades: dict[int, Request] = {}  # by handle
         # A listener gets each notification's body, and an empty one when its lock is lost.
         self.listeners: dict[int, Callable[[bytes], None]] = {}  # by handle
-        self.holds: dict[Grant, Hold] = {}  # of the grants that are not released
+        self.holds: dict[object, object] = {}  # the Hold of each Grant that is not released
         self._clock_offset = 0  # this process's boot time minus the daemon's
         self._last_id = _WELCOME_ID
         self._leader = 0  # a thread identifier
@@ -404,7 +399,7 @@ def _wait_for_reader(request: Request, deadline: float) -> bool:
     return request.is_done
 
 
-def list_holds() -> list[tuple[Grant, Hold]]:
+def list_holds() -> list[tuple[object, object]]:
     """Return the grants of all connections, with their holds."""
     with mutex:
         return [item for connection in _connections for item in connection.holds.items()]

@@ -5,6 +5,8 @@ from __future__ import annotations
 import functools
 import math
 import time
+from collections.abc import Callable
+from typing import Protocol
 
 from . import _wire
 from ._clock import compute_deadline
@@ -13,19 +15,33 @@ from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection, Request
 from ._errors import LockLostError, LoftlockError, NotHeldError, SuspendedError, Timeout
 from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
-from ._options import LockOptions
 from ._path import Resolution, ResourceName
 from ._resource import Kind, Mode
-from ._steps import Steps, Wait, run_steps, run_steps_async
+from ._steps import Call, Steps, Wait, run_steps, run_steps_async
 
 # A release that must write cached data looks at this interval for the end of a suspension.
 _LEASE_POLL_INTERVAL = 0.05
 
 
+class GrantOptions(Protocol):
+    """The part of LockOptions that a Grant uses."""
+
+    read_value: bool
+    byte_range: range | None
+    on_blocking: Callable[[Grant, Mode], object] | None
+    on_reclaim: Callable[[Grant], object] | None
+    on_lost: Callable[[Grant], object] | None
+
+    def create_call(self, function: Callable[[], object], is_shielded: bool = False) -> Call:
+        """Return the step that calls the blocking `function`."""
+
+
 class Grant:
     """A granted lock of one kind. Any thread or task may use it. `Lock.grant` returns one."""
 
-    def __init__(self, connection: Connection, name: str, kind: Kind, options: LockOptions) -> None:
+    def __init__(
+        self, connection: Connection, name: str, kind: Kind, options: GrantOptions
+    ) -> None:
         """Create a grant that has no locks yet. Only this package calls it."""
         self._connection = connection
         self._name = name

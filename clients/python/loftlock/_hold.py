@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 from . import _wire
 from ._client import create_locks_command, request_admin, request_range_conflicts
@@ -196,7 +196,7 @@ class Hold:
         """Raise SelfDeadlockError if an unlimited wait is for a holder that cannot release."""
         if self.deadline < math.inf:
             return
-        for grant, holder in list_holds():
+        for grant, holder in cast("list[tuple[Grant, Hold]]", list_holds()):
             reason, held_mode = holder._explain_inability_to_release(self), grant._get_mode(name)
             if not reason or held_mode == Mode.NL or grant.kind not in self.options.modes:
                 continue

@@ -8,15 +8,14 @@ from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, TypedDict
 
 from . import _wire
+from ._client import Client
+from ._grant import Grant
 from ._resource import Kind, Mode, check_byte_range, encode_lockspace
 from ._steps import Call
 
 if TYPE_CHECKING:
     import asyncio
     from concurrent.futures import Executor
-
-    from ._client import Client
-    from ._grant import Grant
 
 
 class LockArguments(TypedDict, total=False):
