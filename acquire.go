@@ -50,7 +50,9 @@ func (c *Client) LockFileAsync(file File, modes FileModes, callback func(Result)
 	return c.sendLock(file.Lockspace, cleanPath(file.Path), modes, 0, options, completion{callback: callback})
 }
 
-func (c *Client) lockResource(ctx context.Context, target Resource, mode Mode, flags wire.Flags, options []Option) (*Lock, error) {
+func (c *Client) lockResource(
+	ctx context.Context, target Resource, mode Mode, flags wire.Flags, options []Option,
+) (*Lock, error) {
 	modes, err := selectKind(target.Kind, mode)
 	if err != nil {
 		return nil, err
@@ -59,7 +61,9 @@ func (c *Client) lockResource(ctx context.Context, target Resource, mode Mode, f
 	return result.Lock, result.Err
 }
 
-func (c *Client) waitForLocks(ctx context.Context, lockspace, name string, modes FileModes, flags wire.Flags, options []Option) Result {
+func (c *Client) waitForLocks(
+	ctx context.Context, lockspace, name string, modes FileModes, flags wire.Flags, options []Option,
+) Result {
 	if err := ctx.Err(); err != nil {
 		return Result{Err: err}
 	}
@@ -71,7 +75,9 @@ func (c *Client) waitForLocks(ctx context.Context, lockspace, name string, modes
 	return c.waitForResult(ctx, pending, target)
 }
 
-func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Flags, options []Option, target completion) (Request, error) {
+func (c *Client) sendLock(
+	lockspace, name string, modes FileModes, flags wire.Flags, options []Option, target completion,
+) (Request, error) {
 	if err := checkLockRequest(lockspace, name, modes, target); err != nil {
 		return Request{}, err
 	}
@@ -88,7 +94,8 @@ func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Fl
 	entry.modes, entry.options.flags = modes, flags
 	entry.options.merge(options)
 	c.output.append(&wire.Request{
-		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags &^ c.unsupportedFlags, Owner: entry.options.owner,
+		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags &^ c.unsupportedFlags,
+		Owner: entry.options.owner,
 		Modes: modes.toProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
 		Range: entry.options.byteRange,
 	})
@@ -96,7 +103,9 @@ func (c *Client) sendLock(lockspace, name string, modes FileModes, flags wire.Fl
 }
 
 // aliasBytes returns the bytes of text without a copy. They must not be modified.
-func aliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) } //nolint:gosec // Request.Append only reads them.
+func aliasBytes(text string) []byte {
+	return unsafe.Slice(unsafe.StringData(text), len(text)) //nolint:gosec // Request.Append only reads them.
+}
 
 // selectKind returns the FileModes that ask for only kind, in mode.
 func selectKind(kind Kind, mode Mode) (FileModes, error) {
@@ -143,7 +152,8 @@ func (c *Client) acceptLocks(entry *request, event *wire.Event) (Result, error) 
 			continue
 		}
 		if len(grants) == 0 {
-			return result, fmt.Errorf("%w: request %d got only %d grants", wire.ErrMalformed, event.ID, event.GrantCount)
+			return result, fmt.Errorf("%w: request %d got only %d grants",
+				wire.ErrMalformed, event.ID, event.GrantCount)
 		}
 		lock := c.newLock(kind, &entry.options, grants[0].Handle)
 		lock.applyGrant(mode, event.Path, &grants[0])

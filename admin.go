@@ -98,17 +98,21 @@ func (c *Client) ResumeRemastering(ctx context.Context) error {
 }
 
 func (c *Client) remasterGroup(ctx context.Context, action string, target Resource, node uint32) error {
-	return c.callAdminForResource(ctx, wire.AdminRequest{Command: wire.AdminRemaster, Action: action, Node: node}, target, nil)
+	return c.callAdminForResource(ctx, wire.AdminRequest{Command: wire.AdminRemaster, Action: action, Node: node},
+		target, nil)
 }
 
-func (c *Client) callAdminForResource(ctx context.Context, command wire.AdminRequest, target Resource, answer any) error {
+func (c *Client) callAdminForResource(
+	ctx context.Context, command wire.AdminRequest, target Resource, answer any,
+) error {
 	if _, err := selectKind(target.Kind, NL); err != nil {
 		return err
 	}
 	if err := checkName(target.Lockspace, target.Name); err != nil {
 		return err
 	}
-	command.Lockspace, command.Name, command.Kind = []byte(target.Lockspace), []byte(target.Name), target.Kind.toProtocol()
+	command.Lockspace, command.Name, command.Kind = []byte(target.Lockspace), []byte(target.Name),
+		target.Kind.toProtocol()
 	return c.callAdmin(ctx, command, answer)
 }
 

@@ -113,7 +113,9 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 	c.output.nonblocking, _ = connection.(NonblockingWriter)
 	c.output.inline, _ = connection.(inlineConnection)
 	c.reader = eventReader{client: c, buffer: make([]byte, readBufferBytes)}
-	c.output.append(&wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion})
+	c.output.append(&wire.Request{
+		Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion,
+	})
 	go c.readEvents()
 	c.mutex.Lock()
 	c.flushAndUnlock()

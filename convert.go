@@ -132,7 +132,8 @@ func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 // conversion has been sent again.
 func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Result, isFinal bool) {
 	lock := entry.lock
-	isDemoting := event.Type == wire.EventFailed && event.Status == wire.StatusDeadlock && entry.options.isDemotedOnFailure && lock.Mode() != NL
+	isDemoting := event.Type == wire.EventFailed && event.Status == wire.StatusDeadlock &&
+		entry.options.isDemotedOnFailure && lock.Mode() != NL
 	switch {
 	case lock.hasState(stateReleased):
 		result.Err = ErrReleased

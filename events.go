@@ -182,7 +182,8 @@ func (r *eventReader) handleFrame(frame []byte) error {
 
 func (r *eventReader) handleWelcome(event *wire.Event) error {
 	if event.Version < wire.MinClientVersion || event.Version > wire.MaxClientVersion {
-		return fmt.Errorf("the daemon chose protocol version %d: expected %d to %d", event.Version, wire.MinClientVersion, wire.MaxClientVersion)
+		return fmt.Errorf("the daemon chose protocol version %d: expected %d to %d",
+			event.Version, wire.MinClientVersion, wire.MaxClientVersion)
 	}
 	if event.Version == 1 { // Such a daemon reads one byte of flags, and would take a second one for a mode.
 		r.client.unsupportedFlags = wire.FlagAllowDelegation | wire.FlagNotifyTry | wire.FlagIgnoreWaiters
@@ -230,7 +231,8 @@ func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
 		isFinal = false
 		if entry.options.onQueued != nil && !entry.isAbandoned {
 			position := QueuePosition{Tag: entry.options.tag, Kind: protocolKinds[event.Kind], Ticket: event.Ticket}
-			r.deliveries = append(r.deliveries, delivery{eventType: event.Type, onQueued: entry.options.onQueued, position: position})
+			r.deliveries = append(r.deliveries,
+				delivery{eventType: event.Type, onQueued: entry.options.onQueued, position: position})
 		}
 	case entry.requestType == wire.RequestConvert && event.Type != wire.EventAdmin:
 		result, isFinal = c.acceptConversion(entry, event)
@@ -241,7 +243,8 @@ func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
 	case entry.lock == nil && event.Type == wire.EventFailed:
 		result.Err = decodeFailure(event)
 	default:
-		err = fmt.Errorf("%w: event type %d cannot answer request type %d", wire.ErrMalformed, event.Type, entry.requestType)
+		err = fmt.Errorf("%w: event type %d cannot answer request type %d",
+			wire.ErrMalformed, event.Type, entry.requestType)
 	}
 	if isFinal && err == nil {
 		r.finishRequest(entry, result)

@@ -215,7 +215,8 @@ func (l *Lock) modifyValue(value *Value) error {
 		return fmt.Errorf("%w: a range lock has no value block", ErrInvalid)
 	}
 	if mode := l.Mode(); !mode.CanWriteValue() {
-		return fmt.Errorf("%w: modifying the value block needs mode PW or EX, and the lock is held in %v", ErrInvalid, mode)
+		return fmt.Errorf("%w: modifying the value block needs mode PW or EX, and the lock is held in %v",
+			ErrInvalid, mode)
 	}
 	l.storeValue(value)
 	l.updateState(0, stateValueModified)

@@ -53,7 +53,9 @@ func (c *Client) removeWatcher(watcher *membershipWatcher) {
 	delete(c.watchers, watcher)
 }
 
-func (c *Client) forwardMembershipEvents(ctx context.Context, watcher *membershipWatcher, events chan<- MembershipEvent) {
+func (c *Client) forwardMembershipEvents(
+	ctx context.Context, watcher *membershipWatcher, events chan<- MembershipEvent,
+) {
 	var queue []MembershipEvent
 	for {
 		var output chan<- MembershipEvent

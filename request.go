@@ -194,8 +194,10 @@ func (c *Client) cancelWait(ctx context.Context, pending Request, target complet
 	entry.isAbandoned, entry.target = true, completion{}
 	err := ctx.Err()
 	// A late grant between PR and CW could not be undone by a down-conversion.
-	if lock := entry.lock; entry.requestType == wire.RequestConvert && lock.checkHeld() == nil && !entry.mode.Covers(lock.Mode()) {
-		err = fmt.Errorf("%w: the conversion from %v to %v has an unknown outcome: %w", ErrLockLost, lock.Mode(), entry.mode, err)
+	if lock := entry.lock; entry.requestType == wire.RequestConvert && lock.checkHeld() == nil &&
+		!entry.mode.Covers(lock.Mode()) {
+		err = fmt.Errorf("%w: the conversion from %v to %v has an unknown outcome: %w",
+			ErrLockLost, lock.Mode(), entry.mode, err)
 		lock.appendUnlock(completion{})
 	}
 	c.flushAndUnlock()

@@ -62,7 +62,8 @@ type FileModes [KindCount]Mode
 // cleanPath is path.Clean, except that an empty name stays empty and so invalid.
 // The vectorized searches skip Clean's byte loop for most paths.
 func cleanPath(name string) string {
-	if name == "" || name[0] != '.' && name[len(name)-1] != '/' && !strings.Contains(name, "//") && !strings.Contains(name, "/.") {
+	if name == "" ||
+		name[0] != '.' && name[len(name)-1] != '/' && !strings.Contains(name, "//") && !strings.Contains(name, "/.") {
 		return name
 	}
 	return path.Clean(name)

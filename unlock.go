@@ -96,7 +96,9 @@ func (l *Lock) appendUnlock(target completion) Request {
 
 // requestConfirmation asks the daemon to confirm message, and adds target to the
 // lock's list in confirmations. It does nothing if target is not set.
-func (l *Lock) requestConfirmation(message *wire.Request, confirmations map[uint32]*request, target completion) Request {
+func (l *Lock) requestConfirmation(
+	message *wire.Request, confirmations map[uint32]*request, target completion,
+) Request {
 	if !target.isSet() {
 		return Request{}
 	}

@@ -218,6 +218,6 @@ continue on a resource with 2,100 ranges, a new waiter gets no ticket. With 4,00
 | The roles have their own packages without an import cycle, each message has its own type, and invariants are asserted where state enters | None |
 | No source file has over 600 lines. Three functions outside tests have over 60 lines or 45 statements, each by less than a tenth | Kept: they declare flags or open resources in sequence |
 | Among the 30 longest repetitions, only the public status and dump types repeat more than a list or a signature. They mirror those of `wire` | Kept, so that `go doc` shows their fields |
-| Long lines and field assignments in conditions, in the engine, the simulators, `history`, `provision` and `membership/store` | Wrapped and split. About 400 lines over 120 columns remain outside tests, most in `membership`, `bench` and `cmd/loftlock` |
-| The Python client's seven core modules import each other | Kept |
+| Long lines and field assignments in conditions, in the engine, the simulators, `history`, `provision` and `membership/store` | Wrapped and split. About 400 lines over 120 columns outside tests, most in `membership`, `bench` and `cmd/loftlock`, were wrapped later |
+| The Python client's seven core modules import each other | The cycle, which only annotations caused, was removed later |
 | The cursor and the flags of a queue mean one thing for whole resources and another for ranges. Most faults above are in ranges or delegation | Kept. An interval tree would bound each range operation, which now reads all ranges of its resource |

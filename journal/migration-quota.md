@@ -1,5 +1,7 @@
 # One quota for migrations
 
+The quota was replaced by a byte budget on each node; see the end of this entry.
+
 "Virtual" figures come from `go test ./internal/placement -run TestExplore`: real engines and the benchmark's workloads
 in virtual time, with 1 ms a hop and seed 1. They are exact counts. It reproduced both known failures at once, and ran
 96 nodes at full size on one core in seven minutes. "Before" is commit 0394030.

@@ -64,48 +64,74 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags, options := command.Flags(), &f.options
 	flags.SortFlags = false
-	flags.StringVar((*string)(&options.Scenario), "scenario", string(workload.Studio), fmt.Sprintf("one of %v", workload.Scenarios))
-	flags.StringVar((*string)(&options.Names), "names", string(workload.Frames), fmt.Sprintf("one of %v", workload.Shapes))
-	flags.BoolVar(&options.AllowsDelegation, "allow-delegation", false, "request every lock with the AllowDelegation option")
+	flags.StringVar((*string)(&options.Scenario), "scenario", string(workload.Studio),
+		fmt.Sprintf("one of %v", workload.Scenarios))
+	flags.StringVar((*string)(&options.Names), "names", string(workload.Frames),
+		fmt.Sprintf("one of %v", workload.Shapes))
+	flags.BoolVar(&options.AllowsDelegation, "allow-delegation", false,
+		"request every lock with the AllowDelegation option")
 	flags.IntVar(&options.NodeCount, "nodes", 8, "number of nodes")
-	flags.Int64Var(&options.ResourceCount, "resources", 0, fmt.Sprintf("number of held resources (default %d per node)", defaultResourcesPerNode))
-	flags.Float64Var(&options.Rate, "rate", 0, fmt.Sprintf("operations per second of the cluster; 0 saturates (default %.0f per node)", workload.RatePerNode))
+	flags.Int64Var(&options.ResourceCount, "resources", 0,
+		fmt.Sprintf("number of held resources (default %d per node)", defaultResourcesPerNode))
+	flags.Float64Var(&options.Rate, "rate", 0,
+		fmt.Sprintf("operations per second of the cluster; 0 saturates (default %.0f per node)", workload.RatePerNode))
 	flags.IntVar(&options.Depth, "depth", 64, "concurrent requests of each node with --rate 0")
-	flags.DurationVar(&options.Duration, "duration", 0, "measured time (default 20s; 2s for footprint, 40s for overload)")
-	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "time for which the traffic runs before the measurement")
-	flags.DurationVar(&options.EchoDuration, "echo-duration", 0, "time for which the echo floor is measured; 0 skips it (default half of --duration, at most 30s)")
+	flags.DurationVar(&options.Duration, "duration", 0,
+		"measured time (default 20s; 2s for footprint, 40s for overload)")
+	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second,
+		"time for which the traffic runs before the measurement")
+	flags.DurationVar(&options.EchoDuration, "echo-duration", 0,
+		"time for which the echo floor is measured; 0 skips it (default half of --duration, at most 30s)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
-	flags.StringVar(&options.Directory, "output", "", "`directory` that keeps the history, the logs and "+bench.MemoryFileName)
+	flags.StringVar(&options.Directory, "output", "",
+		"`directory` that keeps the history, the logs and "+bench.MemoryFileName)
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 
-	flags.StringVar(&options.DaemonBinary, "daemon-binary", "", "run the daemons of the loftlock executable at this `path`")
+	flags.StringVar(&options.DaemonBinary, "daemon-binary", "",
+		"run the daemons of the loftlock executable at this `path`")
 	flags.Var(&f.memoryCap, "memory-cap", "lock-memory cap of each node (default 1.5GB per 625,000 resources per node)")
 	flags.Lookup("memory-cap").DefValue = "" // The help would add "(default 0B)".
-	flags.Float64Var(&f.options.Fill, "fill", 0, "size each node's cap so that the held locks take about this `fraction` of it")
+	flags.Float64Var(&f.options.Fill, "fill", 0,
+		"size each node's cap so that the held locks take about this `fraction` of it")
 	flags.StringToStringVar(&f.nodeCaps, "node-cap", nil, "cap of single nodes, as `K=SIZE`,...")
-	flags.BoolVar(&options.Cluster.LimitMemory, "limit-memory", false, "let the kernel enforce each daemon's cap (needs a cgroup)")
+	flags.BoolVar(&options.Cluster.LimitMemory, "limit-memory", false,
+		"let the kernel enforce each daemon's cap (needs a cgroup)")
 	flags.StringArrayVar(&f.settings, "set", nil, "set a `KEY=VALUE` in every daemon's configuration; may be repeated")
-	flags.StringVar((*string)(&options.Variant.Baseline), "baseline", "", fmt.Sprintf("run a naive placement `policy`: one of %v", experiment.ListBaselines()))
-	flags.DurationVar(&options.Variant.LoadReportDelay, "load-report-delay", 0, "delay each load report by up to this time (default 1m for stale-reports)")
-	flags.IntVar(&options.Variant.ForcedMigrationRate, "forced-migrations", 0, "migrations that each node forces per second (default 1000 for migration-race)")
-	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent), "fence `method` of the cluster: agent or lease")
-	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill), "what happens to the heavy master: kill, freeze or none")
+	flags.StringVar((*string)(&options.Variant.Baseline), "baseline", "",
+		fmt.Sprintf("run a naive placement `policy`: one of %v", experiment.ListBaselines()))
+	flags.DurationVar(&options.Variant.LoadReportDelay, "load-report-delay", 0,
+		"delay each load report by up to this time (default 1m for stale-reports)")
+	flags.IntVar(&options.Variant.ForcedMigrationRate, "forced-migrations", 0,
+		"migrations that each node forces per second (default 1000 for migration-race)")
+	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent),
+		"fence `method` of the cluster: agent or lease")
+	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill),
+		"what happens to the heavy master: kill, freeze or none")
 	flags.BoolVar(&options.AddsNode, "join", false, "start one more node after a quarter of the measurement")
-	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))
+	flags.StringSliceVar(&options.Faults, "faults", nil,
+		"faults to inject: all, or any of "+strings.Join(bench.ListFaults(), ", "))
 
 	flags.StringVar(&f.startTime, "start-time", "", "use running daemons, starting at this Unix or RFC 3339 `time`")
 	flags.StringVar(&f.socketPath, "socket", "", "`path` of the running daemon's socket (default $LOFTLOCK_SOCKET)")
-	flags.IntVar(&f.index, "index", -1, "this machine's part of the workload, from 0; -1 uses its node's position among the members")
-	flags.BoolVar(&f.schedule.IsRejoining, "rejoin", false, "replace this machine's load process after its node failed, with the same flags and --index")
+	flags.IntVar(&f.index, "index", -1,
+		"this machine's part of the workload, from 0; -1 uses its node's position among the members")
+	flags.BoolVar(&f.schedule.IsRejoining, "rejoin", false,
+		"replace this machine's load process after its node failed, with the same flags and --index")
 	flags.DurationVar(&f.schedule.PreloadTime, "preload-time", 30*time.Second, "time allowed for taking the held locks")
-	flags.DurationVar(&f.schedule.SettleTime, "settle-time", 10*time.Second, "time allowed for the audit, and for the echo daemons to connect")
-	flags.StringVar(&f.clockServer, "clock-server", "", "measure this machine's clock against the clock server at `HOST:PORT`")
-	flags.DurationVar(&f.clockUncertainty, "clock-uncertainty", 100*time.Millisecond, "without --clock-server, the largest difference between the machines' wall clocks")
-	flags.StringVar(&f.schedule.EchoKeyFile, "echo-key-file", "", "key `file` that all machines share; without it the echo floor is skipped")
+	flags.DurationVar(&f.schedule.SettleTime, "settle-time", 10*time.Second,
+		"time allowed for the audit, and for the echo daemons to connect")
+	flags.StringVar(&f.clockServer, "clock-server", "",
+		"measure this machine's clock against the clock server at `HOST:PORT`")
+	flags.DurationVar(&f.clockUncertainty, "clock-uncertainty", 100*time.Millisecond,
+		"without --clock-server, the largest difference between the machines' wall clocks")
+	flags.StringVar(&f.schedule.EchoKeyFile, "echo-key-file", "",
+		"key `file` that all machines share; without it the echo floor is skipped")
 	flags.IntVar(&f.schedule.EchoPort, "echo-port", 7500, "first port of the echo daemons")
-	flags.StringVar(&f.mergeDirectory, "merge", "", "run nothing: report on the output directories below this `directory`")
+	flags.StringVar(&f.mergeDirectory, "merge", "",
+		"run nothing: report on the output directories below this `directory`")
 	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
-	for _, localFlag := range []string{"daemon-binary", "memory-cap", "node-cap", "fill", "limit-memory", "set", "faults", "join", "baseline", "load-report-delay", "forced-migrations"} {
+	for _, localFlag := range []string{"daemon-binary", "memory-cap", "node-cap", "fill", "limit-memory", "set",
+		"faults", "join", "baseline", "load-report-delay", "forced-migrations"} {
 		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
 	}
 	command.AddCommand(newClockServerCommand())
@@ -129,7 +155,9 @@ func newClockServerCommand() *cobra.Command {
 
 func (f *benchFlags) runBench(command *cobra.Command, _ []string) (err error) {
 	f.applyDefaults(command.Flags())
-	f.options.Report = func(format string, arguments ...any) { fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...) }
+	f.options.Report = func(format string, arguments ...any) {
+		fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...)
+	}
 	var result *bench.Result
 	switch {
 	case f.startTime != "":
@@ -198,10 +226,13 @@ func (f *benchFlags) runOnMachine(command *cobra.Command) (err error) {
 	if f.options.Directory == "" || f.clockUncertainty <= 0 {
 		return errors.New("--start-time needs --output and a positive --clock-uncertainty")
 	}
-	options := load.Options{Plan: f.options.Plan, Index: f.index, SocketPath: f.socketPath, Directory: f.options.Directory}
+	options := load.Options{
+		Plan: f.options.Plan, Index: f.index, SocketPath: f.socketPath, Directory: f.options.Directory,
+	}
 	options.ClockUncertainty, options.ClockServer = f.clockUncertainty, f.clockServer
 	// Only the operator knows whether the cluster has a fence that stops clients.
-	options.FenceStopsClients = command.Flags().Changed("fence-method") && f.options.Cluster.FenceMethod == string(fence.MethodAgent)
+	options.FenceStopsClients = command.Flags().Changed("fence-method") &&
+		f.options.Cluster.FenceMethod == string(fence.MethodAgent)
 	options.UnpinsHeavyMaster = strings.EqualFold(string(f.options.Failure), string(bench.FailureNone))
 	if err := bench.NormalizePlan(&options.Plan); err != nil {
 		return err

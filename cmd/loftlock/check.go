@@ -42,6 +42,7 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
-	command.Flags().Uint64Var(&tracedResource, "trace", 0, "instead of checking, print all records of the resource with this `number`")
+	command.Flags().Uint64Var(&tracedResource, "trace", 0,
+		"instead of checking, print all records of the resource with this `number`")
 	return command
 }

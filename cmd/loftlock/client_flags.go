@@ -18,7 +18,8 @@ const defaultAdminTimeout = 30 * time.Second
 
 // addSocketFlag defines --socket. Pass its value to loftlock.Dial.
 func addSocketFlag(command *cobra.Command, socketPath *string) {
-	usage := fmt.Sprintf("`PATH` of the daemon's socket (default $%s, or %s)", loftlock.SocketVariable, loftlock.DefaultSocketPath)
+	usage := fmt.Sprintf("`PATH` of the daemon's socket (default $%s, or %s)",
+		loftlock.SocketVariable, loftlock.DefaultSocketPath)
 	command.PersistentFlags().StringVar(socketPath, "socket", "", usage)
 }
 
@@ -32,7 +33,8 @@ type daemonFlags struct {
 func addDaemonFlags(command *cobra.Command, defaultTimeout time.Duration) *daemonFlags {
 	flags := new(daemonFlags)
 	addSocketFlag(command, &flags.socketPath)
-	command.PersistentFlags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time to wait for the daemon's answer; 0 is no limit")
+	command.PersistentFlags().DurationVar(&flags.timeout, "timeout", defaultTimeout,
+		"time to wait for the daemon's answer; 0 is no limit")
 	return flags
 }
 
@@ -48,7 +50,8 @@ func (f *daemonFlags) callDaemon(ctx context.Context, call func(context.Context,
 		err = errors.Join(call(ctx, client), client.Close())
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("the daemon at socket %q did not answer within %v", loftlock.ResolveSocketPath(f.socketPath), f.timeout)
+		return fmt.Errorf("the daemon at socket %q did not answer within %v",
+			loftlock.ResolveSocketPath(f.socketPath), f.timeout)
 	}
 	return err
 }
@@ -85,7 +88,8 @@ func addExactFlag(command *cobra.Command, isExact *bool) {
 }
 
 func addFlagCompletions(command *cobra.Command, flagName string, choices ...string) {
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(flagName, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(flagName,
+		cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 // writeIndentedJSON prints value for a --json flag.

@@ -29,7 +29,8 @@ func newClusterCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	directory := command.PersistentFlags().String("dir", "", "directory of the cluster's sockets, logs and state")
-	for _, subcommand := range []*cobra.Command{newClusterUpCommand(directory), newClusterRestartCommand(directory), newFenceAgentCommand(directory)} {
+	for _, subcommand := range []*cobra.Command{newClusterUpCommand(directory), newClusterRestartCommand(directory),
+		newFenceAgentCommand(directory)} {
 		subcommand.Args = cobra.NoArgs
 		subcommand.PreRunE = func(*cobra.Command, []string) error {
 			if *directory == "" {
@@ -71,12 +72,17 @@ The same DIR restarts the same cluster.`,
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("number of daemons (default: as before in DIR, or %d)", localcluster.DefaultNodeCount))
-	flags.Var(&memoryCap, "memory-cap", fmt.Sprintf("lock memory per node (default: as before in DIR, or %s)", bytesize.Size(localcluster.DefaultMemoryCap)))
+	flags.IntVar(&options.NodeCount, "nodes", 0,
+		fmt.Sprintf("number of daemons (default: as before in DIR, or %d)", localcluster.DefaultNodeCount))
+	flags.Var(&memoryCap, "memory-cap", fmt.Sprintf("lock memory per node (default: as before in DIR, or %s)",
+		bytesize.Size(localcluster.DefaultMemoryCap)))
 	flags.Lookup("memory-cap").DefValue = "" // The help would add "(default 0B)".
-	flags.DurationVar(&options.FailureTimeout, "failure-timeout", 0, "silence after which a node is declared dead (default: the daemon's)")
-	flags.StringVar(&options.FenceMethod, "fence-method", "agent", "agent (kills the node's daemon and clients) or lease")
-	flags.StringArrayVar(&assignments, "set", nil, "configuration `KEY=VALUE` for every node, such as log.level=debug; repeatable")
+	flags.DurationVar(&options.FailureTimeout, "failure-timeout", 0,
+		"silence after which a node is declared dead (default: the daemon's)")
+	flags.StringVar(&options.FenceMethod, "fence-method", "agent",
+		"agent (kills the node's daemon and clients) or lease")
+	flags.StringArrayVar(&assignments, "set", nil,
+		"configuration `KEY=VALUE` for every node, such as log.level=debug; repeatable")
 	flags.BoolVar(&options.LimitMemory, "limit-memory", false, "enforce each cap with a memory cgroup")
 	flags.DurationVar(&timeout, "timeout", clusterStartTimeout, "time to wait until every node serves")
 	return command
@@ -101,7 +107,8 @@ func superviseCluster(command *cobra.Command, options localcluster.Options, time
 		}
 		return err
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes; node 1 listens on %s\n", cluster.GetNodeCount(), cluster.GetSocketPath(1))
+	_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes; node 1 listens on %s\n",
+		cluster.GetNodeCount(), cluster.GetSocketPath(1))
 	if err == nil {
 		<-ctx.Done()
 	}

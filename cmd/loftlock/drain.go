@@ -66,7 +66,8 @@ func drainWithProgress(ctx context.Context, command *cobra.Command, client *loft
 		select {
 		case err := <-result:
 			if errors.Is(err, context.DeadlineExceeded) && len(waits) > 0 {
-				return fmt.Errorf("timeout: node %d is still draining, and waits for %s; `loftlock drain --cancel %[1]d` ends it",
+				return fmt.Errorf("timeout: node %d is still draining, and waits for %s; `loftlock drain --cancel "+
+					"%[1]d` ends it",
 					node, strings.Join(waits, "; "))
 			}
 			return err

@@ -41,7 +41,8 @@ func newEchoServeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Addresses, "addresses", nil, "HOST:PORT of every echo daemon")
 	flags.IntVar(&options.Index, "index", 0, "position of this daemon in --addresses, from 0")
-	flags.StringVar(&options.ListenAddress, "listen", "", "address to bind (default: this daemon's entry in --addresses)")
+	flags.StringVar(&options.ListenAddress, "listen", "",
+		"address to bind (default: this daemon's entry in --addresses)")
 	flags.StringVar(&options.SocketPath, "socket", "echo.sock", "path of the clients' Unix socket")
 	flags.StringVar(&keyFile, "key-file", config.KeyFileName, "path of the shared key")
 	return command

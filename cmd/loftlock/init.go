@@ -55,15 +55,20 @@ and number. Put passwords and any other settings in a --template file.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&values.directory, "dir", "loftlock-cluster", "output `DIRECTORY`")
-	flags.BoolVar(&values.isAdd, "add", false, "add nodes to the cluster in --dir, with the settings of its "+provision.TemplateFileName)
+	flags.BoolVar(&values.isAdd, "add", false,
+		"add nodes to the cluster in --dir, with the settings of its "+provision.TemplateFileName)
 	flags.StringVar(&values.templatePath, "template", "", "configuration `FILE` with the settings of every node")
-	flags.StringVar(&values.fenceMethod, "fence", "", "fence `METHOD`: agent, or lease for storage that rejects old sequence numbers")
+	flags.StringVar(&values.fenceMethod, "fence", "",
+		"fence `METHOD`: agent, or lease for storage that rejects old sequence numbers")
 	flags.StringVar(&values.fenceAgent, "fence-agent", "", "ClusterLabs fence agent `PROGRAM`; implies --fence agent")
-	flags.StringArrayVar(&values.fenceParameters, "fence-parameter", nil, "`KEY=VALUE` for --fence-agent; may be repeated")
+	flags.StringArrayVar(&values.fenceParameters, "fence-parameter", nil,
+		"`KEY=VALUE` for --fence-agent; may be repeated")
 	flags.Var(&values.memoryCap, "memory-cap", "lock memory of each node")
-	flags.BoolVar(&values.isInPlace, "in-place", false, "keep each node's data and socket in its directory, and turn metrics off")
+	flags.BoolVar(&values.isInPlace, "in-place", false,
+		"keep each node's data and socket in its directory, and turn metrics off")
 	flags.IntVar(&values.options.VoterCount, "voters", 0, "number of voters: 1, 3 or 5 (default 3, or 5 from 7 nodes)")
-	flags.IntVar(&values.options.GroupDigits, "group-digits", resource.DefaultGroupDigits, "trailing digits in which the names of one group differ")
+	flags.IntVar(&values.options.GroupDigits, "group-digits", resource.DefaultGroupDigits,
+		"trailing digits in which the names of one group differ")
 	return command
 }
 
@@ -97,7 +102,8 @@ func (f *initFlags) buildTemplate(flags *pflag.FlagSet) (template *config.Config
 		template.MemoryCap = f.memoryCap
 	}
 	if f.isInPlace {
-		template.DataDirectory, template.Socket.Path, template.Metrics.Listen = provision.DataDirectoryName, "loftlock.sock", ""
+		template.DataDirectory, template.Socket.Path, template.Metrics.Listen = provision.DataDirectoryName,
+			"loftlock.sock", ""
 	}
 	if f.fenceAgent != "" {
 		device := config.FenceDevice{Agent: f.fenceAgent, Parameters: make(map[string]string)}
@@ -116,7 +122,8 @@ func (f *initFlags) buildTemplate(flags *pflag.FlagSet) (template *config.Config
 		template.Fence.Method = fence.Method(f.fenceMethod)
 	}
 	if template.Fence.Method == "" {
-		return nil, errors.New("no fence method is given: use --fence-agent PROGRAM, --fence lease, or a --template with a [fence] table")
+		return nil, errors.New("no fence method is given: use --fence-agent PROGRAM, --fence lease, or a --template " +
+			"with a [fence] table")
 	}
 	return template, nil
 }
@@ -134,17 +141,21 @@ func printInitResult(output io.Writer, nodes []provision.Node) error {
 	first := nodes[0]
 	if seeds := first.Config.Seeds; len(seeds) == 1 && seeds[0] != first.Config.Address {
 		fmt.Fprintf(table, "\nThe cluster was created with one node, which admits no other until its seeds name one.\n"+
-			"Add %q to seeds on %s and in %s, and restart that node.\n", first.Config.Address, seeds[0], provision.TemplateFileName)
+			"Add %q to seeds on %s and in %s, and restart that node.\n",
+			first.Config.Address, seeds[0], provision.TemplateFileName)
 	}
 	if first.IsVoter && (len(nodes) == 1 || !nodes[1].IsVoter) {
 		fmt.Fprintf(table, "\nNode %d is the only voter. While it is stopped or down, no node grants a lock, and\n"+
-			"`loftlock fence ack` cannot replace it. Three nodes with three voters tolerate a failure.\n", first.Config.Node)
+			"`loftlock fence ack` cannot replace it. Three nodes with three voters tolerate a failure.\n",
+			first.Config.Node)
 	}
 	if !filepath.IsAbs(first.Config.DataDirectory) {
-		fmt.Fprintf(table, "\nStart each node like this:\n  loftlock serve --config %s\n", filepath.Join(first.Directory, config.FileName))
+		fmt.Fprintf(table, "\nStart each node like this:\n  loftlock serve --config %s\n",
+			filepath.Join(first.Directory, config.FileName))
 		return table.Flush()
 	}
-	fmt.Fprintf(table, "\nCopy each node's %s and %s to %s on its machine.\n", config.FileName, config.KeyFileName, filepath.Dir(config.DefaultPath))
+	fmt.Fprintf(table, "\nCopy each node's %s and %s to %s on its machine.\n",
+		config.FileName, config.KeyFileName, filepath.Dir(config.DefaultPath))
 	if first.IsVoter {
 		fmt.Fprintf(table, "Move the content of each voter's %s directory to %s there, once, and keep no copy.\n",
 			provision.DataDirectoryName, first.Config.DataDirectory)

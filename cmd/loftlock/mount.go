@@ -29,16 +29,20 @@ MOUNTPOINT fails every access until it is mounted again or unmounted.`,
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
 			options.Source, options.Mountpoint = arguments[0], arguments[1]
-			options.OnReady = func() { fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1]) }
+			options.OnReady = func() {
+				fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1])
+			}
 			options.OnWarning = func(message string) { command.PrintErrln("loftlock:", message) }
 			return lockfs.Serve(ctx, options)
 		},
 	}
 	addSocketFlag(command, &options.SocketPath)
 	set := command.Flags()
-	set.StringVar(&options.Lockspace, "lockspace", lockfs.DefaultLockspace, "`NAME` of the lockspace: the same on every node, and one per shared file system")
+	set.StringVar(&options.Lockspace, "lockspace", lockfs.DefaultLockspace,
+		"`NAME` of the lockspace: the same on every node, and one per shared file system")
 	set.BoolVar(&options.AllowOther, "allow-other", false, "let every user access the mount; needs root")
-	set.IntVar(&options.MaxCachedFiles, "max-cached-files", lockfs.DefaultMaxCachedFiles, "`COUNT` of idle files and directories that keep their locks")
+	set.IntVar(&options.MaxCachedFiles, "max-cached-files", lockfs.DefaultMaxCachedFiles,
+		"`COUNT` of idle files and directories that keep their locks")
 	set.BoolVar(&options.AssumeCoherent, "assume-coherent", false,
 		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
 	return command

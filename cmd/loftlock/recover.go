@@ -30,7 +30,8 @@ and first remove lost machines from its seeds: it waits for the others.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isConfirmed {
-				return errors.New("recover forgets all members without fencing them: stop every daemon and lock holder, then pass --all-stopped")
+				return errors.New("recover forgets all members without fencing them: stop every daemon and lock " +
+					"holder, then pass --all-stopped")
 			}
 			settings, err := config.Load(configPath)
 			if err != nil {
@@ -40,15 +41,19 @@ and first remove lost machines from its seeds: it waits for the others.`,
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Node %d is the only voter, at epoch %d. Start it and the other nodes.\n", settings.Node, epoch)
+			_, err = fmt.Fprintf(command.OutOrStdout(),
+				"Node %d is the only voter, at epoch %d. Start it and the other nodes.\n", settings.Node, epoch)
 			return err
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE` of this node")
-	flags.BoolVar(&isConfirmed, "all-stopped", false, "confirm that every daemon and every lock holder of the cluster is stopped")
+	flags.BoolVar(&isConfirmed, "all-stopped", false,
+		"confirm that every daemon and every lock holder of the cluster is stopped")
 	flags.IntVar(&options.VoterCount, "voters", 3, "number of voters to grow back to: 1, 3 or 5")
-	flags.IntVar(&options.GroupDigits, "group-digits", resource.DefaultGroupDigits, "trailing digits in which the names of one group differ")
-	flags.Uint32Var(&options.MinEpoch, "min-epoch", 0, "lowest `EPOCH` to start from, if the wall clock cannot be trusted")
+	flags.IntVar(&options.GroupDigits, "group-digits", resource.DefaultGroupDigits,
+		"trailing digits in which the names of one group differ")
+	flags.Uint32Var(&options.MinEpoch, "min-epoch", 0,
+		"lowest `EPOCH` to start from, if the wall clock cannot be trusted")
 	return command
 }

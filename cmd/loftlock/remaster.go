@@ -26,16 +26,21 @@ NODE is a number or a name. A subcommand prints nothing if it succeeds.`,
 	}
 	command.AddCommand(
 		newGroupCommand(daemon, "move NAME NODE", "Make NODE the master of NAME's group", (*loftlock.Client).MoveGroup),
-		newGroupCommand(daemon, "pin NAME NODE", "Move NAME's group to NODE and keep it there", (*loftlock.Client).PinGroup),
+		newGroupCommand(daemon, "pin NAME NODE", "Move NAME's group to NODE and keep it there",
+			(*loftlock.Client).PinGroup),
 		newGroupCommand(daemon, "unpin NAME", "Let the policy move NAME's group again", unpinGroup),
-		newPolicyCommand(daemon, "pause", "Pause the remastering policy on all nodes", (*loftlock.Client).PauseRemastering),
+		newPolicyCommand(daemon, "pause", "Pause the remastering policy on all nodes",
+			(*loftlock.Client).PauseRemastering),
 		newPolicyCommand(daemon, "resume", "Resume the remastering policy", (*loftlock.Client).ResumeRemastering),
 	)
 	return command
 }
 
 // newGroupCommand returns a subcommand whose arguments, as listed in use, are NAME and possibly NODE.
-func newGroupCommand(daemon *daemonFlags, use, summary string, apply func(*loftlock.Client, context.Context, loftlock.Resource, uint32) error) *cobra.Command {
+func newGroupCommand(
+	daemon *daemonFlags, use, summary string,
+	apply func(*loftlock.Client, context.Context, loftlock.Resource, uint32) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: requireArguments(strings.Fields(use)[1:]...)}
 	selection := addResourceFlags(command, false)
 	var isExact bool
@@ -61,11 +66,15 @@ func newGroupCommand(daemon *daemonFlags, use, summary string, apply func(*loftl
 	return command
 }
 
-func newPolicyCommand(daemon *daemonFlags, use, summary string, apply func(*loftlock.Client, context.Context) error) *cobra.Command {
+func newPolicyCommand(
+	daemon *daemonFlags, use, summary string, apply func(*loftlock.Client, context.Context) error,
+) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: summary, Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			return daemon.callDaemon(command.Context(), func(ctx context.Context, client *loftlock.Client) error { return apply(client, ctx) })
+			return daemon.callDaemon(command.Context(), func(ctx context.Context, client *loftlock.Client) error {
+				return apply(client, ctx)
+			})
 		},
 	}
 }

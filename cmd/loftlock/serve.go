@@ -51,7 +51,8 @@ client held a lock.`,
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
-	command.Flags().BoolVar(&isCheck, "check", false, "check the configuration, and the key, users, groups and fence devices that it names, and exit")
+	command.Flags().BoolVar(&isCheck, "check", false,
+		"check the configuration, and the key, users, groups and fence devices that it names, and exit")
 	return command
 }
 

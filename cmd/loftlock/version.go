@@ -18,5 +18,6 @@ func formatVersion() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		moduleVersion = cmp.Or(info.Main.Version, moduleVersion)
 	}
-	return fmt.Sprintf("%s, client protocol %d, %s", cmp.Or(version, moduleVersion), wire.MaxClientVersion, runtime.Version())
+	return fmt.Sprintf("%s, client protocol %d, %s",
+		cmp.Or(version, moduleVersion), wire.MaxClientVersion, runtime.Version())
 }

@@ -61,7 +61,8 @@ func runExample(ctx context.Context, socketPath string, output io.Writer) error 
 	if err := storage.writeObject(shot.Name, "B's version", secondLock.Sequence()); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "writer A loses the lock; writer B gets it with sequence %d and writes\n", secondLock.Sequence())
+	fmt.Fprintf(output, "writer A loses the lock; writer B gets it with sequence %d and writes\n",
+		secondLock.Sequence())
 
 	err = storage.writeObject(shot.Name, "A's version", firstLock.Sequence())
 	if err == nil {

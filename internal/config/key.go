@@ -50,7 +50,8 @@ func ReadKey(path string) (Key, error) {
 		return Key{}, err
 	}
 	if info.Mode().Perm()&0o007 != 0 {
-		return Key{}, fmt.Errorf("cluster key %s has mode %04o, which gives every user access: run chmod 600 on it", path, info.Mode().Perm())
+		return Key{}, fmt.Errorf("cluster key %s has mode %04o, which gives every user access: run chmod 600 on it",
+			path, info.Mode().Perm())
 	}
 	decoded, err := hex.DecodeString(strings.Trim(string(content), "\ufeff \t\r\n"))
 	if err != nil || len(decoded) != len(Key{}) {

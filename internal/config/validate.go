@@ -57,7 +57,8 @@ func (c *Config) normalizeName() error {
 	}
 	isInvalid := func(character rune) bool { return !unicode.IsGraphic(character) || unicode.IsSpace(character) }
 	if len(c.Name) > maxNameLength || strings.ContainsFunc(c.Name, isInvalid) {
-		return fmt.Errorf("name %q is invalid: expected at most %d bytes without spaces or control characters", c.Name, maxNameLength)
+		return fmt.Errorf("name %q is invalid: expected at most %d bytes without spaces or control characters",
+			c.Name, maxNameLength)
 	}
 	return nil
 }

@@ -28,8 +28,9 @@ func claimAttributes(target *node) []claim {
 func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.Attr) (timeout time.Duration, err error) {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
-	// A reply with a new size makes its receiver zero the cached data past that size, at an unknown later time. So while
-	// the file has a reader, only synchronizeSize changes the size. The kernel shows nobody a reply without locks.
+	// A reply with a new size makes its receiver zero the cached data past that size, at an unknown later time. So
+	// while the file has a reader, only synchronizeSize changes the size. The kernel shows nobody a reply without
+	// locks.
 	reader := caller{threadID: target.size.readerThreadID.Load()}
 	if reader.threadID != 0 && isLocked {
 		_ = fs.synchronizeSizeLocked(reader, target) // readAttributes reports a failure of the source.
@@ -103,7 +104,8 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 				return err
 			}
 			if in.Valid&fuse.FATTR_SIZE != 0 {
-				return readAttributes(target, &out.Attr) // A read may hold the size's mutex until the kernel has this reply.
+				// A read may hold the size's mutex until the kernel has this reply.
+				return readAttributes(target, &out.Attr)
 			}
 			_, err := fs.reportAttributes(target, false, &out.Attr)
 			return err

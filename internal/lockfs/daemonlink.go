@@ -198,7 +198,8 @@ func retryAfterRefusal(ctx context.Context, operation func() error) error {
 }
 
 func lockWithRetry(
-	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode, options ...loftlock.Option,
+	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode,
+	options ...loftlock.Option,
 ) (lock *loftlock.Lock, err error) {
 	err = retryAfterRefusal(ctx, func() (err error) {
 		lock, err = client.Lock(ctx, target, mode, options...)

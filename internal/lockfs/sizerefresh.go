@@ -56,7 +56,8 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, initialSize uint6
 	var lastStartTime time.Time
 	for startedCount := int64(0); finishedCount.Load() <= maxRefreshCount; {
 		var cached, current unix.Statx_t
-		if err := errors.Join(readStat(target.descriptor, "", &current), readCachedStat(descriptor, "", &cached)); err != nil {
+		if err := errors.Join(readStat(target.descriptor, "", &current),
+			readCachedStat(descriptor, "", &cached)); err != nil {
 			return err
 		}
 		// A discarded reply may have been for a permission check. Local writes may extend the file meanwhile.

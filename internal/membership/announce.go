@@ -80,7 +80,8 @@ func (c *coordinator) announceToSeeds() {
 	c.announceTime = c.now + c.timing.renewal
 	isInformed := func(address string) bool {
 		member := c.findMemberAt(address)
-		return address == c.config.Address || member != nil && c.sessions[member.ID].isRenewing(c.now, member.FailureTimeout)
+		return address == c.config.Address ||
+			member != nil && c.sessions[member.ID].isRenewing(c.now, member.FailureTimeout)
 	}
 	if !slices.ContainsFunc(c.config.Seeds, isInformed) {
 		for _, address := range c.config.Seeds {

@@ -12,7 +12,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
-// recoveryEpochMargin is the number of lost views that Recover allows for if the known epoch is ahead of the wall clock.
+// recoveryEpochMargin is the number of lost views that Recover allows for if the known epoch is ahead of the wall
+// clock.
 const recoveryEpochMargin = 1 << 16
 
 // ErrStateExists is returned by Bootstrap for a data directory that already belongs to a cluster.
@@ -47,13 +48,19 @@ func newStoredState(config BootstrapConfig, generation, epoch uint32) (*store.St
 	if err := replicated.CheckShardCount(shardCount); err != nil {
 		return nil, err
 	}
-	peers := slices.SortedFunc(slices.Values(config.Voters), func(a, b replicated.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	peers := slices.SortedFunc(slices.Values(config.Voters), func(a, b replicated.Peer) int {
+		return cmp.Compare(a.Node, b.Node)
+	})
 	initial := &replicated.State{
-		Header: replicated.Header{Version: 1, Epoch: epoch, GroupDigits: config.GroupDigits, VoterCount: cmp.Or(config.VoterCount, len(peers))},
+		Header: replicated.Header{
+			Version: 1, Epoch: epoch, GroupDigits: config.GroupDigits,
+			VoterCount: cmp.Or(config.VoterCount, len(peers)),
+		},
 		Shards: make(replicated.ShardTable, shardCount),
 	}
 	for _, peer := range peers {
-		initial.Voters = append(initial.Voters, replicated.Voter{Peer: peer, ID: replicated.NewVoterID(initial.Version, peer.Node)})
+		initial.Voters = append(initial.Voters,
+			replicated.Voter{Peer: peer, ID: replicated.NewVoterID(initial.Version, peer.Node)})
 	}
 	switch err := initial.Validate(); {
 	case err != nil:
@@ -105,7 +112,8 @@ type RecoverConfig struct {
 // new generation of the cluster. stored is the node's present state, or nil.
 func NewRecoveredState(stored *store.State, config RecoverConfig, wallTime time.Time) (*store.State, error) {
 	if _, isPlausible := getEpochFloor(wallTime); !isPlausible {
-		return nil, fmt.Errorf("the wall clock reads %s, which gives no safe epoch: set it first", wallTime.Format(time.RFC3339))
+		return nil, fmt.Errorf("the wall clock reads %s, which gives no safe epoch: set it first",
+			wallTime.Format(time.RFC3339))
 	}
 	epoch := config.MinEpoch
 	if stored != nil {

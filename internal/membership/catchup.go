@@ -81,7 +81,8 @@ func (m *Machine) canServeAs(v *replicated.Voter) bool {
 // time the voters' disks know that they do not need it. Old logs that stayed
 // could help a stale voter to revive an obsolete group.
 func (m *Machine) retireVoter(version uint64) {
-	m.hasLostVote = m.hasLostVote || m.replica != nil && m.member.id != 0 && replicated.GetAppointmentVersion(m.replica.id) <= version
+	m.hasLostVote = m.hasLostVote ||
+		m.replica != nil && m.member.id != 0 && replicated.GetAppointmentVersion(m.replica.id) <= version
 	if log := m.exportLog(); log != nil {
 		if replicated.GetAppointmentVersion(log.VoterID) <= m.retiredVersion && version > m.retiredVersion {
 			m.stopCoordinator()
@@ -94,7 +95,8 @@ func (m *Machine) retireVoter(version uint64) {
 
 // HasRetired reports whether this node must never again serve as voterID.
 func (m *Machine) hasRetired(voterID uint64) bool {
-	return replicated.GetAppointmentVersion(voterID) <= m.retiredVersion || m.member.state != nil && m.member.state.HasRetired(voterID)
+	return replicated.GetAppointmentVersion(voterID) <= m.retiredVersion ||
+		m.member.state != nil && m.member.state.HasRetired(voterID)
 }
 
 func (m *Machine) startReplica(log *store.Log) {
@@ -249,7 +251,8 @@ func (c *catchUp) advance() {
 		return
 	}
 	if c.mayHaveLostViews() {
-		c.raiseSavedEpoch(boundLostEpochs(c.config.GetWallTime(), c.getKnownEpoch(), getResumeEpochMargin(c.best.State)))
+		c.raiseSavedEpoch(boundLostEpochs(c.config.GetWallTime(), c.getKnownEpoch(),
+			getResumeEpochMargin(c.best.State)))
 	}
 	adopted := *c.best
 	adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
@@ -292,7 +295,9 @@ func (c *catchUp) findEpochObstacle() string {
 
 // wasOnlyVoter reports whether this node can have committed changes that no other disk has.
 func (c *catchUp) wasOnlyVoter() bool {
-	return slices.ContainsFunc(c.headers, func(h replicated.Header) bool { return len(h.Voters) == 1 && h.Voters[0].Node == c.config.Node })
+	return slices.ContainsFunc(c.headers, func(h replicated.Header) bool {
+		return len(h.Voters) == 1 && h.Voters[0].Node == c.config.Node
+	})
 }
 
 func (c *catchUp) hasOwnLog() bool { return c.idleLog != nil && c.idleLog.VoterID == c.self.ID }
@@ -352,7 +357,8 @@ func (c *catchUp) describeWait() string {
 	if c.provenance >= store.ProvenanceClosed {
 		return fmt.Sprintf("this voter waits for a majority of the voters: start those on nodes %v"+RecoveryHint, nodes)
 	}
-	return fmt.Sprintf("this voter's disk may be out of date (it is new, copied or upgraded, or the machine lost power), "+
+	return fmt.Sprintf("this voter's disk may be out of date (it is new, copied or upgraded, or the machine "+
+		"lost power), "+
 		"so it waits for the stored state of the voters on nodes %v"+RecoveryHint, nodes)
 }
 
@@ -382,7 +388,9 @@ func (m *Machine) answerLogQueries() {
 	if len(m.logQueries) == 0 || !m.disk.isClean() {
 		return
 	}
-	report := &logReport{Log: m.exportLog(), IsCurrent: m.provenance == store.ProvenanceCurrent, SavedEpoch: m.member.savedEpoch}
+	report := &logReport{
+		Log: m.exportLog(), IsCurrent: m.provenance == store.ProvenanceCurrent, SavedEpoch: m.member.savedEpoch,
+	}
 	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
 		m.reply(m.logQueries[node], &Message{LogReport: report})
 	}

@@ -110,7 +110,8 @@ type quorumCheck struct {
 func (m *Machine) startCoordinator() {
 	c := &coordinator{
 		Machine: m, term: m.replica.leaderTerm, startTime: m.now, confirmedTime: m.now,
-		sessions: map[view.MemberID]*session{}, joins: map[uint32]*pendingJoin{}, voterContacts: map[uint64]voterContact{},
+		sessions: map[view.MemberID]*session{}, joins: map[uint32]*pendingJoin{},
+		voterContacts:   map[uint64]voterContact{},
 		witnessContacts: map[uint32]witnessContact{}, deltas: map[uint64]*sharedDelta{},
 		detector: detector.New(m.config.Node, m.config.FailureTimeout, m.now),
 	}
@@ -152,9 +153,13 @@ func (c *coordinator) createSessions(members []replicated.Record, sentVersion ui
 		if c.sessions[member.ID] != nil {
 			continue
 		}
-		c.sessions[member.ID] = &session{createTime: c.now, grantTime: c.now, sentVersion: sentVersion, deathCause: member.Cause}
+		c.sessions[member.ID] = &session{
+			createTime: c.now, grantTime: c.now, sentVersion: sentVersion, deathCause: member.Cause,
+		}
 		if member.Stage == replicated.StageAlive {
-			c.detector.AddMember(c.now, detector.Member{Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout})
+			c.detector.AddMember(c.now, detector.Member{
+				Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout,
+			})
 		}
 	}
 }

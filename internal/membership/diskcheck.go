@@ -57,7 +57,8 @@ func newDiskCheck(m *Machine, log *store.Log) *diskCheck {
 	last, err := log.GetLastState()
 	requireSuccess(err) // The log was validated when it was decoded.
 	return &diskCheck{
-		Machine: m, log: log, position: log.GetPosition(), state: last, reports: map[uint32]*Message{}, seedNodes: map[string]uint32{},
+		Machine: m, log: log, position: log.GetPosition(), state: last, reports: map[uint32]*Message{},
+		seedNodes: map[string]uint32{},
 	}
 }
 
@@ -66,7 +67,8 @@ func (d *diskCheck) handleReport(message *Message) {
 	if report.Record.Position.Compare(d.position) > 0 {
 		d.laterNode = message.From.Node
 	}
-	if earlier := d.reports[message.From.Node]; earlier == nil || report.Record.ReservedTerm >= earlier.WitnessReport.Record.ReservedTerm {
+	if earlier := d.reports[message.From.Node]; earlier == nil ||
+		report.Record.ReservedTerm >= earlier.WitnessReport.Record.ReservedTerm {
 		d.reports[message.From.Node] = message
 	}
 	d.seedNodes[report.Address] = message.From.Node
@@ -79,11 +81,14 @@ func (d *diskCheck) hasAnswered(node uint32) bool {
 // listMissing returns the live members and the witnesses that have not answered in the current step.
 func (d *diskCheck) listMissing() (members []replicated.Peer, witnesses []string) {
 	for index := range d.state.Members {
-		if member := &d.state.Members[index]; member.Stage == replicated.StageAlive && member.Node != d.config.Node && !d.hasAnswered(member.Node) {
+		if member := &d.state.Members[index]; member.Stage == replicated.StageAlive && member.Node != d.config.Node &&
+			!d.hasAnswered(member.Node) {
 			members = append(members, member.GetPeer())
 		}
 	}
-	return members, slices.DeleteFunc(d.listWitnesses(), func(address string) bool { return d.hasAnswered(d.seedNodes[address]) })
+	return members, slices.DeleteFunc(d.listWitnesses(), func(address string) bool {
+		return d.hasAnswered(d.seedNodes[address])
+	})
 }
 
 func (d *diskCheck) sendQueries() {
@@ -119,7 +124,9 @@ func (d *diskCheck) advance() {
 	if d.provenance != store.ProvenanceCurrent {
 		epoch = boundLostEpochs(d.config.GetWallTime(), epoch, getResumeEpochMargin(d.state))
 	}
-	d.query = witnessQuery{Record: store.WitnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch}
+	d.query = witnessQuery{
+		Record: store.WitnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch,
+	}
 	d.sendQueries()
 }
 
@@ -141,7 +148,8 @@ func (d *diskCheck) newResumption() resumption {
 	}
 	for _, node := range slices.Sorted(maps.Keys(d.reports)) {
 		member, message := d.state.FindNode(node), d.reports[node]
-		if member != nil && member.Fence.Method == fence.MethodLease && (member.Incarnation != message.Incarnation || !message.WitnessReport.HasLease) {
+		if member != nil && member.Fence.Method == fence.MethodLease &&
+			(member.Incarnation != message.Incarnation || !message.WitnessReport.HasLease) {
 			result.expiredIncarnations = append(result.expiredIncarnations, member.Incarnation)
 		}
 	}
@@ -150,7 +158,8 @@ func (d *diskCheck) newResumption() resumption {
 
 func (d *diskCheck) describeWait() string {
 	if d.laterNode != 0 {
-		return fmt.Sprintf("this node was the only voter and its disk is older than what node %d has seen"+RecoveryHint, d.laterNode)
+		return fmt.Sprintf("this node was the only voter and its disk is older than what node %d has seen"+RecoveryHint,
+			d.laterNode)
 	}
 	members, witnesses := d.listMissing()
 	nodes := make([]uint32, len(members))
@@ -158,14 +167,16 @@ func (d *diskCheck) describeWait() string {
 		nodes[index] = peer.Node
 	}
 	slices.Sort(nodes)
-	return fmt.Sprintf("this node is the only voter and waits for the members on nodes %v and the seeds %q to confirm its disk; "+
+	return fmt.Sprintf("this node is the only voter and waits for the members on nodes %v and the seeds %q to "+
+		"confirm its disk; "+
 		"if one is lost for good, see `loftlock recover`", nodes, witnesses)
 }
 
 // applyResumption decides the deaths that the check before this coordinator's term has made necessary.
 func (c *coordinator) applyResumption() {
 	for index := range c.getState().Members {
-		if member := &c.getState().Members[index]; slices.Contains(c.resumption.expiredIncarnations, member.Incarnation) {
+		if member := &c.getState().Members[index]; slices.Contains(c.resumption.expiredIncarnations,
+			member.Incarnation) {
 			c.decideDeath(member, "its lease expired while the only voter was down")
 		}
 	}

@@ -24,7 +24,8 @@ func (m *Machine) acceptCluster(message *Message) bool {
 		// Recover ran on an empty disk after a key change, and named the cluster after the present key.
 	default:
 		m.clusterMismatch = fmt.Sprintf("the data directory of node %d belongs to cluster %q, and this node's to %q: "+
-			"delete %s where it is from another cluster", message.From.Node, message.ClusterID, m.clusterID, store.FileName)
+			"delete %s where it is from another cluster",
+			message.From.Node, message.ClusterID, m.clusterID, store.FileName)
 		if message.Redirect == nil { // The sender learns of the mismatch or of the recovery.
 			m.member.sendRedirect(message)
 		}

@@ -150,7 +150,9 @@ func (c *coordinator) planJoins(d *draft) {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
 	isRecovering := c.isRecovering && !d.IsSuspended() // Only a voter's admission ends a suspension.
-	if isRecovering || slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool { return departed.Cause != "" }) {
+	if isRecovering || slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool {
+		return departed.Cause != ""
+	}) {
 		return // A joiner that fails would stop the recovery. The next quorum check plans again.
 	}
 	if c.now < c.joinTime {
@@ -161,7 +163,8 @@ func (c *coordinator) planJoins(d *draft) {
 	maxMemberCount := len(d.Members) + maxAdmissionCount
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		join := c.joins[node]
-		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil && c.findJoinObstacle(&d.State, node) == "" {
+		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil &&
+			c.findJoinObstacle(&d.State, node) == "" {
 			c.admitNode(d, join)
 			delete(c.joins, node)
 		}

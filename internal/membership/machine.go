@@ -127,7 +127,10 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		ownAddresses: map[string]bool{config.Address: true},
 		probing:      probing{prober: detector.NewProber(config.FailureTimeout)},
 	}
-	m.member = member{Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters, redirects: redirectQueue{deadlines: map[uint32]time.Duration{}}}
+	m.member = member{
+		Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters,
+		redirects: redirectQueue{deadlines: map[uint32]time.Duration{}},
+	}
 	if stored.Log == nil { // The nodes of a large cluster start together, above all when it is new.
 		spread := m.timing.renewal
 		if stored.Generation == 0 {

@@ -264,7 +264,8 @@ func (m *member) setLease(deadline time.Duration) {
 func (m *member) adoptState(next *replicated.State) {
 	m.state = next
 	m.saveHints()
-	if appointment := replicated.FindVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters), m.config.Node); appointment != nil {
+	if appointment := replicated.FindVoterOfNode(slices.Concat(next.Voters, next.PreviousVoters),
+		m.config.Node); appointment != nil {
 		m.considerAppointment(appointment, next.Voters)
 	} else {
 		m.retireVoter(next.Version)

@@ -60,8 +60,10 @@ func (m *Message) IsUrgent() bool { return m.isBetweenVoters() }
 // Replaces reports whether m makes queued, an earlier *Message with the same receiver, useless.
 func (m *Message) Replaces(queued any) bool {
 	earlier, _ := queued.(*Message)
-	isAnnouncement := earlier.Update != nil && earlier.Update.State == nil && len(earlier.Update.Changes) == 0 && earlier.Update.Grant == nil
-	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil || m.Update != nil && isAnnouncement ||
+	isAnnouncement := earlier.Update != nil && earlier.Update.State == nil && len(earlier.Update.Changes) == 0 &&
+		earlier.Update.Grant == nil
+	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil ||
+		m.Update != nil && isAnnouncement ||
 		m.Probe != nil && earlier.Probe != nil || m.ProbeRequest != nil && earlier.ProbeRequest != nil ||
 		m.ProbeReport != nil && earlier.ProbeReport != nil
 }
@@ -223,7 +225,8 @@ func (m *Message) Validate() error {
 	if m.LogReport != nil && m.LogReport.SavedEpoch >= view.MaxEpoch {
 		errs = append(errs, fmt.Errorf("saved epoch %d is not below %d", m.LogReport.SavedEpoch, view.MaxEpoch))
 	}
-	if m.WitnessQuery != nil && m.WitnessQuery.Epoch >= view.MaxEpoch || m.WitnessReport != nil && m.WitnessReport.Epoch >= view.MaxEpoch {
+	if m.WitnessQuery != nil && m.WitnessQuery.Epoch >= view.MaxEpoch ||
+		m.WitnessReport != nil && m.WitnessReport.Epoch >= view.MaxEpoch {
 		errs = append(errs, fmt.Errorf("the epoch of a witness message is not below %d", view.MaxEpoch))
 	}
 	if m.Update != nil {
@@ -237,7 +240,8 @@ func (j *joinRequest) Validate() error {
 	case j.CapBytes <= 0:
 		return fmt.Errorf("memory cap of %d bytes is not positive", j.CapBytes)
 	case j.FailureTimeout < MinFailureTimeout || j.FailureTimeout > MaxFailureTimeout:
-		return fmt.Errorf("failure timeout %v is outside %v to %v", j.FailureTimeout, MinFailureTimeout, MaxFailureTimeout)
+		return fmt.Errorf("failure timeout %v is outside %v to %v",
+			j.FailureTimeout, MinFailureTimeout, MaxFailureTimeout)
 	case j.SavedEpoch >= view.MaxEpoch:
 		return fmt.Errorf("saved epoch %d is not below %d", j.SavedEpoch, view.MaxEpoch)
 	}

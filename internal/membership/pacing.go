@@ -43,7 +43,8 @@ func (m *Machine) noteJoiner(node uint32) {
 	if m.now >= m.joinerDeadline {
 		m.maxJoinerNode = 0
 	}
-	m.maxJoinerNode, m.joinerDeadline = max(m.maxJoinerNode, int(min(node, referenceClusterSize))), m.now+2*m.config.FailureTimeout
+	m.maxJoinerNode, m.joinerDeadline = max(m.maxJoinerNode, int(min(node, referenceClusterSize))),
+		m.now+2*m.config.FailureTimeout
 }
 
 // rateLimiter spaces events by an interval, after a burst.

@@ -21,8 +21,9 @@ func (d *draft) removeMember(member replicated.Record) {
 	index, _ := replicated.SearchMember(d.Members, member.ID)
 	d.Members = slices.Delete(d.Members, index, index+1)
 	d.departed = append(d.departed, replicated.Departure{
-		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name, JoinEpoch: member.JoinEpoch,
-		Cause: member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
+		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name,
+		JoinEpoch: member.JoinEpoch,
+		Cause:     member.Cause, AgentTimeout: member.AgentTimeout, History: member.History,
 	})
 }
 
@@ -114,12 +115,15 @@ func (c *coordinator) planCaps(d *draft) {
 func (c *coordinator) planDrains(d *draft) {
 	members := c.getState().Members
 	canLeave := func(member *replicated.Record) bool { return member.Draining && c.sessions[member.ID].isLeaving() }
-	isShutdown := replicated.FindFirst(members, func(member *replicated.Record) bool { return !canLeave(member) }) == nil
+	isShutdown := replicated.FindFirst(members, func(member *replicated.Record) bool {
+		return !canLeave(member)
+	}) == nil
 	isHeld := c.isRecovering && len(d.departed) == 0 // A departure makes a view anyway.
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {
-		case canLeave(member) && (isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
+		case canLeave(member) &&
+			(isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)
 		case s.deathCause == "" && s.renewal != nil && s.renewal.IsDraining && (!isHeld || s.renewal.IsLeaving):
 			d.FindMember(member.ID).Draining = true

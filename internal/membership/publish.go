@@ -82,12 +82,14 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 
 func (c *coordinator) logChange(previous *replicated.State, applied *replicated.Change) {
 	for _, member := range applied.Members {
-		if old := previous.FindMember(member.ID); old != nil && old.Stage == replicated.StageAlive && member.Stage != replicated.StageAlive {
+		if old := previous.FindMember(member.ID); old != nil && old.Stage == replicated.StageAlive &&
+			member.Stage != replicated.StageAlive {
 			c.logger.Warn("declared a member dead", "dead_node", member.Node, "cause", member.Cause)
 		}
 	}
 	for _, departed := range applied.Departures {
-		c.logger.Info("removed a member", "removed_node", departed.Node, "fenced", departed.Cause != "", "epoch", applied.Epoch)
+		c.logger.Info("removed a member", "removed_node", departed.Node, "fenced", departed.Cause != "", "epoch",
+			applied.Epoch)
 	}
 	if len(applied.Voters) != len(previous.Voters) {
 		c.logger.Info("changed the voters", "voters", listVoterNodes(applied.Voters))

@@ -23,7 +23,8 @@ type redirectQueue struct {
 func (m *member) sendRedirect(request *Message) {
 	answer, q, node := m.newRedirect(request), &m.redirects, request.From.Node
 	_, isRedirected := q.deadlines[node]
-	isPaced := request.Join != nil && node > smallClusterSize || request.Renewal != nil && m.EstimateClusterSize() > maxAnnouncementCount
+	isPaced := request.Join != nil && node > smallClusterSize ||
+		request.Renewal != nil && m.EstimateClusterSize() > maxAnnouncementCount
 	if !isPaced || answer.Coordinator.Address == "" || isRedirected || m.hasEnded {
 		m.reply(request, &Message{Redirect: answer})
 		return

@@ -56,7 +56,8 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 	case err != nil:
 		s.lastError = err.Error()
 		s.retryTime = c.now + s.retryBackoff.takeDelay(c.timing.heartbeat, c.config.FailureTimeout)
-		c.logger.Error("cannot remove a dead member; its locks stay", "dead_node", member.Node, "attempt", s.attemptCount, "error", err)
+		c.logger.Error("cannot remove a dead member; its locks stay", "dead_node", member.Node, "attempt",
+			s.attemptCount, "error", err)
 	case job.IsPostFence:
 		s.isPostFenceDone = true
 	default:
@@ -86,7 +87,8 @@ func (c *coordinator) getRestartDeadline(member *replicated.Record) time.Duratio
 		return 0
 	}
 	// The seeds send the joiners of a large cluster on at a limited rate.
-	timeout := c.config.RestartTimeout + scaleInterval(3*c.config.FailureTimeout, max(c.startMemberCount, len(c.sessions)))
+	timeout := c.config.RestartTimeout +
+		scaleInterval(3*c.config.FailureTimeout, max(c.startMemberCount, len(c.sessions)))
 	if !c.member.hasContact {
 		return c.startTime + timeout
 	}
@@ -97,7 +99,8 @@ func (c *coordinator) getRestartDeadline(member *replicated.Record) time.Duratio
 func (c *coordinator) getFenceConfig(member *replicated.Record) fence.Config {
 	config := *member.Fence
 	if len(config.PostFenceCommand) == 0 {
-		config.PostFenceCommand, config.PostFenceTimeout = c.config.Fence.PostFenceCommand, c.config.Fence.PostFenceTimeout
+		config.PostFenceCommand, config.PostFenceTimeout = c.config.Fence.PostFenceCommand,
+			c.config.Fence.PostFenceTimeout
 	}
 	return config
 }
@@ -121,7 +124,8 @@ func (c *coordinator) isFenced(member *replicated.Record) bool {
 // isJobReported reports whether a member says that it still runs a program against node.
 func (c *coordinator) isJobReported(node uint32) bool {
 	for id, s := range c.sessions {
-		if id != c.member.id && s.renewal != nil && slices.Contains(s.renewal.FencingNodes, node) && s.deathCause == "" {
+		if id != c.member.id && s.renewal != nil && slices.Contains(s.renewal.FencingNodes, node) &&
+			s.deathCause == "" {
 			return true
 		}
 	}
@@ -168,7 +172,8 @@ func (c *coordinator) startJobs() {
 		}
 		s, config := c.sessions[member.ID], c.getFenceConfig(member)
 		needsAgent := member.Stage == replicated.StageDead && config.Method == fence.MethodAgent && s.needsAgent()
-		needsPostFence := member.Stage == replicated.StageFenced && len(config.PostFenceCommand) > 0 && !s.isPostFenceDone
+		needsPostFence := member.Stage == replicated.StageFenced && len(config.PostFenceCommand) > 0 &&
+			!s.isPostFenceDone
 		startTime := s.retryTime
 		if needsAgent && c.joins[member.Node] == nil {
 			startTime = max(startTime, c.getRestartDeadline(member))
@@ -182,7 +187,9 @@ func (c *coordinator) startJobs() {
 			c.runningJobs[member.Incarnation] = member.Node
 			c.output.StartedJobs = append(c.output.StartedJobs, FenceJob{
 				IsPostFence: needsPostFence, Config: config,
-				Target: fence.Target{Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation},
+				Target: fence.Target{
+					Node: member.Node, Name: member.Name, Address: member.Address, Incarnation: member.Incarnation,
+				},
 			})
 		}
 	}

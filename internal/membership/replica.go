@@ -116,7 +116,8 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 			if message.GetFrom() == r.lastLeaderID && message.GetTerm() == r.getTerm() {
 				r.noteDelay(r.now - r.leaderTime)
 			}
-			r.leaderID, r.lastLeaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), message.GetFrom(), r.now, backoff{}
+			r.leaderID, r.lastLeaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), message.GetFrom(), r.now,
+				backoff{}
 			r.electionTime = r.now + r.getElectionTimeout() + r.drawDuration(r.timing.heartbeat)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
@@ -149,7 +150,8 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 // hasRemovedItself reports whether message is a late one from a leader that has stepped down on its removal.
 func (r *replica) hasRemovedItself(message *raftpb.Message) bool {
 	applied := r.storage.State
-	return applied != nil && replicated.FindVoter(applied.PreviousVoters, message.GetFrom()) != nil && replicated.FindVoter(applied.Voters, message.GetFrom()) == nil
+	return applied != nil && replicated.FindVoter(applied.PreviousVoters, message.GetFrom()) != nil &&
+		replicated.FindVoter(applied.Voters, message.GetFrom()) == nil
 }
 
 // raiseTerm makes the replica a follower in term, unless its term is already as high.
@@ -183,7 +185,9 @@ func (r *replica) scheduleElection() {
 // proposals until a tick ends it. No pre-vote is needed: a quorum has stored this term, which precedes the new one.
 func (r *replica) transferLeadership(successorID uint64) {
 	r.minElectionTime = r.now + r.getElectionTimeout()
-	r.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: new(successorID), Term: new(r.leaderTerm)})
+	r.sendRaftMessage(&raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: new(successorID), Term: new(r.leaderTerm),
+	})
 }
 
 // updateRole follows Raft's changes of leadership. It runs after every input,
@@ -263,7 +267,8 @@ func (r *replica) processReady() bool {
 		restored, err := codec.DecodeJSON[replicated.State](ready.Snapshot.GetData())
 		requireSuccess(err)
 		r.witnessedVersion = restored.Version
-		r.storage.RestoreState(restored, ready.Snapshot.GetMetadata().GetIndex(), ready.Snapshot.GetMetadata().GetTerm())
+		r.storage.RestoreState(restored, ready.Snapshot.GetMetadata().GetIndex(),
+			ready.Snapshot.GetMetadata().GetTerm())
 	}
 	requireSuccess(r.storage.Append(ready.Entries))
 	if !raft.IsEmptyHardState(ready.HardState) {
@@ -346,12 +351,18 @@ func (r *replica) applyEntry(entry *raftpb.Entry) {
 func (r *replica) proposeChange(c *replicated.Change) {
 	data := codec.EncodeJSON(c)
 	propose := func(changeType raftpb.ConfChangeType, voterID uint64) {
-		requireSuccess(r.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(voterID), Context: data}))
+		requireSuccess(r.node.ProposeConfChange(&raftpb.ConfChange{
+			Type: changeType.Enum(), NodeId: new(voterID), Context: data,
+		}))
 	}
 	current := r.storage.State.Voters
-	if added := replicated.FindFirst(c.Voters, func(v *replicated.Voter) bool { return replicated.FindVoter(current, v.ID) == nil }); added != nil {
+	if added := replicated.FindFirst(c.Voters, func(v *replicated.Voter) bool {
+		return replicated.FindVoter(current, v.ID) == nil
+	}); added != nil {
 		propose(raftpb.ConfChangeAddNode, added.ID)
-	} else if removed := replicated.FindFirst(current, func(v *replicated.Voter) bool { return replicated.FindVoter(c.Voters, v.ID) == nil }); removed != nil {
+	} else if removed := replicated.FindFirst(current, func(v *replicated.Voter) bool {
+		return replicated.FindVoter(c.Voters, v.ID) == nil
+	}); removed != nil {
 		propose(raftpb.ConfChangeRemoveNode, removed.ID)
 	} else {
 		requireSuccess(r.node.Propose(data))

@@ -61,7 +61,8 @@ func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
 	}
 	pending.incarnation = member.Incarnation
 	if s := c.sessions[member.ID]; member.Stage != replicated.StageFenced && !s.isAcknowledged {
-		c.logger.Warn("an operator has confirmed a fence", "dead_node", node, "operator_node", pending.message.From.Node)
+		c.logger.Warn("an operator has confirmed a fence", "dead_node", node, "operator_node",
+			pending.message.From.Node)
 		s.fenceProgress = fenceProgress{isAcknowledged: true}
 		if _, isRunning := c.runningJobs[member.Incarnation]; isRunning {
 			c.output.CanceledJobs = append(c.output.CanceledJobs, member.Incarnation)
@@ -76,7 +77,8 @@ func (c *coordinator) answerRequests() {
 		isDone := !c.isProposing && current.PolicyPaused == c.policyPaused
 		if request := pending.message.Request; request.Kind == RequestFenceAck {
 			member := current.FindNode(request.Node)
-			isDone = member == nil || member.Incarnation != pending.incarnation || member.Stage == replicated.StageFenced
+			isDone = member == nil || member.Incarnation != pending.incarnation ||
+				member.Stage == replicated.StageFenced
 		} else if request.Kind == RequestRemoveVoter {
 			if err := checkVoterRemoval(current, request.Node); err != nil {
 				c.respond(pending.message, Response{Error: err.Error()})

@@ -39,7 +39,8 @@ func (m *member) sendToCoordinator(message Message) {
 
 func (m *member) selectSearchTargets() []replicated.Peer {
 	targets, clusterSize, s := m.listSearchTargets(), m.EstimateClusterSize(), &m.search
-	if clusterSize <= smallClusterSize || len(targets) == 0 || m.replica != nil || m.catchUp != nil || m.id == 0 && m.config.Node <= smallClusterSize {
+	if clusterSize <= smallClusterSize || len(targets) == 0 || m.replica != nil || m.catchUp != nil ||
+		m.id == 0 && m.config.Node <= smallClusterSize {
 		return targets
 	}
 	if s.nextTime == 0 {
@@ -88,7 +89,8 @@ func (m *member) listVoterPeers() []replicated.Peer {
 func (m *member) listSearchTargets() []replicated.Peer {
 	var targets []replicated.Peer
 	add := func(address string) {
-		if peer := (replicated.Peer{Address: address}); address != "" && !m.ownAddresses[address] && !slices.Contains(targets, peer) {
+		if peer := (replicated.Peer{Address: address}); address != "" && !m.ownAddresses[address] &&
+			!slices.Contains(targets, peer) {
 			targets = append(targets, peer)
 		}
 	}

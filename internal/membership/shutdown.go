@@ -97,7 +97,8 @@ func (m *member) followSuspension() {
 
 // isNeededAsVoter reports whether this node, which has left, must not exit in the state latest.
 func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
-	if m.replica == nil || replicated.FindVoterOfNode(latest.Voters, m.config.Node) == nil || !latest.IsQuorumStopped() {
+	if m.replica == nil || replicated.FindVoterOfNode(latest.Voters, m.config.Node) == nil ||
+		!latest.IsQuorumStopped() {
 		return false
 	}
 	if m.replica.leaderTerm != 0 {
@@ -109,7 +110,9 @@ func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
 	if !latest.IsSuspended() {
 		return true
 	}
-	mayHoldLocks := func(member *replicated.Record) bool { return member.Stage == replicated.StageAlive && !member.IsIdle }
+	mayHoldLocks := func(member *replicated.Record) bool {
+		return member.Stage == replicated.StageAlive && !member.IsIdle
+	}
 	timeout := m.timing.renewal + scaleInterval(m.config.FailureTimeout, len(latest.Members))
 	return replicated.FindFirst(latest.Members, mayHoldLocks) != nil && m.now < m.shutdown.suspensionTime+timeout
 }

@@ -55,7 +55,8 @@ func (m *Machine) DescribeLocalNode(status *Status) {
 	case m.catchUp != nil:
 		status.WaitReason = m.catchUp.describeWait()
 	case m.generation == 0:
-		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has named a cluster"+RecoveryHint, m.config.Seeds)
+		status.WaitReason = fmt.Sprintf("the data directory holds no cluster state, and none of the seeds %q has "+
+			"named a cluster"+RecoveryHint, m.config.Seeds)
 	default:
 		status.WaitReason = m.describeMissingQuorum()
 	}
@@ -106,7 +107,8 @@ func (c *coordinator) describeSession(member *replicated.Record, node *wire.Node
 		node.State = wire.NodeSuspended
 	}
 	if c.isOnlyVoter() && c.detector.IsOverdue(member.ID) {
-		node.Error = "the only voter cannot tell this node's failure from its own; if the node is off, see `loftlock fence ack`"
+		node.Error = "the only voter cannot tell this node's failure from its own; if the node is off, see " +
+			"`loftlock fence ack`"
 	}
 }
 

@@ -45,7 +45,8 @@ func (c *coordinator) hasFailed(v replicated.Voter) bool {
 	}
 	s := c.sessions[member.ID]
 	hasSuccessor := s.hasRestartProof || c.joins[v.Node] != nil
-	return s.deathCause != "" && (contact.incarnation == member.Incarnation || contact.incarnation == 0 && !hasSuccessor)
+	return s.deathCause != "" &&
+		(contact.incarnation == member.Incarnation || contact.incarnation == 0 && !hasSuccessor)
 }
 
 // planVoters adds or removes at most one voter. A failed voter is removed
@@ -94,7 +95,9 @@ func (c *coordinator) planVoters(d *draft) {
 	if isOverfull {
 		c.removeVoter(d, append(draining, voters...)[0])
 	} else if !c.addVoter(d, candidates, len(draining) > 0) {
-		if leaving := replicated.FindFirst(draining, func(v *replicated.Voter) bool { return c.mustShrinkFor(d, *v) }); leaving != nil {
+		if leaving := replicated.FindFirst(draining, func(v *replicated.Voter) bool {
+			return c.mustShrinkFor(d, *v)
+		}); leaving != nil {
 			c.removeVoter(d, *leaving)
 		}
 	}
@@ -141,7 +144,9 @@ func (c *coordinator) orderForRemoval(d *draft) []replicated.Voter {
 		}
 		return rank
 	}
-	return slices.SortedStableFunc(slices.Values(d.Voters), func(a, b replicated.Voter) int { return getRank(a) - getRank(b) })
+	return slices.SortedStableFunc(slices.Values(d.Voters), func(a, b replicated.Voter) int {
+		return getRank(a) - getRank(b)
+	})
 }
 
 // listCandidates returns the members that can become voters. If isGroupFull,

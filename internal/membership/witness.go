@@ -130,7 +130,9 @@ func (c *coordinator) queryWitnesses() {
 	}
 	if c.now >= c.witnessQueryTime || current.Version != c.witnessQueryVersion {
 		c.witnessQueryTime, c.witnessQueryVersion = c.now+c.timing.heartbeat/2, current.Version
-		query := &witnessQuery{Record: store.WitnessRecord{Position: store.Position{Term: c.term, Version: current.Version}}}
+		query := &witnessQuery{
+			Record: store.WitnessRecord{Position: store.Position{Term: c.term, Version: current.Version}},
+		}
 		for _, address := range c.listWitnesses() {
 			c.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: query})
 		}
@@ -176,7 +178,8 @@ func (c *coordinator) findWitnessObstacle(node uint32) string {
 	if len(witnesses) == 0 && node == c.config.Node {
 		return ""
 	} else if len(witnesses) == 0 {
-		return fmt.Sprintf("node %d is the only voter and its seeds name no other node: add one to its seeds and restart it", c.config.Node)
+		return fmt.Sprintf("node %d is the only voter and its seeds name no other node: add one to its seeds "+
+			"and restart it", c.config.Node)
 	}
 	missingCount := getWitnessQuorumSize(len(witnesses))
 	for _, contact := range c.witnessContacts {
@@ -185,7 +188,8 @@ func (c *coordinator) findWitnessObstacle(node uint32) string {
 		}
 	}
 	if missingCount > 0 {
-		return fmt.Sprintf("node %d is the only voter and waits for %d more of its seeds %q to answer", c.config.Node, missingCount, witnesses)
+		return fmt.Sprintf("node %d is the only voter and waits for %d more of its seeds %q to answer",
+			c.config.Node, missingCount, witnesses)
 	}
 	return ""
 }

@@ -85,10 +85,12 @@ func (s *server) queueHandshake(socket *net.TCPConn) {
 		defer t.goroutines.Done()
 		t.inboundBytes.Add(-waitingSocketBytes)
 		if time.Since(acceptTime) > scheduler.maxWaitingTime || ctx.Err() != nil {
-			s.refuseSocket(socket, fmt.Errorf("its handshake waited behind others for over %v", scheduler.maxWaitingTime))
+			s.refuseSocket(socket,
+				fmt.Errorf("its handshake waited behind others for over %v", scheduler.maxWaitingTime))
 			return
 		}
-		conn, protocol, err := t.runHandshake(ctx, handshake{socket: socket, scheduler: scheduler, protocols: s.protocols})
+		conn, protocol, err := t.runHandshake(ctx,
+			handshake{socket: socket, scheduler: scheduler, protocols: s.protocols})
 		if err != nil {
 			t.logRefusal(socket.RemoteAddr(), err)
 			return

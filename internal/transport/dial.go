@@ -117,7 +117,9 @@ func (m *Mesh) startDial(peer *peer) {
 }
 
 // dialMember opens a lock connection. It runs outside the loop.
-func (m *Mesh) dialMember(ctx context.Context, attempt *dial, address string, timeout time.Duration, message hello) (*detachedConn, error) {
+func (m *Mesh) dialMember(
+	ctx context.Context, attempt *dial, address string, timeout time.Duration, message hello,
+) (*detachedConn, error) {
 	transport := m.options.Transport
 	transport.usedBytes.Add(dialBytes)
 	defer transport.usedBytes.Add(-dialBytes)
@@ -169,7 +171,8 @@ func (m *Mesh) finishDial(peer *peer, finished *dial, detached *detachedConn, er
 		m.options.ReportRefused(peer.member)
 	}
 	if peer.failureCount == failureLogCount {
-		m.options.Logger.Warn("cannot connect to a member", "peer", peer.member.Node, "address", peer.member.Address, "error", err)
+		m.options.Logger.Warn("cannot connect to a member", "peer", peer.member.Node, "address", peer.member.Address,
+			"error", err)
 	}
 	m.scheduleRedial(peer)
 }

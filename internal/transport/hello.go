@@ -60,7 +60,8 @@ func (p *publishedView) matchesHello(message hello) bool {
 		return false
 	}
 	sender, receiver := p.view.FindMember(message.SenderID), p.view.FindMember(p.self)
-	return sender != nil && sender.Incarnation == message.SenderIncarnation && receiver.Incarnation == message.ReceiverIncarnation
+	return sender != nil && sender.Incarnation == message.SenderIncarnation &&
+		receiver.Incarnation == message.ReceiverIncarnation
 }
 
 // HandleConnection is the Handler of ChannelLock. It is safe for concurrent use.

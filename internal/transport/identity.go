@@ -29,13 +29,15 @@ func newTLSConfig(clusterKey []byte) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
-		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection pins the key, and the handshake proves its possession.
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+		ClientAuth:   tls.RequireAnyClientCert,
+		//nolint:gosec // VerifyConnection pins the key, and the handshake proves its possession.
+		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) > 0 {
-				if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok && key.Equal(privateKey.Public()) {
+				if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok &&
+					key.Equal(privateKey.Public()) {
 					return nil
 				}
 			}

@@ -55,7 +55,9 @@ func newDialQueue(compute *computeLock) *taskQueue {
 }
 
 func newHandshakeQueue(compute *computeLock, evictionAge time.Duration) *taskQueue {
-	return &taskQueue{compute: compute, stallAge: handshakeStallAge, maxRunningCount: maxHandshakeCount, evictionAge: evictionAge}
+	return &taskQueue{
+		compute: compute, stallAge: handshakeStallAge, maxRunningCount: maxHandshakeCount, evictionAge: evictionAge,
+	}
 }
 
 // submitTask calls run exactly once, in another goroutine, with a context derived from ctx.

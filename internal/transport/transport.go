@@ -90,7 +90,8 @@ func Listen(options Options) (*Transport, error) {
 	}
 	transport := &Transport{
 		options: options, tlsConfig: tlsConfig,
-		membershipHandshakes: newHandshakeScheduler(membershipLimits), lockAndAdminHandshakes: newHandshakeScheduler(lockAndAdminLimits),
+		membershipHandshakes:   newHandshakeScheduler(membershipLimits),
+		lockAndAdminHandshakes: newHandshakeScheduler(lockAndAdminLimits),
 	}
 	transport.SetHandshakeLimit(0)
 	transport.listener, err = listenTCP(address)
@@ -147,7 +148,9 @@ func (t *Transport) connectSocket(ctx context.Context, address string, timeout t
 }
 
 // runClientHandshake waits for its turn in the channel's queue. It closes socket on failure.
-func (t *Transport) runClientHandshake(ctx context.Context, socket *net.TCPConn, channel Channel, greeting []byte) (*Conn, error) {
+func (t *Transport) runClientHandshake(
+	ctx context.Context, socket *net.TCPConn, channel Channel, greeting []byte,
+) (*Conn, error) {
 	conns, failures := make(chan *Conn), make(chan error, 1)
 	scheduler := t.selectScheduler(channel == ChannelMembership)
 	scheduler.outbound.submitTask(ctx, func(taskContext context.Context) {
@@ -187,6 +190,8 @@ func listProtocols(channel Channel) (protocols []string) {
 }
 
 func setSocketOption(conn syscall.RawConn, level, option, value int) (err error) {
-	controlError := conn.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, value) })
+	controlError := conn.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), level, option, value)
+	})
 	return cmp.Or(controlError, err)
 }

@@ -13,15 +13,19 @@ import (
 
 // FormatStatus returns the report of `loftlock status`.
 func FormatStatus(status *loftlock.ClusterStatus) string {
-	nodes := newTable(">NODE", "NAME", "STATE", "ROLE", ">MEMORY", ">CAP", ">USED", ">PEAK", ">MASTERED", ">LOCKS", ">OPS/S", ">MIGRATED", "ADDRESS")
+	nodes := newTable(">NODE", "NAME", "STATE", "ROLE", ">MEMORY", ">CAP", ">USED", ">PEAK", ">MASTERED", ">LOCKS",
+		">OPS/S", ">MIGRATED", "ADDRESS")
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
 		load := &node.Load
 		nodes.addRow(formatIdentifier(node.Node), node.Name, node.State, getRole(status, node),
-			bytesize.Format(load.UsedBytes), bytesize.Format(node.CapBytes), formatPercent(load.UsedBytes, node.CapBytes), formatPercent(load.PeakBytes, node.CapBytes),
-			formatCount(load.MasteredResources), formatCount(load.HeldLocks), formatCount(load.ClientRate), formatCount(load.MigrationCount), node.Address)
+			bytesize.Format(load.UsedBytes), bytesize.Format(node.CapBytes),
+			formatPercent(load.UsedBytes, node.CapBytes), formatPercent(load.PeakBytes, node.CapBytes),
+			formatCount(load.MasteredResources), formatCount(load.HeldLocks), formatCount(load.ClientRate),
+			formatCount(load.MigrationCount), node.Address)
 	}
-	lines := slices.Concat(formatSummary(status), formatVoters(status.Voters, status.StoppedVoters), []string{""}, nodes.formatLines())
+	lines := slices.Concat(formatSummary(status), formatVoters(status.Voters, status.StoppedVoters), []string{""},
+		nodes.formatLines())
 	if problems := formatProblems(status); len(problems) > 0 {
 		lines = slices.Concat(lines, []string{""}, problems)
 	}
@@ -34,7 +38,10 @@ func formatVoters(voters, stopped []uint32) []string {
 	case 0:
 		return nil
 	case 1:
-		return []string{fmt.Sprintf("Voters       node %d is the only voter: nothing is granted or fenced while it is down", voters[0])}
+		return []string{
+			fmt.Sprintf("Voters       node %d is the only voter: nothing is granted or fenced while it is down",
+				voters[0]),
+		}
 	}
 	line := fmt.Sprintf("Voters       nodes %v, of which %d must run", voters, len(voters)/2+1)
 	if len(stopped) > 0 {
@@ -96,14 +103,17 @@ func formatSummary(status *loftlock.ClusterStatus) []string {
 	}
 	lines := []string{
 		fmt.Sprintf("Cluster      epoch %d, %s; members: %s", status.Epoch, coordinator, formatCounts(stateCounts)),
-		fmt.Sprintf("Memory       %s of %s (%s); %s resources, %s locks, %s pending", bytesize.Format(usedBytes), bytesize.Format(capBytes),
-			formatPercent(usedBytes, capBytes), formatCount(resourceCount), formatCount(lockCount), formatCount(pendingCount)),
-		fmt.Sprintf("Operations   %s/s; since start: %s local grants, %s refused, %s deadlocks", formatCount(operationRate),
-			formatPercent(int64(localCount), int64(localCount+remoteCount)), formatCount(refusedCount), formatCount(deadlockCount)),
+		fmt.Sprintf("Memory       %s of %s (%s); %s resources, %s locks, %s pending",
+			bytesize.Format(usedBytes), bytesize.Format(capBytes), formatPercent(usedBytes, capBytes),
+			formatCount(resourceCount), formatCount(lockCount), formatCount(pendingCount)),
+		fmt.Sprintf("Operations   %s/s; since start: %s local grants, %s refused, %s deadlocks",
+			formatCount(operationRate), formatPercent(int64(localCount), int64(localCount+remoteCount)),
+			formatCount(refusedCount), formatCount(deadlockCount)),
 		fmt.Sprintf("Remastering  %s; groups moved: %s", policy, formatCounts(migrationCounts)),
 	}
 	if unreportedCount > 0 {
-		lines = append(lines, fmt.Sprintf("Partial      pending requests and counts since start leave out %d nodes that were not queried in time", unreportedCount))
+		lines = append(lines, fmt.Sprintf("Partial      pending requests and counts since start leave out %d nodes "+
+			"that were not queried in time", unreportedCount))
 	}
 	return lines
 }
@@ -125,7 +135,8 @@ func formatCounts(counts map[string]uint64) string {
 // formatProblems returns one line per fence, recovery and node that does not answer.
 func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 	for _, fence := range status.Fences {
-		line := fmt.Sprintf("Fence        node %d (%s) keeps its locks: stage %s, attempt %d", fence.Node, Escape(fence.Name), Escape(fence.Stage), fence.AttemptCount)
+		line := fmt.Sprintf("Fence        node %d (%s) keeps its locks: stage %s, attempt %d",
+			fence.Node, Escape(fence.Name), Escape(fence.Stage), fence.AttemptCount)
 		if fence.LastError != "" {
 			line += ": " + Escape(fence.LastError)
 		}
@@ -137,13 +148,15 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 		unmasteredCount += status.Nodes[index].Load.UnmasteredCount
 	}
 	if recoveringCount > 0 || unmasteredCount > 0 {
-		lines = append(lines, fmt.Sprintf("Recovery     %s shards and groups are not in service; %s wait for memory", formatCount(recoveringCount), formatCount(unmasteredCount)))
+		lines = append(lines, fmt.Sprintf("Recovery     %s shards and groups are not in service; %s wait for memory",
+			formatCount(recoveringCount), formatCount(unmasteredCount)))
 	}
 	for index := range status.Nodes {
 		if node := &status.Nodes[index]; node.Error != "" {
 			line := fmt.Sprintf("Node %-7d %s", node.Node, Escape(node.Error))
 			if node.LoadAgeSeconds > 0 {
-				line += fmt.Sprintf(" (figures are %v old)", time.Duration(node.LoadAgeSeconds*float64(time.Second)).Round(time.Second))
+				line += fmt.Sprintf(" (figures are %v old)",
+					time.Duration(node.LoadAgeSeconds*float64(time.Second)).Round(time.Second))
 			}
 			lines = append(lines, line)
 		}

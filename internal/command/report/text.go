@@ -12,7 +12,9 @@ import (
 // Escape returns text unchanged if it is printable, and otherwise as a quoted Go
 // string, so that it cannot control a terminal or break a line.
 func Escape(text string) string {
-	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool {
+		return !strconv.IsPrint(r)
+	}) {
 		return strconv.Quote(text)
 	}
 	return text

@@ -47,7 +47,8 @@ type TopFrame struct {
 func FormatTop(frame TopFrame) []string {
 	height := cmp.Or(frame.Height, math.MaxInt32)
 	problems := formatProblems(frame.Current)
-	lines := slices.Concat(formatSummary(frame.Current), limitRows(problems, max(height/4, 1), "problems"), []string{""})
+	lines := slices.Concat(formatSummary(frame.Current), limitRows(problems, max(height/4, 1), "problems"),
+		[]string{""})
 	nodes, groups := formatNodeRates(frame), formatHotGroups(frame.Current)
 	freeCount := height - len(lines)
 	if len(groups) > 1 {
@@ -85,22 +86,25 @@ func formatNodeRates(frame TopFrame) []string {
 	slices.SortStableFunc(nodes, func(a, b loftlock.NodeStatus) int {
 		return cmp.Compare(frame.Order.getSortKey(&b), frame.Order.getSortKey(&a))
 	})
-	rows := newTable(">NODE", "NAME", "STATE", "OF CAP", ">MEMORY", ">MASTERED", ">OPS/S", ">LOCAL", ">MOVES/S", ">REFUSED/S", ">SERVED/S", ">LOCKS", ">CAP")
+	rows := newTable(">NODE", "NAME", "STATE", "OF CAP", ">MEMORY", ">MASTERED", ">OPS/S", ">LOCAL", ">MOVES/S",
+		">REFUSED/S", ">SERVED/S", ">LOCKS", ">CAP")
 	for index := range nodes {
 		node := &nodes[index]
 		load := &node.Load
 		var localShare, migrationRate, refusalRate string
 		if previous := findPreviousNode(frame.Previous, node); previous != nil {
 			localCount := int64(node.Engine.LocalGrantCount - previous.Engine.LocalGrantCount)
-			if grantCount := localCount + int64(node.Engine.RemoteGrantCount-previous.Engine.RemoteGrantCount); grantCount > 0 {
+			grantCount := localCount + int64(node.Engine.RemoteGrantCount-previous.Engine.RemoteGrantCount)
+			if grantCount > 0 {
 				localShare = formatPercent(localCount, grantCount)
 			}
 			migrationRate = formatRate(load.MigrationCount-previous.Load.MigrationCount, frame.Elapsed)
 			refusalRate = formatRate(int64(node.Engine.RefusedCount-previous.Engine.RefusedCount), frame.Elapsed)
 		}
-		rows.addRow(formatIdentifier(node.Node), node.Name, node.State, formatMemoryBar(load.UsedBytes, node.CapBytes), bytesize.Format(load.UsedBytes),
-			formatCount(load.MasteredResources), formatCount(load.ClientRate), localShare, migrationRate, refusalRate,
-			formatCount(load.MasterRate), formatCount(load.HeldLocks), bytesize.Format(node.CapBytes))
+		rows.addRow(formatIdentifier(node.Node), node.Name, node.State, formatMemoryBar(load.UsedBytes, node.CapBytes),
+			bytesize.Format(load.UsedBytes), formatCount(load.MasteredResources), formatCount(load.ClientRate),
+			localShare, migrationRate, refusalRate, formatCount(load.MasterRate), formatCount(load.HeldLocks),
+			bytesize.Format(node.CapBytes))
 	}
 	return rows.formatLines()
 }
@@ -111,7 +115,8 @@ func findPreviousNode(previous *loftlock.ClusterStatus, node *loftlock.NodeStatu
 		return nil
 	}
 	for index := range previous.Nodes {
-		if candidate := &previous.Nodes[index]; candidate.Node == node.Node && candidate.Incarnation == node.Incarnation && candidate.Engine != nil {
+		if candidate := &previous.Nodes[index]; candidate.Node == node.Node &&
+			candidate.Incarnation == node.Incarnation && candidate.Engine != nil {
 			return candidate
 		}
 	}
@@ -124,7 +129,9 @@ func formatRate(count int64, elapsed time.Duration) string {
 
 func formatMemoryBar(usedBytes, capBytes int64) string {
 	filledWidth := min(max(int(math.Round(getFraction(usedBytes, capBytes)*memoryBarWidth)), 0), memoryBarWidth)
-	return fmt.Sprintf("[%s%s] %4s", strings.Repeat("#", filledWidth), strings.Repeat(".", memoryBarWidth-filledWidth), formatPercent(usedBytes, capBytes))
+	return fmt.Sprintf("[%s%s] %4s",
+		strings.Repeat("#", filledWidth), strings.Repeat(".", memoryBarWidth-filledWidth),
+		formatPercent(usedBytes, capBytes))
 }
 
 // formatHotGroups returns a header and the cluster's busiest groups, the hottest first.
@@ -144,7 +151,8 @@ func formatHotGroups(status *loftlock.ClusterStatus) []string {
 	slices.SortStableFunc(groups, func(a, b masteredGroup) int { return cmp.Compare(b.Rate, a.Rate) })
 	rows := newTable(">OPS/S", ">MASTER", "LOCKSPACE", "HOTTEST GROUPS")
 	for _, group := range groups[:min(len(groups), maxHotGroupCount)] {
-		rows.addRow(formatCount(int64(math.Round(group.Rate))), formatIdentifier(group.node), cmp.Or(group.Lockspace, resource.DefaultLockspace), group.Pattern)
+		rows.addRow(formatCount(int64(math.Round(group.Rate))), formatIdentifier(group.node),
+			cmp.Or(group.Lockspace, resource.DefaultLockspace), group.Pattern)
 	}
 	return rows.formatLines()
 }

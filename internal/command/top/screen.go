@@ -27,7 +27,9 @@ const (
 	keyHelp                     = "q quit; sort by: m memory, r resources, o operations, n number"
 )
 
-var orderKeys = map[byte]report.NodeOrder{'m': report.ByMemory, 'r': report.ByResources, 'o': report.ByOperations, 'n': report.ByNumber}
+var orderKeys = map[byte]report.NodeOrder{
+	'm': report.ByMemory, 'r': report.ByResources, 'o': report.ByOperations, 'n': report.ByNumber,
+}
 
 func isInteractive(output *os.File) bool {
 	return term.IsTerminal(int(output.Fd())) && os.Getenv("TERM") != "dumb"
@@ -57,7 +59,8 @@ func runScreen(options Options, samples <-chan sample) (err error) {
 	defer func() { _, _ = options.Output.WriteString(leaveScreen) }()
 
 	for prefix := enterScreen; ; prefix = "" {
-		if _, err := options.Output.WriteString(prefix + formatScreen(options.Output, &statuses, latest.err)); err != nil {
+		screen := formatScreen(options.Output, &statuses, latest.err)
+		if _, err := options.Output.WriteString(prefix + screen); err != nil {
 			return err
 		}
 		select {

@@ -61,7 +61,8 @@ func Run(ctx context.Context, options Options) error {
 			err = json.NewEncoder(options.Output).Encode(next.status)
 		default:
 			statuses.addSample(next)
-			_, err = fmt.Fprintf(options.Output, "%s\n%s\n\n", next.time.Format(time.RFC3339), strings.Join(report.FormatTop(statuses.frame), "\n"))
+			_, err = fmt.Fprintf(options.Output, "%s\n%s\n\n",
+				next.time.Format(time.RFC3339), strings.Join(report.FormatTop(statuses.frame), "\n"))
 		}
 		if err != nil {
 			return err

@@ -58,7 +58,8 @@ func Parse(text string) (Size, error) {
 		}
 		return Size(byteCount.Int64()), nil
 	}
-	return 0, fmt.Errorf("invalid size %q: unknown unit %q: expected B, kB, MB, GB, TB, KiB, MiB, GiB or TiB", text, suffix)
+	return 0, fmt.Errorf("invalid size %q: unknown unit %q: expected B, kB, MB, GB, TB, KiB, MiB, GiB or TiB",
+		text, suffix)
 }
 
 // Format returns byteCount in decimal units, rounded to three digits, for display.
@@ -83,7 +84,8 @@ func (s Size) String() string {
 			continue
 		}
 		fraction := strings.TrimRight(fmt.Sprintf(".%02d", int64(hundredths/candidate.size)), ".0")
-		if text := strconv.FormatInt(int64(s/candidate.size), 10) + fraction + candidate.name; len(text) < len(shortest) {
+		text := strconv.FormatInt(int64(s/candidate.size), 10) + fraction + candidate.name
+		if len(text) < len(shortest) {
 			shortest = text
 		}
 	}

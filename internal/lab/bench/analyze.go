@@ -48,9 +48,10 @@ type analysis struct {
 func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Result, error) {
 	timelines, timelineErr := history.ReadLogs[load.Timeline](directory, load.TimelineSuffix, nil)
 	faults, faultErr := history.ReadLogs[FaultRecord](directory, faultSuffix, nil)
-	samples, sampleErr := history.ReadLogs(directory, load.SampleSuffix, func(sample *load.Sample, c *history.ClockCorrection) {
-		sample.Time = c.CorrectTime(sample.Time)
-	})
+	samples, sampleErr := history.ReadLogs(directory, load.SampleSuffix,
+		func(sample *load.Sample, c *history.ClockCorrection) {
+			sample.Time = c.CorrectTime(sample.Time)
+		})
 	events, eventErr := history.ReadEvents(directory)
 	switch err := cmp.Or(timelineErr, faultErr, sampleErr, eventErr); {
 	case err != nil:
@@ -58,11 +59,14 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 	case len(timelines) == 0:
 		return nil, fmt.Errorf("%s contains no run whose traffic has started (*%s)", directory, load.TimelineSuffix)
 	case slices.ContainsFunc(timelines, func(other load.Timeline) bool { return other != timelines[0] }):
-		return nil, fmt.Errorf("%s contains the files of different runs, or of load processes with different flags", directory)
+		return nil, fmt.Errorf("%s contains the files of different runs, or of load processes with different flags",
+			directory)
 	}
 	slices.SortStableFunc(samples, func(a, b load.Sample) int { return cmp.Compare(a.Time, b.Time) })
 	a := &analysis{Timeline: timelines[0], faults: faults, samples: samples}
-	a.result = &Result{Plan: a.Plan, Faults: faults, Latency: make(map[string]Latency), MigrationCounts: make(map[string]uint64)}
+	a.result = &Result{
+		Plan: a.Plan, Faults: faults, Latency: make(map[string]Latency), MigrationCounts: make(map[string]uint64),
+	}
 	if a.Scenario == workload.Overload {
 		a.result.Overload = new(OverloadResult)
 	}
@@ -82,7 +86,8 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 	if err != nil {
 		return nil, err
 	}
-	a.result.Check, a.result.CheckedGrantCount, a.result.ViolationCount = report, report.GrantCount, report.ViolationCount
+	a.result.Check, a.result.CheckedGrantCount, a.result.ViolationCount = report, report.GrantCount,
+		report.ViolationCount
 	a.addLatency("release_to_grant", report.Handoffs)
 	return a.result, errors.Join(ctx.Err(), a.writeMemorySeries(filepath.Join(directory, MemoryFileName)))
 }
@@ -116,7 +121,8 @@ func (a *analysis) findRecoveries(events []history.Event) {
 func (a *analysis) dropFencedSamples() {
 	a.samples = slices.DeleteFunc(a.samples, func(sample load.Sample) bool {
 		return slices.ContainsFunc(a.recoveries, func(current recovery) bool {
-			return current.node == sample.Node && current.incarnation == sample.Incarnation && sample.Time > current.fenceTime
+			return current.node == sample.Node && current.incarnation == sample.Incarnation &&
+				sample.Time > current.fenceTime
 		})
 	})
 }
@@ -124,9 +130,12 @@ func (a *analysis) dropFencedSamples() {
 // startRecovery describes the removal that event reports first. agentTime is
 // the fence agent's last confirmation for the node, or zero.
 func (a *analysis) startRecovery(event history.Event, agentTime time.Duration) recovery {
-	current := recovery{node: event.Node, incarnation: event.Incarnation, failureTime: event.Time, fenceTime: event.Time}
+	current := recovery{
+		node: event.Node, incarnation: event.Incarnation, failureTime: event.Time, fenceTime: event.Time,
+	}
 	for _, fault := range a.faults {
-		if fault.Start > 0 && fault.Start <= event.Time && event.Time <= fault.End && slices.Contains(fault.EvictableNodes, int(event.Node)) {
+		if fault.Start > 0 && fault.Start <= event.Time && event.Time <= fault.End &&
+			slices.Contains(fault.EvictableNodes, int(event.Node)) {
 			if current.failureTime = fault.Start; agentTime > fault.Start {
 				current.fenceTime = agentTime
 			}
@@ -138,7 +147,8 @@ func (a *analysis) startRecovery(event history.Event, agentTime time.Duration) r
 // findRecoveryDuration returns how long the observer of event took for its part of the recovery.
 func (a *analysis) findRecoveryDuration(event history.Event) (duration time.Duration) {
 	for _, sample := range a.samples {
-		if sample.Node != event.Observer || sample.Time < event.Time || sample.Engine == nil || sample.Engine.Epoch < event.Epoch {
+		if sample.Node != event.Observer || sample.Time < event.Time || sample.Engine == nil ||
+			sample.Engine.Epoch < event.Epoch {
 			continue
 		}
 		if sample.Engine.RecoveryNanoseconds > 0 {
@@ -154,7 +164,8 @@ func (a *analysis) countUnplannedFailures(sessions []history.Session) {
 	for _, session := range sessions {
 		isPlanned := slices.ContainsFunc(a.faults, func(fault FaultRecord) bool {
 			lastTime := max(session.Start, session.AliveUntil)
-			return slices.Contains(fault.EvictableNodes, int(session.Node)) && fault.Start-evictionSlack <= lastTime && lastTime <= fault.End
+			return slices.Contains(fault.EvictableNodes, int(session.Node)) && fault.Start-evictionSlack <= lastTime &&
+				lastTime <= fault.End
 		})
 		if session.Ending != history.Closed && !isPlanned {
 			a.result.UnplannedFailureCount++
@@ -169,7 +180,9 @@ func (a *analysis) countUnplannedSuspensions(events []history.Event) {
 		if event.Type != history.EventSuspended {
 			continue
 		}
-		isWithin := func(start, end time.Duration) bool { return start <= event.Time && event.Time-suspensionSlack <= end }
+		isWithin := func(start, end time.Duration) bool {
+			return start <= event.Time && event.Time-suspensionSlack <= end
+		}
 		isHit := slices.ContainsFunc(a.faults, func(fault FaultRecord) bool {
 			nodes := slices.Concat(fault.EvictableNodes, fault.StalledNodes)
 			return isWithin(fault.Start, fault.End) && slices.Contains(nodes, int(event.Node))

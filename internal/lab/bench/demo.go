@@ -31,7 +31,10 @@ type demo struct {
 // kills a node and checks the history. It describes each step on output.
 func RunDemo(ctx context.Context, output io.Writer, binary string) error {
 	d := &demo{output: output, start: time.Now()}
-	spec := workload.Spec{Scenario: workload.Studio, Names: workload.Frames, NodeCount: demoNodeCount, ResourceCount: 300_000, Rate: 8000, Seed: 1}
+	spec := workload.Spec{
+		Scenario: workload.Studio, Names: workload.Frames, NodeCount: demoNodeCount, ResourceCount: 300_000, Rate: 8000,
+		Seed: 1,
+	}
 	result, err := runScript(ctx, Options{
 		Plan:    load.Plan{Spec: spec, Warmup: time.Second, Duration: 17 * time.Second, Depth: 1},
 		Cluster: localcluster.Options{Binary: binary, MemoryCap: 32 << 20},
@@ -41,10 +44,13 @@ func RunDemo(ctx context.Context, output io.Writer, binary string) error {
 		return err
 	}
 	steady := result.Latency["before_failure"]
-	fmt.Fprintf(output, "\n%.0f operations/s on %d resources with %d held locks; %d refusals\n", result.OpsPerSecond, result.ResourceCount, result.HeldLockCount, result.RefusedCount)
+	fmt.Fprintf(output, "\n%.0f operations/s on %d resources with %d held locks; %d refusals\n",
+		result.OpsPerSecond, result.ResourceCount, result.HeldLockCount, result.RefusedCount)
 	fmt.Fprintf(output, "Acquire wait before the failure: p50 %.0f µs, p99 %.0f µs\n", steady.P50, steady.P99)
-	fmt.Fprintf(output, "Hot shots: %d of %d moves became 90%% local, in a median of %.1f s\n", result.HotShots.LocalCount, result.HotShots.MoveCount, result.HotShots.MedianSeconds)
-	fmt.Fprintf(output, "All service was back %.2f s after the kill, %.2f s after the fence\n", result.OutageSeconds, result.RecoverySeconds)
+	fmt.Fprintf(output, "Hot shots: %d of %d moves became 90%% local, in a median of %.1f s\n",
+		result.HotShots.LocalCount, result.HotShots.MoveCount, result.HotShots.MedianSeconds)
+	fmt.Fprintf(output, "All service was back %.2f s after the kill, %.2f s after the fence\n",
+		result.OutageSeconds, result.RecoverySeconds)
 	fmt.Fprintf(output, "Peak memory of any node: %.0f%% of its cap\n\n", 100*result.PeakMemoryFraction)
 	if err := result.Check.WriteText(output); err != nil {
 		return err
@@ -59,7 +65,9 @@ func (d *demo) report(format string, arguments ...any) {
 func (d *demo) runSteps(ctx context.Context, r *runner) error {
 	const observationTime = 3 * time.Second
 	_, moveTime := r.GetShotSchedule(demoEditor).GetTurn(0)
-	shot := loftlock.Resource{Name: string(r.Names.AppendName(nil, workload.NewPopulation(r.Spec, demoEditor).GetShotFile(moveTime)))}
+	shot := loftlock.Resource{
+		Name: string(r.Names.AppendName(nil, workload.NewPopulation(r.Spec, demoEditor).GetShotFile(moveTime))),
+	}
 	client, err := loftlock.Dial(ctx, r.cluster.GetSocketPath(demoEditor+1))
 	if err != nil {
 		return err
@@ -110,8 +118,9 @@ func (d *demo) showMemory(ctx context.Context, r *runner) error {
 	for _, node := range status.Nodes {
 		engine := node.Engine
 		width := int(min(memoryBarWidth, (memoryBarWidth*engine.UsedBytes+engine.CapBytes-1)/engine.CapBytes))
-		fmt.Fprintf(d.output, "           node %d [%-*s] %9s of %s, masters %6d resources, holds %6d locks\n", node.Node, memoryBarWidth,
-			strings.Repeat("#", width), bytesize.Format(engine.UsedBytes), bytesize.Format(engine.CapBytes), engine.MasteredResources, engine.HeldLocks)
+		fmt.Fprintf(d.output, "           node %d [%-*s] %9s of %s, masters %6d resources, holds %6d locks\n",
+			node.Node, memoryBarWidth, strings.Repeat("#", width), bytesize.Format(engine.UsedBytes),
+			bytesize.Format(engine.CapBytes), engine.MasteredResources, engine.HeldLocks)
 	}
 	return nil
 }

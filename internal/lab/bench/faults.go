@@ -44,13 +44,17 @@ type fault struct {
 }
 
 var faults = map[string]fault{
-	"kill":            {inject: killAndWait},
-	"coordinator":     {inject: killAndWait, selectNode: getCoordinator},
-	"crash":           {inject: crashNode},
-	"restart":         {inject: func(_ context.Context, i *injection) error { return i.killDaemon(i.allowEviction()) }},
-	"freeze":          {inject: freezeNode},
-	"freeze-both":     {inject: func(ctx context.Context, i *injection) error { return i.pauseWorker(ctx, freezeNode) }},
-	stallName:         {inject: func(ctx context.Context, i *injection) error { return i.pauseNodes(ctx, stallDuration, i.node) }},
+	"kill":        {inject: killAndWait},
+	"coordinator": {inject: killAndWait, selectNode: getCoordinator},
+	"crash":       {inject: crashNode},
+	"restart":     {inject: func(_ context.Context, i *injection) error { return i.killDaemon(i.allowEviction()) }},
+	"freeze":      {inject: freezeNode},
+	"freeze-both": {inject: func(ctx context.Context, i *injection) error {
+		return i.pauseWorker(ctx, freezeNode)
+	}},
+	stallName: {inject: func(ctx context.Context, i *injection) error {
+		return i.pauseNodes(ctx, stallDuration, i.node)
+	}},
 	"pause-client":    {inject: pauseClient},
 	"quorum-loss":     {inject: pauseMajority, selectNode: getCoordinator, isOutage: true},
 	"restart-cluster": {inject: restartCluster, isOutage: true},
@@ -127,7 +131,9 @@ func (i *injection) pauseWorker(ctx context.Context, inject func(context.Context
 
 // pauseClient also makes a client that does not read its socket.
 func pauseClient(ctx context.Context, i *injection) error {
-	return i.pauseWorker(ctx, func(ctx context.Context, _ *injection) error { return load.Sleep(ctx, partitionDuration) })
+	return i.pauseWorker(ctx, func(ctx context.Context, _ *injection) error {
+		return load.Sleep(ctx, partitionDuration)
+	})
 }
 
 func (i *injection) pauseNodes(ctx context.Context, duration time.Duration, nodes ...int) (err error) {
@@ -179,8 +185,9 @@ func eraseDisk(ctx context.Context, i *injection) error {
 func breakFence(fenceFault localcluster.FenceFault) func(context.Context, *injection) error {
 	return func(ctx context.Context, i *injection) error {
 		return errors.Join(
-			i.cluster.SetFenceFault(i.allowEviction(), fenceFault), i.cluster.PauseNode(i.node), load.Sleep(ctx, partitionDuration),
-			i.cluster.SetFenceFault(i.node, localcluster.FenceWorks), i.waitForRemoval(ctx, i.node))
+			i.cluster.SetFenceFault(i.allowEviction(), fenceFault), i.cluster.PauseNode(i.node),
+			load.Sleep(ctx, partitionDuration), i.cluster.SetFenceFault(i.node, localcluster.FenceWorks),
+			i.waitForRemoval(ctx, i.node))
 	}
 }
 
@@ -210,5 +217,6 @@ func blockOutput(ctx context.Context, i *injection) (err error) {
 // blockPair separates two nodes that both reach all others. Either may be evicted.
 func blockPair(ctx context.Context, i *injection) error {
 	i.evictableNodes = []int{i.node, i.peer}
-	return errors.Join(i.cluster.Partition([]int{i.node}, []int{i.peer}), load.Sleep(ctx, 2*partitionDuration), i.cluster.Heal())
+	return errors.Join(i.cluster.Partition([]int{i.node}, []int{i.peer}), load.Sleep(ctx, 2*partitionDuration),
+		i.cluster.Heal())
 }

@@ -66,13 +66,16 @@ func (r *runner) joinSpareNode(ctx context.Context) (err error) {
 	return errors.Join(r.sampleSpareNode(ctx, client, samples), samples.Close())
 }
 
-func (r *runner) sampleSpareNode(ctx context.Context, client *loftlock.Client, samples *history.Log[load.Sample]) error {
+func (r *runner) sampleSpareNode(
+	ctx context.Context, client *loftlock.Client, samples *history.Log[load.Sample],
+) error {
 	for interval := shardSampleInterval; boottime.Now() < r.timeline.GetTime(1); {
 		status, err := client.GetNodeStatus(ctx)
 		if err != nil {
 			return err
 		}
-		if samples.Append(load.Sample{Time: boottime.Now(), NodeStatus: status}); status.Engine != nil && hasCompleteShards(&status) {
+		if samples.Append(load.Sample{Time: boottime.Now(), NodeStatus: status}); status.Engine != nil &&
+			hasCompleteShards(&status) {
 			interval = masterySampleInterval
 		}
 		if err := load.Sleep(ctx, interval); err != nil {

@@ -137,7 +137,8 @@ func (a *analysis) summarizeNodes() {
 func (a *analysis) addMemory(node *NodeResult, current incarnation) {
 	result, last := a.result, current[len(current)-1]
 	node.PeakBytes = max(node.PeakBytes, last.Engine.PeakBytes)
-	node.PeakResidentGrowthBytes = max(node.PeakResidentGrowthBytes, last.Process.PeakResidentBytes-current[0].Process.ResidentBytes)
+	node.PeakResidentGrowthBytes = max(node.PeakResidentGrowthBytes,
+		last.Process.PeakResidentBytes-current[0].Process.ResidentBytes)
 	result.PeakLockMemoryFraction = max(result.PeakLockMemoryFraction, divide(node.PeakBytes, node.CapBytes))
 	result.PeakResidentFraction = max(result.PeakResidentFraction, divide(node.PeakResidentGrowthBytes, node.CapBytes))
 	if start := current.findMark(load.MarkStart); start != nil {
@@ -167,7 +168,8 @@ func (a *analysis) summarizeMastery(all incarnations) {
 	result, start, end := a.result, a.GetTime(0), a.GetTime(1)
 	result.StartMasteryMaxOverMean, result.MasteryMaxOverMean = all.getMastery(start), all.getMastery(end)
 	for _, current := range a.recoveries {
-		result.RecoveryMasteryMaxOverMean = max(result.RecoveryMasteryMaxOverMean, all.getMastery(current.endTime+maxSampleAge))
+		result.RecoveryMasteryMaxOverMean = max(result.RecoveryMasteryMaxOverMean,
+			all.getMastery(current.endTime+maxSampleAge))
 	}
 	for now := start; all.getMastery(now) > levelMastery; now += seriesStep {
 		if result.LevelingSeconds += seriesStep.Seconds(); now >= end {
@@ -223,7 +225,8 @@ func (a *analysis) writeMemorySeries(path string) error {
 		for _, sample := range current {
 			engine := sample.Engine
 			fmt.Fprintf(&text, "%.3f,%d,%d,%d,%d,%d,%d\n", (sample.Time - a.GetTime(0)).Seconds(), sample.Node,
-				engine.CapBytes, engine.UsedBytes, current.getResidentGrowth(sample), engine.MasteredBytes, engine.MasteredResources)
+				engine.CapBytes, engine.UsedBytes, current.getResidentGrowth(sample), engine.MasteredBytes,
+				engine.MasteredResources)
 		}
 	}
 	return os.WriteFile(path, text.Bytes(), 0o644)

@@ -91,7 +91,8 @@ func NormalizePlan(plan *load.Plan) error {
 	case err != nil:
 		return err
 	case plan.Duration <= 0 || plan.Warmup < 0 || plan.EchoDuration < 0:
-		return fmt.Errorf("the duration is %v, the warm-up %v and the echo duration %v: the first must be positive and none negative", plan.Duration, plan.Warmup, plan.EchoDuration)
+		return fmt.Errorf("the duration is %v, the warm-up %v and the echo duration %v: the first must be positive "+
+			"and none negative", plan.Duration, plan.Warmup, plan.EchoDuration)
 	case plan.Depth < 1 || plan.Depth > maxDepth:
 		return fmt.Errorf("the pipeline depth is %d: expected 1 to %d", plan.Depth, maxDepth)
 	}
@@ -106,7 +107,8 @@ func (o *Options) normalize() (err error) {
 	if err := NormalizePlan(&o.Plan); err != nil {
 		return err
 	}
-	if o.Failure, err = workload.ParseChoice("failure", string(cmp.Or(o.Failure, FailureKill)), []Failure{FailureKill, FailureFreeze, FailureNone}); err != nil {
+	if o.Failure, err = workload.ParseChoice("failure", string(cmp.Or(o.Failure, FailureKill)),
+		[]Failure{FailureKill, FailureFreeze, FailureNone}); err != nil {
 		return err
 	}
 	if o.Faults, err = parseFaults(o.Faults, o.NodeCount); err != nil {
@@ -114,10 +116,12 @@ func (o *Options) normalize() (err error) {
 	}
 	hasOwnEvents := o.HasPlacements() || o.Scenario == workload.Overload || o.Scenario == workload.Stalls
 	if o.AddsNode && (len(o.Faults) > 0 || hasOwnEvents) {
-		return errors.New("a node can join in the studio, job-launch, stale-reports and migration-race scenarios only, without faults")
+		return errors.New("a node can join in the studio, job-launch, stale-reports and migration-race scenarios " +
+			"only, without faults")
 	}
 	if len(o.Faults) > 0 && hasOwnEvents {
-		return errors.New("faults can be injected into the studio, job-launch, stale-reports and migration-race scenarios only")
+		return errors.New("faults can be injected into the studio, job-launch, stale-reports and migration-race " +
+			"scenarios only")
 	}
 	if o.Report == nil {
 		o.Report = func(string, ...any) {}

@@ -92,7 +92,9 @@ func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *
 		switch record.Type {
 		case history.Request:
 			if record.Tag != 0 {
-				pending[record.Lock] = request{tag: record.Tag, scheduled: record.Time - time.Duration(record.Value), sent: record.Time}
+				pending[record.Lock] = request{
+					tag: record.Tag, scheduled: record.Time - time.Duration(record.Value), sent: record.Time,
+				}
 			}
 		case history.Granted, history.Failed:
 			if answered, isFirst := pending[record.Lock]; isFirst {
@@ -102,7 +104,8 @@ func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *
 				handle(s, &current)
 			}
 			isOperation = workload.Activity(current.tag).IsTraffic() &&
-				(record.Type == history.Granted || record.Tag != history.FailureRefused && record.Tag != history.FailureOther)
+				(record.Type == history.Granted ||
+					record.Tag != history.FailureRefused && record.Tag != history.FailureOther)
 		case history.Downgrade, history.Release:
 			isOperation = workload.Activity(record.Tag).IsTraffic()
 		}
@@ -120,7 +123,8 @@ func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *
 
 func (s *sessionSummary) addEcho(current *request) {
 	s.histograms.record(classEcho, current.getLatency())
-	s.histograms.record([...]string{"echo_1_leg", "echo_2_legs", "echo_3_legs"}[min(current.tag, 3)-1], current.getLatency())
+	s.histograms.record([...]string{"echo_1_leg", "echo_2_legs", "echo_3_legs"}[min(current.tag, 3)-1],
+		current.getLatency())
 }
 
 func (s *sessionSummary) addRequest(current *request) {
@@ -128,7 +132,8 @@ func (s *sessionSummary) addRequest(current *request) {
 	isRefused := answer.Type == history.Failed && answer.Tag == history.FailureRefused
 	if isRefused {
 		s.refusedCount++
-		if s.lastRefusalTime = answer.Time; answer.Time >= s.GetTime(0) && answer.Time < s.GetTime(load.OverloadFillStart) {
+		if s.lastRefusalTime = answer.Time; answer.Time >= s.GetTime(0) &&
+			answer.Time < s.GetTime(load.OverloadFillStart) {
 			s.scanRefusedCount++
 		}
 	}
@@ -212,21 +217,25 @@ func (s *sessionSummary) addNonConflicting(current *request, activity workload.A
 		return
 	}
 	// A request that was sent just before a failure is delayed by it too.
-	if isSteady := max(current.sent, current.answer.Time) < s.firstFailureTime; isSteady && s.firstFailureTime != forever {
+	if isSteady := max(current.sent, current.answer.Time) < s.firstFailureTime; isSteady &&
+		s.firstFailureTime != forever {
 		s.histograms.record("before_failure", latency)
 		if activity == workload.Bystander {
 			s.histograms.record("other_groups_before_failure", latency)
 		}
 	}
 	for _, recovered := range s.recoveries {
-		if activity == workload.Bystander && current.scheduled >= recovered.fenceTime && current.scheduled <= recovered.endTime {
+		if activity == workload.Bystander && current.scheduled >= recovered.fenceTime &&
+			current.scheduled <= recovered.endTime {
 			s.histograms.record("other_groups_during_recovery", latency)
 		}
 	}
 }
 
 // readSessions summarizes the files in and below directory that end in suffix, in parallel.
-func (a *analysis) readSessions(directory, suffix string, handle func(*sessionSummary, *request)) ([]*sessionSummary, error) {
+func (a *analysis) readSessions(
+	directory, suffix string, handle func(*sessionSummary, *request),
+) ([]*sessionSummary, error) {
 	paths, err := history.ListFiles(directory, suffix)
 	summaries, errs := make([]*sessionSummary, len(paths)), make([]error, len(paths))
 	semaphore := make(chan struct{}, runtime.GOMAXPROCS(0))
@@ -270,15 +279,18 @@ func (a *analysis) summarizeRequests(directory string) (sessions []history.Sessi
 	var operationCount, grantCount, localCount, noNetworkCount, frameCount, lateFrameCount int64
 	for _, summary := range summaries {
 		sessions = append(sessions, summary.session)
-		operationCount, grantCount, localCount = operationCount+summary.operationCount, grantCount+summary.grantCount, localCount+summary.localCount
+		operationCount, grantCount, localCount = operationCount+summary.operationCount, grantCount+summary.grantCount,
+			localCount+summary.localCount
 		noNetworkCount += summary.noNetworkCount
 		frameCount += summary.frameCount
 		lateFrameCount += summary.lateFrameCount
 		result.RefusedCount += summary.refusedCount
 		result.PreloadSeconds = max(result.PreloadSeconds, (summary.preloadEnd - summary.preloadStart).Seconds())
 	}
-	result.OpsPerSecond, result.LocalGrantFraction = divide(operationCount, a.Duration.Seconds()), divide(localCount, grantCount)
-	result.NoNetworkFraction, result.LateFrameFraction = divide(noNetworkCount, result.Latency["all"].Count), divide(lateFrameCount, frameCount)
+	result.OpsPerSecond, result.LocalGrantFraction = divide(operationCount, a.Duration.Seconds()),
+		divide(localCount, grantCount)
+	result.NoNetworkFraction, result.LateFrameFraction = divide(noNetworkCount, result.Latency["all"].Count),
+		divide(lateFrameCount, frameCount)
 	result.OpsPerDaemonCPUSecond = divide(result.OpsPerSecond, result.DaemonCores)
 	a.summarizeRequestsByNode(summaries)
 	a.summarizeRecoveries(summaries)
@@ -311,10 +323,12 @@ func (a *analysis) summarizeRequestsByNode(summaries []*sessionSummary) {
 		if node.AcquireP99 = latency.P99; latency.P99 > result.Latency["worst_node"].P99 {
 			result.WorstNode, result.Latency["worst_node"] = node.Node, latency
 		}
-		result.WorstNodeP99, result.WorstNodeP999 = max(result.WorstNodeP99, latency.P99), max(result.WorstNodeP999, latency.P999)
+		result.WorstNodeP99, result.WorstNodeP999 = max(result.WorstNodeP99, latency.P99),
+			max(result.WorstNodeP999, latency.P999)
 	}
 	if slices.Sort(shotDelays); len(shotDelays) > 0 {
-		result.HotShots.MedianSeconds, result.HotShots.MaxSeconds = shotDelays[len(shotDelays)/2].Seconds(), slices.Max(shotDelays).Seconds()
+		result.HotShots.MedianSeconds, result.HotShots.MaxSeconds = shotDelays[len(shotDelays)/2].Seconds(),
+			slices.Max(shotDelays).Seconds()
 	}
 }
 
@@ -324,7 +338,8 @@ func (o *OverloadResult) addSession(summary *sessionSummary, isScanner bool) {
 	} else {
 		o.OtherRefusedCount += summary.scanRefusedCount
 	}
-	o.LastRefusalSeconds = max(o.LastRefusalSeconds, (summary.lastRefusalTime - summary.GetTime(load.OverloadReleaseStart)).Seconds())
+	o.LastRefusalSeconds = max(o.LastRefusalSeconds,
+		(summary.lastRefusalTime - summary.GetTime(load.OverloadReleaseStart)).Seconds())
 }
 
 // summarizeRecoveries ends each recovery when both the daemons and the waiting clients are done.

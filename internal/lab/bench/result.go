@@ -89,7 +89,9 @@ func summarizeLatency(histogram *hdrhistogram.Histogram) Latency {
 		return Latency{}
 	}
 	getPercentile := func(percentile float64) float64 { return float64(histogram.ValueAtPercentile(percentile)) / 1000 }
-	return Latency{histogram.TotalCount(), getPercentile(50), getPercentile(99), getPercentile(99.9), getPercentile(100)}
+	return Latency{
+		histogram.TotalCount(), getPercentile(50), getPercentile(99), getPercentile(99.9), getPercentile(100),
+	}
 }
 
 // ShotResult says how quickly mastery followed the hot shots that moved.

@@ -54,7 +54,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 // runScript is Run with script in place of the scenario's own events. It is called when the traffic starts.
-func runScript(ctx context.Context, options Options, script func(*runner, context.Context) error) (result *Result, err error) {
+func runScript(
+	ctx context.Context, options Options, script func(*runner, context.Context) error,
+) (result *Result, err error) {
 	if err := options.normalize(); err != nil {
 		return nil, err
 	}
@@ -67,7 +69,10 @@ func runScript(ctx context.Context, options Options, script func(*runner, contex
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{Options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(0))), fenceTimes: make(map[int]time.Duration)}
+	r := &runner{
+		Options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(0))),
+		fenceTimes: make(map[int]time.Duration),
+	}
 	defer func() {
 		hasFailed := err != nil || result.Err() != nil
 		if hasFailed && ctx.Err() == nil && r.cluster != nil {
@@ -94,7 +99,8 @@ func createOutputDirectory(path string) error {
 }
 
 func (r *runner) runCluster(ctx context.Context, script func(*runner, context.Context) error) (err error) {
-	if r.events, err = history.OpenLog[history.Event](filepath.Join(r.Directory, "cluster"+history.EventSuffix)); err != nil {
+	if r.events, err = history.OpenLog[history.Event](filepath.Join(r.Directory,
+		"cluster"+history.EventSuffix)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.events.Close()) }()
@@ -160,7 +166,9 @@ func (r *runner) loadCluster(ctx context.Context) error {
 }
 
 func (r *runner) startWorker(index int) (*worker, error) {
-	options := load.Options{Plan: r.Plan, Index: index, SocketPath: r.cluster.GetSocketPath(index + 1), Directory: r.Directory}
+	options := load.Options{
+		Plan: r.Plan, Index: index, SocketPath: r.cluster.GetSocketPath(index + 1), Directory: r.Directory,
+	}
 	return startWorker(r.loadBinary, options)
 }
 
@@ -231,7 +239,9 @@ func (r *runner) finishRun(ctx context.Context) error {
 
 func (r *runner) measureEcho(ctx context.Context) error {
 	r.Report("Measuring the echo floor for %v", r.EchoDuration)
-	daemon := load.EchoDaemon{KeyFile: filepath.Join(r.Cluster.Directory, "echo.key"), SocketDirectory: r.Cluster.Directory}
+	daemon := load.EchoDaemon{
+		KeyFile: filepath.Join(r.Cluster.Directory, "echo.key"), SocketDirectory: r.Cluster.Directory,
+	}
 	if err := config.NewKey().Write(daemon.KeyFile); err != nil {
 		return err
 	}

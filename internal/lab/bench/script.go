@@ -69,14 +69,18 @@ func (r *runner) failNode(ctx context.Context, node int, failure Failure) error 
 
 func (r *runner) recordFailure(node int, failure Failure) {
 	r.Report("Node %d fails (%s)", node, failure)
-	r.faultLog.Append(FaultRecord{Name: string(failure), Start: boottime.Now(), End: forever, EvictableNodes: []int{node}})
+	r.faultLog.Append(FaultRecord{
+		Name: string(failure), Start: boottime.Now(), End: forever, EvictableNodes: []int{node},
+	})
 }
 
 // waitForRemoval waits until node is no member. It then kills the daemon, which a fence by lease leaves behind.
 func (r *runner) waitForRemoval(ctx context.Context, node int) error {
 	r.unresponsiveNode = node
 	_, err := r.waitForStatus(ctx, fmt.Sprintf("node %d is removed", node), func(status *loftlock.ClusterStatus) bool {
-		return !slices.ContainsFunc(status.Nodes, func(member loftlock.NodeStatus) bool { return int(member.Node) == node })
+		return !slices.ContainsFunc(status.Nodes, func(member loftlock.NodeStatus) bool {
+			return int(member.Node) == node
+		})
 	})
 	r.unresponsiveNode = 0
 	return errors.Join(err, r.killDaemon(node))
@@ -95,12 +99,15 @@ func (r *runner) recordStop(node int) {
 func (r *runner) killNodesInTurn(ctx context.Context) error {
 	killCount := r.NodeCount - r.GetOverloadSurvivorCount()
 	for index := range killCount {
-		fraction := load.OverloadFailureStart + (load.OverloadReleaseStart-load.OverloadFailureStart)*float64(index)/float64(killCount)
+		fraction := load.OverloadFailureStart +
+			(load.OverloadReleaseStart-load.OverloadFailureStart)*float64(index)/float64(killCount)
 		if err := sleepUntil(ctx, r.timeline.GetTime(fraction)); err != nil {
 			return err
 		}
 		if index == 1 {
-			r.events.Append(history.Event{Type: history.EventOutage, Time: boottime.Now(), End: r.timeline.GetTime(load.OverloadReleaseStart)})
+			r.events.Append(history.Event{
+				Type: history.EventOutage, Time: boottime.Now(), End: r.timeline.GetTime(load.OverloadReleaseStart),
+			})
 		}
 		if err := r.failNode(ctx, r.NodeCount-index, FailureKill); err != nil {
 			return err
@@ -128,14 +135,17 @@ func (r *runner) getStatus(ctx context.Context) (*loftlock.ClusterStatus, error)
 }
 
 // waitForStatus waits until isExpected holds, which description describes.
-func (r *runner) waitForStatus(ctx context.Context, description string, isExpected func(*loftlock.ClusterStatus) bool) (*loftlock.ClusterStatus, error) {
+func (r *runner) waitForStatus(
+	ctx context.Context, description string, isExpected func(*loftlock.ClusterStatus) bool,
+) (*loftlock.ClusterStatus, error) {
 	for deadline := boottime.Now() + clusterTimeout; ; {
 		status, err := r.getStatus(ctx)
 		if err == nil && isExpected(status) {
 			return status, nil
 		}
 		if boottime.Now() > deadline {
-			return nil, errors.Join(fmt.Errorf("timeout after %v while waiting until %s", clusterTimeout, description), err)
+			return nil, errors.Join(fmt.Errorf("timeout after %v while waiting until %s", clusterTimeout, description),
+				err)
 		}
 		if err := load.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
@@ -148,7 +158,8 @@ func (r *runner) injectFaults(ctx context.Context) error {
 	const minInterval, maxInterval = time.Second, 3 * time.Second
 	var order []int
 	for next := r.timeline.GetTime(0); ; next = boottime.Now() {
-		if next += minInterval + time.Duration(r.random.Int64N(int64(maxInterval-minInterval))); next >= r.timeline.GetTime(1) {
+		if next += minInterval +
+			time.Duration(r.random.Int64N(int64(maxInterval-minInterval))); next >= r.timeline.GetTime(1) {
 			return nil
 		}
 		if len(order) == 0 {
@@ -195,7 +206,9 @@ func (r *runner) restoreCluster(ctx context.Context) (*loftlock.ClusterStatus, e
 	status, err := r.waitForStatus(ctx, "every node serves", func(status *loftlock.ClusterStatus) bool {
 		startErr = errors.Join(startErr, r.startStoppedNodes())
 		return startErr != nil || len(status.Nodes) == r.NodeCount && isRecovered(status) &&
-			!slices.ContainsFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return node.Process.PID != r.cluster.GetPID(int(node.Node)) })
+			!slices.ContainsFunc(status.Nodes, func(node loftlock.NodeStatus) bool {
+				return node.Process.PID != r.cluster.GetPID(int(node.Node))
+			})
 	})
 	r.recordFences()
 	return status, errors.Join(err, startErr)
@@ -204,7 +217,8 @@ func (r *runner) restoreCluster(ctx context.Context) (*loftlock.ClusterStatus, e
 // isRecovered reports whether every member serves and no recovery runs.
 func isRecovered(status *loftlock.ClusterStatus) bool {
 	for _, node := range status.Nodes {
-		if node.State != loftlock.NodeActive || node.Engine == nil || node.Process == nil || node.Engine.RecoveringCount > 0 {
+		if node.State != loftlock.NodeActive || node.Engine == nil || node.Process == nil ||
+			node.Engine.RecoveringCount > 0 {
 			return false
 		}
 	}

@@ -26,7 +26,9 @@ func (a *analysis) measureShotMoves(schedule workload.ShotSchedule, grants []sho
 	slices.SortFunc(grants, func(a, b shotGrant) int { return cmp.Compare(a.elapsed, b.elapsed) })
 	for isFirst := true; len(grants) > 0; isFirst = false {
 		start, end := schedule.GetTurn(grants[0].elapsed)
-		count, _ := slices.BinarySearchFunc(grants, end, func(grant shotGrant, end time.Duration) int { return cmp.Compare(grant.elapsed, end) })
+		count, _ := slices.BinarySearchFunc(grants, end, func(grant shotGrant, end time.Duration) int {
+			return cmp.Compare(grant.elapsed, end)
+		})
 		turn := grants[:count]
 		grants = grants[count:]
 		// The first turn began before the measurement. The last one was cut short, and

@@ -23,26 +23,34 @@ func (r *Result) WriteText(output io.Writer) error {
 	writeLine := func(label, format string, arguments ...any) {
 		fmt.Fprintf(&text, "%-12s%s\n", label, fmt.Sprintf(format, arguments...))
 	}
-	writeLine("Scenario", "%s, %d nodes, %d resources (%s), %d held locks, seed %d", r.Scenario, r.NodeCount, r.ResourceCount, r.Names, r.HeldLockCount, r.Seed)
-	writeLine("Throughput", "%.0f operations/s, %.0f%% of grants local, %d refusals", r.OpsPerSecond, 100*r.LocalGrantFraction, r.RefusedCount)
+	writeLine("Scenario", "%s, %d nodes, %d resources (%s), %d held locks, seed %d",
+		r.Scenario, r.NodeCount, r.ResourceCount, r.Names, r.HeldLockCount, r.Seed)
+	writeLine("Throughput", "%.0f operations/s, %.0f%% of grants local, %d refusals",
+		r.OpsPerSecond, 100*r.LocalGrantFraction, r.RefusedCount)
 	if r.WorstNode != 0 {
-		writeLine("Acquires", "%.1f%% needed no network; %.3f%% of playback frames waited over %v; the worst node is %d",
+		writeLine("Acquires",
+			"%.1f%% needed no network; %.3f%% of playback frames waited over %v; the worst node is %d",
 			100*r.NoNetworkFraction, 100*r.LateFrameFraction, frameDeadline, r.WorstNode)
 	}
 	writeLine("Memory", "peak %.1f%% of the cap by the daemon's count, %.1f%% by the kernel's; idle daemon %s",
 		100*r.PeakLockMemoryFraction, 100*r.PeakResidentFraction, bytesize.Format(r.IdleResidentBytes))
-	writeLine("", "%.1f bytes per resource by the daemons' count, %.1f by the kernel's", r.LockBytesPerResource, r.BytesPerResource)
-	writeLine("Mastery", "highest node %.2f of the mean (%.2f at the start); up to %.1f migrations/s, each pausing %.0f µs",
+	writeLine("", "%.1f bytes per resource by the daemons' count, %.1f by the kernel's",
+		r.LockBytesPerResource, r.BytesPerResource)
+	writeLine("Mastery",
+		"highest node %.2f of the mean (%.2f at the start); up to %.1f migrations/s, each pausing %.0f µs",
 		r.MasteryMaxOverMean, r.StartMasteryMaxOverMean, r.MigrationsPerSecond, r.MigrationPause)
 	if shots := r.HotShots; shots.MoveCount > 0 {
-		writeLine("Hot shots", "%d of %d moves became 90%% local: median %.2f s, worst %.2f s", shots.LocalCount, shots.MoveCount, shots.MedianSeconds, shots.MaxSeconds)
+		writeLine("Hot shots", "%d of %d moves became 90%% local: median %.2f s, worst %.2f s",
+			shots.LocalCount, shots.MoveCount, shots.MedianSeconds, shots.MaxSeconds)
 	}
-	writeLine("CPU", "daemons %.2f cores, echo daemons %.2f, load processes %.2f", r.DaemonCores, r.EchoCores, r.LoadCores)
+	writeLine("CPU", "daemons %.2f cores, echo daemons %.2f, load processes %.2f",
+		r.DaemonCores, r.EchoCores, r.LoadCores)
 	if r.OutageSeconds > 0 {
 		writeLine("Recovery", "%.3f s after the fence, %.3f s after the failure", r.RecoverySeconds, r.OutageSeconds)
 	}
 	if r.Join != nil {
-		writeLine("Join", "the new node served its shards after %.2f s and mastered its share after %.1f s (-1 is never)", r.Join.ShardSeconds, r.Join.MasterySeconds)
+		writeLine("Join", "the new node served its shards after %.2f s and mastered its share after %.1f s "+
+			"(-1 is never)", r.Join.ShardSeconds, r.Join.MasterySeconds)
 	}
 	if r.UnplannedFailureCount > 0 {
 		writeLine("FAILURES", "nodes %v lost their locks without a fault", r.UnplannedFailureNodes)
@@ -51,8 +59,10 @@ func (r *Result) WriteText(output io.Writer) error {
 		writeLine("SUSPENSIONS", "nodes %v were suspended without a fault", r.UnplannedSuspensionNodes)
 	}
 	if overload := r.Overload; overload != nil {
-		writeLine("Overload", "one scan: %d refusals on its node, %d elsewhere; filled to %.0f%%; up to %d groups unmastered, %d at the end",
-			overload.ScannerRefusedCount, overload.OtherRefusedCount, 100*overload.FilledMemoryFraction, overload.PeakUnmasteredCount, overload.FinalUnmasteredCount)
+		writeLine("Overload", "one scan: %d refusals on its node, %d elsewhere; filled to %.0f%%; up to %d groups "+
+			"unmastered, %d at the end",
+			overload.ScannerRefusedCount, overload.OtherRefusedCount, 100*overload.FilledMemoryFraction,
+			overload.PeakUnmasteredCount, overload.FinalUnmasteredCount)
 	}
 	if len(r.Latency) > 0 {
 		fmt.Fprintf(&text, "\n%-29s %9s %10s %10s %10s %10s\n", "Latency (µs)", "count", "p50", "p99", "p99.9", "max")
@@ -60,7 +70,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, class := range slices.Sorted(maps.Keys(r.Latency)) {
 		latency := r.Latency[class]
 		fmt.Fprintf(&text, "%-29s %9d %10s %10s %10s %10s\n", class, latency.Count,
-			formatLatency(latency.P50), formatLatency(latency.P99), formatLatency(latency.P999), formatLatency(latency.Max))
+			formatLatency(latency.P50), formatLatency(latency.P99), formatLatency(latency.P999),
+			formatLatency(latency.Max))
 	}
 	if _, err := io.WriteString(output, text.String()+"\n"); err != nil {
 		return err

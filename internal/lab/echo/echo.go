@@ -43,7 +43,8 @@ func Serve(ctx context.Context, options Options) error {
 	}
 	defer loop.Close()
 	port, err := transport.Listen(transport.Options{
-		ClusterKey: options.ClusterKey, ListenAddress: options.ListenAddress, AcknowledgeTimeout: time.Minute, Logger: options.Logger,
+		ClusterKey: options.ClusterKey, ListenAddress: options.ListenAddress, AcknowledgeTimeout: time.Minute,
+		Logger: options.Logger,
 	})
 	if err != nil {
 		return err
@@ -52,7 +53,8 @@ func Serve(ctx context.Context, options Options) error {
 
 	members := &view.View{Epoch: 1}
 	for index, address := range options.Addresses {
-		members.Members = append(members.Members, view.Member{ID: view.MemberID(index + 1), Node: uint32(index + 1), Address: address})
+		members.Members = append(members.Members,
+			view.Member{ID: view.MemberID(index + 1), Node: uint32(index + 1), Address: address})
 	}
 	router := &router{
 		self:    members.Members[options.Index].ID,
@@ -86,7 +88,8 @@ func Serve(ctx context.Context, options Options) error {
 }
 
 func listenForClients(loop *eventloop.Loop, router *router, options Options) (closeClients func(), err error) {
-	descriptor, err := unixsocket.Listen(options.SocketPath, unixsocket.Permissions{Mode: 0o600, UserID: -1, GroupID: -1})
+	descriptor, err := unixsocket.Listen(options.SocketPath,
+		unixsocket.Permissions{Mode: 0o600, UserID: -1, GroupID: -1})
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,9 @@ func (*memoryBlind) CountSpareBytes(placement.Node) int64      { return 0 }
 func (*memoryBlind) PrefersRebuild(placement.Node, int64) bool { return true }
 func (*memoryBlind) GetRebuildOvercommit() int64               { return 4 }
 
-func (p *memoryBlind) ChooseRebuildTarget(holders []view.MemberID, bytes int64, declineCount int, now time.Duration) view.MemberID {
+func (p *memoryBlind) ChooseRebuildTarget(
+	holders []view.MemberID, bytes int64, declineCount int, now time.Duration,
+) view.MemberID {
 	if p.choiceCount++; declineCount == 0 && len(holders) > 0 {
 		return holders[p.choiceCount%len(holders)]
 	}
@@ -76,7 +78,9 @@ func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger,
 	return node.AcceptsMigration(trigger, bytes, metric)
 }
 
-func (p undamped) ChooseShedTarget(goal placement.Goal, bytes int64, source view.MemberID, now time.Duration) (target view.MemberID) {
+func (p undamped) ChooseShedTarget(
+	goal placement.Goal, bytes int64, source view.MemberID, now time.Duration,
+) (target view.MemberID) {
 	var lowestScore float64
 	for member, reported := range p.Loads.EachCandidate(bytes, source, now) {
 		if score := goal.ComputeScore(reported, member.CapBytes); target == 0 || score < lowestScore {

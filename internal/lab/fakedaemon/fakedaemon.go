@@ -71,7 +71,10 @@ func (d *Daemon) AcceptWithLease(duration time.Duration) *Session {
 	d.t.Helper()
 	session := d.Accept()
 	session.ExpectRequest(wire.RequestHello)
-	session.SendEvents(wire.Event{Type: wire.EventWelcome, Version: wire.MaxClientVersion, Node: Node, LeaseDeadline: int64(boottime.Now() + duration)})
+	session.SendEvents(wire.Event{
+		Type: wire.EventWelcome, Version: wire.MaxClientVersion, Node: Node,
+		LeaseDeadline: int64(boottime.Now() + duration),
+	})
 	return session
 }
 

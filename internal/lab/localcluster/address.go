@@ -26,7 +26,8 @@ func chooseAddresses(nodeCount int) []netip.AddrPort {
 	addresses := make([]netip.AddrPort, nodeCount)
 	for index := range addresses {
 		number := index + 1
-		addresses[index] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, network, byte(number >> 8), byte(number)}), 0)
+		addresses[index] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, network, byte(number >> 8), byte(number)}),
+			0)
 	}
 	return addresses
 }

@@ -25,8 +25,13 @@ type cgroupFiles struct {
 }
 
 var (
-	version1Files = cgroupFiles{"/sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.memsw.limit_in_bytes", "memory.max_usage_in_bytes", "memory.oom_control", true}
-	version2Files = cgroupFiles{"/sys/fs/cgroup", "memory.max", "memory.swap.max", "memory.peak", "memory.events", false}
+	version1Files = cgroupFiles{
+		"/sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.memsw.limit_in_bytes", "memory.max_usage_in_bytes",
+		"memory.oom_control", true,
+	}
+	version2Files = cgroupFiles{
+		"/sys/fs/cgroup", "memory.max", "memory.swap.max", "memory.peak", "memory.events", false,
+	}
 )
 
 // cgroup is one memory cgroup.
@@ -96,7 +101,8 @@ func findMemoryCgroup(membership string) *cgroup {
 		case slices.Contains(strings.Split(fields[1], ","), "memory"):
 			return &cgroup{filepath.Join(version1Files.mountPoint, fields[2]), &version1Files}
 		case fields[0] == "0":
-			group.directory = filepath.Join(version2Files.mountPoint, strings.TrimSuffix(fields[2], supervisorCgroupName))
+			group.directory = filepath.Join(version2Files.mountPoint,
+				strings.TrimSuffix(fields[2], supervisorCgroupName))
 		}
 	}
 	return group

@@ -110,7 +110,8 @@ func (c *Cluster) applyDefaults(saved manifest) (err error) {
 	options.MemoryCap = cmp.Or(options.MemoryCap, saved.MemoryCap, DefaultMemoryCap)
 	options.FenceMethod = cmp.Or(options.FenceMethod, string(fence.MethodAgent))
 	if saved.NodeCount != 0 && saved.NodeCount != options.NodeCount {
-		return fmt.Errorf("directory %s holds a cluster of %d nodes, not %d", c.layout, saved.NodeCount, options.NodeCount)
+		return fmt.Errorf("directory %s holds a cluster of %d nodes, not %d",
+			c.layout, saved.NodeCount, options.NodeCount)
 	}
 	if options.Binary == "" {
 		options.Binary, err = os.Executable()
@@ -136,8 +137,9 @@ func (c *Cluster) addNode(preferred netip.AddrPort) (err error) {
 	if err := os.MkdirAll(c.getNodePath(added.number, ""), 0o755); err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(c.GetDataDirectory(added.number), 0o700), removeIfPresent(c.getPIDPath(added.number)),
-		removeIfPresent(c.getFenceFaultPath(added.number)), removeIfPresent(c.getFenceTimePath(added.number)))
+	return errors.Join(os.MkdirAll(c.GetDataDirectory(added.number), 0o700),
+		removeIfPresent(c.getPIDPath(added.number)), removeIfPresent(c.getFenceFaultPath(added.number)),
+		removeIfPresent(c.getFenceTimePath(added.number)))
 }
 
 func (c *Cluster) reserveAddress(preferred netip.AddrPort) (netip.AddrPort, error) {

@@ -109,8 +109,10 @@ func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
 	configuration.Metrics.Listen = ""
 	configuration.HighPriority = false // The daemons share their cores with each other's clients.
 	configuration.Fence.Method = fence.Method(c.options.FenceMethod)
-	err := errors.Join(applySettings(configuration, c.options.Settings), applySettings(configuration, c.options.NodeSettings[node.number]))
-	if strings.EqualFold(string(configuration.Fence.Method), string(fence.MethodAgent)) && len(configuration.Fence.Devices) == 0 {
+	err := errors.Join(applySettings(configuration, c.options.Settings),
+		applySettings(configuration, c.options.NodeSettings[node.number]))
+	if strings.EqualFold(string(configuration.Fence.Method), string(fence.MethodAgent)) &&
+		len(configuration.Fence.Devices) == 0 {
 		configuration.Fence.Devices = []config.FenceDevice{{
 			Name: "local",
 			// The voters store this path, and "go run" builds at a new one each time.
@@ -136,11 +138,13 @@ func (c *Cluster) bootstrap() error {
 	}
 	first := membership.BootstrapConfig{ClusterID: key.GetClusterID(), GroupDigits: settings.GroupDigits}
 	for _, node := range c.nodes[:countVoters(len(c.nodes))] {
-		first.Voters = append(first.Voters, replicated.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
+		first.Voters = append(first.Voters,
+			replicated.Peer{Node: uint32(node.number), Address: node.advertisedAddress.String()})
 	}
 	for _, voter := range first.Voters {
 		first.Node = voter.Node
-		if err := membership.Bootstrap(c.GetDataDirectory(int(voter.Node)), first); err != nil && !errors.Is(err, membership.ErrStateExists) {
+		if err := membership.Bootstrap(c.GetDataDirectory(int(voter.Node)), first); err != nil &&
+			!errors.Is(err, membership.ErrStateExists) {
 			return fmt.Errorf("create the state of node %d: %w", voter.Node, err)
 		}
 	}

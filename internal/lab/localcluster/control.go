@@ -42,7 +42,8 @@ func RequestRestart(ctx context.Context, directory string, number int) error {
 	case reply.Error != "":
 		return errors.New(reply.Error)
 	case err != nil && ctx.Err() != nil:
-		return fmt.Errorf("node %d does not serve yet, see %s: %w", number, layout(directory).GetLogPath(number), ctx.Err())
+		return fmt.Errorf("node %d does not serve yet, see %s: %w",
+			number, layout(directory).GetLogPath(number), ctx.Err())
 	case err != nil:
 		return fmt.Errorf("the supervisor of %s did not answer: %w", directory, err)
 	}

@@ -52,7 +52,8 @@ func RunFenceAgent(ctx context.Context, directory string, input io.Reader) error
 	if err := checkNodeNumber(number, saved.NodeCount); err != nil {
 		return err
 	}
-	incarnation, err := strconv.ParseUint(cmp.Or(parameters["incarnation"], os.Getenv("LOFTLOCK_INCARNATION"), "0"), 10, 64)
+	incarnation, err := strconv.ParseUint(cmp.Or(parameters["incarnation"], os.Getenv("LOFTLOCK_INCARNATION"), "0"), 10,
+		64)
 	if err != nil {
 		return fmt.Errorf("incarnation: %w", err)
 	}
@@ -98,7 +99,8 @@ func (l layout) checkNodeOn(number int) error {
 	if err != nil {
 		return err
 	}
-	if snapshot.Incarnation != 0 && snapshot.Daemon.IsRunning() || len(snapshot.Clients)+len(snapshot.InheritedClients) > 0 {
+	if snapshot.Incarnation != 0 && snapshot.Daemon.IsRunning() ||
+		len(snapshot.Clients)+len(snapshot.InheritedClients) > 0 {
 		return nil
 	}
 	return ErrNodeOff

@@ -60,7 +60,8 @@ func (c *Cluster) Heal() error {
 func (c *Cluster) ResetConnections(first, second int) (resetCount int, err error) {
 	err = c.network.update(func(n *network) {
 		for connection := range n.connections {
-			if connection.direction == (direction{first, second}) || connection.direction == (direction{second, first}) {
+			if connection.direction == (direction{first, second}) ||
+				connection.direction == (direction{second, first}) {
 				n.resetConnection(connection)
 				resetCount++
 			}
@@ -167,7 +168,8 @@ func (n *network) serveConnection(sourceSocket *net.TCPConn, target *node) {
 	outbound, inbound := connection.direction, direction{target.number, connection.direction.source}
 	defer func() { _ = n.update(func(n *network) { n.resetConnection(connection) }) }()
 	// A TCP handshake needs both directions.
-	if !n.addSocket(connection, sourceSocket) || !n.waitUntilOpen(connection, outbound) || !n.waitUntilOpen(connection, inbound) {
+	if !n.addSocket(connection, sourceSocket) || !n.waitUntilOpen(connection, outbound) ||
+		!n.waitUntilOpen(connection, inbound) {
 		return
 	}
 	targetSocket, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(target.listenAddress))

@@ -129,10 +129,13 @@ func (n *node) startProcess() error {
 	if arguments == nil {
 		arguments = []string{"serve"}
 	}
-	command := exec.Command(cluster.options.Binary, slices.Concat(arguments, []string{"--config", cluster.GetConfigPath(n.number)})...)
+	command := exec.Command(cluster.options.Binary,
+		slices.Concat(arguments, []string{"--config", cluster.GetConfigPath(n.number)})...)
 	command.Stdout, command.Stderr = log, log
 	// A daemon must not report readiness to the supervisor's service manager.
-	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "NOTIFY_SOCKET=") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "NOTIFY_SOCKET=")
+	})
 	command.Env = append(command.Env, cluster.options.Environment...)
 	// Its own process group keeps a terminal's signals from the daemon.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -157,7 +160,10 @@ func (n *node) waitForExit(process *daemonProcess) {
 	_ = os.Remove(n.cluster.getPIDPath(n.number)) // The next start replaces a file that remains.
 	close(process.exited)
 	if onExit := n.cluster.options.OnExit; onExit != nil {
-		onExit(Exit{Node: n.number, PID: process.command.Process.Pid, Status: process.command.ProcessState, IsRequested: process.isExitRequested.Load()})
+		onExit(Exit{
+			Node: n.number, PID: process.command.Process.Pid, Status: process.command.ProcessState,
+			IsRequested: process.isExitRequested.Load(),
+		})
 	}
 }
 
@@ -177,7 +183,8 @@ func (n *node) describeExit(process *daemonProcess) error {
 	output := strings.TrimSpace(string(content[min(process.logOffset, int64(len(content))):]))
 	lines := strings.Split(output, "\n")
 	lastLines := strings.Join(lines[max(0, len(lines)-maxLineCount):], "\n")
-	return errors.Join(fmt.Errorf("node %d exited (%s); %s ends with:\n%s", n.number, process.command.ProcessState, path, lastLines), err)
+	return errors.Join(fmt.Errorf("node %d exited (%s); %s ends with:\n%s",
+		n.number, process.command.ProcessState, path, lastLines), err)
 }
 
 // getStarterQueue returns the queue of a thread that lives as long as the process.

@@ -81,7 +81,8 @@ func (o *Options) validate() error {
 	case o.NodeCount < 1 || o.NodeCount > MaxNodeCount:
 		return fmt.Errorf("node count %d is outside 1 to %d", o.NodeCount, MaxNodeCount)
 	case o.SpareNodeCount < 0 || o.SpareNodeCount > o.NodeCount-countVoters(o.NodeCount):
-		return fmt.Errorf("spare node count %d is outside 0 to %d", o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
+		return fmt.Errorf("spare node count %d is outside 0 to %d",
+			o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
 	}
 	errs := []error{o.checkMemoryCap(o.MemoryCap)}
 	for number, capBytes := range o.NodeMemoryCaps {
@@ -119,7 +120,8 @@ func countVoters(nodeCount int) int {
 }
 
 func (o *Options) checkMemoryCap(capBytes int64) error {
-	if minBytes := max(engine.MinCapBytes, placement.ComputeMinCap(o.NodeCount)); capBytes < minBytes || capBytes > engine.MaxCapBytes {
+	if minBytes := max(engine.MinCapBytes, placement.ComputeMinCap(o.NodeCount)); capBytes < minBytes ||
+		capBytes > engine.MaxCapBytes {
 		return fmt.Errorf("memory cap %s is outside %s to %s, the range for %d nodes",
 			bytesize.Size(capBytes), bytesize.Size(minBytes), bytesize.Size(engine.MaxCapBytes), o.NodeCount)
 	}

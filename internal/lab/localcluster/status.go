@@ -57,7 +57,8 @@ func (c *Cluster) WaitUntilServing(ctx context.Context, number int) error {
 			lastErr = err
 		}
 		if err := sleep(ctx, delay); err != nil {
-			return fmt.Errorf("node %d does not serve, see %s: %w", number, c.GetLogPath(number), errors.Join(err, lastErr))
+			return fmt.Errorf("node %d does not serve, see %s: %w",
+				number, c.GetLogPath(number), errors.Join(err, lastErr))
 		}
 	}
 	return node.describeExit(process)

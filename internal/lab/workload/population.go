@@ -102,9 +102,12 @@ func NewPopulation(spec Spec, node int) *Population {
 	remaining -= p.addHotShots(min(maxHotFrameCount, fileCount/(4*hotPassCount*spec.NodeCount)))
 	p.addRendered(random, remaining, fileCount)
 	if spec.Scenario == HeavyMaster {
-		anchor := Range{First: makeFile(bystanderSequences+node, 0), Count: 1, Modes: SelectKind(resource.Open, resource.NL)}
+		anchor := Range{
+			First: makeFile(bystanderSequences+node, 0), Count: 1, Modes: SelectKind(resource.Open, resource.NL),
+		}
 		p.Held = append(p.Held, anchor)
-		p.Placements = append(p.Placements, Placement{Range: anchor, Node: (node + 1) % spec.GetHeavyNode(), IsPinned: true})
+		p.Placements = append(p.Placements,
+			Placement{Range: anchor, Node: (node + 1) % spec.GetHeavyNode(), IsPinned: true})
 	}
 	return p
 }
@@ -198,7 +201,8 @@ func (p *Population) addRendered(random *rand.Rand, fileCount, totalFileCount in
 	extraPerFile := float64(holdersPerResource*totalFileCount-p.lockedFileCount-fileCount) / float64(fileCount)
 	heavyPerFile := 0.0
 	if p.Scenario == HeavyMaster {
-		heavyPerFile = min(heavyFactor/float64(p.NodeCount), maxHeavyFraction) * float64(totalFileCount) / float64(fileCount)
+		heavyPerFile = min(heavyFactor/float64(p.NodeCount), maxHeavyFraction) *
+			float64(totalFileCount) / float64(fileCount)
 	}
 	var extraDeficit, heavyDeficit float64
 	for fileCount > 0 {

@@ -73,7 +73,8 @@ func (s *Spec) Normalize() (err error) {
 	case (s.Scenario == HeavyMaster || s.Scenario == Stalls) && s.NodeCount < minFailureNodeCount:
 		return fmt.Errorf("the node count is %d: %s needs at least %d", s.NodeCount, s.Scenario, minFailureNodeCount)
 	case s.ResourceCount < minResourceCount || s.ResourceCount > maxResourceCount:
-		return fmt.Errorf("the resource count is %d: expected %d to %d for %d nodes", s.ResourceCount, minResourceCount, maxResourceCount, s.NodeCount)
+		return fmt.Errorf("the resource count is %d: expected %d to %d for %d nodes",
+			s.ResourceCount, minResourceCount, maxResourceCount, s.NodeCount)
 	case !(s.Rate == 0 || s.Rate >= 1 && s.Rate <= 1e9):
 		return fmt.Errorf("the rate is %g: expected 1 to 1e9 operations a second, or 0 to saturate", s.Rate)
 	}

@@ -59,16 +59,22 @@ type activityMix [Race + 1]float64
 
 // mixes gives each activity's share of the operations, in percent.
 var mixes = map[Scenario]activityMix{
-	Studio:        studioMix,
-	Overload:      studioMix,
-	JobLaunch:     studioMix,
-	Stalls:        studioMix,
-	HeavyMaster:   {ReadAsset: 27, Playback: 25, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1, Bystander: 4},
+	Studio:    studioMix,
+	Overload:  studioMix,
+	JobLaunch: studioMix,
+	Stalls:    studioMix,
+	HeavyMaster: {
+		ReadAsset: 27, Playback: 25, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2,
+		TestUnused: 1, Bystander: 4,
+	},
 	StaleReports:  {ReadAsset: 15, Playback: 15, EditShot: 70},
 	MigrationRace: {Playback: 10, EditShot: 10, Overwrite: 5, Publish: 5, Race: 70},
 }
 
-var studioMix = activityMix{ReadAsset: 29, Playback: 27, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2, TestUnused: 1}
+var studioMix = activityMix{
+	ReadAsset: 29, Playback: 27, WriteFrame: 14, UpdateDirectory: 4, EditShot: 20, Overwrite: 3, Publish: 2,
+	TestUnused: 1,
+}
 
 const (
 	// renderTeamSize nodes write into the same renderDirectoryCount directories, for renderPeriod.
@@ -114,7 +120,8 @@ func NewGenerator(population *Population) *Generator {
 	g := &Generator{Population: population, random: rand.New(rand.NewPCG(population.Seed, 1+uint64(population.node)))}
 	// A revoked holder adds two operations: it releases its lock and takes it again.
 	operationCounts := activityMix{
-		ReadAsset: 6, Playback: 6, WriteFrame: 7, UpdateDirectory: 2, EditShot: 5, TestUnused: 1, Bystander: 2, Race: 2.8,
+		ReadAsset: 6, Playback: 6, WriteFrame: 7, UpdateDirectory: 2, EditShot: 5, TestUnused: 1, Bystander: 2,
+		Race:            2.8,
 		SearchDirectory: 2, ReadJobAsset: 6, PublishJobAsset: 2,
 		Overwrite: 2 + 2*min(holdersPerResource, float64(g.NodeCount)), Publish: 2 + 2*float64(g.NodeCount),
 	}
@@ -184,22 +191,26 @@ func (g *Generator) GenerateTask(elapsed time.Duration) Task {
 		directory := g.random.IntN(renderDirectoryCount)
 		g.frameCounts[directory]++
 		frame := g.frameCounts[directory]%(directoryFrame/renderTeamSize)*renderTeamSize + g.node%renderTeamSize
-		task.File, task.Hold = makeFile(g.getRenderSequence(elapsed, directory), frame), g.generateHold(20*time.Millisecond)
+		task.File, task.Hold = makeFile(g.getRenderSequence(elapsed, directory), frame),
+			g.generateHold(20*time.Millisecond)
 		task.Modes, task.NextMode = Modes{resource.EX, resource.EX, resource.CW}, resource.PR
 	case UpdateDirectory:
 		task.File = makeFile(g.getRenderSequence(elapsed, g.random.IntN(renderDirectoryCount)), directoryFrame)
 		task.Modes = SelectKind(resource.Meta, resource.EX)
 	case EditShot:
 		task.File = g.chooseFrame(g.getShotSequence(elapsed) + g.random.IntN(hotPassCount))
-		task.Modes[resource.Open], task.NextMode, task.Hold = resource.NoMode, resource.EX, g.generateHold(2*time.Millisecond)
+		task.Modes[resource.Open], task.NextMode, task.Hold = resource.NoMode, resource.EX,
+			g.generateHold(2*time.Millisecond)
 	case Overwrite:
 		task.File, task.Hold = g.chooseFrame(g.chooseRenderedSequence()), g.generateHold(10*time.Millisecond)
 		task.Modes = SelectKind(resource.Write, resource.EX)
 	case Publish:
-		task.File, task.Hold = g.chooseFrame(g.random.IntN(g.getUniversalAssetCount())), g.generateHold(5*time.Millisecond)
+		task.File, task.Hold = g.chooseFrame(g.random.IntN(g.getUniversalAssetCount())),
+			g.generateHold(5*time.Millisecond)
 		task.Modes = SelectKind(resource.Write, resource.EX)
 	case TestUnused:
-		task.File, task.Modes, task.IsTry = g.chooseFrame(g.chooseRenderedSequence()), SelectKind(resource.Open, resource.EX), true
+		task.File, task.Modes, task.IsTry = g.chooseFrame(g.chooseRenderedSequence()),
+			SelectKind(resource.Open, resource.EX), true
 	case Bystander:
 		task.File, task.Modes = makeFile(bystanderSequences+g.node, 0), SelectKind(resource.Meta, resource.PR)
 	case SearchDirectory, ReadJobAsset, PublishJobAsset:
@@ -213,7 +224,8 @@ func (g *Generator) GenerateTask(elapsed time.Duration) Task {
 // advancePlayback returns the next frame. Half of the sequences played are ones that the node caches.
 func (g *Generator) advancePlayback() File {
 	if g.playback.Count == 0 {
-		if g.playback = g.Held[g.random.IntN(len(g.Held))]; g.playback.First < makeFile(g.firstRendered, 0) || g.random.IntN(2) == 0 {
+		if g.playback = g.Held[g.random.IntN(len(g.Held))]; g.playback.First < makeFile(g.firstRendered, 0) ||
+			g.random.IntN(2) == 0 {
 			sequence := g.chooseRenderedSequence()
 			g.playback = Range{First: makeFile(sequence, 0), Count: int(g.lengths[sequence])}
 		}

@@ -21,7 +21,10 @@ const (
 func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
 	var removals, joins []wire.MembershipEvent
 	newEvent := func(eventType string, member view.Member, epoch uint32) wire.MembershipEvent {
-		return wire.MembershipEvent{Type: eventType, Node: member.Node, Name: member.Name, Incarnation: member.Incarnation, Epoch: cmp.Or(epoch, s.Epoch)}
+		return wire.MembershipEvent{
+			Type: eventType, Node: member.Node, Name: member.Name, Incarnation: member.Incarnation,
+			Epoch: cmp.Or(epoch, s.Epoch),
+		}
 	}
 	addRemoval := func(member view.Member) {
 		eventType, epoch := EventFenced, uint32(0)
@@ -51,6 +54,8 @@ func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
 		}
 	}
 	events := slices.Concat(removals, joins)
-	slices.SortStableFunc(events, func(first, second wire.MembershipEvent) int { return cmp.Compare(first.Epoch, second.Epoch) })
+	slices.SortStableFunc(events, func(first, second wire.MembershipEvent) int {
+		return cmp.Compare(first.Epoch, second.Epoch)
+	})
 	return events
 }

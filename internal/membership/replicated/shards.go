@@ -31,7 +31,8 @@ func (t *ShardTable) UnmarshalText(text []byte) error {
 	}
 	*t = make(ShardTable, 0, len(data)/encodedShardLength)
 	for field := range slices.Chunk(data, encodedShardLength) {
-		*t = append(*t, view.Shard{Owner: view.MemberID(binary.BigEndian.Uint16(field)), Epoch: binary.BigEndian.Uint32(field[2:])})
+		*t = append(*t,
+			view.Shard{Owner: view.MemberID(binary.BigEndian.Uint16(field)), Epoch: binary.BigEndian.Uint32(field[2:])})
 	}
 	return nil
 }

@@ -215,7 +215,8 @@ func (s *State) FindLastDeparture(node uint32) Departure {
 // ApplyChange returns the state that follows s.
 func (s *State) ApplyChange(c *Change) (*State, error) {
 	if c.Version != s.Version+1 || c.Epoch < s.Epoch {
-		return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d", c.Version, c.Epoch, s.Version, s.Epoch)
+		return nil, fmt.Errorf("change to version %d, epoch %d does not follow version %d, epoch %d",
+			c.Version, c.Epoch, s.Version, s.Epoch)
 	}
 	next := &State{Header: c.Header, Members: slices.Clone(s.Members), Shards: s.Shards, Departures: s.Departures}
 	for _, departed := range c.Departures {

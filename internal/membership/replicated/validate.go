@@ -22,8 +22,10 @@ func (h *Header) Validate() error {
 	}
 	for index, v := range h.Voters {
 		earlier := h.Voters[:index]
-		if v.ID == 0 || v.Node == 0 || v.Address == "" || FindVoter(earlier, v.ID) != nil || FindVoterOfNode(earlier, v.Node) != nil {
-			return fmt.Errorf("voter with node number %d and address %q is incomplete or listed twice", v.Node, v.Address)
+		if v.ID == 0 || v.Node == 0 || v.Address == "" || FindVoter(earlier, v.ID) != nil ||
+			FindVoterOfNode(earlier, v.Node) != nil {
+			return fmt.Errorf("voter with node number %d and address %q is incomplete or listed twice",
+				v.Node, v.Address)
 		}
 	}
 	return nil
@@ -33,7 +35,8 @@ func validateRecords(records []Record) error {
 	var previousID view.MemberID
 	for _, r := range records {
 		if r.ID <= previousID || r.Node == 0 || r.Stage > StageFenced {
-			return fmt.Errorf("member with ID %d, node number %d and stage %d is invalid or out of order", r.ID, r.Node, r.Stage)
+			return fmt.Errorf("member with ID %d, node number %d and stage %d is invalid or out of order",
+				r.ID, r.Node, r.Stage)
 		}
 		previousID = r.ID
 	}

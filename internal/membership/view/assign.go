@@ -40,7 +40,9 @@ func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uin
 	for _, index := range freeIndexes {
 		shards[index] = Shard{Epoch: epoch}
 		if len(quotas) > 0 {
-			owner := slices.MaxFunc(quotas, func(a, b *shardQuota) int { return (a.limit - a.count) - (b.limit - b.count) })
+			owner := slices.MaxFunc(quotas, func(a, b *shardQuota) int {
+				return (a.limit - a.count) - (b.limit - b.count)
+			})
 			shards[index].Owner = owner.id
 			owner.count++
 		}

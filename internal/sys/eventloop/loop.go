@@ -76,7 +76,9 @@ func New() (*Loop, error) {
 	if err == nil {
 		// Edge-triggered, so that neither descriptor has to be read.
 		err = errors.Join(
-			loop.addSource(loop.timerDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) { loop.timerDeadline = NoDeadline }),
+			loop.addSource(loop.timerDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) {
+				loop.timerDeadline = NoDeadline
+			}),
 			loop.addSource(loop.wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) { loop.runPosted() }),
 			loop.waiter.open(loop))
 	}

@@ -73,7 +73,8 @@ func (w *waiter) setBusy(isBusy bool) {
 		event.Events = unix.EPOLLIN
 	}
 	if err := unix.EpollCtl(w.outerDescriptor, unix.EPOLL_CTL_MOD, w.loop.epollDescriptor, &event); err != nil {
-		panic(fmt.Sprintf("set the events of epoll descriptor %d to %#x: %v", w.loop.epollDescriptor, event.Events, err))
+		panic(fmt.Sprintf("set the events of epoll descriptor %d to %#x: %v",
+			w.loop.epollDescriptor, event.Events, err))
 	}
 }
 

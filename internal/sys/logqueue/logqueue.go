@@ -84,7 +84,8 @@ func (q *Queue) writeEntries() {
 		for _, queued := range entries {
 			_ = queued.handler.Handle(context.Background(), queued.record) // slog.Logger ignores this error too
 			if queued.droppedCount > 0 {
-				slog.New(queued.handler).Warn("log records were dropped because the log is too slow", "count", queued.droppedCount)
+				slog.New(queued.handler).Warn("log records were dropped because the log is too slow", "count",
+					queued.droppedCount)
 			}
 		}
 	}

@@ -52,7 +52,9 @@ func NewDirectConn(connection *net.UnixConn) (*DirectConn, error) {
 	c.shared = sharedInput{wait: c.input.pollOnce, modify: c.modifyInputEvents, read: c.receiveWithTimeout}
 	raw, err := connection.SyscallConn()
 	if err == nil {
-		controlError := raw.Control(func(original uintptr) { c.socket, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+		controlError := raw.Control(func(original uintptr) {
+			c.socket, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+		})
 		err = cmp.Or(controlError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err))
 	}
 	if err != nil {
@@ -90,14 +92,16 @@ func (c *DirectConn) controlEpoll(d *direction, operation int, events uint32) (e
 // isReady reports whether the socket in epoll has an event. If not, the next one wakes the runtime's poller.
 func isReady(epoll uintptr) bool {
 	var event unix.EpollEvent
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0) //nolint:gosec // The kernel writes one event.
+	//nolint:gosec // The kernel writes one event.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
 	return count > 0 || errno != 0
 }
 
 // transferBytes returns false if the socket is not ready.
 func (d *direction) transferBytes(trap uintptr, socket int) bool {
-	length, _, errno := unix.RawSyscall6(trap, uintptr(socket), uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))), uintptr(len(d.buffer)), //nolint:gosec // The kernel accesses only d.buffer.
-		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	//nolint:gosec // The kernel accesses only d.buffer.
+	length, _, errno := unix.RawSyscall6(trap, uintptr(socket), uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))),
+		uintptr(len(d.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	d.length, d.errno = int(length), errno
 	return errno != unix.EAGAIN && errno != unix.EINTR
 }
@@ -184,7 +188,8 @@ func (c *DirectConn) SetDeadline(deadline time.Time) error {
 // Close interrupts Read and Write and closes the socket. It may be repeated.
 func (c *DirectConn) Close() (err error) {
 	c.closeOnce.Do(func() {
-		err = errors.Join(c.input.epollFile.Close(), c.output.epollFile.Close(), os.NewSyscallError("close", unix.Close(c.socket)))
+		err = errors.Join(c.input.epollFile.Close(), c.output.epollFile.Close(),
+			os.NewSyscallError("close", unix.Close(c.socket)))
 	})
 	return err
 }

@@ -31,7 +31,9 @@ func Listen(path string, permissions Permissions) (descriptor int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	err = WithAddress(path, func(address string) error { return unix.Bind(descriptor, &unix.SockaddrUnix{Name: address}) })
+	err = WithAddress(path, func(address string) error {
+		return unix.Bind(descriptor, &unix.SockaddrUnix{Name: address})
+	})
 	if err == nil {
 		err = errors.Join(os.Chown(path, permissions.UserID, permissions.GroupID), os.Chmod(path, permissions.Mode))
 	}

@@ -28,20 +28,26 @@ var (
 	_ = requireType[func(context.Context) (loftlock.NodeStatus, error)](new(loftlock.Client).GetNodeStatus)
 	_ = requireType[func(context.Context) (loftlock.ClusterStatus, error)](new(loftlock.Client).GetStatus)
 	_ = requireType[func() (time.Duration, <-chan struct{})](new(loftlock.Client).Lease)
-	_ = requireType[func(context.Context, loftlock.Resource, loftlock.Mode, ...loftlock.Option) (*loftlock.Lock, error)](new(loftlock.Client).Lock)
-	_ = requireType[func(loftlock.Resource, loftlock.Mode, func(loftlock.Result), ...loftlock.Option) (loftlock.Request, error)](new(loftlock.Client).LockAsync)
-	_ = requireType[func(context.Context, loftlock.File, loftlock.FileModes, ...loftlock.Option) (loftlock.FileLocks, error)](new(loftlock.Client).LockFile)
-	_ = requireType[func(loftlock.File, loftlock.FileModes, func(loftlock.Result), ...loftlock.Option) (loftlock.Request, error)](new(loftlock.Client).LockFileAsync)
+	_ = requireType[func(context.Context, loftlock.Resource, loftlock.Mode, ...loftlock.Option) (*loftlock.Lock,
+		error)](new(loftlock.Client).Lock)
+	_ = requireType[func(loftlock.Resource, loftlock.Mode, func(loftlock.Result), ...loftlock.Option) (loftlock.Request,
+		error)](new(loftlock.Client).LockAsync)
+	_ = requireType[func(context.Context, loftlock.File, loftlock.FileModes, ...loftlock.Option) (loftlock.FileLocks,
+		error)](new(loftlock.Client).LockFile)
+	_ = requireType[func(loftlock.File, loftlock.FileModes, func(loftlock.Result),
+		...loftlock.Option) (loftlock.Request, error)](new(loftlock.Client).LockFileAsync)
 	_ = requireType[func(context.Context, loftlock.Resource, uint32) error](new(loftlock.Client).MoveGroup)
 	_ = requireType[func() uint32](new(loftlock.Client).Node)
 	_ = requireType[func(context.Context) error](new(loftlock.Client).PauseRemastering)
 	_ = requireType[func(context.Context, loftlock.Resource, uint32) error](new(loftlock.Client).PinGroup)
 	_ = requireType[func(context.Context) error](new(loftlock.Client).ResumeRemastering)
 	_ = requireType[func() bool](new(loftlock.Client).Suspended)
-	_ = requireType[func(context.Context, loftlock.Resource, loftlock.Mode, ...loftlock.Option) (*loftlock.Lock, error)](new(loftlock.Client).TryLock)
+	_ = requireType[func(context.Context, loftlock.Resource, loftlock.Mode, ...loftlock.Option) (*loftlock.Lock,
+		error)](new(loftlock.Client).TryLock)
 	_ = requireType[func(context.Context, loftlock.Resource) error](new(loftlock.Client).UnpinGroup)
 	_ = requireType[func(context.Context) error](new(loftlock.Client).WaitUntilActive)
-	_ = requireType[func(context.Context) (<-chan loftlock.MembershipEvent, error)](new(loftlock.Client).WatchMembership)
+	_ = requireType[func(context.Context) (<-chan loftlock.MembershipEvent,
+		error)](new(loftlock.Client).WatchMembership)
 	_ = requireType[func(context.Context) (<-chan bool, error)](new(loftlock.Client).WatchSuspension)
 
 	_ loftlock.ClusterStatus
@@ -95,7 +101,8 @@ var (
 
 	_ loftlock.Lock
 	_ = requireType[func(context.Context, loftlock.Mode, ...loftlock.Option) error](new(loftlock.Lock).Convert)
-	_ = requireType[func(loftlock.Mode, func(loftlock.Result), ...loftlock.Option) (loftlock.Request, error)](new(loftlock.Lock).ConvertAsync)
+	_ = requireType[func(loftlock.Mode, func(loftlock.Result), ...loftlock.Option) (loftlock.Request,
+		error)](new(loftlock.Lock).ConvertAsync)
 	_ = requireType[func() error](new(loftlock.Lock).InvalidateValue)
 	_ = requireType[func() loftlock.Kind](new(loftlock.Lock).Kind)
 	_ = requireType[func() <-chan struct{}](new(loftlock.Lock).Lost)

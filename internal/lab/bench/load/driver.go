@@ -62,10 +62,12 @@ type driver struct {
 }
 
 func startDriver(
-	clock history.Clock, client *loftlock.Client, recorder *history.Writer, generator *workload.Generator, allowsDelegation bool,
+	clock history.Clock, client *loftlock.Client, recorder *history.Writer, generator *workload.Generator,
+	allowsDelegation bool,
 ) (*driver, error) {
 	d := &driver{client: client, recorder: recorder, generator: generator, jobs: make(map[uint64]*job)}
-	d.onAnswer, d.onQueued, d.onBlocking = d.handleAnswer, loftlock.OnQueued(d.handleTicket), loftlock.OnBlocking(d.handleBlocking)
+	d.onAnswer, d.onQueued, d.onBlocking = d.handleAnswer, loftlock.OnQueued(d.handleTicket),
+		loftlock.OnBlocking(d.handleBlocking)
 	d.allowsDelegation = allowsDelegation
 	var err error
 	d.pacer, err = startPacer(clock, func(runActions func()) {
@@ -143,7 +145,8 @@ func (d *driver) sendLock(current *job, scheduled time.Duration) {
 		options = append(options, loftlock.AllowDelegation())
 	}
 	d.recordRequest(current, current.Modes, scheduled)
-	request, err := d.client.LockFileAsync(loftlock.File{Path: d.formatName(current.File)}, toFileModes(current.Modes), d.onAnswer, options...)
+	request, err := d.client.LockFileAsync(loftlock.File{Path: d.formatName(current.File)}, toFileModes(current.Modes),
+		d.onAnswer, options...)
 	d.trackRequest(current, request, err)
 }
 
@@ -153,7 +156,9 @@ func (d *driver) recordRequest(current *job, modes workload.Modes, scheduled tim
 	current.pendingModes = modes
 	for kind, mode := range modes {
 		if mode != resource.NoMode {
-			record := history.Record{Type: history.Request, Mode: mode, Tag: uint8(activity), Value: uint64(max(0, now-scheduled))}
+			record := history.Record{
+				Type: history.Request, Mode: mode, Tag: uint8(activity), Value: uint64(max(0, now-scheduled)),
+			}
 			record.AllowsDelegation = d.allowsDelegation
 			d.record(now, current.tag, current.File, resource.Kind(kind), record)
 			activity = 0
@@ -174,7 +179,8 @@ func (d *driver) handleTicket(position loftlock.QueuePosition) {
 	d.Lock()
 	defer d.Unlock()
 	if current := d.jobs[position.Tag]; current != nil {
-		d.record(d.clock.Now(), current.tag, current.File, toResourceKind(position.Kind), history.Record{Type: history.Queued, Value: position.Ticket})
+		d.record(d.clock.Now(), current.tag, current.File, toResourceKind(position.Kind),
+			history.Record{Type: history.Queued, Value: position.Ticket})
 	}
 }
 
@@ -192,7 +198,9 @@ func (d *driver) handleAnswer(result loftlock.Result) {
 	now, path := d.clock.Now(), result.Lock.Path()
 	for kind, mode := range current.pendingModes {
 		if mode != resource.NoMode {
-			record := history.Record{Type: history.Granted, Mode: mode, Tag: uint8(path), Value: current.locks[clientKinds[kind]].Sequence()}
+			record := history.Record{
+				Type: history.Granted, Mode: mode, Tag: uint8(path), Value: current.locks[clientKinds[kind]].Sequence(),
+			}
 			d.record(now, current.tag, current.File, resource.Kind(kind), record)
 		}
 	}
@@ -236,7 +244,8 @@ func (d *driver) applyFailure(current *job, err error) {
 		}
 	}
 	switch {
-	case isRefused && (current.Activity == workload.Preload || current.Activity == workload.Recache && now+refusal.RetryAfter < d.trafficEnd):
+	case isRefused && (current.Activity == workload.Preload ||
+		current.Activity == workload.Recache && now+refusal.RetryAfter < d.trafficEnd):
 		d.schedule(now+refusal.RetryAfter, func(scheduled time.Duration) { d.sendLock(current, scheduled) })
 	case isRefused && current.onFinish != nil:
 		d.schedule(now+refusal.RetryAfter, func(scheduled time.Duration) { d.releaseJob(current, scheduled) })
@@ -260,7 +269,8 @@ func (d *driver) advanceJob(current *job, scheduled time.Duration) {
 		return
 	}
 	now := d.clock.Now()
-	d.record(now, current.tag, current.File, resource.Write, history.Record{Type: history.Downgrade, Mode: current.NextMode})
+	d.record(now, current.tag, current.File, resource.Write,
+		history.Record{Type: history.Downgrade, Mode: current.NextMode})
 	d.messages.countRelease(lock)
 	if _, err := lock.ConvertAsync(toClientMode(current.NextMode), nil); err != nil || d.isSaturating {
 		d.releaseJob(current, now)
@@ -281,7 +291,8 @@ func (d *driver) releaseLocks(tag uint64, file workload.File, locks loftlock.Fil
 	now := d.clock.Now()
 	for _, lock := range locks {
 		if lock != nil {
-			d.record(now, tag, file, toResourceKind(lock.Kind()), history.Record{Type: history.Release, Tag: uint8(activity)})
+			d.record(now, tag, file, toResourceKind(lock.Kind()),
+				history.Record{Type: history.Release, Tag: uint8(activity)})
 		}
 	}
 	if err := locks.UnlockAsync(); err != nil {
@@ -309,7 +320,10 @@ func (d *driver) handleBlocking(lock *loftlock.Lock, _ loftlock.Mode) {
 	d.record(now, lock.Tag(), file, toResourceKind(lock.Kind()), history.Record{Type: history.Release})
 	d.messages.countRelease(lock)
 	d.messages.countRelease(lock) // for the blocking notification, which took the same path in reverse
-	task := workload.Task{Activity: workload.Recache, File: file, Modes: workload.SelectKind(toResourceKind(lock.Kind()), history.ConvertMode(lock.Mode()))}
+	task := workload.Task{
+		Activity: workload.Recache, File: file,
+		Modes: workload.SelectKind(toResourceKind(lock.Kind()), history.ConvertMode(lock.Mode())),
+	}
 	if due := now + d.generator.GenerateRecacheDelay(); due < d.trafficEnd {
 		d.schedule(due, func(scheduled time.Duration) { d.startJob(task, scheduled, nil) })
 	}

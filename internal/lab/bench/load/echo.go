@@ -89,8 +89,8 @@ func startEchoProcess(ctx context.Context, daemon EchoDaemon) (*echoProcess, err
 		return nil, err
 	}
 	socketPath := filepath.Join(daemon.SocketDirectory, fmt.Sprintf("echo-%d.sock", daemon.Index))
-	command := exec.Command(binary, "echo-serve", "--index", strconv.Itoa(daemon.Index), "--addresses", strings.Join(daemon.Addresses, ","),
-		"--socket", socketPath, "--key-file", daemon.KeyFile)
+	command := exec.Command(binary, "echo-serve", "--index", strconv.Itoa(daemon.Index), "--addresses",
+		strings.Join(daemon.Addresses, ","), "--socket", socketPath, "--key-file", daemon.KeyFile)
 	var log strings.Builder
 	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.StdoutPipe()
@@ -161,7 +161,8 @@ func (p *Process) measureEcho(ctx context.Context, start time.Duration) (err err
 	readResult := make(chan error, 1)
 	go func() { readResult <- client.readReplies(connection) }()
 	defer func() {
-		err = errors.Join(err, connection.SetDeadline(time.Now()), <-readResult, client.close(), client.recorder.Close(history.Closed))
+		err = errors.Join(err, connection.SetDeadline(time.Now()), <-readResult, client.close(),
+			client.recorder.Close(history.Closed))
 	}()
 
 	measurementStart := start + echoWarmup
@@ -193,7 +194,8 @@ func (p *Process) recordEchoCPU(ctx context.Context, start, end time.Duration) e
 	startTime, startCPU := p.clock.Now(), readCPUTime(pid)
 	if err = errors.Join(err, p.sleepUntil(ctx, end)); err == nil {
 		sample := Sample{Time: p.clock.Now(), Mark: MarkEcho}
-		sample.Node, sample.EchoCores = p.client.Node(), float64(readCPUTime(pid)-startCPU)/float64(sample.Time-startTime)
+		sample.Node, sample.EchoCores = p.client.Node(),
+			float64(readCPUTime(pid)-startCPU)/float64(sample.Time-startTime)
 		p.samples.Append(sample)
 	}
 	return err
@@ -204,7 +206,8 @@ func (c *echoClient) sendMessage(message echo.Message, scheduled time.Duration, 
 		c.lastID++
 		message.ID = c.lastID
 		now := c.clock.Now()
-		c.recorder.Append(now, history.Record{Type: history.Request, Lock: message.ID, Tag: message.Legs, Value: uint64(now - scheduled)})
+		c.recorder.Append(now,
+			history.Record{Type: history.Request, Lock: message.ID, Tag: message.Legs, Value: uint64(now - scheduled)})
 	}
 	c.output = message.Append(c.output)
 }

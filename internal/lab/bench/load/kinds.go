@@ -9,7 +9,9 @@ import (
 )
 
 // clientKinds maps the kinds of the workload and the history to the public client's.
-var clientKinds = [resource.KindCount]loftlock.Kind{resource.Meta: loftlock.Meta, resource.Write: loftlock.Write, resource.Open: loftlock.Open}
+var clientKinds = [resource.KindCount]loftlock.Kind{
+	resource.Meta: loftlock.Meta, resource.Write: loftlock.Write, resource.Open: loftlock.Open,
+}
 
 func toResourceKind(kind loftlock.Kind) resource.Kind {
 	return resource.Kind(slices.Index(clientKinds[:], kind))

@@ -88,7 +88,8 @@ func startPacer(clock history.Clock, runTurn func(runActions func())) (*pacer, e
 
 func (p *pacer) runActions() {
 	p.armedTime = 0
-	for count, now := 0, p.clock.Now(); count < maxActionsPerTurn && len(p.timers) > 0 && p.timers[0].time <= now; count++ {
+	for count, now := 0,
+		p.clock.Now(); count < maxActionsPerTurn && len(p.timers) > 0 && p.timers[0].time <= now; count++ {
 		next := p.timers[0]
 		heap.Pop(&p.timers)
 		next.action(next.time)

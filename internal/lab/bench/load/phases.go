@@ -99,7 +99,8 @@ func (p *Process) preloadLocks(ctx context.Context) error {
 	}
 	p.driver.Lock()
 	defer p.driver.Unlock()
-	return errors.Join(fmt.Errorf("%d requests for held locks got no grant in %v", jobCount, answerTimeout), p.driver.lastError)
+	return errors.Join(fmt.Errorf("%d requests for held locks got no grant in %v", jobCount, answerTimeout),
+		p.driver.lastError)
 }
 
 // auditLocks tries to take locks that other nodes hold. A grant is a violation
@@ -108,7 +109,8 @@ func (p *Process) auditLocks(ctx context.Context) error {
 	_, err := p.driver.runTasks(ctx, auditDepth, func(yield func(workload.Task) bool) {
 		for file := range p.population.ListAuditedFiles() {
 			modes := workload.SelectKind(resource.Kind(file%resource.KindCount), resource.EX)
-			if !yield(workload.Task{Activity: workload.Audit, File: file, Modes: modes, NextMode: resource.NoMode, IsTry: true}) {
+			if !yield(workload.Task{Activity: workload.Audit, File: file, Modes: modes, NextMode: resource.NoMode,
+				IsTry: true}) {
 				return
 			}
 		}
@@ -117,7 +119,10 @@ func (p *Process) auditLocks(ctx context.Context) error {
 }
 
 // forEachPlacedGroup calls apply concurrently with at least one resource of each group of placements.
-func (p *Process) forEachPlacedGroup(ctx context.Context, placements []workload.Placement, apply func(context.Context, loftlock.Resource, workload.Placement) error) error {
+func (p *Process) forEachPlacedGroup(
+	ctx context.Context, placements []workload.Placement,
+	apply func(context.Context, loftlock.Resource, workload.Placement) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var group sync.WaitGroup
@@ -133,8 +138,11 @@ func (p *Process) forEachPlacedGroup(ctx context.Context, placements []workload.
 					continue
 				}
 				target := loftlock.Resource{Name: string(p.options.Names.AppendName(nil, file))}
-				if err := retryWhileUnavailable(ctx, func() error { return apply(ctx, target, placement) }); err != nil {
-					cancel(fmt.Errorf("place the group of %q on node %d: %w", target.Name, p.nodeNumbers[placement.Node], err))
+				if err := retryWhileUnavailable(ctx, func() error {
+					return apply(ctx, target, placement)
+				}); err != nil {
+					cancel(fmt.Errorf("place the group of %q on node %d: %w",
+						target.Name, p.nodeNumbers[placement.Node], err))
 				}
 			}
 			<-semaphore
@@ -146,28 +154,31 @@ func (p *Process) forEachPlacedGroup(ctx context.Context, placements []workload.
 
 func retryWhileUnavailable(ctx context.Context, call func() error) error {
 	for delay := time.Millisecond; ; delay *= 2 {
-		if err := call(); !errors.Is(err, loftlock.ErrUnavailable) || delay > 5*time.Second || Sleep(ctx, delay) != nil {
+		if err := call(); !errors.Is(err, loftlock.ErrUnavailable) || delay > 5*time.Second ||
+			Sleep(ctx, delay) != nil {
 			return err
 		}
 	}
 }
 
 func (p *Process) placeGroups(ctx context.Context) error {
-	return p.forEachPlacedGroup(ctx, p.population.Placements, func(ctx context.Context, target loftlock.Resource, placement workload.Placement) error {
-		if placement.IsPinned {
-			return p.client.PinGroup(ctx, target, p.nodeNumbers[placement.Node])
-		}
-		return p.client.MoveGroup(ctx, target, p.nodeNumbers[placement.Node])
-	})
+	return p.forEachPlacedGroup(ctx, p.population.Placements,
+		func(ctx context.Context, target loftlock.Resource, placement workload.Placement) error {
+			if placement.IsPinned {
+				return p.client.PinGroup(ctx, target, p.nodeNumbers[placement.Node])
+			}
+			return p.client.MoveGroup(ctx, target, p.nodeNumbers[placement.Node])
+		})
 }
 
 func (p *Process) unpinHeavyMaster(ctx context.Context) error {
 	placements := slices.DeleteFunc(slices.Clone(p.population.Placements), func(placement workload.Placement) bool {
 		return placement.Node != p.options.GetHeavyNode()
 	})
-	return p.forEachPlacedGroup(ctx, placements, func(ctx context.Context, target loftlock.Resource, _ workload.Placement) error {
-		return p.client.UnpinGroup(ctx, target)
-	})
+	return p.forEachPlacedGroup(ctx, placements,
+		func(ctx context.Context, target loftlock.Resource, _ workload.Placement) error {
+			return p.client.UnpinGroup(ctx, target)
+		})
 }
 
 // runTraffic runs the traffic that starts at start, or what is left of it.
@@ -225,10 +236,11 @@ func (d *driver) scheduleTraffic(timeline *Timeline) {
 			})
 		})
 	default:
-		d.scheduleSeries(start+d.generator.GenerateIntervalAt(start-timeline.TrafficStart), end, func(scheduled time.Duration) time.Duration {
-			d.startJob(d.generator.GenerateTask(scheduled-timeline.TrafficStart), scheduled, nil)
-			return d.generator.GenerateIntervalAt(scheduled - timeline.TrafficStart)
-		})
+		d.scheduleSeries(start+d.generator.GenerateIntervalAt(start-timeline.TrafficStart), end,
+			func(scheduled time.Duration) time.Duration {
+				d.startJob(d.generator.GenerateTask(scheduled-timeline.TrafficStart), scheduled, nil)
+				return d.generator.GenerateIntervalAt(scheduled - timeline.TrafficStart)
+			})
 	}
 	if timeline.Scenario == workload.Overload {
 		d.scheduleScan(timeline)
@@ -245,7 +257,9 @@ func (d *driver) scheduleScan(timeline *Timeline) {
 	}
 	d.schedule(start, func(time.Duration) {
 		d.startClosedLoop(scanDepth, func(now time.Duration) (workload.Task, bool) {
-			return workload.Task{Activity: workload.Scan, File: d.generator.GenerateScanFile(), Modes: workload.ReadModes}, now < releaseStart
+			return workload.Task{
+				Activity: workload.Scan, File: d.generator.GenerateScanFile(), Modes: workload.ReadModes,
+			}, now < releaseStart
 		})
 	})
 	d.scheduleSeries(releaseStart, timeline.GetTime(1), func(time.Duration) time.Duration {

@@ -96,7 +96,8 @@ func (p *Process) identifyNodes() error {
 		p.nodeNumbers = append(p.nodeNumbers, node.Node)
 	}
 	if len(p.nodeNumbers) != p.options.NodeCount {
-		return fmt.Errorf("the cluster has %d members, and the workload is for %d nodes", len(p.nodeNumbers), p.options.NodeCount)
+		return fmt.Errorf("the cluster has %d members, and the workload is for %d nodes",
+			len(p.nodeNumbers), p.options.NodeCount)
 	}
 	if p.options.Index < 0 {
 		p.options.Index = slices.Index(p.nodeNumbers, p.client.Node())
@@ -191,8 +192,13 @@ func (p *Process) recordSample(ctx context.Context, mark Mark) {
 	}
 	now := p.clock.Now()
 	status.Engine.HotGroups = nil
-	p.samples.Append(Sample{Time: now, Mark: mark, NodeStatus: status, LoadCPUSeconds: readCPUTime(os.Getpid()).Seconds()})
-	p.events.Append(history.Event{Type: history.EventMemory, Time: now, Node: status.Node, PeakBytes: status.Engine.PeakBytes, CapBytes: status.Engine.CapBytes})
+	p.samples.Append(Sample{
+		Time: now, Mark: mark, NodeStatus: status, LoadCPUSeconds: readCPUTime(os.Getpid()).Seconds(),
+	})
+	p.events.Append(history.Event{
+		Type: history.EventMemory, Time: now, Node: status.Node, PeakBytes: status.Engine.PeakBytes,
+		CapBytes: status.Engine.CapBytes,
+	})
 }
 
 // readCPUTime returns the CPU time of all threads of process pid, or zero if it is gone.

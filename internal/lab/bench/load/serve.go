@@ -71,7 +71,9 @@ type Schedule struct {
 }
 
 // RunSchedule runs one machine's load process on a running cluster.
-func RunSchedule(ctx context.Context, options Options, schedule Schedule, report func(format string, arguments ...any)) (err error) {
+func RunSchedule(
+	ctx context.Context, options Options, schedule Schedule, report func(format string, arguments ...any),
+) (err error) {
 	placementTime := time.Duration(0)
 	if options.HasPlacements() {
 		placementTime = schedule.PreloadTime
@@ -107,7 +109,8 @@ func RunSchedule(ctx context.Context, options Options, schedule Schedule, report
 	}
 	now += placementTime
 	if delay := p.clock.Now() - now; err == nil && delay > 0 && !schedule.IsRejoining {
-		return fmt.Errorf("the preload ended %v after its allowed time of %v", delay.Round(time.Millisecond), schedule.PreloadTime)
+		return fmt.Errorf("the preload ended %v after its allowed time of %v",
+			delay.Round(time.Millisecond), schedule.PreloadTime)
 	}
 	runPhase(Command{Phase: Traffic}, options.Warmup+options.Duration)
 	runPhase(Command{Phase: Audit}, schedule.SettleTime)

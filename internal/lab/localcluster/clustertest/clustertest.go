@@ -62,7 +62,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)
 	}
 	// "go test" invalidates a cached result only for files that the test process has opened.
-	sources, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage).Output()
+	sources, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}",
+		mainPackage).Output()
 	for source := range strings.Lines(string(sources)) {
 		_, readErr := os.ReadDir(strings.TrimSuffix(source, "\n"))
 		err = errors.Join(err, readErr)
@@ -85,7 +86,8 @@ func createProcessDirectory() (string, error) {
 	if _, err := remover.StdinPipe(); err != nil {
 		return "", err
 	}
-	return directory, errors.Join(remover.Start(), os.Chmod(directory, 0o755)) //nolint:gosec // Tests run the binary as other users.
+	//nolint:gosec // Tests run the binary as other users.
+	return directory, errors.Join(remover.Start(), os.Chmod(directory, 0o755))
 }
 
 // IsRaceEnabled reports whether the running program has the race detector.
@@ -152,7 +154,8 @@ func CheckLogs(t testing.TB, directory string) {
 			content = content[:match[0]]
 		}
 		lines := strings.Split(string(content), "\n")
-		tails = append(tails, "log of "+entry.Name()+":\n"+strings.Join(lines[max(0, len(lines)-maxLogLineCount):], "\n"))
+		tails = append(tails,
+			"log of "+entry.Name()+":\n"+strings.Join(lines[max(0, len(lines)-maxLogLineCount):], "\n"))
 	}
 	if t.Failed() {
 		t.Log(strings.Join(tails, "\n"))
