@@ -17,6 +17,9 @@ import (
 // collectionCost is the memory that a waiting collection is charged, apart from its key.
 const collectionCost = 160
 
+// prefetchDistance, in cells, guesses where a group's later locks are. Most were allocated together.
+const prefetchDistance = 48
+
 type collection struct {
 	master view.MemberID
 	peer.Collect
@@ -120,6 +123,7 @@ func (r *Requester) hasLocationWithHash(hash uint32) bool {
 func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 	previousFile := uint16(resource.FileIndexLimit)
 	next = r.visitLocks(&r.inGroup, next, func(cell arena.Cell, lock *lockRecord) bool {
+		r.Cells.Prefetch(cell+prefetchDistance, 1)
 		if r.entryWriter.IsFull() {
 			r.sendEntries(job)
 			if !r.Network.HasCredit(job.master, network.Bulk) {
