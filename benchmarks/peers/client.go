@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ var errExclusion = errors.New("exclusion is violated")
 // connection sends one client's requests to a system. It passes each answer to
 // client.complete, on another goroutine.
 type connection interface {
-	// send starts an exclusive try-lock or a release. Calls are serialized.
+	// send starts a try-lock or a release. Calls are serialized.
 	send(*request) error
 	// BeginBatch and EndBatch enclose requests that one write may carry.
 	BeginBatch()
@@ -37,7 +38,21 @@ type lock struct {
 	nameIndex int32
 	token     uint64         // unique within a measurement
 	grant     *loftlock.Lock // only for Loftlock
+	isShared  bool
 }
+
+// exclusiveWeight exceeds the number of shared locks on one name, each of which has weight 1.
+const exclusiveWeight = 1 << 20
+
+func (l *lock) getWeight() int32 {
+	if l.isShared {
+		return 1
+	}
+	return exclusiveWeight
+}
+
+// hasConflict reports whether locks on one name whose weights add up to totalWeight conflict.
+func hasConflict(totalWeight int32) bool { return totalWeight > exclusiveWeight }
 
 // request is one slot of a client's pipeline.
 type request struct {
@@ -60,11 +75,12 @@ type client struct {
 	connection connection
 	sequence   []int32
 	drawCount  uint64
+	modeRandom *rand.Rand
 	freeSlots  []*request
 	held       []lock
-	// isClaimed marks the names that this client holds or has requested. It is
-	// nil unless the system is reentrant, and so cannot refuse those.
-	isClaimed []bool
+	// claims has, for each name, the weight of the locks that this client holds or has
+	// requested. It is nil unless the system is reentrant, and so sees no conflict among those.
+	claims []int32
 	// arrivals holds the scheduled times of the acquires that wait for a slot.
 	arrivals []time.Duration
 	// isSaturating fills every free slot; isDraining releases the held locks at the end.
@@ -76,8 +92,9 @@ type client struct {
 
 // trial is the state that the clients of one measurement share.
 type trial struct {
-	system *system
-	// holders has the index plus 1 of the client that holds each name, or 0.
+	system         *system
+	sharedFraction float64
+	// holders has the total weight of the locks that are held on each name.
 	holders []atomic.Int32
 	// Acquires that are scheduled from start until end are measured.
 	start, end time.Duration
@@ -90,11 +107,12 @@ func newHistogram() *hdrhistogram.Histogram {
 
 func newClient(t *trial, index int, sequence []int32) *client {
 	c := &client{index: index, trial: t, sequence: sequence, drained: make(chan struct{}), latencies: newHistogram()}
+	c.modeRandom = rand.New(rand.NewPCG(^t.system.options.Seed, uint64(index)))
 	for slot := range t.system.options.Depth {
 		c.freeSlots = append(c.freeSlots, &request{slot: slot})
 	}
 	if t.system.isReentrant {
-		c.isClaimed = make([]bool, len(t.system.names))
+		c.claims = make([]int32, len(t.system.names))
 	}
 	return c
 }
@@ -132,7 +150,7 @@ func (c *client) complete(r *request, isAccepted bool, err error) {
 		c.recordGrant(r)
 	default:
 		c.counters.refusals++
-		c.setClaimed(r.nameIndex, false)
+		c.addClaim(r.nameIndex, -r.getWeight())
 	}
 	c.freeSlots = append(c.freeSlots, r)
 	c.fillSlots()
@@ -140,8 +158,8 @@ func (c *client) complete(r *request, isAccepted bool, err error) {
 
 func (c *client) recordGrant(r *request) {
 	t := c.trial
-	if holder := t.holders[r.nameIndex].Swap(int32(c.index + 1)); holder != 0 {
-		t.fail(fmt.Errorf("%w: client %d was granted %s, which client %d holds", errExclusion, c.index, c.getName(r).text, holder-1))
+	if hasConflict(t.holders[r.nameIndex].Add(r.getWeight())) {
+		t.fail(fmt.Errorf("%w: client %d was granted a conflicting lock on %s", errExclusion, c.index, c.getName(r).text))
 	}
 	c.counters.grants++
 	c.held = append(c.held, r.lock)
@@ -152,9 +170,9 @@ func (c *client) recordGrant(r *request) {
 	}
 }
 
-func (c *client) setClaimed(nameIndex int32, isClaimed bool) {
-	if c.isClaimed != nil {
-		c.isClaimed[nameIndex] = isClaimed
+func (c *client) addClaim(nameIndex, weight int32) {
+	if c.claims != nil {
+		c.claims[nameIndex] += weight
 	}
 }
 
@@ -166,8 +184,8 @@ func (c *client) fillSlots() {
 		case len(c.held) > heldLockCount || len(c.held) > 0 && c.isDraining:
 			r.lock, r.isRelease = c.held[0], true
 			c.held = c.held[:copy(c.held, c.held[1:])]
-			c.trial.holders[r.nameIndex].Store(0)
-			c.setClaimed(r.nameIndex, false) // A reentrant server answers in order.
+			c.trial.holders[r.nameIndex].Add(-r.getWeight())
+			c.addClaim(r.nameIndex, -r.getWeight()) // A reentrant server answers in order.
 		case c.isSaturating || len(c.arrivals) > 0:
 			if !c.prepareAcquire(r) {
 				continue
@@ -190,16 +208,17 @@ func (c *client) fillSlots() {
 func (c *client) prepareAcquire(r *request) bool {
 	c.prefetchNames()
 	r.lock = lock{nameIndex: c.getNameIndex(c.drawCount), token: uint64(c.index)<<40 | c.drawCount}
+	r.isShared = c.modeRandom.Float64() < c.trial.sharedFraction
 	r.isRelease, r.scheduled = false, 0
 	c.drawCount++
 	if len(c.arrivals) > 0 {
 		r.scheduled, c.arrivals = c.arrivals[0], c.arrivals[1:]
 	}
-	if c.isClaimed != nil && c.isClaimed[r.nameIndex] {
+	if c.claims != nil && hasConflict(c.claims[r.nameIndex]+r.getWeight()) {
 		c.counters.refusals++
 		return false
 	}
-	c.setClaimed(r.nameIndex, true)
+	c.addClaim(r.nameIndex, r.getWeight())
 	return true
 }
 

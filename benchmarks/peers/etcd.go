@@ -29,7 +29,7 @@ func startEtcd(ctx context.Context, s *system) (err error) {
 }
 
 // etcdConnection multiplexes requests over the official client's gRPC connection.
-// A lock is one transaction, and so is a release.
+// A lock is one transaction, and so is a release. A shared lock has its own key below the name.
 type etcdConnection struct {
 	*clientv3.Client
 	client *client
@@ -50,7 +50,13 @@ func connectEtcd(ctx context.Context, c *client, url string) (connection, error)
 
 func (e *etcdConnection) send(r *request) error {
 	key, token := e.client.getName(r).text, strconv.FormatUint(r.token, 36)
-	condition, action := clientv3.Compare(clientv3.CreateRevision(key), "=", 0), clientv3.OpPut(key, token, clientv3.WithLease(e.lease))
+	condition := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	if r.isShared {
+		key += "/" + token
+	} else {
+		condition = condition.WithPrefix()
+	}
+	action := clientv3.OpPut(key, token, clientv3.WithLease(e.lease))
 	if r.isRelease {
 		condition, action = clientv3.Compare(clientv3.Value(key), "=", token), clientv3.OpDelete(key)
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// startLoftlock starts a local cluster with default settings. Clients are spread over its nodes.
-func startLoftlock(ctx context.Context, s *system) (err error) {
-	s.minRemoteFraction = 0.5
+// startLoftlock starts a local cluster with default settings. Clients are spread over its nodes,
+// and request every lock with lockOptions.
+func startLoftlock(ctx context.Context, s *system, lockOptions ...loftlock.Option) (err error) {
 	if s.version, err = s.runCommand("loftlock", "--version"); err != nil {
 		return err
 	}
@@ -20,7 +20,8 @@ func startLoftlock(ctx context.Context, s *system) (err error) {
 		if err != nil {
 			return nil, err
 		}
-		return &loftlockConnection{Client: session, client: c, callbacks: make([]func(loftlock.Result), s.options.Depth)}, nil
+		callbacks := make([]func(loftlock.Result), s.options.Depth)
+		return &loftlockConnection{Client: session, client: c, lockOptions: lockOptions, callbacks: callbacks}, nil
 	}
 	err = s.startServer(ctx, "ready", "loftlock", "cluster", "up", "--dir=cluster", "--memory-cap=1.5GB", fmt.Sprintf("--nodes=%d", nodeCount))
 	if err != nil {
@@ -32,8 +33,9 @@ func startLoftlock(ctx context.Context, s *system) (err error) {
 // loftlockConnection uses the public client's asynchronous calls. The master confirms each release.
 type loftlockConnection struct {
 	*loftlock.Client
-	client    *client
-	callbacks []func(loftlock.Result) // by slot
+	client      *client
+	lockOptions []loftlock.Option
+	callbacks   []func(loftlock.Result) // by slot
 }
 
 func (l *loftlockConnection) send(r *request) error {
@@ -51,6 +53,10 @@ func (l *loftlockConnection) send(r *request) error {
 		return r.grant.UnlockWithCallback(l.callbacks[r.slot])
 	}
 	target := loftlock.Resource{Name: l.client.getName(r).text, Kind: loftlock.Write}
-	_, err := l.LockAsync(target, loftlock.EX, l.callbacks[r.slot], loftlock.NoWait())
+	mode := loftlock.EX
+	if r.isShared {
+		mode = loftlock.PR
+	}
+	_, err := l.LockAsync(target, mode, l.callbacks[r.slot], l.lockOptions...)
 	return err
 }

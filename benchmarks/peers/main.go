@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	allSystems = "loftlock,loftlock-delegated,valkey,valkey-sharded,postgresql,etcd"
 	// maxDepth keeps a connection's unread answers within its socket buffers.
 	maxDepth = 1024
 	// maxUtilization is the share of its saturated rate that a system is offered at most.
@@ -43,7 +44,7 @@ type options struct {
 
 func parseOptions() options {
 	var o options
-	flag.StringVar(&o.Systems, "systems", "loftlock,valkey,valkey-sharded,postgresql,etcd", "the systems to measure")
+	flag.StringVar(&o.Systems, "systems", allSystems, "the systems to measure")
 	flag.StringVar(&o.ServerCPUs, "server-cpus", "", "taskset `list` for the servers (default: the first half of the allowed CPUs, at most 4)")
 	flag.StringVar(&o.ClientCPUs, "client-cpus", "", "taskset `list` for the load (default: the next ones, at most 8)")
 	flag.IntVar(&o.NodeCount, "nodes", 4, "Loftlock nodes, and servers of valkey-sharded")
@@ -63,7 +64,7 @@ func parseOptions() options {
 func (o *options) validate() error {
 	for name := range strings.SplitSeq(o.Systems, ",") {
 		if starters[name] == nil {
-			return fmt.Errorf("system %q is unknown: expected loftlock, valkey, valkey-sharded, postgresql or etcd", name)
+			return fmt.Errorf("system %q is unknown: expected one of %s", name, allSystems)
 		}
 	}
 	switch {
@@ -125,9 +126,9 @@ func measureSystems(ctx context.Context, o *options) (*report, error) {
 			sequences := drawSequences(o, distribution.exponent, round)
 			for _, s := range systems {
 				next := sample{System: s.name, Distribution: distribution.name, Round: round + 1}
-				if next.Saturated, err = s.measure(ctx, sequences, 0); err == nil {
+				if next.Saturated, err = s.measure(ctx, sequences, distribution.sharedFraction, 0); err == nil {
 					acquireRate := min(o.Rate/2, maxUtilization*next.Saturated.AcquiresPerSecond)
-					next.OpenLoop, err = s.measure(ctx, sequences, acquireRate)
+					next.OpenLoop, err = s.measure(ctx, sequences, distribution.sharedFraction, acquireRate)
 				}
 				if err != nil {
 					return nil, fmt.Errorf("%s, %s: %w", s.name, distribution.name, err)

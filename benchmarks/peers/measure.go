@@ -41,13 +41,15 @@ type reading struct {
 }
 
 // measure runs one trial with Poisson arrivals of acquireRate per second, or
-// saturated if that is 0. It fails if two clients hold one name.
-func (s *system) measure(ctx context.Context, sequences [][]int32, acquireRate float64) (measurement, error) {
+// saturated if that is 0. It fails if two conflicting locks are held on one name.
+func (s *system) measure(
+	ctx context.Context, sequences [][]int32, sharedFraction, acquireRate float64,
+) (measurement, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.Warmup+s.options.Duration+drainTimeout)
 	defer cancel()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	t := &trial{system: s, holders: make([]atomic.Int32, len(s.names)), fail: fail}
+	t := &trial{system: s, sharedFraction: sharedFraction, holders: make([]atomic.Int32, len(s.names)), fail: fail}
 	var clients []*client
 	for index, sequence := range sequences {
 		c := newClient(t, index, sequence)

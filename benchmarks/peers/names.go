@@ -15,11 +15,11 @@ const (
 	drawsPerName = 8
 )
 
-// distributions lists the Zipf exponents. An exponent of 0 is the uniform distribution.
+// distributions lists the loads. A Zipf exponent of 0 is the uniform distribution.
 var distributions = []struct {
-	name     string
-	exponent float64
-}{{"zipf", 0.99}, {"uniform", 0}}
+	name                     string
+	exponent, sharedFraction float64
+}{{"zipf", 0.99, 0}, {"uniform", 0, 0}, {"zipf-95%-shared", 0.99, 0.95}, {"zipf-all-shared", 0.99, 1}}
 
 // lockName is a frame's path and a hash of it, for the systems that need one.
 type lockName struct {

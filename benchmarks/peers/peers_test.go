@@ -35,10 +35,12 @@ func (fakeConnection) BeginBatch()  {}
 func (fakeConnection) EndBatch()    {}
 func (fakeConnection) Close() error { return nil }
 
-func measureFake(t *testing.T, o *options, acquireRate float64, handle func(*request) bool) (measurement, error) {
+func measureFake(
+	t *testing.T, o *options, sharedFraction, acquireRate float64, handle func(*request) bool,
+) (measurement, error) {
 	s := &system{options: o, names: newNameTable(o.NameCount)}
 	s.connect = func(_ context.Context, c *client) (connection, error) { return fakeConnection{c, handle}, nil }
-	return s.measure(t.Context(), drawSequences(o, 0.99, 0), acquireRate)
+	return s.measure(t.Context(), drawSequences(o, 0.99, 0), sharedFraction, acquireRate)
 }
 
 // newLockTable returns a correct server that answers after delay.
@@ -54,14 +56,17 @@ func newLockTable(table *sync.Map, delay time.Duration) func(*request) bool {
 }
 
 func TestDoubleGrantFailsMeasurement(t *testing.T) {
-	if _, err := measureFake(t, newTestOptions(), 0, func(*request) bool { return true }); !errors.Is(err, errExclusion) {
-		t.Fatalf("error is %v: expected %v", err, errExclusion)
+	for sharedFraction, expected := range map[float64]error{0: errExclusion, 0.95: errExclusion, 1: nil} {
+		_, err := measureFake(t, newTestOptions(), sharedFraction, 0, func(*request) bool { return true })
+		if !errors.Is(err, expected) {
+			t.Errorf("error is %v with sharedFraction %v: expected %v", err, sharedFraction, expected)
+		}
 	}
 }
 
 func TestCorrectServerEndsWithoutLocks(t *testing.T) {
 	var table sync.Map
-	result, err := measureFake(t, newTestOptions(), 0, newLockTable(&table, 0))
+	result, err := measureFake(t, newTestOptions(), 0, 0, newLockTable(&table, 0))
 	if err != nil || result.RefusedFraction == 0 {
 		t.Fatalf("result is %+v and error is %v: expected refusals and no error", result, err)
 	}
@@ -75,7 +80,7 @@ func TestLatencyIncludesWaitForSlot(t *testing.T) {
 	o := newTestOptions()
 	o.Depth = 1
 	// Each client is offered 200 acquires a second, and with their releases can serve 100.
-	result, err := measureFake(t, o, 800, newLockTable(new(sync.Map), delay))
+	result, err := measureFake(t, o, 0, 800, newLockTable(new(sync.Map), delay))
 	if minimum := float64(20 * delay.Microseconds()); err != nil || result.AcquireP50 < minimum {
 		t.Fatalf("p50 is %.0f µs and error is %v: expected at least %.0f µs", result.AcquireP50, err, minimum)
 	}
@@ -124,8 +129,8 @@ func TestLoftlockIsMeasuredAndReported(t *testing.T) {
 	if err := result.write(&output); err != nil {
 		t.Fatal(err)
 	}
-	if text := output.String(); strings.Count(text, "| loftlock |") != 4 || !strings.Contains(text, `"acquire_p999_us"`) {
-		t.Errorf("expected 4 table rows and the JSON in:\n%s", text)
+	if text := output.String(); strings.Count(text, "| loftlock |") != 8 || !strings.Contains(text, `"acquire_p999_us"`) {
+		t.Errorf("expected 8 table rows and the JSON in:\n%s", text)
 	}
 }
 

@@ -16,8 +16,10 @@ import (
 const nobodyID = 65534
 
 var postgresStatements = map[string]string{
-	"lock":   "SELECT pg_try_advisory_lock($1::int8)",
-	"unlock": "SELECT pg_advisory_unlock($1::int8)",
+	"lock":          "SELECT pg_try_advisory_lock($1::int8)",
+	"unlock":        "SELECT pg_advisory_unlock($1::int8)",
+	"lock_shared":   "SELECT pg_try_advisory_lock_shared($1::int8)",
+	"unlock_shared": "SELECT pg_advisory_unlock_shared($1::int8)",
 }
 
 func startPostgreSQL(ctx context.Context, s *system) (err error) {
@@ -78,7 +80,12 @@ func (postgresCodec) appendRequest(buffer []byte, name *lockName, r *request) []
 		execute            = "E\x00\x00\x00\x09\x00\x00\x00\x00\x00"
 	)
 	portalAndStatement := "\x00lock\x00"
-	if r.isRelease {
+	switch {
+	case r.isShared && r.isRelease:
+		portalAndStatement = "\x00unlock_shared\x00"
+	case r.isShared:
+		portalAndStatement = "\x00lock_shared\x00"
+	case r.isRelease:
 		portalAndStatement = "\x00unlock\x00"
 	}
 	length := 4 + len(portalAndStatement) + len(oneBinaryParameter) + 8 + len(binaryResult)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
 )
 
 const (
@@ -20,7 +22,13 @@ const (
 
 // starters start a system's servers and set its version and connect fields.
 var starters = map[string]func(context.Context, *system) error{
-	"loftlock":       startLoftlock,
+	"loftlock": func(ctx context.Context, s *system) error {
+		s.minRemoteFraction = 0.5
+		return startLoftlock(ctx, s, loftlock.NoWait())
+	},
+	"loftlock-delegated": func(ctx context.Context, s *system) error {
+		return startLoftlock(ctx, s, loftlock.NoWait(), loftlock.AllowDelegation())
+	},
 	"valkey":         func(ctx context.Context, s *system) error { return startValkey(ctx, s, 1) },
 	"valkey-sharded": func(ctx context.Context, s *system) error { return startValkey(ctx, s, s.options.NodeCount) },
 	"postgresql":     startPostgreSQL,

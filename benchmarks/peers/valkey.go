@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -43,12 +44,18 @@ func startValkey(ctx context.Context, s *system, shardCount int) (err error) {
 }
 
 // valkeyCodec locks with SET NX PX and releases with DELIFEQ, which Valkey 9 has
-// in place of the usual compare-and-delete script.
+// in place of the usual compare-and-delete script. A shared lock is a member of a set
+// under the same key, so each mode's command fails while the other mode is held.
 type valkeyCodec struct{}
 
 func (valkeyCodec) appendRequest(buffer []byte, name *lockName, r *request) []byte {
 	command, suffix := "*6\r\n$3\r\nSET\r\n$", "\r\n$2\r\nNX\r\n$2\r\nPX\r\n$6\r\n600000\r\n"
-	if r.isRelease {
+	switch {
+	case r.isShared && r.isRelease:
+		command, suffix = "*3\r\n$4\r\nSREM\r\n$", "\r\n"
+	case r.isShared:
+		command, suffix = "*3\r\n$4\r\nSADD\r\n$", "\r\n"
+	case r.isRelease:
 		command, suffix = "*3\r\n$7\r\nDELIFEQ\r\n$", "\r\n"
 	}
 	buffer = strconv.AppendInt(append(buffer, command...), int64(len(name.text)), 10)
@@ -67,6 +74,9 @@ func (valkeyCodec) readMessage(reader *bufio.Reader) (isAnswer, isAccepted bool,
 	case "+OK\r\n", ":1\r\n":
 		return true, true, nil
 	case "$-1\r\n", ":0\r\n":
+		return true, false, nil
+	}
+	if bytes.HasPrefix(line, []byte("-WRONGTYPE")) {
 		return true, false, nil
 	}
 	return false, false, fmt.Errorf("the server answered %q", line)
