@@ -10,9 +10,14 @@ import (
 // This file carries peers' bytes in and out.
 
 // Receive processes bytes from the connection to a peer. After an error the caller closes the connection.
+// All calls between two of Run share one work budget, and Run continues with the input that exceeded it.
 func (e *Engine) Receive(id view.MemberID, data []byte) error {
-	e.startForegroundStep()
-	return e.node.Network.Receive(id, data)
+	cells := e.node.Cells
+	startWork := cells.CountWork()
+	cells.SetWorkBudget(foregroundSliceCount*e.sliceWork - e.inputWork)
+	err := e.node.Network.Receive(id, data)
+	e.inputWork += cells.CountWork() - startWork
+	return err
 }
 
 // TakeReadyPeers returns the peers that have new output. The result is valid until the next call.

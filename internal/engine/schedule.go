@@ -17,7 +17,7 @@ const (
 	defaultSliceLength = 256
 	workPerSliceUnit   = 16
 	// Work that clients wait for gets foregroundSliceCount slices in a step.
-	foregroundSliceCount = 8
+	foregroundSliceCount = 4
 
 	// Housekeeping runs at idleHousekeepingInterval once the node has been unused for idleTime.
 	idleHousekeepingInterval = time.Second
@@ -63,6 +63,8 @@ type scheduler struct {
 	foreground, background taskList
 	sliceWork              int
 	nextHousekeepingAt     time.Duration
+	// inputWork is the work that Receive has done since the last Run.
+	inputWork int
 }
 
 func (e *Engine) createTasks() {
@@ -106,6 +108,7 @@ func (e *Engine) startBackgroundStep() { e.node.Cells.SetWorkBudget(e.sliceWork)
 // each batch of input, and again at the returned time, which may be the present.
 func (e *Engine) Run() time.Duration {
 	host := e.node
+	e.inputWork = 0
 	if host.Now >= e.nextHousekeepingAt {
 		e.runHousekeeping()
 	}

@@ -116,9 +116,13 @@ func CountEntryCells(entry *peer.Entry) int {
 	return count
 }
 
+// importWork is the cost, in record accesses, of the cache misses of indexing one lock without a prefetch.
+const importWork = 12
+
 // Import adds a lock to group, and returns it with the queue that it has created, if any.
 // A waiter goes to the end of its queue.
 func (t *Table) Import(group arena.Cell, entry *peer.Entry) (cell, suspended arena.Cell) {
+	t.cells.AddWork(importWork)
 	fileCell := t.findFile(group, entry.File)
 	if fileCell == 0 {
 		fileCell = t.createFile(group, entry.File)

@@ -168,16 +168,20 @@ func codeMode(c *Coder, mode *resource.Mode) { codeEnum(c, mode, resource.EX+1) 
 
 // codeFlags codes up to eight fields as one byte.
 func codeFlags(c *Coder, fields ...*bool) {
+	if c.isDecoding {
+		bits := c.readBytes(1)[0]
+		for index, field := range fields {
+			*field = bits>>index&1 != 0
+		}
+		return
+	}
 	var bits uint8
 	for index, field := range fields {
 		if *field {
 			bits |= 1 << index
 		}
 	}
-	code8(c, &bits)
-	for index, field := range fields {
-		*field = bits>>index&1 != 0
-	}
+	c.data = append(c.data, bits)
 }
 
 func codeContent(c *Coder, field *[]byte, length int) {
