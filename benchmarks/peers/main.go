@@ -19,6 +19,8 @@ import (
 
 const (
 	allSystems = "loftlock,loftlock-delegated,valkey,valkey-sharded,postgresql,etcd"
+	// defaultWarmup outlasts the second for which a Loftlock daemon favors the last trial's unpipelined clients.
+	defaultWarmup = 1100 * time.Millisecond
 	// maxDepth keeps a connection's unread answers within its socket buffers.
 	maxDepth = 1024
 	// maxUtilization is the share of its saturated rate that a system is offered at most.
@@ -54,7 +56,7 @@ func parseOptions() options {
 	flag.Float64Var(&o.Rate, "rate", 250_000, "open-loop operations per second, half of them acquires")
 	flag.Uint64Var(&o.Seed, "seed", 1, "seed of the names' ranks, the requests and their times")
 	flag.IntVar(&o.RoundCount, "rounds", 3, "repetitions, in which the systems alternate")
-	flag.DurationVar(&o.Warmup, "warmup", 500*time.Millisecond, "unmeasured load before each measurement")
+	flag.DurationVar(&o.Warmup, "warmup", defaultWarmup, "unmeasured load before each measurement")
 	flag.DurationVar(&o.Duration, "duration", 2500*time.Millisecond, "length of each measurement")
 	flag.StringVar(&o.jsonPath, "json", "", "write the JSON to this `file` instead of after the tables")
 	flag.Parse()

@@ -44,7 +44,7 @@ var (
 	// latencyLimits apply while there is an interactive client to protect.
 	latencyLimits = pacingLimits{windowCount: 128, iterationCount: burstCount}
 	// throughputLimits keep a step near a millisecond, and the queue at a few.
-	throughputLimits = pacingLimits{windowCount: 2048, iterationCount: 512}
+	throughputLimits = pacingLimits{windowCount: 2048, iterationCount: 256}
 )
 
 // inFlightCounter counts the requests of the present and the previous inFlightPeriod.
