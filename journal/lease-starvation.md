@@ -63,3 +63,11 @@ failed: the one on the loop's own processor fired and started a thread.
 The loop now always parks in the runtime's poller, so it is an ordinary goroutine: either it waits, and its thread serves
 timers and sockets, or it computes, and the runtime preempts it. The unit test includes a handler that never returns.
 The mode switch and its thresholds are gone. [deletions.md](deletions.md) has the cost.
+
+## Ten minutes on 96 nodes
+
+`go test ./test -run VaryingLoad/all_cores -timeout 15m -varying.nodes 96 -varying.duration 10m` at 36b575b, seed
+7189494561712812822, one run: no suspension, and all of 27,628,644 requests granted. The 32-vCPU machine was shared and had a load
+average of 164 to 240. It could not carry the whole rate: the mean was 92,000 operations a second, idle periods included, about
+half of the schedule's. The lowest remaining lease that any client saw was 0.75 s, against 4.3 s with ten nodes on a quiet
+machine. I did not find out whether a daemon or the test process was late then.
