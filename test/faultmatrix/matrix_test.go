@@ -157,6 +157,7 @@ func runCell(t *testing.T, testCell cell) {
 		_, err := waitUntilAllActive(tr.machines[1], len(tr.machines))
 		requireNoError(t, err)
 	}()
+	tr.recorder.recordOutage(0) // The first clients have waited for the other machines to start.
 	time.Sleep(warmUpDuration + drawDuration(tr.random, time.Second))
 	status, err := waitUntilAllActive(tr.machines[1], len(tr.machines))
 	requireNoError(t, err)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/faultydisk"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
 )
 
 // fault is one row of the matrix.
@@ -200,7 +199,7 @@ func acknowledgeFenceAfterRestart(ctx context.Context, tr *trial) error {
 	err := tr.machines[tr.members[1]].callDaemon(func(ctx context.Context, client *loftlock.Client) error {
 		return client.AcknowledgeFence(ctx, uint32(m.number))
 	})
-	tr.recorder.log.Append(history.Event{Type: history.EventOutage, Time: startTime, End: tr.recorder.clock.Now()})
+	tr.recorder.recordOutage(startTime)
 	<-ctx.Done()
 	time.Sleep(operatorDelay) // The wait limit counts from the acknowledgement.
 	return err

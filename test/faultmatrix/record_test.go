@@ -40,6 +40,11 @@ func (r *recorder) recordEvent(eventType history.EventType, node int) {
 	r.log.Append(history.Event{Type: eventType, Time: r.clock.Now(), Node: uint32(node)})
 }
 
+// recordOutage makes the waits that are in progress between startTime and now count from now.
+func (r *recorder) recordOutage(startTime time.Duration) {
+	r.log.Append(history.Event{Type: history.EventOutage, Time: startTime, End: r.clock.Now()})
+}
+
 func (r *recorder) recordMemory(status loftlock.ClusterStatus) {
 	for _, node := range status.Nodes {
 		if node.Engine != nil {
