@@ -52,7 +52,8 @@ func runDirectories(s *session) {
 		allowsDelegation := rand.N(2) == 0
 		rareMode := chooseElement(loftlock.PR, loftlock.EX)
 		for range fileNameCount / *nodeCount {
-			request := s.newOperation(s.chooseFileName(), chooseElement(loftlock.PR, loftlock.PR, loftlock.CR, rareMode))
+			mode := chooseElement(loftlock.PR, loftlock.PR, loftlock.CR, rareMode)
+			request := s.newOperation(s.chooseFileName(), mode)
 			request.AllowsDelegation = allowsDelegation
 			request.sendLock(loftlock.NoWait())
 			holders.Go(func() { request.holdAndRelease(directoryPeriod/8 + rand.N(directoryPeriod/4)) })
@@ -88,7 +89,8 @@ func runFill(s *session) {
 			for range batchSize {
 				request := s.newOperation(fmt.Sprintf("fill%xx", rand.Uint64()), loftlock.EX)
 				target := loftlock.Resource{Name: request.Name + padding}
-				batch = append(batch, request.setRequest(s.client.LockAsync(target, request.Mode, request.handleResult)))
+				request.setRequest(s.client.LockAsync(target, request.Mode, request.handleResult))
+				batch = append(batch, request)
 			}
 			batch = slices.DeleteFunc(batch, func(request *operation) bool { return !request.waitForAnswer() })
 			holds = append(holds, batch...)

@@ -63,7 +63,8 @@ func checkSequence(h *history, report reportFunc) {
 			}
 		}
 		for len(grants) > 0 {
-			count := sort.Search(len(grants), func(index int) bool { return grants[index].Sequence > grants[0].Sequence })
+			sequence := grants[0].Sequence
+			count := sort.Search(len(grants), func(index int) bool { return grants[index].Sequence > sequence })
 			checkSharedNumber(h, grants[:count], report)
 			grants = grants[count:]
 		}
@@ -150,7 +151,8 @@ func checkResumption(h *history, report reportFunc) {
 			continue
 		}
 		for _, f := range h.faults {
-			if r.SendTime < f.startTime+resumptionLimit || r.AnswerTime > f.endTime || r.Name != getRetainedName(f.node) {
+			isOverdue := r.SendTime >= f.startTime+resumptionLimit && r.AnswerTime <= f.endTime
+			if !isOverdue || r.Name != getRetainedName(f.node) {
 				continue
 			}
 			wasReleased := slices.ContainsFunc(h.grants[resourceKey{name: r.Name}], func(grant *record) bool {
@@ -179,7 +181,8 @@ func checkValues(h *history, report reportFunc) {
 					report("a value block was lost without a fault", writer, r)
 				}
 			case r.Value == writer.Sequence && !writer.InvalidatesValue:
-			case r.Value > writer.Sequence && r.Value < r.Sequence && h.hasFault(anyNode, writer.SendTime, r.AnswerTime):
+			case r.Value > writer.Sequence && r.Value < r.Sequence &&
+				h.hasFault(anyNode, writer.SendTime, r.AnswerTime):
 				// A killed worker has not recorded its last writes.
 			default:
 				report("a valid value block is not the last one stored", writer, r)
@@ -214,7 +217,8 @@ func checkTryLocks(h *history, report reportFunc) {
 			isPending := func(mode loftlock.Mode) bool { return endTimes[mode]+h.clockBound >= r.SendTime }
 			if !e.isFailure {
 				endTimes[r.Mode] = max(endTimes[r.Mode], r.AnswerTime, r.ReleaseTime)
-			} else if !slices.ContainsFunc(conflictingModes[r.Mode], isPending) && !h.hasFault(anyNode, r.SendTime, r.AnswerTime) {
+			} else if !slices.ContainsFunc(conflictingModes[r.Mode], isPending) &&
+				!h.hasFault(anyNode, r.SendTime, r.AnswerTime) {
 				report("a try-lock failed without a conflict", r)
 			}
 		}

@@ -46,7 +46,8 @@ func newExample() *example {
 
 func (e *example) listFailedChecks() (names []string) {
 	records := []*record{
-		&e.writer, &e.reader, &e.delegate, &e.tryLock, &e.probe, &e.refusal, &e.sample, &e.loss, &e.fileWrite, &e.fileRead,
+		&e.writer, &e.reader, &e.delegate, &e.tryLock, &e.probe,
+		&e.refusal, &e.sample, &e.loss, &e.fileWrite, &e.fileRead,
 	}
 	h := newHistory(records, []fault{{4, 100 * second, 200 * second}}, 50*time.Millisecond)
 	for name, check := range checks {

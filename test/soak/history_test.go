@@ -16,7 +16,7 @@ import (
 
 var (
 	clockBound = flag.Duration("clock-bound", 0, "TestRecords: the largest difference between two nodes' clocks")
-	faultsPath = flag.String("faults", "", "TestRecords: a file with a line 'NODE START END' per fault, in Unix seconds")
+	faultsPath = flag.String("faults", "", "TestRecords: a file of lines 'NODE START END', in Unix seconds")
 )
 
 // faultMargin extends a fault, for the records that a killed worker loses and for clients that notice it late.
@@ -79,7 +79,8 @@ const anyNode = 0
 // hasFault reports whether a fault of node overlaps the interval from startTime to endTime.
 func (h *history) hasFault(node int, startTime, endTime int64) bool {
 	return slices.ContainsFunc(h.faults, func(f fault) bool {
-		return (node == anyNode || node == f.node) && f.startTime-faultMargin <= endTime && startTime <= f.endTime+faultMargin
+		return (node == anyNode || node == f.node) &&
+			f.startTime-faultMargin <= endTime && startTime <= f.endTime+faultMargin
 	})
 }
 

@@ -133,7 +133,8 @@ func (s *session) accessCounter(path string, mode loftlock.Mode) error {
 	if mode == loftlock.EX {
 		lock.Type = unix.F_WRLCK
 	}
-	if err = retryInterrupted(func() error { return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &lock) }); err != nil {
+	err = retryInterrupted(func() error { return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &lock) })
+	if err != nil {
 		return fmt.Errorf("fcntl %s: %w", path, err)
 	}
 	access.Value, err = readCounter(path, offset)

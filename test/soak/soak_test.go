@@ -59,7 +59,9 @@ func TestSoak(t *testing.T) {
 }
 
 func startHarness(t *testing.T) *harness {
-	h := &harness{t: t, outputDirectory: *outputDirectory, mountSource: createMountSource(t), workers: map[int]*exec.Cmd{}}
+	h := &harness{
+		t: t, outputDirectory: *outputDirectory, mountSource: createMountSource(t), workers: map[int]*exec.Cmd{},
+	}
 	if h.outputDirectory == "" {
 		h.outputDirectory = t.TempDir()
 	}
