@@ -37,8 +37,11 @@ func listFileNames() []string {
 }
 
 // chooseFileName returns a name in the directory that all nodes use in this directoryPeriod.
+// One directory is refilled while it is still sealed. The others are idle until their seals have ended.
 func (w *worker) chooseFileName() string {
-	directories := []string{"/assets/", "/source/tree/", "/assets/", "/home/renders/"}
+	directories := []string{
+		"/assets/", "/source/tree/", "/assets/", "/home/renders/", "/textures/", "/assets/", "/tools/", "/sound/", "/",
+	}
 	return directories[getTime()/int64(directoryPeriod)%int64(len(directories))] + chooseElement(w.fileNames...)
 }
 
@@ -47,6 +50,10 @@ func runDirectories(s *session) {
 	for s.sleepFor(directoryPeriod - time.Duration(getTime())%directoryPeriod) {
 		if s.isIdle() {
 			continue
+		}
+		// After a delay, runFiles has delegations in the fragment when it is sealed.
+		if getTime()/int64(directoryPeriod)%2 == 0 {
+			time.Sleep(directoryPeriod / 4)
 		}
 		var holders sync.WaitGroup
 		allowsDelegation := rand.N(2) == 0
@@ -69,7 +76,7 @@ func runFiles(s *session) {
 		request.AllowsDelegation = true
 		isHot := rand.N(10**nodeCount) > 0
 		if isHot {
-			request.Name = filepath.Dir(request.Name) + "/" + s.fileNames[rand.N(16)*len(s.fileNames)/16]
+			request.Name = filepath.Join(filepath.Dir(request.Name), s.fileNames[rand.N(16)*len(s.fileNames)/16])
 		}
 		if !isHot || rand.N(40**nodeCount) == 0 {
 			request.Mode = loftlock.EX
