@@ -208,7 +208,7 @@ Four more were found by reading and fixed: a redirected request kept the flag of
 unmastered group showed no holder and no error, a refused seal failed a later request, and a failed try-lock examined only the
 first 256 ranges.
 
-A second reading, of the fixes, reproduced two faults that were open when the review ended. While unrelated range operations
+A second reading, of the fixes, reproduced two more faults, which have since been fixed. While unrelated range operations
 continue on a resource with 2,100 ranges, a new waiter gets no ticket. With 4,000 ranges, one deadlock search takes 66 million accesses.
 
 ### Structure

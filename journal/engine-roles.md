@@ -31,6 +31,6 @@ clients' view, were the guard: three had to be rewritten because they name steps
   group is now kept for 2 s.
 - A fast fill was refused while the cluster had room. We first suspected slow shedding. The cause was the requester
   limit: at 80% of the admission watermark it lay below the shed watermark, so a node refused its own clients before it had
-  given any group away. It is now 94%.
+  given any group away. It is now 97%; at 94%, 2 of 72 seeds still had a node whose own locks exceeded it.
 - Asking for all reclaimable locks at once filled the daemon's buffers, which caused the refusal that it was meant to
   prevent. At most 1,024 requests are now unanswered.

@@ -49,7 +49,7 @@ The same model read each changed or deleted test. These were not as strict as be
 
 | Test | What was lost | Action |
 |---|---|---|
-| `TestHotShotsFollowTheirUsers` | Its `opaque` case. b52b25e has 90% of the grants local. With the same parameters the rewritten engine had 67%, and 71% with `flat` names | A regression of the product, not of the test. It was open when this review ended |
+| `TestHotShotsFollowTheirUsers` | Its `opaque` case. b52b25e has 90% of the grants local. With the same parameters the rewritten engine had 67%, and 71% with `flat` names | A regression of the product, not of the test. It remains: the files of a fragment move together, and flat names have lost their cohorts |
 | `unverified_location.txt` and the random seeds | Without an edit, they no longer caught the mutations "verified flag" and "epoch check of a forward". Four new mutations were not caught either | One new script for each of the six. No safeguard was redundant |
 | `TestPeerMessagesRejectTruncation` | One message type of 59 was still checked | Every type is checked for truncation, and for each field's round trip |
 | `TestAlternatingUsersWithStaleReports` | `flat` names had no bound on moves or refusals. `opaque` names became `uuids` | `flat` peaks at 545 moves a second, since the budget now counts bytes. Its bound is 600, without a refusal. `opaque` falls from 10 to 6 a second, which is not the required half, and stays out |

@@ -48,7 +48,7 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 	admission := min(scale(capBytes, 0.85), scale(records, fraction))
 	return Watermarks{
 		Group:     scale(caps[0], 0.045),
-		Requester: scale(admission, 0.94),
+		Requester: scale(admission, 0.97),
 		Shed:      scale(admission, 0.88),
 		Admission: admission,
 		Rebuild:   scale(records, 0.98),
