@@ -38,6 +38,9 @@ the old daemon a ratio of 0.19.
 With the warm-up, three runs gave 2.4, 1.9 and 2.1 at a depth of 16,384, and 1.5, 1.6 and 1.6 at 256. An idle machine has a
 lower quiet p99, and was not available.
 
+One dispatch of 128 ready connections was seen to take 21 ms, so the loop now ends a dispatch after 1 ms and keeps the other events.
+Its effect on latency was not measured.
+
 ## Cost
 
 The daemon now keeps a record of each unanswered request, which also gives the wait-time metrics. With a map, four pairs of

@@ -23,6 +23,8 @@ const NoDeadline = time.Duration(math.MaxInt64)
 
 const (
 	maxEventCount = 128
+	// maxDispatchTime ends a Dispatch, so that the answers to its first events do not wait for a hundred others.
+	maxDispatchTime = time.Millisecond
 	// MaxReadLength is the largest Options.ReadLength.
 	MaxReadLength = 32 << 10
 	// MaxUnconsumedLength is the longest message that a Handler can wait for.
@@ -141,10 +143,12 @@ func (l *Loop) runPosted() {
 // Times are CLOCK_BOOTTIME. It may return early.
 func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 	l.waiter.yieldIfBusy()
-	if deadline <= l.now {
+	switch {
+	case l.eventCount > 0: // The last Dispatch has left these.
+	case deadline <= l.now:
 		l.waiter.yieldProcessor()
 		l.pollEvents()
-	} else {
+	default:
 		l.armTimer(deadline)
 		l.waiter.waitForEvents()
 	}
@@ -175,8 +179,13 @@ func (l *Loop) armTimer(deadline time.Duration) {
 
 // Dispatch calls the handlers and posted functions for the events of the last
 // Wait. Each connection gets one read, so that none can starve the others.
+// After maxDispatchTime it leaves the remaining events to the next iteration.
 func (l *Loop) Dispatch() {
-	for _, event := range l.events[:l.eventCount] {
+	for index, event := range l.events[:l.eventCount] {
+		if index > 0 && boottime.Now()-l.now > maxDispatchTime {
+			l.eventCount = copy(l.events[:], l.events[index:l.eventCount])
+			return
+		}
 		if source := l.sources[event.Fd]; source.generation == event.Pad {
 			source.handleEvents(event.Events)
 		}

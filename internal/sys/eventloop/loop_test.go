@@ -178,3 +178,28 @@ func TestAboveTheBufferLimitInputStaysInTheSocket(t *testing.T) {
 	_, _ = firstPeer.Write(make([]byte, recordLength-1))
 	runUntil(t, loop, func() bool { return loop.GetBufferBytes() == 0 })
 }
+
+func TestLongDispatchLeavesItsEventsToTheNextIteration(t *testing.T) {
+	loop := newTestLoop(t)
+	const sourceCount = 3
+	handledCount := 0
+	for range sourceCount {
+		descriptor, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+		// An edge-triggered event is reported only once, so the loop must keep it.
+		err = errors.Join(err, loop.addSource(descriptor, unix.EPOLLIN|unix.EPOLLET, func(uint32) {
+			handledCount++
+			time.Sleep(2 * maxDispatchTime)
+		}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer loop.closeSource(descriptor)
+	}
+	for expected := 1; expected <= sourceCount; expected++ {
+		loop.Wait(0)
+		loop.Dispatch()
+		if handledCount != expected {
+			t.Fatalf("%d events were handled in %d iterations", handledCount, expected)
+		}
+	}
+}
