@@ -70,19 +70,22 @@ func (l *Lock) requestName(
 	ctx context.Context, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
 ) (*loftlock.Lock, error) {
 	granted, err := l.client.Lock(ctx, target, mode, options...)
-	mountpoint := l.resolution.volume.loftlockMountpoint
-	if mountpoint == "" || !errors.Is(err, loftlock.ErrWouldBlock) {
+	if !l.resolution.IsOnMount() || !errors.Is(err, loftlock.ErrWouldBlock) {
 		return granted, err
 	}
 	// The holder may be a closed file, which the kernel reports to its mount asynchronously.
-	err = callStorage(ctx, func() error {
-		_, err := readMountAttribute(mountpoint, barrierAttribute)
-		return err
-	})
-	if err != nil {
+	if err := callStorage(ctx, l.resolution.waitForCloses); err != nil {
 		return nil, err
 	}
 	return l.client.Lock(ctx, target, mode, options...)
+}
+
+// waitForCloses reads barrierAttribute of the file, unless that is missing.
+func (r *Resolution) waitForCloses() error {
+	if _, err := readMountAttribute(r.Path, barrierAttribute); !isMissing(err) {
+		return err
+	}
+	return nil
 }
 
 // adoptResolution keeps the leading locks that next also needs, in their modes, and releases the others.

@@ -21,7 +21,7 @@ import (
 const (
 	// flockAttribute is the lockspace of the flock(2) locks, a zero byte and a name.
 	flockAttribute = "system.loftlock.flock"
-	// barrierAttribute is answered once every earlier close(2) on any node has released its lock.
+	// barrierAttribute is answered once every earlier close(2) of its file on any node has released its lock.
 	barrierAttribute = "system.loftlock.barrier"
 )
 

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, cast
 
 from . import _wire
 from ._client import create_locks_command, request_admin, request_range_conflicts
-from ._coherence import revalidate_caches
+from ._coherence import MISSING_ERRORS, revalidate_caches
 from ._connection import CANCEL_TIMEOUT, Connection, Request, list_holds
 from ._errors import (
     LoftlockError,
@@ -38,7 +38,7 @@ if TYPE_CHECKING:
 # A waiting request looks for a holder that cannot release at intervals that double up to this.
 _MAX_CHECK_INTERVAL = 1.0
 _MIN_CHECK_INTERVAL = 0.001
-# A mount answers it once every earlier close(2) on any node has released its lock.
+# A mount answers it once every earlier close(2) of its file on any node has released its lock.
 _BARRIER_ATTRIBUTE = "system.loftlock.barrier"
 
 
@@ -144,7 +144,8 @@ class Hold:
             yield Wait(self.connection, confirmation, deadline)
 
     def _acquire_name(self, name: ResourceName) -> Steps[None]:
-        connection, mountpoint = self.connection, self.resolution.volume.loftlock_mountpoint
+        connection = self.connection
+        needs_barrier = bool(self.resolution.volume.loftlock_mountpoint)
         while True:
             request = self._append_request(name)
             interval = max(self.poll_interval, _MIN_CHECK_INTERVAL)
@@ -168,10 +169,11 @@ class Hold:
                 if (retry_time := time.monotonic() + error.retry_after) >= self.deadline:
                     raise error
                 yield Wait(connection, Request(), retry_time)
-            elif isinstance(error, Timeout) and self.is_try and mountpoint:
+            elif isinstance(error, Timeout) and self.is_try and needs_barrier:
                 # The holder may be a closed file, which the kernel reports asynchronously.
-                yield self.options.create_call(functools.partial(_wait_for_closes, mountpoint))
-                mountpoint = b""
+                path = self.resolution.path
+                yield self.options.create_call(functools.partial(_wait_for_closes, path))
+                needs_barrier = False
             else:
                 raise error
 
@@ -244,8 +246,9 @@ class Hold:
         return ""
 
 
-def _wait_for_closes(mountpoint: bytes) -> None:
+def _wait_for_closes(path: bytes) -> None:
     try:
-        os.getxattr(mountpoint, _BARRIER_ATTRIBUTE)
+        os.getxattr(path, _BARRIER_ATTRIBUTE)
     except OSError as error:
-        raise StorageError(error.errno, error.strerror, mountpoint) from error
+        if error.errno not in MISSING_ERRORS:
+            raise StorageError(error.errno, error.strerror, path) from error

@@ -143,3 +143,20 @@ class PathTest(ClusterTestCase):
         with FileLock("mount-1/deep/missing", client=self.first):
             os.mkdir("mount-1/deep")
             self.assert_conflict("mount-2/deep/missing", True)
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    def test_try_lock_on_mount_waits_for_closed_file(self):
+        self.start_mount(2)
+        lockspace, name = os.getxattr("mount-2/comp", "system.loftlock.flock").decode().split("\0")
+        # These are the locks of a mount whose RELEASE request is still queued.
+        held = Lock(name, client=self.first, lockspace=lockspace)
+        held.acquire()
+        held_grant = held.grant
+
+        def release_grants(close_grant, _):
+            held_grant.release()
+            close_grant.release()
+
+        name = name.replace("flock", "close")
+        Lock(name, client=self.first, lockspace=lockspace, on_blocking=release_grants).acquire()
+        self.assertTrue(self.is_path_available("mount-2/comp"))
