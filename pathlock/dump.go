@@ -8,9 +8,20 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// GetLocks returns the holders and waiters of all names as those of one lock,
-// followed by the range locks. The master is that of the primary name.
+// GetLocks returns the result of GetWholeFileLocks, followed by the range locks.
 func (r *Resolution) GetLocks(
+	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
+) (loftlock.LockDump, error) {
+	merged, err := r.GetWholeFileLocks(ctx, client, kind)
+	if err == nil {
+		err = r.appendRangeLocks(ctx, client, kind, &merged)
+	}
+	return merged, err
+}
+
+// GetWholeFileLocks returns the holders and waiters of all names as those of one lock.
+// The master is that of the primary name.
+func (r *Resolution) GetWholeFileLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
 ) (loftlock.LockDump, error) {
 	merged := loftlock.LockDump{Granted: []loftlock.LockEntry{}, Waiting: []loftlock.LockEntry{}}
@@ -27,8 +38,7 @@ func (r *Resolution) GetLocks(
 		}
 		mergeEntries(&merged, dump)
 	}
-	err := r.appendRangeLocks(ctx, client, kind, &merged)
-	return merged, err
+	return merged, nil
 }
 
 func (r *Resolution) appendRangeLocks(

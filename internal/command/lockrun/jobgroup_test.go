@@ -48,6 +48,8 @@ func TestFrontendDeathLeavesSuspendedCommandStopped(t *testing.T) {
 	session, _ := grantLock(daemon)
 	pids := j.waitForWriters()
 	expireLease(session)
+	j.expectNoWrites()
+	clustertest.WaitUntil(t, "the frontend has printed the notice", func() bool { return j.readFile("stderr") != "" })
 	_ = j.Process.Kill()
 	j.expectExit(-1, "the command is stopped")
 	j.expectNoWrites()

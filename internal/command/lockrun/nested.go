@@ -21,7 +21,7 @@ func isSharedWithAncestor(ctx context.Context, client *loftlock.Client, options 
 	if options.IsExact {
 		dump, _ = client.GetLocks(ctx, options.Resource)
 	} else if resolution, err := pathlock.Resolve(ctx, options.getFile()); err == nil {
-		dump, _ = resolution.GetLocks(ctx, client, options.Resource.Kind)
+		dump, _ = resolution.GetWholeFileLocks(ctx, client, options.Resource.Kind)
 	}
 	return slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 		isShared := holder.Mode.Covers(options.Mode) && !holder.Mode.ConflictsWith(options.Mode)
