@@ -109,7 +109,14 @@ current stamp had admitted itself while its witness was down, and was later rest
 |---|---|
 | Never serve without a witness | Node 1 of two could not start alone, although it is a majority of the voters |
 | Demand `recover` after every copy of the only voter's directory | Misses a restore that looks like a power loss |
-| **Require that the machine's lock holders are stopped before such a restore** | The same condition as for a cluster of one node |
+| Require that the machine's lock holders are stopped before such a restore | The first choice, and wrong: with real daemons, a restore beside a running holder gave a second EX grant, with one node and with two |
+| **Mirror the client registry beside the socket, and wait for the clients of an incarnation that the log lacks** | A restore leaves the mirror alone, and a reboot ends the clients. It also covers a cluster of one node, which has no witness |
 
-The hazard remains for a restore beside running holders. In both runs the holders had been stopped. The checker now accepts exactly
-that case, and still requires rising epochs. A record of the clients outside the data directory would close the gap; it is not built.
+The fault injector stopped the clients before every restore, so the checker's first exemption could never fail.
+`TestRandomFaultsWithSurvivingClients` now leaves them running, and ends them only when a status asks for that.
+
+The original invariant, that no incarnation with a view is forgotten, cannot hold while a voter serves alone: after a reboot and a
+restore, nothing records that incarnation. It still applies to all others. That one may be forgotten only in the state that a fence would leave.
+A new invariant, also for one node, forbids a view while an earlier incarnation of the node is neither released nor in that state.
+Without the wait, one of the 75 random seeds, all four scripted cases and both cases of `TestRestoredOnlyVoterWaitsForUnwitnessedHolder` fail.
+The forgotten incarnation gets no `post_fence_command`.

@@ -3,11 +3,14 @@ package test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
@@ -152,6 +155,51 @@ func TestOnlyVoterWithTruncatedDatabaseAsksForRecovery(t *testing.T) {
 	requireCommand(t, "recover", "--config", c.GetConfigPath(1), "--all-stopped")
 	c.startNodes(1)
 	c.requireSequenceAbove(1, sequence)
+}
+
+// Node 1 serves the holder while no other node runs, so no other disk records that incarnation.
+func TestRestoredOnlyVoterWaitsForUnwitnessedHolder(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{NodeCount: nodeCount})
+			c.stopNodes(append(c.listNodes(1), 1)...)
+			dataDirectory, backupDirectory := c.GetDataDirectory(1), t.TempDir()
+			c.require(os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
+			c.startNodes(1)
+			holder := c.startHolder(1, newResource("/counted"))
+			sequence := holder.waitForGrant()
+
+			c.require(c.KillNode(1))
+			c.require(errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(backupDirectory))))
+			for _, node := range c.listNodes() {
+				c.require(c.StartNode(node))
+			}
+			c.waitUntil("node 1 accepts clients", func() bool {
+				connection, err := net.Dial("unix", c.GetSocketPath(1))
+				return err == nil && connection.Close() == nil
+			})
+			next := c.startHolder(1, newResource("/counted"))
+			grants := make(chan string, 1)
+			go func() { grants <- next.readLine() }()
+			expected := fmt.Sprintf("processes [%d]: end them, or reboot", holder.command.Process.Pid)
+			c.waitUntil("a grant, or a status that names the holder", func() bool {
+				output, _ := runCommand(t, "status", "--socket", c.GetSocketPath(1))
+				return len(grants) > 0 || strings.Contains(output, expected)
+			})
+			select {
+			case line := <-grants:
+				t.Fatalf("a second EX request ended with %q while the first holder runs", line)
+			case <-time.After(3 * time.Second): // A restored voter's first view takes up to 2 s.
+			}
+
+			c.require(holder.command.Process.Kill())
+			nextSequence, err := strconv.ParseUint(receive(t, grants), 10, 64)
+			if c.require(err); nextSequence <= sequence {
+				t.Errorf("sequence = %d, expected more than %d", nextSequence, sequence)
+			}
+		})
+	}
 }
 
 func TestTwoNodeClusterExplainsItsOnlyVoter(t *testing.T) {

@@ -214,6 +214,9 @@ func (d *Daemon) openResources() (err error) {
 	if err := d.listenForClients(); err != nil {
 		return err
 	}
+	if err := d.registry.OpenMirror(d.config.Socket.Path); err != nil {
+		return err
+	}
 	serveMetrics, err := d.listenForMetrics()
 	if err != nil {
 		return err

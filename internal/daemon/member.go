@@ -33,6 +33,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			IsIdle:                  d.isIdle,
 			GetStallDuration:        d.getStallDuration,
 			ListStoppedIncarnations: d.registry.ListStoppedIncarnations,
+			ListSurvivingClients:    d.registry.ListSurvivingClients,
 		},
 		DataDirectory:  d.config.DataDirectory,
 		Transport:      d.transport,

@@ -234,7 +234,7 @@ func (c *catchUp) advance() {
 	countsSelf := c.canTrustOwnDisk()
 	if c.diskCheck != nil {
 		c.diskCheck.advance()
-		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf {
+		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf || c.diskCheck.findClientObstacle() != "" {
 			return
 		}
 		c.maxTerm, c.resumption = max(c.maxTerm, c.diskCheck.query.Record.ReservedTerm), c.diskCheck.newResumption()
@@ -345,8 +345,14 @@ func (c *catchUp) describeWait() string {
 	}
 	if c.diskCheck != nil && !c.hasOwnLog() {
 		return "this node was the only voter and has lost its state" + RecoveryHint
-	} else if c.diskCheck != nil && !c.diskCheck.hasPassed() {
-		return c.diskCheck.describeWait()
+	}
+	if c.diskCheck != nil {
+		if obstacle := c.diskCheck.findClientObstacle(); obstacle != "" {
+			return obstacle
+		}
+		if !c.diskCheck.hasPassed() {
+			return c.diskCheck.describeWait()
+		}
 	}
 	var nodes []uint32
 	for _, v := range c.listVoters() {

@@ -60,6 +60,10 @@ type Config struct {
 	// whose daemon and clients are certainly gone. They need no other fence.
 	// It is called for each join request.
 	ListStoppedIncarnations func() []uint64
+	// ListSurvivingClients returns the PIDs of the running clients of this node's earlier incarnations,
+	// from a record outside the data directory. incarnations has the newest one that served any of them,
+	// and its successors before the current one.
+	ListSurvivingClients func() (pids []int32, incarnations []uint64)
 	// IsIdle reports whether the node has applied the end of its lease, and no client holds a lock.
 	IsIdle func() bool
 	// GetWallTime returns the time that the epoch floor is computed from. The default is time.Now.
@@ -85,6 +89,9 @@ func (c Config) ApplyDefaults() Config {
 	}
 	if c.ListStoppedIncarnations == nil {
 		c.ListStoppedIncarnations = func() []uint64 { return nil }
+	}
+	if c.ListSurvivingClients == nil {
+		c.ListSurvivingClients = func() ([]int32, []uint64) { return nil, nil }
 	}
 	if c.IsIdle == nil {
 		c.IsIdle = func() bool { return false }

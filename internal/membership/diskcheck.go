@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
@@ -25,7 +26,8 @@ const (
 //     all reported ones, and reject late messages from lower terms.
 //
 // The log may still lack changes that no surviving node has seen. None of those
-// admitted a node that has learned of it, and resumption covers the others.
+// admitted another node that has learned of it. findClientObstacle covers the
+// voter's own admissions, and resumption the other changes.
 type diskCheck struct {
 	*Machine
 	log      *store.Log
@@ -39,6 +41,8 @@ type diskCheck struct {
 	query witnessQuery
 	// laterNode has reported a later position, if it is not zero.
 	laterNode uint32
+	// leaseExpiryTime follows the end of every lease of this node's earlier incarnations.
+	leaseExpiryTime time.Duration
 }
 
 // resumption is what the first change after a diskCheck must do about lost changes.
@@ -58,7 +62,7 @@ func newDiskCheck(m *Machine, log *store.Log) *diskCheck {
 	requireSuccess(err) // The log was validated when it was decoded.
 	return &diskCheck{
 		Machine: m, log: log, position: log.GetPosition(), state: last, reports: map[uint32]*Message{},
-		seedNodes: map[string]uint32{},
+		seedNodes: map[string]uint32{}, leaseExpiryTime: m.now + m.config.FailureTimeout,
 	}
 }
 
@@ -139,6 +143,31 @@ func (d *diskCheck) hasWriteQuorum() bool {
 		}
 	}
 	return len(witnesses) == 0 || len(nodes) >= getWitnessQuorumSize(len(witnesses))
+}
+
+// findClientObstacle returns why clients of an incarnation that the log lacks may still use their locks, or "".
+// No other disk records an incarnation that served without a witness, so no coordinator would fence it.
+func (d *diskCheck) findClientObstacle() string {
+	isLeaseFenced := d.config.Fence.Method == fence.MethodLease
+	if isLeaseFenced && d.now >= d.leaseExpiryTime {
+		return ""
+	}
+	member := d.state.FindNode(d.config.Node)
+	isInLog := func(incarnation uint64) bool {
+		return member != nil && member.Incarnation == incarnation ||
+			d.state.FindDeparture(d.config.Node, incarnation) != nil
+	}
+	// A successor in the log was admitted only after a fence of these clients, or after this check.
+	pids, incarnations := d.config.ListSurvivingClients()
+	if len(pids) == 0 || slices.ContainsFunc(incarnations, isInLog) {
+		return ""
+	}
+	action := "end them, or reboot"
+	if isLeaseFenced {
+		action = "it waits for their lease to expire"
+	}
+	return fmt.Sprintf("this node is the only voter, and its disk is older than the daemon that served "+
+		"processes %v: %s", pids, action)
 }
 
 func (d *diskCheck) newResumption() resumption {

@@ -112,7 +112,9 @@ func (f *faultInjector) restartOnDisk(host *simHost, stored *store.State) {
 	}
 	isIrreplaceable := f.isIrreplaceable(host)
 	f.killProcess(host)
-	f.stopClients(host)
+	if !f.restoreKeepsClients {
+		f.stopClients(host)
+	}
 	if f.staleHost == nil {
 		f.staleVoterID = 0
 	}

@@ -71,6 +71,8 @@ type faultInjector struct {
 	mayNeedRecovery bool
 	// rollbackRate is the chance that a voter loses a vote or an acknowledgement right after sending it.
 	rollbackRate float64
+	// restoreKeepsClients leaves a host's clients running when it gets a stale disk.
+	restoreKeepsClients bool
 }
 
 func runRandomFaults(t *testing.T, seed uint64, isFromOneVoter bool, extraFaults ...func(*faultInjector, *simHost)) *simulator {
@@ -139,6 +141,9 @@ func (f *faultInjector) checkLiveness() {
 	healthyTime := f.now
 	isStable := func() bool {
 		f.startStoppedHosts()
+		if f.restoreKeepsClients {
+			f.stopReportedClients()
+		}
 		if !f.isHealthy() || f.checks.latest.Epoch != epoch {
 			if healthyTime = f.now; f.checks.latest != nil {
 				epoch = f.checks.latest.Epoch

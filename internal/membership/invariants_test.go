@@ -63,9 +63,9 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		}
 		for _, member := range c.states[version].Members {
 			other := c.processes[member.Incarnation]
-			// A voter that served without its witnesses is on no other disk. The restore must have stopped its clients.
-			isExempt := other.host == p.host && other.machine.resumption.isAlone && !other.hasClients
-			if resumed.FindMember(member.ID) == nil && other.view != nil && !isExempt {
+			// A voter that served without its witnesses is on no other disk. It must be as harmless as after a fence.
+			isFenced := other.host == p.host && other.machine.resumption.isAlone && !c.canUseLocks(other)
+			if resumed.FindMember(member.ID) == nil && other.view != nil && !isFenced {
 				c.failf("node %d resumed without node %d, which has had a view", p.host.node, member.Node)
 			}
 		}
@@ -78,6 +78,11 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 		}
 	}
 	c.latest, c.lostEpoch = resumed, c.maxPublishedEpoch
+}
+
+// canUseLocks reports whether the clients of p still need a fence.
+func (c *invariantChecker) canUseLocks(p *simProcess) bool {
+	return p.view != nil && p.hasClients && (c.method == fence.MethodAgent || c.hasLease(p))
 }
 
 func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
@@ -165,6 +170,7 @@ func (c *invariantChecker) checkProgress(old, current *replicated.Record, depart
 	if current != nil && current.Stage != replicated.StageFenced {
 		return
 	}
+	p.isReleased = true
 	hasLeft := departed != nil && departed.Cause == ""
 	switch {
 	case hasLeft && !p.machine.member.isLeaving && (!old.IsIdle || p.holdsLocks):
@@ -206,6 +212,9 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 		c.failf("node %d published epoch %d, which does not contain it", p.host.node, published.Epoch)
 	}
 	for _, earlier := range p.host.processes {
+		if earlier != p && !earlier.isReleased && c.canUseLocks(earlier) {
+			c.failf("node %d published a view while its incarnation %d is unfenced", p.host.node, earlier.incarnation)
+		}
 		if earlier.view != nil && published.Epoch <= earlier.view.Epoch {
 			c.failf("node %d published epoch %d after %d", p.host.node, published.Epoch, earlier.view.Epoch)
 		}

@@ -104,6 +104,8 @@ type simProcess struct {
 	jobs         map[uint64]*simJob
 
 	hasClients, holdsLocks, isAcknowledged, isPostFenceDone bool
+	// isReleased is set once a committed change has released the incarnation's locks.
+	isReleased bool
 
 	report    view.LoadReport
 	stallTime time.Duration // when the event loop got stuck, or zero
@@ -335,6 +337,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 			}
 			return stopped
 		},
+		ListSurvivingClients: p.listSurvivingClients,
 	}
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)

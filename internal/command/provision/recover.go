@@ -3,6 +3,7 @@ package provision
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -29,6 +30,10 @@ func Recover(settings *config.Config, options RecoverOptions) (epoch uint32, err
 		return 0, err
 	}
 	defer lock.Close()
+	// The new state has no incarnation, so the daemon would wait for every earlier client, also one without a lock.
+	if err := registry.RemoveMirror(settings.Socket.Path); err != nil {
+		return 0, err
+	}
 	return membership.Recover(settings.DataDirectory, membership.RecoverConfig{
 		ClusterID:   key.GetClusterID(),
 		Self:        replicated.Peer{Node: settings.Node, Address: settings.Address},

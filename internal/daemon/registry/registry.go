@@ -1,6 +1,7 @@
 // Package registry records in a node's data directory which processes may hold
 // its locks. A fence agent reads it to stop them, and a restarted daemon reads
-// it to prove that they are gone.
+// it to prove that they are gone. A mirror beside the socket has the same
+// records, and remains if the data directory is restored.
 //
 // Records are written without fsync: the page cache outlives a daemon, and a
 // reboot ends every recorded process.
@@ -54,32 +55,44 @@ type Registry struct {
 	headerLength int
 	slotCount    int
 	freeSlots    []int
+	mirror       *Registry
 
+	incarnation  uint64
 	predecessors []uint64
-	inherited    []Process
+	// inherited is ordered from the oldest incarnation to the newest.
+	inherited []clientRecord
+}
+
+// clientRecord is a client and the incarnation that served it.
+type clientRecord struct {
+	process     Process
+	incarnation uint64
 }
 
 // Open starts the registry of incarnation in dataDirectory. It keeps the records
 // of earlier incarnations' clients that still run. The caller must hold the
 // directory's lock.
 func Open(dataDirectory string, incarnation uint64) (*Registry, error) {
+	return openFile(filepath.Join(dataDirectory, fileName), incarnation)
+}
+
+func openFile(path string, incarnation uint64) (*Registry, error) {
 	current, err := identifyHost()
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
-	path := filepath.Join(dataDirectory, fileName)
-	previous, processes, err := readFile(path)
+	previous, records, err := readFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnknownFormat) {
 		return nil, err
 	}
-	registry := &Registry{}
+	registry := &Registry{incarnation: incarnation}
 	isSameBoot := previous.Host.BootID == current.BootID
 	// Another machine's or namespace's records prove nothing here, nor does a copy from this boot.
 	if previous.Host == current && isOriginal(path, &previous) || !isSameBoot && previous.Host.MachineID == current.MachineID {
 		registry.predecessors = slices.DeleteFunc(previous.Incarnations[:], func(entry uint64) bool { return entry == 0 })
 	}
 	if previous.Host == current {
-		registry.inherited = selectRunning(processes)
+		registry.inherited = selectRunningRecords(records)
 	}
 	registry.slotCount = len(registry.inherited)
 
@@ -102,7 +115,7 @@ func isOriginal(path string, recorded *header) bool {
 }
 
 // replaceFile atomically replaces path and returns the new file.
-func replaceFile(path string, next *header, processes []Process) (_ *os.File, err error) {
+func replaceFile(path string, next *header, records []clientRecord) (_ *os.File, err error) {
 	file, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
@@ -120,9 +133,9 @@ func replaceFile(path string, next *header, processes []Process) (_ *os.File, er
 	writeContent := func() error {
 		next.WriteTime = time.Now().UnixNano()
 		content, err := binary.Append(nil, binary.LittleEndian, next)
-		for _, process := range processes {
-			record := encodeRecord(process)
-			content = append(content, record[:]...)
+		for _, record := range records {
+			encoded := encodeRecord(record.process, record.incarnation)
+			content = append(content, encoded[:]...)
 		}
 		if err == nil {
 			_, err = file.WriteAt(content, 0)
@@ -160,8 +173,11 @@ func (r *Registry) Remove(slot int) error {
 }
 
 func (r *Registry) writeSlot(slot int, process Process) error {
-	record := encodeRecord(process)
+	record := encodeRecord(process, r.incarnation)
 	_, err := r.file.WriteAt(record[:], int64(r.headerLength+slot*recordLength))
+	if r.mirror != nil {
+		err = errors.Join(err, r.mirror.writeSlot(slot-len(r.inherited)+len(r.mirror.inherited), process))
+	}
 	return err
 }
 
@@ -180,7 +196,12 @@ func (r *Registry) ListStoppedIncarnations() []uint64 {
 func (r *Registry) ListInheritedClients() []Process { return selectRunning(r.inherited) }
 
 // Close closes the file and keeps its records.
-func (r *Registry) Close() error { return r.file.Close() }
+func (r *Registry) Close() error {
+	if r.mirror != nil {
+		return errors.Join(r.file.Close(), r.mirror.Close())
+	}
+	return r.file.Close()
+}
 
 // Snapshot is the content of a registry. It lists each running client once.
 type Snapshot struct {
@@ -199,7 +220,7 @@ func Read(dataDirectory string) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("identify this boot: %w", err)
 	}
-	recorded, processes, err := readFile(filepath.Join(dataDirectory, fileName))
+	recorded, records, err := readFile(filepath.Join(dataDirectory, fileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return Snapshot{}, nil
@@ -210,37 +231,47 @@ func Read(dataDirectory string) (Snapshot, error) {
 	case recorded.Host.PIDNamespace != current.PIDNamespace:
 		return Snapshot{}, fmt.Errorf("the client registry in %s belongs to another PID namespace", dataDirectory)
 	}
-	inheritedCount := min(recorded.InheritedCount, uint64(len(processes)))
+	inheritedCount := min(recorded.InheritedCount, uint64(len(records)))
 	return Snapshot{
 		Incarnation:      recorded.Incarnations[0],
 		Daemon:           recorded.Daemon,
-		Clients:          selectRunning(processes[inheritedCount:]),
-		InheritedClients: selectRunning(processes[:inheritedCount]),
+		Clients:          selectRunning(records[inheritedCount:]),
+		InheritedClients: selectRunning(records[:inheritedCount]),
 	}, nil
 }
 
-func selectRunning(processes []Process) (running []Process) {
-	isChecked := make(map[Process]bool)
-	for _, process := range processes {
-		if !isChecked[process] && process.IsRunning() {
-			running = append(running, process)
-		}
-		isChecked[process] = true
+func selectRunning(records []clientRecord) (running []Process) {
+	for _, record := range selectRunningRecords(records) {
+		running = append(running, record.process)
 	}
 	return running
 }
 
-func encodeRecord(process Process) (record [recordLength]byte) {
+// selectRunningRecords returns the last record of each running process, in the order of records.
+func selectRunningRecords(records []clientRecord) (running []clientRecord) {
+	isChecked := make(map[Process]bool)
+	for _, record := range slices.Backward(records) {
+		if !isChecked[record.process] && record.process.IsRunning() {
+			running = append(running, record)
+		}
+		isChecked[record.process] = true
+	}
+	slices.Reverse(running)
+	return running
+}
+
+func encodeRecord(process Process, incarnation uint64) (record [recordLength]byte) {
 	binary.LittleEndian.PutUint32(record[:], uint32(process.PID))
 	binary.LittleEndian.PutUint64(record[8:], process.StartTicks)
 	binary.LittleEndian.PutUint64(record[16:], uint64(time.Now().UnixNano()))
+	binary.LittleEndian.PutUint64(record[24:], incarnation)
 	return record
 }
 
 var errUnknownFormat = errors.New("unknown format")
 
 // readFile returns the header with the newest WriteTime of the whole file.
-func readFile(path string) (recorded header, processes []Process, err error) {
+func readFile(path string) (recorded header, clients []clientRecord, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return header{}, nil, err
@@ -252,8 +283,11 @@ func readFile(path string) (recorded header, processes []Process, err error) {
 	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
 		recorded.WriteTime = max(recorded.WriteTime, int64(binary.LittleEndian.Uint64(records[16:])))
 		if pid := int32(binary.LittleEndian.Uint32(records)); pid != 0 {
-			processes = append(processes, Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])})
+			clients = append(clients, clientRecord{
+				process:     Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])},
+				incarnation: binary.LittleEndian.Uint64(records[24:]),
+			})
 		}
 	}
-	return recorded, processes, nil
+	return recorded, clients, nil
 }
