@@ -110,7 +110,7 @@ is ahead of the page shows them. Each cause was found by removing the one before
 | A `stat` reported a local write's size before its page was invalidated | The old size is reported until then |
 | The thread that receives a new size zeroes the page's tail later, perhaps after the next read | While a file has a reader, only the mount's own `stat` changes the size, and a release or write waits for it |
 | The kernel ignores sizes during a local truncation, and an append from a stale offset makes the size too large | A short read waits without its pin, and is repeated |
-| A reader got the page, and looked at the size only after the next local write | The write waits up to 50 ms for that read call |
+| A reader got the page, and looked at the size only after the next local write | The write waits for that read call: up to 50 ms, and longer while the reader is preempted |
 
 Repeating a read that a revocation had forced stalled both mounts for 23 s, so such a read fails instead. The mix then had no
 zeros and no error in 63,000 operations. For comparison, in a loop of one writer that truncates within a page and one reader,

@@ -18,8 +18,11 @@ const (
 	minPageLifetime = time.Millisecond
 	// readRetryInterval separates the attempts of a read while a local call changes the size.
 	readRetryInterval = time.Millisecond
-	// shortReadTimeout bounds the wait for a reader. A page fault has no end that /proc shows.
+	// shortReadTimeout bounds the wait for a sleeping reader. A page fault has no end that /proc shows.
 	shortReadTimeout = 50 * time.Millisecond
+	// shortReadTicks of its CPU time bound the wait for a runnable reader, which may be preempted for any duration.
+	// User and system time are rounded separately, so fewer do not prove that it has run.
+	shortReadTicks = 3
 	// forceInterval is how long an invalidation pass runs before it is assumed to wait for a read.
 	forceInterval = 10 * time.Millisecond
 )
@@ -91,9 +94,15 @@ type shortRead struct {
 }
 
 func (r *shortRead) waitForEnd() {
-	for time.Now().Before(r.deadline) {
+	_, initialTicks := readThreadActivity(r.threadID)
+	for {
 		if count, isCounted := readThreadNumber(r.threadID, "io", "syscr", 10); !isCounted || count != r.readCount {
 			return
+		}
+		if time.Now().After(r.deadline) {
+			if isRunnable, ticks := readThreadActivity(r.threadID); !isRunnable || ticks >= initialTicks+shortReadTicks {
+				return
+			}
 		}
 		time.Sleep(appendPollInterval)
 	}

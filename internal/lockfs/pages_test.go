@@ -1,0 +1,35 @@
+package lockfs
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// In /proc, a busy loop looks like a reader that is preempted in its read call.
+func TestShortReadOfRunnableThreadOutlastsItsDeadline(t *testing.T) {
+	t.Parallel()
+	reader := exec.Command("sh", "-c", "while :; do :; done")
+	if err := reader.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		_ = reader.Process.Kill()
+		_ = reader.Wait()
+	}()
+	threadID, initialTicks := uint32(reader.Process.Pid), 0
+	clustertest.WaitUntil(t, "the reader is in its loop", func() bool {
+		_, initialTicks = readThreadActivity(threadID)
+		return initialTicks >= 10
+	})
+	readCount, isCounted := readThreadNumber(threadID, "io", "syscr", 10)
+	if !isCounted {
+		t.Skip("the kernel has no I/O accounting")
+	}
+	(&shortRead{threadID: threadID, readCount: readCount, deadline: time.Now()}).waitForEnd()
+	if _, ticks := readThreadActivity(threadID); ticks < initialTicks+shortReadTicks {
+		t.Errorf("the wait ended after %d ticks of the reader: expected %d", ticks-initialTicks, shortReadTicks)
+	}
+}
