@@ -175,6 +175,10 @@ func (r *Rebalancer) isSheddable(groupCopy *master.Copy, bytes int64) bool {
 	if shedding.Trigger == placement.TriggerDrain || groupCopy.IsPinned() {
 		return shedding.Trigger == placement.TriggerDrain
 	}
+	// Nearly full nodes, whose buffers change their order, would otherwise pass a group around without pause.
+	if groupCopy.Candidate == 0 && r.GetElapsed(groupCopy.UsedAt) < node.HousekeepingInterval {
+		return false
+	}
 	mayShed := func(includesBusy bool) bool {
 		if groupCopy.HasDelegates() && !includesBusy {
 			return false // its use is hidden, and a move would end the delegations

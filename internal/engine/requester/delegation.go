@@ -224,9 +224,8 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 	}
 }
 
-// RetryRefused has the registrations repeated, and lets the seals be asked for again, for which a master had no memory.
+// RetryRefused has the registrations and requests repeated for which a master had no memory.
 func (r *Requester) RetryRefused() {
-	r.sealRefusal = sealRefusal{}
 	for r.starvedGroups.Len() > 0 {
 		groupCell := r.starvedGroups.Pop()
 		location := r.checkLocation(groupCell)

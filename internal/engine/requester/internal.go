@@ -42,8 +42,9 @@ func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, rea
 		r.listAsIdle(groupCell) // it may have kept a seal
 		return
 	}
-	if reason.status == wire.StatusMemoryLimit {
-		r.sealRefusal = sealRefusal{groupCell, reason}
+	dropped := r.seals[groupCell]
+	if cell := r.findRequest(dropped.session, dropped.requestID); cell != 0 && reason.status == wire.StatusMemoryLimit {
+		r.getRequest(cell).flags |= requestLacksSeal
 	}
 	delete(r.seals, groupCell)
 	r.reserveCells(-sealCells)

@@ -30,6 +30,9 @@ func (r *Requester) runPasses(groupCell arena.Cell, location *locationRecord) bo
 		kind, cell, isRepeated := r.takePass(groupCell)
 		if kind == 0 {
 			kind, cell = location.flags&-location.flags, r.getFirstLock(location.bindings) // the lowest flag
+			if kind == needsUpdates && r.blockWithoutCredit(groupCell, location.master, network.Urgent) {
+				return false // without the memory of a paused pass
+			}
 		}
 		location.flags |= isBlocked // so that a visit does not flush the group
 		cell = r.visitLocks(&r.inGroup, cell, func(cell arena.Cell, lock *lockRecord) bool {

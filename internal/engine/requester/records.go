@@ -183,9 +183,10 @@ const (
 	requestIgnoresWaiters
 	requestReportsQueued
 	requestAllowsDelegation
-	requestHasOwner // WaitCells are reserved
-	requestWasSent  // some master may have the locks that are not granted
-	requestInLookup // the unanswered lookup carries the request
+	requestHasOwner  // WaitCells are reserved
+	requestWasSent   // some master may have the locks that are not granted
+	requestInLookup  // the unanswered lookup carries the request
+	requestLacksSeal // the seal lock that it has asked for was refused
 )
 
 func (r *requestRecord) has(flags requestFlags) bool { return r.flags&flags != 0 }

@@ -63,7 +63,6 @@ type Requester struct {
 	reclaim     reclaimState
 	idle        node.IdleCache
 	seals       map[arena.Cell]*seal // by group
-	sealRefusal sealRefusal
 
 	delegations map[arena.Cell]*delegation // by group
 	// dueDelegations holds the groups that may have slots to return, and starvedGroups those with refused

@@ -21,13 +21,9 @@ type seal struct {
 	filter resource.Filter
 	// childCount is the number of the fragment's children of which the node has a record.
 	childCount int
-}
-
-// sealRefusal is the last refusal of a seal lock. The request that has asked for the lock is answered next,
-// and fails for the same reason.
-type sealRefusal struct {
-	group arena.Cell
-	failure
+	// session and requestID name the request that has asked for the seal.
+	session   SessionID
+	requestID uint32
 }
 
 // sealCells is the memory that is reserved for a seal.
@@ -48,9 +44,8 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 		r.moveToChild(groupCell, cell)
 		return
 	}
-	if refusal := r.sealRefusal; refusal.group == groupCell {
-		r.sealRefusal = sealRefusal{}
-		r.failRequest(cell, refusal.failure)
+	if r.getRequest(cell).has(requestLacksSeal) {
+		r.failRequest(cell, r.recordRefusal(peer.LimitAdmission, r.getLocation(groupCell).master, 0))
 		return
 	}
 	if r.seals[groupCell] == nil {
@@ -60,7 +55,8 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 			return
 		}
 		r.reserveCells(sealCells)
-		r.seals[groupCell] = &seal{lock: r.startRequest(groupCell, &request)}
+		requestID := r.getDetail(r.getRequest(cell).detail).id
+		r.seals[groupCell] = &seal{lock: r.startRequest(groupCell, &request), session: id, requestID: requestID}
 	}
 	r.resubmitRequest(groupCell, cell) // its next answer follows that to the request for the seal lock
 }
@@ -81,7 +77,7 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		byteRange:    r.loadRange(detail.locks[0], first),
 		modes:        [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
 		lockFlags:    first.flags &^ lockHasValue,
-		requestFlags: request.flags &^ requestInLookup,
+		requestFlags: request.flags &^ (requestInLookup | requestLacksSeal),
 		path:         request.path | wire.PathFirstUse,
 	}
 	for index, lockCell := range detail.getLocks() {
