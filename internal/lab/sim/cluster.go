@@ -19,7 +19,9 @@ const (
 	failureTimeout  = 6 * time.Second
 	// An engine is taken to spin if it stays busy without input for maxBusyWork record
 	// accesses, or for maxIdleRunCount consecutive calls of Run that access none.
-	maxBusyWork     = 5000 * 256
+	maxBusyWork = 5000 * 256
+	// Each request that it answers meanwhile adds workPerAnswer, which covers a long key on every level of fragments.
+	workPerAnswer   = 1000
 	maxIdleRunCount = 50
 	// maxStepWork bounds the record accesses of one call of an engine.
 	maxStepWork = 150_000
@@ -158,19 +160,27 @@ func (s *simulation) squeeze(target *node) {
 	target.engine.SetExternalBytes(target.externalBytes)
 }
 
+func (n *node) countRequests() (count int) {
+	for _, c := range n.clients {
+		count += len(c.requests)
+	}
+	return count
+}
+
 // runEngine runs a node's engine, perhaps leaving background work for later, and sends its output.
 func (s *simulation) runEngine(target *node) {
 	if target.isCrashed {
 		return
 	}
 	mustFinish := s.isScripted || s.random.IntN(4) == 0
-	startWork, idleRunCount := target.engine.CountWork(), 0
+	startWork, startRequestCount, idleRunCount := target.engine.CountWork(), target.countRequests(), 0
 	for isBusy := true; isBusy; {
 		idleRunCount++
 		if s.takeEngineStep(target, func() { target.runAt = target.engine.Run() }) > 0 {
 			idleRunCount = 0
 		}
-		if work := target.engine.CountWork() - startWork; work > maxBusyWork || idleRunCount > maxIdleRunCount {
+		maxWork := maxBusyWork + workPerAnswer*(startRequestCount-target.countRequests())
+		if work := target.engine.CountWork() - startWork; work > maxWork || idleRunCount > maxIdleRunCount {
 			s.failf("node %d is still busy after %d record accesses without input", target.member.ID, work)
 		}
 		isBusy = target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0)
