@@ -247,12 +247,16 @@ func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
 	if len(fenced) > 1 || slices.ContainsFunc(fenced, isHealthy) {
 		c.failf("nodes %v were fenced for a fault of node %d", fenced, c.faulty.node)
 	}
-	limit := fault.limit + c.getFenceDuration()
+	limit := min(fault.limit+c.getFenceDuration(), promisedResumptionLimit)
+	if c.maxWait > limit {
+		c.failf("a healthy node waited %v after the last fault, expected at most %v", c.maxWait, limit)
+	}
 	if c.dead != nil && fenceCount > 0 { // The dead node's recovery waits for the faulty node's fence too.
 		limit += c.getFenceDuration()
 	}
-	if limit = min(limit, promisedResumptionLimit); c.maxWait > limit {
-		c.failf("a healthy node waited %v for a fault of node %d, expected at most %v", c.maxWait, c.faulty.node, limit)
+	if limit = min(limit, promisedResumptionLimit); c.maxTotalWait > limit {
+		c.failf("a healthy node waited %v for a fault of node %d, expected at most %v",
+			c.maxTotalWait, c.faulty.node, limit)
 	}
 	c.waitUntil(80*time.Second, "the return of every node", func() bool {
 		return c.isHealthy() && !slices.ContainsFunc(c.hosts, func(host *simHost) bool { return host.process == nil && host != c.dead })

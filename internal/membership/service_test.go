@@ -34,6 +34,8 @@ type lockService struct {
 	// maxWait is the longest that a healthy node has waited for a lease or for the answer to a request.
 	// It counts from faultTime, when the latest fault began, if that is later.
 	maxWait, faultTime time.Duration
+	// maxTotalWait also counts the part of a wait before faultTime.
+	maxTotalWait time.Duration
 }
 
 type simEngine struct {
@@ -92,6 +94,7 @@ func (l *lockService) canServe(p *simProcess) bool {
 func (l *lockService) recordWait(p *simProcess, startTime time.Duration) {
 	if !l.isFaulty[p.host] {
 		l.maxWait = max(l.maxWait, l.now-max(startTime, l.faultTime))
+		l.maxTotalWait = max(l.maxTotalWait, l.now-startTime)
 	}
 }
 
