@@ -24,6 +24,9 @@ type invariantChecker struct {
 	checked    map[*simProcess]*replicated.State
 	// Each new epoch must exceed lostEpoch, which was maxPublishedEpoch when history was last lost.
 	maxPublishedEpoch, lostEpoch uint32
+	// lostStates were committed and then lost in a restore. restoredVersion ends the log that was last restored.
+	lostStates      []*replicated.State
+	restoredVersion uint64
 }
 
 func newInvariantChecker(s *simulator) *invariantChecker {
@@ -48,6 +51,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 	}
 	resumed, err := log.GetLastState()
 	c.requireSuccess(err)
+	c.restoredVersion = resumed.Version
 	if len(c.hosts) == 1 { // Nothing else has seen the history, and the disk may be from any branch of it.
 		c.startGeneration()
 		c.latest, c.states[resumed.Version] = resumed, resumed
@@ -69,6 +73,7 @@ func (c *invariantChecker) checkResumption(p *simProcess) {
 				c.failf("node %d resumed without node %d, which has had a view", p.host.node, member.Node)
 			}
 		}
+		c.lostStates = append(c.lostStates, c.states[version])
 		delete(c.states, version)
 	}
 	for _, member := range resumed.Members {
@@ -139,7 +144,7 @@ func (c *invariantChecker) checkState(applied *replicated.State) {
 	if previous == nil {
 		return
 	}
-	if applied.Epoch != previous.Epoch && applied.Epoch <= c.lostEpoch {
+	if applied.Epoch != previous.Epoch && applied.Epoch <= c.lostEpoch && !c.isReplayed(applied) {
 		c.failf("epoch %d is not above %d, which was published before history was lost", applied.Epoch, c.lostEpoch)
 	}
 	for index := range previous.Members {
@@ -156,6 +161,13 @@ func (c *invariantChecker) checkState(applied *replicated.State) {
 			c.failf("shard %d went from %+v to %+v in epoch %d", index, old, shard, applied.Epoch)
 		}
 	}
+}
+
+// isReplayed reports whether applied is a lost state that a later restore has brought back in its log.
+func (c *invariantChecker) isReplayed(applied *replicated.State) bool {
+	return applied.Version <= c.restoredVersion && slices.ContainsFunc(c.lostStates, func(lost *replicated.State) bool {
+		return bytes.Equal(codec.EncodeJSON(lost), codec.EncodeJSON(applied))
+	})
 }
 
 // checkProgress compares a member's records in two states. current is nil if it was removed.

@@ -43,7 +43,7 @@ func TestRandomFaultsWithSurvivingClients(t *testing.T) {
 		f.restoreKeepsClients = true
 		f.restartOnStaleDisk(host)
 	}
-	runEachSeed(t, nil, *seedCount/2, func(t *testing.T, seed uint64) {
+	runEachSeed(t, []uint64{169}, *seedCount/2, func(t *testing.T, seed uint64) {
 		runRandomFaults(t, seed, true, restoreDisk, restoreDisk, (*faultInjector).injectStop)
 	})
 }
