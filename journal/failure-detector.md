@@ -39,7 +39,7 @@ only stalled for 2.5 s. All six had five nodes and a death, where the only furth
 needs two lossy peers.
 
 The matrix's limits changed twice while I wrote it. A wait counts from the later of the two faults, and a cell in which two nodes are
-fenced is allowed two fences, up to 30 s in all.
+fenced is allowed two fences, up to 30 s in all. The results below had both allowances; a wait now gets [only one](loosened-tests.md#later-changes).
 
 ## Results
 

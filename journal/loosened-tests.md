@@ -68,3 +68,25 @@ cycle model excuses fewer victims, and an idle node may access no record at all.
 
 The model excuses a range request from the order check whenever its owner has another lock on the resource, which is wider than
 the rule. That weakens no earlier check, but only `ranges.txt` tests which waiters such a request may pass.
+
+## Later changes
+
+This is a model-made review, by a model that wrote none of these changes.
+
+| Test | Verdict |
+|---|---|
+| Membership's `checkResumption` | Weaker, and it hid a double grant. The [system is fixed](stale-voter-disks.md#an-only-voter-that-served-alone) |
+| Membership's `TestFaultMatrix` | Weaker than needed: either allowance suffices, so both stricter limits are now checked. They are one fence from the later fault, and two fences for the whole wait. The cells with a death pass with 4 seeds. With neither allowance and 2 seeds, 6 of those cells miss by 0.1 to 1.8 s |
+| `TestJoinsAndDrainsWaitForRecovery` | Follows an intended change, with the same tolerance and one more case. A stuck recovery now delays a join by 60 s |
+| `TestOldDiskOfOnlyVoterCannotForgetAMember` | Only its setup changed: an only voter that loses all others at once now waits, by design |
+| `injectEpochRequest` | The model was wrong: an engine does not report an old epoch for ever. A request that waits 5 s is now dropped, but no assertion used it |
+| No delivery to a changed address | The model was wrong: it looked up a host that no longer had the address |
+| `network_test.go` and frame fuzzing | Partial, malformed and oversized frames, other versions and idle entries are still tested, and the fuzzer is stricter. No Messenger test asserts that an entry survives while it is being dialed |
+| `TestUnmount` | The old test was wrong: it relied on a flock ending while its holder had the file open |
+| `advisory_test.go` | The two `ENOLCK` assertions stated that byte ranges are unsupported. `TestRecordLocks` replaces them |
+| `TestClientAgainstCluster` | As strict: its timeout of 90 s also exceeded the default `deadlock_timeout` |
+| `unmastered*.txt` | Stricter: the old scripts expected an empty dump of a resource that had holders |
+| `TestDelegatedLocksRespectGroupLimit` | As strict: only the setup's order changed, and both cases fail before 61195b7 |
+| `TestDelegatedFragmentStillSplits` | It fails before 61195b7, by the bound on a step. It is weaker in time: delegation may take 3 s to return after 100,000 plain requests |
+| `test/independent` | Two grants may share a number only if both requests allow delegation, which no earlier request did. Only `-long` requires that delegated grants occur |
+| `daemon`, `transport`, `eventloop` and `test/faultmatrix`, f2bbf51 to 7bc8fbe | No assertion was weakened |

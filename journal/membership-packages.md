@@ -28,4 +28,5 @@ At 96 nodes the epoll set saved the coordinator about 0.5 MiB and the rest about
 two together saved 2.4 MiB, or 6 kB for each member. 1,000 real daemons were not run again.
 
 A further round at 96 nodes fell into a load average of about 400. The old build was ready after 89 s, and the other two never were. Their logs
-were not kept, so I do not know whether that was chance.
+were not kept, so I do not know whether that was chance. One later start of 96 nodes, confined to two cores at a load average of
+about 300, was ready after 44 s.

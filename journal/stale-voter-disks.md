@@ -120,3 +120,7 @@ restore, nothing records that incarnation. It still applies to all others. That 
 A new invariant, also for one node, forbids a view while an earlier incarnation of the node is neither released nor in that state.
 Without the wait, one of the 75 random seeds, all four scripted cases and both cases of `TestRestoredOnlyVoterWaitsForUnwitnessedHolder` fail.
 The forgotten incarnation gets no `post_fence_command`.
+
+Seed 169 of the new test exposed a fault of the checker. A second restore brought back entries that the first had lost, and their replay
+counted as a repeated epoch, although no view was published. The checker now accepts a state that is in the restored log and equals a
+lost one. Published views are checked as before. Seeds 1 to 1,000 pass.
