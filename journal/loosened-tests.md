@@ -89,4 +89,5 @@ This is a model-made review, by a model that wrote none of these changes.
 | `TestDelegatedLocksRespectGroupLimit` | As strict: only the setup's order changed, and both cases fail before 61195b7 |
 | `TestDelegatedFragmentStillSplits` | It fails before 61195b7, by the bound on a step. It is weaker in time: delegation may take 3 s to return after 100,000 plain requests |
 | `test/independent` | Two grants may share a number only if both requests allow delegation, which no earlier request did. Only `-long` requires that delegated grants occur |
-| `daemon`, `transport`, `eventloop` and `test/faultmatrix`, f2bbf51 to 7bc8fbe | No assertion was weakened |
+| `test/faultmatrix`, 211f60e | The old test was wrong: it counted the wait for the other machines to start. The excused time ends before the warm-up and any fault |
+| Other tests of `daemon`, `transport`, `eventloop` and `test/faultmatrix`, f2bbf51 to 185912b | No assertion was weakened |
