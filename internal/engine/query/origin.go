@@ -103,7 +103,8 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	switch {
 	case pending == nil:
 	case message.Result == peer.QueryRetry:
-		pending.resendAt = s.Now + retryDelay
+		pending.resendAt = s.Now + retryDelay<<min(pending.retryCount/retriesPerDoubling, maxDoublingCount)
+		pending.retryCount++
 	case message.Result == peer.QueryRedirected:
 		pending.message.Key = resource.AppendChild(pending.message.Key, pending.message.File.Leaf)
 		s.sendQuery(pending)

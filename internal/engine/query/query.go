@@ -19,8 +19,11 @@ import (
 
 const (
 	queryTimeout = 10 * time.Second
-	// retryDelay is the time after which a query is repeated that met a migration or a recovery.
-	retryDelay = 32 * time.Millisecond
+	// retryDelay is the time after which a query is repeated that met a migration or a recovery. It doubles
+	// maxDoublingCount times, or thousands of moves to one node would keep each other from finishing.
+	retryDelay         = 32 * time.Millisecond
+	maxDoublingCount   = 4
+	retriesPerDoubling = 3
 	// describeTimeout is how long a dump waits for the holders' nodes.
 	describeTimeout = time.Second
 )
@@ -30,6 +33,7 @@ type query struct {
 	// rootKeyLength is the length of the key before any fragment redirected the query.
 	rootKeyLength int
 	epoch         uint32
+	retryCount    int
 	// resendAt is zero while the query waits for an answer.
 	deadline, resendAt time.Duration
 	finish             func(wire.LockDump, error)

@@ -19,8 +19,10 @@ const (
 	// The depths are the numbers of concurrent requests of each node.
 	preloadDepth   = 1024
 	placementDepth = 56 // below the limit of 64 unanswered admin requests
-	auditDepth     = 64
-	scanDepth      = 64
+	// clusterPlacementDepth bounds the concurrent moves of all nodes, which may have one target.
+	clusterPlacementDepth = 448
+	auditDepth            = 64
+	scanDepth             = 64
 	// answerTimeout is the time without any grant after which a phase stops
 	// waiting. The checker reports the requests that are then unanswered.
 	answerTimeout = history.ResumptionLimit + 5*time.Second
@@ -126,7 +128,7 @@ func (p *Process) forEachPlacedGroup(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var group sync.WaitGroup
-	semaphore := make(chan struct{}, placementDepth)
+	semaphore := make(chan struct{}, min(placementDepth, 1+clusterPlacementDepth/p.options.NodeCount))
 	for _, placement := range placements {
 		semaphore <- struct{}{}
 		// Concurrent requests for one group would each wait for its move and then be repeated.
