@@ -70,7 +70,9 @@ func (m *Master) acquire(
 	cause := m.takeLocks(cell, groupCopy, owner, &message.Acquisition, &answer)
 	m.deleteSealIfUnused(cell, groupCopy, message.File.Index)
 	m.chargeCopy(cell, groupCopy, previousLength)
-	if m.Policy != nil && !cause.isPresent && !message.File.IsInternal() {
+	// Each move has the waiting requests repeated. If they counted, they could cause the next move.
+	isRepeated := answer.Outcome == peer.OutcomeQueued && m.Cells.Len() == previousLength
+	if m.Policy != nil && !cause.isPresent && !isRepeated && !message.File.IsInternal() {
 		m.Policy.RecordAccess(cell, groupCopy, owner)
 	}
 	groupCopy.UsedAt = placement.ToShortTick(m.Now)
