@@ -55,7 +55,7 @@ func listScenarios(random *rand.Rand) (scenarios []scenario) {
 }
 
 func (h *harness) runScenario(s scenario) {
-	time.Sleep(2 * time.Second) // The clients of the previous fault's node reconnect.
+	time.Sleep(2 * time.Second) // The load runs without a fault.
 	node := h.findNode(s.role)
 	survivor, err := loftlock.Dial(clustertest.NewContext(h.t), h.GetSocketPath(node%*nodeCount+1))
 	requireSuccess(h.t, err)
@@ -81,12 +81,7 @@ func (h *harness) runScenario(s scenario) {
 	requireSuccess(h.t, kind.inject(h, node))
 	if kind.lastsUntilFence {
 		ctx := clustertest.NewContext(h.t)
-		lock, err := survivor.Lock(ctx, loftlock.Resource{Name: getRetainedName(node)}, loftlock.PR)
-		requireSuccess(h.t, err)
-		if elapsed := time.Since(startTime); elapsed > time.Duration(resumptionLimit) {
-			h.t.Errorf("resumption: a survivor got the lock of node %d after %v", node, elapsed)
-		}
-		requireSuccess(h.t, lock.Unlock(ctx))
+		h.takeOverLock(ctx, survivor, node)
 		// The lock was free before the fence if a memory refusal had delayed its holder.
 		clustertest.WaitUntil(h.t, "the node is removed", func() bool {
 			status, err := survivor.GetStatus(ctx)
@@ -100,7 +95,18 @@ func (h *harness) runScenario(s scenario) {
 		ctx, cancel := context.WithTimeout(h.t.Context(), rejoinTimeout)
 		defer cancel()
 		requireSuccess(h.t, h.RestartNode(ctx, node))
+		h.waitForWorker(node)
 	}
+}
+
+// takeOverLock records a wait for the lock of the faulty node, because runProbe may be idle at the fence.
+func (h *harness) takeOverLock(ctx context.Context, survivor *loftlock.Client, node int) {
+	output, err := newRecorder(h.outputDirectory, int(survivor.Node()))
+	requireSuccess(h.t, err)
+	s := &session{worker: &worker{recorder: output, node: int(survivor.Node()), ctx: ctx}, client: survivor}
+	s.workload = "takeover"
+	s.newOperation(getRetainedName(node), loftlock.PR).sendLock().holdAndRelease(0)
+	requireSuccess(h.t, errors.Join(output.flushBatch(), output.file.Close()))
 }
 
 // findNode returns a random node that has role.

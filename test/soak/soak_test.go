@@ -79,7 +79,19 @@ func startHarness(t *testing.T) *harness {
 		requireSuccess(t, h.ResumeNode(node))
 		requireSuccess(t, h.startWorker(node))
 	}
+	for node := range h.workers {
+		h.waitForWorker(node)
+	}
 	return h
+}
+
+func (h *harness) waitForWorker(node int) {
+	client := clustertest.Dial(h.t, h.Cluster, node)
+	defer client.Close()
+	clustertest.WaitUntil(h.t, fmt.Sprintf("the worker of node %d holds its lock", node), func() bool {
+		dump, err := client.GetLocks(clustertest.NewContext(h.t), loftlock.Resource{Name: getRetainedName(node)})
+		return err == nil && len(dump.Granted) == 1 && dump.Granted[0].Mode == loftlock.EX
+	})
 }
 
 func (h *harness) startWorker(node int) error {
