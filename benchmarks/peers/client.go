@@ -96,6 +96,8 @@ type trial struct {
 	sharedFraction float64
 	// holders has the total weight of the locks that are held on each name.
 	holders []atomic.Int32
+	// children is listed before start, because the scan of /proc can take seconds under load.
+	children map[int][]int
 	// Acquires that are scheduled from start until end are measured.
 	start, end time.Duration
 	fail       func(error)

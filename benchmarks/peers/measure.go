@@ -60,6 +60,7 @@ func (s *system) measure(
 		defer c.connection.Close()
 		clients = append(clients, c)
 	}
+	t.children = listChildren()
 	runtime.GC()
 	t.start = boottime.Now() + s.options.Warmup
 	t.end = t.start + s.options.Duration
@@ -142,7 +143,8 @@ func sleepUntil(ctx context.Context, deadline time.Duration) {
 // takeReading waits until due and then reads the counters and CPU times.
 func (t *trial) takeReading(ctx context.Context, due time.Duration, clients []*client) reading {
 	sleepUntil(ctx, due)
-	result := reading{serverCPU: t.system.getServerCPUTime(), clientCPU: getCPUTime(os.Getpid()), time: boottime.Now()}
+	serverCPU := t.system.getServerCPUTime(t.children)
+	result := reading{serverCPU: serverCPU, clientCPU: getCPUTime(os.Getpid()), time: boottime.Now()}
 	for _, c := range clients {
 		c.mutex.Lock()
 		result.grants += c.counters.grants

@@ -134,8 +134,7 @@ func (s *system) stopServers() {
 }
 
 // getServerCPUTime returns the CPU time of the servers and their running descendants.
-func (s *system) getServerCPUTime() (total time.Duration) {
-	children := listChildren()
+func (s *system) getServerCPUTime(children map[int][]int) (total time.Duration) {
 	for _, running := range s.servers {
 		total += getTreeCPUTime(running.process.Pid, children)
 	}
