@@ -138,3 +138,6 @@ at more than the 500 a second that the quota allowed.
 
 A threshold of 8 requests for every group, in place of 2 for the smallest, was tried to save moves. A hot shot's local share
 fell from 87% to 31% with small directories and from 90% to 81% with mixed names, so it was dropped.
+
+With alternating users and flat names, the peak rose from 544 to 613 moves a second after an unrelated change of timing. Small
+groups got back the old rule that a second return waits 32 times as long. That is damping and no bound: one of three seeds peaks at 828.

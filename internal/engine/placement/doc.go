@@ -48,7 +48,8 @@
 //     at least 512 KiB a second. A move costs its size and 1 KiB. Busy groups may overdraw it, so they come before
 //     balance. memory and drain moves are exempt, since the alternative is a refusal.
 //   - A group that has moved stays for 0.5 s. Each return to one of its last three masters quadruples that, up to 17
-//     minutes, and a move elsewhere shortens it again. The cooldown travels with the group.
+//     minutes, and a move elsewhere shortens it again. The cooldown travels with the group. From its second
+//     return a group of under 32 cells waits 32 times as long.
 //   - A balance or memory offer carries the source's current figure, so a stale mean moves nothing between equal
 //     nodes.
 //   - A load report counts half after 5 s, and is adjusted for the bytes sent to that node since.

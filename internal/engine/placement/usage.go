@@ -71,6 +71,14 @@ func (u *Usage) IsMovable(now Tick) bool { return u.movableAt == 0 || int32(now-
 // Postpone starts a short cooldown, after a target has declined the group.
 func (u *Usage) Postpone(now Tick) { u.movableAt = now + 2*baseCooldown }
 
+// PenalizeReturn makes the next cooldown 32 times as long if the group returns to target and has returned before.
+func (u *Usage) PenalizeReturn(target view.MemberID) {
+	const addedLevelCount = 5
+	if u.level > 0 && slices.Contains(u.previousMasters[:], target) {
+		u.level = min(u.level+addedLevelCount, maxLevel)
+	}
+}
+
 // IsExpired reports whether the record no longer influences any decision.
 func (u *Usage) IsExpired(now Tick) bool {
 	return now-u.decayedAt > 4*halfLifeTicks && (u.previousMasters[0] == 0 || u.hasOutlivedHistory(now))

@@ -15,6 +15,9 @@ import (
 // coldTime is the gap between requests up to which a group gets a usage record.
 const coldTime = 4 * time.Second
 
+// A group below smallGroupCells moves after two requests, so its returns are damped more.
+const smallGroupCells = 32
+
 // usageRecord is kept for a group that is busy or has moved.
 type usageRecord struct {
 	_      arena.Tag
@@ -40,6 +43,9 @@ func (r *Rebalancer) createUsage(groupCopy *master.Copy, limitBytes int64) {
 func (r *Rebalancer) EncodeMigrationState(groupCopy *master.Copy, target view.MemberID) []byte {
 	if groupCopy.Usage == 0 {
 		return nil
+	}
+	if groupCopy.CellCount < smallGroupCells {
+		r.getUsage(groupCopy).PenalizeReturn(target)
 	}
 	return r.getUsage(groupCopy).AppendMigrationState(nil, r.Self, target, placement.ToTick(r.Now))
 }
