@@ -91,3 +91,4 @@ This is a model-made review, by a model that wrote none of these changes.
 | `test/independent` | Two grants may share a number only if both requests allow delegation, which no earlier request did. Only `-long` requires that delegated grants occur |
 | `test/faultmatrix`, 211f60e | The old test was wrong: it counted the wait for the other machines to start. The excused time ends before the warm-up and any fault |
 | Other tests of `daemon`, `transport`, `eventloop` and `test/faultmatrix`, f2bbf51 to 185912b | No assertion was weakened |
+| The simulator's bound on work without input | The old check was wrong: seed 7063563 answers 4,831 requests with long keys in linear work. Its first replacement missed injected work after the last answer, so the reviewer's version now stands. With 3,000-byte names, it can still miss a moderate quadratic cost that the old one caught |

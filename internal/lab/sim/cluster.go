@@ -19,9 +19,7 @@ const (
 	failureTimeout  = 6 * time.Second
 	// An engine is taken to spin if it stays busy without input for maxBusyWork record
 	// accesses, or for maxIdleRunCount consecutive calls of Run that access none.
-	maxBusyWork = 5000 * 256
-	// Each request that it answers meanwhile adds workPerAnswer, which covers a long key on every level of fragments.
-	workPerAnswer   = 1000
+	maxBusyWork     = 5000 * 256
 	maxIdleRunCount = 50
 	// maxStepWork bounds the record accesses of one call of an engine.
 	maxStepWork = 150_000
@@ -173,15 +171,19 @@ func (s *simulation) runEngine(target *node) {
 		return
 	}
 	mustFinish := s.isScripted || s.random.IntN(4) == 0
-	startWork, startRequestCount, idleRunCount := target.engine.CountWork(), target.countRequests(), 0
+	// An answer reads its key on every level of fragments. That work is progress, but leaves no credit for later calls.
+	workPerAnswer := s.scenario.fillerNameLength / 3
+	excessWork, idleRunCount := 0, 0
 	for isBusy := true; isBusy; {
 		idleRunCount++
-		if s.takeEngineStep(target, func() { target.runAt = target.engine.Run() }) > 0 {
+		requestCount := target.countRequests()
+		work := s.takeEngineStep(target, func() { target.runAt = target.engine.Run() })
+		if work > 0 {
 			idleRunCount = 0
 		}
-		maxWork := maxBusyWork + workPerAnswer*(startRequestCount-target.countRequests())
-		if work := target.engine.CountWork() - startWork; work > maxWork || idleRunCount > maxIdleRunCount {
-			s.failf("node %d is still busy after %d record accesses without input", target.member.ID, work)
+		excessWork = max(0, excessWork+work-workPerAnswer*(requestCount-target.countRequests()))
+		if excessWork > maxBusyWork || idleRunCount > maxIdleRunCount {
+			s.failf("node %d is still busy after %d record accesses without input", target.member.ID, excessWork)
 		}
 		isBusy = target.runAt <= s.getLocalTime(target) && (mustFinish || s.random.IntN(3) != 0)
 	}
