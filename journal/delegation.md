@@ -12,7 +12,7 @@ about 14,000 packets a second, and the load asks for ten times that.
 ## Steps
 
 Each row is one run of `bench --scenario job-launch --names mixed` on 96 machines, with the p99 of non-conflicting acquires.
-Rows marked * held 3 million resources in place of 60, and the last two ran on other machines, so small differences mean nothing.
+Rows marked * held 3 million resources in place of 60, and the last three ran on other machines, so small differences mean nothing.
 
 | Version | Default | With `AllowDelegation` | Without the network |
 |---|---|---|---|
@@ -21,6 +21,7 @@ Rows marked * held 3 million resources in place of 60, and the last two ran on o
 | Delegation | | 864 ms | 68% |
 | Prompt confirmation of a release during a recall | | 380 ms* | 70% |
 | Parked requests drain; no scan for each waiter; one write in flight to a crowded master | 69 ms* | 41 ms* | 78% |
+| 35ffbbf | 104 ms | 57 ms | 74% |
 
 Delegation was at first ten times worse than none, and no test on one machine had shown it.
 

@@ -5,7 +5,57 @@ settings and `lease` fencing. The network is a user-space tunnel that runs on th
 4 ms, a machine carries 6,000 to 12,000 packets a second each way, and processor speeds differ by up to a factor of 2. So
 absolute latencies say little, and each line below is a single run.
 
-## The latest runs on 96 machines
+## Fragments and delegation, on 96 machines
+
+All runs have `--names mixed`, 60 million resources and 30 s of traffic, and none had a violation. de51638 has the released
+engine. [performance.md](../docs/performance.md#on-separate-machines) has more figures of 35ffbbf. The two versions ran on different machines, whose echo floors
+had a p99 of 15.5 and 12.3 ms, so the studio's p99 is unchanged, not better.
+
+| | de51638 | 35ffbbf | With delegation |
+|---|---|---|---|
+| `studio`: p50; p99, ms | 2.5; 14.7 | 1.5; 12.6 | 0.65; 13.3 |
+| Acquires without the network | 19% | 48% | 60% |
+| Resident bytes of a resource with two holders | 352 | 188 | 186 |
+| Moved shots that became local | 22 of 240 | 234 of 240, median 0.70 s | 227 of 238 |
+| Revoking all readers: p50; p99, ms | 21; 135 | 18; 45 | 31; 82 |
+| Migrations a second | 415 | 1,974 | 1,726 |
+| Daemon cores | 13.2 | 15.1 | 15.1 |
+| `job-launch`: p99; the worst node's, ms | 742; 2,070 | 104; 146 | 57; 101 |
+| `heavy-master`: service back after the fence, s | 6.0 | 4.8 | 4.5 |
+| Other groups' p99 before; during, ms | 15.7; 38 | 17.0; 25.7 | 4.8; 12.8 |
+| p99.9, s; late frames | 5.6; 1.5% | 4.0; 1.2% | 3.5; 1.2% |
+| Highest memory, of the cap | 38% | 21% | 21% |
+
+- Single runs mislead here. Slightly earlier commits recovered in 3.0 s on other machines, and had a revocation p99 of 143 ms.
+  I cannot tell how much of either difference is the machines.
+- A recovery is limited by the two nodes that hold the dead master's locks. Each walks its records at about 250 ns a lock, which is
+  memory latency, on a machine that also runs the tunnel. Three million locks thus need 0.75 s even of a whole core. To get below
+  that, a holder must keep a group's locks contiguous.
+- Only a fifth of the moved shots became local during `job-launch`. Its shots get a fourteenth of the studio's requests, which is
+  probably too few to pay for a move. I did not confirm that.
+- The studio run with delegation lost a machine after the traffic. Only that node was removed, but the echo phase could not start, and
+  my script's timeout ended load processes. The report counts nine unfinished histories as unplanned failures.
+
+## 500 machines at full load
+
+| Run | Outcome |
+|---|---|
+| `job-launch`, `mixed`, with delegation | 643 million grants without a violation, fence or suspension, within 17% of a cap. But the hot directory's master refused 69,320 requests, conflicting requests had a p50 of 5.9 s and a p99 of 12.3 s, and only 37% of the acquires needed no network |
+| `heavy-master`, twice | No result. The benchmark's concurrent placement requests congested the cluster. Queries now back off, and the benchmark bounds them |
+| `heavy-master`, `frames` | 647 million grants without a violation at 1.29 million operations a second. Service was back 3.8 s after the fence, and other groups' p99 was 72 ms meanwhile. 1,244 of 1,245 moved shots became local, in a median of 0.39 s |
+
+The last run also lost a machine unplanned, and no healthy node was fenced. Its balance was 4.89 at the start and 1.18 at the end. The
+report's 4.90 "after the recovery" was probably sampled after the unplanned one, while the heavy master still lived.
+
+The job launch is the case for combining, which [was not built](delegation.md#combining-was-not-built): during a recall, the master
+parks every reader's request, so its queue grows with the nodes times their requests in flight.
+
+## The soak on 9 machines
+
+`test/soak` ran against 35ffbbf through a kill, a partition, a pause, an old disk and an empty disk. Every check passed, and the longest wait
+on a healthy node was 6.1 s.
+
+## 7685d08 on 96 machines
 
 7685d08 stops waiting lookups from polling (c6cf04f), encodes a rebuild's locks as differences (d9eb0df) and shortens the
 directory's hash chains (2873fba, 7f5eb0c). P is 5711dc1, just before those changes, whose separate gains were not measured
