@@ -66,3 +66,10 @@ errors, and is replaced by a new one at the first write. A damaged free list the
 missed its 2 s limit four times, and took up to 6.4 s. A seed kept its 16 redirect slots for joiners that had already reached
 the coordinator, for a second each. Joiners now always report their arrival, and the twelve seeds take 0.9 to 1.4 s of
 simulated time.
+
+## A crash between the database and its stamp
+
+`TestRecoveryCommandRestoresServiceAfterTotalLoss` timed out twice. I left the first failure undiagnosed, which was a mistake. A daemon that was killed
+after a write of `membership.db`, but before that of its stamp, took its own file for a restored copy. With the wall clock behind the
+epoch, it then refused to serve. A file `membership.db.pending` now announces each write, and a change that it explains counts as a
+power loss. The simulator could not find this, since its disk saves the state and the provenance in one step.

@@ -184,6 +184,9 @@ func (s *File) Save(stored *State) error {
 		s.abandonDatabase()
 	}
 	s.stamp = nil
+	checksum := computeChecksum(data)
+	pending := pendingWrite{StateChecksum: checksum, StartTime: time.Now().UnixNano(), Provenance: stored.Provenance}
+	_ = pending.write(s.path) // Its loss only lowers the provenance.
 	err := callGuarded(func() error {
 		if s.database == nil {
 			return s.replaceDatabase(data)
@@ -193,11 +196,12 @@ func (s *File) Save(stored *State) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}
-	if written, err := newStamp(s.path, computeChecksum(data)); err == nil {
+	if written, err := newStamp(s.path, checksum); err == nil {
 		written.Provenance = stored.Provenance
 		s.stamp = &written
 		_ = written.write(s.path) // The state is durable without it.
 	}
+	_ = os.Remove(s.path + pendingSuffix)
 	return nil
 }
 

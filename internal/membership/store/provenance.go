@@ -71,7 +71,7 @@ func readProvenance(path string, stateChecksum uint32) Provenance {
 	case !isSameBoot && !recorded.IsClosed: // The last stamp may not have reached the disk.
 		return min(recorded.Provenance, ProvenanceUnknown)
 	case recorded.File != actual.File:
-		return ProvenanceCopied
+		return classifyChange(path, recorded.File, actual.File)
 	case !isSameBoot:
 		return min(recorded.Provenance, ProvenanceClosed)
 	}
