@@ -37,3 +37,15 @@ Each of the ten checks rejects doctored records. Four bugs were also put into a 
 - A coverage build of the daemons showed that no fragment was sealed while delegated, and that no seal ended. Filling now
   starts late in every second period, and most directories rest for 64 s. A run of 150 s then reached both, but not the end
   of a seal during a delegation, nor a registration that is refused for memory.
+
+## Results
+
+| Commit | Minutes; fault seed | Violations |
+|---|---|---|
+| a3fc4d8 | 30; 1 | None in 9.2 million records and 147 faults |
+| 2d5c942 | 30; 2 | None in 8.8 million records and 153 faults |
+| 35ffbbf | 8; 3 | None in 2.4 million records and 39 faults |
+| 8289a86 | 6; 3 | None |
+
+Of 100,000 simulator seeds, on nine successive commits, six failed: five by bugs in the engine, and one by a
+[wrong check](loosened-tests.md). All six pass on 35ffbbf, as do 15,000 new ones.
