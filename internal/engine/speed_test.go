@@ -22,6 +22,8 @@ type speedCluster struct {
 	engines []*Engine
 	handles []uint32
 	buffer  []byte
+	// packetCount is the number of transfers from one engine to another.
+	packetCount int
 	// busyTimes holds each engine's time in Run and Receive, if it is not nil.
 	busyTimes []time.Duration
 	stepTimes []time.Duration
@@ -89,6 +91,7 @@ func (c *speedCluster) exchange() {
 							panic(err)
 						}
 					})
+					c.packetCount++
 					isBusy = true
 				}
 			}
@@ -101,34 +104,90 @@ func (c *speedCluster) lock(id uint32, name []byte) {
 	c.engines[0].HandleRequest(1, &wire.Request{Type: wire.RequestLock, ID: id, Name: name, Modes: modes})
 }
 
+// nameShape generates file names from indexes, 100 to a group.
+type nameShape struct {
+	label, suffix string
+	shape         resource.Shape
+	// digitOffsets locates the index's decimal digits in suffix, the lowest first. zeroDigit encodes 0.
+	digitOffsets [7]int
+	zeroDigit    byte
+}
+
+var (
+	frameNames    = nameShape{"frames", ".0000000.exr", resource.Sequence, [...]int{7, 6, 5, 4, 3, 2, 1}, '0'}
+	fragmentNames = nameShape{"fragments", "_kkkkk/kk.tx", resource.Fragment, [...]int{8, 7, 5, 4, 3, 2, 1}, 'k'}
+)
+
+func (s *nameShape) writeIndex(suffix []byte, index int) {
+	for _, offset := range &s.digitOffsets {
+		suffix[offset] = s.zeroDigit + byte(uint(index)%10)
+		index = int(uint(index) / 10)
+	}
+}
+
+// lockUnlockLoad locks and releases random files among heldCount that the same session holds.
+// The master is remote if nodeCount is 2.
+type lockUnlockLoad struct {
+	names                           *nameShape
+	nodeCount, heldCount, batchSize int
+}
+
+func (l lockUnlockLoad) String() string {
+	return fmt.Sprintf("%s/nodes=%d/held=%d/batch=%d", l.names.label, l.nodeCount, l.heldCount, l.batchSize)
+}
+
+func listLockUnlockLoads(heldCount int, batchSizes ...int) (loads []lockUnlockLoad) {
+	for _, names := range []*nameShape{&frameNames, &fragmentNames} {
+		for nodeCount := 1; nodeCount <= 2; nodeCount++ {
+			for _, batchSize := range batchSizes {
+				loads = append(loads, lockUnlockLoad{names, nodeCount, heldCount, batchSize})
+			}
+		}
+	}
+	return loads
+}
+
+// prepareCluster returns a cluster that holds the files, and a function that adds one lock and one release.
+func (l lockUnlockLoad) prepareCluster(t testing.TB) (cluster *speedCluster, runPair func()) {
+	t.Helper()
+	cluster = newSpeedCluster(t, l.nodeCount, true)
+	name := []byte(speedNamePrefix + l.names.suffix)
+	suffix := name[len(speedNamePrefix):]
+	for index := range l.heldCount {
+		l.names.writeIndex(suffix, index)
+		if cluster.lock(uint32(index), name); index%500 == 499 {
+			cluster.exchange()
+		}
+	}
+	if key, _ := resource.AppendGroupKey(nil, nil, name, resource.DefaultGroupDigits); resource.GetShape(key) != l.names.shape {
+		t.Fatalf("the group of %q has shape %d, expected %d", name, resource.GetShape(key), l.names.shape)
+	}
+	cluster.handles = cluster.handles[:0]
+	random, count := rand.New(rand.NewPCG(1, 1)), 0
+	return cluster, func() {
+		count++
+		l.names.writeIndex(suffix, random.IntN(l.heldCount))
+		if cluster.lock(uint32(count), name); count%l.batchSize != 0 {
+			return
+		}
+		if cluster.exchange(); len(cluster.handles) != l.batchSize {
+			t.Fatalf("%d of %d requests were granted", len(cluster.handles), l.batchSize)
+		}
+		for _, handle := range cluster.handles {
+			cluster.engines[0].HandleRequest(1, &wire.Request{Type: wire.RequestUnlock, Handle: handle})
+		}
+		cluster.handles = cluster.handles[:0]
+		cluster.exchange()
+	}
+}
+
 // BenchmarkLockUnlock reports the time of one lock and one release, on all engines together.
 func BenchmarkLockUnlock(b *testing.B) {
-	const prefix = speedNamePrefix
-	for _, test := range []struct{ nodeCount, heldCount, batchSize int }{
-		{1, 1000, 1}, {1, 1000, 64}, {1, 2_000_000, 64}, {2, 1000, 1}, {2, 1000, 64}, {2, 2_000_000, 64},
-	} {
-		b.Run(fmt.Sprintf("nodes=%d/held=%d/batch=%d", test.nodeCount, test.heldCount, test.batchSize), func(b *testing.B) {
-			cluster := newSpeedCluster(b, test.nodeCount, true)
-			for index := range test.heldCount {
-				if cluster.lock(uint32(index), fmt.Appendf(nil, "%s.%07d.exr", prefix, index)); index%500 == 499 {
-					cluster.exchange()
-				}
-			}
-			random := rand.New(rand.NewPCG(1, 1))
-			name := fmt.Appendf(nil, "%s.%07d.exr", prefix, 0)
-			cluster.handles = cluster.handles[:0]
-			for count := 1; b.Loop(); count++ {
-				for index, digit := random.IntN(test.heldCount), len(prefix)+7; digit > len(prefix); index, digit = index/10, digit-1 {
-					name[digit] = byte('0' + index%10)
-				}
-				if cluster.lock(uint32(count), name); count%test.batchSize == 0 {
-					cluster.exchange()
-					for _, handle := range cluster.handles {
-						cluster.engines[0].HandleRequest(1, &wire.Request{Type: wire.RequestUnlock, Handle: handle})
-					}
-					cluster.handles = cluster.handles[:0]
-					cluster.exchange()
-				}
+	for _, load := range append(listLockUnlockLoads(1000, 1, 64), listLockUnlockLoads(2_000_000, 64)...) {
+		b.Run(load.String(), func(b *testing.B) {
+			_, runPair := load.prepareCluster(b)
+			for b.Loop() {
+				runPair()
 			}
 		})
 	}
