@@ -1,6 +1,7 @@
 package loftlock
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,6 +46,32 @@ func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, e
 		c.forwardMembershipEvents(ctx, watcher, events)
 	}()
 	return events, nil
+}
+
+// FenceNode has node declared dead and fenced, which may power its machine off. reason may be empty, and its
+// first 200 bytes appear in the status and the logs. FenceNode returns once the node's locks are released. The fence
+// continues if ctx ends first. For the connected node it returns once the death is committed, since that daemon
+// then exits. It is an operator command.
+func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	events, err := c.WatchMembership(ctx)
+	if err != nil {
+		return err
+	}
+	var target wire.FenceTarget
+	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminFenceNode, Node: node, Reason: reason}, &target)
+	if err != nil || node == c.Node() {
+		return err
+	}
+	for event := range events {
+		if event.Node == node && event.Incarnation == target.Incarnation && event.Type != "joined" {
+			return nil
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return fmt.Errorf("node %d is declared dead, and its fence is not confirmed yet: %w", node, cmp.Or(ctx.Err(), c.err))
 }
 
 func (c *Client) removeWatcher(watcher *membershipWatcher) {

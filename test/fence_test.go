@@ -58,6 +58,45 @@ func TestHangingAgentTimesOutAndOperatorAcknowledges(t *testing.T) {
 	next.waitForGrant()
 }
 
+func TestFenceNodeReleasesLocksOnlyAfterTheFence(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	target := newResource("/held")
+	c.lock(3, target, loftlock.EX)
+	next := c.enqueue(1, target, loftlock.EX)
+	c.require(c.SetFenceFault(3, localcluster.FenceFails))
+	arguments := []string{"fence", "node", "node-3", "--reason", "disk\nhangs", "--socket", c.GetSocketPath(2)}
+	output, exitCode := runCommand(t, append(arguments, "--timeout", "1s")...)
+	if exitCode == 0 || !strings.Contains(output, "not fenced yet") {
+		t.Fatalf("fence node has exit code %d although the agent fails:\n%s", exitCode, output)
+	}
+	c.waitForFence(1, 3, hasFailed)
+	next.requireWaiting(observationTime)
+	if output, _ := runCommand(t, "status", "--socket", c.GetSocketPath(1)); !strings.Contains(output, "hangs") {
+		t.Errorf("the status lacks the reason:\n%s", output)
+	}
+	c.require(c.SetFenceFault(3, localcluster.FenceWorks))
+	next.waitForGrant()
+	if output, _ := runCommand(t, "fence", "node", "9", "--socket", c.GetSocketPath(1)); !strings.Contains(output, "not a member") {
+		t.Errorf("fence node for an unknown node prints:\n%s", output)
+	}
+	if output, _ := runCommand(t, "fence", "node", "1", "--socket", c.GetSocketPath(1)); !strings.Contains(output, "no quorum") {
+		t.Errorf("fence node for one of two voters prints:\n%s", output)
+	}
+}
+
+func TestFenceNodeFromAnotherNodeAndFromItself(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	for _, node := range []int{4, 3} {
+		target := newResource(fmt.Sprint("/held-by-", node))
+		c.lock(node, target, loftlock.EX)
+		next := c.enqueue(1, target, loftlock.EX)
+		c.require(c.SetFenceFault(3, localcluster.FenceHangs)) // The agent would kill the command too.
+		requireCommand(t, "fence", "node", fmt.Sprint(node), "--socket", c.GetSocketPath(3))
+		c.require(c.SetFenceFault(3, localcluster.FenceWorks))
+		next.waitForGrant()
+	}
+}
+
 func TestDebianAgentsAreTriedInOrder(t *testing.T) {
 	agent, err := exec.LookPath("fence_dummy")
 	if err != nil {

@@ -74,6 +74,7 @@ func TestSocketAccessAndOperatorCommands(t *testing.T) {
 		{[]uint32{clientGroupID}, "status", true},
 		{[]uint32{clientGroupID}, "run /name -- true", true},
 		{[]uint32{clientGroupID}, "remaster pause", false},
+		{[]uint32{clientGroupID}, "fence node 1", false},
 		{[]uint32{clientGroupID}, "fence ack 1", false},
 		{[]uint32{clientGroupID}, "drain", false},
 		{[]uint32{clientGroupID, operatorGroupID}, "remaster pause", true},

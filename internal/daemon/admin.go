@@ -30,7 +30,8 @@ const (
 
 var (
 	operatorCommands = []string{
-		wire.AdminDrain, wire.AdminDrainNode, wire.AdminFenceAck, wire.AdminRemaster, wire.AdminRemoveVoter,
+		wire.AdminDrain, wire.AdminDrainNode, wire.AdminFenceNode, wire.AdminFenceAck, wire.AdminRemaster,
+		wire.AdminRemoveVoter,
 	}
 
 	errNotOperator = errors.New("this command needs root, the daemon's user or a member of socket.operator_group")
@@ -159,6 +160,8 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		d.requestDrain(call, d.config.Node, request.Action)
 	case wire.AdminDrainNode:
 		d.requestDrain(call, request.Node, request.Action)
+	case wire.AdminFenceNode:
+		d.fenceNode(call, &request)
 	case wire.AdminFenceAck:
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			return struct{}{}, d.runner.AcknowledgeFence(ctx, request.Node)

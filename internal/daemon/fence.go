@@ -41,6 +41,8 @@ type fencingState struct {
 	isAdmitted bool
 	bootID     string
 	monitor    fence.Monitor
+	// ownFenceCalls are the operators' unanswered requests to fence this node. Daemon.mutex guards it.
+	ownFenceCalls []adminCall
 }
 
 func prepareFenceConfig(ctx context.Context, settings *config.Config, logger *slog.Logger) (fence.Config, error) {

@@ -42,7 +42,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 		OnClusterLoad:  func(load view.ClusterLoad) { d.post(func() { d.applyClusterLoad(load) }) },
 		OnPolicyPaused: func(isPaused bool) { d.post(func() { d.applyPolicyPaused(isPaused) }) },
 		OnEvent:        func(event wire.MembershipEvent) { d.post(func() { d.notifyWatchers(event) }) },
-		OnDead:         d.stop,
+		OnDead:         d.handleOwnDeath,
 	})
 	if err != nil {
 		return fmt.Errorf("start membership: %w", err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -160,7 +161,7 @@ func mergeStatus(status wire.ClusterStatus, own wire.NodeStatus, answers []wire.
 		switch {
 		case !isAsked:
 		case node.State == wire.NodeDead:
-			node.Error = answer.Error
+			node.Error = strings.TrimSuffix(node.Error+"; "+answer.Error, "; ") // The first part is the cause of death.
 		case answer.Process == nil:
 			node.State, node.Error = wire.NodeSilent, answer.Error
 		default:

@@ -69,7 +69,8 @@ func (m *Machine) Submit(request Request) (id uint64) {
 	m.member.lastRequestID++
 	request.ID, request.Incarnation = m.member.lastRequestID, 0
 	if known := m.member.state; known != nil {
-		if target := known.FindNode(request.Node); target != nil && target.Stage != replicated.StageAlive {
+		target := known.FindNode(request.Node)
+		if target != nil && (request.Kind == RequestFence || target.Stage != replicated.StageAlive) {
 			request.Incarnation = target.Incarnation
 		}
 	}

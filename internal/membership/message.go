@@ -186,6 +186,7 @@ type RequestKind string
 // The kinds of Request.
 const (
 	RequestStatus       RequestKind = "status"
+	RequestFence        RequestKind = "fence"        // has Node declared dead for Cause
 	RequestFenceAck     RequestKind = "fence-ack"    // confirms that Node is fenced
 	RequestRemoveVoter  RequestKind = "remove-voter" // takes the vote from the stopped Node
 	RequestPausePolicy  RequestKind = "pause-policy"
@@ -196,8 +197,9 @@ const (
 
 // Request is an operation that the coordinator performs for any node.
 type Request struct {
-	Kind RequestKind `json:"kind"`
-	Node uint32      `json:"node,omitempty"`
+	Kind  RequestKind `json:"kind"`
+	Node  uint32      `json:"node,omitempty"`
+	Cause string      `json:"cause,omitempty"`
 	// ID and Incarnation, the one of Node, are set by Machine.Submit.
 	ID          uint64 `json:"id,omitempty"`
 	Incarnation uint64 `json:"incarnation,omitempty"`
@@ -208,6 +210,8 @@ type Response struct {
 	ID     uint64  `json:"id"`
 	Error  string  `json:"error,omitempty"`
 	Status *Status `json:"status,omitempty"`
+	// Incarnation is that of the Request.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 // Validate returns an error if a decoded value is inconsistent.

@@ -1,16 +1,21 @@
 package membership
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
+var errVoteNeeded = errors.New("the other running voters have no quorum, so no node could record the fence: " +
+	"start another voter, or drain or reboot the node")
+
 // pendingRequest is a request that is answered once its effect is committed.
 type pendingRequest struct {
 	message *Message
-	// incarnation is the target of a fence acknowledgement.
+	// incarnation is the target of a fence, or of its acknowledgement.
 	incarnation uint64
 }
 
@@ -32,6 +37,13 @@ func (c *coordinator) handleRequest(message *Message) {
 	case RequestPausePolicy, RequestResumePolicy:
 		c.policyPaused = request.Kind == RequestPausePolicy
 	case RequestRemoveVoter: // answerRequests checks it.
+	case RequestFence:
+		if err := c.startRequestedFence(request); errors.Is(err, errVoteNeeded) && c.now < c.startTime+c.timing.renewal {
+			return // Some voters have yet to answer in this term. The sender repeats the request.
+		} else if err != nil {
+			c.respond(message, Response{Error: err.Error()})
+			return
+		}
 	case RequestFenceAck:
 		if err := c.acknowledgeFence(&pending); err != nil {
 			c.respond(message, Response{Error: err.Error()})
@@ -44,6 +56,24 @@ func (c *coordinator) handleRequest(message *Message) {
 	c.requests = append(c.requests, pending)
 	c.planSoon(c.now)
 	c.answerRequests()
+}
+
+// startRequestedFence decides the death of the incarnation that request names. A late or repeated request
+// therefore cannot affect a successor.
+func (c *coordinator) startRequestedFence(request *Request) error {
+	if err := checkLabel("reason", request.Cause); err != nil {
+		return err
+	}
+	switch member := c.getState().FindNode(request.Node); {
+	case request.Incarnation == 0:
+		return fmt.Errorf("node %d is not a member in the connected node's view", request.Node)
+	case member == nil || member.Incarnation != request.Incarnation || c.sessions[member.ID].deathCause != "":
+	case !c.hasQuorumWithout(request.Node):
+		return fmt.Errorf("cannot fence node %d: %w", request.Node, errVoteNeeded)
+	default:
+		c.decideDeath(member, cmp.Or(request.Cause, "its fence was requested"))
+	}
+	return nil
 }
 
 func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
@@ -74,17 +104,23 @@ func (c *coordinator) acknowledgeFence(pending *pendingRequest) error {
 func (c *coordinator) answerRequests() {
 	current := c.getState()
 	c.requests = slices.DeleteFunc(c.requests, func(pending pendingRequest) bool {
-		isDone := !c.isProposing && current.PolicyPaused == c.policyPaused
-		if request := pending.message.Request; request.Kind == RequestFenceAck {
-			member := current.FindNode(request.Node)
-			isDone = member == nil || member.Incarnation != pending.incarnation ||
-				member.Stage == replicated.StageFenced
-		} else if request.Kind == RequestRemoveVoter {
+		var isDone bool
+		request := pending.message.Request
+		member := current.FindNode(request.Node)
+		isRemoved := member == nil || member.Incarnation != pending.incarnation
+		switch request.Kind {
+		case RequestFence:
+			isDone = isRemoved || member.Stage != replicated.StageAlive
+		case RequestFenceAck:
+			isDone = isRemoved || member.Stage == replicated.StageFenced
+		case RequestRemoveVoter:
 			if err := checkVoterRemoval(current, request.Node); err != nil {
 				c.respond(pending.message, Response{Error: err.Error()})
 				return true
 			}
 			isDone = replicated.FindVoterOfNode(current.Voters, request.Node) == nil
+		default:
+			isDone = !c.isProposing && current.PolicyPaused == c.policyPaused
 		}
 		if isDone {
 			c.respond(pending.message, Response{})
@@ -94,6 +130,6 @@ func (c *coordinator) answerRequests() {
 }
 
 func (c *coordinator) respond(request *Message, response Response) {
-	response.ID = request.Request.ID
+	response.ID, response.Incarnation = request.Request.ID, request.Request.Incarnation
 	c.reply(request, &Message{Response: &response})
 }

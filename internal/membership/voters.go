@@ -25,6 +25,19 @@ func (c *coordinator) isResponsive(v replicated.Voter) bool {
 	return v.ID == c.replica.id || contact.incarnation != 0 && c.now-contact.time <= 2*c.timing.heartbeat
 }
 
+// hasQuorumWithout reports whether the voters that answer, and are not about to exit, have a quorum without node.
+func (c *coordinator) hasQuorumWithout(node uint32) bool {
+	current, remainingCount := c.getState(), 0
+	for _, v := range current.Voters {
+		member := current.FindNode(v.Node)
+		isDead := member != nil && c.sessions[member.ID].deathCause != ""
+		if v.Node != node && !isDead && c.isResponsive(v) {
+			remainingCount++
+		}
+	}
+	return remainingCount >= replicated.GetQuorumSize(len(current.Voters))
+}
+
 // hasFailed reports whether v has been silent for the failure timeout, as it is
 // with a stalled or full disk, or belongs to a dead member without a successor.
 func (c *coordinator) hasFailed(v replicated.Voter) bool {

@@ -14,6 +14,7 @@ const (
 	AdminRemaster = "remaster"  // Action, Lockspace, Name, Node
 
 	AdminRemoveVoter = "remove-voter" // Node; an operator command
+	AdminFenceNode   = "fence-node"   // Node, Reason; an operator command, answered with FenceTarget
 	AdminDrainNode   = "drain-node"   // Action, Node; an operator command
 	AdminRanges      = "ranges"       // Lockspace, Name, Kind, Range, Mode; answered with a LockDump of the conflicts
 	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
@@ -44,6 +45,12 @@ type AdminRequest struct {
 	Range     *resource.Range `json:"range,omitempty"`
 	Mode      resource.Mode   `json:"mode,omitempty"`
 	Filter    *LockFilter     `json:"filter,omitempty"`
+	Reason    string          `json:"reason,omitempty"`
+}
+
+// FenceTarget identifies the run of a daemon that AdminFenceNode has had declared dead.
+type FenceTarget struct {
+	Incarnation uint64 `json:"incarnation"`
 }
 
 // MembershipEvent is the payload of EventMembership.

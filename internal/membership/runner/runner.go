@@ -222,6 +222,14 @@ func (r *Runner) Leave(ctx context.Context) error {
 	}
 }
 
+// FenceNode has the member with the given node number declared dead for cause, which starts its fence.
+// It returns that member's incarnation once the death is committed. If the member is this one,
+// Options.OnDead reports the death, and FenceNode may wait until ctx ends.
+func (r *Runner) FenceNode(ctx context.Context, node uint32, cause string) (incarnation uint64, err error) {
+	response, err := r.submit(ctx, membership.Request{Kind: membership.RequestFence, Node: node, Cause: cause})
+	return response.Incarnation, err
+}
+
 // AcknowledgeFence confirms, on an operator's word, that the dead member with
 // the given node number is fenced. It returns once that is committed.
 func (r *Runner) AcknowledgeFence(ctx context.Context, node uint32) error {

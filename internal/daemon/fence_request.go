@@ -1,0 +1,78 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// This file has the fences that an operator or the node itself requests.
+
+// maxFenceReasonLength keeps a cause of death within membership's limit of 300 bytes.
+const maxFenceReasonLength = 200
+
+// appendFenceReason returns cause, followed by the start of reason with its control characters escaped.
+func appendFenceReason(cause, reason string) string {
+	if reason == "" {
+		return cause
+	}
+	if strings.ContainsFunc(reason, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		reason = strconv.Quote(reason)
+	}
+	return cause + ": " + strings.ToValidUTF8(reason[:min(len(reason), maxFenceReasonLength)], "")
+}
+
+// requestOwnFence asks the coordinator to declare this node dead for reason, and to fence it. It does not block.
+// The daemon stops once the death is committed. If the coordinator refuses, or does not answer
+// within coordinatorTimeout, the loop calls handleFailure.
+func (d *Daemon) requestOwnFence(reason string, handleFailure func(error)) {
+	cause := appendFenceReason("it has requested its own fence", reason)
+	d.logger.Error("requesting this node's fence", "reason", reason)
+	submitRequest := func(ctx context.Context) (any, error) {
+		incarnation, err := d.runner.FenceNode(ctx, d.config.Node, cause)
+		if err == nil && incarnation != d.incarnation {
+			err = errNotJoined
+		}
+		return struct{}{}, err
+	}
+	d.computeAnswer(submitRequest, func(_ []byte, err error) {
+		if err != nil && d.ctx.Err() == nil {
+			handleFailure(err)
+		}
+	})
+}
+
+func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
+	if request.Node != d.config.Node {
+		cause := fmt.Sprintf("an operator on node %d has requested its fence", d.config.Node)
+		call.finishAsync(func(ctx context.Context) (any, error) {
+			incarnation, err := d.runner.FenceNode(ctx, request.Node, appendFenceReason(cause, request.Reason))
+			return wire.FenceTarget{Incarnation: incarnation}, err
+		})
+		return
+	}
+	calls := &d.fencing.ownFenceCalls
+	*calls = append(*calls, call)
+	d.requestOwnFence(appendFenceReason("operator command", request.Reason), func(err error) {
+		if index := slices.Index(*calls, call); index >= 0 {
+			*calls = slices.Delete(*calls, index, index+1)
+			call.finishEmpty(err)
+		}
+	})
+}
+
+// handleOwnDeath stops the daemon, after it has answered the operators who requested that.
+func (d *Daemon) handleOwnDeath(death error) {
+	d.post(func() {
+		for _, call := range d.fencing.ownFenceCalls {
+			call.finish(codec.EncodeJSON(&wire.FenceTarget{Incarnation: d.incarnation}), nil)
+		}
+		d.fencing.ownFenceCalls = nil
+	})
+	d.stop(death)
+}

@@ -1,0 +1,69 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+)
+
+func TestRequestedFenceRemovesOnlyItsTarget(t *testing.T) {
+	for _, method := range []fence.Method{fence.MethodAgent, fence.MethodLease} {
+		for _, role := range []string{"coordinator", "voter", "member"} {
+			for _, isOwnRequest := range []bool{false, true} {
+				t.Run(fmt.Sprint(method, ",", role, ",own=", isOwnRequest), func(t *testing.T) {
+					options := simOptions{seed: *firstSeed, nodeCount: 5, voterCount: 3, method: method}
+					newMatrixCell(t, options, role, false).requestFence(isOwnRequest)
+				})
+			}
+		}
+	}
+}
+
+// requestFence also delivers the request again after the node's return.
+func (c *matrixCell) requestFence(isOwnRequest bool) {
+	target, sender := c.faulty.process, c.healthy[0].process
+	if isOwnRequest {
+		sender = target
+	}
+	var sent Message
+	c.step(sender, func(m *Machine) {
+		m.Submit(Request{Kind: RequestFence, Node: c.faulty.node, Cause: "its storage hangs"})
+		sent = Message{Generation: m.generation, From: m.getPeer(), Incarnation: sender.incarnation, Request: m.member.requests[0]}
+	})
+	c.waitUntil(time.Second+c.getFenceDuration(), "the release of the locks", func() bool { return target.isReleased })
+	if !strings.Contains(fmt.Sprint(target.death), "its storage hangs") {
+		c.failf("the daemon ended with %v, expected the request's cause", target.death)
+	}
+	c.waitUntil(time.Minute, "the node's return", func() bool { return c.faulty.process != nil && c.isHealthy() })
+	sent.To.Address = c.findCoordinator().address
+	c.deliverMessage(&sent)
+	c.runFor(10 * time.Second)
+	if dead := c.listDeadNodes(); !slices.Equal(dead, []uint32{c.faulty.node}) {
+		c.failf("nodes %v were declared dead, expected node %d once", dead, c.faulty.node)
+	}
+}
+
+func TestRequestedFencesLeaveAQuorum(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 3}, func(s *simulator) {
+		s.runFor(2 * time.Second)
+		var processes []*simProcess
+		for _, host := range s.hosts {
+			processes = append(processes, host.process)
+			s.step(host.process, func(m *Machine) { m.Submit(Request{Kind: RequestFence, Node: host.node}) })
+		}
+		s.runFor(10 * time.Second)
+		refusedCount := 0
+		for _, p := range processes {
+			if strings.Contains(p.responses[1].Error, errVoteNeeded.Error()) {
+				refusedCount++
+			}
+		}
+		if refusedCount != 2 || !s.isHealthy() || len(s.checks.latest.Members) != 2 {
+			s.failf("%d of 3 requests were refused, expected 2 and a healthy cluster of those nodes", refusedCount)
+		}
+	})
+}
