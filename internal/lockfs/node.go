@@ -69,6 +69,7 @@ type node struct {
 
 	locks  [slotCount]atomic.Pointer[lockcache.Entry]
 	cache  kernelCache
+	names  entryCache
 	size   kernelSize
 	source sourceCache
 	// lastAppend is set if the system call of the last write may have further requests.
@@ -294,7 +295,7 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 	}
 	target.lookupCount -= lookupCount
 	if target.lookupCount == 0 {
-		target.cache.forgetEntries()
+		target.names.forgetEntries()
 	}
 	fs.addReference(target)
 	fs.mutex.Unlock()
