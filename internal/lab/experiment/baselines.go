@@ -12,6 +12,8 @@ type Baseline string
 
 // The baselines.
 const (
+	// Static places new groups as the shipped policy does, and never moves them.
+	Static Baseline = "static"
 	// Hashed masters each group on its directory node and never moves it.
 	Hashed Baseline = "hashed"
 	// FirstUser masters each group on its first user and never moves it.
@@ -24,6 +26,7 @@ const (
 )
 
 var baselineConstructors = map[Baseline]func(*placement.Standard) placement.Policy{
+	Static:      func(standard *placement.Standard) placement.Policy { return static{standard} },
 	Hashed:      func(standard *placement.Standard) placement.Policy { return hashed{static{standard}} },
 	FirstUser:   func(standard *placement.Standard) placement.Policy { return firstUser{static{standard}} },
 	MemoryBlind: func(standard *placement.Standard) placement.Policy { return &memoryBlind{Standard: standard} },

@@ -11,16 +11,13 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-const (
-	preloadDepth = 256
-	// shotSettleTime is the time that a hot shot has to become local.
-	shotSettleTime = time.Second
-)
+const preloadDepth = 256
 
 // job is a task in progress.
 type job struct {
 	workload.Task
 	id          uint32
+	startedAt   time.Duration
 	handles     [resource.KindCount]uint32
 	isConverted bool
 }
@@ -48,7 +45,7 @@ type node struct {
 	heldLocks []uint64
 	name      []byte
 
-	refusedCount, shotGrantCount, localShotGrantCount int
+	refusedCount int
 }
 
 func (n *node) DeliverEvent(_ engine.SessionID, event *wire.Event) {
@@ -80,8 +77,9 @@ func (n *node) runClient() {
 		action()
 	}
 	delete(n.actions, n.now)
-	for ; n.nextTaskAt != 0 && n.nextTaskAt <= n.now; n.nextTaskAt += n.generator.GenerateInterval() {
+	for n.nextTaskAt != 0 && n.nextTaskAt <= n.now {
 		n.startJob(n.generator.GenerateTask(n.now - n.trafficStart))
+		n.nextTaskAt += n.generator.GenerateIntervalAt(n.nextTaskAt - n.trafficStart)
 	}
 	// The daemon reads no further burst while the engine makes room.
 	if len(n.preload) == 0 || n.engine.NeedsBackpressure() {
@@ -102,13 +100,16 @@ func isHeld(task workload.Task) bool {
 
 func (n *node) startJob(task workload.Task) {
 	n.lastID++
-	n.jobs[n.lastID] = &job{Task: task, id: n.lastID}
+	n.jobs[n.lastID] = &job{Task: task, id: n.lastID, startedAt: n.now}
 	n.name = n.Names.AppendName(n.name[:0], task.File)
 	request := wire.Request{Type: wire.RequestLock, ID: n.lastID, Name: n.name, Modes: task.Modes}
 	if isHeld(task) {
 		request.Flags = wire.FlagNotify
 	} else if task.IsTry {
 		request.Flags = wire.FlagTry
+	}
+	if n.allowsDelegation {
+		request.Flags |= wire.FlagAllowDelegation
 	}
 	n.sendRequest(&request)
 }
@@ -135,9 +136,7 @@ func (n *node) handleEvent(event wire.Event) {
 }
 
 func (n *node) handleGrant(current *job, event *wire.Event) {
-	if current.Activity == workload.EditShot {
-		n.countShotGrant(event.Path&wire.PathRemote == 0)
-	}
+	n.countGrant(current, event.Path)
 	if current.isConverted {
 		n.schedule(current.Hold, func() { n.finishJob(current) })
 		return
@@ -159,17 +158,6 @@ func (n *node) handleGrant(current *job, event *wire.Event) {
 		n.finishJob(current)
 	} else {
 		n.schedule(current.Hold, func() { n.advanceJob(current) })
-	}
-}
-
-// countShotGrant leaves out the first turn, whose shot has not moved.
-func (n *node) countShotGrant(isLocal bool) {
-	elapsed := n.now - n.trafficStart
-	if start, _ := n.GetShotSchedule(int(n.id) - 1).GetTurn(elapsed); start > 0 && elapsed-start >= shotSettleTime {
-		n.shotGrantCount++
-		if isLocal {
-			n.localShotGrantCount++
-		}
 	}
 }
 

@@ -27,7 +27,8 @@ type setup struct {
 	workload.Spec
 	variant experiment.Variant
 	// capBytes defaults to the studio's proportion.
-	capBytes int64
+	capBytes         int64
+	allowsDelegation bool
 }
 
 // newSetup returns the studio's load per node, with resourcesPerNode held resources.
@@ -59,8 +60,7 @@ type cluster struct {
 	// migrationCounts holds the cluster's total at each sampleTime of the traffic.
 	migrationCounts []int64
 	trafficStart    time.Duration
-	// peerBytes counts what the nodes have sent.
-	peerBytes int
+	counts          trafficCounts
 }
 
 // startCluster returns a cluster that has run for long enough to start migrations.
@@ -162,10 +162,11 @@ func (c *cluster) collectOutput(sender *node) {
 			start := len(c.frameBytes)
 			c.frameBytes = slices.Grow(c.frameBytes, readLength)
 			end := start + sender.engine.ReadOutput(receiver, c.frameBytes[start:start+readLength])
-			c.peerBytes += end - start
 			if end == start {
 				break
 			}
+			c.counts.packetCount++
+			c.counts.peerBytes += end - start
 			c.frames, c.frameBytes = append(c.frames, frame{sender.id, receiver, start, end}), c.frameBytes[:end]
 		}
 	}
@@ -194,13 +195,26 @@ func (c *cluster) renewLease(renewing *node) {
 func (c *cluster) listClients() []*node { return c.nodes[:c.NodeCount] }
 
 // preloadLocks takes the held locks, as fast as the benchmark's pipelines do.
-func (c *cluster) preloadLocks() {
-	for _, n := range c.listClients() {
+func (c *cluster) preloadLocks() { c.preloadNodes(c.listClients()) }
+
+func (c *cluster) preloadNodes(nodes []*node) {
+	for _, n := range nodes {
 		n.preload = slices.Clone(n.generator.Held)
 	}
 	c.runUntil(func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return len(n.preload)+len(n.jobs) > 0 })
 	})
+}
+
+// skewSharedGroups has the first userCount nodes take their locks before the others, so that they master the groups
+// that all nodes share. The policy is paused until the traffic has made those groups busy.
+func (c *cluster) skewSharedGroups(userCount int) {
+	c.setPolicyPaused(true)
+	c.preloadNodes(c.listClients()[:userCount])
+	c.preloadNodes(c.listClients()[userCount:])
+	c.startTraffic()
+	c.runFor(3 * time.Second)
+	c.setPolicyPaused(false)
 }
 
 // listGroupNames returns one name of each group of files.
@@ -296,18 +310,3 @@ func (c *cluster) listMastery() (ratios []float64) {
 }
 
 func (c *cluster) getHighestMastery() float64 { return slices.Max(c.listMastery()) }
-
-func (c *cluster) resetShotCounts() {
-	for _, n := range c.nodes {
-		n.localShotGrantCount, n.shotGrantCount = 0, 0
-	}
-}
-
-// getShotLocality returns the fraction of the hot shots' grants that were local, from 2 s after each move.
-func (c *cluster) getShotLocality() float64 {
-	var localCount, grantCount int
-	for _, n := range c.nodes {
-		localCount, grantCount = localCount+n.localShotGrantCount, grantCount+n.shotGrantCount
-	}
-	return float64(localCount) / float64(grantCount)
-}

@@ -24,6 +24,9 @@ var (
 	joinCount        = flag.Int("join", 0, "nodes that join when the traffic starts")
 	resourcesPerNode = flag.Int64("resources-per-node", workload.ResourcesPerNode/10, "held resources")
 	capBytes         = flag.Int64("cap-bytes", 0, "memory cap")
+	rateFactor       = flag.Float64("rate-factor", 1, "multiple of the studio's operations a second")
+	allowsDelegation = flag.Bool("allow-delegation", false, "let nodes grant shared locks")
+	firstUserCount   = flag.Int("first-users", 0, "nodes that create the shared groups; the policy starts 3 s into the traffic")
 	duration         = flag.Duration("duration", time.Minute, "virtual time of the traffic")
 )
 
@@ -31,19 +34,24 @@ func main() {
 	flag.Parse()
 	s := newSetup(workload.Scenario(*scenarioName), workload.Shape(*shapeName), *nodeCount, *resourcesPerNode)
 	s.capBytes, s.variant.Baseline = *capBytes, experiment.Baseline(*baselineName)
+	s.Rate, s.allowsDelegation = *rateFactor*s.Rate, *allowsDelegation
 	if err := errors.Join(s.Normalize(), s.variant.Validate()); err != nil {
 		log.Fatal(err)
 	}
 	c := startCluster(s)
 	defer c.close()
-	c.preloadLocks()
-	c.applyPlacements()
+	if *firstUserCount > 0 {
+		c.skewSharedGroups(min(*firstUserCount, s.NodeCount))
+	} else {
+		c.preloadLocks()
+		c.applyPlacements()
+	}
 	if *joinCount > 0 {
 		c.addNodes(*joinCount)
 	}
 	for c.startTraffic(); ; c.runFor(10 * time.Second) {
 		c.printFigures()
-		c.resetShotCounts()
+		c.counts = trafficCounts{}
 		if c.now-c.trafficStart >= *duration {
 			break
 		}
@@ -67,9 +75,9 @@ func (c *cluster) printFigures() {
 	highestRate, lastRate := c.getMigrationRates()
 	fmt.Printf("%v: mastery %.2f to %.2f, moves/s %.0f (highest %.0f) %v, shots %.0f%% local, ",
 		c.now-c.trafficStart, slices.Min(c.listMastery()), c.getHighestMastery(), lastRate, highestRate, migrations,
-		100*c.getShotLocality())
-	fmt.Printf("%d refusals, %d bytes a resource, cap use %d%% (peak %d%%, requester %d%%), %d kB sent\n",
+		100*c.counts.shotGrants.getLocality())
+	fmt.Printf("%d refusals, %d bytes a resource, cap use %d%% (peak %d%%, requester %d%%), %d kB sent, ",
 		c.countRefusals(), usedBytes/c.ResourceCount, 100*usedBytes/int64(len(c.nodes))/c.capBytes,
-		100*peakBytes/c.capBytes, 100*requesterBytes/c.capBytes, c.peerBytes/1000)
-	c.peerBytes = 0
+		100*peakBytes/c.capBytes, 100*requesterBytes/c.capBytes, c.counts.peerBytes/1000)
+	fmt.Println(c.counts.format())
 }

@@ -53,8 +53,8 @@ func TestHotShotsFollowTheirUsers(t *testing.T) {
 		t.Run(string(names), func(t *testing.T) {
 			t.Parallel()
 			c := startLoadedCluster(t, newSetup(workload.Studio, names, 5, 120_000))
-			if c.runFor(20 * time.Second); c.getShotLocality() < 0.9 {
-				t.Errorf("%.2f of the grants are local from %v after a move, expected 0.9", c.getShotLocality(), shotSettleTime)
+			if c.runFor(20 * time.Second); c.counts.shotGrants.getLocality() < 0.9 {
+				t.Errorf("%.2f of the grants are local from %v after a move, expected 0.9", c.counts.shotGrants.getLocality(), shotSettleTime)
 			}
 			c.requireMigrationBound(t)
 		})

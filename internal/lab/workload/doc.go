@@ -21,6 +21,13 @@
 //   - job-launch: studio at a tenth of the rate, with a job launch every 10 s; see below
 //   - stalls: studio, while one random node at a time is paused, with its client, for 0.2 to 3 s. After a third of
 //     the measurement, the last node is killed at the start of another's 3 s pause
+//   - shared-tree: Every node opens random files, with four requests each
+//   - short-scans: Every node locks the root directory and a random sequence's directory, and reads 1 to 6 consecutive
+//     files. Here and in shared-tree these requests are 4 ms apart and the node starts no other meanwhile, so it stays
+//     below the rate
+//   - handoff: Each node rewrites 60 new files for 2 s, and another node then reads each about once
+//   - own-files: Nine in ten requests of a node are for 600 files of its own, which start on another node. The rest
+//     are for those of random nodes
 //
 // # Held locks
 //

@@ -19,10 +19,17 @@ const (
 	Overload      Scenario = "overload"
 	JobLaunch     Scenario = "job-launch"
 	Stalls        Scenario = "stalls"
+	SharedTree    Scenario = "shared-tree"
+	ShortScans    Scenario = "short-scans"
+	Handoff       Scenario = "handoff"
+	OwnFiles      Scenario = "own-files"
 )
 
 // Scenarios lists all scenarios.
-var Scenarios = []Scenario{Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload, JobLaunch, Stalls}
+var Scenarios = []Scenario{
+	Studio, Footprint, HeavyMaster, StaleReports, MigrationRace, Overload, JobLaunch, Stalls,
+	SharedTree, ShortScans, Handoff, OwnFiles,
+}
 
 const (
 	// ResourcesPerNode is a node's share of the studio's resources.

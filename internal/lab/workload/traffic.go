@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -11,7 +12,7 @@ import (
 // Activity says why a node asks for a lock.
 type Activity uint8
 
-// The activities of the traffic, then those of the load process itself.
+// The activities of the traffic, those of the load process itself, and those of locality.go.
 const (
 	ReadAsset       Activity = iota + 1 // reads an asset, chosen by Zipf's law
 	Playback                            // reads the frames of a sequence in order
@@ -30,6 +31,14 @@ const (
 	Recache                             // takes a held lock again after its revocation
 	Scan                                // takes ever more locks and releases none
 	Audit                               // tests that a held lock is still in force
+
+	OpenFile     // opens and reads a random file, with four requests
+	ScanFiles    // looks up a directory from the root, and reads a few consecutive files
+	WriteBatch   // writes a file of the node's current batch
+	ReadBatch    // reads a file of another node's last batch
+	UseOwnFile   // writes a file that mostly this node uses
+	UseOtherFile // reads such a file of a random node
+	activityLimit
 )
 
 // IsTraffic reports whether the activity counts toward the measured load.
@@ -55,7 +64,7 @@ type Task struct {
 }
 
 // activityMix holds a number for each activity of the traffic.
-type activityMix [Race + 1]float64
+type activityMix [activityLimit]float64
 
 // mixes gives each activity's share of the operations, in percent.
 var mixes = map[Scenario]activityMix{
@@ -69,6 +78,10 @@ var mixes = map[Scenario]activityMix{
 	},
 	StaleReports:  {ReadAsset: 15, Playback: 15, EditShot: 70},
 	MigrationRace: {Playback: 10, EditShot: 10, Overwrite: 5, Publish: 5, Race: 70},
+	SharedTree:    {OpenFile: 100},
+	ShortScans:    {ScanFiles: 100},
+	Handoff:       {WriteBatch: 90, ReadBatch: 10},
+	OwnFiles:      {UseOwnFile: 90, UseOtherFile: 10},
 }
 
 var studioMix = activityMix{
@@ -96,8 +109,8 @@ type taskShares struct {
 }
 
 func computeTaskShares(percentages, operationCounts activityMix) (shares taskShares) {
-	for activity := ReadAsset; activity <= Race; activity++ {
-		shares.byActivity[activity] = percentages[activity] / 100 / operationCounts[activity]
+	for activity := ReadAsset; activity < activityLimit; activity++ {
+		shares.byActivity[activity] = percentages[activity] / 100 / max(operationCounts[activity], 1)
 		shares.total += shares.byActivity[activity]
 	}
 	return shares
@@ -113,6 +126,8 @@ type Generator struct {
 	playback    Range
 	frameCounts [renderDirectoryCount]int
 	scanCount   int
+	// steps holds the tasks that follow the last one, each after stepInterval.
+	steps []Task
 }
 
 // NewGenerator returns the generator of population's node.
@@ -123,6 +138,7 @@ func NewGenerator(population *Population) *Generator {
 		ReadAsset: 6, Playback: 6, WriteFrame: 7, UpdateDirectory: 2, EditShot: 5, TestUnused: 1, Bystander: 2,
 		Race:            2.8,
 		SearchDirectory: 2, ReadJobAsset: 6, PublishJobAsset: 2,
+		OpenFile: 8, ScanFiles: 4 + 3*(1+maxScanLength), WriteBatch: 2, ReadBatch: 6, UseOwnFile: 2, UseOtherFile: 2,
 		Overwrite: 2 + 2*min(holdersPerResource, float64(g.NodeCount)), Publish: 2 + 2*float64(g.NodeCount),
 	}
 	g.shares = computeTaskShares(mixes[g.Scenario], operationCounts)
@@ -141,6 +157,9 @@ func (g *Generator) GenerateIntervalAt(elapsed time.Duration) time.Duration {
 // GenerateInterval returns the time to the node's next task, of a Poisson process
 // at Spec.Rate. The scenario must have traffic and a positive rate.
 func (g *Generator) GenerateInterval() time.Duration {
+	if len(g.steps) > 0 {
+		return stepInterval
+	}
 	return g.generateExponentialInterval(g.shares.total)
 }
 
@@ -171,7 +190,7 @@ func (g *Generator) chooseActivity(elapsed time.Duration) Activity {
 		shares = &g.launchShares
 	}
 	remainder := g.random.Float64() * shares.total
-	for activity := Race; activity > ReadAsset; activity-- {
+	for activity := activityLimit - 1; activity > ReadAsset; activity-- {
 		if remainder -= shares.byActivity[activity]; remainder < 0 {
 			return activity
 		}
@@ -181,6 +200,11 @@ func (g *Generator) chooseActivity(elapsed time.Duration) Activity {
 
 // GenerateTask returns the task that starts when the traffic has run for elapsed.
 func (g *Generator) GenerateTask(elapsed time.Duration) Task {
+	if len(g.steps) > 0 {
+		step := g.steps[0]
+		g.steps = slices.Delete(g.steps, 0, 1)
+		return step
+	}
 	task := Task{Activity: g.chooseActivity(elapsed), Modes: ReadModes, NextMode: resource.NoMode}
 	switch task.Activity {
 	case ReadAsset:
@@ -215,8 +239,10 @@ func (g *Generator) GenerateTask(elapsed time.Duration) Task {
 		task.File, task.Modes = makeFile(bystanderSequences+g.node, 0), SelectKind(resource.Meta, resource.PR)
 	case SearchDirectory, ReadJobAsset, PublishJobAsset:
 		g.fillLaunch(&task, elapsed)
-	default:
+	case Race:
 		g.fillRace(&task)
+	default:
+		g.fillLowLocality(&task, elapsed)
 	}
 	return task
 }
