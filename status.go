@@ -70,6 +70,23 @@ type ProcessStatus struct {
 	LeaseSeconds float64 `json:"lease_seconds"`
 	// DrainWaits describes what a drain of the node waits for.
 	DrainWaits []string `json:"drain_waits,omitempty"`
+	// Mounts lists the node's instances of `loftlock mount`.
+	Mounts []MountStatus `json:"mounts,omitempty"`
+}
+
+// MountStatus describes one mount and its source.
+type MountStatus struct {
+	Mountpoint string `json:"mountpoint"`
+	// SourceID is the same for the mounts of one file system on all nodes.
+	SourceID string `json:"source_id"`
+	// HealthySeconds is the time for which the source has answered promptly.
+	HealthySeconds float64 `json:"healthy_seconds"`
+	// HangSeconds is the time for which it has not answered, or zero if that is under 3 s.
+	HangSeconds float64 `json:"hang_seconds"`
+	// ChangeCount is the number of changes to the source that are in progress.
+	ChangeCount int `json:"change_count"`
+	// Diagnosis says why the node is not fenced although requests wait for the hung mount.
+	Diagnosis string `json:"diagnosis,omitempty"`
 }
 
 // FenceStatus is the progress of one dead member's removal.

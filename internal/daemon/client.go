@@ -150,6 +150,10 @@ func (c *client) close() {
 	if c.isClosed {
 		return
 	}
+	if c.isUsedByMount() { // The mount stops, and releaseUnclaimedLocks then closes the client.
+		c.disconnect(nil)
+		return
+	}
 	d := c.daemon
 	c.isClosed = true
 	c.disconnect(nil)

@@ -80,6 +80,8 @@ func (m *mount) describeUse() string {
 	switch {
 	case m.hasEnded:
 		return subject + ", which has ended and left locks"
+	case m.getSourceHealth().HangTime >= mountlink.MinHangTime:
+		return subject + ", whose source does not answer"
 	case m.status.OpenFileCount > 0:
 		return fmt.Sprintf("%s, which has open files of processes %v", subject, m.status.ProcessIDs)
 	case !m.status.IsIdle(m.directive.MinIdleTime):

@@ -65,7 +65,7 @@ func (d *Daemon) serveMetrics(response http.ResponseWriter, _ *http.Request) {
 	writer := bufio.NewWriter(response)
 	writeMetrics(metricWriter{writer}, &status, d.runner.GetLocalStatus())
 	d.writeFenceMetrics(metricWriter{writer})
-	d.writeMountMetrics(metricWriter{writer})
+	d.writeMountMetrics(metricWriter{writer}, status.Process.Mounts)
 	d.writeWaitMetrics(metricWriter{writer})
 	_ = writer.Flush() // the scraper sees a broken connection by itself
 }

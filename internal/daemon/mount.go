@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 
 // A mount takes locks for other processes, so it is no ordinary client. It creates its connections over a link
 // (package mountlink), and the daemon then serves it during a drain, kills it if it stalls while others wait, and
-// keeps its advisory locks after its death (mount_orphan.go).
+// keeps its advisory locks after its death (mount_orphan.go). mount_source.go handles a source that hangs.
 
 // maxMissedStatusCount is the number of status intervals after which a silent mount is stalled. It is counted in
 // ticks and not in time, so that a stall of the daemon is not attributed to the mount.
@@ -34,8 +35,10 @@ type mountState struct {
 
 // mount is one `loftlock mount`. Its fields are guarded by Daemon.mutex.
 type mount struct {
-	daemon  *Daemon
-	process registry.Process
+	daemon     *Daemon
+	process    registry.Process
+	isOperator bool
+	source     mountSource
 	mountlink.Device
 	// takeDevice is nil until the file system is mounted; see keepDevice.
 	takeDevice func() *os.File
@@ -46,7 +49,9 @@ type mount struct {
 
 	status            mountlink.Status
 	missedStatusCount int
-	directive         mountlink.Directive
+	// killTime is when the daemon first sent SIGKILL, or zero.
+	killTime  time.Duration
+	directive mountlink.Directive
 	// directives holds the latest directive that is not sent yet.
 	directives   chan mountlink.Directive
 	isCacheEmpty bool
@@ -61,8 +66,9 @@ type mountSession struct {
 	displayPID int32
 	// pendingIDs and handles are recorded only for advisory sessions.
 	pendingIDs, handles map[uint32]struct{}
-	// blockingHandles are the locks for which another request has waited.
-	blockingHandles map[uint32]struct{}
+	// blockingHandles are the locks that have conflicted with another request. Each has the time at which one first
+	// waited for it, or zero if only try-locks have failed.
+	blockingHandles map[uint32]time.Duration
 }
 
 func (d *Daemon) listenForMounts() error {
@@ -94,7 +100,7 @@ func (d *Daemon) acceptMount(descriptor int) error {
 	socket, _ := connection.(*net.UnixConn)
 	m := &mount{
 		daemon: d, sessions: map[uint64]*client{}, holders: map[mountlink.LockID]mountlink.Holder{},
-		directives: make(chan mountlink.Directive, 1),
+		directives: make(chan mountlink.Directive, 1), isOperator: d.access.isOperator(descriptor, credentials),
 	}
 	d.mounts[m] = struct{}{}
 	d.goroutines.Go(func() {
@@ -158,6 +164,8 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 	switch {
 	case message.Session != nil:
 		return m.addSession(message.Session, link)
+	case message.Source != nil && m.source.changes == nil:
+		return m.setSource(message.Source, link)
 	case message.Device != nil && m.takeDevice == nil:
 		descriptor, err := link.TakeDescriptor()
 		if err != nil {
@@ -198,7 +206,7 @@ func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) err
 	if accepted := m.daemon.attachClient(descriptor); accepted != nil {
 		accepted.mount = &mountSession{
 			mount: m, id: session.ID, displayPID: session.PID,
-			pendingIDs: map[uint32]struct{}{}, handles: map[uint32]struct{}{}, blockingHandles: map[uint32]struct{}{},
+			pendingIDs: map[uint32]struct{}{}, handles: map[uint32]struct{}{}, blockingHandles: map[uint32]time.Duration{},
 		}
 		m.sessions[session.ID] = accepted
 	}
@@ -221,9 +229,10 @@ func (m *mount) detectStall(ctx context.Context) {
 		}
 		d.mutex.Lock()
 		m.missedStatusCount++
-		mustKill := m.missedStatusCount >= maxMissedStatusCount && (m.isBlocking() || d.drain.isDraining)
+		mustKill := m.missedStatusCount >= maxMissedStatusCount && m.killTime == 0 &&
+			(m.isBlocking() || d.drain.isDraining)
 		if mustKill {
-			m.missedStatusCount = 0
+			m.killTime = d.now
 			d.killedMountCount++
 		}
 		process, mountpoint := m.process, m.Mountpoint
@@ -233,14 +242,26 @@ func (m *mount) detectStall(ctx context.Context) {
 		}
 		d.logger.Error("killing a mount that is stalled while others wait for it", "pid", process.PID, "mountpoint",
 			mountpoint)
-		err := errors.New("the process is not visible to the daemon")
-		if process.PID > 0 && process.IsRunning() {
+		var err error
+		if process.PID <= 0 {
+			err = errors.New("the process is not visible to the daemon")
+		} else if process.IsRunning() {
 			err = unix.Kill(int(process.PID), unix.SIGKILL)
 		}
 		if err != nil {
 			d.logger.Error("cannot kill the mount", "pid", process.PID, "error", err)
+			d.post(func() { m.missedStatusCount, m.killTime = 0, 0 })
 		}
 	}
+}
+
+// getExitDelay returns the time since the process was killed, or zero. Only a thread that waits for the source keeps
+// it from exiting for long.
+func (m *mount) getExitDelay() time.Duration {
+	if m.killTime == 0 {
+		return 0
+	}
+	return m.daemon.now - m.killTime
 }
 
 func (m *mount) isBlocking() bool {
@@ -264,8 +285,12 @@ func (s *mountSession) trackRequest(request *wire.Request) {
 
 func (s *mountSession) trackEvent(event *wire.Event) {
 	switch {
-	case event.Type == wire.EventBlocking || event.Type == wire.EventContended:
-		s.blockingHandles[event.Handle] = struct{}{}
+	case event.Type == wire.EventBlocking:
+		s.blockingHandles[event.Handle] = cmp.Or(s.blockingHandles[event.Handle], s.daemon.now)
+	case event.Type == wire.EventContended:
+		if _, isKnown := s.blockingHandles[event.Handle]; !isKnown {
+			s.blockingHandles[event.Handle] = 0
+		}
 	case s.id != mountlink.IOSession && (event.Type == wire.EventGranted || event.Type == wire.EventFailed):
 		delete(s.pendingIDs, event.ID)
 		for _, grant := range event.Grants[:event.GrantCount] {
@@ -285,6 +310,9 @@ func (c *client) getDisplayPID() int32 {
 	return c.pid
 }
 
+// isUsedByMount reports whether the client has locks under which a mount's process may be accessing its source.
+func (c *client) isUsedByMount() bool { return c.mount != nil && !c.mount.hasEnded && c.heldCount > 0 }
+
 // handlePeerClose replaces client.close when the mount has closed the connection.
 func (s *mountSession) handlePeerClose(c *client) {
 	c.disconnect(nil)
@@ -295,7 +323,11 @@ func (s *mountSession) handlePeerClose(c *client) {
 }
 
 // writeMountMetrics writes sums over the mounts of the node.
-func (d *Daemon) writeMountMetrics(w metricWriter) {
+func (d *Daemon) writeMountMetrics(w metricWriter, mounts []wire.MountStatus) {
+	var hangSeconds float64
+	for _, status := range mounts {
+		hangSeconds = max(hangSeconds, status.HangSeconds)
+	}
 	var total mountlink.Status
 	var runningCount, stalledCount, orphanCount int
 	d.mutex.Lock()
@@ -315,6 +347,9 @@ func (d *Daemon) writeMountMetrics(w metricWriter) {
 	d.mutex.Unlock()
 	w.writeGauge("loftlock_mounts", "Mount processes.", float64(runningCount))
 	w.writeGauge("loftlock_mounts_stalled", "Mount processes that do not report.", float64(stalledCount))
+	w.writeGauge("loftlock_mount_source_hang_seconds", "The longest time for which a mount's source has not answered.",
+		hangSeconds)
+	w.writeGauge("loftlock_mount_active_requests", "Unanswered FUSE requests.", float64(total.ActiveRequestCount))
 	w.writeCounter("loftlock_mount_kills_total", "Stalled mounts that were killed.", float64(killedCount))
 	w.writeGauge("loftlock_mount_orphaned_locks", "Advisory locks whose mount has ended.", float64(orphanCount))
 	w.writeGauge("loftlock_mount_open_files", "Open files on mounts.", float64(total.OpenFileCount))

@@ -45,6 +45,7 @@ func (m *mount) checkEnd() {
 	}
 	d := m.daemon
 	m.hasEnded = true
+	m.adoptChanges()
 	d.endedMountCounters.AddCounters(&m.status)
 	for _, session := range m.sessions {
 		for id := range session.mount.pendingIDs {
@@ -68,13 +69,14 @@ func (m *mount) checkEnd() {
 
 // releaseUnclaimedLocks releases the locks of an ended mount on which nothing relies.
 func (m *mount) releaseUnclaimedLocks() {
+	needsIOLocks := !m.isCacheEmpty || m.source.hasOrphanedChanges
 	for id, session := range m.sessions {
 		for handle := range session.mount.handles {
 			if _, isClaimed := m.holders[mountlink.LockID{Session: id, Handle: handle}]; !isClaimed {
 				session.handleRequest(&wire.Request{Type: wire.RequestUnlock, Handle: handle})
 			}
 		}
-		if len(session.mount.handles) == 0 && (id != mountlink.IOSession || m.isCacheEmpty) {
+		if len(session.mount.handles) == 0 && (id != mountlink.IOSession || !needsIOLocks) {
 			session.close()
 		}
 	}

@@ -45,8 +45,7 @@ func (c *client) openSession() {
 		return
 	}
 	if c.registration == unregistered {
-		c.registration = registering
-		d.updateRegistryQueue(func(queue *registryQueue) { queue.addedClients = append(queue.addedClients, c) })
+		c.register()
 		return
 	}
 	session, err := d.engine.OpenSession(c.getDisplayPID(), c.command)
@@ -60,6 +59,12 @@ func (c *client) openSession() {
 	c.hasSession, c.session, d.sessions[session] = true, session, c
 	d.scheduler.idleTurnCount = 0
 	c.requestTurn()
+}
+
+// register requests a record for the client.
+func (c *client) register() {
+	c.registration = registering
+	c.daemon.updateRegistryQueue(func(queue *registryQueue) { queue.addedClients = append(queue.addedClients, c) })
 }
 
 // addRecord runs outside the loop.

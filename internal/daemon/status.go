@@ -40,7 +40,7 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	}
 	err := d.runInline(func() {
 		status.State = d.getState()
-		status.Process.DrainWaits = d.describeDrainWaits()
+		status.Process.DrainWaits, status.Process.Mounts = d.describeDrainWaits(), d.listMounts()
 		status.Process.ClientCount, status.Process.PeerCount = len(d.clients), d.mesh.CountLinks()
 		status.Process.LeaseSeconds = max(d.leaseDeadline-d.now, 0).Seconds()
 		if d.engine != nil {

@@ -287,13 +287,17 @@ func (fs *fileSystem) reportStatus() {
 // getStatus takes the mutexes, so that a deadlock stops the heartbeats.
 func (fs *fileSystem) getStatus(includeProcesses bool) mountlink.Status {
 	status := mountlink.Status{
-		IdleTime:          boottime.Now() - time.Duration(fs.counters.lastUseTime.Load()),
-		CachedLockCount:   fs.locks.Len(),
-		AdvisoryLockCount: fs.advisory.getHeldCount(),
-		RequestCount:      fs.counters.requestCount.Load(),
-		LockWaitCount:     fs.counters.lockWaitCount.Load(),
-		LockWaitTime:      time.Duration(fs.counters.lockWaitTime.Load()),
-		ConflictCount:     fs.counters.conflictCount.Load(),
+		IdleTime:           boottime.Now() - time.Duration(fs.counters.lastUseTime.Load()),
+		ActiveRequestCount: int(fs.monitor.activeRequestCount.Load()),
+		CachedLockCount:    fs.locks.Len(),
+		AdvisoryLockCount:  fs.advisory.getHeldCount(),
+		RequestCount:       fs.counters.requestCount.Load(),
+		LockWaitCount:      fs.counters.lockWaitCount.Load(),
+		LockWaitTime:       time.Duration(fs.counters.lockWaitTime.Load()),
+		ConflictCount:      fs.counters.conflictCount.Load(),
+	}
+	if health := fs.monitor.health.Load(); health != nil {
+		status.Health = *health
 	}
 	threadIDs := map[uint32]struct{}{}
 	fs.mutex.Lock()

@@ -30,6 +30,7 @@ type fileSystem struct {
 	lockspace string
 	advisory  advisoryTable
 	counters  counters
+	monitor   sourceMonitor
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.

@@ -83,6 +83,9 @@ func Serve(ctx context.Context, options Options) error {
 	if err := fs.claimLockspace(ctx); err != nil {
 		return fmt.Errorf("source %q: %w", options.Source, err)
 	}
+	if err := fs.startSourceMonitor(); err != nil {
+		return fmt.Errorf("source %q: %w", options.Source, err)
+	}
 	fs.lostLocks.Store(new(loadLostLocks(options.Mountpoint)))
 	unix.Umask(0)
 	fs.kernel, err = fusedev.Mount(options.Mountpoint,
@@ -163,7 +166,7 @@ func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) error {
 		Logger:               log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
 		PanicHandler:         func(cause any) fuse.Status { panic(cause) },
 	})
-	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleRequest)
+	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleCountedRequest)
 	if err == nil {
 		fs.server.Start()
 	}
@@ -246,6 +249,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 // stopServer writes the dirty pages, empties the kernel's caches and leaves further requests to the daemon. The locks
 // that remain end with the process, except the advisory locks of open files.
 func (fs *fileSystem) stopServer() error {
+	defer fs.waitForChanges()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	for count := fs.revokeAllLocks(); count > 0 || fs.blockingCallCount.Load() > 0; count = fs.revokeAllLocks() {

@@ -33,6 +33,8 @@ type source struct {
 	root       identity
 	device     uint64
 	isNFS      bool
+	// fileSystemType is as in /proc/mounts.
+	fileSystemType string
 }
 
 // openSource refuses a path whose file system cannot be made coherent, unless isAssumedCoherent.
@@ -57,6 +59,7 @@ func openSource(path string, isAssumedCoherent bool) (opened source, err error) 
 	}
 	opened.root, opened.device = readIdentity(opened.descriptor, "", &stat), unix.Mkdev(stat.Dev_major, stat.Dev_minor)
 	opened.isNFS = isNFSType(fileSystemType)
+	opened.fileSystemType = fileSystemType
 	if isAssumedCoherent {
 		return opened, nil
 	}
@@ -88,7 +91,7 @@ func checkCoherence(fileSystemType string, options []string) error {
 // readMountInfo returns the type and the superblock options of the file system of descriptor.
 func readMountInfo(descriptor int) (fileSystemType string, options []string, err error) {
 	mountID := readThreadField(uint32(os.Getpid()), fmt.Sprint("fdinfo/", descriptor), "mnt_id")
-	table, err := os.ReadFile("/proc/self/mountinfo")
+	table, err := os.ReadFile("/proc/thread-self/mountinfo")
 	if err != nil {
 		return "", nil, err
 	}

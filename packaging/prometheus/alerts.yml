@@ -104,3 +104,10 @@ groups:
         annotations:
           summary: "A request on {{ $labels.instance }} has waited for {{ $value | humanizeDuration }}."
           description: "loftlock_longest_wait_pid is the waiting process, and `loftlock locks PATH` shows the holders."
+
+      - alert: LoftlockMountSourceHangs
+        expr: loftlock_mount_source_hang_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "The source of a mount on {{ $labels.instance }} has not answered for {{ $value | humanizeDuration }}."
+          description: "`loftlock status` shows the mount, and why its node is not fenced."

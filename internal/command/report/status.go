@@ -160,6 +160,25 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 			}
 			lines = append(lines, line)
 		}
+		lines = append(lines, formatHungMounts(&status.Nodes[index])...)
+	}
+	return lines
+}
+
+func formatHungMounts(node *loftlock.NodeStatus) (lines []string) {
+	if node.Process == nil {
+		return nil
+	}
+	for _, mount := range node.Process.Mounts {
+		if mount.HangSeconds == 0 {
+			continue
+		}
+		line := fmt.Sprintf("Node %-7d the source of %s has hung for %.0fs, with %d changes in progress",
+			node.Node, Escape(mount.Mountpoint), mount.HangSeconds, mount.ChangeCount)
+		if mount.Diagnosis != "" {
+			line += "; requests wait, and the node is not fenced because " + Escape(mount.Diagnosis)
+		}
+		lines = append(lines, line)
 	}
 	return lines
 }

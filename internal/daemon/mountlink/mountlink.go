@@ -29,19 +29,25 @@ const (
 	MaxCacheTimeout = time.Second
 	// CacheTimeoutMargin covers the kernel's rounding of a timeout and the delivery of the reply.
 	CacheTimeoutMargin = 50 * time.Millisecond
+	// MinHangTime is the time without an answer after which a source counts as hung.
+	MinHangTime = 3 * time.Second
 	// MaxReportedProcesses bounds Status.ProcessIDs.
 	MaxReportedProcesses = 32
 
 	// maxMessageBytes holds a mountpoint of PATH_MAX bytes that all need an escape.
 	maxMessageBytes = 32 << 10
+	// maxMessageDescriptors is the most descriptors that come with one message.
+	maxMessageDescriptors = 2
 	// maxQueuedDescriptors exceeds what a valid peer can cause, since a read ends at each descriptor.
-	maxQueuedDescriptors = 4
+	maxQueuedDescriptors = 4 * maxMessageDescriptors
 )
 
 // Message goes from a mount to its daemon. Exactly one field is set.
 type Message struct {
 	// Session comes with a socket, which the daemon serves as a client connection.
 	Session *Session `json:"session,omitempty"`
+	// Source comes with the descriptor of a ChangeCounter and an O_PATH descriptor of the source.
+	Source *Source `json:"source,omitempty"`
 	// Device comes with a clone of the FUSE device.
 	Device *Device `json:"device,omitempty"`
 	// Retain is sent before the application learns of a grant, and Forget before the lock is released.
@@ -62,6 +68,31 @@ type Session struct {
 
 // IOSession is the ID of the session that takes the I/O locks. All others take advisory locks.
 const IOSession = 0
+
+// Source describes the directory that the mount serves.
+type Source struct {
+	// ID is the same for the mounts of one file system on all nodes.
+	ID         string     `json:"id"`
+	Completion Completion `json:"completion"`
+}
+
+// Completion says when the changes of a killed process can no longer reach the source.
+type Completion uint8
+
+// The values of Completion.
+const (
+	CompletionUnknown Completion = iota // only after a fence
+	CompletionAtExit                    // once the process has closed its descriptors
+	CompletionNFS                       // after nfsclient.WaitForRequests
+)
+
+// SourceHealth is the result of the probes that a mount sends to its source once per StatusInterval.
+type SourceHealth struct {
+	// HangTime is the age of the unanswered probe.
+	HangTime time.Duration `json:"hang_time"`
+	// HealthyTime is the time since a probe last failed or took MinHangTime.
+	HealthyTime time.Duration `json:"healthy_time"`
+}
 
 // Device describes the mounted file system.
 type Device struct {
@@ -85,7 +116,9 @@ type Holder struct {
 
 // Status is the heartbeat of a mount.
 type Status struct {
-	OpenFileCount int `json:"open_file_count"`
+	Health             SourceHealth `json:"health"`
+	OpenFileCount      int          `json:"open_file_count"`
+	ActiveRequestCount int          `json:"active_request_count"`
 	// ProcessIDs has those that opened the files, or else the last caller. It is set only during a drain.
 	ProcessIDs []int32 `json:"process_ids,omitempty"`
 	// IdleTime is the time since the last request.
@@ -119,13 +152,14 @@ func (s *Status) AddCounters(other *Status) {
 func (s *Status) Add(other *Status) {
 	s.AddCounters(other)
 	s.OpenFileCount += other.OpenFileCount
+	s.ActiveRequestCount += other.ActiveRequestCount
 	s.CachedLockCount += other.CachedLockCount
 	s.AdvisoryLockCount += other.AdvisoryLockCount
 }
 
-// IsIdle reports whether the mount has no open file and has had no request for minIdleTime.
+// IsIdle reports whether the mount has no open file, no unanswered request, and has had no request for minIdleTime.
 func (s *Status) IsIdle(minIdleTime time.Duration) bool {
-	return s.OpenFileCount == 0 && s.IdleTime >= minIdleTime
+	return s.OpenFileCount == 0 && s.ActiveRequestCount == 0 && s.IdleTime >= minIdleTime
 }
 
 // Conn is one end of a link. Send is safe for concurrent use, and the other methods belong to one goroutine.
@@ -213,7 +247,7 @@ func (c *Conn) WaitForClose() {
 type descriptorReader Conn
 
 func (r *descriptorReader) Read(buffer []byte) (int, error) {
-	control := make([]byte, unix.CmsgSpace(4))
+	control := make([]byte, unix.CmsgSpace(4*maxMessageDescriptors))
 	length, controlLength, _, _, err := r.socket.ReadMsgUnix(buffer, control)
 	if errors.Is(err, io.EOF) {
 		return 0, io.EOF

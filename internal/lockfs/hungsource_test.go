@@ -1,0 +1,182 @@
+package lockfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	gofusefs "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// storageLink is one node's view of the source, which a test can suspend like a network path to a server.
+type storageLink struct {
+	fuse.RawFileSystem
+	// renameGate delays renames while it is locked, and queryGate lookups and statfs.
+	renameGate, queryGate sync.RWMutex
+}
+
+func passGate(gate *sync.RWMutex) {
+	gate.RLock()
+	defer gate.RUnlock()
+}
+
+func (l *storageLink) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	passGate(&l.renameGate)
+	return l.RawFileSystem.Rename(cancel, in, oldName, newName)
+}
+
+func (l *storageLink) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	passGate(&l.queryGate)
+	return l.RawFileSystem.Lookup(cancel, in, name, out)
+}
+
+func (l *storageLink) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	passGate(&l.queryGate)
+	return l.RawFileSystem.StatFs(cancel, in, out)
+}
+
+// newLinkedFixture is newFixture with a storageLink below each mount.
+func newLinkedFixture(t *testing.T, fenceMethod string) (f *fixture, links []*storageLink) {
+	t.Helper()
+	skipWithoutFUSE(t)
+	options := localcluster.Options{NodeCount: nodeCount, FenceMethod: fenceMethod}
+	f, source := &fixture{TB: t, cluster: clustertest.Start(t, options)}, t.TempDir()
+	for number := 1; number <= nodeCount; number++ {
+		root, err := gofusefs.NewLoopbackRoot(source)
+		f.check(err)
+		link, linkPath := &storageLink{RawFileSystem: gofusefs.NewNodeFS(root, &gofusefs.Options{})}, t.TempDir()
+		server, err := fuse.NewServer(link, linkPath, &fuse.MountOptions{DirectMount: true})
+		f.check(err)
+		go server.Serve()
+		t.Cleanup(func() { f.check(fusedev.Detach(linkPath)) })
+		f.source, links = linkPath, append(links, link)
+		f.mounts = append(f.mounts, f.startMount(number, t.TempDir(), "--assume-coherent"))
+	}
+	f.source = source
+	return f, links
+}
+
+func (f *fixture) closeGate(gate *sync.RWMutex) (openGate func()) {
+	gate.Lock()
+	openGate = sync.OnceFunc(gate.Unlock)
+	f.Cleanup(openGate)
+	return openGate
+}
+
+func (f *fixture) waitForStatusText(expected string, flags ...string) {
+	f.Helper()
+	clustertest.WaitUntil(f, "the status contains "+expected, func() bool {
+		time.Sleep(200 * time.Millisecond)
+		output, _ := f.runCommand(append([]string{"status"}, flags...)...)
+		return strings.Contains(output, expected)
+	})
+}
+
+// startHungRename returns once node 3 is renaming "first" to "latest" in its source.
+func (f *fixture) startHungRename(link *storageLink) (finishRename func()) {
+	f.Helper()
+	f.writeFile(f.mounts[0].getPath("first"), "first")
+	f.writeFile(f.mounts[0].getPath("second"), "second")
+	openGate := f.closeGate(&link.renameGate)
+	result := startOperation(f.newScript(`mv "$3/first" "$3/latest"`).Run)
+	f.waitForStatusText(`"change_count": 1`, "--json")
+	f.expectPending("the rename", result)
+	return func() {
+		openGate()
+		_ = f.waitForResult(result) // It fails if the mount has ended.
+	}
+}
+
+func (f *fixture) startSecondRename() <-chan error {
+	return startOperation(f.newScript(`mv "$1/second" "$1/latest"`).Run)
+}
+
+func TestLocksOutlastAHungChange(t *testing.T) {
+	t.Parallel()
+	for name, stopMount := range map[string]func(*fixture) error{
+		"Drain": func(f *fixture) error {
+			client := clustertest.Dial(f, f.cluster, 3)
+			startOperation(func() error { return client.Drain(f.Context()) })
+			return nil
+		},
+		"SIGTERM": func(f *fixture) error { return f.mounts[2].command.Process.Signal(syscall.SIGTERM) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, links := newLinkedFixture(t, "")
+			finishRename := f.startHungRename(links[2])
+			f.check(stopMount(f))
+			second := f.startSecondRename()
+			time.Sleep(shutdownTimeout + time.Second)
+			f.expectPending("a rename on another node", second)
+			if name == "Drain" { // The mount still serves.
+				f.check(f.waitForResult(startOperation(f.newScript(`stat --file-system "$3"`).Run)))
+			}
+			finishRename()
+			f.check(f.waitForResult(second))
+			f.waitForExit(f.mounts[2])
+			f.expectContent(filepath.Join(f.source, "latest"), "second")
+		})
+	}
+}
+
+// blockRootDirectory makes node 1 wait for a lookup on node 3, whose source must hang.
+func (f *fixture) blockRootDirectory() <-chan error {
+	startOperation(f.newScript(`stat "$3/missing"`).Run)
+	f.waitForStatusText("the source of " + f.mounts[2].mountpoint + " has hung")
+	return startOperation(f.newScript(`touch "$1"`).Run)
+}
+
+func TestNodeWithHungSourceIsFenced(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "lease")
+	openGate := f.closeGate(&links[2].queryGate)
+	client := clustertest.Dial(t, f.cluster, 3)
+	f.check(f.waitForResult(f.blockRootDirectory()))
+	if client.Err() == nil {
+		t.Error("the daemon of node 3 still runs")
+	}
+	openGate()
+	f.waitForExit(f.mounts[2])
+}
+
+func TestLeaseDoesNotFenceAHungChange(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "lease")
+	finishRename := f.startHungRename(links[2])
+	openGate := f.closeGate(&links[2].queryGate)
+	second := f.startSecondRename()
+	f.waitForStatusText("a fence by lease would not stop the changes")
+	openGate()
+	finishRename()
+	f.check(f.waitForResult(second))
+	f.expectContent(f.mounts[2].getPath("latest"), "second")
+}
+
+// Node 3 reconnects later than the others, which meanwhile wait for it.
+func TestServerOutageFencesNobody(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "lease")
+	var openGates []func()
+	for _, link := range links {
+		openGates = append(openGates, f.closeGate(&link.queryGate))
+	}
+	waiter := f.blockRootDirectory()
+	for index := range 2 {
+		f.waitForStatusText("the source of " + f.mounts[index].mountpoint + " has hung")
+		openGates[index]()
+	}
+	f.waitForStatusText("has not been healthy on most other nodes")
+	openGates[2]()
+	f.check(errors.Join(f.waitForResult(waiter), os.Mkdir(f.mounts[2].getPath("new"), 0o755)))
+}
