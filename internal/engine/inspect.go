@@ -38,3 +38,12 @@ func (e *Engine) CountSpareBytes() int64 {
 
 // CountDelegatedGrants returns the number of locks that the node has granted as a delegate.
 func (e *Engine) CountDelegatedGrants() uint64 { return e.requester.Counters.DelegatedGrantCount }
+
+// IsUnconfirmed reports whether a master may still have a stronger mode for a handle than its client has.
+func (e *Engine) IsUnconfirmed(handle uint32) bool { return e.requester.IsUnconfirmed(handle) }
+
+// IsSessionEnding reports whether a master may still have a lock of a closed session.
+func (e *Engine) IsSessionEnding(id SessionID) bool { return e.requester.IsSessionEnding(id) }
+
+// HasMovingGroups reports whether any of the node's copies is being moved or rebuilt.
+func (e *Engine) HasMovingGroups() bool { return e.master.HasTransitions() }

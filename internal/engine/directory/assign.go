@@ -18,8 +18,7 @@ const (
 	maxAssignedGroups = 4096
 	// collectBytes is the memory, apart from the key, that an assignment takes on one of its users.
 	collectBytes = 160
-	// reservationsPerGroupLimit bounds the reservations of all directories, which overestimate, to about a third of a
-	// cap.
+	// reservationsPerGroupLimit bounds the reservations of all directories to about a third of a cap.
 	reservationsPerGroupLimit = 8
 )
 
@@ -146,7 +145,7 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 		d.deleteEntry(groupCell)
 		return
 	default:
-		entry.cellCount, entry.attemptCount = message.CellCount+1, 0 // with the list of the group's names
+		entry.cellCount, entry.attemptCount = message.CellCount, 0
 	}
 	d.orphans.Schedule(groupCell)
 	if d.getShard(message.Hash).isComplete && d.hasAssignmentCapacity(2) {

@@ -102,20 +102,6 @@ func (t *Table) advanceResource(cursor *GroupCursor) bool {
 	return true
 }
 
-// CountEntryCells returns the most cells that Import takes for entry, apart from its file.
-func CountEntryCells(entry *peer.Entry) int {
-	count := 1
-	if entry.IsWaiting() || entry.IsUnacknowledged {
-		count += WaitCells
-	}
-	if entry.Range != nil {
-		count += RangeCells
-	} else if entry.IsWaiting() || entry.Value != nil || entry.Mode.CanWriteValue() {
-		count += ValueCells
-	}
-	return count
-}
-
 // importWork is the cost, in record accesses, of the cache misses of indexing one lock without a prefetch.
 const importWork = 12
 

@@ -2,7 +2,6 @@ package master
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
@@ -55,6 +54,9 @@ var answerOutcomes = [...]peer.Outcome{
 func (m *Master) acquire(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool,
 ) obstacle {
+	if m.IsPurging() && (!m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File)) {
+		return obstacle{isPresent: true}
+	}
 	previousLength := m.Cells.Len()
 	answer := peer.Answer{LockAddress: getFirstAddress(message), WasParked: wasParked}
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
@@ -85,9 +87,6 @@ func (m *Master) prepareGroup(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) obstacle {
 	current := m.findRound(cell, groupCopy)
-	if current != nil && !slices.ContainsFunc(current.delegates, func(d delegate) bool { return m.IsAlive(d.member) }) {
-		m.retireSequence(cell, current)
-	}
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
 		return m.prepareSeal(cell, groupCopy, acquisition, answer)

@@ -8,10 +8,10 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// A group must fit on another node if this one dies. Above placement.Watermarks.Group, only the resources
-// that have made it large are refused, and their neighbors go on up to maxGroupFactor times that size.
+// A group must fit on another node if this one dies. Above placement.Watermarks.Group it therefore grows only
+// while a standby has room for it. At its limit, the resources that have made it large are refused. Their
+// neighbors go on for half of placement.Watermarks.Group, which every node's memory reserve can still hold.
 const (
-	maxGroupFactor = 5
 	// A resource counts as crowded from crowdedLockCount locks, and crowdedLocksPerMember for each member.
 	crowdedLockCount      = 32
 	crowdedLocksPerMember = 2
@@ -33,12 +33,15 @@ func (m *Master) canAdmit(acquisition *peer.Acquisition, cellCount int) bool {
 
 // findExceededLimit returns the limit for which an acquisition may create no lock.
 func (m *Master) findExceededLimit(cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition) peer.Limit {
-	switch groupBytes := store.ToBytes(int(groupCopy.CellCount)); {
+	groupBytes := store.ToBytes(int(groupCopy.CellCount))
+	switch {
 	case !m.canAdmit(acquisition, countAcquisitionCells(acquisition)):
 		return peer.LimitAdmission
 	case groupBytes < m.Memory.Group || acquisition.File.IsInternal():
 		return peer.LimitNone
-	case groupBytes >= maxGroupFactor*m.Memory.Group:
+	case groupBytes < m.computeGroupLimit(cell):
+		return peer.LimitNone
+	case groupBytes >= m.computeGroupLimit(cell)+m.Memory.Group/2:
 		return peer.LimitResource
 	}
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
@@ -48,4 +51,22 @@ func (m *Master) findExceededLimit(cell arena.Cell, groupCopy *Copy, acquisition
 		}
 	}
 	return peer.LimitNone
+}
+
+// computeGroupLimit leaves a third of the memory below the shed watermark to the master's own clients.
+func (m *Master) computeGroupLimit(cell arena.Cell) int64 {
+	limitBytes := m.Memory.Shed * 2 / 3
+	if reservedCells, isLimited := m.largeGroups.GetLimit(cell); isLimited {
+		limitBytes = min(limitBytes, store.ToBytes(reservedCells))
+	}
+	return max(limitBytes, m.Memory.Group)
+}
+
+// updateStandby follows each change in the size of a group that is or was large.
+func (m *Master) updateStandby(cell arena.Cell, groupCopy *Copy) {
+	if store.ToBytes(int(groupCopy.CellCount)) < m.Memory.Group {
+		m.largeGroups.Remove(cell)
+	} else if groupCopy.State == Active {
+		m.largeGroups.SetSize(cell, m.Groups.Get(groupCopy.Group).Hash, int(groupCopy.CellCount))
+	}
 }

@@ -147,6 +147,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	m.endTransition(cell, MigrationAborted)
 	m.deleteSeal(cell, groupCopy)
 	m.deleteRound(cell, groupCopy)
+	m.largeGroups.Remove(cell)
 	if groupCopy.Usage != 0 {
 		m.Cells.Free(groupCopy.Usage)
 	}
@@ -184,5 +185,8 @@ func (m *Master) chargeCopy(cell arena.Cell, groupCopy *Copy, previousLength int
 	}
 	groupCopy.CellCount = uint32(int(groupCopy.CellCount) + change)
 	m.Memory.MasteredCells += change
+	if store.ToBytes(int(groupCopy.CellCount)+max(-change, 0)) >= m.Memory.Group {
+		m.updateStandby(cell, groupCopy)
+	}
 	m.listIfIdle(cell, groupCopy)
 }

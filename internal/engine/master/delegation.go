@@ -35,6 +35,8 @@ const (
 	missesPerDelegate = 8
 )
 
+var delegationFile = resource.File{Index: resource.DelegationFileIndex}
+
 type delegate struct {
 	member               view.MemberID
 	lockID, refusalCount uint32

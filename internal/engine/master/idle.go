@@ -25,6 +25,8 @@ type unusedCopy struct {
 // RunHousekeeping does the master's timed work.
 func (m *Master) RunHousekeeping() {
 	m.checkMigrations()
+	m.largeGroups.RunHousekeeping()
+	m.reservations.RunHousekeeping()
 	for m.unused.Len() > 0 && m.GetElapsed(m.unused.GetFirst().createdAt) > firstUseTimeout {
 		if cell := m.unused.Pop().cell; m.Cells.HasTag(cell, store.TagCopy) {
 			m.listIfIdle(cell, m.GetCopy(cell))

@@ -18,6 +18,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/standby"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -60,8 +61,10 @@ type Master struct {
 	rounds map[arena.Cell]*round          // by copy
 	parked parkedState
 	// transitions holds the migration or rebuild of each copy that has one.
-	transitions map[arena.Cell]*transition
-	purge       purgeState
+	transitions  map[arena.Cell]*transition
+	purge        purgeState
+	largeGroups  *standby.Groups
+	reservations *standby.Reservations
 
 	// These hold the work that waits for credit or for a later step.
 	queues    network.WaitQueue[arena.Cell]
@@ -76,17 +79,19 @@ type Master struct {
 // New returns the master of host, and registers its message handlers there.
 func New(host *node.Node) (*Master, error) {
 	m := &Master{
-		Node:        host,
-		idle:        host.NewIdleCache(),
-		unused:      container.NewQueue[unusedCopy](host.Memory.HeapBytes),
-		seals:       make(map[arena.Cell]resource.Filter),
-		rounds:      make(map[arena.Cell]*round),
-		recalls:     network.NewWaitQueue[arena.Cell](host.Network),
-		parked:      newParkedState(host.Network),
-		transitions: make(map[arena.Cell]*transition),
-		queues:      network.NewWaitQueue[arena.Cell](host.Network),
-		transfers:   network.NewWaitQueue[*transition](host.Network),
-		discards:    network.NewWaitQueue[*discard](host.Network),
+		Node:         host,
+		idle:         host.NewIdleCache(),
+		largeGroups:  standby.NewGroups(host),
+		reservations: standby.NewReservations(host),
+		unused:       container.NewQueue[unusedCopy](host.Memory.HeapBytes),
+		seals:        make(map[arena.Cell]resource.Filter),
+		rounds:       make(map[arena.Cell]*round),
+		recalls:      network.NewWaitQueue[arena.Cell](host.Network),
+		parked:       newParkedState(host.Network),
+		transitions:  make(map[arena.Cell]*transition),
+		queues:       network.NewWaitQueue[arena.Cell](host.Network),
+		transfers:    network.NewWaitQueue[*transition](host.Network),
+		discards:     network.NewWaitQueue[*discard](host.Network),
 	}
 	table, err := locktable.New(host.Cells, (*tableListener)(m))
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -25,13 +26,17 @@ type rebuild struct {
 	awaited        []view.MemberID
 	hasReservation bool
 	isExpedited    bool
-	measuredCells  uint32
+	size           locktable.SizeEstimate
+	sealCells      int
 	waiters        container.Heap[arena.Cell] // by ticket
 }
 
 func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 	if !m.IsFromCurrentDirectory(message.Reference) {
 		return
+	}
+	if message.CellCount != 0 && m.reservations.Release(message.Hash) {
+		message.IsForced = true
 	}
 	if outcome := m.evaluateAssignment(&message); outcome != peer.AssignRebuilt {
 		network.Send(m.Network, directory, peer.AssignResult{Reference: message.Reference, Outcome: outcome})
@@ -54,7 +59,7 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 		}
 	}
 	current.rebuild.awaited = slices.Clone(current.owners)
-	if m.countImportableCells(current) == 0 {
+	if message.CellCount == 0 && m.countImportableCells(current) == 0 {
 		m.GetCopy(current.cell).State = measuring
 	}
 	m.continueRebuild(current)
@@ -80,26 +85,32 @@ func (m *Master) evaluateAssignment(message *peer.Assign) peer.AssignOutcome {
 
 // countImportableCells returns the number of cells that a transition may still take.
 func (m *Master) countImportableCells(current *transition) int {
-	if current.rebuild == nil || current.rebuild.hasReservation {
+	switch {
+	case current.rebuild == nil:
 		return arena.MaxCapacity
+	case current.rebuild.hasReservation: // which is an estimate
+		limitBytes := m.Memory.Rebuild * m.Placement.GetRebuildOvercommit()
+		return current.reservedCells + int(max(limitBytes-m.GetLoadMetrics().UsedBytes, 0)/store.CellCost)
 	}
 	return int(max(m.Placement.CountSpareBytes(m.Describe()), 0) / store.CellCost)
 }
 
-// startMeasuring replaces a rebuild's copy by an empty one.
-func (m *Master) startMeasuring(current *transition) {
+// stopImport discards a rebuild's copy, which does not fit. A first attempt goes on to measure the group.
+func (m *Master) stopImport(current *transition) {
 	groupCopy := m.GetCopy(current.cell)
-	current.cell = m.createCopy(m.GetReference(groupCopy), m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring)
+	reference := m.GetReference(groupCopy)
+	if current.rebuild.hasReservation {
+		m.deleteCopy(current.cell)
+		network.Send(m.Network, current.peer, peer.AssignResult{Reference: reference, Outcome: peer.AssignNoMemory})
+		return
+	}
+	current.cell = m.createCopy(reference, m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring)
 	m.startTransition(current)
 }
 
 func (m *Master) sendCollect(current *transition, user view.MemberID, previousGeneration uint64) {
 	groupCopy := m.GetCopy(current.cell)
-	collect := peer.Collect{
-		Reference:          m.GetReference(groupCopy),
-		PreviousGeneration: previousGeneration,
-		IsSizeOnly:         groupCopy.State == measuring,
-	}
+	collect := peer.Collect{Reference: m.GetReference(groupCopy), PreviousGeneration: previousGeneration}
 	if previousGeneration == 0 {
 		collect.Key = m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))
 	}
@@ -132,7 +143,6 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 	if current == nil {
 		return
 	}
-	current.rebuild.measuredCells += message.CellCount
 	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited,
 		func(id view.MemberID) bool { return id == sender })
 	if len(current.rebuild.awaited) == 0 {
@@ -169,7 +179,8 @@ func (m *Master) finishRebuild(current *transition) {
 	groupCopy := m.GetCopy(current.cell)
 	result := peer.AssignResult{Reference: m.GetReference(groupCopy)}
 	if groupCopy.State == measuring {
-		result.Outcome, result.CellCount = peer.AssignMeasured, current.rebuild.measuredCells
+		result.Outcome = peer.AssignMeasured
+		result.CellCount = uint32(current.rebuild.size.CountCells() + current.rebuild.sealCells)
 		m.deleteCopy(current.cell)
 	} else {
 		for _, owner := range current.owners {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -16,7 +17,7 @@ import (
 // This file holds what a migration and a rebuild have in common: receiving a copy, and putting it into service.
 
 // transitionCost is the memory that a transition is charged, apart from its lists.
-const transitionCost = 384
+const transitionCost = 640
 
 // transition is the state of a copy's migration or rebuild.
 type transition struct {
@@ -124,38 +125,54 @@ func (m *Master) handleEntries(_ view.MemberID, message peer.Entries) {
 
 // importEntries adds the locks in payload to a copy, unless that has been discarded.
 func (m *Master) importEntries(reference peer.Reference, payload []byte) {
-	current := m.findTransition(reference, incoming, rebuilding)
+	current := m.findTransition(reference, incoming, rebuilding, measuring)
 	if current == nil {
 		return
 	}
 	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
-	limit := previousLength + m.countImportableCells(current)
+	limit, isFull := previousLength+m.countImportableCells(current), groupCopy.State == measuring
 	reader := peer.NewEntryReader(payload)
-	for entry := &reader.Entry; m.Cells.Len() < limit && reader.Next(); {
-		lockCell, queue := m.Table.Import(current.cell, entry)
-		current.addQueue(queue)
-		if entry.File.Index == resource.DelegationFileIndex {
-			m.importDelegate(current.cell, groupCopy, entry)
+	for entry := &reader.Entry; reader.Next(); {
+		if current.rebuild != nil {
+			current.rebuild.size.Add(entry)
 		}
-		if current.rebuild == nil {
-			current.addOwner(entry.Owner)
-		} else if entry.IsWaiting() {
-			current.rebuild.waiters.Push(entry.Ticket, lockCell)
+		if isFull = isFull || m.Cells.Len()+locktable.CountEntryCells(entry) > limit; !isFull {
+			m.importEntry(current, groupCopy, entry)
 		}
 	}
 	m.chargeImport(current, groupCopy, previousLength)
-	if m.Cells.Len() >= limit {
-		m.startMeasuring(current)
+	if isFull && groupCopy.State != measuring {
+		m.stopImport(current)
+	}
+}
+
+func (m *Master) importEntry(current *transition, groupCopy *Copy, entry *peer.Entry) {
+	lockCell, queue := m.Table.Import(current.cell, entry)
+	current.addQueue(queue)
+	if entry.File.Index == resource.DelegationFileIndex {
+		m.importDelegate(current.cell, groupCopy, entry)
+	}
+	if current.rebuild == nil {
+		current.addOwner(entry.Owner)
+	} else if entry.IsWaiting() {
+		current.rebuild.waiters.Push(entry.Ticket, lockCell)
 	}
 }
 
 func (m *Master) handleSealCopy(_ view.MemberID, message peer.SealCopy) {
-	switch current := m.findTransition(message.Reference, incoming, rebuilding); {
-	case current == nil:
-	case m.countImportableCells(current) < sealCells:
-		m.startMeasuring(current)
+	current := m.findTransition(message.Reference, incoming, rebuilding, measuring)
+	if current == nil {
+		return
+	}
+	if current.rebuild != nil {
+		current.rebuild.sealCells = sealCells
+	}
+	switch groupCopy := m.GetCopy(current.cell); {
+	case groupCopy.State == measuring:
+	case groupCopy.flags&isSealed == 0 && m.countImportableCells(current) < sealCells:
+		m.stopImport(current)
 	default:
-		groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
+		previousLength := m.Cells.Len()
 		m.storeSeal(current.cell, groupCopy, message.Filter)
 		m.chargeImport(current, groupCopy, previousLength)
 	}

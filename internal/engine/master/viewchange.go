@@ -7,6 +7,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -49,6 +50,24 @@ func (m *Master) purgeLock(lockCell arena.Cell) {
 		m.releaseLock(cell, groupCopy, lockCell)
 		m.chargeCopy(cell, groupCopy, previousLength)
 	}
+}
+
+// purgeFile ends those of a file's resources in which only dead nodes have locks, ahead of the pass. It reports false
+// if the work budget ends first. Such a resource may be stale, because a dead node's seal locks no longer keep its names
+// in this fragment: another fragment may since have given them a later value block and a higher sequence number.
+func (m *Master) purgeFile(cell arena.Cell, file resource.File) bool {
+	for kind := range resource.Kind(resource.KindCount) {
+		for {
+			lockCell := m.Table.GetFirstLock(locktable.Address{Group: cell, File: file, Kind: kind})
+			if lockCell == 0 || m.IsAlive(m.Table.GetLock(lockCell).Owner) {
+				break
+			}
+			if m.purgeLock(lockCell); !m.Cells.HasWorkBudget() {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // ApplyView follows the node's move from the view of previousEpoch. A member is

@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -24,11 +22,9 @@ type collection struct {
 	master view.MemberID
 	peer.Collect
 	// group is zero until the collection has superseded the group's earlier generations.
-	group     arena.Cell
-	cursor    arena.Cursor
-	cellCount int
-	fileCount int
-	isDone    bool
+	group  arena.Cell
+	cursor arena.Cursor
+	isDone bool
 }
 
 // handleCollect leaves the work to a background task, which serves one master at a time and so fills large writes.
@@ -121,7 +117,6 @@ func (r *Requester) hasLocationWithHash(hash uint32) bool {
 
 // sendRecords sends the durable locks from next on, and returns the first that is left, or zero.
 func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
-	previousFile := uint16(resource.FileIndexLimit)
 	next = r.visitLocks(&r.inGroup, next, func(cell arena.Cell, lock *lockRecord) bool {
 		r.Cells.Prefetch(cell+prefetchDistance, 1)
 		if r.entryWriter.IsFull() {
@@ -130,13 +125,9 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 				return false
 			}
 		}
-		if r.Cells.GetTag(lock.links.Previous) == store.TagLeaf {
-			previousFile = resource.FileIndexLimit
-		}
 		r.clearDelegated(lock)
 		if r.isDurable(lock) {
-			r.addRecord(job, cell, lock, lock.getFileIndex() != previousFile)
-			previousFile = lock.getFileIndex()
+			r.addRecord(job, cell, lock)
 		}
 		return true
 	})
@@ -144,9 +135,7 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 		r.sendEntries(job)
 		return next
 	}
-	end := peer.CollectEnd{
-		Reference: job.Reference, Payload: r.entryWriter.TakePayload(), CellCount: uint32(job.cellCount),
-	}
+	end := peer.CollectEnd{Reference: job.Reference, Payload: r.entryWriter.TakePayload()}
 	network.SendBatched(r.Network, job.master, end)
 	return 0
 }
@@ -166,7 +155,7 @@ func (r *Requester) isDurable(lock *lockRecord) bool {
 	return request != nil && request.ticket.Load() != 0
 }
 
-func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord, isNewFile bool) {
+func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord) {
 	group := r.Groups.Get(job.group)
 	entry := peer.Entry{
 		Owner: r.Self, LockID: uint32(cell), Options: lock.getOptions(r.getLockBinding(lock)),
@@ -182,19 +171,6 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 	// Only a mode that excludes writers proves its copy of the value block current.
 	if entry.Mode.ConflictsWith(resource.PW) {
 		entry.Value = r.loadValueCopy(cell, lock, 0)
-	}
-	job.cellCount += locktable.CountEntryCells(&entry)
-	if hasName := len(entry.File.Leaf) > 0 || entry.File.Index >= resource.MaxFileCount; isNewFile && hasName {
-		job.cellCount += locktable.CountFileCells(entry.File)
-	} else if isNewFile && job.fileCount < r.GetIndexLimit(group) {
-		job.cellCount++
-		job.fileCount++
-	}
-	if entry.File.Index == resource.SealFileIndex {
-		job.cellCount += sealCells
-	}
-	if job.IsSizeOnly {
-		return
 	}
 	if entry.File.Index == resource.SealFileIndex {
 		network.SendBatched(r.Network, job.master, peer.SealCopy{

@@ -1,7 +1,10 @@
 package requester
 
 import (
+	"cmp"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
@@ -15,6 +18,9 @@ import (
 // master/delegation.go. Such a lock has lockDelegated until the master knows of it. It is registered when its slot
 // is recalled, before it is converted, and when the group gets another master. The node returns a slot right behind
 // those registrations, and the whole delegation once the master has confirmed them.
+//
+// Until then the node reserves the memory that the lock will take at a master, so that the
+// cluster admits no more than it could with every lock registered, and its reserve stays free.
 
 const (
 	// delegationCells is the memory that is reserved for a delegation.
@@ -32,10 +38,12 @@ type delegation struct {
 	slots, reported peer.Slots
 	// lockCount counts the locks with lockDelegated, and registeringCount those with lockRegistering.
 	lockCount, registeringCount int
-	refusalCount                uint32
-	isAtLimit                   bool // the running pass registers every lock
-	isDue                       bool // the group is in Requester.dueDelegations
-	mustRetry                   bool // the group is in Requester.starvedGroups
+	// reservedCells is reserved for those locks. They are on at most fileLimit files of at most fileCells cells.
+	reservedCells, fileLimit, fileCells int32
+	refusalCount                        uint32
+	isAtLimit                           bool // the running pass registers every lock
+	isDue                               bool // the group is in Requester.dueDelegations
+	mustRetry                           bool // the group is in Requester.starvedGroups
 }
 
 // findGrantedDelegation returns the delegation of a group if the node holds its lock, or nil.
@@ -57,7 +65,8 @@ func (r *Requester) requestDelegation(groupCell arena.Cell, client *session) {
 	}
 	request := newInternalRequest(r.AllocateToken(), resource.DelegationFileIndex)
 	r.reserveCells(delegationCells)
-	r.delegations[groupCell] = &delegation{lock: r.startRequest(groupCell, &request)}
+	fileLimit := cmp.Or(r.GetIndexLimit(r.Groups.Get(groupCell)), peer.MaxSealLength/resource.FilterBytesPerLeaf)
+	r.delegations[groupCell] = &delegation{lock: r.startRequest(groupCell, &request), fileLimit: int32(fileLimit)}
 }
 
 func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
@@ -71,7 +80,7 @@ func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
 // grantAsDelegate grants a request if the node's delegation covers all of it, and reports whether it did.
 func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) bool {
 	held := r.findGrantedDelegation(groupCell)
-	if held == nil || !r.CanServe() {
+	if held == nil || r.Memory.IsUnderPressure() || !r.CanServe() {
 		return false
 	}
 	if held.lockCount >= minLockLimit && held.lockCount >= r.computeLockLimit(groupCell, request.file) {
@@ -95,16 +104,25 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 			locks = append(locks, cell)
 		}
 	}
-	held.lockCount += len(locks)
+	held.fileCells = max(held.fileCells, int32(locktable.CountFileCells(request.file)))
+	r.countDelegatedLocks(held, len(locks))
 	r.Counters.DelegatedGrantCount += uint64(len(locks))
 	r.getLocation(groupCell).usedAt = placement.ToShortTick(r.Now)
 	r.deliverGrant(request.owner.Session, request.id, request.path, locks)
 	return true
 }
 
+// countDelegatedLocks changes the number of unregistered locks, and their reservation.
+func (r *Requester) countDelegatedLocks(held *delegation, change int) {
+	held.lockCount += change
+	cellCount := int32(held.lockCount) + min(int32(held.lockCount), held.fileLimit)*held.fileCells
+	r.Cells.Reserve(int(cellCount - held.reservedCells))
+	held.reservedCells = cellCount
+}
+
 // computeLockLimit returns the node's share of the unregistered locks that the group's master can take.
 func (r *Requester) computeLockLimit(groupCell arena.Cell, file resource.File) int {
-	limit := int(r.Memory.Group / store.CellCost)
+	limit := int(r.Memory.Group / 2 / store.CellCost)
 	if len(file.Leaf) > 0 && r.findGrantedSeal(groupCell) == nil {
 		limit = min(limit, maxFragmentLocks)
 	}
@@ -156,7 +174,7 @@ func (r *Requester) clearDelegated(lock *lockRecord) {
 	}
 	groupCell := r.getLockBinding(lock).group
 	if held := r.delegations[groupCell]; held != nil {
-		held.lockCount--
+		r.countDelegatedLocks(held, -1)
 		if lock.has(lockRegistering) {
 			held.registeringCount--
 			r.scheduleReturn(groupCell, held)
@@ -248,11 +266,23 @@ func (r *Requester) evictDelegation(groupCell arena.Cell, isExpired bool) {
 		r.releasesLazily = held.slots == held.reported && held.slots != peer.Slots{}
 		r.releaseInternalLock(groupCell, held.lock)
 		r.releasesLazily = false
-	case r.GetElapsed(r.getLocation(groupCell).usedAt) > node.IdleTimeout:
+	case r.GetElapsed(r.getLocation(groupCell).usedAt) > node.IdleTimeout && r.claimMasterMemory(groupCell, held):
 		r.restrictDelegation(groupCell, &peer.Slots{})
 		r.flushGroup(groupCell)
-	case isExpired: // for memory, which its locks need anyway
+	case isExpired: // the end of a delegation with locks would free no memory
 	default:
 		r.listAsIdle(groupCell)
 	}
+}
+
+// claimMasterMemory reports whether the group's master stays below maxIdleReturnUsage if every member registers
+// as much as this node, and then counts those bytes against it. A job's delegations become idle on all nodes together.
+func (r *Requester) claimMasterMemory(groupCell arena.Cell, held *delegation) bool {
+	const maxIdleReturnUsage = 0.3
+	master := r.getLocation(groupCell).master
+	if r.Loads.GetUsage(master) > maxIdleReturnUsage {
+		return false
+	}
+	r.Loads.AddBytes(master, store.ToBytes(int(held.reservedCells)*len(r.View.Members)))
+	return true
 }

@@ -64,3 +64,14 @@ func (r *Requester) CheckAccounting() error {
 	}
 	return nil
 }
+
+// IsUnconfirmed reports whether a master may still have a stronger mode for a lock ID than its client has.
+func (r *Requester) IsUnconfirmed(lockID uint32) bool {
+	lock := r.findLock(lockID)
+	return lock != nil && lock.has(lockUnconfirmed)
+}
+
+// IsSessionEnding reports whether a master may still have a lock of a closed session.
+func (r *Requester) IsSessionEnding(id SessionID) bool {
+	return !r.sessions.byID[id].isOpen && r.sessions.byID[id].bindings != 0
+}

@@ -37,6 +37,7 @@ func (r *Requester) releaseInternalLock(groupCell, cell arena.Cell) {
 // dropInternalLock frees the state that belongs to an internal lock that has failed or is about to be released.
 func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, reason failure) {
 	if lock.getFileIndex() == resource.DelegationFileIndex {
+		r.countDelegatedLocks(r.delegations[groupCell], -r.delegations[groupCell].lockCount)
 		delete(r.delegations, groupCell)
 		r.reserveCells(-delegationCells)
 		r.listAsIdle(groupCell) // it may have kept a seal

@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -18,7 +18,10 @@ import (
 
 const (
 	exploredNodeCount = 3
-	exploredName      = "/shot/a.00"
+	// The clients use sequenceName or leafName. A lock on fillerName fills the first fragment of leafName's directory.
+	sequenceName, leafName, fillerName = "/shot/a.00", "/tree/leaf", "/tree/filler"
+	// idleDuration exceeds the time for which an engine keeps unused records.
+	idleDuration = 25 * time.Second
 	// tickDuration exceeds every backoff and the timeout of a migration's step.
 	tickDuration = 600 * time.Millisecond
 )
@@ -28,12 +31,16 @@ type inputKind uint8
 const (
 	inputBytes inputKind = iota // data from peer
 	inputView                   // the view without peer
-	inputMove                   // an operator moves the group to peer
+	inputMove                   // an operator moves the group of the name in data to peer
 	inputTick
 	inputLock
 	inputCancel
 	inputUnlock
 	inputRead // a request for PR that allows delegation
+	inputIdle // idleDuration passes
+	inputKeep // a request for NL, which keeps the value block
+	inputFill
+	inputUnfill
 )
 
 type input struct {
@@ -59,9 +66,18 @@ type observation struct {
 	ticket, sequence uint64
 	epoch            uint32
 	tickCount        int
-	isMaster         bool
-	readCount        int
-	delegatedCount   uint64
+	now              time.Duration
+	// masteredDepths has a bit for the depth of each group that the node serves.
+	masteredDepths uint8
+	mode           resource.Mode
+	// value is the last grant's value block, or zero. A writer stores its sequence number there.
+	value        uint64
+	fillerHandle uint32
+	isFilling    bool
+	// operationCount is the number of the client's requests so far, with its idle periods.
+	operationCount int
+	readCount      int
+	delegatedCount uint64
 }
 
 // localState is a node after the inputs on the path from its root.
@@ -76,6 +92,7 @@ type localState struct {
 
 type automaton struct {
 	index      int
+	name       string
 	stateCount int
 	// engine is in the state current, whose observation is in seen.
 	engine  *engine.Engine
@@ -114,8 +131,14 @@ func (a *automaton) apply(from *localState, next input) *localState {
 		a.replay(from)
 	}
 	a.current = &localState{parent: from, input: next, output: a.execute(next)}
-	a.seen.isMaster = slices.ContainsFunc(a.engine.ListGroupCopies(),
-		func(group master.CopyDescription) bool { return group.IsActive })
+	a.seen.masteredDepths = 0
+	for _, group := range a.engine.ListGroupCopies() {
+		if key := []byte(group.Key); group.IsActive && resource.GetShape(key) == resource.Fragment {
+			a.seen.masteredDepths |= 1 << resource.GetDepth(key)
+		} else if group.IsActive {
+			a.seen.masteredDepths |= 1
+		}
+	}
 	a.seen.delegatedCount = a.engine.CountDelegatedGrants()
 	a.current.observation = a.seen
 	if err := a.engine.CheckAccounting(); err != nil {
@@ -138,6 +161,7 @@ func (a *automaton) replay(state *localState) {
 	a.close()
 	var err error
 	config := engine.Config{Self: toMemberID(a.index), CapBytes: engine.MinCapBytes, FailureTimeout: failureTimeout}
+	config.FragmentFileLimit = 1
 	a.engine, err = engine.New(config, buildExploredView(-1), a, 0)
 	if err == nil {
 		a.session, err = a.engine.OpenSession(0, "")
@@ -166,32 +190,16 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 		a.seen.epoch++
 		a.engine.ApplyView(buildExploredView(next.peer))
 	case inputMove:
-		a.engine.Remaster(wire.RemasterMove, nil, []byte(exploredName), uint32(next.peer+1), func(error) {})
+		a.engine.Remaster(wire.RemasterMove, nil, []byte(next.data), uint32(next.peer+1), func(error) {})
 	case inputTick:
 		a.seen.tickCount++
-		a.engine.SetTime(time.Duration(a.seen.tickCount) * tickDuration)
-	case inputLock:
-		a.seen.phase = phaseWaiting
-		a.engine.HandleRequest(a.session, &wire.Request{
-			Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.EX),
-			Flags: wire.FlagReportQueued,
-		})
-	case inputRead:
-		a.seen.phase = phaseWaiting
-		a.seen.readCount++
-		a.engine.HandleRequest(a.session, &wire.Request{
-			Type: wire.RequestLock, Name: []byte(exploredName), Modes: selectWrite(resource.PR),
-			Flags: wire.FlagAllowDelegation,
-		})
-	case inputCancel:
-		a.seen.phase = phaseCanceling
-		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestCancel})
-	case inputUnlock:
-		a.seen.phase = phaseDone
-		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestUnlock, Handle: a.seen.handle})
+		a.seen.now += tickDuration
+	default:
+		a.executeOperation(next.kind)
 	}
+	a.engine.SetTime(a.seen.now)
 	for isBusy := true; isBusy; {
-		isBusy = a.engine.Run() <= time.Duration(a.seen.tickCount)*tickDuration
+		isBusy = a.engine.Run() <= a.seen.now
 	}
 	var buffer [1024]byte
 	for _, id := range a.engine.TakeReadyPeers() {
@@ -202,12 +210,57 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 	return output
 }
 
+func (a *automaton) executeOperation(kind inputKind) {
+	seen := &a.seen
+	seen.operationCount++
+	switch kind {
+	case inputLock:
+		a.lock(a.name, resource.EX, wire.FlagReportQueued|wire.FlagValue)
+	case inputRead:
+		seen.readCount++
+		a.lock(a.name, resource.PR, wire.FlagAllowDelegation)
+	case inputKeep:
+		a.lock(a.name, resource.NL, 0)
+	case inputFill:
+		seen.isFilling = true
+		a.lock(fillerName, resource.NL, 0)
+	case inputUnfill:
+		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestUnlock, Handle: seen.fillerHandle})
+	case inputCancel:
+		seen.phase = phaseCanceling
+		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestCancel})
+	case inputUnlock:
+		seen.phase = phaseDone
+		request := wire.Request{Type: wire.RequestUnlock, Handle: seen.handle}
+		if seen.mode == resource.NL {
+			request.Flags = wire.FlagAcknowledge // a lazy confirmation would keep the seal until the last timer
+		} else if seen.mode == resource.EX {
+			request.Value = new(resource.Value)
+			binary.LittleEndian.PutUint64(request.Value[:], seen.sequence)
+		}
+		a.engine.HandleRequest(a.session, &request)
+	default:
+		seen.now += idleDuration
+	}
+}
+
+func (a *automaton) lock(name string, mode resource.Mode, flags wire.Flags) {
+	a.seen.phase, a.seen.mode = phaseWaiting, mode
+	a.engine.HandleRequest(a.session, &wire.Request{
+		Type: wire.RequestLock, Name: []byte(name), Modes: selectWrite(mode), Flags: flags,
+	})
+}
+
 // DeliverEvent implements engine.Output.
 func (a *automaton) DeliverEvent(_ engine.SessionID, event *wire.Event) {
 	switch seen := &a.seen; {
 	case event.Type == wire.EventQueued && seen.phase == phaseWaiting && seen.ticket == 0:
 		seen.ticket = event.Ticket
+	case event.Type == wire.EventReleased:
+	case event.Type == wire.EventGranted && seen.isFilling:
+		seen.phase, seen.fillerHandle, seen.isFilling = phaseDone, event.Grants[0].Handle, false
 	case event.Type == wire.EventGranted && seen.phase == phaseWaiting:
+		seen.value = binary.LittleEndian.Uint64(cmp.Or(event.Grants[0].Value, new(resource.Value))[:])
 		seen.phase, seen.handle, seen.sequence = phaseHolding, event.Grants[0].Handle, event.Grants[0].Sequence
 	case event.Type == wire.EventFailed && event.Status == wire.StatusCanceled && seen.phase == phaseCanceling:
 		seen.phase = phaseDone

@@ -112,6 +112,7 @@ func (c *client) unlock(lock *heldLock, options releaseOptions) {
 	}
 	if lock.conversion != nil {
 		lock.conversion.isCanceled = true
+		c.simulation.model.recordWeakening(lock, lock.conversion.getQueuedMode(lock.key.kind))
 	}
 	c.locks = slices.DeleteFunc(c.locks, func(held *heldLock) bool { return held == lock })
 	c.simulation.model.removeLock(lock)
@@ -128,6 +129,7 @@ func (c *client) weaken(lock *heldLock, message wire.Request, options releaseOpt
 	if options.value != nil || options.flags&wire.FlagInvalidate != 0 {
 		c.simulation.model.storeValue(lock.key, options.value)
 	}
+	c.simulation.model.recordWeakening(lock, lock.mode)
 	c.send(message)
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"strings"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 // Configuration describes one exhaustive search over three real engines, of
@@ -27,6 +29,8 @@ type Configuration struct {
 	// HasDelegate starts with a PR that Holder has granted as a delegate. Waiter sends its request at any
 	// point, and Holder takes PR once more after its release. SkipsMove leaves the group at Master.
 	HasDelegate, SkipsMove bool
+	// Sealing, unless it is zero, replaces that start and the clients' behavior; see exploreseal.go.
+	Sealing Sealing
 }
 
 // Exploration counts what a search visited.
@@ -66,12 +70,15 @@ type globalState struct {
 	// channels is indexed by sender and receiver.
 	channels                      [exploredNodeCount][exploredNodeCount]*channel
 	maxSequence, maxWriteSequence uint64
-	crashedIndex                  int
+	// value is the only valid value block.
+	value        uint64
+	crashedIndex int
 }
 
 type explorer struct {
 	Configuration
 	automata     [exploredNodeCount]automaton
+	programs     [exploredNodeCount][]inputKind // with Sealing
 	emptyChannel *channel
 	seed         maphash.Seed
 	visited      map[uint64]struct{}
@@ -109,7 +116,7 @@ func (x *explorer) formatPath() string {
 	var text strings.Builder
 	for _, step := range x.path {
 		name := [...]string{
-			"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock", "read",
+			"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock", "read", "idle", "keep", "fill", "unfill",
 		}[step.input.kind]
 		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind <= inputMove {
 			fmt.Fprintf(&text, " node %d", step.input.peer)
@@ -121,7 +128,10 @@ func (x *explorer) formatPath() string {
 func (x *explorer) buildInitialState() globalState {
 	state := globalState{crashedIndex: -1}
 	for index := range exploredNodeCount {
-		x.automata[index].index = index
+		x.automata[index].index, x.automata[index].name = index, sequenceName
+		if x.Sealing != 0 {
+			x.automata[index].name = leafName
+		}
 		state.nodes[index] = &localState{}
 		for receiver := range exploredNodeCount {
 			state.channels[index][receiver] = x.emptyChannel
@@ -130,22 +140,25 @@ func (x *explorer) buildInitialState() globalState {
 	for index := range exploredNodeCount {
 		state = x.takeStep(state, exploredStep{index, input{kind: inputTick}})
 	}
+	if x.Sealing != 0 {
+		return x.buildSealedState(state)
+	}
 	steps := []exploredStep{{x.Holder, input{kind: inputLock}}, {x.Waiter, input{kind: inputLock}}}
 	if read := (exploredStep{x.Holder, input{kind: inputRead}}); x.HasDelegate {
 		steps = []exploredStep{read, {x.Holder, input{kind: inputUnlock}}, read}
 	}
-	for _, step := range append([]exploredStep{{0, input{kind: inputMove, peer: x.Master}}}, steps...) {
+	for _, step := range append([]exploredStep{{0, input{kind: inputMove, peer: x.Master, data: sequenceName}}}, steps...) {
 		state = x.deliverAll(x.takeStep(x.deliverAll(state), step))
 	}
 	holder := state.nodes[x.Holder]
-	if !state.nodes[x.Master].isMaster || holder.phase != phaseHolding ||
+	if state.nodes[x.Master].masteredDepths == 0 || holder.phase != phaseHolding ||
 		state.nodes[x.Waiter].ticket+holder.delegatedCount == 0 {
 		panic(violation("the initial state was not reached"))
 	}
 	if x.SkipsMove {
 		return state
 	}
-	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: x.Target}})
+	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: x.Target, data: sequenceName}})
 }
 
 func (x *explorer) deliverAll(state globalState) globalState {
@@ -158,9 +171,9 @@ func (x *explorer) deliverAll(state globalState) globalState {
 func (x *explorer) listDeliveries(state *globalState) (steps []exploredStep) {
 	for sender, channels := range &state.channels {
 		for receiver, queue := range channels {
-			// A node defers the frames of a later epoch, so their delivery
-			// before the view would add no order.
-			if queue != x.emptyChannel && getSenderEpoch(queue.first) <= state.nodes[receiver].epoch {
+			// A node defers the frames of a later epoch. Their delivery before the view only puts
+			// them ahead of the node's background work for that view, which matters for seals.
+			if queue != x.emptyChannel && (x.Sealing != 0 || getSenderEpoch(queue.first) <= state.nodes[receiver].epoch) {
 				steps = append(steps, exploredStep{
 					receiver, input{kind: inputBytes, peer: sender, data: queue.first[1:]},
 				})
@@ -184,6 +197,8 @@ func (x *explorer) listRequiredSteps(state *globalState) []exploredStep {
 			steps = append(steps, exploredStep{index, input{kind: inputView, peer: state.crashedIndex}})
 		}
 		switch {
+		case x.Sealing != 0:
+			steps = x.appendProgramStep(steps, index, local)
 		case local.phase == phaseHolding:
 			steps = append(steps, exploredStep{index, input{kind: inputUnlock}})
 		case local.phase == phaseDone && local.readCount > 0 && local.readCount < maxReadCount:
@@ -218,6 +233,9 @@ func (x *explorer) visit(state globalState) {
 	}
 	for index := 0; x.MayCrash && state.crashedIndex < 0 && index < exploredNodeCount; index++ {
 		next := state
+		if crashed := state.nodes[index]; crashed.phase == phaseHolding && crashed.mode == resource.EX {
+			next.value = 0
+		}
 		next.nodes[index], next.crashedIndex = nil, index
 		for sender := range next.channels {
 			next.channels[sender][index] = x.emptyChannel
@@ -270,16 +288,22 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 	for index, other := range state.nodes {
 		switch {
 		case other == nil || other == local:
-		case local.isMaster && other.isMaster:
+		case local.masteredDepths&other.masteredDepths != 0:
 			panic(violation("exclusion: two nodes serve the group"))
-		case isGranted && other.phase == phaseHolding:
+		case isGranted && other.phase == phaseHolding && other.mode.ConflictsWith(local.mode):
 			panic(violation("exclusion: two clients hold conflicting locks"))
-		case isGranted && index == x.Waiter && other.phase == phaseWaiting && !x.HasDelegate:
+		case isGranted && index == x.Waiter && other.phase == phaseWaiting && !x.HasDelegate && x.Sealing == 0:
 			panic(violation("order: the late request passed the waiter"))
 		}
 	}
 	if isGranted {
 		state.checkSequence(local)
+		if local.value != 0 && local.value != state.value {
+			panic(violation(fmt.Sprintf("value block: %#x, expected %#x", local.value, state.value)))
+		}
+	}
+	if step.input.kind == inputUnlock && local.mode == resource.EX {
+		state.value = local.sequence
 	}
 	return state
 }

@@ -23,13 +23,29 @@ func TestExplore(t *testing.T) {
 			if options.HasDelegate && role.Holder == role.Master { // a master is not its own delegate
 				configuration.Holder, configuration.Waiter = role.Waiter, role.Holder
 			}
-			t.Run(fmt.Sprint(configuration), func(t *testing.T) {
-				t.Parallel()
-				result, err := Explore(configuration)
-				if t.Logf("%+v", result); err != nil || result.FinalCount == 0 {
-					t.Fatalf("search ended with %d final states: %v", result.FinalCount, err)
-				}
-			})
+			runExploration(t, configuration)
 		}
 	}
+}
+
+func TestExploreSealing(t *testing.T) {
+	configurationsByLevel := [][]Configuration{
+		{{Sealing: SealingAlone, MayCrash: true}, {Sealing: SealingWithExpiry}, {Sealing: SealingMovesChild}},
+		{{Sealing: SealingWithWriter}, {Sealing: SealingWithExpiry, MayCrash: true}, {Sealing: SealingMovesChild, MayCrash: true}, {Sealing: SealingMovesParent, Target: 1}},
+		{{Sealing: SealingWithWriter, MayCrash: true}, {Sealing: SealingMovesParent, Target: 1, MayCrash: true}, {Sealing: SealingMovesChild, Target: 2}},
+	}
+	for _, configuration := range configurationsByLevel[*explorationLevel] {
+		runExploration(t, configuration)
+	}
+}
+
+func runExploration(t *testing.T, configuration Configuration) {
+	t.Helper()
+	t.Run(fmt.Sprint(configuration), func(t *testing.T) {
+		t.Parallel()
+		result, err := Explore(configuration)
+		if t.Logf("%+v", result); err != nil || result.FinalCount == 0 {
+			t.Fatalf("search ended with %d final states: %v", result.FinalCount, err)
+		}
+	})
 }

@@ -22,6 +22,7 @@ type resourceState struct {
 	requests []*request
 	// abandoned holds the ticketed requests of failed clients, which a master may still have.
 	abandoned []*request
+	remnants  []remnant
 	// maxSequences holds the highest sequence number granted in each mode.
 	maxSequences [resource.EX + 1]uint64
 	// rangeGrants holds every grant of a range.
@@ -46,14 +47,15 @@ type heldLock struct {
 }
 
 type request struct {
-	client     *client
-	id         uint32
-	name       string
-	modes      [resource.KindCount]resource.Mode
-	flags      wire.Flags
-	converted  *heldLock
-	isCanceled bool
-	byteRange  *ownedRange
+	client         *client
+	id             uint32
+	name           string
+	modes          [resource.KindCount]resource.Mode
+	flags          wire.Flags
+	converted      *heldLock
+	isCanceled     bool
+	byteRange      *ownedRange
+	hasMetConflict bool
 	// mayPass is set once the owner of byteRange may have had another lock on the resource, which may block waiters.
 	mayPass bool
 	// sequenceFloors holds each resource's highest sequence number when the request was sent.
@@ -109,6 +111,7 @@ func (m *model) addRequest(added *request) {
 			}
 		}
 		state.markPassingRequests(added)
+		state.markConflicts(added, kind)
 		state.requests = append(state.requests, added)
 	})
 	m.markCycle(added)
@@ -143,6 +146,7 @@ func (s *simulation) isRecovering(member *node) bool {
 
 // removeClient ends the locks and requests of a client that failed.
 func (m *model) removeClient(failed *client) {
+	m.recordAbandonment(failed)
 	for _, lock := range failed.locks {
 		if m.removeLock(lock); lock.mode.CanWriteValue() {
 			m.getResource(lock.key).value = nil
@@ -232,6 +236,9 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 	if grant.Value == nil && isValueKept && lock.flags&wire.FlagValue != 0 && mode.ConflictsWith(resource.PW) {
 		s.failf("value block: %v got none on %v, expected %x", lock.client, lock.key, state.value)
 	}
+	if joined := granted.getQueuedMode(kind); joined != mode {
+		m.recordWeakening(lock, joined)
+	}
 	lock.mode, lock.sequence = mode, grant.Sequence
 	if lock.byteRange != nil {
 		s.result.RangeCount++
@@ -276,7 +283,7 @@ func (m *model) checkFailure(failed *request, event *wire.Event) {
 	case wire.StatusCanceled:
 		isJustified = failed.isCanceled
 	case wire.StatusWouldBlock:
-		isJustified = failed.flags&(wire.FlagTry|wire.FlagIgnoreWaiters) != 0
+		isJustified = failed.flags&(wire.FlagTry|wire.FlagIgnoreWaiters) != 0 && failed.hasMetConflict
 	case wire.StatusMemoryLimit:
 		s.result.RefusedCount++
 		isJustified = s.scenario.workload.lacksMemory() && event.RetryMilliseconds > 0 && len(event.Payload) > 0

@@ -29,13 +29,15 @@ var mutations = []mutation{
 	{"barrier waits for the subtree", "recovery/barrier.go", "step = min(step, barrier.subtree[index].step)", ""},
 	{"epoch of a report", "directory/shard.go", "message.Epoch != d.View.Epoch || ", ""},
 	{"rebuild waits for every user", "master/rebuild.go", "return id == sender", "return id >= sender"},
-	{"memory check of an unmeasured rebuild", "master/rebuild.go", "current.rebuild == nil || current.rebuild.hasReservation", "true"},
+	{"memory check of an unmeasured rebuild", "master/rebuild.go", "case current.rebuild == nil:", "case true:"},
+	{"purge before a request", "master/acquire.go", " || !m.purgeFile(cell, message.File)", ""},
 	{"ticket sort", "master/transition.go", "waiters.Push(entry.Ticket, lockCell)", "waiters.Push(uint64(lockCell), lockCell)"},
 	{"queue order in a migration", "locktable/transfer.go", "cell = waiter.Parent", ""},
 	{"ticket disclosure rule", "locktable/grant.go", "unsafeModes.ConflictsWith(mode)", "unsafeModes.ConflictsWith(resource.NL)"},
 	{"unacknowledged grant delays tickets", "locktable/grant.go", " || q.unacknowledgedGrantCount != 0 {", " {"},
 	{"repeated ticket", "locktable/request.go", "waiter.getState() != ticketAcknowledged {", "waiter.getState() == ticketImported {"},
 	{"new request behind waiters", "locktable/request.go", "|| request.IgnoresWaiters ||", "|| true ||"},
+	{"try-lock fails only on a conflict", "locktable/request.go", "case !t.canGrantNewLock(fileCell, request):", "case request.IsTry || !t.canGrantNewLock(fileCell, request):"},
 	{"conversion deadlock check", "locktable/request.go", "case conflictsWithBlocked:", "case conflictsWithBlocked && false:"},
 	{"both modes between PR and CW", "locktable/request.go", "lock.Mode.Join(request.Mode)", "request.Mode"},
 	{"conversion between PR and CW passes compatible waiters", "locktable/grant.go", "waiter.getRequestedMode() == waiter.getMode()", "waiter != nil"},
@@ -83,7 +85,7 @@ var mutations = []mutation{
 }
 
 // detectors lists the tests that may catch a mutation, in the order of trial.
-var detectors = []string{"TestScripts", "TestSeeds", "TestInjectAtEveryStep", "TestExplore"}
+var detectors = []string{"TestScripts", "TestSeeds", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing"}
 
 var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 

@@ -82,6 +82,13 @@ func TestSeedsWithMembership(t *testing.T) {
 	}
 }
 
+func TestSingleDeathLeavesEveryGroupMastered(t *testing.T) {
+	total := sumResults(t, *seedCount/20, RunSingleDeath)
+	if !t.Failed() && *seedCount >= 300 && min(total.RefusedCount, total.DelegatedCount, total.RebuiltCount, total.QueuedCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
+
 func TestInjectAtEveryStep(t *testing.T) {
 	var totalStepCount, totalRunCount atomic.Int64
 	const procedureCount = uint64(ProcedureCount)

@@ -28,7 +28,7 @@ var messageCases = []interface {
 	messageCase[SealCopy]{}, messageCase[TransferEnd]{}, messageCase[Commit]{}, messageCase[CommitResult]{},
 	messageCase[MigrationEnd]{}, messageCase[Abort]{}, messageCase[Mastered]{}, messageCase[Assign]{},
 	messageCase[AssignResult]{}, messageCase[Collect]{}, messageCase[ExpediteRebuild]{}, messageCase[ExpediteCollection]{},
-	messageCase[KeyRequest]{}, messageCase[CollectEnd]{},
+	messageCase[KeyRequest]{}, messageCase[CollectEnd]{}, messageCase[Reserve]{}, messageCase[Reserved]{},
 	messageCase[Rebuilt]{}, messageCase[Arrived]{}, messageCase[Reached]{}, messageCase[Report]{},
 	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},

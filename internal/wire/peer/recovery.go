@@ -82,15 +82,12 @@ type Collect struct {
 	// PreviousGeneration names the group, or is zero if Key does.
 	PreviousGeneration uint64
 	Key                []byte
-	// IsSizeOnly asks for no entries.
-	IsSizeOnly bool
 }
 
 // Code implements Message.
 func (m Collect) Code(c *Coder) Collect {
 	c.begin(TypeCollect)
 	m.code(c)
-	codeFlags(c, &m.IsSizeOnly)
 	code64(c, &m.PreviousGeneration)
 	if m.PreviousGeneration == 0 {
 		codeKey(c, &m.Key)
@@ -132,8 +129,6 @@ func (m KeyRequest) Code(c *Coder) KeyRequest {
 type CollectEnd struct {
 	Reference
 	Payload []byte
-	// CellCount bounds the cells that all of the user's locks take at a master.
-	CellCount uint32
 }
 
 // Code implements Message.
@@ -141,7 +136,6 @@ func (m CollectEnd) Code(c *Coder) CollectEnd {
 	c.begin(TypeCollectEnd)
 	m.code(c)
 	codeBytes(c, &m.Payload)
-	code32(c, &m.CellCount)
 	return m
 }
 
@@ -205,5 +199,29 @@ func (m Report) Code(c *Coder) Report {
 	codeKey(c, &m.Key)
 	code64(c, &m.MasterGeneration)
 	codeFlags(c, &m.IsUser)
+	return m
+}
+
+// Reserve asks a node to keep CellCount cells free for the rebuild of a large group, in place of the
+// sender's earlier reservation with the same Token. Reserved answers it, unless CellCount is zero.
+type Reserve struct{ Hash, Token, CellCount uint32 }
+
+// Code implements Message.
+func (m Reserve) Code(c *Coder) Reserve {
+	c.begin(TypeReserve)
+	code32(c, &m.Hash)
+	code32(c, &m.Token)
+	code32(c, &m.CellCount)
+	return m
+}
+
+// Reserved answers a Reserve. CellCount is zero if the sender lacks the memory, and has changed nothing.
+type Reserved struct{ Token, CellCount uint32 }
+
+// Code implements Message.
+func (m Reserved) Code(c *Coder) Reserved {
+	c.begin(TypeReserved)
+	code32(c, &m.Token)
+	code32(c, &m.CellCount)
 	return m
 }

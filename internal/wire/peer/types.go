@@ -61,6 +61,8 @@ const (
 	TypeArrived
 	TypeReached
 	TypeReport
+	TypeReserve
+	TypeReserved
 
 	TypeQuery
 	TypeQueryMaster

@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// These tests check that the state of any one node fits on the others, and that nothing is refused while it does.
+
+// runFor advances the time, with the coordinator's summaries of the load.
+func (c *testCluster) runFor(duration time.Duration) {
+	for end := c.now + duration; c.now < end; c.advanceTime(node.HousekeepingInterval) {
+		var load view.ClusterLoad
+		for _, member := range c.view.Members {
+			report := c.engines[member.ID-1].GetLoadReport()
+			load.MemberCount++
+			load.CapBytes += member.CapBytes
+			load.UsedBytes += report.UsedBytes
+			load.MasteredBytes += report.MasteredBytes
+		}
+		for _, member := range c.view.Members {
+			c.engines[member.ID-1].SetClusterLoad(load)
+		}
+	}
+}
+
+// lockFiles asks for the same locks on fileCount names, one at a time, and returns the number of refusals.
+func (c *testCluster) lockFiles(nodeIndex int, session SessionID, request wire.Request, fileCount int, formatName func(int) []byte) (refusedCount int) {
+	request.Type = wire.RequestLock
+	for index := range fileCount {
+		request.ID, request.Name = uint32(index), formatName(index)
+		c.engines[nodeIndex].HandleRequest(session, &request)
+		if events := c.exchange(); len(events) > 0 && events[0].Status == wire.StatusMemoryLimit {
+			refusedCount++
+		}
+	}
+	return refusedCount
+}
+
+func (c *testCluster) openSession(nodeIndex int) SessionID {
+	session, err := c.engines[nodeIndex].OpenSession(0, "")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return session
+}
+
+// expectRecoveryFromLargestMaster removes the node that masters most, and requires all groups to be rebuilt.
+func (c *testCluster) expectRecoveryFromLargestMaster() {
+	c.t.Helper()
+	largest := slices.MaxFunc(c.engines, func(first, second *Engine) int {
+		return first.node.Memory.MasteredCells - second.node.Memory.MasteredCells
+	})
+	c.removeNode(int(largest.node.Self) - 1)
+	c.runFor(2 * time.Second)
+	for _, member := range c.view.Members {
+		if report := c.engines[member.ID-1].GetLoadReport(); report.RecoveringCount != 0 {
+			c.t.Fatalf("node %d has %d groups without a master", member.ID, report.RecoveringCount)
+		}
+	}
+}
+
+func formatTextureName(index int) []byte {
+	return fmt.Appendf(nil, "/textures/%x.tx", sha256.Sum256([]byte(strconv.Itoa(index))))
+}
+
+func TestDelegatedLocksLeaveTheReserveFree(t *testing.T) {
+	const nodeCount, capBytes = 8, 8 << 20
+	for _, fillPercent := range []int64{25, 55} {
+		t.Run(fmt.Sprint(fillPercent), func(t *testing.T) {
+			c := newShardedTestCluster(t, nodeCount, nodeCount, capBytes, placement.Options{})
+			request := wire.Request{Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation}
+			refusedCount := 0
+			for group := 0; refusedCount == 0 && store.ToBytes(c.engines[0].node.Memory.RequesterCells) < capBytes*fillPercent/100; group++ {
+				for offset := range nodeCount {
+					refusedCount += c.lockFiles((group+offset)%nodeCount, 1, request, 700, func(index int) []byte {
+						return fmt.Appendf(nil, "/shot/%d/a.%02d", group, index%100)
+					})
+				}
+				c.runFor(time.Millisecond)
+			}
+			if fillPercent == 25 && refusedCount != 0 {
+				t.Errorf("%d locks were refused although all fit in half of the cluster", refusedCount)
+			}
+			c.runFor(time.Minute)
+			for _, e := range c.engines {
+				if memory := &e.node.Memory; e.CountRecordBytes() > memory.Admission {
+					t.Errorf("node %d uses %d bytes, above its admission watermark %d", e.node.Self, e.CountRecordBytes(), memory.Admission)
+				}
+			}
+			c.expectRecoveryFromLargestMaster()
+		})
+	}
+}
+
+func TestGroupIsMeasuredAtItsTrueSize(t *testing.T) {
+	const nodeCount, capBytes = 32, 64 << 20
+	for name, test := range map[string]struct {
+		mode                    resource.Mode
+		sessionCount, fileCount int
+	}{"holders": {resource.PR, 83, 1000}, "waiters": {resource.EX, 40, 1000}} {
+		t.Run(name, func(t *testing.T) {
+			c := newShardedTestCluster(t, nodeCount, nodeCount, capBytes, placement.Options{Disabled: true})
+			for index := range test.sessionCount {
+				nodeIndex := index % 8
+				if count := c.lockFiles(nodeIndex, c.openSession(nodeIndex), wire.Request{Modes: selectWrite(test.mode)}, test.fileCount, formatTextureName); count != 0 {
+					t.Fatalf("%d requests of session %d were refused", count, index)
+				}
+			}
+			for _, e := range c.engines {
+				e.SetExternalBytes(e.node.Memory.Admission - e.node.Memory.GetUsedBytes())
+			}
+			c.expectRecoveryFromLargestMaster()
+		})
+	}
+}
+
+func TestLargeGroupGrowsAndStaysRecoverable(t *testing.T) {
+	const nodeCount, capBytes, sessionCount = 32, 16 << 20, 256
+	c := newShardedTestCluster(t, nodeCount, nodeCount, capBytes, placement.Options{Disabled: true})
+	request := wire.Request{Modes: [...]resource.Mode{resource.PR, resource.PR, resource.CR}, Owner: 1}
+	for index := range sessionCount {
+		nodeIndex := index % nodeCount
+		if count := c.lockFiles(nodeIndex, c.openSession(nodeIndex), request, 150, formatTextureName); count != 0 {
+			t.Fatalf("%d requests of session %d were refused in a nearly empty cluster", count, index)
+		}
+	}
+	// The reservation must survive the death of the node that has it.
+	standby := slices.MaxFunc(c.engines[1:], func(first, second *Engine) int { return first.node.Cells.Len() - second.node.Cells.Len() })
+	c.removeNode(int(standby.node.Self) - 1)
+	c.runFor(time.Second)
+	for _, e := range c.engines {
+		e.SetExternalBytes(e.node.Memory.Admission - e.node.Memory.GetUsedBytes())
+	}
+	c.expectRecoveryFromLargestMaster()
+}
+
+func TestIdleDelegatesDoNotFillTheirMaster(t *testing.T) {
+	const nodeCount, groupCount = 8, 40
+	c := newTestCluster(t, nodeCount, 8<<20, firstNodeMasters)
+	request := wire.Request{Modes: selectWrite(resource.PR), Flags: wire.FlagAllowDelegation}
+	for index := range groupCount * (nodeCount - 1) {
+		c.lockFiles(1+index/groupCount, 1, request, 700, func(file int) []byte {
+			return fmt.Appendf(nil, "/shot/%d/a.%02d", index%groupCount, file%100)
+		})
+	}
+	c.runFor(time.Minute)
+	c.lock(0, 1, []byte("unrelated"), resource.EX, 0)
+	c.expectEvent(wire.EventGranted)
+}

@@ -1,0 +1,153 @@
+// Package standby keeps room for the rebuild of large groups.
+//
+// A group is rebuilt on one node. Each node's memory reserve holds a group of up to placement.Watermarks.Group.
+// The master of a larger one has another node, the standby, reserve the group's size.
+package standby
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+const (
+	// A reservation exceeds its group by 1/cellsPerGrowthCell, and is renewed when half of that margin is used.
+	cellsPerGrowthCell = 4
+	// answerTimeout is how long a master waits for a node before it asks another.
+	answerTimeout = time.Second
+)
+
+// group is the master's record of one large group.
+type group struct {
+	cell        arena.Cell
+	hash, token uint32
+	cellCount   int
+	// standby, unless it is zero, has reserved reservedCells.
+	standby       view.MemberID
+	reservedCells int
+	// candidate, unless it is zero, was asked at askedAt, and declineCount nodes have declined before it.
+	candidate    view.MemberID
+	askedAt      time.Duration
+	declineCount int
+}
+
+func (g *group) isTooSmall() bool {
+	return g.reservedCells < g.cellCount+g.cellCount/(2*cellsPerGrowthCell)
+}
+
+// Groups finds standbys for the large groups of one master. A cap holds about twenty of them.
+type Groups struct {
+	*node.Node
+	groups []*group
+}
+
+// NewGroups returns an empty set, and registers its message handler at host.
+func NewGroups(host *node.Node) *Groups {
+	s := &Groups{Node: host}
+	peer.Handle(&host.Router, s.handleReserved)
+	return s
+}
+
+func (s *Groups) findIndex(cell arena.Cell) int {
+	return slices.IndexFunc(s.groups, func(candidate *group) bool { return candidate.cell == cell })
+}
+
+// SetSize records the size of the large group with the given hash, whose copy is in cell.
+func (s *Groups) SetSize(cell arena.Cell, hash uint32, cellCount int) {
+	index := s.findIndex(cell)
+	if index < 0 {
+		index, s.groups = len(s.groups), append(s.groups, &group{cell: cell, hash: hash, token: s.AllocateToken()})
+	}
+	current := s.groups[index]
+	current.cellCount = cellCount
+	s.continueSearch(current)
+}
+
+// Remove ends the reservation of a group that is no longer large or no longer on this node.
+func (s *Groups) Remove(cell arena.Cell) {
+	if index := s.findIndex(cell); index >= 0 {
+		removed := s.groups[index]
+		s.cancelReservation(removed, removed.standby)
+		s.cancelReservation(removed, removed.candidate)
+		s.groups = slices.Delete(s.groups, index, index+1)
+	}
+}
+
+// GetLimit reports whether no node has room for a larger reservation for a group, and returns the present one.
+func (s *Groups) GetLimit(cell arena.Cell) (reservedCells int, isLimited bool) {
+	index := s.findIndex(cell)
+	if index < 0 || len(s.View.Members) == 1 {
+		return 0, false
+	}
+	return s.groups[index].reservedCells, s.groups[index].declineCount >= placement.MaxCreateAttempts
+}
+
+func (s *Groups) cancelReservation(current *group, member view.MemberID) {
+	network.Send(s.Network, member, peer.Reserve{Token: current.token})
+}
+
+// continueSearch asks the next node at once. After several have declined, only RunHousekeeping asks another.
+func (s *Groups) continueSearch(current *group) {
+	if current.candidate == 0 && current.declineCount < placement.MaxCreateAttempts && current.isTooSmall() {
+		s.requestReservation(current)
+	}
+}
+
+func (s *Groups) requestReservation(current *group) {
+	cellCount := current.cellCount + current.cellCount/cellsPerGrowthCell
+	current.candidate, current.askedAt = current.standby, s.Now
+	if current.standby == 0 || current.declineCount > 0 {
+		current.candidate = s.Loads.ChooseTarget(placement.GoalFreeMemory, store.ToBytes(cellCount), s.Self, s.Now)
+	}
+	if current.candidate == 0 {
+		current.declineCount = placement.MaxCreateAttempts
+	}
+	request := peer.Reserve{Hash: current.hash, Token: current.token, CellCount: uint32(cellCount)}
+	network.Send(s.Network, current.candidate, request)
+}
+
+func (s *Groups) handleReserved(sender view.MemberID, message peer.Reserved) {
+	index := slices.IndexFunc(s.groups, func(asking *group) bool { return asking.token == message.Token })
+	if index < 0 {
+		return // Remove has canceled the reservation
+	}
+	switch current := s.groups[index]; {
+	case current.candidate != sender: // RunHousekeeping has canceled the reservation
+	case message.CellCount == 0:
+		current.candidate = 0
+		current.declineCount++
+		s.Loads.MarkFull(sender, store.ToBytes(current.cellCount), s.Now)
+		s.continueSearch(current)
+	default:
+		if current.standby != sender {
+			s.cancelReservation(current, current.standby)
+		}
+		current.standby, current.reservedCells = sender, int(message.CellCount)
+		current.candidate, current.declineCount = 0, 0
+		s.continueSearch(current)
+	}
+}
+
+// RunHousekeeping replaces the nodes that are dead, draining or silent, and shrinks oversized reservations.
+func (s *Groups) RunHousekeeping() {
+	for _, current := range s.groups {
+		member := s.View.FindMember(current.standby)
+		isLost := current.standby != 0 && (member == nil || member.Draining)
+		if isLost || current.candidate != 0 && s.Now-current.askedAt > answerTimeout {
+			s.cancelReservation(current, current.standby)
+			s.cancelReservation(current, current.candidate)
+			// A new token makes a late answer void.
+			*current = group{cell: current.cell, hash: current.hash, token: s.AllocateToken(), cellCount: current.cellCount}
+		}
+		if current.candidate == 0 && (current.isTooSmall() || current.reservedCells > 2*current.cellCount) {
+			s.requestReservation(current)
+		}
+	}
+}

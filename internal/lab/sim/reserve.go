@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// resumptionTimeout is the promised bound on the recovery from one failure.
+const resumptionTimeout = 30 * time.Second
+
+// RunSingleDeath fills a cluster under tight caps until it refuses locks, with sequences, fragments, delegation and
+// queues. It then removes one node, and requires every group to have a master again.
+func RunSingleDeath(seed uint64) (Result, error) {
+	return simulate(seed, nil, func(s *simulation) {
+		nodeCount := 3 + s.random.IntN(8)
+		s.scenario, s.isScripted = newSmallScenario(), true
+		s.scenario.workload, s.scenario.shardCount = workloadPressure, 64
+		s.scenario.capBytes = max(2*engine.MinCapBytes, placement.ComputeMinCap(nodeCount))
+		s.join(nodeCount)
+		s.fillDirectories()
+		for range drawElement(s.random, 0, 45) {
+			s.runFor(time.Second)
+		}
+		s.removeNode(drawElement(s.random, s.nodes...))
+		for deadline := s.now + resumptionTimeout; slices.ContainsFunc(s.nodes, s.isRecovering); s.runFor(time.Second / 4) {
+			if s.now > deadline {
+				s.failf("resumption: a group has no master %v after one death: %s", resumptionTimeout, s.describeUnfinished())
+			}
+		}
+	})
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	s.advanceTime(duration)
+	s.settle()
+}
+
+// fillDirectories has random clients lock the files of random directories until many locks have been refused.
+func (s *simulation) fillDirectories() {
+	format := drawElement(s.random, "/filler/%d/a.%04d", "/filler/%d/t%dx", "/filler/%d/t%d"+strings.Repeat("x", 100))
+	directoryCount, fileCount := drawElement(s.random, 1, 5, 60, 1000), drawElement(s.random, 3, 40, 200)
+	flags, writePercent := drawElement(s.random, 0, wire.FlagAllowDelegation), drawElement(s.random, 0, 0, 5)
+	for s.result.RefusedCount < 20*fileCount {
+		c, directory := drawElement(s.random, s.listClients()...), s.random.IntN(directoryCount)
+		mode := resource.PR
+		if s.random.IntN(100) < writePercent {
+			mode = resource.EX
+		}
+		// The first lock earns the delegation.
+		for _, lockCount := range []int{1, max(fileCount, 40)} {
+			s.enter(c.node)
+			for index := range lockCount {
+				c.lock(fmt.Sprintf(format, directory, index%fileCount), selectWrite(mode), flags, 0)
+			}
+			s.runEngine(c.node)
+			s.runFor(time.Millisecond)
+		}
+	}
+}
