@@ -33,8 +33,8 @@ const (
 const (
 	// minVersion and maxVersion bound the peer protocol versions that this
 	// release speaks. TLS negotiates the highest common one through ALPN.
-	minVersion = 4
-	maxVersion = 4
+	minVersion = 5
+	maxVersion = 5
 
 	// connectTimeout ends an attempt before the kernel's SYN backoff grows, so
 	// that a healed network is noticed soon.
