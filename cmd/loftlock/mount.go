@@ -45,5 +45,7 @@ MOUNTPOINT fails every access until it is mounted again or unmounted.`,
 		"`COUNT` of idle files and directories that keep their locks")
 	set.BoolVar(&options.AssumeCoherent, "assume-coherent", false,
 		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
+	set.StringVar(&options.MountpointLink, "mountpoint-link", "", "`PATH` of the mount helper's descriptor of MOUNTPOINT")
+	set.Lookup("mountpoint-link").Hidden = true
 	return command
 }

@@ -3,8 +3,6 @@ package lockfs
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,6 +13,12 @@ import (
 
 // No event says that a queued request could now pass the waiters, so it is tried at this interval.
 const passRetryInterval = 250 * time.Millisecond
+
+// tryTimeout bounds a call that must not block, while the node is suspended or another one does not answer.
+const tryTimeout = 2 * time.Second
+
+// errPreempted ends the wait of a flock request, so that a non-blocking one for the same open file can run.
+var errPreempted = errors.New("the request is preempted")
 
 // tryOptions make a request that only holders can fail.
 var tryOptions = []loftlock.Option{loftlock.NoWait(), loftlock.IgnoreWaiters()}
@@ -76,6 +80,20 @@ func (r advisoryRequest) conflictsWithAll() bool {
 	return r.mode == loftlock.EX && r.bytes == wholeFile
 }
 
+// newContext limits a non-blocking request to tryTimeout. An unlock has no limit, since it cannot be undone and
+// other nodes must see it once it has returned.
+func (r advisoryRequest) newContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := r.from.newContext(parent, r.isBlocking)
+	if r.isBlocking || r.mode == loftlock.NoMode {
+		return ctx, cancel
+	}
+	ctx, cancelTimeout := context.WithTimeoutCause(ctx, tryTimeout, unix.ENOLCK)
+	return ctx, func() {
+		cancelTimeout()
+		cancel()
+	}
+}
+
 func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
 	if request.mode == loftlock.NoMode {
 		if isHolder, _ := fs.advisory.findHolder(request.node, request.owner); !isHolder {
@@ -86,24 +104,45 @@ func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
 			return nil
 		}
 	}
-	state := fs.referenceAdvisoryLock(request)
+	state, err := fs.referenceAdvisoryLock(request)
 	defer fs.dropAdvisoryLock(state)
-	ctx, cancel := request.from.newContext(fs.lifetime, request.isBlocking)
+	if err != nil {
+		return unix.ENOLCK
+	}
+	ctx, cancel := request.newContext(fs.lifetime)
 	defer cancel()
 	setLock := fs.setRecordLock
 	if request.owner.isFlock {
 		setLock = fs.acquireFlock
 	}
-	err := state.session.waitUntilActive(ctx)
+	err = state.session.waitUntilActive(ctx)
 	if err == nil && request.isBlocking {
 		err = retryAfterRefusal(ctx, func() error { return setLock(ctx, request, state) })
 	} else if err == nil {
 		err = setLock(ctx, request, state)
 	}
 	if err == nil && request.mode != loftlock.NoMode {
-		fs.synchronizeSizeAfterGrant(request.from, request.node)
+		fs.advisory.setHandle(request.node, request.owner, request.handleID)
+		fs.synchronizeSizeUntilDone(ctx, request)
 	}
 	return toAdvisoryErrno(ctx, err)
+}
+
+// synchronizeSizeUntilDone follows a grant. If the source hangs, it continues in the background once ctx has ended.
+func (fs *fileSystem) synchronizeSizeUntilDone(ctx context.Context, request advisoryRequest) {
+	fs.mutex.Lock()
+	fs.addReference(request.node)
+	fs.mutex.Unlock()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer fs.dropReference(request.node)
+		fs.synchronizeSizeAfterGrant(request.from, request.node)
+	}()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
 }
 
 func toAdvisoryErrno(ctx context.Context, err error) error {
@@ -120,12 +159,15 @@ func toAdvisoryErrno(ctx context.Context, err error) error {
 	return unix.ENOLCK
 }
 
-// tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open.
+// tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open, or of a mount
+// that does not say within tryTimeout whether it is.
 func (fs *fileSystem) tryTwice(ctx context.Context, target *node, attempt func() error) error {
 	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err := fs.waitForClosedFiles(ctx, target); err != nil {
+	if err := fs.waitForClosedFiles(ctx, target); errors.Is(err, context.DeadlineExceeded) {
+		return loftlock.ErrWouldBlock
+	} else if err != nil {
 		return err
 	}
 	return attempt()
@@ -180,82 +222,12 @@ func waitForHolders(ctx context.Context, acquire acquireFunction) (*loftlock.Loc
 	}
 }
 
-func (fs *fileSystem) acquireFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
-	select {
-	case state.semaphore <- struct{}{}:
-		defer func() { <-state.semaphore }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := fs.waitForNameHolders(ctx, request); err != nil {
+// passCloseBarrier is waitForClosedFiles for another client whose try-lock has failed, and takes at most tryTimeout.
+func (fs *fileSystem) passCloseBarrier(from caller, target *node) error {
+	ctx, cancel := advisoryRequest{from: from, mode: loftlock.EX}.newContext(fs.lifetime)
+	defer cancel()
+	if err := fs.waitForClosedFiles(ctx, target); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	fs.advisory.mutex.Lock()
-	held := state.lock
-	fs.advisory.mutex.Unlock()
-	if held != nil {
-		if err := fs.convertFlock(ctx, request, state, held); !errors.Is(err, loftlock.ErrReleased) {
-			return err
-		}
-	}
-	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
-		options = append([]loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}, options...)
-		return state.session.client.Lock(ctx, request.resource, request.mode, options...)
-	}
-	lock, err := fs.acquireIgnoringWaiters(ctx, request, acquire)
-	if err != nil {
-		return err
-	}
-	return fs.recordFlock(state, lock)
-}
-
-// convertFlock converts held, or returns ErrReleased.
-func (fs *fileSystem) convertFlock(
-	ctx context.Context, request advisoryRequest, state *advisoryLock, held *loftlock.Lock,
-) error {
-	if held.Mode().Covers(request.mode) {
-		// It takes place even if ctx ends, and after a failure the caller would assume its previous mode.
-		return held.Convert(fs.lifetime, request.mode)
-	}
-	err := fs.tryTwice(ctx, request.node, func() error { return held.Convert(ctx, request.mode, tryOptions...) })
-	if !errors.Is(err, loftlock.ErrWouldBlock) {
-		return err
-	}
-	// flock(2) gives up the old lock before it waits or fails, and so never deadlocks.
-	fs.releaseOwnerLock(request.from, request.node, state.owner)
-	return loftlock.ErrReleased
-}
-
-// waitForNameHolders makes flock conflict with a `loftlock run` that locked the path before the file existed. A later
-// one also takes the file's flock resource, so the check ends once the name has had no holder.
-func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
-	target := request.node
-	fs.mutex.Lock()
-	parent, name := target.parent, target.name
-	isChecked := target.unheldName == cachedEntry{parent.id, name}
-	fs.mutex.Unlock()
-	if isChecked {
-		return nil
-	}
-	nameResource := loftlock.Resource{Lockspace: fs.lockspace, Name: fmt.Sprintf("entry/%d/%s", parent.inode, name)}
-	holders, err := fs.listHolders(ctx, nameResource)
-	switch {
-	case err != nil:
-		return err
-	case len(holders) == 0:
-		fs.mutex.Lock()
-		defer fs.mutex.Unlock()
-		target.unheldName = cachedEntry{parent.id, name}
-		return nil
-	case !slices.ContainsFunc(holders,
-		func(holder loftlock.LockEntry) bool { return holder.Mode.ConflictsWith(request.mode) }):
-		return nil
-	case !request.isBlocking:
-		return loftlock.ErrWouldBlock
-	}
-	lock, err := fs.client.Lock(ctx, nameResource, request.mode, notifyDaemonOfBlocking)
-	if err != nil {
-		return err
-	}
-	return lock.Unlock(ctx)
+	return nil
 }

@@ -31,6 +31,8 @@ type advisoryLock struct {
 	session *session
 	// semaphore serializes the flock requests. A release does not take it.
 	semaphore chan struct{}
+	// preemptions is read by the blocking request that has the semaphore, which then gives it up and starts again.
+	preemptions chan struct{}
 	// rangeOwnerID is unique among the file's owners.
 	rangeOwnerID uint32
 
@@ -38,7 +40,8 @@ type advisoryLock struct {
 	usesWALIndex bool
 	lock         *loftlock.Lock       // the flock lock, if one is held
 	ranges       *loftlock.RangeOwner // set once, by the first fcntl request
-	handleID     uint64
+	// handleID is the open file whose RELEASE ends the locks: that of the last granted request.
+	handleID uint64
 	// linkErr is set if the daemon could not be told of a range.
 	linkErr error
 	// heldCount is the number of cluster locks, and useCount that of requests and unconfirmed releases.
@@ -48,6 +51,9 @@ type advisoryLock struct {
 // advisoryFile holds the advisory locks of one node.
 type advisoryFile struct {
 	locks []*advisoryLock // in ascending order of rangeOwnerID
+	// recordIndex and recordErr are the constant results of lockRecord.addInode.
+	recordIndex int
+	recordErr   error
 	// closeAnnounced and cancelAnnouncement are nil before announceClose.
 	closeAnnounced     <-chan struct{}
 	cancelAnnouncement context.CancelFunc
@@ -59,6 +65,7 @@ type advisoryTable struct {
 	mutex     sync.Mutex
 	files     map[*node]*advisoryFile
 	heldCount int
+	record    lockRecord
 }
 
 func (t *advisoryTable) getHeldCount() int {
@@ -67,21 +74,7 @@ func (t *advisoryTable) getHeldCount() int {
 	return t.heldCount
 }
 
-func (t *advisoryTable) listLockedInodes() (inodes []uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for target, file := range t.files {
-		for _, state := range file.locks {
-			if state.heldCount > 0 {
-				inodes = append(inodes, target.inode)
-				break
-			}
-		}
-	}
-	return inodes
-}
-
-// findHolder reports whether owner has a lock on target, and returns the handle of its last request.
+// findHolder reports whether owner has a lock on target, and returns its handleID.
 func (t *advisoryTable) findHolder(target *node, owner advisoryOwner) (isHolder bool, handleID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -103,28 +96,44 @@ func (f *advisoryFile) addLock(state *advisoryLock) (index int) {
 	return index
 }
 
-// referenceAdvisoryLock returns the state of the request's owner, which the caller passes to dropAdvisoryLock.
-func (fs *fileSystem) referenceAdvisoryLock(request advisoryRequest) *advisoryLock {
+// referenceAdvisoryLock returns the state of the request's owner, which the caller passes to dropAdvisoryLock
+// even after an error.
+func (fs *fileSystem) referenceAdvisoryLock(request advisoryRequest) (*advisoryLock, error) {
 	table := &fs.advisory
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	file := table.files[request.node]
 	if file == nil {
 		file = &advisoryFile{}
+		file.recordIndex, file.recordErr = table.record.addInode(request.node.inode)
 		table.files[request.node] = file
 	}
 	index := slices.IndexFunc(file.locks, request.owner.owns)
 	if index < 0 {
 		index = file.addLock(&advisoryLock{
-			node: request.node, owner: request.owner, handleID: request.handleID,
-			session: fs.daemon.referenceSession(fs.lifetime, request.pid),
+			node: request.node, owner: request.owner, session: fs.daemon.referenceSession(fs.lifetime, request.pid),
 		})
 		if request.owner.isFlock {
-			file.locks[index].semaphore = make(chan struct{}, 1)
+			file.locks[index].semaphore, file.locks[index].preemptions = make(chan struct{}, 1), make(chan struct{})
 		}
 	}
-	file.locks[index].useCount++
-	return file.locks[index]
+	state := file.locks[index]
+	state.useCount++
+	if state.heldCount == 0 {
+		state.handleID = request.handleID // for sendRetain, which precedes the end of the request
+	}
+	return state, file.recordErr
+}
+
+// setHandle sets the handleID of owner on target, if it has a lock or a request there.
+func (t *advisoryTable) setHandle(target *node, owner advisoryOwner, handleID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if file := t.files[target]; file != nil {
+		if index := slices.IndexFunc(file.locks, owner.owns); index >= 0 {
+			file.locks[index].handleID = handleID
+		}
+	}
 }
 
 // referenceHolders returns the selected states that have a lock on target. The caller passes each to dropAdvisoryLock.
@@ -201,6 +210,14 @@ func (fs *fileSystem) sendRetain(state *advisoryLock, lock *loftlock.Lock) error
 
 func (fs *fileSystem) releaseOwnerLock(from caller, target *node, owner advisoryOwner) {
 	fs.releaseAdvisoryLocks(from, target, owner.owns)
+}
+
+// releaseProcessLocks ends the POSIX locks of the process lockOwner, which has closed a descriptor of target. A lock
+// that is granted later is for another descriptor, and must outlive the RELEASE of this one.
+func (fs *fileSystem) releaseProcessLocks(from caller, target *node, lockOwner uint64) {
+	owner := advisoryOwner{id: lockOwner}
+	fs.advisory.setHandle(target, owner, 0)
+	fs.releaseOwnerLock(from, target, owner)
 }
 
 // releaseAdvisoryLocks releases the selected locks on target, and returns once other nodes would see that.

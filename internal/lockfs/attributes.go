@@ -215,9 +215,7 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 		case inodeFamily, flockFamily, fcntlFamily:
 			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
 		case "barrier":
-			ctx, cancel := from.newContext(fs.lifetime, false)
-			defer cancel()
-			return fs.waitForClosedFiles(ctx, target)
+			return fs.passCloseBarrier(from, target)
 		default:
 			return unix.ENODATA
 		}

@@ -195,7 +195,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		}
 	}
 	from := newCaller(cancel, &in.InHeader)
-	fs.releaseOwnerLock(from, opened.node, advisoryOwner{id: in.LockOwner})
+	fs.releaseProcessLocks(from, opened.node, in.LockOwner)
 	fs.announceClose(from, opened.node, in.Fh)
 	return toStatus(err)
 }

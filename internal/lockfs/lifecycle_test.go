@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -91,10 +92,21 @@ func TestOrphanedLockEndsWithUnlockOrExit(t *testing.T) {
 // With the lease method nothing stops the holder, which is this process.
 func TestHolderOfLostLockCannotWrite(t *testing.T) {
 	t.Parallel()
+	t.Run("DaemonKilled", func(t *testing.T) { testHolderOfLostLock(t, false) })
+	t.Run("BothKilled", func(t *testing.T) { testHolderOfLostLock(t, true) })
+}
+
+func testHolderOfLostLock(t *testing.T, isMountKilled bool) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{FenceMethod: "lease"})
 	lockFile := f.openFile(f.mounts[2].getPath("lock"), os.O_CREATE)
-	f.check(errors.Join(setFlock(lockFile, unix.LOCK_EX), f.cluster.KillNode(3)))
+	f.check(setFlock(lockFile, unix.LOCK_EX))
+	if isMountKilled {
+		f.killMount(f.mounts[2])
+	}
+	f.check(f.cluster.KillNode(3))
 	f.waitForExit(f.mounts[2])
+	record := listLostLockRecords(f.mounts[2].mountpoint)[0]
 	f.check(f.cluster.RestartNode(clustertest.NewContext(t), 3))
 	f.commandPrefix = []string{"sh", "-c", `exec "$@" 2> /dev/null`, "sh"} // The mount warns.
 	f.mounts[2] = f.startMount(3, f.mounts[2].mountpoint)
@@ -103,7 +115,7 @@ func TestHolderOfLostLockCannotWrite(t *testing.T) {
 	f.expectError("close", lockFile.Close(), unix.ENOTCONN)
 	f.writeFile(f.mounts[2].getPath("output"), "")
 	clustertest.WaitUntil(t, "the record is removed", func() bool {
-		return len(listLostLockRecords(f.mounts[2].mountpoint)) == 0
+		return !slices.Contains(listLostLockRecords(f.mounts[2].mountpoint), record)
 	})
 }
 

@@ -2,10 +2,12 @@ package lockfs
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,16 +21,60 @@ import (
 )
 
 // If a node loses its locks and stays powered, for example when its daemon restarts, the holders of advisory locks are
-// not told. Their open files fail, but they could write by path through the next mount. So the old mount leaves a
-// record of the locked files, and the next one refuses changes from the processes that have them open.
+// not told. Their open files fail, but they could write by path through the next mount. So each mount keeps a record
+// of its locked files, and a mount of a later daemon refuses changes from the processes that have them open.
 
 // lostLockPollInterval separates the searches of /proc for the last holder.
 const lostLockPollInterval = time.Second
 
-// lostLocks is the record of one mount.
+// A record is a file of numbers. Those from firstInodeIndex on are the inode of a locked file, or zero.
+const (
+	incarnationIndex = iota
+	deviceIndex
+	firstInodeIndex
+
+	recordNumberBytes = 8
+)
+
+// lockRecord is the record of this mount. It is written before each grant, since the process can be killed.
+type lockRecord struct {
+	file        *os.File
+	inodeCount  int
+	freeIndexes []int
+}
+
+func (r *lockRecord) writeNumber(index int, number uint64) error {
+	_, err := r.file.WriteAt(binary.NativeEndian.AppendUint64(nil, number), int64(index)*recordNumberBytes)
+	return err
+}
+
+// addInode returns the index to pass to removeInode, also after an error.
+func (r *lockRecord) addInode(inode uint64) (index int, err error) {
+	if last := len(r.freeIndexes) - 1; last >= 0 {
+		index, r.freeIndexes = r.freeIndexes[last], r.freeIndexes[:last]
+	} else {
+		index = firstInodeIndex + r.inodeCount
+		r.inodeCount++
+	}
+	return index, r.writeNumber(index, inode)
+}
+
+func (r *lockRecord) removeInode(index int) {
+	_ = r.writeNumber(index, 0) // An inode that stays can only cause a refusal.
+	r.freeIndexes = append(r.freeIndexes, index)
+}
+
+// removeUnusedRecord runs when the mount has stopped.
+func (t *advisoryTable) removeUnusedRecord() {
+	if t.getHeldCount() == 0 {
+		_ = os.Remove(t.record.file.Name()) // The next mount tries again.
+	}
+}
+
+// lostLocks is the record of a mount of an earlier daemon.
 type lostLocks struct {
-	Device uint64   `json:"device"`
-	Inodes []uint64 `json:"inodes"`
+	device uint64
+	inodes []uint64
 	path   string
 }
 
@@ -41,43 +87,62 @@ func getLostLockLocation(mountpoint string) (directory, prefix string) {
 	return directory, fmt.Sprintf("loftlock-lost-locks-%x-", sha256.Sum256([]byte(mountpoint)))
 }
 
-func (fs *fileSystem) saveLostLocks(mountpoint string) error {
-	record := lostLocks{Device: fs.mountDevice, Inodes: fs.advisory.listLockedInodes()}
-	if len(record.Inodes) == 0 {
-		return nil
-	}
-	file, err := os.CreateTemp(getLostLockLocation(mountpoint))
-	if err == nil {
-		err = errors.Join(json.NewEncoder(file).Encode(record), file.Close())
-	}
+// openLockRecords loads the records of mountpoint, and creates that of this mount. It must run before the mount, which
+// may get the device number of a record that has no holder.
+func (fs *fileSystem) openLockRecords(ctx context.Context, mountpoint string) error {
+	status, err := fs.client.GetNodeStatus(ctx)
 	if err != nil {
-		return fmt.Errorf("record the lost advisory locks: %w", err)
+		return err
 	}
-	return nil
+	fs.lostLocks.Store(new(loadLostLocks(mountpoint, status.Incarnation)))
+	if fs.advisory.record.file, err = os.CreateTemp(getLostLockLocation(mountpoint)); err != nil {
+		return err
+	}
+	// The lock shows that the mount runs, as it does after a lazy unmount while files are open.
+	return errors.Join(unix.Flock(int(fs.advisory.record.file.Fd()), unix.LOCK_EX),
+		fs.advisory.record.writeNumber(incarnationIndex, status.Incarnation))
 }
 
-// loadLostLocks returns the records of mountpoint that still have a holder. It must run before the mount, which may
-// get the device number of a record that has none.
-func loadLostLocks(mountpoint string) (records []lostLocks) {
+// loadLostLocks returns the records of mountpoint that have a holder and whose daemon is not currentIncarnation.
+func loadLostLocks(mountpoint string, currentIncarnation uint64) []lostLocks {
+	var lost, retained []lostLocks
 	directory, prefix := getLostLockLocation(mountpoint)
-	entries, _ := os.ReadDir(directory) // saveLostLocks has reported an unusable directory.
+	entries, _ := os.ReadDir(directory) // openLockRecords reports an unusable directory.
 	for _, entry := range entries {
-		record := lostLocks{path: filepath.Join(directory, entry.Name())}
+		path := filepath.Join(directory, entry.Name())
 		var stat unix.Stat_t
-		if !strings.HasPrefix(entry.Name(), prefix) || unix.Lstat(record.path, &stat) != nil ||
-			int(stat.Uid) != os.Geteuid() {
+		if !strings.HasPrefix(entry.Name(), prefix) || unix.Lstat(path, &stat) != nil || int(stat.Uid) != os.Geteuid() {
 			continue
 		}
-		if content, err := os.ReadFile(record.path); err == nil && json.Unmarshal(content, &record) == nil {
-			records = append(records, record)
+		if record, incarnation, isInUse := readLockRecord(path); incarnation != currentIncarnation {
+			lost = append(lost, record)
+		} else if !isInUse {
+			retained = append(retained, record)
 		}
 	}
-	return removeUnheldRecords(records)
+	removeUnheldRecords(retained)
+	return removeUnheldRecords(lost)
+}
+
+// readLockRecord returns a record without inodes if path cannot be read.
+func readLockRecord(path string) (record lostLocks, incarnation uint64, isInUse bool) {
+	record.path = path
+	file, err := os.Open(path)
+	if err != nil {
+		return record, 0, false
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(file)
+	numbers := make([]uint64, max(len(content)/recordNumberBytes, firstInodeIndex))
+	_, _ = binary.Decode(content, binary.NativeEndian, numbers) // It fails if the mount never served.
+	record.device = numbers[deviceIndex]
+	record.inodes = slices.DeleteFunc(numbers[firstInodeIndex:], func(inode uint64) bool { return inode == 0 })
+	return record, numbers[incarnationIndex], unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil
 }
 
 func removeUnheldRecords(records []lostLocks) (held []lostLocks) {
 	for _, record := range records {
-		if slices.ContainsFunc(record.Inodes, fusedev.FindOpenFiles(record.Device, nil)) {
+		if slices.ContainsFunc(record.inodes, fusedev.FindOpenFiles(record.device, nil)) {
 			held = append(held, record)
 		} else {
 			_ = os.Remove(record.path) // The next mount tries again.
@@ -97,7 +162,7 @@ func (fs *fileSystem) expireLostLocks() {
 func (fs *fileSystem) hasLostLock(threadID uint32) bool {
 	for _, record := range *fs.lostLocks.Load() {
 		for pid := int(threadID); pid > 0; {
-			if slices.ContainsFunc(record.Inodes, fusedev.FindProcessFiles(record.Device, pid)) {
+			if slices.ContainsFunc(record.inodes, fusedev.FindProcessFiles(record.device, pid)) {
 				if _, wasReported := fs.refusedHolders.LoadOrStore(pid, true); !wasReported {
 					fs.warn(fmt.Sprintf("process %d has a file open whose advisory lock an earlier mount has lost: "+
 						"changes by it and its descendants fail until it closes the file", pid))

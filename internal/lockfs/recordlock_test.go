@@ -22,6 +22,7 @@ func TestRecordLocks(t *testing.T) {
 		"WaiterBlocksNoRange": testWaiterBlocksNoRange,
 		"Deadlock":            testRangeDeadlock,
 		"InterruptedUpgrade":  testInterruptedUpgrade,
+		"GrantAfterClose":     testGrantAfterClose,
 		"RangesOutliveMount":  testRangesOutliveMount,
 	})
 }
@@ -129,4 +130,19 @@ func testRangesOutliveMount(f *fixture) {
 	f.expectHolder(contender, 10, unix.Flock_t{Type: unix.F_WRLCK, Start: 20, Len: 10})
 	_ = holder.Close() // It reports that the mount has ended.
 	f.waitForTryLock("posix", contender)
+}
+
+// The child's exit ends an open file that its parent had used for locks, and had closed before the grant.
+func testGrantAfterClose(f *fixture) {
+	files := f.openOnEachMount("inherited")
+	f.check(setRange(files[0], unix.F_SETLK, unix.F_WRLCK, 0, 1))
+	waiter := f.enqueueWriter(files[1], "inherited", 0, 1)
+	inherited, child := f.openFile(files[1].Name(), os.O_RDWR), f.newScript("exec sleep 600")
+	child.ExtraFiles = []*os.File{inherited}
+	f.check(errors.Join(setRange(inherited, unix.F_SETLK, unix.F_WRLCK, 5, 1), child.Start(), inherited.Close()))
+	f.check(errors.Join(files[0].Close(), f.waitForResult(waiter), child.Process.Kill()))
+	_ = child.Wait() // It was killed.
+	contender := startOperation(func() error { return setRange(files[2], unix.F_SETLKW, unix.F_WRLCK, 0, 1) })
+	f.expectPending("a conflicting lock", contender)
+	f.check(errors.Join(files[1].Close(), f.waitForResult(contender)))
 }

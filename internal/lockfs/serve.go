@@ -8,7 +8,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -41,6 +40,9 @@ const (
 type Options struct {
 	Source     string
 	Mountpoint string
+	// MountpointLink, if set, is a link in /proc to a descriptor of Mountpoint. During an automount, a lookup of
+	// Mountpoint itself waits until it is mounted.
+	MountpointLink string
 	// SocketPath is passed to loftlock.ResolveSocketPath.
 	SocketPath string
 	// Lockspace must be the same for all mounts of one file system.
@@ -64,14 +66,11 @@ type Options struct {
 // failing every access, so that no program writes to the directory below it.
 // The process must exit after Serve returns, which ends the remaining open files.
 func Serve(ctx context.Context, options Options) error {
-	if err := resolveOptions(&options); err != nil {
-		return err
-	}
 	lifetime, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(errLocksUnavailable)
-	fs, err := newFileSystem(lifetime, options)
+	fs, err := openFileSystem(lifetime, &options)
 	if err != nil {
-		return fmt.Errorf("source %q: %w", options.Source, err)
+		return err
 	}
 	watchdog, err := startWatchdog(options.Mountpoint)
 	if err != nil {
@@ -86,16 +85,21 @@ func Serve(ctx context.Context, options Options) error {
 	if err := fs.startSourceMonitor(); err != nil {
 		return fmt.Errorf("source %q: %w", options.Source, err)
 	}
-	fs.lostLocks.Store(new(loadLostLocks(options.Mountpoint)))
+	if err := fs.openLockRecords(ctx, options.Mountpoint); err != nil {
+		return fmt.Errorf("create the record of advisory locks: %w", err)
+	}
+	defer fs.advisory.removeUnusedRecord()
 	unix.Umask(0)
-	fs.kernel, err = fusedev.Mount(options.Mountpoint,
-		fusedev.MountOptions{Source: options.Source, Subtype: fs.String(), AllowOther: options.AllowOther})
-	if err != nil {
+	var attached attachment
+	if fs.kernel, attached, err = attachMount(&options, fs.String()); err != nil {
 		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
 			options.Mountpoint, err)
 	}
 	if err := fs.startServer(options.Mountpoint, watchdog); err != nil {
-		return errors.Join(fmt.Errorf("mount on %q: %w", options.Mountpoint, err), fusedev.Detach(options.Mountpoint))
+		if attached.staleDevice == 0 {
+			err = errors.Join(err, fusedev.Detach(options.Mountpoint))
+		}
+		return fmt.Errorf("mount on %q: %w", options.Mountpoint, err)
 	}
 	go fs.expireDescriptors()
 	go fs.expireLostLocks()
@@ -104,16 +108,15 @@ func Serve(ctx context.Context, options Options) error {
 
 	select {
 	case <-fs.server.Done():
-		err = fs.server.Err()
+		err = errors.Join(fs.server.Err(), attached.detachStaleMount())
 	case <-ctx.Done():
-		err = fusedev.Detach(options.Mountpoint)
+		err = errors.Join(fusedev.Detach(options.Mountpoint), attached.detachStaleMount())
 	case <-fs.daemon.drained:
 		options.OnWarning(fmt.Sprintf("the node is draining, and %q fails until it is mounted again or unmounted",
 			options.Mountpoint))
 	case cause := <-fs.daemon.lost:
 		err = fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w",
 			options.Mountpoint, cause)
-		err = errors.Join(err, fs.saveLostLocks(options.Mountpoint))
 	}
 	stop(errLocksUnavailable)
 	return errors.Join(err, fs.stopServer())
@@ -142,19 +145,20 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err
 }
 
 // startServer begins to answer the kernel, and gives the daemon and the watchdog what they need after a crash.
-func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) error {
-	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, mountpoint, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
+func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) (err error) {
+	if fs.mountDevice, err = readDevice(mountpoint); err != nil {
 		return err
 	}
-	fs.mountDevice = unix.Mkdev(stat.Dev_major, stat.Dev_minor)
+	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
+		return err
+	}
 	clone, err := fs.kernel.Clone()
 	if err != nil {
 		return err
 	}
 	defer closeDescriptor(int(clone))
 	device := mountlink.Message{Device: &mountlink.Device{Mountpoint: mountpoint, Number: fs.mountDevice}}
-	if err := errors.Join(fs.daemon.link.Send(device, int(clone)), armWatchdog(watchdog, stat.Dev_minor)); err != nil {
+	if err := errors.Join(fs.daemon.link.Send(device, int(clone)), armWatchdog(watchdog, unix.Minor(fs.mountDevice))); err != nil {
 		return err
 	}
 	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.
@@ -173,8 +177,7 @@ func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) error {
 	return err
 }
 
-// resolveOptions checks options and makes its paths canonical. It detaches a
-// mount that a previous process has left on the mountpoint.
+// resolveOptions checks options and makes its paths canonical.
 func resolveOptions(options *Options) (err error) {
 	switch {
 	case options.MaxCachedFiles < 1:
@@ -185,17 +188,17 @@ func resolveOptions(options *Options) (err error) {
 	case options.AllowOther && os.Geteuid() != 0:
 		return errors.New("a mount for other users needs root, to create files in their name")
 	}
-	if options.Source, err = resolveDirectory(options.Source); err != nil {
-		return fmt.Errorf("source: %w", err)
-	}
-	if errors.Is(unix.Statfs(options.Mountpoint, new(unix.Statfs_t)), unix.ENOTCONN) {
-		if err := fusedev.Detach(options.Mountpoint); err != nil {
-			return err
-		}
-	}
-	if options.Mountpoint, err = resolveDirectory(options.Mountpoint); err != nil {
+	if options.Mountpoint, _, err = inspectDirectory(options.getMountTarget()); err != nil {
 		return fmt.Errorf("mountpoint: %w", err)
 	}
+	source, isStale, err := inspectDirectory(options.Source)
+	if isStale {
+		err = &os.PathError{Op: "open", Path: options.Source, Err: unix.ENOTCONN}
+	}
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	options.Source = source
 	if options.Mountpoint != options.Source &&
 		strings.HasPrefix(options.Mountpoint, strings.TrimSuffix(options.Source, "/")+"/") {
 		return fmt.Errorf("mountpoint %q is inside source %q", options.Mountpoint, options.Source)
@@ -203,18 +206,32 @@ func resolveOptions(options *Options) (err error) {
 	return nil
 }
 
-func resolveDirectory(path string) (string, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return "", err
+// openFileSystem resolves options and opens the source, which a stale mount on the mountpoint may cover.
+func openFileSystem(lifetime context.Context, options *Options) (fs *fileSystem, err error) {
+	open := func() error {
+		if err := resolveOptions(options); err != nil {
+			return err
+		}
+		if fs, err = newFileSystem(lifetime, *options); err != nil {
+			return fmt.Errorf("source %q: %w", options.Source, err)
+		}
+		return nil
 	}
-	if !info.IsDir() {
-		return "", fmt.Errorf("%q is not a directory", path)
+	if err := open(); !errors.Is(err, unix.ENOTCONN) || !isStaleMount(options.Mountpoint) {
+		return fs, err
 	}
-	if path, err = filepath.Abs(path); err != nil {
-		return "", err
+	if os.Geteuid() == 0 {
+		err = runBelowStaleMount(options.Mountpoint, open)
+		return fs, err
 	}
-	return filepath.EvalSymlinks(path)
+	// Another user must uncover the source, and does so only if a daemon runs.
+	ctx, cancel := context.WithTimeout(lifetime, connectTimeout)
+	defer cancel()
+	client, err := loftlock.Dial(ctx, options.SocketPath)
+	if err == nil {
+		err = errors.Join(client.Close(), fusedev.Detach(options.Mountpoint), open())
+	}
+	return fs, err
 }
 
 func newFileSystem(lifetime context.Context, options Options) (*fileSystem, error) {

@@ -42,7 +42,10 @@ func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 	}
 	defer reader.Close()
 	result := make(chan error)
-	go keepPrivateDescriptorTable(result)
+	go runOnPrivateThread(func() {
+		result <- unix.Unshare(unix.CLONE_FILES)
+		select {}
+	})
 	command := exec.Command("/bin/sh", "-c", watchdogScript, "loftlock-mount-watchdog", strconv.Itoa(os.Getpid()),
 		mountpoint)
 	command.Dir, command.ExtraFiles = "/", []*os.File{reader}
@@ -53,22 +56,22 @@ func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 	return writer, nil
 }
 
-// keepPrivateDescriptorTable gives a thread its own copy of the descriptor table
-// for the life of the process, and sends the outcome to result. It must not be
-// the main thread, whose table is the one that /proc/self/fd shows.
-func keepPrivateDescriptorTable(result chan<- error) {
+// runOnPrivateThread runs operation on a thread that no other goroutine uses afterwards, and must end its goroutine.
+// That is not the main thread, whose state /proc/self shows.
+func runOnPrivateThread(operation func()) {
 	runtime.LockOSThread()
-	if unix.Gettid() == os.Getpid() {
-		// While this goroutine holds the main thread, the next one cannot get it.
-		otherResult := make(chan error)
-		go keepPrivateDescriptorTable(otherResult)
-		err := <-otherResult
-		runtime.UnlockOSThread()
-		result <- err
+	if unix.Gettid() != os.Getpid() {
+		operation()
 		return
 	}
-	result <- unix.Unshare(unix.CLONE_FILES)
-	select {}
+	// While this goroutine holds the main thread, the next one cannot get it.
+	defer runtime.UnlockOSThread()
+	started := make(chan struct{})
+	go runOnPrivateThread(func() {
+		close(started)
+		operation()
+	})
+	<-started
 }
 
 // armWatchdog sends the watchdog the number of the connection, and closes pipe.

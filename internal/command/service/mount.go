@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -37,6 +38,8 @@ type Mount struct {
 	Source, Mountpoint string
 	// Options holds the entries of the fourth field of fstab.
 	Options []string
+	// isAutomount makes Start return once the mount is in the mount table.
+	isAutomount bool
 }
 
 // buildArguments returns the arguments of `loftlock mount`, whose flags are in flags. Option a_b=c is --a-b=c.
@@ -76,6 +79,18 @@ func (m Mount) Start(ctx context.Context, flags *pflag.FlagSet) error {
 	if err != nil {
 		return err
 	}
+	// Until this process has exited, autofs blocks each lookup of the mountpoint by another process group. So the mount
+	// gets a path that needs none, and can serve only afterwards.
+	directory, err := os.OpenFile(m.Mountpoint, unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	var statistics unix.Statfs_t
+	if unix.Fstatfs(int(directory.Fd()), &statistics) == nil && statistics.Type == unix.AUTOFS_SUPER_MAGIC {
+		m.isAutomount = true
+		arguments = append(arguments, fmt.Sprintf("--mountpoint-link=/proc/%d/fd/%d", os.Getpid(), directory.Fd()))
+	}
 	if _, err := os.Stat(systemdDirectory); err != nil {
 		return m.startProcess(ctx, program, arguments)
 	}
@@ -114,7 +129,7 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		// A drain and umount both end the mount with status 0.
 		// Only a drain leaves it in the mount table, and needs a restart.
 		"--setenv=MOUNTPOINT=" + m.Mountpoint,
-		`--property=ExecStopPost=sh -c '! findmnt --types=fuse.loftlock --mountpoint "$$MOUNTPOINT" >/dev/null'`,
+		`--property=ExecStopPost=sh -c '! findmnt -C --types=fuse.loftlock --mountpoint "$$MOUNTPOINT" >/dev/null'`,
 		// The mount's watchdog must outlive it.
 		"--property=KillMode=process",
 		// Other nodes wait for the locks that the mount caches.
@@ -174,5 +189,8 @@ func (m Mount) waitUntilServed(ctx context.Context) error {
 	cause := fmt.Errorf("%q is not mounted after %v", m.Mountpoint, mountTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, mountTimeout, cause)
 	defer cancel()
+	if m.isAutomount {
+		return waitUntil(ctx, func() bool { return m.isListed(ctx) })
+	}
 	return waitUntil(ctx, func() bool { return m.isServed(ctx) })
 }

@@ -1,0 +1,66 @@
+package lockfs
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// expectTryLockResults makes a flock and an fcntl try-lock on file at the same time.
+func (f *fixture) expectTryLockResults(file *os.File, expected error) {
+	f.Helper()
+	flock := startOperation(func() error { return tryLockFunctions["flock"](file) })
+	posix := startOperation(func() error { return tryLockFunctions["posix"](file) })
+	f.expectError("flock", f.waitForResult(flock), expected)
+	f.expectError("fcntl", f.waitForResult(posix), expected)
+}
+
+func TestTryLockBesideAWaiterOfTheSameFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	files := f.openOnEachMount("lock")
+	f.check(setFlock(files[0], unix.LOCK_SH))
+	waiter := startOperation(func() error { return setFlock(files[1], unix.LOCK_EX) })
+	f.waitForWaiters(clustertest.Dial(t, f.cluster, 1), f.getResource(flockFamily, "lock", loftlock.Write), 1)
+	for operation, expected := range map[int]error{unix.LOCK_EX: unix.EAGAIN, unix.LOCK_SH: nil} {
+		result := startOperation(func() error { return setFlock(files[1], operation|unix.LOCK_NB) })
+		f.expectError("a try-lock", f.waitForResult(result), expected)
+	}
+	f.expectPending("the waiter", waiter)
+	f.check(errors.Join(files[0].Close(), f.waitForResult(waiter)))
+	f.expectError("a shared lock", setFlock(files[2], unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+}
+
+func TestTryLockOfAFrozenMountsFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	files := f.openOnEachMount("lock")
+	duplicate, err := unix.FcntlInt(files[0].Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	f.check(errors.Join(err, tryLockFunctions["flock"](files[0]), tryLockFunctions["ofd"](files[0]), unix.Close(duplicate)))
+	f.check(localcluster.PauseProcess(f.mounts[0].command.Process.Pid))
+	f.expectTryLockResults(files[1], unix.EAGAIN)
+	// The daemon would have killed the mount before a try-lock that waits for it had returned.
+	f.check(f.mounts[0].command.Process.Signal(syscall.SIGCONT))
+	f.writeFile(f.mounts[0].getPath("lock"), "")
+}
+
+func TestTryLockDuringASuspension(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	client, file := clustertest.Dial(t, f.cluster, 1), f.openFile(f.mounts[0].getPath("lock"), os.O_CREATE|os.O_RDWR)
+	f.check(errors.Join(f.cluster.PauseNode(2), f.cluster.PauseNode(3)))
+	clustertest.WaitUntil(t, "node 1 is suspended", client.Suspended)
+	f.expectTryLockResults(file, unix.ENOLCK)
+	f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3)))
+	other := f.openFile(f.mounts[1].getPath("lock"), os.O_RDWR)
+	f.check(f.waitForResult(startOperation(func() error {
+		return errors.Join(setFlock(other, unix.LOCK_EX), setRecordLock(other, unix.F_SETLKW, unix.F_WRLCK))
+	})))
+}
