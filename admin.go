@@ -16,7 +16,7 @@ type LockDump struct {
 	Granted    []LockEntry `json:"granted"`
 	// Waiting is in queue order and holds only waiters with an acknowledged ticket.
 	Waiting []LockEntry `json:"waiting"`
-	// OmittedCount is the number of entries beyond the size limit of a dump.
+	// OmittedCount is the number of entries beyond the size limit of a dump. For ranges it is a lower bound.
 	OmittedCount int `json:"omitted_count,omitempty"`
 }
 

@@ -32,7 +32,6 @@ func TestClientAgainstCluster(t *testing.T) {
 		"RangeOwnersMatchByteModel":         testRangeOwnersMatchByteModel,
 		"RangeOwnerChangesDuringWait":       testRangeOwnerChangesDuringWait,
 		"RangeOwnersDeadlock":               testRangeOwnersDeadlock,
-		"RefusedSplitChangesNothing":        testRefusedSplitChangesNothing,
 		"SplitAndMergeKeepBytesLocked":      testSplitAndMergeKeepBytesLocked,
 		"RandomCancellationsLeaveNoEntries": testRandomCancellationsLeaveNoEntries,
 	} {

@@ -199,27 +199,31 @@ func testRangeOwnersDeadlock(t *testing.T, target loftlock.Resource, clients [3]
 	requireEqual(t, "one upgrade has succeeded", firstErr == nil || secondErr == nil, true)
 }
 
-// The resource has capacity for only the first of the two remainders.
-func testRefusedSplitChangesNothing(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {
-	const maxRangeCount = 4096
-	ctx, owner := t.Context(), newRangeOwner(clients[0], target, 1)
-	requireError(t, owner.Lock(ctx, newRange(0, 9), loftlock.EX), nil)
-	otherRange, results := loftlock.WithRange(newRange(100, 100), 0), make(chan error, maxRangeCount)
-	for range maxRangeCount - 2 {
-		_, err := clients[1].LockAsync(target, loftlock.PR,
-			func(result loftlock.Result) { results <- result.Err }, otherRange)
-		requireError(t, err, nil)
+// The daemon has memory for only the first of the two remainders.
+func TestRefusedSplitChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	ctx, owner := t.Context(), newRangeOwner(f.client, testResource, 1)
+	confirmUnlock := func(expectedHandle uint32) {
+		request := f.ExpectRequest(wire.RequestUnlock)
+		requireEqual(t, "the released handle", request.Handle, expectedHandle)
+		f.SendEvents(wire.Event{Type: wire.EventReleased, Handle: request.Handle})
 	}
-	for range maxRangeCount - 2 {
-		requireError(t, receiveValue(t, results), nil)
-	}
-	_, isRefusal := errors.AsType[*loftlock.MemoryLimitError](owner.Unlock(ctx, newRange(5, 5)))
+	result := startCall(func() error { return owner.Lock(ctx, newRange(0, 9), loftlock.EX) })
+	f.grantRequest(f.ExpectRequest(wire.RequestLock), testSequence)
+	requireError(t, receiveValue(t, result), nil)
+
+	result = startCall(func() error { return owner.Unlock(ctx, newRange(5, 5)) })
+	f.SendEvents(fakedaemon.NewGrant(f.ExpectRequest(wire.RequestLock), wire.Grant{Handle: testHandle + 1}))
+	f.SendEvents(fakedaemon.NewFailure(f.ExpectRequest(wire.RequestLock), wire.StatusMemoryLimit))
+	confirmUnlock(testHandle + 1)
+	_, isRefusal := errors.AsType[*loftlock.MemoryLimitError](receiveValue(t, result))
 	requireEqual(t, "the split is refused", isRefusal, true)
 	requireEqual(t, "ranges", fmt.Sprint(owner.ListRanges()), "[0-9]")
-	_, err := clients[2].TryLock(ctx, target, loftlock.PR, loftlock.WithRange(newRange(5, 5), 0))
-	requireError(t, err, loftlock.ErrWouldBlock)
-	requireError(t, owner.Unlock(ctx, newRange(0, 9)), nil)
-	requireLock(t, clients[2], target, loftlock.EX, loftlock.NoWait(), loftlock.WithRange(newRange(0, 9), 0))
+	f.ExpectSilence(silenceDuration)
+
+	result = startCall(func() error { return owner.Unlock(ctx, newRange(0, 9)) })
+	confirmUnlock(testHandle)
+	requireError(t, receiveValue(t, result), nil)
 }
 
 func testSplitAndMergeKeepBytesLocked(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {

@@ -5,7 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sort"
+
+	"github.com/tidwall/btree"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -47,7 +48,7 @@ type RangeOwner struct {
 
 	// semaphore guards the fields below. It is held across requests, but only those that cannot queue.
 	semaphore chan struct{}
-	held      []HeldRange // disjoint and in ascending order
+	held      btree.Map[uint64, HeldRange] // disjoint ranges by their last byte
 	// unconfirmed has the releases that no call has waited for yet.
 	unconfirmed []<-chan struct{}
 }
@@ -126,7 +127,7 @@ func (o *RangeOwner) FindConflict(ctx context.Context, bytes Range, mode Mode) (
 func (o *RangeOwner) ListRanges() []HeldRange {
 	o.semaphore <- struct{}{}
 	defer o.releaseSemaphore()
-	return slices.Clone(o.held)
+	return o.held.Values()
 }
 
 func (o *RangeOwner) checkArguments(bytes Range, mode Mode) error {
@@ -152,18 +153,21 @@ func (o *RangeOwner) acquireSemaphore(ctx context.Context) error {
 
 func (o *RangeOwner) releaseSemaphore() { <-o.semaphore }
 
-// findNeighbors returns the indexes of the held ranges that overlap bytes or are adjacent to it.
-func (o *RangeOwner) findNeighbors(bytes Range) (startIndex, endIndex int) {
-	hasGap := func(lower, upper Range) bool { return lower.Last < upper.Start && lower.Last+1 < upper.Start }
-	startIndex = sort.Search(len(o.held), func(index int) bool { return !hasGap(o.held[index].Range, bytes) })
-	endIndex = sort.Search(len(o.held), func(index int) bool { return hasGap(bytes, o.held[index].Range) })
-	return startIndex, endIndex
+// listNeighbors returns the held ranges that overlap bytes or are adjacent to it, in ascending order.
+func (o *RangeOwner) listNeighbors(bytes Range) (neighbors []HeldRange) {
+	o.held.Ascend(max(bytes.Start, 1)-1, func(_ uint64, held HeldRange) bool {
+		if max(held.Start, 1)-1 > bytes.Last {
+			return false
+		}
+		neighbors = append(neighbors, held)
+		return true
+	})
+	return neighbors
 }
 
 // covers reports whether the owner holds every byte of change in at least its mode.
 func (o *RangeOwner) covers(change HeldRange) bool {
-	startIndex, endIndex := o.findNeighbors(change.Range)
-	for _, held := range o.held[startIndex:endIndex] {
+	for _, held := range o.listNeighbors(change.Range) {
 		if held.covers(change) {
 			return true
 		}
@@ -225,8 +229,7 @@ func (o *RangeOwner) requestLock(
 
 // applyChange gives the bytes of change its mode, and owns its lock if it has one. The caller holds the semaphore.
 func (o *RangeOwner) applyChange(ctx context.Context, change HeldRange, options []Option) (err error) {
-	startIndex, endIndex := o.findNeighbors(change.Range)
-	removed := o.held[startIndex:endIndex]
+	removed := o.listNeighbors(change.Range)
 	added := planChange(removed, change)
 	newLocks := [4]*Lock{change.Lock}
 	for index := range added {
@@ -248,7 +251,12 @@ func (o *RangeOwner) applyChange(ctx context.Context, change HeldRange, options 
 		o.onChange(added, removed)
 	}
 	o.releaseReplacedLocks(ctx, removed, added, change)
-	o.held = slices.Replace(o.held, startIndex, endIndex, added...)
+	for _, held := range removed {
+		o.held.Delete(held.Last)
+	}
+	for _, held := range added {
+		o.held.Set(held.Last, held)
+	}
 	if err := o.client.Err(); err != nil {
 		return newLossError(err)
 	}

@@ -106,3 +106,38 @@ func TestRangeWaiterGetsTicketDespiteUnrelatedRanges(t *testing.T) {
 	}
 	t.Errorf("the waiter has no ticket after %d steps", maxStepCount)
 }
+
+func TestRangeDeadlockIsFoundThroughALongChain(t *testing.T) {
+	const chainLength, otherByte = 5000, 1 << 20
+	c := newTestCluster(t, 1, 256<<20, placement.Options{})
+	c.lockRange(0, 1, resource.Range{})
+	c.expectEvent(wire.EventGranted)
+	c.lockRange(0, 2, resource.Range{Start: otherByte, Last: otherByte})
+	c.expectEvent(wire.EventGranted)
+	for id := range chainLength {
+		c.lockRange(id, 0, resource.Range{Start: uint64(id), Last: uint64(id) + 1})
+		c.expectEvents(0, 0)
+	}
+	c.lockRange(chainLength, 2, resource.Range{Start: chainLength, Last: chainLength})
+	c.lockRange(chainLength+1, 1, resource.Range{Start: otherByte, Last: otherByte})
+	c.expectEvents(0, 0)
+	c.expectOneVictim()
+}
+
+func TestTryLockPassesAQueueThatTakesManyStepsToSearch(t *testing.T) {
+	const chainLength = 2000
+	c := newTestCluster(t, 1, 256<<20, placement.Options{})
+	c.lockRange(0, 0, resource.Range{Owner: 1})
+	c.expectEvent(wire.EventGranted)
+	for id := range chainLength {
+		c.lockRange(id, 0, resource.Range{Start: uint64(id), Last: uint64(id) + 1})
+		c.expectEvents(0, 0)
+	}
+	for owner, expected := range []wire.EventType{wire.EventFailed, wire.EventGranted} {
+		c.send(0, wire.Request{
+			Type: wire.RequestLock, ID: chainLength, Name: []byte("name"), Modes: selectWrite(resource.EX), Flags: wire.FlagTry,
+			Range: &resource.Range{Start: chainLength, Last: chainLength, Owner: uint32(owner)},
+		})
+		c.expectEvent(expected)
+	}
+}

@@ -11,9 +11,6 @@ type Range struct {
 	Session uint16 `json:"-"`
 }
 
-// Overlaps reports whether r and other have a byte in common.
-func (r *Range) Overlaps(other *Range) bool { return r.Start <= other.Last && other.Start <= r.Last }
-
 // RangeIndexBit is set in the index of the file that holds the range locks of a name.
 // They share the name's group, and never conflict with its other locks.
 const RangeIndexBit = 1024

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -71,52 +72,66 @@ func (p *waiterProbe) advance(d *Detector) (view.MemberID, bool) {
 // blockersProbe passes a search from a waiter at its master to the nodes of the locks that block it.
 type blockersProbe struct {
 	peer.ProbeWaiter
-	sender     view.MemberID
-	cursor     arena.Cursor
-	hasStarted bool
+	sender      view.MemberID
+	cursor      arena.Cursor
+	hasStarted  bool
+	rangeCursor locktable.RangeCursor
 }
 
 func (d *Detector) handleProbeWaiter(sender view.MemberID, message peer.ProbeWaiter) {
 	d.runProbe(&blockersProbe{ProbeWaiter: message, sender: sender})
 }
 
-func (p *blockersProbe) abandon(d *Detector) { d.master.Table.Cursors.Take(&p.cursor) }
+func (p *blockersProbe) abandon(d *Detector) {
+	d.master.Table.Cursors.Take(&p.cursor)
+	d.master.Table.CloseRangeCursor(&p.rangeCursor)
+}
 
 func (p *blockersProbe) advance(d *Detector) (view.MemberID, bool) {
 	table := d.master.Table
-	cell := table.Cursors.Take(&p.cursor)
 	group, _ := d.master.FindActiveCopy(p.Reference)
 	waiter := table.FindLock(group, p.sender, p.LockID)
+	if waiter != 0 && table.HasRange(waiter) && !p.hasStarted {
+		return table.VisitRangeBlockers(&p.rangeCursor, waiter, p.Ticket, func(blocker *locktable.Lock) view.MemberID {
+			return p.probeHolder(d, blocker)
+		})
+	}
+	table.CloseRangeCursor(&p.rangeCursor)
+	cell := table.Cursors.Take(&p.cursor)
 	if waiter == 0 {
 		return 0, true
 	}
-	previousWork := d.Cells.CountWork()
 	blockers := table.FindBlockers(waiter, p.Ticket)
-	// Each step repeats that call, which is long for ranges, so it must make as much progress as the call has cost.
-	minWork := 2*d.Cells.CountWork() - previousWork
 	if !p.hasStarted {
 		cell, p.hasStarted = blockers.First, true
 	}
 	for count := 0; cell != 0 && table.GetLock(cell).Mode >= blockers.Weakest; count++ {
-		blocker := table.GetLock(cell)
-		isProbed := blocker.Options&peer.OptionOwner != 0 && blockers.Contains(cell)
-		switch {
-		case count > 0 && !d.Cells.HasWorkBudget() && d.Cells.CountWork() > minWork:
+		if count > 0 && !d.Cells.HasWorkBudget() {
 			table.Cursors.Set(&p.cursor, cell)
 			return 0, false
-		case !isProbed:
-		case !d.Network.HasCredit(blocker.Owner, network.Bulk):
-			table.Cursors.Set(&p.cursor, cell)
-			return blocker.Owner, false
-		default:
-			address := peer.LockAddress{Reference: p.Reference, LockID: blocker.ID}
-			network.Send(d.Network, blocker.Owner, peer.ProbeHolder{
-				LockAddress: address, Mode: blocker.Mode, Search: p.Search,
-			})
+		}
+		if cell != waiter {
+			if member := p.probeHolder(d, table.GetLock(cell)); member != 0 {
+				table.Cursors.Set(&p.cursor, cell)
+				return member, false
+			}
 		}
 		cell = table.GetNextLock(cell)
 	}
 	return 0, true
+}
+
+// probeHolder passes the search to a blocker that has an owner. It returns the member whose credit it needs, or zero.
+func (p *blockersProbe) probeHolder(d *Detector, blocker *locktable.Lock) view.MemberID {
+	if blocker.Options&peer.OptionOwner == 0 {
+		return 0
+	}
+	if !d.Network.HasCredit(blocker.Owner, network.Bulk) {
+		return blocker.Owner
+	}
+	address := peer.LockAddress{Reference: p.Reference, LockID: blocker.ID}
+	network.Send(d.Network, blocker.Owner, peer.ProbeHolder{LockAddress: address, Mode: blocker.Mode, Search: p.Search})
+	return 0
 }
 
 // ownerProbe passes a search from a held lock to the waiting requests of its owner, from next on.

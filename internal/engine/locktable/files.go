@@ -27,6 +27,8 @@ func hashFile(group arena.Cell, fileIndex uint16) uint32 {
 // CountFileCells returns the number of cells of a file, without its locks. A group with names takes one more.
 func CountFileCells(file resource.File) int {
 	switch {
+	case file.HasRanges():
+		return 1 + arena.CountNameCells(internalPrefixLength+len(file.Leaf)) + resource.KindCount*rangeIndexCells
 	case file.Index >= resource.MaxFileCount:
 		return 1 + arena.CountNameCells(internalPrefixLength+len(file.Leaf))
 	case len(file.Leaf) > 0:

@@ -67,6 +67,7 @@ func (t *Table) setMode(cell arena.Cell, lock *Lock, mode resource.Mode) {
 	t.unlinkHolder(file, cell, lock)
 	lock.Mode, lock.notifiedModes = mode, 0
 	t.linkHolder(file, cell, lock)
+	t.reindexRange(file, cell)
 }
 
 // GetFirstLock returns a lock with the resource's strongest held mode, or zero.

@@ -70,8 +70,12 @@ func (t *Table) notifyHolders(q queue) {
 
 // notifyHolder notifies the lock if it blocks the first waiter. It reports false if that must wait for credit.
 func (t *Table) notifyHolder(q queue, cell arena.Cell) bool {
+	if q.file.hasRanges() {
+		t.notifyRangeHolder(q, cell)
+		return true
+	}
 	lock, waiter := t.GetLock(cell), t.getWaiter(q.waiters)
-	return cell == waiter.Parent || !lock.Mode.ConflictsWith(waiter.getMode()) || q.file.hasRanges() ||
+	return cell == waiter.Parent || !lock.Mode.ConflictsWith(waiter.getMode()) ||
 		t.notifyOnce(q, lock, waiter.getRequestedMode())
 }
 
@@ -87,17 +91,28 @@ func (t *Table) notifyOnce(q queue, lock *Lock, mode resource.Mode) bool {
 	return true
 }
 
+// clearNotifications lets a lock be told again of the waiters that it blocks.
+func (t *Table) clearNotifications(cell arena.Cell, lock *Lock) {
+	if lock.notifiedModes != 0 {
+		lock.notifiedModes = 0
+		t.reindexRange(t.getFile(lock.file), cell)
+	}
+}
+
 // NotifyFailedTry tells the holders with peer.OptionNotifyTry that they conflict with a request that got WouldBlock.
 func (t *Table) NotifyFailedTry(request *Request) {
+	if request.Range != nil {
+		t.notifyRangesOfFailedTry(request)
+		return
+	}
 	cell := t.GetFirstLock(request.Address)
-	for count := 0; cell != 0 && (count < maxTryNotifications || request.Range != nil); count++ {
+	for count := 0; cell != 0 && count < maxTryNotifications; count++ {
 		lock := t.GetLock(cell)
 		if !lock.Mode.ConflictsWith(request.Mode) {
 			return
 		}
 		isRequester := lock.Owner == request.Owner && lock.ID == request.ID
-		if lock.Options&peer.OptionNotifyTry != 0 && !isRequester && t.listener.HasCredit(lock.Owner) &&
-			(request.Range == nil || request.getClaim().conflictsWith(new(t.loadClaim(cell, lock.Mode)))) {
+		if lock.Options&peer.OptionNotifyTry != 0 && !isRequester && t.listener.HasCredit(lock.Owner) {
 			t.listener.HandleBlocking(lock, request.Mode, true)
 		}
 		cell = t.GetNextLock(cell)

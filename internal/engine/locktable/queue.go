@@ -74,6 +74,7 @@ func (t *Table) enqueue(lockCell arena.Cell, requestedMode resource.Mode, ticket
 	if mode >= resource.CW {
 		q.waiterCounts[mode-resource.CW]++
 	}
+	t.reindexRange(q.file, lockCell)
 }
 
 func (t *Table) dequeue(q queue, cell arena.Cell) {
@@ -94,6 +95,7 @@ func (t *Table) dequeue(q queue, cell arena.Cell) {
 		q.waiterCursor = next
 	}
 	waiterList.Remove(t.cells, &q.waiters, cell)
+	t.reindexRange(q.file, waiter.Parent)
 	t.attachments.Detach(cell)
 }
 

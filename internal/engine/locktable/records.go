@@ -21,6 +21,12 @@ const (
 	tagWaiter
 	tagValue
 	tagRange
+	tagExtent
+	tagRangeWait
+	tagRangeIndex
+	tagRangeRoots
+	tagTreeNode
+	tagTicketSummary
 	// FirstUserTag is the first tag that this package does not use.
 	FirstUserTag
 )
@@ -114,7 +120,7 @@ type queueDetail struct {
 	// waiterCounts counts the waiters for CW, PR, PW and EX.
 	waiterCounts [4]uint32
 	// No waiter before waiterCursor, or none if it is zero, asks for CR or EX.
-	// Among waiters for ranges, it is the next one to examine.
+	// Among waiters for ranges, it is the next one to make pending.
 	waiterCursor arena.Cell
 	// holderCursor is the next lock of the pass that queueIsScanning marks, or zero at its end.
 	holderCursor arena.Cell
@@ -132,7 +138,7 @@ const (
 	queueIsNotified
 	// queueIsScheduled is set while the queue waits for the next step's work budget.
 	queueIsScheduled
-	// queueRepeatsPass is set if the waiters for ranges before the cursor must be examined again.
+	// queueRepeatsPass is set if all waiters for ranges must be examined again after the running pass.
 	queueRepeatsPass
 	// queueHasFullWindow is set while sendTickets has sent all that it may, so that a new waiter costs no scan.
 	queueHasFullWindow

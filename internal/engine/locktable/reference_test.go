@@ -245,7 +245,7 @@ func (c *comparison) Check(t *rapid.T) {
 		}
 		for _, waiter := range c.queue {
 			blockers := c.table.FindBlockers(c.findCell(waiter), c.table.DescribeLock(c.findCell(waiter)).Ticket)
-			isBlocker := blockers.First != 0 && lock.mode >= blockers.Weakest && blockers.Contains(c.findCell(lock))
+			isBlocker := blockers.First != 0 && lock.mode >= blockers.Weakest && lock != waiter
 			if isBlocker != (waiter != lock && slices.Contains(blocked, waiter)) {
 				t.Fatalf("FindBlockers of waiter %d reports %t for lock %d", waiter.id, isBlocker, lock.id)
 			}

@@ -37,7 +37,8 @@ const (
 	WouldBlock
 	Deadlock
 	Refused
-	// Undecided means that the conversion's outcome depends on grants that ResumeQueue has yet to make.
+	// Undecided means that the conversion's outcome depends on grants that ResumeQueue has yet to make, or
+	// that a try-lock of a range needs another step. The caller repeats the request.
 	Undecided
 )
 
@@ -64,8 +65,8 @@ func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
 	switch {
 	case outcome == Granted:
 		return t.createLock(fileCell, request.Kind, request.Holder, request.Mode), Granted
-	case outcome == Refused:
-		return 0, Refused
+	case outcome == Refused || outcome == Undecided:
+		return 0, outcome
 	case request.IsTry:
 		return 0, WouldBlock
 	}
@@ -109,7 +110,7 @@ func (t *Table) convert(cell arena.Cell, request *Request) Outcome {
 		}
 		return Queued
 	case lock.Mode.Covers(request.Mode):
-		lock.notifiedModes = 0 // the requester ignored notifications that preceded this answer
+		t.clearNotifications(cell, lock) // the requester ignored notifications that preceded this answer
 		return Granted
 	}
 	t.clearUnacknowledged(lock)
@@ -157,7 +158,11 @@ func (t *Table) classifyWaiters(q queue, held, mode resource.Mode) (withBlocked,
 }
 
 // GetBlockingMember returns the member for whose credit the queue of an Undecided lock waits, or zero.
-func (t *Table) GetBlockingMember(lock *Lock) view.MemberID {
+func (t *Table) GetBlockingMember(cell arena.Cell) view.MemberID {
+	if cell == 0 {
+		return 0
+	}
+	lock := t.GetLock(cell)
 	return t.getQueue(lock.file, lock.Kind).blockedOn
 }
 
@@ -166,11 +171,8 @@ func (t *Table) Announce(cell arena.Cell) {
 	lock := t.GetLock(cell)
 	if t.getFile(lock.file).has(hasQueue, lock.Kind) {
 		q := t.getQueue(lock.file, lock.Kind)
-		if lock.state != lockWaiting && q.waiters != 0 {
-			q.restartRangePass()
-			if !t.notifyHolder(q, cell) {
-				q.restartNotifications()
-			}
+		if lock.state != lockWaiting && q.waiters != 0 && !t.notifyHolder(q, cell) {
+			q.restartNotifications()
 		}
 		t.processQueue(q)
 	}
@@ -195,9 +197,7 @@ func (t *Table) Release(cell arena.Cell) {
 		return
 	}
 	if t.getFile(fileCell).has(hasQueue, kind) {
-		q := t.getQueue(fileCell, kind)
-		q.restartRangePass()
-		t.processQueue(q)
+		t.processQueue(t.getQueue(fileCell, kind))
 	}
 	t.updateValueReservation(fileCell, kind)
 }
@@ -221,25 +221,22 @@ func (t *Table) Acknowledge(cell arena.Cell) {
 	t.processQueue(q)
 }
 
-// Blockers describes a set of locks: those from First on that hold at least Weakest and for which Contains holds.
+// Blockers describes a set of locks: those from First on that hold at least Weakest, except the waiter itself.
 type Blockers struct {
-	First    arena.Cell
-	Weakest  resource.Mode
-	Contains func(lock arena.Cell) bool
+	First   arena.Cell
+	Weakest resource.Mode
 }
 
 // FindBlockers returns the locks whose held modes keep the lock, which waits
-// with ticket, from being granted, directly or through earlier waiters.
+// with ticket, from being granted, directly or through earlier waiters. The lock has no range.
 func (t *Table) FindBlockers(cell arena.Cell, ticket uint64) Blockers {
 	lock := t.GetLock(cell)
 	if lock.state != lockWaiting || t.findWaiter(cell).ticket.Load() != ticket {
 		return Blockers{Weakest: resource.NoMode}
 	}
 	q := t.getQueue(lock.file, lock.Kind)
-	blockers := Blockers{q.file.locks[q.kind], resource.CW, func(other arena.Cell) bool { return other != cell }}
+	blockers := Blockers{q.file.locks[q.kind], resource.CW}
 	switch {
-	case q.file.hasRanges():
-		return t.findRangeBlockers(q, cell)
 	case q.flags&queueHasPendingGrants != 0:
 		return Blockers{Weakest: resource.NoMode}
 	case q.waiterCursor != 0 && t.getWaiter(q.waiterCursor).ticket.Load() <= ticket:

@@ -70,7 +70,10 @@ func splitEntryCells(entry *peer.Entry) (own, queueCells, valueCells int) {
 		queueCells = WaitCells - 1
 	}
 	if entry.Range != nil {
-		own += RangeCells
+		own += rangeCells
+		if entry.IsWaiting() {
+			own += rangeWaitCells
+		}
 	} else if entry.IsWaiting() || entry.Value != nil || entry.Mode.CanWriteValue() {
 		valueCells = ValueCells
 	}

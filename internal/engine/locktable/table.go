@@ -55,7 +55,6 @@ type Table struct {
 	files         *arena.Index
 	locks         *arena.Index
 	attachments   arena.Attachments
-	ranges        RangeStore
 	listener      Listener
 	resourceCount int
 	// Cursors holds the callers' positions among the locks of a resource, in the order of GetNextLock.
@@ -64,7 +63,10 @@ type Table struct {
 	value      resource.Value // the result of GetValue
 	loadedName []byte
 	builtName  []byte
-	rangeSet   rangeSet
+
+	// pausedSearches has the resources with a paused search among ranges, by the cell of their rangeIndexRecord.
+	pausedSearches map[arena.Cell]*pausedSearches
+	searchWork     int
 }
 
 // New returns an empty table. Its indexes use at most 2.6 bytes per cell of the arena's capacity.
@@ -84,7 +86,7 @@ func New(cells *arena.Arena, listener Listener) (*Table, error) {
 		t.Close()
 		return nil, err
 	}
-	t.ranges = RangeStore{cells, t.attachments, tagRange}
+	t.pausedSearches, t.searchWork = make(map[arena.Cell]*pausedSearches), defaultSearchWork
 	return t, nil
 }
 
@@ -139,7 +141,7 @@ func (t *Table) createLock(fileCell arena.Cell, kind resource.Kind, holder Holde
 	}
 	t.linkHolder(file, cell, lock)
 	if holder.Range != nil {
-		t.ranges.Store(cell, holder.Range)
+		t.createRange(cell, lock, holder.Range)
 	}
 	return cell
 }
@@ -153,7 +155,7 @@ func (t *Table) deleteLock(cell arena.Cell) bool {
 	t.unlinkHolder(file, cell, lock)
 	t.locks.Remove(hashLock(lock.Owner, lock.ID), cell)
 	if file.hasRanges() {
-		t.ranges.Delete(cell)
+		t.deleteRange(cell, lock)
 	}
 	t.cells.Free(cell)
 	if file.locks[kind] != 0 {

@@ -24,7 +24,7 @@ func (t *Table) DescribeLock(cell arena.Cell) peer.Entry {
 		entry.IsUnacknowledged = waiter.getState() != ticketAcknowledged
 	}
 	if t.getFile(lock.file).hasRanges() {
-		entry.Range = new(t.ranges.Load(cell))
+		entry.Range = t.loadRange(cell)
 	}
 	return entry
 }
@@ -81,7 +81,7 @@ func (t *Table) Export(cursor *GroupCursor, entry *peer.Entry) (suspended arena.
 			waiter.setState(ticketImported)
 		}
 	}
-	t.GetLock(cell).notifiedModes = 0
+	t.clearNotifications(cell, t.GetLock(cell))
 	*entry = t.DescribeLock(cell)
 	entry.File, entry.Value = t.describeFile(t.getFile(cursor.file)), value
 	return suspended, true

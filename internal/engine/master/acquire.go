@@ -133,8 +133,8 @@ func (m *Master) takeLocks(
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
 		request.Kind, request.ID, request.Mode = item.Kind, item.LockID, item.Mode
 		lockCell, outcome := m.Table.Acquire(&request)
-		if outcome == locktable.Undecided { // a conversion, which is the only item
-			return obstacle{isPresent: true, member: m.Table.GetBlockingMember(m.Table.GetLock(lockCell))}
+		if outcome == locktable.Undecided { // a conversion or a range, which is the only item
+			return obstacle{isPresent: true, member: m.Table.GetBlockingMember(lockCell)}
 		}
 		locks[index], answer.Outcome = lockCell, answerOutcomes[outcome]
 		if outcome != locktable.Granted {

@@ -20,6 +20,9 @@ const (
 // countAcquisitionCells returns the most cells that an acquisition takes in the lock table.
 func countAcquisitionCells(acquisition *peer.Acquisition) int {
 	count := 1 + locktable.CountFileCells(acquisition.File) + int(acquisition.ItemCount)*locktable.LockCells
+	if acquisition.Range != nil {
+		count += locktable.RangeLockCells
+	}
 	if acquisition.File.Index == resource.DelegationFileIndex {
 		count += roundCells + delegateCells
 	}

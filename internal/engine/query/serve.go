@@ -92,7 +92,8 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	var cells []arena.Cell
 	if message.Range != nil {
 		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}
-		cells = table.ListConflictingRanges(&locktable.Request{Address: address, Holder: holder, Mode: message.Mode})
+		request := locktable.Request{Address: address, Holder: holder, Mode: message.Mode}
+		cells = table.ListConflictingRanges(&request, 2*maxDumpEntries) // further conflicts are not counted
 		cells, started.omittedCount = cells[:min(len(cells), limit)], len(cells)-limit
 	} else if cells = table.ListLocks(address, limit); len(cells) == limit {
 		started.omittedCount = -limit

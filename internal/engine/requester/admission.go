@@ -29,7 +29,7 @@ func (l *lockRequest) countCells() int {
 	if l.lockFlags&lockReadsValue != 0 {
 		lockCells += locktable.ValueCells
 	} else if l.byteRange != nil {
-		lockCells += locktable.RangeCells
+		lockCells += rangeCells
 	}
 	count := bindingCells + countRequestCells(l.owner.ID != 0) + lockCells*countLocks(l.modes)
 	if len(l.file.Leaf) > 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -40,7 +39,7 @@ func (l *lockRecord) hasRange() bool { return l.getFileIndex()&resource.RangeInd
 func (r *Requester) storeRange(cell arena.Cell, stored *resource.Range) {
 	if stored != nil {
 		r.ranges.Store(cell, stored)
-		r.Memory.RequesterCells += locktable.RangeCells
+		r.Memory.RequesterCells += rangeCells
 	}
 }
 
@@ -55,6 +54,6 @@ func (r *Requester) loadRange(cell arena.Cell, lock *lockRecord) *resource.Range
 func (r *Requester) deleteRange(cell arena.Cell, lock *lockRecord) {
 	if lock.hasRange() {
 		r.ranges.Delete(cell)
-		r.Memory.RequesterCells -= locktable.RangeCells
+		r.Memory.RequesterCells -= rangeCells
 	}
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -58,7 +57,7 @@ type Requester struct {
 	output      Output
 	requests    *arena.Index
 	attachments arena.Attachments
-	ranges      locktable.RangeStore
+	ranges      rangeStore
 	sessions    sessionTable
 	reclaim     reclaimState
 	idle        node.IdleCache
@@ -122,7 +121,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		r.Close()
 		return nil, err
 	}
-	r.ranges = locktable.RangeStore{Cells: host.Cells, Attachments: r.attachments, Tag: store.TagRange}
+	r.ranges = rangeStore{Cells: host.Cells, Attachments: r.attachments, Tag: store.TagRange}
 	r.registerHandlers(&host.Router)
 	return r, nil
 }
