@@ -32,7 +32,7 @@ func (e *Engine) PrefetchRequests(requests []wire.Request) { e.requester.Prefetc
 // NeedsBackpressure reports whether the node, or a master that has just answered it,
 // is close to refusing locks while other nodes are taking its groups.
 func (e *Engine) NeedsBackpressure() bool {
-	return e.node.Now < e.requester.BackpressureUntil || e.rebalancer.NeedsBackpressure()
+	return e.node.Network.IsThrottled() || e.rebalancer.NeedsBackpressure()
 }
 
 // DumpLocks finds the holders and waiters of a resource. The engine calls finish exactly once.

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"math"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -37,29 +39,23 @@ func (e *Engine) ResetConnection(id view.MemberID) { e.node.Network.ResetConnect
 
 // dispatch routes messages to their handlers, in batches whose cache misses overlap.
 func (e *Engine) dispatch(sender view.MemberID, messages []byte) error {
-	for len(messages) > 0 {
-		batch := e.batch[:0]
-		for len(batch) < cap(batch) && len(messages) > 0 {
-			message, rest, err := peer.Split(messages)
-			if err != nil {
-				return err
-			}
-			batch, messages = append(batch, message), rest
+	const typicalMessageLength = 25
+	for e.node.Groups.ShouldPrefetch(len(messages) / typicalMessageLength) {
+		batch, rest := peer.Split(e.batch[:0], messages)
+		if len(batch) == 0 {
+			break
 		}
-		if e.node.Groups.ShouldPrefetch(len(batch)) {
-			e.prefetchMessages(sender, batch)
+		e.prefetchMessages(sender, batch)
+		if err := e.node.Router.RouteAll(sender, messages[:len(messages)-len(rest)]); err != nil {
+			return err
 		}
-		for _, message := range batch {
-			if err := e.node.Router.Route(sender, message); err != nil {
-				return err
-			}
-		}
+		messages = rest
 	}
-	return nil
+	return e.node.Router.RouteAll(sender, messages)
 }
 
 // prefetchedParts gives the parts of its group that a message's handler reads, for the types that come in bursts.
-var prefetchedParts = [peer.TypeCount]store.Parts{
+var prefetchedParts = [math.MaxUint8 + 1]store.Parts{
 	peer.TypeLookup:       store.PartKey | store.PartEntry,
 	peer.TypeReport:       store.PartKey | store.PartEntry,
 	peer.TypeCollect:      store.PartLocks,

@@ -94,7 +94,7 @@ func (e *Engine) createRoles(output Output) error {
 	e.deadlocks = deadlock.New(e.node, e.requester, e.master)
 	e.queries = query.New(e.node, e.requester, e.master, e.directory)
 	peer.Handle(&e.node.Router, e.node.Network.HandleFlush)
-	e.node.Network.Dispatch = e.dispatch
+	e.node.Network.Dispatch, e.node.NeedsBackpressure = e.dispatch, e.rebalancer.NeedsBackpressure
 	return nil
 }
 

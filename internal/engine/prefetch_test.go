@@ -30,7 +30,8 @@ func TestPrefetchAcceptsAnyLockID(t *testing.T) {
 			}
 			requests = append(requests, wire.Request{Type: wire.RequestUnlock, Handle: lockID})
 			encoded := peer.Encode(new(peer.Coder), peer.Released{LockAddress: peer.LockAddress{Reference: peer.Reference{Hash: id}, LockID: lockID}})
-			message, _, _ := peer.Split(encoded)
+			split, _ := peer.Split(make([]peer.Encoded, 0, 1), encoded)
+			message := split[0]
 			message.Type = [...]peer.Type{peer.TypeAnswer, peer.TypeRelease, peer.TypeAcquire}[id%3]
 			messages = append(messages, message)
 			if len(requests) == InputBatchLength {

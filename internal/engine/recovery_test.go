@@ -90,7 +90,7 @@ func TestRecoveryProceedsOnSaturatedLinks(t *testing.T) {
 		for _, sender := range c.engines {
 			for _, receiver := range next.Members {
 				for links := sender.node.Network; receiver.ID != sender.node.Self && links.HasCredit(receiver.ID, network.Request); {
-					network.SendAs(links, receiver.ID, network.Request, peer.Load{})
+					network.SendAs(links, receiver.ID, network.Request, network.Immediate, peer.Load{})
 				}
 			}
 			for isBusy := true; isBusy; {

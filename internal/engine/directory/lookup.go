@@ -83,7 +83,7 @@ func (d *Directory) createGroup(lookup *peer.Lookup, master view.MemberID, class
 	_, entry := d.createEntry(lookup.Hash, lookup.Key, entryMastered)
 	entry.flags, entry.users[0] = wasServed, lookup.Requester
 	d.Loads.AddBytes(master, store.ToBytes(cellCount))
-	network.SendAs(d.Network, master, class, peer.Create{Lookup: *lookup, Generation: d.setMaster(entry, master)})
+	network.SendAs(d.Network, master, class, network.Immediate, peer.Create{Lookup: *lookup, Generation: d.setMaster(entry, master)})
 	return true
 }
 

@@ -7,7 +7,7 @@
 // at the first retained one; the receiver skips the bytes that it already has.
 //
 // A frame is: body length (2 bytes), the sender's Lamport clock (8), the number
-// of stream bytes that the sender has processed (8), and the body.
+// of stream bytes that the sender has processed (7), its window (1), and the body.
 package link
 
 import (
@@ -17,8 +17,10 @@ import (
 
 const (
 	frameHeaderLength = 18
-	preambleLength    = 8
-	chunkSize         = 2 << 10
+	// The window is the upper byte of the field with the offset.
+	windowShift    = 56
+	preambleLength = 8
+	chunkSize      = 2 << 10
 
 	// MaxMessageLength is the largest message that Append accepts.
 	MaxMessageLength = 1<<16 - 1
@@ -31,6 +33,8 @@ const (
 type Node struct {
 	// Clock is the node's Lamport clock. Each frame carries its value.
 	Clock uint64
+	// Window is what the node advertises in each frame. The links do not interpret it.
+	Window uint8
 	// BufferBytes is the memory that the links hold.
 	BufferBytes int
 	// MaxFreeBytes bounds the part of BufferBytes that is kept for reuse.
@@ -74,17 +78,19 @@ type Receiver interface {
 
 // Link is one end of the stream pair to one peer.
 type Link struct {
+	// PeerWindow is the Node.Window of the peer's last frame.
+	PeerWindow uint8
+
 	node     *Node
 	receiver Receiver
 
-	// chunks holds the output stream from firstOffset to endOffset. No frame spans two chunks.
+	// chunks holds the output stream from firstOffset to sealedOffset. No frame spans two chunks.
 	chunks             [][]byte
 	firstOffset        uint64
-	endOffset          uint64
+	sealedOffset       uint64
 	messageEndOffset   uint64 // the end of the last message; acknowledgement-only frames may follow
 	acknowledgedOffset uint64
-	openFrame          []byte // the header of the frame that Append extends, or nil
-	openLength         int
+	openFrame          []byte // the frame that Extend adds to, in the spare capacity of the last chunk, or nil
 	// The next byte for the connection is chunks[readChunk][readIndex].
 	readChunk, readIndex int
 	needsPreamble        bool
@@ -107,7 +113,7 @@ func (l *Link) Close() {
 	for _, chunk := range l.chunks {
 		l.node.freeChunk(chunk)
 	}
-	l.setInput(nil)
+	l.freeInput()
 	l.chunks, l.openFrame, l.readChunk, l.readIndex = nil, nil, 0, 0
 }
 
@@ -140,17 +146,23 @@ func (l *Link) CountUnadvertised() int {
 // Append adds message to the output. An empty message only makes sure that a
 // frame, and with it an acknowledgement, is sent.
 func (l *Link) Append(message []byte) {
-	// The open frame ends its chunk, and so has the chunk's spare capacity.
-	if l.openFrame == nil || cap(l.openFrame)-frameHeaderLength-l.openLength < len(message) {
-		l.startFrame(len(message))
-	}
 	if len(message) > 0 {
-		l.openLength += len(message)
-		l.endOffset += uint64(len(message))
-		l.messageEndOffset = l.endOffset
-		chunk := &l.chunks[len(l.chunks)-1]
-		*chunk = append(*chunk, message...)
+		copy(l.Extend(len(message)), message)
+	} else if l.openFrame == nil {
+		l.startFrame(0)
 	}
+}
+
+// Extend adds a message of length bytes to the output. The caller must fill the result before the next Read.
+func (l *Link) Extend(length int) []byte {
+	// The open frame ends its chunk, and so has the chunk's spare capacity.
+	if cap(l.openFrame)-len(l.openFrame) < length {
+		l.startFrame(length)
+	}
+	start := len(l.openFrame)
+	l.openFrame = l.openFrame[:start+length]
+	l.messageEndOffset = l.sealedOffset + uint64(start+length)
+	return l.openFrame[start:]
 }
 
 // startFrame opens a frame with capacity for messageLength bytes.
@@ -162,18 +174,19 @@ func (l *Link) startFrame(messageLength int) {
 		last++
 	}
 	start := len(l.chunks[last])
-	l.chunks[last] = l.chunks[last][:start+frameHeaderLength]
-	l.openFrame, l.openLength = l.chunks[last][start:], 0
-	l.endOffset += frameHeaderLength
+	l.openFrame = l.chunks[last][start : start+frameHeaderLength]
 }
 
 func (l *Link) sealFrame() {
 	if l.openFrame == nil {
 		return
 	}
-	binary.LittleEndian.PutUint16(l.openFrame, uint16(l.openLength))
+	binary.LittleEndian.PutUint16(l.openFrame, uint16(len(l.openFrame)-frameHeaderLength))
 	binary.LittleEndian.PutUint64(l.openFrame[2:], l.node.Clock)
-	binary.LittleEndian.PutUint64(l.openFrame[10:], l.processedOffset)
+	binary.LittleEndian.PutUint64(l.openFrame[10:], l.processedOffset|uint64(l.node.Window)<<windowShift)
+	chunk := &l.chunks[len(l.chunks)-1]
+	*chunk = (*chunk)[:len(*chunk)+len(l.openFrame)]
+	l.sealedOffset += uint64(len(l.openFrame))
 	l.openFrame = nil
 }
 
@@ -206,19 +219,16 @@ func (l *Link) Read(buffer []byte) int {
 }
 
 func (l *Link) acknowledge(offset uint64) error {
-	sealedOffset := l.endOffset
-	if l.openFrame != nil {
-		sealedOffset -= uint64(frameHeaderLength + l.openLength)
-	}
-	if offset > sealedOffset {
-		return fmt.Errorf("peer acknowledged stream offset %d beyond the end %d", offset, sealedOffset)
+	if offset > l.sealedOffset {
+		return fmt.Errorf("peer acknowledged stream offset %d beyond the end %d", offset, l.sealedOffset)
 	}
 	l.acknowledgedOffset = max(l.acknowledgedOffset, offset)
 	freedCount := 0
 	for _, chunk := range l.chunks {
 		// A chunk that the connection is still to carry stays, or the connection would have a gap.
 		isRead := freedCount < l.readChunk || freedCount == l.readChunk && l.readIndex == len(chunk)
-		if l.firstOffset+uint64(len(chunk)) > l.acknowledgedOffset || !isRead && !l.needsPreamble {
+		isOpen := l.openFrame != nil && freedCount == len(l.chunks)-1
+		if isOpen || l.firstOffset+uint64(len(chunk)) > l.acknowledgedOffset || !isRead && !l.needsPreamble {
 			break
 		}
 		l.firstOffset += uint64(len(chunk))
@@ -263,7 +273,7 @@ func (l *Link) Receive(data []byte) error {
 		if missing <= 0 || missing > len(data) {
 			missing = len(data)
 		}
-		l.setInput(append(l.input, data[:missing]...))
+		l.appendInput(data[:missing])
 		data = data[missing:]
 		if err := l.Resume(); err != nil {
 			return err
@@ -271,7 +281,7 @@ func (l *Link) Receive(data []byte) error {
 	}
 	rest, err := l.processFrames(data)
 	if len(rest) > 0 {
-		l.setInput(append(l.input, rest...))
+		l.appendInput(rest)
 	}
 	return err
 }
@@ -283,16 +293,26 @@ func (l *Link) HasInput() bool { return len(l.input) > 0 }
 func (l *Link) Resume() error {
 	rest, err := l.processFrames(l.input)
 	if len(rest) == 0 {
-		l.setInput(nil)
+		l.freeInput()
 	} else if len(rest) < len(l.input) {
 		l.input = l.input[:copy(l.input, rest)]
 	}
 	return err
 }
 
-func (l *Link) setInput(input []byte) {
-	l.node.BufferBytes += cap(input) - cap(l.input)
-	l.input = input
+// appendInput starts with a chunk, which holds the incomplete frame that ends most large reads.
+func (l *Link) appendInput(data []byte) {
+	if l.input == nil {
+		l.input = l.node.allocateChunk(len(data))
+	}
+	previousCapacity := cap(l.input)
+	l.input = append(l.input, data...)
+	l.node.BufferBytes += cap(l.input) - previousCapacity
+}
+
+func (l *Link) freeInput() {
+	l.node.freeChunk(l.input)
+	l.input = nil
 }
 
 func (l *Link) processFrames(data []byte) (rest []byte, err error) {
@@ -306,7 +326,8 @@ func (l *Link) processFrames(data []byte) (rest []byte, err error) {
 		data = data[length:]
 		l.processedOffset += uint64(length)
 		l.hasNewMessages = l.hasNewMessages || length > frameHeaderLength
-		if err := l.acknowledge(binary.LittleEndian.Uint64(frame[10:])); err != nil {
+		l.PeerWindow = frame[frameHeaderLength-1]
+		if err := l.acknowledge(binary.LittleEndian.Uint64(frame[10:]) & (1<<windowShift - 1)); err != nil {
 			return data, err
 		}
 		if err := l.receiver.ReceiveFrame(clock, frame[frameHeaderLength:]); err != nil {

@@ -21,9 +21,9 @@ func (m *Master) findServedCopy(sender view.MemberID, reference peer.Reference) 
 	return cell, groupCopy
 }
 
-func (m *Master) handleAcquire(sender view.MemberID, message peer.Acquire) {
+func (m *Master) handleAcquire(sender view.MemberID, message *peer.Acquire) {
 	if cell, groupCopy := m.findServedCopy(sender, message.Reference); groupCopy != nil {
-		m.receiveAcquisition(cell, groupCopy, sender, &message)
+		m.receiveAcquisition(cell, groupCopy, sender, message)
 	}
 }
 
@@ -171,15 +171,13 @@ func (m *Master) sendAnswer(owner view.MemberID, answer *peer.Answer) {
 	if answer.Outcome == peer.OutcomeRefused {
 		answer.Limit, answer.RetryMilliseconds = cmp.Or(answer.Limit, peer.LimitResource), m.RecordRefusal()
 	}
-	answer.IsCrowded = m.Network.IsCrowded()
-	answer.NeedsBackpressure = m.Policy != nil && m.Policy.NeedsBackpressure()
-	network.Send(m.Network, owner, *answer)
+	answer.Put(m.Network.Allocate(owner, network.Reply, network.Immediate, answer.Len()))
 }
 
 // sendValue sends the value block that precedes the grant of a lock that reads it.
 func (m *Master) sendValue(reference peer.Reference, lock *locktable.Lock, class network.Class) {
 	if lock.Options&peer.OptionValue != 0 {
 		address := peer.LockAddress{Reference: reference, LockID: lock.ID}
-		network.SendAs(m.Network, lock.Owner, class, peer.Value{LockAddress: address, Value: m.Table.GetValue(lock)})
+		network.SendAs(m.Network, lock.Owner, class, network.Immediate, peer.Value{LockAddress: address, Value: m.Table.GetValue(lock)})
 	}
 }

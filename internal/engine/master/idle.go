@@ -64,6 +64,6 @@ func (m *Master) evictCopy(cell arena.Cell, isForced bool) {
 		// The message takes less memory than the records did, so it needs no credit.
 		reference := m.GetReference(groupCopy)
 		m.deleteCopy(cell)
-		network.SendBatched(m.Network, m.GetDirectory(reference.Hash), peer.Remove{Reference: reference})
+		network.Send(m.Network, m.GetDirectory(reference.Hash), peer.Remove{Reference: reference})
 	}
 }

@@ -29,8 +29,6 @@ import (
 type Policy interface {
 	// RecordAccess counts a request of user. It may start a migration.
 	RecordAccess(cell arena.Cell, groupCopy *Copy, user view.MemberID)
-	// NeedsBackpressure reports whether requesters should slow down.
-	NeedsBackpressure() bool
 	// EncodeMigrationState returns the state that LoadMigrationState takes on target.
 	EncodeMigrationState(groupCopy *Copy, target view.MemberID) []byte
 	LoadMigrationState(groupCopy *Copy, state []byte)
@@ -103,9 +101,9 @@ func New(host *node.Node) (*Master, error) {
 }
 
 func (m *Master) registerHandlers(router *peer.Router) {
-	peer.Handle(router, m.handleAcquire)
+	peer.HandleFrequent(router, m.handleAcquire)
 	peer.Handle(router, m.handleUpdate)
-	peer.Handle(router, m.handleRelease)
+	peer.HandleFrequent(router, m.handleRelease)
 	peer.Handle(router, m.handleAcknowledge)
 	peer.Handle(router, m.handleRecalled)
 	peer.Handle(router, m.handleRegister)

@@ -114,7 +114,7 @@ func (m *Master) sendCollect(current *transition, user view.MemberID, previousGe
 	if previousGeneration == 0 {
 		collect.Key = m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))
 	}
-	network.SendBatched(m.Network, user, collect)
+	network.Send(m.Network, user, collect)
 }
 
 func (m *Master) handleExpediteRebuild(_ view.MemberID, message peer.ExpediteRebuild) {
@@ -125,7 +125,7 @@ func (m *Master) handleExpediteRebuild(_ view.MemberID, message peer.ExpediteReb
 	current.rebuild.isExpedited = true
 	for _, user := range current.rebuild.awaited {
 		if m.Network.HasCredit(user, network.Notice) {
-			network.SendBatched(m.Network, user, peer.ExpediteCollection(message))
+			network.Send(m.Network, user, peer.ExpediteCollection(message))
 		}
 	}
 }
@@ -184,7 +184,7 @@ func (m *Master) finishRebuild(current *transition) {
 		m.deleteCopy(current.cell)
 	} else {
 		for _, owner := range current.owners {
-			network.SendBatched(m.Network, owner, peer.Rebuilt{Reference: result.Reference})
+			network.Send(m.Network, owner, peer.Rebuilt{Reference: result.Reference})
 		}
 		m.Counters.RebuiltCount++
 		m.Cells.AddWork(len(current.owners))

@@ -25,16 +25,16 @@ func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
 	m.chargeCopy(cell, groupCopy, previousLength)
 }
 
-func (m *Master) handleRelease(sender view.MemberID, message peer.Release) {
+func (m *Master) handleRelease(sender view.MemberID, message *peer.Release) {
 	cell, groupCopy := m.findServedCopy(sender, message.Reference)
 	if groupCopy == nil {
 		return
 	}
+	confirmation, timing := peer.Released{LockAddress: message.LockAddress}, network.Lazy
 	if message.IsAwaited {
-		network.Send(m.Network, sender, peer.Released{LockAddress: message.LockAddress})
-	} else {
-		network.SendLazily(m.Network, sender, peer.Released{LockAddress: message.LockAddress})
+		timing = network.Immediate
 	}
+	confirmation.Put(m.Network.Allocate(sender, network.Reply, timing, confirmation.Len()))
 	m.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
 	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {

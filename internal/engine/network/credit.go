@@ -61,12 +61,14 @@ const (
 // charge is the credit that the stream from startOffset to endOffset uses.
 type charge struct {
 	startOffset, endOffset uint64
-	bytes                  [classCount]uint16
+	bytes                  [classCount]int32
 }
 
 type credit struct {
 	limits, used [classCount]int32
-	charges      container.Queue[charge]
+	// The stream is divided into charges, of which the last is open.
+	charges container.Queue[charge]
+	open    charge
 	// requestedOffset is the end of the last Flush.
 	requestedOffset uint64
 }
@@ -84,16 +86,19 @@ func (n *Network) HasCredit(id view.MemberID, class Class) bool {
 	return receiver == nil || receiver.used[class] < receiver.limits[class]
 }
 
-// chargeCredit counts a message of length bytes that has just been appended to the link.
-func (m *member) chargeCredit(class Class, length int) {
-	end := m.link.GetMessageEndOffset()
-	if m.charges.Len() == 0 || end-m.charges.GetLast().startOffset > chargeBytes {
-		m.charges.Push(charge{startOffset: end - uint64(length)})
+// extendCharge counts a message of length bytes that has just been added to the link.
+// It reports false if finishCharge must follow.
+func (m *member) extendCharge(class Class, length int) bool {
+	m.open.endOffset = m.link.GetMessageEndOffset()
+	m.open.bytes[class] += int32(length)
+	return m.open.endOffset-m.open.startOffset < chargeBytes && m.used[class] < m.limits[class]>>1
+}
+
+func (m *member) finishCharge(class Class) {
+	if m.open.endOffset-m.open.startOffset >= chargeBytes {
+		m.charges.Push(m.open)
+		m.open = charge{startOffset: m.open.endOffset}
 	}
-	last := m.charges.GetLast()
-	last.endOffset = end
-	last.bytes[class] += uint16(length)
-	m.used[class] += int32(length)
 	m.requestCredit(class)
 }
 
@@ -101,8 +106,12 @@ func (m *member) chargeCredit(class Class, length int) {
 func (m *member) returnCredit() {
 	for m.charges.Len() > 0 && m.charges.GetFirst().endOffset <= m.link.GetAcknowledgedOffset() {
 		for class, bytes := range m.charges.Pop().bytes {
-			m.used[class] -= int32(bytes)
+			m.used[class] -= bytes
 		}
+	}
+	if m.charges.Len() == 0 && m.open.endOffset <= m.link.GetAcknowledgedOffset() {
+		m.used, m.open = [classCount]int32{}, charge{startOffset: m.link.GetAcknowledgedOffset()}
+		return
 	}
 	for class := range classCount {
 		m.requestCredit(class)

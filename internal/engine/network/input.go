@@ -51,7 +51,7 @@ func (m *member) CanReceive(clock uint64) bool {
 func (m *member) ReceiveFrame(clock uint64, body []byte) error {
 	m.network.Clock = max(m.network.Clock, clock)
 	m.returnCredit()
-	m.releaseHeldOutput()
+	m.applyWindow()
 	return m.network.Dispatch(m.id, body)
 }
 
@@ -102,7 +102,7 @@ func (n *Network) ReceiveLocalMessages() {
 		frame := n.localInput[n.localOffset:]
 		if rest := frame; len(frame) > localFrameLength {
 			for len(frame)-len(rest) < localFrameLength {
-				_, rest, _ = peer.Split(rest) // the node has encoded it
+				rest = rest[peer.FindMessageEnd(rest):] // the node has encoded it
 			}
 			frame = frame[:len(frame)-len(rest)]
 		}

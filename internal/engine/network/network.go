@@ -23,6 +23,8 @@ type Host interface {
 	CanReceive(clock uint64) bool
 	// GetLoad returns the report that travels with the node's messages.
 	GetLoad() peer.Load
+	// LacksMemory reports whether the node is close to refusing locks, and needs time to move groups away.
+	LacksMemory() bool
 }
 
 // member is a member of the view, which may be the node itself.
@@ -31,7 +33,7 @@ type member struct {
 	id      view.MemberID
 	link    *link.Link // nil for the node itself
 	credit
-	pacing
+	window
 
 	isReady bool // the member is in Network.ready
 	// hasLazyOutput is set while output waits for other traffic or for CheckLinks.
@@ -64,12 +66,16 @@ type Network struct {
 	byID    []*member
 	members []*member // in the order of the view
 
-	encoder      peer.Coder
+	encoder peer.Coder
+	// dropped takes the messages for dead members.
+	dropped      []byte
 	ready, taken []view.MemberID
 	// recentWriteCount is averagedStepCount times the moving average of a step's writes.
 	recentWriteCount int
-	bulkReceivers    []*member
-	bulkFlushedAt    time.Duration
+	// throttledUntil is the time until which a peer has closed its window.
+	throttledUntil time.Duration
+	bulkReceivers  []*member
+	bulkFlushedAt  time.Duration
 
 	// deferred holds the members whose input waits for the work budget.
 	deferred container.Queue[*member]

@@ -20,6 +20,7 @@ type testNode struct {
 }
 
 func (*testNode) CanReceive(uint64) bool { return true }
+func (*testNode) LacksMemory() bool      { return false }
 func (*testNode) GetLoad() peer.Load     { return peer.Load{} }
 
 func newTestNode(t *testing.T, id view.MemberID) *testNode {
@@ -35,15 +36,7 @@ func newTestNode(t *testing.T, id view.MemberID) *testNode {
 	n.SetMembers(testMembers)
 	peer.Handle(router, n.HandleFlush)
 	peer.Handle(router, func(_ view.MemberID, message peer.Forget) { n.hashes = append(n.hashes, message.Hash) })
-	n.Dispatch = func(sender view.MemberID, messages []byte) (err error) {
-		for len(messages) > 0 && err == nil {
-			var message peer.Encoded
-			if message, messages, err = peer.Split(messages); err == nil {
-				err = router.Route(sender, message)
-			}
-		}
-		return err
-	}
+	n.Dispatch = router.RouteAll
 	return n
 }
 
@@ -73,7 +66,7 @@ func (n *testNode) exhaustCredit(id view.MemberID, class Class) (sentCount int) 
 		if sentCount > maxCreditBytes {
 			n.t.Fatalf("class %d has credit after %d messages", class, sentCount)
 		}
-		SendAs(n.Network, id, class, newMessage(sentCount))
+		SendAs(n.Network, id, class, Immediate, newMessage(sentCount))
 	}
 	return sentCount
 }
@@ -103,12 +96,12 @@ func TestRequestsShareAWriteWhileEarlierWritesAreUnanswered(t *testing.T) {
 	sender, receiver := newTestNode(t, 1), newTestNode(t, 2)
 	const requestCount = maxWritesInFlight + 3
 	for index := range requestCount {
-		SendRequest(sender.Network, 2, Request, newMessage(index))
+		SendAs(sender.Network, 2, Request, Awaited, newMessage(index))
 		if isWritten := sender.writeOutput(receiver); isWritten != (index < maxWritesInFlight) {
 			t.Fatalf("isWritten is %t for request %d", isWritten, index)
 		}
 	}
-	if SendPaced(sender.Network, 2, newMessage(requestCount)); sender.writeOutput(receiver) {
+	if SendAs(sender.Network, 2, Bulk, Paced, newMessage(requestCount)); sender.writeOutput(receiver) {
 		t.Fatal("a paced message was written to a busy link")
 	}
 	receiver.Acknowledge(1)

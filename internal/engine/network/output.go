@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -15,61 +16,85 @@ const (
 	bulkDelayPerMember = 250 * time.Microsecond
 )
 
-// Send queues message for the next write to a member. A message for a dead member is dropped.
+// Timing says when a message is written to its connection.
+type Timing uint8
+
+// The timings.
+const (
+	Immediate Timing = iota
+	// Lazy is for a message that nobody waits for. It travels with the next one, which saves the receiver a wake-up.
+	Lazy
+	// Batched is for one of many messages of background work. FlushBatches decides when they are written.
+	Batched
+	// Paced waits while the receiver's window is full.
+	Paced
+	// Awaited is Paced for a message that the receiver answers or acknowledges at once. Its write takes a part of the window.
+	Awaited
+)
+
+// Send queues message for a member, with the class and the timing of its type. A message for a dead member is dropped.
 func Send[M peer.Message[M]](n *Network, id view.MemberID, message M) {
 	encoded := peer.Encode(&n.encoder, message)
-	if receiver := n.enqueue(id, classes[encoded[0]], encoded); receiver != nil {
-		receiver.markReady()
-	}
+	copy(n.Allocate(id, classes[encoded[0]], timings[encoded[0]], len(encoded)), encoded)
 }
 
-// SendAs is Send with the credit of class, in place of the class of the message's type.
-func SendAs[M peer.Message[M]](n *Network, id view.MemberID, class Class, message M) {
-	if receiver := n.enqueue(id, class, peer.Encode(&n.encoder, message)); receiver != nil {
-		receiver.markReady()
-	}
-}
-
-// SendLazily queues a message that nobody waits for. It travels with the next
-// other message, which saves the receiver a wake-up.
-func SendLazily[M peer.Message[M]](n *Network, id view.MemberID, message M) {
+// SendAs is Send with another class or timing.
+func SendAs[M peer.Message[M]](n *Network, id view.MemberID, class Class, timing Timing, message M) {
 	encoded := peer.Encode(&n.encoder, message)
-	if receiver := n.enqueue(id, classes[encoded[0]], encoded); receiver != nil {
-		receiver.hasLazyOutput = true
-	}
+	copy(n.Allocate(id, class, timing, len(encoded)), encoded)
 }
 
-// SendBatched queues one of many messages of background work. FlushBatches decides when they are written.
-func SendBatched[M peer.Message[M]](n *Network, id view.MemberID, message M) {
-	encoded := peer.Encode(&n.encoder, message)
-	switch receiver := n.enqueue(id, classes[encoded[0]], encoded); {
-	case receiver == nil:
-	case receiver.link.GetMessageEndOffset()-receiver.flushedOffset >= bulkWriteBytes:
-		receiver.markReady()
-	case !receiver.hasBulkOutput:
-		receiver.hasBulkOutput = true
-		n.bulkReceivers = append(n.bulkReceivers, receiver)
-	}
+var timings = [peer.TypeCount]Timing{
+	peer.TypeForget: Lazy, peer.TypeReport: Lazy,
+	peer.TypeCollect: Batched, peer.TypeExpediteCollection: Batched, peer.TypeKeyRequest: Batched,
+	peer.TypeCollectEnd: Batched, peer.TypeRebuilt: Batched, peer.TypeRemove: Batched,
+	peer.TypeAcknowledge: Paced,
 }
 
-// enqueue queues an encoded message and returns the receiver if it has a link.
-func (n *Network) enqueue(id view.MemberID, class Class, encoded []byte) *member {
+// Allocate queues a message of length bytes for a member, and returns the buffer that the caller must fill at once.
+func (n *Network) Allocate(id view.MemberID, class Class, timing Timing, length int) []byte {
 	receiver := n.findMember(id)
+	if receiver == nil {
+		n.dropped = slices.Grow(n.dropped, length)
+		return n.dropped[:length]
+	}
+	receiver.used[class] += int32(length)
+	if receiver.link == nil {
+		start := len(n.localOutput)
+		if start+length > cap(n.localOutput) {
+			n.setLocalOutput(slices.Grow(n.localOutput, length))
+		}
+		n.localOutput = n.localOutput[:start+length]
+		return n.localOutput[start:]
+	}
+	buffer := receiver.link.Extend(length)
+	if !receiver.extendCharge(class, length) {
+		receiver.finishCharge(class)
+	}
+	if !receiver.isReady || timing == Awaited {
+		receiver.scheduleWrite(timing)
+	}
+	return buffer
+}
+
+func (m *member) scheduleWrite(timing Timing) {
 	switch {
-	case receiver == nil:
-		return nil
-	case receiver.link == nil:
-		receiver.used[class] += int32(len(encoded))
-		n.setLocalOutput(append(n.localOutput, encoded...))
-		return nil
+	case timing == Awaited:
+		m.lastRequestOffset = m.link.GetMessageEndOffset()
+		fallthrough
+	case timing == Paced:
+		if !m.isHeld && !m.isReady {
+			m.isHeld = true
+			m.releaseHeldOutput()
+		}
+	case timing == Lazy:
+		m.hasLazyOutput = true
+	case timing == Immediate || m.link.GetMessageEndOffset()-m.flushedOffset >= bulkWriteBytes:
+		m.markReady()
+	case !m.hasBulkOutput:
+		m.hasBulkOutput = true
+		m.network.bulkReceivers = append(m.network.bulkReceivers, m)
 	}
-	receiver.link.Append(encoded)
-	receiver.chargeCredit(class, len(encoded))
-	if *n.now-receiver.loadSentAt >= loadInterval {
-		receiver.loadSentAt = *n.now
-		receiver.link.Append(peer.Encode(&n.encoder, n.host.GetLoad()))
-	}
-	return receiver
 }
 
 func (n *Network) setLocalOutput(output []byte) {
@@ -101,12 +126,17 @@ func (m *member) markReady() {
 
 // TakeReadyPeers returns the peers that have new output. The result is valid until the next call.
 func (n *Network) TakeReadyPeers() []view.MemberID {
-	n.taken, n.ready = n.ready, n.taken[:0]
-	if len(n.taken) > 0 {
-		n.recentWriteCount += min(len(n.taken), 4*crowdedPeerCount) - n.recentWriteCount/averagedStepCount
+	if len(n.ready) == 0 {
+		return nil
 	}
+	n.taken, n.ready = n.ready, n.taken[:0]
+	n.updateWindow(len(n.taken))
 	for _, id := range n.taken {
 		receiver := n.findMember(id)
+		if *n.now-receiver.loadSentAt >= loadInterval && receiver.link.GetMessageEndOffset() != receiver.flushedOffset {
+			receiver.loadSentAt = *n.now
+			receiver.link.Append(peer.Encode(&n.encoder, n.host.GetLoad()))
+		}
 		receiver.isReady, receiver.hasLazyOutput = false, false
 		receiver.flushedAt, receiver.flushedOffset = *n.now, receiver.link.GetMessageEndOffset()
 		receiver.recordWrite()

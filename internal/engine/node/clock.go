@@ -49,3 +49,5 @@ func (h *networkHost) GetLoad() peer.Load {
 		MasterRate:  uint32(metrics.MasterRate),
 	}
 }
+
+func (h *networkHost) LacksMemory() bool { return h.NeedsBackpressure != nil && h.NeedsBackpressure() }

@@ -67,6 +67,8 @@ type Node struct {
 	Placement placement.Policy
 	Loads     *placement.Loads
 	Activity  Activity
+	// NeedsBackpressure, if not nil, implements network.Host.LacksMemory.
+	NeedsBackpressure func() bool
 
 	lastToken uint32
 }

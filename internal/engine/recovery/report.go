@@ -104,7 +104,7 @@ func (r *Recovery) reportGroup(cell arena.Cell) bool {
 	report.IsUser = r.requester.PrepareReport(cell)
 	if report.IsUser || report.MasterGeneration != 0 {
 		report.Key = r.Groups.LoadKey(&group)
-		network.SendLazily(r.Network, directory, report) // none is of use before the barrier
+		network.Send(r.Network, directory, report) // none is of use before the barrier
 		if state.offsets == nil {
 			state.offsets = make(map[view.MemberID]uint64)
 		}

@@ -2,7 +2,6 @@ package requester
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -10,9 +9,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
-
-// backpressureTime is how long a master's request to slow down lasts.
-const backpressureTime = 10 * time.Millisecond
 
 // findAddressedLock returns the lock that a master's message names, with its
 // group. It returns nil unless the message has the generation that the
@@ -55,11 +51,7 @@ func (r *Requester) findAddressedRequest(address peer.LockAddress, state request
 	return lock.parent, groupCell
 }
 
-func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
-	r.Network.SetCrowded(sender, message.IsCrowded)
-	if message.NeedsBackpressure {
-		r.BackpressureUntil = r.Now + backpressureTime
-	}
+func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight)
 	if cell == 0 {
 		return // withdrawn; the master will get the withdrawal
@@ -68,7 +60,7 @@ func (r *Requester) handleAnswer(sender view.MemberID, message peer.Answer) {
 	if message.OffersDelegation {
 		offered = r.getRequestSession(r.getRequest(cell))
 	}
-	if r.acceptGrants(sender, cell, &message) {
+	if r.acceptGrants(sender, cell, message) {
 		if offered != nil {
 			r.requestDelegation(groupCell, offered)
 		}
@@ -139,7 +131,7 @@ func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, grant *p
 }
 
 func (r *Requester) acknowledge(master view.MemberID, address peer.LockAddress) {
-	network.SendPaced(r.Network, master, peer.Acknowledge{LockAddress: address})
+	network.Send(r.Network, master, peer.Acknowledge{LockAddress: address})
 }
 
 func (r *Requester) handleGranted(sender view.MemberID, message peer.Granted) {

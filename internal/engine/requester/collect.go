@@ -91,7 +91,7 @@ func (r *Requester) startCollection(started *collection) arena.Cell {
 			Hash: started.Hash, Generation: started.PreviousGeneration,
 		})
 		if location == nil && r.hasLocationWithHash(started.Hash) {
-			network.SendBatched(r.Network, started.master, peer.KeyRequest{Reference: started.Reference})
+			network.Send(r.Network, started.master, peer.KeyRequest{Reference: started.Reference})
 			return 0
 		}
 	}
@@ -136,13 +136,13 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 		return next
 	}
 	end := peer.CollectEnd{Reference: job.Reference, Payload: r.entryWriter.TakePayload()}
-	network.SendBatched(r.Network, job.master, end)
+	network.Send(r.Network, job.master, end)
 	return 0
 }
 
 func (r *Requester) sendEntries(job *collection) {
 	if payload := r.entryWriter.TakePayload(); len(payload) > 0 {
-		network.SendBatched(r.Network, job.master, peer.Entries{Reference: job.Reference, Payload: payload})
+		network.SendAs(r.Network, job.master, network.Bulk, network.Batched, peer.Entries{Reference: job.Reference, Payload: payload})
 	}
 }
 
@@ -173,7 +173,7 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 		entry.Value = r.loadValueCopy(cell, lock, 0)
 	}
 	if entry.File.Index == resource.SealFileIndex {
-		network.SendBatched(r.Network, job.master, peer.SealCopy{
+		network.SendAs(r.Network, job.master, network.Bulk, network.Batched, peer.SealCopy{
 			Reference: job.Reference, Filter: r.seals[job.group].filter,
 		})
 	}

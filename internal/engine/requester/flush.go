@@ -30,12 +30,11 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 		}
 		message := peer.Acquire{Reference: getReference(group, location)}
 		r.fillAcquisition(&message.Acquisition, group, request)
+		timing := network.Awaited
 		if message.File.Index == resource.DelegationFileIndex {
-			// It goes out with the release of the lock that earned the offer.
-			network.SendLazily(r.Network, location.master, message)
-		} else {
-			network.SendRequest(r.Network, location.master, class, message)
+			timing = network.Lazy // it goes out with the release of the lock that earned the offer
 		}
+		message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
 		request.state = requestInFlight
 		cell = requestList.GetNext(r.Cells, location.requests, cell)
 		location.setFirstUnsent(cell)

@@ -74,7 +74,7 @@ func (r *Requester) sendLookup(groupCell arena.Cell, group *store.Group, locatio
 	r.supersede(groupCell, lookedUpGeneration)
 	location.startLookup(message.Token)
 	r.Counters.LookupCount++
-	network.SendAs(r.Network, directory, class, message)
+	network.SendAs(r.Network, directory, class, network.Immediate, message)
 }
 
 // lookedUpGeneration is below every real generation, and marks a record whose first lookup has been sent.

@@ -103,7 +103,7 @@ func (r *Requester) evictLocation(groupCell arena.Cell, isForced bool) {
 		reference := getReference(r.Groups.Get(groupCell), location)
 		directory := r.GetDirectory(reference.Hash)
 		if location.has(isVerified) && r.Network.HasCredit(directory, network.Bulk) {
-			network.SendLazily(r.Network, directory, peer.Forget{Reference: reference})
+			network.Send(r.Network, directory, peer.Forget{Reference: reference})
 		}
 		r.deleteLocation(groupCell)
 	}

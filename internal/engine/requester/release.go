@@ -47,14 +47,15 @@ func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
 	if lock.has(lockChangedValue) {
 		change = peer.ValueChange{IsChanged: true, Value: r.loadValueCopy(cell, lock, 0)}
 	}
-	switch isAwaited := lock.has(lockConfirm | lockHasFailure | lockRegistering); {
-	case lock.has(lockReleasing) && isAwaited:
-		release := peer.Release{LockAddress: address, ValueChange: change, IsAwaited: true}
-		network.SendRequest(r.Network, location.master, network.Urgent, release)
-	case r.releasesLazily && lock.getFileIndex() == resource.DelegationFileIndex:
-		network.SendLazily(r.Network, location.master, peer.Release{LockAddress: address})
+	switch {
 	case lock.has(lockReleasing):
-		network.SendPaced(r.Network, location.master, peer.Release{LockAddress: address, ValueChange: change})
+		release, timing := peer.Release{LockAddress: address, ValueChange: change}, network.Paced
+		if lock.has(lockConfirm | lockHasFailure | lockRegistering) {
+			release.IsAwaited, timing = true, network.Awaited
+		} else if r.releasesLazily && lock.getFileIndex() == resource.DelegationFileIndex {
+			timing = network.Lazy
+		}
+		release.Put(r.Network.Allocate(location.master, network.Urgent, timing, release.Len()))
 	case lock.has(lockDelegated):
 		network.Send(r.Network, location.master, peer.Register{
 			LockAddress: address, File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(),
@@ -71,7 +72,7 @@ func (r *Requester) handleUpdated(_ view.MemberID, message peer.Updated) {
 	r.acceptConfirmation(message.LockAddress, lockUpdating)
 }
 
-func (r *Requester) handleReleased(_ view.MemberID, message peer.Released) {
+func (r *Requester) handleReleased(_ view.MemberID, message *peer.Released) {
 	r.acceptConfirmation(message.LockAddress, lockUpdating|lockReleasing)
 }
 

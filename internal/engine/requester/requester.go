@@ -12,7 +12,6 @@ package requester
 
 import (
 	"errors"
-	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
@@ -51,8 +50,6 @@ type Requester struct {
 	Counters Counters
 	// Waits, if not nil, is told of the waiting requests that have an owner.
 	Waits WaitObserver
-	// BackpressureUntil is the time until which a master that this node uses has asked it to slow down.
-	BackpressureUntil time.Duration
 
 	output      Output
 	requests    *arena.Index
@@ -127,7 +124,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 }
 
 func (r *Requester) registerHandlers(router *peer.Router) {
-	peer.Handle(router, r.handleAnswer)
+	peer.HandleFrequent(router, r.handleAnswer)
 	peer.Handle(router, r.handleGranted)
 	peer.Handle(router, r.handleTicket)
 	peer.Handle(router, r.handleBlocking)
@@ -137,7 +134,7 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleRecall)
 	peer.Handle(router, r.handleRegistrationRefused)
 	peer.Handle(router, r.handleUpdated)
-	peer.Handle(router, r.handleReleased)
+	peer.HandleFrequent(router, r.handleReleased)
 	peer.Handle(router, r.handleLocated)
 	peer.Handle(router, r.handleMastered)
 	peer.Handle(router, r.handleRebuilt)

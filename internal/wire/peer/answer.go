@@ -47,30 +47,71 @@ type Answer struct {
 	Limit                Limit
 	RetryMilliseconds    uint16
 	NeedsAcknowledgement bool
-	// NeedsBackpressure says that the master is close to refusing locks and is shedding groups.
-	NeedsBackpressure bool
 	// OffersDelegation invites a request for the delegation lock.
 	// WasParked says that the request has waited for a peer.
 	OffersDelegation, WasParked bool
-	// IsCrowded asks for one write in flight at a time.
-	IsCrowded bool
+}
+
+// An Answer has these fields after its address. Those from answerSharedSequenceOffset on are left out if they are unused.
+const (
+	answerSequenceOffset       = addressLength
+	answerOutcomeOffset        = answerSequenceOffset + 8
+	answerFlagsOffset          = answerOutcomeOffset + 1 // with the number of granted items in the upper four bits
+	answerSharedSequenceOffset = answerFlagsOffset + 1
+	answerSharedItemsOffset    = answerSharedSequenceOffset + 8
+	answerLimitOffset          = answerSharedItemsOffset + 1
+	answerRetryOffset          = answerLimitOffset + 1
+	longAnswerLength           = answerRetryOffset + 2
+)
+
+// Len implements Frequent.
+func (m *Answer) Len() int {
+	if m.SharedItems != 0 || m.Outcome == OutcomeRefused {
+		return headerLength + longAnswerLength
+	}
+	return headerLength + answerSharedSequenceOffset
+}
+
+// Put implements Frequent.
+func (m *Answer) Put(buffer []byte) {
+	body := buffer[headerLength:]
+	body[answerFlagsOffset] = m.GrantedCount<<4 |
+		toBit(m.NeedsAcknowledgement) | toBit(m.OffersDelegation)<<1 | toBit(m.WasParked)<<2 |
+		toBit(len(body) == longAnswerLength)<<3
+	body[answerOutcomeOffset] = uint8(m.Outcome)
+	order.PutUint64(body[answerSequenceOffset:], m.Sequence)
+	m.putAddress(buffer, TypeAnswer)
+	if len(body) == longAnswerLength {
+		order.PutUint64(body[answerSharedSequenceOffset:], m.SharedSequence)
+		body[answerSharedItemsOffset], body[answerLimitOffset] = m.SharedItems, uint8(m.Limit)
+		order.PutUint16(body[answerRetryOffset:], m.RetryMilliseconds)
+	}
+}
+
+func (m *Answer) decode(body []byte) bool {
+	switch len(body) {
+	case answerSharedSequenceOffset:
+		m.SharedSequence, m.SharedItems, m.Limit, m.RetryMilliseconds = 0, 0, LimitNone, 0
+	case longAnswerLength:
+		m.SharedSequence, m.SharedItems = order.Uint64(body[answerSharedSequenceOffset:]), body[answerSharedItemsOffset]
+		m.Limit, m.RetryMilliseconds = Limit(body[answerLimitOffset]), order.Uint16(body[answerRetryOffset:])
+	default:
+		return false
+	}
+	flags := body[answerFlagsOffset]
+	m.getAddress((*[addressLength]byte)(body))
+	m.Sequence, m.Outcome = order.Uint64(body[answerSequenceOffset:]), Outcome(body[answerOutcomeOffset])
+	m.NeedsAcknowledgement, m.OffersDelegation, m.WasParked = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	m.GrantedCount = flags >> 4
+	return m.Outcome < outcomeCount && m.Limit < limitCount && flags>>3&1 == toBit(len(body) == longAnswerLength)
 }
 
 // Code implements Message.
 func (m Answer) Code(c *Coder) Answer {
-	c.begin(TypeAnswer)
-	m.code(c)
-	code8(c, &m.GrantedCount)
-	code64(c, &m.Sequence)
-	codeFlags(c, &m.NeedsAcknowledgement, &m.NeedsBackpressure, &m.OffersDelegation, &m.WasParked, &m.IsCrowded)
-	code8(c, &m.SharedItems)
-	if m.SharedItems != 0 {
-		code64(c, &m.SharedSequence)
-	}
-	codeEnum(c, &m.Outcome, outcomeCount)
-	if m.Outcome == OutcomeRefused {
-		codeEnum(c, &m.Limit, limitCount)
-		code16(c, &m.RetryMilliseconds)
+	if c.isDecoding {
+		c.require(m.decode(c.readBytes(len(c.data))))
+	} else {
+		m.Put(c.restart(m.Len()))
 	}
 	return m
 }
@@ -170,9 +211,25 @@ func (m Updated) Code(c *Coder) Updated {
 // Released confirms a Release.
 type Released struct{ LockAddress }
 
+// Len implements Frequent.
+func (m *Released) Len() int { return headerLength + addressLength }
+
+// Put implements Frequent.
+func (m *Released) Put(buffer []byte) { m.putAddress(buffer, TypeReleased) }
+
+func (m *Released) decode(body []byte) bool {
+	if len(body) == addressLength {
+		m.getAddress((*[addressLength]byte)(body))
+	}
+	return len(body) == addressLength
+}
+
 // Code implements Message.
 func (m Released) Code(c *Coder) Released {
-	c.begin(TypeReleased)
-	m.code(c)
+	if c.isDecoding {
+		c.require(m.decode(c.readBytes(len(c.data))))
+	} else {
+		m.Put(c.restart(m.Len()))
+	}
 	return m
 }

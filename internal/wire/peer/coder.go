@@ -9,6 +9,8 @@ package peer
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -52,14 +54,22 @@ type Encoded struct {
 	Body []byte
 }
 
-// Split returns the first message of data and the bytes after it.
-func Split(data []byte) (message Encoded, rest []byte, err error) {
-	if len(data) >= headerLength && Type(data[0]) < TypeCount {
-		if end := headerLength + int(binary.LittleEndian.Uint16(data[1:])); end <= len(data) {
-			return Encoded{Type(data[0]), data[headerLength:end]}, data[end:], nil
+// FindMessageEnd returns the length of the first message of data, or zero if it is incomplete.
+func FindMessageEnd(data []byte) int {
+	if len(data) >= headerLength {
+		if end := headerLength + int(order.Uint16(data[1:])); end <= len(data) {
+			return end
 		}
 	}
-	return Encoded{}, nil, fmt.Errorf("%w: %d bytes do not start with a peer message", wire.ErrMalformed, len(data))
+	return 0
+}
+
+// Split appends the first messages of data to batch, up to its capacity, and returns it with the bytes after them.
+func Split(batch []Encoded, data []byte) ([]Encoded, []byte) {
+	for end := FindMessageEnd(data); end != 0 && len(batch) < cap(batch); end = FindMessageEnd(data) {
+		batch, data = append(batch, Encoded{Type(data[0]), data[headerLength:end]}), data[end:]
+	}
+	return batch, data
 }
 
 // Peek returns the first fields of a message without checking it, as a hint for prefetching. Each message about a
@@ -72,20 +82,18 @@ func (e *Encoded) Peek() (hash, lockID uint32, file uint16) {
 		copy(padded[:], body)
 		body = padded[:]
 	}
-	order := binary.LittleEndian
 	return order.Uint32(body), order.Uint32(body[lockIDOffset:]), order.Uint16(body[fileOffset:])
 }
 
 // Router passes each message to the handler of its type.
 type Router struct {
 	decoder  Coder
-	handlers [TypeCount]func(sender view.MemberID, body []byte) bool
+	handlers [math.MaxUint8 + 1]func(sender view.MemberID, body []byte) bool
 }
 
 // Handle registers the handler of M.
 func Handle[M Message[M]](r *Router, handle func(sender view.MemberID, message M)) {
-	var empty M
-	r.handlers[Encode(new(Coder), empty)[0]] = func(sender view.MemberID, body []byte) bool {
+	r.handlers[getType[M]()] = func(sender view.MemberID, body []byte) bool {
 		message, isValid := Decode[M](&r.decoder, body)
 		if isValid {
 			handle(sender, message)
@@ -94,11 +102,20 @@ func Handle[M Message[M]](r *Router, handle func(sender view.MemberID, message M
 	}
 }
 
-// Route decodes message and calls its handler.
-func (r *Router) Route(sender view.MemberID, message Encoded) error {
-	if handle := r.handlers[message.Type]; handle == nil || !handle(sender, message.Body) {
-		return fmt.Errorf("%w: peer message of type %d is unknown or does not match its body of %d bytes",
-			wire.ErrMalformed, message.Type, len(message.Body))
+func getType[M Message[M]]() Type { return Type(Encode(new(Coder), *new(M))[0]) }
+
+// RouteAll calls the handler of each message in data.
+func (r *Router) RouteAll(sender view.MemberID, data []byte) error {
+	for len(data) > 0 {
+		end := FindMessageEnd(data)
+		if end == 0 {
+			return fmt.Errorf("%w: %d bytes do not start with a peer message", wire.ErrMalformed, len(data))
+		}
+		if handle := r.handlers[data[0]]; handle == nil || !handle(sender, data[headerLength:end]) {
+			return fmt.Errorf("%w: peer message of type %d is unknown or does not match its body of %d bytes",
+				wire.ErrMalformed, data[0], end-headerLength)
+		}
+		data = data[end:]
 	}
 	return nil
 }
@@ -107,6 +124,19 @@ func (c *Coder) begin(messageType Type) {
 	if !c.isDecoding {
 		c.data = append(c.data[:0], byte(messageType), 0, 0)
 	}
+}
+
+// extend returns length more bytes of the output.
+func (c *Coder) extend(length int) []byte {
+	start := len(c.data)
+	c.data = slices.Grow(c.data, length)[:start+length]
+	return c.data[start:]
+}
+
+// restart is extend for a whole message.
+func (c *Coder) restart(length int) []byte {
+	c.data = c.data[:0]
+	return c.extend(length)
 }
 
 // require makes a decoded message invalid unless condition holds.

@@ -124,9 +124,10 @@ func TestAcquireSurvivesRoundTripAndPeek(t *testing.T) {
 		ItemCount: 2, Options: OptionValue, IsTry: true, HeadroomBits: 9,
 	}}
 	encoded := Encode(new(Coder), expected)
-	message, _, err := Split(encoded)
-	if actual, isValid := Decode[Acquire](new(Coder), message.Body); err != nil || !isValid || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("%+v decodes as %+v with the error %v", expected, actual, err)
+	batch, rest := Split(make([]Encoded, 0, 2), encoded)
+	message := batch[0]
+	if actual, isValid := Decode[Acquire](new(Coder), message.Body); len(rest) != 0 || !isValid || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%+v decodes as %+v and leaves %d bytes", expected, actual, len(rest))
 	}
 	if hash, lockID, file := message.Peek(); hash != 7 || lockID != 11 || file != expected.File.Index {
 		t.Errorf("Peek returns hash %d, lock %d and file %d", hash, lockID, file)
@@ -149,11 +150,11 @@ func FuzzMessages(f *testing.F) {
 	var encoded []byte
 	router := newRoundTripRouter(&encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if message, _, err := Split(data); err != nil || router.Route(1, message) != nil {
+		if len(data) == 0 || router.RouteAll(1, data) != nil {
 			return
 		}
 		first := encoded
-		if message, _, err := Split(first); err != nil || router.Route(1, message) != nil || !bytes.Equal(encoded, first) {
+		if router.RouteAll(1, first) != nil || !bytes.Equal(encoded, first) {
 			t.Errorf("%x is encoded as %x and then as %x", data, first, encoded)
 		}
 	})

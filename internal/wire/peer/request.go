@@ -1,6 +1,9 @@
 package peer
 
-import "github.com/lofthouse-pictures/loftlock/internal/resource"
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
 
 // This file holds the messages from a requester to a master.
 
@@ -43,31 +46,113 @@ type Acquisition struct {
 // valueMessageLength is the encoded size of a Value.
 const valueMessageLength = headerLength + 16 + 1 + resource.ValueSize
 
+// An Acquisition starts with these fields. The other lock IDs, the leaf, the range and the padding follow.
+const (
+	acquisitionFileOffset = 4 + iota // after the first lock ID
+	_
+	acquisitionLeafLengthOffset
+	acquisitionOptionsOffset
+	acquisitionHeadroomOffset
+	acquisitionFlagsOffset // with the number of items in the upper four bits
+	acquisitionItemsOffset // a kind and a mode in each byte
+
+	acquisitionFixedLength = acquisitionItemsOffset + resource.KindCount
+)
+
+func (a *Acquisition) getLength() int {
+	length := acquisitionFixedLength + 4*int(max(a.ItemCount, 1)-1) + len(a.File.Leaf)
+	if a.Options&OptionValue != 0 || a.File.Index >= resource.MaxFileCount {
+		length += a.getTailLength()
+	}
+	return length
+}
+
+// getTailLength returns the length of the range, and of the padding that makes the request as long as its answer.
+func (a *Acquisition) getTailLength() (length int) {
+	if a.Options&OptionValue != 0 {
+		length = int(a.ItemCount) * valueMessageLength
+	}
+	switch {
+	case a.File.HasRanges():
+		return length + rangeLength
+	case a.File.Index == resource.SealFileIndex:
+		return length + MaxSealLength
+	case a.File.Index == resource.DelegationFileIndex:
+		return length + delegationLength
+	}
+	return length
+}
+
+func (a *Acquisition) put(buffer []byte) {
+	fixed, rest := (*[acquisitionFixedLength]byte)(buffer), buffer[acquisitionFixedLength:]
+	order.PutUint32(fixed[:], a.Items[0].LockID)
+	order.PutUint16(fixed[acquisitionFileOffset:], a.File.Index)
+	fixed[acquisitionLeafLengthOffset] = uint8(len(a.File.Leaf))
+	fixed[acquisitionOptionsOffset], fixed[acquisitionHeadroomOffset] = uint8(a.Options), a.HeadroomBits
+	fixed[acquisitionFlagsOffset] = a.ItemCount<<4 |
+		toBit(a.IsTry) | toBit(a.IgnoresWaiters)<<1 | toBit(a.AllowsDelegation)<<2 | toBit(a.HasSeal)<<3
+	items := fixed[acquisitionItemsOffset:]
+	items[0], items[1], items[2] = a.Items[0].pack(), a.Items[1].pack(), a.Items[2].pack()
+	if len(rest) == 0 {
+		return
+	}
+	for index := 1; index < int(a.ItemCount); index++ {
+		order.PutUint32(rest, a.Items[index].LockID)
+		rest = rest[4:]
+	}
+	if rest = rest[copy(rest, a.File.Leaf):]; len(rest) > 0 {
+		if clear(rest); a.File.HasRanges() {
+			appendRange(rest[:0], a.Range)
+		}
+	}
+}
+
+// get decodes the start of data, and returns the number of bytes that it has read, or -1 if they are invalid.
+func (a *Acquisition) get(data []byte) int {
+	if len(data) < acquisitionFixedLength {
+		return -1
+	}
+	flags, items := data[acquisitionFlagsOffset], data[acquisitionItemsOffset:acquisitionFixedLength]
+	a.File, a.Range = resource.File{Index: order.Uint16(data[acquisitionFileOffset:])}, nil
+	a.Options, a.HeadroomBits = LockOptions(data[acquisitionOptionsOffset]), data[acquisitionHeadroomOffset]
+	a.IsTry, a.IgnoresWaiters, a.AllowsDelegation, a.HasSeal = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	a.ItemCount, a.Items = flags>>4&3, [resource.KindCount]Item{{LockID: order.Uint32(data)}}
+	leafOffset := acquisitionFixedLength + 4*int(max(a.ItemCount, 1)-1)
+	leafEnd := leafOffset + int(data[acquisitionLeafLengthOffset])
+	length := a.getLength() + leafEnd - leafOffset
+	if !a.Items[0].unpack(items[0]) || length > len(data) || a.File.Index >= resource.FileIndexLimit {
+		return -1
+	}
+	for index := 1; index < int(a.ItemCount); index++ {
+		a.Items[index].LockID = order.Uint32(data[acquisitionFixedLength+4*(index-1):])
+		if !a.Items[index].unpack(items[index]) {
+			return -1
+		}
+	}
+	if leafEnd > leafOffset {
+		a.File.Leaf = data[leafOffset:leafEnd:leafEnd]
+	}
+	if a.File.HasRanges() {
+		a.Range = readRange(new(wire.NewReader(data[leafEnd:])))
+	}
+	return length
+}
+
+func (i *Item) pack() uint8 { return uint8(i.Kind)<<4 | uint8(i.Mode) }
+
+func (i *Item) unpack(packed uint8) (isValid bool) {
+	i.Kind, i.Mode = resource.Kind(packed>>4), resource.Mode(packed&15)
+	return i.Kind.IsValid() && i.Mode.IsValid()
+}
+
 func (a *Acquisition) code(c *Coder) {
-	code32(c, &a.Items[0].LockID)
-	codeFile(c, &a.File)
-	codeRange(c, &a.Range, a.File.HasRanges())
-	code8(c, &a.Options)
-	code8(c, &a.HeadroomBits)
-	codeFlags(c, &a.IsTry, &a.IgnoresWaiters, &a.AllowsDelegation, &a.HasSeal)
-	codeEnum(c, &a.ItemCount, resource.KindCount+1)
-	for index := range min(a.ItemCount, resource.KindCount) {
-		item := &a.Items[index]
-		if index > 0 {
-			code32(c, &item.LockID)
-		}
-		codeEnum(c, &item.Kind, resource.KindCount)
-		codeMode(c, &item.Mode)
-		if a.Options&OptionValue != 0 {
-			codePadding(c, valueMessageLength)
-		}
+	if !c.isDecoding {
+		a.put(c.extend(a.getLength()))
+		return
 	}
-	switch a.File.Index {
-	case resource.SealFileIndex:
-		codePadding(c, MaxSealLength)
-	case resource.DelegationFileIndex:
-		codePadding(c, delegationLength)
-	}
+	length := a.get(c.data[c.offset:])
+	c.require(length >= 0)
+	c.offset += max(length, 0)
 }
 
 // Acquire carries an Acquisition. Answer or NotMaster answers it.
@@ -76,12 +161,30 @@ type Acquire struct {
 	Acquisition
 }
 
+// Len implements Frequent.
+func (m *Acquire) Len() int { return headerLength + referenceLength + m.getLength() }
+
+// Put implements Frequent.
+func (m *Acquire) Put(buffer []byte) {
+	m.putStart((*[headerLength + referenceLength]byte)(buffer), TypeAcquire, len(buffer))
+	m.put(buffer[headerLength+referenceLength:])
+}
+
+func (m *Acquire) decode(body []byte) bool {
+	if len(body) < referenceLength {
+		return false
+	}
+	m.Reference = getReference((*[referenceLength]byte)(body))
+	return m.get(body[referenceLength:]) == len(body)-referenceLength && m.ItemCount > 0
+}
+
 // Code implements Message.
 func (m Acquire) Code(c *Coder) Acquire {
-	c.begin(TypeAcquire)
-	m.Reference.code(c)
-	m.Acquisition.code(c)
-	c.require(m.ItemCount > 0)
+	if c.isDecoding {
+		c.require(m.decode(c.readBytes(len(c.data))))
+	} else {
+		m.Put(c.restart(m.Len()))
+	}
 	return m
 }
 
@@ -117,13 +220,43 @@ type Release struct {
 	IsAwaited bool
 }
 
+// A Release has a byte of flags after its address, and then any value block.
+const releaseLength = addressLength + 1
+
+// Len implements Frequent.
+func (m *Release) Len() int {
+	return headerLength + releaseLength + int(toBit(m.Value != nil))*resource.ValueSize
+}
+
+// Put implements Frequent.
+func (m *Release) Put(buffer []byte) {
+	buffer[headerLength+addressLength] = toBit(m.IsChanged) | toBit(m.IsAwaited)<<1 | toBit(m.Value != nil)<<2
+	m.putAddress(buffer, TypeRelease)
+	if m.Value != nil {
+		copy(buffer[headerLength+releaseLength:], m.Value[:])
+	}
+}
+
+func (m *Release) decode(body []byte) bool {
+	switch len(body) {
+	case releaseLength:
+		m.Value = nil
+	case releaseLength + resource.ValueSize:
+		m.Value = (*resource.Value)(body[releaseLength:])
+	default:
+		return false
+	}
+	m.getAddress((*[addressLength]byte)(body))
+	m.IsChanged, m.IsAwaited = body[addressLength]&1 != 0, body[addressLength]&2 != 0
+	return body[addressLength]>>2 == toBit(m.Value != nil)
+}
+
 // Code implements Message.
 func (m Release) Code(c *Coder) Release {
-	c.begin(TypeRelease)
-	m.code(c)
-	codeFlags(c, &m.IsChanged, &m.IsAwaited)
-	if m.IsChanged {
-		codeValue(c, &m.Value)
+	if c.isDecoding {
+		c.require(m.decode(c.readBytes(len(c.data))))
+	} else {
+		m.Put(c.restart(m.Len()))
 	}
 	return m
 }

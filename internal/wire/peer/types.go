@@ -1,7 +1,5 @@
 package peer
 
-import "encoding/binary"
-
 // Type is the first byte of a message.
 type Type uint8
 
@@ -99,15 +97,9 @@ type LockAddress struct {
 	LockID uint32
 }
 
-// code has one branch for all fields, because most messages are little more than an address.
 func (a *LockAddress) code(c *Coder) {
-	order := binary.LittleEndian
-	if c.isDecoding {
-		field := c.readBytes(16)
-		a.Hash, a.Generation, a.LockID = order.Uint32(field), order.Uint64(field[4:]), order.Uint32(field[12:])
-	} else {
-		c.data = order.AppendUint32(order.AppendUint64(order.AppendUint32(c.data, a.Hash), a.Generation), a.LockID)
-	}
+	a.Reference.code(c)
+	code32(c, &a.LockID)
 }
 
 // Load reports the sender's load. It travels with other traffic.

@@ -29,15 +29,7 @@ func NewNode(t *testing.T) *node.Node {
 	host.Loads.SetMembers(members)
 	host.LeaseDeadline = time.Hour
 	host.Cells.SetWorkBudget(workBudget)
-	host.Network.Dispatch = func(sender view.MemberID, messages []byte) (err error) {
-		for len(messages) > 0 && err == nil {
-			var message peer.Encoded
-			if message, messages, err = peer.Split(messages); err == nil {
-				err = host.Router.Route(sender, message)
-			}
-		}
-		return err
-	}
+	host.Network.Dispatch = host.Router.RouteAll
 	return host
 }
 
