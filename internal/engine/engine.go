@@ -6,6 +6,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -76,7 +77,8 @@ func New(config Config, firstView *view.View, output Output, now time.Duration) 
 		e.Close()
 		return nil, err
 	}
-	e.createTasks()
+	e.foreground.cells, e.background.cells = host.Cells, host.Cells
+	e.sliceWork = cmp.Or(config.SliceLength, defaultSliceLength) * workPerSliceUnit
 	e.ApplyView(firstView)
 	return e, nil
 }

@@ -1,11 +1,8 @@
 package engine
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 )
 
@@ -27,76 +24,12 @@ const (
 	trimmedBlockCount = 8
 )
 
-// task is work that runs while the work budget lasts.
-type task struct {
-	canRun func() bool
-	run    func()
-}
-
-// taskList holds tasks that take turns.
-type taskList struct {
-	tasks     []task
-	nextIndex int
-}
-
-// runTasks runs each task at most once, while the work budget lasts, and reports whether it ran any.
-func (l *taskList) runTasks(cells *arena.Arena) (hasRun bool) {
-	for remaining := len(l.tasks); remaining > 0 && cells.HasWorkBudget(); remaining-- {
-		next := &l.tasks[l.nextIndex]
-		l.nextIndex++
-		if l.nextIndex == len(l.tasks) {
-			l.nextIndex = 0
-		}
-		if next.canRun() {
-			next.run()
-			hasRun = true
-		}
-	}
-	return hasRun
-}
-
-func (l *taskList) canRun() bool {
-	return slices.ContainsFunc(l.tasks, func(candidate task) bool { return candidate.canRun() })
-}
-
 type scheduler struct {
-	foreground, background taskList
+	foreground, background turnOrder
 	sliceWork              int
 	nextHousekeepingAt     time.Duration
 	// inputWork is the work that Receive has done since the last Run.
 	inputWork int
-}
-
-func (e *Engine) createTasks() {
-	r, m, d, links := e.requester, e.master, e.directory, e.node.Network
-	e.sliceWork = cmp.Or(e.node.SliceLength, defaultSliceLength) * workPerSliceUnit
-	e.foreground.tasks = []task{
-		{links.CanResumeInput, links.ResumeInput},
-		{r.CanFireTimers, r.FireTimers},
-		{r.CanResumeGroups, r.ResumeGroups},
-		{m.CanResumeQueues, m.ResumeQueues},
-		{r.CanReturnSlots, r.ReturnSlots},
-		{m.CanResumeRecalls, m.ResumeRecalls},
-		{m.CanResumeParked, m.ResumeParked},
-		// These free memory, and must keep up with the clients.
-		{r.CanEvict, r.Evict},
-		{m.CanEvict, m.Evict},
-		{m.CanResumeDiscards, m.ResumeDiscards},
-	}
-	e.background.tasks = []task{
-		{r.HasClosingSessions, r.ReleaseClosedSessions},
-		{m.IsPurging, m.ContinuePurge},
-		{r.IsRelocating, r.ContinueRelocation},
-		{d.IsScanning, d.ContinueScan},
-		{d.CanPlace, d.Place},
-		{r.CanResumeCollections, r.ResumeCollections},
-		{m.CanResumeTransfers, m.ResumeTransfers},
-		{e.recovery.CanContinue, e.recovery.Continue},
-		{e.deadlocks.CanContinue, e.deadlocks.Continue},
-		{e.queries.CanContinue, e.queries.Continue},
-		{r.CanReclaim, r.Reclaim},
-		{e.rebalancer.CanSweep, e.rebalancer.Sweep},
-	}
 }
 
 func (e *Engine) startForegroundStep() {
@@ -131,21 +64,21 @@ func (e *Engine) Run() time.Duration {
 
 // runTasks reports whether work is left that can run at once.
 func (e *Engine) runTasks() bool {
-	cells, links := e.node.Cells, e.node.Network
+	links := e.node.Network
 	e.startForegroundStep()
 	links.ReceiveLocalMessages()
 	e.startForegroundStep()
-	hasRun := e.foreground.runTasks(cells)
+	hasRun := e.foreground.runTasks(e.listForegroundTasks)
 	if !hasRun || !e.hasExcessIdleState() {
 		e.rebalancer.CheckGrowth()
 	}
 	e.startBackgroundStep()
-	if !e.background.runTasks(cells) && !hasRun {
+	if !e.background.runTasks(e.listBackgroundTasks) && !hasRun {
 		return links.HasLocalMessages()
 	}
 	e.startForegroundStep()
 	links.ReceiveLocalMessages()
-	return links.HasLocalMessages() || e.foreground.canRun() || e.background.canRun()
+	return links.HasLocalMessages() || e.foreground.canRun(e.listForegroundTasks) || e.background.canRun(e.listBackgroundTasks)
 }
 
 func (e *Engine) hasExcessIdleState() bool {

@@ -84,7 +84,7 @@ func (s *Service) GetNextDeadline(limit time.Duration) time.Duration {
 
 // CanContinue reports whether Continue has work.
 func (s *Service) CanContinue() bool {
-	return s.descriptions.CanResume() || s.counts.CanResume() || s.GetNextDeadline(s.Now+1) <= s.Now
+	return s.descriptions.CanResume() || s.counts.CanResume() || len(s.queries) > 0 && s.GetNextDeadline(s.Now+1) <= s.Now
 }
 
 // Continue repeats and ends the queries that are due, and continues dumps while the work budget lasts.

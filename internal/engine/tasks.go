@@ -1,0 +1,122 @@
+package engine
+
+import "github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+
+// The tasks are listed as code, so that their conditions are inlined. Every wake-up checks them all.
+
+// turnOrder lets a list of tasks take turns at the work budget.
+type turnOrder struct {
+	cells *arena.Arena
+	// A pass is at index, and skips the tasks before firstIndex. The next pass starts at nextIndex.
+	index, firstIndex, nextIndex int
+	// isDryRun makes a pass only look for work.
+	isDryRun, hasWork bool
+}
+
+// runTasks gives a turn to the tasks that listTasks names, while the work budget lasts. It reports whether any had work.
+func (o *turnOrder) runTasks(listTasks func(*turnOrder)) (hasWork bool) {
+	o.index, o.firstIndex, o.nextIndex, o.hasWork = 0, o.nextIndex, 0, false
+	listTasks(o)
+	return o.hasWork
+}
+
+// canRun reports whether any of the tasks has work.
+func (o *turnOrder) canRun(listTasks func(*turnOrder)) bool {
+	o.isDryRun, o.hasWork = true, false
+	listTasks(o)
+	o.isDryRun = false
+	return o.hasWork
+}
+
+// takeTurn reports whether the next task is to run.
+func (o *turnOrder) takeTurn(hasWork bool) bool {
+	o.index++
+	return hasWork && o.claimBudget()
+}
+
+func (o *turnOrder) claimBudget() bool {
+	o.hasWork = true
+	if o.isDryRun || o.index < o.firstIndex || o.nextIndex != 0 {
+		return false
+	}
+	if !o.cells.HasWorkBudget() {
+		o.nextIndex = o.index
+	}
+	return o.nextIndex == 0
+}
+
+// listForegroundTasks names the work that clients wait for.
+func (e *Engine) listForegroundTasks(turns *turnOrder) {
+	r, m, links := e.requester, e.master, e.node.Network
+	if turns.takeTurn(links.CanResumeInput()) {
+		links.ResumeInput()
+	}
+	if turns.takeTurn(r.CanFireTimers()) {
+		r.FireTimers()
+	}
+	if turns.takeTurn(r.CanResumeGroups()) {
+		r.ResumeGroups()
+	}
+	if turns.takeTurn(m.CanResumeQueues()) {
+		m.ResumeQueues()
+	}
+	if turns.takeTurn(r.CanReturnSlots()) {
+		r.ReturnSlots()
+	}
+	if turns.takeTurn(m.CanResumeRecalls()) {
+		m.ResumeRecalls()
+	}
+	if turns.takeTurn(m.CanResumeParked()) {
+		m.ResumeParked()
+	}
+	// These free memory, and must keep up with the clients.
+	if turns.takeTurn(r.CanEvict()) {
+		r.Evict()
+	}
+	if turns.takeTurn(m.CanEvict()) {
+		m.Evict()
+	}
+	if turns.takeTurn(m.CanResumeDiscards()) {
+		m.ResumeDiscards()
+	}
+}
+
+func (e *Engine) listBackgroundTasks(turns *turnOrder) {
+	r, m, d := e.requester, e.master, e.directory
+	if turns.takeTurn(r.HasClosingSessions()) {
+		r.ReleaseClosedSessions()
+	}
+	if turns.takeTurn(m.IsPurging()) {
+		m.ContinuePurge()
+	}
+	if turns.takeTurn(r.IsRelocating()) {
+		r.ContinueRelocation()
+	}
+	if turns.takeTurn(d.IsScanning()) {
+		d.ContinueScan()
+	}
+	if turns.takeTurn(d.CanPlace()) {
+		d.Place()
+	}
+	if turns.takeTurn(r.CanResumeCollections()) {
+		r.ResumeCollections()
+	}
+	if turns.takeTurn(m.CanResumeTransfers()) {
+		m.ResumeTransfers()
+	}
+	if turns.takeTurn(e.recovery.CanContinue()) {
+		e.recovery.Continue()
+	}
+	if turns.takeTurn(e.deadlocks.CanContinue()) {
+		e.deadlocks.Continue()
+	}
+	if turns.takeTurn(e.queries.CanContinue()) {
+		e.queries.Continue()
+	}
+	if turns.takeTurn(r.CanReclaim()) {
+		r.Reclaim()
+	}
+	if turns.takeTurn(e.rebalancer.CanSweep()) {
+		e.rebalancer.Sweep()
+	}
+}
