@@ -84,29 +84,73 @@ func CheckName(lockspaceLength, nameLength int) error {
 	return nil
 }
 
+// Parse is the result of parsing a name, with which its key can be built again at the cost of a copy.
+// The zero value stands for a name that has not been parsed.
+type Parse struct {
+	// Hash is that of the key.
+	Hash                          uint32
+	layout, leafOffset, fileIndex uint16
+	isSet                         bool
+}
+
 // AppendGroupKey appends the group key of (lockspace, name) to key and returns it with the name's File. A
 // sequence holds the names that differ in digitCount digits; with zero, each name is a group. A fragment's key
 // is that of the whole directory. Distinct names never share both key and File, whose Leaf is a part of name.
 func AppendGroupKey(key, lockspace, name []byte, digitCount int) ([]byte, File) {
-	if string(lockspace) == DefaultLockspace {
-		lockspace = nil
+	return new(Parse).AppendGroupKey(key, lockspace, name, digitCount)
+}
+
+// AppendGroupKey is the function of that name. It sets p, unless an earlier call with the same name has done so.
+func (p *Parse) AppendGroupKey(key, lockspace, name []byte, digitCount int) ([]byte, File) {
+	if !p.isSet {
+		p.parseName(name, digitCount)
 	}
-	leafOffset := bytes.LastIndexByte(name, '/') + 1
-	layout := chooseLayout(name, leafOffset, digitCount)
-	key = append(key, byte(len(lockspace)), byte(layout), byte(layout>>8))
-	key = append(key, lockspace...)
+	start, layout, file := len(key), int(p.layout), File{Index: p.fileIndex}
+	key = append(key, 0, byte(layout), byte(layout>>8))
+	if len(lockspace) > 0 && string(lockspace) != DefaultLockspace {
+		key = append(key, lockspace...)
+		key[start] = byte(len(lockspace))
+	}
 	switch layout {
 	case singleLayout:
-		return append(key, name...), File{}
+		key = append(key, name...)
 	case fragmentLayout:
-		return append(key, name[:leafOffset]...), NewLeafFile(name[leafOffset:])
+		key, file.Leaf = append(key, name[:p.leafOffset]...), name[p.leafOffset:]
+	default:
+		key = append(append(key, name[:layout]...), name[layout+digitCount:]...)
 	}
-	var file File
-	for _, digit := range name[layout : layout+digitCount] {
-		file.Index = file.Index*10 + uint16(digit-'0')
+	if !p.isSet {
+		p.Hash, p.isSet = HashKey(key[start:]), true
 	}
-	key = append(key, name[:layout]...)
-	return append(key, name[layout+digitCount:]...), file
+	return key, file
+}
+
+func (p *Parse) parseName(name []byte, digitCount int) {
+	leafOffset := findLeaf(name)
+	layout := chooseLayout(name, leafOffset, digitCount)
+	p.layout, p.leafOffset = uint16(layout), uint16(leafOffset)
+	switch layout {
+	case singleLayout:
+	case fragmentLayout:
+		p.fileIndex = NewLeafFile(name[leafOffset:]).Index
+	default:
+		for _, digit := range name[layout : layout+digitCount] {
+			p.fileIndex = p.fileIndex*10 + uint16(digit-'0')
+		}
+	}
+}
+
+// findLeaf returns the offset after the last slash of name, or zero. It skips
+// eight bytes at a time, because bytes.LastIndexByte is not vectorized.
+func findLeaf(name []byte) int {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	for len(name) >= 8 {
+		if word := binary.LittleEndian.Uint64(name[len(name)-8:]) ^ '/'*lowBits; (word-lowBits)&^word&highBits != 0 {
+			break
+		}
+		name = name[:len(name)-8]
+	}
+	return bytes.LastIndexByte(name, '/') + 1
 }
 
 func chooseLayout(name []byte, leafOffset, digitCount int) int {

@@ -94,6 +94,8 @@ type Request struct {
 	Owner                  uint32
 	MinVersion, MaxVersion uint16
 	Lockspace, Name        []byte
+	// Parse is not encoded. The engine keeps its parse of Lockspace and Name here, so a change of either must clear it.
+	Parse resource.Parse
 	// Range, if not nil, makes a RequestLock ask for those bytes of one kind, in PR or EX.
 	Range *resource.Range
 	// Value is the value block to store, or nil. Only a PW or EX holder may set it.

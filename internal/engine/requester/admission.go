@@ -40,13 +40,13 @@ func (l *lockRequest) countCells() int {
 
 // admitRequest starts a request in the group with the given key, or in
 // the descendant that holds its file. It reports false after a refusal.
-func (r *Requester) admitRequest(key []byte, request *lockRequest) bool {
+func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) bool {
 	cellCount := request.countCells() + store.CountGroupCells(len(key)+resource.MaxFragmentDepth)
 	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone {
 		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
 		return false
 	}
-	groupCell := r.findOrCreateLocation(key, request.file)
+	groupCell := r.findOrCreateLocation(hash, key, request.file)
 	if request.requestFlags&requestAllowsDelegation == 0 || !r.grantAsDelegate(groupCell, request) {
 		r.startRequest(groupCell, request)
 	}

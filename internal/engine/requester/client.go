@@ -105,15 +105,22 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 	if request.Flags&(wire.FlagAllowDelegation|wire.FlagValue) == wire.FlagAllowDelegation && request.Owner == 0 {
 		parsed.requestFlags |= requestAllowsDelegation
 	}
-	r.keyBuffer, parsed.file = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name,
-		r.View.GroupDigits)
+	parsed.file = r.buildKey(request)
+	hash := request.Parse.Hash
+	request.Parse = resource.Parse{} // the caller may reuse the request for another name
 	if request.Range != nil {
 		parsed.setRange(*request.Range)
 	}
-	if r.admitRequest(r.keyBuffer, &parsed) {
+	if r.admitRequest(hash, r.keyBuffer, &parsed) {
 		r.Activity.Client.Count += uint64(countLocks(request.Modes))
 	}
 	return nil
+}
+
+// buildKey puts the group key of a lock request into r.keyBuffer, and returns its file.
+func (r *Requester) buildKey(request *wire.Request) (file resource.File) {
+	r.keyBuffer, file = request.Parse.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name, r.View.GroupDigits)
+	return file
 }
 
 // findClientLock returns the lock that a session's handle names.

@@ -13,10 +13,10 @@ import (
 
 // findOrCreateLocation returns the group with the given key or, past each seal that the node holds, the descendant
 // with the file. It may append to key.
-func (r *Requester) findOrCreateLocation(key []byte, file resource.File) arena.Cell {
+func (r *Requester) findOrCreateLocation(hash uint32, key []byte, file resource.File) arena.Cell {
 	var parent *seal
 	for {
-		cell := r.Groups.FindOrCreate(resource.HashKey(key), key)
+		cell := r.Groups.FindOrCreate(hash, key)
 		group := r.Groups.Get(cell)
 		if group.Location == 0 {
 			group.Location = r.Cells.AllocateAdjacent(store.TagLocation)
@@ -34,6 +34,7 @@ func (r *Requester) findOrCreateLocation(key []byte, file resource.File) arena.C
 			return cell
 		}
 		key = resource.AppendChild(key, file.Leaf)
+		hash = resource.HashKey(key)
 	}
 }
 

@@ -49,11 +49,9 @@ func (r *Requester) PrefetchRequests(requests []wire.Request) {
 		if request := &requests[index]; request.Type != wire.RequestLock {
 			locks = r.AppendLockID(locks, request.Handle)
 		} else if len(request.Name) <= resource.MaxNameLength {
-			r.keyBuffer, _ = resource.AppendGroupKey(r.keyBuffer[:0], request.Lockspace, request.Name,
-				r.View.GroupDigits)
-			hash := resource.HashKey(r.keyBuffer)
-			r.Groups.PrefetchBucket(hash)
-			hashes = append(hashes, hash)
+			r.buildKey(request)
+			r.Groups.PrefetchBucket(request.Parse.Hash)
+			hashes = append(hashes, request.Parse.Hash)
 		}
 	}
 	r.PrefetchLocks(locks)

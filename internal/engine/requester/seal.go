@@ -85,7 +85,7 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		r.deleteLock(lockCell)
 	}
 	r.keyBuffer = append(r.keyBuffer[:0], r.Groups.LoadKey(group)...)
-	r.admitRequest(r.keyBuffer, &moved)
+	r.admitRequest(resource.HashKey(r.keyBuffer), r.keyBuffer, &moved)
 }
 
 func (r *Requester) handleSeal(_ view.MemberID, message peer.Seal) {
