@@ -89,7 +89,7 @@ type ModeSet uint8
 func (s *ModeSet) Add(mode Mode) { *s |= 1 << mode }
 
 // Contains reports whether mode is in the set.
-func (s ModeSet) Contains(mode Mode) bool { return s&(1<<mode) != 0 }
+func (s ModeSet) Contains(mode Mode) bool { return s>>(mode&7)&1 != 0 }
 
 // ConflictsWith reports whether any mode in the set conflicts with mode.
 func (s ModeSet) ConflictsWith(mode Mode) bool { return s&conflictSets[mode&7] != 0 }

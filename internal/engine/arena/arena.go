@@ -26,6 +26,8 @@ const (
 
 	// maxSkippedCells bounds the freed cells that AllocateAdjacent leaves resident and unused.
 	maxSkippedCells = blockCells / 2
+	// maxRecentCount covers the records of a few batches of requests.
+	maxRecentCount = 1024
 )
 
 // Cell is the index of a record. Zero is nil.
@@ -71,6 +73,10 @@ type Arena struct {
 	capacity, maxCapacity int
 	liveCount             int
 	reservedCount         int
+	// recentHead lists up to maxRecentCount freed cells of low blocks, which are reused
+	// while they are in the processor's cache. Their blocks still count them as live.
+	recentHead  Cell
+	recentCount int
 	// workCount counts accesses to records. The present step may continue up to workLimit.
 	workCount, workLimit int
 	// touchedCount is the sum over all blocks. No block below frontierBlock has an untouched cell.
@@ -148,6 +154,27 @@ func (a *Arena) Cap() int { return a.capacity }
 // Allocate returns a zeroed cell with the given tag. The caller must have
 // checked that Len is below Cap.
 func (a *Arena) Allocate(tag Tag) Cell {
+	cell := a.recentHead
+	if cell == 0 {
+		return a.allocateFromBlock(tag)
+	}
+	record := (*[CellSize]byte)(a.getAddress(cell))
+	a.recentHead = (*freeRecord)(unsafe.Pointer(record)).next
+	a.recentCount--
+	a.liveCount++
+	*record = [CellSize]byte{}
+	record[0] = byte(tag)
+	return cell
+}
+
+// Create is Allocate that also returns the record, as Get does.
+func Create[T any](a *Arena, tag Tag) (Cell, *T) {
+	cell := a.Allocate(tag)
+	a.workCount++
+	return cell, (*T)(unsafe.Add(a.base, uintptr(cell)*CellSize))
+}
+
+func (a *Arena) allocateFromBlock(tag Tag) Cell {
 	if a.blocks[a.currentBlock].liveCount == blockCells {
 		a.currentBlock = a.findOpenBlock()
 	}
@@ -217,20 +244,34 @@ func (a *Arena) findOpenBlock() int {
 func (a *Arena) Free(cell Cell) {
 	record := (*freeRecord)(a.getAddress(cell))
 	if record.tag == tagFree {
-		panic(fmt.Sprintf("arena: cell %d is already free", cell))
+		panic("arena: the cell is already free")
 	}
-	blockIndex := int(cell >> blockShift)
+	record.tag = tagFree
+	a.liveCount--
+	if int(cell>>blockShift) > a.currentBlock || a.recentCount == maxRecentCount {
+		a.returnToBlock(cell, record)
+		return
+	}
+	record.next, a.recentHead = a.recentHead, cell
+	a.recentCount++
+}
+
+func (a *Arena) returnToBlock(cell Cell, record *freeRecord) {
+	blockIndex := cell >> blockShift
 	owner := &a.blocks[blockIndex]
-	*record = freeRecord{next: owner.freeHead}
-	owner.freeHead = cell
+	record.next, owner.freeHead = owner.freeHead, cell
 	owner.liveCount--
 	a.openBlocks[blockIndex/64] |= 1 << (blockIndex % 64)
-	a.liveCount--
 }
 
 // Trim returns up to blockLimit empty blocks to the kernel and reports whether
 // it stopped at that limit.
 func (a *Arena) Trim(blockLimit int) bool {
+	for ; a.recentHead != 0; a.recentCount-- {
+		cell, record := a.recentHead, (*freeRecord)(a.getAddress(a.recentHead))
+		a.recentHead = record.next
+		a.returnToBlock(cell, record)
+	}
 	a.currentBlock = 0
 	isTail := true
 	for index := len(a.blocks) - 1; index > 0; index-- {
@@ -319,15 +360,6 @@ func (a *Arena) getAddress(cell Cell) unsafe.Pointer {
 	return unsafe.Add(a.base, uintptr(cell)*CellSize)
 }
 
-type tagMismatchError struct {
-	cell     Cell
-	expected Tag
-}
-
-func (m tagMismatchError) Error() string {
-	return fmt.Sprintf("arena: cell %d does not have the expected tag %d", m.cell, m.expected)
-}
-
 // Get returns the record in cell. T must be pointer-free, fit in CellSize bytes
 // and start with a Tag. Get panics if the cell does not have the given tag,
 // which catches a use after free.
@@ -335,7 +367,7 @@ func Get[T any](a *Arena, cell Cell, tag Tag) *T {
 	a.workCount++
 	address := unsafe.Add(a.base, uintptr(cell)*CellSize)
 	if *(*Tag)(address) != tag {
-		panic(tagMismatchError{cell, tag})
+		panic("arena: the cell has another tag") // without the values, so that callers of Get can be inlined too
 	}
 	return (*T)(address)
 }

@@ -37,6 +37,9 @@ func (s *Cursors) Take(cursor *Cursor) Cell {
 	return cell
 }
 
+// Len returns the number of records that have a cursor.
+func (s *Cursors) Len() int { return len(s.byCell) }
+
 // IsAt reports whether a cursor is at cell.
 func (s *Cursors) IsAt(cell Cell) bool { return len(s.byCell) > 0 && s.byCell[cell] != nil }
 

@@ -75,7 +75,7 @@ func (t *Table) findFile(group arena.Cell, sought resource.File) arena.Cell {
 	for ; cell != 0; cell = t.files.GetNext(cell) {
 		file := t.getFile(cell)
 		if file.group == group && file.getIndex() == sought.Index &&
-			bytes.Equal(t.loadName(file.name), t.buildName(sought)) {
+			(file.name == 0 && len(sought.Leaf) == 0 || bytes.Equal(t.loadName(file.name), t.buildName(sought))) {
 			break
 		}
 	}

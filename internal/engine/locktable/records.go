@@ -58,7 +58,7 @@ const (
 
 func (f *fileRecord) getIndex() uint16 { return uint16(f.flags>>indexShift)<<8 | uint16(f.lowIndex) }
 
-func (f *fileRecord) has(flag fileFlags, kind resource.Kind) bool { return f.flags&(flag<<kind) != 0 }
+func (f *fileRecord) has(flag fileFlags, kind resource.Kind) bool { return f.flags>>(kind&3)&flag != 0 }
 
 // namesRecord is attached to a group that has named files, and lists their names.
 type namesRecord struct {

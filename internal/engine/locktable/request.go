@@ -42,11 +42,16 @@ const (
 	Undecided
 )
 
+// A smaller index than one of minPrefetchLockCount locks is in the cache.
+const minPrefetchLockCount = 16 << 10
+
 // Acquire applies request. It is idempotent: a repeated request has the outcome
 // that the lock's present state implies. It tells the Listener nothing, so that
 // the caller can answer first and then call Announce with the returned lock.
 func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
-	t.PrefetchLock(request.Owner, request.ID)
+	if t.locks.Len() >= minPrefetchLockCount {
+		t.PrefetchLock(request.Owner, request.ID)
+	}
 	fileCell := t.findFile(request.Group, request.File)
 	if cell := t.findRequestedLock(fileCell, request); cell != 0 {
 		return cell, t.convert(cell, request)
@@ -169,7 +174,11 @@ func (t *Table) GetBlockingMember(cell arena.Cell) view.MemberID {
 // Announce sends the tickets and blocking notifications that an Acquire of the lock made due.
 func (t *Table) Announce(cell arena.Cell) {
 	lock := t.GetLock(cell)
-	if t.getFile(lock.file).has(hasQueue, lock.Kind) {
+	file := t.getFile(lock.file)
+	if !file.has(hasQueue|hasValueReservation, lock.Kind) && !lock.Mode.CanWriteValue() {
+		return
+	}
+	if file.has(hasQueue, lock.Kind) {
 		q := t.getQueue(lock.file, lock.Kind)
 		if lock.state != lockWaiting && q.waiters != 0 && !t.notifyHolder(q, cell) {
 			q.restartNotifications()
@@ -193,7 +202,7 @@ func (t *Table) Downgrade(cell arena.Cell, mode resource.Mode) {
 func (t *Table) Release(cell arena.Cell) {
 	lock := t.GetLock(cell)
 	fileCell, kind := lock.file, lock.Kind
-	if !t.deleteLock(cell) {
+	if !t.deleteLock(cell) || !t.getFile(fileCell).has(hasQueue|hasValueReservation, kind) {
 		return
 	}
 	if t.getFile(fileCell).has(hasQueue, kind) {

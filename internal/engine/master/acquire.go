@@ -121,13 +121,11 @@ func (m *Master) takeLocks(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) obstacle {
 	answer.Limit = m.findExceededLimit(cell, groupCopy, acquisition)
-	request := locktable.Request{
-		Address:        locktable.Address{Group: cell, File: acquisition.File},
-		Holder:         locktable.Holder{Owner: owner, Options: acquisition.Options, Range: acquisition.Range},
-		IsTry:          acquisition.IsTry,
-		IgnoresWaiters: acquisition.IgnoresWaiters,
-		MayCreate:      answer.Limit == peer.LimitNone,
-	}
+	var request locktable.Request // a composite literal would be built and then copied
+	request.Group, request.File = cell, acquisition.File
+	request.Owner, request.Options, request.Range = owner, acquisition.Options, acquisition.Range
+	request.IsTry, request.IgnoresWaiters = acquisition.IsTry, acquisition.IgnoresWaiters
+	request.MayCreate = answer.Limit == peer.LimitNone
 	request.MayConvert = request.MayCreate || m.Memory.CanAllocate(locktable.ConversionCells, m.Memory.Rebuild)
 	var locks [resource.KindCount]arena.Cell
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
@@ -156,7 +154,7 @@ func (m *Master) takeLocks(
 	answer.OffersDelegation = acquisition.File.Index < resource.MaxFileCount &&
 		m.recordUse(cell, groupCopy, owner, acquisition)
 	m.sendAnswer(owner, answer)
-	for _, lockCell := range locks {
+	for _, lockCell := range locks[:acquisition.ItemCount] {
 		if lockCell != 0 {
 			m.Table.Announce(lockCell)
 		}

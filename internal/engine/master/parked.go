@@ -133,10 +133,13 @@ func (m *Master) refuseUnparked(owner view.MemberID, message *peer.Acquire) {
 
 // dropParked forgets the parked request for a lock, which its requester has withdrawn or sent again.
 func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
-	if len(m.parked.byLock) == 0 {
-		return
+	if len(m.parked.byLock) > 0 {
+		m.removeParked(parkedLock{owner, address})
 	}
-	if request := m.parked.byLock[parkedLock{owner, address}]; request != nil {
+}
+
+func (m *Master) removeParked(lock parkedLock) {
+	if request := m.parked.byLock[lock]; request != nil {
 		m.parked.lists[getParkedKey(&request.message)].Remove(request.element)
 		m.Cells.Reserve(-parkedCells)
 		for index := range request.message.ItemCount {

@@ -80,7 +80,7 @@ func (n *Network) Allocate(id view.MemberID, class Class, timing Timing, length 
 func (m *member) scheduleWrite(timing Timing) {
 	switch {
 	case timing == Awaited:
-		m.lastRequestOffset = m.link.GetMessageEndOffset()
+		m.lastRequestOffset, m.requestedAt = m.link.GetMessageEndOffset(), *m.network.now
 		fallthrough
 	case timing == Paced:
 		if !m.isHeld && !m.isReady {

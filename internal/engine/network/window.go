@@ -32,7 +32,9 @@ type window struct {
 	requestOffsets [maxWritesInFlight]uint64
 	// lastRequestOffset is the end of the last request, which may be unwritten.
 	lastRequestOffset uint64
-	isHeld            bool // output waits for an answer
+	// A closed window slows only a node that has sent requests lately.
+	requestedAt time.Duration
+	isHeld      bool // output waits for an answer
 }
 
 // updateWindow chooses the window for a step that writes to peerCount peers.
@@ -50,7 +52,7 @@ func (n *Network) updateWindow(peerCount int) {
 
 // applyWindow follows each frame from the member.
 func (m *member) applyWindow() {
-	if m.link.PeerWindow == windowClosed {
+	if m.link.PeerWindow == windowClosed && *m.network.now < m.requestedAt+maxLazyDelay {
 		m.network.throttledUntil = *m.network.now + throttleTime
 	}
 	if m.isHeld {
@@ -58,7 +60,7 @@ func (m *member) applyWindow() {
 	}
 }
 
-// IsThrottled reports whether a peer has just closed its window.
+// IsThrottled reports whether a peer has just answered with a closed window.
 func (n *Network) IsThrottled() bool { return *n.now < n.throttledUntil }
 
 func (m *member) releaseHeldOutput() {

@@ -18,6 +18,7 @@ type lockRequest struct {
 	byteRange *resource.Range // nil unless file has ranges
 	// modes is indexed by kind.
 	modes        [resource.KindCount]resource.Mode
+	lockCount    int
 	lockFlags    lockFlags
 	requestFlags requestFlags
 	path         wire.Path
@@ -31,7 +32,7 @@ func (l *lockRequest) countCells() int {
 	} else if l.byteRange != nil {
 		lockCells += rangeCells
 	}
-	count := bindingCells + countRequestCells(l.owner.ID != 0) + lockCells*countLocks(l.modes)
+	count := bindingCells + countRequestCells(l.owner.ID != 0) + lockCells*l.lockCount
 	if len(l.file.Leaf) > 0 {
 		count += arena.CountNameCells(len(l.file.Leaf))
 	}
@@ -78,19 +79,18 @@ func (r *Requester) prepareBinding(groupCell arena.Cell, request *lockRequest) a
 // startRequest stores a request with its locks, and sends it. It returns the first lock.
 func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) arena.Cell {
 	bindingCell := r.prepareBinding(groupCell, request)
-	cell := r.createRequest(bindingCell, request.id, request.requestFlags)
-	r.getRequest(cell).path = request.path
-	index := 0
-	for kind, mode := range request.modes {
-		if mode != resource.NoMode {
-			lockCell := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags)
-			r.addRequestLock(cell, index, lockCell, mode)
-			r.storeRange(lockCell, request.byteRange)
+	created := r.createRequest(bindingCell, request.id, request.requestFlags)
+	created.path = request.path
+	for index, kind := 0, resource.Kind(0); index < request.lockCount; kind++ {
+		if mode := request.modes[kind]; mode != resource.NoMode {
+			lockCell, lock := r.createLock(bindingCell, request.file.Index, kind, request.lockFlags)
+			created.addLock(index, lockCell, lock, mode)
 			index++
 		}
 	}
-	firstLock := r.getDetail(r.getRequest(cell).detail).locks[0]
-	r.submitRequest(groupCell, cell)
+	firstLock := created.locks[0]
+	r.storeRange(firstLock, request.byteRange)
+	r.submitRequest(groupCell, created.cell)
 	return firstLock
 }
 

@@ -181,7 +181,13 @@ func (r *Requester) handleTicket(sender view.MemberID, message peer.Ticket) {
 
 // clearTicket records that the request's first ungranted lock no longer waits.
 func (r *Requester) clearTicket(cell arena.Cell, request *requestRecord) {
-	if request.ticket.Load() != 0 && request.has(requestHasOwner) && r.Waits != nil {
+	if request.ticket != (arena.Uint64{}) {
+		r.endWait(cell, request)
+	}
+}
+
+func (r *Requester) endWait(cell arena.Cell, request *requestRecord) {
+	if request.has(requestHasOwner) && r.Waits != nil {
 		r.Waits.EndWait(cell)
 	}
 	request.ticket.Store(0)

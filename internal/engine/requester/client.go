@@ -48,30 +48,24 @@ func (r *Requester) checkRequestID(id SessionID, request *wire.Request) error {
 	return nil
 }
 
-func checkLockRequest(request *wire.Request) error {
-	for kind, mode := range request.Modes {
-		if !mode.IsValid() && mode != resource.NoMode {
-			return fmt.Errorf("unknown lock mode %d for kind %v", mode, resource.Kind(kind))
+// checkLockRequest returns the number of locks that a valid request asks for.
+func checkLockRequest(request *wire.Request) (lockCount int, err error) {
+	for kind, mode := range &request.Modes {
+		if mode.IsValid() {
+			lockCount++
+		} else if mode != resource.NoMode {
+			return 0, fmt.Errorf("unknown lock mode %d for kind %v", mode, resource.Kind(kind))
 		}
 	}
-	if countLocks(request.Modes) == 0 {
-		return errors.New("lock request names no kind")
+	if lockCount == 0 {
+		return 0, errors.New("lock request names no kind")
 	}
 	if request.Range != nil {
-		if err := checkRangeRequest(request); err != nil {
-			return err
+		if err := checkRangeRequest(request, lockCount); err != nil {
+			return 0, err
 		}
 	}
-	return resource.CheckName(len(request.Lockspace), len(request.Name))
-}
-
-func countLocks(modes [resource.KindCount]resource.Mode) (count int) {
-	for _, mode := range modes {
-		if mode != resource.NoMode {
-			count++
-		}
-	}
-	return count
+	return lockCount, resource.CheckName(len(request.Lockspace), len(request.Name))
 }
 
 func toRequestFlags(flags wire.Flags) requestFlags {
@@ -91,17 +85,14 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 	if err := r.checkRequestID(id, request); err != nil {
 		return err
 	}
-	if err := checkLockRequest(request); err != nil {
+	lockCount, err := checkLockRequest(request)
+	if err != nil {
 		r.rejectRequest(id, request, err)
 		return nil
 	}
-	parsed := lockRequest{
-		id:           request.ID,
-		owner:        Owner{id, request.Owner},
-		modes:        request.Modes,
-		lockFlags:    toLockFlags(request.Flags),
-		requestFlags: toRequestFlags(request.Flags),
-	}
+	var parsed lockRequest
+	parsed.id, parsed.owner, parsed.modes, parsed.lockCount = request.ID, Owner{id, request.Owner}, request.Modes, lockCount
+	parsed.lockFlags, parsed.requestFlags = toLockFlags(request.Flags), toRequestFlags(request.Flags)
 	if request.Flags&(wire.FlagAllowDelegation|wire.FlagValue) == wire.FlagAllowDelegation && request.Owner == 0 {
 		parsed.requestFlags |= requestAllowsDelegation
 	}
@@ -112,7 +103,7 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 		parsed.setRange(*request.Range)
 	}
 	if r.admitRequest(hash, r.keyBuffer, &parsed) {
-		r.Activity.Client.Count += uint64(countLocks(request.Modes))
+		r.Activity.Client.Count += uint64(lockCount)
 	}
 	return nil
 }
@@ -161,12 +152,12 @@ func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 		r.startRegistration(groupCell, lock)
 		r.markDirty(arena.Cell(request.Handle), lock)
 	}
-	cell := r.createRequest(lock.parent, request.ID, toRequestFlags(request.Flags))
-	r.addRequestLock(cell, 0, arena.Cell(request.Handle), request.Mode)
+	created := r.createRequest(lock.parent, request.ID, toRequestFlags(request.Flags))
+	created.addLock(0, arena.Cell(request.Handle), lock, request.Mode)
 	if lock.has(lockUnconfirmed) {
-		r.getRequest(cell).state = requestDeferred
+		created.state = requestDeferred
 	} else {
-		r.submitRequest(groupCell, cell)
+		r.submitRequest(groupCell, created.cell)
 	}
 }
 

@@ -99,8 +99,8 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 	bindingCell, locks := r.prepareBinding(groupCell, request), make([]arena.Cell, 0, resource.KindCount)
 	for kind, mode := range request.modes {
 		if mode != resource.NoMode {
-			cell := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags|lockDelegated)
-			r.recordGrant(r.getLock(cell), mode, held.sequence)
+			cell, lock := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags|lockDelegated)
+			r.recordGrant(lock, mode, held.sequence)
 			locks = append(locks, cell)
 		}
 	}

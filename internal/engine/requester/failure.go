@@ -35,7 +35,8 @@ func (r *Requester) failRequest(cell arena.Cell, reason failure) {
 
 // replaceByFailure frees a request, makes a failure the parent of its locks, and returns a copy of its detail.
 func (r *Requester) replaceByFailure(requestCell arena.Cell, reason failure) requestDetail {
-	detail := r.deleteRequest(requestCell)
+	var detail requestDetail
+	r.deleteRequest(requestCell, &detail)
 	cell := r.allocateCell(store.TagFailure)
 	record := r.getFailure(cell)
 	record.id, record.binding, record.failure = detail.id, detail.binding, reason

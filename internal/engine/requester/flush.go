@@ -24,25 +24,35 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 	}
 	for cell := location.getFirstUnsent(); cell != 0; {
 		request := r.getRequest(cell)
-		class := r.getRequestSession(request).getRequestClass()
-		if r.blockWithoutCredit(groupCell, location.master, class) {
+		if !r.sendRequest(group, location, request) {
+			r.blockGroup(groupCell, location.master, r.getRequestSession(request).getRequestClass())
 			return
 		}
-		message := peer.Acquire{Reference: getReference(group, location)}
-		r.fillAcquisition(&message.Acquisition, group, request)
-		timing := network.Awaited
-		if message.File.Index == resource.DelegationFileIndex {
-			timing = network.Lazy // it goes out with the release of the lock that earned the offer
-		}
-		message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
-		request.state = requestInFlight
 		cell = requestList.GetNext(r.Cells, location.requests, cell)
 		location.setFirstUnsent(cell)
 		if cell != 0 && !r.Cells.HasWorkBudget() {
-			r.blockGroup(groupCell, 0, class)
+			r.blockGroup(groupCell, 0, network.Request)
 			return
 		}
 	}
+}
+
+// sendRequest sends a request to its group's known master, and reports false if the link has no credit for it.
+func (r *Requester) sendRequest(group *store.Group, location *locationRecord, request *requestRecord) bool {
+	class := r.getRequestSession(request).getRequestClass()
+	if !r.Network.HasCredit(location.master, class) {
+		return false
+	}
+	var message peer.Acquire
+	message.Reference = getReference(group, location)
+	r.fillAcquisition(&message.Acquisition, group, request)
+	timing := network.Awaited
+	if message.File.Index == resource.DelegationFileIndex {
+		timing = network.Lazy // it goes out with the release of the lock that earned the offer
+	}
+	message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
+	request.state = requestInFlight
+	return true
 }
 
 func (l *locationRecord) hasWork() bool { return l.requests != 0 || l.has(needsReset|needsUpdates) }
@@ -61,19 +71,23 @@ func (r *Requester) fillAcquisition(acquisition *peer.Acquisition, group *store.
 	detail := r.getDetail(request.detail)
 	binding := r.getBinding(detail.binding)
 	var lock *lockRecord
-	for offset, cell := range detail.getLocks()[request.grantedCount:] {
-		lock = r.getLock(cell)
-		mode := request.modes[int(request.grantedCount)+offset]
-		acquisition.Items[offset] = peer.Item{LockID: uint32(cell), Kind: lock.getKind(), Mode: mode}
+	for index := request.grantedCount; index < resource.KindCount && detail.locks[index] != 0; index++ {
+		lock = r.getLock(detail.locks[index])
+		item := &acquisition.Items[acquisition.ItemCount]
+		item.LockID, item.Kind, item.Mode = uint32(detail.locks[index]), lock.getKind(), request.modes[index]
 		acquisition.ItemCount++
-		acquisition.Range = r.loadRange(cell, lock)
 	}
-	acquisition.File, acquisition.Options = r.getFile(group, lock), lock.getOptions(binding)
+	acquisition.File.Index, acquisition.Options = lock.getFileIndex(), lock.getOptions(binding)
 	acquisition.IsTry, acquisition.IgnoresWaiters = request.has(requestTry), request.has(requestIgnoresWaiters)
 	acquisition.AllowsDelegation = request.has(requestAllowsDelegation)
-	acquisition.HasSeal = group.Shape == resource.Fragment && r.findGrantedSeal(binding.group) != nil
 	if binding.session != internalSession {
 		acquisition.HeadroomBits = r.sessions.byID[binding.session].getHeadroomBits()
+	}
+	if lock.hasRange() {
+		acquisition.Range = r.loadRange(detail.locks[0], lock)
+	}
+	if group.Shape == resource.Fragment {
+		acquisition.File, acquisition.HasSeal = r.getFile(group, lock), r.findGrantedSeal(binding.group) != nil
 	}
 }
 

@@ -14,6 +14,7 @@ func newInternalRequest(id uint32, fileIndex uint16) lockRequest {
 		id:           id,
 		file:         resource.File{Index: fileIndex},
 		modes:        [...]resource.Mode{resource.NL, resource.NoMode, resource.NoMode},
+		lockCount:    1,
 		requestFlags: requestTry,
 	}
 }

@@ -109,14 +109,15 @@ func (r *Requester) getFile(group *store.Group, lock *lockRecord) resource.File 
 // createLock appends a lock without a grant to a binding, which becomes its parent.
 func (r *Requester) createLock(
 	bindingCell arena.Cell, fileIndex uint16, kind resource.Kind, flags lockFlags,
-) arena.Cell {
-	cell, binding := r.allocateCell(store.TagLock), r.getBinding(bindingCell)
-	lock := r.getLock(cell)
+) (arena.Cell, *lockRecord) {
+	cell, lock := arena.Create[lockRecord](r.Cells, store.TagLock)
+	r.Memory.RequesterCells++
+	binding := r.getBinding(bindingCell)
 	lock.flags, lock.parent = flags, bindingCell
 	lock.packed = fileIndex<<5 | uint16(kind)<<3 | uint16(resource.NoMode)
 	lockList.PushBack(r.Cells, &binding.locks, cell)
 	r.countLock(binding.session, lock, 1)
-	return cell
+	return cell, lock
 }
 
 func (r *Requester) countLock(id SessionID, lock *lockRecord, change int) {
@@ -137,16 +138,15 @@ func (r *Requester) countLock(id SessionID, lock *lockRecord, change int) {
 // deleteLock frees a lock that no master has.
 func (r *Requester) deleteLock(cell arena.Cell) {
 	lock := r.getLock(cell)
-	r.clearDelegated(lock)
-	r.inGroup.skipLock(cell)
-	r.inSession.skipLock(cell)
-	if lock.has(lockHasFailure) {
-		r.detachFailure(lock)
+	if r.inGroup.isActive() || r.inSession.isActive() {
+		r.inGroup.skipLock(cell)
+		r.inSession.skipLock(cell)
+	}
+	if lock.has(lockDelegated|lockHasFailure|lockHasValue) || lock.hasRange() {
+		r.deleteAttachments(cell, lock)
 	}
 	bindingCell := lock.parent
 	binding := r.getBinding(bindingCell)
-	r.storeValueCopy(cell, lock, nil)
-	r.deleteRange(cell, lock)
 	r.countLock(binding.session, lock, -1)
 	links := lock.links
 	lockList.Remove(r.Cells, &binding.locks, cell)
@@ -162,6 +162,15 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	}
 }
 
+func (r *Requester) deleteAttachments(cell arena.Cell, lock *lockRecord) {
+	r.clearDelegated(lock)
+	if lock.has(lockHasFailure) {
+		r.detachFailure(lock)
+	}
+	r.storeValueCopy(cell, lock, nil)
+	r.deleteRange(cell, lock)
+}
+
 func (r *Requester) getBindingCell(lock *lockRecord) arena.Cell {
 	switch {
 	case lock.has(lockHasRequest):
@@ -173,7 +182,11 @@ func (r *Requester) getBindingCell(lock *lockRecord) arena.Cell {
 }
 
 func (r *Requester) getLockBinding(lock *lockRecord) *bindingRecord {
-	return r.getBinding(r.getBindingCell(lock))
+	cell := lock.parent
+	if lock.has(lockHasRequest | lockHasFailure) {
+		cell = r.getBindingCell(lock)
+	}
+	return r.getBinding(cell)
 }
 
 func (l *lockRecord) getOptions(binding *bindingRecord) peer.LockOptions {

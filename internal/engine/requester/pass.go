@@ -108,7 +108,7 @@ func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, 
 		if !r.Network.HasCredit(location.master, network.Urgent) {
 			return false
 		}
-		r.sendUpdate(groupCell, cell, lock)
+		r.sendUpdate(r.Groups.Get(groupCell), location, cell, lock)
 	}
 	return true
 }

@@ -12,10 +12,10 @@ import (
 
 // A range lock is a lock like any other, on a file of its own, with its range attached.
 
-func checkRangeRequest(request *wire.Request) error {
+func checkRangeRequest(request *wire.Request, lockCount int) error {
 	isModeValid := slices.Contains(request.Modes[:], resource.PR) || slices.Contains(request.Modes[:], resource.EX)
 	switch {
-	case countLocks(request.Modes) != 1 || !isModeValid:
+	case lockCount != 1 || !isModeValid:
 		return errors.New("a range lock must name one kind, in PR or EX")
 	case request.Flags&wire.FlagValue != 0:
 		return errors.New("a range lock has no value block")

@@ -80,6 +80,8 @@ const (
 	hasSentUpdates // the known master has been sent an update or a release
 	isBlocked      // the group is in Requester.blocked, or in the middle of a pass
 	isListedAsIdle // the group is in Requester.idle
+
+	needsPass = needsReset | needsRefusal | needsUpdates
 )
 
 // bindingRecord holds the locks of one session and owner in one group.

@@ -3,6 +3,7 @@ package requester
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -27,20 +28,19 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 	}
 	lock.flags |= lockDirty
 	groupCell := r.getLockBinding(lock).group
-	location := r.getLocation(groupCell)
+	group := r.Groups.Get(groupCell)
+	location := r.getLocationOf(group)
 	switch {
 	case !r.isFollowing(location) || location.has(needsReset) || !r.Network.HasCredit(location.master, network.Urgent):
 		r.requireUpdates(groupCell, location)
 		r.flushGroup(groupCell)
 	case !lock.has(lockUpdating):
-		r.sendUpdate(groupCell, cell, lock)
+		r.sendUpdate(group, location, cell, lock)
 	}
 }
 
-func (r *Requester) sendUpdate(groupCell, cell arena.Cell, lock *lockRecord) {
+func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cell arena.Cell, lock *lockRecord) {
 	lock.flags = lock.flags&^lockDirty | lockUpdating
-	group := r.Groups.Get(groupCell)
-	location := r.getLocationOf(group)
 	location.flags |= hasSentUpdates
 	address := peer.LockAddress{Reference: getReference(group, location), LockID: uint32(cell)}
 	var change peer.ValueChange

@@ -35,38 +35,48 @@ func (r *Requester) findRequest(id SessionID, requestID uint32) arena.Cell {
 	return 0
 }
 
+// newRequest joins the records of a request that is being built.
+type newRequest struct {
+	cell arena.Cell
+	*requestRecord
+	*requestDetail
+}
+
 // createRequest allocates a request. The caller adds its locks.
-func (r *Requester) createRequest(bindingCell arena.Cell, id uint32, flags requestFlags) arena.Cell {
-	cell, binding := r.allocateCell(store.TagRequest), r.getBinding(bindingCell)
-	request := r.getRequest(cell)
-	request.flags, request.detail = flags, r.allocateCell(store.TagRequestDetail)
+func (r *Requester) createRequest(bindingCell arena.Cell, id uint32, flags requestFlags) newRequest {
+	cell, request := arena.Create[requestRecord](r.Cells, store.TagRequest)
+	detailCell, detail := arena.Create[requestDetail](r.Cells, store.TagRequestDetail)
+	r.Memory.RequesterCells += countRequestCells(false)
+	request.flags, request.detail, detail.id, detail.binding = flags, detailCell, id, bindingCell
+	binding := r.getBinding(bindingCell)
 	if binding.hasOwner {
 		request.flags |= requestHasOwner
 		r.reserveCells(WaitCells)
 	}
-	detail := r.getDetail(request.detail)
-	detail.id, detail.binding = id, bindingCell
-	r.requests.Insert(hashRequest(binding.session, id), request.detail)
 	r.sessions.byID[binding.session].requestCount++
-	return cell
+	r.requests.Insert(hashRequest(binding.session, id), detailCell)
+	return newRequest{cell, request, detail}
 }
 
-func (r *Requester) addRequestLock(cell arena.Cell, index int, lockCell arena.Cell, mode resource.Mode) {
-	request, lock := r.getRequest(cell), r.getLock(lockCell)
-	r.getDetail(request.detail).locks[index], request.modes[index] = lockCell, mode
-	lock.parent = cell
+func (n newRequest) addLock(index int, lockCell arena.Cell, lock *lockRecord, mode resource.Mode) {
+	n.locks[index], n.modes[index] = lockCell, mode
+	lock.parent = n.cell
 	lock.flags |= lockHasRequest
 }
 
 // submitRequest puts a request at the end of its group's list and sends it if it can.
 func (r *Requester) submitRequest(groupCell, cell arena.Cell) {
-	location, request := r.getLocation(groupCell), r.getRequest(cell)
+	group, request := r.Groups.Get(groupCell), r.getRequest(cell)
+	location := r.getLocationOf(group)
 	request.state = requestUnsent
 	location.usedAt = placement.ToShortTick(r.Now)
 	requestList.PushBack(r.Cells, &location.requests, cell)
 	if location.state != locationKnown {
 		request.path |= wire.PathFirstUse
 	} else if location.getFirstUnsent() == 0 {
+		if !location.has(isBlocked|needsPass) && r.IsAlive(location.master) && r.sendRequest(group, location, request) {
+			return
+		}
 		location.setFirstUnsent(cell)
 	}
 	r.flushGroup(groupCell)
@@ -96,10 +106,10 @@ func (r *Requester) postponeRequest(groupCell, cell arena.Cell) {
 	r.submitRequest(groupCell, cell)
 }
 
-// deleteRequest frees a request and returns a copy of its detail. The binding becomes its locks' parent.
-func (r *Requester) deleteRequest(cell arena.Cell) requestDetail {
+// deleteRequest frees a request and copies its second record to detail. The binding becomes its locks' parent.
+func (r *Requester) deleteRequest(cell arena.Cell, detail *requestDetail) {
 	request := r.getRequest(cell)
-	detail := *r.getDetail(request.detail)
+	*detail = *r.getDetail(request.detail)
 	binding := r.getBinding(detail.binding)
 	r.clearTicket(cell, request)
 	if request.state != requestDeferred {
@@ -117,13 +127,13 @@ func (r *Requester) deleteRequest(cell arena.Cell) requestDetail {
 	r.requests.Remove(hashRequest(binding.session, detail.id), request.detail)
 	r.freeCell(request.detail)
 	r.freeCell(cell)
-	return detail
 }
 
 // completeRequest gives the client the locks of a request that is granted in full.
 func (r *Requester) completeRequest(cell arena.Cell) {
 	request := *r.getRequest(cell)
-	detail := r.deleteRequest(cell)
+	var detail requestDetail
+	r.deleteRequest(cell, &detail)
 	id, locks := r.getBinding(detail.binding).session, detail.getLocks()
 	r.deliverGrant(id, detail.id, request.path, locks)
 	if id == internalSession {
@@ -133,7 +143,7 @@ func (r *Requester) completeRequest(cell arena.Cell) {
 		first.setMode(request.modes[0]) // a conversion between PR and CW has been granted as PW
 		r.markDirty(locks[0], first)
 	}
-	for index, mode := range detail.blockedModes {
+	for index, mode := range detail.blockedModes[:len(locks)] {
 		if mode != resource.NL {
 			r.event = wire.Event{Type: wire.EventBlocking, Handle: uint32(locks[index]), Mode: mode}
 			r.deliver(id)
@@ -149,8 +159,11 @@ func (r *Requester) deliverGrant(id SessionID, requestID uint32, path wire.Path,
 			r.Counters.HeldLocks++
 		}
 		lock.flags |= lockHasHandle
-		value := r.loadValueCopy(cell, lock, index)
-		r.event.Grants[index] = wire.Grant{Handle: uint32(cell), Sequence: lock.sequence.Load(), Value: value}
+		grant := &r.event.Grants[index]
+		grant.Handle, grant.Sequence = uint32(cell), lock.sequence.Load()
+		if lock.has(lockHasValue) {
+			grant.Value = r.loadValueCopy(cell, lock, index)
+		}
 	}
 	r.deliver(id)
 }

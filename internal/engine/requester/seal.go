@@ -64,7 +64,8 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 // moveToChild starts a request again, which the seal now routes to a child.
 func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 	request, group := *r.getRequest(cell), r.Groups.Get(groupCell)
-	detail := r.deleteRequest(cell)
+	var detail requestDetail
+	r.deleteRequest(cell, &detail)
 	first := r.getLock(detail.locks[0])
 	if first.getMode() != resource.NoMode {
 		panic(fmt.Sprintf("requester: lock %d holds %v in a fragment that lacks its file",
@@ -76,6 +77,7 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		file:         r.getFile(group, first),
 		byteRange:    r.loadRange(detail.locks[0], first),
 		modes:        [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
+		lockCount:    len(detail.getLocks()),
 		lockFlags:    first.flags &^ lockHasValue,
 		requestFlags: request.flags &^ (requestInLookup | requestLacksSeal),
 		path:         request.path | wire.PathFirstUse,

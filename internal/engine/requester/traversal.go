@@ -15,6 +15,8 @@ type traversal struct {
 	next arena.Cell
 }
 
+func (t *traversal) isActive() bool { return t.next != 0 || t.Len() > 0 }
+
 // skipLock moves every position past a lock that is about to be deleted.
 func (t *traversal) skipLock(cell arena.Cell) {
 	if t.next == cell {

@@ -64,7 +64,9 @@ func (g *Groups) Check(cell arena.Cell) Group {
 func (g *Groups) Find(hash uint32, key []byte) arena.Cell {
 	cell := g.GetFirst(hash)
 	// The key and a role's record usually follow the group record.
-	g.cells.Prefetch(cell, min(CountGroupCells(len(key)), 2+maxPrefetchedKeyCells))
+	if g.Len() >= minPrefetchGroupCount {
+		g.cells.Prefetch(cell, min(CountGroupCells(len(key)), 2+maxPrefetchedKeyCells))
+	}
 	for ; cell != 0; cell = g.GetNext(cell) {
 		group := g.Get(cell)
 		if group.Hash == hash && int(group.KeyLength) == len(key) && g.cells.IsChainEqual(group.key, key) {
