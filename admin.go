@@ -53,6 +53,20 @@ func (c *Client) GetLocks(ctx context.Context, target Resource) (dump LockDump, 
 	return dump, err
 }
 
+// Location holds the nodes to which the connected node sends its requests for a resource.
+type Location struct {
+	// MasterNode is the last master that the node knows of, or zero if it has to ask the directory.
+	MasterNode    uint32 `json:"master_node"`
+	DirectoryNode uint32 `json:"directory_node"`
+}
+
+// GetLocation returns where the connected node sends a request for target. It asks no other node, so unlike
+// [Client.GetLocks] it answers while that request waits for a silent one.
+func (c *Client) GetLocation(ctx context.Context, target Resource) (location Location, err error) {
+	err = c.callAdminForResource(ctx, wire.AdminRequest{Command: wire.AdminLocation}, target, &location)
+	return location, err
+}
+
 // Drain makes the connected node leave the cluster without a failure. The node
 // refuses new locks, and Drain returns once its holders have released theirs and
 // it has left. It is an operator command.

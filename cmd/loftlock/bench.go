@@ -70,6 +70,8 @@ func newBenchCommand() *cobra.Command {
 		fmt.Sprintf("one of %v", workload.Shapes))
 	flags.BoolVar(&options.AllowsDelegation, "allow-delegation", false,
 		"request every lock with the AllowDelegation option")
+	flags.BoolVar(&options.LocksAncestors, "lock-ancestors", false,
+		"also take PR on the meta lock of each file's ancestor directories")
 	flags.IntVar(&options.NodeCount, "nodes", 8, "number of nodes")
 	flags.Int64Var(&options.ResourceCount, "resources", 0,
 		fmt.Sprintf("number of held resources (default %d per node)", defaultResourcesPerNode))
@@ -105,6 +107,7 @@ func newBenchCommand() *cobra.Command {
 		"migrations that each node forces per second (default 1000 for migration-race)")
 	flags.StringVar(&options.Cluster.FenceMethod, "fence-method", string(fence.MethodAgent),
 		"fence `method` of the cluster: agent or lease")
+	addFenceTimingFlags(flags, &options.Cluster.FenceTiming)
 	flags.StringVar((*string)(&options.Failure), "failure", string(bench.FailureKill),
 		"what happens to the heavy master: kill, freeze or none")
 	flags.BoolVar(&options.AddsNode, "join", false, "start one more node after a quarter of the measurement")
@@ -131,7 +134,8 @@ func newBenchCommand() *cobra.Command {
 		"run nothing: report on the output directories below this `directory`")
 	flags.IntSliceVar(&f.plannedFailures, "planned-failures", nil, "with --merge, the `nodes` that were made to fail")
 	for _, localFlag := range []string{"daemon-binary", "memory-cap", "node-cap", "fill", "limit-memory", "set",
-		"faults", "join", "baseline", "load-report-delay", "forced-migrations"} {
+		"faults", "join", "baseline", "load-report-delay", "forced-migrations", "fence-delay",
+		"fence-failure-duration"} {
 		command.MarkFlagsMutuallyExclusive(localFlag, "start-time", "merge")
 	}
 	command.AddCommand(newClockServerCommand())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
@@ -81,11 +82,18 @@ The same DIR restarts the same cluster.`,
 		"silence after which a node is declared dead (default: the daemon's)")
 	flags.StringVar(&options.FenceMethod, "fence-method", "agent",
 		"agent (kills the node's daemon and clients) or lease")
+	addFenceTimingFlags(flags, &options.FenceTiming)
 	flags.StringArrayVar(&assignments, "set", nil,
 		"configuration `KEY=VALUE` for every node, such as log.level=debug; repeatable")
 	flags.BoolVar(&options.LimitMemory, "limit-memory", false, "enforce each cap with a memory cgroup")
 	flags.DurationVar(&timeout, "timeout", clusterStartTimeout, "time to wait until every node serves")
 	return command
+}
+
+func addFenceTimingFlags(flags *pflag.FlagSet, timing *localcluster.FenceTiming) {
+	flags.DurationVar(&timing.Delay, "fence-delay", 0, "time that the local fence agent takes before it kills a node")
+	flags.DurationVar(&timing.FailureDuration, "fence-failure-duration", 0,
+		"time for which the local fence agent fails, from its first attempt on a node")
 }
 
 func superviseCluster(command *cobra.Command, options localcluster.Options, timeout time.Duration) error {

@@ -153,6 +153,10 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		d.requestListing(call, &request)
 	case wire.AdminRanges:
 		d.dumpRanges(call, &request)
+	case wire.AdminLocation:
+		if d.checkResource(call, &request) {
+			call.finish(json.Marshal(d.engine.GetCachedLocation(request.Lockspace, request.Name)))
+		}
 	case wire.AdminWatch:
 		c.isWatching = true
 		call.finishEmpty(nil)

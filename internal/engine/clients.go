@@ -50,6 +50,11 @@ func (e *Engine) DumpRanges(
 	e.queries.DumpRanges(lockspace, name, kind, queried, mode, finish)
 }
 
+// GetCachedLocation returns the nodes to which a request for a name would be sent now.
+func (e *Engine) GetCachedLocation(lockspace, name []byte) wire.Location {
+	return e.requester.GetCachedLocation(lockspace, name)
+}
+
 // Remaster moves, pins or unpins the group of a name. The engine calls finish exactly once.
 func (e *Engine) Remaster(action string, lockspace, name []byte, nodeNumber uint32, finish func(error)) {
 	e.queries.Remaster(action, lockspace, name, nodeNumber, finish)

@@ -17,6 +17,7 @@ const (
 	AdminFenceNode   = "fence-node"   // Node, Reason; an operator command, answered with FenceTarget
 	AdminDrainNode   = "drain-node"   // Action, Node; an operator command
 	AdminRanges      = "ranges"       // Lockspace, Name, Kind, Range, Mode; answered with a LockDump of the conflicts
+	AdminLocation    = "location"     // Lockspace, Name; answered with Location; asks no other node
 	AdminMember      = "member"       // Node; answered with that node's own NodeStatus
 	AdminList        = "list"         // Filter, Node (zero for all); answered with LockListing
 )
@@ -46,6 +47,13 @@ type AdminRequest struct {
 	Mode      resource.Mode   `json:"mode,omitempty"`
 	Filter    *LockFilter     `json:"filter,omitempty"`
 	Reason    string          `json:"reason,omitempty"`
+}
+
+// Location holds the nodes to which one node sends its requests for a name.
+type Location struct {
+	// MasterNode is zero if the node would have to ask the directory.
+	MasterNode    uint32 `json:"master_node"`
+	DirectoryNode uint32 `json:"directory_node"`
 }
 
 // FenceTarget identifies the run of a daemon that AdminFenceNode has had declared dead.

@@ -38,6 +38,7 @@ type analysis struct {
 	faults     []FaultRecord
 	samples    []load.Sample
 	recoveries []recovery
+	silences   []*silence
 	// join is nil unless a node joined.
 	join   *join
 	result *Result
@@ -75,6 +76,7 @@ func Analyze(ctx context.Context, directory string, plannedFailures []int) (*Res
 	}
 	a.findRecoveries(events)
 	a.dropFencedSamples()
+	a.findSilences()
 	a.summarizeNodes()
 	sessions, err := a.summarizeRequests(directory)
 	if err != nil {

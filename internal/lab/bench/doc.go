@@ -79,6 +79,23 @@
 //   - send_delay: The load process's own lateness, which all other classes include
 //   - echo, echo_1_leg, echo_2_legs, echo_3_legs: The echo floor
 //
+// delays describes the request_count requests of other nodes while a node stalled, or from its failure until its groups
+// were rebuilt. For each cause it has the count that waited over 0.2 s, the long_count that waited over 1.5 s, the
+// longest wait, and the longest wait after the fence. The history gives the locks. The rest comes from the master and
+// directory that the request's node reports just before each of the two times. The first cause that applies counts:
+//
+//   - conflict: It conflicts with a lock that the silent node held or had requested
+//   - queued: Its master is not silent, and it conflicts with an earlier request of these two causes
+//   - unknown: Its node reported nothing, as a daemon of release a0055ae does
+//   - master: Its node had the silent node as the group's master, which may have been outdated
+//   - directory: The silent node had the directory shard, which a lookup or a migration needs
+//   - lookup: A live directory had not answered, mostly because it had forwarded the lookup to the silent master
+//   - other: Master and directory were alive; for example, the silent node was a delegate or a migration's target
+//
+// non_conflicting is the sum without conflict, and short_fraction its part that waited at most 1.5 s. To compare two
+// versions, divide one's long_count by the other's count. fence_seconds runs from the failure to the fence, and
+// rebuild_seconds from there until every survivor has rebuilt its groups.
+//
 // memory.csv has two rows a second for each node: seconds from the start of the measurement, node, cap_bytes,
 // used_bytes, resident_growth_bytes, mastered_bytes and mastered_resources.
 //

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
@@ -123,6 +124,10 @@ func (o *Options) normalize() (err error) {
 		return errors.New("faults can be injected into the studio, job-launch, stale-reports and migration-race " +
 			"scenarios only")
 	}
+	if limit := o.Duration/2 + maxPromisedFenceDuration; o.getFenceDuration() > limit {
+		return fmt.Errorf("a fence can take %v, but the load processes wait for at most %v: raise the duration",
+			o.getFenceDuration(), limit)
+	}
 	if o.Report == nil {
 		o.Report = func(string, ...any) {}
 	}
@@ -152,6 +157,15 @@ func (o *Options) normalize() (err error) {
 	o.FenceStopsClients = cluster.FenceMethod != string(fence.MethodLease)
 	o.UnpinsHeavyMaster = o.Scenario == workload.HeavyMaster && o.Failure == FailureNone
 	return o.applyVariant()
+}
+
+// getFenceDuration returns the most time that Cluster.FenceTiming adds to a fence.
+func (o *Options) getFenceDuration() time.Duration {
+	timing := o.Cluster.FenceTiming
+	if timing.FailureDuration > 0 { // The interval between two attempts grows to the failure timeout.
+		return timing.FailureDuration + config.Default().FailureTimeout + timing.Delay
+	}
+	return timing.Delay
 }
 
 // GetDefaultDuration returns the time for which scenario is measured by default.

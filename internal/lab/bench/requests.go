@@ -33,6 +33,8 @@ type request struct {
 	// tag is the Request record's: an activity, or an echo's leg count.
 	tag             uint8
 	scheduled, sent time.Duration
+	file            workload.File
+	modes           workload.Modes
 	// answer has no type if the session ended first.
 	answer history.Record
 }
@@ -61,6 +63,7 @@ func (h histograms) record(class string, latency time.Duration) {
 // sessionSummary is what one session file contributes to a Result.
 type sessionSummary struct {
 	*analysis
+	path                         string
 	session                      history.Session
 	histograms                   histograms
 	operationCount, refusedCount int64
@@ -74,6 +77,9 @@ type sessionSummary struct {
 	// backlogEnds holds, for each recovery, the last answer to a request that its fence found waiting.
 	backlogEnds []time.Duration
 	shotGrants  []shotGrant
+	// exposedCount requests overlapped another node's silence, among them delayedRequests.
+	exposedCount    int64
+	delayedRequests []delayedRequest
 }
 
 // readSession calls handle for each request in the file at path, and counts the measured operations.
@@ -82,19 +88,27 @@ func (s *sessionSummary) readSession(path string, handle func(*sessionSummary, *
 	if err != nil {
 		return err
 	}
-	s.session = reader.Session
+	s.path, s.session = path, reader.Session
 	start, end := s.GetTime(0), s.GetTime(1)
 	pending := make(map[uint64]request)
 	// The records of one answer are consecutive, so current also describes those after the first.
 	var current request
+	// So are those of one request, of which only the first has a tag.
+	var started request
+	var firstLock uint64
 	for reader.Next() {
 		record, isOperation := &reader.Record, false
 		switch record.Type {
 		case history.Request:
+			file, kind := workload.SplitResource(record.Resource)
 			if record.Tag != 0 {
-				pending[record.Lock] = request{
+				firstLock, started = record.Lock, request{
 					tag: record.Tag, scheduled: record.Time - time.Duration(record.Value), sent: record.Time,
+					file: file, modes: workload.SelectKind(kind, record.Mode),
 				}
+			}
+			if started.modes[kind] = record.Mode; started.tag != 0 && started.sent == record.Time {
+				pending[firstLock] = started
 			}
 		case history.Granted, history.Failed:
 			if answered, isFirst := pending[record.Lock]; isFirst {
@@ -147,6 +161,9 @@ func (s *sessionSummary) addRequest(current *request) {
 		}
 	}
 	isMeasured := current.scheduled >= s.GetTime(0) && current.scheduled < s.GetTime(1) && activity.IsTraffic()
+	if isMeasured {
+		s.addDelay(current)
+	}
 	switch {
 	case !isMeasured:
 	case answer.Type == history.Granted:
@@ -294,7 +311,7 @@ func (a *analysis) summarizeRequests(directory string) (sessions []history.Sessi
 	result.OpsPerDaemonCPUSecond = divide(result.OpsPerSecond, result.DaemonCores)
 	a.summarizeRequestsByNode(summaries)
 	a.summarizeRecoveries(summaries)
-	return sessions, nil
+	return sessions, a.summarizeDelays(directory, summaries)
 }
 
 func (a *analysis) addLatency(class string, histogram *hdrhistogram.Histogram) {

@@ -8,14 +8,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/history"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
 // Result holds the figures of one run. The package comment defines them. A figure
 // that the run could not measure is zero.
 type Result struct {
 	load.Plan
-	Settings map[string]any     `json:"settings,omitempty"`
-	Variant  experiment.Variant `json:"variant,omitzero"`
+	Settings    map[string]any           `json:"settings,omitempty"`
+	Variant     experiment.Variant       `json:"variant,omitzero"`
+	FenceTiming localcluster.FenceTiming `json:"fence_timing,omitzero"`
 
 	OpsPerSecond       float64 `json:"ops_per_second"`
 	AcquireP50         float64 `json:"acquire_p50_us"`
@@ -66,6 +68,7 @@ type Result struct {
 	UnplannedSuspensionCount int             `json:"unplanned_suspension_count"`
 	UnplannedSuspensionNodes []uint32        `json:"unplanned_suspension_nodes,omitempty"`
 	Faults                   []FaultRecord   `json:"faults,omitempty"`
+	Delays                   *DelayResult    `json:"delays,omitempty"`
 	Overload                 *OverloadResult `json:"overload,omitempty"`
 	Join                     *JoinResult     `json:"join,omitempty"`
 	Nodes                    []NodeResult    `json:"node_results"`

@@ -25,8 +25,10 @@ const (
 	startDelay = 200 * time.Millisecond
 	// clusterTimeout bounds the start of the cluster, and its return to health after a fault.
 	clusterTimeout = 90 * time.Second
-	pollInterval   = 100 * time.Millisecond
-	faultSuffix    = ".faults"
+	// After a fence that is set to take longer than maxPromisedFenceDuration, the resumption promise counts from its end.
+	maxPromisedFenceDuration = 20 * time.Second
+	pollInterval             = 100 * time.Millisecond
+	faultSuffix              = ".faults"
 )
 
 // runner supervises one run on a local cluster.
@@ -87,6 +89,7 @@ func runScript(
 	options.Report("Checking the history")
 	if result, err = Analyze(ctx, options.Directory, nil); err == nil {
 		result.Settings, result.Variant = options.Cluster.Settings, options.Variant
+		result.FenceTiming = options.Cluster.FenceTiming
 	}
 	return result, err
 }
@@ -274,6 +277,9 @@ func (r *runner) recordFences() {
 		if fenceTime, isFenced := r.cluster.GetFenceTime(node); isFenced && fenceTime != r.fenceTimes[node] {
 			r.fenceTimes[node] = fenceTime
 			r.events.Append(history.Event{Type: history.EventFenced, Time: fenceTime, Node: uint32(node)})
+			if r.getFenceDuration() > maxPromisedFenceDuration {
+				r.events.Append(history.Event{Type: history.EventOutage, Time: fenceTime, End: fenceTime})
+			}
 		}
 	}
 }

@@ -82,6 +82,15 @@ func TestHeavyMasterIsKilled(t *testing.T) {
 	})
 }
 
+func TestDelaysThroughASlowFenceAreAttributed(t *testing.T) {
+	options := makeOptions(workload.HeavyMaster, 4)
+	options.Failure, options.LocksAncestors, options.Cluster.FenceTiming.Delay = FailureFreeze, true, 2*time.Second
+	delays := runChecked(t, options).Delays
+	requirePositive(t, map[string]float64{
+		"fence_seconds above the delay": delays.FenceSeconds - 2, "the master's count": float64(delays.Causes[CauseMaster].Count),
+	})
+}
+
 func TestMixedNamesOnDaemonsThatInitializeThemselves(t *testing.T) {
 	options := makeOptions(workload.HeavyMaster, 4)
 	options.Names, options.DaemonBinary = workload.Mixed, clustertest.BuildBinary(t)

@@ -138,14 +138,14 @@ func (r *runner) getStatus(ctx context.Context) (*loftlock.ClusterStatus, error)
 func (r *runner) waitForStatus(
 	ctx context.Context, description string, isExpected func(*loftlock.ClusterStatus) bool,
 ) (*loftlock.ClusterStatus, error) {
-	for deadline := boottime.Now() + clusterTimeout; ; {
+	timeout := clusterTimeout + r.getFenceDuration()
+	for deadline := boottime.Now() + timeout; ; {
 		status, err := r.getStatus(ctx)
 		if err == nil && isExpected(status) {
 			return status, nil
 		}
 		if boottime.Now() > deadline {
-			return nil, errors.Join(fmt.Errorf("timeout after %v while waiting until %s", clusterTimeout, description),
-				err)
+			return nil, errors.Join(fmt.Errorf("timeout after %v while waiting until %s", timeout, description), err)
 		}
 		if err := load.Sleep(ctx, pollInterval); err != nil {
 			return nil, err

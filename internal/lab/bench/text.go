@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/bench/load"
 )
 
 func formatLatency(microseconds float64) string {
@@ -15,6 +16,27 @@ func formatLatency(microseconds float64) string {
 		return "miss"
 	}
 	return fmt.Sprintf("%.0f", microseconds)
+}
+
+func (d *DelayResult) writeText(text *strings.Builder) {
+	fmt.Fprintf(text, "\n%-29s %9s %10s %10s %21s\n", "Delayed by a silent node",
+		fmt.Sprint("> ", load.DelayThreshold), fmt.Sprint("> ", load.LongDelayThreshold), "max (s)", "max after fence (s)")
+	writeRow := func(label Cause, counts DelayCounts) {
+		fmt.Fprintf(text, "%-29s %9d %10d %10.3f %21.3f\n",
+			label, counts.Count, counts.LongCount, counts.MaxSeconds, counts.MaxAfterFenceSeconds)
+	}
+	for _, cause := range causes {
+		if d.Causes[cause].Count > 0 {
+			writeRow(cause, d.Causes[cause])
+		}
+	}
+	writeRow(classNonConflicting, d.NonConflicting)
+	fmt.Fprintf(text, "Of %d requests meanwhile, %.2f%% were delayed without a conflict, and %.1f%% of those for at most %v\n",
+		d.RequestCount, 100*divide(d.NonConflicting.Count, d.RequestCount), 100*d.ShortFraction, load.LongDelayThreshold)
+	if d.FenceSeconds > 0 {
+		fmt.Fprintf(text, "The fence came %.3f s after the failure, and all was rebuilt %.3f s later\n",
+			d.FenceSeconds, d.RebuildSeconds)
+	}
 }
 
 // WriteText writes the main figures for a terminal.
@@ -63,6 +85,9 @@ func (r *Result) WriteText(output io.Writer) error {
 			"unmastered, %d at the end",
 			overload.ScannerRefusedCount, overload.OtherRefusedCount, 100*overload.FilledMemoryFraction,
 			overload.PeakUnmasteredCount, overload.FinalUnmasteredCount)
+	}
+	if r.Delays != nil {
+		r.Delays.writeText(&text)
 	}
 	if len(r.Latency) > 0 {
 		fmt.Fprintf(&text, "\n%-29s %9s %10s %10s %10s %10s\n", "Latency (µs)", "count", "p50", "p99", "p99.9", "max")

@@ -139,7 +139,7 @@ func (c *Cluster) addNode(preferred netip.AddrPort) (err error) {
 	}
 	return errors.Join(os.MkdirAll(c.GetDataDirectory(added.number), 0o700),
 		removeIfPresent(c.getPIDPath(added.number)), removeIfPresent(c.getFenceFaultPath(added.number)),
-		removeIfPresent(c.getFenceTimePath(added.number)))
+		removeIfPresent(c.getFenceTimePath(added.number)), removeIfPresent(c.getFenceStartPath(added.number)))
 }
 
 func (c *Cluster) reserveAddress(preferred netip.AddrPort) (netip.AddrPort, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -85,7 +86,7 @@ func (c *Cluster) writeConfigurations() error {
 			return fmt.Errorf("configure node %d: %w", node.number, err)
 		}
 	}
-	return nil
+	return c.writeFenceTiming(c.options.FenceTiming)
 }
 
 func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
@@ -119,6 +120,9 @@ func (c *Cluster) buildConfiguration(node *node) (*nodeSettings, error) {
 			Agent:     "/proc/self/exe",
 			Arguments: []string{"cluster", "fence-agent", "--dir", c.GetDirectory()},
 		}}
+		if c.options.IsOtherVersion && c.options.FenceTiming != (FenceTiming{}) && err == nil {
+			configuration.Fence.Devices[0].Agent, err = os.Executable() // That version's agent may ignore the timing.
+		}
 	}
 	return configuration, err
 }

@@ -64,6 +64,9 @@ func RunFenceAgent(ctx context.Context, directory string, input io.Reader) error
 		if err := l.applyFenceFault(ctx, number); err != nil {
 			return err
 		}
+		if err := l.applyFenceTiming(ctx, number); err != nil {
+			return err
+		}
 		if err := l.fenceNode(ctx, number, incarnation); err != nil {
 			return fmt.Errorf("fence node %d: %w", number, err)
 		}
@@ -77,9 +80,7 @@ func RunFenceAgent(ctx context.Context, directory string, input io.Reader) error
 // GetFenceTime returns the boot clock time at which the local fence agent last
 // confirmed a fence of node number. ok is false if it has not in this run of the cluster.
 func (c *Cluster) GetFenceTime(number int) (fenceTime time.Duration, ok bool) {
-	content, _ := os.ReadFile(c.getFenceTimePath(number))
-	fenceTime, err := time.ParseDuration(string(content))
-	return fenceTime, err == nil
+	return readBootTime(c.getFenceTimePath(number))
 }
 
 func readAgentParameters(input io.Reader) (map[string]string, error) {

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 const (
@@ -44,6 +46,8 @@ type Options struct {
 	// FenceMethod is a value of config.Fence.Method. The default, "agent", uses
 	// the local fence agent unless Settings has "fence.device".
 	FenceMethod string
+	// FenceTiming applies to the local fence agent.
+	FenceTiming FenceTiming
 	// Settings adds or replaces keys of every configuration file. A key in a
 	// table is written with dots, as in "log.level". See ParseSettings. The
 	// further key "group_digits" takes effect when the cluster is created.
@@ -84,7 +88,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("spare node count %d is outside 0 to %d",
 			o.SpareNodeCount, o.NodeCount-countVoters(o.NodeCount))
 	}
-	errs := []error{o.checkMemoryCap(o.MemoryCap)}
+	usesAgent := strings.EqualFold(o.FenceMethod, string(fence.MethodAgent))
+	errs := []error{o.checkMemoryCap(o.MemoryCap), o.FenceTiming.validate(usesAgent)}
 	for number, capBytes := range o.NodeMemoryCaps {
 		errs = append(errs, checkNodeNumber(number, o.NodeCount), o.checkMemoryCap(capBytes))
 	}

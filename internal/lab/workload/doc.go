@@ -63,6 +63,12 @@
 // job. Both are held for 1 ms on average. The rest play back and write frames. About one request in 20,000 takes EX
 // on a shared file or directory.
 //
+// # Path walks
+//
+// With --lock-ancestors, each task also takes PR on the meta lock of each of the 13 directories above a frame, from the
+// root down, for 1 ms on average. These requests start together with the task and count toward the rate. A file outside
+// the shots' tree locks only the directories that it shares with that tree, and a name that is no path locks none.
+//
 // # Names
 //
 // Use mixed for figures that should hold for a real studio. The other shapes isolate one convention or one extreme.

@@ -36,6 +36,11 @@ func (f File) GetResource(kind resource.Kind) uint64 {
 	return uint64(f)*resource.KindCount + uint64(kind)
 }
 
+// SplitResource is the inverse of File.GetResource.
+func SplitResource(number uint64) (File, resource.Kind) {
+	return File(number / resource.KindCount), resource.Kind(number % resource.KindCount)
+}
+
 // Shape is a way to name files.
 type Shape string
 
@@ -83,6 +88,9 @@ var (
 
 // AppendName appends the name of file to name. Distinct files have distinct names.
 func (s Shape) AppendName(name []byte, file File) []byte {
+	if file.isAncestor() {
+		return appendAncestorName(name, file)
+	}
 	shape := s.resolve(file)
 	if name, isFlat := appendFlatName(name, shape, file); isFlat {
 		return name
@@ -95,14 +103,20 @@ func (s Shape) AppendName(name []byte, file File) []byte {
 	return shape.appendShotPath(name, file)
 }
 
+// shotsPerGroup consecutive shots have the same number in the directory above them.
+const shotsPerGroup = 40
+
+func getShow(shot uint64) string      { return shows[mixBits(shot)%uint64(len(shows))] }
+func getShotGroup(shot uint64) uint64 { return shot / shotsPerGroup % 900 }
+
 func (s Shape) appendShotPath(name []byte, file File) []byte {
 	start := len(name)
 	sequence, frame := file.split()
 	shot, pass := sequence/uint64(len(passes)), passes[sequence%uint64(len(passes))]
 	hash := mixBits(shot)
 	department := departments[hash>>8%uint64(len(departments))]
-	name = append(append(name, "/mnt/studio/shows/"...), shows[hash%uint64(len(shows))]...)
-	name = strconv.AppendUint(append(name, "/sequences/sq"...), 100+shot/40%900, 10)
+	name = append(append(name, "/mnt/studio/shows/"...), getShow(shot)...)
+	name = strconv.AppendUint(append(name, "/sequences/sq"...), 100+getShotGroup(shot), 10)
 	name = strconv.AppendUint(append(name, "/sh"...), 10_000+shot, 10)
 	name = append(append(append(name, '/'), department...), "/renders/linear/"...)
 	for index := start; s == Flat && index < len(name); index++ {

@@ -53,6 +53,8 @@ type Spec struct {
 	// Rate is the cluster's operations per second.
 	Rate float64 `json:"rate"`
 	Seed uint64  `json:"seed"`
+	// LocksAncestors adds a lookup in each ancestor directory to each task.
+	LocksAncestors bool `json:"lock_ancestors,omitempty"`
 }
 
 // ParseChoice returns the entry of choices that equals text in any letter case.

@@ -38,6 +38,8 @@ const (
 	ReadBatch    // reads a file of another node's last batch
 	UseOwnFile   // writes a file that mostly this node uses
 	UseOtherFile // reads such a file of a random node
+
+	WalkPath // looks up a name in an ancestor directory of another task's file
 	activityLimit
 )
 
@@ -126,6 +128,7 @@ type Generator struct {
 	playback    Range
 	frameCounts [renderDirectoryCount]int
 	scanCount   int
+	walk        pathWalk
 	// steps holds the tasks that follow the last one, each after stepInterval.
 	steps []Task
 }
@@ -146,8 +149,8 @@ func NewGenerator(population *Population) *Generator {
 	return g
 }
 
-// GenerateIntervalAt is GenerateInterval at the rate that the scenario has after elapsed.
-func (g *Generator) GenerateIntervalAt(elapsed time.Duration) time.Duration {
+// generateFileInterval is GenerateIntervalAt without the lookups of walk.go.
+func (g *Generator) generateFileInterval(elapsed time.Duration) time.Duration {
 	if g.Scenario == JobLaunch {
 		return g.generateLaunchInterval(elapsed)
 	}
@@ -198,8 +201,8 @@ func (g *Generator) chooseActivity(elapsed time.Duration) Activity {
 	return ReadAsset
 }
 
-// GenerateTask returns the task that starts when the traffic has run for elapsed.
-func (g *Generator) GenerateTask(elapsed time.Duration) Task {
+// generateFileTask is GenerateTask without the lookups of walk.go.
+func (g *Generator) generateFileTask(elapsed time.Duration) Task {
 	if len(g.steps) > 0 {
 		step := g.steps[0]
 		g.steps = slices.Delete(g.steps, 0, 1)

@@ -27,8 +27,11 @@ type job struct {
 	tag uint64
 	// pendingModes holds the modes of the unanswered request.
 	pendingModes workload.Modes
-	locks        loftlock.FileLocks
-	isConverted  bool
+	// requestTime is when that request was sent, or zero. Its location has been asked for locationCount times.
+	requestTime   time.Duration
+	locationCount int
+	locks         loftlock.FileLocks
+	isConverted   bool
 	// onFinish, if set, is called when the job ends.
 	onFinish func(now time.Duration)
 }
@@ -153,7 +156,7 @@ func (d *driver) sendLock(current *job, scheduled time.Duration) {
 // recordRequest tags the request's first record with its activity.
 func (d *driver) recordRequest(current *job, modes workload.Modes, scheduled time.Duration) {
 	now, activity := d.clock.Now(), current.Activity
-	current.pendingModes = modes
+	current.pendingModes, current.requestTime, current.locationCount = modes, now, 0
 	for kind, mode := range modes {
 		if mode != resource.NoMode {
 			record := history.Record{
@@ -188,6 +191,7 @@ func (d *driver) handleAnswer(result loftlock.Result) {
 	d.Lock()
 	defer d.Unlock()
 	current := d.jobs[result.Tag]
+	current.requestTime = 0
 	if result.Err != nil {
 		d.applyFailure(current, result.Err)
 		return

@@ -40,10 +40,11 @@ type Process struct {
 	nodeNumbers []uint32
 	pathPrefix  string
 
-	recorder *history.Writer
-	driver   *driver
-	events   *history.EventLog
-	samples  *history.Log[Sample]
+	recorder  *history.Writer
+	driver    *driver
+	events    *history.EventLog
+	samples   *history.Log[Sample]
+	locations *history.Log[Location]
 	// clockReference and clockSamples are nil without Options.ClockServer.
 	clockReference *clockReference
 	clockSamples   *history.Log[history.ClockSample]
@@ -125,10 +126,14 @@ func (p *Process) startRecording() (err error) {
 	if p.samples, err = history.OpenLog[Sample](p.pathPrefix + SampleSuffix); err != nil {
 		return err
 	}
+	if p.locations, err = history.OpenLog[Location](p.pathPrefix + LocationSuffix); err != nil {
+		return err
+	}
 	generator := workload.NewGenerator(p.population)
 	if p.driver, err = startDriver(p.clock, p.client, p.recorder, generator, p.options.AllowsDelegation); err != nil {
 		return err
 	}
+	p.observers.Go(func() { p.recordLocations(p.ctx) })
 	changes, err := p.client.WatchMembership(p.ctx)
 	if err != nil {
 		return err
@@ -279,6 +284,9 @@ func (p *Process) Close() error {
 	}
 	if p.samples != nil {
 		errs = append(errs, p.samples.Close())
+	}
+	if p.locations != nil {
+		errs = append(errs, p.locations.Close())
 	}
 	if p.clockReference != nil {
 		errs = append(errs, p.clockReference.Close())

@@ -1,0 +1,61 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	loftlock "github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
+)
+
+const (
+	// LocationSuffix ends a log of Location values.
+	LocationSuffix = ".locations"
+	// A request is delayed if it waits for more than DelayThreshold, and for long if more than LongDelayThreshold.
+	DelayThreshold     = 200 * time.Millisecond
+	LongDelayThreshold = 1500 * time.Millisecond
+
+	// locationInterval is the time between two searches for requests that are about to reach a threshold.
+	locationInterval = DelayThreshold / 4
+)
+
+// Location is where the load process's node located a file at a time when a request for it was waiting.
+type Location struct {
+	Time time.Duration `json:"time_ns"`
+	Node uint32        `json:"node"`
+	File workload.File `json:"file"`
+	loftlock.Location
+}
+
+// listDelayedFiles returns the files of the requests that have come close to a threshold since the last call.
+func (d *driver) listDelayedFiles() map[workload.File]bool {
+	d.Lock()
+	defer d.Unlock()
+	thresholds, files := [...]time.Duration{DelayThreshold, LongDelayThreshold}, make(map[workload.File]bool)
+	horizon := d.clock.Now() + 2*locationInterval
+	for _, current := range d.jobs {
+		if current.requestTime != 0 && current.Activity.IsTraffic() && current.locationCount < len(thresholds) &&
+			horizon-current.requestTime > thresholds[current.locationCount] {
+			current.locationCount++
+			files[current.File] = true
+		}
+	}
+	return files
+}
+
+// recordLocations logs the locations of delayed requests, unless the daemon is too old to report them.
+func (p *Process) recordLocations(ctx context.Context) {
+	for Sleep(ctx, locationInterval) == nil {
+		for file := range p.driver.listDelayedFiles() {
+			target := loftlock.Resource{Name: string(p.options.Names.AppendName(nil, file))}
+			location, err := p.client.GetLocation(ctx, target)
+			if errors.Is(err, loftlock.ErrInvalid) {
+				return
+			}
+			if err == nil {
+				p.locations.Append(Location{p.clock.Now(), p.client.Node(), file, location})
+			}
+		}
+	}
+}
