@@ -123,6 +123,13 @@ func (e *Engine) SetLease(deadline time.Duration) {
 	e.node.LeaseDeadline = deadline
 }
 
+// SetServiceLease tells the engine that no later view demotes it before deadline. The
+// caller must have applied the node's last promotion, and must not call this for a demoted node.
+func (e *Engine) SetServiceLease(deadline time.Duration) { e.node.ServiceLeaseDeadline = deadline }
+
+// GetSuspects returns the peers that leave the node's messages unanswered. The result does not change afterwards.
+func (e *Engine) GetSuspects() []view.MemberID { return e.node.Network.Suspects }
+
 // ApplyView moves to a later view that contains the node.
 func (e *Engine) ApplyView(next *view.View) {
 	e.startForegroundStep()

@@ -58,6 +58,9 @@ type Network struct {
 	// Dispatch processes whole messages from sender. It must be set before any input.
 	Dispatch func(sender view.MemberID, messages []byte) error
 
+	// Suspects lists the peers that have not answered a probe. Each change replaces the slice.
+	Suspects []view.MemberID
+
 	self  view.MemberID
 	now   *time.Duration
 	cells *arena.Arena // for its work budget

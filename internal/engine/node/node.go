@@ -28,6 +28,9 @@ type Config struct {
 	// for a deadlock. Zero disables the search.
 	DeadlockTimeout time.Duration
 	Policy          placement.Options
+	// AllowsDemotion must be set on all members if a view may ever demote one. Without it the node
+	// needs no service lease, witness or claim, which keeps their messages out of tests of other rules.
+	AllowsDemotion bool
 	// SliceLength is the work of one background step, in units of about one cache miss. Zero
 	// selects the default. A simulation shortens it, so that other events interrupt small tasks too.
 	SliceLength int
@@ -56,6 +59,8 @@ type Node struct {
 	Now, StartedAt time.Duration
 	// LeaseDeadline ends the lease that has been unbroken since LeasedSince.
 	LeaseDeadline, LeasedSince time.Duration
+	// No view demotes the node before ServiceLeaseDeadline.
+	ServiceLeaseDeadline time.Duration
 
 	Cells   *arena.Arena
 	Groups  *store.Groups

@@ -32,7 +32,14 @@ type Member struct {
 	CapBytes    int64    `json:"cap_bytes"`
 	// Draining is set on a member that gives up its shards and groups in order to leave.
 	Draining bool `json:"draining,omitempty"`
+	// DemotedEpoch and PromotedEpoch are the epochs of the member's last demotion and promotion, or zero.
+	DemotedEpoch  uint32 `json:"demoted_epoch,omitempty"`
+	PromotedEpoch uint32 `json:"promoted_epoch,omitempty"`
 }
+
+// IsDemoted reports whether the member has been found silent. It keeps its locks, but its shards
+// have passed to the others, and they may take over the groups that it masters.
+func (m *Member) IsDemoted() bool { return m.DemotedEpoch > m.PromotedEpoch }
 
 // Shard is the assignment of one directory shard.
 type Shard struct {
