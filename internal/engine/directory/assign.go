@@ -45,7 +45,7 @@ func (d *Directory) CanPlace() bool {
 func (d *Directory) Place() {
 	for d.CanPlace() && d.Cells.HasWorkBudget() {
 		d.orphans.ResumeOne(func(groupCell arena.Cell) {
-			entry := d.checkEntry(groupCell)
+			entry := d.findEntryByCell(groupCell)
 			if entry == nil || entry.state != entryOrphaned || !d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
 				return
 			}

@@ -60,8 +60,8 @@ func (d *Directory) getEntry(groupCell arena.Cell) *entryRecord {
 	return arena.Get[entryRecord](d.Cells, d.Groups.Get(groupCell).Entry, store.TagEntry)
 }
 
-// checkEntry is getEntry for a cell that may have been freed or reused. It returns nil if there is no entry.
-func (d *Directory) checkEntry(groupCell arena.Cell) *entryRecord {
+// findEntryByCell is getEntry for a cell that may have been freed or reused. It returns nil if there is no entry.
+func (d *Directory) findEntryByCell(groupCell arena.Cell) *entryRecord {
 	if d.Groups.Check(groupCell).Entry == 0 {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (d *Directory) checkEntry(groupCell arena.Cell) *entryRecord {
 
 func (d *Directory) findEntryByKey(hash uint32, key []byte) (arena.Cell, *entryRecord) {
 	cell := d.Groups.Find(hash, key)
-	return cell, d.checkEntry(cell)
+	return cell, d.findEntryByCell(cell)
 }
 
 // findEntry returns the group whose entry has the reference's generation and the given state.
@@ -82,7 +82,7 @@ func (d *Directory) findEntry(reference peer.Reference, state entryState) (arena
 		entry := arena.Get[entryRecord](d.Cells, group.Entry, store.TagEntry)
 		return entry.generation.Load() == reference.Generation && entry.state == state
 	})
-	return cell, d.checkEntry(cell)
+	return cell, d.findEntryByCell(cell)
 }
 
 func (d *Directory) createEntry(hash uint32, key []byte, state entryState) (arena.Cell, *entryRecord) {

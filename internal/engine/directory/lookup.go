@@ -33,7 +33,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
 	if entry != nil && !d.isServed(entry) {
 		d.prioritizePlacement(groupCell)
-		entry = d.checkEntry(groupCell)
+		entry = d.findEntryByCell(groupCell)
 	}
 	switch {
 	case entry == nil:

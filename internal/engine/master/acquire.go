@@ -31,7 +31,7 @@ func (m *Master) receiveAcquisition(cell arena.Cell, groupCopy *Copy, owner view
 	m.Activity.Master.Count += uint64(message.ItemCount)
 	m.dropParked(owner, getFirstAddress(message))
 	if m.isBehindParked(message) {
-		m.park(owner, message, obstacle{})
+		m.park(owner, message, waitCondition{})
 		m.shortenParkedList(getParkedKey(message))
 	} else if cause := m.acquire(cell, groupCopy, owner, message, false); cause.isPresent {
 		m.park(owner, message, cause)
@@ -53,21 +53,21 @@ var answerOutcomes = [...]peer.Outcome{
 // acquire decides and answers a request, or returns what keeps it from being decided.
 func (m *Master) acquire(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool,
-) obstacle {
+) waitCondition {
 	if m.IsPurging() && (!m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File)) {
-		return obstacle{isPresent: true}
+		return waitCondition{isPresent: true}
 	}
 	previousLength := m.Cells.Len()
 	answer := peer.Answer{LockAddress: getFirstAddress(message), WasParked: wasParked}
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
-	case cause.round != nil && cause.round.isStarved:
+	case cause.round != nil && cause.round.lacksRegistrationMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
 	case cause.isPresent:
 		return cause
 	}
 	if answer.Outcome != peer.OutcomeGranted {
 		m.sendAnswer(owner, &answer)
-		return obstacle{}
+		return waitCondition{}
 	}
 	cause := m.takeLocks(cell, groupCopy, owner, &message.Acquisition, &answer)
 	m.deleteSealIfUnused(cell, groupCopy, message.File.Index)
@@ -85,7 +85,7 @@ func (m *Master) acquire(
 // It sets the answer's outcome if the request does not reach the lock table.
 func (m *Master) prepareGroup(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
-) obstacle {
+) waitCondition {
 	current := m.findRound(cell, groupCopy)
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
@@ -104,10 +104,10 @@ func (m *Master) prepareGroup(
 		answer.SharedItems, mustWait = m.prepareRequest(cell, current, acquisition)
 		answer.SharedSequence = current.sequence
 		if mustWait {
-			return obstacle{isPresent: true, round: current}
+			return waitCondition{isPresent: true, round: current}
 		}
 	}
-	return obstacle{}
+	return waitCondition{}
 }
 
 // isWaiting reports whether a lock is in its queue, so that a request for it is a repetition.
@@ -119,7 +119,7 @@ func (m *Master) isWaiting(cell arena.Cell, owner view.MemberID, lockID uint32) 
 // takeLocks takes a request's locks in order, up to the first that is not granted at once, and answers.
 func (m *Master) takeLocks(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
-) obstacle {
+) waitCondition {
 	answer.Limit = m.findExceededLimit(cell, groupCopy, acquisition)
 	var request locktable.Request // a composite literal would be built and then copied
 	request.Group, request.File = cell, acquisition.File
@@ -132,7 +132,7 @@ func (m *Master) takeLocks(
 		request.Kind, request.ID, request.Mode = item.Kind, item.LockID, item.Mode
 		lockCell, outcome := m.Table.Acquire(&request)
 		if outcome == locktable.Undecided { // a conversion or a range, which is the only item
-			return obstacle{isPresent: true, member: m.Table.GetBlockingMember(lockCell)}
+			return waitCondition{isPresent: true, member: m.Table.GetBlockingMember(lockCell)}
 		}
 		locks[index], answer.Outcome = lockCell, answerOutcomes[outcome]
 		if outcome != locktable.Granted {
@@ -162,7 +162,7 @@ func (m *Master) takeLocks(
 	if answer.Outcome == peer.OutcomeWouldBlock {
 		m.Table.NotifyFailedTry(&request)
 	}
-	return obstacle{}
+	return waitCondition{}
 }
 
 func (m *Master) sendAnswer(owner view.MemberID, answer *peer.Answer) {

@@ -12,9 +12,9 @@ import (
 // while a standby has room for it. At its limit, the resources that have made it large are refused. Their
 // neighbors go on for half of placement.Watermarks.Group, which every node's memory reserve can still hold.
 const (
-	// A resource counts as crowded from crowdedLockCount locks, and crowdedLocksPerMember for each member.
-	crowdedLockCount      = 32
-	crowdedLocksPerMember = 2
+	// A resource counts as crowded from highLockCount locks, and highLocksPerMember for each member.
+	highLockCount      = 32
+	highLocksPerMember = 2
 )
 
 // countAcquisitionCells returns the most cells that an acquisition takes in the lock table.
@@ -49,7 +49,7 @@ func (m *Master) findExceededLimit(cell arena.Cell, groupCopy *Copy, acquisition
 	}
 	for _, item := range acquisition.Items[:acquisition.ItemCount] {
 		address := locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}
-		if m.Table.HasLocks(address, crowdedLockCount+crowdedLocksPerMember*len(m.View.Members)) {
+		if m.Table.HasLocks(address, highLockCount+highLocksPerMember*len(m.View.Members)) {
 			return peer.LimitResource
 		}
 	}

@@ -55,8 +55,8 @@ type round struct {
 	delegates []delegate
 	// parked holds the requests that wait for held to shrink.
 	parked []parkedKey
-	// isStarved is set while a delegate cannot register a lock for lack of memory.
-	isStarved bool
+	// lacksRegistrationMemory is set while a delegate cannot register a lock for lack of memory.
+	lacksRegistrationMemory bool
 
 	missCount         int
 	recallCounts      [resource.KindCount]int

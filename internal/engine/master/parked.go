@@ -18,8 +18,8 @@ const (
 	parkedListCells = 4
 )
 
-// obstacle is what keeps a request from being decided.
-type obstacle struct {
+// waitCondition is what keeps a request from being decided.
+type waitCondition struct {
 	isPresent bool
 	// The request waits for the delegates of round or, if that is nil, for member to have credit.
 	round  *round
@@ -46,7 +46,7 @@ type parkedKey struct {
 // parkedList holds *parkedRequest, and may be empty.
 type parkedList struct {
 	list.List
-	hasObstacle bool
+	isWaiting bool
 }
 
 type parkedState struct {
@@ -80,8 +80,8 @@ func (m *Master) isBehindParked(message *peer.Acquire) bool {
 	return requests != nil && requests.Len() > 0
 }
 
-// park keeps a request until its obstacle is gone and the requests before it are answered, or refuses it.
-func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause obstacle) {
+// park keeps a request until its wait condition has ended and the requests before it are answered, or refuses it.
+func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause waitCondition) {
 	if !m.canPark(owner, message) {
 		m.refuseUnparked(owner, message)
 		return
@@ -97,7 +97,7 @@ func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause obstacle
 	if m.parked.lists[key] == nil {
 		m.parked.lists[key] = new(parkedList)
 		m.Cells.Reserve(parkedListCells)
-		m.awaitObstacle(key, cause)
+		m.awaitCondition(key, cause)
 	}
 	request.element = m.parked.lists[key].PushBack(request)
 }
@@ -110,8 +110,8 @@ func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
 	return m.canAdmit(&message.Acquisition, parkedCells+parkedListCells)
 }
 
-func (m *Master) awaitObstacle(key parkedKey, cause obstacle) {
-	m.parked.lists[key].hasObstacle = true
+func (m *Master) awaitCondition(key parkedKey, cause waitCondition) {
+	m.parked.lists[key].isWaiting = true
 	if cause.round != nil {
 		cause.round.parked = append(cause.round.parked, key)
 	} else {
@@ -152,13 +152,13 @@ func (m *Master) removeParked(lock parkedLock) {
 // resource would otherwise refill the list as fast as ResumeParked empties it.
 func (m *Master) shortenParkedList(key parkedKey) {
 	requests := m.parked.lists[key]
-	for count := 0; count < 2 && !requests.hasObstacle; count++ {
-		requests.hasObstacle = m.answerFirstParked(requests).isPresent
+	for count := 0; count < 2 && !requests.isWaiting; count++ {
+		requests.isWaiting = m.answerFirstParked(requests).isPresent
 	}
 }
 
-// answerFirstParked answers and removes a list's first request, if any, or returns its obstacle.
-func (m *Master) answerFirstParked(requests *parkedList) (cause obstacle) {
+// answerFirstParked answers and removes a list's first request, if any, or returns its wait condition.
+func (m *Master) answerFirstParked(requests *parkedList) (cause waitCondition) {
 	if requests.Len() == 0 {
 		return cause
 	}
@@ -182,10 +182,10 @@ func (m *Master) ResumeParked() { m.parked.waiting.Resume(m.resumeParkedList) }
 func (m *Master) resumeParkedList(key parkedKey) {
 	requests := m.parked.lists[key]
 	if cause := m.answerFirstParked(requests); cause.isPresent {
-		m.awaitObstacle(key, cause)
+		m.awaitCondition(key, cause)
 		return
 	}
-	requests.hasObstacle = false
+	requests.isWaiting = false
 	if requests.Len() > 0 {
 		m.parked.waiting.Schedule(key)
 	} else {

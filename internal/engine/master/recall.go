@@ -75,9 +75,9 @@ func (m *Master) retireSequence(cell arena.Cell, current *round) {
 	m.endRound(cell, current)
 }
 
-func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) obstacle {
+func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) waitCondition {
 	m.endRound(cell, current)
-	return obstacle{isPresent: true, round: current}
+	return waitCondition{isPresent: true, round: current}
 }
 
 // RecallResource has the delegates register their locks on a resource. It returns the number that have yet to.
@@ -139,7 +139,7 @@ func (m *Master) handleRecalled(sender view.MemberID, message peer.Recalled) {
 
 func (m *Master) updateHeldSlots(current *round) {
 	previous := current.held
-	current.held, current.isStarved = peer.Slots{}, false
+	current.held, current.lacksRegistrationMemory = peer.Slots{}, false
 	for index := range current.delegates {
 		current.held.Unite(&current.delegates[index].held)
 	}
@@ -176,8 +176,8 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 			m.IsInChild(cell, message.File) {
 			panic(fmt.Sprintf("master: member %d registers lock %d without a delegation", sender, message.LockID))
 		}
-		current.isStarved = !m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)
-		if current.isStarved {
+		current.lacksRegistrationMemory = !m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)
+		if current.lacksRegistrationMemory {
 			current.countRefusal(sender)
 			network.Send(m.Network, sender, peer.RegistrationRefused{LockAddress: message.LockAddress})
 			m.wakeParked(current)

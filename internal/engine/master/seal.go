@@ -53,7 +53,7 @@ func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.Fi
 // prepareSeal seals a fragment for the first request for its seal lock, if it can.
 func (m *Master) prepareSeal(
 	cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition, answer *peer.Answer,
-) obstacle {
+) waitCondition {
 	switch current := m.findRound(cell, groupCopy); {
 	case groupCopy.flags&isSealed != 0:
 	case !m.isFull(cell, groupCopy):
@@ -68,7 +68,7 @@ func (m *Master) prepareSeal(
 		m.Table.EachLeaf(cell, filter.Add)
 		m.storeSeal(cell, groupCopy, filter)
 	}
-	return obstacle{}
+	return waitCondition{}
 }
 
 func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {

@@ -46,7 +46,7 @@ func (r *Requester) backOff(groupCell arena.Cell, minLevel uint8) {
 }
 
 func (r *Requester) endBackoff(groupCell arena.Cell) {
-	if location := r.checkLocation(groupCell); location != nil && location.state == locationBackoff {
+	if location := r.findLocationByCell(groupCell); location != nil && location.state == locationBackoff {
 		location.state = locationUnknown
 		r.flushGroup(groupCell)
 	}

@@ -43,7 +43,7 @@ type delegation struct {
 	refusalCount                        uint32
 	isAtLimit                           bool // the running pass registers every lock
 	isDue                               bool // the group is in Requester.dueDelegations
-	mustRetry                           bool // the group is in Requester.starvedGroups
+	mustRetry                           bool // the group is in Requester.refusedGroups
 }
 
 // findGrantedDelegation returns the delegation of a group if the node holds its lock, or nil.
@@ -232,7 +232,7 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 	held.reported = peer.AllSlots()
 	if !held.mustRetry {
 		held.mustRetry = true
-		r.starvedGroups.Push(groupCell)
+		r.refusedGroups.Push(groupCell)
 	}
 	if lock.flags&(lockUpdating|lockReleasing) == lockUpdating {
 		lock.flags = lock.flags&^lockUpdating | lockDirty
@@ -244,9 +244,9 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 
 // RetryRefused has the registrations and requests repeated for which a master had no memory.
 func (r *Requester) RetryRefused() {
-	for r.starvedGroups.Len() > 0 {
-		groupCell := r.starvedGroups.Pop()
-		location := r.checkLocation(groupCell)
+	for r.refusedGroups.Len() > 0 {
+		groupCell := r.refusedGroups.Pop()
+		location := r.findLocationByCell(groupCell)
 		if location == nil {
 			continue
 		}

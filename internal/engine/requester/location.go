@@ -52,14 +52,14 @@ func (r *Requester) deleteLocation(groupCell arena.Cell) {
 
 func (r *Requester) findLocationByKey(hash uint32, key []byte) (arena.Cell, *locationRecord) {
 	cell := r.Groups.Find(hash, key)
-	return cell, r.checkLocation(cell)
+	return cell, r.findLocationByCell(cell)
 }
 
 func (r *Requester) findLocationWhere(hash uint32, matches func(*locationRecord) bool) (arena.Cell, *locationRecord) {
 	cell := r.Groups.FindWhere(hash, func(group *store.Group) bool {
 		return group.Location != 0 && matches(r.getLocationOf(group))
 	})
-	return cell, r.checkLocation(cell)
+	return cell, r.findLocationByCell(cell)
 }
 
 // findLocation returns the group whose latest known generation is the reference's.
@@ -87,7 +87,7 @@ func (r *Requester) CanEvict() bool { return r.idle.CanEvict() }
 func (r *Requester) Evict() { r.idle.Evict(r.evictLocation) }
 
 func (r *Requester) evictLocation(groupCell arena.Cell, isForced bool) {
-	location := r.checkLocation(groupCell)
+	location := r.findLocationByCell(groupCell)
 	if location == nil || !location.has(isListedAsIdle) {
 		return
 	}

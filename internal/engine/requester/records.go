@@ -254,8 +254,8 @@ func (r *Requester) getLocationOf(group *store.Group) *locationRecord {
 	return arena.Get[locationRecord](r.Cells, group.Location, store.TagLocation)
 }
 
-// checkLocation is getLocation for a cell that may have been freed or reused. It returns nil if there is no record.
-func (r *Requester) checkLocation(groupCell arena.Cell) *locationRecord {
+// findLocationByCell is getLocation for a cell that may have been freed or reused. It returns nil if there is no record.
+func (r *Requester) findLocationByCell(groupCell arena.Cell) *locationRecord {
 	if r.Groups.Check(groupCell).Location == 0 {
 		return nil
 	}

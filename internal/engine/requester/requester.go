@@ -61,9 +61,9 @@ type Requester struct {
 	seals       map[arena.Cell]*seal // by group
 
 	delegations map[arena.Cell]*delegation // by group
-	// dueDelegations holds the groups that may have slots to return, and starvedGroups those with refused
+	// dueDelegations holds the groups that may have slots to return, and refusedGroups those with refused
 	// registrations.
-	dueDelegations, starvedGroups container.Queue[arena.Cell]
+	dueDelegations, refusedGroups container.Queue[arena.Cell]
 
 	// inGroup and inSession are the two orders in which locks are visited.
 	inGroup, inSession traversal
@@ -98,7 +98,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		seals:          make(map[arena.Cell]*seal),
 		delegations:    make(map[arena.Cell]*delegation),
 		dueDelegations: container.NewQueue[arena.Cell](host.Memory.HeapBytes),
-		starvedGroups:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
+		refusedGroups:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		passes:         make(map[arena.Cell]*pass),
 		blocked:        network.NewWaitQueue[arena.Cell](host.Network),
 		collections:    network.NewWaitQueue[*collection](host.Network),

@@ -24,7 +24,7 @@ func (r *Requester) IsRelocating() bool { return r.relocation.isRunning }
 // ContinueRelocation visits groups while the work budget lasts.
 func (r *Requester) ContinueRelocation() {
 	r.relocation.cursor = r.Cells.Scan(r.relocation.cursor, store.TagGroup, func(groupCell arena.Cell) {
-		location := r.checkLocation(groupCell)
+		location := r.findLocationByCell(groupCell)
 		if location == nil || r.isFollowing(location) {
 			return
 		}
@@ -42,7 +42,7 @@ const maxUserCheckCount = 512
 // PrepareReport reports whether the new directory of a group's shard must list the node as a user. If not,
 // the node will not use the group before that directory has answered a lookup. The group may be deleted.
 func (r *Requester) PrepareReport(groupCell arena.Cell) (isUser bool) {
-	location := r.checkLocation(groupCell)
+	location := r.findLocationByCell(groupCell)
 	switch {
 	case location == nil:
 		return false

@@ -34,15 +34,15 @@ type node struct {
 	runAt, leaseDeadline time.Duration
 	drift                float64
 
-	pausedUntil, suspendedUntil, squeezedUntil time.Duration
+	pausedUntil, suspendedUntil, memoryConstrainedUntil time.Duration
 	// isLagging keeps listEnabledSteps from giving the node a later view.
 	isLagging     bool
 	externalBytes int64
 	// excessBytes is the memory that the engine has taken while it was above its record limit.
 	excessBytes int64
 	isCrashed   bool
-	// isDoomed is set once the node will be fenced. Until then it may still run.
-	isDoomed bool
+	// isFencePending is set once the node will be fenced. Until then it may still run.
+	isFencePending bool
 }
 
 func (s *simulation) isRunning(candidate *node) bool {
@@ -142,19 +142,19 @@ func (s *simulation) enter(target *node) {
 		target.leaseDeadline = now + 1
 		target.engine.SetLease(target.leaseDeadline)
 	}
-	if s.now >= target.squeezedUntil {
+	if s.now >= target.memoryConstrainedUntil {
 		target.externalBytes = 0
 		target.engine.SetExternalBytes(0)
 	}
 }
 
-// squeeze has the node's other buffers take all memory up to about one of its watermarks.
-func (s *simulation) squeeze(target *node) {
+// constrainMemory has the node's other buffers take all memory up to about one of its watermarks.
+func (s *simulation) constrainMemory(target *node) {
 	marks := placement.ComputeWatermarks(target.member.CapBytes, target.view.Members)
 	limitBytes := drawElement(s.random, marks.Shed, marks.Admission, marks.Rebuild, marks.Records,
 		marks.Records) - s.random.Int64N(600)
 	target.externalBytes = max(limitBytes-(target.engine.GetLoadReport().UsedBytes-target.externalBytes), 0)
-	target.squeezedUntil = s.now + s.drawDuration(60*s.scenario.maxTimeStep)
+	target.memoryConstrainedUntil = s.now + s.drawDuration(60*s.scenario.maxTimeStep)
 	target.engine.SetExternalBytes(target.externalBytes)
 }
 
@@ -254,7 +254,7 @@ func (s *simulation) setView(target *node, next *view.View) {
 func (s *simulation) injectNodeFault(kind action, target *node) {
 	duration := s.drawDuration(20 * s.scenario.maxTimeStep)
 	hasSuccessor := slices.ContainsFunc(s.nodes, func(other *node) bool {
-		return other != target && !other.isDoomed && !other.member.Draining
+		return other != target && !other.isFencePending && !other.member.Draining
 	})
 	s.tracef("fault %d on node %d", kind, target.member.ID)
 	switch {
@@ -267,14 +267,14 @@ func (s *simulation) injectNodeFault(kind action, target *node) {
 		target.member.Draining = true
 		s.commitView()
 	default:
-		target.isDoomed, target.isCrashed = true, kind == actionCrash
+		target.isFencePending, target.isCrashed = true, kind == actionCrash
 	}
 }
 
-// fenceNode removes a doomed or drained node, which may be one of several.
+// fenceNode removes a node that awaits its fence or is drained, which may be one of several.
 func (s *simulation) fenceNode() {
 	target := pick(s.random, s.nodes, func(candidate *node) bool {
-		return candidate.isDoomed || candidate.member.Draining && candidate.engine.IsDrained()
+		return candidate.isFencePending || candidate.member.Draining && candidate.engine.IsDrained()
 	})
 	if target != nil {
 		s.stopNode(target)
@@ -310,12 +310,12 @@ func (s *simulation) closeEngine(target *node) {
 
 func (s *simulation) endFaults() {
 	for _, member := range s.nodes {
-		member.pausedUntil, member.suspendedUntil, member.squeezedUntil = 0, 0, 0
+		member.pausedUntil, member.suspendedUntil, member.memoryConstrainedUntil = 0, 0, 0
 	}
 	for _, pair := range s.connections {
 		pair.stalledUntil = [2]time.Duration{}
 	}
-	for slices.ContainsFunc(s.nodes, func(member *node) bool { return member.isDoomed }) {
+	for slices.ContainsFunc(s.nodes, func(member *node) bool { return member.isFencePending }) {
 		s.fenceNode()
 	}
 }

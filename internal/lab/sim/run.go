@@ -154,8 +154,8 @@ func (s *simulation) actOnNode(kind action, target *node) {
 		s.queryCounts[target]++
 		target.engine.DumpLocks(nil, []byte(s.drawName()), resource.Write,
 			func(wire.LockDump, error) { s.queryCounts[target]-- })
-	case actionSqueeze:
-		s.squeeze(target)
+	case actionConstrainMemory:
+		s.constrainMemory(target)
 	case actionCloseSession:
 		target.clients[s.random.IntN(len(target.clients))].reconnect()
 	default:

@@ -20,8 +20,8 @@ type workload uint8
 const (
 	// workloadMixed uses every operation and mode on a few resources.
 	workloadMixed workload = iota
-	// workloadSqueezed is workloadMixed on nodes whose other buffers take nearly all of the cap at times.
-	workloadSqueezed
+	// workloadMemoryConstrained is workloadMixed on nodes whose other buffers take nearly all of the cap at times.
+	workloadMemoryConstrained
 	// workloadPressure adds locks on many names, under a cap that they exceed.
 	workloadPressure
 	// workloadDeadlock has owners that block while they hold exclusive locks.
@@ -32,7 +32,7 @@ const (
 
 func (w workload) hasOwners() bool { return w == workloadDeadlock || w == workloadMixedDeadlock }
 
-func (w workload) lacksMemory() bool { return w == workloadSqueezed || w == workloadPressure }
+func (w workload) lacksMemory() bool { return w == workloadMemoryConstrained || w == workloadPressure }
 
 type action uint8
 
@@ -54,7 +54,7 @@ const (
 	actionDrain
 	actionCloseSession
 	actionNewEpoch
-	actionSqueeze
+	actionConstrainMemory
 	actionDump
 	actionCount
 )
@@ -92,7 +92,7 @@ func drawScenario(random *rand.Rand) scenario {
 	s := scenario{
 		workload: drawElement(random, workloadMixed, workloadMixed, workloadMixed, workloadMixed, workloadMixed,
 			workloadMixed, workloadMixed, workloadMixed,
-			workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadSqueezed, workloadPressure, workloadDeadlock,
+			workloadMemoryConstrained, workloadMemoryConstrained, workloadMemoryConstrained, workloadMemoryConstrained, workloadPressure, workloadDeadlock,
 			workloadMixedDeadlock, workloadMixedDeadlock),
 		hasHashCollision: random.IntN(3) == 0,
 		policy: drawElement(random, placement.Options{}, placement.Options{},
@@ -119,8 +119,8 @@ func drawScenario(random *rand.Rand) scenario {
 			s.weights[kind] = maxWeight/8 + 1 + random.IntN(maxWeight)
 		}
 	}
-	if s.workload == workloadSqueezed {
-		s.capBytes, s.weights[actionSqueeze] = 3*engine.MinCapBytes, 20+random.IntN(200)
+	if s.workload == workloadMemoryConstrained {
+		s.capBytes, s.weights[actionConstrainMemory] = 3*engine.MinCapBytes, 20+random.IntN(200)
 	}
 	if s.workload == workloadPressure {
 		// The cluster fills first, and then loses more nodes than its reserve covers. Under

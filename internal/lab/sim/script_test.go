@@ -127,7 +127,7 @@ func (i *interpreter) execute(words []string) {
 	switch words[0] {
 	case "start":
 		if slices.Contains(words, "small") {
-			i.scenario.workload, i.scenario.capBytes = workloadSqueezed, smallCapBytes
+			i.scenario.workload, i.scenario.capBytes = workloadMemoryConstrained, smallCapBytes
 		}
 		if slices.Contains(words, "fragments") {
 			i.scenario.fragmentFileLimit = smallFragmentFileLimit
@@ -248,13 +248,13 @@ func formatEntries(entries []wire.LockEntry) (texts []string) {
 func (i *interpreter) executeNodeCommand(words []string, target *node) {
 	switch command := words[0]; command {
 	case "fill":
-		target.squeezedUntil = forever
+		target.memoryConstrainedUntil = forever
 		const requestBytes = 800 // room for one request, and less than any reservation
 		marks := placement.ComputeWatermarks(target.member.CapBytes, i.views[len(i.views)-1].Members)
 		limits := map[string]int64{"admission": marks.Admission - requestBytes, "rebuild": (marks.Rebuild + marks.Records) / 2}
 		target.engine.SetExternalBytes(cmp.Or(limits[words[len(words)-1]], marks.Records) - target.engine.GetLoadReport().UsedBytes)
 	case "empty":
-		target.squeezedUntil = 0
+		target.memoryConstrainedUntil = 0
 	case "suspend":
 		target.suspendedUntil, target.leaseDeadline = forever, 0
 		target.engine.SetLease(0)
