@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	allSystems = "loftlock,loftlock-delegated,valkey,valkey-sharded,postgresql,etcd"
+	allSystems       = "loftlock,loftlock-delegated,valkey,valkey-sharded,postgresql,etcd"
+	allDistributions = "zipf,uniform,zipf-95%-shared,zipf-all-shared"
 	// defaultWarmup outlasts the second for which a Loftlock daemon favors the last trial's unpipelined clients.
 	defaultWarmup = 1100 * time.Millisecond
 	// maxDepth keeps a connection's unread answers within its socket buffers.
@@ -30,6 +31,7 @@ const (
 // options holds the command's flags.
 type options struct {
 	Systems         string        `json:"systems"`
+	Distributions   string        `json:"distributions"`
 	ServerCPUs      string        `json:"server_cpus"`
 	ClientCPUs      string        `json:"client_cpus"`
 	NodeCount       int           `json:"node_count"`
@@ -47,6 +49,7 @@ type options struct {
 func parseOptions() options {
 	var o options
 	flag.StringVar(&o.Systems, "systems", allSystems, "the systems to measure")
+	flag.StringVar(&o.Distributions, "distributions", allDistributions, "the loads to measure")
 	flag.StringVar(&o.ServerCPUs, "server-cpus", "", "taskset `list` for the servers (default: the first half of the allowed CPUs, at most 4)")
 	flag.StringVar(&o.ClientCPUs, "client-cpus", "", "taskset `list` for the load (default: the next ones, at most 8)")
 	flag.IntVar(&o.NodeCount, "nodes", 4, "Loftlock nodes, and servers of valkey-sharded")
@@ -67,6 +70,11 @@ func (o *options) validate() error {
 	for name := range strings.SplitSeq(o.Systems, ",") {
 		if starters[name] == nil {
 			return fmt.Errorf("system %q is unknown: expected one of %s", name, allSystems)
+		}
+	}
+	for name := range strings.SplitSeq(o.Distributions, ",") {
+		if _, isKnown := distributions[name]; !isKnown {
+			return fmt.Errorf("distribution %q is unknown: expected one of %s", name, allDistributions)
 		}
 	}
 	switch {
@@ -124,19 +132,20 @@ func measureSystems(ctx context.Context, o *options) (*report, error) {
 		systems, result.Versions[name] = append(systems, s), s.version
 	}
 	for round := range o.RoundCount {
-		for _, distribution := range distributions {
+		for name := range strings.SplitSeq(o.Distributions, ",") {
+			distribution := distributions[name]
 			sequences := drawSequences(o, distribution.exponent, round)
 			for _, s := range systems {
-				next := sample{System: s.name, Distribution: distribution.name, Round: round + 1}
+				next := sample{System: s.name, Distribution: name, Round: round + 1}
 				if next.Saturated, err = s.measure(ctx, sequences, distribution.sharedFraction, 0); err == nil {
 					acquireRate := min(o.Rate/2, maxUtilization*next.Saturated.AcquiresPerSecond)
 					next.OpenLoop, err = s.measure(ctx, sequences, distribution.sharedFraction, acquireRate)
 				}
 				if err != nil {
-					return nil, fmt.Errorf("%s, %s: %w", s.name, distribution.name, err)
+					return nil, fmt.Errorf("%s, %s: %w", s.name, name, err)
 				}
 				log.Printf("round %d, %s, %s: %.0f operations/s, open-loop p99 %.0f µs",
-					next.Round, distribution.name, s.name, next.Saturated.OpsPerSecond, next.OpenLoop.AcquireP99)
+					next.Round, name, s.name, next.Saturated.OpsPerSecond, next.OpenLoop.AcquireP99)
 				result.Samples = append(result.Samples, next)
 			}
 		}

@@ -16,10 +16,9 @@ const (
 )
 
 // distributions lists the loads. A Zipf exponent of 0 is the uniform distribution.
-var distributions = []struct {
-	name                     string
-	exponent, sharedFraction float64
-}{{"zipf", 0.99, 0}, {"uniform", 0, 0}, {"zipf-95%-shared", 0.99, 0.95}, {"zipf-all-shared", 0.99, 1}}
+var distributions = map[string]struct{ exponent, sharedFraction float64 }{
+	"zipf": {0.99, 0}, "uniform": {0, 0}, "zipf-95%-shared": {0.99, 0.95}, "zipf-all-shared": {0.99, 1},
+}
 
 // lockName is a frame's path and a hash of it, for the systems that need one.
 type lockName struct {

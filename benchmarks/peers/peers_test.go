@@ -15,7 +15,7 @@ import (
 
 func newTestOptions() *options {
 	return &options{
-		Systems: "loftlock", NodeCount: 4, ConnectionCount: 4, Depth: 8, NameCount: 10_000,
+		Systems: "loftlock", Distributions: allDistributions, NodeCount: 4, ConnectionCount: 4, Depth: 8, NameCount: 10_000,
 		Rate: 2000, Seed: 1, RoundCount: 1, Duration: time.Second,
 	}
 }
