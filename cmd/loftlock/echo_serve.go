@@ -32,7 +32,7 @@ func newEchoServeCommand() *cobra.Command {
 			}
 			options.ClusterKey = key[:]
 			options.NotifyReady = func() { fmt.Fprintln(command.OutOrStdout(), "ready") }
-			eventloop.DedicateProcess()
+			eventloop.DedicateProcess(eventloop.MaxHeapSlackBytes)
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
 			return echo.Serve(ctx, options)

@@ -71,7 +71,8 @@ func protectProcess(settings *config.Config, logger *slog.Logger) {
 }
 
 func serveDaemon(configPath string, settings *config.Config, logger *slog.Logger) error {
-	eventloop.DedicateProcess()
+	const heapSlackPercent = 1 // of the cap
+	eventloop.DedicateProcess(int64(settings.MemoryCap) * heapSlackPercent / 100)
 	if settings.ShortTimeSlice {
 		eventloop.ShortenTimeSlice()
 	}

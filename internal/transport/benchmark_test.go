@@ -105,7 +105,7 @@ type subjectSettings struct {
 // runSubject is the measured process: the daemon's runtime settings, loop and
 // transport, with an echo on the lock and membership channels.
 func runSubject() {
-	eventloop.DedicateProcess()
+	eventloop.DedicateProcess(eventloop.MaxHeapSlackBytes)
 	loop, port := mustSucceed(eventloop.New()), listenForBenchmark()
 	fmt.Println(port.Addr())
 	input := bufio.NewReader(os.Stdin)

@@ -42,6 +42,7 @@ type source struct {
 type Loop struct {
 	epollDescriptor int
 	waiter          waiter
+	collector       collectorTuner
 	events          [maxEventCount]unix.EpollEvent
 	eventCount      int
 	sources         []source
@@ -153,6 +154,7 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.waiter.waitForEvents()
 	}
 	l.now = boottime.Now()
+	l.collector.recordEvents(l.now, l.eventCount)
 	return l.now
 }
 

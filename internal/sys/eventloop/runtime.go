@@ -14,18 +14,18 @@ const (
 	// processorCount leaves processors beside the loop for leases, handshakes and
 	// the garbage collector. Each further one costs memory and wake-ups.
 	processorCount = 3
-	// gcPercent keeps the Go heap's slack, which no memory cap counts, near 1 MiB.
-	gcPercent = 25
 	// timeSlice is the shortest that the kernel accepts.
 	timeSlice = 100 * time.Microsecond
 )
 
 // DedicateProcess sets up the Go runtime of a process whose main work is one
-// Loop. GOGC in the environment takes precedence.
-func DedicateProcess() {
+// Loop. While that is busy, the heap may hold heapSlackBytes of garbage. GOGC in
+// the environment takes precedence.
+func DedicateProcess(heapSlackBytes int64) {
 	runtime.GOMAXPROCS(processorCount)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(idleGCPercent)
+		busyHeapSlackBytes.Store(min(heapSlackBytes, MaxHeapSlackBytes))
 	}
 }
 
