@@ -34,12 +34,13 @@ type link struct {
 	mesh          *Mesh
 	peer          *peer
 	plaintext     io.ReadWriter
+	records       *recordCounter
 	keyUsageBytes int64
 	startTime     time.Time
 }
 
 func (m *Mesh) newLink(detached *detachedConn) (*link, error) {
-	created := &link{mesh: m, plaintext: detached.plaintext, startTime: time.Now()}
+	created := &link{mesh: m, plaintext: detached.plaintext, records: &detached.stream.records, startTime: time.Now()}
 	detached.stream.phase = &created.loopPhase
 	options := eventloop.Options{ReadLength: eventloop.MaxReadLength}
 	connection, err := m.options.Loop.Attach(detached.descriptor, created, options)
@@ -51,14 +52,19 @@ func (m *Mesh) newLink(detached *detachedConn) (*link, error) {
 func (l *link) HandleInput(data []byte) (consumedLength int) {
 	l.input = data
 	var err error
-	for err == nil {
+	for err == nil && (len(l.input) > 0 || l.records.completeCount > 0) {
 		var length int
 		length, err = l.plaintext.Read(l.mesh.recordBuffer[:])
+		if length < len(l.mesh.recordBuffer) { // Otherwise the record may have more.
+			l.records.completeCount--
+		}
 		if length > 0 {
 			err = cmp.Or(l.mesh.endpoint.Receive(l.peer.member.ID, l.mesh.recordBuffer[:length]), err)
 		}
 	}
-	if !errors.Is(err, syscall.EAGAIN) {
+	if errors.Is(err, syscall.EAGAIN) {
+		l.records.completeCount = 0
+	} else if err != nil {
 		if !errors.Is(err, io.EOF) {
 			l.mesh.options.Logger.Warn("invalid data on a lock connection", "peer", l.peer.member.Node, "error", err)
 		}
@@ -92,7 +98,7 @@ func (l *link) sendOutput() {
 		l.HandleClose(errors.New("the connection's key has reached its usage limit"))
 		return
 	}
-	content := l.mesh.recordBuffer[:]
+	content := l.mesh.recordBuffer[:sendRecordLength]
 	sentLength, hasMore := 0, true
 	for hasMore && sentLength < maxSendLength && !l.connection.IsBlocked() {
 		length := 0
@@ -101,6 +107,7 @@ func (l *link) sendOutput() {
 			length, hasMore = length+count, count > 0
 		}
 		if length > 0 {
+			l.isLastRecord = !hasMore
 			l.sendRecord(content[:length])
 		}
 		sentLength += length

@@ -66,8 +66,9 @@ type Mesh struct {
 
 	// readyPeers have output to send in this iteration.
 	readyPeers []*peer
-	// recordBuffer holds the plaintext of the record that is being sent or received.
-	recordBuffer [sendRecordLength]byte
+	// recordBuffer holds the plaintext of the record that is being sent or received. Its
+	// spare byte shows that a read has reached the end of a record.
+	recordBuffer [sendRecordLength + 1]byte
 }
 
 // peer is the connection state of one other member.

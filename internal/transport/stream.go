@@ -19,10 +19,15 @@ var errHandshakeTooLong = fmt.Errorf("the peer sent more than %d bytes", maxHand
 // a handshakePhase, then the socket itself, and for a lock connection finally a loopPhase.
 type stream struct {
 	net.Conn
-	phase io.ReadWriter
+	phase   io.ReadWriter
+	records recordCounter
 }
 
-func (s *stream) Read(buffer []byte) (int, error) { return s.phase.Read(buffer) }
+func (s *stream) Read(buffer []byte) (int, error) {
+	length, err := s.phase.Read(buffer)
+	s.records.countRecords(buffer[:length])
+	return length, err
+}
 
 func (s *stream) Write(data []byte) (int, error) { return s.phase.Write(data) }
 
@@ -67,6 +72,8 @@ func (p *handshakePhase) flushOutput() (err error) {
 type loopPhase struct {
 	connection *eventloop.Connection
 	input      []byte
+	// isLastRecord says that no other output follows in this iteration.
+	isLastRecord bool
 }
 
 func (p *loopPhase) Read(buffer []byte) (int, error) {
@@ -79,6 +86,10 @@ func (p *loopPhase) Read(buffer []byte) (int, error) {
 }
 
 func (p *loopPhase) Write(data []byte) (int, error) {
-	p.connection.Send(data)
+	if p.isLastRecord {
+		p.connection.SendAndFlush(data)
+	} else {
+		p.connection.Send(data)
+	}
 	return len(data), nil
 }

@@ -81,6 +81,18 @@ func (c *Connection) Send(data []byte) {
 	}
 }
 
+// SendAndFlush is Send followed by Flush. It copies only what the socket does not take at once.
+func (c *Connection) SendAndFlush(data []byte) {
+	if c.output.length == 0 && !c.IsBlocked() {
+		count, _ := sendBytes(c.descriptor, data) // Flush gets any error again.
+		if data = data[count:]; len(data) == 0 {
+			return
+		}
+	}
+	c.Send(data)
+	c.Flush()
+}
+
 // IsBlocked reports whether the socket is full, or accepts no more output at all.
 func (c *Connection) IsBlocked() bool { return c.isBlocked || c.isOutputBroken }
 
