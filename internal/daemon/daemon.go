@@ -134,6 +134,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default())).With("node", settings.Node)
 	d.addCleanup(d.logs.Flush)
 	d.clients = make(map[*client]struct{})
+	d.scheduler = newScheduler()
 	d.listingSlots = newListingSlots()
 	d.loadReport.Store(&view.LoadReport{})
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
@@ -307,7 +308,7 @@ func (d *Daemon) setEngineTime(now time.Duration) {
 // runEngine finishes a batch of input, sends the output and returns the time of the next run.
 func (d *Daemon) runEngine() (deadline time.Duration) {
 	deadline = eventloop.NoDeadline
-	d.serveWaitingClients()
+	d.scheduler.serveQueue()
 	if d.engine != nil {
 		d.closeFailedClients()
 		deadline = d.engine.Run()

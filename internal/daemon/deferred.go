@@ -4,23 +4,16 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// A lock request is deferred while its client has no session or is being paced.
+// A lock request is deferred while its client has no session or no room in the window.
 // The client's later releases, conversions and cancellations pass it.
 
-const (
-	// maxDeferredBytes is the memory of one client's deferred requests. Further ones wait in the socket.
-	maxDeferredBytes = 16 << 10
-	// maxThrottledBytes replaces it while the client's lock requests do not advance at all.
-	maxThrottledBytes = 512 << 10
-	// canceledFrameType replaces the type of a deferred request that was canceled.
-	canceledFrameType = 0
-)
+// canceledFrameType replaces the type of a deferred request that was canceled.
+const canceledFrameType = 0
 
-// frameQueue is a FIFO of encoded requests. An empty one holds no memory.
+// frameQueue is a FIFO of encoded requests.
 type frameQueue struct {
 	frames bytes.Buffer
 	// count leaves out the canceled frames.
@@ -36,12 +29,12 @@ func (q *frameQueue) addRequest(request *wire.Request) (frameOffset uint32) {
 	return frameOffset
 }
 
-// takeRequest decodes the first request, which stays valid until addRequest, and returns its length.
-func (q *frameQueue) takeRequest(request *wire.Request) (length int) {
+// takeRequest decodes the first request, which stays valid until addRequest.
+func (q *frameQueue) takeRequest(request *wire.Request) {
 	var body []byte
 	for body == nil || body[0] == canceledFrameType {
 		body, _, _ = wire.SplitFrame(q.frames.Bytes(), wire.MaxRequestFrameLength) // addRequest has encoded it.
-		length = wire.FrameHeaderLength + len(body)
+		length := wire.FrameHeaderLength + len(body)
 		q.frames.Next(length)
 		q.firstOffset += uint32(length)
 	}
@@ -49,7 +42,6 @@ func (q *frameQueue) takeRequest(request *wire.Request) (length int) {
 		panic(fmt.Sprintf("decode the deferred request %x: %v", body, err))
 	}
 	q.decrementCount()
-	return length
 }
 
 func (q *frameQueue) cancelRequest(frameOffset uint32) {
@@ -60,41 +52,45 @@ func (q *frameQueue) cancelRequest(frameOffset uint32) {
 func (q *frameQueue) decrementCount() {
 	q.count--
 	if q.count == 0 {
+		q.frames.Reset()
+	}
+}
+
+// compact frees the buffer of an empty queue.
+func (q *frameQueue) compact() {
+	if q.count == 0 {
 		*q = frameQueue{}
 	}
 }
 
+// getLength is countBytes without the buffer's spare capacity.
+func (q *frameQueue) getLength() int { return q.frames.Len() + q.count*pendingRequestBytes }
+
 func (q *frameQueue) countBytes() int64 { return int64(q.frames.Cap() + q.count*pendingRequestBytes) }
 
-// canDeferRequest keeps half of the node's limit for clients with short queues.
+func (c *client) mustDeferLock() bool {
+	return c.deferred.count > 0 || !c.daemon.scheduler.turn.canStartLock()
+}
+
+// canDeferRequest counts the client's own buffer twice, since it may double. That also leaves room for shorter queues.
 func (c *client) canDeferRequest() bool {
-	d, ownBytes := c.daemon, c.deferred.countBytes()
-	if ownBytes < maxDeferredBytes {
-		return d.buffers.deferredBytes < d.buffers.limits.deferredBytes
-	}
-	return ownBytes < maxThrottledBytes && c.throttle.isActive(d.scheduler.pressure, d.now) &&
-		d.buffers.deferredBytes < d.buffers.limits.deferredBytes/2
+	d := c.daemon
+	otherBytes := d.buffers.deferredBytes - c.charges.deferredBytes
+	return c.deferred.getLength() < d.scheduler.turn.deferredBytes &&
+		otherBytes+2*c.deferred.countBytes() < d.buffers.limits.deferredBytes
 }
 
 // startDeferredRequests passes one turn's worth of deferred requests to the engine.
 func (c *client) startDeferredRequests() {
-	d, request := c.daemon, &c.daemon.requests[0]
-	turnCount, lockCount := c.getTurnCount(), 0
-	for length := 0; length < eventloop.ClientOptions.ReadLength && lockCount < turnCount; lockCount++ {
-		if c.deferred.count == 0 || c.isDisconnected || !c.mayStartLock() {
-			break
-		}
-		length += c.deferred.takeRequest(request)
+	current, request := c.beginTurn(), &c.daemon.requests[0]
+	for ; c.deferred.count > 0 && current.canStartLock() && current.handledCount < current.maxHandledCount; current.handledCount++ {
+		c.deferred.takeRequest(request)
 		started, _ := c.pending.findRequest(request.ID)
 		c.addInFlight(&started)
 		c.pending.updateRequest(request.ID, started)
 		c.submitRequest(request)
 	}
-	d.scheduler.handledCount += lockCount
-	if lockCount > 0 {
-		c.throttle.recordTurn(d.scheduler.pressure, d.now, lockCount+c.deferred.count)
-		c.updateCharges()
-	}
+	c.endTurn()
 }
 
 // failDeferredRequests answers each deferred request with status.

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -10,51 +9,44 @@ import (
 // HandleInput implements eventloop.Handler. It stops at the end of the client's
 // turn, or at a request that has to wait; the scheduler then continues from there.
 func (c *client) HandleInput(data []byte) (consumedLength int) {
-	d := c.daemon
-	turnCount, deferredCount := c.getTurnCount(), c.deferred.count
-	handledCount, lockCount := 0, 0
-	c.hasUnhandledInput, c.resumeLength = false, math.MaxInt
-	for hasMore := true; hasMore && !c.isDisconnected; {
-		requests, err := d.decodeRequests(data[consumedLength:])
-		hasMore = len(requests) == len(d.requests)
-		if c.hasSession && c.deferred.count == 0 {
+	d, current := c.daemon, c.beginTurn()
+	c.hasUnhandledInput = false
+	for !c.hasUnhandledInput && !c.isDisconnected && consumedLength < len(data) {
+		// One request beyond the turn shows whether there is more.
+		requests, err := d.decodeRequests(data[consumedLength:], max(current.maxHandledCount-current.handledCount, 1))
+		if len(requests) == 0 {
+			if err != nil {
+				c.closeWithError(err)
+			}
+			break
+		}
+		if len(requests) > 1 && !c.mustDeferLock() {
 			d.engine.PrefetchRequests(requests)
 		}
 		for index := 0; index < len(requests) && !c.isDisconnected; index++ {
 			request := &requests[index]
-			if handledCount == turnCount || !c.canHandle(request) {
-				c.hasUnhandledInput, hasMore, err = true, false, nil
+			if current.handledCount == current.maxHandledCount || !c.canHandle(request) {
+				c.hasUnhandledInput = true
 				break
-			}
-			if request.Type == wire.RequestLock {
-				lockCount++
 			}
 			c.handleRequest(request)
 			consumedLength += d.requestLengths[index]
-			handledCount++
+			current.handledCount++
 		}
-		if err != nil && !c.isDisconnected {
-			c.closeWithError(err)
-		}
-	}
-	d.scheduler.handledCount += handledCount
-	if handledCount >= burstCount {
-		c.recordBurst()
-	}
-	if c.hasSession {
-		c.throttle.recordTurn(d.scheduler.pressure, d.now, lockCount-(c.deferred.count-deferredCount))
 	}
 	if c.connection != nil {
 		c.connection.SetPaused(c.hasUnhandledInput)
 	}
-	c.updateCharges()
+	c.endTurn()
 	c.requestTurn()
 	return consumedLength
 }
 
-// decodeRequests fills d.requests and d.requestLengths from the complete frames of data, up to the first malformed one.
-func (d *Daemon) decodeRequests(data []byte) ([]wire.Request, error) {
-	for index := range d.requests {
+// decodeRequests fills d.requests and d.requestLengths from at most maxCount complete frames
+// of data, up to the first malformed one.
+func (d *Daemon) decodeRequests(data []byte, maxCount int) ([]wire.Request, error) {
+	maxCount = min(maxCount, len(d.requests))
+	for index := range maxCount {
 		body, rest, err := wire.SplitFrame(data, wire.MaxRequestFrameLength)
 		if body != nil {
 			err = d.requests[index].Decode(body)
@@ -65,7 +57,7 @@ func (d *Daemon) decodeRequests(data []byte) ([]wire.Request, error) {
 		d.requestLengths[index] = len(data) - len(rest)
 		data = rest
 	}
-	return d.requests[:], nil
+	return d.requests[:maxCount], nil
 }
 
 // canHandle reports whether there is memory for request. If not, it and the client's later requests wait.
@@ -74,10 +66,9 @@ func (c *client) canHandle(request *wire.Request) bool {
 	case wire.RequestAdmin:
 		return c.hasHungUp() || c.canStartAdminCall()
 	case wire.RequestLock:
-		if c.canDeferRequest() || c.hasHungUp() || c.deferred.count == 0 && c.mayStartLock() {
+		if !c.mustDeferLock() || c.canDeferRequest() || c.hasHungUp() {
 			return true
 		}
-		c.resumeLength = c.deferred.frames.Len() / 2
 		c.requestSession()
 		return false
 	case wire.RequestUnlock, wire.RequestDowngrade:
@@ -115,7 +106,7 @@ func (c *client) addPendingRequest(request *wire.Request) {
 	}
 	if request.Type == wire.RequestConvert {
 		added.flags |= pendingConversion
-	} else if c.deferred.count > 0 || !c.mayStartLock() {
+	} else if c.mustDeferLock() {
 		added.flags |= pendingDeferred
 		added.frameOffset = c.deferred.addRequest(request)
 		c.pending.addRequest(request, added)

@@ -20,7 +20,7 @@ type pendingFlags uint8
 
 const (
 	pendingDeferred pendingFlags = 1 << iota // The engine does not have the request yet.
-	pendingInFlight                          // The engine has it, and it has no ticket.
+	pendingInFlight                          // Its ticket or its answer will remove it from the window.
 	pendingConversion
 	pendingReportsQueued
 )
@@ -113,5 +113,6 @@ func computeAnswerLength(request *wire.Request) int {
 // compactRequests runs at least with each lease renewal, which visits every client anyway.
 func (c *client) compactRequests() {
 	c.pending.compact()
+	c.deferred.compact()
 	c.updateCharges()
 }

@@ -4,98 +4,64 @@ import (
 	"math"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 )
 
-// The engine and the links between nodes serve requests in order. So a client that
-// pipelines thousands would make its neighbors wait behind them all. The scheduler
-// keeps that queue in front of the engine, one for each connection, and serves the
-// connections in turns. journal/client-scheduling.md has the measurements.
+// The engine and the links between nodes serve requests in order. So a client that pipelines
+// thousands would make its neighbors wait behind them all. The scheduler serves an interactive
+// client as soon as it is readable, and keeps the pipelining ones in a fair queue in front of
+// the engine. journal/client-scheduling.md has the measurements.
 
 const (
-	// A client is interactive unless it had burstCount requests at once within activityTimeout.
-	burstCount      = 32
+	// A client is pipelining for activityTimeout after it had pipelineCount requests at once, and else interactive.
+	pipelineCount   = 16
 	activityTimeout = time.Second
 
-	// Whatever the others use, a client may have minWindowCount requests in flight,
-	// and minTurnCount of its requests are handled in an iteration that reads it.
-	minWindowCount = 2
-	minTurnCount   = 8
-
-	// A request counts as in flight for at most two periods, so that those which
-	// wait for a stalled master do not stop the ones for other masters.
-	inFlightPeriod = 5 * time.Millisecond
-
-	// maxTurnsPerIteration bounds the search for a waiting client that can continue.
+	// maxTurnsPerIteration bounds the search for a queued client that can continue.
 	maxTurnsPerIteration = 32
 	// retryInterval is the time between two such searches while none can.
 	retryInterval = 2 * time.Millisecond
 )
 
-// pacingLimits apply to all of a node's clients together.
-type pacingLimits struct {
-	// windowCount is the number of requests in flight.
-	windowCount int
-	// iterationCount is the number of requests that one iteration of the loop handles.
-	iterationCount int
+// pipelineLimits apply to a node's pipelining clients.
+type pipelineLimits struct {
+	// windowCount is the number of requests in flight, and iterationCount the
+	// number that one iteration of the loop handles, for all clients together.
+	windowCount, iterationCount int
+	// deferredBytes bounds each client's deferred requests. Further ones wait in the socket.
+	deferredBytes int
+	// isPaced says that a request stays in the window after its answer, until
+	// it expires. The window then limits the rate, however near the master is.
+	isPaced bool
 }
 
 var (
+	// throughputLimits keep an iteration below a millisecond, and the engine's queue at a few.
+	throughputLimits = pipelineLimits{windowCount: 2048, iterationCount: 256, deferredBytes: 16 << 10}
 	// latencyLimits apply while there is an interactive client to protect.
-	latencyLimits = pacingLimits{windowCount: 128, iterationCount: burstCount}
-	// throughputLimits keep a step near a millisecond, and the queue at a few.
-	throughputLimits = pacingLimits{windowCount: 2048, iterationCount: 256}
+	latencyLimits = pipelineLimits{windowCount: 128, iterationCount: 32, deferredBytes: 16 << 10}
+	// pressureLimits apply while a node is about to refuse locks and is shedding groups. A delay serves a
+	// client better than a refusal. Its input is read further ahead, for the releases that free memory.
+	pressureLimits = pipelineLimits{windowCount: 16, iterationCount: 32, deferredBytes: 512 << 10, isPaced: true}
 )
 
-// inFlightCounter counts the requests of the present and the previous inFlightPeriod.
-type inFlightCounter struct {
-	period uint16
-	// counts is indexed by the age in periods.
-	counts [2]int
-}
-
-func getPeriod(now time.Duration) uint16 { return uint16(now / inFlightPeriod) }
-
-func (f *inFlightCounter) advancePeriod(period uint16) {
-	switch period - f.period {
-	case 0:
-		return
-	case 1:
-		f.counts = [2]int{0, f.counts[0]}
-	default:
-		f.counts = [2]int{}
-	}
-	f.period = period
-}
-
-func (f *inFlightCounter) getCount(period uint16) int {
-	f.advancePeriod(period)
-	return f.counts[0] + f.counts[1]
-}
-
-func (f *inFlightCounter) addRequest(period uint16) {
-	f.advancePeriod(period)
-	f.counts[0]++
-}
-
-func (f *inFlightCounter) removeRequest(startPeriod uint16) {
-	if age := int(f.period - startPeriod); age < len(f.counts) {
-		f.counts[age] = max(f.counts[age]-1, 0) // The period wraps around after 5 minutes.
-	}
-}
+// pressureSource is the part of the engine that the scheduler uses.
+type pressureSource interface{ NeedsBackpressure() bool }
 
 // scheduler is guarded by Daemon.mutex.
 type scheduler struct {
 	// pressure is the engine, once there is one.
 	pressure pressureSource
-	// waiting holds the clients with deferred requests or unhandled input, in the order of their turns.
-	waiting []*client
-	// idleTurnCount is the number of turns since a request was last handled or answered.
+	// queue holds the clients with deferred requests or unhandled input, in the order of their turns.
+	queue          container.Queue[*client]
+	isServingQueue bool
+	turn           turn
+	// idleTurnCount is the number of turns since a request last arrived, started or left the window.
 	idleTurnCount int
 	// handledCount is the number of requests that this iteration has handled.
-	handledCount   int
-	isServingTurns bool
-	inFlight       inFlightCounter
+	handledCount int
+	inFlight     inFlightCounter
 	// interactive holds the latest requests of two different interactive clients, the newer one first.
 	interactive [2]struct {
 		client *client
@@ -103,159 +69,137 @@ type scheduler struct {
 	}
 }
 
+func newScheduler() scheduler {
+	return scheduler{queue: container.NewQueue[*client](new(int))} // clientBytes covers its memory.
+}
+
+// turn is the service of one client, from beginTurn to endTurn.
+type turn struct {
+	pipelineLimits
+	// startedCount counts the locks and conversions that the engine has got.
+	handledCount, maxHandledCount int
+	startedCount, maxStartedCount int
+}
+
+func (t *turn) canStartLock() bool { return t.startedCount < t.maxStartedCount }
+
 // clientSchedule is the scheduler's state of one client.
 type clientSchedule struct {
 	inFlight inFlightCounter
-	// burstEndTime is when the client counts as interactive again.
-	burstEndTime time.Duration
-	throttle     throttle
-	isWaiting    bool
-	// hasUnhandledInput says that reading is paused at a complete request. It
-	// continues once the deferred requests are no longer than resumeLength.
+	// pipeliningEndTime is when the client counts as interactive again.
+	pipeliningEndTime time.Duration
+	isQueued          bool
+	// hasUnhandledInput says that reading is paused at a complete request.
 	hasUnhandledInput bool
-	resumeLength      int
 }
 
-func (c *client) getLimits() pacingLimits {
-	for _, other := range &c.daemon.scheduler.interactive {
+func (c *client) isPipelining() bool { return c.daemon.now < c.pipeliningEndTime }
+
+func (c *client) getLimits() *pipelineLimits {
+	s := &c.daemon.scheduler
+	if c.hasSession && c.isPipelining() && s.pressure.NeedsBackpressure() {
+		return &pressureLimits
+	}
+	for _, other := range &s.interactive {
 		if other.client != nil && other.client != c && c.daemon.now-other.time < activityTimeout {
-			return latencyLimits
+			return &latencyLimits
 		}
 	}
-	return throughputLimits
+	return &throughputLimits
 }
 
-// getTurnCount returns the number of requests that the client may have handled now.
-func (c *client) getTurnCount() int {
-	s := &c.daemon.scheduler
+func (c *client) beginTurn() *turn {
+	s, limits := &c.daemon.scheduler, c.getLimits()
+	s.turn = turn{pipelineLimits: *limits, maxStartedCount: c.getLockAllowance(limits.windowCount)}
 	switch {
 	case c.connection == nil: // The caller of Submit does the work itself.
-		return math.MaxInt
-	case s.isServingTurns:
-		return c.getLimits().iterationCount
+		s.turn.maxHandledCount = math.MaxInt
+	case !c.isPipelining():
+		s.turn.maxHandledCount = pipelineCount
+	case s.isServingQueue:
+		s.turn.maxHandledCount = limits.iterationCount
+	case s.queue.Len() == 0:
+		s.turn.maxHandledCount = max(limits.iterationCount-s.handledCount, 0)
 	}
-	return max(c.getLimits().iterationCount-s.handledCount, minTurnCount)
+	return &s.turn
 }
 
-func (c *client) isInteractive() bool { return c.daemon.now >= c.burstEndTime }
-
-func (c *client) recordBurst() { c.burstEndTime = c.daemon.now + activityTimeout }
-
-// mayStartLock reports whether the engine should get another lock request of the client now.
-func (c *client) mayStartLock() bool {
-	if !c.hasSession || c.connection == nil {
-		return c.hasSession
-	}
-	d := c.daemon
-	if c.throttle.isActive(d.scheduler.pressure, d.now) {
-		return false
-	}
-	period := getPeriod(d.now)
-	ownCount := c.inFlight.getCount(period)
-	if ownCount >= burstCount {
-		c.recordBurst()
-	}
-	if ownCount < minWindowCount || c.isInteractive() {
-		return true
-	}
-	windowCount := c.getLimits().windowCount
-	if d.scheduler.inFlight.getCount(period) < windowCount && ownCount*len(d.scheduler.waiting) < windowCount {
-		return true
-	}
-	c.recordBurst()
-	return false
-}
-
-// addInFlight records that the engine gets request.
-func (c *client) addInFlight(request *pendingRequest) {
+// endTurn classifies the client.
+func (c *client) endTurn() {
 	s, now := &c.daemon.scheduler, c.daemon.now
-	request.flags = request.flags&^pendingDeferred | pendingInFlight
-	request.period = getPeriod(now)
-	c.inFlight.addRequest(request.period)
-	s.inFlight.addRequest(request.period)
-	if c.isInteractive() {
+	s.handledCount += s.turn.handledCount
+	if s.turn.handledCount > 0 || !s.isServingQueue {
+		s.idleTurnCount = 0
+	}
+	if max(s.turn.handledCount, c.deferred.count+c.inFlight.getCount(getPeriod(now))) >= pipelineCount {
+		c.pipeliningEndTime = now + activityTimeout
+	}
+	if s.turn.startedCount > 0 && !c.isPipelining() {
 		if s.interactive[0].client != c {
 			s.interactive[1] = s.interactive[0]
 			s.interactive[0].client = c
 		}
 		s.interactive[0].time = now
 	}
+	c.updateCharges()
 }
 
-// removeInFlight records that request has a ticket or an answer.
-func (c *client) removeInFlight(request *pendingRequest) {
-	if request.flags&pendingInFlight != 0 {
-		request.flags &^= pendingInFlight
-		c.inFlight.removeRequest(request.period)
-		c.daemon.scheduler.inFlight.removeRequest(request.period)
-		c.daemon.scheduler.idleTurnCount = 0
-	}
-}
-
+// mayResumeInput waits for room for many requests, since each resumption copies the unhandled input.
 func (c *client) mayResumeInput() bool {
-	d := c.daemon
-	return c.hasUnhandledInput && (c.deferred.frames.Len() <= c.resumeLength ||
-		c.throttle.isActive(d.scheduler.pressure, d.now) && c.canDeferRequest())
+	return c.hasUnhandledInput && (c.deferred.getLength() <= c.getLimits().deferredBytes/2 || c.hasHungUp())
 }
 
 // requestTurn queues the client if it has work left. One that waits for its session is queued when that opens.
 func (c *client) requestTurn() {
-	hasWork := c.mayResumeInput() || c.hasSession && c.deferred.count > 0
-	if hasWork && !c.isWaiting && !c.isDisconnected {
-		c.isWaiting = true
-		c.daemon.scheduler.waiting = append(c.daemon.scheduler.waiting, c)
+	hasWork := c.hasSession && c.deferred.count > 0 || c.mayResumeInput()
+	if hasWork && !c.isQueued && !c.isDisconnected {
+		c.isQueued = true
+		c.daemon.scheduler.queue.Push(c)
 	}
 }
 
-// serveWaitingClients gives turns to as many clients as fit into one iteration.
-func (d *Daemon) serveWaitingClients() {
-	s := &d.scheduler
-	if s.handledCount > 0 {
-		s.idleTurnCount = 0
-	}
-	s.handledCount, s.isServingTurns = 0, true
-	for range min(len(s.waiting), maxTurnsPerIteration) {
-		next := s.waiting[0]
-		if s.handledCount >= next.getLimits().iterationCount {
+// serveQueue ends an iteration's input with as many turns as still fit.
+func (s *scheduler) serveQueue() {
+	s.isServingQueue = true
+	for index := range min(s.queue.Len(), maxTurnsPerIteration) {
+		next := *s.queue.GetFirst()
+		if index > 0 && s.handledCount >= next.getLimits().iterationCount {
 			break
 		}
-		s.waiting[0] = nil
-		s.waiting = s.waiting[1:]
+		s.queue.Pop()
 		s.idleTurnCount++
-		next.isWaiting = false
-		if next.connection != nil && next.connection.IsBacklogged() && next.deferred.count == 0 {
-			next.connection.NotifyWritable() // HandleWritable asks for the next turn.
-			continue
-		}
 		next.takeTurn()
-		next.requestTurn()
 	}
-	if s.handledCount > 0 {
-		s.idleTurnCount = 0
-	}
-	s.handledCount, s.isServingTurns = 0, false
+	s.handledCount, s.isServingQueue = 0, false
 }
 
+// takeTurn serves a client that has just left the queue.
 func (c *client) takeTurn() {
-	if c.isDisconnected {
+	if c.connection != nil && c.connection.IsBacklogged() && c.deferred.count == 0 {
+		c.isQueued = false
+		c.connection.NotifyWritable() // HandleWritable asks for the next turn.
 		return
 	}
-	c.startDeferredRequests()
+	if c.deferred.count > 0 {
+		c.startDeferredRequests()
+	}
 	switch {
-	case !c.mayResumeInput():
+	case c.isDisconnected || !c.mayResumeInput():
 	case c.connection == nil:
 		c.handleLocalInput(nil)
 	default:
 		c.connection.ReadInput()
 	}
+	c.isQueued = false
+	c.requestTurn()
 }
 
-// getDeadline returns the time at which serveWaitingClients should run next.
+// getDeadline returns the time at which serveQueue should run next.
 func (s *scheduler) getDeadline(now time.Duration) time.Duration {
 	switch {
-	case len(s.waiting) == 0:
+	case s.queue.Len() == 0:
 		return eventloop.NoDeadline
-	case s.idleTurnCount < len(s.waiting):
+	case s.idleTurnCount < s.queue.Len():
 		return now
 	}
 	return now + retryInterval

@@ -28,33 +28,76 @@ func (c *testClient) sendFrames(frames []byte) {
 	checkError(c.t, err)
 }
 
-func TestReleasesAndCancellationsPassThrottledLocks(t *testing.T) {
+// fakePressure is a node that sheds groups while it is true.
+type fakePressure bool
+
+func (f fakePressure) NeedsBackpressure() bool { return bool(f) }
+
+// serveFrames runs many iterations for frames of the newest session, at one time. The caller holds the mutex.
+func serveFrames(node *Daemon, socket *testClient, frames []byte) *client {
+	served := node.sessions[len(node.sessions)-1]
+	socket.sendFrames(frames)
+	for range 1000 {
+		served.connection.ReadInput()
+		node.runEngine()
+	}
+	return served
+}
+
+func TestPressureLimitsTheRateOfPipeliningClientsOnly(t *testing.T) {
+	t.Parallel()
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	socket := connectClient(t, node)
+	socket.acquireLock("first")
+	const roundCount, lockCount = 10, 200
+	const interactiveCount = roundCount * (pipelineCount - 1)
+	checkError(t, node.runInline(func() {
+		node.scheduler.pressure = fakePressure(true)
+		for round := range roundCount {
+			serveFrames(node, socket, encodeLockRequests(fmt.Sprint("round", round), pipelineCount-1))
+		}
+		// The first turn of the burst is still that of an interactive client.
+		served := serveFrames(node, socket, encodeLockRequests("burst", lockCount))
+		if expected := 1 + interactiveCount + pipelineCount + pressureLimits.windowCount; served.heldCount != expected {
+			t.Errorf("%d locks were granted at one time, expected %d", served.heldCount, expected)
+		}
+	}))
+	for range interactiveCount + lockCount {
+		socket.expectEvent(wire.EventGranted)
+	}
+}
+
+func TestReleasesAndCancellationsPassPacedLocks(t *testing.T) {
 	t.Parallel()
 	node := startDaemons(t, createConfigs(t, 1))[0]
 	paced := connectClient(t, node)
 	held := paced.acquireLock("held")
-	pressure := &fakePressure{endTime: time.Hour}
-	checkError(t, node.runInline(func() {
-		node.scheduler.pressure = pressure
-		for client := range node.clients {
-			client.throttle.deadline = node.now + time.Hour
-		}
-	}))
 	const lockCount, canceledID = 2000, firstPipelinedID + 700
-	paced.sendFrames(encodeLockRequests("frame", lockCount))
-	paced.sendRequest(wire.Request{Type: wire.RequestCancel, ID: canceledID})
+	frames := encodeLockRequests("frame", lockCount)
+	for _, request := range []wire.Request{
+		{Type: wire.RequestCancel, ID: canceledID},
+		newLockRequest(canceledID, "same ID", 0),
+		{Type: wire.RequestUnlock, Handle: held.Handle, Flags: wire.FlagAcknowledge},
+	} {
+		frames = request.Append(frames)
+	}
+	checkError(t, node.runInline(func() {
+		node.scheduler.pressure = fakePressure(true)
+		serveFrames(node, paced, frames)
+		node.scheduler.pressure = fakePressure(false)
+	}))
+	grantedIDs := make(map[uint32]bool)
+	expectGrants := func(count int) {
+		for range count {
+			grantedIDs[paced.expectEvent(wire.EventGranted).ID] = true
+		}
+	}
+	expectGrants(pipelineCount + pressureLimits.windowCount)
 	paced.expectFailure(wire.StatusCanceled)
-	paced.sendRequest(newLockRequest(canceledID, "same ID", 0))
-	paced.sendRequest(wire.Request{Type: wire.RequestUnlock, Handle: held.Handle, Flags: wire.FlagAcknowledge})
 	paced.expectEvent(wire.EventReleased)
+	expectGrants(lockCount - pipelineCount - pressureLimits.windowCount)
 	other := connectClient(t, node)
 	other.acquireLock("held")
-
-	checkError(t, node.runInline(func() { pressure.endTime = 0 }))
-	grantedIDs := make(map[uint32]bool)
-	for range lockCount {
-		grantedIDs[paced.expectEvent(wire.EventGranted).ID] = true
-	}
 	if len(grantedIDs) != lockCount {
 		t.Errorf("%d different requests were granted, expected %d", len(grantedIDs), lockCount)
 	}
@@ -85,11 +128,11 @@ func TestScannersQueueInFrontOfTheEngineAndShareItEqually(t *testing.T) {
 			scanner.connection.ReadInput()
 		}
 		for range 1000 {
-			node.serveWaitingClients()
+			node.scheduler.serveQueue()
 		}
 		for index, scanner := range clients[:scannerCount] {
-			if count := scanner.pending.count - scanner.deferred.count; count < minWindowCount || count > burstCount {
-				t.Errorf("the engine has %d requests of scanner %d, expected %d to %d", count, index, minWindowCount, burstCount)
+			if count := scanner.pending.count - scanner.deferred.count; count < minWindowCount || count > 2*pipelineCount {
+				t.Errorf("the engine has %d requests of scanner %d, expected %d to %d", count, index, minWindowCount, 2*pipelineCount)
 			}
 		}
 		sockets[scannerCount].sendLock("after", 0)
