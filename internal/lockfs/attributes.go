@@ -67,6 +67,7 @@ func readAttributes(target *node, out *fuse.Attr) error {
 // GetAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	from := newCaller(cancel, &in.InHeader)
+	fs.calls.prepareRestart(from)
 	return fs.withNode(in.NodeId, func(target *node) error {
 		if isAnswered, err := fs.answerSizeRefresh(from, target, &out.Attr); isAnswered {
 			return err
@@ -79,7 +80,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 				}
 			}
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
-			out.SetTimeout(timeout)
+			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
 			return err
 		}, claimAttributes(target)...)
 	})

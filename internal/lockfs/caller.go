@@ -88,6 +88,26 @@ func (c caller) newContext(parent context.Context, isInterruptible bool) (contex
 	return ctx, func() { cancel(nil) }
 }
 
+// waitForChannel waits until done is closed, unless it is nil. It fails if parent ends or the caller is killed.
+func (c caller) waitForChannel(parent context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	default:
+		if done == nil {
+			return nil
+		}
+	}
+	ctx, cancel := c.newContext(parent, false)
+	defer cancel()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // waitUntilActive waits while the node is suspended, and fails once the locks are lost.
 func (fs *fileSystem) waitUntilActive(from caller) error {
 	if !fs.client.Suspended() {

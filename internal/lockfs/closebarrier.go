@@ -2,7 +2,6 @@ package lockfs
 
 import (
 	"context"
-	"sync"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -22,20 +21,15 @@ func (fs *fileSystem) announceClose(from caller, target *node, handleID uint64) 
 	if file := fs.advisory.files[target]; file != nil && file.hasHandle(handleID) {
 		if file.closeAnnounced == nil {
 			ctx, cancel := context.WithCancel(fs.lifetime)
-			file.closeAnnounced, file.cancelAnnouncement = fs.startAnnouncement(ctx, target), cancel
+			file.cancelAnnouncement = cancel
+			file.closeAnnounced = fs.getCloseBarrier(target).hold(ctx, func() {
+				_ = fs.waitForReleases(ctx, target) // ctx ends only when no lock is left, or the mount stops.
+			}, nil)
 		}
 		announced = file.closeAnnounced
 	}
 	fs.advisory.mutex.Unlock()
-	if announced == nil {
-		return
-	}
-	ctx, cancel := from.newContext(fs.lifetime, false)
-	defer cancel()
-	select {
-	case <-announced:
-	case <-ctx.Done():
-	}
+	_ = from.waitForChannel(fs.lifetime, announced) // The close succeeds in any case.
 }
 
 func (f *advisoryFile) hasHandle(handleID uint64) bool {
@@ -47,42 +41,13 @@ func (f *advisoryFile) hasHandle(handleID uint64) bool {
 	return false
 }
 
-// startAnnouncement keeps a request for the close lock of target granted or queued, from the close of the returned
-// channel until ctx ends.
-func (fs *fileSystem) startAnnouncement(ctx context.Context, target *node) <-chan struct{} {
-	queued, blocking := make(chan struct{}), make(chan struct{})
-	signalQueued, signalBlocking := sync.OnceFunc(func() { close(queued) }), sync.OnceFunc(func() { close(blocking) })
-	go func() {
-		lock, err := lockWithRetry(ctx, fs.client, fs.getResource(closeFamily, target, loftlock.Write), loftlock.PR,
-			loftlock.OnQueued(func(loftlock.QueuePosition) { signalQueued() }),
-			loftlock.OnBlocking(func(*loftlock.Lock,
-				loftlock.Mode) {
-				signalBlocking()
-			}), loftlock.InlineNotifications())
-		signalQueued()
-		if err != nil {
-			return
-		}
-		defer lock.UnlockAsync() //nolint:errcheck // It fails only if the lock is lost.
-		select {
-		case <-ctx.Done():
-		case <-blocking:
-			// The successor is queued first, so each waiter that the release admits was queued before waitForReleases.
-			<-fs.startAnnouncement(ctx, target)
-			_ = fs.waitForReleases(ctx, target) // ctx ends only when no lock is left, or the mount stops.
-		}
-	}()
-	return queued
+func (fs *fileSystem) getCloseBarrier(target *node) barrier {
+	return barrier{fs.client, fs.getResource(closeFamily, target, loftlock.Write)}
 }
 
 // waitForClosedFiles returns once each close of target that has returned on any node has released its locks.
 func (fs *fileSystem) waitForClosedFiles(ctx context.Context, target *node) error {
-	lock, err := lockWithRetry(ctx, fs.client, fs.getResource(closeFamily, target, loftlock.Write), loftlock.EX,
-		notifyDaemonOfBlocking, loftlock.InlineNotifications())
-	if err != nil {
-		return err
-	}
-	return lock.UnlockAsync()
+	return fs.getCloseBarrier(target).pass(ctx)
 }
 
 // waitForReleases is waitForClosedFiles for this mount.

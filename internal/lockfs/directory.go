@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,38 +12,17 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// Lookup implements fuse.RawFileSystem. A missing name is not cached.
-func (fs *fileSystem) Lookup(
-	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
-) fuse.Status {
-	return fs.withMetaLock(cancel, header, loftlock.PR, func(parent *node) error {
-		child, err := fs.findChild(parent, name, new(unix.Statx_t))
-		if err != nil {
-			return err
+// withDirectory is withNode for an operation on the entries of a directory. If another node has removed the directory,
+// NFS gives ESTALE where a local file system gives ENOENT.
+func (fs *fileSystem) withDirectory(id uint64, operation func(*node) error) fuse.Status {
+	return fs.withNode(id, func(directory *node) error {
+		err := operation(directory)
+		if fs.source.isNFS && errors.Is(err, unix.ESTALE) &&
+			errors.Is(readCurrentStat(directory.descriptor, new(unix.Statx_t)), unix.ESTALE) {
+			return unix.ENOENT
 		}
-		defer fs.dropReference(child)
-		if fs.prepareLookup(parent, child) {
-			out.SetEntryTimeout(fs.cacheEntry(parent, name, child))
-		}
-		pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
-		defer pins.unpinAll()
-		return fs.reportEntry(child, isLocked, out)
-	})
-}
-
-// reportEntry fills out and counts the kernel's new reference to child.
-func (fs *fileSystem) reportEntry(child *node, isLocked bool, out *fuse.EntryOut) error {
-	timeout, err := fs.reportAttributes(child, isLocked, &out.Attr)
-	if err != nil {
 		return err
-	}
-	out.NodeId = child.id
-	out.SetAttrTimeout(timeout)
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	child.lookupCount++
-	child.isPrefetched = false
-	return nil
+	})
 }
 
 // reportNewEntry is reportEntry for name, which has just been created in parent.
@@ -57,18 +35,21 @@ func (fs *fileSystem) reportNewEntry(parent *node, name string, out *fuse.EntryO
 		return err
 	}
 	defer fs.dropReference(child)
-	return fs.reportEntry(child, false, out)
+	return fs.reportEntry(entryName{parent, name}, child, false, out)
 }
 
 // createEntry runs create, which adds name to parent, as the caller and under the directory's lock.
 func (fs *fileSystem) createEntry(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, create func(parent *node) error,
 ) fuse.Status {
-	return fs.withMetaLock(cancel, header, loftlock.EX, func(parent *node) error {
-		if err := fs.runAsCreator(header.Caller, func() error { return create(parent) }); err != nil {
-			return err
-		}
-		return fs.reportNewEntry(parent, name, out)
+	return fs.withDirectory(header.NodeId, func(parent *node) error {
+		fs.moves.recordChange(parent, parent)
+		return fs.withLocks(newCaller(cancel, header), func() error {
+			if err := fs.runAsCreator(header.Caller, func() error { return create(parent) }); err != nil {
+				return err
+			}
+			return fs.reportNewEntry(parent, name, out)
+		}, claimMeta(parent, loftlock.EX))
 	})
 }
 
@@ -94,21 +75,10 @@ func (fs *fileSystem) Symlink(
 		func(parent *node) error { return unix.Symlinkat(content, parent.descriptor, name) })
 }
 
-// withTwoNodes is withNode for two nodes, which may be the same.
-func (fs *fileSystem) withTwoNodes(firstID, secondID uint64, operation func(first, second *node) error) fuse.Status {
-	return fs.withNode(firstID, func(first *node) error {
-		second, err := fs.referenceNode(secondID)
-		if err != nil {
-			return err
-		}
-		defer fs.dropReference(second)
-		return operation(first, second)
-	})
-}
-
 // Link implements fuse.RawFileSystem.
 func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.withTwoNodes(in.NodeId, in.Oldnodeid, func(parent, target *node) error {
+	link := func(parent, target *node) error {
+		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
 			if err := unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name,
 				unix.AT_SYMLINK_FOLLOW); err != nil {
@@ -116,153 +86,27 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 			}
 			return fs.reportNewEntry(parent, name, out)
 		}, claimMeta(parent, loftlock.EX), claimMeta(target, loftlock.EX))
+	}
+	return fs.withDirectory(in.NodeId, func(parent *node) error {
+		return toError(fs.withNode(in.Oldnodeid, func(target *node) error { return link(parent, target) }))
 	})
 }
 
-// entry is a name in a directory.
-type entry struct {
-	parent *node
-	name   string
-	child  *node // nil if the name does not exist
-	// isRemoved says that the change unlinks child.
-	isRemoved bool
-}
-
-// changeEntries runs change with the meta locks of the entries' directories and
-// files, and the name locks of the files, pinned in EX.
-// Lock order needs all inode numbers first, so it resolves
-// the names, pins the locks and repeats both if a name has changed meanwhile.
-func (fs *fileSystem) changeEntries(from caller, change func() error, entries ...entry) error {
+// listHiddenEntries returns the hidden names in directory, or stops at the first other one. It returns neither if the
+// directory cannot be read.
+func (s *source) listHiddenEntries(directory *node) (names []string, hasVisible bool) {
+	file, err := os.OpenFile(directory.getPath(), unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
 	for {
-		if isDone, err := fs.tryChangeEntries(from, change, entries); isDone || err != nil {
-			return err
+		next, err := file.Readdirnames(1)
+		if err != nil || !s.isHiddenName(next[0]) {
+			return names, err == nil
 		}
+		names = append(names, next[0])
 	}
-}
-
-func (fs *fileSystem) tryChangeEntries(from caller, change func() error, entries []entry) (isDone bool, err error) {
-	var claims []claim
-	for _, next := range entries {
-		claims = append(claims, claimMeta(next.parent, loftlock.EX))
-	}
-	// Resolving under the directories' locks leaves them cached for the second step.
-	var children []*node
-	defer func() {
-		for _, child := range children {
-			fs.dropReference(child)
-		}
-	}()
-	err = fs.withLocks(from, func() error {
-		var childClaims []claim
-		for index := range entries {
-			next := &entries[index]
-			var findErr error
-			if next.child, findErr = fs.findChild(next.parent, next.name, new(unix.Statx_t)); findErr == nil {
-				children = append(children, next.child)
-				childClaims = append(childClaims, claimName(next.child, loftlock.EX),
-					claimMeta(next.child, loftlock.EX))
-			} else if !errors.Is(findErr, unix.ENOENT) {
-				return findErr
-			}
-		}
-		if pins, isPinned := fs.tryPinLocks(childClaims...); isPinned {
-			defer pins.unpinAll()
-			isDone = true
-			return fs.applyChange(change, entries)
-		}
-		claims = slices.Concat(claims, childClaims)
-		return nil
-	}, claims...)
-	if isDone || err != nil {
-		return isDone, err
-	}
-	err = fs.withLocks(from, func() error {
-		if isDone = !slices.ContainsFunc(entries, entry.hasChanged); isDone {
-			return fs.applyChange(change, entries)
-		}
-		return nil
-	}, claims...)
-	return isDone, err
-}
-
-func (fs *fileSystem) applyChange(change func() error, entries []entry) error {
-	for _, next := range entries {
-		if next.isRemoved && next.child != nil {
-			fs.prepareUnlink(next.child)
-		}
-	}
-	err := change()
-	if isRename := len(entries) == 2; isRename && err == nil {
-		fs.moveCachedEntry(entries[0], entries[1])
-		fs.moveCachedEntry(entries[1], entries[0])
-	}
-	for index := 0; index < len(entries) && err == nil; index++ {
-		err = fs.publishDirectoryChange(entries[index].parent)
-	}
-	return err
-}
-
-// hasChanged reports whether the name no longer resolves to child.
-func (e entry) hasChanged() bool {
-	var stat unix.Statx_t
-	if err := readStat(e.parent.descriptor, e.name, &stat); err != nil {
-		return e.child != nil
-	}
-	return e.child == nil || e.child.identity != readIdentity(e.parent.descriptor, e.name, &stat)
-}
-
-func (fs *fileSystem) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, flags int) fuse.Status {
-	return fs.withNode(header.NodeId, func(parent *node) error {
-		remove := func() error { return unix.Unlinkat(parent.descriptor, name, flags) }
-		return fs.changeEntries(newCaller(cancel, header), remove, entry{parent: parent, name: name, isRemoved: true})
-	})
-}
-
-// Unlink implements fuse.RawFileSystem. The descriptors of other nodes keep an open file in existence.
-func (fs *fileSystem) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.removeEntry(cancel, header, name, 0)
-}
-
-// Rmdir implements fuse.RawFileSystem.
-func (fs *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	// Taking the name lock of a directory that stays would make getcwd fail in it on other nodes.
-	if fs.hasChildren(cancel, header, name) {
-		return toStatus(unix.ENOTEMPTY)
-	}
-	return fs.removeEntry(cancel, header, name, unix.AT_REMOVEDIR)
-}
-
-// hasChildren reports whether name is certainly a directory that is not empty.
-func (fs *fileSystem) hasChildren(cancel <-chan struct{}, header *fuse.InHeader, name string) bool {
-	var child *node
-	status := fs.withMetaLock(cancel, header, loftlock.PR, func(parent *node) (err error) {
-		child, err = fs.findChild(parent, name, new(unix.Statx_t))
-		return err
-	})
-	if !status.Ok() {
-		return false
-	}
-	defer fs.dropReference(child)
-	return fs.withLocks(newCaller(cancel, header), func() error {
-		directory, err := os.OpenFile(child.getPath(), unix.O_DIRECTORY, 0)
-		if err != nil {
-			return err
-		}
-		defer directory.Close()
-		_, err = directory.Readdirnames(1)
-		return err
-	}, claimMeta(child, loftlock.PR)) == nil
-}
-
-// Rename implements fuse.RawFileSystem.
-func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	return fs.withTwoNodes(in.NodeId, in.Newdir, func(oldParent, newParent *node) error {
-		rename := func() error {
-			return unix.Renameat2(oldParent.descriptor, oldName, newParent.descriptor, newName, uint(in.Flags))
-		}
-		return fs.changeEntries(newCaller(cancel, &in.InHeader), rename, entry{parent: oldParent, name: oldName},
-			entry{parent: newParent, name: newName, isRemoved: in.Flags&unix.RENAME_EXCHANGE == 0})
-	})
 }
 
 // OpenDir implements fuse.RawFileSystem.
@@ -297,15 +141,22 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 		}
 		buffer, _ := direntBuffers.Get().(*direntBuffer)
 		defer direntBuffers.Put(buffer)
-		length, err := unix.Getdents(directory.descriptor, buffer[:min(in.Size, maxDirentBytes)])
-		for offset := 0; offset < length; {
-			var next fuse.DirEntry
-			offset += next.Parse(buffer[offset:])
-			if !out.AddDirEntry(next) {
-				break
+		for isEmpty := true; isEmpty; { // An empty reply ends the listing.
+			length, err := unix.Getdents(directory.descriptor, buffer[:min(in.Size, maxDirentBytes)])
+			if length <= 0 {
+				return err
+			}
+			for offset := 0; offset < length; {
+				var next fuse.DirEntry
+				offset += next.Parse(buffer[offset:])
+				if fs.source.isHiddenName(next.Name) { // The mount that has hidden it may have ended.
+					fs.hidden.scheduleDeletion(in.Caller, entryName{directory.node, next.Name})
+				} else if isEmpty = false; !out.AddDirEntry(next) {
+					break
+				}
 			}
 		}
-		return err
+		return nil
 	}, claimMeta(directory.node, loftlock.PR)))
 }
 

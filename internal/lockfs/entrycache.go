@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
@@ -18,15 +21,35 @@ const (
 	lookupLockTimeout = 5 * time.Millisecond
 	// maxCachedEntryCount bounds the hard links of one file that the kernel caches.
 	maxCachedEntryCount = 8
+	// shortEntryTimeout is for a directory before Linux 6.2, where invalidating its entry detaches the mounts below it.
+	shortEntryTimeout = 20 * time.Millisecond
+	// yieldPollInterval separates the checks of whether a request blocks a notification.
+	yieldPollInterval = time.Millisecond
+	// replyPollInterval separates the checks of whether a thread has processed its reply.
+	replyPollInterval = 200 * time.Microsecond
 )
 
-// entryCache records the directory entries of a node that the kernel may have cached.
+// entryCache controls the kernel's cache of directory entries, which the name locks cover.
 type entryCache struct {
-	// entries lead to the node, and expire by entryDeadline.
-	entries       []cachedEntry
-	entryDeadline time.Time
-	// cancelEntryWait, if set, ends invalidateEntries.
-	cancelEntryWait context.CancelFunc
+	fs *fileSystem
+	// canExpire is set if the kernel can expire an entry without dropping it.
+	canExpire atomic.Bool
+	// waiterCount is the number of goroutines for which another node may wait, and which need a directory lock of
+	// the kernel.
+	waiterCount atomic.Int64
+}
+
+// cachedNames records the directory entries of one node that the kernel may have cached.
+type cachedNames struct {
+	// entries lead to the node, and expire by deadline.
+	entries  []cachedEntry
+	deadline time.Time
+	// replies are the cacheable replies that have not expired.
+	replies []entryReply
+	// cancelWait, if set, ends invalidateEntries.
+	cancelWait context.CancelFunc
+	// restartDeadline is the boot time until which a restarted call may be on its way to this directory.
+	restartDeadline atomic.Int64
 }
 
 // cachedEntry is a name in the directory with the node ID parentID.
@@ -35,21 +58,36 @@ type cachedEntry struct {
 	name     string
 }
 
+type entryReply struct {
+	threadID uint32
+	deadline time.Time
+}
+
 // forgetEntries is for a node that the kernel has forgotten, and so has no entry.
-func (c *entryCache) forgetEntries() {
-	c.entries = nil
-	if c.cancelEntryWait != nil {
-		c.cancelEntryWait()
+func (c *cachedNames) forgetEntries() {
+	c.entries, c.replies = nil, nil
+	if c.cancelWait != nil {
+		c.cancelWait()
 	}
+}
+
+func (c *cachedNames) isRestarting() bool {
+	deadline := c.restartDeadline.Load()
+	return deadline != 0 && int64(boottime.Now()) < deadline
+}
+
+// isEntryContended needs the mutex.
+func isEntryContended(parent, child *node) bool {
+	return child.cache.hasRecentConflict(nameSlot) || parent.cache.hasRecentConflict(metaSlot)
 }
 
 // prepareLookup requests the locks under which the kernel may cache the entry and the attributes of child, unless the
 // entry is contended. The caller has pinned the meta lock of parent, so the wait is out of lock order and must be
 // short.
-func (fs *fileSystem) prepareLookup(parent, child *node) (isCacheable bool) {
+func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
+	fs := c.fs
 	fs.mutex.Lock()
-	isContended := child.cache.hasRecentConflict(nameSlot) ||
-		!child.isDirectory() && parent.cache.hasRecentConflict(metaSlot)
+	isContended := isEntryContended(parent, child)
 	fs.mutex.Unlock()
 	if isContended || fs.getLock(lockKey{child, nameSlot}).Mode() != loftlock.NoMode {
 		return !isContended
@@ -66,72 +104,155 @@ func (fs *fileSystem) prepareLookup(parent, child *node) (isCacheable bool) {
 	return true
 }
 
-// cacheEntry returns how long the kernel may cache that name in parent is child.
-// The caller has pinned the meta lock of parent.
-func (fs *fileSystem) cacheEntry(parent *node, name string, child *node) time.Duration {
-	pin, isPinned := fs.tryPin(claimName(child, loftlock.PR))
+// cacheEntry returns how long the kernel may cache that name is child.
+// The caller has pinned the meta lock of the parent.
+func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.Duration {
+	pin, isPinned := c.fs.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
 		return 0
 	}
 	defer pin.Unpin()
-	timeout, now := fs.getCacheTimeout(), time.Now()
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	cache, added := &child.names, cachedEntry{parent.id, name}
-	if now.After(cache.entryDeadline) {
-		cache.entries = nil
+	maxTimeout := mountlink.MaxCacheTimeout
+	if !c.canInvalidate(child) {
+		maxTimeout = shortEntryTimeout
 	}
-	if !slices.Contains(cache.entries, added) {
-		if len(cache.entries) == maxCachedEntryCount {
+	timeout, now := min(c.fs.getCacheTimeout(), maxTimeout), time.Now()
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
+	if isEntryContended(name.parent, child) {
+		return 0
+	}
+	names, added := &child.names, cachedEntry{name.parent.id, name.name}
+	if now.After(names.deadline) {
+		names.entries = nil
+	}
+	if !slices.Contains(names.entries, added) {
+		if len(names.entries) == maxCachedEntryCount {
 			return 0
 		}
-		cache.entries = append(cache.entries, added)
+		names.entries = append(names.entries, added)
 	}
-	cache.entryDeadline = now.Add(mountlink.MaxCacheTimeout + mountlink.CacheTimeoutMargin)
+	names.deadline = now.Add(maxTimeout + mountlink.CacheTimeoutMargin)
+	names.replies = append(
+		slices.DeleteFunc(names.replies, func(reply entryReply) bool { return now.After(reply.deadline) }),
+		entryReply{from.threadID, names.deadline})
 	return timeout
 }
 
-// moveCachedEntry follows a rename, after which the kernel keeps the entry of from.child under its new name.
-func (fs *fileSystem) moveCachedEntry(from, to entry) {
-	if from.child == nil || from.isRemoved {
-		return
-	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	entries := from.child.names.entries
-	if index := slices.Index(entries, cachedEntry{from.parent.id, from.name}); index >= 0 {
-		entries[index] = cachedEntry{to.parent.id, to.name}
-	}
+func (c *entryCache) canInvalidate(target *node) bool {
+	return !target.isDirectory() || c.canExpire.Load()
 }
 
-// invalidateEntries returns once the kernel no longer uses the entries of target.
+// revokeEntries starts to invalidate the entries of target as for another node, and reports whether it has any.
+func (c *entryCache) revokeEntries(target *node) (hasEntries bool) {
+	if hasEntries = c.markConflict(target); hasEntries {
+		c.fs.getLock(lockKey{target, nameSlot}).Release()
+	}
+	return hasEntries
+}
+
+// markConflict records a conflict on the name lock of target if the kernel may have an entry of it.
+func (c *entryCache) markConflict(target *node) (hasEntries bool) {
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
+	if hasEntries = len(target.names.entries) > 0 && time.Now().Before(target.names.deadline); hasEntries {
+		target.cache.recordConflict(nameSlot)
+	}
+	return hasEntries
+}
+
+// invalidateEntries returns once the kernel no longer uses the entries of target without a lookup. Without a conflict
+// nobody waits, and they are left to expire.
 //
-// An invalidation needs the kernel's lock of the directory. A local unlink holds that while it waits for a name lock,
-// so two nodes can wait for each other. The entries' expiry ends that wait. An invalidated entry also appears as
-// deleted to its users, so without isConflict the entries are only left to expire.
-func (fs *fileSystem) invalidateEntries(target *node, isConflict bool) {
+// A notification needs the kernel's lock of the directory, which a local unlink or rename holds while it waits for a
+// name lock. That request gives way through newYieldingContext. If it cannot, the entries' expiry ends the wait.
+func (c *entryCache) invalidateEntries(target *node) {
+	fs := c.fs
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	fs.mutex.Lock()
-	entries, remainingTime := target.names.entries, time.Until(target.names.entryDeadline)
-	target.names.entries, target.names.cancelEntryWait = nil, cancel
+	entries, replies, remainingTime := target.names.entries, target.names.replies, time.Until(target.names.deadline)
+	target.names.entries, target.names.replies, target.names.cancelWait = nil, nil, cancel
+	isConflict := target.cache.hasRecentConflict(nameSlot)
+	// The change may still fail, and a dropped entry appears as deleted to its users.
+	isExpiry := c.canExpire.Load() && (target.isDirectory() || target.handleCount > 0)
 	fs.mutex.Unlock()
 	if len(entries) == 0 || remainingTime <= 0 {
 		return
 	}
-	if isConflict {
-		go fs.runBlockingCall(func() {
-			for _, cached := range entries {
-				if err := fs.kernel.InvalidateEntry(cached.parentID, cached.name); err != nil &&
-					!errors.Is(err, unix.ENOENT) {
-					return
-				}
+	if isConflict && c.canInvalidate(target) {
+		go func() {
+			notify := fs.kernel.InvalidateEntry
+			if isExpiry {
+				notify = fs.kernel.ExpireEntry
+				c.waitForReplies(ctx, replies)
 			}
-			cancel()
-		})
+			c.runWithDirectoryLocks(func() {
+				for _, cached := range entries {
+					if err := notify(cached.parentID, cached.name); err != nil && !errors.Is(err, unix.ENOENT) {
+						return
+					}
+				}
+				cancel()
+			})
+		}()
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(remainingTime):
+	_ = sleepContext(ctx, remainingTime) // Either end means that the entries are invalid.
+}
+
+// waitForReplies returns once the threads have processed replies, each of which would renew an expired entry. A thread
+// does so before it sleeps again, and within a clock tick of CPU time.
+func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply) {
+	startTicks := map[uint32]int{}
+	for _, reply := range replies {
+		_, startTicks[reply.threadID] = readThreadActivity(reply.threadID)
 	}
+	// Another lookup of the same thread may wait for the node that waits for this one, hence the timeout.
+	replyCtx, cancel := context.WithTimeout(ctx, mountlink.CacheTimeoutMargin)
+	defer cancel()
+	_ = c.fs.waitForRequests(replyCtx, func(request fusedev.Summary) bool {
+		_, isSelected := startTicks[request.ThreadID]
+		return isSelected && request.Opcode == fusedev.OpcodeLookup
+	})
+	for threadID, start := range startTicks {
+		for {
+			isRunnable, ticks := readThreadActivity(threadID)
+			if !isRunnable || ticks > start+2 || sleepContext(ctx, replyPollInterval) != nil {
+				break
+			}
+		}
+	}
+}
+
+// runWithDirectoryLocks runs call, which takes the kernel's locks of directories and for which another node may wait.
+func (c *entryCache) runWithDirectoryLocks(call func()) {
+	c.waiterCount.Add(1)
+	defer c.waiterCount.Add(-1)
+	c.fs.runBlockingCall(call)
+}
+
+// newYieldingContext is for a wait for other nodes by a request that holds the kernel's lock of a directory. The context
+// ends with ESTALE if the request may be blocking runWithDirectoryLocks, since two nodes could then wait for each other.
+func (c *entryCache) newYieldingContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for hadWaiters := false; sleepContext(ctx, yieldPollInterval) == nil; {
+			hasWaiters := c.waiterCount.Load() > 0
+			if hadWaiters && hasWaiters {
+				cancel(unix.ESTALE)
+			}
+			hadWaiters = hasWaiters
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// expectRestart makes the path walk of a restarted call send a GETATTR for directory, which precedes the kernel's lock
+// of it. It also stops the caching of the directory's entries, for which the call could otherwise wait again.
+func (c *entryCache) expectRestart(directory *node) {
+	directory.names.restartDeadline.Store(int64(boottime.Now() + mountlink.CacheTimeoutMargin))
+	c.fs.mutex.Lock()
+	directory.cache.recordConflict(metaSlot)
+	c.fs.mutex.Unlock()
+	c.fs.invalidateInode(directory, attributesOnly, 0)
 }

@@ -31,6 +31,10 @@ type fileSystem struct {
 	advisory  advisoryTable
 	counters  counters
 	monitor   sourceMonitor
+	calls     callTable
+	entries   entryCache
+	moves     moveTracker
+	hidden    hiddenFiles
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.
@@ -75,13 +79,11 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 	dispatch := func() error {
 		length, status := fs.protocol.HandleRequest([][]byte{request}, [][]byte{buffer})
 		reply = buffer[:length]
-		if !status.Ok() {
-			return unix.Errno(status)
-		}
-		return nil
+		return toError(status)
 	}
 	if request.GetOpcode() == fusedev.OpcodeInit {
 		fs.canMapDirectFiles.Store(request.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
+		fs.entries.canExpire.Store(request.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0)
 	}
 	fs.counters.countRequest(request)
 	var err error
@@ -90,10 +92,47 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 	} else {
 		err = dispatch()
 	}
+	if err == nil {
+		err = fs.finishRequest(request, fusedev.GetReplyError(reply))
+	}
 	if err != nil {
 		return request.EncodeFailure(unix.Errno(toStatus(err)))
 	}
 	return reply
+}
+
+// finishRequest precedes the reply to request, which has errno. It returns an error that replaces the reply, or nil.
+func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) error {
+	isChangeOfAlias := request.GetNodeID()&aliasFlag != 0 && request.IsChange()
+	if errno != unix.ESTALE && !isChangeOfAlias {
+		return nil
+	}
+	fs.mutex.Lock()
+	target := fs.nodesByID[request.GetNodeID()]
+	fs.mutex.Unlock()
+	if target == nil {
+		return nil
+	}
+	if isChangeOfAlias {
+		fs.invalidateInode(target, attributesOnly, 0)
+	}
+	if errno == unix.ESTALE && fs.calls.getCall(request.GetCaller().Pid).recordStaleReply() &&
+		fs.source.isNFS && target.isDirectory() {
+		return unix.ENOENT // Unlike a file, a removed directory is not kept for a restarted call.
+	}
+	return nil
+}
+
+// expireCalls deletes the records of idle threads until the mount stops.
+func (fs *fileSystem) expireCalls() {
+	for sleepContext(fs.lifetime, callRetention) == nil {
+		isWaiting := map[uint32]bool{}
+		fs.server.ListUnanswered(func(request fusedev.Summary) bool {
+			isWaiting[request.ThreadID] = true
+			return false
+		})
+		fs.calls.deleteIdleCalls(isWaiting)
+	}
 }
 
 // StatFs implements fuse.RawFileSystem.
@@ -115,6 +154,14 @@ func toStatus(err error) fuse.Status {
 		return fuse.Status(errno)
 	}
 	return fuse.EIO
+}
+
+// toError is the inverse of toStatus.
+func toError(status fuse.Status) error {
+	if status.Ok() {
+		return nil
+	}
+	return unix.Errno(status)
 }
 
 func closeDescriptor(descriptor int) {

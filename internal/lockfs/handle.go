@@ -1,8 +1,6 @@
 package lockfs
 
 import (
-	"errors"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -53,11 +51,20 @@ func (fs *fileSystem) getHandle(id uint64) *handle {
 // Open implements fuse.RawFileSystem.
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return fs.withNode(in.NodeId, func(target *node) error {
-		descriptor, err := fs.reopenFile(target, in.Flags)
+		if in.NodeId != target.id { // The pages of an alias are never invalidated.
+			fs.moves.settleNode(target, nil)
+			return unix.ESTALE
+		}
+		from := newCaller(cancel, &in.InHeader)
+		opened, err := fs.startOpen(from, target, in.Flags)
 		if err != nil {
 			return err
 		}
-		return fs.finishOpen(newCaller(cancel, &in.InHeader), target, descriptor, in.Flags, out)
+		if opened.descriptor, err = fs.reopenFile(target, in.Flags); err != nil {
+			opened.pins.unpinAll()
+			return err
+		}
+		return fs.finishOpen(from, opened, out)
 	})
 }
 
@@ -65,14 +72,24 @@ func (fs *fileSystem) reopenFile(target *node, flags uint32) (int, error) {
 	return unix.Open(target.getPath(), int(flags&forwardedOpenFlags)|fs.source.getOpenFlags(), 0)
 }
 
-// finishOpen pins the open lock and creates the handle of descriptor, which it owns.
-func (fs *fileSystem) finishOpen(from caller, target *node, descriptor int, flags uint32, out *fuse.OpenOut) error {
-	opened := &handle{node: target, descriptor: descriptor, accessMode: flags & unix.O_ACCMODE, threadID: from.threadID}
+// startOpen returns a handle without a descriptor. Its open lock keeps other nodes from deleting the file.
+func (fs *fileSystem) startOpen(from caller, target *node, flags uint32) (opened *handle, err error) {
+	opened = &handle{node: target, descriptor: noDescriptor, accessMode: flags & unix.O_ACCMODE, threadID: from.threadID}
 	openClaim, dataClaim := claimOpen(target, opened.isWritable()), claimData(target, loftlock.PR)
 	if opened.accessMode == unix.O_WRONLY {
 		dataClaim.mode = loftlock.EX
 	}
 	fs.requestLocks([]claim{dataClaim, openClaim}, (*lockcache.Entry).Request)
+	opened.pins, err = fs.pinLocks(from, openClaim)
+	return opened, err
+}
+
+// finishOpen registers opened, which has its descriptor. It releases the handle after an error.
+func (fs *fileSystem) finishOpen(from caller, opened *handle, out *fuse.OpenOut) error {
+	target := opened.node
+	if call := fs.calls.findCall(from.threadID); call != nil {
+		call.finish()
+	}
 	fs.mutex.Lock()
 	if !target.wasOpened && !opened.isWritable() {
 		go fs.prefetchNextFrames(target.parent, target.name)
@@ -80,12 +97,6 @@ func (fs *fileSystem) finishOpen(from caller, target *node, descriptor int, flag
 	target.wasOpened = true
 	isContended := target.cache.hasRecentConflict(writeSlot)
 	fs.mutex.Unlock()
-	pins, err := fs.pinLocks(from, openClaim)
-	if err != nil {
-		closeDescriptor(descriptor)
-		return err
-	}
-	opened.pins = pins
 	out.Fh, out.OpenFlags = fs.addHandle(opened), fuse.FOPEN_KEEP_CACHE
 	// The page cache would split appends, and is only a cost for a file that another node is writing.
 	if opened.isWritable() || isContended && fs.canMapDirectFiles.Load() {
@@ -111,76 +122,6 @@ func (fs *fileSystem) prepareWritableMapping(from caller, target *node) error {
 		return nil
 	}
 	return fs.withLocks(from, func() error { return nil }, claimData(target, loftlock.EX))
-}
-
-// Create implements fuse.RawFileSystem.
-func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	var (
-		child     *node
-		isCreated bool
-	)
-	descriptor := noDescriptor
-	status := fs.withMetaLock(cancel, &in.InHeader, loftlock.EX, func(parent *node) error {
-		err := fs.runAsCreator(in.Caller, func() (err error) {
-			flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
-			descriptor, err = unix.Openat(parent.descriptor, name, flags, applyUmask(parent, in.Mode, in.Umask))
-			return err
-		})
-		isCreated = err == nil
-		if isCreated {
-			err = fs.publishDirectoryChange(parent)
-		}
-		if err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {
-			child, err = fs.findChild(parent, name, new(unix.Statx_t))
-		}
-		return err
-	})
-	if !status.Ok() {
-		if isCreated {
-			closeDescriptor(descriptor)
-		}
-		return status
-	}
-	defer fs.dropReference(child)
-	from := newCaller(cancel, &in.InHeader)
-	var err error
-	if isCreated {
-		// One round trip then covers the writes, the change of mode or times, and the rename that usually follow.
-		isWritable := in.Flags&unix.O_ACCMODE != unix.O_RDONLY
-		fs.requestLocks([]claim{
-			claimMeta(child, loftlock.EX), claimData(child, loftlock.EX), claimName(child, loftlock.EX),
-			claimOpen(child, isWritable),
-		}, (*lockcache.Entry).Request)
-	} else {
-		descriptor, err = fs.openExistingFile(from, in, child)
-	}
-	if err == nil {
-		err = fs.finishOpen(from, child, descriptor, in.Flags, &out.OpenOut)
-	}
-	if err != nil {
-		return toStatus(err)
-	}
-	err = fs.reportEntry(child, false, &out.EntryOut)
-	if err != nil {
-		fs.releaseHandle(out.Fh)
-	}
-	return toStatus(err)
-}
-
-// openExistingFile opens a file that another node created after the kernel's
-// lookup. The kernel then neither checks permission nor truncates. For any user
-// but the mount's, whom the source checks, ESTALE makes it repeat the lookup.
-func (fs *fileSystem) openExistingFile(from caller, in *fuse.CreateIn, target *node) (int, error) {
-	if !target.isRegular() || in.Uid != fs.owner.Uid {
-		return noDescriptor, unix.ESTALE
-	}
-	if in.Flags&unix.O_TRUNC != 0 {
-		truncate := func() error { return unix.Truncate(target.getPath(), 0) }
-		if err := fs.withLocks(from, truncate, claimData(target, loftlock.EX)); err != nil {
-			return noDescriptor, err
-		}
-	}
-	return fs.reopenFile(target, in.Flags)
 }
 
 // Flush implements fuse.RawFileSystem. The kernel sends it on every close.

@@ -28,12 +28,13 @@ const (
 
 // The families of lock names. Each is followed by a slash and the inode number, so 100 consecutive inodes form a group.
 const (
-	inodeFamily   = "inode"
-	nameFamily    = "name"
-	flockFamily   = "flock"
-	fcntlFamily   = "fcntl"
-	closeFamily   = "close"
-	upgradeFamily = "upgrade"
+	inodeFamily    = "inode"
+	nameFamily     = "name"
+	locationFamily = "location"
+	flockFamily    = "flock"
+	fcntlFamily    = "fcntl"
+	closeFamily    = "close"
+	upgradeFamily  = "upgrade"
 )
 
 func (fs *fileSystem) getResource(family string, target *node, kind loftlock.Kind) loftlock.Resource {
@@ -224,7 +225,7 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 	}
 	switch key.slot {
 	case nameSlot:
-		fs.invalidateEntries(key.node, isConflict)
+		fs.entries.invalidateEntries(key.node)
 	case writeSlot:
 		fs.waitForAppend(key.node)
 		for isComplete := false; !isComplete; isComplete = key.node.size.refreshCount.Load() == 0 {

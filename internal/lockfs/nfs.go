@@ -83,20 +83,3 @@ func (fs *fileSystem) publishDirectoryChange(directory *node) error {
 	}
 	return nil
 }
-
-// prepareUnlink closes the descriptors of target that no program needs. An NFS client renames a file that is in use to
-// .nfsXXXX instead of removing it. The caller has one reference to target, and no longer uses its descriptor.
-func (fs *fileSystem) prepareUnlink(target *node) {
-	if !fs.source.isNFS || target.isDirectory() {
-		return
-	}
-	_ = fs.waitForReleases(fs.lifetime, target) // It fails only if the mount stops.
-	descriptor := noDescriptor
-	fs.mutex.Lock()
-	target.wasUnlinked = true
-	if target.referenceCount == 1 {
-		descriptor = fs.takeDescriptor(target)
-	}
-	fs.mutex.Unlock()
-	closeDescriptor(descriptor)
-}

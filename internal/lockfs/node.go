@@ -19,7 +19,9 @@ const (
 	descriptorTimeout = 2 * time.Second
 	// maxReopenDepth ends a cycle of outdated parent pointers.
 	maxReopenDepth = unix.PathMax / 2
-	pathFlags      = unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC
+	// aliasFlag is set in the IDs of addAlias.
+	aliasFlag = 1 << 62
+	pathFlags = unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC
 )
 
 // identity distinguishes the successive files that have one inode number.
@@ -54,6 +56,7 @@ type node struct {
 	name   string
 
 	lookupCount    uint64 // the kernel's references
+	aliasCount     int    // the kernel's references under other IDs
 	referenceCount int    // operations and open handles
 	// idleElement and descriptorElement are in fileSystem.idleNodes and fileSystem.idleDescriptors.
 	idleElement, descriptorElement *list.Element
@@ -67,11 +70,12 @@ type node struct {
 	// unheldName is a name of the node for which waitForNameHolders has found no holder.
 	unheldName cachedEntry
 
-	locks  [slotCount]atomic.Pointer[lockcache.Entry]
-	cache  kernelCache
-	names  entryCache
-	size   kernelSize
-	source sourceCache
+	locks    [slotCount]atomic.Pointer[lockcache.Entry]
+	cache    kernelCache
+	names    cachedNames
+	location location
+	size     kernelSize
+	source   sourceCache
 	// lastAppend is set if the system call of the last write may have further requests.
 	lastAppend *appendCall
 }
@@ -136,6 +140,17 @@ func (fs *fileSystem) addNode(file identity) *node {
 	return created
 }
 
+// addAlias returns a new ID of target for one reply. The kernel makes a separate inode of it.
+func (fs *fileSystem) addAlias(target *node) (id uint64) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.lastID++
+	id = fs.lastID | aliasFlag
+	fs.nodesByID[id] = target
+	target.aliasCount++
+	return id
+}
+
 // addReference needs the mutex.
 func (fs *fileSystem) addReference(target *node) {
 	target.referenceCount++
@@ -188,8 +203,8 @@ func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
 		return nil
 	}
 	descriptor, err := fs.reopenByName(target, parent, name, depth)
-	if err != nil && target.isDirectory() {
-		descriptor, err = fs.source.reopenByHandle(target, err) // It may be a working directory that was renamed.
+	if err != nil {
+		descriptor, err = fs.source.reopenByHandle(target, err) // A program may have an O_PATH descriptor, or work in it.
 	}
 	if err != nil {
 		return err
@@ -239,7 +254,7 @@ func (fs *fileSystem) dropReference(target *node) {
 	target.referenceCount--
 	switch {
 	case target.referenceCount > 0:
-	case target.lookupCount == 0 && !target.isPrefetched:
+	case target.lookupCount == 0 && target.aliasCount == 0 && !target.isPrefetched:
 		descriptor = fs.evictNode(target)
 	default:
 		target.idleElement, target.idleSince = fs.idleNodes.PushFront(target), time.Now()
@@ -276,7 +291,8 @@ func (fs *fileSystem) evictNode(target *node) (descriptor int) {
 	fs.removeFromIdleList(target)
 	target.revokeLocks()
 	target.isPrefetched = false
-	if target.lookupCount == 0 {
+	if target.lookupCount == 0 && target.aliasCount == 0 {
+		target.location.stopWatch()
 		delete(fs.nodesByID, target.id)
 		if fs.nodesByInode[target.inode] == target {
 			delete(fs.nodesByInode, target.inode)
@@ -293,8 +309,10 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 		fs.mutex.Unlock()
 		return
 	}
-	target.lookupCount -= lookupCount
-	if target.lookupCount == 0 {
+	if id != target.id {
+		delete(fs.nodesByID, id)
+		target.aliasCount--
+	} else if target.lookupCount -= lookupCount; target.lookupCount == 0 {
 		target.names.forgetEntries()
 	}
 	fs.addReference(target)

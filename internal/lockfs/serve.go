@@ -102,6 +102,7 @@ func Serve(ctx context.Context, options Options) error {
 		return fmt.Errorf("mount on %q: %w", options.Mountpoint, err)
 	}
 	go fs.expireDescriptors()
+	go fs.expireCalls()
 	go fs.expireLostLocks()
 	go fs.reportDirectoryLocks()
 	options.OnReady()
@@ -258,6 +259,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		nodesByInode:       map[uint64]*node{},
 		handles:            map[uint64]*handle{},
 	}
+	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
 	root := fs.addNode(opened.root) // The first ID is fuse.FUSE_ROOT_ID.
 	root.descriptor, root.referenceCount, root.lookupCount = opened.descriptor, 1, 1
 	return fs, nil

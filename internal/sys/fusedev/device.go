@@ -22,6 +22,7 @@ type Opcode uint32
 
 // The opcodes that are examined before go-fuse decodes the request.
 const (
+	OpcodeLookup      Opcode = 1
 	OpcodeForget      Opcode = 2
 	OpcodeRead        Opcode = 15
 	OpcodeWrite       Opcode = 16
@@ -197,6 +198,13 @@ func (d Device) InvalidateInode(nodeID uint64, offset, length int64) error {
 // InvalidateEntry drops name from the directory parentID. It waits uninterruptibly for the directory's inode lock.
 func (d Device) InvalidateEntry(parentID uint64, name string) error {
 	return d.sendNotification(fuse.NOTIFY_INVAL_ENTRY, parentID, uint32(len(name)), uint32(0), []byte(name+"\x00"))
+}
+
+// ExpireEntry is InvalidateEntry, but the kernel keeps the entry if its next lookup confirms it. It needs
+// fuse.CAP_HAS_EXPIRE_ONLY.
+func (d Device) ExpireEntry(parentID uint64, name string) error {
+	const expireOnly uint32 = 1
+	return d.sendNotification(fuse.NOTIFY_INVAL_ENTRY, parentID, uint32(len(name)), expireOnly, []byte(name+"\x00"))
 }
 
 // PruneInode asks the kernel to forget nodeID unless it is in use. It needs Linux 6.18.

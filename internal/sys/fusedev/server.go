@@ -26,6 +26,9 @@ func (r Request) GetOpcode() Opcode { return Opcode(binary.NativeEndian.Uint32(r
 
 func (r Request) getUnique() uint64 { return binary.NativeEndian.Uint64(r[8:]) }
 
+// GetNodeID returns the node that the request is for.
+func (r Request) GetNodeID() uint64 { return binary.NativeEndian.Uint64(r[16:]) }
+
 // GetCaller returns the credentials and the ID of the thread that made the request.
 func (r Request) GetCaller() fuse.Caller {
 	return fuse.Caller{
@@ -46,6 +49,14 @@ func (r Request) GetCapabilities() uint64 {
 // EncodeFailure returns the reply that fails the request with errno.
 func (r Request) EncodeFailure(errno unix.Errno) []byte {
 	return encodeMessage(r.getUnique(), -int32(errno))
+}
+
+// GetReplyError returns the error of an encoded reply, which is zero if the reply is empty.
+func GetReplyError(reply []byte) unix.Errno {
+	if len(reply) < replyHeaderBytes {
+		return 0
+	}
+	return unix.Errno(-int32(binary.NativeEndian.Uint32(reply[4:])))
 }
 
 // Handler returns the reply to request, which may be a prefix of buffer and is empty if the request has none.
@@ -202,7 +213,7 @@ func (s *Server) readRequest(buffer []byte) (Request, error) {
 	}
 	request := Request(buffer[:length])
 	if request.hasReply() {
-		summary := Summary{request.GetOpcode(), binary.NativeEndian.Uint64(request[16:]), request.GetCaller().Pid}
+		summary := Summary{request.GetOpcode(), request.GetNodeID(), request.GetCaller().Pid}
 		s.mutex.Lock()
 		s.active[request.getUnique()] = activeRequest{Summary: summary}
 		s.mutex.Unlock()

@@ -1,0 +1,120 @@
+package lockfs
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
+)
+
+// creation is one CREATE request.
+type creation struct {
+	entryName
+	fs   *fileSystem
+	from caller
+	in   *fuse.CreateIn
+	call *systemCall
+
+	// The steps of the request set these fields.
+	descriptor int
+	isNew      bool
+	child      *node
+	opened     *handle
+}
+
+// claimRestartedCreation is reentrant, since the lookup retains its pin for the CREATE.
+func claimRestartedCreation(parent *node) claim {
+	return claim{lockKey{parent, metaSlot}, loftlock.EX, lockcache.PriorityReentrant}
+}
+
+// Create implements fuse.RawFileSystem.
+func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return fs.withDirectory(in.NodeId, func(parent *node) error {
+		c := creation{
+			entryName: entryName{parent, name}, fs: fs, from: newCaller(cancel, &in.InHeader), in: in,
+			call: fs.calls.getCall(in.Pid), descriptor: noDescriptor,
+		}
+		fs.moves.recordChange(parent, parent)
+		err := c.openFile()
+		if c.child != nil {
+			defer fs.dropReference(c.child)
+		}
+		if err != nil {
+			closeDescriptor(c.descriptor)
+			if c.opened != nil {
+				c.opened.pins.unpinAll()
+			}
+			return err
+		}
+		c.opened.descriptor = c.descriptor
+		if err := fs.finishOpen(c.from, c.opened, &out.OpenOut); err != nil {
+			return err
+		}
+		if err = fs.reportEntry(c.entryName, c.child, false, &out.EntryOut); err != nil {
+			fs.releaseHandle(out.Fh)
+		}
+		return err
+	})
+}
+
+func (c *creation) openFile() (err error) {
+	fs, required := c.fs, claimMeta(c.parent, loftlock.EX)
+	if state := c.call.getState(); state.restart.isCreation && state.restart.isLastName(c.entryName) {
+		required = claimRestartedCreation(c.parent)
+	}
+	err = fs.withLocks(c.from, func() (err error) {
+		// On NFS, only the open lock keeps the file once the directory's lock is free.
+		if err = c.findOrCreateFile(); err == nil && fs.source.isNFS {
+			c.opened, err = fs.startOpen(c.from, c.child, c.in.Flags)
+		}
+		return err
+	}, required)
+	if err == nil && c.opened == nil {
+		c.opened, err = fs.startOpen(c.from, c.child, c.in.Flags)
+	}
+	if err != nil || c.isNew {
+		return err
+	}
+	if c.descriptor, err = fs.reopenFile(c.child, c.in.Flags); err != nil || c.in.Flags&unix.O_TRUNC == 0 {
+		return err
+	}
+	truncate := func() error { return unix.Truncate(c.child.getPath(), 0) }
+	return fs.withLocks(c.from, truncate, claimData(c.child, loftlock.EX))
+}
+
+// findOrCreateFile needs the meta lock of the directory.
+func (c *creation) findOrCreateFile() error {
+	fs, in := c.fs, c.in
+	c.call.finish()
+	err := fs.runAsCreator(in.Caller, func() (err error) {
+		flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
+		c.descriptor, err = unix.Openat(c.parent.descriptor, c.name, flags, applyUmask(c.parent, in.Mode, in.Umask))
+		return err
+	})
+	if c.isNew = err == nil; c.isNew {
+		err = fs.publishDirectoryChange(c.parent)
+	}
+	if err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {
+		c.child, err = fs.findChild(c.parent, c.name, new(unix.Statx_t))
+	}
+	switch {
+	case err != nil:
+		return err
+	case c.isNew:
+		// One round trip then covers the writes, the change of mode or times, and the rename that usually follow.
+		fs.requestLocks([]claim{
+			claimMeta(c.child, loftlock.EX), claimData(c.child, loftlock.EX), claimName(c.child, loftlock.EX),
+			claimOpen(c.child, in.Flags&unix.O_ACCMODE != unix.O_RDONLY),
+		}, (*lockcache.Entry).Request)
+	case c.child.isDirectory():
+		return unix.EISDIR
+	case !c.child.isRegular() || in.Uid != fs.owner.Uid && !fs.source.isNFS:
+		// Another node has created the name since the kernel's lookup. The kernel would neither follow a symbolic
+		// link nor check the permission, which the source checks only for the user that this thread acts as.
+		return c.call.startRestart(restart{names: []entryName{c.entryName}, isCreation: true})
+	}
+	return nil
+}

@@ -1,0 +1,344 @@
+package lockfs
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
+)
+
+// errRestart asks entryChange.run to have the kernel restart the system call.
+var errRestart = errors.New("the system call must be restarted")
+
+// entry is one name of an entryChange.
+type entry struct {
+	entryName
+	// parentID is the node ID in the request, which may be an alias.
+	parentID uint64
+	child    *node // nil if the name does not exist
+}
+
+// entryChange is an unlink, rmdir or rename. It needs the meta locks of its directories and files, and the name locks
+// of the files, in EX.
+type entryChange struct {
+	fs     *fileSystem
+	from   caller
+	header *fuse.InHeader
+	// entries has one name, or the old and the new name of a rename.
+	entries []entry
+	// flags are those of unlinkat or renameat2.
+	flags uint32
+
+	call       *systemCall
+	canRestart bool
+	// children has a reference to each node that has been a child.
+	children []*node
+}
+
+// Unlink implements fuse.RawFileSystem.
+func (fs *fileSystem) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeEntry(cancel, header, name, 0)
+}
+
+// Rmdir implements fuse.RawFileSystem.
+func (fs *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeEntry(cancel, header, name, unix.AT_REMOVEDIR)
+}
+
+func (fs *fileSystem) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, flags uint32) fuse.Status {
+	return fs.withDirectory(header.NodeId, func(parent *node) error {
+		change := entryChange{fs: fs, from: newCaller(cancel, header), header: header, flags: flags}
+		return change.run(entry{entryName: entryName{parent, name}, parentID: header.NodeId})
+	})
+}
+
+// Rename implements fuse.RawFileSystem.
+func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	return fs.withDirectory(in.NodeId, func(oldParent *node) error {
+		return toError(fs.withDirectory(in.Newdir, func(newParent *node) error {
+			change := entryChange{fs: fs, from: newCaller(cancel, &in.InHeader), header: &in.InHeader, flags: in.Flags}
+			return change.run(entry{entryName: entryName{oldParent, oldName}, parentID: in.NodeId},
+				entry{entryName: entryName{newParent, newName}, parentID: in.Newdir})
+		}))
+	})
+}
+
+func (c *entryChange) isRename() bool   { return len(c.entries) == 2 }
+func (c *entryChange) isExchange() bool { return c.isRename() && c.flags&unix.RENAME_EXCHANGE != 0 }
+func (c *entryChange) getLast() entry   { return c.entries[len(c.entries)-1] }
+
+// removesLast reports whether the change unlinks the file of its last name, if there is one.
+func (c *entryChange) removesLast() bool {
+	return !c.isRename() || c.flags&(unix.RENAME_EXCHANGE|unix.RENAME_NOREPLACE) == 0
+}
+
+// getVictim returns the file that the change unlinks if it succeeds, or nil.
+func (c *entryChange) getVictim() *node {
+	victim, expectsDirectory := c.getLast().child, c.flags == unix.AT_REMOVEDIR
+	if moved := c.entries[0].child; c.isRename() {
+		if moved == nil || moved == victim {
+			return nil
+		}
+		expectsDirectory = moved.isDirectory()
+	}
+	if victim == nil || !c.removesLast() || victim.isDirectory() != expectsDirectory {
+		return nil
+	}
+	return victim
+}
+
+func (c *entryChange) run(entries ...entry) error {
+	var names []entryName
+	for _, next := range entries {
+		names = append(names, next.entryName)
+	}
+	c.entries, c.call = entries, c.fs.calls.getCall(c.from.threadID)
+	c.canRestart = c.call.getState().canRestart(names...)
+	c.fs.moves.recordChange(names[0].parent, c.getLast().parent)
+	defer c.dropChildren()
+	err := c.runWithLocks(c.apply)
+	if errors.Is(err, errRestart) {
+		for _, next := range entries {
+			c.fs.entries.expectRestart(next.parent)
+		}
+		repeated := entryChange{fs: c.fs, entries: entries, flags: c.flags}
+		return c.call.startRestart(restart{
+			names: names, removesLast: c.removesLast(), prepare: repeated.prepareRestart,
+			hidesLast: c.isRename() && c.flags&unix.RENAME_NOREPLACE != 0,
+		})
+	}
+	c.call.finish()
+	if err == nil {
+		c.fs.moves.waitForWatchers(c.from, c.entries[0].child, c.getLast().child)
+	}
+	return err
+}
+
+func (c *entryChange) dropChildren() {
+	for _, child := range c.children {
+		c.fs.dropReference(child)
+	}
+}
+
+// prepareRestart takes the name locks while the thread holds no lock of the kernel. No node caches the entries for
+// some time afterwards, so the repeated request waits for no notification.
+func (c *entryChange) prepareRestart(from caller) {
+	c.from = from
+	defer c.dropChildren()
+	for _, next := range c.entries {
+		if c.fs.referenceWithDescriptor(next.parent, 0) != nil {
+			return
+		}
+		c.children = append(c.children, next.parent)
+	}
+	// A lock that was converted to EX still covers this node's own entries.
+	for isCached := true; isCached; {
+		isCached = false
+		_ = c.runWithLocks(func() error { // The repeated request reports any failure.
+			for _, next := range c.entries {
+				isCached = next.child != nil && c.fs.entries.revokeEntries(next.child) || isCached
+			}
+			return nil
+		})
+	}
+}
+
+// runWithLocks runs operation with the children resolved and all locks pinned. Lock order needs the inode numbers
+// first, so it resolves the names, pins the locks, and repeats both if a name has changed meanwhile.
+func (c *entryChange) runWithLocks(operation func() error) (err error) {
+	var parentClaims, nameClaims, staleClaims []claim
+	for _, next := range c.entries {
+		parentClaims = append(parentClaims, claimMeta(next.parent, loftlock.EX))
+	}
+	metaClaims := parentClaims
+	for isDone := false; !isDone && err == nil; {
+		var namePins pinSet
+		if namePins, err = c.pinNames(nameClaims); err != nil {
+			return err
+		}
+		pinned := slices.Concat(metaClaims, nameClaims)
+		err = c.fs.withLocks(c.from, func() (err error) {
+			if metaClaims, nameClaims, err = c.resolveChildren(); err != nil {
+				return err
+			}
+			tryPinOthers := func(claims []claim) (pinSet, bool) {
+				isPinned := func(required claim) bool { return slices.Contains(pinned, required) }
+				return c.fs.tryPinLocks(slices.DeleteFunc(slices.Clone(claims), isPinned)...)
+			}
+			pins, hasMetaLocks := tryPinOthers(metaClaims)
+			defer pins.unpinAll()
+			// A change that must fail leaves the cached entries alone.
+			victim := c.getVictim()
+			if victim != nil && victim.isDirectory() && (!hasMetaLocks || c.hasEntries(victim)) {
+				c.canRestart = c.canRestart && !hasMetaLocks
+				nameClaims = nil
+			}
+			pins, hasNameLocks := tryPinOthers(nameClaims)
+			defer pins.unpinAll()
+			if isDone = hasMetaLocks && hasNameLocks; isDone {
+				return operation()
+			}
+			return nil
+		}, metaClaims...)
+		namePins.unpinAll()
+		if errors.Is(err, unix.ESTALE) && !isDone && !slices.Equal(pinned, staleClaims) {
+			// On NFS, a child that another node has removed cannot be pinned.
+			err, staleClaims, metaClaims, nameClaims = nil, pinned, parentClaims, nil
+		}
+	}
+	return err
+}
+
+func (c *entryChange) hasEntries(directory *node) bool {
+	_, hasVisible := c.fs.source.listHiddenEntries(directory)
+	return hasVisible
+}
+
+// resolveChildren needs the meta locks of the directories, and returns all claims of the change.
+func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err error) {
+	for index := range c.entries {
+		next := &c.entries[index]
+		metaClaims = append(metaClaims, claimMeta(next.parent, loftlock.EX))
+		if next.child, err = c.fs.findChild(next.parent, next.name, new(unix.Statx_t)); errors.Is(err, unix.ENOENT) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		if slices.Contains(c.children, next.child) {
+			c.fs.dropReference(next.child)
+		} else {
+			c.children = append(c.children, next.child)
+		}
+		metaClaims = append(metaClaims, claimMeta(next.child, loftlock.EX))
+		nameClaims = append(nameClaims, claimName(next.child, loftlock.EX))
+	}
+	slices.SortFunc(nameClaims, compareClaims)
+	return metaClaims, slices.Compact(nameClaims), nil
+}
+
+// pinNames pins claims, which are in lock order. It returns errRestart rather than block a notification.
+func (c *entryChange) pinNames(claims []claim) (pins pinSet, err error) {
+	if pins, isPinned := c.fs.tryPinLocks(claims...); isPinned {
+		return pins, nil
+	}
+	ctx, cancel := c.from.newContext(c.fs.lifetime, false)
+	defer cancel()
+	if c.canRestart {
+		ctx, cancel = c.fs.entries.newYieldingContext(ctx)
+		defer cancel()
+	}
+	c.fs.requestLocks(claims, (*lockcache.Entry).Request)
+	// A first grant of the second lock waits for its notifications, during which the first lock must not be pinned:
+	// a request that cannot restart may need it.
+	for index, required := range slices.Concat(claims[1:], claims) {
+		pin, err := c.fs.waitForPin(ctx, required)
+		switch {
+		case err != nil && errors.Is(context.Cause(ctx), unix.ESTALE):
+			err = errRestart
+			fallthrough
+		case err != nil:
+			pins.unpinAll()
+			return nil, err
+		case index < len(claims)-1:
+			pin.Unpin()
+		default:
+			pins = append(pins, pin)
+		}
+	}
+	return pins, nil
+}
+
+// getKernelView returns what the kernel has for the name of changed.
+func (c *entryChange) getKernelView(changed entry) lookupResult {
+	if result, isFound := c.call.findLookup(changed.entryName); isFound {
+		return result
+	}
+	return lookupResult{child: changed.child}
+}
+
+// apply changes the source, under all locks.
+func (c *entryChange) apply() error {
+	fs, change := c.fs, c.changeSource
+	if slices.ContainsFunc(c.entries, func(next entry) bool { return c.getKernelView(next).child != next.child }) {
+		// The kernel has checked the permission for other files, and would update those.
+		if c.canRestart {
+			return errRestart
+		}
+		if !fs.source.isNFS {
+			change = func() error { return fs.readCredentials(c.header.Caller).run(c.changeSource) }
+		}
+	}
+	for _, next := range c.entries {
+		if next.child != nil && next.parentID != next.parent.id && fs.entries.markConflict(next.child) {
+			fs.entries.invalidateEntries(next.child) // The kernel updates only the entries of the alias.
+		}
+	}
+	var err error
+	if victim := c.getVictim(); victim != nil && fs.source.isNFS {
+		err = fs.hidden.removeFile(c.header.Caller, c.getLast().entryName, victim, c.isRename(), change)
+	} else {
+		err = change()
+	}
+	if err != nil {
+		return err
+	}
+	if c.isRename() && c.entries[0].child != c.entries[1].child {
+		c.recordMove(c.entries[0], c.entries[1])
+		if c.isExchange() {
+			c.recordMove(c.entries[1], c.entries[0])
+		}
+	}
+	if victim := c.getVictim(); victim != nil && victim.isDirectory() && c.isUpdatedByKernel(c.getLast()) {
+		fs.moves.stopWatch(victim)
+	}
+	for _, next := range c.entries {
+		if next.parentID != next.parent.id {
+			fs.invalidateInode(next.parent, attributesOnly, 0)
+		}
+		if next.child != nil && !c.isUpdatedByKernel(next) {
+			fs.invalidateInode(next.child, attributesOnly, 0)
+		}
+		err = errors.Join(err, fs.publishDirectoryChange(next.parent))
+	}
+	return err
+}
+
+// isUpdatedByKernel reports whether the kernel applies the change to its own inode of the child.
+func (c *entryChange) isUpdatedByKernel(changed entry) bool {
+	view := c.getKernelView(changed)
+	return view.child == changed.child && !view.isAlias
+}
+
+func (c *entryChange) changeSource() error {
+	first, last := c.entries[0], c.getLast()
+	if c.isRename() {
+		return unix.Renameat2(first.parent.descriptor, first.name, last.parent.descriptor, last.name, uint(c.flags))
+	}
+	return unix.Unlinkat(first.parent.descriptor, first.name, int(c.flags))
+}
+
+// recordMove follows a rename, after which the kernel keeps the entry that it had for from under the name of to.
+func (c *entryChange) recordMove(from, to entry) {
+	fs, moved, view := c.fs, from.child, c.getKernelView(from)
+	isExact := c.isUpdatedByKernel(from) && to.parentID == to.parent.id
+	fs.mutex.Lock()
+	moved.parent, moved.name = to.parent, to.name
+	if index := slices.Index(moved.names.entries, cachedEntry{from.parentID, from.name}); index >= 0 {
+		moved.names.entries[index] = cachedEntry{to.parentID, to.name}
+	}
+	if view.child != nil && !view.isAlias {
+		view.child.location.name = to.entryName
+		if !isExact {
+			view.child.location.moveCount++
+		}
+	}
+	fs.mutex.Unlock()
+	if moved.isDirectory() {
+		fs.moves.publishLocation(moved, from.parent, isExact)
+	}
+}

@@ -1,0 +1,182 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// An NFS server frees a file with its last name, even if another client has it open. So a node that removes a name
+// first tries the file's open lock in EX. If that fails, the file gets a hidden name until the lock is free.
+
+const (
+	hiddenPrefix = ".loftlock-removed-"
+	// The intervals between the attempts to delete a hidden file. A waiting request would block later opens.
+	minDeletionInterval, maxDeletionInterval = 10 * time.Millisecond, 2 * time.Second
+)
+
+var hiddenPattern = regexp.MustCompile(`^` + regexp.QuoteMeta(hiddenPrefix) + `[0-9a-f]{16}$`)
+
+func (s *source) isHiddenName(name string) bool {
+	return s.isNFS && strings.HasPrefix(name, hiddenPrefix) && hiddenPattern.MatchString(name)
+}
+
+// hiddenFiles keeps the removed files of an NFS source while any node has them open.
+type hiddenFiles struct {
+	fs *fileSystem
+	// pending has each entryName for which deleteWhenClosed runs.
+	pending sync.Map
+}
+
+// removeFile runs change, which unlinks victim from name or, if isRename, replaces it. The caller has pinned the locks
+// of the change, has one reference to victim, and no longer uses its descriptor.
+func (h *hiddenFiles) removeFile(user fuse.Caller, name entryName, victim *node, isRename bool, change func() error) error {
+	if victim.isDirectory() {
+		if err := h.moveToParent(user, victim, name.parent); err != nil {
+			return err
+		}
+		return change()
+	}
+	var stat unix.Statx_t
+	if err := readStat(victim.descriptor, "", &stat); err != nil {
+		return err
+	}
+	// The NFS client would rename a file that is open here to .nfsXXXX, which makes rmdir fail.
+	isOpenHere := !h.closeIfUnused(victim)
+	if !isOpenHere && stat.Nlink > 1 {
+		return change()
+	}
+	if !isOpenHere {
+		if err := h.runIfClosed(victim, change); !errors.Is(err, loftlock.ErrWouldBlock) {
+			return err
+		}
+	}
+	directory, hiddenName := name.parent.descriptor, fmt.Sprintf("%s%016x", hiddenPrefix, rand.Uint64())
+	defer h.scheduleDeletion(user, entryName{name.parent, hiddenName})
+	// With a link, the name exists throughout, even if this node dies.
+	if isRename && !isOpenHere && unix.Linkat(directory, name.name, directory, hiddenName, 0) == nil {
+		return change()
+	}
+	if err := unix.Renameat(directory, name.name, directory, hiddenName); err != nil || !isRename {
+		return err
+	}
+	if err := change(); err != nil {
+		return errors.Join(err, unix.Renameat(directory, hiddenName, directory, name.name))
+	}
+	return nil
+}
+
+// closeIfUnused closes the descriptor of target if the caller has the only reference.
+func (h *hiddenFiles) closeIfUnused(target *node) (isClosed bool) {
+	fs, descriptor := h.fs, noDescriptor
+	_ = fs.waitForReleases(fs.lifetime, target) // It fails only if the mount stops.
+	fs.mutex.Lock()
+	target.wasUnlinked = true
+	if isClosed = target.referenceCount == 1; isClosed {
+		descriptor = fs.takeDescriptor(target)
+	}
+	fs.mutex.Unlock()
+	closeDescriptor(descriptor)
+	return isClosed
+}
+
+// runIfClosed runs operation while no node can open target, or returns ErrWouldBlock. A lock that another node has
+// only cached also causes that error, and is then released.
+func (h *hiddenFiles) runIfClosed(target *node, operation func() error) error {
+	start := time.Now()
+	for _, index := range []slot{openReadSlot, openWriteSlot} {
+		own := h.fs.getLock(lockKey{target, index})
+		for own.Release(); own.Mode() != loftlock.NoMode && time.Since(start) < lookupLockTimeout; {
+			time.Sleep(replyPollInterval)
+		}
+	}
+	lock, err := h.fs.client.TryLock(h.fs.lifetime, h.fs.getResource(inodeFamily, target, loftlock.Open), loftlock.EX,
+		notifyDaemonOfBlocking)
+	if err != nil {
+		if err := h.fs.waitUntilActive(caller{}); err != nil || h.fs.lifetime.Err() != nil {
+			return errLocksUnavailable
+		}
+		return loftlock.ErrWouldBlock // After a refusal, too, the file may be open.
+	}
+	defer lock.UnlockAsync() //nolint:errcheck // It fails only if the lock is lost.
+	return operation()
+}
+
+// moveToParent empties directory, if all its entries are hidden.
+func (h *hiddenFiles) moveToParent(user fuse.Caller, directory, parent *node) error {
+	names, hasVisible := h.fs.source.listHiddenEntries(directory)
+	if hasVisible || len(names) == 0 {
+		return nil
+	}
+	var directoryStat, parentStat, stat unix.Statx_t
+	if err := errors.Join(readStat(directory.descriptor, "", &directoryStat),
+		readStat(parent.descriptor, "", &parentStat)); err != nil {
+		return err
+	}
+	// These are the permissions of the classes of users that can search only the parent.
+	exposedBits := (parentStat.Mode &^ directoryStat.Mode & (unix.S_IXGRP | unix.S_IXOTH)) * unix.S_IRWXO
+	for _, name := range names {
+		err := readStat(directory.descriptor, name, &stat)
+		if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Mode&exposedBits != 0 {
+			err = unix.Fchmodat(directory.descriptor, name, uint32(stat.Mode&^exposedBits&^unix.S_IFMT), 0)
+		}
+		if err != nil || unix.Renameat(directory.descriptor, name, parent.descriptor, name) != nil {
+			return unix.ENOTEMPTY
+		}
+		h.scheduleDeletion(user, entryName{parent, name})
+	}
+	return nil
+}
+
+// scheduleDeletion starts deleteWhenClosed, unless it runs. The caller has a reference to the parent.
+func (h *hiddenFiles) scheduleDeletion(user fuse.Caller, name entryName) {
+	if _, isPending := h.pending.LoadOrStore(name, nil); isPending {
+		return
+	}
+	h.fs.mutex.Lock()
+	h.fs.addReference(name.parent)
+	h.fs.mutex.Unlock()
+	go h.deleteWhenClosed(h.fs.readCredentials(user), name)
+}
+
+// deleteWhenClosed leaves the file to the next listing of its directory after an error, or if the mount stops.
+func (h *hiddenFiles) deleteWhenClosed(user credentials, name entryName) {
+	defer h.fs.dropReference(name.parent)
+	defer h.pending.Delete(name)
+	for interval := minDeletionInterval; sleepContext(h.fs.lifetime, interval) == nil; {
+		if err := user.run(func() error { return h.tryDelete(name) }); !errors.Is(err, loftlock.ErrWouldBlock) {
+			return
+		}
+		interval = min(2*interval, maxDeletionInterval)
+	}
+}
+
+func (h *hiddenFiles) tryDelete(name entryName) error {
+	fs := h.fs
+	file, err := fs.findChild(name.parent, name.name, new(unix.Statx_t))
+	if err != nil {
+		return err
+	}
+	defer fs.dropReference(file)
+	// The first check spares the directory's lock.
+	if err := h.runIfClosed(file, func() error { return nil }); err != nil {
+		return err
+	}
+	return fs.withLocks(caller{}, func() error {
+		if !h.closeIfUnused(file) {
+			return loftlock.ErrWouldBlock
+		}
+		return h.runIfClosed(file, func() error {
+			return errors.Join(unix.Unlinkat(name.parent.descriptor, name.name, 0), fs.publishDirectoryChange(name.parent))
+		})
+	}, claimMeta(name.parent, loftlock.EX), claimMeta(file, loftlock.EX))
+}

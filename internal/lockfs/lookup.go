@@ -1,0 +1,164 @@
+package lockfs
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// entryName is a name in a directory.
+type entryName struct {
+	parent *node
+	name   string
+}
+
+// lookup is one LOOKUP request.
+type lookup struct {
+	entryName
+	callState
+	fs   *fileSystem
+	from caller
+	call *systemCall
+	// header.NodeId may be an alias of parent.
+	header *fuse.InHeader
+}
+
+// Lookup implements fuse.RawFileSystem. A missing name is not cached.
+func (fs *fileSystem) Lookup(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
+) fuse.Status {
+	if fs.source.isHiddenName(name) {
+		return fuse.EINVAL
+	}
+	return fs.withDirectory(header.NodeId, func(parent *node) error {
+		call := fs.calls.getCall(header.Pid)
+		l := lookup{entryName{parent, name}, call.getState(), fs, newCaller(cancel, header), call, header}
+		if l.restart.isFirstName(l.entryName) {
+			call.takePreparation() // The thread has locked the directory again.
+		}
+		fs.calls.prepareRestart(l.from)
+		required, isCreation := claimMeta(parent, loftlock.PR), l.isRestartedCreation()
+		if isCreation {
+			required = claimRestartedCreation(parent)
+		}
+		pins, err := fs.pinLocks(l.from, required)
+		if err != nil {
+			return err
+		}
+		if err = l.reportChild(out); isCreation && errors.Is(err, unix.ENOENT) {
+			call.retainPins(pins) // The name must still be missing when the CREATE arrives.
+		} else {
+			pins.unpinAll()
+		}
+		return err
+	})
+}
+
+// isRestartedCreation reports whether a CREATE follows if the name is missing. After its first lookup, the restarted
+// call may have ended.
+func (l *lookup) isRestartedCreation() bool {
+	return l.restart.isCreation && l.restart.isLastName(l.entryName) &&
+		(l.restart.lookupCount == 0 || readCallType(l.from.threadID) == callCreate)
+}
+
+// reportChild needs the meta lock of the parent.
+func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
+	fs, result := l.fs, lookupResult{entryName: l.entryName}
+	defer func() { l.call.recordLookup(result) }()
+	if l.restart.hidesLast && l.restart.isLastName(l.entryName) && l.restart.isFirstName(l.lastLookup.entryName) {
+		return unix.ENOENT
+	}
+	var stat unix.Statx_t
+	if result.child, err = fs.findChild(l.parent, l.name, &stat); err != nil {
+		return err
+	}
+	child := result.child
+	defer fs.dropReference(child)
+	if l.wasStale && fs.source.isNFS && !child.isDirectory() {
+		// The kernel will not restart the call again, so the file must outlast its removal by another node.
+		pins, err := fs.pinLocks(l.from, claimOpen(child, false))
+		if err != nil {
+			return err
+		}
+		l.call.retainPins(pins)
+	}
+	if result.isAlias, err = l.needsAlias(child, stat.Nlink); err != nil {
+		return err
+	}
+	if result.isAlias {
+		if err := readAttributes(child, &out.Attr); err != nil {
+			return err
+		}
+		out.NodeId = fs.addAlias(child)
+		return nil
+	}
+	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
+	if l.header.NodeId == l.parent.id && fs.entries.prepareLookup(l.parent, child) {
+		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
+	}
+	if err := l.from.waitForChannel(fs.lifetime, isWatched); err != nil {
+		return err
+	}
+	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
+	defer pins.unpinAll()
+	return fs.reportEntry(l.entryName, child, isLocked, out)
+}
+
+// needsAlias reports whether the kernel must get child as a separate inode, of which it caches nothing.
+func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
+	if l.header.NodeId != l.parent.id && child.isDirectory() {
+		return true, nil // The kernel would move the directory below the alias.
+	}
+	isMoving := l.fs.moves.recordName(l.entryName, child)
+	mayBeRemoved := l.restart.removesLast && l.restart.isLastName(l.entryName)
+	if !isMoving && !mayBeRemoved || l.fs.moves.isOwnThread(l.from.threadID) {
+		return false, nil
+	}
+	switch kind := readCallType(l.from.threadID); {
+	case mayBeRemoved && kind >= callRemove:
+		// The name may change once more, and the kernel would then mark a file as removed that still exists.
+		return true, nil
+	case !isMoving:
+		return false, nil
+	case kind == callRenameNoReplace && l.lastLookup.child == child && l.lastLookup.entryName != l.entryName &&
+		l.canRestart(l.lastLookup.entryName, l.entryName) && !l.restart.isFirstName(l.entryName):
+		// The kernel would answer EEXIST, although the old name may be gone.
+		return false, l.call.startRestart(restart{names: []entryName{l.lastLookup.entryName, l.entryName}, isGuessed: true})
+	case kind >= callRename:
+		// A rename whose two lookups give one inode succeeds without a request.
+		return true, nil
+	case kind == callUnknown:
+		return child.isDirectory() || linkCount == 1, nil
+	}
+	return child.isDirectory() && l.fs.moves.mayFailToMove(child), nil
+}
+
+// reportEntry fills out and counts the kernel's new reference to child.
+func (fs *fileSystem) reportEntry(name entryName, child *node, isLocked bool, out *fuse.EntryOut) error {
+	timeout, err := fs.reportAttributes(child, isLocked, &out.Attr)
+	if err != nil {
+		return err
+	}
+	out.NodeId = child.id
+	out.SetAttrTimeout(child.limitAttributeTimeout(child.id, timeout))
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if child.lookupCount == 0 {
+		child.location.name = name
+	}
+	child.lookupCount++
+	child.isPrefetched = false
+	return nil
+}
+
+// limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes for nodeID.
+func (n *node) limitAttributeTimeout(nodeID uint64, timeout time.Duration) time.Duration {
+	if nodeID != n.id || n.names.isRestarting() {
+		return 0
+	}
+	return timeout
+}

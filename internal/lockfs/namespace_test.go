@@ -1,0 +1,312 @@
+package lockfs
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// threadsPerMount makes the callers of one node compete for the kernel's locks, too.
+const threadsPerMount = 2
+
+var (
+	namespaceSources = flag.String("namespace-sources", "",
+		"comma-separated mounts of one shared directory, one for each node of TestNamespace")
+	namespaceBinary     = flag.String("namespace-binary", "", "the loftlock executable for -namespace-sources")
+	namespaceRoundCount = flag.Int("namespace-rounds", 8, "repetitions of each race in TestNamespace")
+)
+
+// Each subtest expects what a local file system does. test/guest/nfs-names.sh runs them on NFS.
+func TestNamespace(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newNamespaceFixture(t), map[string]func(*fixture){
+		"SingleSuccess":        testSingleSuccess,
+		"RandomChanges":        testRandomChanges,
+		"OpenOrCreate":         testOpenOrCreate,
+		"RepeatedReplacement":  testRepeatedReplacement,
+		"RemovedOpenFile":      testRemovedOpenFile,
+		"WorkingDirectoryPath": testWorkingDirectoryPath,
+		"RenameBack":           testRenameBack,
+		"Submount":             testSubmount,
+	})
+}
+
+func newNamespaceFixture(t *testing.T) *fixture {
+	if *namespaceSources == "" {
+		return newFixture(t, localcluster.Options{})
+	}
+	options := localcluster.Options{NodeCount: nodeCount, Binary: *namespaceBinary}
+	f := &fixture{TB: t, cluster: clustertest.Start(t, options)}
+	for index, source := range strings.Split(*namespaceSources, ",") {
+		f.source = source
+		f.mounts = append(f.mounts, f.startMount(index+1, t.TempDir()))
+	}
+	return f
+}
+
+// createTree creates a directory through the first mount, and returns its path on each. A name that ends with a slash
+// becomes a subdirectory.
+func (f *fixture) createTree(names ...string) (paths []string) {
+	f.Helper()
+	root, err := os.MkdirTemp(f.mounts[0].mountpoint, "")
+	f.check(err)
+	for _, name := range names {
+		if strings.HasSuffix(name, "/") {
+			f.check(os.MkdirAll(filepath.Join(root, name), 0o755))
+		} else {
+			f.writeFile(filepath.Join(root, name), name)
+		}
+	}
+	for _, mount := range f.mounts {
+		paths = append(paths, mount.getPath(filepath.Base(root))+"/")
+	}
+	return paths
+}
+
+// runThreads calls operation concurrently, threadsPerMount times for each of paths.
+func runThreads(paths []string, operation func(path string, threadIndex int) error) []error {
+	results, start := make([]error, len(paths)*threadsPerMount), make(chan struct{})
+	var threads sync.WaitGroup
+	for index := range results {
+		threads.Go(func() {
+			<-start
+			results[index] = operation(paths[index%len(paths)], index)
+		})
+	}
+	close(start)
+	threads.Wait()
+	return results
+}
+
+func openAndClose(path string, flags int) error {
+	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return err
+	}
+	return unix.Close(descriptor)
+}
+
+func renameWithFlags(oldPath, newPath string, flags uint) error {
+	return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, flags)
+}
+
+// supportsRenameFlags is false on NFS.
+func (f *fixture) supportsRenameFlags() bool {
+	path := f.createTree("old")[0]
+	return !errors.Is(renameWithFlags(path+"old", path+"new", unix.RENAME_NOREPLACE), unix.EINVAL)
+}
+
+func testSingleSuccess(f *fixture) {
+	type race struct {
+		operation     func(path string) error
+		expectedError error
+	}
+	races := map[string]race{
+		"create":  {func(path string) error { return openAndClose(path+"new", unix.O_CREAT|unix.O_EXCL) }, unix.EEXIST},
+		"mkdir":   {func(path string) error { return unix.Mkdir(path+"new", 0o755) }, unix.EEXIST},
+		"link":    {func(path string) error { return unix.Link(path+"file", path+"new") }, unix.EEXIST},
+		"symlink": {func(path string) error { return unix.Symlink("file", path+"new") }, unix.EEXIST},
+		"unlink":  {func(path string) error { return unix.Unlink(path + "file") }, unix.ENOENT},
+		"rmdir":   {func(path string) error { return unix.Rmdir(path + "a") }, unix.ENOENT},
+
+		"rename file":      {func(path string) error { return unix.Rename(path+"file", path+"new") }, unix.ENOENT},
+		"move file":        {func(path string) error { return unix.Rename(path+"file", path+"b/new") }, unix.ENOENT},
+		"rename directory": {func(path string) error { return unix.Rename(path+"a", path+"b") }, unix.ENOENT},
+		"move directory":   {func(path string) error { return unix.Rename(path+"a", path+"b/new") }, unix.ENOENT},
+	}
+	if f.supportsRenameFlags() {
+		races["rename without replacement"] = race{func(path string) error {
+			return renameWithFlags(path+"file", path+"new", unix.RENAME_NOREPLACE)
+		}, unix.ENOENT}
+	}
+	var durations []time.Duration
+	for name, race := range races {
+		for round := range *namespaceRoundCount {
+			paths := f.createTree("file", "a/", "b/")
+			for _, path := range paths[:round%(len(paths)+1)] { // These nodes cache the entries.
+				for _, name := range []string{"file", "a", "b"} {
+					f.getStat(path + name)
+				}
+			}
+			start := time.Now()
+			results := runThreads(paths, func(path string, _ int) error { return race.operation(path) })
+			durations = append(durations, time.Since(start))
+			others := slices.DeleteFunc(slices.Clone(results),
+				func(err error) bool { return errors.Is(err, race.expectedError) })
+			if len(others) != 1 || others[0] != nil {
+				f.Errorf("%s returned %v in round %d: expected one success, and otherwise %q",
+					name, results, round, race.expectedError)
+				break
+			}
+		}
+	}
+	slices.Sort(durations)
+	f.Logf("%d races took a median of %v, a p90 of %v and at most %v", len(durations), durations[len(durations)/2],
+		durations[len(durations)*9/10], durations[len(durations)-1])
+}
+
+// No operation replaces a name, so the successes determine how many names remain.
+func testRandomChanges(f *fixture) {
+	type change struct {
+		name          string
+		run           func(first, second string) error
+		addedCount    int64
+		allowedErrors []error
+	}
+	changes := []change{
+		{"create", func(path, _ string) error { return openAndClose(path, unix.O_CREAT|unix.O_EXCL) }, 1,
+			[]error{unix.EEXIST}},
+		{"mkdir", func(path, _ string) error { return unix.Mkdir(path, 0o755) }, 1, []error{unix.EEXIST}},
+		{"symlink", func(path, _ string) error { return unix.Symlink("missing", path) }, 1, []error{unix.EEXIST}},
+		{"link", unix.Link, 1, []error{unix.EEXIST, unix.ENOENT, unix.EPERM}},
+		{"unlink", func(path, _ string) error { return unix.Unlink(path) }, -1, []error{unix.ENOENT, unix.EISDIR}},
+		{"rmdir", func(path, _ string) error { return unix.Rmdir(path) }, -1, []error{unix.ENOENT, unix.ENOTDIR}},
+		{"lstat", func(path, _ string) error { return unix.Lstat(path, new(unix.Stat_t)) }, 0, []error{unix.ENOENT}},
+	}
+	if f.supportsRenameFlags() {
+		changes = append(changes,
+			change{"rename", func(a, b string) error { return renameWithFlags(a, b, unix.RENAME_NOREPLACE) }, 0,
+				[]error{unix.ENOENT, unix.EEXIST}},
+			change{"exchange", func(a, b string) error { return renameWithFlags(a, b, unix.RENAME_EXCHANGE) }, 0,
+				[]error{unix.ENOENT}})
+	}
+	names, paths := []string{"a/1", "a/2", "b/1", "b/2"}, f.createTree("a/", "b/")
+	var expectedCount atomic.Int64
+	f.check(errors.Join(runThreads(paths, func(path string, threadIndex int) error {
+		random := rand.New(rand.NewPCG(uint64(*firstSeed), uint64(threadIndex)))
+		for range 25 * *namespaceRoundCount {
+			next := changes[random.IntN(len(changes))]
+			err := next.run(path+names[random.IntN(len(names))], path+names[random.IntN(len(names))])
+			if err == nil {
+				expectedCount.Add(next.addedCount)
+			} else if !slices.Contains(next.allowedErrors, err) {
+				return fmt.Errorf("%s returned %w: expected success or one of %q", next.name, err, next.allowedErrors)
+			}
+		}
+		return nil
+	})...))
+	for _, path := range paths {
+		if found, err := filepath.Glob(path + "?/*"); err != nil || int64(len(found)) != expectedCount.Load() {
+			f.Errorf("found %q with error %v: expected %d names", found, err, expectedCount.Load())
+		}
+	}
+}
+
+// runDuringChanges calls check on the other nodes while the first node repeats change.
+func (f *fixture) runDuringChanges(paths []string, change, check func(path string) error) {
+	f.Helper()
+	var isFinished atomic.Bool
+	f.check(errors.Join(runThreads(paths, func(path string, threadIndex int) (err error) {
+		defer isFinished.Store(true)
+		if threadIndex == 0 {
+			for round := 0; round < 10**namespaceRoundCount && err == nil; round++ {
+				err = change(path)
+			}
+			return err
+		}
+		for err == nil && !isFinished.Load() {
+			err = check(path)
+		}
+		return err
+	})...))
+}
+
+func testOpenOrCreate(f *fixture) {
+	f.runDuringChanges(f.createTree("file"), func(path string) error {
+		return errors.Join(os.Symlink("file", path+"staged"), unix.Rename(path+"staged", path+"name"),
+			unix.Unlink(path+"name"))
+	}, func(path string) error {
+		return os.NewSyscallError("open", openAndClose(path+"name", unix.O_CREAT|unix.O_WRONLY))
+	})
+}
+
+func testRepeatedReplacement(f *fixture) {
+	f.runDuringChanges(f.createTree("file"), func(path string) error {
+		return errors.Join(os.WriteFile(path+"staged", []byte("file"), 0o644), unix.Rename(path+"staged", path+"file"))
+	}, func(path string) error {
+		if content, err := os.ReadFile(path + "file"); err != nil || string(content) != "file" {
+			return errors.Join(fmt.Errorf("read %q: expected \"file\"", content), err)
+		}
+		_, err := os.Stat(path + "file")
+		return err
+	})
+}
+
+func testRemovedOpenFile(f *fixture) {
+	for _, script := range []string{
+		`rm a/b/file; test -z "$(ls -A a/b)"`,
+		`echo new > new; mv new a/b/file; test "$(ls -A a/b)" = file`,
+		`ln a/b/file link; rm a/b/file link`,
+		`rm -r a; test -z "$(ls -A)"`,
+		`rm a/b/file; mkdir new; mv -T new a/b`,
+	} {
+		for readerIndex := range 2 {
+			paths := f.createTree("a/b/", "a/b/file")
+			reader := f.openFile(paths[readerIndex]+"a/b/file", os.O_RDONLY)
+			inode := f.getStat(reader.Name()).Ino
+			f.runScript(fmt.Sprintf("cd %q; %s", paths[0], script))
+			if content, err := io.ReadAll(reader); err != nil || string(content) != "a/b/file" {
+				f.Errorf("after %q, node %d read %q with error %v", script, readerIndex+1, content, err)
+			}
+			f.check(reader.Close())
+			clustertest.WaitUntil(f, "the source no longer has the file", func() bool {
+				output, err := f.newScript(fmt.Sprintf("find %q -inum %d",
+					filepath.Join(f.source, filepath.Base(paths[0])), inode), "find").Output()
+				return err == nil && len(output) == 0
+			})
+		}
+	}
+}
+
+// The kernel answers getcwd without a request, so the path must be right as soon as the rename has returned.
+func testWorkingDirectoryPath(f *fixture) {
+	paths := f.createTree("v1/sub/", "other/")
+	f.runScript(fmt.Sprintf(`remote=%q own=%q long=%s
+		expect_path() { actual=$(readlink /proc/self/cwd); test "$actual" = "$own$1" || { echo "$actual"; exit 1; }; }
+		cd "$own/v1/sub"
+		mv "$remote/v1" "$remote/v2"; expect_path v2/sub
+		mkdir -p "$remote/$long/$long"; mv "$remote/v2" "$remote/$long/$long/v3"; expect_path "$long/$long/v3/sub"
+		mv "$own/$long/$long/v3" "$own/v4"; mv "$remote/v4/sub" "$remote/other/moved"; expect_path other/moved
+		test .. -ef "$own/other"`, paths[0], paths[1], strings.Repeat("n", 200)))
+}
+
+// The kernel of node 2 has the directory in its old parent, and cannot move it during a rename of its own.
+func testRenameBack(f *fixture) {
+	paths := f.createTree("a/moved/", "b/")
+	f.openFile(paths[1]+"a/moved", unix.O_DIRECTORY)
+	for range *namespaceRoundCount {
+		f.check(unix.Rename(paths[0]+"a/moved", paths[0]+"b/moved"))
+		f.check(unix.Rename(paths[1]+"b/moved", paths[1]+"a/moved"))
+	}
+}
+
+func testSubmount(f *fixture) {
+	paths := f.createTree("published/scratch/", "staged/", "full/", "full/file")
+	if err := unix.Mount("tmpfs", paths[1]+"published/scratch", "tmpfs", 0, ""); err != nil {
+		f.Skipf("cannot mount tmpfs: %v", err)
+	}
+	f.writeFile(paths[1]+"published/scratch/file", "local")
+	for _, names := range [][2]string{{"staged", "published"}, {"published", "full"}} {
+		f.expectError("rename", unix.Rename(paths[0]+names[0], paths[0]+names[1]), unix.ENOTEMPTY)
+		f.expectContent(paths[1]+"published/scratch/file", "local")
+	}
+	f.check(unix.Rename(paths[0]+"published", paths[0]+"staged/archived"))
+	f.expectError("stat", unix.Stat(paths[1]+"published", new(unix.Stat_t)), unix.ENOENT)
+	f.expectContent(paths[1]+"staged/archived/scratch/file", "local")
+	f.check(unix.Unmount(paths[1]+"staged/archived/scratch", unix.MNT_DETACH))
+}

@@ -1,0 +1,265 @@
+package lockfs
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel splits a system call into lookups and a final request, and decides part of the result in between. Another
+// node can change a name meanwhile. ESTALE makes the kernel release its locks and restart the call, but only once: a
+// second ESTALE reaches the program. This file tracks the calls by thread ID (journal/mount-names.md).
+
+const (
+	// callRetention is how long the record of an idle thread is kept, at least.
+	callRetention = 30 * time.Second
+	// restartTimeout is how long a restart is assumed to last, and so bounds the pins that are retained for it.
+	restartTimeout = time.Second
+	// maxRestartLookupCount is the number of lookups of one name after which a restart must have ended. The kernel
+	// sends up to two for each of the two paths of a rename.
+	maxRestartLookupCount = 4
+)
+
+// lookupResult is what the kernel was told about a name.
+type lookupResult struct {
+	entryName
+	child   *node // nil if the name did not exist
+	isAlias bool
+}
+
+// restart describes a request that was answered with ESTALE.
+type restart struct {
+	// names has one name, or the two of a rename.
+	names []entryName
+	// isCreation is set for an open with O_CREAT, and removesLast if the request unlinks the last of names.
+	isCreation, removesLast bool
+	// hidesLast makes the lookup of the last of names fail, so that the kernel leaves the check of its existence to
+	// the source.
+	hidesLast bool
+	// isGuessed is set if the call may instead be a rename of the last of names to any other.
+	isGuessed bool
+	// prepare, if set, runs before the next request of the thread, if the thread then holds no lock of the kernel.
+	prepare     func(from caller)
+	lookupCount int
+}
+
+// systemCall is what is known about the current call of one thread. Only that thread's requests use it. FUSE does not
+// report the end of a call, so it may describe an earlier one.
+type systemCall struct {
+	mutex sync.Mutex
+	// lookups has the last two distinct names, the latest first.
+	lookups [2]lookupResult
+	restart *restart
+	// staleTime is when the thread last got an ESTALE that restart does not describe.
+	staleTime time.Time
+	// unpinRetained ends the pins that last until the final request.
+	unpinRetained []func()
+	isUsed        atomic.Bool
+}
+
+// callTable has the systemCall of each thread.
+type callTable struct{ byThreadID sync.Map }
+
+// findCall returns nil if the thread has no record.
+func (t *callTable) findCall(threadID uint32) *systemCall {
+	value, _ := t.byThreadID.Load(threadID)
+	call, _ := value.(*systemCall)
+	return call
+}
+
+func (t *callTable) getCall(threadID uint32) *systemCall {
+	if threadID == 0 { // Threads outside this PID namespace cannot be told apart, and so are never restarted.
+		return &systemCall{staleTime: time.Now().Add(callRetention)}
+	}
+	call := t.findCall(threadID)
+	if call == nil {
+		call = new(systemCall)
+		t.byThreadID.Store(threadID, call)
+	}
+	call.isUsed.Store(true)
+	return call
+}
+
+// deleteIdleCalls deletes the records of the threads that have had no request since the previous call.
+func (t *callTable) deleteIdleCalls(isWaiting map[uint32]bool) {
+	for key := range t.byThreadID.Range {
+		if threadID, _ := key.(uint32); !isWaiting[threadID] && !t.findCall(threadID).isUsed.Swap(false) {
+			t.byThreadID.Delete(key)
+		}
+	}
+}
+
+func (c *systemCall) recordLookup(result lookupResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lookups[0].entryName != result.entryName {
+		c.lookups[1] = c.lookups[0]
+	}
+	c.lookups[0] = result
+	if c.restart == nil {
+		return
+	}
+	c.restart.hidesLast = c.restart.hidesLast && result.child != nil // A missing name can end the call.
+	if c.restart.isFirstName(result.entryName) {
+		if c.restart.lookupCount++; c.restart.lookupCount > maxRestartLookupCount {
+			c.restart = nil
+		}
+	}
+}
+
+// findLookup returns what the thread was told about name. It has no result if the kernel used a cached entry.
+func (c *systemCall) findLookup(name entryName) (result lookupResult, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, result := range c.lookups {
+		if result.entryName == name {
+			return result, true
+		}
+	}
+	return result, false
+}
+
+// callState is a copy of what a lookup needs from a systemCall.
+type callState struct {
+	// restart has no names unless the call may be restarting.
+	restart    restart
+	lastLookup lookupResult
+	wasStale   bool
+}
+
+func (c *systemCall) getState() callState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := callState{lastLookup: c.lookups[0], wasStale: time.Since(c.staleTime) < restartTimeout}
+	if c.restart != nil {
+		state.restart = *c.restart
+	}
+	return state
+}
+
+func (r restart) isFirstName(name entryName) bool { return len(r.names) > 0 && r.names[0] == name }
+
+func (r restart) isLastName(name entryName) bool {
+	return len(r.names) > 0 && r.names[len(r.names)-1] == name
+}
+
+// canRestart reports whether the kernel has certainly not restarted the call whose final request is for names.
+func (s callState) canRestart(names ...entryName) bool {
+	return !s.wasStale && !slices.Equal(s.restart.names, names) &&
+(!s.restart.isGuessed || !s.restart.isLastName(names[0]))
+}
+
+// startRestart returns the error with which the request must fail.
+func (c *systemCall) startRestart(started restart) error {
+	c.finish()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.restart = &started
+	return unix.ESTALE
+}
+
+// recordStaleReply notes an ESTALE reply, and reports whether the call may have had one before.
+func (c *systemCall) recordStaleReply() (isRepeated bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.restart != nil && c.restart.lookupCount == 0 {
+		return false // It is the reply of startRestart.
+	}
+	isRepeated, c.staleTime = time.Since(c.staleTime) < restartTimeout, time.Now()
+	return isRepeated
+}
+
+// takePreparation returns restart.prepare, or nil, and clears it.
+func (c *systemCall) takePreparation() (prepare func(caller)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.restart != nil {
+		prepare, c.restart.prepare = c.restart.prepare, nil
+	}
+	return prepare
+}
+
+// prepareRestart is for a request that is part of a path walk if the call has just restarted.
+func (t *callTable) prepareRestart(from caller) {
+	if call := t.findCall(from.threadID); call != nil {
+		if prepare := call.takePreparation(); prepare != nil {
+			prepare(from)
+		}
+	}
+}
+
+// retainPins keeps pins until finish. The kernel may end the call without a final request, hence the timeout.
+func (c *systemCall) retainPins(pins pinSet) {
+	unpin := sync.OnceFunc(pins.unpinAll)
+	time.AfterFunc(restartTimeout, unpin)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unpinRetained = append(c.unpinRetained[max(len(c.unpinRetained)-maxRestartLookupCount, 0):], unpin)
+}
+
+// finish follows the final request of a call.
+func (c *systemCall) finish() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, unpin := range c.unpinRetained {
+		unpin()
+	}
+	c.lookups, c.restart, c.staleTime, c.unpinRetained = [2]lookupResult{}, nil, time.Time{}, nil
+}
+
+// callType classifies the system call in which a thread waits.
+type callType uint8
+
+const (
+	// callUnknown is for io_uring, and for a thread that this process may not trace.
+	callUnknown callType = iota
+	callOther
+	// callCreate is an open with O_CREAT.
+	callCreate
+	callRemove
+	callRename
+	callRenameNoReplace
+)
+
+// The numbers of x86-64. Other architectures lack these calls, and use the numbers for calls that look up no name.
+const legacyRename, legacyRmdir, legacyUnlink = 82, 84, 87
+
+// readCallType examines a thread that waits for a reply.
+func readCallType(threadID uint32) callType {
+	const openFlagsIndex, renameFlagsIndex, pollInterval = 3, 5, 20 * time.Microsecond
+	fields := strings.Fields(readThreadFile(threadID, "syscall"))
+	for start := time.Now(); slices.Equal(fields, []string{"running"}) && time.Since(start) < restartTimeout; {
+		time.Sleep(pollInterval) // The thread has sent its request, and is not asleep yet.
+		fields = strings.Fields(readThreadFile(threadID, "syscall"))
+	}
+	if len(fields) <= renameFlagsIndex {
+		return callUnknown
+	}
+	hasFlag := func(index int, flag uint64) bool {
+		flags, _ := strconv.ParseUint(fields[index], 0, 64) // The kernel has written it.
+		return flags&flag != 0
+	}
+	switch number, _ := strconv.Atoi(fields[0]); number {
+	case unix.SYS_OPENAT:
+		if hasFlag(openFlagsIndex, unix.O_CREAT) {
+			return callCreate
+		}
+	case unix.SYS_RENAMEAT2:
+		if hasFlag(renameFlagsIndex, unix.RENAME_NOREPLACE) {
+			return callRenameNoReplace
+		}
+		return callRename
+	case unix.SYS_RENAMEAT, legacyRename:
+		return callRename
+	case unix.SYS_UNLINKAT, legacyRmdir, legacyUnlink:
+		return callRemove
+	case unix.SYS_IO_URING_ENTER, unix.SYS_IO_URING_SETUP:
+		return callUnknown
+	}
+	return callOther
+}
