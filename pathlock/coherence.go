@@ -14,17 +14,20 @@ var ErrFlush = errors.New("cannot write the cached changes")
 
 // Revalidate makes a network file system fetch the attributes of path from its
 // server. The kernel then drops the cached entries of a directory that has changed.
-// Call it under a lock for each other directory that the lock protects. A path that
-// is missing or inaccessible is no error.
+// A path that is missing or inaccessible is no error. See also [Lock.CoverDirectory].
 func Revalidate(path string) error {
-	var stat unix.Statx_t
-	err := retryOnInterrupt(func() error {
-		return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &stat)
-	})
+	_, err := fetchAttributes(path)
 	if err == nil || isUnreachable(err) {
 		return nil
 	}
 	return fmt.Errorf("cannot revalidate %q: %w", path, err)
+}
+
+func fetchAttributes(path string) (stat unix.Statx_t, err error) {
+	err = retryOnInterrupt(func() error {
+		return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &stat)
+	})
+	return stat, err
 }
 
 // isUnreachable reports whether err shows that the caller cannot use the file, and so none of its caches.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
 // GetLocks returns the result of GetWholeFileLocks, followed by the range locks.
@@ -25,7 +26,12 @@ func (r *Resolution) GetWholeFileLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind,
 ) (loftlock.LockDump, error) {
 	merged := loftlock.LockDump{Granted: []loftlock.LockEntry{}, Waiting: []loftlock.LockEntry{}}
-	for index, name := range r.Names {
+	links, err := r.findLockedLinks(ctx, linksearch.Search{Client: client, MayBeIncomplete: true}, kind)
+	if err != nil {
+		return merged, err
+	}
+	extended := r.withLinks(links)
+	for index, name := range extended.Names {
 		if name.IsIntention { // Its holders mostly mean other files.
 			continue
 		}
@@ -33,7 +39,7 @@ func (r *Resolution) GetWholeFileLocks(
 		if err != nil {
 			return merged, err
 		}
-		if index == r.PrimaryIndex && dump.MasterNode != 0 || merged.MasterNode == 0 {
+		if index == extended.PrimaryIndex && dump.MasterNode != 0 || merged.MasterNode == 0 {
 			merged.MasterNode, merged.Pinned = dump.MasterNode, dump.Pinned
 		}
 		mergeEntries(&merged, dump)

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
 // Lock is a granted lock on all names of a file. It is safe for concurrent use.
@@ -18,7 +20,12 @@ type Lock struct {
 	resolution *Resolution
 	locks      []*loftlock.Lock // one for each of resolution.Names
 	// pin keeps the file's inode number from being reused for another file.
-	pin *os.File
+	pin      *os.File
+	isWriter bool
+
+	mutex sync.Mutex
+	// flushers write the holder's changes to a network file system before the release.
+	flushers []func() error
 }
 
 // Acquire waits until it holds every name of file. After an error it keeps none.
@@ -28,7 +35,7 @@ func Acquire(
 	ctx context.Context, client *loftlock.Client, file loftlock.File, kind loftlock.Kind, mode loftlock.Mode,
 	options ...loftlock.Option,
 ) (*Lock, error) {
-	lock := &Lock{client: client}
+	lock := &Lock{client: client, isWriter: mode.Covers(loftlock.CW)}
 	if err := lock.acquireNames(ctx, file, kind, mode, options); err != nil {
 		_ = lock.releaseLocks(ctx, lock.locks) // err is the one to report.
 		return nil, err
@@ -36,6 +43,14 @@ func Acquire(
 	if lock.resolution.exists {
 		// Without the pin, the only effect is a needless conflict after the file's removal.
 		lock.pin, _ = os.OpenFile(lock.resolution.Path, unix.O_PATH, 0)
+	}
+	resolution := lock.resolution
+	if resolution.volume.isCached {
+		lock.flushers = append(lock.flushers, func() error { return flushFile(resolution.Path) })
+	}
+	if resolution.volume.isNFS3 && lock.isWriter {
+		state := readDirectoryState(resolution.directory)
+		lock.flushers = append(lock.flushers, func() error { return resolution.publishEntry(state) })
 	}
 	return lock, nil
 }
@@ -45,11 +60,17 @@ func Acquire(
 func (l *Lock) acquireNames(
 	ctx context.Context, file loftlock.File, kind loftlock.Kind, mode loftlock.Mode, options []loftlock.Option,
 ) error {
-	for {
+	var links []string
+	for searched := (inode{}); ; {
 		resolution, err := Resolve(ctx, file)
+		if err == nil && (resolution.file.number != searched.number || resolution.file.linkCount != searched.linkCount) {
+			searched = resolution.file
+			links, err = resolution.findLockedLinks(ctx, linksearch.Search{Client: l.client}, kind)
+		}
 		if err != nil {
 			return err
 		}
+		resolution = resolution.withLinks(links)
 		if err := l.adoptResolution(ctx, resolution); err != nil || len(l.locks) == len(resolution.Names) {
 			return err
 		}
@@ -98,7 +119,9 @@ func (l *Lock) adoptResolution(ctx context.Context, next *Resolution) error {
 		}
 		next.Names[keptCount] = held
 	}
-	if keptCount > 0 && (l.resolution.PrimaryIndex < keptCount || next.Names[0].IsIntention) {
+	if next.Names[0].IsIntention {
+		next.PrimaryIndex = slices.Index(next.Names, next.resolvedName)
+	} else if keptCount > 0 && l.resolution.PrimaryIndex < keptCount {
 		next.PrimaryIndex = l.resolution.PrimaryIndex
 	}
 	outdated := l.locks[keptCount:]
@@ -144,8 +167,15 @@ func (l *Lock) Sequence() (sequence uint64) {
 func (l *Lock) Valid() bool { return l.locks[0].Valid() }
 
 // Value returns the value block of the primary name; see [loftlock.Lock.Value].
+// It can be invalid after a writer has used another link to the file.
 func (l *Lock) Value() (value loftlock.Value, isValid bool) {
-	return l.locks[l.resolution.PrimaryIndex].Value()
+	common := l.resolution.resolvedName
+	if l.resolution.hasOtherLinks() {
+		common = l.resolution.inodeName
+	}
+	value, isValid = l.locks[l.resolution.PrimaryIndex].Value()
+	commonValue, isCommonValid := l.locks[slices.Index(l.resolution.Names, common)].Value()
+	return value, isValid && isCommonValid && value == commonValue
 }
 
 // SetValue sets the value block that Unlock stores. The lock must be held in PW or EX.
@@ -172,11 +202,16 @@ func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 // releases the lock like [loftlock.Lock.Unlock], even if writing has failed.
 func (l *Lock) Unlock(ctx context.Context) error {
 	var flushErr error
-	if l.resolution.volume.isCached {
+	l.mutex.Lock()
+	flushers := l.flushers
+	l.mutex.Unlock()
+	if len(flushers) > 0 {
 		// During a suspension the file may not be written.
 		flushErr = l.client.WaitUntilActive(ctx)
+	}
+	for _, flush := range flushers {
 		if l.Valid() {
-			flushErr = flushFile(l.resolution.Path)
+			flushErr = errors.Join(flushErr, flush())
 		}
 	}
 	_ = l.pin.Close()

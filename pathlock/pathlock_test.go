@@ -26,13 +26,15 @@ type fixture struct {
 func TestPathLocks(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
 	for name, test := range map[string]func(*fixture){
-		"Spellings":       testSpellings,
-		"RelativeNames":   testRelativeNames,
-		"PlainResources":  testPlainResources,
-		"ChangesWhenHeld": testChangesWhenHeld,
-		"ChangesInWait":   testChangesInWait,
-		"BindMount":       testBindMount,
-		"Unresolved":      testUnresolved,
+		"Spellings":        testSpellings,
+		"RelativeNames":    testRelativeNames,
+		"PlainResources":   testPlainResources,
+		"ChangesWhenHeld":  testChangesWhenHeld,
+		"ChangesInWait":    testChangesInWait,
+		"NewHardLink":      testNewHardLink,
+		"ValueOfOtherLink": testValueOfOtherLink,
+		"BindMount":        testBindMount,
+		"Unresolved":       testUnresolved,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := &fixture{
@@ -161,6 +163,36 @@ func testChangesInWait(f *fixture) {
 	f.requireSuccess(os.Remove("current"), os.Symlink("b", "current"), holder.Unlock(f.ctx), <-result)
 	f.expectConflict("b/comp", true)
 	f.expectConflict("a/comp", false)
+}
+
+func testNewHardLink(f *fixture) {
+	for _, path := range []string{"a/missing", "a/comp", "a/new/deep", f.root + "/current/other"} {
+		holder := f.holdPath(path, loftlock.EX)
+		f.requireSuccess(os.MkdirAll(filepath.Dir(path), 0o755), createFile("temporary"), os.Rename("temporary", path),
+			os.Link(path, "b/link"), os.Link("b/comp", "b/unrelated"))
+		f.expectConflict("b/link", true)
+		f.expectConflict("b/unrelated", false)
+		f.requireSuccess(holder.Unlock(f.ctx))
+		f.expectConflict("b/link", false)
+		f.requireSuccess(os.Remove("b/link"), os.Remove("b/unrelated"))
+	}
+}
+
+func testValueOfOtherLink(f *fixture) {
+	for _, paths := range [][2]string{{"b/hard", "a/comp"}, {f.root + "/b/dangling", "a/missing"}} {
+		f.holdPath(paths[0], loftlock.NL)
+		for index, path := range paths {
+			writer := f.holdPath(path, loftlock.EX)
+			f.requireSuccess(writer.SetValue(loftlock.Value{byte(index)}), writer.Unlock(f.ctx))
+			reader, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: paths[0]}, loftlock.Write, loftlock.PR,
+				loftlock.WithValue())
+			f.requireSuccess(err)
+			if value, isValid := reader.Value(); isValid && value[0] != byte(index) || !isValid && index == 0 {
+				f.Errorf("after a write through %q, value %d of %q has isValid = %v", path, value[0], paths[0], isValid)
+			}
+			f.requireSuccess(reader.Unlock(f.ctx))
+		}
+	}
 }
 
 func testBindMount(f *fixture) {

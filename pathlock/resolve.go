@@ -9,14 +9,18 @@
 package pathlock
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -25,6 +29,9 @@ import (
 
 // maxSymlinkCount is the kernel's limit for one path.
 const maxSymlinkCount = 40
+
+// mountLookupTimeout is how long Inspect waits for a mount.
+const mountLookupTimeout = time.Second
 
 // ErrUnresolved is wrapped by the error for a path whose file cannot be identified.
 var ErrUnresolved = errors.New("cannot identify the file")
@@ -65,6 +72,10 @@ type Resolution struct {
 	PrimaryIndex int
 
 	exists bool
+	// file is zero unless exists.
+	file inode
+	// resolvedName has Path, and inodeName is zero unless exists.
+	resolvedName, inodeName Name
 	// fcntlName is the resource of the file's fcntl locks on a Loftlock mount. It is set if the file exists.
 	fcntlName Name
 	// directory is the nearest existing directory above Path.
@@ -77,13 +88,34 @@ func (r *Resolution) IsOnMount() bool { return r.volume.loftlockMountpoint != ""
 
 // Resolve returns the names of file, which need not exist. It locks nothing.
 func Resolve(ctx context.Context, file loftlock.File) (*Resolution, error) {
+	return resolveFile(ctx, file, nil)
+}
+
+// Inspect is [Resolve] for a caller that only reports locks. If a Loftlock mount does not answer, as when its lookup
+// waits for a lock, Inspect looks the path up in the mount's source, whose caches can be stale.
+func Inspect(ctx context.Context, file loftlock.File) (*Resolution, error) {
+	lookupContext, cancel := context.WithTimeout(ctx, mountLookupTimeout)
+	defer cancel()
+	resolution, err := Resolve(lookupContext, file)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return resolution, err
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mountType))
+	if err != nil {
+		return nil, err
+	}
+	return resolveFile(ctx, file, mounts)
+}
+
+// resolveFile reads the sources of bypassedMounts instead of those mounts.
+func resolveFile(ctx context.Context, file loftlock.File, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
 	typedName := file.Resource(loftlock.Write).Name
 	if err := resource.CheckName(len(file.Lockspace), len(typedName)); err != nil {
 		return nil, fmt.Errorf("%w: %w", loftlock.ErrInvalid, err)
 	}
 	var resolution *Resolution
 	err := callStorage(ctx, func() (err error) {
-		resolution, err = resolveNames(file, typedName)
+		resolution, err = resolveNames(file, typedName, bypassedMounts)
 		return err
 	})
 	if err != nil {
@@ -107,8 +139,8 @@ func callStorage(ctx context.Context, call func() error) error {
 	}
 }
 
-func resolveNames(file loftlock.File, typedName string) (*Resolution, error) {
-	components, inodes, err := walkPath(file.Path)
+func resolveNames(file loftlock.File, typedName string, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
+	components, inodes, err := walkPath(file.Path, bypassedMounts)
 	if err != nil {
 		return nil, err
 	}
@@ -129,9 +161,13 @@ func resolveNames(file loftlock.File, typedName string) (*Resolution, error) {
 		}
 		if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
 			r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
+		} else if !r.exists && r.volume.mountpointName == "" {
+			// Only an entry name lets findLockedLinks find this lock.
+			r.addVolumeName(fmt.Sprintf("entry/0/%x", sha256.Sum256([]byte(r.Path))))
 		}
 		if r.exists {
 			r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
+			r.file, r.inodeName = deepest, r.Names[len(r.Names)-1]
 			r.fcntlName.Lockspace = r.volume.lockspace
 			r.fcntlName.Name = fmt.Sprintf("%sfcntl/%d", r.volume.prefix, deepest.number)
 		}
@@ -149,7 +185,7 @@ func (r *Resolution) addPathNames(lockspace, typedName string) {
 	isRelative := !path.IsAbs(typedName)
 	resolved := Name{Lockspace: lockspace, Name: r.Path}
 	typed := Name{Lockspace: lockspace, Name: typedName, IsIntention: isRelative && r.exists}
-	r.Names = []Name{resolved, typed}
+	r.resolvedName, r.Names = resolved, []Name{resolved, typed}
 	if isRelative || typedName < r.Path {
 		slices.Reverse(r.Names)
 	}
@@ -164,13 +200,36 @@ func (r *Resolution) addVolumeName(suffix string) {
 	r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.prefix + suffix})
 }
 
-type inode struct{ device, number uint64 }
+type inode struct {
+	device, number uint64
+	// linkCount is zero for a directory.
+	linkCount  uint64
+	changeTime time.Time
+}
+
+func newInode(stat *unix.Stat_t, device uint64) inode {
+	result := inode{device: cmp.Or(device, stat.Dev), number: stat.Ino, changeTime: time.Unix(stat.Ctim.Unix())}
+	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+		result.linkCount = uint64(stat.Nlink) //nolint:unconvert // Its type depends on the architecture.
+	}
+	return result
+}
+
+// findSourcePath returns filePath and zero, or its path in the source of one of mounts and that mount's device.
+func findSourcePath(filePath string, mounts []*mountinfo.Info) (sourcePath string, device uint64) {
+	for _, mount := range slices.Backward(mounts) {
+		if pathInMount, isInside := strings.CutPrefix(filePath+"/", mount.Mountpoint+"/"); isInside {
+			return path.Join(mount.Source, mount.Root, pathInMount), unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
+		}
+	}
+	return filePath, 0
+}
 
 func joinComponents(components []string) string { return "/" + strings.Join(components, "/") }
 
 // walkPath returns the components of the absolute form of filePath, with every
 // symbolic link followed, even a dangling one, and the inodes of those that exist.
-func walkPath(filePath string) (components []string, inodes []inode, err error) {
+func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (components []string, inodes []inode, err error) {
 	if !path.IsAbs(filePath) {
 		workingDirectory, err := unix.Getwd()
 		if err != nil {
@@ -194,7 +253,7 @@ func walkPath(filePath string) (components []string, inodes []inode, err error) 
 			continue
 		}
 		var stat unix.Stat_t
-		prefix := joinComponents(components)
+		prefix, device := findSourcePath(joinComponents(components), bypassedMounts)
 		err := retryOnInterrupt(func() error { return unix.Lstat(prefix, &stat) })
 		switch {
 		case isMissing(err):
@@ -202,7 +261,7 @@ func walkPath(filePath string) (components []string, inodes []inode, err error) 
 		case err != nil:
 			return nil, nil, fmt.Errorf("lstat %q: %w", prefix, err)
 		case stat.Mode&unix.S_IFMT != unix.S_IFLNK:
-			inodes = append(inodes, inode{stat.Dev, stat.Ino})
+			inodes = append(inodes, newInode(&stat, device))
 			continue
 		}
 		if symlinkCount++; symlinkCount > maxSymlinkCount {

@@ -17,6 +17,9 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
+// mountType is the file system type of a Loftlock mount.
+const mountType = "fuse.loftlock"
+
 // The extended attributes of a Loftlock mount.
 const (
 	// flockAttribute is the lockspace of the flock(2) locks, a zero byte and a name.
@@ -42,6 +45,10 @@ type volume struct {
 	lockspace, prefix string
 	// sharedName names the path without its mount point. It is empty on a local file system.
 	sharedName string
+	// mountpointName is the sharedName of mountpoint, without a final slash. Both are empty unless prefix is the same on
+	// all machines.
+	mountpoint, mountpointName string
+	isNFS3                     bool
 	// isCached is true if this machine's caches can be stale after another's write.
 	isCached bool
 	// loftlockMountpoint is set if the names are shared with flock(2) on that mount.
@@ -64,27 +71,29 @@ func findVolume(device uint64, filePath, lockspace string) (volume, error) {
 	if mount == nil { // A btrfs subvolume, or a file of an overlay, has a device of its own.
 		return local, err
 	}
-	pathInSource := path.Join(mount.Root, strings.TrimPrefix(filePath, mount.Mountpoint))
+	root, pathInMount := mount.Root, strings.TrimPrefix(filePath, mount.Mountpoint)
 	shared := volume{lockspace: lockspace, isCached: true}
 	switch family, _, _ := strings.Cut(mount.FSType, "."); {
-	case mount.FSType == "fuse.loftlock":
+	case mount.FSType == mountType:
 		shared, err = findMountVolume(mount.Mountpoint, lockspace)
 	case family == "nfs" || family == "nfs4":
 		_, export, _ := strings.Cut(mount.Source, ":/")
-		pathInSource = path.Join("/", export, pathInSource)
+		root = path.Join("/", export, root)
 		shared.prefix, err = readNFSPrefix(mount)
+		shared.isNFS3 = family == "nfs"
 	case slices.Contains(clusterFileSystems, family):
 		var stat unix.Statfs_t
 		err = os.NewSyscallError("statfs", unix.Statfs(mount.Mountpoint, &stat))
 		shared.prefix = fmt.Sprintf("//%s-%x/", family, uint32(stat.Fsid.Val[0]))
 	case slices.Contains(proxyFileSystems, family):
 		shared.prefix = local.prefix
-		shared.sharedName = "//" + mount.FSType + path.Join("/path", mount.Source, pathInSource)
+		shared.sharedName = "//" + mount.FSType + path.Join("/path", mount.Source, root, pathInMount)
 		return shared, nil
 	default:
 		return local, nil
 	}
-	shared.sharedName = shared.prefix + "path" + pathInSource
+	shared.sharedName = shared.prefix + "path" + path.Join(root, pathInMount)
+	shared.mountpoint, shared.mountpointName = mount.Mountpoint, shared.prefix+path.Join("path", root)
 	return shared, err
 }
 

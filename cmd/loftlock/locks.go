@@ -51,7 +51,7 @@ lockspaces and kinds unless those are given. Waiters come before holders, the ol
 		return daemon.callDaemon(command.Context(), func(ctx context.Context, client *loftlock.Client) error {
 			resolution := &pathlock.Resolution{Names: []pathlock.Name{{Lockspace: target.Lockspace, Name: target.Name}}}
 			if !isExact {
-				resolution, err = pathlock.Resolve(ctx, loftlock.File{Lockspace: target.Lockspace, Path: target.Name})
+				resolution, err = pathlock.Inspect(ctx, loftlock.File{Lockspace: target.Lockspace, Path: target.Name})
 				if err != nil {
 					// err is not wrapped, because a timeout here is not the daemon's.
 					return errors.New(err.Error() + "; to show a name that is not a file, use --exact")

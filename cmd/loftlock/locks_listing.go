@@ -57,7 +57,7 @@ func (f *listingFlags) checkArguments(command *cobra.Command, arguments []string
 
 // resolveDirectory returns the prefixes that the names of the files in f.directory can have.
 func (f *listingFlags) resolveDirectory(ctx context.Context) (directories []string, err error) {
-	resolution, err := pathlock.Resolve(ctx, loftlock.File{Lockspace: f.filter.Lockspace, Path: f.directory})
+	resolution, err := pathlock.Inspect(ctx, loftlock.File{Lockspace: f.filter.Lockspace, Path: f.directory})
 	if err != nil {
 		// err is not wrapped, because a timeout here is not the daemon's.
 		return nil, errors.New(err.Error() + "; to list names that are not files, use --exact")

@@ -4,10 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
+
+// pathFamily precedes the path from the mount's root in the name of a path lock; see docs/paths.md.
+const pathFamily = "path"
 
 // acquireFlock serializes the requests of one open file. A non-blocking one preempts one that waits.
 func (fs *fileSystem) acquireFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
@@ -100,36 +109,84 @@ func convertDown(ctx context.Context, held *loftlock.Lock, mode loftlock.Mode) e
 	}
 }
 
-// waitForNameHolders makes flock conflict with a `loftlock run` that locked the path before the file existed. A later
-// one also takes the file's flock resource, so the check ends once the name has had no holder.
+// waitForNameHolders makes flock conflict with a `loftlock run` that locked a path of the file before the file was
+// there. A later one also takes the file's flock resource, so the check ends once no path has had a holder.
 func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
 	target := request.node
 	fs.mutex.Lock()
-	parent, name := target.parent, target.name
-	isChecked := target.unheldName == cachedEntry{parent.id, name}
+	current := cachedEntry{target.parent.id, target.name}
+	if target.unheldName == current {
+		fs.mutex.Unlock()
+		return nil
+	}
+	names := []string{fmt.Sprintf("entry/%d/%s", target.parent.inode, target.name), pathFamily + target.buildPath()}
 	fs.mutex.Unlock()
-	if isChecked {
-		return nil
-	}
-	nameResource := loftlock.Resource{Lockspace: fs.lockspace, Name: fmt.Sprintf("entry/%d/%s", parent.inode, name)}
-	holders, err := fs.listHolders(ctx, nameResource)
-	switch {
-	case err != nil:
-		return err
-	case len(holders) == 0:
-		fs.mutex.Lock()
-		defer fs.mutex.Unlock()
-		target.unheldName = cachedEntry{parent.id, name}
-		return nil
-	case !slices.ContainsFunc(holders,
-		func(holder loftlock.LockEntry) bool { return holder.Mode.ConflictsWith(request.mode) }):
-		return nil
-	case !request.isBlocking:
-		return loftlock.ErrWouldBlock
-	}
-	lock, err := fs.client.Lock(ctx, nameResource, request.mode, notifyDaemonOfBlocking)
+	links, err := fs.findLockedLinks(ctx, target)
 	if err != nil {
 		return err
 	}
-	return lock.Unlock(ctx)
+	isAnyHeld := false
+	for _, name := range append(names, links...) {
+		isHeld, err := fs.waitForHoldersOfName(ctx, request, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
+		if err != nil {
+			return err
+		}
+		isAnyHeld = isAnyHeld || isHeld
+	}
+	if !isAnyHeld {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		target.unheldName = current
+	}
+	return nil
+}
+
+// buildPath returns the path from the mount's root by which the node was last found. The caller holds the mutex.
+func (n *node) buildPath() (result string) {
+	for ancestor := n; ancestor.parent != nil && len(result) < unix.PathMax; ancestor = ancestor.parent {
+		result = "/" + ancestor.name + result
+	}
+	return result
+}
+
+// findLockedLinks returns the names of the path locks on the hard links to target, if it has several.
+func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node) (names []string, err error) {
+	var stat unix.Statx_t
+	err = unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &stat)
+	if err != nil || stat.Nlink < 2 {
+		return nil, err
+	}
+	holders, err := linksearch.Search{Client: fs.client, ChangeTime: time.Unix(stat.Ctime.Sec, 0)}.ListHolders(ctx,
+		loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{pathFamily}})
+	for _, holder := range holders {
+		pathInSource := "." + strings.TrimPrefix(holder.Name, pathFamily)
+		// The first call makes an NFS client drop the stale entries of the directory.
+		if unix.Statx(fs.source.descriptor, path.Dir(pathInSource), unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS,
+			&stat) == nil && readStat(fs.source.descriptor, pathInSource, &stat) == nil && stat.Ino == target.inode {
+			names = append(names, holder.Name)
+		}
+	}
+	return names, err
+}
+
+// waitForHoldersOfName returns once the present holders of target that conflict with request have released it.
+func (fs *fileSystem) waitForHoldersOfName(
+	ctx context.Context, request advisoryRequest, target loftlock.Resource,
+) (isHeld bool, err error) {
+	if len(target.Name) > loftlock.MaxNameLength {
+		return false, nil
+	}
+	holders, err := fs.listHolders(ctx, target)
+	switch {
+	case err != nil || !slices.ContainsFunc(holders,
+		func(holder loftlock.LockEntry) bool { return holder.Mode.ConflictsWith(request.mode) }):
+		return len(holders) > 0, err
+	case !request.isBlocking:
+		return true, loftlock.ErrWouldBlock
+	}
+	lock, err := fs.client.Lock(ctx, target, request.mode, notifyDaemonOfBlocking)
+	if err != nil {
+		return true, err
+	}
+	return true, lock.Unlock(ctx)
 }

@@ -142,7 +142,12 @@ func TestNodeWithHungSourceIsFenced(t *testing.T) {
 	f, links := newLinkedFixture(t, "lease")
 	openGate := f.closeGate(&links[2].queryGate)
 	client := clustertest.Dial(t, f.cluster, 3)
-	f.check(f.waitForResult(f.blockRootDirectory()))
+	waiter := f.blockRootDirectory()
+	f.expectPending("touch", waiter)
+	if output, err := f.runCommand("locks", "--timeout=5s", f.mounts[1].getPath("file")); err != nil {
+		t.Errorf("`locks` on a healthy node returned %v: %s", err, output)
+	}
+	f.check(f.waitForResult(waiter))
 	if client.Err() == nil {
 		t.Error("the daemon of node 3 still runs")
 	}

@@ -87,5 +87,18 @@ for pair in run:filelock filelock:run; do
 	expect_status 0 2 "with-$requester /two/$holder.lock \
 		'test -e /two/$holder.out && test \$(stat -c %s /two/$holder.lock) = 3'"
 done
+# The timestamps of this export have a resolution of 1 s. One mount caches that the file is missing, in the same second
+# in which the other creates it. Each round has its own file, and some of them cross the end of a second.
+mkfs.ext4 -q -I 128 "$shared_directory/coarse.img" 8M >/dev/null 2>&1
+run_in_guest 3 'cp /shared/coarse.img /; mkdir /coarse; mount -o loop /coarse.img /coarse; chmod 777 /coarse
+	exportfs -o rw,no_subtree_check,async 192.0.2.0/24:/coarse' </dev/null
+# shellcheck disable=SC2016 # The guest's shell expands it.
+run_in_guest 1 'for name in first second; do mkdir /$name; mount -o vers=3,nosharecache guest3:/coarse /$name; done' </dev/null
+for holder in run filelock; do
+	expect_status 0 1 "set -e; for name in $holder{1..4}; do
+		with-$holder /first/\$name \"touch /first/new; test ! -e /second/\$name; ls /second >/dev/null
+			test ! -e /second/\$name; mv /first/new /first/\$name\"
+		with-$holder /second/\$name \"test -e /second/\$name\"; done"
+done
 echo "$failure_count checks failed"
 ((failure_count == 0))

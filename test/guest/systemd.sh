@@ -51,6 +51,12 @@ run_in_guest 3 'umount /mnt/my-shows && test ! -e /mnt/my-shows/marker && mount 
 run_in_guest 3 'systemctl restart loftlock'
 wait_for_mount
 
+print_step "the first access starts an automount, also after an unmount"
+run_in_guest 3 'set -e
+	echo "/srv/shows /mnt/auto fuse.loftlock _netdev,lockspace=shows,x-systemd.automount 0 0" >>/etc/fstab
+	systemctl daemon-reload; systemctl start mnt-auto.automount
+	timeout 60 cat /mnt/auto/marker; systemctl stop mnt-auto.mount; timeout 60 cat /mnt/auto/marker'
+
 print_step "a boot with a quorum mounts before remote-fs.target"
 reboot_guest 3
 wait_for_boot

@@ -16,51 +16,59 @@ MISSING_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
 # After these the caller cannot use the file, and so none of its caches.
 _UNREACHABLE_ERRORS = (*MISSING_ERRORS, errno.ESTALE, errno.EACCES)
 
-_AT_FDCWD = -100
+AT_FDCWD = -100
 _AT_STATX_FORCE_SYNC = 0x2000
 _STATX_BASIC_STATS = 0x7FF
 _STATX_SIZE = 256
 
 
+def revalidate_path(path: bytes) -> None:
+    """Fetch the attributes of `path`. The kernel then drops the stale entries of a directory."""
+    with translate_errors("revalidate", path):
+        _fetch_attributes(path)
+
+
 def revalidate_caches(directory: bytes, path: bytes) -> None:
     """Discard the stale entries of `directory`, and the stale attributes and data of `path`."""
-    for target in (directory, path):
-        with _translate_errors("revalidate", target):
-            _fetch_attributes(target)
-    with _translate_errors("revalidate", path):
+    revalidate_path(directory)
+    revalidate_path(path)
+    with translate_errors("revalidate", path):
         _use_regular_file(path, _discard_pages)
 
 
 def flush_file(path: bytes) -> None:
     """Write the changes that any process of this machine has made to `path`."""
-    with _translate_errors("write the cached changes of", path):
+    with translate_errors("write the cached changes of", path):
         _use_regular_file(path, os.fsync)
 
 
 @contextlib.contextmanager
-def _translate_errors(action: str, path: bytes) -> Iterator[None]:
+def translate_errors(action: str, path: bytes, *ignored_errors: int) -> Iterator[None]:
+    """Turn an OSError into a StorageError, or suppress it if `path` is unreachable."""
     try:
         yield
     except OSError as error:
         if error.errno is None:  # from a signal handler, such as TimeoutError
             raise
-        if error.errno not in _UNREACHABLE_ERRORS:
+        if error.errno not in _UNREACHABLE_ERRORS + ignored_errors:
             message = f"cannot {action} {os.fsdecode(path)!r}: {error.strerror}"
             raise StorageError(error.errno, message) from error
 
 
 @functools.cache
-def _load_statx() -> Any:
+def load_c_library() -> Any:
+    """Return the C library, for the system calls that `os` lacks."""
     import ctypes
 
-    return ctypes.CDLL(None, use_errno=True).statx
+    return ctypes.CDLL(None, use_errno=True)
 
 
 def _fetch_attributes(path: bytes) -> None:
     import ctypes
 
     result = ctypes.create_string_buffer(_STATX_SIZE)
-    while _load_statx()(_AT_FDCWD, path, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, result) != 0:
+    statx = load_c_library().statx
+    while statx(AT_FDCWD, path, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, result) != 0:
         if (number := ctypes.get_errno()) != errno.EINTR:
             raise OSError(number, os.strerror(number))
 

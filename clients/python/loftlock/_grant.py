@@ -5,19 +5,20 @@ from __future__ import annotations
 import functools
 import math
 import time
-from collections.abc import Callable
-from typing import Protocol
+from collections.abc import Callable, Coroutine
+from typing import Any, Protocol
 
 from . import _wire
 from ._clock import compute_deadline
 from ._coherence import flush_file, revalidate_caches
 from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection, Request
+from ._directory import publish_entry
 from ._errors import LockLostError, LoftlockError, NotHeldError, SuspendedError, Timeout
 from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
 from ._path import Resolution, ResourceName
 from ._resource import Kind, Mode
-from ._steps import Call, Steps, Wait, run_steps, run_steps_async
+from ._steps import Call, ReleaseCoroutine, Steps, Wait, run_steps, run_steps_async
 
 # A release that must write cached data looks at this interval for the end of a suspension.
 _LEASE_POLL_INTERVAL = 0.05
@@ -141,7 +142,12 @@ class Grant:
         """
         if not self._has_value:
             raise ValueError(f"lock {self._name!r} has no value block: pass read_value=True")
-        return self._primary.value
+        value, resolution = self._primary.value, self._resolution
+        if not resolution.path:
+            return value
+        # A writer that used another link to the file has changed only the common name.
+        common = self._handles[-1 if resolution.get_links() else resolution.find_path_index()]
+        return value if value == common.value else None
 
     @value.setter
     def value(self, value: bytes | None) -> None:
@@ -262,14 +268,17 @@ class Grant:
             return confirmations
 
     def _flush_file(self) -> Steps[None]:
-        if not self._resolution.volume.is_cached:
-            return
-        while not (self.is_released or self.is_lost):
-            if self.is_valid:  # During a suspension the file may not be written.
-                call = functools.partial(flush_file, self._resolution.path)
-                yield self._options.create_call(call, is_shielded=True)
+        if self._resolution.volume.is_cached:
+            yield self._options.create_call(self._write_changes, is_shielded=True)
+
+    def _write_changes(self) -> None:
+        while not self.is_valid:  # During a suspension the file may not be written.
+            if self.is_released or self.is_lost:
                 return
-            yield Wait(self._connection, Request(), time.monotonic() + _LEASE_POLL_INTERVAL)
+            time.sleep(_LEASE_POLL_INTERVAL)
+        flush_file(self._resolution.path)
+        if self._resolution.volume.is_nfs3 and self.mode.covers(Mode.CW):
+            publish_entry(self._resolution)
 
     def release(self, *, confirm: bool = True) -> None:
         """Release the lock, unless it is released already. Raise LockLostError if it was lost.
@@ -278,9 +287,9 @@ class Grant:
         """
         run_steps(release_grants([self], confirm))
 
-    async def release_async(self, *, confirm: bool = True) -> None:
-        """Like `release`, without blocking the event loop."""
-        await run_steps_async(release_grants([self], confirm))
+    def release_async(self, *, confirm: bool = True) -> Coroutine[Any, Any, None]:
+        """Like `release`. A cancellation ends only the wait for the confirmation."""
+        return ReleaseCoroutine(run_steps_async(release_grants([self], confirm)))
 
     def _run_callback(self, body: bytes) -> None:
         options = self._options
@@ -308,7 +317,8 @@ def release_grants(grants: list[Grant], confirm: bool) -> Steps[None]:
     # The first name goes last, so that its next holder finds the others free.
     handles = [handle for grant in grants for handle in reversed(grant._handles)]
     try:
-        yield from first._flush_file()
+        if first._resolution.volume.is_cached:
+            yield from max(grants, key=lambda grant: grant.mode.covers(Mode.CW))._flush_file()
         with mutex:
             for grant in grants:
                 if connection.close_reason and not grant.is_released:

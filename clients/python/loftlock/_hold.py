@@ -16,6 +16,7 @@ from . import _wire
 from ._client import create_locks_command, request_admin, request_range_conflicts
 from ._coherence import MISSING_ERRORS, revalidate_caches
 from ._connection import CANCEL_TIMEOUT, Connection, Request, list_holds
+from ._directory import record_change_time
 from ._errors import (
     LoftlockError,
     MemoryLimitError,
@@ -27,6 +28,7 @@ from ._errors import (
 from ._grant import Grant
 from ._handle import LockRequest, wait_or_cancel
 from ._interrupts import mutex
+from ._links import LinkSearch, add_links
 from ._options import LockOptions
 from ._path import Resolution, ResourceName
 from ._resource import Mode
@@ -69,6 +71,8 @@ class Hold:
         self.poll_interval = options.poll_interval
         self.cancel_check: Callable[[], bool] | None = None
         self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
+        self._searched_links: tuple[int, int] | None = None  # see Resolution.get_links
+        self._link_names: list[bytes] = []
         self.connection: Connection
         self.resolution: Resolution
 
@@ -89,6 +93,8 @@ class Hold:
         options = self.options
         self.grants = [Grant(connection, self.name, kind, options) for kind in options.modes]
         resolution = self.resolution = yield from resolve(self, False)
+        if resolution.file:
+            yield from self._add_locked_links(resolution)
         try:
             while len(self.requests) < len(resolution.names):
                 for name in resolution.names[len(self.requests) :]:
@@ -99,7 +105,10 @@ class Hold:
                 # The previous holder may have created or replaced the file.
                 if resolution.volume.shared_name or (resolution.path and self._has_waited()):
                     resolution = yield from resolve(self, True)
+                    yield from self._add_locked_links(resolution)
                     yield from self._adopt_resolution(resolution)
+            if resolution.volume.is_nfs3:
+                yield options.create_call(functools.partial(record_change_time, resolution))
         except LoftlockError:
             yield from self._release_names(0)
             raise
@@ -116,6 +125,21 @@ class Hold:
         for grant in self.grants:
             grant._forget()
 
+    def _add_locked_links(self, resolution: Resolution) -> Steps[None]:
+        if not (links := resolution.get_links()):
+            return
+        if links != self._searched_links:
+            search = LinkSearch(self.connection, resolution, self._get_remaining_time)
+            self._link_names = yield from search.find_locked_links(self.options)
+            self._searched_links = links
+        add_links(resolution, self._link_names)
+
+    def _get_remaining_time(self) -> float:
+        remaining_time = self.deadline - time.monotonic()
+        if remaining_time <= 0 or (self.cancel_check and self.cancel_check()):
+            raise Timeout(self.name)
+        return remaining_time
+
     def _has_waited(self) -> bool:
         return any(request.handles[0].path & _wire.PATH_QUEUED for request in self.requests)
 
@@ -127,7 +151,9 @@ class Hold:
                 break
             resolution.names[kept_count] = held
             kept_count += 1
-        if kept_count and (previous.primary_index < kept_count or previous.names[0].is_intention):
+        if resolution.names[0].is_intention:
+            resolution.primary_index = resolution.find_path_index()
+        elif previous.primary_index < kept_count:
             resolution.primary_index = previous.primary_index
         self.resolution = resolution
         yield from self._release_names(kept_count)

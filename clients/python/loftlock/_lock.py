@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 from ._base import BaseLock, create_deferred_error
 from ._errors import LoftlockError, NotHeldError
 from ._hold import get_current_task
-from ._steps import Steps, run_steps, run_steps_async
+from ._steps import ReleaseCoroutine, Steps, run_steps, run_steps_async
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -115,7 +115,7 @@ class AsyncLock(BaseLock):
 
     def release(self, force: bool = False) -> Coroutine[Any, Any, None]:
         """Like Lock.release. A cancellation ends only the wait for the confirmation."""
-        return run_steps_async(self._release(get_current_task(), force))
+        return ReleaseCoroutine(run_steps_async(self._release(get_current_task(), force)))
 
     def __enter__(self) -> NoReturn:
         raise TypeError(f"{self!r} needs `async with`")

@@ -38,15 +38,37 @@ class ResourceName(NamedTuple):
 class Resolution:
     """What a lock's name refers to at one moment."""
 
-    __slots__ = ("directory", "names", "path", "pin", "primary_index", "volume")
+    __slots__ = (
+        "directory",
+        "directory_change_time",
+        "file",
+        "names",
+        "path",
+        "pin",
+        "primary_index",
+        "volume",
+    )
 
     def __init__(self, names: list[ResourceName], path: bytes = b"") -> None:
         self.names = names  # in locking order
         self.primary_index = 0  # of the name that has the value block
         self.path = path  # absolute, without symbolic links
         self.directory = b""  # the nearest existing one above `path`
+        self.directory_change_time: int | None = None  # see record_change_time
         self.volume = _NO_VOLUME
         self.pin: _InodePin | None = None
+        self.file: os.stat_result | None = None
+
+    def get_links(self) -> tuple[int, int] | None:
+        """Return the inode number and the link count, if the file has several hard links."""
+        file = self.file
+        if file is None or file.st_nlink < 2 or stat.S_ISDIR(file.st_mode):
+            return None
+        return file.st_ino, file.st_nlink
+
+    def find_path_index(self) -> int:
+        """Return the index in `names` of `path`."""
+        return [name.name for name in self.names].index(self.path)
 
 
 class _InodePin:
@@ -119,7 +141,14 @@ def _resolve_names(path: bytes, lockspace: bytes, is_locked: bool, may_block: bo
     if 0 < parent_depth <= len(stats) and stats[parent_depth - 1].st_dev == deepest.st_dev:
         entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
         names.append(ResourceName(volume.lockspace, volume.prefix + entry))
+    elif not exists and not volume.mountpoint_name:
+        import hashlib
+
+        # Only an entry name lets find_locked_links find this lock.
+        entry = b"entry/0/" + hashlib.sha256(resolved.name).hexdigest().encode()
+        names.append(ResourceName(volume.lockspace, volume.prefix + entry))
     if exists:
+        resolution.file = deepest
         names.append(
             ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, deepest.st_ino))
         )

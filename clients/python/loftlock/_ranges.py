@@ -9,6 +9,7 @@ import os
 import threading
 import time
 import weakref
+from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
 from . import _wire
@@ -20,7 +21,7 @@ from ._handle import Handle, LockRequest, wait_or_cancel
 from ._interrupts import mutex
 from ._options import LockOptions
 from ._resource import ALL_BYTES, Kind, Mode, Name, check_byte_range, encode_name
-from ._steps import Call, Steps, Wait, run_steps, run_steps_async
+from ._steps import Call, ReleaseCoroutine, Steps, Wait, run_steps, run_steps_async
 
 # A call looks at this interval for the end of another call's change.
 _POLL_INTERVAL = 0.002
@@ -121,9 +122,22 @@ class RangeOwner:
         """Release the held bytes within `byte_range`. A split can raise MemoryLimitError."""
         run_steps(self._unlock(byte_range))
 
-    async def unlock_async(self, byte_range: range = ALL_BYTES) -> None:
-        """Like `unlock`, without blocking the event loop."""
-        await run_steps_async(self._unlock(byte_range))
+    def unlock_async(self, byte_range: range = ALL_BYTES) -> Coroutine[Any, Any, None]:
+        """Like `unlock`. A cancellation ends only the wait for the confirmation."""
+        return ReleaseCoroutine(self._unlock_despite_cancellation(byte_range))
+
+    async def _unlock_despite_cancellation(self, byte_range: range) -> None:
+        import asyncio
+
+        cancellation = None
+        while True:  # A canceled attempt has done all or nothing.
+            try:
+                await run_steps_async(self._unlock(byte_range))
+                break
+            except asyncio.CancelledError as error:
+                cancellation = error
+        if cancellation:
+            raise cancellation
 
     def find_conflict(self, byte_range: range, mode: Mode | str = Mode.EX) -> dict[str, Any] | None:
         """Return the lowest lock of another owner that conflicts, or None. It has no effect.

@@ -12,7 +12,7 @@ import select
 import threading
 import time
 import weakref
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Coroutine, Generator
 from typing import TYPE_CHECKING, Any, TypeVar, Union
 
 from ._connection import LEADER_TIMEOUT, Connection, Request, recover_connections
@@ -179,3 +179,34 @@ async def run_steps_async(steps: Steps[_ResultT]) -> _ResultT:
         steps.close()
         recover_connections()
         raise
+
+
+class ReleaseCoroutine(Coroutine[Any, Any, None]):
+    """A coroutine that runs to its first wait even if its task is canceled before it starts."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._coroutine = coroutine
+        self._has_started = False
+
+    def __await__(self) -> Generator[Any, None, None]:
+        self._has_started = True
+        return self._coroutine.__await__()
+
+    def send(self, value: Any) -> Any:
+        """Resume the coroutine."""
+        self._has_started = True
+        return self._coroutine.send(value)
+
+    def throw(self, error: Any, *details: Any) -> Any:
+        """Start the coroutine if necessary, and raise `error` in it."""
+        if not self._has_started:
+            try:
+                future = self.send(None)
+            except StopIteration:
+                raise error from None
+            future.cancel()  # as a task does before it raises CancelledError
+        return self._coroutine.throw(error, *details)
+
+    def close(self) -> None:
+        """Discard the coroutine."""
+        self._coroutine.close()

@@ -35,6 +35,10 @@ class Volume(NamedTuple):
     shared_name: bytes = b""  # names the path without its mount point
     is_cached: bool = False  # this machine's caches can be stale after another's write
     loftlock_mountpoint: bytes = b""  # set if the names are shared with flock(2) on that mount
+    # These two are empty unless `prefix` is the same on all machines.
+    mountpoint: bytes = b""
+    mountpoint_name: bytes = b""  # the `shared_name` of `mountpoint`, without a final slash
+    is_nfs3: bool = False
 
 
 class _Mount(NamedTuple):
@@ -51,22 +55,28 @@ def find_volume(device: int, path: bytes, lockspace: bytes) -> Volume:
     if mount is None:
         return local
     family = mount.type.partition(b".")[0]
-    path_in_source = clean_path(mount.root + b"/" + path[len(mount.mountpoint) :])
+    root, path_in_mount = mount.root, b"/" + path[len(mount.mountpoint) :]
     if mount.type == b"fuse.loftlock":
-        return _find_mount_volume(mount.mountpoint, path_in_source, lockspace)
-    if family in (b"nfs", b"nfs4"):
+        shared = _find_mount_volume(mount.mountpoint, lockspace)
+    elif family in (b"nfs", b"nfs4"):
         prefix = b"//nfs-%x/" % _read_nfs_volume_id(device, mount.mountpoint)
-        path_in_source = clean_path(b"/" + mount.source.partition(b":/")[2] + path_in_source)
+        shared = Volume(lockspace, prefix, is_cached=True, is_nfs3=family == b"nfs")
+        root = b"/" + mount.source.partition(b":/")[2] + root
     elif family in _CLUSTER_FILE_SYSTEMS:
         prefix = b"//%s-%x/" % (family, os.statvfs(mount.mountpoint).f_fsid & 0xFFFFFFFF)
+        shared = Volume(lockspace, prefix, is_cached=True)
     elif family in _PROXY_FILE_SYSTEMS:
-        name = b"//" + mount.type + clean_path(b"/path/" + mount.source + path_in_source)
+        name = b"//" + mount.type + clean_path(b"/path/" + mount.source + root + path_in_mount)
         return Volume(lockspace, local.prefix, name, is_cached=True)
     else:
         if os.major(device):
             _local_block_devices.add(device)
         return local
-    return Volume(lockspace, prefix, prefix + b"path" + path_in_source, is_cached=True)
+    return shared._replace(
+        shared_name=shared.prefix + b"path" + clean_path(root + path_in_mount),
+        mountpoint=mount.mountpoint,
+        mountpoint_name=shared.prefix + clean_path(b"path/" + root),
+    )
 
 
 def _read_file(path: str) -> bytes:
@@ -127,18 +137,16 @@ def _unescape_field(field: bytes) -> bytes:
     return re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field)
 
 
-def _find_mount_volume(mountpoint: bytes, path_in_source: bytes, lockspace: bytes) -> Volume:
+def _find_mount_volume(mountpoint: bytes, lockspace: bytes) -> Volume:
     """Use the names that a Loftlock mount has for flock(2), unless `lockspace` asks for others."""
     try:
         mount_lockspace = os.getxattr(mountpoint, _FLOCK_ATTRIBUTE).partition(b"\0")[0]
     except OSError as error:
         message = f"the mount does not report {_FLOCK_ATTRIBUTE} (restart it with this version)"
         raise OSError(error.errno, f"{message}: {error.strerror}", mountpoint) from None
-    name = b"path" + path_in_source
     if lockspace in (b"", b"default", mount_lockspace):
-        return Volume(mount_lockspace, b"", name, loftlock_mountpoint=mountpoint)
-    prefix = b"//loftlock-%s/" % mount_lockspace
-    return Volume(lockspace, prefix, prefix + name)
+        return Volume(mount_lockspace, b"", loftlock_mountpoint=mountpoint)
+    return Volume(lockspace, b"//loftlock-%s/" % mount_lockspace)
 
 
 def _read_nfs_volume_id(device: int, mountpoint: bytes) -> int:

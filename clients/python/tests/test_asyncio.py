@@ -21,6 +21,29 @@ class AsyncioTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
             await asyncio.gather(*(decorated() for _ in range(100)))
             self.assertEqual(counter, 100)
 
+    async def test_canceled_release_takes_place(self):
+        async def cancel_release(release, step_count):
+            task = asyncio.ensure_future(release)
+            for _ in range(step_count):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task])
+            self.assertTrue(task.cancelled() or task.result() is None)
+
+        lock = AsyncLock(self.name, client=self.first)
+        owner = loftlock.RangeOwner(self.name, client=self.first)
+        for step_count in range(3):
+            for release in (lock.release, lambda: lock.grant.release_async()):
+                await lock.acquire()
+                await cancel_release(release(), step_count)
+                self.assertFalse(lock.is_locked)
+                async with Lock(self.name, TIMEOUT, client=self.second):
+                    pass
+            await owner.lock_async(range(30))
+            await cancel_release(owner.unlock_async(range(10, 20)), step_count)
+            self.assertEqual(len(owner.ranges), 2)
+        await owner.unlock_async()
+
     async def test_task_owns_and_reenters_lock(self):
         lock = AsyncLock(self.name, client=self.first)
 

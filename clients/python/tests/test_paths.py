@@ -99,6 +99,44 @@ class PathTest(ClusterTestCase):
         waiter.result(TIMEOUT)
         self.assert_conflict("b/comp", True)
 
+    def test_new_hard_link_conflicts(self):
+        for path in ("a/missing", "a/comp", "a/new/deep"):
+            with FileLock(path, client=self.first):
+                self.publish_with_link(path, "b/link")
+                self.assert_conflict("b/link", True)
+            self.assert_conflict("b/link", False)
+            os.remove("b/link")
+
+    def publish_with_link(self, path, link_path):
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        Path(f"{path}.tmp").touch()
+        os.rename(f"{path}.tmp", path)
+        os.link(path, link_path)
+
+    def test_new_hard_link_is_found_among_many_locks(self):
+        third = loftlock.Client(self.cluster.get_socket_path(3))
+        self.addCleanup(third.close)
+        # One listing has at most 4,096 locks.
+        for index, client in enumerate([self.first, self.second, third] * 1400):
+            lock = FileLock(f"{self.root}/b/{index}", client=client, confirm_release=False)
+            self.addCleanup(lock.acquire().lock.release)
+        with FileLock("a/missing", client=self.first):
+            self.publish_with_link("a/missing", "b/link")
+            self.assert_conflict("b/link", True)
+            self.assert_conflict("b/hard", False)
+
+    def test_value_is_invalid_after_write_through_other_link(self):
+        link = f"{self.root}/b/dangling"
+        with FileLock(link, mode=Mode.NL, client=self.first):
+            for path, expected in (
+                (link, link.encode()[:64].ljust(64, b"\0")),
+                ("a/missing", None),
+            ):
+                with FileLock(path, client=self.first) as writer:
+                    writer.grant.value = path.encode()[:64]
+                with FileLock(link, client=self.second, read_value=True) as reader:
+                    self.assertEqual(reader.grant.value, expected)
+
     def test_release_closes_descriptor(self):
         descriptor_count = len(os.listdir("/proc/self/fd"))
         with FileLock("b/comp", client=self.first) as lock:
@@ -143,6 +181,12 @@ class PathTest(ClusterTestCase):
         with FileLock("mount-1/deep/missing", client=self.first):
             os.mkdir("mount-1/deep")
             self.assert_conflict("mount-2/deep/missing", True)
+            flock[2] = "mount-2/deep/missing"
+            self.assertEqual(subprocess.call(flock), CONFLICT_STATUS)
+            self.publish_with_link("mount-1/deep/missing", "mount-1/link")
+            self.assert_conflict("mount-2/link", True)
+            flock[2] = "mount-2/link"
+            self.assertEqual(subprocess.call(flock), CONFLICT_STATUS)
 
     @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
     def test_try_lock_on_mount_waits_for_closed_file(self):

@@ -149,7 +149,11 @@ func (s *supervisor) getRunTime() (runTime time.Duration, leaseChanged <-chan st
 // superviseCommand runs arguments and returns once no descendant is left.
 func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 	// The command may test for files that the previous holder created in the working directory.
-	if err := pathlock.Revalidate("."); err != nil {
+	coverDirectory := pathlock.Revalidate
+	if lock, isPathLock := s.lock.(*pathlock.Lock); isPathLock {
+		coverDirectory = lock.CoverDirectory
+	}
+	if err := coverDirectory("."); err != nil {
 		return newFailureOutcome(failure{ExitIOError, err})
 	}
 	path, err := findProgram(arguments[0])

@@ -1,0 +1,86 @@
+// Package linksearch finds the path locks that can cover a file without holding the name of its inode. Those are the
+// locks that were granted before the file got to their path (journal/path-locks.md).
+package linksearch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+const (
+	// maxClockOffset is how far the clock of a file server may be behind this machine's.
+	maxClockOffset = 24 * time.Hour
+	// maxListedCount is the highest value of loftlock.LockFilter.Limit.
+	maxListedCount = 4096
+	retryInterval  = 100 * time.Millisecond
+)
+
+// Search describes the file whose holders are searched.
+type Search struct {
+	Client *loftlock.Client
+	// ChangeTime is st_ctime of the file, which each link and rename advances.
+	ChangeTime time.Time
+	// MayBeIncomplete omits the locks of a node that does not answer, instead of waiting for it.
+	MayBeIncomplete bool
+}
+
+// ListHolders returns the granted locks that match filter and can be older than ChangeTime.
+func (s Search) ListHolders(ctx context.Context, filter loftlock.LockFilter) ([]loftlock.ListedLock, error) {
+	filter.Limit = maxListedCount
+	listing, err := s.listLocks(ctx, filter)
+	if err != nil {
+		return nil, fmt.Errorf("search for locks on the file's other hard links: %w", err)
+	}
+	minAge := time.Since(s.ChangeTime) - maxClockOffset
+	isYoungHolder := func(lock loftlock.ListedLock) bool {
+		return !lock.IsWaiting && time.Duration(lock.AgeSeconds)*time.Second < minAge
+	}
+	// A listing omits its youngest holders.
+	if listing.OmittedCount == 0 || s.MayBeIncomplete || slices.ContainsFunc(listing.Locks, isYoungHolder) {
+		return slices.DeleteFunc(listing.Locks,
+			func(lock loftlock.ListedLock) bool { return lock.IsWaiting || isYoungHolder(lock) }), nil
+	}
+	if filter.Node != 0 {
+		return nil, fmt.Errorf("%w: node %d has too many path locks to search for those on the file's other hard links",
+			loftlock.ErrUnavailable, filter.Node)
+	}
+	return s.listHoldersByNode(ctx, filter)
+}
+
+func (s Search) listLocks(ctx context.Context, filter loftlock.LockFilter) (loftlock.LockListing, error) {
+	for {
+		listing, err := s.Client.ListLocks(ctx, filter)
+		if s.MayBeIncomplete || len(listing.SilentNodes) == 0 && !errors.Is(err, loftlock.ErrUnavailable) {
+			return listing, err
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return listing, ctx.Err()
+		}
+	}
+}
+
+func (s Search) listHoldersByNode(ctx context.Context, filter loftlock.LockFilter) (all []loftlock.ListedLock, err error) {
+	status, err := s.Client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range status.Nodes {
+		if node.State == loftlock.NodeJoining {
+			continue
+		}
+		filter.Node = node.Node
+		holders, err := s.ListHolders(ctx, filter)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, holders...)
+	}
+	return all, nil
+}
