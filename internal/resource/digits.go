@@ -1,5 +1,7 @@
 package resource
 
+import "bytes"
+
 // This file chooses the digits that make a name part of a sequence. The choice affects only speed and memory. A
 // wrong "yes" gives each file a group, and a wrong "no" costs only its leaf, so doubtful names go to a fragment.
 
@@ -12,9 +14,14 @@ const (
 	// between digits and letters, if it is hexadecimal, or if it ends the name as mkstemp's suffix does.
 	minRandomLength  = 6
 	minRandomChanges = 4
+	// A camera's frame number has at least minCameraFrameLength digits, and timecodeLength if it counts from midnight.
+	minCameraFrameLength = 4
+	timecodeLength       = 7
 )
 
 func isDigit(character byte) bool { return character-'0' <= 9 }
+
+func isUppercase(character byte) bool { return character-'A' <= 'Z'-'A' }
 
 // findLastDigits returns the offset of the last digitCount digits of the last run that has as many, or -1.
 func findLastDigits(leaf []byte, digitCount int) int {
@@ -55,8 +62,16 @@ func scanWord(text []byte) word {
 }
 
 // findFrameDigits returns the offset of the last digitCount digits of the leaf's frame, tile or inode number, or -1.
-// That is its last number between separators, or the last one after a dot if there is one.
 func findFrameDigits(leaf []byte, digitCount int) int {
+	if offset := findRegularDigits(leaf, digitCount); offset >= 0 {
+		return offset
+	}
+	return findCameraDigits(leaf, digitCount)
+}
+
+// findRegularDigits is findFrameDigits for a leaf in which nothing else looks as if it differed between frames.
+// The frame number is the last number between separators, or the last one after a dot if there is one.
+func findRegularDigits(leaf []byte, digitCount int) int {
 	frameEnd, frameLength, followsDot, identifierCount := 0, 0, false, 0
 	for start := 0; start < len(leaf); {
 		current := scanWord(leaf[start:])
@@ -85,4 +100,57 @@ func findFrameDigits(leaf []byte, digitCount int) int {
 		return -1
 	}
 	return frameEnd - digitCount
+}
+
+// findCameraDigits is findFrameDigits for an image of a camera or scanner, whose clip name has dates
+// and serial numbers that look random, as in A001C003_220115_R1AB.0086400.ari.
+func findCameraDigits(leaf []byte, digitCount int) int {
+	end := findImageExtension(leaf)
+	start := end
+	for start > 0 && isDigit(leaf[start-1]) {
+		start--
+	}
+	number := leaf[start:end]
+	if len(number) < minCameraFrameLength || len(number) > maxFrameLength ||
+		start == 0 || scanWord(leaf[start-1:]).length > 0 {
+		return -1
+	}
+	// Dates, times of day and image widths have other lengths, or rarely start with two zeros.
+	isCounter := len(number) == timecodeLength || len(number) >= timecodeLength-1 && string(number[:2]) == "00"
+	if !isCounter && !hasReelName(leaf[:start]) {
+		return -1
+	}
+	return end - digitCount
+}
+
+// findImageExtension returns the offset of the dot before an extension of single images, or zero.
+func findImageExtension(leaf []byte) int {
+	var extension [len("tiff")]byte
+	tail := leaf[max(len(leaf)-len(extension)-1, 0):]
+	dotIndex := bytes.LastIndexByte(tail, '.')
+	if dotIndex < 0 {
+		return 0
+	}
+	tail = tail[dotIndex+1:]
+	for index, character := range tail {
+		extension[index] = character | 0x20
+	}
+	switch string(extension[:len(tail)]) {
+	case "ari", "arx", "cin", "dng", "dpx", "exr", "j2c", "jpeg", "jpg", "png", "rmf", "tga", "tif", "tiff":
+		return len(leaf) - len(tail) - 1
+	}
+	return 0
+}
+
+// hasReelName reports whether a word of text starts with a camera's letter and a reel number, as in A001 or A_0001.
+func hasReelName(text []byte) bool {
+	const minReelLength = 3
+	for start := 0; start < len(text); start += scanWord(text[start:]).length + 1 {
+		reel := bytes.TrimPrefix(text[start+1:], []byte("_"))
+		if isUppercase(text[start]) && len(reel) >= minReelLength &&
+			scanWord(reel[:minReelLength]).digitCount == minReelLength {
+			return true
+		}
+	}
+	return false
 }
