@@ -75,7 +75,7 @@ func (m *Master) acquire(
 	// Each move has the waiting requests repeated. If they counted, they could cause the next move.
 	isRepeated := answer.Outcome == peer.OutcomeQueued && m.Cells.Len() == previousLength
 	if m.Policy != nil && !cause.isPresent && !isRepeated && !message.File.IsInternal() {
-		m.Policy.RecordAccess(cell, groupCopy, owner)
+		m.Policy.RecordAccess(cell, groupCopy, owner, message.File.Index)
 	}
 	groupCopy.UsedAt = placement.ToShortTick(m.Now)
 	return cause

@@ -8,7 +8,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -31,15 +30,13 @@ type Copy struct {
 	_     arena.Tag
 	State State
 	flags copyFlags
-	// Lead, Candidate and Usage belong to the Policy. The master frees the cell in Usage.
-	Lead       uint8
+	// Usage belongs to the Policy.
+	Usage      placement.Usage
+	UsedAt     placement.ShortTick
 	generation arena.Uint64
 	Group      arena.Cell
 	// CellCount is the memory of the group's locks.
 	CellCount uint32
-	Usage     arena.Cell
-	UsedAt    placement.ShortTick
-	Candidate view.MemberID
 }
 
 const _ = arena.CellSize - unsafe.Sizeof(Copy{})
@@ -148,9 +145,6 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	m.deleteSeal(cell, groupCopy)
 	m.deleteRound(cell, groupCopy)
 	m.largeGroups.Remove(cell)
-	if groupCopy.Usage != 0 {
-		m.Cells.Free(groupCopy.Usage)
-	}
 	m.Memory.MasteredCells -= int(groupCopy.CellCount) + group.CountCells()
 	m.Counters.GroupCount--
 	group.Copy, groupCopy.Group = 0, 0

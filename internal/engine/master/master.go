@@ -27,10 +27,10 @@ import (
 
 // Policy is told of the use of groups, and keeps its own state in each Copy.
 type Policy interface {
-	// RecordAccess counts a request of user. It may start a migration.
-	RecordAccess(cell arena.Cell, groupCopy *Copy, user view.MemberID)
-	// EncodeMigrationState returns the state that LoadMigrationState takes on target.
-	EncodeMigrationState(groupCopy *Copy, target view.MemberID) []byte
+	// RecordAccess counts a request of user for the file with fileIndex. It may start a migration.
+	RecordAccess(cell arena.Cell, groupCopy *Copy, user view.MemberID, fileIndex uint16)
+	// EncodeMigrationState returns the state that LoadMigrationState takes on the target.
+	EncodeMigrationState(groupCopy *Copy) []byte
 	LoadMigrationState(groupCopy *Copy, state []byte)
 }
 
@@ -148,7 +148,6 @@ func (m *Master) PrefetchLocks(sender view.MemberID, messages []*peer.Encoded) {
 	}
 	for index, cell := range cells {
 		if cell != 0 {
-			m.Cells.Prefetch(m.GetCopy(cell).Usage, 1)
 			m.Cells.Prefetch(m.Table.GetFileCandidate(cell, files[index]), 1)
 		}
 	}

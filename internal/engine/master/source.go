@@ -146,7 +146,7 @@ func (m *Master) continueExport(current *transition) {
 	end := peer.TransferEnd{Reference: reference}
 	end.IsPinned = migration.PinsGroup || groupCopy.IsPinned() && migration.Trigger == placement.TriggerOperator
 	if m.Policy != nil {
-		end.PolicyState = m.Policy.EncodeMigrationState(groupCopy, receiver)
+		end.PolicyState = m.Policy.EncodeMigrationState(groupCopy)
 	}
 	network.Send(m.Network, receiver, end)
 }

@@ -25,13 +25,16 @@ const (
 	urgentMargin    = 1.2
 
 	// levelingTime is the time in which a node returns to urgentLimit, at a constant pace.
-	levelingTime = 24 * time.Second
+	levelingTime = 12 * time.Second
 	// A node sheds for balance, or takes what it has asked for, at one share in shareTime or at minPace bytes a second.
 	shareTime = 20 * time.Second
 	minPace   = 512 << 10
 
 	// balanceSlackBytes is the imbalance that is never worth a move.
 	balanceSlackBytes = 128 << 10
+	// However empty the cluster is, a node may master the groups
+	// that it uses in one part in capPerAffinityBytes of its cap.
+	capPerAffinityBytes = 256
 
 	// memoryAcceptFraction and memoryStopFraction are fractions of the shed
 	// level: up to the first a node accepts groups, down to the second it sheds.
@@ -93,7 +96,8 @@ func (n *Node) AcceptsFromFullerNode(bytes, sourceFill int64) bool {
 }
 
 // AcceptsMigration is the target's veto on a group of the given size. metric is
-// Shedding.Metric for TriggerMemory and TriggerBalance, and else the group's rate.
+// Shedding.Metric for TriggerMemory and TriggerBalance, the group's rate for TriggerLoad,
+// and the RunState for TriggerAffinity.
 func (n *Node) AcceptsMigration(trigger Trigger, bytes, metric int64) bool {
 	switch {
 	case n.IsDraining:
@@ -112,7 +116,11 @@ func (n *Node) AcceptsMigration(trigger Trigger, bytes, metric int64) bool {
 	case trigger == TriggerLoad && n.MasterRate+metric > n.MeanRate*(overloadFactor+1)/2:
 		return false
 	}
-	return n.isBalancedWith(bytes, affinityLimit)
+	return n.isBalancedWith(bytes, affinityLimit) || trigger == TriggerAffinity && n.isNearlyEmptyWith(bytes)
+}
+
+func (n *Node) isNearlyEmptyWith(bytes int64) bool {
+	return n.MasteredBytes+bytes <= n.CapBytes/capPerAffinityBytes
 }
 
 // PrefersRebuild reports whether a dead node's group of the given size keeps the
@@ -136,6 +144,8 @@ type Shedding struct {
 	BytesPerSecond int64
 	// IsRequested restricts the moves to the node that has asked for them.
 	IsRequested bool
+	// RejectsAffinity is set if the node is too full to accept a group for affinity.
+	RejectsAffinity bool
 	// Metric goes with each offer: the source's fill for TriggerMemory, and for
 	// TriggerBalance the highest mastery that the target may reach.
 	Metric int64
@@ -152,7 +162,7 @@ func (n *Node) DecideShedding(previous Shedding) Shedding {
 	memoryTarget := scale(n.GetShedLevel(), memoryStopFraction)
 	if n.UsedBytes > n.GetShedLevel() || previous.Trigger == TriggerMemory && n.UsedBytes > memoryTarget {
 		excess := n.UsedBytes - memoryTarget
-		return Shedding{Trigger: TriggerMemory, ExcessBytes: excess, Metric: n.GetFill()}
+		return Shedding{Trigger: TriggerMemory, ExcessBytes: excess, RejectsAffinity: true, Metric: n.GetFill()}
 	}
 	excess := n.MasteredBytes - n.computeBalanceLimit(balanceStopLimit)
 	isContinuing := previous.Trigger == TriggerBalance && !previous.IsRequested && excess > 0
@@ -162,7 +172,7 @@ func (n *Node) DecideShedding(previous Shedding) Shedding {
 	next := Shedding{Trigger: TriggerBalance, ExcessBytes: excess, Metric: scale(n.computeMastery(0), 1/balanceMargin)}
 	if urgentBytes := n.MasteredBytes - n.computeBalanceLimit(urgentLimit); urgentBytes > 0 {
 		next.BytesPerSecond = max(urgentBytes/int64(levelingTime/time.Second), previous.BytesPerSecond)
-		next.Metric = scale(n.computeMastery(0), 1/urgentMargin)
+		next.Metric, next.RejectsAffinity = scale(n.computeMastery(0), 1/urgentMargin), !n.isNearlyEmptyWith(0)
 	}
 	return next
 }

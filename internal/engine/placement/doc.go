@@ -6,10 +6,10 @@
 // The master decides from its own counts. The target decides from its own memory. Both are current; load reports only
 // choose whom to ask. The triggers are:
 //
-//   - affinity: A group of which another node makes over 75% of the requests, once its lead repays the move: from 2
-//     requests for a small group to 100 for a large one. A lead in the group's cohort counts too. The target is that
-//     node, and accepts up to 1.24 × its share.
-//   - balance: Cold groups, the largest first, from 1.18 × the node's share of mastered bytes down to 1.08 ×. The
+//   - affinity: A group whose move saves more packets than it costs; see below. The target is its user, and accepts up
+//     to 1.24 × its share, or up to 1/256 of its cap.
+//   - balance: Groups from 1.18 × the node's share of mastered bytes down to 1.08 ×: cold ones, the largest first, and
+//     busy or delegated ones if those do not suffice. The node's own busy groups move only above 1.25 ×. The
 //     target is the better of two random nodes, and accepts up to 1.03 × its share, and 8% below the source.
 //   - balance: The same, from a node above its share, when asked. The target is a node below 0.8 × its share, which
 //     asks until it has 0.95 ×, and accepts up to 4% below the source.
@@ -29,27 +29,33 @@
 // that node is below its shed level, which spreads the groups in proportion to the caps. Otherwise it goes to the
 // better of two random nodes. The first three that are asked may decline it for being above 1.30 times their share.
 //
-// # Cohorts
+// # Affinity
 //
-// The master also counts requests by cohort, so that a shot's groups follow its user before each has earned a move.
+// A visit is one node's requests for one file within 50 ms, or its requests that arrive together. A run is the
+// consecutive visits of one node to a group. A remote visit costs three packets, and the smallest move three visits.
 //
-//   - For paths, a cohort is the groups of one parent directory.
-//   - For a number alone, such as an inode, it is ten consecutive groups.
+// Each node's Forecast measures how often runs continue: by their length, by the length of the group's previous run,
+// and by whether they have paused. A group moves at the visit from which that saves most, if the forecasts of both
+// the master and the target agree. Without samples, that is the third visit, the second after a pause, or the first
+// after another node's run of four. It is never later than the twelfth.
+//
+// The group's current or previous run must also be as long as the rest of the cost:
+//
+//   - One visit for each 32 KiB.
+//   - The redirects of its other users of the last 17 s. A group with about 14 users stays.
+//   - Each move or rejected offer doubles the cost, and each 8.6 s undo one doubling. That stops while the master's
+//     clients and another node's take turns.
 //
 // # Joins and leveling
 //
 // A new or restarted node gets its directory shards with the view that admits it. It then asks other nodes for a
 // twentieth of its share each second. A node above 1.25 times its share sheds at the constant pace that reaches that
-// ratio in 24 s. A busy node spreads these moves evenly over time.
+// ratio in 12 s. A busy node spreads these moves evenly over time.
 //
 // # Rate limits
 //
-//   - Each node has one budget for its affinity, load and balance moves: its share of the mastered bytes in 20 s, and
-//     at least 512 KiB a second. A move costs its size and 1 KiB. Busy groups may overdraw it, so they come before
-//     balance. memory and drain moves are exempt, since the alternative is a refusal.
-//   - A group that has moved stays for 0.5 s. Each return to one of its last three masters quadruples that, up to 17
-//     minutes, and a move elsewhere shortens it again. The cooldown travels with the group. From its second
-//     return a group of under 32 cells waits 32 times as long.
+//   - Each node has a budget for balance: its share of the mastered bytes in 20 s, and at least 512 KiB a second. A
+//     move costs its size and 1 KiB. memory and drain moves have none, since the alternative is a refusal.
 //   - A balance or memory offer carries the source's current figure, so a stale mean moves nothing between equal
 //     nodes.
 //   - A load report counts half after 5 s, and is adjusted for the bytes sent to that node since.

@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
 func buildMembers(caps ...int64) (members []view.Member) {
@@ -58,40 +57,6 @@ func TestAcceptedGroupStartsNoShedding(t *testing.T) {
 	})
 }
 
-func TestDominanceNeedsALargeMajority(t *testing.T) {
-	for period, expected := range map[int]view.MemberID{2: 0, 3: 0, 10: 1} {
-		var vote Vote
-		for index := range 1000 {
-			user := view.MemberID(1)
-			if index%period == 0 {
-				user = 2
-			}
-			vote.Record(user, largeMoveCost, 0)
-		}
-		var actual view.MemberID
-		if vote.Lead >= largeMoveCost {
-			actual = vote.Candidate
-		}
-		if actual != expected {
-			t.Errorf("with one request in %d from node 2, the dominant node is %d, expected %d", period, actual, expected)
-		}
-	}
-}
-
-func TestCooldownLimitsAReturningGroup(t *testing.T) {
-	var usage Usage
-	master, moveCount := view.MemberID(1), 0
-	for now := Tick(1); now < ToTick(10*time.Minute); now++ {
-		if usage.IsMovable(now) {
-			usage.LoadMigrationState(usage.AppendMigrationState(nil, master, 3-master, now), now)
-			master, moveCount = 3-master, moveCount+1
-		}
-	}
-	if moveCount < 2 || moveCount > 10 {
-		t.Errorf("a group that two nodes want in turn moved %d times in 10 minutes", moveCount)
-	}
-}
-
 func TestBudgetLimitsRate(t *testing.T) {
 	var budget Budget
 	count := 0
@@ -102,27 +67,6 @@ func TestBudgetLimitsRate(t *testing.T) {
 	}
 	if count < 1049 || count > 1050 {
 		t.Errorf("%d tokens in 10 s at 100 per second with a burst of 50", count)
-	}
-}
-
-func TestCohortsFollowDirectoriesAndInodeRanges(t *testing.T) {
-	computeCohort := func(name string) Cohort {
-		key, _ := resource.AppendGroupKey(nil, nil, []byte(name), resource.DefaultGroupDigits)
-		return ComputeCohort(key)
-	}
-	for _, test := range []struct {
-		first, second string
-		isShared      bool
-	}{
-		{"/shot/beauty.1001.exr", "/shot/depth.1901.exr", true},
-		{"/shot/beauty.1001.exr", "/other/beauty.1001.exr", false},
-		{"volume/73100", "volume/73999", true},
-		{"volume/73100", "volume/74100", false},
-		{"/shot/abc", "/shot/depth.1901.exr", true},
-	} {
-		if isShared := computeCohort(test.first) == computeCohort(test.second); isShared != test.isShared {
-			t.Errorf("%+v: the cohorts are equal: %v", test, isShared)
-		}
 	}
 }
 

@@ -30,12 +30,12 @@ type Policy interface {
 
 	// IsRemastering reports whether groups move automatically.
 	IsRemastering() bool
-	// IsRateLimited reports whether automatic moves are subject to the node's Budget.
+	// IsRateLimited reports whether a group's recent moves keep it from being shed.
 	IsRateLimited() bool
-	// MayMove reports whether a group with usage may move for affinity or load.
-	MayMove(usage *Usage, now time.Duration) bool
-	// MayShed reports whether a group with usage may move for memory or balance.
-	MayShed(usage *Usage, includesBusy bool, now time.Duration) bool
+	// GetForecast returns the node's Forecast.
+	GetForecast() *Forecast
+	// RepaysMove reports whether a group of cellCount cells should move to the node that makes the run in usage.
+	RepaysMove(usage *Usage, cellCount uint32) bool
 	// ChooseShedTarget returns the node to offer a group of the given size to, or zero.
 	ChooseShedTarget(goal Goal, bytes int64, source view.MemberID, now time.Duration) view.MemberID
 	// ProposeMove returns a node to which a group that has just been used moves
@@ -55,7 +55,7 @@ type Variant interface {
 
 // NewPolicy returns the policy that options select, for a node that knows loads.
 func NewPolicy(options Options, loads *Loads) Policy {
-	standard := &Standard{Loads: loads}
+	standard := &Standard{Loads: loads, forecast: NewForecast()}
 	if options.Variant != nil {
 		return options.Variant.Derive(standard, loads.random)
 	}
@@ -72,7 +72,8 @@ type FirstUse struct {
 
 // Standard is the shipped Policy.
 type Standard struct {
-	Loads *Loads
+	Loads    *Loads
+	forecast *Forecast
 }
 
 // ReceiveMetrics stores the report in Loads.
@@ -129,12 +130,12 @@ func (*Standard) IsRemastering() bool { return true }
 // IsRateLimited returns true.
 func (*Standard) IsRateLimited() bool { return true }
 
-// MayMove applies the group's cooldown.
-func (*Standard) MayMove(usage *Usage, now time.Duration) bool { return usage.IsMovable(ToTick(now)) }
+// GetForecast returns the node's Forecast.
+func (s *Standard) GetForecast() *Forecast { return s.forecast }
 
-// MayShed applies the group's cooldown, and keeps a busy group unless includesBusy is set.
-func (*Standard) MayShed(usage *Usage, includesBusy bool, now time.Duration) bool {
-	return usage.IsMovable(ToTick(now)) && (includesBusy || usage.GetRate(ToTick(now)) < BusyRate)
+// RepaysMove requires both the node's Forecast and the group's own runs to cover the cost.
+func (s *Standard) RepaysMove(usage *Usage, cellCount uint32) bool {
+	return s.forecast.RepaysMove(usage.GetRunState()) && usage.CoversCost(cellCount)
 }
 
 // ChooseShedTarget returns the better of two random nodes.
@@ -148,7 +149,8 @@ func (*Standard) ProposeMove(time.Duration) view.MemberID { return 0 }
 // RecordOffer does nothing.
 func (*Standard) RecordOffer(Trigger) {}
 
-// AcceptsMigration returns Node.AcceptsMigration.
-func (*Standard) AcceptsMigration(node Node, trigger Trigger, bytes, metric int64) bool {
-	return node.AcceptsMigration(trigger, bytes, metric)
+// AcceptsMigration returns Node.AcceptsMigration. For affinity, the target's own Forecast must also agree.
+func (s *Standard) AcceptsMigration(node Node, trigger Trigger, bytes, metric int64) bool {
+	return node.AcceptsMigration(trigger, bytes, metric) &&
+		(trigger != TriggerAffinity || s.forecast.RepaysMove(RunState(metric)))
 }

@@ -2,122 +2,185 @@ package placement
 
 import (
 	"encoding/binary"
-	"math"
-	"slices"
+	"math/bits"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
-// Tick is a node-local time in units of TickDuration. It wraps after 8 years.
-type Tick uint32
-
-// TickDuration is the resolution of the policy's clock.
+// TickDuration is the resolution of a ShortTick.
 const TickDuration = time.Second / 16
 
-// ToTick converts a clock reading or a duration.
-func ToTick(duration time.Duration) Tick { return Tick(duration / TickDuration) }
-
-// ShortTick is the low half of a Tick. It wraps after 68 minutes.
+// ShortTick is a node-local time in units of TickDuration. It wraps after 68 minutes.
 type ShortTick uint16
 
 // ToShortTick converts a clock reading.
-func ToShortTick(now time.Duration) ShortTick { return ShortTick(ToTick(now)) }
+func ToShortTick(now time.Duration) ShortTick { return ShortTick(now / TickDuration) }
 
 const (
-	halfLifeTicks = 2 * 16
+	// cellsPerVisit is the number of cells whose transfer takes the processor time of one remote visit.
+	cellsPerVisit = 1024
+	// maxVisitCount is the largest length that is stored for a run.
+	maxVisitCount = 1<<7 - 1
+	// isSampled marks a run that began on another node than the master, and so counts in the Forecast.
+	isSampled = maxVisitCount + 1
+	// isResumed marks a run that has continued after minPause.
+	isResumed = maxVisitCount + 1
 
-	baseCooldown = Tick(8)
-	maxLevel     = 11 // a cooldown of 17 minutes
-	// returnMemory is how long after its cooldown a group remembers its previous masters.
-	returnMemory = Tick(60 * 16)
+	// A Usage ages in periods of 1<<periodBits nanoseconds, which is 2.1 s.
+	periodBits = 31
+	// userBitCount is the size of Usage.userBits. One bit is cleared in each period.
+	userBitCount = 8
+	// historyTimeout is the time after which a user or a run is forgotten.
+	historyTimeout = time.Duration(userBitCount << periodBits)
+	// manyUserBitCount bits are set by about 14 nodes.
+	manyUserBitCount = userBitCount - 1
+	// debtPerMove is the number of periods for which a move doubles the cost of the next.
+	debtPerMove = 4
+	maxDebt     = MaxRecentMoves * debtPerMove
+	// wasRejected marks a group whose offer was rejected in this period.
+	wasRejected = 1 << 7
 )
 
-// BusyRate is the requests per second from which a group is not shed for balance.
-const BusyRate = 2
+// MaxRecentMoves is the largest result of Usage.CountRecentMoves.
+const MaxRecentMoves = 8
 
-// Usage is a master's access record of one group. It has no pointers and fits
-// in 24 bytes. The cooldown and the previous masters travel with the group.
+// Usage is a master's record of the use of one group. It has 7 bytes and needs no alignment.
 type Usage struct {
-	requestCount    float32 // decays with halfLifeTicks
-	decayedAt       Tick
-	movableAt       Tick
-	previousMasters [3]view.MemberID
-	level           uint8 // the cooldown is baseCooldown << level
+	// user makes the current run. visits holds the run's length and isSampled.
+	user   [2]byte
+	visits uint8
+	// history holds isResumed and the length of the previous run, which is zero if it is unknown.
+	history uint8
+	// userBits is a Bloom filter of the recent remote users, whose cached locations a move makes stale.
+	userBits uint8
+	// debt grows by debtPerMove with each offer of the group, and falls by one in each period. It holds wasRejected.
+	debt       uint8
+	agedPeriod uint8
 }
 
-// Record counts one request.
-func (u *Usage) Record(now Tick) {
-	if elapsed := now - u.decayedAt; elapsed >= halfLifeTicks/4 {
-		u.requestCount *= computeDecay(elapsed)
-		u.decayedAt = now
+// GetUser returns the node that made the last request, or zero.
+func (u *Usage) GetUser() view.MemberID { return view.MemberID(binary.LittleEndian.Uint16(u.user[:])) }
+
+func (u *Usage) setUser(user view.MemberID) { binary.LittleEndian.PutUint16(u.user[:], uint16(user)) }
+
+// CountVisits returns the length of the current run.
+func (u *Usage) CountVisits() int { return int(u.visits &^ isSampled) }
+
+func (u *Usage) countPreviousVisits() int { return int(u.history &^ isResumed) }
+
+// IsSaturated reports whether further visits leave the length of the run unchanged.
+func (u *Usage) IsSaturated() bool { return u.CountVisits() == maxVisitCount }
+
+// HasSingleUser reports whether the current run is as long as a move costs.
+func (u *Usage) HasSingleUser() bool { return u.CountVisits() >= moveVisitCount }
+
+// IsUsedLocally reports whether affinity would bring the group, last used idleTime ago, to its master self.
+func (u *Usage) IsUsedLocally(self view.MemberID, idleTime time.Duration) bool {
+	return u.GetUser() == self && idleTime <= historyTimeout && (u.visits&isSampled != 0 || u.HasSingleUser())
+}
+
+// GetRunState returns the state of the current run.
+func (u *Usage) GetRunState() RunState {
+	if u.history&isResumed != 0 {
+		return newRunState(resumedClass, u.CountVisits())
 	}
-	u.requestCount++
+	return newRunState(classifyRun(int(u.history)), u.CountVisits())
 }
 
-func computeDecay(elapsed Tick) float32 {
-	return float32(math.Exp2(-float64(elapsed) / halfLifeTicks))
-}
-
-// GetRate returns the recent requests per second.
-func (u *Usage) GetRate(now Tick) float64 {
-	const meanLifeSeconds = halfLifeTicks * float64(TickDuration) / float64(time.Second) / math.Ln2
-	return float64(u.requestCount*computeDecay(now-u.decayedAt)) / meanLifeSeconds
-}
-
-// IsMovable reports whether the group's cooldown is over.
-func (u *Usage) IsMovable(now Tick) bool { return u.movableAt == 0 || int32(now-u.movableAt) >= 0 }
-
-// Postpone starts a short cooldown, after a target has declined the group.
-func (u *Usage) Postpone(now Tick) { u.movableAt = now + 2*baseCooldown }
-
-// PenalizeReturn makes the next cooldown 32 times as long if the group returns to target and has returned before.
-func (u *Usage) PenalizeReturn(target view.MemberID) {
-	const addedLevelCount = 5
-	if u.level > 0 && slices.Contains(u.previousMasters[:], target) {
-		u.level = min(u.level+addedLevelCount, maxLevel)
+// Age lets the debt and the users expire up to now.
+func (u *Usage) Age(now time.Duration) {
+	if elapsed := uint8(now>>periodBits) - u.agedPeriod; elapsed != 0 {
+		u.debt &^= wasRejected
+		u.debt -= min(u.debt, elapsed)
+		u.userBits &= bits.RotateLeft8(0xFF<<elapsed, int(u.agedPeriod))
+		u.agedPeriod += elapsed
 	}
 }
 
-// IsExpired reports whether the record no longer influences any decision.
-func (u *Usage) IsExpired(now Tick) bool {
-	return now-u.decayedAt > 4*halfLifeTicks && (u.previousMasters[0] == 0 || u.hasOutlivedHistory(now))
+// RecordVisit counts a visit of user that came idleTime after the last use, here and in forecast.
+func (u *Usage) RecordVisit(forecast *Forecast, user view.MemberID, isRemote bool, idleTime time.Duration) {
+	if user != u.GetUser() {
+		u.startRun(user, isRemote, idleTime)
+	} else if u.visits&isSampled != 0 {
+		forecast.countContinuation(u.GetRunState(), idleTime)
+		if idleTime >= minPause {
+			u.history |= isResumed
+		}
+	}
+	if !u.IsSaturated() {
+		u.visits++
+	}
+	if isRemote {
+		u.userBits |= 1 << (user % userBitCount)
+	}
+	if u.visits&isSampled != 0 {
+		forecast.countRuns(u.GetRunState(), 1)
+	} else if u.visits == moveVisitCount && u.countPreviousVisits() >= moveVisitCount {
+		// The master's own clients have returned, so a move for the previous run would have saved nothing.
+		u.debt = uint8(u.CountRecentMoves() * debtPerMove)
+	}
 }
 
-func (u *Usage) hasOutlivedHistory(now Tick) bool {
-	return int32(now-u.movableAt) > int32(returnMemory+baseCooldown<<u.level)
+func (u *Usage) startRun(user view.MemberID, isRemote bool, idleTime time.Duration) {
+	u.setUser(user)
+	u.history, u.visits = uint8(u.CountVisits()), 0
+	if idleTime > historyTimeout {
+		u.history = 0
+	}
+	if isRemote {
+		u.visits = isSampled
+	}
 }
 
-// migrationStateLength is the size of the state that AppendMigrationState writes.
-const migrationStateLength = 7
+// CoversCost reports whether the group's own runs are long enough for
+// what a move of cellCount cells costs beyond the moveVisitCount of the Forecast.
+func (u *Usage) CoversCost(cellCount uint32) bool {
+	setBitCount := bits.OnesCount8(u.userBits)
+	if setBitCount >= manyUserBitCount || u.debt&wasRejected != 0 {
+		return false
+	}
+	// A stale location costs almost two visits, and each further bit stands for more users.
+	redirectCost := (setBitCount - 1) * (setBitCount - 1)
+	cost := min(moveVisitCount+int(cellCount/cellsPerVisit)+redirectCost, maxVisitCount) << (u.debt / debtPerMove)
+	return max(u.CountVisits(), u.countPreviousVisits()) >= cost-moveVisitCount
+}
 
-// AppendMigrationState appends the state that moves with the group from source to
-// target. The cooldown quadruples if the group returns to a recent master, and else shrinks.
-func (u *Usage) AppendMigrationState(buffer []byte, source, target view.MemberID, now Tick) []byte {
-	level, previous := u.level, u.previousMasters
-	if u.hasOutlivedHistory(now) {
-		level, previous = 0, [3]view.MemberID{}
-	}
-	if slices.Contains(previous[:], target) {
-		level = min(level+2, maxLevel)
-	} else {
-		level /= 2
-	}
-	buffer = append(buffer, level)
-	for _, member := range [...]view.MemberID{source, previous[0], previous[1]} {
-		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(member))
-	}
-	return buffer
+func (u *Usage) addDebt() { u.debt = min(u.debt&^wasRejected+debtPerMove, maxDebt) }
+
+// RecordRejection counts a rejected offer like a move, and prevents another in this period.
+func (u *Usage) RecordRejection() {
+	u.addDebt()
+	u.debt |= wasRejected
+}
+
+// CountRecentMoves returns the number of moves and rejected offers of which some debt remains.
+func (u *Usage) CountRecentMoves() int {
+	return (int(u.debt&^wasRejected) + debtPerMove - 1) / debtPerMove
+}
+
+// migrationStateLength is the length of the result of EncodeMigrationState.
+const migrationStateLength = 5
+
+// EncodeMigrationState returns the state that moves with the group. The run's sample leaves forecast with it.
+func (u *Usage) EncodeMigrationState(forecast *Forecast) []byte {
+	u.countSample(forecast, -1)
+	return []byte{u.user[0], u.user[1], u.visits, u.history, u.debt}
 }
 
 // LoadMigrationState starts the record of a group that has arrived with state.
-func (u *Usage) LoadMigrationState(state []byte, now Tick) {
+func (u *Usage) LoadMigrationState(forecast *Forecast, state []byte, now time.Duration) {
 	if len(state) < migrationStateLength {
 		return
 	}
-	level := min(state[0], maxLevel)
-	*u = Usage{decayedAt: now, movableAt: now + baseCooldown<<level, level: level}
-	for index := range u.previousMasters {
-		u.previousMasters[index] = view.MemberID(binary.LittleEndian.Uint16(state[1+2*index:]))
+	u.Age(now)
+	u.user, u.visits, u.history, u.debt = [2]byte(state), state[2], state[3], state[4]
+	u.addDebt()
+	u.countSample(forecast, 1)
+}
+
+func (u *Usage) countSample(forecast *Forecast, runCount float32) {
+	if u.visits&isSampled != 0 {
+		forecast.countRuns(u.GetRunState(), runCount)
 	}
 }

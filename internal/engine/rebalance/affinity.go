@@ -2,111 +2,64 @@ package rebalance
 
 import (
 	"time"
-	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
-// coldTime is the gap between requests up to which a group gets a usage record.
-const coldTime = 4 * time.Second
+const (
+	// visitTime is the time within which a node's requests for one file are one visit.
+	visitTime = 50 * time.Millisecond
+	// slotBits gives the size of the direct-mapped tables of groups.
+	slotBits = 9
+)
 
-// A group below smallGroupCells moves after two requests, so its returns are damped more.
-const smallGroupCells = 32
-
-// usageRecord is kept for a group that is busy or has moved.
-type usageRecord struct {
-	_      arena.Tag
-	cohort placement.Cohort
-	placement.Usage
+func getSlotIndex(cell arena.Cell) uint32 {
+	const goldenRatio = 0x9E3779B1
+	return uint32(cell) * goldenRatio >> (32 - slotBits)
 }
 
-const _ = arena.CellSize - unsafe.Sizeof(usageRecord{})
-
-func (r *Rebalancer) getUsage(groupCopy *master.Copy) *usageRecord {
-	return arena.Get[usageRecord](r.Cells, groupCopy.Usage, store.TagUsage)
+// visit is the last visit to a group.
+type visit struct {
+	cell      arena.Cell
+	fileIndex uint16
+	startedAt time.Duration
 }
 
-// createUsage gives a group a usage record if memory allows.
-func (r *Rebalancer) createUsage(groupCopy *master.Copy, limitBytes int64) {
-	if r.Memory.CanAllocate(1, limitBytes) {
-		groupCopy.Usage = r.Cells.Allocate(store.TagUsage)
-		r.getUsage(groupCopy).cohort = placement.ComputeCohort(r.Groups.LoadKey(r.Groups.Get(groupCopy.Group)))
-	}
+// includes reports whether next, by the same node, is a part of the visit. Requests of one step shared their packets.
+func (v visit) includes(next visit) bool {
+	elapsed := next.startedAt - v.startedAt
+	return v.cell == next.cell && (elapsed == 0 || v.fileIndex == next.fileIndex && elapsed < visitTime)
 }
 
 // EncodeMigrationState implements master.Policy.
-func (r *Rebalancer) EncodeMigrationState(groupCopy *master.Copy, target view.MemberID) []byte {
-	if groupCopy.Usage == 0 {
-		return nil
-	}
-	if groupCopy.CellCount < smallGroupCells {
-		r.getUsage(groupCopy).PenalizeReturn(target)
-	}
-	return r.getUsage(groupCopy).AppendMigrationState(nil, r.Self, target, placement.ToTick(r.Now))
+func (r *Rebalancer) EncodeMigrationState(groupCopy *master.Copy) []byte {
+	groupCopy.Usage.Age(r.Now)
+	return groupCopy.Usage.EncodeMigrationState(r.forecast)
 }
 
 // LoadMigrationState implements master.Policy.
 func (r *Rebalancer) LoadMigrationState(groupCopy *master.Copy, state []byte) {
-	if len(state) > 0 {
-		r.createUsage(groupCopy, r.Memory.Admission)
-	}
-	if groupCopy.Usage != 0 {
-		r.getUsage(groupCopy).LoadMigrationState(state, placement.ToTick(r.Now))
-	}
+	groupCopy.Usage.LoadMigrationState(r.forecast, state, r.Now)
 }
 
-// RecordAccess implements master.Policy. It moves the group if its use calls for that.
-func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user view.MemberID) {
+// RecordAccess implements master.Policy. It moves the group to user if that repays the move.
+func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user view.MemberID, fileIndex uint16) {
 	if target := r.Placement.ProposeMove(r.Now); target != 0 && target != r.Self && r.canMigrate(cell, groupCopy) {
-		r.offerGroup(cell, target, placement.TriggerOperator)
+		r.offerGroup(cell, target, placement.TriggerOperator, 0)
 	}
-	vote := placement.Vote{Candidate: groupCopy.Candidate, Lead: groupCopy.Lead}
-	cost := placement.ComputeMoveCost(groupCopy.CellCount)
-	isRepeated := vote.Lead > 1 || vote.Lead == 1 && vote.Candidate != user
-	if groupCopy.Usage == 0 && isRepeated && r.GetElapsed(groupCopy.UsedAt) <= coldTime {
-		r.createUsage(groupCopy, r.Memory.Shed)
-	}
-	isDominant := vote.Record(user, cost, r.GetElapsed(groupCopy.UsedAt))
-	groupCopy.Candidate, groupCopy.Lead = vote.Candidate, vote.Lead
-	if groupCopy.Usage != 0 {
-		usage := r.getUsage(groupCopy)
-		usage.Record(placement.ToTick(r.Now))
-		if usage.cohort != 0 && r.cohorts.Record(usage.cohort, user, cost) && vote.Candidate == user {
-			isDominant = true
-		}
-	}
-	switch {
-	case isDominant && user != r.Self:
-		r.considerMove(cell, groupCopy, user)
-	case r.isOverloaded && vote.Lead < cost && groupCopy.Usage != 0:
-		r.considerMove(cell, groupCopy, 0)
-	}
-}
-
-// minLoadShare is the inverse of the smallest part of an overloaded master's rate that is worth a move.
-const minLoadShare = 200
-
-// considerMove moves a group to the node that dominates it or, if that is zero, away from an overloaded master.
-func (r *Rebalancer) considerMove(cell arena.Cell, groupCopy *master.Copy, dominant view.MemberID) {
-	if groupCopy.Usage != 0 && !r.Placement.MayMove(&r.getUsage(groupCopy).Usage, r.Now) ||
-		!r.isRemastering() || !r.canMigrate(cell, groupCopy) ||
-		r.Placement.IsRateLimited() && !r.hasBudget(node.HousekeepingInterval, affinityCreditTime) {
+	r.hotGroups.countRequest(cell)
+	usage, isRemote := &groupCopy.Usage, user != r.Self
+	last, next := &r.visits[getSlotIndex(cell)], visit{cell, fileIndex, r.Now}
+	if user == usage.GetUser() && (!isRemote && usage.IsSaturated() || last.includes(next)) {
 		return
 	}
-	if groupCopy.Usage == 0 {
-		r.createUsage(groupCopy, r.Memory.Admission) // so that a cooldown travels with the group
-	}
-	switch {
-	case groupCopy.Usage == 0:
-	case dominant != 0:
-		r.offerGroup(cell, dominant, placement.TriggerAffinity)
-	case r.getUsage(groupCopy).GetRate(placement.ToTick(r.Now))*minLoadShare >= float64(r.Activity.Master.Get()):
-		r.isOverloaded = false // one move for each new measurement of the rate
-		r.offerGroup(cell, r.Loads.ChooseTarget(placement.GoalLowRate, 0, r.Self, r.Now), placement.TriggerLoad)
+	*last = next
+	usage.Age(r.Now)
+	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
+	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() && r.canMigrate(cell, groupCopy) {
+		r.offerGroup(cell, user, placement.TriggerAffinity, int64(usage.GetRunState()))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -21,6 +20,9 @@ const (
 	maxRejectionCount = 32
 	minShedPause      = 8 * time.Millisecond
 	maxShedPause      = time.Second
+	// Balance is not urgent, and a stale share has all nodes reject it. It pauses after balanceWindow
+	// rejections, and has as many open offers, and one more for each move since its last pause.
+	balanceWindow = 4
 	// A pause ends once the node's placement.Node.GetFill is retryFill above
 	// any that was rejected, since targets compare it with their own.
 	retryFill = 10
@@ -28,6 +30,8 @@ const (
 	// Within backpressurePercent it slows pipelining clients.
 	urgentPercent       = 3
 	backpressurePercent = 1
+	// A move costs the budget its bytes and migrationBytes more.
+	migrationBytes = 1 << 10
 	// From minBusyRate operations a second, balance saves up its budget for at most busyBurstTime.
 	minBusyRate   = 1000
 	busyBurstTime = 8 * time.Millisecond
@@ -39,17 +43,20 @@ const (
 
 type sheddingState struct {
 	placement.Shedding
+	// budget paces balance, in bytes.
+	budget placement.Budget
 	// lowestBytes is the node's lowest usage since the decision.
 	lowestBytes int64
 	// progressAt is when the trigger began or last moved a group.
-	progressAt         time.Duration
-	rejectionCount     int
-	pause, pausedUntil time.Duration
+	progressAt                time.Duration
+	rejectionCount, moveCount int
+	pause, pausedUntil        time.Duration
 	// rejectedMetric is the highest Metric that has led to a pause since the last progress.
 	rejectedMetric int64
-	// hasPreferredGroup is set during a pass of the sweep that finds one, and takesAnyGroup after a pass that did not.
-	takesAnyGroup, hasPreferredGroup bool
-	largestBytes                     int64
+	// passRank is the highest rank of the sweep's running pass, and leftBytes what that has not offered, by rank.
+	passRank     rank
+	leftBytes    [rankCount]int64
+	largestBytes int64
 
 	// requester has asked for requestedBytes, until requestedUntil.
 	requester      view.MemberID
@@ -71,7 +78,9 @@ func (s *sheddingState) countRejection(now time.Duration) {
 		return
 	}
 	s.rejectionCount++
-	if s.rejectionCount == maxRejectionCount {
+	if s.rejectionCount == maxRejectionCount ||
+		s.rejectionCount == balanceWindow && s.Trigger == placement.TriggerBalance {
+		s.moveCount = 0
 		s.pause = min(max(2*s.pause, minShedPause), maxShedPause)
 		s.rejectionCount, s.pausedUntil, s.rejectedMetric = 0, now+s.pause, max(s.rejectedMetric, s.Metric)
 	}
@@ -121,7 +130,9 @@ func (r *Rebalancer) updateShedding() {
 	}
 	if next.Trigger != shedding.Trigger {
 		shedding.recordProgress(r.Now)
-		shedding.takesAnyGroup, shedding.hasPreferredGroup = false, true
+		shedding.moveCount = 0
+		// The rest of the running pass says nothing about all groups.
+		shedding.passRank, shedding.leftBytes[rankLarge] = rankLarge, r.CapBytes
 	}
 	if next.Trigger == placement.TriggerMemory && shedding.pause != 0 &&
 		next.Metric >= shedding.rejectedMetric+retryFill {
@@ -159,61 +170,63 @@ func (r *Rebalancer) canShed() bool {
 	if shedding.ExcessBytes <= 0 || r.Now < shedding.pausedUntil || !r.hasMigrationCapacity() {
 		return false
 	}
+	return shedding.Trigger != placement.TriggerBalance ||
+		r.master.Counters.OutgoingCount < balanceWindow+shedding.moveCount && r.hasBudget()
+}
+
+func (r *Rebalancer) hasBudget() bool {
 	// Traffic wakes a busy node often enough to spread its moves, which delays requests less than a burst does.
 	burstTime := node.HousekeepingInterval
 	if r.Activity.Master.Get()+r.Activity.Client.Get() >= minBusyRate {
 		burstTime = busyBurstTime
 	}
-	return shedding.Trigger != placement.TriggerBalance || r.hasBudget(burstTime, 0)
+	rate := float64(max(placement.ComputeMigrationRate(r.Loads.GetFairShare(r.CapBytes)), r.shedding.BytesPerSecond))
+	return r.shedding.budget.Refill(r.Now, rate, rate*burstTime.Seconds()) > 0
 }
 
-// isSheddable reports whether a group of the given size may be shed. Memory prefers
-// cold groups, and close to a refusal ignores even cooldowns. Balance takes only cold
-// groups, and prefers large ones, whose moves cost less for each byte.
-func (r *Rebalancer) isSheddable(groupCopy *master.Copy, bytes int64) bool {
-	shedding := &r.shedding
-	if shedding.Trigger == placement.TriggerDrain || groupCopy.IsPinned() {
-		return shedding.Trigger == placement.TriggerDrain
-	}
-	// Nearly full nodes, whose buffers change their order, would otherwise pass a group around without pause.
-	if groupCopy.Candidate == 0 && r.GetElapsed(groupCopy.UsedAt) < node.HousekeepingInterval {
-		return false
-	}
-	mayShed := func(includesBusy bool) bool {
-		if groupCopy.HasDelegates() && !includesBusy {
-			return false // its use is hidden, and a move would end the delegations
-		}
-		return groupCopy.Usage == 0 || r.Placement.MayShed(&r.getUsage(groupCopy).Usage, includesBusy, r.Now)
-	}
-	isForMemory := shedding.Trigger == placement.TriggerMemory
-	if (isForMemory || r.isLargeGroup(bytes)) && mayShed(false) {
-		shedding.hasPreferredGroup = true
-		return true
-	}
-	return shedding.takesAnyGroup && mayShed(isForMemory) || isForMemory && r.isCloseToRefusal(urgentPercent)
-}
-
-// isLargeGroup reports whether bytes is well above the node's mean, or close to the largest of the last groups tested.
-func (r *Rebalancer) isLargeGroup(bytes int64) bool {
-	r.shedding.largestBytes = max(bytes, r.shedding.largestBytes*99/100)
-	meanBytes := store.ToBytes(r.Memory.MasteredCells) / r.master.Counters.GroupCount
-	return bytes >= min(meanBytes*3/2, r.shedding.largestBytes*9/10)
-}
-
-// considerShedding offers a group to another node if the node sheds, and reports whether it did.
-func (r *Rebalancer) considerShedding(cell arena.Cell, groupCopy *master.Copy) bool {
-	if !r.IsShedding() || groupCopy.CellCount == 0 && !groupCopy.IsPinned() {
+// considerShedding offers an active copy to another node if its rank allows, and reports whether it did.
+func (r *Rebalancer) considerShedding(cell arena.Cell) bool {
+	groupCopy := r.master.GetCopy(cell)
+	if groupCopy.CellCount == 0 && !groupCopy.IsPinned() {
 		return false // an empty group is evicted instead
 	}
 	bytes := r.master.CountBytes(groupCopy)
-	if !r.isSheddable(groupCopy, bytes) || !r.canMigrate(cell, groupCopy) || !r.canShed() {
+	groupRank := r.rankGroup(groupCopy, bytes)
+	if groupRank > r.getMaxShedRank() || !r.canMigrate(cell, groupCopy) || !r.canShed() {
+		r.shedding.leftBytes[groupRank] += bytes
 		return false
 	}
-	isOffered := r.offerGroup(cell, r.chooseShedTarget(bytes), r.shedding.Trigger)
-	if !isOffered {
-		r.shedding.countRejection(r.Now)
+	shedding := &r.shedding
+	if !r.offerGroup(cell, r.chooseShedTarget(bytes), shedding.Trigger, shedding.Metric) {
+		shedding.countRejection(r.Now)
+		return false
 	}
-	return isOffered
+	shedding.ExcessBytes -= bytes
+	if shedding.Trigger == placement.TriggerBalance {
+		if shedding.BytesPerSecond == 0 { // leveling keeps its pace however small the groups are
+			bytes += migrationBytes
+		}
+		shedding.budget.Spend(float64(bytes))
+	}
+	return true
+}
+
+// finishShedding takes the result of the offer of a group of the given size to target.
+func (r *Rebalancer) finishShedding(target view.MemberID, bytes int64, result master.MigrationResult) {
+	shedding := &r.shedding
+	switch result {
+	case master.MigrationCommitted:
+		shedding.recordProgress(r.Now)
+		shedding.moveCount++
+	case master.MigrationRejected:
+		// The added bytes stay in the target's metrics, which makes it a less likely choice.
+		shedding.ExcessBytes += bytes
+		shedding.countRejection(r.Now)
+		if r.NeedsBackpressure() {
+			r.Loads.MarkFullFor(target, bytes, r.Now, minShedPause) // so that the next offers go elsewhere
+		}
+	case master.MigrationAborted:
+	}
 }
 
 func (r *Rebalancer) chooseShedTarget(bytes int64) view.MemberID {

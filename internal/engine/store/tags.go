@@ -23,7 +23,6 @@ const (
 	// The master's records.
 
 	TagCopy
-	TagUsage
 
 	// The directory's records.
 

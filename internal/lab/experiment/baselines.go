@@ -20,8 +20,8 @@ const (
 	FirstUser Baseline = "first-user"
 	// MemoryBlind rebuilds each orphaned group on one of its holders, whatever that node's cap.
 	MemoryBlind Baseline = "memory-blind"
-	// Undamped moves groups without cooldown, budget or the target's balance
-	// veto, and sheds to the node whose last report is the lowest.
+	// Undamped moves a group on a node's second visit, without forecast, debt or the
+	// target's balance veto, and sheds to the node whose last report is the lowest.
 	Undamped Baseline = "undamped"
 )
 
@@ -70,9 +70,8 @@ func (p *memoryBlind) ChooseRebuildTarget(
 
 type undamped struct{ *placement.Standard }
 
-func (undamped) IsRateLimited() bool                                { return false }
-func (undamped) MayMove(*placement.Usage, time.Duration) bool       { return true }
-func (undamped) MayShed(*placement.Usage, bool, time.Duration) bool { return true }
+func (undamped) IsRateLimited() bool                              { return false }
+func (undamped) RepaysMove(usage *placement.Usage, _ uint32) bool { return usage.CountVisits() > 1 }
 
 func (undamped) AcceptsMigration(node placement.Node, trigger placement.Trigger, bytes, metric int64) bool {
 	if trigger == placement.TriggerAffinity || trigger == placement.TriggerBalance || trigger == placement.TriggerLoad {

@@ -12,11 +12,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
-const (
-	maxMigrationRate = 500
-	// maxFlatMigrationRate is for groups of one file, of which the budget in bytes allows more.
-	maxFlatMigrationRate = 600
-)
+const maxMigrationRate = 500
 
 func startTestCluster(t *testing.T, s setup) *cluster {
 	t.Helper()
@@ -37,27 +33,53 @@ func startLoadedCluster(t *testing.T, s setup) *cluster {
 
 func (c *cluster) requireMigrationBound(t *testing.T) {
 	t.Helper()
-	maxRate := float64(maxMigrationRate)
-	if c.Names == workload.Flat {
-		maxRate = maxFlatMigrationRate
+	if highest, _ := c.getMigrationRates(); highest > maxMigrationRate || c.countRefusals() > 0 {
+		t.Errorf("up to %.0f migrations a second and %d refusals, expected at most %d and none",
+			highest, c.countRefusals(), maxMigrationRate)
 	}
-	if highest, _ := c.getMigrationRates(); highest > maxRate || c.countRefusals() > 0 {
-		t.Errorf("up to %.0f migrations a second and %d refusals, expected at most %.0f and none",
-			highest, c.countRefusals(), maxRate)
+}
+
+// computeUnsharedFraction returns the share of the hot shots' files whose group has no file of another shot.
+// That is 1 except for opaque names, whose directories hold parts of two shots with some seeds.
+func (c *cluster) computeUnsharedFraction() float64 {
+	holders := make(map[string][]*node)
+	for _, n := range c.listClients() {
+		for _, files := range n.generator.Held {
+			for offset := 0; offset < files.Count && files.Modes[resource.Write] == resource.NL; offset++ {
+				name := c.Names.AppendName(nil, files.First+workload.File(offset))
+				key, _ := resource.AppendGroupKey(nil, nil, name, c.view.GroupDigits)
+				holders[string(key)] = append(holders[string(key)], n)
+			}
+		}
 	}
+	var fileCount, unsharedCount int
+	for _, nodes := range holders {
+		if fileCount += len(nodes); nodes[0] == nodes[len(nodes)-1] {
+			unsharedCount += len(nodes)
+		}
+	}
+	return float64(unsharedCount) / float64(fileCount)
 }
 
 func TestHotShotsFollowTheirUsers(t *testing.T) {
 	skipUnderRaceDetector(t)
-	for _, names := range []workload.Shape{workload.Frames, workload.Inodes, workload.Versions, workload.UUIDs} {
-		t.Run(string(names), func(t *testing.T) {
-			t.Parallel()
-			c := startLoadedCluster(t, newSetup(workload.Studio, names, 5, 120_000))
-			if c.runFor(20 * time.Second); c.counts.shotGrants.getLocality() < 0.9 {
-				t.Errorf("%.2f of the grants are local from %v after a move, expected 0.9", c.counts.shotGrants.getLocality(), shotSettleTime)
-			}
-			c.requireMigrationBound(t)
-		})
+	seedCounts := map[workload.Shape]uint64{
+		workload.Frames: 1, workload.Inodes: 1, workload.Versions: 1, workload.UUIDs: 1, workload.Opaque: 4,
+	}
+	for names, seedCount := range seedCounts {
+		for offset := range seedCount {
+			t.Run(fmt.Sprintf("%s/seed=%d", names, *firstSeed+offset), func(t *testing.T) {
+				t.Parallel()
+				s := newSetup(workload.Studio, names, 5, 120_000)
+				s.Seed += offset
+				c := startLoadedCluster(t, s)
+				c.runFor(20 * time.Second)
+				if actual, expected := c.counts.shotGrants.getLocality(), 0.9*c.computeUnsharedFraction(); actual < expected {
+					t.Errorf("%.2f of the grants are local from %v after a move, expected %.2f", actual, shotSettleTime, expected)
+				}
+				c.requireMigrationBound(t)
+			})
+		}
 	}
 }
 
@@ -66,14 +88,15 @@ func TestAlternatingUsersWithStaleReports(t *testing.T) {
 	for _, test := range []struct {
 		names    workload.Shape
 		baseline experiment.Baseline
-	}{{workload.Frames, ""}, {workload.UUIDs, ""}, {workload.Flat, ""}, {workload.Frames, experiment.Undamped}} {
+	}{{workload.Frames, ""}, {workload.UUIDs, ""}, {workload.Opaque, ""}, {workload.Flat, ""}, {workload.Frames, experiment.Undamped}} {
 		t.Run(string(test.names)+"/"+string(test.baseline), func(t *testing.T) {
 			t.Parallel()
 			s := newSetup(workload.StaleReports, test.names, 6, 30_000)
 			s.variant.Baseline = test.baseline
 			c := startLoadedCluster(t, s)
 			c.runFor(80 * time.Second)
-			if highest, last := c.getMigrationRates(); last < highest/2 != (test.baseline == "") {
+			// Playback alone moves up to one group a second for each node.
+			if highest, last := c.getMigrationRates(); last <= float64(s.NodeCount) != (test.baseline == "") {
 				t.Errorf("the migrations a second went from %.0f to %.0f", highest, last)
 			}
 			c.requireMigrationBound(t)
@@ -90,8 +113,8 @@ func TestHeavyMasterLevelsQuickly(t *testing.T) {
 			s.Rate /= 4
 			c := startLoadedCluster(t, s)
 			startMastery := c.getHighestMastery()
-			if elapsed := c.measureTimeUntil(func() bool { return c.getHighestMastery() <= levelMastery }); startMastery < 4 || elapsed > 30*time.Second {
-				t.Errorf("mastery fell from %.2f to %.2f in %v, expected from over 4 within 30 s", startMastery, levelMastery, elapsed)
+			if elapsed := c.measureTimeUntil(func() bool { return c.getHighestMastery() <= levelMastery }); startMastery < 4 || elapsed > 15*time.Second {
+				t.Errorf("mastery fell from %.2f to %.2f in %v, expected from over 4 within 15 s", startMastery, levelMastery, elapsed)
 			}
 			if names != workload.Flat { // whose 70,000 groups cannot move within both bounds
 				c.requireMigrationBound(t)
