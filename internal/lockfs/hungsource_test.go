@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,7 +56,11 @@ func newLinkedFixture(t *testing.T, fenceMethod string) (f *fixture, links []*st
 		root, err := gofusefs.NewLoopbackRoot(source)
 		f.check(err)
 		link, linkPath := &storageLink{RawFileSystem: gofusefs.NewNodeFS(root, &gofusefs.Options{})}, t.TempDir()
-		server, err := fuse.NewServer(link, linkPath, &fuse.MountOptions{DirectMount: true})
+		// go-fuse's own mount would let the child processes inherit the device.
+		device, err := fusedev.Mount(linkPath, fusedev.MountOptions{Source: source, Subtype: "link"})
+		f.check(err)
+		f.check(syscall.SetNonblock(int(device), false))
+		server, err := fuse.NewServer(link, fmt.Sprint("/dev/fd/", device), nil)
 		f.check(err)
 		go server.Serve()
 		t.Cleanup(func() { f.check(fusedev.Detach(linkPath)) })
