@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // preferredIOBytes is st_blksize. Every write is a request, so programs should use large buffers.
@@ -26,22 +27,14 @@ func claimAttributes(target *node) []claim {
 // reportAttributes fills out and returns the cache timeout, which is zero unless the caller has pinned
 // claimAttributes, as isLocked says.
 func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.Attr) (timeout time.Duration, err error) {
+	if isLocked {
+		fs.waitForRefreshes(target)
+	}
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
-	// A reply with a new size makes its receiver zero the cached data past that size, at an unknown later time. So
-	// while the file has a reader, only synchronizeSize changes the size. The kernel shows nobody a reply without
-	// locks.
-	reader := caller{threadID: target.size.readerThreadID.Load()}
-	if reader.threadID != 0 && isLocked {
-		_ = fs.synchronizeSizeLocked(reader, target) // readAttributes reports a failure of the source.
-	}
-	if err := readAttributes(target, out); err != nil {
+	if err := fs.readReportedAttributes(target, isLocked, out); err != nil {
 		return 0, err
 	}
-	if reader.threadID != 0 && !isLocked && target.size.isExactly(target.size.minimum) {
-		out.Size = target.size.minimum
-	}
-	target.size.addCandidate(out.Size)
 	if !isLocked {
 		return 0, nil
 	}
@@ -51,11 +44,45 @@ func (fs *fileSystem) reportAttributes(target *node, isLocked bool, out *fuse.At
 	return fs.getCacheTimeout(), nil
 }
 
+// readReportedAttributes fills out for a reply, and needs the size's mutex.
+//
+// A reply with a new size makes its receiver zero the cached data past that size, at an unknown later time. So while
+// the file is open, only synchronizeSize changes the size. The kernel shows nobody a reply without locks.
+func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *fuse.Attr) error {
+	bounds := &target.size
+	fs.mutex.Lock()
+	isOpen := target.isRegular() && target.handleCount > 0 && bounds.isReported
+	fs.mutex.Unlock()
+	if isOpen && isLocked {
+		_ = fs.synchronizeSizeLocked(caller{}, target) // readAttributes reports a failure of the source.
+	}
+	if err := readAttributes(target, out); err != nil {
+		return err
+	}
+	if isOpen && !isLocked && bounds.isExactly(bounds.minimum) {
+		out.Size = bounds.minimum
+	}
+	bounds.addCandidate(out.Size)
+	bounds.permissions = permissions{out.Mode, out.Owner}
+	return nil
+}
+
+// reportChangedAttributes is reportAttributes without locks, for a reply that the kernel never discards.
+func (fs *fileSystem) reportChangedAttributes(call threadCall, target *node, out *fuse.Attr) error {
+	target.size.mutex.Lock()
+	defer target.size.mutex.Unlock()
+	err := fs.readReportedAttributes(target, false, out)
+	if err == nil && target.isRegular() {
+		target.size.recordReply(call, out.Size)
+	}
+	return err
+}
+
 func readAttributes(target *node, out *fuse.Attr) error {
 	var stat unix.Statx_t
 	err := readStat(target.descriptor, "", &stat)
 	*out = fuse.Attr{
-		Ino: stat.Ino, Size: target.size.limitSize(stat.Size), Blocks: stat.Blocks, Blksize: preferredIOBytes,
+		Ino: stat.Ino, Size: stat.Size, Blocks: stat.Blocks, Blksize: preferredIOBytes,
 		Atime: uint64(stat.Atime.Sec), Mtime: uint64(stat.Mtime.Sec), Ctime: uint64(stat.Ctime.Sec),
 		Atimensec: stat.Atime.Nsec, Mtimensec: stat.Mtime.Nsec, Ctimensec: stat.Ctime.Nsec,
 		Mode: uint32(stat.Mode), Nlink: stat.Nlink, Owner: fuse.Owner{Uid: stat.Uid, Gid: stat.Gid},
@@ -69,16 +96,11 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	from := newCaller(cancel, &in.InHeader)
 	fs.calls.prepareRestart(from)
 	return fs.withNode(in.NodeId, func(target *node) error {
-		if isAnswered, err := fs.answerSizeRefresh(from, target, &out.Attr); isAnswered {
+		if isAnswered, err := fs.answerOwnRequest(from, target, &out.Attr); isAnswered {
 			return err
 		}
+		target.size.observeRequest(from)
 		return fs.withLocks(from, func() error {
-			// The kernel names a handle for read and SEEK_END, which then use its own size and not the reply.
-			if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-				if err := fs.synchronizeSize(from, target); err != nil && !errors.Is(err, errSizeChanging) {
-					return err
-				}
-			}
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
 			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
 			return err
@@ -87,31 +109,67 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 }
 
 // SetAttr implements fuse.RawFileSystem. The kernel implements O_TRUNC with it.
+func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return fs.withNode(in.NodeId, func(target *node) error {
+		from := newCaller(cancel, &in.InHeader)
+		call, change := newThreadCall(from, fusedev.Opcode(in.Opcode), target), func() error {
+			return fs.changeAttributes(target, in)
+		}
+		target.size.beginChange()
+		if size, isTruncation := in.GetSize(); isTruncation {
+			return fs.truncateFile(from, target, call, size, func() error {
+				if err := change(); err != nil {
+					return err
+				}
+				return readAttributes(target, &out.Attr)
+			})
+		}
+		return fs.withLocks(from, func() error {
+			if err := change(); err != nil {
+				return err
+			}
+			return fs.reportChangedAttributes(call, target, &out.Attr)
+		}, claimMeta(target, loftlock.EX))
+	})
+}
+
+// truncateFile runs truncate, which gives target the size that the reply to call reports.
 //
 // The kernel stops writeback during a truncation, and the revocation of the
 // write lock waits for writeback. So a truncation takes only that lock.
-func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return fs.withNode(in.NodeId, func(target *node) error {
-		required := claimMeta(target, loftlock.EX)
-		if in.Valid&fuse.FATTR_SIZE != 0 {
-			required = claimWriteback(target)
-		}
-		from := newCaller(cancel, &in.InHeader)
-		return fs.withLocks(from, func() error {
-			if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
-				return err
-			}
-			if err := fs.changeAttributes(target, in); err != nil {
-				return err
-			}
-			if in.Valid&fuse.FATTR_SIZE != 0 {
-				// A read may hold the size's mutex until the kernel has this reply.
-				return readAttributes(target, &out.Attr)
-			}
-			_, err := fs.reportAttributes(target, false, &out.Attr)
-			return err
-		}, required)
-	})
+func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, size uint64, truncate func() error) error {
+	pins, err := fs.pinLocks(from, claimWriteback(target))
+	if err != nil {
+		return err
+	}
+	defer pins.unpinAll()
+	if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
+		return err
+	}
+	target.size.mutex.Lock()
+	if err = truncate(); err == nil {
+		target.size.recordReply(call, size)
+	}
+	target.size.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return fs.publishSize(target, pins[0])
+}
+
+// truncateOnOpen implements O_TRUNC for a creation that has found an existing file.
+func (fs *fileSystem) truncateOnOpen(from caller, target *node) error {
+	return fs.truncateFile(from, target, newThreadCall(from, fusedev.OpcodeCreate, target), 0,
+		func() error { return emptyFile(target) })
+}
+
+// emptyFile uses O_TRUNC, which unlike truncate(2) sets the times of an empty file on every file system.
+func emptyFile(target *node) error {
+	descriptor, err := unix.Open(target.getPath(), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(descriptor)
 }
 
 func (fs *fileSystem) changeAttributes(target *node, in *fuse.SetAttrIn) (err error) {
@@ -124,12 +182,14 @@ func (fs *fileSystem) changeAttributes(target *node, in *fuse.SetAttrIn) (err er
 		err = unix.Chmod(target.getPath(), mode)
 	}
 	if size, isSet := in.GetSize(); isSet && err == nil {
-		err = target.size.recordTruncation(size, func() error {
-			if handleID, hasHandle := in.GetFh(); hasHandle {
-				return unix.Ftruncate(fs.getHandle(handleID).descriptor, int64(size))
-			}
-			return unix.Truncate(target.getPath(), int64(size))
-		})
+		switch handleID, hasHandle := in.GetFh(); {
+		case hasHandle:
+			err = unix.Ftruncate(fs.getHandle(handleID).descriptor, int64(size))
+		case size == 0 && in.Valid&fuse.FATTR_MTIME != 0:
+			err = emptyFile(target)
+		default:
+			err = unix.Truncate(target.getPath(), int64(size))
+		}
 	}
 	if in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME) == 0 || err != nil {
 		return err
@@ -193,6 +253,9 @@ func (fs *fileSystem) readExtendedAttributes(
 func (fs *fileSystem) GetXAttr(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte,
 ) (uint32, fuse.Status) {
+	if _, isOwn := fs.ownThreads.Load(header.Pid); isOwn {
+		return 0, fuse.EACCES // The kernel does not cache this, and a capability overrides it.
+	}
 	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
 		return fs.getVirtualAttribute(newCaller(cancel, header), header.NodeId, key, value)
 	}

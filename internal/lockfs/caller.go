@@ -33,19 +33,6 @@ func readThreadFile(threadID uint32, fileName string) string {
 	return string(content)
 }
 
-// readThreadActivity reports whether the thread runs or waits for a CPU, and returns its CPU time in clock ticks.
-func readThreadActivity(threadID uint32) (isRunnable bool, ticks int) {
-	const userTimeIndex, systemTimeIndex = 11, 12 // in the fields after the command name
-	content := readThreadFile(threadID, "stat")
-	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
-	if len(fields) <= systemTimeIndex {
-		return false, 0
-	}
-	userTicks, _ := strconv.Atoi(fields[userTimeIndex])
-	systemTicks, _ := strconv.Atoi(fields[systemTimeIndex])
-	return fields[0] == "R", userTicks + systemTicks
-}
-
 // readThreadField returns the words after key in a file of the thread in /proc, or none if the thread is not visible.
 func readThreadField(threadID uint32, fileName, key string) []string {
 	for line := range strings.Lines(readThreadFile(threadID, fileName)) {

@@ -50,7 +50,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 			return err
 		}
 		c.opened.descriptor = c.descriptor
-		if err := fs.finishOpen(c.from, c.opened, &out.OpenOut); err != nil {
+		if err := fs.finishOpen(c.from, c.opened, in.Flags, &out.OpenOut); err != nil {
 			return err
 		}
 		if err = fs.reportEntry(c.entryName, c.child, false, &out.EntryOut); err != nil {
@@ -81,8 +81,7 @@ func (c *creation) openFile() (err error) {
 	if c.descriptor, err = fs.reopenFile(c.child, c.in.Flags); err != nil || c.in.Flags&unix.O_TRUNC == 0 {
 		return err
 	}
-	truncate := func() error { return unix.Truncate(c.child.getPath(), 0) }
-	return fs.withLocks(c.from, truncate, claimData(c.child, loftlock.EX))
+	return fs.truncateOnOpen(c.from, c.child)
 }
 
 // findOrCreateFile needs the meta lock of the directory.

@@ -1,94 +1,276 @@
 package lockfs
 
 import (
+	"errors"
+	"slices"
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // maxCopyBytes bounds how long one copy_file_range pins its locks.
 const maxCopyBytes = 64 << 20
 
+// openData prepares the kernel's cache for opened, which is a new handle with flags, and returns its FOPEN flags. The
+// caller passes opened to closeData even after an error.
+func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openFlags uint32, err error) {
+	target, required := opened.node, claimData(opened.node, loftlock.PR)
+	fs.mutex.Lock()
+	if opened.accessMode == unix.O_RDWR {
+		target.cache.readWriteCount++
+	}
+	isContended := target.cache.hasRecentConflict(writeSlot)
+	if target.cache.hasPages {
+		required.mode = target.cache.getPageMode()
+	}
+	fs.mutex.Unlock()
+	// The page cache is only a cost for a file that is being written. But before Linux 6.6 a shared mapping needs it.
+	// Even there an append avoids it, since the kernel would cache the data at an offset that may be outdated.
+	isDirect := opened.isWritable() || isContended
+	if !fs.canMapDirectFiles.Load() {
+		isDirect = opened.accessMode == unix.O_WRONLY || opened.isWritable() && flags&unix.O_APPEND != 0
+	}
+	openFlags = fuse.FOPEN_KEEP_CACHE
+	if isDirect {
+		openFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if err := fs.lockAndSynchronizeSize(from, required); !isSizeDeferred(err) {
+		return openFlags, err
+	}
+	return openFlags, nil
+}
+
+// closeData follows the removal of opened from the counts of its node. It needs the mutex.
+func (fs *fileSystem) closeData(opened *handle) {
+	if opened.accessMode == unix.O_RDWR {
+		opened.node.cache.readWriteCount--
+	}
+	if opened.node.handleCount == 0 {
+		opened.node.sizeBarrier.endSubscription()
+	}
+}
+
 // Read implements fuse.RawFileSystem. It copies the data, since a splice would
 // read it after the lock is unpinned.
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
-	length := 0
-	var err error
+	read := fs.readPages
 	if isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0; isDirect {
-		err = fs.withLocks(from, func() (err error) {
-			length, err = unix.Pread(opened.descriptor, buffer[:in.Size], int64(in.Offset))
-			return err
-		}, claimData(opened.node, loftlock.PR))
-	} else {
-		length, err = fs.readPages(from, opened, buffer[:in.Size], int64(in.Offset))
+		read = fs.readDirectly
 	}
+	length, err := read(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), buffer[:in.Size], int64(in.Offset))
 	return fuse.ReadResultData(buffer[:max(length, 0)]), toStatus(err)
+}
+
+func (fs *fileSystem) readDirectly(from caller, opened *handle, buffer []byte, offset int64) (length int, err error) {
+	target := opened.node
+	if !fs.canMapDirectFiles.Load() { // Such a kernel does not write the dirty pages back first.
+		fs.writeDirtyPages(target, byteRange{offset, offset + int64(len(buffer))})
+	}
+	err = fs.withLocks(from, func() (err error) {
+		length, err = unix.Pread(opened.descriptor, buffer, offset)
+		return err
+	}, claimData(target, loftlock.PR))
+	return length, err
 }
 
 // Write implements fuse.RawFileSystem.
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
-	target, offset, length := opened.node, int64(in.Offset), 0
-	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0
-	var call *appendCall
-	if in.Flags&unix.O_APPEND != 0 && !isWriteback {
-		call = fs.identifyAppend(from, target, len(data))
+	write := fs.writeData
+	if isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0; isWriteback {
+		write = fs.writePages
 	}
-	required := claimData(target, loftlock.EX)
-	if isWriteback || call != nil && call.isContinuation {
-		required = claimWriteback(target)
+	length, err := write(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), in, data)
+	return uint32(max(length, 0)), toStatus(err)
+}
+
+func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
+	target := opened.node
+	write := func() (err error) {
+		if err := fs.waitUntilActive(from); err != nil { // A pin during a revocation does not wait for that.
+			return err
+		}
+		length, err = unix.Pwrite(opened.descriptor, data, int64(in.Offset))
+		return err
 	}
-	err := fs.withLocks(from, func() (err error) {
-		if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
-			return err
+	for ; fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX; time.Sleep(callPollInterval) {
+		if err := fs.waitUntilActive(from); err != nil {
+			return 0, err
 		}
-		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-			if err := fs.clearSetIDBits(opened.descriptor); err != nil {
-				return err
-			}
+		if pin, isPinned := fs.pinHeldLock(target, loftlock.EX); isPinned {
+			err = write()
+			pin.Unpin()
+			return length, err
 		}
-		if isWriteback {
-			length, err = unix.Pwrite(opened.descriptor, data, offset)
-			return err
+	}
+	err = fs.withLocks(from, write, claimWriteback(target))
+	return length, err
+}
+
+func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
+	target, offset := opened.node, in.Offset
+	target.size.beginChange()
+	request := fs.beginWrite(from, target, in)
+	pin, err := fs.pinForWrite(from, target, request)
+	if err != nil {
+		fs.endWrite(target, request)
+		return 0, err
+	}
+	defer pin.Unpin()
+	defer fs.endWrite(target, request)
+	previousSize, err := readSize(opened.descriptor)
+	if err != nil {
+		return 0, err
+	}
+	// The offset of an append is the kernel's size at the start of the call, when another node may have had the lock.
+	request.isAppend = in.Flags&unix.O_APPEND != 0
+	if offset != previousSize && (request.isAppend || target.size.exactGrant.Load() != pin.Sequence()) {
+		request.isAppend = isAppendCall(in)
+	}
+	flags := getSyncFlags(in.Flags)
+	if request.isAppend {
+		offset, flags = previousSize, flags|unix.RWF_APPEND
+	}
+	changed := byteRange{int64(min(offset, in.Offset)), int64(max(offset, in.Offset)) + int64(len(data))}
+	var cached byteRange
+	if request.isCached {
+		cached = byteRange{int64(in.Offset), int64(in.Offset) + int64(len(data))}
+	}
+	err = fs.withoutPages(target, changed, cached, func() (err error) {
+		if changed.end > int64(previousSize) {
+			fs.waitForShortRead(target)
 		}
-		previousSize, err := target.size.beginWrite(opened.descriptor)
-		if err != nil {
-			return err
+		if err = fs.waitUntilActive(from); err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+			err = fs.clearSetIDBits(opened.descriptor)
 		}
-		if call != nil {
-			offset = int64(previousSize)
-			length, err = fs.appendData(opened, call, data)
-		} else {
-			length, err = unix.Pwrite(opened.descriptor, data, offset)
+		if err == nil {
+			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
 		}
 		return err
-	}, required)
-	if !isWriteback {
-		if length > 0 {
-			fs.invalidateWrittenPages(target, offset, int64(length))
-		}
-		var staleAppend *appendCall
-		if offset < int64(in.Offset) {
-			staleAppend = newAppendCall(from.threadID)
-		}
-		target.size.endWrite(in.Offset+uint64(max(length, 0)), staleAppend)
+	})
+	if err != nil {
+		return 0, err
 	}
-	return uint32(max(length, 0)), toStatus(err)
+	err = fs.finishChange(target, pin, dataChange{
+		call: request.threadCall, previousSize: previousSize, size: max(previousSize, offset+uint64(length)),
+		kernelEnd: in.Offset + uint64(length), isCached: request.isCached,
+	})
+	if offset != in.Offset {
+		target.size.exactGrant.Store(0) // The further requests of the call have outdated offsets too.
+	}
+	return length, err
+}
+
+// getSyncFlags converts the flags of a request. The kernel adds those of pwritev2 to them, and sends no fsync.
+func getSyncFlags(openFlags uint32) int {
+	switch openFlags & unix.O_SYNC {
+	case unix.O_SYNC:
+		return unix.RWF_SYNC
+	case unix.O_DSYNC:
+		return unix.RWF_DSYNC
+	}
+	return 0
+}
+
+// pinForWrite pins the write lock of target in EX, and makes request its last write.
+func (fs *fileSystem) pinForWrite(from caller, target *node, request *writeRequest) (lockcache.Pin, error) {
+	required := claimData(target, loftlock.EX)
+	if request.isContinuation {
+		required = claimWriteback(target)
+	} else if request.isCached && !fs.hasLostLock(from.threadID) {
+		return fs.pinForPages(from, target, fs.addPageRequest(from, target, allPages, request))
+	}
+	pins, err := fs.pinLocks(from, required)
+	if err != nil {
+		return lockcache.Pin{}, err
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target.lastWrite = request
+	return pins[0], nil
+}
+
+// dataChange is a finished write, allocation or copy.
+type dataChange struct {
+	call               threadCall
+	previousSize, size uint64
+	// kernelEnd is the offset to which the reply extends the kernel's size.
+	kernelEnd uint64
+	isCached  bool
+}
+
+// finishChange gives the size after change to every node that has target open. pin has the write lock in EX.
+func (fs *fileSystem) finishChange(target *node, pin lockcache.Pin, change dataChange) error {
+	var exactGrant uint64
+	isExact := target.size.recordExtension(change.call, change.kernelEnd, change.size)
+	if !change.isCached { // A refresh may wait for the last page of the write.
+		fs.waitForRefreshes(target)
+	}
+	switch {
+	case isExact:
+		exactGrant = pin.Sequence()
+	case change.kernelEnd > change.size:
+		fs.repeatSynchronization(target)
+	default:
+		_ = fs.synchronizeSize(caller{}, target) // The next access reports a failure of the source.
+	}
+	target.size.exactGrant.Store(exactGrant)
+	if change.size == change.previousSize {
+		return nil
+	}
+	return fs.publishSize(target, pin)
+}
+
+// changeData runs apply, which changes the bytes in changed and may extend target. pin has the write lock in EX.
+func (fs *fileSystem) changeData(
+	from caller, opcode fusedev.Opcode, target *node, pin lockcache.Pin, changed byteRange, apply func() error,
+) (err error) {
+	change := dataChange{call: newThreadCall(from, opcode, target)}
+	if change.previousSize, err = readSize(target.descriptor); err != nil {
+		return err
+	}
+	applyErr := fs.withoutPages(target, changed, byteRange{}, func() error {
+		fs.waitForShortRead(target)
+		if err := fs.waitUntilActive(from); err != nil {
+			return err
+		}
+		return apply()
+	})
+	if change.size, err = readSize(target.descriptor); err != nil {
+		return errors.Join(applyErr, err)
+	}
+	if applyErr == nil && change.size > change.previousSize {
+		change.kernelEnd = change.size
+	}
+	return errors.Join(applyErr, fs.finishChange(target, pin, change))
 }
 
 // Fallocate implements fuse.RawFileSystem.
 func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	opened := fs.getHandle(in.Fh)
-	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
+	opened.node.size.beginChange()
+	pins, err := fs.pinLocks(from, claimData(opened.node, loftlock.EX))
+	if err != nil {
+		return toStatus(err)
+	}
+	defer pins.unpinAll()
+	var zeroed byteRange
+	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+		zeroed = byteRange{int64(in.Offset), int64(in.Offset + in.Length)}
+	}
+	return toStatus(fs.changeData(from, fusedev.Opcode(in.Opcode), opened.node, pins[0], zeroed, func() error {
 		return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
-	}, claimData(opened.node, loftlock.EX)))
+	}))
 }
 
 // Lseek implements fuse.RawFileSystem. The kernel sends only SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	opened := fs.getHandle(in.Fh)
+	fs.writeDirtyPages(opened.node, byteRange{int64(in.Offset), allPages.end}) // They may fill a hole.
 	return toStatus(fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
 		offset, err := unix.Seek(opened.descriptor, int64(in.Offset), int(in.Whence))
 		out.Offset = uint64(offset)
@@ -98,16 +280,32 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 
 // CopyFileRange implements fuse.RawFileSystem.
 func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source, destination := fs.getHandle(in.FhIn), fs.getHandle(in.FhOut)
-	claims := []claim{claimData(destination.node, loftlock.EX)}
-	if source.node != destination.node {
+	source, destination, from := fs.getHandle(in.FhIn), fs.getHandle(in.FhOut), newCaller(cancel, &in.InHeader)
+	target := destination.node
+	target.size.beginChange()
+	fs.mutex.Lock()
+	mayBeMapped := target.cache.readWriteCount > 0
+	fs.mutex.Unlock()
+	if mayBeMapped {
+		// After the reply the kernel would discard whole pages, even dirty ones. It now reads and writes instead.
+		return 0, fuse.Status(unix.EOPNOTSUPP)
+	}
+	required := claimData(target, loftlock.EX)
+	claims := []claim{required}
+	if source.node != target {
 		claims = append(claims, claimData(source.node, loftlock.PR))
 	}
-	length := 0
-	err := fs.withLocks(newCaller(cancel, &in.InHeader), func() (err error) {
+	pins, err := fs.pinLocks(from, claims...)
+	if err != nil {
+		return 0, toStatus(err)
+	}
+	defer pins.unpinAll()
+	pin, length := pins[slices.Index(claims, required)], int(min(in.Len, maxCopyBytes))
+	changed := byteRange{int64(in.OffOut), int64(in.OffOut) + int64(length)}
+	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() (err error) {
 		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
-			new(int64(in.OffOut)), int(min(in.Len, maxCopyBytes)), 0)
+			new(int64(in.OffOut)), length, 0)
 		return err
-	}, claims...)
+	})
 	return uint32(max(length, 0)), toStatus(err)
 }

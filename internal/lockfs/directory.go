@@ -84,6 +84,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 				unix.AT_SYMLINK_FOLLOW); err != nil {
 				return err
 			}
+			target.expectEntryReply(&in.InHeader)
 			return fs.reportNewEntry(parent, name, out)
 		}, claimMeta(parent, loftlock.EX), claimMeta(target, loftlock.EX))
 	}

@@ -216,8 +216,8 @@ func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply) {
 	})
 	for threadID, start := range startTicks {
 		for {
-			isRunnable, ticks := readThreadActivity(threadID)
-			if !isRunnable || ticks > start+2 || sleepContext(ctx, replyPollInterval) != nil {
+			state, ticks := readThreadActivity(threadID)
+			if state != "R" || ticks > start+2 || sleepContext(ctx, replyPollInterval) != nil {
 				break
 			}
 		}

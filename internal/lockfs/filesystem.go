@@ -48,10 +48,11 @@ type fileSystem struct {
 	canMapDirectFiles atomic.Bool
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
+	mountpoint  string
 	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.
 	blockingCallCount atomic.Int64
-	// refreshThreads has the IDs of the threads that are in refreshKernelSize.
-	refreshThreads sync.Map
+	// ownThreads has the IDs of the threads that are in runOwnRequests.
+	ownThreads sync.Map
 
 	source             source
 	owner              fuse.Owner

@@ -64,7 +64,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 			opened.pins.unpinAll()
 			return err
 		}
-		return fs.finishOpen(from, opened, out)
+		return fs.finishOpen(from, opened, in.Flags, out)
 	})
 }
 
@@ -85,7 +85,7 @@ func (fs *fileSystem) startOpen(from caller, target *node, flags uint32) (opened
 }
 
 // finishOpen registers opened, which has its descriptor. It releases the handle after an error.
-func (fs *fileSystem) finishOpen(from caller, opened *handle, out *fuse.OpenOut) error {
+func (fs *fileSystem) finishOpen(from caller, opened *handle, flags uint32, out *fuse.OpenOut) (err error) {
 	target := opened.node
 	if call := fs.calls.findCall(from.threadID); call != nil {
 		call.finish()
@@ -95,33 +95,12 @@ func (fs *fileSystem) finishOpen(from caller, opened *handle, out *fuse.OpenOut)
 		go fs.prefetchNextFrames(target.parent, target.name)
 	}
 	target.wasOpened = true
-	isContended := target.cache.hasRecentConflict(writeSlot)
 	fs.mutex.Unlock()
-	out.Fh, out.OpenFlags = fs.addHandle(opened), fuse.FOPEN_KEEP_CACHE
-	// The page cache would split appends, and is only a cost for a file that another node is writing.
-	if opened.isWritable() || isContended && fs.canMapDirectFiles.Load() {
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	out.Fh = fs.addHandle(opened)
+	if out.OpenFlags, err = fs.openData(from, opened, flags); err != nil {
+		fs.releaseHandle(out.Fh)
 	}
-	if opened.accessMode == unix.O_RDWR {
-		if err := fs.prepareWritableMapping(from, target); err != nil {
-			fs.releaseHandle(out.Fh)
-			return err
-		}
-	}
-	return nil
-}
-
-// prepareWritableMapping counts a new read-write handle. The kernel reports no
-// store to a mapped page, so from now on it may have pages only under EX.
-func (fs *fileSystem) prepareWritableMapping(from caller, target *node) error {
-	fs.mutex.Lock()
-	target.cache.readWriteCount++
-	hasPages := target.cache.hasPages
-	fs.mutex.Unlock()
-	if !hasPages {
-		return nil
-	}
-	return fs.withLocks(from, func() error { return nil }, claimData(target, loftlock.EX))
+	return err
 }
 
 // Flush implements fuse.RawFileSystem. The kernel sends it on every close.
@@ -154,12 +133,7 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 		opened.node.writableCount--
 	}
 	opened.node.handleCount--
-	if opened.node.handleCount == 0 {
-		opened.node.size.readerThreadID.Store(0)
-	}
-	if opened.accessMode == unix.O_RDWR {
-		opened.node.cache.readWriteCount--
-	}
+	fs.closeData(opened)
 	fs.mutex.Unlock()
 	opened.pins.unpinAll()
 	fs.dropReference(opened.node)

@@ -26,11 +26,15 @@ type kernelCache struct {
 	// conflictDeadlines is the boot time until which each lock counts as contended.
 	conflictDeadlines [slotCount]time.Duration
 
-	hasPages     bool
-	lastPageRead time.Time
+	hasPages      bool
+	lastPageRead  time.Time
+	pageReadCount uint64
+	// recentReads are the last reads into the page cache since the last write.
+	recentReads []byteRange
 	// readWriteCount is the number of handles that permit a writable shared mapping.
 	readWriteCount int
-	pendingReads   []*pageRead
+	pageRequests   []*pageRequest
+	exclusion      *pageExclusion
 }
 
 func (c *kernelCache) recordConflict(index slot) {
@@ -69,12 +73,17 @@ func (fs *fileSystem) invalidateAttributes(key lockKey) {
 
 // invalidateInode invalidates the attributes of target and its pages in a range. A
 // length of zero extends to the end of the file.
+func (fs *fileSystem) invalidateInode(target *node, offset, length int64) {
+	fs.notifyKernel(target, func() error { return fs.kernel.InvalidateInode(target.id, offset, length) })
+}
+
+// notifyKernel runs notify, which sends a notification for target.
 //
 // The kernel answers ENOENT while it has not processed a lookup, whose attributes
 // it would then cache. It creates the inode or forgets the node soon after.
-func (fs *fileSystem) invalidateInode(target *node, offset, length int64) {
+func (fs *fileSystem) notifyKernel(target *node, notify func() error) {
 	fs.runBlockingCall(func() {
-		for errors.Is(fs.kernel.InvalidateInode(target.id, offset, length), unix.ENOENT) && fs.lifetime.Err() == nil {
+		for errors.Is(notify(), unix.ENOENT) && fs.lifetime.Err() == nil {
 			fs.mutex.Lock()
 			isForgotten := target.lookupCount == 0
 			fs.mutex.Unlock()

@@ -227,12 +227,7 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 	case nameSlot:
 		fs.entries.invalidateEntries(key.node)
 	case writeSlot:
-		fs.waitForAppend(key.node)
-		for isComplete := false; !isComplete; isComplete = key.node.size.refreshCount.Load() == 0 {
-			fs.waitForRefreshes(key.node)
-			fs.invalidatePages(key.node)
-		}
-		key.node.size.sizeBeforeWrite.Store(nil)
+		fs.releaseData(key.node)
 		fallthrough
 	case metaSlot:
 		fs.invalidateAttributes(key)

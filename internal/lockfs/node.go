@@ -70,14 +70,15 @@ type node struct {
 	// unheldName is a name of the node for which waitForNameHolders has found no holder.
 	unheldName cachedEntry
 
-	locks    [slotCount]atomic.Pointer[lockcache.Entry]
-	cache    kernelCache
-	names    cachedNames
-	location location
-	size     kernelSize
-	source   sourceCache
-	// lastAppend is set if the system call of the last write may have further requests.
-	lastAppend *appendCall
+	locks       [slotCount]atomic.Pointer[lockcache.Entry]
+	cache       kernelCache
+	names       cachedNames
+	location    location
+	size        kernelSize
+	source      sourceCache
+	sizeBarrier sizeBarrier
+	// lastWrite is set while a write has a pin, and then if its system call may have further requests.
+	lastWrite *writeRequest
 }
 
 func (n *node) isRegular() bool   { return n.fileType == unix.S_IFREG }

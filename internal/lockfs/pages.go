@@ -1,7 +1,6 @@
 package lockfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,33 +9,29 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
-const (
-	// minPageLifetime lets a thread that faulted use its page before it is dropped again.
-	minPageLifetime = time.Millisecond
-	// readRetryInterval separates the attempts of a read while a local call changes the size.
-	readRetryInterval = time.Millisecond
-	// shortReadTimeout bounds the wait for a sleeping reader. A page fault has no end that /proc shows.
-	shortReadTimeout = 50 * time.Millisecond
-	// shortReadTicks of its CPU time bound the wait for a runnable reader, which may be preempted for any duration.
-	// User and system time are rounded separately, so fewer do not prove that it has run.
-	shortReadTicks = 3
-	// forceInterval is how long an invalidation pass runs before it is assumed to wait for a read.
-	forceInterval = 10 * time.Millisecond
-)
+// blockedReadTimeout bounds the attempts of a read while a local call changes the size, if that call may wait for the
+// read. The kernel repeats a failed readahead.
+const blockedReadTimeout = time.Second
+
+// maxRecentReadCount bounds kernelCache.recentReads.
+const maxRecentReadCount = 16
 
 // byteRange includes start and excludes end.
 type byteRange struct{ start, end int64 }
 
-// pageRead is a read into the page cache that has not pinned the write lock
-// yet. The kernel keeps its pages locked until it is answered.
-type pageRead struct {
+func (r byteRange) overlaps(other byteRange) bool { return r.start < other.end && other.start < r.end }
+
+// pageRequest is a read into the page cache, or a write from it, that has not pinned the write lock yet. The kernel
+// keeps its pages locked until it is answered.
+type pageRequest struct {
 	byteRange
-	// isSkipped is set once an invalidation pass has left the pages out.
-	isSkipped bool
-	// forcedPin is a pin of the lock that is being revoked, which the revocation gives to the read.
+	threadID uint32
+	write    *writeRequest // nil for a read
+	// forcedPin is a pin that an invalidation gives to the request because it may wait for the pages.
 	forcedPin   *lockcache.Pin
 	waitContext context.Context
 	cancelWait  context.CancelFunc
@@ -45,23 +40,27 @@ type pageRead struct {
 // readPages fills buffer, which becomes the page cache of opened at offset.
 func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
 	target, pages := opened.node, byteRange{offset, offset + int64(len(buffer))}
-	read := fs.addPendingRead(target, pages)
-	for {
-		pin, isSufficient, err := fs.pinForPages(from, target, read)
+	read := fs.addPageRequest(from, target, pages, nil)
+	for deadline := time.Now().Add(blockedReadTimeout); ; {
+		pin, err := fs.pinForPages(from, target, read)
 		if err != nil {
 			return 0, err
 		}
-		if isSufficient {
-			length, err := fs.readPinnedPages(from, opened, buffer, offset)
-			// A forced read must end, since the call that changes the size may wait for the revocation.
-			if !errors.Is(err, errSizeChanging) || read.forcedPin != nil {
-				pin.Unpin()
-				return length, err
-			}
+		length, err := fs.readPinnedPages(from, opened, buffer, offset)
+		for read.forcedPin != nil && errors.Is(err, errSizeChanging) && time.Now().Before(deadline) {
+			time.Sleep(sizeRetryInterval)
+			length, err = fs.readPinnedPages(from, opened, buffer, offset)
 		}
-		read = fs.addPendingRead(target, pages)
+		if errors.Is(err, errSizeChanging) && read.forcedPin == nil && fs.hasChangeRequest(target) {
+			deadline = time.Now().Add(blockedReadTimeout)
+		}
+		if !errors.Is(err, errSizeChanging) || time.Now().After(deadline) {
+			pin.Unpin()
+			return length, err
+		}
+		read = fs.addPageRequest(from, target, pages, nil)
 		pin.Unpin()
-		time.Sleep(readRetryInterval)
+		time.Sleep(sizeRetryInterval)
 	}
 }
 
@@ -73,171 +72,151 @@ func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte
 		return 0, err
 	}
 	err = fs.synchronizeSize(from, target)
-	if length == len(buffer) {
+	if length == len(buffer) || errors.Is(err, errSizeLimited) {
 		return length, nil
 	}
 	fs.mutex.Lock()
-	hasWriter := target.writableCount > 0
+	hasWriter := target.writableCount > 0 || target.sizeBarrier.unsubscribe != nil
 	fs.mutex.Unlock()
 	if hasWriter && err == nil {
-		count, _ := readThreadNumber(from.threadID, "io", "syscr", 10)
-		target.size.lastShortRead.Store(&shortRead{from.threadID, count, time.Now().Add(shortReadTimeout)})
+		read := newThreadCall(from, fusedev.OpcodeRead, target)
+		read.counter, read.count = "syscr", readIOCounters(from.threadID).getCount("syscr")
+		target.size.lastShortRead.Store(&read)
 	}
 	return length, err
 }
 
-// shortRead is a read call that has got the zeros past the end of a file. It compares them with the size afterwards.
-type shortRead struct {
-	threadID  uint32
-	readCount uint64
-	deadline  time.Time
-}
-
-func (r *shortRead) waitForEnd() {
-	_, initialTicks := readThreadActivity(r.threadID)
-	for {
-		if count, isCounted := readThreadNumber(r.threadID, "io", "syscr", 10); !isCounted || count != r.readCount {
-			return
-		}
-		if time.Now().After(r.deadline) {
-			if isRunnable, ticks := readThreadActivity(r.threadID); !isRunnable || ticks >= initialTicks+shortReadTicks {
-				return
-			}
-		}
-		time.Sleep(appendPollInterval)
-	}
-}
-
-func (fs *fileSystem) addPendingRead(target *node, pages byteRange) *pageRead {
-	read := &pageRead{byteRange: pages}
-	read.waitContext, read.cancelWait = context.WithCancel(fs.lifetime)
+func (fs *fileSystem) addPageRequest(from caller, target *node, pages byteRange, write *writeRequest) *pageRequest {
+	request := &pageRequest{byteRange: pages, threadID: from.threadID, write: write}
+	request.waitContext, request.cancelWait = context.WithCancel(fs.lifetime)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	target.cache.pendingReads = append(target.cache.pendingReads, read)
-	return read
+	target.cache.pageRequests = append(target.cache.pageRequests, request)
+	return request
 }
 
-// pinForPages pins the write lock of target for read, which is then no longer pending. isSufficient is false if the
-// file was opened for writing meanwhile.
-func (fs *fileSystem) pinForPages(
-	from caller, target *node, read *pageRead,
-) (pin lockcache.Pin, isSufficient bool, err error) {
-	defer read.cancelWait()
-	cache, required := &target.cache, claimData(target, loftlock.PR)
-	fs.mutex.Lock()
-	if cache.readWriteCount > 0 {
-		required.mode = loftlock.EX
-	}
-	fs.mutex.Unlock()
-
-	pin, isPinned := fs.tryPin(required)
-	if !isPinned {
-		ctx, cancel := from.newContext(read.waitContext, false)
-		defer cancel()
-		pin, err = fs.waitForPin(ctx, required)
-	}
-
+func (fs *fileSystem) hasPageRequest(target *node, threadID uint32) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	cache.pendingReads = slices.DeleteFunc(cache.pendingReads, func(other *pageRead) bool { return other == read })
-	if read.forcedPin != nil { // The revocation waits for it, so the read has no pin of its own.
-		return *read.forcedPin, true, nil
-	}
-	if err == nil {
-		cache.hasPages, cache.lastPageRead = true, time.Now()
-	}
-	return pin, required.mode == loftlock.EX || cache.readWriteCount == 0, err
+	return slices.ContainsFunc(target.cache.pageRequests,
+		func(request *pageRequest) bool { return request.threadID == threadID })
 }
 
-// forceReads lets pending reads use the write lock that is being revoked. The caller holds the mutex.
-func (fs *fileSystem) forceReads(target *node, includeSkipped bool) (forcedCount int) {
-	for _, read := range target.cache.pendingReads {
-		if read.forcedPin != nil || read.isSkipped && !includeSkipped {
+// countDataRequests returns the number of unanswered requests that may keep pages of target locked.
+func (fs *fileSystem) countDataRequests(target *node) int {
+	return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool {
+		return request.NodeID == target.id &&
+			(request.Opcode == fusedev.OpcodeRead || request.Opcode == fusedev.OpcodeWrite)
+	}))
+}
+
+// hasChangeRequest reports whether target has an unanswered request that can change its size.
+func (fs *fileSystem) hasChangeRequest(target *node) bool {
+	return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool {
+		return request.NodeID == target.id && request.Opcode.IsChange()
+	})) > 0
+}
+
+// getPageMode returns the mode of the write lock under which the kernel may get pages. It reports no store to a mapped
+// page, so that is EX while a handle permits one.
+func (c *kernelCache) getPageMode() loftlock.Mode {
+	if c.readWriteCount > 0 {
+		return loftlock.EX
+	}
+	return loftlock.PR
+}
+
+// pinForPages pins the write lock of target for request, which is then no longer pending.
+func (fs *fileSystem) pinForPages(from caller, target *node, request *pageRequest) (pin lockcache.Pin, err error) {
+	defer request.cancelWait()
+	cache := &target.cache
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	defer func() {
+		cache.pageRequests = slices.DeleteFunc(cache.pageRequests,
+			func(other *pageRequest) bool { return other == request })
+	}()
+	for request.forcedPin == nil {
+		if err != nil {
+			return pin, err
+		}
+		required, exclusion := claimData(target, cache.getPageMode()), cache.findExclusion(request)
+		fs.mutex.Unlock()
+		pin, err = fs.waitForPagePin(from, request, exclusion, required)
+		fs.mutex.Lock()
+		if err != nil {
 			continue
 		}
-		entry := fs.getLock(lockKey{target, writeSlot})
-		if pin, isPinned := entry.PinCachedWithPriority(loftlock.PR, lockcache.PriorityWriteback); isPinned {
-			read.forcedPin, target.cache.hasPages = &pin, true
-			read.cancelWait()
-			forcedCount++
+		if request.forcedPin == nil && required.mode.Covers(cache.getPageMode()) && cache.findExclusion(request) == nil {
+			target.admitPageRequest(request)
+			return pin, nil
 		}
+		pin.Unpin()
 	}
-	return forcedCount
+	return *request.forcedPin, nil
 }
 
-// invalidatePages writes back and drops the pages of target, during the revocation of its write lock.
-//
-// A pass skips the pages of the pending reads: they have no content yet, and
-// waiting for them would deadlock. A read that arrives later can still block the
-// pass. It is then served under the old lock, and another pass follows. Skipped
-// reads keep waiting, so a program that faults continuously cannot prevent the end.
-func (fs *fileSystem) invalidatePages(target *node) {
-	fs.mutex.Lock()
-	hasPages, delay := target.cache.hasPages, minPageLifetime-time.Since(target.cache.lastPageRead)
-	fs.mutex.Unlock()
-	if !hasPages {
+// waitForPagePin pins required after the end of exclusion, which may be nil. It fails once request is forced.
+func (fs *fileSystem) waitForPagePin(
+	from caller, request *pageRequest, exclusion *pageExclusion, required claim,
+) (lockcache.Pin, error) {
+	if exclusion != nil {
+		select {
+		case <-exclusion.ended:
+		case <-request.waitContext.Done():
+			return lockcache.Pin{}, errLocksUnavailable
+		}
+	}
+	if pin, isPinned := fs.tryPin(required); isPinned {
+		return pin, nil
+	}
+	ctx, cancel := from.newContext(request.waitContext, false)
+	defer cancel()
+	return fs.waitForPin(ctx, required)
+}
+
+// admitPageRequest records that request has a pin. It needs fileSystem.mutex.
+func (n *node) admitPageRequest(request *pageRequest) {
+	if request.write != nil {
+		n.lastWrite = request.write
 		return
 	}
-	time.Sleep(delay)
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	for isComplete := false; !isComplete; {
-		var skipped []byteRange
-		for _, read := range target.cache.pendingReads {
-			read.isSkipped = read.forcedPin == nil
-			if read.isSkipped {
-				skipped = append(skipped, read.byteRange)
-			}
-		}
-		passEnded := make(chan struct{})
-		go func() {
-			defer close(passEnded)
-			fs.invalidateOtherPages(target, skipped)
-		}()
-		isComplete = true
-		for !fs.waitForPass(passEnded) {
-			if fs.forceReads(target, false) > 0 {
-				isComplete = false
-			}
-		}
-	}
-	target.cache.hasPages = false
-}
-
-// waitForPass releases the mutex, which the caller holds, for at most forceInterval.
-func (fs *fileSystem) waitForPass(passEnded <-chan struct{}) (hasEnded bool) {
-	fs.mutex.Unlock()
-	defer fs.mutex.Lock()
-	select {
-	case <-passEnded:
-		return true
-	case <-time.After(forceInterval):
-		return false
+	n.cache.hasPages, n.cache.lastPageRead = true, time.Now()
+	n.cache.pageReadCount++
+	if n.cache.readWriteCount > 0 {
+		n.cache.recentReads = append(n.cache.recentReads, request.byteRange)
+		n.cache.recentReads = n.cache.recentReads[max(len(n.cache.recentReads)-maxRecentReadCount, 0):]
 	}
 }
 
-func (fs *fileSystem) invalidateOtherPages(target *node, skipped []byteRange) {
-	slices.SortFunc(skipped, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
-	var offset int64
-	for _, next := range skipped {
-		if next.start > offset {
-			fs.invalidateInode(target, offset, next.start-offset)
-		}
-		offset = max(offset, next.end)
+// pinHeldLock pins the write lock of target for page I/O, for which another pin or the revocation may wait.
+func (fs *fileSystem) pinHeldLock(target *node, mode loftlock.Mode) (pin lockcache.Pin, isPinned bool) {
+	entry := fs.getLock(lockKey{target, writeSlot})
+	if pin, isPinned = entry.PinCachedWithPriority(mode, lockcache.PriorityReentrant); isPinned {
+		return pin, true
 	}
-	fs.invalidateInode(target, offset, 0)
+	return entry.PinCachedWithPriority(mode, lockcache.PriorityWriteback)
 }
 
-// invalidateWrittenPages makes a local write, which bypasses the page cache, visible to the readers that use it.
-// The caller has no pin, since the invalidation may wait for a read that waits for the lock.
-func (fs *fileSystem) invalidateWrittenPages(target *node, offset, length int64) {
-	fs.mutex.Lock()
-	hasPages := target.cache.hasPages
-	fs.mutex.Unlock()
-	if hasPages {
-		fs.invalidateInode(target, offset, length)
+// forcePageRequest gives request a pin of the write lock in mode, even during its revocation. It needs the mutex.
+func (fs *fileSystem) forcePageRequest(target *node, request *pageRequest, mode loftlock.Mode) (isForced bool) {
+	pin, isPinned := fs.pinHeldLock(target, mode)
+	if isPinned {
+		request.forcedPin = &pin
+		request.cancelWait()
+		target.admitPageRequest(request)
 	}
-	if read := target.size.lastShortRead.Swap(nil); read != nil {
-		read.waitForEnd()
+	return isPinned
+}
+
+// forcePageRequests forces the requests that do not wait for an exclusion, and reports whether the mode of the lock
+// has permitted that. It needs the mutex.
+func (fs *fileSystem) forcePageRequests(target *node) (isForced bool) {
+	for _, request := range target.cache.pageRequests {
+		if request.forcedPin == nil && target.cache.findExclusion(request) == nil &&
+			!fs.forcePageRequest(target, request, target.cache.getPageMode()) {
+			return false
+		}
 	}
+	return true
 }

@@ -3,9 +3,9 @@ package lockfs
 import (
 	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // In /proc, a busy loop looks like a reader that is preempted in its read call.
@@ -28,8 +28,10 @@ func TestShortReadOfRunnableThreadOutlastsItsDeadline(t *testing.T) {
 	if !isCounted {
 		t.Skip("the kernel has no I/O accounting")
 	}
-	(&shortRead{threadID: threadID, readCount: readCount, deadline: time.Now()}).waitForEnd()
-	if _, ticks := readThreadActivity(threadID); ticks < initialTicks+shortReadTicks {
-		t.Errorf("the wait ended after %d ticks of the reader: expected %d", ticks-initialTicks, shortReadTicks)
+	reportFalse := func() bool { return false }
+	call := threadCall{request: fusedev.Summary{ThreadID: threadID}, counter: "syscr", count: readCount}
+	call.waitForEnd(0, reportFalse, reportFalse)
+	if _, ticks := readThreadActivity(threadID); ticks < initialTicks+callEndTicks {
+		t.Errorf("the wait ended after %d ticks of the reader: expected %d", ticks-initialTicks, callEndTicks)
 	}
 }

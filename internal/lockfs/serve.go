@@ -250,6 +250,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		advisory:      advisoryTable{files: map[*node]*advisoryFile{}},
 		warn:          options.OnWarning,
 		source:        opened,
+		mountpoint:    options.Mountpoint,
 		owner:         fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
 		maxIdleCount:  options.MaxCachedFiles,
 		// The other half is for open files.

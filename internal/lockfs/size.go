@@ -2,20 +2,29 @@ package lockfs
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
-// SEEK_END, cached reads and page faults use the size in the kernel's inode. The kernel discards a reply with
-// attributes if another reply, a write or an invalidation has overtaken it, so a reply alone does not set that size.
+// This file keeps the size in the kernel's inode of an open file equal to the source's. The kernel discards a reply
+// with attributes if another reply, a write or an invalidation has overtaken it, so a reply alone does not set it.
 
-// errSizeChanging says that a local call keeps the kernel from having the right size until it has returned.
-var errSizeChanging = errors.New("a local call is changing the size")
+// sizeRetryInterval separates the attempts to set the size while a local call prevents that.
+const sizeRetryInterval = time.Millisecond
+
+var (
+	// errSizeChanging says that the kernel's size stays too large until a local call has returned.
+	errSizeChanging = errors.New("a local call is changing the size")
+	// errSizeLimited says that the kernel's size must stay too small until a pending request for pages is answered.
+	errSizeLimited = errors.New("a refresh has not truncated the page cache yet")
+)
 
 // kernelSize bounds the size that the kernel has, or will have after the replies in transit.
 type kernelSize struct {
@@ -24,18 +33,42 @@ type kernelSize struct {
 	mutex            sync.Mutex
 	minimum, maximum uint64
 	isReported       bool
-	// sizeBeforeWrite is reported in place of a larger size until a local write has invalidated its pages. Readers
-	// would otherwise see the zeros that follow the old end of the file in its last page.
-	sizeBeforeWrite atomic.Pointer[uint64]
-	// refreshCount is the number of unfinished calls of refreshKernelSize.
-	refreshCount atomic.Int64
-	// readerThreadID is the last thread that has used the size, while the file is open.
-	readerThreadID atomic.Uint32
-	// staleAppend is the last append that began past the end of the file. Its reply makes the size too large.
-	staleAppend   *appendCall
-	lastShortRead atomic.Pointer[shortRead]
-	// descriptorHint is the name in /proc/PID/fd under which openCallerFile last found the file.
+	// permissions are those of the last reply.
+	permissions permissions
+	// lastReply is the last reply whose size the kernel applies even if it has been overtaken.
+	lastReply atomic.Pointer[sizeReply]
+	// lastShortRead has got the zeros past the end of the file, and compares them with the size afterwards.
+	lastShortRead atomic.Pointer[threadCall]
+	// refreshCount is the number of unfinished calls of refreshKernelSize. Each zeroes the cached data past
+	// refreshedSize.
+	refreshCount     atomic.Int64
+	refreshedSize    uint64
+	isRetryScheduled atomic.Bool
+	// exactGrant is a grant of the write lock under which a finished change has left the kernel with the right size.
+	exactGrant atomic.Uint64
+	// descriptorHint is the path in /proc under which openProcessFile last found the file.
 	descriptorHint string
+}
+
+// permissions are the attributes that the kernel's permission check uses.
+type permissions struct {
+	mode  uint32
+	owner fuse.Owner
+}
+
+func getPermissions(stat *unix.Statx_t) permissions {
+	return permissions{uint32(stat.Mode), fuse.Owner{Uid: stat.Uid, Gid: stat.Gid}}
+}
+
+// sizeReply answers a call that holds the kernel's lock of the inode.
+type sizeReply struct {
+	threadCall
+	size uint64
+	// isExtension says that the reply only raises the kernel's size.
+	isExtension bool
+	// isLatest says that the reply sets the size, and no other has been reported since. It needs kernelSize.mutex.
+	isLatest  bool
+	isApplied atomic.Bool
 }
 
 // isExactly needs the mutex.
@@ -47,48 +80,79 @@ func (k *kernelSize) addCandidate(size uint64) {
 		k.minimum, k.isReported = size, true
 	}
 	k.minimum, k.maximum = min(k.minimum, size), max(k.maximum, size)
+	if reply := k.lastReply.Load(); reply != nil && reply.size != size {
+		reply.isLatest = false
+	}
 }
 
-// recordTruncation runs truncate. The kernel keeps its old size until it has processed the reply.
-func (k *kernelSize) recordTruncation(size uint64, truncate func() error) error {
+// beginChange is called for each request whose caller holds the kernel's lock of the inode, before it waits for a lock.
+func (k *kernelSize) beginChange() {
+	if reply := k.lastReply.Load(); reply != nil {
+		reply.isApplied.Store(true)
+	}
+}
+
+// observeRequest notes that from has sent another request, and so has applied the replies to its earlier ones.
+func (k *kernelSize) observeRequest(from caller) {
+	if reply := k.lastReply.Load(); reply != nil && from.threadID != 0 && from.threadID == reply.request.ThreadID {
+		reply.isApplied.Store(true)
+	}
+}
+
+// recordReply precedes a reply that sets the kernel's size. It needs the mutex.
+func (k *kernelSize) recordReply(call threadCall, size uint64) {
+	k.addCandidate(size)
+	k.lastReply.Store(&sizeReply{threadCall: call, size: size, isLatest: true})
+}
+
+// expectEntryReply precedes the reply to a link, which sets the kernel's size to one that is not known yet.
+func (n *node) expectEntryReply(header *fuse.InHeader) {
+	call := newThreadCall(newCaller(nil, header), fusedev.Opcode(header.Opcode), n)
+	n.size.lastReply.Store(&sizeReply{threadCall: call, size: math.MaxUint64})
+}
+
+// recordExtension precedes a reply that raises the kernel's size to end, and reports whether it then is size.
+func (k *kernelSize) recordExtension(call threadCall, end, size uint64) (isExact bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	err := truncate()
-	if err == nil {
-		k.addCandidate(size)
-	}
-	return err
+	k.applyLastReply()
+	k.maximum = max(k.maximum, end)
+	k.lastReply.Store(&sizeReply{threadCall: call, size: end, isExtension: true})
+	return max(k.minimum, end) == size && k.maximum == size
 }
 
-// limitSize returns the part of the source's size that the kernel may know.
-func (k *kernelSize) limitSize(size uint64) uint64 {
-	if limit := k.sizeBeforeWrite.Load(); limit != nil {
-		return min(size, *limit)
+// applyLastReply narrows the bounds once the kernel has applied lastReply. It needs the mutex.
+func (k *kernelSize) applyLastReply() {
+	if reply := k.lastReply.Swap(nil); reply != nil && reply.isLatest {
+		k.minimum, k.maximum = reply.size, reply.size
 	}
-	return size
 }
 
-// beginWrite returns the size of descriptor, and hides its growth until endWrite. The kernel serializes direct writes.
-func (k *kernelSize) beginWrite(descriptor int) (size uint64, err error) {
-	size, err = readSize(descriptor)
-	if err == nil {
-		k.sizeBeforeWrite.Store(&size)
+// waitForLastReply returns once lastReply cannot replace size with another one. It needs the size's mutex.
+func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) error {
+	reply := target.size.lastReply.Load()
+	if reply == nil {
+		return nil
 	}
-	return size, err
+	if target.size.observeRequest(from); !reply.isApplied.Load() {
+		if reply.size == size || reply.isExtension && reply.size < size {
+			return nil
+		}
+		// A write drops its pages before it sets the size, and so may wait for a read.
+		if !fs.waitForCall(reply.threadCall, blockedCallTimeout, reply.isApplied.Load) && reply.counter != "" &&
+			time.Since(reply.startTime) < nextRequestTimeout {
+			return errSizeChanging
+		}
+	}
+	target.size.applyLastReply()
+	return nil
 }
 
-// endWrite precedes the reply that extends the kernel's size to end. It waits for the refreshes, because each zeroes
-// the cached data past the size that it got.
-func (k *kernelSize) endWrite(end uint64, staleAppend *appendCall) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	for k.refreshCount.Load() > 0 {
-		k.mutex.Unlock()
-		time.Sleep(refreshPollInterval)
-		k.mutex.Lock()
+// waitForShortRead precedes an increase of the kernel's size.
+func (fs *fileSystem) waitForShortRead(target *node) {
+	if read := target.size.lastShortRead.Swap(nil); read != nil {
+		fs.waitForCall(*read, blockedCallTimeout, func() bool { return fs.hasPageRequest(target, read.request.ThreadID) })
 	}
-	k.sizeBeforeWrite.Store(nil)
-	k.maximum, k.staleAppend = max(k.maximum, end), staleAppend
 }
 
 func readSize(descriptor int) (uint64, error) {
@@ -97,39 +161,51 @@ func readSize(descriptor int) (uint64, error) {
 	return stat.Size, err
 }
 
-// synchronizeSize gives the kernel the size of target, which from has open. The caller has pinned the write lock.
+// synchronizeSize gives the kernel the size of target, which is open. After errSizeChanging and errSizeLimited it is
+// repeated in the background.
 func (fs *fileSystem) synchronizeSize(from caller, target *node) error {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
-	target.size.readerThreadID.Store(from.threadID)
 	return fs.synchronizeSizeLocked(from, target)
 }
 
-// synchronizeSizeLocked needs the size's mutex.
-func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) error {
-	bounds := &target.size
-	size, err := readSize(target.descriptor)
-	size = bounds.limitSize(size)
-	if err != nil || bounds.isExactly(size) {
-		return err
-	}
-	bounds.addCandidate(size)
-	if bounds.staleAppend != nil && !bounds.staleAppend.hasEnded() {
-		return errSizeChanging
-	}
-	return fs.setKernelSize(from, target, size)
+// isSizeDeferred reports whether synchronizeSize is repeated after err.
+func isSizeDeferred(err error) bool {
+	return errors.Is(err, errSizeChanging) || errors.Is(err, errSizeLimited)
 }
 
-// synchronizeSizeAfterGrant makes an advisory lock a coherency point for the calls that use the kernel's size without
-// asking for attributes, such as sendfile. It takes the write lock only if the size has changed.
-func (fs *fileSystem) synchronizeSizeAfterGrant(from caller, target *node) {
-	var stat unix.Statx_t
-	target.size.mutex.Lock()
-	err := readCurrentStat(target.descriptor, &stat)
-	isCurrent := target.size.isExactly(stat.Size)
-	target.size.mutex.Unlock()
-	if err == nil && !isCurrent {
-		// The lock is granted in any case, and the next access reports the error.
-		_ = fs.withLocks(from, func() error { return fs.synchronizeSize(from, target) }, claimData(target, loftlock.PR))
+// synchronizeSizeLocked needs the size's mutex.
+func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err error) {
+	bounds := &target.size
+	if !bounds.isReported {
+		return nil // The kernel has no inode yet.
 	}
+	defer func() {
+		if isSizeDeferred(err) {
+			fs.repeatSynchronization(target)
+		}
+	}()
+	var stat unix.Statx_t
+	if err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH,
+		unix.STATX_SIZE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &stat); err != nil {
+		return err
+	}
+	if err := fs.waitForLastReply(from, target, stat.Size); err != nil || bounds.isExactly(stat.Size) {
+		return err
+	}
+	for bounds.refreshCount.Load() > 0 && stat.Size > bounds.refreshedSize {
+		if fs.countDataRequests(target) > 0 {
+			return errSizeLimited
+		}
+		time.Sleep(refreshPollInterval)
+	}
+	bounds.addCandidate(stat.Size)
+	if stat.Size == bounds.maximum {
+		fs.raiseKernelSize(from, target, stat.Size)
+		// The kernel now discards the replies in transit, one of which may be for a permission check.
+		if getPermissions(&stat) == bounds.permissions {
+			return nil
+		}
+	}
+	return fs.setKernelSize(from, target, &stat)
 }

@@ -1,9 +1,6 @@
 package lockfs
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -26,20 +23,53 @@ const (
 // sizeRefresh permits the replies to the requests of one call of setKernelSize.
 type sizeRefresh struct {
 	target *node
+	size   uint64
 	mutex  sync.Mutex
-	// hasEnded is set before the caller unpins the write lock.
+	// hasEnded is set before the caller releases the size's mutex.
 	hasEnded bool
 }
 
-// setKernelSize gives the kernel the size of target, and then narrows its bounds. No notification sets the size, so
-// this process calls stat on the descriptor of from until the kernel has accepted a reply.
-func (fs *fileSystem) setKernelSize(from caller, target *node, initialSize uint64) error {
-	descriptor := fs.openCallerFile(from, target)
+// raiseKernelSize gives the kernel size, which is the upper bound of its size. It needs the size's mutex.
+func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
+	defer func() { target.size.minimum = size }()
+	// The notification sets the size and then locks the last page, which a pending read may have locked.
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		fs.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
+	}()
+	descriptor := noDescriptor
+	defer func() { closeDescriptor(descriptor) }()
+	for start, isOpened := time.Now(), false; fs.lifetime.Err() == nil; {
+		select {
+		case <-finished:
+			return
+		case <-time.After(refreshPollInterval):
+		}
+		if fs.countDataRequests(target) == 0 {
+			continue
+		}
+		if !isOpened {
+			descriptor, isOpened = fs.openKernelFile(from, target), true
+		}
+		var cached unix.Statx_t
+		err := readCachedStat(descriptor, "", &cached)
+		if cached.Size >= size || err != nil && time.Since(start) > blockedCallTimeout ||
+			time.Since(start) > nextRequestTimeout {
+			return
+		}
+	}
+}
+
+// setKernelSize gives the kernel the size and the permissions in expected, and then narrows its bounds. No notification
+// lowers the size, so this process calls stat on its own mount until the kernel has accepted a reply.
+func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.Statx_t) error {
+	descriptor := fs.openKernelFile(from, target)
 	if descriptor == noDescriptor {
 		return nil
 	}
 	fs.invalidateInode(target, attributesOnly, 0) // The kernel now discards the replies in transit.
-	refresh := &sizeRefresh{target: target}
+	bounds, refresh := &target.size, &sizeRefresh{target: target, size: expected.Size}
 	// A refresh sets the size and then drops pages, which may wait for the caller's reply. So its end is not awaited.
 	finished := make(chan struct{}, 1)
 	var refreshes sync.WaitGroup
@@ -55,24 +85,21 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, initialSize uint6
 	}()
 	var lastStartTime time.Time
 	for startedCount := int64(0); finishedCount.Load() <= maxRefreshCount; {
-		var cached, current unix.Statx_t
-		if err := errors.Join(readStat(target.descriptor, "", &current),
-			readCachedStat(descriptor, "", &cached)); err != nil {
+		var cached unix.Statx_t
+		if err := readCachedStat(descriptor, "", &cached); err != nil {
 			return err
 		}
-		// A discarded reply may have been for a permission check. Local writes may extend the file meanwhile.
-		hasPermissions := cached.Mode == current.Mode && cached.Uid == current.Uid && cached.Gid == current.Gid
-		if hasPermissions && initialSize <= cached.Size && cached.Size <= current.Size {
-			target.size.minimum, target.size.maximum = cached.Size, cached.Size
+		if cached.Size == expected.Size && getPermissions(&cached) == getPermissions(expected) {
+			bounds.minimum, bounds.maximum, bounds.permissions = cached.Size, cached.Size, getPermissions(expected)
 			return nil
 		}
 		if startedCount == finishedCount.Load() || time.Since(lastStartTime) > refreshRepeatInterval {
 			startedCount++
-			lastStartTime = time.Now()
-			target.size.refreshCount.Add(1)
+			lastStartTime, bounds.refreshedSize = time.Now(), refresh.size
+			bounds.refreshCount.Add(1)
 			refreshes.Go(func() {
 				fs.refreshKernelSize(descriptor, refresh)
-				target.size.refreshCount.Add(-1)
+				bounds.refreshCount.Add(-1)
 				finishedCount.Add(1)
 				select {
 				case finished <- struct{}{}:
@@ -90,71 +117,47 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, initialSize uint6
 
 // refreshKernelSize makes the kernel request the attributes of descriptor, which is on this mount.
 func (fs *fileSystem) refreshKernelSize(descriptor int, refresh *sizeRefresh) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	threadID := uint32(unix.Gettid())
-	fs.refreshThreads.Store(threadID, refresh)
-	defer fs.refreshThreads.Delete(threadID)
-	fs.runBlockingCall(func() { _ = readCurrentStat(descriptor, new(unix.Statx_t)) }) // The caller checks the effect.
+	// The caller checks the effect.
+	fs.runOwnRequests(refresh, func() { _ = readCurrentStat(descriptor, new(unix.Statx_t)) })
 }
 
-// waitForRefreshes precedes the release of the write lock, after which the file can grow; see endWrite.
+// runOwnRequests runs call, whose requests to this mount take no lock. refresh is nil if they are for the root.
+func (fs *fileSystem) runOwnRequests(refresh *sizeRefresh, call func()) {
+	fs.runBlockingCall(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadID := uint32(unix.Gettid())
+		fs.ownThreads.Store(threadID, refresh)
+		defer fs.ownThreads.Delete(threadID)
+		call()
+	})
+}
+
+// waitForRefreshes precedes a growth of the file. It needs the write lock, and gives up if the refreshes may wait for a
+// request that needs a stronger mode.
 func (fs *fileSystem) waitForRefreshes(target *node) {
-	for target.size.refreshCount.Load() > 0 {
+	for isForced := true; isForced && target.size.refreshCount.Load() > 0; time.Sleep(refreshPollInterval) {
 		fs.mutex.Lock()
-		fs.forceReads(target, true) // A refresh may wait for them.
+		isForced = fs.forcePageRequests(target)
 		fs.mutex.Unlock()
-		time.Sleep(refreshPollInterval)
 	}
 }
 
-// answerSizeRefresh fills out if the request is from refreshKernelSize, whose caller has the pin and the size's mutex.
-func (fs *fileSystem) answerSizeRefresh(from caller, target *node, out *fuse.Attr) (isAnswered bool, err error) {
-	value, _ := fs.refreshThreads.Load(from.threadID)
-	refresh, isRefresh := value.(*sizeRefresh)
-	if !isRefresh {
+// answerOwnRequest fills out if the request is from runOwnRequests, whose caller has the size's mutex.
+func (fs *fileSystem) answerOwnRequest(from caller, target *node, out *fuse.Attr) (isAnswered bool, err error) {
+	value, _ := fs.ownThreads.Load(from.threadID)
+	refresh, isOwn := value.(*sizeRefresh)
+	if !isOwn {
 		return false, nil
+	}
+	if err := readAttributes(target, out); err != nil || refresh == nil {
+		return true, err
 	}
 	refresh.mutex.Lock()
 	defer refresh.mutex.Unlock()
 	if refresh.hasEnded || refresh.target != target {
 		return true, unix.ECANCELED
 	}
-	return true, readAttributes(target, out)
-}
-
-// readCachedStat is readStat without a request to the file system.
-func readCachedStat(directory int, name string, stat *unix.Statx_t) error {
-	return unix.Statx(directory, name, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, stat)
-}
-
-// openCallerFile returns an O_PATH descriptor of target on this mount, or noDescriptor if from has none. A path would
-// need lookups, which can wait for other locks.
-func (fs *fileSystem) openCallerFile(from caller, target *node) int {
-	directory := fmt.Sprintf("/proc/%d/fd/", from.threadID)
-	if descriptor := fs.openIfTarget(directory+target.size.descriptorHint, target); descriptor != noDescriptor {
-		return descriptor
-	}
-	entries, _ := os.ReadDir(directory) // An invisible thread has none.
-	for _, entry := range entries {
-		if descriptor := fs.openIfTarget(directory+entry.Name(), target); descriptor != noDescriptor {
-			target.size.descriptorHint = entry.Name()
-			return descriptor
-		}
-	}
-	return noDescriptor
-}
-
-func (fs *fileSystem) openIfTarget(path string, target *node) int {
-	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return noDescriptor
-	}
-	var stat unix.Statx_t
-	err = readCachedStat(descriptor, "", &stat)
-	if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.mountDevice && stat.Ino == target.inode {
-		return descriptor
-	}
-	closeDescriptor(descriptor)
-	return noDescriptor
+	out.Size = refresh.size
+	return true, nil
 }

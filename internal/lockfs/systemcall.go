@@ -2,8 +2,6 @@ package lockfs
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,7 +149,7 @@ func (r restart) isLastName(name entryName) bool {
 // canRestart reports whether the kernel has certainly not restarted the call whose final request is for names.
 func (s callState) canRestart(names ...entryName) bool {
 	return !s.wasStale && !slices.Equal(s.restart.names, names) &&
-(!s.restart.isGuessed || !s.restart.isLastName(names[0]))
+		(!s.restart.isGuessed || !s.restart.isLastName(names[0]))
 }
 
 // startRestart returns the error with which the request must fail.
@@ -231,20 +229,13 @@ const legacyRename, legacyRmdir, legacyUnlink = 82, 84, 87
 
 // readCallType examines a thread that waits for a reply.
 func readCallType(threadID uint32) callType {
-	const openFlagsIndex, renameFlagsIndex, pollInterval = 3, 5, 20 * time.Microsecond
-	fields := strings.Fields(readThreadFile(threadID, "syscall"))
-	for start := time.Now(); slices.Equal(fields, []string{"running"}) && time.Since(start) < restartTimeout; {
-		time.Sleep(pollInterval) // The thread has sent its request, and is not asleep yet.
-		fields = strings.Fields(readThreadFile(threadID, "syscall"))
-	}
-	if len(fields) <= renameFlagsIndex {
+	const openFlagsIndex, renameFlagsIndex = 2, 4
+	number, arguments, isKnown := readCallArguments(threadID)
+	if !isKnown {
 		return callUnknown
 	}
-	hasFlag := func(index int, flag uint64) bool {
-		flags, _ := strconv.ParseUint(fields[index], 0, 64) // The kernel has written it.
-		return flags&flag != 0
-	}
-	switch number, _ := strconv.Atoi(fields[0]); number {
+	hasFlag := func(index int, flag uint64) bool { return arguments[index]&flag != 0 }
+	switch number {
 	case unix.SYS_OPENAT:
 		if hasFlag(openFlagsIndex, unix.O_CREAT) {
 			return callCreate

@@ -10,17 +10,22 @@ import (
 
 // IsChange reports whether the request can modify the file system.
 func (r Request) IsChange() bool {
+	const open = 14
+	return r.GetOpcode().IsChange() || r.GetOpcode() == open &&
+		binary.NativeEndian.Uint32(r[unsafe.Offsetof(fuse.OpenIn{}.Flags):])&unix.O_TRUNC != 0
+}
+
+// IsChange reports whether every request of this type can modify the file system.
+func (o Opcode) IsChange() bool {
 	const (
-		setAttributes, symlink, mknod, mkdir, unlink, rmdir, rename, link, open = 4, 6, 8, 9, 10, 11, 12, 13, 14
-		setXattr, removeXattr, create, fallocate, rename2                       = 21, 24, 35, 43, 45
-		copyFileRange, tmpfile, copyFileRange64                                 = 47, 51, 53
+		setAttributes, symlink, mknod, mkdir, unlink, rmdir, rename, link = 4, 6, 8, 9, 10, 11, 12, 13
+		setXattr, removeXattr, create, fallocate, rename2                 = 21, 24, 35, 43, 45
+		copyFileRange, tmpfile, copyFileRange64                           = 47, 51, 53
 	)
-	switch uint32(r.GetOpcode()) {
+	switch uint32(o) {
 	case setAttributes, symlink, mknod, mkdir, unlink, rmdir, rename, link, uint32(OpcodeWrite), setXattr, removeXattr,
 		create, fallocate, rename2, copyFileRange, tmpfile, copyFileRange64:
 		return true
-	case open:
-		return binary.NativeEndian.Uint32(r[unsafe.Offsetof(fuse.OpenIn{}.Flags):])&unix.O_TRUNC != 0
 	}
 	return false
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,6 +33,7 @@ const (
 	OpcodeInit        Opcode = 26
 	OpcodeSetLock     Opcode = 32
 	OpcodeSetLockWait Opcode = 33
+	OpcodeCreate      Opcode = 35
 	OpcodeInterrupt   Opcode = 36
 	OpcodeBatchForget Opcode = 42
 )
@@ -193,6 +195,28 @@ func (d Device) sendNotification(code int32, fields ...any) error {
 // the pages, and a length of zero extends to the end of the file. It waits uninterruptibly for I/O on those pages.
 func (d Device) InvalidateInode(nodeID uint64, offset, length int64) error {
 	return d.sendNotification(fuse.NOTIFY_INVAL_INODE, nodeID, offset, length)
+}
+
+// unreadableByte is memory from which the kernel cannot copy.
+var unreadableByte = sync.OnceValues(func() ([]byte, error) {
+	return unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+})
+
+// RaiseSize makes the kernel's size of nodeID at least size. It then waits uninterruptibly for I/O on the last page.
+//
+// Only a notification that stores data raises the size. The kernel does that first, so this one has a last byte that
+// cannot be copied, and leaves the cached data as it is.
+func (d Device) RaiseSize(nodeID, size uint64) error {
+	data, err := unreadableByte()
+	if err != nil || size == 0 {
+		return err
+	}
+	header := encodeMessage(0, -fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size - 1, Size: 1})
+	binary.NativeEndian.PutUint32(header, uint32(len(header)+len(data)))
+	if _, err := unix.Writev(int(d), [][]byte{header, data}); !errors.Is(err, unix.EFAULT) {
+		return err
+	}
+	return nil
 }
 
 // InvalidateEntry drops name from the directory parentID. It waits uninterruptibly for the directory's inode lock.

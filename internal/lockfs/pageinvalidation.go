@@ -1,0 +1,218 @@
+package lockfs
+
+import (
+	"cmp"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+const (
+	// minPageLifetime lets a thread that faulted use its page before it is dropped again.
+	minPageLifetime = time.Millisecond
+	// An invalidation pass is assumed to wait for a pending request after an interval that doubles between these.
+	minForceInterval = 200 * time.Microsecond
+	maxForceInterval = 10 * time.Millisecond
+	// lockedPagePollCount is the number of those intervals after which dropLastPage gives up.
+	lockedPagePollCount = 5
+)
+
+var (
+	pageBytes = int64(os.Getpagesize())
+	allPages  = byteRange{0, math.MaxInt64}
+)
+
+// pageExclusion keeps the kernel from reading pages while their data changes in the source.
+type pageExclusion struct {
+	byteRange
+	ended chan struct{}
+}
+
+// findExclusion returns the exclusion for which request must wait, or nil.
+func (c *kernelCache) findExclusion(request *pageRequest) *pageExclusion {
+	if c.exclusion != nil && c.exclusion.overlaps(request.byteRange) {
+		return c.exclusion
+	}
+	return nil
+}
+
+// withoutPages runs change while the kernel has none of the pages that overlap changed. A mapping would otherwise show
+// the old data, and undo the change when its page is written back. The caller has pinned the write lock in EX.
+// cached is the range that a cached write has already copied into the page cache.
+func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, change func() error) error {
+	cache, exclusion := &target.cache, &pageExclusion{changed, make(chan struct{})}
+	fs.mutex.Lock()
+	hasPages, recentReads := cache.hasPages || cached.end > 0, cache.recentReads
+	cache.exclusion, cache.recentReads = exclusion, nil // The kernel serializes the calls that change one file.
+	fs.mutex.Unlock()
+	defer func() {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		cache.exclusion = nil
+		close(exclusion.ended)
+	}()
+	parts := []byteRange{changed}
+	lastPageStart := (cached.end - 1) / pageBytes * pageBytes
+	lastPage := byteRange{lastPageStart, lastPageStart + pageBytes}
+	if cached.end > 0 && (cached.start > lastPage.start || cached.end < lastPage.end) {
+		// A partly written last page is right unless it has been read again since the kernel's copy.
+		parts = []byteRange{{changed.start, lastPage.start}, {lastPage.end, changed.end}}
+		if slices.ContainsFunc(recentReads, lastPage.overlaps) {
+			fs.dropLastPage(target, lastPage, exclusion)
+		}
+	}
+	for _, part := range parts {
+		if hasPages && part.start < part.end {
+			fs.dropPages(target, part, exclusion)
+		}
+	}
+	return change()
+}
+
+// dropLastPage is dropPages for the last page of a cached write. That write keeps it locked if it has no content, so
+// the wait ends once the invalidation is blocked and the file has no other request.
+func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *pageExclusion) {
+	dropped := make(chan struct{})
+	go func() {
+		defer close(dropped)
+		fs.dropPages(target, page, exclusion)
+	}()
+	for idleCount := 0; idleCount < lockedPagePollCount; idleCount++ {
+		select {
+		case <-dropped:
+			return
+		case <-time.After(maxForceInterval):
+		}
+		if fs.countDataRequests(target) > 1 {
+			idleCount = 0
+		}
+	}
+}
+
+// writeDirtyPages writes back the stores through mappings in pages. The caller has no pin, since it may wait for a read
+// that waits for the lock.
+func (fs *fileSystem) writeDirtyPages(target *node, pages byteRange) {
+	fs.mutex.Lock()
+	mayBeDirty := target.cache.hasPages && target.cache.readWriteCount > 0
+	fs.mutex.Unlock()
+	if mayBeDirty {
+		fs.invalidateInode(target, pages.start, pages.end-pages.start)
+	}
+}
+
+// dropPages writes back and drops the pages of target that overlap dropped. The caller holds the write lock, and owns
+// exclusion unless it is nil. It returns pageReadCount as of the start of its last pass.
+//
+// A pass skips the pages of the pending reads: they have no content yet, and waiting for them would deadlock. A request
+// that arrives later can still block the pass. It is then served, and another pass follows if it is a read. Skipped
+// reads keep waiting, so a program that faults continuously cannot prevent the end.
+func (fs *fileSystem) dropPages(target *node, dropped byteRange, exclusion *pageExclusion) (readCount uint64) {
+	cache, interval := &target.cache, minForceInterval
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for isComplete := false; !isComplete; {
+		skipped := slices.DeleteFunc(slices.Clone(cache.pageRequests), func(request *pageRequest) bool {
+			return request.forcedPin != nil || request.write != nil || !request.overlaps(dropped)
+		})
+		slices.SortFunc(skipped, func(a, b *pageRequest) int { return cmp.Compare(a.start, b.start) })
+		passEnded := make(chan struct{})
+		go func() {
+			defer close(passEnded)
+			fs.dropOtherPages(target, dropped, skipped)
+		}()
+		isComplete, readCount = true, cache.pageReadCount
+		for ; !fs.waitForPass(passEnded, interval); interval = min(2*interval, maxForceInterval) {
+			for _, request := range cache.pageRequests {
+				switch {
+				case request.forcedPin != nil || !request.overlaps(dropped) || slices.Contains(skipped, request):
+				case cache.findExclusion(request) != exclusion:
+				case request.write != nil:
+					fs.forcePageRequest(target, request, loftlock.EX)
+				case fs.forcePageRequest(target, request, loftlock.PR):
+					isComplete = false
+				}
+			}
+		}
+	}
+	return readCount
+}
+
+// waitForPass releases the mutex, which the caller holds, for at most timeout.
+func (fs *fileSystem) waitForPass(passEnded <-chan struct{}, timeout time.Duration) (hasEnded bool) {
+	fs.mutex.Unlock()
+	defer fs.mutex.Lock()
+	select {
+	case <-passEnded:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// dropOtherPages needs skipped in ascending order.
+func (fs *fileSystem) dropOtherPages(target *node, dropped byteRange, skipped []*pageRequest) {
+	offset := dropped.start
+	for _, next := range skipped {
+		if next.start > offset {
+			fs.invalidateInode(target, offset, next.start-offset)
+		}
+		offset = max(offset, next.end)
+	}
+	if offset < dropped.end {
+		fs.invalidateInode(target, offset, dropped.end-offset)
+	}
+}
+
+// releaseData ends all use of the data of target, during the revocation of its write lock.
+func (fs *fileSystem) releaseData(target *node) {
+	cache := &target.cache
+	for isComplete := false; !isComplete; {
+		fs.waitForWriteCall(target)
+		fs.waitForBlockedChange(target)
+		fs.waitForRefreshes(target)
+		fs.mutex.Lock()
+		hasPages, readCount, pageAge := cache.hasPages, cache.pageReadCount, time.Since(cache.lastPageRead)
+		fs.mutex.Unlock()
+		if hasPages {
+			time.Sleep(minPageLifetime - pageAge)
+			readCount = fs.dropPages(target, allPages, nil)
+		}
+		fs.mutex.Lock()
+		cache.hasPages = readCount != cache.pageReadCount
+		isComplete = !cache.hasPages && target.lastWrite == nil && target.findBlockedChange() == nil
+		if isComplete {
+			cache.recentReads = nil
+		}
+		fs.mutex.Unlock()
+	}
+	fs.waitForShortRead(target)
+	fs.subscribeToSize(target)
+}
+
+// findBlockedChange returns the last reply if its call may wait for a pending read. It needs fileSystem.mutex.
+func (n *node) findBlockedChange() *sizeReply {
+	if reply := n.size.lastReply.Load(); reply != nil && !reply.isApplied.Load() && len(n.cache.pageRequests) > 0 {
+		return reply
+	}
+	return nil
+}
+
+// waitForBlockedChange lets a truncation or a write drop its pages. The kernel accepts no smaller size until then, and
+// the read that blocks it would wait for that size.
+func (fs *fileSystem) waitForBlockedChange(target *node) {
+	fs.mutex.Lock()
+	reply := target.findBlockedChange()
+	fs.mutex.Unlock()
+	if reply == nil {
+		return
+	}
+	fs.waitForCall(reply.threadCall, nextRequestTimeout, func() bool {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		return reply.isApplied.Load() || !fs.forcePageRequests(target)
+	})
+	reply.isApplied.Store(true)
+}
