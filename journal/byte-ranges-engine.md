@@ -14,7 +14,9 @@ deadlock probes are the existing code, and 1,000 simulator seeds passed on the f
 
 Other locks pay nothing: a bit of the file index marks ranges, and the range is an attachment.
 
-## No interval tree
+## No interval tree, at first
+
+[byte-ranges-index.md](byte-ranges-index.md) replaced this.
 
 Each decision compares all range locks of the resource. A resource may have 4,096 of them, 1,024 of which may wait, which
 bounds a step. The rule that a request passes the waiters that its owner blocks, also through other waiters, needs a pass

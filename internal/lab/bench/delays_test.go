@@ -20,7 +20,7 @@ import (
 type lockUse struct {
 	file                    workload.File
 	mode                    resource.Mode
-	sent, granted, released time.Duration
+	sent, granted, released int
 	master, directory       uint32
 }
 
@@ -29,10 +29,10 @@ func writeUses(t *testing.T, directory string, node uint32, uses ...lockUse) {
 	var records []history.Record
 	var locations []load.Location
 	for index, use := range uses {
-		times := map[history.RecordType]time.Duration{history.Request: use.sent, history.Granted: use.granted, history.Release: use.released}
+		times := map[history.RecordType]int{history.Request: use.sent, history.Granted: use.granted, history.Release: use.released}
 		for recordType, milliseconds := range times {
 			record := history.Record{
-				Type: recordType, Time: milliseconds * time.Millisecond, Lock: uint64(index), Mode: use.mode,
+				Type: recordType, Time: time.Duration(milliseconds) * time.Millisecond, Lock: uint64(index), Mode: use.mode,
 				Resource: use.file.GetResource(resource.Write), Tag: uint8(workload.ReadAsset),
 			}
 			if milliseconds != 0 {
@@ -41,7 +41,7 @@ func writeUses(t *testing.T, directory string, node uint32, uses ...lockUse) {
 		}
 		if use.directory != 0 {
 			locations = append(locations, load.Location{
-				Time: (use.sent + 150) * time.Millisecond, Node: node, File: use.file,
+				Time: time.Duration(use.sent+150) * time.Millisecond, Node: node, File: use.file,
 				Location: loftlock.Location{MasterNode: use.master, DirectoryNode: use.directory},
 			})
 		}

@@ -58,8 +58,9 @@ func (s *source) getNextTime() time.Duration {
 	return next
 }
 
-// readBatch fills s.batches with the records before end.
-func (s *source) readBatch(end time.Duration) {
+// readBatch fills s.batches with the records before end, for the pass's activeCount shards.
+func (s *source) readBatch(c *checker, activeCount int, end time.Duration) {
+	s.batches = slices.Delete(s.batches, activeCount, len(s.batches))
 	for shardIndex := range s.batches {
 		s.batches[shardIndex] = s.batches[shardIndex][:0]
 	}
@@ -67,8 +68,9 @@ func (s *source) readBatch(end time.Duration) {
 		if s.hasRecord && (len(s.markers) == 0 || s.reader.Record.Time <= s.markers[0].Time) {
 			record := &s.reader.Record
 			hash := (record.Resource / pageLength * 0x9E3779B97F4A7C15) >> 32
-			batch := &s.batches[hash*uint64(len(s.batches))>>32]
-			*batch = append(*batch, step{*record, s.session, index})
+			if shardIndex := int(hash*uint64(c.shardCount)>>32) - c.firstShard; shardIndex >= 0 && shardIndex < activeCount {
+				s.batches[shardIndex] = append(s.batches[shardIndex], step{*record, s.session, index})
+			}
 			lastTime := record.Time
 			s.hasRecord = s.reader.Next()
 			if !s.hasRecord {
@@ -88,17 +90,37 @@ func (s *source) addSessionEnd(lastTime time.Duration) {
 	s.markers = append(s.markers, Record{Type: sessionEnd, Time: max(lastTime, session.ValidUntil, session.AliveUntil)})
 }
 
-// maxPassBytes is the size of the session files that Check covers in one pass, with about eight times as much memory.
-const maxPassBytes = 2800 << 20
+const (
+	// maxStateBytes bounds the state of one pass. With garbage, the process takes up to twice as much.
+	maxStateBytes = 768 << 20
+	// A history has one shard for each fileBytesPerShard of its session files. A shard's state is about six times
+	// that size, and at most 50 times.
+	fileBytesPerShard = 8 << 20
+)
 
-// Check checks the history at path, a directory or a single session file, against the seven promises. It needs
-// memory for the live locks and 64 bytes for each resource, so it reads a large history once for each of
-// several parts of the resources. The error reports an unreadable history, never a violation.
+// Check checks the history at path, a directory or a single session file, against the seven promises. Its memory is
+// bounded, because it reads a large history once for each part of the resources that fits. The error reports an
+// unreadable history, never a violation.
 func Check(ctx context.Context, path string) (*Report, error) {
-	return checkInPasses(ctx, path, maxPassBytes)
+	c, err := newChecker(path)
+	if err != nil {
+		return nil, err
+	}
+	return c.checkInPasses(ctx)
 }
 
-func checkInPasses(ctx context.Context, path string, passBytes int64) (*Report, error) {
+// checker holds what the passes over one history share.
+type checker struct {
+	path          string
+	events        []Event
+	report        *Report
+	maxStateBytes int
+	// The resources are hashed to shardCount shards, of which those below firstShard are checked.
+	firstShard, shardCount int
+	passCount              int
+}
+
+func newChecker(path string) (*checker, error) {
 	paths, err := ListFiles(path, SessionSuffix)
 	if err != nil {
 		return nil, err
@@ -112,60 +134,80 @@ func checkInPasses(ctx context.Context, path string, passBytes int64) (*Report, 
 			totalBytes += info.Size()
 		}
 	}
-	report, passCount := newReport(), int(totalBytes/passBytes)+1
-	for passIndex := range passCount {
-		if err := checkPass(ctx, report, path, passIndex, passCount); err != nil {
-			return nil, err
-		}
-		runtime.GC()
-	}
-	return report, nil
+	events, err := ReadEvents(path)
+	return &checker{
+		path: path, events: events, report: newReport(), maxStateBytes: maxStateBytes,
+		shardCount: max(runtime.GOMAXPROCS(0), int(totalBytes/fileBytesPerShard)),
+	}, err
 }
 
-// checkPass adds one of passCount parts of the resources to report.
-func checkPass(ctx context.Context, report *Report, path string, passIndex, passCount int) (err error) {
-	events, err := ReadEvents(path)
-	if err != nil {
-		return err
+func (c *checker) checkInPasses(ctx context.Context) (_ *Report, err error) {
+	for count := c.shardCount; c.firstShard < c.shardCount; c.firstShard += count {
+		runtime.GC()
+		if count, err = c.checkPass(ctx, min(count, c.shardCount-c.firstShard)); err != nil {
+			return nil, err
+		}
+		c.passCount++
 	}
-	shardCount := runtime.GOMAXPROCS(0)
-	sources, err := openSources(path, shardCount*passCount)
+	return c.report, nil
+}
+
+// checkPass starts with the next maxCount shards, and leaves the last of them to a later pass whenever their state
+// exceeds maxStateBytes. It returns the number that it has added to the report.
+func (c *checker) checkPass(ctx context.Context, maxCount int) (checkedCount int, err error) {
+	sources, err := openSources(c.path, maxCount)
 	defer func() {
 		for _, source := range sources {
 			err = errors.Join(err, source.reader.Close())
 		}
 	}()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	sessions := make([]Session, len(sources))
-	for index, source := range sources {
-		sessions[index] = source.reader.Session
-		report.ClockUncertainty = max(report.ClockUncertainty, sessions[index].ClockUncertainty)
-	}
-	if passIndex == 0 {
-		report.SessionCount = len(sessions)
-		checkEvents(report, sessions, events)
-	}
-
-	outages := slices.DeleteFunc(events, func(event Event) bool { return event.Type != EventOutage })
-	shards := make([]*shard, shardCount)
-	for index := range shards {
-		shards[index] = newShard(sessions, outages, report.ClockUncertainty)
-	}
-	for checkBatch(sources, shards, passIndex*shardCount) {
+	shards := c.createShards(sources, maxCount)
+	for c.checkBatch(sources, shards) {
 		if ctx.Err() != nil {
-			return context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
+		shards = c.dropExcessShards(shards)
 	}
 	for _, shard := range shards {
 		shard.publishGrants(2*maxTime - 1)
 		if shard.err != nil {
-			return fmt.Errorf("malformed history %s: %w", path, shard.err)
+			return 0, fmt.Errorf("malformed history %s: %w", c.path, shard.err)
 		}
-		report.merge(shard.report)
+		c.report.merge(shard.report)
 	}
-	return nil
+	return len(shards), nil
+}
+
+func (c *checker) createShards(sources []*source, count int) []*shard {
+	report, sessions := c.report, make([]Session, len(sources))
+	for index, source := range sources {
+		sessions[index] = source.reader.Session
+		report.ClockUncertainty = max(report.ClockUncertainty, sessions[index].ClockUncertainty)
+	}
+	if c.passCount == 0 {
+		report.SessionCount = len(sessions)
+		checkEvents(report, sessions, c.events)
+	}
+	outages := slices.DeleteFunc(slices.Clone(c.events), func(event Event) bool { return event.Type != EventOutage })
+	shards := make([]*shard, count)
+	for index := range shards {
+		shards[index] = newShard(sessions, outages, report.ClockUncertainty)
+	}
+	return shards
+}
+
+// dropExcessShards returns the first shard, and as many more as fit in maxStateBytes.
+func (c *checker) dropExcessShards(shards []*shard) []*shard {
+	stateBytes := 0
+	for index, shard := range shards {
+		if stateBytes += shard.estimateBytes(); stateBytes > c.maxStateBytes && index > 0 {
+			return slices.Delete(shards, index, len(shards))
+		}
+	}
+	return shards
 }
 
 // openSources returns the sources that it opened, also with an error.
@@ -192,7 +234,7 @@ func openSources(path string, shardCount int) (sources []*source, err error) {
 }
 
 // checkBatch checks the next batchDuration of history. It returns false if none is left.
-func checkBatch(sources []*source, shards []*shard, firstShardIndex int) bool {
+func (c *checker) checkBatch(sources []*source, shards []*shard) bool {
 	start := time.Duration(maxTime + 1)
 	for _, source := range sources {
 		start = min(start, source.getNextTime())
@@ -202,14 +244,14 @@ func checkBatch(sources []*source, shards []*shard, firstShardIndex int) bool {
 	}
 	var group sync.WaitGroup
 	for _, source := range sources {
-		group.Go(func() { source.readBatch(min(start+batchDuration, maxTime+1)) })
+		group.Go(func() { source.readBatch(c, len(shards), min(start+batchDuration, maxTime+1)) })
 	}
 	group.Wait()
 	for shardIndex, shard := range shards {
 		group.Go(func() {
 			shard.steps = shard.steps[:0]
 			for _, source := range sources {
-				shard.steps = append(shard.steps, source.batches[firstShardIndex+shardIndex]...)
+				shard.steps = append(shard.steps, source.batches[shardIndex]...)
 			}
 			slices.SortFunc(shard.steps, compareSteps)
 			for index := range shard.steps {

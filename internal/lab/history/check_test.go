@@ -324,9 +324,15 @@ func writeHandoffs(tb testing.TB, sessionCount, resourceCount, brokenResource ui
 
 func TestCheckFindsOneViolationAmongManyBatches(t *testing.T) {
 	directory := writeHandoffs(t, 3, 60_000, 41_234)
-	for _, passBytes := range []int64{maxPassBytes, 1 << 20} {
-		report, err := checkInPasses(t.Context(), directory, passBytes)
+	for stateBytes, expectedPassCounts := range map[int][2]int{maxStateBytes: {1, 1}, 8 << 20: {2, 15}, 1: {16, 16}} {
+		c, err := newChecker(directory)
 		requireNoError(t, err)
+		c.maxStateBytes, c.shardCount = stateBytes, 16
+		report, err := c.checkInPasses(t.Context())
+		requireNoError(t, err)
+		if c.passCount < expectedPassCounts[0] || c.passCount > expectedPassCounts[1] {
+			t.Errorf("%d passes with %d bytes, expected %v", c.passCount, stateBytes, expectedPassCounts)
+		}
 		if report.GrantCount != 180_000 || report.ViolationCount != 1 || !strings.HasPrefix(report.Violations[0].Message, "resource 41234:") {
 			t.Errorf("%d grants and violations %v, expected 180000 and one on resource 41234", report.GrantCount, report.Violations)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
@@ -113,6 +114,23 @@ func newShard(sessions []Session, outages []Event, uncertainty time.Duration) *s
 		})
 	}
 	return s
+}
+
+// estimateMapBytes assumes that the map's table is half full, which is about its lowest load as it grows.
+func estimateMapBytes[V any](values map[uint64]V) int {
+	var value V
+	return 2 * len(values) * int(unsafe.Sizeof(uint64(0))+unsafe.Sizeof(value))
+}
+
+// estimateBytes returns the approximate size of the shard's state.
+func (s *shard) estimateBytes() int {
+	byteCount := estimateMapBytes(s.pages) + len(s.pages)*int(unsafe.Sizeof(resourcePage{})) +
+		estimateMapBytes(s.queues) + len(s.queues)*int(unsafe.Sizeof(queueState{})) +
+		(2*cap(s.steps)+cap(s.unpublished))*int(unsafe.Sizeof(step{})) // the sources have a copy of the steps
+	for index := range s.sessions {
+		byteCount += estimateMapBytes(s.sessions[index].held) + estimateMapBytes(s.sessions[index].pending)
+	}
+	return byteCount
 }
 
 func (s *shard) getResource(number uint64) *resourceState {

@@ -12,8 +12,9 @@ import (
 const (
 	// LocationSuffix ends a log of Location values.
 	LocationSuffix = ".locations"
-	// A request is delayed if it waits for more than DelayThreshold, and for long if more than LongDelayThreshold.
-	DelayThreshold     = 200 * time.Millisecond
+	// DelayThreshold is the wait above which a request counts as delayed.
+	DelayThreshold = 200 * time.Millisecond
+	// LongDelayThreshold is the wait above which a delay counts as long.
 	LongDelayThreshold = 1500 * time.Millisecond
 
 	// locationInterval is the time between two searches for requests that are about to reach a threshold.
