@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import functools
 import itertools
 import math
@@ -45,6 +46,20 @@ class _Part(NamedTuple):
     mode: Mode  # NL for bytes that are to be unlocked
 
 
+_HeldPart = tuple[_Part, Handle]
+
+
+def _count_parts_before(held: list[_HeldPart], offset: int) -> int:
+    """Return the number of parts that start before `offset`."""
+    return bisect.bisect_left(held, ((offset,),))
+
+
+def _find_neighbors(held: list[_HeldPart], change: _Part) -> slice:
+    """Return the parts that overlap `change` or are adjacent to it, and at most one more."""
+    start_index = max(_count_parts_before(held, change.start) - 1, 0)
+    return slice(start_index, _count_parts_before(held, change.stop + 1))
+
+
 def _plan_change(held: list[_Part], change: _Part) -> list[_Part]:
     """Return the sorted, merged parts that result from applying `change` to `held`."""
     lower = [part._replace(stop=min(part.stop, change.start)) for part in held]
@@ -81,7 +96,7 @@ class RangeOwner:
         self._name = os.fsdecode(self._encoded_name)
         self._kind = Kind.parse(kind)
         self._options = LockOptions(-1, Mode.EX, False, kind, lockspace, owner=owner, client=client)
-        self._held: dict[_Part, Handle] = {}  # sorted; replaced and never modified
+        self._held: list[_HeldPart] = []  # sorted; a change is one slice assignment
         # The thread and the requests of the call that is changing _held.
         self._changer: tuple[threading.Thread, object] | None = None
         self._id = 0
@@ -93,14 +108,14 @@ class RangeOwner:
         """The held ranges in ascending order. It is empty once they are lost."""
         return [
             HeldRange(range(part.start, part.stop), part.mode, handle.sequence)
-            for part, handle in self._held.items()
+            for part, handle in self._held.copy()
             if not handle.connection.close_reason
         ]
 
     @property
     def is_valid(self) -> bool:
         """Whether the owner has ranges, and they protect their bytes now; see Grant.is_valid."""
-        handle = next(iter(self._held.values()), None)
+        handle = self._get_first_handle()
         return handle is not None and handle.connection.refresh_lease()
 
     def lock(
@@ -164,14 +179,21 @@ class RangeOwner:
     async def __aexit__(self, *_: object) -> None:
         await self.unlock_async()
 
+    def _get_first_handle(self) -> Handle | None:
+        return next((handle for _, handle in self._held), None)
+
+    def _is_held(self, part: _Part, handle: Handle) -> bool:
+        index = _count_parts_before(self._held, part.start)
+        return any(held is handle for _, held in self._held[index : index + 1])
+
     def _get_connection(self) -> Steps[Connection]:
         """Raise LockLostError once if the ranges are lost. A forked child starts without ranges."""
         with mutex:
-            handle = next(iter(self._held.values()), None)
+            handle = self._get_first_handle()
             if handle and not handle.connection.close_reason:
                 return handle.connection
             if handle:
-                self._held = {}
+                self._held = []
         if handle and not handle.connection.is_inherited:
             raise handle.create_loss_error()
         client = self._options.client
@@ -202,14 +224,18 @@ class RangeOwner:
                 if time.monotonic() >= deadline:
                     raise Timeout(self._name)
                 yield Wait(connection, Request(), time.monotonic() + _POLL_INTERVAL)
-            previous = self._held
+            held = self._held
+            neighbors = _find_neighbors(held, change)
+            previous = dict(held[neighbors])
             planned = _plan_change(list(previous), change)
             for part in planned:
                 if part not in previous and part not in requests:  # The owner has its bytes.
                     flags = _wire.FLAG_TRY | _wire.FLAG_IGNORE_WAITERS
                     yield from self._acquire_part(connection, requests, part, flags, deadline)
             connection.check_open()
-            self._held = {part: previous.get(part) or requests[part].handles[0] for part in planned}
+            held[neighbors] = [
+                (part, previous.get(part) or requests[part].handles[0]) for part in planned
+            ]
             confirmations = self._finish_change(connection, requests, previous)
         except BaseException as error:
             confirmations = self._finish_change(connection, requests, previous)
@@ -237,12 +263,16 @@ class RangeOwner:
     ) -> list[Request]:
         """Release the old and new locks that are not in `_held`. It may be repeated."""
         with mutex:
-            kept, handles = set(self._held.values()), list(previous.values())
-            for request in requests.values():
-                handles += request.handles
+            locks = list(previous.items())
+            for part, request in requests.items():
+                locks += [(part, handle) for handle in request.handles]
                 if not request.handles:
                     request.abandon()
-            unlocks = [handle.append_unlock(True) for handle in handles if handle not in kept]
+            unlocks = [
+                handle.append_unlock(True)
+                for part, handle in locks
+                if not self._is_held(part, handle)
+            ]
             if self._changer and self._changer[1] is requests:
                 self._changer = None
             connection.flush_output()

@@ -1,5 +1,7 @@
 import asyncio
+import cProfile
 import itertools
+import pstats
 import random
 
 from loftlock import (
@@ -43,6 +45,17 @@ class RangeTest(ClusterTestCase):
             return (len(dump["granted"]), len(dump["waiting"])) == (granted_count, waiting_count)
 
         wait_until(has_entries, f"{granted_count} holders and {waiting_count} waiters")
+
+    def test_call_count_does_not_grow_with_the_held_ranges(self):
+        def count_calls(offsets):
+            with cProfile.Profile() as profile:
+                for offset in offsets:
+                    self.owner.lock(range(2 * offset, 2 * offset + 1))
+            return pstats.Stats(profile).total_calls
+
+        first_count = count_calls(range(50))
+        count_calls(range(50, 450))
+        self.assertLess(count_calls(range(450, 500)), 2 * first_count)
 
     def test_lock_covers_only_its_bytes(self):
         grant = self.acquire_grant(self.first, byte_range=range(10, 20))
