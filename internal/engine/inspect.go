@@ -47,3 +47,9 @@ func (e *Engine) IsSessionEnding(id SessionID) bool { return e.requester.IsSessi
 
 // HasMovingGroups reports whether any of the node's copies is being moved or rebuilt.
 func (e *Engine) HasMovingGroups() bool { return e.master.HasTransitions() }
+
+// CountTakeovers returns the number of groups that the node has taken from demoted
+// masters as their directory, and of the requests that it has served from partial copies.
+func (e *Engine) CountTakeovers() (groupCount, partialGrantCount uint64) {
+	return e.directory.TakeoverCount, e.master.Counters.PartialGrantCount
+}

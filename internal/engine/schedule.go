@@ -45,6 +45,10 @@ func (e *Engine) Run() time.Duration {
 	if host.Now >= e.nextHousekeepingAt {
 		e.runHousekeeping()
 	}
+	if host.Network.CanCheckSilence() && host.Network.CheckSilence() {
+		host.Loads.Suspects = host.Network.Suspects
+		e.master.RetrySilentWaits()
+	}
 	isBusy := false
 	if host.CanServe() {
 		isBusy = e.runTasks()
@@ -59,7 +63,8 @@ func (e *Engine) Run() time.Duration {
 	case !host.CanServe():
 		return e.nextHousekeepingAt
 	}
-	return e.queries.GetNextDeadline(e.deadlocks.GetNextDeadline(e.requester.GetNextDeadline(e.nextHousekeepingAt)))
+	deadline := e.requester.GetNextDeadline(host.Network.GetNextDeadline(e.nextHousekeepingAt))
+	return e.queries.GetNextDeadline(e.deadlocks.GetNextDeadline(deadline))
 }
 
 // runTasks reports whether work is left that can run at once.
@@ -89,7 +94,8 @@ func (e *Engine) runHousekeeping() {
 	host := e.node
 	e.startBackgroundStep()
 	host.Activity.Update(host.Now)
-	if e.master.HasTransitions() || e.queries.HasQueries() || e.recovery.CountRecovering() > 0 {
+	if e.master.HasTransitions() || e.queries.HasQueries() || e.recovery.CountRecovering() > 0 ||
+		host.Network.HasSilentMembers() {
 		host.Activity.LastActiveAt = host.Now
 	}
 	host.Network.CheckLinks(host.FailureTimeout)
@@ -99,6 +105,7 @@ func (e *Engine) runHousekeeping() {
 		e.master.RunHousekeeping()
 		e.rebalancer.RunHousekeeping()
 		e.requester.RetryRefused()
+		e.requester.RepeatInquiries()
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.Memory.RecentRefusals *= refusalDecay

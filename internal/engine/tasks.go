@@ -57,6 +57,15 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(r.CanResumeGroups()) {
 		r.ResumeGroups()
 	}
+	if turns.takeTurn(r.CanSendInquiries()) {
+		r.SendInquiries()
+	}
+	if turns.takeTurn(r.CanResumeExpedited()) {
+		r.ResumeExpedited()
+	}
+	if turns.takeTurn(e.directory.CanResumeWitnessed()) {
+		e.directory.ResumeWitnessed()
+	}
 	if turns.takeTurn(m.CanResumeQueues()) {
 		m.ResumeQueues()
 	}
@@ -95,11 +104,17 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(d.IsScanning()) {
 		d.ContinueScan()
 	}
+	if turns.takeTurn(d.CanCertify()) {
+		d.Certify()
+	}
 	if turns.takeTurn(d.CanPlace()) {
 		d.Place()
 	}
 	if turns.takeTurn(r.CanResumeCollections()) {
 		r.ResumeCollections()
+	}
+	if turns.takeTurn(m.CanResumeAccepted()) {
+		m.ResumeAccepted()
 	}
 	if turns.takeTurn(m.CanResumeTransfers()) {
 		m.ResumeTransfers()

@@ -26,6 +26,9 @@ func (h *Heap[T]) Push(key uint64, value T) {
 	}
 }
 
+// GetLowestKey returns the key of the value that Pop returns next.
+func (h *Heap[T]) GetLowestKey() uint64 { return h.items[0].key }
+
 // Pop removes and returns the value with the lowest key.
 func (h *Heap[T]) Pop() T {
 	first, last := h.items[0], len(h.items)-1

@@ -49,8 +49,10 @@ func (d *Directory) Place() {
 			if entry == nil || entry.state != entryOrphaned || !d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
 				return
 			}
-			if blocker := d.assignGroup(groupCell); blocker != 0 {
+			if blocker := d.findUserWithoutCredit(groupCell); blocker != 0 {
 				d.orphans.Add(blocker, network.Bulk, groupCell)
+			} else {
+				d.assignGroup(groupCell)
 			}
 		})
 	}
@@ -70,24 +72,32 @@ func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
 	}
 }
 
-// assignGroup asks the next candidate to rebuild an orphan, or leaves it unmastered if none is left. If a
-// user has no credit, it only returns that user, so that a stalled node's groups do not fill the window.
-func (d *Directory) assignGroup(groupCell arena.Cell) (blocker view.MemberID) {
-	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
-	message := peer.Assign{Users: d.listUsers(entry), CellCount: entry.cellCount}
-	for index := range message.Users.Len() {
-		if user := message.Users.Get(index); !d.Network.HasCredit(user, network.Bulk) {
+// findUserWithoutCredit keeps a stalled node's groups from filling the window. It returns zero if there is none.
+func (d *Directory) findUserWithoutCredit(groupCell arena.Cell) view.MemberID {
+	users := d.listUsers(d.getEntry(groupCell))
+	for index := range users.Len() {
+		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && d.claims[groupCell] == nil {
 			return user
 		}
+	}
+	return 0
+}
+
+// assignGroup asks the next candidate to rebuild an orphan, or leaves it unmastered if none is left.
+func (d *Directory) assignGroup(groupCell arena.Cell) {
+	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
+	message := peer.Assign{Users: d.listUsers(entry), CellCount: entry.cellCount, KeepsValues: entry.flags&keepsValues != 0}
+	if bound := d.claims[groupCell]; bound != nil {
+		message.Absentee, message.Claim = bound.absentee, bound.slots
 	}
 	target := d.chooseTarget(entry, message.Users)
 	switch {
 	case message.Users.Len() == 0:
 		d.deleteEntry(groupCell)
-		return 0
+		return
 	case target == 0:
 		d.leaveUnmastered(groupCell)
-		return 0
+		return
 	case entry.flags&wasServed != 0:
 		message.PreviousGeneration = entry.generation.Load()
 	}
@@ -96,10 +106,9 @@ func (d *Directory) assignGroup(groupCell arena.Cell) (blocker view.MemberID) {
 	entry.flags &^= wasServed
 	d.setState(groupCell, entryAssigned)
 	d.Loads.AddBytes(target, store.ToBytes(int(entry.cellCount)))
-	message.Reference = peer.Reference{Hash: group.Hash, Generation: d.setMaster(entry, target)}
+	message.Reference = peer.Reference{Hash: group.Hash, Generation: d.setMaster(groupCell, target)}
 	message.Key = d.Groups.LoadKey(group)
 	network.Send(d.Network, target, message)
-	return 0
 }
 
 func (d *Directory) chooseTarget(entry *entryRecord, users peer.MemberList) view.MemberID {
@@ -121,21 +130,30 @@ func (d *Directory) leaveUnmastered(groupCell arena.Cell) {
 	entry := d.getEntry(groupCell)
 	d.setState(groupCell, entryPending)
 	d.setUnmastered(entry, true)
-	d.setMaster(entry, 0)
+	d.setMaster(groupCell, 0)
 }
 
 func (d *Directory) handleAssignResult(sender view.MemberID, message peer.AssignResult) {
 	groupCell, entry := d.findEntry(message.Reference, entryAssigned)
+	if entry == nil && message.Outcome != peer.AssignRebuilt { // a master gives up a copy that it has served in part
+		groupCell, entry = d.findEntry(message.Reference, entryMastered)
+	}
 	if entry == nil {
 		return
 	}
 	d.resumeLookups(message.Hash)
 	if message.Outcome == peer.AssignRebuilt {
+		d.deleteClaim(groupCell)
 		d.setState(groupCell, entryMastered)
 		return
 	}
 	bytes := store.ToBytes(int(entry.cellCount))
 	d.Loads.AddBytes(sender, -bytes)
+	if shard := d.getShard(message.Hash); !shard.isComplete || shard.absentee != 0 {
+		entry.master = 0
+		d.setState(groupCell, entryPending)
+		return
+	}
 	d.setState(groupCell, entryOrphaned)
 	switch {
 	case message.Outcome == peer.AssignNoMemory:
@@ -148,7 +166,7 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 		entry.cellCount, entry.attemptCount = message.CellCount, 0
 	}
 	d.orphans.Schedule(groupCell)
-	if d.getShard(message.Hash).isComplete && d.hasAssignmentCapacity(2) {
+	if d.hasAssignmentCapacity(2) {
 		d.assignGroup(groupCell)
 	}
 }

@@ -2,6 +2,7 @@
 //
 // lookup.go answers requesters and decides migrations. orphan.go and assign.go have the groups of a dead
 // master rebuilt, and shard.go rebuilds the entries of a shard that has changed hands.
+// takeover.go and witness.go let the same happen for a node that is only demoted.
 //
 // Invariants:
 //   - Each change of a group's master takes a new generation, above every earlier one of its shard.
@@ -13,6 +14,7 @@ import (
 	"fmt"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -22,6 +24,8 @@ import (
 // Directory is the directory role of one node.
 type Directory struct {
 	*node.Node
+	// TakeoverCount counts the groups that have been taken from a demoted master.
+	TakeoverCount uint64
 
 	shards          []shardState
 	incompleteCount int // owned shards that are not complete
@@ -35,6 +39,8 @@ type Directory struct {
 	assignedCells, assignedRequestBytes int
 	// postponed is sorted by hash.
 	postponed []peer.LookupID
+	claims    map[arena.Cell]*claim // by group
+	witness   witnessState
 
 	userBuffer peer.MemberList
 }
@@ -45,7 +51,10 @@ func New(host *node.Node) *Directory {
 		Node:    host,
 		shards:  make([]shardState, len(host.View.Shards)),
 		orphans: network.NewWaitQueue[arena.Cell](host.Network),
+		claims:  make(map[arena.Cell]*claim),
 	}
+	d.witness.certificates = make(map[int]*certificate)
+	d.witness.waiting = container.NewQueue[witnessedStep](host.Memory.HeapBytes)
 	router := &host.Router
 	peer.Handle(router, d.handleLookup)
 	peer.Handle(router, d.handleBounce)
@@ -55,6 +64,10 @@ func New(host *node.Node) *Directory {
 	peer.Handle(router, d.handleCommit)
 	peer.Handle(router, d.handleAssignResult)
 	peer.Handle(router, d.handleReport)
+	peer.Handle(router, d.handleInquiry)
+	peer.Handle(router, d.handleClaim)
+	peer.Handle(router, d.handleCertificate)
+	peer.Handle(router, d.handleHandover)
 	return d
 }
 

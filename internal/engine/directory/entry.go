@@ -46,6 +46,8 @@ const (
 	hasUnlistedUsers
 	// wasServed is set while generation is one that a master has served, and that its users therefore know.
 	wasServed
+	// keepsValues is set if the master may have a value block, which a takeover would lose.
+	keepsValues
 )
 
 type usersRecord struct {
@@ -75,12 +77,20 @@ func (d *Directory) findEntryByKey(hash uint32, key []byte) (arena.Cell, *entryR
 
 // findEntry returns the group whose entry has the reference's generation and the given state.
 func (d *Directory) findEntry(reference peer.Reference, state entryState) (arena.Cell, *entryRecord) {
+	if cell, entry := d.findGeneration(reference); entry != nil && entry.state == state {
+		return cell, entry
+	}
+	return 0, nil
+}
+
+// findGeneration is findEntry for any state.
+func (d *Directory) findGeneration(reference peer.Reference) (arena.Cell, *entryRecord) {
 	cell := d.Groups.FindWhere(reference.Hash, func(group *store.Group) bool {
 		if group.Entry == 0 {
 			return false
 		}
 		entry := arena.Get[entryRecord](d.Cells, group.Entry, store.TagEntry)
-		return entry.generation.Load() == reference.Generation && entry.state == state
+		return entry.generation.Load() == reference.Generation
 	})
 	return cell, d.findEntryByCell(cell)
 }
@@ -98,6 +108,7 @@ func (d *Directory) deleteEntry(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
 	d.setState(groupCell, entryMastered)
 	d.stateCounts[entryMastered]--
+	d.deleteClaim(groupCell)
 	for cell := entry.moreUsers; cell != 0; {
 		next := d.getUsers(cell).next
 		d.Cells.Free(cell)
@@ -143,8 +154,11 @@ func (d *Directory) setUnmastered(entry *entryRecord, mustSet bool) {
 func (d *Directory) allocateGeneration() uint64 { return d.AdvanceClock(2) }
 
 // setMaster makes master, which may be zero, the group's master under a new generation, which it returns.
-func (d *Directory) setMaster(entry *entryRecord, master view.MemberID) uint64 {
-	generation := d.allocateGeneration()
+func (d *Directory) setMaster(groupCell arena.Cell, master view.MemberID) uint64 {
+	if master == d.Self {
+		d.recordOwnGroup(d.Groups.Get(groupCell).Hash)
+	}
+	entry, generation := d.getEntry(groupCell), d.allocateGeneration()
 	if previous := entry.generation.Load(); generation <= previous {
 		panic(fmt.Sprintf("directory: generation %#x follows %#x", generation, previous))
 	}

@@ -31,22 +31,35 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		return
 	}
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	if entry != nil && entry.master != message.Requester {
+		d.takeOver(groupCell)
+	}
 	if entry != nil && !d.isServed(entry) {
 		d.prioritizePlacement(groupCell)
 		entry = d.findEntryByCell(groupCell)
 	}
-	switch {
-	case entry == nil:
+	switch shard := d.getShard(message.Hash); {
+	case entry == nil && !shard.hiddenGroups.Contains(message.Hash):
 		d.createGroupForLookup(&message)
+	case entry == nil:
+		d.postponeLookup(message.LookupID)
 	case d.isServed(entry) && d.Network.HasCredit(entry.master, network.Notice):
 		d.addUser(entry, message.Requester)
+		entry.recordValueUse(&message)
 		network.Send(d.Network, entry.master, peer.Forward{Lookup: message, Generation: entry.generation.Load()})
 	case entry.flags&isUnmastered != 0 && entry.state != entryAssigned:
 		d.sendUnmastered(message.LookupID, entry.generation.Load())
-	case entry.state == entryAssigned:
+	case entry.state == entryAssigned, shard.absentee != 0 && !d.isServed(entry), d.Network.IsSilent(entry.master):
 		d.postponeLookup(message.LookupID)
 	default:
 		d.sendRetry(message.LookupID, peer.RetryInTransition) // the window of assignments or a link is full
+	}
+}
+
+// recordValueUse saves the master the claim that the lookup's request would need.
+func (e *entryRecord) recordValueUse(lookup *peer.Lookup) {
+	if lookup.Acquisition.Options&peer.OptionValue != 0 {
+		e.flags |= keepsValues
 	}
 }
 
@@ -62,9 +75,19 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 		master = d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, d.Now)
 	case d.IsAlive(lookup.Requester):
 		use := placement.FirstUse{
-			Directory: d.Self, User: lookup.Requester, AcceptsMastership: lookup.AcceptsMastership,
+			Directory: d.Self, User: lookup.Requester,
+			AcceptsMastership: lookup.AcceptsMastership && !d.Network.IsDemoted(lookup.Requester),
 		}
 		master = d.Placement.ChooseFirstMaster(use, d.Now)
+	}
+	if master == d.Self && !d.isWitnessed(lookup.Hash) {
+		if d.awaitWitness(lookup.Hash, witnessedStep{lookup: lookup.LookupID}) {
+			return
+		}
+		if master = d.Loads.ChooseTarget(placement.GoalBalance, 0, d.Self, d.Now); master == 0 {
+			d.postponeLookup(lookup.LookupID)
+			return
+		}
 	}
 	if !d.Network.HasCredit(master, network.Notice) {
 		d.sendRetry(lookup.LookupID, peer.RetryInTransition)
@@ -80,10 +103,11 @@ func (d *Directory) createGroup(lookup *peer.Lookup, master view.MemberID, class
 	if !d.IsAlive(master) || !d.Memory.CanAllocate(cellCount, d.Memory.Rebuild) {
 		return false
 	}
-	_, entry := d.createEntry(lookup.Hash, lookup.Key, entryMastered)
+	groupCell, entry := d.createEntry(lookup.Hash, lookup.Key, entryMastered)
 	entry.flags, entry.users[0] = wasServed, lookup.Requester
+	entry.recordValueUse(lookup)
 	d.Loads.AddBytes(master, store.ToBytes(cellCount))
-	network.SendAs(d.Network, master, class, network.Immediate, peer.Create{Lookup: *lookup, Generation: d.setMaster(entry, master)})
+	network.SendAs(d.Network, master, class, network.Immediate, peer.Create{Lookup: *lookup, Generation: d.setMaster(groupCell, master)})
 	return true
 }
 
@@ -109,10 +133,17 @@ func (d *Directory) handleRemove(_ view.MemberID, message peer.Remove) {
 // commits to finish it, and the source commits to abort it.
 func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
 	result := peer.CommitResult{Reference: message.Reference}
-	if !d.getShard(message.Hash).isComplete {
+	switch groupCell, entry := d.findEntry(message.Reference, entryMastered); {
+	case !d.getShard(message.Hash).isComplete, entry == nil && d.getShard(message.Hash).absentee != 0:
 		result.IsPostponed = true
-	} else if _, entry := d.findEntry(message.Reference, entryMastered); entry != nil {
-		result.NextGeneration = d.setMaster(entry, sender)
+	case entry == nil:
+	case sender == d.Self && entry.master != d.Self && !d.isWitnessed(message.Hash):
+		if d.awaitWitness(message.Hash, witnessedStep{commit: message}) {
+			return
+		}
+	default:
+		d.deleteClaim(groupCell)
+		result.NextGeneration = d.setMaster(groupCell, sender)
 		if message.IsUser {
 			d.addUser(entry, sender)
 		}
@@ -127,6 +158,9 @@ func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generat
 		return 0, 0, peer.QueryRetry
 	}
 	if _, entry := d.findEntryByKey(query.Hash, query.Key); entry == nil {
+		if d.getShard(query.Hash).hiddenGroups.Contains(query.Hash) || query.Target == d.Self && !d.isWitnessed(query.Hash) {
+			return 0, 0, peer.QueryRetry
+		}
 		lookup := peer.Lookup{LookupID: peer.LookupID{Hash: query.Hash}, Key: query.Key}
 		lookup.DeclineCount = placement.MaxCreateAttempts
 		d.createGroup(&lookup, query.Target, network.Reply)

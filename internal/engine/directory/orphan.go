@@ -35,21 +35,29 @@ func (d *Directory) ContinueScan() {
 		for _, groupCell := range groups {
 			switch group := d.Groups.Get(groupCell); {
 			case group.Entry == 0:
-			case d.getShard(group.Hash).isComplete:
-				d.queueIfOrphaned(groupCell)
-			case d.scan.dropsEntries:
+			case d.scan.dropsEntries && !d.getShard(group.Hash).isComplete:
 				d.deleteEntry(groupCell)
+			case d.getEntry(groupCell).master == d.Self:
+				d.recordOwnGroup(group.Hash)
+			default:
+				d.queueIfOrphaned(groupCell)
 			}
 		}
 		if isLast {
 			d.scan = scanState{endedAt: d.Now}
+			d.renewCertificates()
 		}
 	}
 }
 
-// queueIfOrphaned takes a group of a complete shard. From then on the commit of a frozen copy fails.
+// queueIfOrphaned takes a group whose users are all known. From then on the commit of a frozen copy fails.
 func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
-	if entry := d.getEntry(groupCell); entry.state != entryOrphaned && !d.IsAlive(entry.master) {
+	entry := d.getEntry(groupCell)
+	if entry.state == entryOrphaned || d.IsAlive(entry.master) {
+		return
+	}
+	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentee == 0 {
+		d.deleteClaim(groupCell) // the dead master may have served the claim's absentee
 		d.setState(groupCell, entryOrphaned)
 		d.orphans.Schedule(groupCell)
 	}

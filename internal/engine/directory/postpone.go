@@ -29,8 +29,12 @@ func (d *Directory) findPostponed(hash uint32) int {
 	return index
 }
 
+func (d *Directory) computePostponedLimit() int {
+	return int(min(maxPostponedCount, d.CapBytes/capPerPostponed))
+}
+
 func (d *Directory) postponeLookup(id peer.LookupID) {
-	if int64(len(d.postponed)) >= min(maxPostponedCount, d.CapBytes/capPerPostponed) {
+	if len(d.postponed) >= d.computePostponedLimit() {
 		d.sendRetry(id, peer.RetryInTransition)
 		return
 	}

@@ -16,21 +16,31 @@ type shardState struct {
 	// hasOverflowed is set if the running round of reports, and wasTooLarge if the last one, lacked memory for an
 	// entry.
 	hasOverflowed, wasTooLarge bool
+	// isCertified is set once the witness of the shard's demoted owner has handed it over.
+	isCertified bool
+	// absentee, unless it is zero, is that node. It has not reported, so it may be a user of any
+	// group, and may master those in hiddenGroups. Its promotion assigns the shard anew.
+	absentee     view.MemberID
+	hiddenGroups peer.GroupFilter
 }
 
 func (d *Directory) getShard(hash uint32) *shardState { return &d.shards[d.GetShardIndex(hash)] }
 
 // ApplyView follows the node's move from previous, and marks reassigned shards incomplete.
-func (d *Directory) ApplyView(previous *view.View) {
+// It returns the certificates that the node had received as a witness, by shard.
+func (d *Directory) ApplyView(previous *view.View) map[int]peer.GroupFilter {
 	d.incompleteCount = 0
 	for index, shard := range d.View.Shards {
-		if shard != previous.Shards[index] {
-			d.shards[index] = shardState{}
+		if state := &d.shards[index]; shard != previous.Shards[index] {
+			*state = shardState{}
+		} else if !d.IsAlive(state.absentee) {
+			state.isCertified, state.absentee, state.hiddenGroups = false, 0, peer.GroupFilter{}
 		}
 		if shard.Owner == d.Self && !d.shards[index].isComplete {
 			d.incompleteCount++
 		}
 	}
+	return d.resetWitness()
 }
 
 // HasIncompleteShards reports whether the node owns a shard that needs reports.
@@ -73,17 +83,26 @@ func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	d.setState(groupCell, entryMastered)
 	entry.master = sender
 	entry.generation.Store(message.MasterGeneration)
+	if message.KeepsValues {
+		entry.flags |= keepsValues
+	}
+	if sender == d.Self {
+		d.recordOwnGroup(message.Hash)
+	}
 }
 
-// CompleteShards puts the shards into service for which every member has reported.
+// CompleteShards puts the shards into service for which every member has reported, or a witness in place of the absentee.
 func (d *Directory) CompleteShards() {
 	if d.incompleteCount == 0 {
 		return
 	}
+	absentee := d.GetAbsentee()
 	for index := range d.shards {
-		if shard := &d.shards[index]; d.View.Shards[index].Owner == d.Self && !shard.isComplete {
+		shard := &d.shards[index]
+		if d.View.Shards[index].Owner == d.Self && !shard.isComplete && (absentee == 0 || shard.isCertified) {
 			shard.isComplete, shard.wasTooLarge = !shard.hasOverflowed, shard.hasOverflowed
 			if shard.isComplete {
+				shard.absentee = absentee
 				d.incompleteCount--
 			}
 		}

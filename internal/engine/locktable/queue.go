@@ -133,6 +133,9 @@ func (t *Table) ResumeQueue(cell arena.Cell) {
 // processQueue grants what can be granted on a resource and sends what is then due.
 func (t *Table) processQueue(q queue) {
 	q.flags |= queueHasPendingGrants
+	if t.listener.IsSuspended(q.file.group) {
+		return
+	}
 	if !t.repeatGrants(q) || !t.grantWaiters(q) {
 		if q.file.hasRanges() {
 			t.sendTickets(q) // traffic on other ranges may keep the passes going

@@ -153,7 +153,7 @@ func (c *rangeComparison) migrate() {
 		c.deferred = append(c.deferred, queue)
 	}
 	for _, waiter := range c.reference.queue {
-		c.table.MoveWaiterToEnd(c.findCell(waiter))
+		c.table.MoveWaiterToEnd(c.group, c.table.DescribeLock(c.findCell(waiter)).Ticket, c.findCell(waiter))
 	}
 	clear(c.notifiedModes)
 }

@@ -58,6 +58,7 @@ func newRangeTable(t *testing.T) *rangeTable {
 	return r
 }
 
+func (*rangeTable) IsSuspended(arena.Cell) bool    { return false }
 func (r *rangeTable) AllocateTicket() uint64       { r.lastTicket++; return r.lastTicket }
 func (r *rangeTable) HasCredit(view.MemberID) bool { r.credit--; return r.credit >= 0 }
 func (*rangeTable) HandleTicket(*Lock, uint64)     {}

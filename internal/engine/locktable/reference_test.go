@@ -89,6 +89,7 @@ type comparison struct {
 	credit   int
 }
 
+func (*comparison) IsSuspended(arena.Cell) bool                          { return false }
 func (c *comparison) AllocateTicket() uint64                             { c.lastTicket++; return c.lastTicket }
 func (c *comparison) HandleGrant(lock *Lock)                             { delete(c.ticketed, lock.ID) }
 func (c *comparison) HandleTicket(lock *Lock, _ uint64)                  { c.ticketed[lock.ID] = true }
@@ -204,7 +205,7 @@ func (c *comparison) Migrate(t *rapid.T) {
 	}
 	for _, entry := range entries { // Export lists the waiters in order
 		if entry.IsWaiting() {
-			c.table.MoveWaiterToEnd(c.table.FindLock(c.group, entry.Owner, entry.LockID))
+			c.table.MoveWaiterToEnd(c.group, entry.Ticket, c.table.FindLock(c.group, entry.Owner, entry.LockID))
 		}
 	}
 	clear(c.notified)

@@ -29,6 +29,8 @@ const (
 type Listener interface {
 	// AllocateTicket returns a number above every earlier one.
 	AllocateTicket() uint64
+	// IsSuspended reports whether the queues of a group must not advance, because it lacks some locks.
+	IsSuspended(group arena.Cell) bool
 	// HasCredit reports whether owner may be sent a grant, a ticket or a notification now.
 	HasCredit(owner view.MemberID) bool
 	// DeferQueue asks for a call of ResumeQueue once owner has credit, or in a later step if owner is zero.

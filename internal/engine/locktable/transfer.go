@@ -137,8 +137,13 @@ func (t *Table) Import(group arena.Cell, entry *peer.Entry) (cell, suspended are
 }
 
 // MoveWaiterToEnd makes an imported waiter the last of its queue. Calling it in ticket order sorts the queues.
-func (t *Table) MoveWaiterToEnd(lockCell arena.Cell) {
-	lock, cell := t.GetLock(lockCell), t.attachments.Find(lockCell, tagWaiter, 0)
+// It does nothing if the waiter has been withdrawn since, so that lockCell may have been freed or reused.
+func (t *Table) MoveWaiterToEnd(group arena.Cell, ticket uint64, lockCell arena.Cell) {
+	cell := t.attachments.Find(lockCell, tagWaiter, 0)
+	if cell == 0 || t.getWaiter(cell).ticket.Load() != ticket || t.GetGroup(t.GetLock(lockCell)) != group {
+		return
+	}
+	lock := t.GetLock(lockCell)
 	q := t.getQueue(lock.file, lock.Kind)
 	waiterList.Remove(t.cells, &q.waiters, cell)
 	waiterList.PushBack(t.cells, &q.waiters, cell)

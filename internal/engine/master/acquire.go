@@ -30,11 +30,12 @@ func (m *Master) handleAcquire(sender view.MemberID, message *peer.Acquire) {
 func (m *Master) receiveAcquisition(cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire) {
 	m.Activity.Master.Count += uint64(message.ItemCount)
 	m.dropParked(owner, getFirstAddress(message))
-	if m.isBehindParked(message) {
-		m.park(owner, message, waitCondition{})
-		m.shortenParkedList(getParkedKey(message))
+	key := parkedKey{Reference: message.Reference, fileIndex: message.File.Index}
+	if len(m.parked.lists) > 0 && m.findParkedPredecessors(cell, message, &key) {
+		m.park(key, owner, message, waitCondition{})
+		m.shortenParkedList(key)
 	} else if cause := m.acquire(cell, groupCopy, owner, message, false); cause.isPresent {
-		m.park(owner, message, cause)
+		m.park(key, owner, message, cause)
 	}
 }
 
@@ -60,7 +61,7 @@ func (m *Master) acquire(
 	previousLength := m.Cells.Len()
 	answer := peer.Answer{LockAddress: getFirstAddress(message), WasParked: wasParked}
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
-	case cause.round != nil && cause.round.lacksRegistrationMemory:
+	case cause.lacksMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
 	case cause.isPresent:
 		return cause
@@ -81,11 +82,20 @@ func (m *Master) acquire(
 	return cause
 }
 
-// prepareGroup applies the group's seal and delegations to a request.
+// prepareGroup applies the group's claim, seal and delegations to a request.
 // It sets the answer's outcome if the request does not reach the lock table.
 func (m *Master) prepareGroup(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
-) waitCondition {
+) (cause waitCondition) {
+	if m.IsPartial(cell) {
+		if partial := m.findPartial(cell); !m.canServePartially(cell, partial, acquisition) {
+			return waitCondition{isPresent: true, isSilent: true, list: &partial.parked}
+		}
+		m.Counters.PartialGrantCount++
+	}
+	if cause = m.checkClaim(cell, groupCopy, owner, acquisition); cause.isPresent {
+		return cause
+	}
 	current := m.findRound(cell, groupCopy)
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
@@ -100,14 +110,13 @@ func (m *Master) prepareGroup(
 		}
 		answer.Outcome = peer.OutcomeRedirected
 	case current != nil && acquisition.Range == nil && !m.isWaiting(cell, owner, answer.LockID):
-		var mustWait bool
-		answer.SharedItems, mustWait = m.prepareRequest(cell, current, acquisition)
+		answer.SharedItems, cause = m.prepareRequest(cell, current, acquisition)
 		answer.SharedSequence = current.sequence
-		if mustWait {
-			return waitCondition{isPresent: true, round: current}
-		}
 	}
-	return waitCondition{}
+	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition) {
+		return waitCondition{isPresent: true, isSilent: true, list: &m.parked.forSilentHolders}
+	}
+	return cause
 }
 
 // isWaiting reports whether a lock is in its queue, so that a request for it is a repetition.

@@ -48,6 +48,7 @@ const (
 	isListedAsIdle
 	isSealed
 	hasRound
+	keepsValues // the directory has ruled a takeover out
 	// The bits from writeScoreUnit up count down the requests that can be delegated, after one that cannot.
 	writeScoreUnit
 )
@@ -94,15 +95,6 @@ func (m *Master) GetReference(groupCopy *Copy) peer.Reference {
 	return peer.Reference{Hash: m.Groups.Get(groupCopy.Group).Hash, Generation: groupCopy.generation.Load()}
 }
 
-// GetReportedGeneration returns the generation under which a new directory must list the node as a group's master,
-// or zero. A copy that was frozen before the shard moved is gone, so no other copy of a frozen one is active.
-func (m *Master) GetReportedGeneration(group *store.Group) uint64 {
-	if group.Copy == 0 || m.GetCopy(group.Copy).State > Frozen {
-		return 0
-	}
-	return m.GetCopy(group.Copy).generation.Load()
-}
-
 // CountBytes returns the memory of a copy with its key.
 func (m *Master) CountBytes(groupCopy *Copy) int64 {
 	return store.ToBytes(int(groupCopy.CellCount) + m.Groups.Get(groupCopy.Group).CountCells())
@@ -145,6 +137,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	m.deleteSeal(cell, groupCopy)
 	m.deleteRound(cell, groupCopy)
 	m.largeGroups.Remove(cell)
+	m.deleteClaim(cell)
 	m.Memory.MasteredCells -= int(groupCopy.CellCount) + group.CountCells()
 	m.Counters.GroupCount--
 	group.Copy, groupCopy.Group = 0, 0

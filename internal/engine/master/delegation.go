@@ -25,8 +25,8 @@ const (
 	roundCells    = 14
 	delegateCells = 8
 
-	// A request that cannot be delegated keeps the group from being offered for maxWriteScore that can.
-	maxWriteScore = 15
+	// A request that cannot be delegated keeps the group from being offered for about twice maxWriteScore that can.
+	maxWriteScore = 7
 	// A kind that is recalled more than maxRecallCount times within recallPeriod is recalled as a whole.
 	maxRecallCount = 4
 	recallPeriod   = 2 * time.Second
@@ -85,7 +85,7 @@ func (m *Master) recordUse(cell arena.Cell, groupCopy *Copy, owner view.MemberID
 			return false
 		}
 	}
-	if groupCopy.flags >= writeScoreUnit {
+	if groupCopy.flags >= writeScoreUnit && m.Random.Uint32()%2 == 0 {
 		groupCopy.flags -= writeScoreUnit
 	}
 	return owner != m.Self && m.canDelegate(cell, groupCopy, acquisition)
@@ -100,7 +100,7 @@ func (m *Master) canDelegate(cell arena.Cell, groupCopy *Copy, acquisition *peer
 		return current.delegated != peer.Slots{}
 	}
 	return (groupCopy.flags < writeScoreUnit || m.DelegatesEagerly) && !m.Memory.IsUnderPressure() && !m.IsDraining &&
-		m.hasDelegationCapacity(cell, groupCopy)
+		m.hasDelegationCapacity(cell, groupCopy) && !m.IsPartial(cell)
 }
 
 // hasDelegationCapacity reports whether a group can take the unregistered locks that all members may grant.
@@ -178,7 +178,7 @@ func (m *Master) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *locktabl
 
 func (m *Master) deleteRound(cell arena.Cell, groupCopy *Copy) {
 	if current := m.findRound(cell, groupCopy); current != nil {
-		m.wakeParked(current)
+		m.wakeParked(&current.parked)
 		m.Cells.Reserve(-roundCells - delegateCells*len(current.delegates))
 		delete(m.rounds, cell)
 		groupCopy.flags &^= hasRound

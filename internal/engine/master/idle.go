@@ -25,6 +25,7 @@ type unusedCopy struct {
 // RunHousekeeping does the master's timed work.
 func (m *Master) RunHousekeeping() {
 	m.checkMigrations()
+	m.repeatClaims()
 	m.largeGroups.RunHousekeeping()
 	m.reservations.RunHousekeeping()
 	for m.unused.Len() > 0 && m.GetElapsed(m.unused.GetFirst().createdAt) > firstUseTimeout {

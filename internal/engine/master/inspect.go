@@ -13,8 +13,9 @@ import (
 
 // CopyDescription describes a master copy of a group.
 type CopyDescription struct {
-	Key      string
-	IsActive bool
+	Key        string
+	IsActive   bool
+	Generation uint64
 	// Waiters is in no particular order.
 	Waiters []peer.Entry
 }
@@ -36,7 +37,8 @@ func (m *Master) ListCopies() (copies []CopyDescription) {
 	for _, cell := range cells {
 		groupCopy := m.GetCopy(cell)
 		key := m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))
-		copies = append(copies, CopyDescription{string(key), groupCopy.State == Active, waiters[cell]})
+		copies = append(copies,
+			CopyDescription{string(key), groupCopy.State == Active, groupCopy.generation.Load(), waiters[cell]})
 	}
 	return copies
 }

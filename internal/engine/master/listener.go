@@ -14,6 +14,8 @@ type tableListener Master
 
 func (l *tableListener) AllocateTicket() uint64 { return l.AdvanceClock(1) }
 
+func (l *tableListener) IsSuspended(group arena.Cell) bool { return (*Master)(l).IsPartial(group) }
+
 func (l *tableListener) HasCredit(owner view.MemberID) bool {
 	return l.Network.HasCredit(owner, network.Notice)
 }

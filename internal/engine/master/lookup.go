@@ -39,7 +39,8 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	}
 	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
 	cell, groupCopy := m.FindActiveCopy(reference)
-	if groupCopy == nil || !m.Network.HasCredit(message.Requester, network.Reply) {
+	isAbsentee := m.IsPartial(cell) && m.findPartial(cell).absentee == message.Requester
+	if groupCopy == nil || isAbsentee || !m.Network.HasCredit(message.Requester, network.Reply) {
 		m.bounceLookup(directory, message.LookupID)
 		return
 	}
@@ -51,6 +52,9 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	}
 	network.Send(m.Network, message.Requester, located)
 	if hasAcquisition {
+		if message.Acquisition.Options&peer.OptionValue != 0 {
+			groupCopy.flags |= keepsValues // as the directory has noted
+		}
 		m.receiveAcquisition(cell, groupCopy, message.Requester, &peer.Acquire{
 			Reference: reference, Acquisition: message.Acquisition,
 		})

@@ -2,6 +2,7 @@
 //
 // A request enters through acquire.go, or through lookup.go if it came by way of the directory. Package
 // locktable decides it. source.go, target.go and rebuild.go move copies of groups between nodes.
+// claim.go, partial.go and superseded.go let a group be taken from a master that is only demoted.
 //
 // Invariants:
 //   - Only a copy in the state Active grants anything, and the directory activates one copy for each generation.
@@ -38,6 +39,8 @@ type Policy interface {
 type Counters struct {
 	GroupCount   int64
 	RebuiltCount uint64
+	// PartialGrantCount counts the requests that partial copies have served.
+	PartialGrantCount uint64
 	// MigrationCounts counts the groups that have left, and MigrationPause sums the time for which they were frozen.
 	MigrationCounts [placement.TriggerCount]uint64
 	MigrationPause  time.Duration
@@ -60,7 +63,11 @@ type Master struct {
 	parked parkedState
 	// transitions holds the migration or rebuild of each copy that has one.
 	transitions  map[arena.Cell]*transition
+	accepted     []*transition // the migrations that wait for canFreeze
 	purge        purgeState
+	claims       claimTable
+	superseded   supersededState
+	partialCount int
 	largeGroups  *standby.Groups
 	reservations *standby.Reservations
 
@@ -91,6 +98,8 @@ func New(host *node.Node) (*Master, error) {
 		transfers:    network.NewWaitQueue[*transition](host.Network),
 		discards:     network.NewWaitQueue[*discard](host.Network),
 	}
+	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
+	m.superseded = supersededState{doubtfulEpochs: make(map[int]uint32), abandoned: make(map[int]peer.GroupFilter)}
 	table, err := locktable.New(host.Cells, (*tableListener)(m))
 	if err != nil {
 		return nil, err
@@ -122,6 +131,8 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleExpediteRebuild)
 	peer.Handle(router, m.handleKeyRequest)
 	peer.Handle(router, m.handleCollectEnd)
+	peer.Handle(router, m.handleClaimed)
+	peer.Handle(router, m.handleSuperseded)
 }
 
 // Close unmaps the indexes.

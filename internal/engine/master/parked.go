@@ -4,8 +4,10 @@ import (
 	"container/list"
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
@@ -21,14 +23,19 @@ const (
 // waitCondition is what keeps a request from being decided.
 type waitCondition struct {
 	isPresent bool
-	// The request waits for the delegates of round or, if that is nil, for member to have credit.
-	round  *round
+	// isSilent is set if the request waits for a silent node. Later requests may then pass it.
+	isSilent bool
+	// lacksMemory is set if the wait cannot end before the node has more memory.
+	lacksMemory bool
+	// The request waits until list is woken or, if that is nil, for member to have credit.
 	member view.MemberID
+	list   *[]parkedKey
 }
 
 type parkedRequest struct {
 	owner   view.MemberID
 	message peer.Acquire
+	key     parkedKey
 	element *list.Element
 }
 
@@ -41,6 +48,7 @@ type parkedLock struct {
 type parkedKey struct {
 	peer.Reference
 	fileIndex uint16
+	isSilent  bool
 }
 
 // parkedList holds *parkedRequest, and may be empty.
@@ -53,7 +61,8 @@ type parkedState struct {
 	lists  map[parkedKey]*parkedList
 	byLock map[parkedLock]*parkedRequest
 	// waiting holds the lists to try again.
-	waiting network.WaitQueue[parkedKey]
+	waiting          network.WaitQueue[parkedKey]
+	forSilentHolders []parkedKey
 }
 
 func newParkedState(links *network.Network) parkedState {
@@ -64,42 +73,46 @@ func newParkedState(links *network.Network) parkedState {
 	}
 }
 
-func getParkedKey(message *peer.Acquire) parkedKey {
-	return parkedKey{message.Reference, message.File.Index}
-}
-
 func (p *parkedRequest) getLock(index uint8) parkedLock {
 	return parkedLock{p.owner, peer.LockAddress{Reference: p.message.Reference, LockID: p.message.Items[index].LockID}}
 }
 
-func (m *Master) isBehindParked(message *peer.Acquire) bool {
-	if len(m.parked.lists) == 0 {
-		return false
+// findParkedPredecessors reports whether a request must join the list of key. A request that would be
+// redirected gets the key of the requests for the seal, without which its node would only send it again.
+func (m *Master) findParkedPredecessors(cell arena.Cell, message *peer.Acquire, key *parkedKey) bool {
+	hasRequests := func(key parkedKey) bool { return m.parked.lists[key] != nil && m.parked.lists[key].Len() > 0 }
+	sealKey := parkedKey{Reference: key.Reference, fileIndex: resource.SealFileIndex}
+	if hasRequests(sealKey) && !message.HasSeal && m.isRedirected(cell, m.GetCopy(cell), message.File) {
+		*key = sealKey
 	}
-	requests := m.parked.lists[getParkedKey(message)]
-	return requests != nil && requests.Len() > 0
+	return hasRequests(*key)
 }
 
 // park keeps a request until its wait condition has ended and the requests before it are answered, or refuses it.
-func (m *Master) park(owner view.MemberID, message *peer.Acquire, cause waitCondition) {
+func (m *Master) park(key parkedKey, owner view.MemberID, message *peer.Acquire, cause waitCondition) {
 	if !m.canPark(owner, message) {
-		m.refuseUnparked(owner, message)
+		m.refuseUnparked(key, owner, message)
 		return
 	}
 	m.Cells.Reserve(parkedCells)
 	m.Network.Acknowledge(owner)
-	request := &parkedRequest{owner: owner, message: *message}
+	request := &parkedRequest{owner: owner, message: *message, key: key}
 	request.message.File.Leaf = slices.Clone(message.File.Leaf)
 	for index := range message.ItemCount {
 		m.parked.byLock[request.getLock(index)] = request
 	}
-	key := getParkedKey(message)
+	m.appendParked(request, cause)
+}
+
+func (m *Master) appendParked(request *parkedRequest, cause waitCondition) {
+	key := request.key
+	key.isSilent = cause.isSilent
 	if m.parked.lists[key] == nil {
 		m.parked.lists[key] = new(parkedList)
 		m.Cells.Reserve(parkedListCells)
 		m.awaitCondition(key, cause)
 	}
-	request.element = m.parked.lists[key].PushBack(request)
+	request.key, request.element = key, m.parked.lists[key].PushBack(request)
 }
 
 // canPark applies the limit of a conversion or of a new lock.
@@ -112,18 +125,26 @@ func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
 
 func (m *Master) awaitCondition(key parkedKey, cause waitCondition) {
 	m.parked.lists[key].isWaiting = true
-	if cause.round != nil {
-		cause.round.parked = append(cause.round.parked, key)
+	if cause.list != nil {
+		*cause.list = append(*cause.list, key)
 	} else {
 		m.parked.waiting.Add(cause.member, network.Notice, key)
 	}
 }
 
+// wakeParked has the lists that wait for one condition tried again.
+func (m *Master) wakeParked(keys *[]parkedKey) {
+	for _, key := range *keys {
+		m.parked.waiting.Schedule(key)
+	}
+	*keys = nil
+}
+
 // refuseUnparked answers a request that there is no memory to park. It may repeat one
 // that has a position in the queue, so it is decided out of turn if it can be.
-func (m *Master) refuseUnparked(owner view.MemberID, message *peer.Acquire) {
+func (m *Master) refuseUnparked(key parkedKey, owner view.MemberID, message *peer.Acquire) {
 	cell, groupCopy := m.FindActiveCopy(message.Reference)
-	if m.acquire(cell, groupCopy, owner, message, false).isPresent {
+	if key.fileIndex != message.File.Index || m.acquire(cell, groupCopy, owner, message, false).isPresent {
 		refusal := peer.Answer{
 			LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking,
 		}
@@ -140,7 +161,7 @@ func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
 
 func (m *Master) removeParked(lock parkedLock) {
 	if request := m.parked.byLock[lock]; request != nil {
-		m.parked.lists[getParkedKey(&request.message)].Remove(request.element)
+		m.parked.lists[request.key].Remove(request.element)
 		m.Cells.Reserve(-parkedCells)
 		for index := range request.message.ItemCount {
 			delete(m.parked.byLock, request.getLock(index))
@@ -169,6 +190,10 @@ func (m *Master) answerFirstParked(requests *parkedList) (cause waitCondition) {
 	}
 	if !cause.isPresent {
 		m.dropParked(request.owner, getFirstAddress(&request.message))
+	} else if cause.isSilent && !request.key.isSilent {
+		requests.Remove(request.element)
+		m.appendParked(request, cause)
+		return waitCondition{}
 	}
 	return cause
 }

@@ -21,14 +21,18 @@ const sortWork = 8
 
 type rebuild struct {
 	previousGeneration uint64
-	// The first requestedCount owners have been sent a Collect. awaited holds the owners that have not finished.
-	requestedCount int
-	awaited        []view.MemberID
-	hasReservation bool
-	isExpedited    bool
-	size           locktable.SizeEstimate
-	sealCells      int
-	waiters        container.Heap[arena.Cell] // by ticket
+	// These hold the owners that have not finished, have not been sent a Collect, and not an ExpediteCollection.
+	awaited, unrequested, unexpedited []view.MemberID
+	hasReservation                    bool
+	isExpedited                       bool
+	size                              locktable.SizeEstimate
+	sealCells                         int
+	waiters                           container.Heap[arena.Cell] // by ticket
+	// absentee, unless it is zero, is the owner without which the copy may be served in part; see partial.go.
+	absentee  view.MemberID
+	claim     peer.Slots
+	isPartial bool
+	parked    []parkedKey
 }
 
 func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
@@ -49,6 +53,8 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 		owners:        make([]view.MemberID, 0, message.Users.Len()),
 		rebuild: &rebuild{
 			previousGeneration: message.PreviousGeneration,
+			absentee:           message.Absentee,
+			claim:              message.Claim,
 			hasReservation:     message.CellCount != 0,
 			waiters:            container.NewHeap[arena.Cell](m.Memory.HeapBytes),
 		},
@@ -58,7 +64,10 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 			current.addOwner(user)
 		}
 	}
-	current.rebuild.awaited = slices.Clone(current.owners)
+	current.rebuild.awaited, current.rebuild.unrequested = slices.Clone(current.owners), slices.Clone(current.owners)
+	if message.KeepsValues {
+		m.GetCopy(current.cell).flags |= keepsValues
+	}
 	if message.CellCount == 0 && m.countImportableCells(current) == 0 {
 		m.GetCopy(current.cell).State = measuring
 	}
@@ -88,7 +97,7 @@ func (m *Master) countImportableCells(current *transition) int {
 	switch {
 	case current.rebuild == nil:
 		return arena.MaxCapacity
-	case current.rebuild.hasReservation: // which is an estimate
+	case current.rebuild.hasReservation, current.rebuild.isPartial: // a reservation is an estimate
 		limitBytes := m.Memory.Rebuild * m.Placement.GetRebuildOvercommit()
 		return current.reservedCells + int(max(limitBytes-m.GetLoadMetrics().UsedBytes, 0)/store.CellCost)
 	}
@@ -97,15 +106,32 @@ func (m *Master) countImportableCells(current *transition) int {
 
 // stopImport discards a rebuild's copy, which does not fit. A first attempt goes on to measure the group.
 func (m *Master) stopImport(current *transition) {
-	groupCopy := m.GetCopy(current.cell)
-	reference := m.GetReference(groupCopy)
-	if current.rebuild.hasReservation {
-		m.deleteCopy(current.cell)
-		network.Send(m.Network, current.peer, peer.AssignResult{Reference: reference, Outcome: peer.AssignNoMemory})
+	if current.rebuild.hasReservation || current.rebuild.isPartial {
+		m.abandonRebuild(current, peer.AssignNoMemory)
 		return
 	}
-	current.cell = m.createCopy(reference, m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring)
+	groupCopy := m.GetCopy(current.cell)
+	current.cell = m.createCopy(m.GetReference(groupCopy), m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)), measuring)
 	m.startTransition(current)
+}
+
+// abandonRebuild has the directory assign the group again.
+func (m *Master) abandonRebuild(current *transition, outcome peer.AssignOutcome) {
+	reference := m.GetReference(m.GetCopy(current.cell))
+	if current.rebuild.isPartial {
+		m.dropCopy(current.cell, m.superseded.abandoned)
+	} else {
+		m.deleteCopy(current.cell)
+	}
+	network.Send(m.Network, m.GetDirectory(reference.Hash), peer.AssignResult{Reference: reference, Outcome: outcome})
+}
+
+// findRebuild returns the transition of a reference's copy if that is a rebuild, or nil.
+func (m *Master) findRebuild(reference peer.Reference) *transition {
+	if current := m.findTransition(reference, rebuilding, measuring, Active); current != nil && current.rebuild != nil {
+		return current
+	}
+	return nil
 }
 
 func (m *Master) sendCollect(current *transition, user view.MemberID, previousGeneration uint64) {
@@ -114,38 +140,68 @@ func (m *Master) sendCollect(current *transition, user view.MemberID, previousGe
 	if previousGeneration == 0 {
 		collect.Key = m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))
 	}
-	network.Send(m.Network, user, collect)
-}
-
-func (m *Master) handleExpediteRebuild(_ view.MemberID, message peer.ExpediteRebuild) {
-	current := m.findTransition(message.Reference, rebuilding, measuring)
-	if current == nil || current.rebuild.isExpedited {
+	if !current.rebuild.isExpedited {
+		network.Send(m.Network, user, collect)
 		return
 	}
-	current.rebuild.isExpedited = true
-	for _, user := range current.rebuild.awaited {
-		if m.Network.HasCredit(user, network.Notice) {
-			network.Send(m.Network, user, peer.ExpediteCollection(message))
+	network.SendAs(m.Network, user, network.Notice, network.Immediate, collect)
+	network.Send(m.Network, user, peer.ExpediteCollection{Reference: collect.Reference})
+}
+
+// handleExpediteRebuild takes a rebuild that a request waits for out of the bulk traffic.
+func (m *Master) handleExpediteRebuild(_ view.MemberID, message peer.ExpediteRebuild) {
+	if current := m.findRebuild(message.Reference); current != nil && !current.rebuild.isExpedited {
+		state := current.rebuild
+		isUnrequested := func(user view.MemberID) bool { return slices.Contains(state.unrequested, user) }
+		state.isExpedited, state.unexpedited = true, slices.DeleteFunc(slices.Clone(state.awaited), isUnrequested)
+		m.continueRebuild(current)
+	}
+}
+
+// requestCollections sends what the users have credit for, and has the rest sent later.
+func (m *Master) requestCollections(current *transition) {
+	state, class := current.rebuild, network.Bulk
+	if state.isExpedited {
+		class = network.Notice
+	}
+	state.unrequested = slices.DeleteFunc(state.unrequested, func(user view.MemberID) bool {
+		hasCredit := m.Network.HasCredit(user, class)
+		if hasCredit {
+			m.sendCollect(current, user, state.previousGeneration)
 		}
+		return hasCredit
+	})
+	state.unexpedited = slices.DeleteFunc(state.unexpedited, func(user view.MemberID) bool {
+		hasCredit := m.Network.HasCredit(user, class)
+		if hasCredit {
+			network.Send(m.Network, user, peer.ExpediteCollection{Reference: m.GetReference(m.GetCopy(current.cell))})
+		}
+		return hasCredit
+	})
+	if blockers := slices.Concat(state.unrequested, state.unexpedited); len(blockers) > 0 {
+		if blockers[0] == state.absentee { // it must not delay the others
+			slices.Reverse(blockers)
+		}
+		m.transfers.Add(blockers[0], class, current)
 	}
 }
 
 // handleKeyRequest needs no credit, since the directory's window of assignments counts their keys.
 func (m *Master) handleKeyRequest(sender view.MemberID, message peer.KeyRequest) {
-	if current := m.findTransition(message.Reference, rebuilding, measuring); current != nil {
+	if current := m.findRebuild(message.Reference); current != nil {
 		m.sendCollect(current, sender, 0)
 	}
 }
 
 func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd) {
 	m.importEntries(message.Reference, message.Payload)
-	current := m.findTransition(message.Reference, rebuilding, measuring)
+	current := m.findRebuild(message.Reference)
 	if current == nil {
 		return
 	}
 	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited,
 		func(id view.MemberID) bool { return id == sender })
-	if len(current.rebuild.awaited) == 0 {
+	if len(current.rebuild.awaited) <= 1 {
 		m.continueRebuild(current)
 	}
 }
@@ -153,19 +209,15 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 // continueRebuild asks the users and, once all have answered, sorts the waiters and activates the copy.
 func (m *Master) continueRebuild(current *transition) {
 	state := current.rebuild
-	for ; state.requestedCount < len(current.owners); state.requestedCount++ {
-		user := current.owners[state.requestedCount]
-		if !m.Network.HasCredit(user, network.Bulk) {
-			m.transfers.Add(user, network.Bulk, current)
-			return
-		}
-		m.sendCollect(current, user, state.previousGeneration)
+	m.requestCollections(current)
+	if len(state.awaited) == 1 && state.awaited[0] == state.absentee && m.GetCopy(current.cell).State == rebuilding {
+		m.startPartialService(current)
 	}
 	if len(state.awaited) > 0 {
 		return
 	}
 	for state.waiters.Len() > 0 {
-		m.Table.MoveWaiterToEnd(state.waiters.Pop())
+		m.Table.MoveWaiterToEnd(current.cell, state.waiters.GetLowestKey(), state.waiters.Pop())
 		m.Cells.AddWork(sortWork)
 		if !m.Cells.HasWorkBudget() {
 			m.transfers.Schedule(current)
@@ -176,19 +228,34 @@ func (m *Master) continueRebuild(current *transition) {
 }
 
 func (m *Master) finishRebuild(current *transition) {
-	groupCopy := m.GetCopy(current.cell)
+	state, groupCopy := current.rebuild, m.GetCopy(current.cell)
 	result := peer.AssignResult{Reference: m.GetReference(groupCopy)}
 	if groupCopy.State == measuring {
-		result.Outcome = peer.AssignMeasured
-		result.CellCount = uint32(current.rebuild.size.CountCells() + current.rebuild.sealCells)
+		result.Outcome, result.CellCount = peer.AssignMeasured, uint32(state.size.CountCells()+state.sealCells)
 		m.deleteCopy(current.cell)
-	} else {
-		for _, owner := range current.owners {
-			network.Send(m.Network, owner, peer.Rebuilt{Reference: result.Reference})
-		}
-		m.Counters.RebuiltCount++
-		m.Cells.AddWork(len(current.owners))
-		m.activate(current, result.Generation)
+		network.Send(m.Network, current.peer, result)
+		return
 	}
-	network.Send(m.Network, current.peer, result)
+	m.announceRebuild(current, func(owner view.MemberID) bool { return !state.isPartial || owner == state.absentee })
+	if !state.isPartial {
+		network.Send(m.Network, current.peer, result)
+	}
+	m.endPartialService(current)
+	m.Counters.RebuiltCount++
+	groupCopy.State = rebuilding
+	m.activate(current, result.Generation)
+}
+
+func (m *Master) announceRebuild(current *transition, isReceiver func(owner view.MemberID) bool) {
+	announcement := peer.Rebuilt{Reference: m.GetReference(m.GetCopy(current.cell))}
+	timing := network.Batched
+	if current.rebuild.isExpedited {
+		timing = network.Immediate
+	}
+	for _, owner := range current.owners {
+		if isReceiver(owner) {
+			network.SendAs(m.Network, owner, network.Reply, timing, announcement)
+		}
+	}
+	m.Cells.AddWork(len(current.owners))
 }

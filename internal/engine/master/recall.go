@@ -2,6 +2,7 @@ package master
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
@@ -14,10 +15,10 @@ import (
 // This file takes slots back from the delegates of a round.
 
 // prepareRequest recalls what a request needs. It returns a bit for each item that gets
-// the round's sequence number, and whether the request must wait for a delegate.
+// the round's sequence number, and what the request must wait for.
 func (m *Master) prepareRequest(
 	cell arena.Cell, current *round, acquisition *peer.Acquisition,
-) (shared uint8, mustWait bool) {
+) (shared uint8, cause waitCondition) {
 	fileIndex := acquisition.File.Index
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
 		address := locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}
@@ -33,9 +34,42 @@ func (m *Master) prepareRequest(
 		case isDelegable(acquisition, item):
 			m.countMiss(current, address)
 		}
-		mustWait = mustWait || current.held.Contains(fileIndex, item.Kind)
+		if !cause.isPresent && current.held.Contains(fileIndex, item.Kind) {
+			cause = m.findDelegateWait(current, fileIndex, item)
+		}
 	}
-	return shared, mustWait
+	return shared, cause
+}
+
+// findDelegateWait returns what an item waits for whose slot a delegate has not returned. A demoted delegate has
+// lost its service lease, and grants nothing more under this delegation. Only its present locks matter.
+func (m *Master) findDelegateWait(current *round, fileIndex uint16, item peer.Item) waitCondition {
+	mayGrant := func(other delegate) bool {
+		return other.held.Contains(fileIndex, item.Kind) && !m.Network.IsDemoted(other.member)
+	}
+	isSilent := len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)
+	if isSilent && resource.PR.Covers(item.Mode) {
+		return waitCondition{}
+	}
+	return current.getWaitCondition(isSilent)
+}
+
+func (r *round) getWaitCondition(isSilent bool) waitCondition {
+	return waitCondition{isPresent: true, isSilent: isSilent, lacksMemory: r.lacksRegistrationMemory, list: &r.parked}
+}
+
+// wakeAllRounds follows a change of view, which may have demoted or promoted a delegate.
+func (m *Master) wakeAllRounds() {
+	var cells []arena.Cell
+	for key := range m.parked.lists {
+		if cell, _ := m.findCopy(key.Reference); m.rounds[cell] != nil {
+			cells = append(cells, cell)
+		}
+	}
+	slices.Sort(cells)
+	for _, cell := range cells {
+		m.wakeParked(&m.rounds[cell].parked)
+	}
 }
 
 func (m *Master) recallSlot(cell arena.Cell, current *round, fileIndex uint16, kind resource.Kind) {
@@ -77,7 +111,7 @@ func (m *Master) retireSequence(cell arena.Cell, current *round) {
 
 func (m *Master) awaitRoundEnd(cell arena.Cell, current *round) waitCondition {
 	m.endRound(cell, current)
-	return waitCondition{isPresent: true, round: current}
+	return current.getWaitCondition(false)
 }
 
 // RecallResource has the delegates register their locks on a resource. It returns the number that have yet to.
@@ -144,16 +178,9 @@ func (m *Master) updateHeldSlots(current *round) {
 		current.held.Unite(&current.delegates[index].held)
 	}
 	m.Cells.AddWork(len(current.delegates))
-	if previous.Intersect(&current.held) {
-		m.wakeParked(current)
+	if previous.Intersect(&current.held) || len(m.Network.Demoted) > 0 {
+		m.wakeParked(&current.parked)
 	}
-}
-
-func (m *Master) wakeParked(current *round) {
-	for _, key := range current.parked {
-		m.parked.waiting.Schedule(key)
-	}
-	current.parked = nil
 }
 
 func (r *round) countRefusal(member view.MemberID) {
@@ -180,7 +207,7 @@ func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
 		if current.lacksRegistrationMemory {
 			current.countRefusal(sender)
 			network.Send(m.Network, sender, peer.RegistrationRefused{LockAddress: message.LockAddress})
-			m.wakeParked(current)
+			m.wakeParked(&current.parked)
 			return
 		}
 		previousLength := m.Cells.Len()

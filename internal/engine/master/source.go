@@ -1,6 +1,7 @@
 package master
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -51,6 +52,9 @@ type Migration struct {
 type outgoing struct {
 	Migration
 	offeredCells int
+	// The directory shows that it is alive by processing its link up to probeOffset.
+	directory   view.MemberID
+	probeOffset uint64
 	// progressAt is when the present step began.
 	frozenAt, progressAt  time.Duration
 	cursor                locktable.GroupCursor
@@ -69,7 +73,8 @@ func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
 	group := m.Groups.Get(groupCopy.Group)
 	cellCount := int(groupCopy.CellCount+groupCopy.CellCount/cellsPerGrowthCell) + minGrowthCells
 	abortCells := m.countAnnouncementCells(cellCount, int(group.KeyLength))
-	if !m.IsAlive(migration.Target) || !m.Network.HasCredit(migration.Target, network.Notice) ||
+	if !m.IsAlive(migration.Target) || m.Network.IsSilent(migration.Target) || m.Network.IsDemoted(m.Self) ||
+		m.Network.IsSilent(m.GetDirectory(group.Hash)) || !m.Network.HasCredit(migration.Target, network.Notice) ||
 		m.Counters.OutgoingCount > 0 &&
 			!m.Memory.CanAllocate(abortCells, m.Memory.Records+m.CapBytes/CapPerAbortReserve) {
 		return false
@@ -78,6 +83,10 @@ func (m *Master) StartMigration(cell arena.Cell, migration Migration) bool {
 		cell: cell, peer: migration.Target, token: m.AllocateToken(), reservedCells: abortCells,
 		outgoing: &outgoing{Migration: migration, offeredCells: cellCount, progressAt: m.Now},
 	})
+	started.outgoing.directory = m.GetDirectory(group.Hash)
+	if started.outgoing.directory != migration.Target {
+		started.outgoing.probeOffset = m.Network.Probe(started.outgoing.directory)
+	}
 	m.Counters.OutgoingCount++
 	m.Counters.OutgoingCells += cellCount + abortCells
 	network.Send(m.Network, migration.Target, peer.Offer{
@@ -102,11 +111,37 @@ func (m *Master) findOutgoing(id peer.MigrationID) *transition {
 }
 
 func (m *Master) handleAccept(sender view.MemberID, message peer.Accept) {
-	current := m.findOutgoing(message.MigrationID)
-	if current == nil {
+	switch current := m.findOutgoing(message.MigrationID); {
+	case current == nil:
 		network.Send(m.Network, sender, peer.Abort(message)) // the offer was withdrawn, or the copy was discarded
-		return
+	case m.canFreeze(current):
+		m.freeze(current)
+	default:
+		m.accepted = append(m.accepted, current)
 	}
+}
+
+// canFreeze requires a sign of life from the directory, without which a frozen group could not return to service.
+func (m *Master) canFreeze(current *transition) bool {
+	return m.transitions[current.cell] != current || m.Network.HasProcessed(current.outgoing.directory, current.outgoing.probeOffset)
+}
+
+// CanResumeAccepted reports whether ResumeAccepted has work.
+func (m *Master) CanResumeAccepted() bool { return len(m.accepted) > 0 && m.findFreezable() >= 0 }
+
+func (m *Master) findFreezable() int { return slices.IndexFunc(m.accepted, m.canFreeze) }
+
+// ResumeAccepted continues the migrations that have waited for their directory, while the work budget lasts.
+func (m *Master) ResumeAccepted() {
+	for index := m.findFreezable(); index >= 0 && m.Cells.HasWorkBudget(); index = m.findFreezable() {
+		current := m.accepted[index]
+		if m.accepted = slices.Delete(m.accepted, index, index+1); m.transitions[current.cell] == current {
+			m.freeze(current)
+		}
+	}
+}
+
+func (m *Master) freeze(current *transition) {
 	groupCopy := m.GetCopy(current.cell)
 	if int(groupCopy.CellCount) > current.outgoing.offeredCells {
 		m.abortMigration(current)
@@ -115,7 +150,7 @@ func (m *Master) handleAccept(sender view.MemberID, message peer.Accept) {
 	groupCopy.State, current.outgoing.frozenAt = Frozen, m.Now
 	current.outgoing.cursor = m.Table.NewGroupCursor(current.cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
 	if groupCopy.flags&isSealed != 0 {
-		network.Send(m.Network, sender, peer.SealCopy{Reference: message.Reference, Filter: m.seals[current.cell]})
+		network.Send(m.Network, current.peer, peer.SealCopy{Reference: m.GetReference(groupCopy), Filter: m.seals[current.cell]})
 	}
 	m.continueExport(current)
 }
@@ -143,7 +178,7 @@ func (m *Master) continueExport(current *transition) {
 		m.sendCommit(current)
 		return
 	}
-	end := peer.TransferEnd{Reference: reference}
+	end := peer.TransferEnd{Reference: reference, KeepsValues: groupCopy.flags&keepsValues != 0}
 	end.IsPinned = migration.PinsGroup || groupCopy.IsPinned() && migration.Trigger == placement.TriggerOperator
 	if m.Policy != nil {
 		end.PolicyState = m.Policy.EncodeMigrationState(groupCopy)
@@ -208,7 +243,7 @@ func (m *Master) checkMigrations() {
 		if current.mustRecommit {
 			m.sendCommit(current)
 		} else if current.outgoing != nil && m.Now-current.outgoing.progressAt > migrationTimeout {
-			m.Loads.MarkFull(current.peer, 0, m.Now)
+			m.Loads.MarkFull(current.peer, 1, m.Now) // it may still get new groups, which would else be refused
 			m.abortMigration(current)
 		}
 	}

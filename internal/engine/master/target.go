@@ -39,6 +39,9 @@ func (m *Master) handleTransferEnd(_ view.MemberID, message peer.TransferEnd) {
 	}
 	groupCopy := m.GetCopy(current.cell)
 	groupCopy.State = committing
+	if message.KeepsValues {
+		groupCopy.flags |= keepsValues
+	}
 	m.SetPinned(current.cell, message.IsPinned)
 	if m.Policy != nil {
 		m.Policy.LoadMigrationState(groupCopy, message.PolicyState)

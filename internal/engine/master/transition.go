@@ -17,7 +17,7 @@ import (
 // This file holds what a migration and a rebuild have in common: receiving a copy, and putting it into service.
 
 // transitionCost is the memory that a transition is charged, apart from its lists.
-const transitionCost = 640
+const transitionCost = 768
 
 // transition is the state of a copy's migration or rebuild.
 type transition struct {
@@ -94,6 +94,7 @@ func (m *Master) endTransition(cell arena.Cell, result MigrationResult) {
 	ended.queues.Clear()
 	if ended.rebuild != nil {
 		ended.rebuild.waiters.Clear()
+		m.endPartialService(ended)
 	}
 	if ended.outgoing != nil {
 		m.Counters.OutgoingCount--
@@ -123,9 +124,17 @@ func (m *Master) handleEntries(_ view.MemberID, message peer.Entries) {
 	m.importEntries(message.Reference, message.Payload)
 }
 
+// findImport returns the transition of a reference's copy if that receives entries, or nil.
+func (m *Master) findImport(reference peer.Reference) *transition {
+	if current := m.findRebuild(reference); current != nil {
+		return current
+	}
+	return m.findTransition(reference, incoming)
+}
+
 // importEntries adds the locks in payload to a copy, unless that has been discarded.
 func (m *Master) importEntries(reference peer.Reference, payload []byte) {
-	current := m.findTransition(reference, incoming, rebuilding, measuring)
+	current := m.findImport(reference)
 	if current == nil {
 		return
 	}
@@ -160,12 +169,13 @@ func (m *Master) importEntry(current *transition, groupCopy *Copy, entry *peer.E
 }
 
 func (m *Master) handleSealCopy(_ view.MemberID, message peer.SealCopy) {
-	current := m.findTransition(message.Reference, incoming, rebuilding, measuring)
+	current := m.findImport(message.Reference)
 	if current == nil {
 		return
 	}
 	if current.rebuild != nil {
 		current.rebuild.sealCells = sealCells
+		m.wakeParked(&current.rebuild.parked)
 	}
 	switch groupCopy := m.GetCopy(current.cell); {
 	case groupCopy.State == measuring:
@@ -199,7 +209,7 @@ func (m *Master) activate(current *transition, generation uint64) {
 	m.chargeCopy(current.cell, groupCopy, previousLength)
 	if aborted := m.findRound(current.cell, groupCopy); aborted != nil {
 		aborted.delegated = peer.Slots{} // the announcement ends the delegations
-		m.wakeParked(aborted)
+		m.wakeParked(&aborted.parked)
 	}
 	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
 		m.requirePurge()

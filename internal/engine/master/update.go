@@ -19,7 +19,7 @@ func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
 	network.Send(m.Network, sender, peer.Updated{LockAddress: message.LockAddress})
 	m.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
-	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
+	if lockCell := m.prepareDowngradeOrRelease(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		m.Table.Downgrade(lockCell, message.Mode)
 	}
 	m.chargeCopy(cell, groupCopy, previousLength)
@@ -37,22 +37,28 @@ func (m *Master) handleRelease(sender view.MemberID, message *peer.Release) {
 	confirmation.Put(m.Network.Allocate(sender, network.Reply, timing, confirmation.Len()))
 	m.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
-	if lockCell := m.startWeakening(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
+	if lockCell := m.prepareDowngradeOrRelease(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
 		m.releaseLock(cell, groupCopy, lockCell)
 	}
 	groupCopy.UsedAt = placement.ToShortTick(m.Now)
 	m.chargeCopy(cell, groupCopy, previousLength)
 }
 
-// startWeakening does what a downgrade and a release have in common, and returns the lock.
+// prepareDowngradeOrRelease does what a downgrade and a release have in common, and returns the lock.
 // That is zero if an earlier master has applied the release, or if no master has taken the request.
-func (m *Master) startWeakening(
+func (m *Master) prepareDowngradeOrRelease(
 	cell arena.Cell, owner view.MemberID, address peer.LockAddress, change peer.ValueChange,
 ) arena.Cell {
 	m.Activity.Master.Count++
+	if len(m.parked.forSilentHolders) > 0 && m.Network.IsSilent(owner) {
+		m.RetrySilentWaits()
+	}
 	lockCell := m.Table.FindLock(cell, owner, address.LockID)
 	if lockCell != 0 && change.IsChanged {
 		m.Table.SetValue(m.Table.GetLock(lockCell), change.Value)
+		if change.Value != nil && m.AllowsDemotion && m.GetCopy(cell).flags&keepsValues == 0 {
+			m.claimValues(cell) // a release cannot wait for it
+		}
 	}
 	return lockCell
 }

@@ -76,6 +76,8 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 	if hasRemoved {
 		m.purge = purgeState{passCount: 1}
 	}
+	m.RetrySilentWaits()
+	m.wakeAllRounds()
 	for _, current := range m.listTransitions() {
 		groupCopy := m.GetCopy(current.cell)
 		hasShardMoved := m.GetShard(m.Groups.Get(groupCopy.Group).Hash).Epoch > previousEpoch
@@ -86,16 +88,26 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 			if groupCopy.State == incoming {
 				network.Send(m.Network, current.peer, peer.MigrationEnd{MigrationID: m.getMigrationID(current)})
 			}
-			m.deleteCopy(current.cell)
+			m.dropCopy(current.cell, m.superseded.droppedAtView)
 		case current.rebuild != nil:
-			isDead := func(id view.MemberID) bool { return !m.IsAlive(id) }
-			current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited, isDead)
-			m.transfers.Schedule(current)
+			m.removeDeadUsers(current)
 		case m.IsAlive(current.peer):
 		case current.outgoing != nil:
 			m.abortMigration(current)
 		case groupCopy.State == incoming:
 			m.deleteCopy(current.cell)
 		}
+	}
+}
+
+// removeDeadUsers starts a takeover again if it has the locks of a dead node. The
+// absentee's old copy may purge them, and grant its own clients conflicting ones.
+func (m *Master) removeDeadUsers(current *transition) {
+	state, isDead := current.rebuild, func(id view.MemberID) bool { return !m.IsAlive(id) }
+	state.awaited = slices.DeleteFunc(state.awaited, isDead)
+	if slices.Contains(state.awaited, state.absentee) && slices.ContainsFunc(current.owners, isDead) {
+		m.abandonRebuild(current, peer.AssignUnbalanced)
+	} else {
+		m.transfers.Schedule(current)
 	}
 }

@@ -29,14 +29,16 @@ var classes = func() (classes [peer.TypeCount]Class) {
 	}
 	for class, types := range [...][]peer.Type{
 		Request: {peer.TypeAcquire, peer.TypeLookup},
-		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeQuery},
+		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeQuery, peer.TypeInquiry},
 		Notice: {
 			peer.TypeGranted, peer.TypeTicket, peer.TypeBlocking, peer.TypeForward, peer.TypeCreate, peer.TypeOffer,
 			peer.TypeQueryMaster, peer.TypeRecall, peer.TypeExpediteRebuild, peer.TypeExpediteCollection,
+			peer.TypeClaim,
 		},
 		Bulk: {
 			peer.TypeEntries, peer.TypeSealCopy, peer.TypeCollect, peer.TypeKeyRequest, peer.TypeCollectEnd,
 			peer.TypeReport, peer.TypeForget, peer.TypeDescribe, peer.TypeProbeWaiter, peer.TypeProbeHolder,
+			peer.TypeCertificate, peer.TypeHandover,
 		},
 	} {
 		for _, messageType := range types {
@@ -136,6 +138,7 @@ func (n *Network) RequestAcknowledgement(id view.MemberID) (offset uint64) {
 	receiver.link.Append(encodedFlush)
 	receiver.requestedOffset = receiver.link.GetMessageEndOffset()
 	receiver.markReady()
+	n.scheduleSilenceCheck()
 	return receiver.requestedOffset
 }
 

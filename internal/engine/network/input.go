@@ -50,6 +50,7 @@ func (m *member) CanReceive(clock uint64) bool {
 // ReceiveFrame implements link.Receiver.
 func (m *member) ReceiveFrame(clock uint64, body []byte) error {
 	m.network.Clock = max(m.network.Clock, clock)
+	m.frameEpoch, m.frameAt = uint32(clock>>view.CounterBits), *m.network.now
 	m.returnCredit()
 	m.applyWindow()
 	return m.network.Dispatch(m.id, body)

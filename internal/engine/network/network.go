@@ -34,6 +34,7 @@ type member struct {
 	link    *link.Link // nil for the node itself
 	credit
 	window
+	suspicion
 
 	isReady bool // the member is in Network.ready
 	// hasLazyOutput is set while output waits for other traffic or for CheckLinks.
@@ -58,8 +59,12 @@ type Network struct {
 	// Dispatch processes whole messages from sender. It must be set before any input.
 	Dispatch func(sender view.MemberID, messages []byte) error
 
-	// Suspects lists the peers that have not answered a probe. Each change replaces the slice.
+	// Suspects lists the peers that leave a request unanswered. Each change replaces the slice.
 	Suspects []view.MemberID
+	// Demoted lists the demoted members of the view.
+	Demoted []view.MemberID
+	// silenceCheckAt is zero while no request is unanswered.
+	silenceCheckAt time.Duration
 
 	self  view.MemberID
 	now   *time.Duration
@@ -123,12 +128,15 @@ func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
 		}
 	}
 	n.ready = slices.DeleteFunc(n.ready, func(id view.MemberID) bool { return !n.IsMember(id) })
-	n.members = n.members[:0]
+	n.members, n.Demoted = n.members[:0], nil
 	ownCap := next.FindMember(n.self).CapBytes
 	for _, listed := range members {
 		current := n.findOrAddMember(listed.ID)
 		current.setLimit(placement.ComputeLinkBytes(min(ownCap, listed.CapBytes), len(members)))
 		n.members = append(n.members, current)
+		if current.isDemoted = listed.IsDemoted(); current.isDemoted {
+			n.Demoted = append(n.Demoted, listed.ID)
+		}
 	}
 	n.MaxFreeBytes = int(min(ownCap/200, 128<<10))
 	n.RetryInput()

@@ -45,8 +45,8 @@ func SendAs[M peer.Message[M]](n *Network, id view.MemberID, class Class, timing
 }
 
 var timings = [peer.TypeCount]Timing{
-	peer.TypeForget: Lazy, peer.TypeReport: Lazy,
-	peer.TypeCollect: Batched, peer.TypeExpediteCollection: Batched, peer.TypeKeyRequest: Batched,
+	peer.TypeForget: Lazy, peer.TypeReport: Lazy, peer.TypeHandover: Lazy,
+	peer.TypeCollect: Batched, peer.TypeKeyRequest: Batched,
 	peer.TypeCollectEnd: Batched, peer.TypeRebuilt: Batched, peer.TypeRemove: Batched,
 	peer.TypeAcknowledge: Paced,
 }
@@ -81,6 +81,7 @@ func (m *member) scheduleWrite(timing Timing) {
 	switch {
 	case timing == Awaited:
 		m.lastRequestOffset, m.requestedAt = m.link.GetMessageEndOffset(), *m.network.now
+		m.network.scheduleSilenceCheck()
 		fallthrough
 	case timing == Paced:
 		if !m.isHeld && !m.isReady {

@@ -40,6 +40,9 @@ type Config struct {
 	// DelegatesEagerly lets a master delegate a group that is also being written. It gains nothing
 	// but recalls, which a simulation needs; see journal/delegation.md.
 	DelegatesEagerly bool
+	// ClaimsEagerly has a master narrow its claim at each request of another node, without delay. It gains nothing
+	// but races, which a simulation needs; see journal/takeover.md.
+	ClaimsEagerly bool
 }
 
 // MaxCapGrowth is the factor by which the cap can be raised while the node runs.
@@ -61,6 +64,8 @@ type Node struct {
 	LeaseDeadline, LeasedSince time.Duration
 	// No view demotes the node before ServiceLeaseDeadline.
 	ServiceLeaseDeadline time.Duration
+	// The node has not been demoted since ServiceEpoch, which is above every epoch while it is demoted.
+	ServiceEpoch uint32
 
 	Cells   *arena.Arena
 	Groups  *store.Groups
@@ -122,7 +127,7 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 		panic(fmt.Sprintf("view of epoch %d after epoch %d must be later and contain member %d",
 			next.Epoch, n.View.Epoch, n.Self))
 	}
-	n.View, n.IsDraining = next, self.Draining
+	n.View, n.IsDraining, n.ServiceEpoch = next, self.Draining, computeServiceEpoch(self)
 	// Every number of a dead master has an earlier epoch than those from here on.
 	n.Network.Clock = uint64(next.Epoch) << view.CounterBits
 	n.SetCapBytes(n.CapBytes)

@@ -40,6 +40,9 @@ func (n *nodeLoad) mayAccept(bytes int64, now time.Duration) bool {
 
 // Loads is one node's possibly stale knowledge of all nodes' load.
 type Loads struct {
+	// Suspects lists the members that do not answer.
+	Suspects []view.MemberID
+
 	random  *rand.Rand
 	nodes   []nodeLoad // sorted by member ID
 	cluster view.ClusterLoad
@@ -164,7 +167,7 @@ func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) floa
 
 // ChooseTarget returns the better of two random members that may take a group
 // of the given size, or zero if there is none. It never returns excluded, and
-// returns a draining member only if all members drain and excluded is zero.
+// returns a draining member only if all members drain and excluded is zero. It likewise avoids silent members.
 func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
 	const candidateCount = 2
 	var best *nodeLoad
@@ -181,7 +184,7 @@ func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now
 }
 
 func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
-	var draining *nodeLoad
+	var silent, draining *nodeLoad
 	areAllDraining := true
 	// A scan alone would favor the node that follows a run of full ones.
 	const randomProbeCount = 8
@@ -195,15 +198,22 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 		if node.member.ID == excluded || !node.mayAccept(bytes, now) {
 			continue
 		}
-		if !node.member.Draining {
+		switch {
+		case node.member.Draining:
+			draining = node
+		case node.member.IsDemoted() || slices.Contains(l.Suspects, node.member.ID):
+			silent = node
+		default:
 			return node
 		}
-		draining = node
 	}
-	if areAllDraining && excluded == 0 {
+	switch {
+	case excluded != 0:
+		return nil
+	case areAllDraining:
 		return draining
 	}
-	return nil
+	return silent
 }
 
 // EachCandidate yields the members that ChooseTarget draws from, with their last reports.

@@ -39,7 +39,8 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 	cell, groupCopy := s.master.FindActiveCopy(peer.Reference{Hash: message.Hash, Generation: message.Generation})
 	id, action, target := message.QueryID, message.Action, message.Target
 	switch {
-	case groupCopy == nil || action != peer.ActionDump && !s.master.IsStable(cell):
+	case groupCopy == nil || action != peer.ActionDump && !s.master.IsStable(cell),
+		message.Range != nil && s.master.IsPartial(cell):
 		s.endQuery(id, peer.QueryRetry)
 	case s.master.IsInChild(cell, message.File):
 		s.endQuery(id, peer.QueryRedirected)
@@ -89,6 +90,9 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
 	started := &count{id: id, end: peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(group).IsPinned()}}
 	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
+	if s.master.IsPartial(group) {
+		started.end.OmittedCount++
+	}
 	var cells []arena.Cell
 	if message.Range != nil {
 		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}

@@ -45,9 +45,12 @@ type arrival struct {
 	step uint32
 }
 
-// resetBarrier starts the barrier of a new view at step zero.
+// resetBarrier starts the barrier of a new view at step zero. The view's absentee has a barrier of its own.
 func (r *Recovery) resetBarrier() {
-	members := r.View.Members
+	absentee := r.GetAbsentee()
+	members := slices.DeleteFunc(slices.Clone(r.View.Members), func(member view.Member) bool {
+		return (member.ID == absentee) != (r.Self == absentee)
+	})
 	index := slices.IndexFunc(members, func(member view.Member) bool { return member.ID == r.Self })
 	r.barrier = barrierState{subtree: []arrival{{id: r.Self}}}
 	fanOut := int(math.Ceil(math.Sqrt(float64(len(members))))) // two levels below the root

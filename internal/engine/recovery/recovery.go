@@ -4,9 +4,11 @@
 // directory shard that has changed hands needs a round, in which every member reports what it has of the shard's
 // groups (report.go). A member with nothing to report sends nothing, and a barrier (barrier.go) tells the
 // directories when they have every report. Each view starts a round, and replaces an unfinished one.
+// The round of a view that demotes a node runs without that absentee, for which its witness reports.
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/directory"
@@ -48,6 +50,8 @@ type Recovery struct {
 	shards    shardSet
 	reports   reportState
 	barrier   barrierState
+	// certificates holds those of the view's absentee, by shard, if the node is its witness.
+	certificates map[int]peer.GroupFilter
 	// isNextRequested is set once the node has asked for another round.
 	isNextRequested bool
 
@@ -66,25 +70,34 @@ func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory
 
 // ApplyView moves the node and its roles to a later view that contains it.
 func (r *Recovery) ApplyView(next *view.View) {
-	previous := r.View
+	previous, previousServiceEpoch := r.View, r.ServiceEpoch
+	r.master.PrepareView(next)
 	hasRemoved := r.SetView(next)
 	r.Loads.SetMembers(next.Members)
+	if r.ServiceEpoch != previousServiceEpoch && !r.Network.IsDemoted(r.Self) {
+		for _, member := range next.Members {
+			r.Network.RequestAcknowledgement(member.ID) // its answer follows its news of takeovers
+		}
+	}
+	hasDemoted := slices.ContainsFunc(next.Members, func(member view.Member) bool { return member.DemotedEpoch == next.Epoch })
 	if hasRemoved {
 		r.removedAt, r.Duration, r.isTiming = r.Now, 0, true
 	}
 	// A member may also have joined and died in skipped views, with a lookup that was forwarded to it.
-	if hasRemoved || previous.Epoch != 0 && next.Epoch > previous.Epoch+1 {
+	if hasRemoved || hasDemoted || previous.Epoch != 0 && next.Epoch > previous.Epoch+1 {
 		r.requester.StartRelocation()
 	}
 	r.master.ApplyView(previous.Epoch, hasRemoved)
-	r.directory.ApplyView(previous)
+	if r.certificates = r.directory.ApplyView(previous); next.Epoch != previous.Epoch+1 {
+		r.certificates = nil
+	}
 	r.resetBarrier()
 	r.startRound(0)
 }
 
 func (r *Recovery) startRound(firstStep uint32) {
 	r.phase, r.firstStep, r.isNextRequested = phasePreparing, firstStep, false
-	r.shards, r.reports = nil, reportState{}
+	r.shards, r.reports = nil, reportState{offsets: make(map[view.MemberID]uint64)}
 	r.directory.PrepareShards(r.shards.add)
 }
 
@@ -134,7 +147,8 @@ func (r *Recovery) finishStep(step uint32) {
 
 // RunHousekeeping asks for another round if a shard did not fit in the last.
 func (r *Recovery) RunHousekeeping() {
-	if r.phase == phaseIdle && !r.isNextRequested && r.directory.HasIncompleteShards() && r.directory.IsRetryDue() {
+	if r.phase == phaseIdle && !r.isNextRequested && r.directory.HasIncompleteShards() && r.directory.IsRetryDue() &&
+		r.GetAbsentee() == 0 {
 		r.isNextRequested = true
 		network.Send(r.Network, r.View.Members[0].ID, peer.Reached{
 			BarrierStep: r.describeStep(r.barrier.reachedStep + 1),

@@ -16,6 +16,8 @@ import (
 type reportState struct {
 	scan       store.Scan
 	hasScanned bool
+	// handedCount is the number of shards that sendHandovers has visited.
+	handedCount int
 	// groups holds the scanned groups that are still to be reported.
 	groups []arena.Cell
 	// offsets has each directory that has been sent a report. Once all are
@@ -37,7 +39,7 @@ func (r *Recovery) canReport() bool {
 // continueReports reports whether every directory has processed the node's reports.
 func (r *Recovery) continueReports() bool {
 	state := &r.reports
-	if len(r.shards) > 0 && !r.sendReports() {
+	if len(r.shards) > 0 && (!r.sendReports() || !r.sendHandovers()) {
 		return false
 	}
 	directories := slices.Sorted(maps.Keys(state.offsets))
@@ -89,26 +91,51 @@ func (r *Recovery) scanGroups() {
 
 // reportGroup reports false if it must wait for credit. The cell may have been freed or reused.
 func (r *Recovery) reportGroup(cell arena.Cell) bool {
-	group, state := r.Groups.Check(cell), &r.reports
+	group := r.Groups.Check(cell)
 	if group.Location == 0 && group.Copy == 0 || !r.shards.contains(r.GetShardIndex(group.Hash)) {
 		return true
 	}
 	directory := r.GetDirectory(group.Hash)
-	if !r.Network.HasCredit(directory, network.Bulk) {
-		state.blockedOn = directory
+	if !r.checkCredit(directory) {
 		return false
 	}
-	report := peer.Report{
-		Hash: group.Hash, Epoch: r.View.Epoch, MasterGeneration: r.master.GetReportedGeneration(&group),
-	}
+	report := peer.Report{Hash: group.Hash, Epoch: r.View.Epoch}
+	report.MasterGeneration, report.KeepsValues = r.master.PrepareReport(group.Copy)
 	report.IsUser = r.requester.PrepareReport(cell)
 	if report.IsUser || report.MasterGeneration != 0 {
 		report.Key = r.Groups.LoadKey(&group)
-		network.Send(r.Network, directory, report) // none is of use before the barrier
-		if state.offsets == nil {
-			state.offsets = make(map[view.MemberID]uint64)
+		network.Send(r.Network, directory, report)
+		r.reports.offsets[directory] = 0
+	}
+	return true
+}
+
+func (r *Recovery) checkCredit(directory view.MemberID) bool {
+	r.reports.blockedOn = directory
+	return r.Network.HasCredit(directory, network.Bulk)
+}
+
+// sendHandovers names the groups of the absentee's shards that no report may cover. It reports whether it has finished.
+func (r *Recovery) sendHandovers() bool {
+	if absentee := r.GetAbsentee(); absentee == 0 || absentee == r.Self {
+		return true
+	}
+	for state := &r.reports; state.handedCount < len(r.View.Shards); state.handedCount++ {
+		index, shard := state.handedCount, r.View.Shards[state.handedCount]
+		if shard.Epoch != r.View.Epoch {
+			continue
 		}
-		state.offsets[directory] = 0
+		message := peer.Handover{ShardGroups: peer.ShardGroups{Epoch: r.View.Epoch, ShardIndex: uint16(index)}}
+		message.Groups, message.IsCertified = r.certificates[index]
+		message.Groups.Unite(r.master.GetDroppedGroups(index))
+		if !message.IsCertified && message.Groups == (peer.GroupFilter{}) {
+			continue
+		}
+		if !r.checkCredit(shard.Owner) {
+			return false
+		}
+		network.Send(r.Network, shard.Owner, message)
+		state.offsets[shard.Owner] = 0
 	}
 	return true
 }

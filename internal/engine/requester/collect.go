@@ -21,6 +21,8 @@ const prefetchDistance = 48
 type collection struct {
 	master view.MemberID
 	peer.Collect
+	class  network.Class
+	timing network.Timing
 	// group is zero until the collection has superseded the group's earlier generations.
 	group  arena.Cell
 	cursor arena.Cursor
@@ -30,18 +32,30 @@ type collection struct {
 // handleCollect leaves the work to a background task, which serves one master at a time and so fills large writes.
 func (r *Requester) handleCollect(sender view.MemberID, message peer.Collect) {
 	message.Key = slices.Clone(message.Key)
-	added := &collection{master: sender, Collect: message}
+	added := &collection{master: sender, Collect: message, class: network.Bulk, timing: network.Batched}
 	*r.Memory.HeapBytes += collectionCost + len(added.Key)
 	r.collectionsByReference[message.Reference] = added
 	r.collections.Add(sender, network.Bulk, added)
 }
 
-// handleExpediteCollection does a collection out of turn.
+// handleExpediteCollection gives a collection that a request waits for its own queue and credit.
 func (r *Requester) handleExpediteCollection(sender view.MemberID, message peer.ExpediteCollection) {
-	job := r.collectionsByReference[message.Reference]
-	if job != nil && r.Cells.HasWorkBudget() && r.Network.HasCredit(sender, network.Bulk) {
-		r.continueCollection(job)
+	if job := r.collectionsByReference[message.Reference]; job != nil && job.class == network.Bulk {
+		job.class, job.timing = network.Notice, network.Immediate
+		r.expedited.Add(sender, job.class, job)
 	}
+}
+
+// CanResumeExpedited reports whether ResumeExpedited has work.
+func (r *Requester) CanResumeExpedited() bool { return r.expedited.CanResume() }
+
+// ResumeExpedited is ResumeCollections for the groups that a request waits for.
+func (r *Requester) ResumeExpedited() {
+	r.expedited.Resume(func(job *collection) {
+		if r.continueCollection(job); !job.isDone {
+			r.expedited.Add(job.master, job.class, job)
+		}
+	})
 }
 
 // CanResumeCollections reports whether ResumeCollections has work.
@@ -50,16 +64,14 @@ func (r *Requester) CanResumeCollections() bool { return r.collections.CanResume
 // ResumeCollections sends records to new masters while the work budget lasts.
 func (r *Requester) ResumeCollections() {
 	r.collections.Resume(func(job *collection) {
-		if !job.isDone {
-			r.continueCollection(job)
+		if job.class != network.Bulk {
+			return
 		}
-		if job.isDone {
-			*r.Memory.HeapBytes -= collectionCost + len(job.Key)
-		} else {
-			r.collections.Add(job.master, network.Bulk, job)
+		if r.continueCollection(job); !job.isDone {
+			r.collections.Add(job.master, job.class, job)
 		}
 	})
-	if r.collections.Len() == 0 {
+	if r.collections.Len()+r.expedited.Len() == 0 {
 		r.collectionsByReference = make(map[peer.Reference]*collection) // a map never shrinks
 	}
 }
@@ -76,6 +88,7 @@ func (r *Requester) continueCollection(job *collection) {
 	r.inGroup.Set(&job.cursor, next)
 	if next == 0 {
 		job.isDone = true
+		*r.Memory.HeapBytes -= collectionCost + len(job.Key)
 		delete(r.collectionsByReference, job.Reference)
 	}
 }
@@ -91,7 +104,8 @@ func (r *Requester) startCollection(started *collection) arena.Cell {
 			Hash: started.Hash, Generation: started.PreviousGeneration,
 		})
 		if location == nil && r.hasLocationWithHash(started.Hash) {
-			network.Send(r.Network, started.master, peer.KeyRequest{Reference: started.Reference})
+			request := peer.KeyRequest{Reference: started.Reference}
+			network.SendAs(r.Network, started.master, started.class, started.timing, request)
 			return 0
 		}
 	}
@@ -121,7 +135,7 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 		r.Cells.Prefetch(cell+prefetchDistance, 1)
 		if r.entryWriter.IsFull() {
 			r.sendEntries(job)
-			if !r.Network.HasCredit(job.master, network.Bulk) {
+			if !r.Network.HasCredit(job.master, job.class) {
 				return false
 			}
 		}
@@ -136,13 +150,13 @@ func (r *Requester) sendRecords(job *collection, next arena.Cell) arena.Cell {
 		return next
 	}
 	end := peer.CollectEnd{Reference: job.Reference, Payload: r.entryWriter.TakePayload()}
-	network.Send(r.Network, job.master, end)
+	network.SendAs(r.Network, job.master, job.class, job.timing, end)
 	return 0
 }
 
 func (r *Requester) sendEntries(job *collection) {
 	if payload := r.entryWriter.TakePayload(); len(payload) > 0 {
-		network.SendAs(r.Network, job.master, network.Bulk, network.Batched, peer.Entries{Reference: job.Reference, Payload: payload})
+		network.SendAs(r.Network, job.master, job.class, job.timing, peer.Entries{Reference: job.Reference, Payload: payload})
 	}
 }
 
@@ -173,7 +187,7 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 		entry.Value = r.loadValueCopy(cell, lock, 0)
 	}
 	if entry.File.Index == resource.SealFileIndex {
-		network.SendAs(r.Network, job.master, network.Bulk, network.Batched, peer.SealCopy{
+		network.SendAs(r.Network, job.master, job.class, job.timing, peer.SealCopy{
 			Reference: job.Reference, Filter: r.seals[job.group].filter,
 		})
 	}

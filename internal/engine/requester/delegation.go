@@ -34,6 +34,8 @@ const (
 type delegation struct {
 	lock     arena.Cell
 	sequence uint64
+	// epoch is that in which the node has asked for the delegation.
+	epoch uint32
 	// The node may grant on slots. The master believes that it may have locks in reported.
 	slots, reported peer.Slots
 	// lockCount counts the locks with lockDelegated, and registeringCount those with lockRegistering.
@@ -60,13 +62,16 @@ func (r *Requester) requestDelegation(groupCell arena.Cell, client *session) {
 	if client.getRequestClass() != network.Urgent && !r.getLocation(groupCell).has(hasSentUpdates) {
 		return
 	}
-	if r.delegations[groupCell] != nil || r.Memory.IsUnderPressure() || r.IsDraining {
+	if r.delegations[groupCell] != nil || r.Memory.IsUnderPressure() || r.IsDraining ||
+		!r.HasServiceLease(r.View.Epoch) {
 		return
 	}
 	request := newInternalRequest(r.AllocateToken(), resource.DelegationFileIndex)
 	r.reserveCells(delegationCells)
 	fileLimit := cmp.Or(r.GetIndexLimit(r.Groups.Get(groupCell)), peer.MaxSealLength/resource.FilterBytesPerLeaf)
-	r.delegations[groupCell] = &delegation{lock: r.startRequest(groupCell, &request), fileLimit: int32(fileLimit)}
+	r.delegations[groupCell] = &delegation{
+		lock: r.startRequest(groupCell, &request), epoch: r.View.Epoch, fileLimit: int32(fileLimit),
+	}
 }
 
 func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
@@ -81,6 +86,12 @@ func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
 func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) bool {
 	held := r.findGrantedDelegation(groupCell)
 	if held == nil || r.Memory.IsUnderPressure() || !r.CanServe() {
+		return false
+	}
+	if !r.HasServiceLease(held.epoch) {
+		if held.epoch < r.ServiceEpoch {
+			r.restrictDelegation(groupCell, &peer.Slots{}) // the caller flushes the group
+		}
 		return false
 	}
 	if held.lockCount >= minLockLimit && held.lockCount >= r.computeLockLimit(groupCell, request.file) {

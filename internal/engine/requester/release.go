@@ -36,6 +36,9 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 		r.flushGroup(groupCell)
 	case !lock.has(lockUpdating):
 		r.sendUpdate(group, location, cell, lock)
+		if len(r.Network.Demoted) > 0 && r.Network.IsDemoted(location.master) {
+			r.startInquiry(groupCell)
+		}
 	}
 }
 

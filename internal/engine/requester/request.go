@@ -74,7 +74,8 @@ func (r *Requester) submitRequest(groupCell, cell arena.Cell) {
 	if location.state != locationKnown {
 		request.path |= wire.PathFirstUse
 	} else if location.getFirstUnsent() == 0 {
-		if !location.has(isBlocked|needsPass) && r.IsAlive(location.master) && r.sendRequest(group, location, request) {
+		if !location.has(isBlocked|needsPass) && r.Network.IsInService(location.master) &&
+			r.sendRequest(group, location, request) {
 			return
 		}
 		location.setFirstUnsent(cell)

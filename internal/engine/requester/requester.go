@@ -71,6 +71,8 @@ type Requester struct {
 	passes                 map[arena.Cell]*pass
 	blocked                network.WaitQueue[arena.Cell] // groups
 	collections            network.WaitQueue[*collection]
+	expedited              network.WaitQueue[*collection]
+	inquiries              inquiryState
 	collectionsByReference map[peer.Reference]*collection
 	backoffs               backoffQueues
 	relocation             relocationState
@@ -102,6 +104,8 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		passes:         make(map[arena.Cell]*pass),
 		blocked:        network.NewWaitQueue[arena.Cell](host.Network),
 		collections:    network.NewWaitQueue[*collection](host.Network),
+		expedited:      network.NewWaitQueue[*collection](host.Network),
+		inquiries:      newInquiryState(host),
 	}
 	r.collections.FinishesLists, r.collectionsByReference = true, make(map[peer.Reference]*collection)
 	r.sessions.byID = []*session{internalSession: {}}

@@ -5,7 +5,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 )
 
-// relocationState follows the pass over all groups that a member's removal starts.
+// relocationState follows the pass over all groups that a member's removal or demotion starts.
 type relocationState struct {
 	isRunning bool
 	cursor    int
@@ -25,7 +25,7 @@ func (r *Requester) IsRelocating() bool { return r.relocation.isRunning }
 func (r *Requester) ContinueRelocation() {
 	r.relocation.cursor = r.Cells.Scan(r.relocation.cursor, store.TagGroup, func(groupCell arena.Cell) {
 		location := r.findLocationByCell(groupCell)
-		if location == nil || r.isFollowing(location) {
+		if location == nil || r.isFollowing(location) && (!r.Network.IsDemoted(location.master) || !r.isAwaited(location)) {
 			return
 		}
 		if token := location.getLookupToken(); token != 0 && int32(token-r.relocation.firstToken) < 0 {
@@ -36,7 +36,7 @@ func (r *Requester) ContinueRelocation() {
 	r.relocation.isRunning = r.relocation.cursor != 0
 }
 
-// maxUserCheckCount bounds the locks that PrepareReport examines.
+// maxUserCheckCount bounds the locks that mayHaveLock examines.
 const maxUserCheckCount = 512
 
 // PrepareReport reports whether the new directory of a group's shard must list the node as a user. If not,
@@ -53,17 +53,25 @@ func (r *Requester) PrepareReport(groupCell arena.Cell) (isUser bool) {
 		return true
 	}
 	// If locks that are being released counted, no release could free memory for a shard that does not fit.
-	cell := r.getFirstLock(location.bindings)
-	for count := 0; cell != 0; count++ {
-		if count == maxUserCheckCount || r.isDurable(r.getLock(cell)) {
-			return true
-		}
-		cell = r.getNextInGroup(cell)
+	if r.mayHaveLock(location, r.isDurable) {
+		return true
 	}
 	location.flags &^= isVerified
 	if location.state == locationLookup {
 		location.state = locationUnknown // the earlier directory may still answer
 	}
 	r.flushGroup(groupCell)
+	return false
+}
+
+// mayHaveLock reports whether a lock of a group matches, or the group has too many to tell.
+func (r *Requester) mayHaveLock(location *locationRecord, matches func(*lockRecord) bool) bool {
+	cell := r.getFirstLock(location.bindings)
+	for count := 0; cell != 0; count++ {
+		if count == maxUserCheckCount || matches(r.getLock(cell)) {
+			return true
+		}
+		cell = r.getNextInGroup(cell)
+	}
 	return false
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
@@ -30,7 +32,7 @@ type inputKind uint8
 
 const (
 	inputBytes inputKind = iota // data from peer
-	inputView                   // the view without peer
+	inputView                   // the view after the changes in data
 	inputMove                   // an operator moves the group of the name in data to peer
 	inputTick
 	inputLock
@@ -41,6 +43,8 @@ const (
 	inputKeep // a request for NL, which keeps the value block
 	inputFill
 	inputUnfill
+	inputPlainRead // a request for PR that needs its own sequence number
+	inputLeaseEnd  // of the service lease
 )
 
 type input struct {
@@ -75,9 +79,9 @@ type observation struct {
 	fillerHandle uint32
 	isFilling    bool
 	// operationCount is the number of the client's requests so far, with its idle periods.
-	operationCount int
-	readCount      int
-	delegatedCount uint64
+	operationCount                                   int
+	readCount                                        int
+	delegatedCount, takeoverCount, partialGrantCount uint64
 }
 
 // localState is a node after the inputs on the path from its root.
@@ -91,9 +95,10 @@ type localState struct {
 }
 
 type automaton struct {
-	index      int
-	name       string
-	stateCount int
+	index          int
+	name           string
+	allowsDemotion bool
+	stateCount     int
 	// engine is in the state current, whose observation is in seen.
 	engine  *engine.Engine
 	session engine.SessionID
@@ -103,21 +108,38 @@ type automaton struct {
 
 func toMemberID(index int) view.MemberID { return view.MemberID(index + 1) }
 
-// buildExploredView returns the first view, in which node 0 is the directory, or the one after crashedIndex is fenced.
-func buildExploredView(crashedIndex int) *view.View {
+// A change of view is one of these bytes, followed by the digit of a node's index.
+const changeRemoval, changeDemotion, changePromotion = 'x', 'd', 'p'
+
+func formatChange(change byte, index int) string { return fmt.Sprintf("%c%d", change, index) }
+
+// buildExploredView returns the view after some changes of the first, in which node 0 is the directory.
+func buildExploredView(changes string) *view.View {
 	built := &view.View{
 		Epoch: 1, GroupDigits: resource.DefaultGroupDigits, Shards: []view.Shard{{Owner: toMemberID(0), Epoch: 1}},
 	}
 	for index := range exploredNodeCount {
-		if index != crashedIndex {
-			built.Members = append(built.Members, view.Member{
-				ID: toMemberID(index), Node: uint32(index + 1), CapBytes: engine.MinCapBytes,
-			})
-		}
+		built.Members = append(built.Members, view.Member{
+			ID: toMemberID(index), Node: uint32(index + 1), CapBytes: engine.MinCapBytes,
+		})
 	}
-	if crashedIndex >= 0 {
+	for change := range slices.Chunk([]byte(changes), 2) {
 		built.Epoch++
-		built.Shards = view.AssignShards(built.Shards, built.Members, nil, built.Epoch)
+		switch changed := built.FindMember(toMemberID(int(change[1] - '0'))); change[0] {
+		case changeDemotion:
+			changed.DemotedEpoch = built.Epoch
+		case changePromotion:
+			if changed.PromotedEpoch = built.Epoch; built.Shards[0].Epoch == changed.DemotedEpoch {
+				built.Shards[0] = view.Shard{Owner: changed.ID, Epoch: built.Epoch}
+			}
+		default:
+			id := changed.ID
+			built.Members = slices.DeleteFunc(built.Members, func(member view.Member) bool { return member.ID == id })
+		}
+		owners := slices.DeleteFunc(slices.Clone(built.Members), func(member view.Member) bool { return member.IsDemoted() })
+		if !slices.ContainsFunc(owners, func(member view.Member) bool { return member.ID == built.Shards[0].Owner }) {
+			built.Shards = view.AssignShards(built.Shards, owners, nil, built.Epoch)
+		}
 	}
 	return built
 }
@@ -139,6 +161,7 @@ func (a *automaton) apply(from *localState, next input) *localState {
 			a.seen.masteredDepths |= 1
 		}
 	}
+	a.seen.takeoverCount, a.seen.partialGrantCount = a.engine.CountTakeovers()
 	a.seen.delegatedCount = a.engine.CountDelegatedGrants()
 	a.current.observation = a.seen
 	if err := a.engine.CheckAccounting(); err != nil {
@@ -161,8 +184,8 @@ func (a *automaton) replay(state *localState) {
 	a.close()
 	var err error
 	config := engine.Config{Self: toMemberID(a.index), CapBytes: engine.MinCapBytes, FailureTimeout: failureTimeout}
-	config.FragmentFileLimit = 1
-	a.engine, err = engine.New(config, buildExploredView(-1), a, 0)
+	config.FragmentFileLimit, config.AllowsDemotion, config.ClaimsEagerly = 1, a.allowsDemotion, true
+	a.engine, err = engine.New(config, buildExploredView(""), a, 0)
 	if err == nil {
 		a.session, err = a.engine.OpenSession(0, "")
 	}
@@ -170,6 +193,7 @@ func (a *automaton) replay(state *localState) {
 		panic(violation(err.Error()))
 	}
 	a.engine.SetLease(time.Hour)
+	a.engine.SetServiceLease(time.Hour)
 	a.seen = observation{epoch: 1}
 }
 
@@ -188,7 +212,12 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 		}
 	case inputView:
 		a.seen.epoch++
-		a.engine.ApplyView(buildExploredView(next.peer))
+		a.engine.ApplyView(buildExploredView(next.data))
+		if strings.HasSuffix(next.data, formatChange(changePromotion, a.index)) {
+			a.engine.SetServiceLease(time.Hour)
+		}
+	case inputLeaseEnd:
+		a.engine.SetServiceLease(0)
 	case inputMove:
 		a.engine.Remaster(wire.RemasterMove, nil, []byte(next.data), uint32(next.peer+1), func(error) {})
 	case inputTick:
@@ -215,10 +244,16 @@ func (a *automaton) executeOperation(kind inputKind) {
 	seen.operationCount++
 	switch kind {
 	case inputLock:
-		a.lock(a.name, resource.EX, wire.FlagReportQueued|wire.FlagValue)
+		flags := wire.FlagReportQueued | wire.FlagValue
+		if a.allowsDemotion {
+			flags &^= wire.FlagValue // it would rule a takeover out
+		}
+		a.lock(a.name, resource.EX, flags)
 	case inputRead:
 		seen.readCount++
 		a.lock(a.name, resource.PR, wire.FlagAllowDelegation)
+	case inputPlainRead:
+		a.lock(a.name, resource.PR, 0)
 	case inputKeep:
 		a.lock(a.name, resource.NL, 0)
 	case inputFill:
@@ -234,7 +269,7 @@ func (a *automaton) executeOperation(kind inputKind) {
 		request := wire.Request{Type: wire.RequestUnlock, Handle: seen.handle}
 		if seen.mode == resource.NL {
 			request.Flags = wire.FlagAcknowledge // a lazy confirmation would keep the seal until the last timer
-		} else if seen.mode == resource.EX {
+		} else if seen.mode == resource.EX && !a.allowsDemotion {
 			request.Value = new(resource.Value)
 			binary.LittleEndian.PutUint64(request.Value[:], seen.sequence)
 		}

@@ -63,6 +63,13 @@ func (s *simulation) findNode(id view.MemberID) *node {
 }
 
 func (s *simulation) commitView() {
+	s.appendView(func(next *view.View) {
+		owners := slices.DeleteFunc(slices.Clone(next.Members), func(member view.Member) bool { return member.IsDemoted() })
+		next.Shards = view.AssignShards(next.Shards, owners, nil, next.Epoch)
+	})
+}
+
+func (s *simulation) appendView(assignShards func(next *view.View)) {
 	next := &view.View{
 		Epoch: uint32(len(s.views) + 1), GroupDigits: resource.DefaultGroupDigits,
 		Shards: make([]view.Shard, s.scenario.shardCount),
@@ -73,7 +80,7 @@ func (s *simulation) commitView() {
 	if len(s.views) > 0 {
 		next.Shards = s.views[len(s.views)-1].Shards
 	}
-	next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
+	assignShards(next)
 	s.views = append(s.views, next)
 	s.tracef("view %d: shards %v", next.Epoch, next.Shards)
 }
@@ -108,6 +115,7 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		FragmentFileLimit: s.scenario.fragmentFileLimit,
 	}
 	config.DelegatesEagerly = s.isScripted || config.Seed%8 != 0
+	config.AllowsDemotion, config.ClaimsEagerly = s.scenario.allowsDemotion, config.DelegatesEagerly
 	if config.Seed%2 == 0 {
 		config.SliceLength = 1 + int(config.Seed/2%4)
 	}
@@ -141,6 +149,9 @@ func (s *simulation) enter(target *node) {
 	if s.hosted == nil && s.now >= target.suspendedUntil {
 		target.leaseDeadline = now + 1
 		target.engine.SetLease(target.leaseDeadline)
+		if s.scenario.allowsDemotion {
+			s.renewServiceLease(target, now)
+		}
 	}
 	if s.now >= target.memoryConstrainedUntil {
 		target.externalBytes = 0
@@ -277,6 +288,9 @@ func (s *simulation) fenceNode() {
 		return candidate.isFencePending || candidate.member.Draining && candidate.engine.IsDrained()
 	})
 	if target != nil {
+		if !slices.ContainsFunc(s.nodes, func(other *node) bool { return other != target && !isDemoted(other) }) {
+			s.promoteAll()
+		}
 		s.stopNode(target)
 		s.commitView()
 	}
@@ -305,10 +319,14 @@ func (s *simulation) closeEngine(target *node) {
 	}
 	s.result.RebuiltCount += int(statistics.RebuiltGroupCount)
 	s.result.DelegatedCount += int(target.engine.CountDelegatedGrants())
+	groupCount, partialGrantCount := target.engine.CountTakeovers()
+	s.result.TakeoverCount += int(groupCount)
+	s.result.PartialGrantCount += int(partialGrantCount)
 	target.engine.Close()
 }
 
 func (s *simulation) endFaults() {
+	s.promoteAll()
 	for _, member := range s.nodes {
 		member.pausedUntil, member.suspendedUntil, member.memoryConstrainedUntil = 0, 0, 0
 	}

@@ -31,6 +31,11 @@ type Configuration struct {
 	HasDelegate, SkipsMove bool
 	// Sealing, unless it is zero, replaces that start and the clients' behavior; see exploreseal.go.
 	Sealing Sealing
+	// Takeover, unless it is zero, does the same, and lets a node be demoted at any point; see exploretakeover.go.
+	Takeover Takeover
+	// DelaysViews lets the other nodes learn of a demotion or a promotion at any point, and MayPromote lets
+	// the promotion come at any point. Without them the former is at once, and the latter the last step.
+	DelaysViews, MayPromote bool
 }
 
 // Exploration counts what a search visited.
@@ -38,6 +43,8 @@ type Exploration struct {
 	// StateCount counts global states, FinalCount those in which every client
 	// has finished, and LocalStateCount the distinct states of single engines.
 	StateCount, FinalCount, LocalStateCount int
+	// TakeoverCount counts the final states in which a group has been taken over, and PartialCount served in part.
+	TakeoverCount, PartialCount int
 }
 
 // maxReadCount counts a delegate's requests: one earns the delegation, one is held at the start, and one follows.
@@ -71,18 +78,23 @@ type globalState struct {
 	channels                      [exploredNodeCount][exploredNodeCount]*channel
 	maxSequence, maxWriteSequence uint64
 	// value is the only valid value block.
-	value        uint64
+	value uint64
+	// floors holds maxSequence as of each client's last request.
+	floors [exploredNodeCount]uint64
+	// changes lists the committed changes of view.
+	changes      string
 	crashedIndex int
 }
 
 type explorer struct {
 	Configuration
 	automata     [exploredNodeCount]automaton
-	programs     [exploredNodeCount][]inputKind // with Sealing
+	programs     [exploredNodeCount][]inputKind // with Sealing or Takeover
+	demotedIndex int
 	emptyChannel *channel
 	seed         maphash.Seed
 	visited      map[uint64]struct{}
-	finalCount   int
+	result       Exploration
 	path         []exploredStep
 }
 
@@ -102,7 +114,8 @@ func Explore(configuration Configuration) (result Exploration, err error) {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v in %+v after%s", cause, configuration, x.formatPath())
 		}
-		result = Exploration{StateCount: len(x.visited), FinalCount: x.finalCount}
+		result = x.result
+		result.StateCount = len(x.visited)
 		for index := range x.automata {
 			result.LocalStateCount += x.automata[index].stateCount
 			x.automata[index].close()
@@ -116,9 +129,12 @@ func (x *explorer) formatPath() string {
 	var text strings.Builder
 	for _, step := range x.path {
 		name := [...]string{
-			"bytes from", "view without", "move to", "tick", "lock", "cancel", "unlock", "read", "idle", "keep", "fill", "unfill",
+			"bytes from", "view", "move to", "tick", "lock", "cancel", "unlock", "read", "idle", "keep", "fill", "unfill",
+			"plain read", "end of the service lease",
 		}[step.input.kind]
-		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind <= inputMove {
+		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind == inputView {
+			fmt.Fprintf(&text, " after %s", step.input.data)
+		} else if step.input.kind <= inputMove {
 			fmt.Fprintf(&text, " node %d", step.input.peer)
 		}
 	}
@@ -129,6 +145,7 @@ func (x *explorer) buildInitialState() globalState {
 	state := globalState{crashedIndex: -1}
 	for index := range exploredNodeCount {
 		x.automata[index].index, x.automata[index].name = index, sequenceName
+		x.automata[index].allowsDemotion = x.Takeover != 0
 		if x.Sealing != 0 {
 			x.automata[index].name = leafName
 		}
@@ -142,6 +159,9 @@ func (x *explorer) buildInitialState() globalState {
 	}
 	if x.Sealing != 0 {
 		return x.buildSealedState(state)
+	}
+	if x.Takeover != 0 {
+		return x.buildTakeoverState(state)
 	}
 	steps := []exploredStep{{x.Holder, input{kind: inputLock}}, {x.Waiter, input{kind: inputLock}}}
 	if read := (exploredStep{x.Holder, input{kind: inputRead}}); x.HasDelegate {
@@ -193,11 +213,11 @@ func (x *explorer) listRequiredSteps(state *globalState) []exploredStep {
 		if local == nil {
 			continue
 		}
-		if state.crashedIndex >= 0 && local.epoch == 1 {
-			steps = append(steps, exploredStep{index, input{kind: inputView, peer: state.crashedIndex}})
+		if length := 2 * int(local.epoch); length <= len(state.changes) {
+			steps = append(steps, exploredStep{index, input{kind: inputView, data: state.changes[:length]}})
 		}
 		switch {
-		case x.Sealing != 0:
+		case x.Sealing != 0 || x.Takeover != 0:
 			steps = x.appendProgramStep(steps, index, local)
 		case local.phase == phaseHolding:
 			steps = append(steps, exploredStep{index, input{kind: inputUnlock}})
@@ -217,7 +237,7 @@ func (x *explorer) visit(state globalState) {
 	}
 	x.visited[fingerprint] = struct{}{}
 	steps := x.listRequiredSteps(&state)
-	if len(steps) == 0 {
+	if isDemoted := x.visitDemotion(state, len(steps) == 0); len(steps) == 0 && !isDemoted {
 		x.visitAfterTimers(state)
 	}
 	if master := state.nodes[x.Master]; x.MayTimeOut && master != nil && master.tickCount == 1 {
@@ -237,6 +257,7 @@ func (x *explorer) visit(state globalState) {
 			next.value = 0
 		}
 		next.nodes[index], next.crashedIndex = nil, index
+		next.changes += formatChange(changeRemoval, index)
 		for sender := range next.channels {
 			next.channels[sender][index] = x.emptyChannel
 		}
@@ -251,7 +272,13 @@ func (x *explorer) visitAfterTimers(state globalState) {
 		isFinal = isFinal && (local == nil || local.phase == phaseDone || local.phase == phaseIdle)
 	}
 	if isFinal {
-		x.finalCount++
+		x.result.FinalCount++
+		for _, local := range state.nodes {
+			if local != nil {
+				x.result.TakeoverCount += int(min(local.takeoverCount, 1))
+				x.result.PartialCount += int(min(local.partialGrantCount, 1))
+			}
+		}
 		return
 	}
 	depth := len(x.path)
@@ -276,8 +303,8 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 	state.nodes[step.index] = local
 	if incoming := &state.channels[step.input.peer][step.index]; step.input.kind == inputBytes {
 		*incoming = (*incoming).rest
-	} else if step.input.kind == inputView {
-		*incoming = x.emptyChannel
+	} else if step.input.kind == inputView && strings.ContainsRune(step.input.data, changeRemoval) {
+		state.channels[state.crashedIndex][step.index] = x.emptyChannel
 	}
 	for receiver, data := range local.output {
 		if outgoing := &state.channels[step.index][receiver]; data != "" && receiver != state.crashedIndex {
@@ -285,19 +312,27 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 		}
 	}
 	isGranted := local.phase == phaseHolding && previous.phase != phaseHolding
+	mayBeSuperseded := func(index int) bool { return strings.Contains(state.changes, formatChange(changeDemotion, index)) }
 	for index, other := range state.nodes {
 		switch {
 		case other == nil || other == local:
-		case local.masteredDepths&other.masteredDepths != 0:
+		case local.masteredDepths&other.masteredDepths != 0 && !mayBeSuperseded(index) && !mayBeSuperseded(step.index):
 			panic(violation("exclusion: two nodes serve the group"))
 		case isGranted && other.phase == phaseHolding && other.mode.ConflictsWith(local.mode):
 			panic(violation("exclusion: two clients hold conflicting locks"))
-		case isGranted && index == x.Waiter && other.phase == phaseWaiting && !x.HasDelegate && x.Sealing == 0:
+		case isGranted && index == x.Waiter && other.phase == phaseWaiting && !x.HasDelegate && x.Sealing == 0 && x.Takeover == 0:
 			panic(violation("order: the late request passed the waiter"))
 		}
 	}
+	if step.input.kind == inputPlainRead || step.input.kind == inputRead {
+		state.floors[step.index] = state.maxSequence
+	}
 	if isGranted {
-		state.checkSequence(local)
+		if x.Takeover == 0 || local.mode == resource.EX { // no compatible request can be concurrent
+			state.floors[step.index] = state.maxSequence
+		}
+		state.checkSequence(local, state.floors[step.index])
+		state.floors[step.index] = 0
 		if local.value != 0 && local.value != state.value {
 			panic(violation(fmt.Sprintf("value block: %#x, expected %#x", local.value, state.value)))
 		}
@@ -308,13 +343,13 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 	return state
 }
 
-// checkSequence requires that a grant's number is below no earlier one, and above those of conflicting grants.
-func (s *globalState) checkSequence(granted *localState) {
+// checkSequence requires that a grant's number is at least minSequence, and above those of conflicting grants.
+func (s *globalState) checkSequence(granted *localState, minSequence uint64) {
 	floor := s.maxWriteSequence
-	if granted.readCount == 0 {
+	if granted.mode != resource.PR {
 		floor, s.maxWriteSequence = s.maxSequence, granted.sequence
 	}
-	if granted.sequence <= floor || granted.sequence < s.maxSequence {
+	if granted.sequence <= floor || granted.sequence < minSequence {
 		panic(violation(fmt.Sprintf("sequence: %#x after %#x", granted.sequence, s.maxSequence)))
 	}
 	s.maxSequence = max(s.maxSequence, granted.sequence)

@@ -49,3 +49,15 @@ func runExploration(t *testing.T, configuration Configuration) {
 		}
 	})
 }
+
+func TestExploreTakeover(t *testing.T) {
+	optionsByLevel := [][]Configuration{{{}}, {{DelaysViews: true}, {MayPromote: true}}, {{MayCrash: true}}}
+	for _, configuration := range optionsByLevel[*explorationLevel] {
+		for configuration.Takeover = TakeoverOfMaster; configuration.Takeover < TakeoverOfCommit; configuration.Takeover++ {
+			runExploration(t, configuration)
+		}
+	}
+	if *explorationLevel == 1 {
+		runExploration(t, Configuration{Takeover: TakeoverOfCommit})
+	}
+}

@@ -28,10 +28,7 @@ func listSealingSetup() []exploredStep {
 }
 
 func (x *explorer) buildSealedState(state globalState) globalState {
-	for _, step := range listSealingSetup() {
-		state = x.deliverAll(x.takeStep(x.deliverAll(state), step))
-		x.programs[step.index] = append(x.programs[step.index], step.input.kind)
-	}
+	state = x.runSetup(state, listSealingSetup()...)
 	if state.nodes[0].masteredDepths != 1 || state.nodes[1].masteredDepths != 2 || state.value == 0 {
 		panic(violation("the initial state was not reached"))
 	}
@@ -56,4 +53,14 @@ func (x *explorer) appendProgramStep(steps []exploredStep, index int, local *loc
 		return steps
 	}
 	return append(steps, exploredStep{index, input{kind: x.programs[index][local.operationCount]}})
+}
+
+// runSetup takes the first steps of the clients' programs, each to its end.
+func (x *explorer) runSetup(state globalState, steps ...exploredStep) globalState {
+	for _, step := range steps {
+		if state = x.takeStep(x.deliverAll(state), step); step.input.kind != inputMove {
+			x.programs[step.index] = append(x.programs[step.index], step.input.kind)
+		}
+	}
+	return x.deliverAll(state)
 }

@@ -30,7 +30,8 @@ type resourceState struct {
 	// value is the last value block written, or nil after a writer failed.
 	value *resource.Value
 	// valueViewCount is the number of views when value was written, or zero if the value may have ended since.
-	valueViewCount int
+	valueViewCount    int
+	wasValueRequested bool
 }
 
 type heldLock struct {

@@ -51,7 +51,7 @@ var mutations = []mutation{
 	{"epoch check of a forward", "master/lookup.go", " && message.Epoch == m.View.Epoch", ""},
 	{"current directory check", "node/node.go", "return GetEpoch(reference.Generation) >= n.GetShard(reference.Hash).Epoch", "return true"},
 	{"discard on shard move", "master/viewchange.go", "case hasShardMoved && groupCopy.State != Active:", "case hasShardMoved && false:"},
-	{"commit compare-and-swap", "directory/entry.go", "entry.generation.Load() == reference.Generation && ", ""},
+	{"commit compare-and-swap", "directory/entry.go", "entry.generation.Load() == reference.Generation", "entry != nil"},
 	{"freeze of the source", "master/acquire.go", "cell, groupCopy := m.FindActiveCopy(reference)", "cell, groupCopy := m.findCopy(reference)"},
 	{"purge after an activation", "master/transition.go", "m.requirePurge()", ""},
 	{"lookups after skipped views", "recovery/recovery.go", "next.Epoch > previous.Epoch+1", "false"},
@@ -75,17 +75,37 @@ var mutations = []mutation{
 	{"seal outlasts the children", "requester/seal.go", "held.childCount == 0 && ", ""},
 	{"seal waits for the delegates", "master/seal.go", "case current != nil:", "case current != nil && false:"},
 	{"delegate needs the seal", "master/delegation.go", " && !acquisition.HasSeal", " && acquisition == nil"},
-	{"writer waits for the recall", "master/acquire.go", "if mustWait {", "if mustWait && false {"},
+	{"writer waits for the recall", "master/recall.go", "if !cause.isPresent && current.held", "if false && current.held"},
 	{"only readable slots are delegated", "locktable/readable.go", "slots.Remove(file.getIndex(), kind)", ""},
 	{"delegate obeys a recall", "requester/delegation.go", " && held.slots.Contains(request.file.Index, resource.Kind(kind))", " && kind >= 0"},
 	{"suspended delegate grants nothing", "requester/delegation.go", " || !r.CanServe()", ""},
 	{"registration precedes the return", "requester/delegation.go", "held.lockCount > 0 && location.has(needsUpdates):", "false:"},
 	{"new master waits for old delegates", "master/delegation.go", "peer.AllSlots(), peer.AllSlots()", "peer.Slots{}, peer.Slots{}"},
 	{"master shares the round's number", "master/recall.go", "shared |= 1 << index", "shared |= 0 << index"},
+	{"takeover spares value blocks", "directory/takeover.go", " || entry.flags&keepsValues != 0", ""},
+	{"takeover is reported to the master", "directory/takeover.go", "network.Send(d.Network, entry.master, peer.Superseded", "network.Send(d.Network, 0, peer.Superseded"},
+	{"claim is a compare-and-swap", "directory/takeover.go", "if entry == nil || !d.getShard(message.Hash).isComplete {", "if entry == nil {\nnetwork.Send(d.Network, sender, peer.Claimed{Reference: message.Reference, Token: message.Token})"},
+	{"commit resets the claim", "directory/lookup.go", "d.deleteClaim(groupCell)", ""},
+	{"own write needs a claim", "master/claim.go", "!resource.PR.Covers(item.Mode) || ", ""},
+	{"own read needs the service lease", "node/demotion.go", "n.Now < n.ServiceLeaseDeadline && ", ""},
+	{"service lease covers no older generation", "master/claim.go", "m.HasServiceLease(current.confirmedEpoch)", "m.HasServiceLease(m.View.Epoch)"},
+	{"service lease covers no older delegation", "requester/delegation.go", "r.HasServiceLease(held.epoch)", "r.HasServiceLease(r.View.Epoch)"},
+	{"claim includes the seal", "master/partial.go", "case len(request.File.Leaf) > 0 && ", "case false && "},
+	{"partial copy obeys the claim", "master/partial.go", " || state.claim.Contains(request.File.Index, item.Kind)", ""},
+	{"partial copy grants no write", "master/partial.go", "!resource.PR.Covers(item.Mode) || ", ""},
+	{"partial copy suspends its queues", "master/listener.go", "return (*Master)(l).IsPartial(group)", "return false"},
+	{"takeover restarts after a death", "master/viewchange.go", " && slices.ContainsFunc(current.owners, isDead)", " && false"},
+	{"doubtful copy is not reported", "master/superseded.go", "m.superseded.doubtfulEpochs[index] = next.Epoch", ""},
+	{"handover names the witnessed groups", "directory/witness.go", "= message.Groups\n", "= peer.GroupFilter{}\n"},
+	{"handover names the discarded copies", "recovery/report.go", "message.Groups.Unite(r.master.GetDroppedGroups(index))", ""},
+	{"handover needs a certificate", "directory/shard.go", " && (absentee == 0 || shard.isCertified)", ""},
+	{"own group waits for the witness", "directory/lookup.go", "if master == d.Self && ", "if false && "},
+	{"orphans wait for the absentee", "directory/orphan.go", " && shard.absentee == 0", ""},
+	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)", "mayGrant != nil"},
 }
 
 // detectors lists the tests that may catch a mutation, in the order of trial.
-var detectors = []string{"TestScripts", "TestSeeds", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing"}
+var detectors = []string{"TestScripts", "TestSeeds", "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover"}
 
 var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 

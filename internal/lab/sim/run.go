@@ -16,7 +16,7 @@ import (
 type Result struct {
 	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount int
 	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount          int
-	DelegatedCount, RangeCount                                          int
+	DelegatedCount, RangeCount, TakeoverCount, PartialGrantCount        int
 	// Digest summarizes every client event, for the check that a seed replays.
 	Digest uint64
 }
@@ -221,6 +221,9 @@ func (s *simulation) checkEngines() {
 			s.failf("node %d: %v", member.member.ID, err)
 		}
 		for _, group := range member.engine.ListGroupCopies() {
+			if member.mayBeSuperseded(group) {
+				continue
+			}
 			if other := activeOn[group.Key]; group.IsActive && other != 0 {
 				s.failf("exclusion: nodes %d and %d both serve group %q", other, member.member.ID, group.Key)
 			} else if group.IsActive {

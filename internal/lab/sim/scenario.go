@@ -82,7 +82,11 @@ type scenario struct {
 	readPercent int
 	// rangePercent of the other requests are for ranges.
 	rangePercent int
-	policy       placement.Options
+	// A group with a value block is never taken over, so most runs with demotions use none.
+	allowsDemotion, omitsValues bool
+	// The clients of the first passiveNodeCount nodes take no lock, so those nodes master groups without using them.
+	passiveNodeCount int
+	policy           placement.Options
 	// maxTimeStep bounds one advance of the clock.
 	maxTimeStep time.Duration
 	weights     [actionCount]int

@@ -29,6 +29,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 // The model checks each event too, including its sequence number.
 //
 //	start NODES [small] [fragments]       they select smallCapBytes and smallFragmentFileLimit
+//	start NODES demotion                  allows: demote|promote NODE; pause|continue NODE
 //	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters
 //	range CLIENT NAME MODE FIRST-LAST [OPTION...]; conflicts CLIENT NAME MODE FIRST-LAST
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
@@ -132,6 +133,8 @@ func (i *interpreter) execute(words []string) {
 		if slices.Contains(words, "fragments") {
 			i.scenario.fragmentFileLimit = smallFragmentFileLimit
 		}
+		i.scenario.allowsDemotion = slices.Contains(words, "demotion")
+		i.scenario.policy.Disabled = i.scenario.allowsDemotion
 		i.addNodes(1) // the only shard stays with its first owner
 		i.addNodes(requireValue(strconv.Atoi(words[1])) - 1)
 	case "join":
@@ -258,6 +261,14 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 	case "suspend":
 		target.suspendedUntil, target.leaseDeadline = forever, 0
 		target.engine.SetLease(0)
+	case "demote":
+		i.demote(target)
+	case "promote":
+		i.promote(target)
+	case "pause":
+		target.pausedUntil = forever
+	case "continue":
+		target.pausedUntil = 0
 	case "renew":
 		target.suspendedUntil = 0
 	case "lag", "catch-up":

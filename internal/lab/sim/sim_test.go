@@ -14,7 +14,7 @@ var (
 	seedCount          = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds; TestSeedsWithMembership runs a tenth")
 	injectionSeedCount = flag.Uint64("injection-seed-count", 1, "number of seeds of TestInjectAtEveryStep")
 	maxFailureCount    = flag.Int64("max-failure-count", 5, "number of failed seeds at which a test stops")
-	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay prints")
+	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay or TestSeedsWithDemotion prints")
 )
 
 // runSeeds calls run for count seeds on all processors, and stops after maxFailureCount failures.
@@ -64,6 +64,8 @@ func (r *Result) add(other Result) {
 	r.UnmasteredCount += other.UnmasteredCount
 	r.DelegatedCount += other.DelegatedCount
 	r.RangeCount += other.RangeCount
+	r.TakeoverCount += other.TakeoverCount
+	r.PartialGrantCount += other.PartialGrantCount
 	r.FencedCount += other.FencedCount
 }
 
@@ -71,6 +73,19 @@ func TestSeeds(t *testing.T) {
 	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return Run(seed, nil) })
 	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.QueuedCount, total.RefusedCount, total.VictimCount, total.ValidValueCount,
 		total.MigrationCount, total.RebuiltCount, total.UnmasteredCount, total.FencedCount, total.DelegatedCount, total.RangeCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
+
+func TestSeedsWithDemotion(t *testing.T) {
+	if *tracedSeed != 0 {
+		if _, err := RunWithDemotion(*tracedSeed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithDemotion(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.TakeoverCount, total.PartialGrantCount, total.ValidValueCount, total.DelegatedCount) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

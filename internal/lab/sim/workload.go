@@ -71,6 +71,9 @@ func (s *simulation) drawFlags(flags ...wire.Flags) (drawn wire.Flags) {
 			drawn |= flag
 		}
 	}
+	if s.scenario.omitsValues {
+		drawn &^= wire.FlagValue
+	}
 	return drawn
 }
 
@@ -87,6 +90,7 @@ func (s *simulation) drawReleaseOptions(lock *heldLock) releaseOptions {
 	options := releaseOptions{flags: s.drawFlags(wire.FlagAcknowledge)}
 	switch draw := s.random.IntN(16); {
 	case !lock.mode.CanWriteValue() || lock.byteRange != nil:
+	case s.scenario.omitsValues:
 	case draw == 0:
 		options.flags |= wire.FlagInvalidate
 	case draw < 10:
@@ -103,7 +107,7 @@ func selectWrite(mode resource.Mode) [resource.KindCount]resource.Mode {
 
 func (c *client) act() {
 	s := c.simulation
-	if s.isFinishing || c.node.member.Draining {
+	if s.isFinishing || c.node.member.Draining || int(c.node.member.ID) <= s.scenario.passiveNodeCount {
 		c.finish()
 		return
 	}
@@ -147,7 +151,11 @@ func (c *client) read(lock *heldLock) {
 	}
 	modes := selectWrite(drawElement(s.random, resource.PR, resource.PR, resource.CR, resource.NL))
 	modes[resource.Open] = drawElement(s.random, resource.NoMode, resource.NoMode, resource.CR)
-	c.lock(s.drawName(), modes, wire.FlagAllowDelegation|s.drawFlags(wire.FlagTry, wire.FlagNotify), 0)
+	name, flags := s.drawName(), s.drawFlags(wire.FlagTry, wire.FlagNotify)
+	if !s.scenario.allowsDemotion || s.random.IntN(3) != 0 { // only the others have their sequence numbers compared
+		flags |= wire.FlagAllowDelegation
+	}
+	c.lock(name, modes, flags, 0)
 }
 
 func (c *client) changeMode(lock *heldLock, mode resource.Mode) {

@@ -32,6 +32,7 @@ var messageCases = []interface {
 	messageCase[Rebuilt]{}, messageCase[Arrived]{}, messageCase[Reached]{}, messageCase[Report]{},
 	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
+	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{}, messageCase[Certificate]{}, messageCase[Handover]{},
 	messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
 }
 

@@ -23,6 +23,11 @@ func (s *Slots) Contains(fileIndex uint16, kind resource.Kind) bool {
 	return s[kind][fileIndex/64%2]>>(fileIndex%64)&1 != 0
 }
 
+// Add adds the slot of a resource.
+func (s *Slots) Add(fileIndex uint16, kind resource.Kind) {
+	s[kind][fileIndex/64%2] |= 1 << (fileIndex % 64)
+}
+
 // Remove removes the slot of a resource.
 func (s *Slots) Remove(fileIndex uint16, kind resource.Kind) {
 	s[kind][fileIndex/64%2] &^= 1 << (fileIndex % 64)
@@ -36,6 +41,13 @@ func (s *Slots) Intersect(other *Slots) bool {
 		s[kind][1] &= other[kind][1]
 	}
 	return *s != previous
+}
+
+// Invert replaces the set by its complement.
+func (s *Slots) Invert() {
+	for kind := range s {
+		s[kind] = [2]uint64{^s[kind][0], ^s[kind][1]}
+	}
 }
 
 // Unite adds the slots of other.

@@ -85,15 +85,15 @@ func (m SealCopy) Code(c *Coder) SealCopy {
 // TransferEnd says that the source has sent all entries.
 type TransferEnd struct {
 	Reference
-	IsPinned    bool
-	PolicyState []byte
+	IsPinned, KeepsValues bool
+	PolicyState           []byte
 }
 
 // Code implements Message.
 func (m TransferEnd) Code(c *Coder) TransferEnd {
 	c.begin(TypeTransferEnd)
 	m.code(c)
-	codeFlags(c, &m.IsPinned)
+	codeFlags(c, &m.IsPinned, &m.KeepsValues)
 	codeBytes(c, &m.PolicyState)
 	return m
 }

@@ -33,6 +33,11 @@ type Assign struct {
 	CellCount uint32
 	// IsForced lets the node decline only for lack of memory.
 	IsForced bool
+	// KeepsValues repeats an earlier master's Claim.
+	KeepsValues bool
+	// Absentee, unless it is zero, is a demoted user whose locks are bounded by Claim.
+	Absentee view.MemberID
+	Claim    Slots
 }
 
 // Code implements Message.
@@ -43,7 +48,11 @@ func (m Assign) Code(c *Coder) Assign {
 	codeBytes(c, (*[]byte)(&m.Users))
 	code64(c, &m.PreviousGeneration)
 	code32(c, &m.CellCount)
-	codeFlags(c, &m.IsForced)
+	codeFlags(c, &m.IsForced, &m.KeepsValues)
+	code16(c, &m.Absentee)
+	if m.Absentee != 0 {
+		m.Claim.code(c)
+	}
 	return m
 }
 
@@ -189,6 +198,8 @@ type Report struct {
 	// MasterGeneration is the generation that the sender masters, or zero.
 	MasterGeneration uint64
 	IsUser           bool
+	// KeepsValues repeats the master's Claim.
+	KeepsValues bool
 }
 
 // Code implements Message.
@@ -198,7 +209,7 @@ func (m Report) Code(c *Coder) Report {
 	code32(c, &m.Epoch)
 	codeKey(c, &m.Key)
 	code64(c, &m.MasterGeneration)
-	codeFlags(c, &m.IsUser)
+	codeFlags(c, &m.IsUser, &m.KeepsValues)
 	return m
 }
 

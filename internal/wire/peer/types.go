@@ -62,6 +62,13 @@ const (
 	TypeReserve
 	TypeReserved
 
+	TypeInquiry
+	TypeSuperseded
+	TypeClaim
+	TypeClaimed
+	TypeCertificate
+	TypeHandover
+
 	TypeQuery
 	TypeQueryMaster
 	TypeQueryEntry

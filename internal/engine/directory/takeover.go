@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A group that someone waits for is taken from a demoted master as from a dead one: it is rebuilt from its users, each
+// of which then ignores the old generation. That needs no help from the master, unless it is a user itself. In that
+// case its claim, if it has made one, bounds its locks until it answers; see master/claim.go.
+
+// claimCost is the memory that a claim is charged.
+const claimCost = 96
+
+type claim struct {
+	slots peer.Slots
+	// absentee is the master that has made the claim, once the group is being taken from it.
+	absentee view.MemberID
+}
+
+// handleClaim is a compare-and-swap on the generation. Without memory for the bound, the entry claims everything.
+func (d *Directory) handleClaim(sender view.MemberID, message peer.Claim) {
+	groupCell, entry := d.findEntry(message.Reference, entryMastered)
+	if entry == nil || !d.getShard(message.Hash).isComplete {
+		return
+	}
+	d.deleteClaim(groupCell)
+	if message.KeepsValues {
+		entry.flags |= keepsValues
+	} else if message.Slots != peer.AllSlots() && !d.Memory.IsUnderPressure() {
+		d.claims[groupCell] = &claim{slots: message.Slots}
+		*d.Memory.HeapBytes += claimCost
+	}
+	timing := network.Lazy
+	if message.IsAwaited {
+		timing = network.Immediate
+	}
+	network.SendAs(d.Network, sender, network.Reply, timing, peer.Claimed{Reference: message.Reference, Token: message.Token})
+}
+
+func (d *Directory) deleteClaim(groupCell arena.Cell) {
+	if d.claims[groupCell] != nil {
+		delete(d.claims, groupCell)
+		*d.Memory.HeapBytes -= claimCost
+	}
+}
+
+// takeOver makes a group an orphan if its master is demoted, and a rebuild would put it into service.
+func (d *Directory) takeOver(groupCell arena.Cell) {
+	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
+	if !d.Network.IsDemoted(entry.master) || entry.state != entryMastered || entry.flags&keepsValues != 0 ||
+		d.getShard(hash).absentee != 0 || !d.Network.HasCredit(entry.master, network.Reply) {
+		return
+	}
+	bound, users := d.claims[groupCell], d.listUsers(entry)
+	for index := range users.Len() {
+		if user := users.Get(index); d.Network.IsDemoted(user) && (user != entry.master || bound == nil) {
+			return
+		}
+	}
+	if bound != nil {
+		bound.absentee = entry.master
+	}
+	d.TakeoverCount++
+	reference := peer.Reference{Hash: hash, Generation: entry.generation.Load()}
+	network.Send(d.Network, entry.master, peer.Superseded{Reference: reference})
+	entry.master = 0
+	d.setState(groupCell, entryOrphaned)
+	d.orphans.Schedule(groupCell)
+}
+
+// handleInquiry needs no answer in doubt, since the requester repeats it.
+func (d *Directory) handleInquiry(sender view.MemberID, message peer.Inquiry) {
+	shard := d.getShard(message.Hash)
+	switch groupCell, entry := d.findGeneration(message.Reference); {
+	case !shard.isComplete:
+	case entry != nil:
+		if d.takeOver(groupCell); !d.isServed(entry) {
+			d.prioritizePlacement(groupCell)
+		}
+	case !shard.hiddenGroups.Contains(message.Hash):
+		network.Send(d.Network, sender, peer.NotMaster(message))
+	}
+}

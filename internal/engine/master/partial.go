@@ -1,0 +1,71 @@
+package master
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A group that is taken from a demoted user, the absentee, is served in part as soon as all other users have answered.
+// The absentee may hold PR on any resource, and anything on the slots of its claim. So the partial copy grants only
+// shared locks outside the claim, and applies releases. Its queues stand still, and all other requests are parked.
+// The rebuild ends as any other when the absentee answers or is fenced.
+
+// IsPartial reports whether a copy is served although it lacks the locks of one node.
+func (m *Master) IsPartial(cell arena.Cell) bool {
+	return m.partialCount > 0 && m.findPartial(cell) != nil
+}
+
+func (m *Master) findPartial(cell arena.Cell) *rebuild {
+	if current := m.transitions[cell]; current != nil && current.rebuild != nil && current.rebuild.isPartial {
+		return current.rebuild
+	}
+	return nil
+}
+
+// CountPartial returns the number of partial copies.
+func (m *Master) CountPartial() int { return m.partialCount }
+
+func (m *Master) startPartialService(current *transition) {
+	current.rebuild.isPartial = true
+	m.partialCount++
+	m.GetCopy(current.cell).State = Active
+	m.announceRebuild(current, func(owner view.MemberID) bool { return owner != current.rebuild.absentee })
+	network.Send(m.Network, current.peer, peer.AssignResult{Reference: m.GetReference(m.GetCopy(current.cell))})
+}
+
+func (m *Master) endPartialService(current *transition) {
+	if state := current.rebuild; state.isPartial {
+		state.isPartial = false
+		m.partialCount--
+		m.wakeParked(&state.parked)
+	}
+}
+
+// canServePartially reports whether a request's outcome is independent of what the absentee has.
+func (m *Master) canServePartially(cell arena.Cell, state *rebuild, request *peer.Acquisition) bool {
+	groupCopy := m.GetCopy(cell)
+	switch {
+	case groupCopy.flags&isSealed != 0:
+		if request.File.Index == resource.SealFileIndex || m.isRedirected(cell, groupCopy, request.File) {
+			return true
+		}
+	case len(request.File.Leaf) > 0 && state.claim.Contains(resource.SealFileIndex, resource.Meta):
+		return false // the absentee may have the only seal
+	case m.isRedirected(cell, groupCopy, request.File):
+		return false // a seal would need the absentee's files
+	}
+	if request.File.Index >= resource.MaxFileCount || request.Options&peer.OptionValue != 0 {
+		return false
+	}
+	for _, item := range request.Items[:request.ItemCount] {
+		if !resource.PR.Covers(item.Mode) || state.claim.Contains(request.File.Index, item.Kind) ||
+			!m.Table.IsReadable(locktable.Address{Group: cell, File: request.File, Kind: item.Kind}) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,39 @@
+package master
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A request that a silent node's lock blocks may wait until that node's fence. In the queue it would block every later
+// request that conflicts with it, so it is parked without a ticket, and queued when the node answers or is fenced.
+
+// maxHolderCheckCount bounds the holders that one request examines.
+const maxHolderCheckCount = 2048
+
+func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (isBlocked bool) {
+	if request.IsTry || request.Range != nil || !m.canAdmit(request, parkedCells+parkedListCells) {
+		return false
+	}
+	for _, item := range request.Items[:request.ItemCount] {
+		if known := m.Table.FindLock(cell, owner, item.LockID); known != 0 {
+			if lock := m.Table.GetLock(known); lock.IsWaiting() || lock.Mode.Covers(item.Mode) {
+				return false // the request is a repetition
+			}
+		}
+		lockCell := m.Table.GetFirstLock(locktable.Address{Group: cell, File: request.File, Kind: item.Kind})
+		for count := 0; lockCell != 0 && count < maxHolderCheckCount && !isBlocked; count++ {
+			holder := m.Table.GetLock(lockCell)
+			if !holder.Mode.ConflictsWith(item.Mode) {
+				break
+			}
+			isBlocked, lockCell = holder.Owner != owner && m.Network.IsSilent(holder.Owner), m.Table.GetNextLock(lockCell)
+		}
+	}
+	return isBlocked
+}
+
+// RetrySilentWaits follows each change of the suspects or of the view.
+func (m *Master) RetrySilentWaits() { m.wakeParked(&m.parked.forSilentHolders) }

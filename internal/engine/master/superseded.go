@@ -1,0 +1,80 @@
+package master
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A demoted master's copy may have been taken over. Until it learns of that, the copy is harmless: the users
+// ignore its generation, and the directory names it to nobody. It must only never be reported to a new directory.
+
+type supersededState struct {
+	// doubtfulEpochs has the shards that have moved before the node knew all takeovers of their
+	// last directory. Its copies from before the given epoch are discarded and not reported.
+	doubtfulEpochs map[int]uint32
+	// Nobody may report these groups, by shard, since the node has dropped a copy without the directory's
+	// knowledge: at the last change of view, or as a partial copy at any time.
+	droppedAtView, abandoned map[int]peer.GroupFilter
+}
+
+func (m *Master) handleSuperseded(_ view.MemberID, message peer.Superseded) {
+	cell, groupCopy := m.findCopy(message.Reference)
+	if groupCopy == nil {
+		return
+	}
+	m.abortAnyMigration(cell)
+	m.deleteCopy(cell)
+}
+
+func (m *Master) abortAnyMigration(cell arena.Cell) {
+	if current := m.transitions[cell]; current != nil && current.outgoing != nil {
+		m.abortMigration(current)
+	}
+}
+
+// PrepareView precedes the node's move to next.
+func (m *Master) PrepareView(next *view.View) {
+	m.superseded.droppedAtView = make(map[int]peer.GroupFilter)
+	for index, shard := range m.View.Shards {
+		if shard != next.Shards[index] && !m.KnowsTakeoversOf(shard.Owner, next) {
+			m.superseded.doubtfulEpochs[index] = next.Epoch
+		}
+	}
+}
+
+// dropCopy is deleteCopy for a copy that may be its group's only one.
+func (m *Master) dropCopy(cell arena.Cell, dropped map[int]peer.GroupFilter) {
+	hash := m.GetReference(m.GetCopy(cell)).Hash
+	groups := dropped[m.GetShardIndex(hash)]
+	groups.Add(hash)
+	dropped[m.GetShardIndex(hash)] = groups
+	m.deleteCopy(cell)
+}
+
+// GetDroppedGroups returns the groups of a shard that may have locks although no node has a copy.
+func (m *Master) GetDroppedGroups(shardIndex int) peer.GroupFilter {
+	groups := m.superseded.abandoned[shardIndex]
+	groups.Unite(m.superseded.droppedAtView[shardIndex])
+	return groups
+}
+
+// PrepareReport returns the generation under which a new directory must list the node as the master of a copy, which
+// may be zero, or zero. A copy that was frozen before the shard moved is gone, so no other copy of a frozen one is active.
+func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValues bool) {
+	if cell == 0 || m.GetCopy(cell).State > Frozen {
+		return 0, false
+	}
+	groupCopy, current := m.GetCopy(cell), m.claims.byCopy[cell]
+	reference := m.GetReference(groupCopy)
+	if groupCopy.flags&keepsValues != 0 {
+		return reference.Generation, true
+	}
+	if node.GetEpoch(reference.Generation) < m.superseded.doubtfulEpochs[m.GetShardIndex(reference.Hash)] {
+		m.abortAnyMigration(cell)
+		m.dropCopy(cell, m.superseded.droppedAtView)
+		return 0, false
+	}
+	return reference.Generation, current != nil && current.requestsValues
+}

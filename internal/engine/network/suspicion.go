@@ -1,0 +1,105 @@
+package network
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// A peer answers or acknowledges each Awaited message and each Flush at once. One that does not becomes a suspect, which costs no
+// message. Checks are counted in place of time, so that a pause of the node itself makes no peer a suspect.
+const (
+	silenceCheckInterval = 100 * time.Millisecond
+	suspectCheckCount    = 3
+)
+
+type suspicion struct {
+	// The peer had a request to answer and was at checkedOffset in the last silentCheckCount checks.
+	checkedOffset    uint64
+	silentCheckCount int
+	isDemoted        bool
+	// frameEpoch and frameAt describe the peer's last frame.
+	frameEpoch uint32
+	frameAt    time.Duration
+}
+
+// GetNextDeadline returns the earlier of limit and the time at which CheckSilence has work.
+func (n *Network) GetNextDeadline(limit time.Duration) time.Duration {
+	if n.silenceCheckAt == 0 {
+		return limit
+	}
+	return min(limit, n.silenceCheckAt)
+}
+
+// CanCheckSilence reports whether CheckSilence is due.
+func (n *Network) CanCheckSilence() bool { return n.silenceCheckAt != 0 && *n.now >= n.silenceCheckAt }
+
+// CheckSilence updates Suspects, and reports whether they have changed.
+func (n *Network) CheckSilence() (hasChanged bool) {
+	var suspects []view.MemberID
+	n.silenceCheckAt = 0
+	for _, checked := range n.members {
+		if checked.link == nil {
+			continue
+		}
+		offset := checked.link.GetAcknowledgedOffset()
+		if offset != checked.checkedOffset {
+			checked.checkedOffset, checked.silentCheckCount = offset, 0
+		}
+		if offset < max(checked.lastRequestOffset, checked.requestedOffset) {
+			checked.silentCheckCount++
+			n.scheduleSilenceCheck()
+		}
+		if checked.silentCheckCount >= suspectCheckCount {
+			suspects = append(suspects, checked.id)
+		}
+	}
+	hasChanged = !slices.Equal(suspects, n.Suspects)
+	if hasChanged {
+		n.Suspects = suspects
+	}
+	return hasChanged
+}
+
+func (n *Network) scheduleSilenceCheck() {
+	if n.silenceCheckAt == 0 {
+		n.silenceCheckAt = *n.now + silenceCheckInterval
+	}
+}
+
+// IsDemoted reports whether id is a demoted member of the view.
+func (n *Network) IsDemoted(id view.MemberID) bool {
+	found := n.findMember(id)
+	return found != nil && found.isDemoted
+}
+
+// IsInService reports whether id is a member of the view that is not demoted.
+func (n *Network) IsInService(id view.MemberID) bool {
+	found := n.findMember(id)
+	return found != nil && !found.isDemoted
+}
+
+// HasSilentMembers reports whether IsSilent may hold for any member.
+func (n *Network) HasSilentMembers() bool { return len(n.Suspects)+len(n.Demoted) > 0 }
+
+// IsSilent reports whether id is a peer that is demoted or a suspect.
+func (n *Network) IsSilent(id view.MemberID) bool {
+	found := n.findPeer(id)
+	return found != nil && (found.isDemoted || found.silentCheckCount >= suspectCheckCount)
+}
+
+// HasReceivedUpTo reports whether the node has processed all that a member sent it before the given epoch.
+func (n *Network) HasReceivedUpTo(id view.MemberID, epoch uint32) bool {
+	found := n.findMember(id)
+	return id == n.self || found != nil && found.frameEpoch >= epoch
+}
+
+// Probe is RequestAcknowledgement, unless the member has just sent a frame. It returns the argument for HasProcessed.
+func (n *Network) Probe(id view.MemberID) (offset uint64) {
+	const maxFrameAge = silenceCheckInterval / 2
+	if probed := n.findPeer(id); probed != nil && *n.now-probed.frameAt <= maxFrameAge {
+		return 0
+	}
+	return n.RequestAcknowledgement(id)
+}

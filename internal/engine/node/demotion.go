@@ -1,0 +1,36 @@
+package node
+
+import (
+	"math"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// HasServiceLease reports whether the node may make a shared grant of which no other node hears, under a mastership
+// or a delegation that was in force in the given epoch. A demotion since then may have ended it unnoticed.
+func (n *Node) HasServiceLease(epoch uint32) bool {
+	return !n.AllowsDemotion || n.Now < n.ServiceLeaseDeadline && epoch >= n.ServiceEpoch
+}
+
+// computeServiceEpoch returns the value of Node.ServiceEpoch for a member.
+func computeServiceEpoch(member *view.Member) uint32 {
+	if member.IsDemoted() {
+		return math.MaxUint32
+	}
+	return member.PromotedEpoch
+}
+
+// KnowsTakeoversOf reports whether the node, which is about to apply next, has learned
+// of each of its groups that a directory has taken over.
+func (n *Node) KnowsTakeoversOf(directory view.MemberID, next *view.View) bool {
+	epoch := computeServiceEpoch(next.FindMember(n.Self))
+	return epoch == 0 || n.Network.HasReceivedUpTo(directory, epoch)
+}
+
+// GetAbsentee returns the member that the present view has demoted, if no other is demoted, or zero.
+func (n *Node) GetAbsentee() view.MemberID {
+	if demoted := n.Network.Demoted; len(demoted) == 1 && n.View.FindMember(demoted[0]).DemotedEpoch == n.View.Epoch {
+		return demoted[0]
+	}
+	return 0
+}

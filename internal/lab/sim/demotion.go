@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file stands in for membership's demotions. Most are wrong: the node runs on, and learns of its demotion late.
+
+// RunWithDemotion is Run with demotions and promotions.
+func RunWithDemotion(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, func(s *simulation) {
+		s.scenario = drawScenario(s.random)
+		scenario := &s.scenario
+		scenario.allowsDemotion, scenario.nodeCount = true, max(scenario.nodeCount, 3)
+		scenario.omitsValues = s.random.IntN(4) != 0
+		scenario.weights[actionMigrate] /= drawElement(s.random, 1, 8, 1000)
+		scenario.policy.Disabled = s.random.IntN(2) == 0 && scenario.policy.Variant == nil
+		if s.random.IntN(3) != 0 { // frequent other views would end most handovers before they complete
+			for _, kind := range []action{actionCrash, actionIsolate, actionJoin, actionDrain, actionNewEpoch} {
+				scenario.weights[kind] /= drawElement(s.random, 4, 1000)
+			}
+		}
+		scenario.readPercent = drawElement(s.random, scenario.readPercent, 75, 92)
+		scenario.passiveNodeCount = s.random.IntN(scenario.nodeCount - 1)
+		scenario.groupCount *= drawElement(s.random, 1, 3)
+		period := drawElement(s.random, 30, 150, 400)
+		s.join(scenario.nodeCount)
+		if scenario.workload == workloadPressure {
+			s.fillCluster()
+		}
+		for range scenario.stepCount {
+			if s.takeStep(actionCount); s.random.IntN(period) == 0 {
+				s.changeDemotion()
+			}
+		}
+		s.checkLiveness()
+	})
+}
+
+func isDemoted(candidate *node) bool { return candidate.member.IsDemoted() }
+
+// changeDemotion mostly promotes a demoted node before it demotes another.
+func (s *simulation) changeDemotion() {
+	demoted := pick(s.random, s.nodes, isDemoted)
+	serving := slices.DeleteFunc(slices.Clone(s.nodes), isDemoted)
+	switch {
+	case demoted != nil && s.random.IntN(5) != 0:
+		s.promote(demoted)
+	case len(serving) >= 2:
+		isMaster := func(candidate *node) bool { return candidate.engine.GetLoadReport().MasteredBytes > 0 }
+		target := cmp.Or(pick(s.random, serving, isMaster), serving[0])
+		if s.random.IntN(4) == 0 {
+			target = drawElement(s.random, serving...)
+		}
+		s.demote(target)
+		s.stallSomeLinks(target)
+	}
+}
+
+// stallSomeLinks leaves a node fully, partly or not at all connected.
+func (s *simulation) stallSomeLinks(target *node) {
+	percent, until := drawElement(s.random, 0, 50, 100), s.now+s.drawDuration(20*s.scenario.maxTimeStep)
+	for _, pair := range s.connections {
+		for direction := range pair.ends {
+			if slices.Contains(pair.ends[:], target) && s.random.IntN(100) < percent {
+				pair.stalledUntil[direction] = until
+			}
+		}
+	}
+}
+
+func (s *simulation) demote(target *node) {
+	s.tracef("node %d is demoted", target.member.ID)
+	target.engine.SetServiceLease(0)
+	target.member.DemotedEpoch = uint32(len(s.views) + 1)
+	s.commitHandover(func(shard view.Shard) bool { return shard.Owner == target.member.ID })
+}
+
+func (s *simulation) promote(target *node) {
+	s.tracef("node %d is promoted", target.member.ID)
+	target.member.PromotedEpoch = uint32(len(s.views) + 1)
+	s.commitHandover(func(shard view.Shard) bool { return shard.Epoch == target.member.DemotedEpoch })
+}
+
+// commitHandover commits a view that assigns only the matching shards anew. In a script they go to the first node in service.
+func (s *simulation) commitHandover(matches func(view.Shard) bool) {
+	s.model.recordHandover()
+	s.appendView(func(next *view.View) {
+		next.Shards = slices.Clone(next.Shards)
+		owners := slices.DeleteFunc(slices.Clone(s.nodes), isDemoted)
+		if s.isScripted {
+			owners = owners[:1]
+		}
+		for index, shard := range next.Shards {
+			if matches(shard) {
+				next.Shards[index] = view.Shard{Owner: drawElement(s.random, owners...).member.ID, Epoch: next.Epoch}
+			}
+		}
+	})
+}
+
+// renewServiceLease withholds some leases, as an election does.
+func (s *simulation) renewServiceLease(target *node, now time.Duration) {
+	if !isDemoted(target) && target.view.Epoch >= target.member.PromotedEpoch && (s.isScripted || s.random.IntN(8) != 0) {
+		target.engine.SetServiceLease(now + 1)
+	}
+}
+
+func (s *simulation) promoteAll() {
+	for _, member := range s.nodes {
+		if isDemoted(member) && s.hosted == nil {
+			s.promote(member)
+		}
+	}
+}
+
+// mayBeSuperseded reports whether a copy on a node may have been taken over, because the node has been demoted since.
+func (n *node) mayBeSuperseded(group master.CopyDescription) bool {
+	return isDemoted(n) || uint32(group.Generation>>view.CounterBits) < n.member.PromotedEpoch
+}
+
+// recordHandover keeps a demotion or a promotion from excusing the loss of a value block that its writer had asked for.
+// Only a migration that is under way may lose one, since its copies are discarded if their shard moves.
+func (m *model) recordHandover() {
+	s := m.simulation
+	if s.scenario.weights[actionMigrate]+s.scenario.weights[actionDrain] != 0 || !s.scenario.policy.Disabled && !s.isScripted {
+		return
+	}
+	for _, state := range m.resources {
+		if state.valueViewCount == len(s.views) && state.wasValueRequested {
+			state.valueViewCount++
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+)
+
+// Takeover selects a search in which one node is demoted and promoted, each at any point, and runs on meanwhile.
+type Takeover uint8
+
+// The variants differ in the role of that node.
+const (
+	TakeoverOfMaster       Takeover = iota + 1 // it masters a group with a holder and a waiter, and then asks for the lock too
+	TakeoverOfMovingMaster                     // it is moving that group to another node
+	TakeoverOfReader                           // it masters a group that it and another node read
+	TakeoverOfWriter                           // it then writes that group
+	TakeoverOfDelegate                         // it is a delegate of a group that another node reads and writes
+	TakeoverOfDirectory                        // it is the directory of a new group that it and another node write
+	TakeoverOfCommit                           // it is the directory and the only holder of a group that moves
+)
+
+type takeoverScenario struct {
+	demotedIndex int
+	setup        []exploredStep
+	programs     [exploredNodeCount][]inputKind
+	// moveTarget, unless it is zero, is the node to which a move has been asked for.
+	moveTarget int
+}
+
+func (t Takeover) getScenario() takeoverScenario {
+	newStep := func(index int, kind inputKind) exploredStep { return exploredStep{index, input{kind: kind}} }
+	create := exploredStep{0, input{kind: inputMove, peer: 1, data: sequenceName}}
+	read, write := []inputKind{inputPlainRead, inputUnlock}, []inputKind{inputLock, inputUnlock}
+	queue := []exploredStep{create, newStep(2, inputLock), newStep(0, inputLock)}
+	shared := []exploredStep{
+		create, newStep(1, inputPlainRead), newStep(1, inputUnlock), newStep(2, inputPlainRead), newStep(2, inputUnlock),
+	}
+	delegation := []exploredStep{create, newStep(2, inputRead), newStep(2, inputUnlock)}
+	return [...]takeoverScenario{
+		TakeoverOfMaster:       {1, queue, [...][]inputKind{{inputUnlock}, write, {inputUnlock}}, 0},
+		TakeoverOfMovingMaster: {1, queue, [...][]inputKind{{inputUnlock}, nil, {inputUnlock}}, 2},
+		TakeoverOfReader:       {1, shared, [...][]inputKind{nil, read, read}, 0},
+		TakeoverOfWriter:       {1, shared, [...][]inputKind{nil, write, read}, 0},
+		TakeoverOfDelegate:     {2, delegation, [...][]inputKind{nil, slices.Concat(read, write), {inputRead, inputUnlock}}, 0},
+		TakeoverOfDirectory:    {0, nil, [...][]inputKind{write, nil, write}, 0},
+		TakeoverOfCommit:       {0, []exploredStep{create, newStep(0, inputLock)}, [...][]inputKind{{inputUnlock}, write, nil}, 2},
+	}[t]
+}
+
+func (x *explorer) buildTakeoverState(state globalState) globalState {
+	scenario := x.Takeover.getScenario()
+	x.demotedIndex, state = scenario.demotedIndex, x.runSetup(state, scenario.setup...)
+	for index, program := range scenario.programs {
+		x.programs[index] = append(x.programs[index], program...)
+	}
+	if scenario.moveTarget == 0 {
+		return state
+	}
+	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: scenario.moveTarget, data: sequenceName}})
+}
+
+// visitDemotion continues from state with the next demotion or promotion, and reports whether the node is demoted.
+func (x *explorer) visitDemotion(state globalState, isQuiescent bool) (isDemoted bool) {
+	if x.Takeover == 0 || state.nodes[x.demotedIndex] == nil || strings.ContainsRune(state.changes, changePromotion) {
+		return false
+	}
+	depth := len(x.path)
+	switch isDemoted = strings.ContainsRune(state.changes, changeDemotion); {
+	case !isDemoted:
+		state = x.takeStep(state, exploredStep{x.demotedIndex, input{kind: inputLeaseEnd}})
+		state.changes += formatChange(changeDemotion, x.demotedIndex)
+	case x.MayPromote || isQuiescent:
+		state.changes += formatChange(changePromotion, x.demotedIndex)
+	default:
+		return true
+	}
+	isPrompt := func(step exploredStep) bool {
+		isOfOthers := step.index != x.demotedIndex && (step.input.kind == inputView || step.input.peer != x.demotedIndex)
+		return step.input.kind <= inputView && (isDemoted && isQuiescent || isOfOthers && !x.DelaysViews)
+	}
+	for steps := x.listRequiredSteps(&state); slices.ContainsFunc(steps, isPrompt); steps = x.listRequiredSteps(&state) {
+		state = x.takeStep(state, steps[slices.IndexFunc(steps, isPrompt)])
+	}
+	x.visit(state)
+	x.path = x.path[:depth]
+	return isDemoted
+}
