@@ -30,6 +30,8 @@ const (
 	// maxBackgroundRequests is far above the kernel's default. A revocation may wait
 	// for a background request, which must not queue behind reads that wait for locks.
 	maxBackgroundRequests = 4096
+	// maxRevokedNodeCount bounds the memory of a shutdown, in which each revocation has a goroutine.
+	maxRevokedNodeCount = 1024
 	// shutdownTimeout bounds the wait for writeback and for operations in progress.
 	shutdownTimeout      = 10 * time.Second
 	connectTimeout       = 30 * time.Second
@@ -272,9 +274,9 @@ func (fs *fileSystem) stopServer() error {
 	defer fs.waitForChanges()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	for count := fs.revokeAllLocks(); count > 0 || fs.blockingCallCount.Load() > 0; count = fs.revokeAllLocks() {
+	for count := fs.revokeCachedNodes(); count > 0 || fs.blockingCallCount.Load() > 0; count = fs.revokeCachedNodes() {
 		if ctx.Err() != nil {
-			return fmt.Errorf("the kernel still caches %d files after %v", count, shutdownTimeout)
+			return fmt.Errorf("the kernel still caches at least %d files after %v", count, shutdownTimeout)
 		}
 		time.Sleep(shutdownPollInterval)
 	}
@@ -287,14 +289,18 @@ func (fs *fileSystem) stopServer() error {
 	return nil
 }
 
-// revokeAllLocks returns the number of nodes of which the kernel may still have attributes or pages.
-func (fs *fileSystem) revokeAllLocks() (cachedCount int) {
+// revokeCachedNodes revokes the locks of up to maxRevokedNodeCount nodes of which the kernel may still have attributes
+// or pages, and returns their number.
+func (fs *fileSystem) revokeCachedNodes() (cachedCount int) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, target := range fs.nodesByID {
 		if target.cache.hasPages || target.cache.hasAttributes[metaSlot] {
 			cachedCount++
 			target.revokeLocks()
+		}
+		if cachedCount == maxRevokedNodeCount {
+			break
 		}
 	}
 	return cachedCount

@@ -1,0 +1,74 @@
+package daemon
+
+import (
+	"bufio"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// testMount plays a mount whose source does not report unfinished requests.
+type testMount struct {
+	*testClient // takes the I/O locks
+	socket      *net.UnixConn
+	changes     *mountlink.ChangeCounter
+}
+
+func connectMount(t *testing.T, node *Daemon) *testMount {
+	t.Helper()
+	socket, err := unixsocket.Dial(t.Context(), node.config.Socket.Path+mountlink.SocketSuffix)
+	checkError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	changes, descriptor, err := mountlink.NewChangeCounter()
+	checkError(t, err)
+	defer unix.Close(descriptor)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	checkError(t, err)
+	defer unix.Close(pair[1])
+	link, file := mountlink.NewConn(socket), os.NewFile(uintptr(pair[0]), "session")
+	defer file.Close()
+	checkError(t, link.Send(mountlink.Message{Source: &mountlink.Source{}}, descriptor, descriptor))
+	checkError(t, link.Send(mountlink.Message{Session: &mountlink.Session{ID: mountlink.IOSession}}, pair[1]))
+	connection, err := net.FileConn(file)
+	checkError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	client := &testClient{t: t, reader: bufio.NewReader(connection)}
+	client.conn, _ = connection.(*net.UnixConn)
+	client.sendRequest(wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: wire.MaxClientVersion})
+	client.expectEvent(wire.EventWelcome)
+	return &testMount{client, socket, changes}
+}
+
+func TestMountKeepsLocksThatAChangeMayUse(t *testing.T) {
+	t.Parallel()
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	mounts := map[string]*testMount{}
+	for _, name := range []string{"idle", "changing", "disconnected"} {
+		mounts[name] = connectMount(t, node)
+		mounts[name].acquireLock(name)
+	}
+	mounts["changing"].changes.Begin()
+	mounts["disconnected"].sendRequest(wire.Request{Type: wire.RequestHello})
+	mounts["disconnected"].expectEvent(wire.EventFatal)
+	for _, name := range []string{"changing", "idle"} {
+		checkError(t, mounts[name].socket.Close())
+		checkError(t, mounts[name].conn.Close())
+	}
+	client := connectClient(t, node)
+	client.acquireLock("idle")
+	time.Sleep(mountlink.MaxCacheTimeout)
+	for _, name := range []string{"changing", "disconnected"} {
+		client.sendLock(name, wire.FlagTry)
+		client.expectFailure(wire.StatusWouldBlock)
+	}
+	waitUntil(t, "the registry has three clients and the change", func() bool { return countRecords(t, node) == 4 })
+	checkError(t, mounts["disconnected"].socket.Close())
+	client.acquireLock("disconnected")
+}
