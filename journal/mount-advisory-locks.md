@@ -31,7 +31,8 @@ duplicate would not do: requests that the dead process had read would never end.
 handle before it answers the grant.
 
 If the node itself loses its locks, nothing can keep them. Recording the holders for the fence would make each daemon crash a
-power-off. The next mount refuses their changes instead. That record is missing if the mount dies together with the daemon.
+power-off. The next mount refuses their changes instead. The record of the locked files was at first written at the exit, and so
+was missing after a kill. It is now written before each grant, with the daemon's incarnation.
 
 ## A stalled mount
 
@@ -48,3 +49,22 @@ directory until the cluster grants it, but try-locks would then fail without a h
 
 Its first version passed on the old mount, for 5 seeds of 400 steps: one call at a time gave the late close and the probing
 query no chance to show. With a process that polls `F_GETLK` beside the program, the old mount fails on the first seed.
+
+## Which RELEASE ends a record lock
+
+FUSE does not tell an OFD lock from a POSIX lock, so a RELEASE ended the locks of each owner whose last request had used that open
+file. If a child had inherited the file, its exit ended a lock that the parent had since been granted through another. The open
+file is now that of the last *grant*, and a FLUSH by the owner clears it. Treating an owner with two open files as a process was
+not built: the kernel reuses the ID of a closed file, and a wrong guess would keep a lock forever.
+
+## Calls that must not block
+
+A try-lock waited for a suspension, for a dead master, for the close lock of a frozen mount, for the source, and for a blocking
+`flock` of another thread on the same open file. The first four now share one timeout of 2 s, as in Python. The last is no fault and
+needs the right answer, so the try-lock cancels the other request, which then queues again. An unlock still waits: it cannot
+fail, and other nodes must see it.
+
+## Why Linux forces a local flock on a directory
+
+In Linux 6.1, `fuse_dir_operations` (fs/fuse/dir.c) has no `flock` member, and the system call in fs/locks.c then calls
+`locks_lock_file_wait`. No request reaches the mount, which can therefore neither grant nor fail the call.

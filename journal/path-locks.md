@@ -31,3 +31,28 @@ would wait for itself. An `O_PATH` descriptor keeps the number in use.
 grace period and makes other programs' try-locks fail. `statx` with `AT_STATX_FORCE_SYNC`, `POSIX_FADV_DONTNEED` and `fsync` do not.
 
 The cost is in [python-client.md](python-client.md#cost-of-the-second-design) and [run.md](run.md#removing-the-launcher).
+
+## A hard link to a new file
+
+A holder that creates or replaces its file does not hold the new inode's name, so a lock on a hard link to it was granted too.
+
+| Option | Result |
+|---|---|
+| The holder watches its path and locks each new inode | Too late for a link that is locked at once, or if the holder is paused |
+| The mount refuses the link | Breaks `ln`, and does nothing on NFS or a local disk |
+| One lock for each volume, which a file with several links takes in EX | Conflicts with every unrelated holder, the caller included |
+| A lock on a file with several links lists the volume's path locks, and also takes those that lead to its inode | Chosen |
+
+Holders pay nothing, and those of a0055ae are covered. The price is a listing, which scans every node's locks, for each lock on a
+file with several links. Waiting for the other name and releasing it again would have been simpler, but a later conversion of either
+lock would escape. The names are therefore kept, in the common order. Only a lock that is older than the file's change time can lack
+the inode, which saves the `lstat` calls for old files.
+
+A file that is created under a lock and then *renamed* leaves no trace of its first path, so that lock stays with the path.
+
+## Directories on NFS 3
+
+The next holder missed a new file. `nfs_check_verifier` (fs/nfs/dir.c) keeps a negative entry while the directory's change attribute
+is the same, and NFS 3 derives that from the change time. No call that an unprivileged waiter can make without side effects was
+found to drop the entry. So the writer touches the directory until its change time has advanced. It skips that only if the time is
+unchanged and was over 2 s old at the grant, since a change within the same tick is invisible to the writer as well.

@@ -92,7 +92,7 @@ func Resolve(ctx context.Context, file loftlock.File) (*Resolution, error) {
 }
 
 // Inspect is [Resolve] for a caller that only reports locks. If a Loftlock mount does not answer, as when its lookup
-// waits for a lock, Inspect looks the path up in the mount's source, whose caches can be stale.
+// waits for a lock, Inspect looks the path up in the mount's source, unless that is on NFS 3.
 func Inspect(ctx context.Context, file loftlock.File) (*Resolution, error) {
 	lookupContext, cancel := context.WithTimeout(ctx, mountLookupTimeout)
 	defer cancel()
@@ -115,13 +115,19 @@ func resolveFile(ctx context.Context, file loftlock.File, bypassedMounts []*moun
 	}
 	var resolution *Resolution
 	err := callStorage(ctx, func() (err error) {
-		resolution, err = resolveNames(file, typedName, bypassedMounts)
+		resolution, err = resolveNames(file, typedName, slices.DeleteFunc(bypassedMounts, hasNFS3Source))
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w %q: %w", ErrUnresolved, file.Path, err)
 	}
 	return resolution, nil
+}
+
+// hasNFS3Source reports whether a lookup without the mount's locks could leave a stale entry in its source's cache.
+func hasNFS3Source(mount *mountinfo.Info) bool {
+	source, err := resolveNames(loftlock.File{Path: mount.Source}, "/", nil)
+	return err != nil || source.volume.isNFS3
 }
 
 // callStorage returns when call does or ctx ends, since a file server that does not answer blocks system calls.

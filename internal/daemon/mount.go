@@ -324,9 +324,9 @@ func (s *mountSession) handlePeerClose(c *client) {
 
 // writeMountMetrics writes sums over the mounts of the node.
 func (d *Daemon) writeMountMetrics(w metricWriter, mounts []wire.MountStatus) {
-	var hangSeconds float64
+	var hangSeconds, blockingSeconds float64
 	for _, status := range mounts {
-		hangSeconds = max(hangSeconds, status.HangSeconds)
+		hangSeconds, blockingSeconds = max(hangSeconds, status.HangSeconds), max(blockingSeconds, status.BlockingSeconds)
 	}
 	var total mountlink.Status
 	var runningCount, stalledCount, orphanCount int
@@ -349,6 +349,7 @@ func (d *Daemon) writeMountMetrics(w metricWriter, mounts []wire.MountStatus) {
 	w.writeGauge("loftlock_mounts_stalled", "Mount processes that do not report.", float64(stalledCount))
 	w.writeGauge("loftlock_mount_source_hang_seconds", "The longest time for which a mount's source has not answered.",
 		hangSeconds)
+	w.writeGauge("loftlock_mount_blocking_seconds", "The longest wait for an I/O lock of a mount.", blockingSeconds)
 	w.writeGauge("loftlock_mount_active_requests", "Unanswered FUSE requests.", float64(total.ActiveRequestCount))
 	w.writeCounter("loftlock_mount_kills_total", "Stalled mounts that were killed.", float64(killedCount))
 	w.writeGauge("loftlock_mount_orphaned_locks", "Advisory locks whose mount has ended.", float64(orphanCount))

@@ -91,6 +91,7 @@ func (m *mount) adoptChanges() {
 	source.hasOrphanedChanges, source.orphanTime = true, d.now-m.status.Health.HangTime
 	d.logger.Warn("a mount has ended during changes to its source; its I/O locks stay until those have ended",
 		"mountpoint", m.Mountpoint, "change_count", source.changes.GetCount())
+	m.updateChangeRecord()
 	closeDescriptor := source.closeDescriptor
 	source.closeDescriptor = func() {}
 	go func() { // Not in d.goroutines: it blocks while the source does.
@@ -161,7 +162,7 @@ func (m *mount) monitorSource() {
 func (m *mount) updateChangeRecord() {
 	source := &m.source
 	needsRecord := source.Completion != mountlink.CompletionAtExit && source.changes.GetCount() > 0 &&
-		m.getSourceHealth().HangTime > 0
+		(source.hasOrphanedChanges || m.getSourceHealth().HangTime > 0 || m.getIOBlockingTime() > 0)
 	switch {
 	case needsRecord && source.changeRecord == nil:
 		source.changeRecord = &client{daemon: m.daemon, pid: registry.UnknownPID}
@@ -181,13 +182,31 @@ func (m *mount) isHangBlocking() bool {
 		return false
 	}
 	for _, session := range m.sessions {
-		for _, waitStartTime := range session.mount.blockingHandles {
-			if waitStartTime != 0 && d.now-waitStartTime >= timeout/2 {
-				return true
-			}
+		if session.mount.getBlockingTime() >= timeout/2 {
+			return true
 		}
 	}
 	return false
+}
+
+// getBlockingTime returns the longest time for which one of the session's locks has blocked a request.
+func (s *mountSession) getBlockingTime() (longest time.Duration) {
+	for _, waitStartTime := range s.blockingHandles {
+		if waitStartTime != 0 {
+			longest = max(longest, s.daemon.now-waitStartTime)
+		}
+	}
+	return longest
+}
+
+// getIOBlockingTime is getBlockingTime for the I/O locks, or zero if that is under MinHangTime or the mount is idle.
+func (m *mount) getIOBlockingTime() time.Duration {
+	if session := m.sessions[mountlink.IOSession]; session != nil && !m.hasEnded && m.status.ActiveRequestCount > 0 {
+		if blockingTime := session.mount.getBlockingTime(); blockingTime >= mountlink.MinHangTime {
+			return blockingTime
+		}
+	}
+	return 0
 }
 
 // queryWitnesses returns for how long the source sourceID has been healthy on each of some random other members.
@@ -268,7 +287,7 @@ func (d *Daemon) listMounts() (mounts []wire.MountStatus) {
 		health := m.getSourceHealth()
 		status := wire.MountStatus{
 			Mountpoint: m.Mountpoint, SourceID: m.source.ID, HealthySeconds: health.HealthyTime.Seconds(),
-			ChangeCount: m.source.changes.GetCount(),
+			ChangeCount: m.source.changes.GetCount(), BlockingSeconds: m.getIOBlockingTime().Seconds(),
 		}
 		if health.HangTime >= mountlink.MinHangTime {
 			status.HangSeconds, status.Diagnosis = health.HangTime.Seconds(), m.source.diagnosis

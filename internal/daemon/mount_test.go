@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -68,7 +70,10 @@ func TestMountKeepsLocksThatAChangeMayUse(t *testing.T) {
 		client.sendLock(name, wire.FlagTry)
 		client.expectFailure(wire.StatusWouldBlock)
 	}
-	waitUntil(t, "the registry has three clients and the change", func() bool { return countRecords(t, node) == 4 })
+	waitUntil(t, "the registry has a record of the change", func() bool {
+		snapshot, err := registry.Read(node.config.DataDirectory)
+		return err == nil && slices.Contains(snapshot.Clients, registry.Process{PID: registry.UnknownPID})
+	})
 	checkError(t, mounts["disconnected"].socket.Close())
 	client.acquireLock("disconnected")
 }

@@ -166,6 +166,7 @@ func (fs *fileSystem) dropAdvisoryLock(state *advisoryLock) {
 		return
 	}
 	delete(table.files, state.node)
+	table.record.removeInode(file.recordIndex)
 	if file.cancelAnnouncement != nil {
 		file.cancelAnnouncement()
 	}

@@ -124,6 +124,7 @@ func TestLocksOutlastAHungChange(t *testing.T) {
 			second := f.startSecondRename()
 			time.Sleep(shutdownTimeout + time.Second)
 			f.expectPending("a rename on another node", second)
+			f.waitForStatusText("the mount on " + f.mounts[2].mountpoint + " has blocked a request")
 			if name == "Drain" { // The mount still serves.
 				f.check(f.waitForResult(startOperation(f.newScript(`stat --file-system "$3"`).Run)))
 			}

@@ -100,7 +100,9 @@ func testHolderOfLostLock(t *testing.T, isMountKilled bool) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{FenceMethod: "lease"})
 	lockFile := f.openFile(f.mounts[2].getPath("lock"), os.O_CREATE)
-	f.check(setFlock(lockFile, unix.LOCK_EX))
+	unlockedFile := f.openFile(f.mounts[2].getPath("unlocked"), os.O_CREATE)
+	f.check(errors.Join(setFlock(lockFile, unix.LOCK_EX), setFlock(unlockedFile, unix.LOCK_EX),
+		setFlock(unlockedFile, unix.LOCK_UN)))
 	if isMountKilled {
 		f.killMount(f.mounts[2])
 	}

@@ -80,6 +80,8 @@ type MountStatus struct {
 	HealthySeconds float64 `json:"healthy_seconds"`
 	// HangSeconds is the time for which it has not answered, or zero if that is under 3 s.
 	HangSeconds float64 `json:"hang_seconds"`
+	// BlockingSeconds is the longest wait for one of its I/O locks, or zero if that is under 3 s or the mount is idle.
+	BlockingSeconds float64 `json:"blocking_seconds"`
 	// ChangeCount is the number of changes to the source that are in progress.
 	ChangeCount int `json:"change_count"`
 	// Diagnosis says why the node is not fenced although requests wait for the hung mount.

@@ -54,7 +54,8 @@ run_in_guest 1 'mkdir /export; touch /export/marker; echo "/export 192.0.2.0/24(
 for number in 1 2; do
 	run_in_guest "$number" "cp /shared/loftlock /usr/bin; cp -r /shared/cluster/guest$number /etc/loftlock
 		sed -i -e /^failure_timeout/d -e '1i failure_timeout = \"60s\"' /etc/loftlock/loftlock.toml
-		mv /etc/loftlock/data /var/lib/loftlock; mkdir /nfs /shows; systemd-run -q python3 /shared/proxy.py"
+		[ $number = 2 ] || mv /etc/loftlock/data /var/lib/loftlock
+		mkdir /nfs /shows; systemd-run -q python3 /shared/proxy.py"
 	start_daemon "$number"
 done
 for number in 1 2; do
@@ -92,5 +93,14 @@ echo "passed: a mount that is killed during writes needs no fence"
 run_in_guest 2 'test "$(grep -c " /shows " /proc/mounts)" -le 2 && systemctl stop shows && ! findmnt /shows'
 start_mount 2
 echo "passed: stale mounts do not accumulate"
+
+run_in_guest 2 'useradd artist; install -d -o artist /own; chmod 666 /dev/fuse /run/loftlock/*.sock*'
+for _ in 1 2; do
+	run_in_guest 2 'systemd-run -q --uid artist -p KillMode=process timeout -s KILL 8 loftlock mount /nfs /own'
+	wait_until 60 run_in_guest 2 'runuser -u artist -- test -e /own/marker'
+	wait_until 60 run_in_guest 2 'runuser -u artist -- stat -f /own 2>&1 | grep -q "not connected"'
+	run_in_guest 2 'runuser -u artist -- sh -c "! loftlock mount --socket /missing /nfs /own && ! touch /own/late" 2>/dev/null'
+done
+echo "passed: a user other than root replaces a stale mount only if a daemon runs"
 
 check_hung_rename 'systemctl kill --kill-whom=main -s KILL loftlock shows; sleep 2; systemd-run -q loftlock serve'

@@ -170,6 +170,10 @@ func formatHungMounts(node *loftlock.NodeStatus) (lines []string) {
 		return nil
 	}
 	for _, mount := range node.Process.Mounts {
+		if mount.BlockingSeconds > 0 {
+			lines = append(lines, fmt.Sprintf("Node %-7d the mount on %s has blocked a request for %.0fs",
+				node.Node, Escape(mount.Mountpoint), mount.BlockingSeconds))
+		}
 		if mount.HangSeconds == 0 {
 			continue
 		}

@@ -50,7 +50,7 @@ func MapChangeCounter(descriptor int) (*ChangeCounter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map the change counter: %w", err)
 	}
-	counter := &ChangeCounter{count: (*atomic.Int64)(unsafe.Pointer(&memory[0]))}
+	counter := &ChangeCounter{count: (*atomic.Int64)(unsafe.Pointer(&memory[0]))} //nolint:gosec // A page is aligned.
 	runtime.AddCleanup(counter, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return counter, nil
 }
