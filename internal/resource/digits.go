@@ -1,6 +1,9 @@
 package resource
 
-import "bytes"
+import (
+	"bytes"
+	"math/bits"
+)
 
 // This file chooses the digits that make a name part of a sequence. The choice affects only speed and memory. A
 // wrong "yes" gives each file a group, and a wrong "no" costs only its leaf, so doubtful names go to a fragment.
@@ -38,27 +41,53 @@ func findLastDigits(leaf []byte, digitCount int) int {
 
 // word describes a run of ASCII letters and digits.
 type word struct {
-	length, digitCount, changeCount int
-	isHexadecimal                   bool
+	length int
+	// classes holds those of the last 32 characters.
+	classes uint64
 }
 
-func scanWord(text []byte) word {
-	result := word{isHexadecimal: true}
-	for index, character := range text {
-		switch letterIndex := (character | 0x20) - 'a'; {
-		case isDigit(character):
-			result.digitCount++
-		case letterIndex > 'z'-'a':
-			return result
-		case letterIndex > 'f'-'a':
-			result.isHexadecimal = false
+// The classes of the characters of a word. Each has two bits, of which the lower is set for a letter.
+const (
+	classHexadecimalLetter = 0b01
+	classDigit             = 0b10
+	classOtherLetter       = 0b11
+	letterBits             = 0x5555555555555555
+)
+
+var characterClasses = func() (classes [256]uint8) {
+	for index := range byte(26) {
+		classes['a'+index], classes['A'+index], classes['0'+index%10] = classOtherLetter, classOtherLetter, classDigit
+		if index < 6 {
+			classes['a'+index], classes['A'+index] = classHexadecimalLetter, classHexadecimalLetter
 		}
-		if index > 0 && isDigit(character) != isDigit(text[index-1]) {
-			result.changeCount++
-		}
-		result.length++
 	}
-	return result
+	return classes
+}()
+
+// scanWord is not inlined, because its loop would then keep its variables on the caller's stack.
+//
+//go:noinline
+func scanWord(text []byte) word {
+	var classes uint64
+	for index, character := range text {
+		class := characterClasses[character]
+		if class == 0 {
+			return word{index, classes}
+		}
+		classes = classes*4 + uint64(class)
+	}
+	return word{len(text), classes}
+}
+
+func (w word) isNumber() bool { return w.classes&letterBits == 0 }
+
+func (w word) isHexadecimal() bool { return w.classes&(w.classes>>1)&letterBits == 0 }
+
+// countChanges returns the number of changes between digits and letters.
+func (w word) countChanges() int {
+	letters := w.classes & letterBits
+	digits := w.classes >> 1 & letterBits &^ letters
+	return bits.OnesCount64(letters&(digits>>2) | digits&(letters>>2))
 }
 
 // findFrameDigits returns the offset of the last digitCount digits of the leaf's frame, tile or inode number, or -1.
@@ -77,11 +106,11 @@ func findRegularDigits(leaf []byte, digitCount int) int {
 		current := scanWord(leaf[start:])
 		end := start + current.length
 		switch {
-		case current.digitCount == len(leaf):
+		case current.length == len(leaf) && current.isNumber():
 			return len(leaf) - digitCount
-		case current.digitCount < current.length:
-			isIrregular := current.isHexadecimal || current.changeCount >= minRandomChanges || end == len(leaf)
-			if isIrregular && current.length >= minRandomLength {
+		case !current.isNumber():
+			if current.length >= minRandomLength &&
+				(current.isHexadecimal() || current.countChanges() >= minRandomChanges || end == len(leaf)) {
 				return -1
 			}
 		case current.length > maxFrameLength, frameEnd != 0 && end == len(leaf): // a timestamp, or a temporary suffix
@@ -148,7 +177,7 @@ func hasReelName(text []byte) bool {
 	for start := 0; start < len(text); start += scanWord(text[start:]).length + 1 {
 		reel := bytes.TrimPrefix(text[start+1:], []byte("_"))
 		if isUppercase(text[start]) && len(reel) >= minReelLength &&
-			scanWord(reel[:minReelLength]).digitCount == minReelLength {
+			findLastDigits(reel[:minReelLength], minReelLength) == 0 {
 			return true
 		}
 	}
