@@ -180,6 +180,14 @@ type EngineStatistics struct {
 	// to the end of this node's part of the recovery; zero while that runs.
 	RecoveryNanoseconds int64 `json:"recovery_ns"`
 
+	// TakeoverCount counts the groups that the node, as their directory, has taken from a demoted master.
+	TakeoverCount uint64 `json:"takeover_count"`
+	// AwaitedGroups counts the groups in which the node's clients wait for a demoted master, PartialGroups those that
+	// the node serves without a demoted node's locks, and ParkedRequests the requests that it keeps until a silent node answers.
+	AwaitedGroups  int64 `json:"awaited_groups"`
+	PartialGroups  int64 `json:"partial_groups"`
+	ParkedRequests int64 `json:"parked_requests"`
+
 	HotGroups []HotGroup `json:"hot_groups,omitempty"`
 }
 

@@ -156,6 +156,10 @@ func writeEngineMetrics(w metricWriter, statistics *wire.EngineStatistics) {
 		time.Duration(statistics.MigrationPauseNanoseconds).Seconds())
 	w.writeGauge("loftlock_policy_paused", "1 if the remastering policy is paused.", convertBool(statistics.PolicyPaused))
 	w.writeCounter("loftlock_rebuilt_groups_total", "Groups rebuilt from their requesters.", float64(statistics.RebuiltGroupCount))
+	w.writeCounter("loftlock_takeovers_total", "Groups taken from a demoted master.", float64(statistics.TakeoverCount))
+	w.writeGauge("loftlock_awaited_groups", "Groups in which the node's clients wait for a demoted master.", float64(statistics.AwaitedGroups))
+	w.writeGauge("loftlock_partial_groups", "Groups that the node serves without a demoted node's locks.", float64(statistics.PartialGroups))
+	w.writeGauge("loftlock_parked_requests", "Requests that the node keeps until a silent node answers or is fenced.", float64(statistics.ParkedRequests))
 	w.writeGauge("loftlock_recovering", "Shards and groups of the node's directory that are not in service.", float64(statistics.RecoveringCount))
 	w.writeGauge("loftlock_unmastered_groups", "Groups that wait for a master with enough memory.", float64(statistics.UnmasteredCount))
 	w.writeGauge("loftlock_last_recovery_seconds", "Duration of the node's part of the last recovery.",

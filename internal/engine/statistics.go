@@ -69,6 +69,10 @@ func (e *Engine) GetStatistics() wire.EngineStatistics {
 		RecoveringCount:           int64(e.recovery.CountRecovering()),
 		UnmasteredCount:           int64(e.directory.CountUnmastered()),
 		RecoveryNanoseconds:       int64(e.recovery.Duration),
+		TakeoverCount:             e.directory.TakeoverCount,
+		AwaitedGroups:             int64(e.requester.CountAwaitedGroups()),
+		PartialGroups:             int64(e.master.CountPartial()),
+		ParkedRequests:            int64(e.master.CountSilentWaits()),
 		HotGroups:                 e.rebalancer.ListHotGroups(),
 	}
 }

@@ -37,3 +37,13 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 
 // RetrySilentWaits follows each change of the suspects or of the view.
 func (m *Master) RetrySilentWaits() { m.wakeParked(&m.parked.forSilentHolders) }
+
+// CountSilentWaits returns the number of requests that are parked until a silent node answers or is fenced.
+func (m *Master) CountSilentWaits() (count int) {
+	for key, requests := range m.parked.lists {
+		if key.isSilent {
+			count += requests.Len()
+		}
+	}
+	return count
+}
