@@ -29,11 +29,14 @@ Finding the waiters that an owner passes, and a deadlock probe's blockers, are g
 their position is a sort key, so it survives changes. The first version took its worklist as a stack: 9,200 accesses for each of 10,000
 randomly overlapping waiters, against 480 for each of 1,000. In ticket order, finished subtrees stay finished and can be skipped.
 
-`TestRangeWorkGrowsWithTheQueue` counts record accesses for eleven loads. From 1,000 to 10,000 locks they grow 12.7 to 14.4 times.
+`TestRangeWorkGrowsWithTheQueue` counts record accesses for fourteen loads. From 1,000 to 10,000 locks they grow 11 to 14.5 times.
+
+An owner that gains a range may pass more waiters. Examining all of its waiters again grew 145 times for three owners that queue on each of
+many bytes. Only those that the new range blocks through others can change, so a short search from that range finds them.
 
 ## Costs
 
 - A holder takes 6 cells at the master and a waiter 14, where they took 3 and 4.
-- A new holder that blocks a waiter has its owner's other waiters examined again, and the whole queue if there are 64 or more.
+- A grant has the whole queue examined again if it blocks many waiters and its owner also has 64 or more.
 - Each waiter's deadlock probe searches by itself, so n waiters in a chain of partial overlaps cost n² in all, in bounded steps.
 - The Go client's `RangeOwner` moved its slice on each change, and now uses a B-tree. Python's replanned all ranges, and now only the neighbors.

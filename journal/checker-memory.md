@@ -11,5 +11,5 @@ takes 1 KB whether the history names one of them or all.
 | **Measure the state, and leave shards to a later pass when it is too large** | Bounded for any history. The work on the dropped shards is lost, mostly in the first pass |
 
 On a generated history of the full studio (96 sessions, 60 million resources, 300 s, 153 million grants, 2.3 GB),
-`GOMAXPROCS=4 loftlock bench --merge` peaked at 12.4 GB before and 2.05 GB after. It took 531 and 525 CPU seconds, on a heavily
-shared machine. The repeated decoding was expected to double the CPU time, and did not.
+`GOMAXPROCS=4 loftlock bench --merge` peaked at 12.4 and 12.8 GB in two runs before, and at 2.05 GB after. Those took 186, 272 and
+307 s, on a machine too heavily shared to tell what the repeated decoding costs.

@@ -149,14 +149,14 @@ func (x rangeIndex) addLock(cell arena.Cell, lock *Lock) {
 	}
 	x.getExtent(record.extent).mode = mode
 	added := x.loadClaim(cell)
+	if !lock.IsWaiting() {
+		x.wakeOwnWaiters(added)
+	}
 	x.getTree(byRange, &added).insert(node, &added)
 	if added.owner != 0 {
 		x.getTree(byOwner, &added).insert(x.createNode(cell), &added)
 	}
 	x.cancelSearches(added)
-	if !lock.IsWaiting() {
-		x.wakeOwnWaiters(added)
-	}
 }
 
 // removeLock takes the rangeRecord in cell out of its trees, and wakes the waiters that depend on it.

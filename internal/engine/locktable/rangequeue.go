@@ -1,15 +1,20 @@
 package locktable
 
-import "github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+import (
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+)
 
 // Each waiter for a range depends on one lock that keeps it from being granted, and is examined again only when that
 // lock changes or its own owner gains a range. A change moves all dependents to the woken list in constant time. From
 // there they are sorted into the pending tree, so that they are examined in queue order.
 
-// maxOwnWaiterCount bounds the waiters of one owner that a grant wakes individually. With more, it wakes the queue.
-const maxOwnWaiterCount = 64
+// workPerOwnWaiter is the cost, in record accesses, that is allowed for finding and waking one waiter of an owner.
+const workPerOwnWaiter = 64
 
-// restartRangePass has every waiter for a range examined again. A running pass ends first, so that it ends at all.
+// restartRangePass has every waiter for a range examined again. A pass over all of them ends first, so that it ends.
 func (q queue) restartRangePass() {
 	if q.file.hasRanges() && q.waiters != 0 {
 		q.flags |= queueRepeatsPass
@@ -28,16 +33,27 @@ func (x rangeIndex) wakeDependents(cell arena.Cell) {
 	woken.Previous, *dependents = dependents.Previous, arena.Links{Next: cell, Previous: cell}
 }
 
-// wakeOwnWaiters wakes the waiters of a new holder's owner, which may pass the waiters that it blocks.
+// wakeOwnWaiters wakes the waiters of a new holder's owner that may now pass other waiters. It finds them among the
+// waiters that the holder blocks, or else among the owner's, and wakes the whole queue only if both are many.
+// The holder is not yet in its owner's tree.
 func (x rangeIndex) wakeOwnWaiters(holder claim) {
-	if !x.hasOtherWaiter(holder) || !x.conflictsWithWaiter(holder) {
+	if !x.hasOtherWaiter(holder) || x.isCoveredByOwner(holder) {
+		return
+	}
+	search := passSearch{request: claim{ticket: lastTicket}, blocker: holder, hasVisitedHolders: true}
+	if x.withWorkLimit(x.searchWork / 2).advancePassSearch(&search) {
+		for _, cell := range slices.Sorted(maps.Keys(search.passed)) { // a replay needs the same order
+			if waiter := x.loadClaim(x.getNode(cell).record); waiter.owner == holder.owner {
+				x.attachWaiter(waiter, x.cell)
+			}
+		}
 		return
 	}
 	count := 0
 	if !x.visitOwnWaiters(holder.owner, func(waiter claim) bool {
 		x.attachWaiter(waiter, x.cell)
 		count++
-		return count < maxOwnWaiterCount
+		return count < x.searchWork/workPerOwnWaiter
 	}) {
 		x.getOwnQueue().restartRangePass()
 	}
@@ -84,12 +100,15 @@ func (t *Table) grantRanges(q queue) bool {
 	woken := &x.getRecord().woken
 	for count := 0; ; count++ {
 		if q.waiterCursor == 0 && woken.Next == x.cell && x.pending == 0 && q.flags&queueRepeatsPass == 0 {
-			x.passTicket.Store(0)
+			x.endPass()
 			return true
 		}
 		switch {
 		case !t.checkBudget(q, count):
 			return false
+		case q.flags&queueRepeatsPass != 0 && !x.isFullPass:
+			q.waiterCursor, q.flags, x.isFullPass = q.waiters, q.flags&^queueRepeatsPass, true
+			x.updateSearches(func(searches *pausedSearches) { searches.decisions[waiterDecision] = nil })
 		case q.waiterCursor != 0:
 			x.makePending(t.findClaim(t.getWaiter(q.waiterCursor).Parent)).prefersLatest = true
 			q.waiterCursor = t.getNextWaiter(q, q.waiterCursor)
@@ -104,14 +123,17 @@ func (t *Table) grantRanges(q queue) bool {
 // advancePass continues with the next pending waiter. It reports false if that must wait for credit.
 func (x rangeIndex) advancePass(q queue) bool {
 	waiter := x.findNextPending()
+	if !waiter.exists() {
+		x.endPass()
+		return true
+	}
 	x.passTicket.Store(waiter.ticket)
-	if waiter.exists() {
-		return x.examineWaiter(q, waiter)
-	}
-	if q.flags&queueRepeatsPass != 0 {
-		q.waiterCursor, q.flags = q.waiters, q.flags&^queueRepeatsPass
-	}
-	return true
+	return x.examineWaiter(q, waiter)
+}
+
+func (x rangeIndex) endPass() {
+	x.passTicket.Store(0)
+	x.isFullPass = false
 }
 
 // examineWaiter grants a pending waiter, or notifies the holders that block it and makes it depend on a lock, or

@@ -83,8 +83,10 @@ const (
 var rangeModes = [2]resource.Mode{resource.EX, resource.PR}
 
 type rangeRoots struct {
-	_       arena.Tag
-	byRange [2][len(rangeModes)]arena.Cell
+	_ arena.Tag
+	// isFullPass is set if all waiters were made pending during the running pass.
+	isFullPass bool
+	byRange    [2][len(rangeModes)]arena.Cell
 	// passTicket is the ticket from which the pass over the pending waiters continues.
 	passTicket arena.Uint64
 }

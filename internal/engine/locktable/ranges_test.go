@@ -211,6 +211,16 @@ var rangeLoads = map[string]rangeLoad{
 	"queue of files and bytes": {func(index, _ uint64) testRange {
 		return newTestRange(index%3, [...]uint64{math.MaxUint64, 1, 2}[index%3], index, resource.EX)
 	}},
+	"queue of few owners": {func(index, _ uint64) testRange { return newTestRange(0, 0, index%8, resource.EX) }},
+	"queues of three owners": {func(index, _ uint64) testRange {
+		return newTestRange(index/3, index/3, index%3, resource.EX)
+	}},
+	"queue of owners that block a writer of the file": {lockOwnByte, func(index, count uint64) testRange {
+		if index == 0 {
+			return lockFile(index, count)
+		}
+		return lockFirstByte(index, count)
+	}},
 	"chain of overlaps": {func(index, _ uint64) testRange { return newTestRange(index, index+1, index, resource.EX) }},
 	"random overlaps": {func(index, count uint64) testRange {
 		random := rand.New(rand.NewPCG(index, count))

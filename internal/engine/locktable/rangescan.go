@@ -108,6 +108,11 @@ func (x rangeIndex) ownerHolds(owner ownerKey, matches func(claim) bool) bool {
 	return !x.withoutWorkLimit().scanOwner(new(scan), holderClass, owner, matches, func(claim) bool { return false })
 }
 
+// isCoveredByOwner reports whether the owner of a lock holds one range with all its bytes, in at least its mode.
+func (x rangeIndex) isCoveredByOwner(lock claim) bool {
+	return x.ownerHolds(lock.owner, func(held claim) bool { return held.covers(lock) })
+}
+
 // visitOwnWaiters visits the waiters of owner until visit returns false, and reports whether it reached the end.
 func (x rangeIndex) visitOwnWaiters(owner ownerKey, visit func(claim) bool) bool {
 	return x.withoutWorkLimit().scanOwner(new(scan), waiterClass, owner, func(claim) bool { return true }, visit)

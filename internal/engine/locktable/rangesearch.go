@@ -135,7 +135,7 @@ func (x rangeIndex) findAwaitedWaiter(d *decision, prefersLatest bool) (awaited 
 		switch {
 		case waiter.ticket >= request.ticket:
 			return true
-		case !d.search.isDone && x.ownerHolds(request.owner, func(held claim) bool { return held.covers(request) }):
+		case !d.search.isDone && x.isCoveredByOwner(request):
 			isCovered = true // that range blocks every waiter with which the request conflicts
 		case !x.advancePassSearch(&d.search):
 		case d.search.waitsBehind(waiter):

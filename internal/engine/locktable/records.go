@@ -138,7 +138,7 @@ const (
 	queueIsNotified
 	// queueIsScheduled is set while the queue waits for the next step's work budget.
 	queueIsScheduled
-	// queueRepeatsPass is set if all waiters for ranges must be examined again after the running pass.
+	// queueRepeatsPass is set if all waiters for ranges must be examined again.
 	queueRepeatsPass
 	// queueHasFullWindow is set while sendTickets has sent all that it may, so that a new waiter costs no scan.
 	queueHasFullWindow
