@@ -26,6 +26,9 @@ const (
 	isSampled = maxVisitCount + 1
 	// isResumed marks a run that has continued after minPause.
 	isResumed = maxVisitCount + 1
+	// These take the place of the previous run's length, which counts as 2 if it was 1.
+	unknownHistory = 0
+	sharedHistory  = 1
 
 	// A Usage ages in periods of 1<<periodBits nanoseconds, which is 2.1 s.
 	periodBits = 31
@@ -35,6 +38,8 @@ const (
 	historyTimeout = time.Duration(userBitCount << periodBits)
 	// manyUserBitCount bits are set by about 14 nodes.
 	manyUserBitCount = userBitCount - 1
+	// A group is shared from sharedUserBitCount bits. The length of its last run then says nothing about the next.
+	sharedUserBitCount = 2
 	// debtPerMove is the number of periods for which a move doubles the cost of the next.
 	debtPerMove = 4
 	maxDebt     = MaxRecentMoves * debtPerMove
@@ -50,11 +55,11 @@ type Usage struct {
 	// user makes the current run. visits holds the run's length and isSampled.
 	user   [2]byte
 	visits uint8
-	// history holds isResumed and the length of the previous run, which is zero if it is unknown.
+	// history holds isResumed and the length of the previous run.
 	history uint8
 	// userBits is a Bloom filter of the recent remote users, whose cached locations a move makes stale.
 	userBits uint8
-	// debt grows by debtPerMove with each offer of the group, and falls by one in each period. It holds wasRejected.
+	// debt grows by debtPerMove with each move, and falls by one in each period. It holds wasRejected.
 	debt       uint8
 	agedPeriod uint8
 }
@@ -122,12 +127,24 @@ func (u *Usage) RecordVisit(forecast *Forecast, user view.MemberID, isRemote boo
 	}
 }
 
+// RecordLaterRequest counts a request that continues the last visit.
+func (u *Usage) RecordLaterRequest(forecast *Forecast) {
+	if u.visits&isSampled != 0 && u.CountVisits() < longRunLength {
+		forecast.countLaterRequest(u.GetRunState())
+	}
+}
+
 func (u *Usage) startRun(user view.MemberID, isRemote bool, idleTime time.Duration) {
 	u.setUser(user)
-	u.history, u.visits = uint8(u.CountVisits()), 0
-	if idleTime > historyTimeout {
-		u.history = 0
+	switch {
+	case idleTime > historyTimeout, u.CountVisits() == 0:
+		u.history = unknownHistory
+	case bits.OnesCount8(u.userBits) >= sharedUserBitCount:
+		u.history = sharedHistory
+	default:
+		u.history = uint8(max(u.CountVisits(), sharedHistory+1))
 	}
+	u.visits = 0
 	if isRemote {
 		u.visits = isSampled
 	}
@@ -146,15 +163,15 @@ func (u *Usage) CoversCost(cellCount uint32) bool {
 	return max(u.CountVisits(), u.countPreviousVisits()) >= cost-moveVisitCount
 }
 
-func (u *Usage) addDebt() { u.debt = min(u.debt&^wasRejected+debtPerMove, maxDebt) }
+func (u *Usage) addDebt(periodCount uint8) { u.debt = min(u.debt&^wasRejected+periodCount, maxDebt) }
 
-// RecordRejection counts a rejected offer like a move, and prevents another in this period.
+// RecordRejection counts a rejected offer, which takes two packets, and prevents another in this period.
 func (u *Usage) RecordRejection() {
-	u.addDebt()
+	u.addDebt(debtPerMove / 2)
 	u.debt |= wasRejected
 }
 
-// CountRecentMoves returns the number of moves and rejected offers of which some debt remains.
+// CountRecentMoves returns the debt in moves, rounded up.
 func (u *Usage) CountRecentMoves() int {
 	return (int(u.debt&^wasRejected) + debtPerMove - 1) / debtPerMove
 }
@@ -175,7 +192,7 @@ func (u *Usage) LoadMigrationState(forecast *Forecast, state []byte, now time.Du
 	}
 	u.Age(now)
 	u.user, u.visits, u.history, u.debt = [2]byte(state), state[2], state[3], state[4]
-	u.addDebt()
+	u.addDebt(debtPerMove)
 	u.countSample(forecast, 1)
 }
 

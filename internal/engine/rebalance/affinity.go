@@ -28,12 +28,6 @@ type visit struct {
 	startedAt time.Duration
 }
 
-// includes reports whether next, by the same node, is a part of the visit. Requests of one step shared their packets.
-func (v visit) includes(next visit) bool {
-	elapsed := next.startedAt - v.startedAt
-	return v.cell == next.cell && (elapsed == 0 || v.fileIndex == next.fileIndex && elapsed < visitTime)
-}
-
 // EncodeMigrationState implements master.Policy.
 func (r *Rebalancer) EncodeMigrationState(groupCopy *master.Copy) []byte {
 	groupCopy.Usage.Age(r.Now)
@@ -52,11 +46,19 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	}
 	r.hotGroups.countRequest(cell)
 	usage, isRemote := &groupCopy.Usage, user != r.Self
-	last, next := &r.visits[getSlotIndex(cell)], visit{cell, fileIndex, r.Now}
-	if user == usage.GetUser() && (!isRemote && usage.IsSaturated() || last.includes(next)) {
+	last := &r.visits[getSlotIndex(cell)]
+	switch {
+	case user != usage.GetUser():
+	case !isRemote && usage.IsSaturated():
+		return
+	case last.cell != cell:
+	case last.startedAt == r.Now: // the requests of one step share their packets
+		return
+	case last.fileIndex == fileIndex && r.Now-last.startedAt < visitTime:
+		usage.RecordLaterRequest(r.forecast)
 		return
 	}
-	*last = next
+	*last = visit{cell, fileIndex, r.Now}
 	usage.Age(r.Now)
 	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
 	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() && r.canMigrate(cell, groupCopy) {
