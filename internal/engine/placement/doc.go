@@ -44,7 +44,7 @@
 //
 //   - One visit for each 32 KiB.
 //   - The redirects of its other users of the last 17 s. A group with about 14 users stays.
-//   - Each move, or two rejected offers, double the cost, and each 8.6 s undo one doubling. That stops while the
+//   - Each move or rejected offer doubles the cost, and each 8.6 s undo one doubling. That stops while the
 //     master's clients and another node's take turns.
 //
 // # Joins and leveling

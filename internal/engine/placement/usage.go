@@ -59,7 +59,7 @@ type Usage struct {
 	history uint8
 	// userBits is a Bloom filter of the recent remote users, whose cached locations a move makes stale.
 	userBits uint8
-	// debt grows by debtPerMove with each move, and falls by one in each period. It holds wasRejected.
+	// debt grows by debtPerMove with each offer, and falls by one in each period. It holds wasRejected.
 	debt       uint8
 	agedPeriod uint8
 }
@@ -163,11 +163,11 @@ func (u *Usage) CoversCost(cellCount uint32) bool {
 	return max(u.CountVisits(), u.countPreviousVisits()) >= cost-moveVisitCount
 }
 
-func (u *Usage) addDebt(periodCount uint8) { u.debt = min(u.debt&^wasRejected+periodCount, maxDebt) }
+func (u *Usage) addDebt() { u.debt = min(u.debt&^wasRejected+debtPerMove, maxDebt) }
 
-// RecordRejection counts a rejected offer, which takes two packets, and prevents another in this period.
+// RecordRejection counts a rejected offer like a move, and prevents another in this period.
 func (u *Usage) RecordRejection() {
-	u.addDebt(debtPerMove / 2)
+	u.addDebt()
 	u.debt |= wasRejected
 }
 
@@ -192,7 +192,7 @@ func (u *Usage) LoadMigrationState(forecast *Forecast, state []byte, now time.Du
 	}
 	u.Age(now)
 	u.user, u.visits, u.history, u.debt = [2]byte(state), state[2], state[3], state[4]
-	u.addDebt(debtPerMove)
+	u.addDebt()
 	u.countSample(forecast, 1)
 }
 
