@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // pathFamily precedes the path from the mount's root in the name of a path lock; see docs/paths.md.
@@ -158,15 +160,42 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node) (names 
 	}
 	holders, err := linksearch.Search{Client: fs.client, ChangeTime: time.Unix(stat.Ctime.Sec, 0)}.ListHolders(ctx,
 		loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{pathFamily}})
+	if err != nil {
+		return nil, err
+	}
 	for _, holder := range holders {
-		pathInSource := "." + strings.TrimPrefix(holder.Name, pathFamily)
-		// The first call makes an NFS client drop the stale entries of the directory.
-		if unix.Statx(fs.source.descriptor, path.Dir(pathInSource), unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS,
-			&stat) == nil && readStat(fs.source.descriptor, pathInSource, &stat) == nil && stat.Ino == target.inode {
+		if fs.lookUpInode(ctx, strings.TrimPrefix(holder.Name, pathFamily+"/")) == target.inode {
 			names = append(names, holder.Name)
 		}
 	}
-	return names, err
+	return names, ctx.Err()
+}
+
+// lookUpInode returns the inode number of path, which starts at the mount's root, or zero if the lookup fails.
+func (fs *fileSystem) lookUpInode(ctx context.Context, path string) uint64 {
+	if !filepath.IsLocal(path) {
+		return 0
+	}
+	current, err := fs.referenceNode(fuse.FUSE_ROOT_ID)
+	for name := range strings.SplitSeq(filepath.Clean(path), "/") {
+		if err != nil || name == "." {
+			break
+		}
+		parent := current
+		var pin lockcache.Pin
+		if !parent.isDirectory() {
+			err = unix.ENOTDIR
+		} else if pin, err = fs.waitForPin(ctx, claimMeta(parent, loftlock.PR)); err == nil {
+			current, err = fs.findChild(parent, name, new(unix.Statx_t))
+			pin.Unpin()
+		}
+		fs.dropReference(parent)
+	}
+	if err != nil {
+		return 0
+	}
+	defer fs.dropReference(current)
+	return current.inode
 }
 
 // waitForHoldersOfName returns once the present holders of target that conflict with request have released it.

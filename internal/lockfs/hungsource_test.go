@@ -13,6 +13,7 @@ import (
 
 	gofusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
@@ -119,6 +120,8 @@ func TestLocksOutlastAHungChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, links := newLinkedFixture(t, "")
+			f.writeFile(f.mounts[2].getPath("unrelated"), "")
+			unrelated := f.openFile(f.mounts[2].getPath("unrelated"), unix.O_PATH) // The mount does not see it as open.
 			finishRename := f.startHungRename(links[2])
 			f.check(stopMount(f))
 			second := f.startSecondRename()
@@ -126,11 +129,13 @@ func TestLocksOutlastAHungChange(t *testing.T) {
 			f.expectPending("a rename on another node", second)
 			f.waitForStatusText("the mount on " + f.mounts[2].mountpoint + " has blocked a request")
 			if name == "Drain" { // The mount still serves.
-				f.check(f.waitForResult(startOperation(f.newScript(`stat --file-system "$3"`).Run)))
+				f.check(unix.Fstat(int(unrelated.Fd()), new(unix.Stat_t)))
 			}
 			finishRename()
 			f.check(f.waitForResult(second))
-			f.waitForExit(f.mounts[2])
+			if code := f.waitForExit(f.mounts[2]); code != 0 {
+				t.Errorf("the mount abandoned its rename and exited with status %d: %s", code, &f.mounts[2].stderr)
+			}
 			f.expectContent(filepath.Join(f.source, "latest"), "second")
 		})
 	}
