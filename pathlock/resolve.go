@@ -100,7 +100,7 @@ func Inspect(ctx context.Context, file loftlock.File) (*Resolution, error) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return resolution, err
 	}
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mountType))
+	mounts, err := listBypassableMounts()
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func resolveFile(ctx context.Context, file loftlock.File, bypassedMounts []*moun
 	}
 	var resolution *Resolution
 	err := callStorage(ctx, func() (err error) {
-		resolution, err = resolveNames(file, typedName, slices.DeleteFunc(bypassedMounts, hasNFS3Source))
+		resolution, err = resolveNames(file, typedName, bypassedMounts)
 		return err
 	})
 	if err != nil {
@@ -124,10 +124,15 @@ func resolveFile(ctx context.Context, file loftlock.File, bypassedMounts []*moun
 	return resolution, nil
 }
 
-// hasNFS3Source reports whether a lookup without the mount's locks could leave a stale entry in its source's cache.
-func hasNFS3Source(mount *mountinfo.Info) bool {
-	source, err := resolveNames(loftlock.File{Path: mount.Source}, "/", nil)
-	return err != nil || source.volume.isNFS3
+// listBypassableMounts returns the Loftlock mounts except those whose source is on NFS 3, where a lookup without
+// the locks could leave a stale entry in the cache. It calls no source, since any may hang.
+func listBypassableMounts() ([]*mountinfo.Info, error) {
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mountType, "nfs"))
+	return slices.DeleteFunc(slices.Clone(mounts), func(mount *mountinfo.Info) bool {
+		return mount.FSType != mountType || slices.ContainsFunc(mounts, func(other *mountinfo.Info) bool {
+			return other.FSType == "nfs" && containsPath(other, mount.Source)
+		})
+	}), err
 }
 
 // callStorage returns when call does or ctx ends, since a file server that does not answer blocks system calls.

@@ -97,12 +97,15 @@ func findVolume(device uint64, filePath, lockspace string) (volume, error) {
 	return shared, err
 }
 
+func containsPath(mount *mountinfo.Info, filePath string) bool {
+	return strings.HasPrefix(filePath+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/")
+}
+
 // findMount returns the innermost mount of device that contains filePath, or nil.
 func findMount(device uint64, filePath string) (innermost *mountinfo.Info, err error) {
 	mounts, err := mountinfo.GetMounts(nil)
 	for _, mount := range mounts {
-		isAbove := strings.HasPrefix(filePath+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/")
-		if isAbove && unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == device &&
+		if containsPath(mount, filePath) && unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == device &&
 			(innermost == nil || len(mount.Mountpoint) >= len(innermost.Mountpoint)) {
 			innermost = mount
 		}

@@ -23,7 +23,7 @@ import (
 // storageLink is one node's view of the source, which a test can suspend like a network path to a server.
 type storageLink struct {
 	fuse.RawFileSystem
-	// renameGate delays renames while it is locked, and queryGate lookups and statfs.
+	// renameGate delays renames while it is locked, and queryGate lookups, stat and statfs.
 	renameGate, queryGate sync.RWMutex
 }
 
@@ -40,6 +40,11 @@ func (l *storageLink) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 func (l *storageLink) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	passGate(&l.queryGate)
 	return l.RawFileSystem.Lookup(cancel, in, name, out)
+}
+
+func (l *storageLink) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	passGate(&l.queryGate)
+	return l.RawFileSystem.GetAttr(cancel, in, out)
 }
 
 func (l *storageLink) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

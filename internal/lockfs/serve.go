@@ -32,7 +32,7 @@ const (
 	maxBackgroundRequests = 4096
 	// maxRevokedNodeCount bounds the memory of a shutdown, in which each revocation has a goroutine.
 	maxRevokedNodeCount = 1024
-	// shutdownTimeout bounds the wait for writeback and for operations in progress.
+	// shutdownTimeout bounds the waits for the kernel's caches and for the requests that change nothing.
 	shutdownTimeout      = 10 * time.Second
 	connectTimeout       = 30 * time.Second
 	shutdownPollInterval = 5 * time.Millisecond
@@ -272,15 +272,22 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 // that remain end with the process, except the advisory locks of open files.
 func (fs *fileSystem) stopServer() error {
 	defer fs.waitForChanges()
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
+	deadline := time.Now().Add(shutdownTimeout)
 	for count := fs.revokeCachedNodes(); count > 0 || fs.blockingCallCount.Load() > 0; count = fs.revokeCachedNodes() {
-		if ctx.Err() != nil {
+		if time.Now().After(deadline) {
 			return fmt.Errorf("the kernel still caches at least %d files after %v", count, shutdownTimeout)
 		}
 		time.Sleep(shutdownPollInterval)
+		// The time that the source takes does not count, or a slow one would lose the dirty pages.
+		waitStartTime := time.Now()
+		for fs.monitor.changes.GetCount() > 0 {
+			time.Sleep(shutdownPollInterval)
+		}
+		deadline = deadline.Add(time.Since(waitStartTime))
 	}
 	fs.server.Stop()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
 	// The daemon must learn of each close that this process has read.
 	if err := fs.waitForRequests(ctx, func(fusedev.Summary) bool { return true }); err != nil {
 		return fmt.Errorf("requests are unanswered after %v", shutdownTimeout)
