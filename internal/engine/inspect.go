@@ -53,3 +53,6 @@ func (e *Engine) HasMovingGroups() bool { return e.master.HasTransitions() }
 func (e *Engine) CountTakeovers() (groupCount, partialGrantCount uint64) {
 	return e.directory.TakeoverCount, e.master.Counters.PartialGrantCount
 }
+
+// CountCombinedGrants returns the number of grants for which a master has seen only a carrier.
+func (e *Engine) CountCombinedGrants() uint64 { return e.requester.Counters.CombinedGrantCount }

@@ -79,6 +79,8 @@ type LockDump struct {
 	Granted    []LockEntry `json:"granted"`
 	// Waiting is in queue order and holds only waiters with an acknowledged ticket.
 	Waiting []LockEntry `json:"waiting"`
+	// DemotedNode, unless it is zero, is a silent node that may have further locks. If it is also MasterNode, none is listed.
+	DemotedNode uint32 `json:"demoted_node,omitempty"`
 	// OmittedCount is the number of entries beyond the size limit of a dump.
 	OmittedCount int `json:"omitted_count,omitempty"`
 }

@@ -17,6 +17,7 @@ func FormatLocks(lockspace, name string, dumps []KindDump) string {
 	master := "no master"
 	entries := newTable("KIND", "STATE", "MODE", ">NODE", "HOST", ">PID", ">SEQUENCE", ">AGE", "COMMAND")
 	omittedCount := 0
+	var demotedNode uint32
 	for _, dump := range dumps {
 		if dump.MasterNode != 0 {
 			if master = fmt.Sprintf("master node %d", dump.MasterNode); dump.Pinned {
@@ -34,9 +35,13 @@ func FormatLocks(lockspace, name string, dumps []KindDump) string {
 			addLockRow(entries, dump.Kind, fmt.Sprintf("waiting #%d", index+1), waiter)
 		}
 		omittedCount += dump.OmittedCount
+		demotedNode = max(demotedNode, dump.DemotedNode)
 	}
 	lines := []string{fmt.Sprintf("%s in lockspace %s: %s", Escape(name), Escape(lockspace), master)}
-	if len(entries.rows) == 1 {
+	if demotedNode != 0 {
+		lines = append(lines, fmt.Sprintf("node %d is demoted: its part of the locks is unknown, and requests may wait until it answers or is fenced", demotedNode))
+	}
+	if len(entries.rows) == 1 && demotedNode == 0 {
 		return joinLines(append(lines, "no holders and no waiters"))
 	}
 	lines = append(lines, entries.formatLines()...)

@@ -157,8 +157,13 @@ func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generat
 	if !d.getShard(query.Hash).isComplete || !d.Network.HasCredit(query.Target, network.Reply) {
 		return 0, 0, peer.QueryRetry
 	}
-	if _, entry := d.findEntryByKey(query.Hash, query.Key); entry == nil {
-		if d.getShard(query.Hash).hiddenGroups.Contains(query.Hash) || query.Target == d.Self && !d.isWitnessed(query.Hash) {
+	shard := d.getShard(query.Hash)
+	if groupCell, entry := d.findEntryByKey(query.Hash, query.Key); entry != nil {
+		d.takeOver(groupCell)
+	} else if shard.hiddenGroups.Contains(query.Hash) {
+		return shard.absentee, 0, peer.QueryDemoted
+	} else {
+		if query.Target == d.Self && !d.isWitnessed(query.Hash) {
 			return 0, 0, peer.QueryRetry
 		}
 		lookup := peer.Lookup{LookupID: peer.LookupID{Hash: query.Hash}, Key: query.Key}
@@ -172,6 +177,8 @@ func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generat
 		return 0, 0, peer.QueryNoMaster
 	case entry.flags&isUnmastered != 0 && query.Action == peer.ActionDump:
 		return 0, 0, peer.QueryUnmastered
+	case d.Network.IsDemoted(entry.master):
+		return entry.master, 0, peer.QueryDemoted
 	case !d.isServed(entry):
 		return 0, 0, peer.QueryRetry
 	default:

@@ -110,8 +110,7 @@ func (m *Master) prepareGroup(
 		}
 		answer.Outcome = peer.OutcomeRedirected
 	case current != nil && acquisition.Range == nil && !m.isWaiting(cell, owner, answer.LockID):
-		answer.SharedItems, cause = m.prepareRequest(cell, current, acquisition)
-		answer.SharedSequence = current.sequence
+		cause = m.prepareRequest(cell, current, owner, acquisition, answer)
 	}
 	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition) {
 		return waitCondition{isPresent: true, isSilent: true, list: &m.parked.forSilentHolders}
@@ -159,7 +158,7 @@ func (m *Master) takeLocks(
 		answer.NeedsAcknowledgement = answer.NeedsAcknowledgement || lock.NeedsAcknowledgement()
 		answer.GrantedCount++
 	}
-	answer.Sequence = m.AdvanceClock(1)
+	answer.Sequence = m.AdvanceClock(acquisition.Options.CountSequences())
 	answer.OffersDelegation = acquisition.File.Index < resource.MaxFileCount &&
 		m.recordUse(cell, groupCopy, owner, acquisition)
 	m.sendAnswer(owner, answer)

@@ -15,7 +15,7 @@ import (
 
 // No other node hears of the grants that a master makes to its own clients. So a group that its master uses can be
 // taken over only within the master's claim, which the directory holds: the slots outside which those clients hold and
-// await at most PR. A group starts with a claim of everything, which needs no record and no message.
+// await at most PR, apart from byte ranges. A group starts with a claim of everything, which needs no record and no message.
 //
 // The master narrows the claim of a group that other nodes read. Its own request outside the claim then waits until
 // the directory has confirmed a wider one. Without a service lease, any own request waits for a claim of everything:
@@ -86,7 +86,7 @@ func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberI
 		return m.awaitClaim(cell, m.claimValues(cell))
 	case owner != m.Self:
 		m.countRemoteRequest(cell, groupCopy)
-	case len(m.claims.byCopy) > 0 && request.Range == nil:
+	case len(m.claims.byCopy) > 0:
 		if current := m.claims.byCopy[cell]; current != nil && !m.claimSlots(cell, current, request) {
 			return m.awaitClaim(cell, current)
 		}
@@ -117,7 +117,7 @@ func (m *Master) claimSlots(cell arena.Cell, current *claim, request *peer.Acqui
 	isCovered = hasLease
 	for _, item := range request.Items[:request.ItemCount] {
 		needsSlot := !resource.PR.Covers(item.Mode) || request.File.Index == resource.SealFileIndex
-		if needsSlot && !current.confirmed.Contains(request.File.Index, item.Kind) {
+		if needsSlot && request.Range == nil && !current.confirmed.Contains(request.File.Index, item.Kind) {
 			needed.Add(request.File.Index, item.Kind)
 			isCovered = false
 		}

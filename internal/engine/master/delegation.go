@@ -22,7 +22,7 @@ import (
 
 const (
 	// The memory of a round and of each of its delegates.
-	roundCells    = 14
+	roundCells    = 17
 	delegateCells = 8
 
 	// A request that cannot be delegated keeps the group from being offered for about twice maxWriteScore that can.
@@ -47,6 +47,8 @@ type delegate struct {
 
 type round struct {
 	sequence uint64
+	// slotSequences replaces sequence for some slots; see redelegation.go.
+	slotSequences peer.SlotSequences
 	// A grant on a slot in shared carries sequence. The delegates may keep
 	// delegated, which is a part of shared and is empty once the round ends.
 	shared, delegated peer.Slots
@@ -123,6 +125,7 @@ func (m *Master) grantDelegation(
 	message := peer.Delegation{LockAddress: m.GetAddress(lock), Sequence: current.sequence}
 	if m.canDelegate(cell, groupCopy, acquisition) {
 		message.Slots = current.delegated
+		current.slotSequences.RemoveFrom(&message.Slots)
 	}
 	added.allowed, added.held = message.Slots, message.Slots
 	m.updateHeldSlots(current)

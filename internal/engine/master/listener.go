@@ -29,7 +29,8 @@ func (l *tableListener) HandleGrant(lock *locktable.Lock) {
 	address := m.GetAddress(lock)
 	m.sendValue(address.Reference, lock, network.Notice)
 	grant := peer.Granted{
-		LockAddress: address, Sequence: m.AdvanceClock(1), NeedsAcknowledgement: lock.NeedsAcknowledgement(),
+		LockAddress: address, Sequence: m.AdvanceClock(lock.Options.CountSequences()),
+		NeedsAcknowledgement: lock.NeedsAcknowledgement(),
 	}
 	network.Send(m.Network, lock.Owner, grant)
 }

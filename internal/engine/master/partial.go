@@ -26,6 +26,14 @@ func (m *Master) findPartial(cell arena.Cell) *rebuild {
 	return nil
 }
 
+// GetAbsentUser returns the node whose locks a partial copy lacks, or zero.
+func (m *Master) GetAbsentUser(cell arena.Cell) view.MemberID {
+	if partial := m.findPartial(cell); partial != nil {
+		return partial.absentee
+	}
+	return 0
+}
+
 // CountPartial returns the number of partial copies.
 func (m *Master) CountPartial() int { return m.partialCount }
 

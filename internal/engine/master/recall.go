@@ -1,7 +1,7 @@
 package master
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -14,17 +14,20 @@ import (
 
 // This file takes slots back from the delegates of a round.
 
-// prepareRequest recalls what a request needs. It returns a bit for each item that gets
-// the round's sequence number, and what the request must wait for.
+// prepareRequest recalls what a request needs. It gives the answer the numbers
+// of the items that share one, and returns what the request must wait for.
 func (m *Master) prepareRequest(
-	cell arena.Cell, current *round, acquisition *peer.Acquisition,
-) (shared uint8, cause waitCondition) {
+	cell arena.Cell, current *round, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
+) (cause waitCondition) {
 	fileIndex := acquisition.File.Index
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
 		address := locktable.Address{Group: cell, File: acquisition.File, Kind: item.Kind}
+		if isDelegable(acquisition, item) {
+			m.redelegate(current, address, owner)
+		}
 		switch isShared := current.shared.Contains(fileIndex, item.Kind); {
 		case isShared && isDelegable(acquisition, item):
-			shared |= 1 << index
+			answer.SharedSequences[index] = cmp.Or(current.slotSequences.Get(fileIndex, item.Kind), current.sequence)
 			if !current.delegated.Contains(fileIndex, item.Kind) && m.Now-current.recallPeriodStart > recallPeriod {
 				m.countMiss(current, address)
 			}
@@ -38,7 +41,7 @@ func (m *Master) prepareRequest(
 			cause = m.findDelegateWait(current, fileIndex, item)
 		}
 	}
-	return shared, cause
+	return cause
 }
 
 // findDelegateWait returns what an item waits for whose slot a delegate has not returned. A demoted delegate has
@@ -181,44 +184,4 @@ func (m *Master) updateHeldSlots(current *round) {
 	if previous.Intersect(&current.held) || len(m.Network.Demoted) > 0 {
 		m.wakeParked(&current.parked)
 	}
-}
-
-func (r *round) countRefusal(member view.MemberID) {
-	for index := range r.delegates {
-		if refused := &r.delegates[index]; refused.member == member {
-			refused.refusalCount++
-		}
-	}
-}
-
-// handleRegister adds a lock that a delegate has granted, or applies its downgrade if it is known.
-func (m *Master) handleRegister(sender view.MemberID, message peer.Register) {
-	cell, groupCopy := m.findServedCopy(sender, message.Reference)
-	if groupCopy == nil {
-		return
-	}
-	if m.Table.FindLock(cell, sender, message.LockID) == 0 {
-		current := m.rounds[cell]
-		if current == nil || !current.held.Contains(message.File.Index, message.Kind) ||
-			m.IsInChild(cell, message.File) {
-			panic(fmt.Sprintf("master: member %d registers lock %d without a delegation", sender, message.LockID))
-		}
-		current.lacksRegistrationMemory = !m.Memory.CanAllocate(2+locktable.CountFileCells(message.File), m.Memory.Rebuild)
-		if current.lacksRegistrationMemory {
-			current.countRefusal(sender)
-			network.Send(m.Network, sender, peer.RegistrationRefused{LockAddress: message.LockAddress})
-			m.wakeParked(&current.parked)
-			return
-		}
-		previousLength := m.Cells.Len()
-		m.Table.Import(cell, &peer.Entry{
-			Owner: sender, LockID: message.LockID, Options: message.Options,
-			File: message.File, Kind: message.Kind, Mode: message.Mode, RequestedMode: resource.NoMode,
-		})
-		m.chargeCopy(cell, groupCopy, previousLength)
-		if !m.hasDelegationCapacity(cell, groupCopy) {
-			m.endRound(cell, current)
-		}
-	}
-	m.handleUpdate(sender, peer.Update{LockAddress: message.LockAddress, Mode: message.Mode})
 }

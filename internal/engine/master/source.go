@@ -243,7 +243,7 @@ func (m *Master) checkMigrations() {
 		if current.mustRecommit {
 			m.sendCommit(current)
 		} else if current.outgoing != nil && m.Now-current.outgoing.progressAt > migrationTimeout {
-			m.Loads.MarkFull(current.peer, 1, m.Now) // it may still get new groups, which would else be refused
+			m.Network.Probe(current.peer) // a silent target then becomes a suspect
 			m.abortMigration(current)
 		}
 	}

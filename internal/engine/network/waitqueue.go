@@ -15,6 +15,17 @@ type waitKey struct {
 	class  Class
 }
 
+// Window stands in for a class in WaitQueue.Add. The item then waits until the link can be written.
+const Window = classCount
+
+func (n *Network) canResume(key waitKey) bool {
+	if key.class != Window {
+		return n.HasCredit(key.member, key.class)
+	}
+	receiver := n.findPeer(key.member)
+	return receiver == nil || receiver.isReady || receiver.isWindowOpen()
+}
+
 type waitList[T any] struct {
 	waitKey
 	items container.Queue[T]
@@ -31,6 +42,8 @@ type WaitQueue[T any] struct {
 	nextIndex int
 	byKey     map[waitKey]*waitList[T]
 	length    int
+	// spare is the last list that became empty.
+	spare *waitList[T]
 }
 
 // NewWaitQueue returns an empty queue.
@@ -46,7 +59,11 @@ func (q *WaitQueue[T]) Add(member view.MemberID, class Class, item T) {
 	key := waitKey{member, class}
 	list := q.byKey[key]
 	if list == nil {
-		list = &waitList[T]{key, container.NewQueue[T](&q.network.BufferBytes)}
+		list, q.spare = q.spare, nil
+		if list == nil {
+			list = &waitList[T]{items: container.NewQueue[T](&q.network.BufferBytes)}
+		}
+		list.waitKey = key
 		q.byKey[key], q.lists = list, append(q.lists, list)
 	}
 	list.items.Push(item)
@@ -60,7 +77,7 @@ func (q *WaitQueue[T]) Schedule(item T) { q.Add(0, Reply, item) }
 func (q *WaitQueue[T]) findReadyList() int {
 	for offset := range q.lists {
 		index := (q.nextIndex + offset) % len(q.lists)
-		if list := q.lists[index]; q.network.HasCredit(list.member, list.class) {
+		if list := q.lists[index]; q.network.canResume(list.waitKey) {
 			return index
 		}
 	}
@@ -93,7 +110,10 @@ func (q *WaitQueue[T]) ResumeOne(resume func(T)) bool {
 	q.network.cells.AddWork(1 + len(q.lists)/listsPerWork)
 	resume(list.items.Pop())
 	if list.items.Len() == 0 {
-		list.items.Clear()
+		if q.spare != nil {
+			q.spare.items.Clear()
+		}
+		q.spare = list
 		delete(q.byKey, list.waitKey)
 		q.lists, q.nextIndex = slices.Delete(q.lists, index, index+1), index
 	}

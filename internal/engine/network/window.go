@@ -63,12 +63,16 @@ func (m *member) applyWindow() {
 // IsThrottled reports whether a peer has just answered with a closed window.
 func (n *Network) IsThrottled() bool { return *n.now < n.throttledUntil }
 
-func (m *member) releaseHeldOutput() {
+func (m *member) isWindowOpen() bool {
 	awaited := m.requestOffsets[0]
 	if m.link.PeerWindow != windowOpen {
 		awaited = m.requestOffsets[maxWritesInFlight-1]
 	}
-	if m.link.GetAcknowledgedOffset() >= awaited {
+	return m.link.GetAcknowledgedOffset() >= awaited
+}
+
+func (m *member) releaseHeldOutput() {
+	if m.isWindowOpen() {
 		m.markReady()
 	}
 }

@@ -29,6 +29,7 @@ type dumpEntry struct {
 	lockID        uint32
 	requestedMode resource.Mode
 	state         peer.LockState
+	memberIndex   uint8
 }
 
 // entryReference names an entry of the dump of the query with token.
@@ -44,12 +45,7 @@ func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
 	if pending == nil || member == nil {
 		return
 	}
-	if len(pending.dump.entries) >= minDumpEntries && !s.Memory.CanAllocate(0, s.Memory.Rebuild) {
-		pending.dump.OmittedCount++
-		return
-	}
-	*s.Memory.HeapBytes += dumpEntryCost
-	pending.dump.entries = append(pending.dump.entries, dumpEntry{
+	s.addEntry(&pending.dump, dumpEntry{
 		LockEntry: wire.LockEntry{
 			Node: member.Node, Host: member.Name, Mode: message.Mode, Ticket: message.Ticket, Range: message.Range,
 		},
@@ -57,6 +53,27 @@ func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
 		lockID:        message.LockID,
 		requestedMode: message.RequestedMode,
 	})
+}
+
+// addEntry reports false if it has only counted the entry.
+func (s *Service) addEntry(result *dump, entry dumpEntry) bool {
+	if count := len(result.entries); count >= maxDumpEntries || count >= minDumpEntries && !s.Memory.CanAllocate(0, s.Memory.Rebuild) {
+		result.OmittedCount++
+		return false
+	}
+	*s.Memory.HeapBytes += dumpEntryCost
+	result.entries = append(result.entries, entry)
+	return true
+}
+
+// describeMembers adds an entry for each further lock that the entry of a carrier stands for.
+func (s *Service) describeMembers(pending *query, carrier dumpEntry, memberCount uint8) {
+	for carrier.memberIndex = 1; carrier.memberIndex < memberCount; carrier.memberIndex++ {
+		if index := len(pending.dump.entries); s.addEntry(&pending.dump, carrier) {
+			pending.dump.undescribedCount++
+			s.descriptions.Add(carrier.owner, network.Bulk, entryReference{pending.message.Token, uint32(index)})
+		}
+	}
 }
 
 // describeEntries asks each entry's node for what only it knows.
@@ -76,7 +93,7 @@ func (s *Service) sendDescribe(reference entryReference) {
 		entry := &pending.dump.entries[reference.index]
 		network.Send(s.Network, entry.owner, peer.Describe{
 			Hash: pending.message.Hash, FileIndex: pending.message.File.Index, Kind: pending.message.Kind,
-			Token: reference.token, EntryIndex: reference.index, LockID: entry.lockID,
+			Token: reference.token, EntryIndex: reference.index, LockID: entry.lockID, MemberIndex: entry.memberIndex,
 		})
 	}
 }
@@ -85,6 +102,9 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 	pending := s.findQuery(message.Token)
 	if pending == nil || int(message.EntryIndex) >= len(pending.dump.entries) {
 		return
+	}
+	if described := pending.dump.entries[message.EntryIndex]; described.memberIndex == 0 {
+		s.describeMembers(pending, described, message.MemberCount)
 	}
 	entry := &pending.dump.entries[message.EntryIndex]
 	entry.state, entry.PID, entry.Command = message.State, int32(message.PID), string(message.Command)

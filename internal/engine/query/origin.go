@@ -99,10 +99,13 @@ func (s *Service) findQuery(token uint32) *query {
 }
 
 func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
-	pending := s.findQuery(message.Token)
+	pending, absentee := s.findQuery(message.Token), s.View.FindMember(message.Absentee)
 	switch {
 	case pending == nil:
-	case message.Result == peer.QueryRetry:
+	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && absentee != nil:
+		pending.dump.MasterNode, pending.dump.DemotedNode, pending.dump.OmittedCount = absentee.Node, absentee.Node, 1
+		s.finishQuery(pending, nil)
+	case message.Result == peer.QueryRetry, message.Result == peer.QueryDemoted:
 		pending.resendAt = s.Now + retryDelay<<min(pending.retryCount/retriesPerDoubling, maxDoublingCount)
 		pending.retryCount++
 	case message.Result == peer.QueryRedirected:
@@ -119,6 +122,10 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	default:
 		pending.dump.MasterNode, pending.dump.Pinned = s.View.FindMember(sender).Node, message.IsPinned
 		pending.dump.OmittedCount += int(message.OmittedCount)
+		if absentee != nil {
+			pending.dump.DemotedNode = absentee.Node
+			pending.dump.OmittedCount++
+		}
 		s.describeEntries(pending)
 	}
 }

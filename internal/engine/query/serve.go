@@ -27,7 +27,7 @@ func (s *Service) endQuery(id peer.QueryID, result peer.QueryResult) {
 func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
 	switch master, generation, result := s.directory.RouteQuery(&message); {
 	case result != peer.QueryDone:
-		s.endQuery(message.QueryID, result)
+		network.Send(s.Network, message.Origin, peer.QueryEnd{Token: message.Token, Result: result, Absentee: master})
 	case !s.Network.HasCredit(master, network.Notice):
 		s.endQuery(message.QueryID, peer.QueryRetry)
 	default:
@@ -90,9 +90,7 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
 	started := &count{id: id, end: peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(group).IsPinned()}}
 	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
-	if s.master.IsPartial(group) {
-		started.end.OmittedCount++
-	}
+	started.end.Absentee = s.master.GetAbsentUser(group)
 	var cells []arena.Cell
 	if message.Range != nil {
 		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}

@@ -48,7 +48,10 @@ func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) 
 		return false
 	}
 	groupCell := r.findOrCreateLocation(hash, key, request.file)
-	if request.requestFlags&requestAllowsDelegation == 0 || !r.grantAsDelegate(groupCell, request) {
+	switch {
+	case request.requestFlags&requestAllowsDelegation != 0 && r.grantAsDelegate(groupCell, request):
+	case request.canCombine() && r.combineRequest(groupCell, request):
+	default:
 		r.startRequest(groupCell, request)
 	}
 	return true
@@ -78,6 +81,13 @@ func (r *Requester) prepareBinding(groupCell arena.Cell, request *lockRequest) a
 
 // startRequest stores a request with its locks, and sends it. It returns the first lock.
 func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) arena.Cell {
+	created := r.storeRequest(groupCell, request)
+	firstLock := created.locks[0]
+	r.submitRequest(groupCell, created.cell)
+	return firstLock
+}
+
+func (r *Requester) storeRequest(groupCell arena.Cell, request *lockRequest) newRequest {
 	bindingCell := r.prepareBinding(groupCell, request)
 	created := r.createRequest(bindingCell, request.id, request.requestFlags)
 	created.path = request.path
@@ -88,10 +98,8 @@ func (r *Requester) startRequest(groupCell arena.Cell, request *lockRequest) are
 			index++
 		}
 	}
-	firstLock := created.locks[0]
-	r.storeRange(firstLock, request.byteRange)
-	r.submitRequest(groupCell, created.cell)
-	return firstLock
+	r.storeRange(created.locks[0], request.byteRange)
+	return created
 }
 
 // recordRefusal returns the failure for a limit of member, with a retry hint of at least minMilliseconds.

@@ -1,6 +1,7 @@
 package requester
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -102,11 +103,7 @@ func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, grant *p
 			mode = mode.Join(lock.getMode())
 		}
 		r.clearTicket(cell, request)
-		if grant.SharedItems>>index&1 != 0 {
-			r.recordGrant(lock, mode, grant.SharedSequence)
-		} else {
-			r.recordGrant(lock, mode, grant.Sequence)
-		}
+		r.recordGrant(lock, mode, cmp.Or(grant.SharedSequences[index], grant.Sequence))
 		request.grantedCount++
 		if grant.NeedsAcknowledgement {
 			r.acknowledge(sender, peer.LockAddress{Reference: grant.Reference, LockID: uint32(lockCell)})
@@ -162,20 +159,25 @@ func (r *Requester) handleTicket(sender view.MemberID, message peer.Ticket) {
 		return
 	}
 	r.acknowledge(sender, message.LockAddress)
-	request := r.getRequest(cell)
-	if request.ticket.Load() == message.Ticket {
-		return
+	if r.getRequest(cell).ticket.Load() != message.Ticket {
+		r.recordTicket(arena.Cell(message.LockID), message.Ticket)
 	}
+}
+
+func (r *Requester) recordTicket(lockCell arena.Cell, ticket uint64) {
+	lock := r.getLock(lockCell)
+	cell, request := lock.parent, r.getRequest(lock.parent)
 	r.clearTicket(cell, request)
-	request.ticket.Store(message.Ticket)
+	request.ticket.Store(ticket)
 	detail := r.getDetail(request.detail)
 	if request.has(requestHasOwner) && r.Waits != nil {
-		r.Waits.StartWait(cell, r.getOwner(detail.binding), message.Ticket)
+		r.Waits.StartWait(cell, r.getOwner(detail.binding), ticket)
 	}
-	if request.has(requestReportsQueued) {
-		kind := r.getLock(arena.Cell(message.LockID)).getKind()
-		r.event = wire.Event{Type: wire.EventQueued, ID: detail.id, Kind: kind, Ticket: message.Ticket}
-		r.deliver(r.getBinding(detail.binding).session)
+	if binding := r.getBinding(detail.binding); lock.isCarrier(binding) {
+		r.visitMembers(lockCell, func(member arena.Cell, _ *lockRecord) { r.recordTicket(member, ticket) })
+	} else if request.has(requestReportsQueued) {
+		r.event = wire.Event{Type: wire.EventQueued, ID: detail.id, Kind: lock.getKind(), Ticket: ticket}
+		r.deliver(binding.session)
 	}
 }
 
@@ -193,10 +195,15 @@ func (r *Requester) endWait(cell arena.Cell, request *requestRecord) {
 	request.ticket.Store(0)
 }
 
-func (r *Requester) handleBlocking(_ view.MemberID, message peer.Blocking) {
+func (r *Requester) handleBlocking(sender view.MemberID, message peer.Blocking) {
 	lock, _ := r.findAddressedLock(message.LockAddress)
 	switch {
 	case lock == nil || lock.has(lockReleasing) || !lock.getMode().ConflictsWith(message.Mode):
+	case lock.has(lockHasHandle) && lock.isCarrier(r.getLockBinding(lock)):
+		r.visitMembers(arena.Cell(message.LockID), func(member arena.Cell, _ *lockRecord) {
+			message.LockID = uint32(member)
+			r.handleBlocking(sender, message)
+		})
 	case lock.has(lockHasHandle):
 		r.event = wire.Event{Type: wire.EventBlocking, Handle: message.LockID, Mode: message.Mode}
 		if message.IsTry {

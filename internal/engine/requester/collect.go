@@ -162,8 +162,8 @@ func (r *Requester) sendEntries(job *collection) {
 
 // isDurable reports whether a lock has a grant or a ticket. Any other lock is asked for again, behind all of those.
 func (r *Requester) isDurable(lock *lockRecord) bool {
-	if lock.has(lockReleasing) || lock.getMode() != resource.NoMode {
-		return !lock.has(lockReleasing)
+	if lock.has(lockReleasing|lockCombined) || lock.getMode() != resource.NoMode {
+		return !lock.has(lockReleasing | lockCombined)
 	}
 	request := r.findPendingRequest(lock)
 	return request != nil && request.ticket.Load() != 0

@@ -24,7 +24,7 @@ import (
 
 const (
 	// delegationCells is the memory that is reserved for a delegation.
-	delegationCells = 8
+	delegationCells = 11
 	// In a fragment without a seal, whose master must notice that it is full, all members together
 	// may have maxFragmentLocks unregistered locks. Each may always have minLockLimit.
 	maxFragmentLocks = 4096
@@ -32,8 +32,9 @@ const (
 )
 
 type delegation struct {
-	lock     arena.Cell
-	sequence uint64
+	lock          arena.Cell
+	sequence      uint64
+	slotSequences peer.SlotSequences
 	// epoch is that in which the node has asked for the delegation.
 	epoch uint32
 	// The node may grant on slots. The master believes that it may have locks in reported.
@@ -82,6 +83,16 @@ func (r *Requester) handleDelegation(_ view.MemberID, message peer.Delegation) {
 	}
 }
 
+// handleRedelegation ignores a slot for a delegation that is ending. Its release returns the slot.
+func (r *Requester) handleRedelegation(_ view.MemberID, message peer.Redelegation) {
+	lock, groupCell := r.findAddressedLock(message.LockAddress)
+	if held := r.delegations[groupCell]; lock != nil && lock.isHeld() && held.slots != (peer.Slots{}) {
+		held.slotSequences.Set(message.FileIndex, message.Kind, message.Sequence) // the master's are a superset
+		held.slots.Add(message.FileIndex, message.Kind)
+		held.reported.Add(message.FileIndex, message.Kind)
+	}
+}
+
 // grantAsDelegate grants a request if the node's delegation covers all of it, and reports whether it did.
 func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) bool {
 	held := r.findGrantedDelegation(groupCell)
@@ -111,7 +122,7 @@ func (r *Requester) grantAsDelegate(groupCell arena.Cell, request *lockRequest) 
 	for kind, mode := range request.modes {
 		if mode != resource.NoMode {
 			cell, lock := r.createLock(bindingCell, request.file.Index, resource.Kind(kind), request.lockFlags|lockDelegated)
-			r.recordGrant(lock, mode, held.sequence)
+			r.recordGrant(lock, mode, cmp.Or(held.slotSequences.Get(request.file.Index, resource.Kind(kind)), held.sequence))
 			locks = append(locks, cell)
 		}
 	}
@@ -163,7 +174,7 @@ func (r *Requester) restrictDelegation(groupCell arena.Cell, kept *peer.Slots) {
 
 // needsRegistration reports whether a lock is unknown to the master, and must not stay so.
 func (r *Requester) needsRegistration(groupCell arena.Cell, lock *lockRecord) bool {
-	if !lock.isOnlyLocal() {
+	if !lock.isOnlyLocal() || !lock.has(lockDelegated) {
 		return false
 	}
 	held := r.delegations[groupCell]
@@ -173,7 +184,7 @@ func (r *Requester) needsRegistration(groupCell arena.Cell, lock *lockRecord) bo
 // startRegistration makes the next update of a delegated lock register it.
 func (r *Requester) startRegistration(groupCell arena.Cell, lock *lockRecord) {
 	lock.flags |= lockRegistering | lockDirty
-	if held := r.delegations[groupCell]; held != nil {
+	if held := r.delegations[groupCell]; held != nil && lock.has(lockDelegated) {
 		held.registeringCount++
 	}
 }
@@ -238,11 +249,11 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 	if lock == nil {
 		return
 	}
-	held := r.delegations[groupCell]
-	held.refusalCount++
-	held.reported = peer.AllSlots()
-	if !held.mustRetry {
-		held.mustRetry = true
+	if held := r.delegations[groupCell]; !lock.has(lockCombined) {
+		held.refusalCount++
+		held.reported, held.mustRetry = peer.AllSlots(), true
+	}
+	if r.refusedGroups.Len() == 0 || *r.refusedGroups.GetLast() != groupCell {
 		r.refusedGroups.Push(groupCell)
 	}
 	if lock.flags&(lockUpdating|lockReleasing) == lockUpdating {
@@ -255,16 +266,17 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 
 // RetryRefused has the registrations and requests repeated for which a master had no memory.
 func (r *Requester) RetryRefused() {
+	clear(r.refusedSeals)
 	for r.refusedGroups.Len() > 0 {
 		groupCell := r.refusedGroups.Pop()
 		location := r.findLocationByCell(groupCell)
 		if location == nil {
 			continue
 		}
-		if held := r.delegations[groupCell]; held != nil && held.mustRetry {
+		if held := r.delegations[groupCell]; held != nil {
 			held.mustRetry = false
-			r.requireUpdates(groupCell, location)
 		}
+		r.requireUpdates(groupCell, location)
 		r.blockGroup(groupCell, 0, network.Urgent)
 	}
 }

@@ -17,7 +17,9 @@ func (r *Requester) failRequest(cell arena.Cell, reason failure) {
 	for index, lockCell := range detail.getLocks() {
 		lock := r.getLock(lockCell)
 		isAtMaster := request.has(requestWasSent) || index < int(request.grantedCount)
-		if binding := r.getBinding(detail.binding); binding.session == internalSession {
+		if binding := r.getBinding(detail.binding); lock.isCarrier(binding) {
+			r.failMembers(lockCell, reason)
+		} else if binding.session == internalSession {
 			r.dropInternalLock(binding.group, lock, reason)
 		}
 		switch isConversion := lock.has(lockHasHandle); {
@@ -27,6 +29,8 @@ func (r *Requester) failRequest(cell arena.Cell, reason failure) {
 			r.detachFailure(lock)
 		case isAtMaster:
 			r.releaseLock(lockCell, lock)
+		case lock.has(lockCombined):
+			r.deleteMember(lockCell, lock)
 		default:
 			r.deleteLock(lockCell)
 		}

@@ -16,8 +16,16 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 		lock.getFileIndex() != message.FileIndex || lock.getKind() != message.Kind {
 		return peer.LockDetails{State: peer.LockGone}
 	}
+	var members []arena.Cell
+	if lock.isCarrier(r.getLockBinding(lock)) {
+		members = r.rings.listMembers(new([peer.MaxCombinedCount]arena.Cell), arena.Cell(message.LockID))
+		if int(message.MemberIndex) >= len(members) {
+			return peer.LockDetails{State: peer.LockGone}
+		}
+		lock = r.getLock(members[message.MemberIndex])
+	}
 	client := r.sessions.byID[r.getLockBinding(lock).session]
-	details := peer.LockDetails{State: peer.LockWaiting, PID: uint32(client.pid)}
+	details := peer.LockDetails{State: peer.LockWaiting, MemberCount: uint8(len(members)), PID: uint32(client.pid)}
 	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
 	if lock.getMode().IsValid() {
 		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
@@ -54,7 +62,7 @@ func (r *Requester) CheckAccounting() error {
 			cellCount += arena.CountNameCells(len(r.Cells.AppendName(r.leafBuffer[:0], cell, store.TagLeaf)))
 		case store.TagRequest:
 			cellCount += countRequestCells(r.getRequest(cell).has(requestHasOwner))
-		case store.TagBinding, store.TagOwner, store.TagRange, store.TagFailure:
+		case store.TagBinding, store.TagOwner, store.TagRange, store.TagFailure, store.TagMember:
 			cellCount++
 		}
 	}

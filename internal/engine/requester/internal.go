@@ -44,9 +44,8 @@ func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, rea
 		r.listAsIdle(groupCell) // it may have kept a seal
 		return
 	}
-	dropped := r.seals[groupCell]
-	if cell := r.findRequest(dropped.session, dropped.requestID); cell != 0 && reason.status == wire.StatusMemoryLimit {
-		r.getRequest(cell).flags |= requestLacksSeal
+	if reason.status == wire.StatusMemoryLimit {
+		r.refusedSeals[groupCell] = true
 	}
 	delete(r.seals, groupCell)
 	r.reserveCells(-sealCells)

@@ -115,7 +115,9 @@ func (r *Requester) createLock(
 	binding := r.getBinding(bindingCell)
 	lock.flags, lock.parent = flags, bindingCell
 	lock.packed = fileIndex<<5 | uint16(kind)<<3 | uint16(resource.NoMode)
-	lockList.PushBack(r.Cells, &binding.locks, cell)
+	if lockList.PushBack(r.Cells, &binding.locks, cell); (resource.File{Index: fileIndex}).IsInternal() {
+		binding.locks = cell // it has no leaf, and so precedes those of the carriers
+	}
 	r.countLock(binding.session, lock, 1)
 	return cell, lock
 }
@@ -147,10 +149,14 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	}
 	bindingCell := lock.parent
 	binding := r.getBinding(bindingCell)
+	var member arena.Cell
+	if lock.isCarrier(binding) {
+		member = r.deleteRing(cell)
+	}
 	r.countLock(binding.session, lock, -1)
-	links := lock.links
+	links, isLast := lock.links, lock.links.Next == binding.locks
 	lockList.Remove(r.Cells, &binding.locks, cell)
-	if r.Cells.GetTag(links.Previous) == store.TagLeaf && r.Cells.GetTag(links.Next) == store.TagLeaf {
+	if r.Cells.GetTag(links.Previous) == store.TagLeaf && (isLast || r.Cells.GetTag(links.Next) == store.TagLeaf) {
 		previousLength := r.Cells.Len()
 		lockList.Remove(r.Cells, &binding.locks, links.Previous)
 		r.Cells.FreeName(links.Previous, store.TagLeaf)
@@ -159,6 +165,9 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	r.freeCell(cell)
 	if binding.locks == 0 {
 		r.deleteBinding(bindingCell)
+	}
+	if member != 0 {
+		r.finishUpdate(member, r.getLock(member))
 	}
 }
 
@@ -193,6 +202,7 @@ func (l *lockRecord) getOptions(binding *bindingRecord) peer.LockOptions {
 	return selectFlags(l.has(lockNotify), peer.OptionNotify) |
 		selectFlags(l.has(lockNotifyTry), peer.OptionNotifyTry) |
 		selectFlags(l.has(lockReadsValue), peer.OptionValue) |
+		selectFlags(l.isCarrier(binding), peer.OptionCombined) |
 		selectFlags(binding.hasOwner, peer.OptionOwner)
 }
 

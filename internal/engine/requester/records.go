@@ -134,7 +134,8 @@ const (
 	lockHasValue     // a copy of the value block is attached
 	lockChangedValue // the master must store that copy, or invalidate the value block if there is none
 	lockDelegated    // the node has granted the lock, and no master has confirmed its registration
-	lockRegistering  // that registration has started
+	lockRegistering  // that registration has started, or that of a member
+	lockCombined     // the lock is a member of a carrier; see combine.go
 
 	lockUnconfirmed = lockDirty | lockUpdating
 )
@@ -147,7 +148,7 @@ func (l *lockRecord) setMode(mode resource.Mode) { l.packed = l.packed&^7 | uint
 
 // isOnlyLocal reports whether no master can know of the lock.
 func (l *lockRecord) isOnlyLocal() bool {
-	return l.flags&(lockDelegated|lockRegistering) == lockDelegated
+	return l.has(lockDelegated|lockCombined) && !l.has(lockRegistering)
 }
 
 // isHeld reports whether a client holds the lock.
@@ -161,6 +162,7 @@ const (
 	requestQueued                // the first lock that is not granted waits at the master
 	// requestDeferred is a conversion that waits for its lock's update to be confirmed. It is not on the group's list.
 	requestDeferred
+	requestCombined // a carrier stands for the request, which is not on that list either
 )
 
 // requestRecord is an unanswered lock or conversion request.
@@ -185,10 +187,10 @@ const (
 	requestIgnoresWaiters
 	requestReportsQueued
 	requestAllowsDelegation
-	requestHasOwner  // WaitCells are reserved
-	requestWasSent   // some master may have the locks that are not granted
-	requestInLookup  // the unanswered lookup carries the request
-	requestLacksSeal // the seal lock that it has asked for was refused
+	requestHasOwner   // WaitCells are reserved
+	requestWasSent    // some master may have the locks that are not granted
+	requestInLookup   // the unanswered lookup carries the request
+	requestAwaitsSeal // it has been sent again behind a request for the seal lock
 )
 
 func (r *requestRecord) has(flags requestFlags) bool { return r.flags&flags != 0 }

@@ -22,11 +22,11 @@ func (r *Requester) releaseLock(cell arena.Cell, lock *lockRecord) {
 
 // markDirty sends the lock's weakened state to the master, now or once it is located and its link has credit.
 func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
-	if lock.isOnlyLocal() {
+	if lock.isOnlyLocal() && lock.has(lockDelegated|lockReleasing) {
 		r.finishUpdate(cell, lock)
 		return
 	}
-	lock.flags |= lockDirty
+	lock.flags |= lockDirty | selectFlags(lock.has(lockCombined), lockRegistering)
 	groupCell := r.getLockBinding(lock).group
 	group := r.Groups.Get(groupCell)
 	location := r.getLocationOf(group)
@@ -59,10 +59,14 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 			timing = network.Lazy
 		}
 		release.Put(r.Network.Allocate(location.master, network.Urgent, timing, release.Len()))
-	case lock.has(lockDelegated):
+	case lock.has(lockRegistering):
+		var carrier arena.Cell
+		if lock.has(lockCombined) {
+			carrier, _ = r.rings.getCarrier(cell)
+		}
 		network.Send(r.Network, location.master, peer.Register{
 			LockAddress: address, File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(),
-			Options: lock.getOptions(r.getLockBinding(lock)),
+			Options: lock.getOptions(r.getLockBinding(lock)), CarrierID: uint32(carrier),
 		})
 	default:
 		network.Send(r.Network, location.master, peer.Update{
@@ -86,6 +90,10 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 	}
 	lock.flags &^= lockUpdating
 	r.clearDelegated(lock)
+	if lock.flags&(lockCombined|lockReleasing) == lockCombined {
+		r.leaveCarrier(arena.Cell(address.LockID), lock)
+		lock.flags |= selectFlags(lock.has(lockConfirm), lockDirty) // its confirmation must follow the carrier's release
+	}
 	if lock.has(lockDirty) {
 		r.markDirty(arena.Cell(address.LockID), lock)
 	} else {
@@ -95,6 +103,10 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 
 // finishUpdate finishes an update or release that the master has applied, or that no master needs.
 func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
+	if lock.flags&(lockCombined|lockReleasing) == lockCombined|lockReleasing {
+		r.deleteMember(cell, lock)
+		return
+	}
 	if lock.has(lockConfirm) {
 		r.event = wire.Event{Type: wire.EventDowngraded, Handle: uint32(cell), Mode: lock.getMode()}
 		if lock.has(lockReleasing) {
@@ -106,8 +118,10 @@ func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
 		r.deleteLock(cell)
 		return
 	}
-	if lock.has(lockRegistering) {
-		r.clearDelegated(lock) // the group is unmastered
+	if lock.has(lockCombined) { // the group is unmastered
+		r.leaveCarrier(cell, lock)
+	} else if lock.has(lockRegistering) {
+		r.clearDelegated(lock)
 	}
 	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
 	if !lock.has(lockReadsValue) {

@@ -113,7 +113,7 @@ func (r *Requester) deleteRequest(cell arena.Cell, detail *requestDetail) {
 	*detail = *r.getDetail(request.detail)
 	binding := r.getBinding(detail.binding)
 	r.clearTicket(cell, request)
-	if request.state != requestDeferred {
+	if request.state < requestDeferred {
 		r.unlistRequest(binding.group, cell)
 	}
 	if request.has(requestHasOwner) {
@@ -137,6 +137,10 @@ func (r *Requester) completeRequest(cell arena.Cell) {
 	r.deleteRequest(cell, &detail)
 	id, locks := r.getBinding(detail.binding).session, detail.getLocks()
 	r.deliverGrant(id, detail.id, request.path, locks)
+	if id == internalSession && r.getLock(locks[0]).isCarrier(r.getBinding(detail.binding)) {
+		r.grantMembers(&request, &detail)
+		return
+	}
 	if id == internalSession {
 		r.finishInternalRequest(r.getBinding(detail.binding).group)
 	}

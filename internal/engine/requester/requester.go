@@ -37,9 +37,9 @@ type Output interface {
 
 // Counters holds the requester's statistics.
 type Counters struct {
-	LocalGrantCount, RemoteGrantCount        uint64
-	LookupCount, RefusedCount, DeadlockCount uint64
-	DelegatedGrantCount, ReclaimCount        uint64
+	LocalGrantCount, RemoteGrantCount                     uint64
+	LookupCount, RefusedCount, DeadlockCount              uint64
+	DelegatedGrantCount, CombinedGrantCount, ReclaimCount uint64
 	// HeldLocks counts the locks that clients hold, and ClientLocks also those that are requested or being released.
 	HeldLocks, ClientLocks int64
 }
@@ -54,11 +54,14 @@ type Requester struct {
 	output      Output
 	requests    *arena.Index
 	attachments arena.Attachments
+	rings       rings
 	ranges      rangeStore
 	sessions    sessionTable
 	reclaim     reclaimState
 	idle        node.IdleCache
 	seals       map[arena.Cell]*seal // by group
+	// refusedSeals holds the groups whose seal lock has been refused since the last housekeeping.
+	refusedSeals map[arena.Cell]bool
 
 	delegations map[arena.Cell]*delegation // by group
 	// dueDelegations holds the groups that may have slots to return, and refusedGroups those with refused
@@ -97,6 +100,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		Node:           host,
 		output:         output,
 		idle:           host.NewIdleCache(),
+		refusedSeals:   make(map[arena.Cell]bool),
 		seals:          make(map[arena.Cell]*seal),
 		delegations:    make(map[arena.Cell]*delegation),
 		dueDelegations: container.NewQueue[arena.Cell](host.Memory.HeapBytes),
@@ -123,6 +127,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		return nil, err
 	}
 	r.ranges = rangeStore{Cells: host.Cells, Attachments: r.attachments, Tag: store.TagRange}
+	r.rings = rings{host.Cells, r.attachments}
 	r.registerHandlers(&host.Router)
 	return r, nil
 }
@@ -135,6 +140,7 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleValue)
 	peer.Handle(router, r.handleSeal)
 	peer.Handle(router, r.handleDelegation)
+	peer.Handle(router, r.handleRedelegation)
 	peer.Handle(router, r.handleRecall)
 	peer.Handle(router, r.handleRegistrationRefused)
 	peer.Handle(router, r.handleUpdated)

@@ -21,9 +21,6 @@ type seal struct {
 	filter resource.Filter
 	// childCount is the number of the fragment's children of which the node has a record.
 	childCount int
-	// session and requestID name the request that has asked for the seal.
-	session   SessionID
-	requestID uint32
 }
 
 // sealCells is the memory that is reserved for a seal.
@@ -40,11 +37,15 @@ func (r *Requester) findGrantedSeal(groupCell arena.Cell) *seal {
 // redirectRequest handles a new request that the master has not taken, because its file belongs to a child.
 func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 	id := r.getBinding(r.getDetail(r.getRequest(cell).detail).binding).session
+	if id == internalSession {
+		r.dissolveCarrier(groupCell, r.getDetail(r.getRequest(cell).detail).locks[0])
+		return
+	}
 	if r.findGrantedSeal(groupCell) != nil {
 		r.moveToChild(groupCell, cell)
 		return
 	}
-	if r.getRequest(cell).has(requestLacksSeal) {
+	if r.getRequest(cell).has(requestAwaitsSeal) && r.refusedSeals[groupCell] {
 		r.failRequest(cell, r.recordRefusal(peer.LimitAdmission, r.getLocation(groupCell).master, 0))
 		return
 	}
@@ -55,9 +56,9 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 			return
 		}
 		r.reserveCells(sealCells)
-		requestID := r.getDetail(r.getRequest(cell).detail).id
-		r.seals[groupCell] = &seal{lock: r.startRequest(groupCell, &request), session: id, requestID: requestID}
+		r.seals[groupCell] = &seal{lock: r.startRequest(groupCell, &request)}
 	}
+	r.getRequest(cell).flags |= requestAwaitsSeal
 	r.resubmitRequest(groupCell, cell) // its next answer follows that to the request for the seal lock
 }
 
@@ -79,9 +80,10 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		modes:        [...]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode},
 		lockCount:    len(detail.getLocks()),
 		lockFlags:    first.flags &^ lockHasValue,
-		requestFlags: request.flags &^ (requestInLookup | requestLacksSeal),
+		requestFlags: request.flags &^ (requestInLookup | requestAwaitsSeal),
 		path:         request.path | wire.PathFirstUse,
 	}
+	moved.file.Leaf = slices.Clone(moved.file.Leaf) // the next getFile would overwrite it
 	for index, lockCell := range detail.getLocks() {
 		moved.modes[r.getLock(lockCell).getKind()] = request.modes[index]
 		r.deleteLock(lockCell)

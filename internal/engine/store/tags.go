@@ -19,6 +19,7 @@ const (
 	TagRequest
 	TagRequestDetail
 	TagFailure
+	TagMember
 
 	// The master's records.
 

@@ -322,6 +322,7 @@ func (s *simulation) closeEngine(target *node) {
 	groupCount, partialGrantCount := target.engine.CountTakeovers()
 	s.result.TakeoverCount += int(groupCount)
 	s.result.PartialGrantCount += int(partialGrantCount)
+	s.result.CombinedCount += int(target.engine.CountCombinedGrants())
 	target.engine.Close()
 }
 

@@ -29,6 +29,7 @@ func RunWithDemotion(seed uint64, trace io.Writer) (Result, error) {
 		scenario.readPercent = drawElement(s.random, scenario.readPercent, 75, 92)
 		scenario.passiveNodeCount = s.random.IntN(scenario.nodeCount - 1)
 		scenario.groupCount *= drawElement(s.random, 1, 3)
+		scenario.maxBurstLength = drawElement(s.random, 0, 5)
 		period := drawElement(s.random, 30, 150, 400)
 		s.join(scenario.nodeCount)
 		if scenario.workload == workloadPressure {

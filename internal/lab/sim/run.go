@@ -14,9 +14,9 @@ import (
 
 // Result counts what happened in a run, so that tests can tell that it covered something.
 type Result struct {
-	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount int
-	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount          int
-	DelegatedCount, RangeCount, TakeoverCount, PartialGrantCount        int
+	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount         int
+	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount                  int
+	DelegatedCount, RangeCount, TakeoverCount, PartialGrantCount, CombinedCount int
 	// Digest summarizes every client event, for the check that a seed replays.
 	Digest uint64
 }

@@ -80,6 +80,8 @@ type scenario struct {
 	fragmentFileLimit, leafCount int
 	// readPercent of the requests are shared ones that allow delegation.
 	readPercent int
+	// Each of those is followed by up to maxBurstLength equal ones, which the node may combine.
+	maxBurstLength int
 	// rangePercent of the other requests are for ranges.
 	rangePercent int
 	// A group with a value block is never taken over, so most runs with demotions use none.

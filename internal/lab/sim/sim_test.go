@@ -66,6 +66,7 @@ func (r *Result) add(other Result) {
 	r.RangeCount += other.RangeCount
 	r.TakeoverCount += other.TakeoverCount
 	r.PartialGrantCount += other.PartialGrantCount
+	r.CombinedCount += other.CombinedCount
 	r.FencedCount += other.FencedCount
 }
 
@@ -85,7 +86,7 @@ func TestSeedsWithDemotion(t *testing.T) {
 		return
 	}
 	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithDemotion(seed, nil) })
-	if !t.Failed() && *seedCount >= 300 && min(total.TakeoverCount, total.PartialGrantCount, total.ValidValueCount, total.DelegatedCount) == 0 {
+	if !t.Failed() && *seedCount >= 300 && min(total.TakeoverCount, total.PartialGrantCount, total.ValidValueCount, total.DelegatedCount, total.CombinedCount) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

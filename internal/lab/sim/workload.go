@@ -156,6 +156,9 @@ func (c *client) read(lock *heldLock) {
 		flags |= wire.FlagAllowDelegation
 	}
 	c.lock(name, modes, flags, 0)
+	for count := 0; count < s.scenario.maxBurstLength && s.random.IntN(4) != 0; count++ {
+		drawElement(s.random, c.node.clients...).lock(name, modes, flags, 0)
+	}
 }
 
 func (c *client) changeMode(lock *heldLock, mode resource.Mode) {

@@ -37,12 +37,11 @@ const (
 // Answer answers an Acquisition, which it names by its first lock.
 type Answer struct {
 	LockAddress
-	// GrantedCount items are granted, with SharedSequence if they have a bit in SharedItems, and else with Sequence.
-	GrantedCount   uint8
-	Sequence       uint64
-	SharedItems    uint8
-	SharedSequence uint64
-	Outcome        Outcome
+	// GrantedCount items are granted, each with its element of SharedSequences or, if that is zero, with Sequence.
+	GrantedCount    uint8
+	Sequence        uint64
+	SharedSequences [resource.KindCount]uint64
+	Outcome         Outcome
 	// Limit and RetryMilliseconds belong to OutcomeRefused.
 	Limit                Limit
 	RetryMilliseconds    uint16
@@ -58,15 +57,14 @@ const (
 	answerOutcomeOffset        = answerSequenceOffset + 8
 	answerFlagsOffset          = answerOutcomeOffset + 1 // with the number of granted items in the upper four bits
 	answerSharedSequenceOffset = answerFlagsOffset + 1
-	answerSharedItemsOffset    = answerSharedSequenceOffset + 8
-	answerLimitOffset          = answerSharedItemsOffset + 1
+	answerLimitOffset          = answerSharedSequenceOffset + 8*resource.KindCount
 	answerRetryOffset          = answerLimitOffset + 1
 	longAnswerLength           = answerRetryOffset + 2
 )
 
 // Len implements Frequent.
 func (m *Answer) Len() int {
-	if m.SharedItems != 0 || m.Outcome == OutcomeRefused {
+	if m.SharedSequences[0]|m.SharedSequences[1]|m.SharedSequences[2] != 0 || m.Outcome == OutcomeRefused {
 		return headerLength + longAnswerLength
 	}
 	return headerLength + answerSharedSequenceOffset
@@ -82,8 +80,10 @@ func (m *Answer) Put(buffer []byte) {
 	order.PutUint64(body[answerSequenceOffset:], m.Sequence)
 	m.putAddress(buffer, TypeAnswer)
 	if len(body) == longAnswerLength {
-		order.PutUint64(body[answerSharedSequenceOffset:], m.SharedSequence)
-		body[answerSharedItemsOffset], body[answerLimitOffset] = m.SharedItems, uint8(m.Limit)
+		for index, sequence := range m.SharedSequences {
+			order.PutUint64(body[answerSharedSequenceOffset+8*index:], sequence)
+		}
+		body[answerLimitOffset] = uint8(m.Limit)
 		order.PutUint16(body[answerRetryOffset:], m.RetryMilliseconds)
 	}
 }
@@ -91,9 +91,11 @@ func (m *Answer) Put(buffer []byte) {
 func (m *Answer) decode(body []byte) bool {
 	switch len(body) {
 	case answerSharedSequenceOffset:
-		m.SharedSequence, m.SharedItems, m.Limit, m.RetryMilliseconds = 0, 0, LimitNone, 0
+		m.SharedSequences, m.Limit, m.RetryMilliseconds = [resource.KindCount]uint64{}, LimitNone, 0
 	case longAnswerLength:
-		m.SharedSequence, m.SharedItems = order.Uint64(body[answerSharedSequenceOffset:]), body[answerSharedItemsOffset]
+		for index := range m.SharedSequences {
+			m.SharedSequences[index] = order.Uint64(body[answerSharedSequenceOffset+8*index:])
+		}
 		m.Limit, m.RetryMilliseconds = Limit(body[answerLimitOffset]), order.Uint16(body[answerRetryOffset:])
 	default:
 		return false

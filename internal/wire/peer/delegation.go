@@ -10,6 +10,9 @@ import (
 // Each file of a sequence of 100 has slots of its own.
 type Slots [resource.KindCount][2]uint64
 
+// SlotsPerKind is that modulus.
+const SlotsPerKind = 128
+
 // AllSlots returns the set of all resources.
 func AllSlots() (all Slots) {
 	for kind := range all {
@@ -84,6 +87,24 @@ func (m Delegation) Code(c *Coder) Delegation {
 	return m
 }
 
+// Redelegation adds the slot of a resource to a delegation, with a number of its own.
+type Redelegation struct {
+	LockAddress
+	Sequence  uint64
+	FileIndex uint16
+	Kind      resource.Kind
+}
+
+// Code implements Message.
+func (m Redelegation) Code(c *Coder) Redelegation {
+	c.begin(TypeRedelegation)
+	m.code(c)
+	code64(c, &m.Sequence)
+	code16(c, &m.FileIndex)
+	codeEnum(c, &m.Kind, resource.KindCount)
+	return m
+}
+
 // Recall takes all slots but Kept from a delegation. Recalled, or the release of the delegation lock, answers it.
 type Recall struct {
 	LockAddress
@@ -115,13 +136,16 @@ func (m Recalled) Code(c *Coder) Recalled {
 	return m
 }
 
-// Register tells the master of a lock that a delegate has granted. Updated or RegistrationRefused answers it.
+// Register tells the master of a lock that a delegate has granted, or that a carrier has stood for.
+// Updated or RegistrationRefused answers it.
 type Register struct {
 	LockAddress
 	File    resource.File
 	Kind    resource.Kind
 	Mode    resource.Mode
 	Options LockOptions
+	// CarrierID is zero for the lock of a delegate.
+	CarrierID uint32
 }
 
 // Code implements Message.
@@ -132,6 +156,7 @@ func (m Register) Code(c *Coder) Register {
 	codeEnum(c, &m.Kind, resource.KindCount)
 	codeMode(c, &m.Mode)
 	code8(c, &m.Options)
+	code32(c, &m.CarrierID)
 	return m
 }
 

@@ -114,6 +114,7 @@ const (
 	QueryDeclined
 	QueryRedirected // the file belongs to a child of the fragment
 	QueryUnmastered // the group has locks, but no node has memory to master it
+	QueryDemoted    // the group waits for the demoted Absentee
 	queryResultCount
 )
 
@@ -124,6 +125,8 @@ type QueryEnd struct {
 	IsPinned bool
 	// OmittedCount is the number of locks that a dump leaves out.
 	OmittedCount uint32
+	// Absentee, unless it is zero, is a demoted member whose locks are unknown.
+	Absentee view.MemberID
 }
 
 // Code implements Message.
@@ -133,6 +136,7 @@ func (m QueryEnd) Code(c *Coder) QueryEnd {
 	codeEnum(c, &m.Result, queryResultCount)
 	codeFlags(c, &m.IsPinned)
 	code32(c, &m.OmittedCount)
+	code16(c, &m.Absentee)
 	return m
 }
 
@@ -144,6 +148,8 @@ type Describe struct {
 	Hash, Token, EntryIndex, LockID uint32
 	FileIndex                       uint16
 	Kind                            resource.Kind
+	// MemberIndex selects one of the locks that a carrier stands for.
+	MemberIndex uint8
 }
 
 // Code implements Message.
@@ -155,6 +161,7 @@ func (m Describe) Code(c *Coder) Describe {
 	code32(c, &m.LockID)
 	code16(c, &m.FileIndex)
 	code8(c, &m.Kind)
+	code8(c, &m.MemberIndex)
 	codePadding(c, MaxCommandLength)
 	return m
 }
@@ -178,6 +185,8 @@ type LockDetails struct {
 	Command    []byte
 	Sequence   uint64
 	AgeSeconds uint32
+	// MemberCount is the number of locks that a carrier stands for, or zero.
+	MemberCount uint8
 }
 
 // Description answers a Describe.
@@ -196,5 +205,6 @@ func (m Description) Code(c *Coder) Description {
 	codeBytes(c, &m.Command)
 	code64(c, &m.Sequence)
 	code32(c, &m.AgeSeconds)
+	code8(c, &m.MemberCount)
 	return m
 }

@@ -16,7 +16,19 @@ const (
 	OptionNotifyTry                         // report when the lock fails a try-lock
 	OptionValue                             // the holder reads the value block
 	OptionOwner                             // the lock takes part in deadlock searches
+	OptionCombined                          // the lock stands for several of its node, and each grant takes MaxCombinedCount sequence numbers
 )
+
+// MaxCombinedCount is the most locks that one with OptionCombined stands for.
+const MaxCombinedCount = 64
+
+// CountSequences returns the number of sequence numbers that a grant of a lock takes.
+func (o LockOptions) CountSequences() int {
+	if o&OptionCombined != 0 {
+		return MaxCombinedCount
+	}
+	return 1
+}
 
 // Item is one lock of an Acquisition.
 type Item struct {

@@ -19,6 +19,7 @@ const (
 	TypeReleased
 
 	TypeDelegation
+	TypeRedelegation
 	TypeRecall
 	TypeRecalled
 	TypeRegister
