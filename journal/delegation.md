@@ -32,6 +32,8 @@ Delegation was at first ten times worse than none, and no test on one machine ha
 
 ## Combining was not built
 
+It came later; see [combining.md](combining.md).
+
 The plan was one entry at the master for each node and shared mode, with one request in flight for it. That saves messages, but
 the cost is in packets. Pacing the link gives one packet for each round trip to a busy master, for all resources and modes together,
 and changes no record, sequence number or recovery rule. Combining would add only a saving of engine time and of memory for

@@ -38,7 +38,7 @@ type Claim struct {
 // Code implements Message.
 func (m Claim) Code(c *Coder) Claim {
 	c.begin(TypeClaim)
-	m.Reference.code(c)
+	m.code(c)
 	code32(c, &m.Token)
 	m.Slots.code(c)
 	codeFlags(c, &m.KeepsValues, &m.IsAwaited)

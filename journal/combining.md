@@ -1,0 +1,37 @@
+# Combining equal shared requests
+
+## Problem
+
+A master handled every request for a hot resource by itself, and each one behind a writer cost four messages. Its work grew with the clients.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One lasting entry for each node, resource and mode, with one request in flight | Not built. It needs an index of resources on the requester, a rule for void releases, and a second kind of request. A follower also waits for a round trip that the link's window would not have cost it |
+| One ordinary lock for the equal requests that would share a write | Chosen. No request waits longer, and the master only advances its clock by 64 |
+
+A carrier is an ordinary lock of the internal session, so migration, rebuild, tickets and takeover needed no change. The master keeps one entry for each write and not for each node,
+so locks that are taken at different times and kept are not combined. [memory-reserve.md](memory-reserve.md) covers those.
+
+Requests for several kinds are not combined. A carrier that fails after its first kind would leave members with a ticket that they cannot keep.
+
+## Result
+
+Eight engines pipeline 256 PR requests each on one resource of a ninth, in lockstep.
+
+| For each grant | Before | After |
+|---|---|---|
+| Record accesses at the master | 32 | under 1 |
+| With a writer in every 20th round | 40 | 1 |
+| Bytes on the links | 96 | 2 |
+
+The search for an equal request costs a load without any 330 of 9,000 instructions for a pipelined lock and release.
+
+## A publication costs one recall
+
+A recalled slot stayed with the master until 8 misses for each delegate ended the whole round, which recalled everything again. The slot now gets a number of its own when it is readable,
+and goes back to each delegate with the answer to that delegate's next request. A round has room for eight such slots, and beyond them ends as before.
+
+The simulator found that a new delegate got such a slot with the round's older number. It also found that the search for an equal request overwrote the leaf of a request that was
+moving to a child fragment, because both used one buffer.

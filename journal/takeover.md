@@ -1,0 +1,65 @@
+# Serving a silent node's groups before its fence
+
+## Problem
+
+One silent node of 96 delayed 5 to 7% of all other requests until its fence, although under a tenth of those conflicted with one of its locks. With a
+failing fence, names that nobody had used waited without bound. A node is a holder, a master and a directory, and only the holder needs a fence.
+
+## What carries the design
+
+A rebuild is already safe against a master that is alive. Each user ignores the old generation from the moment it sends its records, and the directory
+lists every node that can follow a generation. So taking a group from a node that does not use it needs no timing and no new protocol. Everything else
+here is about what the silent node alone knows.
+
+| Only the node knows | Mechanism | Cost in a healthy cluster |
+|---|---|---|
+| Its own clients' locks in a group that it masters | A claim at the directory | A round trip for its first two writes in a group that others read |
+| Its sequence numbers for shared grants | The service lease | A comparison |
+| Value blocks | A flag at the directory, which rules a takeover out | A round trip for a group's first value request, unless that is its first use |
+| The groups that it masters in its own shards | A certificate at the witness | A round trip for one in N first uses, which had none |
+
+## Choices
+
+**A partial copy in place of placeholder locks.** The first plan gave the absent master EX and PR placeholders in the lock table. Every rule of the table
+would have had to know them, and its waiters would later have to be sorted among those of others. A rebuild that is served before its last user has answered
+needs neither: its queues stand still, and it ends by the ordinary path. It grants only what no answer can change.
+
+**A filter for each shard in place of a record for each group.** The witness gets 256 bits a shard. One message type serves for the first copy, an addition and a
+cleanup, and the witness keeps no state that could overflow. A false positive makes a request wait as before. With 5 such groups in a shard that is 2% of the shard's new names.
+
+**No acknowledgement message from the witness.** The link's own acknowledgement suffices. A witness that has handed over is in a later epoch, its frame waits until
+the directory has that view, and by then the directory has lost the shard.
+
+**The handover completes in the demotion's own view or not at all.** That removed every case of skipped views and second failures from the argument. The shards then wait as before.
+
+**A promotion assigns the shards anew.** Merging the returning node's reports into a shard that is in service was the alternative. It races with every lookup.
+
+**Old copies are discarded only if their directory was not heard after the promotion.** The first draft discarded every older copy whose shard moved. Once most nodes had
+stalled at some time, each demotion would have discarded, and then blocked, nearly all groups of the demoted node's shards. A link is ordered, so one frame from the
+promotion's epoch proves that all news of takeovers has arrived.
+
+**Suspicion costs no packet.** Probing each link that has unacknowledged output would have added about 8% of packets at 500 nodes, by estimate, since lookups are acknowledged lazily.
+Only messages that are answered at once count.
+
+**Routing a migration's Accept through the directory** was built first, so that no group freezes behind a silent directory. It adds a packet to every move. The source now
+probes the directory only if it has not heard from it for 50 ms.
+
+## What the simulator found
+
+- A try-lock on a superseded copy failed for a lock whose release the new master had already confirmed. A claim makes grants safe, but not refusals. Without a service lease,
+  any own request now claims everything first, also one for a byte range. Only the new check of failed try-locks could see this.
+- A master's own request for a seal waited for its claim, while the redirected request behind it went round without pause.
+- Marking silent nodes as full got requests refused when no other node was left. They are now only avoided.
+
+## Checks
+
+`TestExploreTakeover` searches all orders of three real engines, with a wrong demotion at any point, for seven roles of the demoted node. It covers the claim for each slot.
+`TestSeedsWithDemotion` adds repeated and concurrent demotions, partly connected nodes, deaths and tight caps. Twenty safeguards each have a mutation.
+
+## Left
+
+- A migration that is frozen when its directory is demoted loses both copies. The group then waits for that node, and its value blocks are lost. Keeping the source's copy needs
+  an answer from the target before the reports start.
+- A value that a writer stores without having asked for the value block is protected only a round trip later, since a release cannot wait.
+- A writer that got its ticket before the holder became a suspect still blocks later readers until the fence.
+- The background rebuild after a fence is not paced, and shards still complete together. Most requests that waited for them are now served before the fence.
