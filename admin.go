@@ -70,8 +70,8 @@ func (c *Client) GetLocation(ctx context.Context, target Resource) (location Loc
 }
 
 // Drain makes the connected node leave the cluster without a failure. The node
-// refuses new locks, and Drain returns once its holders have released theirs and
-// it has left. It is an operator command.
+// grants new locks only to processes that hold one and to their descendants. Drain
+// returns once all are released and the node has left. It is an operator command.
 func (c *Client) Drain(ctx context.Context) error {
 	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminDrain}, nil)
 }

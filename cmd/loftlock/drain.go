@@ -24,9 +24,10 @@ func newDrainCommand() *cobra.Command {
 		Short: "Make a node leave the cluster without a failure",
 		Long: `NODE is a number or a name. The default is this machine's node.
 
-The node refuses new locks, hands its groups and directory shards to the others, waits
-until its clients have released their locks, and leaves. Its mounts keep serving, and
-stop once they are idle. The command prints what the node waits for.
+The node hands its groups and directory shards to the others, waits until its clients have
+released their locks, and leaves. A process that holds a lock, and its descendants, can take
+further ones. All others are refused. The node's mounts keep serving, and stop once they are
+idle. The command prints what the node waits for.
 
 The drain continues if this command is interrupted or times out. --cancel ends it.`,
 		Args: cobra.MaximumNArgs(1),

@@ -36,6 +36,7 @@ type client struct {
 	registration registration
 	process      registry.Process
 	command      string
+	ancestors    []int32
 	registrySlot int
 
 	pending  pendingRequests
@@ -63,7 +64,7 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleHello(request)
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)
-	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.mount == nil:
+	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.isRefusedByDrain():
 		c.failRequest(request.ID, wire.StatusUnavailable, errDraining)
 	default:
 		c.handleOperation(request)

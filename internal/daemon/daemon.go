@@ -95,6 +95,7 @@ type loopState struct {
 	isReady        bool
 	isStopped      bool
 	drain          drainState
+	jobs           jobCache
 	mountState
 
 	clients map[*client]struct{}

@@ -11,7 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// A drain refuses new locks, waits for the clients to release theirs, hands the
+// A drain refuses new jobs (jobs.go), waits for the clients to release their locks, hands the
 // node's groups to other members and leaves the cluster without a fence.
 //
 // It never takes a lock from a running process. An operator's drain waits
@@ -69,7 +69,7 @@ func (d *Daemon) startDrain() {
 	d.logger.Info("draining", "holder_count", len(d.listHolders()))
 	d.drain.isDraining, d.drain.progressTime = true, d.now
 	for client := range d.clients {
-		if client.mount == nil {
+		if client.isRefusedByDrain() {
 			client.failDeferredRequests(wire.StatusUnavailable, errDraining)
 		}
 	}

@@ -32,8 +32,7 @@ func TestDrainWaitsForHoldersAndKeepsOtherNodesLocks(t *testing.T) {
 
 	operator.sendAdmin(wire.AdminRequest{Command: wire.AdminDrain})
 	waitUntil(t, "the groups are handed over", func() bool { return getStatus(t, nodes[0]).Engine.MasteredResources <= 1 })
-	local.sendLock("new", 0)
-	local.expectFailure(wire.StatusUnavailable)
+	local.sendRequest(wire.Request{Type: wire.RequestUnlock, Handle: local.acquireLock("new").Handle})
 	// A conversion still works, and does not count as a second lock.
 	local.sendRequest(wire.Request{Type: wire.RequestDowngrade, Handle: held.Handle, Mode: resource.NL})
 	local.sendRequest(wire.Request{Type: wire.RequestConvert, ID: 99, Handle: held.Handle, Mode: resource.EX})
@@ -53,6 +52,19 @@ func TestDrainWaitsForHoldersAndKeepsOtherNodesLocks(t *testing.T) {
 		third.sendLock(fmt.Sprintf("shot%d/frame", index), wire.FlagTry)
 		third.expectFailure(wire.StatusWouldBlock)
 	}
+}
+
+func TestShutdownRefusesAHoldersNewLocks(t *testing.T) {
+	t.Parallel()
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	holder := connectClient(t, node)
+	held := holder.acquireLock("name")
+	node.Shutdown()
+	waitUntil(t, "the node drains", func() bool { return getStatus(t, node).State == wire.NodeDraining })
+	holder.sendLock("new", 0)
+	holder.expectFailure(wire.StatusUnavailable)
+	holder.sendRequest(wire.Request{Type: wire.RequestUnlock, Handle: held.Handle})
+	checkError(t, waitForExit(t, node))
 }
 
 func TestShutdownNeverReleasesTheLockOfARunningProcess(t *testing.T) {

@@ -24,7 +24,7 @@ func (d *Daemon) directMounts() (isAnyRunning bool) {
 		directive.MinIdleTime = minMountIdleTime
 	}
 	for client := range d.clients {
-		if client.heldCount > 0 && (client.mount == nil || client.mount.id != mountlink.IOSession) {
+		if client.isJobHolder() {
 			directive.MayStop = false
 		}
 	}
@@ -54,7 +54,7 @@ func (d *Daemon) describeDrainWaits() (waits []string) {
 	slices.Sort(waits)
 	var holders []*client
 	for client := range d.clients {
-		if client.heldCount > 0 && (client.mount == nil || client.mount.id != mountlink.IOSession) {
+		if client.isJobHolder() {
 			holders = append(holders, client)
 		}
 	}

@@ -74,6 +74,7 @@ func (c *client) addRecord() {
 	if displayPID := c.getDisplayPID(); displayPID != c.pid {
 		_, command = registry.IdentifyProcess(displayPID)
 	}
+	ancestors := listAncestors(c.pid)
 	slot, err := d.registry.Add(process)
 	isNeeded := false
 	_ = d.runInline(func() { // a stopped daemon grants this client nothing
@@ -87,6 +88,9 @@ func (c *client) addRecord() {
 			return
 		}
 		c.registration, c.process, c.command, c.registrySlot = registered, process, command, slot
+		if c.ancestors = ancestors; c.isRefusedByDrain() {
+			c.failDeferredRequests(wire.StatusUnavailable, errDraining)
+		}
 		c.openSession()
 	})
 	if !isNeeded && err == nil {

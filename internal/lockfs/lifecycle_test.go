@@ -191,8 +191,10 @@ func TestDrainCancellation(t *testing.T) {
 		return client.MoveGroup(ctx, target, 1) == nil && client.MoveGroup(ctx, target, 2) == nil
 	}
 	clustertest.WaitUntil(t, "node 2 declines groups", func() bool { return !acceptsGroups() })
-	_, err = client.Lock(ctx, target, loftlock.PR)
-	f.expectError("a lock during the drain", err, loftlock.ErrUnavailable)
+	clustertest.WaitUntil(t, "this process, which has a file open, gets a lock during the drain", func() bool {
+		lock, err := client.Lock(ctx, target, loftlock.PR)
+		return err == nil && lock.Unlock(ctx) == nil
+	})
 
 	if output, err := f.runCommand("drain", "--cancel"); err != nil {
 		t.Fatalf("drain --cancel returned %v: %s", err, output)
