@@ -62,4 +62,4 @@ probes the directory only if it has not heard from it for 50 ms.
   an answer from the target before the reports start.
 - A value that a writer stores without having asked for the value block is protected only a round trip later, since a release cannot wait.
 - A writer that got its ticket before the holder became a suspect still blocks later readers until the fence.
-- The background rebuild after a fence is not paced, and shards still complete together. Most requests that waited for them are now served before the fence.
+- Shards still complete together, and nodes do not index their groups by shard. The handover now precedes the fence, and does not compete with the bulk rebuild.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -103,5 +104,28 @@ func TestRecoveryProceedsOnSaturatedLinks(t *testing.T) {
 	}
 	if rebuiltCount := c.engines[0].master.Counters.RebuiltCount + c.engines[1].master.Counters.RebuiltCount; rebuiltCount != groupCount {
 		t.Errorf("%d groups were rebuilt, expected %d", rebuiltCount, groupCount)
+	}
+}
+
+func TestAwaitedGroupsAreRebuiltAheadOfThePacedRest(t *testing.T) {
+	const groupCount, awaitedCount = 30_000, 1000
+	c := newTestCluster(t, 4, 256<<20, placement.Options{Variant: experiment.Variant{Baseline: experiment.FirstUser}})
+	formatName := func(index int) []byte { return fmt.Appendf(nil, "%d00", index) }
+	for _, nodeIndex := range []int{3, 1} {
+		for index := range groupCount {
+			c.lock(nodeIndex, index, formatName(index), resource.PR, 0)
+			c.expectEvent(wire.EventGranted)
+		}
+	}
+	c.removeNode(3)
+	for index := range awaitedCount {
+		c.lock(2, index, formatName(index*groupCount/awaitedCount), resource.PR, 0)
+	}
+	c.expectEvents(wire.EventGranted, awaitedCount)
+	if count := c.engines[0].GetLoadReport().RecoveringCount; count < groupCount/2 {
+		t.Errorf("only %d of %d groups were left for later", count, groupCount)
+	}
+	if c.advanceTime(6 * time.Second); c.engines[0].GetLoadReport().RecoveringCount != 0 {
+		t.Errorf("%d groups have no master after 6 s", c.engines[0].GetLoadReport().RecoveringCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -231,7 +232,12 @@ func BenchmarkRecovery(b *testing.B) {
 }
 
 func (c *speedCluster) recover(b *testing.B, fileCount int64) {
-	c.exchange()
+	for slices.ContainsFunc(c.engines, func(survivor *Engine) bool { return survivor.GetLoadReport().RecoveringCount > 0 }) {
+		c.exchange()
+		for _, survivor := range c.engines {
+			survivor.SetTime(survivor.node.Now + node.HousekeepingInterval)
+		}
+	}
 	var resourceCount int64
 	for _, survivor := range c.engines {
 		resourceCount += survivor.GetLoadReport().MasteredResources

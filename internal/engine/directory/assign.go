@@ -36,9 +36,21 @@ func (d *Directory) hasAssignmentCapacity(windowCount int) bool {
 		store.ToBytes(d.assignedCells) <= reservationsPerGroupLimit*shareBytes
 }
 
+// computePace returns how many groups that nobody waits for are assigned in one housekeeping interval. A dead
+// master's groups often have few holders, whose other requests would suffer from a rebuild at full speed.
+func (d *Directory) computePace() int {
+	const (
+		// The cluster rebuilds at least minPace groups in an interval, and all of them in pacedIntervalCount.
+		minPace            = 8192
+		pacedIntervalCount = 20
+	)
+	d.maxOrphanCount = max(d.maxOrphanCount, d.orphans.Len())
+	return max(minPace/len(d.View.Members), d.maxOrphanCount/pacedIntervalCount)
+}
+
 // CanPlace reports whether Place has work.
 func (d *Directory) CanPlace() bool {
-	return d.orphans.Len() > 0 && d.hasAssignmentCapacity(1) && d.orphans.CanResume()
+	return d.orphans.Len() > 0 && d.placedCount < d.computePace() && d.hasAssignmentCapacity(1) && d.orphans.CanResume()
 }
 
 // Place assigns orphans while the work budget and the window last.
@@ -52,6 +64,7 @@ func (d *Directory) Place() {
 			if blocker := d.findUserWithoutCredit(groupCell); blocker != 0 {
 				d.orphans.Add(blocker, network.Bulk, groupCell)
 			} else {
+				d.placedCount++
 				d.assignGroup(groupCell)
 			}
 		})

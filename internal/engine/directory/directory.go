@@ -35,6 +35,8 @@ type Directory struct {
 
 	// orphans holds the groups in the state entryOrphaned.
 	orphans network.WaitQueue[arena.Cell]
+	// placedCount counts those that Place has assigned since the last housekeeping, and maxOrphanCount the most in this recovery.
+	placedCount, maxOrphanCount int
 	// assignedCells and assignedRequestBytes are sums over the assigned groups.
 	assignedCells, assignedRequestBytes int
 	// postponed is sorted by hash.

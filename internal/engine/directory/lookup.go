@@ -31,11 +31,8 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		return
 	}
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
-	if entry != nil && entry.master != message.Requester {
-		d.takeOver(groupCell)
-	}
-	if entry != nil && !d.isServed(entry) {
-		d.prioritizePlacement(groupCell)
+	if entry != nil && (entry.master != message.Requester || !d.isServed(entry)) {
+		d.recoverOnDemand(groupCell)
 		entry = d.findEntryByCell(groupCell)
 	}
 	switch shard := d.getShard(message.Hash); {
@@ -159,7 +156,7 @@ func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generat
 	}
 	shard := d.getShard(query.Hash)
 	if groupCell, entry := d.findEntryByKey(query.Hash, query.Key); entry != nil {
-		d.takeOver(groupCell)
+		d.recoverOnDemand(groupCell)
 	} else if shard.hiddenGroups.Contains(query.Hash) {
 		return shard.absentee, 0, peer.QueryDemoted
 	} else {

@@ -71,6 +71,9 @@ func (d *Directory) IsRetryDue() bool {
 // RunHousekeeping bounds the delay of postponed lookups, and tries again to place the groups that did not fit.
 func (d *Directory) RunHousekeeping() {
 	d.resumeAllLookups()
+	if d.placedCount = 0; d.orphans.Len() == 0 {
+		d.maxOrphanCount = 0
+	}
 	if d.unmasteredCount > 0 && d.orphans.Len() == 0 && d.IsRetryDue() {
 		d.scan.isRunning = true
 	}

@@ -47,6 +47,13 @@ func (d *Directory) deleteClaim(groupCell arena.Cell) {
 	}
 }
 
+// recoverOnDemand has a group that someone waits for rebuilt ahead of others, if it needs that. It may delete the entry.
+func (d *Directory) recoverOnDemand(groupCell arena.Cell) {
+	if d.takeOver(groupCell); !d.isServed(d.getEntry(groupCell)) {
+		d.prioritizePlacement(groupCell)
+	}
+}
+
 // takeOver makes a group an orphan if its master is demoted, and a rebuild would put it into service.
 func (d *Directory) takeOver(groupCell arena.Cell) {
 	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
@@ -77,9 +84,7 @@ func (d *Directory) handleInquiry(sender view.MemberID, message peer.Inquiry) {
 	switch groupCell, entry := d.findGeneration(message.Reference); {
 	case !shard.isComplete:
 	case entry != nil:
-		if d.takeOver(groupCell); !d.isServed(entry) {
-			d.prioritizePlacement(groupCell)
-		}
+		d.recoverOnDemand(groupCell)
 	case !shard.hiddenGroups.Contains(message.Hash):
 		network.Send(d.Network, sender, peer.NotMaster(message))
 	}
