@@ -5,17 +5,23 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/nfsclient"
 )
 
 // Mounts of one directory, or of a directory and its descendant, must use one lockspace. Each mount holds two shared
 // locks for its source and for each ancestor: one named after the directory, and one after the directory and the
 // lockspace. A holder of the first that lacks the second uses another lockspace. A mount takes its locks before it
 // looks at those of others, so of two that start together at least one sees the other.
+//
+// Conversely, one lockspace must have one file system, since the locks are named after inode numbers.
 
 const (
 	// registryLockspace holds only those locks.
@@ -25,18 +31,27 @@ const (
 	mismatchPollInterval = 100 * time.Millisecond
 )
 
-// claimLockspace fails if a mount with another lockspace serves some of the same files.
+// declaration is a value on which all mounts that declare its name must agree.
+type declaration struct {
+	name, value string
+	// mismatch describes a mount with another value.
+	mismatch string
+}
+
+func (d declaration) getResources() (general, specific loftlock.Resource) {
+	return loftlock.Resource{Lockspace: registryLockspace, Name: d.name},
+		loftlock.Resource{Lockspace: registryLockspace, Name: d.name + "/" + d.value}
+}
+
+// claimLockspace fails if a mount with another lockspace serves some of the same files, or one with the same lockspace
+// serves another file system.
 func (fs *fileSystem) claimLockspace(ctx context.Context) error {
-	keys, err := fs.source.listDirectoryKeys()
+	held, checked, err := fs.source.listDeclarations(fs.lockspace)
 	if err != nil {
 		return err
 	}
-	heldNames, checkedNames := []string{"source/" + keys[0]}, []string{"source/" + keys[0], "ancestor/" + keys[0]}
-	for _, key := range keys[1:] {
-		heldNames, checkedNames = append(heldNames, "ancestor/"+key), append(checkedNames, "source/"+key)
-	}
-	for _, name := range heldNames {
-		general, specific := fs.getRegistryResources(name)
+	for _, declared := range held {
+		general, specific := declared.getResources()
 		for _, target := range []loftlock.Resource{specific, general} {
 			if _, err := lockWithRetry(ctx, fs.client, target, loftlock.CR); err != nil {
 				return fmt.Errorf("register the lockspace: %w", err)
@@ -44,8 +59,8 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 		}
 	}
 	deadline := time.Now().Add(mismatchTimeout)
-	for _, name := range checkedNames {
-		for err := fs.checkLockspaces(ctx, name); err != nil; err = fs.checkLockspaces(ctx, name) {
+	for _, declared := range checked {
+		for err := fs.checkDeclaration(ctx, declared); err != nil; err = fs.checkDeclaration(ctx, declared) {
 			if time.Now().After(deadline) || ctx.Err() != nil {
 				return err
 			}
@@ -55,13 +70,44 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 	return nil
 }
 
-func (fs *fileSystem) getRegistryResources(name string) (general, specific loftlock.Resource) {
-	return loftlock.Resource{Lockspace: registryLockspace, Name: name},
-		loftlock.Resource{Lockspace: registryLockspace, Name: name + "/" + fs.lockspace}
+func (s *source) listDeclarations(lockspace string) (held, checked []declaration, err error) {
+	keys, err := s.listDirectoryKeys()
+	if err != nil {
+		return nil, nil, err
+	}
+	declareLockspace := func(name string) declaration {
+		return declaration{name, lockspace, fmt.Sprintf("serves the same files in a lockspace other than %q, "+
+			"so their locks would not conflict: use the same --lockspace on every node", lockspace)}
+	}
+	held = []declaration{declareLockspace("source/" + keys[0])}
+	if scope, volumeID := s.identifyVolume(); scope != "" {
+		held = append(held, declaration{fmt.Sprintf("volume/%s/%x", scope, lockspace), volumeID,
+			fmt.Sprintf("serves another file system in the lockspace %q, so the locks of unrelated files would "+
+				"conflict: give each file system its own --lockspace", lockspace)})
+	}
+	checked = append(slices.Clone(held), declareLockspace("ancestor/"+keys[0]))
+	for _, key := range keys[1:] {
+		held, checked = append(held, declareLockspace("ancestor/"+key)), append(checked, declareLockspace("source/"+key))
+	}
+	return held, checked, nil
 }
 
-func (fs *fileSystem) checkLockspaces(ctx context.Context, name string) error {
-	general, specific := fs.getRegistryResources(name)
+// identifyVolume returns an ID of the file system, and the scope in which another ID means another file system. That is
+// a version of NFS, or else this machine. It is empty if the ID is unknown.
+func (s *source) identifyVolume() (scope, volumeID string) {
+	if id, isFound := nfsclient.FindVolumeID(s.device); isFound {
+		return s.fileSystemType, fmt.Sprintf("%x", id)
+	}
+	var usage unix.Statfs_t
+	if !slices.Contains(coherentTypes, s.fileSystemType) || unix.Fstatfs(s.descriptor, &usage) != nil {
+		return "", ""
+	}
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(bootID)), fmt.Sprint(s.fileSystemType, usage.Fsid.Val)
+}
+
+func (fs *fileSystem) checkDeclaration(ctx context.Context, declared declaration) error {
+	general, specific := declared.getResources()
 	allHolders, generalErr := fs.listHolders(ctx, general)
 	matchingHolders, specificErr := fs.listHolders(ctx, specific)
 	if err := errors.Join(generalErr, specificErr); err != nil {
@@ -74,8 +120,7 @@ func (fs *fileSystem) checkLockspaces(ctx context.Context, name string) error {
 	for _, holder := range allHolders {
 		matchCounts[holder.Node]--
 		if matchCounts[holder.Node] < 0 {
-			return fmt.Errorf("a mount on node %d serves the same files in a lockspace other than %q, "+
-				"so their locks would not conflict: use the same --lockspace on every node", holder.Node, fs.lockspace)
+			return fmt.Errorf("a mount on node %d %s", holder.Node, declared.mismatch)
 		}
 	}
 	return nil

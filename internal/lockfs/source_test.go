@@ -29,6 +29,7 @@ func TestSources(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"LockspaceMismatch": testLockspaceMismatch,
+		"SharedLockspace":   testSharedLockspace,
 		"UnknownType":       testUnknownType,
 		"WithoutACLs":       testSourceWithoutACLs,
 	})
@@ -47,6 +48,15 @@ func testLockspaceMismatch(f *fixture) {
 	f.waitForExit(first)
 	f.withSource(shows).startMount(2, f.TempDir())
 	f.withSource(shot).startMount(3, f.TempDir())
+}
+
+func testSharedLockspace(f *fixture) {
+	const otherSource = "/dev/shm"
+	if f.getStat(otherSource).Dev == f.getStat(f.source).Dev {
+		f.Skipf("%s is on the file system of %s", f.source, otherSource)
+	}
+	f.expectRefusal(`serves another file system in the lockspace "mount"`, otherSource)
+	f.withSource(otherSource).startMount(1, f.TempDir(), "--lockspace", "memory")
 }
 
 // A Loftlock mount serves as the FUSE file system whose caches are unknown.
