@@ -2,8 +2,6 @@ package pathlock
 
 import (
 	"fmt"
-	"math"
-	"math/bits"
 	"os"
 	"path"
 	"slices"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/nfsclient"
 )
 
 // mountType is the file system type of a Loftlock mount.
@@ -27,9 +26,6 @@ const (
 	// barrierAttribute is answered once every earlier close(2) of its file on any node has released its lock.
 	barrierAttribute = "system.loftlock.barrier"
 )
-
-// nfsVolumeFiles list the NFS file systems that were mounted in this network namespace, and in that of init.
-var nfsVolumeFiles = []string{"/proc/self/net/nfsfs/volumes", "/proc/1/net/nfsfs/volumes"}
 
 var (
 	// clusterFileSystems have the same ID and inode numbers on every machine.
@@ -138,30 +134,9 @@ func findMountVolume(mountpoint, lockspace string) (volume, error) {
 
 // readNFSPrefix names mount by the server's file system ID, since a server has many names and addresses.
 func readNFSPrefix(mount *mountinfo.Info) (string, error) {
-	for _, volumeFile := range nfsVolumeFiles {
-		content, _ := os.ReadFile(volumeFile)
-		for line := range strings.Lines(string(content)) {
-			var version, server, port string
-			var deviceMajor, deviceMinor int
-			var major, minor uint64
-			_, err := fmt.Sscanf(line, "%s %s %s %d:%d %x:%x",
-				&version, &server, &port, &deviceMajor, &deviceMinor, &major, &minor)
-			if err == nil && deviceMajor == mount.Major && deviceMinor == mount.Minor {
-				return fmt.Sprintf("//nfs-%x/", foldNFSVolumeID(major, minor)), nil
-			}
-		}
+	if id, isFound := nfsclient.FindVolumeID(unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))); isFound {
+		return fmt.Sprintf("//nfs-%x/", id), nil
 	}
 	return "", fmt.Errorf("the NFS file system at %q was mounted in another network namespace, which hides its ID",
 		mount.Mountpoint)
-}
-
-// foldNFSVolumeID converts the two numbers of NFS 4 to the one that a Linux server reports in NFS 3.
-func foldNFSVolumeID(major, minor uint64) uint64 {
-	switch {
-	case minor == 0:
-		return major
-	case major|minor <= math.MaxUint32:
-		return unix.Mkdev(uint32(major), uint32(minor))
-	}
-	return bits.ReverseBytes64(major ^ minor) // the halves of a UUID
 }

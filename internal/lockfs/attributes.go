@@ -102,6 +102,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		target.size.observeRequest(from)
 		return fs.withLocks(from, func() error {
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
+			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
 			return err
 		}, claimAttributes(target)...)

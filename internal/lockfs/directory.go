@@ -25,8 +25,8 @@ func (fs *fileSystem) withDirectory(id uint64, operation func(*node) error) fuse
 	})
 }
 
-// reportNewEntry is reportEntry for name, which has just been created in parent.
-func (fs *fileSystem) reportNewEntry(parent *node, name string, out *fuse.EntryOut) error {
+// reportNewEntry is reportEntry for name, which has just been created in parent. parentID may be an alias.
+func (fs *fileSystem) reportNewEntry(parentID uint64, parent *node, name string, out *fuse.EntryOut) error {
 	if err := fs.publishDirectoryChange(parent); err != nil {
 		return err
 	}
@@ -35,6 +35,9 @@ func (fs *fileSystem) reportNewEntry(parent *node, name string, out *fuse.EntryO
 		return err
 	}
 	defer fs.dropReference(child)
+	if parentID != parent.id && child.isDirectory() { // The kernel would keep it below the alias.
+		return fs.reportAlias(child, out)
+	}
 	return fs.reportEntry(entryName{parent, name}, child, false, out)
 }
 
@@ -48,7 +51,7 @@ func (fs *fileSystem) createEntry(
 			if err := fs.runAsCreator(header.Caller, func() error { return create(parent) }); err != nil {
 				return err
 			}
-			return fs.reportNewEntry(parent, name, out)
+			return fs.reportNewEntry(header.NodeId, parent, name, out)
 		}, claimMeta(parent, loftlock.EX))
 	})
 }
@@ -80,12 +83,15 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	link := func(parent, target *node) error {
 		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+			if fs.hidden.isRemoved(target) {
+				return unix.ENOENT
+			}
 			if err := unix.Linkat(unix.AT_FDCWD, target.getPath(), parent.descriptor, name,
 				unix.AT_SYMLINK_FOLLOW); err != nil {
 				return err
 			}
 			target.expectEntryReply(&in.InHeader)
-			return fs.reportNewEntry(parent, name, out)
+			return fs.reportNewEntry(in.NodeId, parent, name, out)
 		}, claimMeta(parent, loftlock.EX), claimMeta(target, loftlock.EX))
 	}
 	return fs.withDirectory(in.NodeId, func(parent *node) error {

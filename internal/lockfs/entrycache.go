@@ -127,7 +127,7 @@ func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.D
 		names.entries = nil
 	}
 	if !slices.Contains(names.entries, added) {
-		if len(names.entries) == maxCachedEntryCount {
+		if len(names.entries) >= maxCachedEntryCount {
 			return 0
 		}
 		names.entries = append(names.entries, added)
@@ -231,8 +231,9 @@ func (c *entryCache) runWithDirectoryLocks(call func()) {
 	c.fs.runBlockingCall(call)
 }
 
-// newYieldingContext is for a wait for other nodes by a request that holds the kernel's lock of a directory. The context
-// ends with ESTALE if the request may be blocking runWithDirectoryLocks, since two nodes could then wait for each other.
+// newYieldingContext is for a wait for other nodes by a request that holds the kernel's lock of a directory. The
+// context ends with ESTALE if the request may be blocking runWithDirectoryLocks, since two nodes could then wait for
+// each other.
 func (c *entryCache) newYieldingContext(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {

@@ -50,7 +50,9 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name 
 	return fs.removeEntry(cancel, header, name, unix.AT_REMOVEDIR)
 }
 
-func (fs *fileSystem) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, flags uint32) fuse.Status {
+func (fs *fileSystem) removeEntry(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, flags uint32,
+) fuse.Status {
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		change := entryChange{fs: fs, from: newCaller(cancel, header), header: header, flags: flags}
 		return change.run(entry{entryName: entryName{parent, name}, parentID: header.NodeId})
@@ -287,7 +289,7 @@ func (c *entryChange) apply() error {
 	if err != nil {
 		return err
 	}
-	if c.isRename() && c.entries[0].child != c.entries[1].child {
+	if c.isRename() {
 		c.recordMove(c.entries[0], c.entries[1])
 		if c.isExchange() {
 			c.recordMove(c.entries[1], c.entries[0])
@@ -325,11 +327,17 @@ func (c *entryChange) changeSource() error {
 // recordMove follows a rename, after which the kernel keeps the entry that it had for from under the name of to.
 func (c *entryChange) recordMove(from, to entry) {
 	fs, moved, view := c.fs, from.child, c.getKernelView(from)
+	if moved == nil {
+		return // A program has changed the source without the mount.
+	}
 	isExact := c.isUpdatedByKernel(from) && to.parentID == to.parent.id
 	fs.mutex.Lock()
 	moved.parent, moved.name = to.parent, to.name
 	if index := slices.Index(moved.names.entries, cachedEntry{from.parentID, from.name}); index >= 0 {
 		moved.names.entries[index] = cachedEntry{to.parentID, to.name}
+		if moved == to.child { // Both names remain, and an exchange must not undo this.
+			moved.names.entries = append(moved.names.entries, cachedEntry{from.parentID, from.name})
+		}
 	}
 	if view.child != nil && !view.isAlias {
 		view.child.location.name = to.entryName

@@ -74,7 +74,9 @@ func (fs *fileSystem) reopenFile(target *node, flags uint32) (int, error) {
 
 // startOpen returns a handle without a descriptor. Its open lock keeps other nodes from deleting the file.
 func (fs *fileSystem) startOpen(from caller, target *node, flags uint32) (opened *handle, err error) {
-	opened = &handle{node: target, descriptor: noDescriptor, accessMode: flags & unix.O_ACCMODE, threadID: from.threadID}
+	opened = &handle{
+		node: target, descriptor: noDescriptor, accessMode: flags & unix.O_ACCMODE, threadID: from.threadID,
+	}
 	openClaim, dataClaim := claimOpen(target, opened.isWritable()), claimData(target, loftlock.PR)
 	if opened.accessMode == unix.O_WRONLY {
 		dataClaim.mode = loftlock.EX

@@ -35,12 +35,57 @@ type hiddenFiles struct {
 	fs *fileSystem
 	// pending has each entryName for which deleteWhenClosed runs.
 	pending sync.Map
+	// mutex serializes the changes of hidden names, since the pins of one node do not exclude each other.
+	mutex sync.Mutex
+}
+
+// getMarker returns the resource that a node holds in CW while it waits to delete file. An inode number is reused, so
+// there is none without a file handle.
+func (h *hiddenFiles) getMarker(file identity) (marker loftlock.Resource, isAvailable bool) {
+	name := fmt.Sprintf("%s/%d/%x", removedFamily, file.inode, file.fileHandle)
+	return loftlock.Resource{Lockspace: h.fs.lockspace, Name: name}, file.fileHandle != ""
+}
+
+func (h *hiddenFiles) hasHiddenName(file *node) bool {
+	marker, isAvailable := h.getMarker(file.identity)
+	if !isAvailable {
+		return false
+	}
+	lock, err := h.fs.client.TryLock(h.fs.lifetime, marker, loftlock.PR, notifyDaemonOfBlocking)
+	if err == nil {
+		_ = lock.UnlockAsync() // It fails only if the lock is lost.
+	}
+	return errors.Is(err, loftlock.ErrWouldBlock)
+}
+
+// countVisibleLinks corrects linkCount for a hidden name. It needs the meta lock of file.
+func (h *hiddenFiles) countVisibleLinks(file *node, linkCount uint32) uint32 {
+	if !h.fs.source.isNFS || linkCount == 0 {
+		return linkCount
+	}
+	h.fs.mutex.Lock()
+	mayBeRemoved := file.isRegular() && (file.wasUnlinked || file.cache.conflictDeadlines[metaSlot] != 0)
+	h.fs.mutex.Unlock()
+	if mayBeRemoved && h.hasHiddenName(file) {
+		linkCount--
+	}
+	return linkCount
+}
+
+// isRemoved reports whether the only name of file is hidden. It needs the meta lock of file.
+func (h *hiddenFiles) isRemoved(file *node) bool {
+	var stat unix.Statx_t
+	return h.fs.source.isNFS && readStat(file.descriptor, "", &stat) == nil && stat.Nlink == 1 && h.hasHiddenName(file)
 }
 
 // removeFile runs change, which unlinks victim from name or, if isRename, replaces it. The caller has pinned the locks
 // of the change, has one reference to victim, and no longer uses its descriptor.
-func (h *hiddenFiles) removeFile(user fuse.Caller, name entryName, victim *node, isRename bool, change func() error) error {
+func (h *hiddenFiles) removeFile(
+	user fuse.Caller, name entryName, victim *node, isRename bool, change func() error,
+) error {
 	if victim.isDirectory() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
 		if err := h.moveToParent(user, victim, name.parent); err != nil {
 			return err
 		}
@@ -62,6 +107,8 @@ func (h *hiddenFiles) removeFile(user fuse.Caller, name entryName, victim *node,
 	}
 	directory, hiddenName := name.parent.descriptor, fmt.Sprintf("%s%016x", hiddenPrefix, rand.Uint64())
 	defer h.scheduleDeletion(user, entryName{name.parent, hiddenName})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	// With a link, the name exists throughout, even if this node dies.
 	if isRename && !isOpenHere && unix.Linkat(directory, name.name, directory, hiddenName, 0) == nil {
 		return change()
@@ -145,11 +192,26 @@ func (h *hiddenFiles) scheduleDeletion(user fuse.Caller, name entryName) {
 	h.fs.mutex.Lock()
 	h.fs.addReference(name.parent)
 	h.fs.mutex.Unlock()
-	go h.deleteWhenClosed(h.fs.readCredentials(user), name)
+	go h.deleteWhenClosed(h.fs.readCredentials(user), name, h.lockMarker(name))
+}
+
+// lockMarker returns nil after a failure, which leaves the hidden name in the file's link count.
+func (h *hiddenFiles) lockMarker(name entryName) (lock *loftlock.Lock) {
+	var stat unix.Statx_t
+	if readStat(name.parent.descriptor, name.name, &stat) != nil {
+		return nil
+	}
+	if marker, isAvailable := h.getMarker(readIdentity(name.parent.descriptor, name.name, &stat)); isAvailable {
+		lock, _ = h.fs.client.Lock(h.fs.lifetime, marker, loftlock.CW, notifyDaemonOfBlocking)
+	}
+	return lock
 }
 
 // deleteWhenClosed leaves the file to the next listing of its directory after an error, or if the mount stops.
-func (h *hiddenFiles) deleteWhenClosed(user credentials, name entryName) {
+func (h *hiddenFiles) deleteWhenClosed(user credentials, name entryName, marker *loftlock.Lock) {
+	if marker != nil {
+		defer marker.UnlockAsync() //nolint:errcheck // It fails only if the lock is lost.
+	}
 	defer h.fs.dropReference(name.parent)
 	defer h.pending.Delete(name)
 	for interval := minDeletionInterval; sleepContext(h.fs.lifetime, interval) == nil; {
@@ -172,11 +234,14 @@ func (h *hiddenFiles) tryDelete(name entryName) error {
 		return err
 	}
 	return fs.withLocks(caller{}, func() error {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
 		if !h.closeIfUnused(file) {
 			return loftlock.ErrWouldBlock
 		}
 		return h.runIfClosed(file, func() error {
-			return errors.Join(unix.Unlinkat(name.parent.descriptor, name.name, 0), fs.publishDirectoryChange(name.parent))
+			return errors.Join(unix.Unlinkat(name.parent.descriptor, name.name, 0),
+				fs.publishDirectoryChange(name.parent))
 		})
 	}, claimMeta(name.parent, loftlock.EX), claimMeta(file, loftlock.EX))
 }

@@ -31,6 +31,7 @@ const (
 	inodeFamily    = "inode"
 	nameFamily     = "name"
 	locationFamily = "location"
+	removedFamily  = "removed"
 	flockFamily    = "flock"
 	fcntlFamily    = "fcntl"
 	closeFamily    = "close"

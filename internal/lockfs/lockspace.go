@@ -87,7 +87,8 @@ func (s *source) listDeclarations(lockspace string) (held, checked []declaration
 	}
 	checked = append(slices.Clone(held), declareLockspace("ancestor/"+keys[0]))
 	for _, key := range keys[1:] {
-		held, checked = append(held, declareLockspace("ancestor/"+key)), append(checked, declareLockspace("source/"+key))
+		held = append(held, declareLockspace("ancestor/"+key))
+		checked = append(checked, declareLockspace("source/"+key))
 	}
 	return held, checked, nil
 }

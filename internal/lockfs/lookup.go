@@ -50,7 +50,7 @@ func (fs *fileSystem) Lookup(
 			return err
 		}
 		if err = l.reportChild(out); isCreation && errors.Is(err, unix.ENOENT) {
-			call.retainPins(pins) // The name must still be missing when the CREATE arrives.
+			call.retainPins(pins, restartTimeout) // The name must still be missing when the CREATE arrives.
 		} else {
 			pins.unpinAll()
 		}
@@ -84,17 +84,13 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 		if err != nil {
 			return err
 		}
-		l.call.retainPins(pins)
+		l.call.retainPins(pins, callRetention)
 	}
 	if result.isAlias, err = l.needsAlias(child, stat.Nlink); err != nil {
 		return err
 	}
 	if result.isAlias {
-		if err := readAttributes(child, &out.Attr); err != nil {
-			return err
-		}
-		out.NodeId = fs.addAlias(child)
-		return nil
+		return fs.reportAlias(child, out)
 	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
 	if l.header.NodeId == l.parent.id && fs.entries.prepareLookup(l.parent, child) {
@@ -127,7 +123,8 @@ func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
 	case kind == callRenameNoReplace && l.lastLookup.child == child && l.lastLookup.entryName != l.entryName &&
 		l.canRestart(l.lastLookup.entryName, l.entryName) && !l.restart.isFirstName(l.entryName):
 		// The kernel would answer EEXIST, although the old name may be gone.
-		return false, l.call.startRestart(restart{names: []entryName{l.lastLookup.entryName, l.entryName}, isGuessed: true})
+		names := []entryName{l.lastLookup.entryName, l.entryName}
+		return false, l.call.startRestart(restart{names: names, isGuessed: true})
 	case kind >= callRename:
 		// A rename whose two lookups give one inode succeeds without a request.
 		return true, nil
@@ -153,6 +150,15 @@ func (fs *fileSystem) reportEntry(name entryName, child *node, isLocked bool, ou
 	child.lookupCount++
 	child.isPrefetched = false
 	return nil
+}
+
+// reportAlias is reportEntry for a new alias of child.
+func (fs *fileSystem) reportAlias(child *node, out *fuse.EntryOut) error {
+	err := readAttributes(child, &out.Attr)
+	if err == nil {
+		out.NodeId = fs.addAlias(child)
+	}
+	return err
 }
 
 // limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes for nodeID.

@@ -243,7 +243,8 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 	ancestorText, pathBelow, _ := strings.Cut(published, "/")
 	ancestorInode, _ := strconv.ParseUint(ancestorText, 10, 64) // Without a location there is no such node.
 	t.fs.mutex.Lock()
-	ancestor, isOwnMove := t.fs.nodesByInode[ancestorInode], published != "" && published == directory.location.ownLocation
+	ancestor := t.fs.nodesByInode[ancestorInode]
+	isOwnMove := published != "" && published == directory.location.ownLocation
 	directory.location.ownLocation = ""
 	isKnown := directory.lookupCount > 0
 	t.fs.mutex.Unlock()
@@ -290,7 +291,8 @@ func (t *moveTracker) publishLocation(directory, oldParent *node, isMovedByKerne
 // waitForWatchers returns once all nodes have followed the rename or removal of the directories among children, unless
 // they may be waiting for this one. A child may be nil.
 func (t *moveTracker) waitForWatchers(from caller, children ...*node) {
-	children = slices.DeleteFunc(slices.Compact(children), func(child *node) bool { return child == nil || !child.isDirectory() })
+	children = slices.DeleteFunc(slices.Compact(children),
+		func(child *node) bool { return child == nil || !child.isDirectory() })
 	if len(children) == 0 {
 		return
 	}

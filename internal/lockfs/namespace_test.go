@@ -41,6 +41,9 @@ func TestNamespace(t *testing.T) {
 		"RepeatedReplacement":  testRepeatedReplacement,
 		"RemovedOpenFile":      testRemovedOpenFile,
 		"WorkingDirectoryPath": testWorkingDirectoryPath,
+		"LinkToRemovedFile":    testLinkToRemovedFile,
+		"RemovalAfterClose":    testRemovalAfterClose,
+		"RenameOntoOwnLink":    testRenameOntoOwnLink,
 		"RenameBack":           testRenameBack,
 		"Submount":             testSubmount,
 	})
@@ -273,6 +276,39 @@ func testRemovedOpenFile(f *fixture) {
 	}
 }
 
+func testLinkToRemovedFile(f *fixture) {
+	var usage unix.Statfs_t
+	f.check(unix.Statfs(f.source, &usage))
+	if _, _, err := unix.NameToHandleAt(unix.AT_FDCWD, f.source, 0); err != nil && usage.Type == unix.NFS_SUPER_MAGIC {
+		f.Skipf("the NFS source has no file handles: %v", err)
+	}
+	paths := f.createTree("file")
+	openPath := fmt.Sprintf("/proc/self/fd/%d", f.openFile(paths[1]+"file", os.O_RDONLY).Fd())
+	var stat unix.Stat_t
+	if f.check(errors.Join(unix.Unlink(paths[0]+"file"), unix.Stat(openPath, &stat))); stat.Nlink != 0 {
+		f.Errorf("the removed file has %d links", stat.Nlink)
+	}
+	f.expectError("link", unix.Linkat(unix.AT_FDCWD, openPath, unix.AT_FDCWD, paths[1]+"new", unix.AT_SYMLINK_FOLLOW),
+		unix.ENOENT)
+}
+
+// The other nodes have closed the files, but still cache their open locks.
+func testRemovalAfterClose(f *fixture) {
+	names := []string{"1", "2", "3", "4"}
+	for range *namespaceRoundCount {
+		paths := f.createTree(names...)
+		for _, path := range paths {
+			for _, name := range names {
+				f.expectContent(path+name, name)
+			}
+		}
+		for _, name := range names {
+			f.check(unix.Unlink(paths[0] + name))
+		}
+		f.check(unix.Rmdir(paths[0]))
+	}
+}
+
 // The kernel answers getcwd without a request, so the path must be right as soon as the rename has returned.
 func testWorkingDirectoryPath(f *fixture) {
 	paths := f.createTree("v1/sub/", "other/")
@@ -293,6 +329,17 @@ func testRenameBack(f *fixture) {
 		f.check(unix.Rename(paths[0]+"a/moved", paths[0]+"b/moved"))
 		f.check(unix.Rename(paths[1]+"b/moved", paths[1]+"a/moved"))
 	}
+}
+
+// Such a rename changes nothing, but the kernel may move its cached entry.
+func testRenameOntoOwnLink(f *fixture) {
+	paths := f.createTree("a/", "a/file", "b/")
+	f.check(unix.Link(paths[0]+"a/file", paths[0]+"b/file"))
+	f.getStat(paths[1] + "a/file")
+	f.getStat(paths[1] + "a/file")
+	f.check(errors.Join(unix.Rename(paths[1]+"a/file", paths[1]+"b/file"), unix.Unlink(paths[0]+"b/file")))
+	f.expectError("stat", unix.Stat(paths[1]+"b/file", new(unix.Stat_t)), unix.ENOENT)
+	f.expectContent(paths[1]+"a/file", "a/file")
 }
 
 func testSubmount(f *fixture) {

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"container/list"
+	"errors"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -118,9 +119,10 @@ func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (
 		return nil, err
 	}
 	found := readIdentity(descriptor, "", stat)
+	predecessor := fs.findPredecessor(found)
 	fs.mutex.Lock()
 	child := fs.nodesByInode[stat.Ino]
-	if child == nil || child.identity != found {
+	if child == nil || child.identity != found || child == predecessor {
 		child = fs.addNode(found)
 	}
 	if child.descriptor == noDescriptor {
@@ -131,6 +133,31 @@ func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (
 	fs.mutex.Unlock()
 	closeDescriptor(descriptor)
 	return child, nil
+}
+
+// findPredecessor returns the node of a removed file whose identity equals found, or nil. That is possible on NFS 4.0,
+// where Linux reports neither file handles nor birth times.
+func (fs *fileSystem) findPredecessor(found identity) *node {
+	if !fs.source.isNFS || found.fileHandle != "" {
+		return nil
+	}
+	fs.mutex.Lock()
+	known := fs.nodesByInode[found.inode]
+	if known == nil || known.descriptor == noDescriptor {
+		defer fs.mutex.Unlock()
+		// The locks of the inode number cover all that the kernel caches of a closed file, except a link's content.
+		if known != nil && (known.wasUnlinked || known.fileType == unix.S_IFLNK) {
+			return known
+		}
+		return nil
+	}
+	fs.addReference(known)
+	fs.mutex.Unlock()
+	defer fs.dropReference(known)
+	if errors.Is(readCurrentStat(known.descriptor, new(unix.Statx_t)), unix.ESTALE) {
+		return known
+	}
+	return nil
 }
 
 // addNode creates the node of file. The caller holds the mutex.
@@ -205,7 +232,7 @@ func (fs *fileSystem) referenceWithDescriptor(target *node, depth int) error {
 	}
 	descriptor, err := fs.reopenByName(target, parent, name, depth)
 	if err != nil {
-		descriptor, err = fs.source.reopenByHandle(target, err) // A program may have an O_PATH descriptor, or work in it.
+		descriptor, err = fs.source.reopenByHandle(target, err) // A program may hold it with O_PATH, or work in it.
 	}
 	if err != nil {
 		return err

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the mount's TestNamespace on NFS. One guest exports a directory, and mounts it three times with separate caches.
+# Runs the mount's TestNamespace on NFS. One guest exports a directory, and has three clients of it.
 # Usage: test/guest/nfs-names.sh [NFS_VERSION...]. LOFTLOCK_BINARY replaces the binary that is built from the checkout.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -18,12 +18,21 @@ wait_for_guest 1
 
 run_in_guest 1 bash -es "$@" <<-'END'
 	cp /shared/{loftlock,lockfs.test} /usr/bin
-	mkdir -m 777 /export; echo '/export 127.0.0.1(rw,no_root_squash,no_subtree_check,async)' >/etc/exports
+	mkdir -m 777 /export; echo '/export 198.51.100.0/24(rw,no_root_squash,no_subtree_check,async)' >/etc/exports
 	printf '[nfsd]\ngrace-time=10\n' >>/etc/nfs.conf; systemctl restart nfs-server
+	# A network namespace and a host name make a separate client, whose delegations the server recalls.
+	for client in 1 2 3; do
+		ip netns add client$client
+		ip link add port$client up type veth peer name eth0 netns client$client
+		ip address add 198.51.100.254 peer 198.51.100.$client dev port$client
+		ip -n client$client address add 198.51.100.$client peer 198.51.100.254 dev eth0
+		ip -n client$client link set eth0 up
+	done
 	status=0
 	for version in "$@"; do
 		for client in 1 2 3; do
-			mount --mkdir -t nfs -o "vers=$version,nosharecache" 127.0.0.1:/export "/nfs$version/$client"
+			nsenter --net=/run/netns/client$client unshare --uts sh -c "hostname client$client &&
+				mount --mkdir -t nfs -o vers=$version,nolock 198.51.100.254:/export /nfs$version/$client"
 		done
 		echo "NFS $version"
 		lockfs.test -test.run TestNamespace -test.v -namespace-binary /usr/bin/loftlock \

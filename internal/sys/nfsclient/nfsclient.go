@@ -1,4 +1,5 @@
-// Package nfsclient waits for the requests of the kernel's NFS client, which can outlive the process that made them.
+// Package nfsclient identifies the volumes of the kernel's NFS client, and waits for its requests, which can outlive the
+// process that made them.
 package nfsclient
 
 import (

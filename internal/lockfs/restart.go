@@ -16,8 +16,10 @@ import (
 const (
 	// callRetention is how long the record of an idle thread is kept, at least.
 	callRetention = 30 * time.Second
-	// restartTimeout is how long a restart is assumed to last, and so bounds the pins that are retained for it.
+	// restartTimeout is how long a restart is assumed to last.
 	restartTimeout = time.Second
+	// maxWalkLookupCount is the number of lookups for which a restart is assumed to last if it is slower than that.
+	maxWalkLookupCount = 32
 	// maxRestartLookupCount is the number of lookups of one name after which a restart must have ended. The kernel
 	// sends up to two for each of the two paths of a rename.
 	maxRestartLookupCount = 4
@@ -55,6 +57,8 @@ type systemCall struct {
 	restart *restart
 	// staleTime is when the thread last got an ESTALE that restart does not describe.
 	staleTime time.Time
+	// remainingLookupCount counts down from maxWalkLookupCount after staleTime.
+	remainingLookupCount int
 	// unpinRetained ends the pins that last until the final request.
 	unpinRetained []func()
 	isUsed        atomic.Bool
@@ -72,7 +76,7 @@ func (t *callTable) findCall(threadID uint32) *systemCall {
 
 func (t *callTable) getCall(threadID uint32) *systemCall {
 	if threadID == 0 { // Threads outside this PID namespace cannot be told apart, and so are never restarted.
-		return &systemCall{staleTime: time.Now().Add(callRetention)}
+		return &systemCall{remainingLookupCount: 1}
 	}
 	call := t.findCall(threadID)
 	if call == nil {
@@ -98,7 +102,7 @@ func (c *systemCall) recordLookup(result lookupResult) {
 	if c.lookups[0].entryName != result.entryName {
 		c.lookups[1] = c.lookups[0]
 	}
-	c.lookups[0] = result
+	c.lookups[0], c.remainingLookupCount = result, max(c.remainingLookupCount-1, 0)
 	if c.restart == nil {
 		return
 	}
@@ -130,10 +134,15 @@ type callState struct {
 	wasStale   bool
 }
 
+// wasStale needs the mutex.
+func (c *systemCall) wasStale() bool {
+	return c.remainingLookupCount > 0 || time.Since(c.staleTime) < restartTimeout
+}
+
 func (c *systemCall) getState() callState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state := callState{lastLookup: c.lookups[0], wasStale: time.Since(c.staleTime) < restartTimeout}
+	state := callState{lastLookup: c.lookups[0], wasStale: c.wasStale()}
 	if c.restart != nil {
 		state.restart = *c.restart
 	}
@@ -168,7 +177,7 @@ func (c *systemCall) recordStaleReply() (isRepeated bool) {
 	if c.restart != nil && c.restart.lookupCount == 0 {
 		return false // It is the reply of startRestart.
 	}
-	isRepeated, c.staleTime = time.Since(c.staleTime) < restartTimeout, time.Now()
+	isRepeated, c.staleTime, c.remainingLookupCount = c.wasStale(), time.Now(), maxWalkLookupCount
 	return isRepeated
 }
 
@@ -192,12 +201,15 @@ func (t *callTable) prepareRestart(from caller) {
 }
 
 // retainPins keeps pins until finish. The kernel may end the call without a final request, hence the timeout.
-func (c *systemCall) retainPins(pins pinSet) {
+func (c *systemCall) retainPins(pins pinSet, timeout time.Duration) {
 	unpin := sync.OnceFunc(pins.unpinAll)
-	time.AfterFunc(restartTimeout, unpin)
+	time.AfterFunc(timeout, unpin)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.unpinRetained = append(c.unpinRetained[max(len(c.unpinRetained)-maxRestartLookupCount, 0):], unpin)
+	if c.unpinRetained = append(c.unpinRetained, unpin); len(c.unpinRetained) > maxRestartLookupCount {
+		c.unpinRetained[0]()
+		c.unpinRetained = c.unpinRetained[1:]
+	}
 }
 
 // finish follows the final request of a call.
@@ -207,7 +219,8 @@ func (c *systemCall) finish() {
 	for _, unpin := range c.unpinRetained {
 		unpin()
 	}
-	c.lookups, c.restart, c.staleTime, c.unpinRetained = [2]lookupResult{}, nil, time.Time{}, nil
+	c.lookups, c.restart, c.unpinRetained = [2]lookupResult{}, nil, nil
+	c.staleTime, c.remainingLookupCount = time.Time{}, 0
 }
 
 // callType classifies the system call in which a thread waits.
@@ -226,6 +239,9 @@ const (
 
 // The numbers of x86-64. Other architectures lack these calls, and use the numbers for calls that look up no name.
 const legacyRename, legacyRmdir, legacyUnlink = 82, 84, 87
+
+// i386Renames are the calls of 32-bit programs. No 64-bit call with one of these numbers has a path, except a rename.
+var i386Renames = []int{38, 302, 353}
 
 // readCallType examines a thread that waits for a reply.
 func readCallType(threadID uint32) callType {
@@ -251,6 +267,9 @@ func readCallType(threadID uint32) callType {
 		return callRemove
 	case unix.SYS_IO_URING_ENTER, unix.SYS_IO_URING_SETUP:
 		return callUnknown
+	}
+	if slices.Contains(i386Renames, number) {
+		return callRename
 	}
 	return callOther
 }
