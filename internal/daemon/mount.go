@@ -40,8 +40,8 @@ type mount struct {
 	isOperator bool
 	source     mountSource
 	mountlink.Device
-	// takeDevice is nil until the file system is mounted; see keepDevice.
-	takeDevice func() *os.File
+	// device is nil until the file system is mounted.
+	device *mountDevice
 
 	sessions map[uint64]*client
 	// holders has the advisory locks of which an application may know.
@@ -166,13 +166,11 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 		return m.addSession(message.Session, link)
 	case message.Source != nil && m.source.changes == nil:
 		return m.setSource(message.Source, link)
-	case message.Device != nil && m.takeDevice == nil:
-		descriptor, err := link.TakeDescriptor()
-		if err != nil {
-			return err
-		}
+	case message.Device != nil && m.device == nil:
+		var err error
 		m.Device = *message.Device
-		m.keepDevice(descriptor)
+		m.device, err = receiveMountDevice(m.daemon.ctx, link)
+		return err
 	case message.Retain != nil:
 		lock := message.Retain.Lock
 		if session := m.sessions[lock.Session]; session != nil {

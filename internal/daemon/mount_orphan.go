@@ -3,11 +3,8 @@ package daemon
 import (
 	"context"
 	"maps"
-	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -20,18 +17,6 @@ import (
 
 // openFileScanInterval separates the searches of /proc after an abort.
 const openFileScanInterval = 500 * time.Millisecond
-
-// keepDevice sets takeDevice, which returns the device once, or nil if the daemon has stopped and closed it.
-// descriptor becomes a file only then, because the runtime's poller would wake for each request of the mount.
-func (m *mount) keepDevice(descriptor int) {
-	cancelClose := context.AfterFunc(m.daemon.ctx, func() { _ = unix.Close(descriptor) })
-	m.takeDevice = func() *os.File {
-		if !cancelClose() {
-			return nil
-		}
-		return os.NewFile(uintptr(descriptor), "FUSE device")
-	}
-}
 
 // checkEnd takes the mount's locks over once the daemon has read all that its process has sent.
 func (m *mount) checkEnd() {
@@ -55,13 +40,17 @@ func (m *mount) checkEnd() {
 	if !m.isCacheEmpty {
 		// Until then the kernel answers from its caches.
 		time.AfterFunc(mountlink.MaxCacheTimeout+mountlink.CacheTimeoutMargin, func() {
+			if m.device != nil {
+				<-m.device.pagesDropped
+			}
 			_ = d.runInline(func() { // A stopped daemon has no locks.
 				m.isCacheEmpty = true
 				m.releaseUnclaimedLocks()
 			})
 		})
 	}
-	if m.takeDevice != nil {
+	if m.device != nil {
+		m.device.takeOver()
 		m.startWatchingHolders()
 	}
 	m.releaseUnclaimedLocks()
@@ -86,14 +75,9 @@ func (m *mount) releaseUnclaimedLocks() {
 }
 
 func (m *mount) startWatchingHolders() {
-	d, device := m.daemon, m.takeDevice()
-	if device == nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(d.ctx)
-	context.AfterFunc(ctx, func() { _ = device.Close() })
+	d := m.daemon
 	if len(m.holders) == 0 {
-		cancel()
+		m.device.release()
 		return
 	}
 	watcher := &holderWatcher{mount: m, byNodeID: map[uint64][]mountlink.Holder{}, pids: m.listHolderPIDs()}
@@ -104,10 +88,9 @@ func (m *mount) startWatchingHolders() {
 		"mountpoint", m.Mountpoint, "lock_count", len(m.holders), "pids", watcher.pids)
 	// Not in d.goroutines: a search of /proc can block on an unrelated file system.
 	go func() {
-		defer cancel()
-		if fusedev.RejectRequests(device, watcher.handleUnlock) != nil {
-			watcher.scanOpenFiles(ctx)
-		}
+		defer m.device.release()
+		m.device.watchUnlocks(watcher.handleUnlock)
+		watcher.scanOpenFiles(d.ctx)
 	}()
 }
 
@@ -129,7 +112,7 @@ type holderWatcher struct {
 	pids     []int32
 }
 
-func (w *holderWatcher) handleUnlock(unlock fusedev.Unlock) (isLast bool) {
+func (w *holderWatcher) handleUnlock(unlock fusedev.Unlock) {
 	m := w.mount
 	w.byNodeID[unlock.NodeID] = slices.DeleteFunc(w.byNodeID[unlock.NodeID], func(holder mountlink.Holder) bool {
 		if !unlock.Releases(holder.Owner) {
@@ -141,7 +124,9 @@ func (w *holderWatcher) handleUnlock(unlock fusedev.Unlock) (isLast bool) {
 	if len(w.byNodeID[unlock.NodeID]) == 0 {
 		delete(w.byNodeID, unlock.NodeID)
 	}
-	return len(w.byNodeID) == 0
+	if len(w.byNodeID) == 0 {
+		m.device.release()
+	}
 }
 
 func (m *mount) releaseHolder(lock mountlink.LockID) {

@@ -153,6 +153,8 @@ func toAdvisoryErrno(ctx context.Context, err error) error {
 		return unix.EAGAIN
 	case errors.Is(err, loftlock.ErrDeadlock):
 		return unix.EDEADLK
+	case errors.Is(err, errUsedOnOtherNode):
+		return errUsedOnOtherNode
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	}

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -113,25 +114,49 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return fs.withNode(in.NodeId, func(target *node) error {
 		from := newCaller(cancel, &in.InHeader)
-		call, change := newThreadCall(from, fusedev.Opcode(in.Opcode), target), func() error {
-			return fs.changeAttributes(target, in)
-		}
+		call := newThreadCall(from, fusedev.Opcode(in.Opcode), target)
 		target.size.beginChange()
-		if size, isTruncation := in.GetSize(); isTruncation {
-			return fs.truncateFile(from, target, call, size, func() error {
-				if err := change(); err != nil {
-					return err
-				}
-				return readAttributes(target, &out.Attr)
-			})
+		size, isTruncation := in.GetSize()
+		if !isTruncation {
+			return fs.setMetadata(from, target, call, in, &out.Attr)
 		}
-		return fs.withLocks(from, func() error {
-			if err := change(); err != nil {
+		return fs.truncateFile(from, target, call, size, func() error {
+			if err := fs.changeAttributes(target, in); err != nil {
 				return err
 			}
-			return fs.reportChangedAttributes(call, target, &out.Attr)
-		}, claimMeta(target, loftlock.EX))
+			return errors.Join(fs.clearSetIDBits(in.Caller, target), readAttributes(target, &out.Attr))
+		})
 	})
+}
+
+// setMetadata is SetAttr without a size. The kernel permits chmod, for example, by the owner that it has cached. So a
+// new owner ends the cached entries of other nodes, and is published like a size to those that have the file open.
+func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in *fuse.SetAttrIn, out *fuse.Attr) error {
+	claims, dataClaim := []claim{claimMeta(target, loftlock.EX)}, claimData(target, loftlock.EX)
+	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
+		claims = append(claims, claimName(target, loftlock.EX))
+		if target.isRegular() {
+			claims = append(claims, dataClaim)
+		}
+	}
+	pins, err := fs.pinLocks(from, claims...)
+	if err != nil {
+		return err
+	}
+	defer pins.unpinAll()
+	if !fs.isCheckedBySource() {
+		err = checkAttributeChange(target, in)
+	}
+	if err == nil {
+		err = fs.changeAttributes(target, in)
+	}
+	if index := slices.Index(claims, dataClaim); err == nil && index >= 0 {
+		err = fs.publishSize(target, pins[index])
+	}
+	if err != nil {
+		return err
+	}
+	return fs.reportChangedAttributes(call, target, out)
 }
 
 // truncateFile runs truncate, which gives target the size that the reply to call reports.
@@ -164,6 +189,15 @@ func (fs *fileSystem) truncateOnOpen(from caller, target *node) error {
 		func() error { return emptyFile(target) })
 }
 
+// isOpenOfEmptyFile tells O_TRUNC from truncate(2), whose request is the same, where their results can differ.
+func isOpenOfEmptyFile(threadID uint32, target *node) bool {
+	if size, err := readSize(target.descriptor); err != nil || size > 0 {
+		return false
+	}
+	number, _, _ := readCallArguments(threadID)
+	return number != unix.SYS_TRUNCATE
+}
+
 // emptyFile uses O_TRUNC, which unlike truncate(2) sets the times of an empty file on every file system.
 func emptyFile(target *node) error {
 	descriptor, err := unix.Open(target.getPath(), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0)
@@ -186,7 +220,7 @@ func (fs *fileSystem) changeAttributes(target *node, in *fuse.SetAttrIn) (err er
 		switch handleID, hasHandle := in.GetFh(); {
 		case hasHandle:
 			err = unix.Ftruncate(fs.getHandle(handleID).descriptor, int64(size))
-		case size == 0 && in.Valid&fuse.FATTR_MTIME != 0:
+		case size == 0 && isOpenOfEmptyFile(in.Pid, target):
 			err = emptyFile(target)
 		default:
 			err = unix.Truncate(target.getPath(), int64(size))
@@ -262,7 +296,11 @@ func (fs *fileSystem) GetXAttr(
 	}
 	return fs.readExtendedAttributes(cancel, header, func(path string) (int, error) {
 		length, err := unix.Getxattr(path, name, value)
-		if errors.Is(err, unix.EOPNOTSUPP) && strings.HasPrefix(name, "system.posix_acl_") {
+		switch {
+		case !errors.Is(err, unix.EOPNOTSUPP):
+		case name == accessACLName:
+			return fs.readCallerACL(header, path, value)
+		case strings.HasPrefix(name, aclNamePrefix):
 			err = unix.ENODATA // The kernel fails its permission check with any other error.
 		}
 		return length, err
@@ -301,12 +339,15 @@ func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, n
 // SetXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return fs.withMetaLock(cancel, &in.InHeader, loftlock.EX, func(target *node) error {
-		return unix.Setxattr(target.getPath(), name, value, int(in.Flags))
+		return fs.changeExtendedAttribute(in.Caller, target, name,
+			func() error { return unix.Setxattr(target.getPath(), name, value, int(in.Flags)) })
 	})
 }
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.withMetaLock(cancel, header, loftlock.EX,
-		func(target *node) error { return unix.Removexattr(target.getPath(), name) })
+	return fs.withMetaLock(cancel, header, loftlock.EX, func(target *node) error {
+		return fs.changeExtendedAttribute(header.Caller, target, name,
+			func() error { return unix.Removexattr(target.getPath(), name) })
+	})
 }

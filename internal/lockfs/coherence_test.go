@@ -265,9 +265,6 @@ func TestGetNextFrameName(t *testing.T) {
 // Python maps the files, since a Go thread that waits in a page fault stops the garbage collector.
 func testMappings(f *fixture) {
 	f.check(os.WriteFile(f.mounts[0].getPath("mapped"), make([]byte, 4<<20), 0o644))
-	if output, err := f.newScript(`python3 -c 'import mmap, sys; f = open(sys.argv[1], "r+b"); mmap.mmap(f.fileno(), 0)' "$1/mapped"`, "python3").CombinedOutput(); bytes.Contains(output, []byte("Errno 19")) {
-		f.Skipf("shared mappings need Linux 6.6: %v", err)
-	}
 	// The nodes increment one counter in turn, with no system call for the
 	// data. Meanwhile they fault in other pages, and truncate.
 	f.runScript(`

@@ -88,9 +88,9 @@ func (c *creation) openFile() (err error) {
 func (c *creation) findOrCreateFile() error {
 	fs, in := c.fs, c.in
 	c.call.finish()
-	err := fs.runAsCreator(in.Caller, func() (err error) {
+	err := fs.runAsCreator(in.Caller, in.Umask, func() (err error) {
 		flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
-		c.descriptor, err = unix.Openat(c.parent.descriptor, c.name, flags, applyUmask(c.parent, in.Mode, in.Umask))
+		c.descriptor, err = unix.Openat(c.parent.descriptor, c.name, flags, in.Mode)
 		return err
 	})
 	if c.isNew = err == nil; c.isNew {

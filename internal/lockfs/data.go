@@ -25,10 +25,14 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 		target.cache.readWriteCount++
 	}
 	isContended := target.cache.hasRecentConflict(writeSlot)
-	if target.cache.hasPages {
+	if target.cache.hasPages { // A mapping of opened could write to them.
 		required.mode = target.cache.getPageMode()
 	}
+	err = fs.openNodes.Add(target.id)
 	fs.mutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
 	// The page cache is only a cost for a file that is being written. But before Linux 6.6 a shared mapping needs it.
 	// Even there an append avoids it, since the kernel would cache the data at an offset that may be outdated.
 	isDirect := opened.isWritable() || isContended
@@ -52,6 +56,7 @@ func (fs *fileSystem) closeData(opened *handle) {
 	}
 	if opened.node.handleCount == 0 {
 		opened.node.sizeBarrier.endSubscription()
+		fs.openNodes.Remove(opened.node.id)
 	}
 }
 
@@ -72,7 +77,7 @@ func (fs *fileSystem) readDirectly(from caller, opened *handle, buffer []byte, o
 		fs.writeDirtyPages(target, byteRange{offset, offset + int64(len(buffer))})
 	}
 	err = fs.withLocks(from, func() (err error) {
-		length, err = unix.Pread(opened.descriptor, buffer, offset)
+		length, err = opened.readAt(buffer, offset)
 		return err
 	}, claimData(target, loftlock.PR))
 	return length, err
@@ -145,7 +150,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 			fs.waitForShortRead(target)
 		}
 		if err = fs.waitUntilActive(from); err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-			err = fs.clearSetIDBits(opened.descriptor)
+			err = fs.clearSetIDBits(in.Caller, target)
 		}
 		if err == nil {
 			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
@@ -205,6 +210,9 @@ type dataChange struct {
 
 // finishChange gives the size after change to every node that has target open. pin has the write lock in EX.
 func (fs *fileSystem) finishChange(target *node, pin lockcache.Pin, change dataChange) error {
+	if target.cache.hasOutdatedMode.Swap(false) {
+		fs.invalidateInode(target, attributesOnly, 0)
+	}
 	var exactGrant uint64
 	isExact := target.size.recordExtension(change.call, change.kernelEnd, change.size)
 	if !change.isCached { // A refresh may wait for the last page of the write.
@@ -263,6 +271,9 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 		zeroed = byteRange{int64(in.Offset), int64(in.Offset + in.Length)}
 	}
 	return toStatus(fs.changeData(from, fusedev.Opcode(in.Opcode), opened.node, pins[0], zeroed, func() error {
+		if err := fs.clearSetIDBits(in.Caller, opened.node); err != nil {
+			return err
+		}
 		return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
 	}))
 }
@@ -303,6 +314,9 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 	pin, length := pins[slices.Index(claims, required)], int(min(in.Len, maxCopyBytes))
 	changed := byteRange{int64(in.OffOut), int64(in.OffOut) + int64(length)}
 	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() (err error) {
+		if err := fs.clearSetIDBits(in.Caller, target); err != nil {
+			return err
+		}
 		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
 			new(int64(in.OffOut)), length, 0)
 		return err

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ func TestFileData(t *testing.T) {
 		"MappingFollowsSize":    testMappingFollowsSize,
 		"AppendFlag":            testAppendFlag,
 		"NoAppendFlag":          testNoAppendFlag,
+		"LMDBLockFile":          testLMDBLockFile,
 		"WholeWrites":           testWholeWrites,
 		"SizeOfOpenFile":        testSizeOfOpenFile,
 	})
@@ -30,7 +32,8 @@ func TestFileData(t *testing.T) {
 // runMappingCheck runs a function of testdata/mappings.py on a file with its name.
 func (f *fixture) runMappingCheck(name string) {
 	f.Helper()
-	f.runScript(fmt.Sprintf(`python3 testdata/mappings.py %s "$1/%[1]s" "$2/%[1]s"`, name), "python3")
+	f.runScript(fmt.Sprintf(`MOUNT_PID=%d python3 testdata/mappings.py %s "$1/%[2]s" "$2/%[2]s"`,
+		f.mounts[0].command.Process.Pid, name), "python3")
 }
 
 func testMappingAndSystemCalls(f *fixture) { f.runMappingCheck("system_calls") }
@@ -140,5 +143,25 @@ func testSizeOfOpenFile(f *fixture) {
 				f.Errorf("%s used the size %d, with error %v: expected %d", name, size, err, change.size)
 			}
 		}
+	}
+}
+
+// LMDB waits for a shared lock on byte 0, and then for mutexes in the mapped file, which no other node can wake.
+func testLMDBLockFile(f *fixture) {
+	for name, expected := range map[string]error{"lock.mdb": unix.EBUSY, "data-lock": unix.EBUSY, "other-lock": nil} {
+		files := f.openOnEachMount(name)
+		if expected != nil {
+			f.check(binary.Write(files[0], binary.NativeEndian, uint32(0xBEEFC0DE)))
+		}
+		attach := func(file *os.File) error {
+			return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &unix.Flock_t{Type: unix.F_RDLCK, Len: 1})
+		}
+		sameNode := f.openFile(files[0].Name(), os.O_RDWR)
+		f.check(errors.Join(attach(files[0]), attach(sameNode)))
+		f.expectError("the lock of a second node on "+name, attach(files[1]), expected)
+		for _, file := range []*os.File{files[0], sameNode} {
+			f.check(unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+		}
+		f.check(attach(files[2]))
 	}
 }

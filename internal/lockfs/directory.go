@@ -43,12 +43,13 @@ func (fs *fileSystem) reportNewEntry(parentID uint64, parent *node, name string,
 
 // createEntry runs create, which adds name to parent, as the caller and under the directory's lock.
 func (fs *fileSystem) createEntry(
-	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, create func(parent *node) error,
+	cancel <-chan struct{}, header *fuse.InHeader, name string, umask uint32, out *fuse.EntryOut,
+	create func(parent *node) error,
 ) fuse.Status {
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, header), func() error {
-			if err := fs.runAsCreator(header.Caller, func() error { return create(parent) }); err != nil {
+			if err := fs.runAsCreator(header.Caller, umask, func() error { return create(parent) }); err != nil {
 				return err
 			}
 			return fs.reportNewEntry(header.NodeId, parent, name, out)
@@ -58,15 +59,15 @@ func (fs *fileSystem) createEntry(
 
 // Mkdir implements fuse.RawFileSystem.
 func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createEntry(cancel, &in.InHeader, name, out, func(parent *node) error {
-		return unix.Mkdirat(parent.descriptor, name, applyUmask(parent, in.Mode, in.Umask))
+	return fs.createEntry(cancel, &in.InHeader, name, in.Umask, out, func(parent *node) error {
+		return unix.Mkdirat(parent.descriptor, name, in.Mode)
 	})
 }
 
 // Mknod implements fuse.RawFileSystem.
 func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createEntry(cancel, &in.InHeader, name, out, func(parent *node) error {
-		return unix.Mknodat(parent.descriptor, name, applyUmask(parent, in.Mode, in.Umask), int(in.Rdev))
+	return fs.createEntry(cancel, &in.InHeader, name, in.Umask, out, func(parent *node) error {
+		return unix.Mknodat(parent.descriptor, name, in.Mode, int(in.Rdev))
 	})
 }
 
@@ -74,7 +75,7 @@ func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name strin
 func (fs *fileSystem) Symlink(
 	cancel <-chan struct{}, header *fuse.InHeader, content, name string, out *fuse.EntryOut,
 ) fuse.Status {
-	return fs.createEntry(cancel, header, name, out,
+	return fs.createEntry(cancel, header, name, 0, out,
 		func(parent *node) error { return unix.Symlinkat(content, parent.descriptor, name) })
 }
 

@@ -14,9 +14,10 @@
 //   - Missing names, listings: None
 //   - Data of a file opened read-only: In the page cache. From Linux 6.6, not if it was opened within 2 s of a
 //     conflict
-//   - read and write on a file opened for writing: None, so use large buffers
-//   - Pages of mmap: Kept under the write lock, in EX while the file is open read-write. A shared mapping of such a
-//     file needs Linux 6.6
+//   - read and write on a file opened for writing: None, so use large buffers. Before Linux 6.6, a file opened
+//     read-write without O_APPEND is written through the page cache
+//   - Pages of mmap: Kept under the write lock, in EX while the file is open read-write
+//   - The size of an open file: Always, since each change is published (sizebarrier.go)
 //
 // Opening beauty.1001.exr for reading also try-locks the next two frames.
 package lockfs

@@ -70,6 +70,7 @@ type fileSystem struct {
 	// idleDescriptors holds those of them that have a descriptor.
 	idleNodes, idleDescriptors list.List
 	handles                    map[uint64]*handle
+	openNodes                  *fusedev.NodeTable
 	lastID                     uint64 // of a node or a handle
 }
 

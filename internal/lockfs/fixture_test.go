@@ -252,7 +252,12 @@ func (f *fixture) newScript(script string, programs ...string) *exec.Cmd {
 
 func (f *fixture) runScript(script string, programs ...string) {
 	f.Helper()
-	if output, err := f.newScript(script, programs...).CombinedOutput(); err != nil {
+	// The child of a parallel test would keep a pipe open while its exec closes a file on a frozen mount.
+	command, outputPath := f.newScript(script, programs...), filepath.Join(f.TempDir(), "output")
+	outputFile := f.openFile(outputPath, os.O_CREATE|os.O_WRONLY)
+	command.Stdout, command.Stderr = outputFile, outputFile
+	if err := command.Run(); err != nil {
+		output, _ := os.ReadFile(outputPath) // It only adds detail.
 		f.Fatalf("script failed: %v\n%s", err, output)
 	}
 }

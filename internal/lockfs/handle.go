@@ -25,6 +25,8 @@ type handle struct {
 	pins       pinSet
 	// threadID has opened the file.
 	threadID uint32
+	// copiedTime is set if descriptor is a copy of a program, which had that modification time.
+	copiedTime *unix.StatxTimestamp
 }
 
 func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
@@ -60,7 +62,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		if err != nil {
 			return err
 		}
-		if opened.descriptor, err = fs.reopenFile(target, in.Flags); err != nil {
+		if err := fs.openSourceFile(from, opened, in); err != nil {
 			opened.pins.unpinAll()
 			return err
 		}

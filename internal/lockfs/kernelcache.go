@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ const (
 type kernelCache struct {
 	// hasAttributes is set per slot, since either lock's release must wait for an invalidation.
 	hasAttributes [writeSlot + 1]bool
+	// hasOutdatedMode is set during a change that clears set-ID bits. The kernel keeps its mode after a write.
+	hasOutdatedMode atomic.Bool
 	// conflictDeadlines is the boot time until which each lock counts as contended.
 	conflictDeadlines [slotCount]time.Duration
 

@@ -2,12 +2,14 @@ package lockfs
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	maxForceInterval = 10 * time.Millisecond
 	// lockedPagePollCount is the number of those intervals after which dropLastPage gives up.
 	lockedPagePollCount = 5
+	// blockedChangeTimeout bounds waitForBlockedChange, whose thread may be in a later call that waits for the lock.
+	blockedChangeTimeout = 250 * time.Millisecond
 )
 
 var (
@@ -164,6 +168,10 @@ func (fs *fileSystem) dropOtherPages(target *node, dropped byteRange, skipped []
 	if offset < dropped.end {
 		fs.invalidateInode(target, offset, dropped.end-offset)
 	}
+	// Linux 6.12 writes back a copy of a page, and drops the page without waiting for that. The context never ends.
+	_ = fs.waitForRequests(context.Background(), func(request fusedev.Summary) bool {
+		return request.NodeID == target.id && request.IsWriteback
+	})
 }
 
 // releaseData ends all use of the data of target, during the revocation of its write lock.
@@ -209,10 +217,30 @@ func (fs *fileSystem) waitForBlockedChange(target *node) {
 	if reply == nil {
 		return
 	}
-	fs.waitForCall(reply.threadCall, nextRequestTimeout, func() bool {
+	fs.waitForCall(reply.threadCall, blockedChangeTimeout, func() bool {
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		return reply.isApplied.Load() || !fs.forcePageRequests(target)
 	})
 	reply.isApplied.Store(true)
+}
+
+// dropPagesOnSuspension makes the mappings wait whenever the lease ends, since other nodes may then get the locks.
+func (fs *fileSystem) dropPagesOnSuspension() error {
+	suspensions, err := fs.client.WatchSuspension(fs.lifetime)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for isSuspended := range suspensions {
+			fs.mutex.Lock()
+			for _, target := range fs.nodesByID {
+				if isSuspended && target.handleCount > 0 && target.cache.hasPages {
+					go fs.dropPages(target, allPages, nil)
+				}
+			}
+			fs.mutex.Unlock()
+		}
+	}()
+	return nil
 }

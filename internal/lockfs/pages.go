@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
@@ -67,7 +65,7 @@ func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offs
 // readPinnedPages returns errSizeChanging if the kernel would add zeros to a short read, up to its own size.
 func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
 	target := opened.node
-	length, err := unix.Pread(opened.descriptor, buffer, offset)
+	length, err := opened.readAt(buffer, offset)
 	if err != nil {
 		return 0, err
 	}

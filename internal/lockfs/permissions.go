@@ -4,12 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+const (
+	setIDBits = unix.S_ISUID | unix.S_ISGID
+	// aclNamePrefix starts the names of the extended attributes of POSIX access control lists.
+	aclNamePrefix = "system.posix_acl_"
 )
 
 // needsCallerCredentials reports whether an NFS server checks the credentials of the thread that handles opcode.
@@ -24,8 +32,15 @@ func needsCallerCredentials(opcode fusedev.Opcode) bool {
 	return true
 }
 
-// runAsCreator runs create so that new files belong to creator.
-func (fs *fileSystem) runAsCreator(creator fuse.Caller, create func() error) error {
+// runAsCreator runs create so that new files belong to creator, and the source applies umask unless an inherited
+// access control list replaces it.
+func (fs *fileSystem) runAsCreator(creator fuse.Caller, umask uint32, create func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.Unshare(unix.CLONE_FS); err != nil { // The thread now has its own umask.
+		return err
+	}
+	defer unix.Umask(unix.Umask(int(umask)))
 	if fs.source.isNFS {
 		return create() // handleRequest has changed the credentials.
 	}
@@ -90,30 +105,96 @@ func setThreadOwner(owner fuse.Owner) error {
 	return err
 }
 
-// applyUmask returns the mode of a new file in parent. A default access control list replaces umask.
-func applyUmask(parent *node, mode, umask uint32) uint32 {
-	if length, _ := unix.Getxattr(parent.getPath(), "system.posix_acl_default", nil); length > 0 {
-		return mode
-	}
-	return mode &^ umask
+func isGroupMember(from fuse.Caller, groupID uint32) bool {
+	return from.Gid == groupID || slices.Contains(readThreadGroups(from.Pid), int(groupID))
 }
 
-// clearSetIDBits does what a write by an unprivileged user does on a local file
-// system. The source does it itself unless the file was opened as root.
-func (fs *fileSystem) clearSetIDBits(descriptor int) error {
-	if fs.owner.Uid != 0 || fs.source.isNFS {
+// hasCapability reports whether from has capability in a user namespace that contains userID.
+func hasCapability(from fuse.Caller, capability int, userID uint32) bool {
+	capabilities, isKnown := readThreadNumber(from.Pid, "status", "CapEff", 16)
+	if !isKnown || capabilities&(1<<capability) == 0 {
+		return !isKnown && from.Uid == 0
+	}
+	for line := range strings.Lines(readThreadFile(from.Pid, "uid_map")) {
+		var innerID, firstID, count uint32
+		if _, err := fmt.Sscan(line, &innerID, &firstID, &count); err == nil && userID-firstID < count {
+			return true
+		}
+	}
+	return from.Uid == 0 // The map of this process's own namespace shows the IDs of its parent.
+}
+
+// checkOwner fails unless from owns the file of stat or has capability. The kernel checks that too, but with the owner
+// that it has cached, even if it has expired.
+func checkOwner(from fuse.Caller, stat *unix.Statx_t, capability int) error {
+	if from.Uid == stat.Uid || hasCapability(from, capability, stat.Uid) {
 		return nil
 	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(descriptor, &stat); err != nil {
+	return unix.EPERM
+}
+
+// checkAttributeChange repeats the kernel's checks of the owner for in. The caller has pinned the meta lock of target.
+func checkAttributeChange(target *node, in *fuse.SetAttrIn) error {
+	var stat unix.Statx_t
+	if err := readStat(target.descriptor, "", &stat); err != nil {
 		return err
 	}
-	cleared := uint32(unix.S_ISUID)
-	if stat.Mode&unix.S_IXGRP != 0 {
-		cleared |= unix.S_ISGID
+	if userID, isSet := in.GetUID(); isSet && userID != stat.Uid && !hasCapability(in.Caller, unix.CAP_CHOWN, stat.Uid) {
+		return unix.EPERM
 	}
-	if stat.Mode&cleared == 0 {
+	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
+		return checkOwner(in.Caller, &stat, unix.CAP_CHOWN)
+	}
+	// The kernel clears set-ID bits in the name of any writer.
+	mode, hasMode := in.GetMode()
+	changedBits := mode ^ uint32(stat.Mode)&^unix.S_IFMT
+	isCleared := changedBits != 0 && changedBits&^setIDBits == 0 && changedBits&mode == 0
+	if hasMode && !isCleared || in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_ATIME_NOW) == fuse.FATTR_ATIME ||
+		in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW) == fuse.FATTR_MTIME {
+		return checkOwner(in.Caller, &stat, unix.CAP_FOWNER)
+	}
+	return nil
+}
+
+// changeExtendedAttribute runs change, which sets or removes name, with the rules for from and not for this process.
+func (fs *fileSystem) changeExtendedAttribute(from fuse.Caller, target *node, name string, change func() error) error {
+	if !strings.HasPrefix(name, aclNamePrefix) || fs.isCheckedBySource() {
+		return change()
+	}
+	var stat unix.Statx_t
+	if err := readStat(target.descriptor, "", &stat); err != nil {
+		return err
+	}
+	if err := checkOwner(from, &stat, unix.CAP_FOWNER); err != nil {
+		return err
+	}
+	if err := change(); err != nil || name != accessACLName || stat.Mode&unix.S_ISGID == 0 ||
+		isGroupMember(from, stat.Gid) || hasCapability(from, unix.CAP_FSETID, stat.Uid) {
+		return err
+	}
+	if err := readStat(target.descriptor, "", &stat); err != nil {
+		return err
+	}
+	return unix.Chmod(target.getPath(), uint32(stat.Mode)&^(unix.S_IFMT|unix.S_ISGID))
+}
+
+// isCheckedBySource reports whether the source sees the caller's own privileges.
+func (fs *fileSystem) isCheckedBySource() bool { return fs.owner.Uid != 0 || fs.source.isNFS }
+
+// clearSetIDBits precedes a change of the data of target, and does what a local file system does for from.
+func (fs *fileSystem) clearSetIDBits(from fuse.Caller, target *node) error {
+	var stat unix.Statx_t
+	if err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_MODE|unix.STATX_GID, &stat); err != nil ||
+		stat.Mode&setIDBits == 0 || hasCapability(from, unix.CAP_FSETID, 0) {
+		return err
+	}
+	mode := uint32(stat.Mode) &^ (unix.S_IFMT | unix.S_ISUID)
+	if mode&unix.S_IXGRP != 0 || !isGroupMember(from, stat.Gid) {
+		mode &^= unix.S_ISGID
+	}
+	target.cache.hasOutdatedMode.Store(true)
+	if fs.isCheckedBySource() {
 		return nil
 	}
-	return unix.Fchmod(descriptor, stat.Mode&^cleared&^unix.S_IFMT)
+	return unix.Chmod(target.getPath(), mode)
 }

@@ -62,6 +62,8 @@ func (fs *fileSystem) setRecordLock(ctx context.Context, request advisoryRequest
 	switch {
 	case request.mode == loftlock.NoMode:
 		return state.ranges.Unlock(ctx, request.bytes)
+	case fs.isLMDBOpenRequest(request):
+		return fs.joinLMDBUsers(ctx, request, state)
 	case fs.isWALIndexRequest(request):
 		return fs.lockWALIndex(ctx, request, state)
 	}

@@ -74,8 +74,17 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	watchdog, err := startWatchdog(options.Mountpoint)
+	if fs.openNodes, err = fusedev.NewNodeTable(); err != nil {
+		return err
+	}
+	// The private descriptor table of startWatchdog keeps the writer open until the process is killed.
+	exitPipe, exitPipeWriter, err := os.Pipe()
 	if err != nil {
+		return err
+	}
+	defer exitPipe.Close()
+	watchdog, err := startWatchdog(options.Mountpoint, fs.openNodes.File)
+	if err := errors.Join(err, exitPipeWriter.Close()); err != nil {
 		return fmt.Errorf("start the watchdog: %w", err)
 	}
 	if err := fs.connectDaemon(ctx, loftlock.ResolveSocketPath(options.SocketPath)); err != nil {
@@ -97,7 +106,7 @@ func Serve(ctx context.Context, options Options) error {
 		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
 			options.Mountpoint, err)
 	}
-	if err := fs.startServer(options.Mountpoint, watchdog); err != nil {
+	if err := fs.startServer(options.Mountpoint, watchdog, exitPipe); err != nil {
 		if attached.staleDevice == 0 {
 			err = errors.Join(err, fusedev.Detach(options.Mountpoint))
 		}
@@ -148,7 +157,7 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err
 }
 
 // startServer begins to answer the kernel, and gives the daemon and the watchdog what they need after a crash.
-func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) (err error) {
+func (fs *fileSystem) startServer(mountpoint string, watchdog, exitPipe *os.File) (err error) {
 	if fs.mountDevice, err = readDevice(mountpoint); err != nil {
 		return err
 	}
@@ -161,7 +170,9 @@ func (fs *fileSystem) startServer(mountpoint string, watchdog *os.File) (err err
 	}
 	defer closeDescriptor(int(clone))
 	device := mountlink.Message{Device: &mountlink.Device{Mountpoint: mountpoint, Number: fs.mountDevice}}
-	if err := errors.Join(fs.daemon.link.Send(device, int(clone)), armWatchdog(watchdog, unix.Minor(fs.mountDevice))); err != nil {
+	err = fs.daemon.link.Send(device, int(clone), int(fs.openNodes.File.Fd()), int(exitPipe.Fd()))
+	if err := errors.Join(err, fs.dropPagesOnSuspension(),
+		armWatchdog(watchdog, unix.Minor(fs.mountDevice), fs.daemon.link.GetPeerPID())); err != nil {
 		return err
 	}
 	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.

@@ -161,8 +161,8 @@ func readSize(descriptor int) (uint64, error) {
 	return stat.Size, err
 }
 
-// synchronizeSize gives the kernel the size of target, which is open. After errSizeChanging and errSizeLimited it is
-// repeated in the background.
+// synchronizeSize gives the kernel the size and the permissions of target, which is open. After errSizeChanging and
+// errSizeLimited it is repeated in the background.
 func (fs *fileSystem) synchronizeSize(from caller, target *node) error {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
@@ -190,7 +190,8 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		unix.STATX_SIZE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &stat); err != nil {
 		return err
 	}
-	if err := fs.waitForLastReply(from, target, stat.Size); err != nil || bounds.isExactly(stat.Size) {
+	if err := fs.waitForLastReply(from, target, stat.Size); err != nil ||
+		bounds.isExactly(stat.Size) && getPermissions(&stat) == bounds.permissions {
 		return err
 	}
 	for bounds.refreshCount.Load() > 0 && stat.Size > bounds.refreshedSize {
@@ -200,7 +201,7 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		time.Sleep(refreshPollInterval)
 	}
 	bounds.addCandidate(stat.Size)
-	if stat.Size == bounds.maximum {
+	if stat.Size == bounds.maximum && stat.Size > bounds.minimum {
 		fs.raiseKernelSize(from, target, stat.Size)
 		// The kernel now discards the replies in transit, one of which may be for a permission check.
 		if getPermissions(&stat) == bounds.permissions {

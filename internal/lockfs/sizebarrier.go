@@ -20,13 +20,10 @@ const (
 	subscriberCheckInterval = 20 * time.Millisecond
 )
 
-// sizeBarrier is a node's state for the size barrier of a file.
+// sizeBarrier is a node's state for the size barrier of a file. It is guarded by fileSystem.mutex.
 type sizeBarrier struct {
-	// unsubscribe is nil without a subscription. It is guarded by fileSystem.mutex.
+	// unsubscribe is nil without a subscription.
 	unsubscribe context.CancelFunc
-
-	// The fields below are guarded by fileSystem.mutex too, and set under a pin of the write lock in EX.
-	//
 	// unsubscribedGrant is a grant of the write lock under which the barrier has had no subscriber. None can come
 	// before the release, since an open needs that lock.
 	unsubscribedGrant uint64

@@ -108,6 +108,11 @@ func readCallArguments(threadID uint32) (number int, arguments [6]uint64, isKnow
 		time.Sleep(pollInterval)
 		content = readThreadFile(threadID, "syscall")
 	}
+	return parseCallArguments(content)
+}
+
+// parseCallArguments decodes the content of /proc/PID/syscall.
+func parseCallArguments(content string) (number int, arguments [6]uint64, isKnown bool) {
 	fields := strings.Fields(content)
 	if len(fields) <= len(arguments) {
 		return 0, arguments, false

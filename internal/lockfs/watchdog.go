@@ -12,14 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// watchdogScript waits in the background for the end of descriptor 3. If process
-// $1 then stays a zombie with other threads, it aborts the connection of
-// mountpoint $2: through fusectl, or else by a forced unmount, which needs root.
+// watchdogScript waits in the background for the end of descriptor 3. If process $1 then stays a zombie with other
+// threads, it aborts the connection of mountpoint $2: through fusectl, or else by a forced unmount, which needs root.
+//
+// The daemon drops the pages of the node table, which is descriptor 4, and then empties it. From Linux 6.9 that lets the
+// process exit, and an abort may prevent it, so the script waits for it. It also aborts if the daemon is killed meanwhile.
 const watchdogScript = `{
-	read -r connection <&3 || exit 0
+	is_stuck() { grep -q '^State:.Z' "/proc/$1/status" && ! grep -q '^Threads:.1$' "/proc/$1/status"; }
+	read -r connection daemon <&3 || exit 0
 	read -r _ <&3
-	sleep 1
-	grep -q '^State:.Z' "/proc/$1/status" && ! grep -q '^Threads:.1$' "/proc/$1/status" || exit 0
+	case $(uname -r) in [45].* | 6.[0-8].*) wait_count=0 ;; *) wait_count=60 ;; esac
+	while sleep 1; test -s /proc/self/fd/4 && grep -q '^State:.[^Z]' "/proc/$daemon/status"; do
+		is_stuck "$1" && test $((wait_count -= 1)) -lt 0 && break
+	done
+	is_stuck "$1" || { test -s /proc/self/fd/4 && is_stuck "$daemon"; } || exit 0
 	echo 1 > "/sys/fs/fuse/connections/$connection/abort" || umount -f -c -i "$2"
 } &`
 
@@ -35,7 +41,7 @@ const watchdogScript = `{
 //
 // It must run before the mount, or that thread would keep /dev/fuse open. The
 // caller passes pipe to armWatchdog.
-func startWatchdog(mountpoint string) (pipe *os.File, err error) {
+func startWatchdog(mountpoint string, nodeTable *os.File) (pipe *os.File, err error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -48,7 +54,7 @@ func startWatchdog(mountpoint string) (pipe *os.File, err error) {
 	})
 	command := exec.Command("/bin/sh", "-c", watchdogScript, "loftlock-mount-watchdog", strconv.Itoa(os.Getpid()),
 		mountpoint)
-	command.Dir, command.ExtraFiles = "/", []*os.File{reader}
+	command.Dir, command.ExtraFiles = "/", []*os.File{reader, nodeTable}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := errors.Join(<-result, command.Run()); err != nil {
 		return nil, errors.Join(err, writer.Close())
@@ -74,8 +80,8 @@ func runOnPrivateThread(operation func()) {
 	<-started
 }
 
-// armWatchdog sends the watchdog the number of the connection, and closes pipe.
-func armWatchdog(pipe *os.File, connectionNumber uint32) error {
-	_, err := fmt.Fprintln(pipe, connectionNumber)
+// armWatchdog sends the watchdog its parameters, and closes pipe.
+func armWatchdog(pipe *os.File, connectionNumber uint32, daemonPID int32) error {
+	_, err := fmt.Fprintln(pipe, connectionNumber, daemonPID)
 	return errors.Join(err, pipe.Close())
 }

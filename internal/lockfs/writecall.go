@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -91,6 +92,15 @@ func isAppendCall(in *fuse.WriteIn) bool {
 	return in.Flags&unix.O_APPEND != 0
 }
 
+// mayBeWriting reports whether a blocked thread may be in a call that must be atomic. sendfile, for example, is not.
+func mayBeWriting(threadID uint32) bool {
+	number, _, isKnown := parseCallArguments(readThreadFile(threadID, "syscall"))
+	return threadID != 0 && !isKnown || isKnown && slices.Contains([]int{
+		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_IO_SUBMIT,
+		unix.SYS_IO_URING_ENTER,
+	}, number)
+}
+
 // waitForWriteCall returns once no write to target is in or between its requests, during the revocation of its write
 // lock.
 func (fs *fileSystem) waitForWriteCall(target *node) {
@@ -118,10 +128,13 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 		}
 		if elapsed := time.Since(start); elapsed < maxSmallCallTime ||
 			elapsed < maxCallTime && smallCount < maxSmallRequestCount {
-			fs.waitForCall(request.threadCall, nextRequestTimeout, func() bool {
+			isReplaced := func() bool {
 				current, _ := getLastWrite()
 				return current != request
-			})
+			}
+			if !fs.waitForCall(request.threadCall, blockedCallTimeout, isReplaced) && mayBeWriting(request.request.ThreadID) {
+				fs.waitForCall(request.threadCall, nextRequestTimeout, isReplaced)
+			}
 		}
 		fs.mutex.Lock()
 		if target.lastWrite == request {

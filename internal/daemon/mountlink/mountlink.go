@@ -48,7 +48,8 @@ type Message struct {
 	Session *Session `json:"session,omitempty"`
 	// Source comes with the descriptor of a ChangeCounter and an O_PATH descriptor of the source.
 	Source *Source `json:"source,omitempty"`
-	// Device comes with a clone of the FUSE device.
+	// Device comes with a clone of the FUSE device, the file of a fusedev.NodeTable, and a pipe that ends when the
+	// mount is killed.
 	Device *Device `json:"device,omitempty"`
 	// Retain is sent before the application learns of a grant, and Forget before the lock is released.
 	Retain *Holder `json:"retain,omitempty"`
@@ -191,6 +192,18 @@ func Dial(ctx context.Context, socketPath string) (*Conn, error) {
 	return NewConn(socket), nil
 }
 
+// GetPeerPID returns the process at the other end, or zero if it is not visible.
+func (c *Conn) GetPeerPID() (pid int32) {
+	if connection, err := c.socket.SyscallConn(); err == nil {
+		_ = connection.Control(func(descriptor uintptr) { // It fails if the link is closed.
+			if peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				pid = peer.Pid
+			}
+		})
+	}
+	return pid
+}
+
 // Send writes message with copies of descriptors. The peer receives it even if this process then dies.
 func (c *Conn) Send(message any, descriptors ...int) error {
 	line, err := json.Marshal(message)
@@ -232,6 +245,16 @@ func (c *Conn) TakeDescriptor() (int, error) {
 	return descriptor, nil
 }
 
+// TakeDescriptors is TakeDescriptor for a message with count descriptors.
+func (c *Conn) TakeDescriptors(count int) ([]int, error) {
+	if len(c.descriptors) < count {
+		return nil, fmt.Errorf("the message has %d descriptors: expected %d", len(c.descriptors), count)
+	}
+	descriptors := c.descriptors[:count:count]
+	c.descriptors = c.descriptors[count:]
+	return descriptors, nil
+}
+
 // WaitForClose ends the output, discards the input until the peer has closed the link, and closes this end.
 func (c *Conn) WaitForClose() {
 	// An error also means that the link has ended.
@@ -247,7 +270,7 @@ func (c *Conn) WaitForClose() {
 type descriptorReader Conn
 
 func (r *descriptorReader) Read(buffer []byte) (int, error) {
-	control := make([]byte, unix.CmsgSpace(4*maxMessageDescriptors))
+	control := make([]byte, unix.CmsgSpace(4*maxQueuedDescriptors))
 	length, controlLength, _, _, err := r.socket.ReadMsgUnix(buffer, control)
 	if errors.Is(err, io.EOF) {
 		return 0, io.EOF

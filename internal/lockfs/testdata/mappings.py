@@ -1,15 +1,20 @@
 """Checks shared mappings. A Go thread that waits in a page fault would stop the garbage collector.
 
-Usage: mappings.py CHECK PATH PATH_ON_OTHER_NODE
+Usage: MOUNT_PID=PID mappings.py CHECK PATH PATH_ON_OTHER_NODE
 """
 
 import ctypes
+import errno
 import mmap
 import os
+import signal
 import sys
+import time
+from pathlib import Path
 
 ROUND_COUNT = 300
 PUNCH_HOLE_FLAGS = 3
+libc = ctypes.CDLL(None, use_errno=True)
 
 
 def expect_equal(subject: str, actual: object, expected: object) -> None:
@@ -36,12 +41,14 @@ def check_system_calls(path: str, other_path: str) -> None:
         os._exit(0)
     if os.fork() == 0:
         while not control[0]:
-            os.fstat(descriptor)  # A new modification time makes the kernel drop the page.
+            os.fstat(
+                descriptor
+            )  # A new modification time makes the kernel drop the page.
         os._exit(0)
 
     def expect_word(call: str, expected: bytes) -> None:
-        expect_equal(f"the mapping after {call}", page[8:16], expected)
-        expect_equal(f"the data after {call}", os.pread(descriptor, 8, 8), expected)
+        actual = [page[8:16], os.pread(descriptor, 8, 8), page[8:16]]
+        expect_equal(f"[load, pread, load] after {call}", actual, [expected] * 3)
 
     try:
         for index in range(ROUND_COUNT):
@@ -51,10 +58,11 @@ def check_system_calls(path: str, other_path: str) -> None:
                 expect_word("pwrite", value)
             os.copy_file_range(copied, descriptor, 8, 0, 8)
             expect_word("copy_file_range", b"copied..")
-            ctypes.CDLL(None).fallocate(
-                descriptor, PUNCH_HOLE_FLAGS, ctypes.c_long(8), ctypes.c_long(8)
-            )
-            expect_word("fallocate", bytes(8))
+            word = (ctypes.c_long(8), ctypes.c_long(8))
+            if libc.fallocate(descriptor, PUNCH_HOLE_FLAGS, *word) == 0:
+                expect_word("fallocate", bytes(8))
+            else:  # NFS 3 has no holes.
+                expect_equal("the error", ctypes.get_errno(), errno.EOPNOTSUPP)
             page[8:16] = b"stored.."
             expect_equal("a stored word", os.pread(appender, 8, 8), b"stored..")
     finally:
@@ -76,6 +84,53 @@ def check_growth(path: str, other_path: str) -> None:
         written[index * mmap.PAGESIZE] = index
         if index % 2:  # The other truncations find a dirty page.
             expect_equal("the new page", observed[index * mmap.PAGESIZE], index)
+
+
+def expect_no_old_data(descriptor: int, pages: mmap.mmap, other_path: str) -> None:
+    """Kills the mount. Once another node has written, the last page must be unreadable."""
+    os.kill(int(os.environ["MOUNT_PID"]), signal.SIGKILL)
+    os.pwrite(os.open(other_path, os.O_WRONLY), b"n", len(pages) - 1)
+    if (reader := os.fork()) == 0:
+        os._exit(pages[-1])
+    status = os.waitstatus_to_exitcode(os.waitpid(reader, 0)[1])
+    expect_equal("the status of a load", status, -signal.SIGBUS)
+    try:
+        length = os.sendfile(os.pipe()[1], descriptor, len(pages) - 1, 1)
+    except OSError:
+        return
+    raise AssertionError(f"sendfile returned {length}: expected an error")
+
+
+def check_kill(path: str, other_path: str) -> None:
+    Path(path).write_text("old")
+    descriptor = os.open(path, os.O_RDONLY)
+    pages = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    expect_equal("the mapping", pages[:], b"old")
+    expect_no_old_data(descriptor, pages, other_path)
+
+
+def check_kill_during_writeback(path: str, other_path: str) -> None:
+    """The killed mount cannot exit, since one of its threads waits for the writeback of a page."""
+    descriptor = os.open(path, os.O_CREAT | os.O_RDWR)
+    os.ftruncate(descriptor, 16 << 20)
+    pages = mmap.mmap(descriptor, 0)
+    pages[:] = b"o" * len(pages)
+    Path(path + ".clean").write_text("old")
+    clean_descriptor = os.open(path + ".clean", os.O_RDONLY)
+    clean_pages = mmap.mmap(clean_descriptor, 0, prot=mmap.PROT_READ)
+    expect_equal("the mapping", clean_pages[:], b"old")
+    counters = Path(f"/proc/{os.environ['MOUNT_PID']}/io")
+
+    def read_written_bytes() -> int:
+        return int(counters.read_text().split()[3])
+
+    threshold = read_written_bytes() + (100 << 10)
+    if os.fork() == 0:
+        os.stat(other_path)
+        os._exit(0)
+    while read_written_bytes() < threshold:
+        time.sleep(0.001)
+    expect_no_old_data(clean_descriptor, clean_pages, other_path + ".clean")
 
 
 globals()[f"check_{sys.argv[1]}"](*sys.argv[2:])

@@ -28,12 +28,12 @@ type Unlock struct {
 }
 
 // RejectRequests serves the non-blocking device of a file system whose process has ended. It passes each close and
-// unlock to handleUnlock, and fails all but the unlocks with ENOTCONN. It returns nil once handleUnlock has returned
-// isLast, and ENODEV after an unmount or an abort.
-func RejectRequests(device *os.File, handleUnlock func(Unlock) (isLast bool)) error {
+// unlock to handleUnlock, and fails all but the unlocks with ENOTCONN. It returns the error of a read,
+// which is ENODEV after an unmount or an abort.
+func RejectRequests(device *os.File, handleUnlock func(Unlock)) error {
 	buffer := allocateBuffer(bufferBytes)
 	defer unix.Munmap(buffer) //nolint:errcheck // The mapping exists.
-	for isLast := false; !isLast; {
+	for {
 		length, err := device.Read(buffer)
 		if err != nil {
 			return err
@@ -43,7 +43,7 @@ func RejectRequests(device *os.File, handleUnlock func(Unlock) (isLast bool)) er
 		}
 		request, errno := Request(buffer[:length]), unix.ENOTCONN
 		if unlock, isUnlock := decodeUnlock(request); isUnlock {
-			isLast = handleUnlock(unlock)
+			handleUnlock(unlock)
 			if request.GetOpcode() != OpcodeFlush {
 				errno = 0
 			}
@@ -52,7 +52,6 @@ func RejectRequests(device *os.File, handleUnlock func(Unlock) (isLast bool)) er
 			_, _ = device.Write(request.EncodeFailure(errno)) // It fails if the request or the connection has ended.
 		}
 	}
-	return nil
 }
 
 func decodeUnlock(request Request) (unlock Unlock, isUnlock bool) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -68,6 +69,8 @@ type Summary struct {
 	Opcode   Opcode
 	NodeID   uint64
 	ThreadID uint32
+	// IsWriteback is set for a write of dirty pages.
+	IsWriteback bool
 }
 
 // activeRequest is a request that has been read and not answered.
@@ -213,12 +216,19 @@ func (s *Server) readRequest(buffer []byte) (Request, error) {
 	}
 	request := Request(buffer[:length])
 	if request.hasReply() {
-		summary := Summary{request.GetOpcode(), request.GetNodeID(), request.GetCaller().Pid}
+		summary := Summary{
+			request.GetOpcode(), binary.NativeEndian.Uint64(request[16:]), request.GetCaller().Pid, request.isWriteback(),
+		}
 		s.mutex.Lock()
 		s.active[request.getUnique()] = activeRequest{Summary: summary}
 		s.mutex.Unlock()
 	}
 	return request, nil
+}
+
+func (r Request) isWriteback() bool {
+	return r.GetOpcode() == OpcodeWrite &&
+		binary.NativeEndian.Uint32(r[unsafe.Offsetof(fuse.WriteIn{}.WriteFlags):])&fuse.WRITE_CACHE != 0
 }
 
 func (r Request) hasReply() bool {

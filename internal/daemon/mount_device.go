@@ -1,0 +1,102 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// maxDeferredUnlockCount bounds the memory for a killed mount that does not exit. Beyond it, /proc shows the closes.
+const maxDeferredUnlockCount = 4096
+
+// mountDevice is the daemon's clone of a mount's FUSE device. Once the mount's process is killed or has exited, the
+// daemon fails the requests and drops the cached pages, which mappings would otherwise show after other nodes write.
+type mountDevice struct {
+	// takeOver starts that. It is also called when the process is killed and cannot exit.
+	takeOver func()
+	// pagesDropped and aborted are closed after DropPages, and after the connection or the use of the device has ended.
+	pagesDropped, aborted chan struct{}
+	// release closes the device once the pages are dropped.
+	release context.CancelFunc
+
+	mutex sync.Mutex
+	// handleUnlock is nil until all messages of the mount are read. deferredUnlocks has the requests until then.
+	handleUnlock    func(fusedev.Unlock)
+	deferredUnlocks []fusedev.Unlock
+}
+
+// receiveMountDevice takes the descriptors of a Device message from link.
+func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice, error) {
+	descriptors, err := link.TakeDescriptors(3)
+	if err != nil {
+		return nil, err
+	}
+	ctx, release := context.WithCancel(ctx)
+	// A read from a blocking descriptor would not end when it is closed.
+	if err := errors.Join(unix.SetNonblock(descriptors[0], true), unix.SetNonblock(descriptors[2], true)); err != nil {
+		release()
+	}
+	nodeTable, exitPipe := os.NewFile(uintptr(descriptors[1]), "node table"), os.NewFile(uintptr(descriptors[2]), "pipe")
+	device := &mountDevice{
+		takeOver: func() { _ = exitPipe.Close() }, release: release,
+		pagesDropped: make(chan struct{}), aborted: make(chan struct{}),
+	}
+	context.AfterFunc(ctx, device.takeOver)
+	// Not in Daemon.goroutines: the descriptors come from another process, and calls on them may block.
+	go func() {
+		defer close(device.aborted)
+		defer nodeTable.Close()
+		_, _ = exitPipe.Read(make([]byte, 1)) // Nothing is written.
+		// The descriptor becomes a file only now, because the runtime's poller would wake for each request of the mount.
+		device.serve(ctx, os.NewFile(uintptr(descriptors[0]), "FUSE device"), nodeTable)
+	}()
+	return device, nil
+}
+
+func (d *mountDevice) serve(ctx context.Context, device, nodeTable *os.File) {
+	if ctx.Err() != nil { // The daemon has stopped, and the mount may be running.
+		_ = device.Close()
+		close(d.pagesDropped)
+		return
+	}
+	go func() {
+		_ = fusedev.DropPages(device, nodeTable) // It fails only if the mount has sent other descriptors.
+		close(d.pagesDropped)
+		<-ctx.Done()
+		_ = device.SetReadDeadline(time.Now()) // Unlike Close, this lets the last reply be written.
+	}()
+	_ = fusedev.RejectRequests(device, d.forwardUnlock) // Every error ends the use of the device.
+	<-d.pagesDropped
+	_ = device.Close()
+}
+
+func (d *mountDevice) forwardUnlock(unlock fusedev.Unlock) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case d.handleUnlock != nil:
+		d.handleUnlock(unlock)
+	case len(d.deferredUnlocks) < maxDeferredUnlockCount:
+		d.deferredUnlocks = append(d.deferredUnlocks, unlock)
+	default:
+		d.release()
+	}
+}
+
+// watchUnlocks passes each past and future close and unlock to handleUnlock, until the use of the device has ended.
+func (d *mountDevice) watchUnlocks(handleUnlock func(fusedev.Unlock)) {
+	d.mutex.Lock()
+	for _, unlock := range d.deferredUnlocks {
+		handleUnlock(unlock)
+	}
+	d.handleUnlock, d.deferredUnlocks = handleUnlock, nil
+	d.mutex.Unlock()
+	<-d.aborted
+}

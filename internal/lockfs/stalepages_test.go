@@ -1,0 +1,51 @@
+package lockfs
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+func TestKilledMountLeavesNoPages(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	for _, check := range []string{"kill", "kill_during_writeback"} {
+		f.runMappingCheck(check)
+		f.waitForExit(f.mounts[0])
+		f.mounts[0] = f.startMount(1, f.mounts[0].mountpoint)
+	}
+}
+
+// A suspended node may be declared dead, after which others write.
+func TestSuspendedMountDropsPages(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.writeFile(f.mounts[0].getPath("file"), "content")
+	file := int(f.openFile(f.mounts[0].getPath("file"), os.O_RDONLY).Fd())
+	mapping, mapErr := unix.Mmap(file, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	_, readErr := unix.Pread(file, make([]byte, 1), 0)
+	f.check(errors.Join(mapErr, readErr))
+	defer unix.Munmap(mapping) //nolint:errcheck // The mapping exists.
+	if !f.isResident(mapping) {
+		t.Fatal("the page is not cached after a read")
+	}
+	f.check(errors.Join(f.cluster.PauseNode(2), f.cluster.PauseNode(3)))
+	defer func() { f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3))) }()
+	clustertest.WaitUntil(t, "the page is dropped", func() bool { return !f.isResident(mapping) })
+}
+
+func (f *fixture) isResident(page []byte) bool {
+	var state byte
+	//nolint:gosec // Package unix has no function for this call.
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&page[0])), 1,
+		uintptr(unsafe.Pointer(&state))); errno != 0 {
+		f.Fatal(errno)
+	}
+	return state&1 != 0
+}
