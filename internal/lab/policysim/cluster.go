@@ -92,11 +92,7 @@ func (c *cluster) addNodes(nodeCount int) {
 		})
 	}
 	next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
-	c.view = &next
-	for _, n := range c.nodes {
-		n.engine.ApplyView(c.view)
-		n.runAt = 0
-	}
+	c.applyView(&next)
 	for _, member := range next.Members[len(c.nodes):] {
 		n := &node{cluster: c, id: member.ID, jobs: make(map[uint32]*job)}
 		var err error
@@ -116,6 +112,14 @@ func (c *cluster) addNodes(nodeCount int) {
 			n.generator = workload.NewGenerator(workload.NewPopulation(c.Spec, index))
 		}
 		c.nodes = append(c.nodes, n)
+	}
+}
+
+func (c *cluster) applyView(next *view.View) {
+	c.view = next
+	for _, n := range c.nodes {
+		n.engine.ApplyView(next)
+		n.runAt = 0
 	}
 }
 

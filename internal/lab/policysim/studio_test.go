@@ -1,6 +1,7 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -13,6 +14,16 @@ import (
 )
 
 const maxMigrationRate = 500
+
+var testsAllShapes = flag.Bool("all-shapes", false, "test the failures at scale with every name shape")
+
+// selectShapes returns defaultShapes, or all shapes with -all-shapes.
+func selectShapes(defaultShapes ...workload.Shape) []workload.Shape {
+	if *testsAllShapes {
+		return workload.Shapes
+	}
+	return defaultShapes
+}
 
 func startTestCluster(t *testing.T, s setup) *cluster {
 	t.Helper()
@@ -83,24 +94,35 @@ func TestHotShotsFollowTheirUsers(t *testing.T) {
 	}
 }
 
+var smallGroupShapes = []workload.Shape{workload.Mixed, workload.Tiles, workload.SourceTrees, workload.SmallDirectories, workload.GFS2}
+
 func TestAlternatingUsersWithStaleReports(t *testing.T) {
 	skipUnderRaceDetector(t)
-	for _, test := range []struct {
-		names    workload.Shape
-		baseline experiment.Baseline
-	}{{workload.Frames, ""}, {workload.UUIDs, ""}, {workload.Opaque, ""}, {workload.Flat, ""}, {workload.Frames, experiment.Undamped}} {
-		t.Run(string(test.names)+"/"+string(test.baseline), func(t *testing.T) {
-			t.Parallel()
-			s := newSetup(workload.StaleReports, test.names, 6, 30_000)
-			s.variant.Baseline = test.baseline
-			c := startLoadedCluster(t, s)
-			c.runFor(80 * time.Second)
-			// Playback alone moves up to one group a second for each node.
-			if highest, last := c.getMigrationRates(); last <= float64(s.NodeCount) != (test.baseline == "") {
-				t.Errorf("the migrations a second went from %.0f to %.0f", highest, last)
-			}
-			c.requireMigrationBound(t)
-		})
+	for _, names := range selectShapes(workload.Frames, workload.UUIDs, workload.Opaque, workload.Flat) {
+		baselines := []experiment.Baseline{""}
+		if *testsAllShapes || names == workload.Frames {
+			baselines = append(baselines, experiment.Undamped)
+		}
+		for _, baseline := range baselines {
+			t.Run(string(names)+"/"+string(baseline), func(t *testing.T) {
+				t.Parallel()
+				s := newSetup(workload.StaleReports, names, 6, 30_000)
+				s.variant.Baseline = baseline
+				c := startLoadedCluster(t, s)
+				c.runFor(80 * time.Second)
+				// Playback alone moves up to one group a second for each node, or ten where sequences have many groups.
+				maxRate := float64(s.NodeCount)
+				if slices.Contains(smallGroupShapes, names) {
+					maxRate *= 10
+				}
+				if highest, last := c.getMigrationRates(); last <= maxRate != (baseline == "") {
+					t.Errorf("the migrations a second went from %.0f to %.0f", highest, last)
+				}
+				if baseline == "" {
+					c.requireMigrationBound(t)
+				}
+			})
+		}
 	}
 }
 
@@ -185,30 +207,52 @@ func TestAffinityAndMemoryDoNotUndoEachOther(t *testing.T) {
 // The formula is that of docs/remastering.md.
 func TestSizingFormulaMatchesTheCount(t *testing.T) {
 	skipUnderRaceDetector(t)
-	t.Parallel()
-	for _, names := range []workload.Shape{workload.Frames, workload.Opaque, workload.Flat} {
-		c := startTestCluster(t, newSetup(workload.Studio, names, 8, 30_000))
-		c.preloadLocks()
-		var usedBytes, lockCount, groupCount, userCount, leafCount int64
-		for _, n := range c.nodes {
-			statistics := n.engine.GetStatistics()
-			usedBytes, lockCount = usedBytes+statistics.UsedBytes-statistics.BufferBytes, lockCount+statistics.HeldLocks
-			groupCount += statistics.MasteredGroups
-			for _, files := range n.generator.Held {
-				leafCount += int64(files.Count)
-				userCount += int64(len(c.listGroupNames(files)))
+	for _, names := range []workload.Shape{workload.Frames, workload.Opaque, workload.Flat, workload.Mixed, workload.OCFS2} {
+		t.Run(string(names), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, newSetup(workload.Studio, names, 8, 30_000))
+			c.preloadLocks()
+			var usedBytes int64
+			expected, isCounted := int64(0), make(map[any]bool)
+			for _, n := range c.nodes {
+				statistics := n.engine.GetStatistics()
+				usedBytes += statistics.UsedBytes - statistics.BufferBytes
+				expected += 64*statistics.HeldLocks + n.estimateFileBytes(isCounted)
+			}
+			if ratio := float64(usedBytes) / float64(expected); ratio < 0.85 || ratio > 1.02 {
+				t.Errorf("the locks take %d bytes, and the formula gives %d", usedBytes, expected)
+			}
+		})
+	}
+}
+
+// estimateFileBytes returns the formula's terms for the node's groups and leaves, and for the files and groups not in isCounted.
+func (n *node) estimateFileBytes(isCounted map[any]bool) (bytes int64) {
+	keys := make(map[string]bool)
+	for _, files := range n.generator.Held {
+		for file := files.First; file < files.First+workload.File(files.Count); file++ {
+			key, parsed := resource.AppendGroupKey(nil, nil, n.Names.AppendName(nil, file), n.view.GroupDigits)
+			keys[string(key)] = true
+			leafBytes := computeNameBytes(len(parsed.Leaf))
+			if bytes += leafBytes; !isCounted[file] {
+				isCounted[file], bytes = true, bytes+32+leafBytes
 			}
 		}
-		fileCount := c.ResourceCount / resource.KindCount
-		expected := 64*lockCount + 32*fileCount + 512*groupCount + 288*userCount
-		if names == workload.Opaque {
-			const leafBytes = 4 * 32 // for about 70 characters
-			expected += leafBytes * (leafCount + fileCount)
-		}
-		if ratio := float64(usedBytes) / float64(expected); ratio < 0.85 || ratio > 1.02 {
-			t.Errorf("%s names take %d bytes, and the formula gives %d", names, usedBytes, expected)
+	}
+	for key := range keys {
+		nameBytes := computeNameBytes(len(key))
+		if bytes += 96 + nameBytes; !isCounted[key] {
+			isCounted[key], bytes = true, bytes+128+2*nameBytes
 		}
 	}
+	return bytes
+}
+
+func computeNameBytes(length int) int64 {
+	if length == 0 {
+		return 0
+	}
+	return 32 * int64(1+(length-18+22)/23)
 }
 
 func skipUnderRaceDetector(t *testing.T) {
