@@ -68,6 +68,14 @@ type round struct {
 // HasDelegates reports whether a round of delegation is running.
 func (c *Copy) HasDelegates() bool { return c.flags&hasRound != 0 }
 
+// CountDelegates returns the number of delegates of a copy.
+func (m *Master) CountDelegates(cell arena.Cell) int {
+	if current := m.findRound(cell, m.GetCopy(cell)); current != nil {
+		return len(current.delegates)
+	}
+	return 0
+}
+
 func (m *Master) findRound(cell arena.Cell, groupCopy *Copy) *round {
 	if !groupCopy.HasDelegates() {
 		return nil

@@ -35,15 +35,14 @@
 // consecutive visits of one node to a group. A remote visit costs three packets, and the smallest move three visits.
 //
 // Each node's Forecast measures how often runs continue: by their length, by the length of the group's previous run,
-// by whether the group is shared, and by whether they have paused. It also measures the requests of a visit. A group
-// moves at the visit from which that saves most, if the forecasts of both the master and the target agree. Without
-// samples, that is the third visit, the second after a pause, or the first after another node's run of four. It is
-// never later than the twelfth.
+// by whether the group is shared, and by whether they have paused. A group moves at the visit from which that saves
+// most, if the forecasts of both the master and the target agree. Without samples, that is the third visit, the second
+// after a pause, or the first after another node's run of four. It is never later than the twelfth.
 //
 // The group's current or previous run must also be as long as the rest of the cost:
 //
 //   - One visit for each 32 KiB.
-//   - The redirects of its other users of the last 17 s. A group with about 14 users stays.
+//   - The redirects of its other users of the last 17 s. A group with about 14 users or 3 delegates stays.
 //   - Each move or rejected offer doubles the cost, and each 8.6 s undo one doubling. That stops while the
 //     master's clients and another node's take turns.
 //

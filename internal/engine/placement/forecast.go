@@ -80,8 +80,7 @@ func (s RunState) getPrior() float32 {
 }
 
 // samples counts the runs that have reached a state, and those of them that had another visit: soon, or after a pause.
-// laterRequestCount counts the requests of their last visits, without the first of each.
-type samples struct{ runCount, continuedCount, resumedCount, laterRequestCount float32 }
+type samples struct{ runCount, continuedCount, resumedCount float32 }
 
 // merge lets s decay for one update, and adds due.
 func (s *samples) merge(due samples) {
@@ -99,7 +98,6 @@ func (s *samples) merge(due samples) {
 	s.runCount = decay(s.runCount) + due.runCount
 	s.continuedCount = decay(s.continuedCount) + due.continuedCount
 	s.resumedCount = decay(s.resumedCount) + due.resumedCount
-	s.laterRequestCount = decay(s.laterRequestCount) + due.laterRequestCount
 }
 
 // Forecast is the feedback loop of affinity. It measures how often runs in each state continue, and derives the states
@@ -123,10 +121,6 @@ func NewForecast() *Forecast {
 
 func (f *Forecast) countRuns(state RunState, runCount float32) {
 	f.getPending(state, state.getDelay()-1).runCount += runCount
-}
-
-func (f *Forecast) countLaterRequest(state RunState) {
-	f.getPending(state, state.getDelay()-1).laterRequestCount++
 }
 
 // countContinuation completes the sample of a run that reached state idleTime ago.
@@ -160,21 +154,12 @@ func (f *Forecast) estimateSavedVisits(state RunState) float32 {
 	if state.countVisits() == longRunLength {
 		return moveVisitCount
 	}
-	ifContinued := f.estimateVisitValue(state + 1)
-	ifResumed := f.estimateVisitValue(newRunState(resumedClass, state.countVisits()+1))
+	// A move saves the next visit, and then at most the cost of moving at that visit instead.
+	ifContinued := 1 + min(f.savedVisits[state+1], moveVisitCount)
+	ifResumed := 1 + min(f.savedVisits[newRunState(resumedClass, state.countVisits()+1)], moveVisitCount)
 	counted := &f.counted[state]
 	return ((counted.continuedCount+priorWeight*state.getPrior())*ifContinued + counted.resumedCount*ifResumed) /
 		(max(counted.runCount, counted.continuedCount+counted.resumedCount) + priorWeight)
-}
-
-// estimateVisitValue returns what an earlier move saves of a visit that leads to state:
-// that visit's packets, and then at most the cost of moving at that visit instead.
-func (f *Forecast) estimateVisitValue(state RunState) float32 {
-	// A conversion takes two packets. The limit is for a master whose runs have all moved away.
-	const laterRequestCost, maxLaterRequests = 2.0 / 3, 3
-	counted := &f.counted[state]
-	laterRequests := min(counted.laterRequestCount/(max(counted.runCount, 0)+priorWeight), maxLaterRequests)
-	return 1 + laterRequestCost*laterRequests + min(f.savedVisits[state], moveVisitCount)
 }
 
 // RepaysMove reports whether a move is best made now for a run in state. It is false for an invalid state.

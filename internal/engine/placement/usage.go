@@ -127,13 +127,6 @@ func (u *Usage) RecordVisit(forecast *Forecast, user view.MemberID, isRemote boo
 	}
 }
 
-// RecordLaterRequest counts a request that continues the last visit.
-func (u *Usage) RecordLaterRequest(forecast *Forecast) {
-	if u.visits&isSampled != 0 && u.CountVisits() < longRunLength {
-		forecast.countLaterRequest(u.GetRunState())
-	}
-}
-
 func (u *Usage) startRun(user view.MemberID, isRemote bool, idleTime time.Duration) {
 	u.setUser(user)
 	switch {

@@ -12,6 +12,8 @@ import (
 const (
 	// visitTime is the time within which a node's requests for one file are one visit.
 	visitTime = 50 * time.Millisecond
+	// Delegates use a group without visits, and a move ends their delegations. A group with more stays.
+	maxDelegateCount = 2
 	// slotBits gives the size of the direct-mapped tables of groups.
 	slotBits = 9
 )
@@ -26,6 +28,12 @@ type visit struct {
 	cell      arena.Cell
 	fileIndex uint16
 	startedAt time.Duration
+}
+
+// includes reports whether next, by the same node, is a part of the visit. Requests of one step shared their packets.
+func (v visit) includes(next visit) bool {
+	elapsed := next.startedAt - v.startedAt
+	return v.cell == next.cell && (elapsed == 0 || v.fileIndex == next.fileIndex && elapsed < visitTime)
 }
 
 // EncodeMigrationState implements master.Policy.
@@ -46,22 +54,15 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	}
 	r.hotGroups.countRequest(cell)
 	usage, isRemote := &groupCopy.Usage, user != r.Self
-	last := &r.visits[getSlotIndex(cell)]
-	switch {
-	case user != usage.GetUser():
-	case !isRemote && usage.IsSaturated():
-		return
-	case last.cell != cell:
-	case last.startedAt == r.Now: // the requests of one step share their packets
-		return
-	case last.fileIndex == fileIndex && r.Now-last.startedAt < visitTime:
-		usage.RecordLaterRequest(r.forecast)
+	last, next := &r.visits[getSlotIndex(cell)], visit{cell, fileIndex, r.Now}
+	if user == usage.GetUser() && (!isRemote && usage.IsSaturated() || last.includes(next)) {
 		return
 	}
-	*last = visit{cell, fileIndex, r.Now}
+	*last = next
 	usage.Age(r.Now)
 	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
-	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() && r.canMigrate(cell, groupCopy) {
+	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() &&
+		r.master.CountDelegates(cell) <= maxDelegateCount && r.canMigrate(cell, groupCopy) {
 		r.offerGroup(cell, user, placement.TriggerAffinity, int64(usage.GetRunState()))
 	}
 }

@@ -123,3 +123,24 @@ func TestLargeShotIsLocalFromItsSecondPass(t *testing.T) {
 		})
 	}
 }
+
+func TestGroupWithManyDelegatesStaysDespiteOneWriter(t *testing.T) {
+	t.Parallel()
+	s := newSetup(workload.Footprint, workload.Frames, 8, 3000)
+	s.allowsDelegation = true
+	c := startTestCluster(t, s)
+	const readFile, writtenFile = workload.File(1), workload.File(2)
+	c.nodes[0].readFiles([]workload.File{readFile})
+	for second := range 40 {
+		for _, n := range c.nodes[1:] {
+			n.readFiles([]workload.File{readFile})
+		}
+		if second >= 20 { // The master has seen no reader for longer than it remembers users.
+			c.nodes[1].startJob(workload.Task{File: writtenFile, Modes: workload.SelectKind(resource.Write, resource.EX), NextMode: resource.NoMode})
+		}
+		c.runFor(time.Second)
+	}
+	if count := c.countMigrations(); count > 0 || c.nodes[2].engine.CountDelegatedGrants() == 0 {
+		t.Errorf("the group moved %d times, and a reader had %d delegated grants", count, c.nodes[2].engine.CountDelegatedGrants())
+	}
+}
