@@ -92,3 +92,29 @@ This is a model-made review, by a model that wrote none of these changes.
 | `test/faultmatrix`, 211f60e | The old test was wrong: it counted the wait for the other machines to start. The excused time ends before the warm-up and any fault |
 | Other tests of `daemon`, `transport`, `eventloop` and `test/faultmatrix`, f2bbf51 to 185912b | No assertion was weakened |
 | The simulator's bound on work without input | The old check was wrong: seed 7063563 answers 4,831 requests with long keys in linear work. Its first replacement missed injected work after the last answer, so the reviewer's version now stands. With 3,000-byte names, it can still miss a moderate quadratic cost that the old one caught |
+
+## Every test that changed from a0055ae to 22b5526
+
+This is a model-made review, by a model that wrote none of the changes. It covers the modified and removed lines of the Go tests,
+the Python tests and the simulator. The Python tests and the simulator's scripts only gained cases. Renamed identifiers and calls
+that follow a new signature are left out.
+
+| Change | Finding |
+|---|---|
+| "Two nodes serve a group" exempts the copies of a node that has been demoted | Unchanged without demotions, and needed with them, but **wider than necessary**. It also passes two copies of one generation, and a healthy node's copy that is older than a demoted node's. Exempting only the older generation passed 1,500 seeds |
+| The earlier seeded tests and searches run without `AllowsDemotion` | Their checks are the same, but they **no longer cover the daemon's configuration**, in which value blocks wait for a claim. 300 seeds with demotions check only 11 valid value blocks. With the option on, 1,500 seeds passed |
+| The search's `checkSequence` compares a read with the numbers at its request | Only in the new takeover searches, where two reads can be concurrent. It **lets a read without delegation repeat that number** |
+| The search checks exclusion by mode, and skips the order check for seals and takeovers | As strict for the earlier configurations, in which every pair of clients conflicts |
+| The model's failed try-lock needs a conflict | Stricter. It still excuses the same connection's unconfirmed downgrade, which hid a fault of combining |
+| The simulator's workloads | The earlier seeds draw the same scenarios and requests |
+| Eight mutations were rewritten | Each removes the same safeguard. Two others no longer matched the source, which fails their test |
+| `TestAlternatingUsersWithStaleReports` allows 6 moves a second at the end, not half of the peak | Stricter. At a0055ae half of the peak was 11.2, 6.7 and 297 for frames, UUIDs and flat names. The last rates are now 4.6, 2.0 and 2.4 |
+| `TestHotShotsFollowTheirUsers` scales its bound by the unshared fraction | As strict: the fraction is 1 for the four earlier shapes |
+| The bounds on flat names' moves and on a heavy master's leveling | Stricter |
+| The tests of the vote, the cooldown and cohorts were removed | The mechanisms are gone. `TestDebtStopsAReturningGroup` keeps the cooldown's bound |
+| The tests of the limits on ranges were removed | The limits are gone |
+| `TestRefusedSplitChangesNothing` uses a scripted daemon | Needed without those limits. It now checks each request, and no longer the engine's refusal |
+| The throttle's test was replaced, and the scheduler's rewritten | The throttle is gone. The replacements check exact counts, and the scanners' bound is still 32 |
+| Two drain tests expect a holder's new lock to succeed | Intended. `TestShutdownRefusesAHoldersNewLocks` keeps the refusal for a shutdown |
+| `TestHolderOfLostLockCannotWrite` waits for the removal of one record, not of all | Slightly weaker: it would miss a second stale record. It gained a case |
+| The checker's passes, the short read, the codec's fuzz test and the test of mappings | As strict or stricter |
