@@ -101,6 +101,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return err
 		}
 		target.size.observeRequest(from)
+		if precedesRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; precedesRead && !fs.canMapDirectFiles.Load() {
+			defer fs.waitForCachedWrite(target)
+		}
 		return fs.withLocks(from, func() error {
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
 			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
@@ -164,11 +167,11 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 // The kernel stops writeback during a truncation, and the revocation of the
 // write lock waits for writeback. So a truncation takes only that lock.
 func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, size uint64, truncate func() error) error {
-	pins, err := fs.pinLocks(from, claimWriteback(target))
+	pin, err := fs.pinLock(from, claimWriteback(target))
 	if err != nil {
 		return err
 	}
-	defer pins.unpinAll()
+	defer pin.Unpin()
 	if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
 		return err
 	}
@@ -180,7 +183,7 @@ func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, s
 	if err != nil {
 		return err
 	}
-	return fs.publishSize(target, pins[0])
+	return fs.publishSize(target, pin)
 }
 
 // truncateOnOpen implements O_TRUNC for a creation that has found an existing file.

@@ -94,26 +94,36 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 }
 
 func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
-	target := opened.node
-	write := func() (err error) {
-		if err := fs.waitUntilActive(from); err != nil { // A pin during a revocation does not wait for that.
-			return err
-		}
-		length, err = unix.Pwrite(opened.descriptor, data, int64(in.Offset))
-		return err
+	pin, err := fs.pinForWriteback(from, opened.node)
+	if err != nil {
+		return 0, err
 	}
+	defer pin.Unpin()
+	if err := fs.waitUntilActive(from); err != nil { // A pin during a revocation does not wait for that.
+		return 0, err
+	}
+	return unix.Pwrite(opened.descriptor, data, int64(in.Offset))
+}
+
+// pinForWriteback pins the write lock of target in EX, for a write that another pin or the revocation may wait for.
+func (fs *fileSystem) pinForWriteback(from caller, target *node) (lockcache.Pin, error) {
 	for ; fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX; time.Sleep(callPollInterval) {
-		if err := fs.waitUntilActive(from); err != nil {
-			return 0, err
-		}
 		if pin, isPinned := fs.pinHeldLock(target, loftlock.EX); isPinned {
-			err = write()
-			pin.Unpin()
-			return length, err
+			return pin, nil
+		}
+		if err := fs.waitUntilActive(from); err != nil {
+			return lockcache.Pin{}, err
 		}
 	}
-	err = fs.withLocks(from, write, claimWriteback(target))
-	return length, err
+	return fs.pinLock(from, claimWriteback(target))
+}
+
+func (fs *fileSystem) pinLock(from caller, required claim) (lockcache.Pin, error) {
+	pins, err := fs.pinLocks(from, required)
+	if err != nil {
+		return lockcache.Pin{}, err
+	}
+	return pins[0], nil
 }
 
 func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
@@ -183,20 +193,19 @@ func getSyncFlags(openFlags uint32) int {
 
 // pinForWrite pins the write lock of target in EX, and makes request its last write.
 func (fs *fileSystem) pinForWrite(from caller, target *node, request *writeRequest) (lockcache.Pin, error) {
-	required := claimData(target, loftlock.EX)
 	if request.isContinuation {
-		required = claimWriteback(target)
-	} else if request.isCached && !fs.hasLostLock(from.threadID) {
-		return fs.pinForPages(from, target, fs.addPageRequest(from, target, allPages, request))
+		return fs.pinForWriteback(from, target)
 	}
-	pins, err := fs.pinLocks(from, required)
-	if err != nil {
-		return lockcache.Pin{}, err
+	if request.isCached && !fs.hasLostLock(from.threadID) {
+		return fs.pinForPages(from, target, fs.addPageRequest(from, target, pageRequest{byteRange: allPages, write: request}))
 	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	target.lastWrite = request
-	return pins[0], nil
+	pin, err := fs.pinLock(from, claimData(target, loftlock.EX))
+	if err == nil {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		target.lastWrite = request
+	}
+	return pin, err
 }
 
 // dataChange is a finished write, allocation or copy.
@@ -261,16 +270,16 @@ func (fs *fileSystem) changeData(
 func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
 	opened.node.size.beginChange()
-	pins, err := fs.pinLocks(from, claimData(opened.node, loftlock.EX))
+	pin, err := fs.pinLock(from, claimData(opened.node, loftlock.EX))
 	if err != nil {
 		return toStatus(err)
 	}
-	defer pins.unpinAll()
+	defer pin.Unpin()
 	var zeroed byteRange
 	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		zeroed = byteRange{int64(in.Offset), int64(in.Offset + in.Length)}
 	}
-	return toStatus(fs.changeData(from, fusedev.Opcode(in.Opcode), opened.node, pins[0], zeroed, func() error {
+	return toStatus(fs.changeData(from, fusedev.Opcode(in.Opcode), opened.node, pin, zeroed, func() error {
 		if err := fs.clearSetIDBits(in.Caller, opened.node); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type kernelCache struct {
 	hasPages      bool
 	lastPageRead  time.Time
 	pageReadCount uint64
+	// activeReadCount is the number of reads into the page cache that have a pin.
+	activeReadCount atomic.Int32
 	// recentReads are the last reads into the page cache since the last write.
 	recentReads []byteRange
 	// readWriteCount is the number of handles that permit a writable shared mapping.

@@ -77,7 +77,7 @@ func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, chan
 }
 
 // dropLastPage is dropPages for the last page of a cached write. That write keeps it locked if it has no content, so
-// the wait ends once the invalidation is blocked and the file has no other request.
+// the wait ends once the invalidation is blocked and no page of the file is being read or written back.
 func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *pageExclusion) {
 	dropped := make(chan struct{})
 	go func() {
@@ -90,7 +90,7 @@ func (fs *fileSystem) dropLastPage(target *node, page byteRange, exclusion *page
 			return
 		case <-time.After(maxForceInterval):
 		}
-		if fs.countDataRequests(target) > 1 {
+		if target.cache.activeReadCount.Load() > 0 || len(fs.server.ListUnanswered(target.isWriteback)) > 0 {
 			idleCount = 0
 		}
 	}
@@ -128,10 +128,14 @@ func (fs *fileSystem) dropPages(target *node, dropped byteRange, exclusion *page
 			fs.dropOtherPages(target, dropped, skipped)
 		}()
 		isComplete, readCount = true, cache.pageReadCount
+	pass:
 		for ; !fs.waitForPass(passEnded, interval); interval = min(2*interval, maxForceInterval) {
 			for _, request := range cache.pageRequests {
 				switch {
 				case request.forcedPin != nil || !request.overlaps(dropped) || slices.Contains(skipped, request):
+				case request.isRepeated: // It cannot be served, so the pass may end only after the next grant.
+					isComplete = false
+					break pass
 				case cache.findExclusion(request) != exclusion:
 				case request.write != nil:
 					fs.forcePageRequest(target, request, loftlock.EX)
@@ -169,9 +173,11 @@ func (fs *fileSystem) dropOtherPages(target *node, dropped byteRange, skipped []
 		fs.invalidateInode(target, offset, dropped.end-offset)
 	}
 	// Linux 6.12 writes back a copy of a page, and drops the page without waiting for that. The context never ends.
-	_ = fs.waitForRequests(context.Background(), func(request fusedev.Summary) bool {
-		return request.NodeID == target.id && request.IsWriteback
-	})
+	_ = fs.waitForRequests(context.Background(), target.isWriteback)
+}
+
+func (n *node) isWriteback(request fusedev.Summary) bool {
+	return request.NodeID == n.id && request.IsWriteback
 }
 
 // releaseData ends all use of the data of target, during the revocation of its write lock.

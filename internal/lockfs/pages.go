@@ -29,6 +29,8 @@ type pageRequest struct {
 	byteRange
 	threadID uint32
 	write    *writeRequest // nil for a read
+	// isRepeated says that the read waits for a local call that changes the size, and may need the next grant.
+	isRepeated bool
 	// forcedPin is a pin that an invalidation gives to the request because it may wait for the pages.
 	forcedPin   *lockcache.Pin
 	waitContext context.Context
@@ -38,25 +40,22 @@ type pageRequest struct {
 // readPages fills buffer, which becomes the page cache of opened at offset.
 func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
 	target, pages := opened.node, byteRange{offset, offset + int64(len(buffer))}
-	read := fs.addPageRequest(from, target, pages, nil)
+	read := fs.addPageRequest(from, target, pageRequest{byteRange: pages})
 	for deadline := time.Now().Add(blockedReadTimeout); ; {
 		pin, err := fs.pinForPages(from, target, read)
 		if err != nil {
 			return 0, err
 		}
 		length, err := fs.readPinnedPages(from, opened, buffer, offset)
-		for read.forcedPin != nil && errors.Is(err, errSizeChanging) && time.Now().Before(deadline) {
-			time.Sleep(sizeRetryInterval)
-			length, err = fs.readPinnedPages(from, opened, buffer, offset)
-		}
-		if errors.Is(err, errSizeChanging) && read.forcedPin == nil && fs.hasChangeRequest(target) {
+		target.cache.activeReadCount.Add(-1)
+		if errors.Is(err, errSizeChanging) && (!read.isRepeated || fs.hasChangeRequest(target)) {
 			deadline = time.Now().Add(blockedReadTimeout)
 		}
 		if !errors.Is(err, errSizeChanging) || time.Now().After(deadline) {
 			pin.Unpin()
 			return length, err
 		}
-		read = fs.addPageRequest(from, target, pages, nil)
+		read = fs.addPageRequest(from, target, pageRequest{byteRange: pages, isRepeated: true})
 		pin.Unpin()
 		time.Sleep(sizeRetryInterval)
 	}
@@ -84,8 +83,9 @@ func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte
 	return length, err
 }
 
-func (fs *fileSystem) addPageRequest(from caller, target *node, pages byteRange, write *writeRequest) *pageRequest {
-	request := &pageRequest{byteRange: pages, threadID: from.threadID, write: write}
+func (fs *fileSystem) addPageRequest(from caller, target *node, added pageRequest) *pageRequest {
+	request := &added
+	request.threadID = from.threadID
 	request.waitContext, request.cancelWait = context.WithCancel(fs.lifetime)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -93,11 +93,10 @@ func (fs *fileSystem) addPageRequest(from caller, target *node, pages byteRange,
 	return request
 }
 
-func (fs *fileSystem) hasPageRequest(target *node, threadID uint32) bool {
+func (fs *fileSystem) hasPageRequest(target *node) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	return slices.ContainsFunc(target.cache.pageRequests,
-		func(request *pageRequest) bool { return request.threadID == threadID })
+	return len(target.cache.pageRequests) > 0
 }
 
 // countDataRequests returns the number of unanswered requests that may keep pages of target locked.
@@ -181,6 +180,7 @@ func (n *node) admitPageRequest(request *pageRequest) {
 	}
 	n.cache.hasPages, n.cache.lastPageRead = true, time.Now()
 	n.cache.pageReadCount++
+	n.cache.activeReadCount.Add(1)
 	if n.cache.readWriteCount > 0 {
 		n.cache.recentReads = append(n.cache.recentReads, request.byteRange)
 		n.cache.recentReads = n.cache.recentReads[max(len(n.cache.recentReads)-maxRecentReadCount, 0):]
@@ -211,8 +211,12 @@ func (fs *fileSystem) forcePageRequest(target *node, request *pageRequest, mode 
 // has permitted that. It needs the mutex.
 func (fs *fileSystem) forcePageRequests(target *node) (isForced bool) {
 	for _, request := range target.cache.pageRequests {
+		mode := target.cache.getPageMode()
+		if request.isRepeated {
+			mode = loftlock.EX // as for the call for which it waits
+		}
 		if request.forcedPin == nil && target.cache.findExclusion(request) == nil &&
-			!fs.forcePageRequest(target, request, target.cache.getPageMode()) {
+			!fs.forcePageRequest(target, request, mode) {
 			return false
 		}
 	}

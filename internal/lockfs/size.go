@@ -151,7 +151,12 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 // waitForShortRead precedes an increase of the kernel's size.
 func (fs *fileSystem) waitForShortRead(target *node) {
 	if read := target.size.lastShortRead.Swap(nil); read != nil {
-		fs.waitForCall(*read, blockedCallTimeout, func() bool { return fs.hasPageRequest(target, read.request.ThreadID) })
+		// While a read is pending, a blocked thread probably waits for its page, in a later call.
+		for start := time.Now(); !fs.waitForCall(*read, sizeRetryInterval, func() bool { return false }); {
+			if fs.hasPageRequest(target) || time.Since(start) > blockedCallTimeout {
+				return
+			}
+		}
 	}
 }
 

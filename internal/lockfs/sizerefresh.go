@@ -2,12 +2,15 @@ package lockfs
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
 )
 
 const (
@@ -134,11 +137,12 @@ func (fs *fileSystem) runOwnRequests(refresh *sizeRefresh, call func()) {
 }
 
 // waitForRefreshes precedes a growth of the file. It needs the write lock, and gives up if the refreshes may wait for a
-// request that needs a stronger mode.
+// request that needs another grant.
 func (fs *fileSystem) waitForRefreshes(target *node) {
 	for isForced := true; isForced && target.size.refreshCount.Load() > 0; time.Sleep(refreshPollInterval) {
 		fs.mutex.Lock()
-		isForced = fs.forcePageRequests(target)
+		isForced = fs.forcePageRequests(target) &&
+			!slices.ContainsFunc(target.cache.pageRequests, func(request *pageRequest) bool { return request.isRepeated })
 		fs.mutex.Unlock()
 	}
 }
@@ -156,6 +160,10 @@ func (fs *fileSystem) answerOwnRequest(from caller, target *node, out *fuse.Attr
 	refresh.mutex.Lock()
 	defer refresh.mutex.Unlock()
 	if refresh.hasEnded || refresh.target != target {
+		return true, unix.ECANCELED
+	}
+	// A refresh that waits for the next grant would keep the size too small meanwhile, which is worse than too large.
+	if fs.hasPageRequest(target) && fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.NoMode {
 		return true, unix.ECANCELED
 	}
 	out.Size = refresh.size

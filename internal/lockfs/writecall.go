@@ -143,3 +143,11 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 		fs.mutex.Unlock()
 	}
 }
+
+// waitForCachedWrite keeps a read from the data that an append may have cached at an outdated offset.
+func (fs *fileSystem) waitForCachedWrite(target *node) {
+	// It fails only if the mount stops.
+	_ = fs.waitForRequests(fs.lifetime, func(request fusedev.Summary) bool {
+		return request.NodeID == target.id && request.Opcode == fusedev.OpcodeWrite && !request.IsWriteback
+	})
+}

@@ -3,6 +3,7 @@
 Usage: MOUNT_PID=PID mappings.py CHECK PATH PATH_ON_OTHER_NODE
 """
 
+import contextlib
 import ctypes
 import errno
 import mmap
@@ -89,16 +90,15 @@ def check_growth(path: str, other_path: str) -> None:
 def expect_no_old_data(descriptor: int, pages: mmap.mmap, other_path: str) -> None:
     """Kills the mount. Once another node has written, the last page must be unreadable."""
     os.kill(int(os.environ["MOUNT_PID"]), signal.SIGKILL)
-    os.pwrite(os.open(other_path, os.O_WRONLY), b"n", len(pages) - 1)
+    os.pwrite(os.open(other_path, os.O_WRONLY), b"new", len(pages) - 1)
     if (reader := os.fork()) == 0:
         os._exit(pages[-1])
     status = os.waitstatus_to_exitcode(os.waitpid(reader, 0)[1])
     expect_equal("the status of a load", status, -signal.SIGBUS)
-    try:
-        length = os.sendfile(os.pipe()[1], descriptor, len(pages) - 1, 1)
-    except OSError:
-        return
-    raise AssertionError(f"sendfile returned {length}: expected an error")
+    for offset in (len(pages) - 1, len(pages)):
+        with contextlib.suppress(OSError):
+            length = os.sendfile(os.pipe()[1], descriptor, offset, 1)
+            raise AssertionError(f"sendfile returned {length}: expected an error")
 
 
 def check_kill(path: str, other_path: str) -> None:

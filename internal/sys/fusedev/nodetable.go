@@ -17,6 +17,7 @@ const (
 	nodeIDBytes = 8
 	// maxNodeTableBytes exceeds the table of any process, whose open files are limited.
 	maxNodeTableBytes = nodeIDBytes << 24
+	unreachableSize   = 1 << 62
 )
 
 // NodeTable lists the nodes of which programs can reach the cached pages. The kernel keeps those pages when the server
@@ -76,7 +77,9 @@ func DropPages(device, table *os.File) error {
 		var nodeID uint64
 		slots := bufio.NewReader(io.NewSectionReader(table, 0, maxNodeTableBytes))
 		for binary.Read(slots, binary.NativeEndian, &nodeID) == nil {
-			_ = Device(descriptor).InvalidateInode(nodeID, 0, 0) // It fails if the kernel has forgotten the node.
+			// They fail if the kernel has forgotten the node. With its old size, sendfile would report an end of file.
+			_ = Device(descriptor).InvalidateInode(nodeID, 0, 0)
+			_ = Device(descriptor).RaiseSize(nodeID, unreachableSize)
 		}
 	})
 	return errors.Join(err, table.Truncate(0))
