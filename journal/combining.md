@@ -16,6 +16,9 @@ so locks that are taken at different times and kept are not combined. [memory-re
 
 Requests for several kinds are not combined. A carrier that fails after its first kind would leave members with a ticket that they cannot keep.
 
+A member that was downgraded first left its carrier and registered a lock of its own. That needed memory at the master, and the carrier kept its mode for a round trip, so the
+client's next try-lock failed. The member now stays, and the carrier is downgraded to the strongest mode among its members. Only a conversion, which may fail, registers.
+
 ## Result
 
 Eight engines pipeline 256 PR requests each on one resource of a ninth, in lockstep.

@@ -51,10 +51,24 @@ probes the directory only if it has not heard from it for 50 ms.
 - A master's own request for a seal waited for its claim, while the redirected request behind it went round without pause.
 - Marking silent nodes as full got requests refused when no other node was left. They are now only avoided.
 
+## What a review found
+
+A model that had not written the code read it against the promises, and wrote a script for each finding. Thousands of seeds had passed with all twelve.
+
+- **One broke promise 2.** A master's own read outside its claim could wait in the queue, and a superseded copy granted it later, with a number above the new master's.
+  A read that may wait now needs the claim.
+- **One broke promise 6.** A migration to a silent node probed it in every housekeeping, 113 bytes a second without credit.
+- **One lost a value block** that a new directory had rebuilt, and so did not know of.
+- **Seven were requests that waited for the fence without need.** The seeded runs end with every silent node fenced or promoted, so they cannot see a missing wake-up before that.
+  The scripts can, because a transcript shows when each answer came.
+- **Two were in combining**; see [combining.md](combining.md).
+
+The seeded tests also ran without demotion allowed, which no daemon does, so the claims and the witness had less coverage than it seemed. All of them allow it now.
+
 ## Checks
 
 `TestExploreTakeover` searches all orders of three real engines, with a wrong demotion at any point, for seven roles of the demoted node. It covers the claim for each slot.
-`TestSeedsWithDemotion` adds repeated and concurrent demotions, partly connected nodes, deaths and tight caps. Twenty safeguards each have a mutation.
+`TestSeedsWithDemotion` adds repeated and concurrent demotions, partly connected nodes, deaths and tight caps. Twenty-one safeguards each have a mutation.
 
 ## Left
 

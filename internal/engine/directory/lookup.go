@@ -38,7 +38,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	switch shard := d.getShard(message.Hash); {
 	case entry == nil && !shard.hiddenGroups.Contains(message.Hash):
 		d.createGroupForLookup(&message)
-	case entry == nil:
+	case entry == nil, d.Network.IsDemoted(entry.master) && entry.master != message.Requester:
 		d.postponeLookup(message.LookupID)
 	case d.isServed(entry) && d.Network.HasCredit(entry.master, network.Notice):
 		d.addUser(entry, message.Requester)

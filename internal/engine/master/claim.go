@@ -5,6 +5,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
@@ -46,6 +47,8 @@ type claim struct {
 	parked     []parkedKey
 }
 
+func (c *claim) isAwaited() bool { return len(c.parked) > 0 || c.requestsValues }
+
 type readCounter struct {
 	cell       arena.Cell
 	count      uint16
@@ -54,7 +57,7 @@ type readCounter struct {
 
 type claimTable struct {
 	byCopy map[arena.Cell]*claim
-	// awaited holds the copies whose claims may have parked requests.
+	// awaited holds the copies whose claims may be awaited.
 	awaited  container.Queue[arena.Cell]
 	counters [readCounterCount]readCounter
 }
@@ -95,16 +98,24 @@ func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberI
 }
 
 func (m *Master) awaitClaim(cell arena.Cell, current *claim) waitCondition {
-	if len(current.parked) == 0 {
+	if !current.isAwaited() {
 		m.claims.awaited.Push(cell)
 	}
 	return waitCondition{isPresent: true, list: &current.parked}
+}
+
+// protectValues follows a value block that has reached a copy without a request that could wait for the claim.
+func (m *Master) protectValues(cell arena.Cell) {
+	if m.AllowsDemotion && m.GetCopy(cell).flags&keepsValues == 0 {
+		m.claimValues(cell)
+	}
 }
 
 func (m *Master) claimValues(cell arena.Cell) *claim {
 	current := m.findOrAddClaim(cell)
 	if !current.requestsValues {
 		current.requested, current.requestsValues = peer.AllSlots(), true
+		m.claims.awaited.Push(cell)
 		m.requestClaim(cell, current, network.Immediate)
 	}
 	return current
@@ -116,7 +127,8 @@ func (m *Master) claimSlots(cell arena.Cell, current *claim, request *peer.Acqui
 	hasLease, needed := m.HasServiceLease(current.confirmedEpoch), current.requested
 	isCovered = hasLease
 	for _, item := range request.Items[:request.ItemCount] {
-		needsSlot := !resource.PR.Covers(item.Mode) || request.File.Index == resource.SealFileIndex
+		needsSlot := !resource.PR.Covers(item.Mode) || request.File.Index == resource.SealFileIndex ||
+			!m.Table.IsReadable(locktable.Address{Group: cell, File: request.File, Kind: item.Kind}) // it may be granted later
 		if needsSlot && request.Range == nil && !current.confirmed.Contains(request.File.Index, item.Kind) {
 			needed.Add(request.File.Index, item.Kind)
 			isCovered = false
@@ -154,7 +166,7 @@ func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy) {
 	case !m.HasServiceLease(m.View.Epoch) || !m.IsStable(cell) || m.Memory.IsUnderPressure():
 		return
 	case current == nil:
-	case len(current.parked) > 0:
+	case current.isAwaited():
 		return
 	case current.token != 0 || current.confirmedEpoch < m.GetShard(m.GetReference(groupCopy).Hash).Epoch:
 		m.requestClaim(cell, current, network.Immediate) // the directory has ignored the claim, or is a new one
@@ -196,12 +208,12 @@ func (m *Master) sendClaim(cell arena.Cell, current *claim, timing network.Timin
 	}
 }
 
-// repeatClaims sends the claims again that a request waits for. A directory ignores one during a recovery.
+// repeatClaims sends the claims again that are awaited. A directory ignores one during a recovery.
 func (m *Master) repeatClaims() {
 	isRepeated := make(map[arena.Cell]bool)
 	for range m.claims.awaited.Len() {
 		cell := m.claims.awaited.Pop()
-		if current := m.claims.byCopy[cell]; current != nil && len(current.parked) > 0 && !isRepeated[cell] {
+		if current := m.claims.byCopy[cell]; current != nil && current.isAwaited() && !isRepeated[cell] {
 			isRepeated[cell] = true
 			m.sendClaim(cell, current, network.Immediate)
 			m.claims.awaited.Push(cell)

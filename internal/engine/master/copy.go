@@ -144,6 +144,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	if groupCopy.CellCount == 0 {
 		m.Cells.Free(cell)
 	} else {
+		m.RetrySilentWaits()
 		m.continueDiscard(&discard{cell, m.Table.NewGroupCursor(cell, m.GetIndexLimit(group))})
 	}
 }

@@ -48,7 +48,8 @@ type parkedLock struct {
 type parkedKey struct {
 	peer.Reference
 	fileIndex uint16
-	isSilent  bool
+	// silentID is zero, or is unique to one request that waits for a silent node, and so is in no order.
+	silentID uint32
 }
 
 // parkedList holds *parkedRequest, and may be empty.
@@ -106,7 +107,9 @@ func (m *Master) park(key parkedKey, owner view.MemberID, message *peer.Acquire,
 
 func (m *Master) appendParked(request *parkedRequest, cause waitCondition) {
 	key := request.key
-	key.isSilent = cause.isSilent
+	if cause.isSilent {
+		key.silentID = m.AllocateToken()
+	}
 	if m.parked.lists[key] == nil {
 		m.parked.lists[key] = new(parkedList)
 		m.Cells.Reserve(parkedListCells)
@@ -126,6 +129,9 @@ func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
 func (m *Master) awaitCondition(key parkedKey, cause waitCondition) {
 	m.parked.lists[key].isWaiting = true
 	if cause.list != nil {
+		if keys := *cause.list; len(keys) > 2*len(m.parked.lists) { // withdrawn requests leave their keys behind
+			*cause.list = slices.DeleteFunc(keys, func(listed parkedKey) bool { return m.parked.lists[listed] == nil })
+		}
 		*cause.list = append(*cause.list, key)
 	} else {
 		m.parked.waiting.Add(cause.member, network.Notice, key)
@@ -163,6 +169,9 @@ func (m *Master) removeParked(lock parkedLock) {
 	if request := m.parked.byLock[lock]; request != nil {
 		m.parked.lists[request.key].Remove(request.element)
 		m.Cells.Reserve(-parkedCells)
+		if request.key.silentID != 0 {
+			m.deleteParkedList(request.key)
+		}
 		for index := range request.message.ItemCount {
 			delete(m.parked.byLock, request.getLock(index))
 		}
@@ -190,7 +199,7 @@ func (m *Master) answerFirstParked(requests *parkedList) (cause waitCondition) {
 	}
 	if !cause.isPresent {
 		m.dropParked(request.owner, getFirstAddress(&request.message))
-	} else if cause.isSilent && !request.key.isSilent {
+	} else if cause.isSilent && request.key.silentID == 0 && m.canAdmit(&request.message.Acquisition, parkedListCells) {
 		requests.Remove(request.element)
 		m.appendParked(request, cause)
 		return waitCondition{}
@@ -206,6 +215,9 @@ func (m *Master) ResumeParked() { m.parked.waiting.Resume(m.resumeParkedList) }
 
 func (m *Master) resumeParkedList(key parkedKey) {
 	requests := m.parked.lists[key]
+	if requests == nil {
+		return
+	}
 	if cause := m.answerFirstParked(requests); cause.isPresent {
 		m.awaitCondition(key, cause)
 		return
@@ -213,8 +225,12 @@ func (m *Master) resumeParkedList(key parkedKey) {
 	requests.isWaiting = false
 	if requests.Len() > 0 {
 		m.parked.waiting.Schedule(key)
-	} else {
-		delete(m.parked.lists, key)
-		m.Cells.Reserve(-parkedListCells)
+	} else if key.silentID == 0 {
+		m.deleteParkedList(key)
 	}
+}
+
+func (m *Master) deleteParkedList(key parkedKey) {
+	delete(m.parked.lists, key)
+	m.Cells.Reserve(-parkedListCells)
 }

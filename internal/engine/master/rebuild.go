@@ -26,7 +26,7 @@ type rebuild struct {
 	hasReservation                    bool
 	isExpedited                       bool
 	size                              locktable.SizeEstimate
-	sealCells                         int
+	otherCells                        int
 	waiters                           container.Heap[arena.Cell] // by ticket
 	// absentee, unless it is zero, is the owner without which the copy may be served in part; see partial.go.
 	absentee  view.MemberID
@@ -210,11 +210,15 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 func (m *Master) continueRebuild(current *transition) {
 	state := current.rebuild
 	m.requestCollections(current)
-	if len(state.awaited) == 1 && state.awaited[0] == state.absentee && m.GetCopy(current.cell).State == rebuilding {
-		m.startPartialService(current)
-	}
-	if len(state.awaited) > 0 {
+	switch copyState := m.GetCopy(current.cell).State; {
+	case len(state.awaited) == 0:
+	case len(state.awaited) > 1 || state.awaited[0] != state.absentee || copyState == Active:
 		return
+	case copyState == rebuilding:
+		m.startPartialService(current)
+		return
+	default: // the group is measured without the absentee, and must not count as empty
+		state.otherCells++
 	}
 	for state.waiters.Len() > 0 {
 		m.Table.MoveWaiterToEnd(current.cell, state.waiters.GetLowestKey(), state.waiters.Pop())
@@ -231,7 +235,7 @@ func (m *Master) finishRebuild(current *transition) {
 	state, groupCopy := current.rebuild, m.GetCopy(current.cell)
 	result := peer.AssignResult{Reference: m.GetReference(groupCopy)}
 	if groupCopy.State == measuring {
-		result.Outcome, result.CellCount = peer.AssignMeasured, uint32(state.size.CountCells()+state.sealCells)
+		result.Outcome, result.CellCount = peer.AssignMeasured, uint32(state.size.CountCells()+state.otherCells)
 		m.deleteCopy(current.cell)
 		network.Send(m.Network, current.peer, result)
 		return

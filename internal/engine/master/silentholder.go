@@ -35,14 +35,14 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 	return isBlocked
 }
 
-// RetrySilentWaits follows each change of the suspects or of the view.
+// RetrySilentWaits follows each change of the suspects or of the view, and the end of a copy that has locks.
 func (m *Master) RetrySilentWaits() { m.wakeParked(&m.parked.forSilentHolders) }
 
 // CountSilentWaits returns the number of requests that are parked until a silent node answers or is fenced.
 func (m *Master) CountSilentWaits() (count int) {
-	for key, requests := range m.parked.lists {
-		if key.isSilent {
-			count += requests.Len()
+	for key := range m.parked.lists {
+		if key.silentID != 0 {
+			count++
 		}
 	}
 	return count

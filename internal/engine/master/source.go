@@ -148,6 +148,7 @@ func (m *Master) freeze(current *transition) {
 		return
 	}
 	groupCopy.State, current.outgoing.frozenAt = Frozen, m.Now
+	m.RetrySilentWaits()
 	current.outgoing.cursor = m.Table.NewGroupCursor(current.cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
 	if groupCopy.flags&isSealed != 0 {
 		network.Send(m.Network, current.peer, peer.SealCopy{Reference: m.GetReference(groupCopy), Filter: m.seals[current.cell]})
@@ -195,6 +196,7 @@ func (m *Master) exportEntries(current *transition) []byte {
 			break
 		}
 		current.addQueue(queue)
+		current.noteValues(&m.entry)
 		current.addOwner(m.entry.Owner)
 		m.entryWriter.Append(&m.entry)
 	}

@@ -31,6 +31,8 @@ type transition struct {
 	owners []view.MemberID
 	// queues holds the suspended queues of the lock table.
 	queues container.Queue[arena.Cell]
+	// hasValues is set once an entry has had or asked for a value block.
+	hasValues bool
 	// isCommitSent and mustRecommit follow the node's commit at the directory.
 	isCommitSent, mustRecommit bool
 
@@ -43,6 +45,10 @@ func (t *transition) addOwner(id view.MemberID) {
 	if index, isListed := slices.BinarySearch(t.owners, id); !isListed {
 		t.owners = slices.Insert(t.owners, index, id)
 	}
+}
+
+func (t *transition) noteValues(entry *peer.Entry) {
+	t.hasValues = t.hasValues || entry.Value != nil || entry.Options&peer.OptionValue != 0
 }
 
 func (t *transition) addQueue(queue arena.Cell) {
@@ -158,6 +164,7 @@ func (m *Master) importEntries(reference peer.Reference, payload []byte) {
 func (m *Master) importEntry(current *transition, groupCopy *Copy, entry *peer.Entry) {
 	lockCell, queue := m.Table.Import(current.cell, entry)
 	current.addQueue(queue)
+	current.noteValues(entry)
 	if entry.File.Index == resource.DelegationFileIndex {
 		m.importDelegate(current.cell, groupCopy, entry)
 	}
@@ -174,7 +181,7 @@ func (m *Master) handleSealCopy(_ view.MemberID, message peer.SealCopy) {
 		return
 	}
 	if current.rebuild != nil {
-		current.rebuild.sealCells = sealCells
+		current.rebuild.otherCells = sealCells
 		m.wakeParked(&current.rebuild.parked)
 	}
 	switch groupCopy := m.GetCopy(current.cell); {
@@ -204,7 +211,13 @@ func (m *Master) activate(current *transition, generation uint64) {
 			previous, groupCopy.State, generation))
 	}
 	groupCopy.State = Active
+	if generation != groupCopy.generation.Load() {
+		m.deleteClaim(current.cell) // as the directory has done
+	}
 	groupCopy.generation.Store(generation)
+	if current.hasValues {
+		m.protectValues(current.cell)
+	}
 	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
 	m.chargeCopy(current.cell, groupCopy, previousLength)
 	if aborted := m.findRound(current.cell, groupCopy); aborted != nil {

@@ -56,8 +56,8 @@ func (m *Master) prepareDowngradeOrRelease(
 	lockCell := m.Table.FindLock(cell, owner, address.LockID)
 	if lockCell != 0 && change.IsChanged {
 		m.Table.SetValue(m.Table.GetLock(lockCell), change.Value)
-		if change.Value != nil && m.AllowsDemotion && m.GetCopy(cell).flags&keepsValues == 0 {
-			m.claimValues(cell) // a release cannot wait for it
+		if change.Value != nil {
+			m.protectValues(cell)
 		}
 	}
 	return lockCell

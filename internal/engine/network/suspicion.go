@@ -95,11 +95,15 @@ func (n *Network) HasReceivedUpTo(id view.MemberID, epoch uint32) bool {
 	return id == n.self || found != nil && found.frameEpoch >= epoch
 }
 
-// Probe is RequestAcknowledgement, unless the member has just sent a frame. It returns the argument for HasProcessed.
+// Probe is RequestAcknowledgement, unless the member has just sent a frame or has one to answer.
+// It returns the argument for HasProcessed.
 func (n *Network) Probe(id view.MemberID) (offset uint64) {
 	const maxFrameAge = silenceCheckInterval / 2
-	if probed := n.findPeer(id); probed != nil && *n.now-probed.frameAt <= maxFrameAge {
+	switch probed := n.findPeer(id); {
+	case probed == nil || *n.now-probed.frameAt <= maxFrameAge:
 		return 0
+	case probed.requestedOffset > probed.link.GetAcknowledgedOffset():
+		return probed.requestedOffset
 	}
 	return n.RequestAcknowledgement(id)
 }

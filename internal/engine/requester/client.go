@@ -156,6 +156,7 @@ func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 	created.addLock(0, arena.Cell(request.Handle), lock, request.Mode)
 	if lock.has(lockUnconfirmed) {
 		created.state = requestDeferred
+		r.inquireIfDemoted(groupCell)
 	} else {
 		r.submitRequest(groupCell, created.cell)
 	}

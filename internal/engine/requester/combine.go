@@ -1,6 +1,7 @@
 package requester
 
 import (
+	"iter"
 	"unsafe"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -14,9 +15,9 @@ import (
 // Equal shared requests that would travel in one write are combined, so that a master's work for a hot resource grows
 // with the nodes and not with their requests. The master sees one lock of internalSession, the carrier. Each of its
 // members is a client's lock that has lockCombined and is known only here. The members get the carrier's ticket,
-// its notifications and one each of its sequence numbers. The carrier ends with its last member.
+// its notifications and one each of its sequence numbers. The carrier has the strongest mode of its members, and ends with the last.
 //
-// A member that is converted or downgraded first leaves, by being registered at the master as a delegated lock is.
+// A member that is converted first leaves, by being registered at the master as a delegated lock is.
 
 // twinSearchLength is the number of a group's latest requests among which an equal one is sought.
 const twinSearchLength = 4
@@ -65,18 +66,21 @@ func (s rings) remove(lock arena.Cell) {
 	s.attachments.Detach(cell)
 }
 
-func (s rings) getCarrier(member arena.Cell) (carrier arena.Cell, isOnlyMember bool) {
-	record := s.get(s.find(member))
-	return s.get(record.head).Parent, record.links.Next == record.links.Previous
+func (s rings) getCarrier(member arena.Cell) arena.Cell {
+	return s.get(s.get(s.find(member)).head).Parent
 }
 
-// listMembers returns the members of a carrier in the order in which they joined.
-func (s rings) listMembers(buffer *[peer.MaxCombinedCount]arena.Cell, carrier arena.Cell) []arena.Cell {
-	head, members := s.find(carrier), buffer[:0]
-	for cell := s.get(head).links.Next; cell != head; cell = s.get(cell).links.Next {
-		members = append(members, s.get(cell).Parent)
+// eachMember yields the members of a carrier in the order in which they joined. The loop may remove the current one.
+func (s rings) eachMember(carrier arena.Cell) iter.Seq[arena.Cell] {
+	return func(yield func(arena.Cell) bool) {
+		head := s.find(carrier)
+		for cell := s.get(head).links.Next; cell != head; {
+			record := *s.get(cell)
+			if cell = record.links.Next; !yield(record.Parent) {
+				return
+			}
+		}
 	}
-	return members
 }
 
 func (l *lockRecord) isCarrier(binding *bindingRecord) bool {
@@ -158,10 +162,9 @@ func (r *Requester) createCarrier(groupCell arena.Cell, request lockRequest) are
 	return carrier
 }
 
-// visitMembers calls visit for each member of a carrier. visit may delete that member, and the carrier with the last.
+// visitMembers calls visit for each member of a carrier. visit may delete that member.
 func (r *Requester) visitMembers(carrier arena.Cell, visit func(cell arena.Cell, lock *lockRecord)) {
-	var buffer [peer.MaxCombinedCount]arena.Cell
-	for _, cell := range r.rings.listMembers(&buffer, carrier) {
+	for cell := range r.rings.eachMember(carrier) {
 		visit(cell, r.getLock(cell))
 	}
 }
@@ -199,7 +202,7 @@ func (r *Requester) dissolveCarrier(groupCell, carrier arena.Cell) {
 		r.detachMember(cell, lock)
 		r.submitRequest(groupCell, lock.parent)
 	})
-	r.endCarrier(carrier)
+	r.updateCarrier(carrier)
 }
 
 func (r *Requester) detachMember(cell arena.Cell, lock *lockRecord) {
@@ -208,42 +211,69 @@ func (r *Requester) detachMember(cell arena.Cell, lock *lockRecord) {
 	lock.flags &^= lockCombined | lockRegistering
 }
 
-func (r *Requester) endCarrier(cell arena.Cell) {
-	if lock := r.getLock(cell); lock.has(lockHasRequest) {
-		r.failRequest(lock.parent, failure{status: wire.StatusCanceled})
-	} else {
-		r.releaseLock(cell, lock)
+// updateCarrier downgrades a carrier to what its members need, or ends it. It reports whether it did either.
+func (r *Requester) updateCarrier(cell arena.Cell) bool {
+	carrier, needed := r.getLock(cell), resource.NoMode
+	for memberCell := range r.rings.eachMember(cell) {
+		switch member := r.getLock(memberCell); {
+		case member.has(lockReleasing):
+		case member.getMode() == carrier.getMode():
+			return false
+		case needed == resource.NoMode || member.getMode().Covers(needed):
+			needed = member.getMode()
+		}
+	}
+	switch {
+	case carrier.has(lockReleasing):
+		return false
+	case carrier.has(lockHasRequest):
+		r.failRequest(carrier.parent, failure{status: wire.StatusCanceled})
+	case needed == resource.NoMode:
+		r.visitMembers(cell, func(_ arena.Cell, member *lockRecord) {
+			carrier.flags |= selectFlags(member.has(lockConfirm|lockHasFailure), lockConfirm)
+		})
+		r.releaseLock(cell, carrier)
+	default:
+		carrier.setMode(needed)
+		r.markDirty(cell, carrier)
+	}
+	return true
+}
+
+// finishMemberUpdate is finishUpdate for a member of which no master has a record. Its
+// client's confirmation waits for that of any change that it has caused to the carrier.
+func (r *Requester) finishMemberUpdate(cell arena.Cell, lock *lockRecord) {
+	if lock.flags&(lockRegistering|lockReleasing) == lockRegistering { // the group is unmastered
+		r.leaveCarrier(cell, lock)
+		r.confirmUpdate(cell, lock)
+		return
+	}
+	lock.flags &^= lockUnconfirmed | lockRegistering
+	if carrier := r.rings.getCarrier(cell); !r.updateCarrier(carrier) && !r.getLock(carrier).has(lockUnconfirmed) {
+		r.confirmUpdate(cell, lock)
 	}
 }
 
-// deleteMember ends a member of which no master has a record. The last
-// one stays until its carrier is gone, so that its client's confirmation covers the carrier too.
-func (r *Requester) deleteMember(cell arena.Cell, lock *lockRecord) {
-	lock.flags = lock.flags&^(lockUnconfirmed|lockRegistering) | lockReleasing
-	if carrier, isOnlyMember := r.rings.getCarrier(cell); isOnlyMember {
-		r.getLock(carrier).flags |= lock.flags & lockConfirm
-		r.endCarrier(carrier)
-	} else {
-		r.detachMember(cell, lock)
-		r.finishUpdate(cell, lock)
-	}
+// confirmMembers follows the confirmation of a carrier's downgrade or release.
+func (r *Requester) confirmMembers(carrier arena.Cell) {
+	r.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
+		if lock.has(lockConfirm|lockReleasing) && !lock.has(lockRegistering) {
+			r.confirmUpdate(cell, lock)
+		}
+	})
 }
 
 // leaveCarrier follows the registration of a member.
 func (r *Requester) leaveCarrier(cell arena.Cell, lock *lockRecord) {
-	carrier, isOnlyMember := r.rings.getCarrier(cell)
-	if r.detachMember(cell, lock); isOnlyMember {
-		r.endCarrier(carrier)
-	}
+	carrier := r.rings.getCarrier(cell)
+	r.detachMember(cell, lock)
+	r.updateCarrier(carrier)
 }
 
-// deleteRing precedes the deletion of a carrier. It returns the member that has waited for that, or zero.
-func (r *Requester) deleteRing(carrier arena.Cell) (member arena.Cell) {
-	r.visitMembers(carrier, func(cell arena.Cell, lock *lockRecord) {
-		member = cell
-		r.detachMember(cell, lock)
-	})
+// deleteRing precedes the deletion of a carrier. A member whose own release is unconfirmed outlasts it.
+func (r *Requester) deleteRing(carrier arena.Cell) {
+	r.confirmMembers(carrier)
+	r.visitMembers(carrier, r.detachMember)
 	r.rings.remove(carrier)
 	r.Memory.RequesterCells--
-	return member
 }

@@ -27,10 +27,8 @@ func (r *Requester) failRequest(cell arena.Cell, reason failure) {
 			r.markDirty(lockCell, lock)
 		case isConversion:
 			r.detachFailure(lock)
-		case isAtMaster:
+		case isAtMaster || lock.has(lockCombined):
 			r.releaseLock(lockCell, lock)
-		case lock.has(lockCombined):
-			r.deleteMember(lockCell, lock)
 		default:
 			r.deleteLock(lockCell)
 		}

@@ -16,9 +16,7 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 	if location.state == locationKnown && !r.IsAlive(location.master) {
 		r.forgetMaster(groupCell, location)
 	}
-	if location.state == locationKnown && r.Network.IsDemoted(location.master) {
-		r.startInquiry(groupCell)
-	}
+	r.inquireIfDemoted(groupCell)
 	if location.has(isBlocked) || !r.runPasses(groupCell, location) {
 		return
 	}

@@ -29,9 +29,19 @@ func newInquiryState(host *node.Node) inquiryState {
 	}
 }
 
-// startInquiry takes a group whose known master is demoted.
+// inquireIfDemoted takes a group in which a client may have started to wait.
+func (r *Requester) inquireIfDemoted(groupCell arena.Cell) {
+	if len(r.Network.Demoted) > 0 {
+		r.startInquiry(groupCell)
+	}
+}
+
+func (r *Requester) hasDemotedMaster(location *locationRecord) bool {
+	return location.state == locationKnown && location.master != r.Self && r.Network.IsDemoted(location.master)
+}
+
 func (r *Requester) startInquiry(groupCell arena.Cell) {
-	if state := &r.inquiries; !state.isListed[groupCell] && r.getLocation(groupCell).master != r.Self {
+	if state := &r.inquiries; r.hasDemotedMaster(r.getLocation(groupCell)) && !state.isListed[groupCell] {
 		state.isListed[groupCell] = true
 		*r.Memory.HeapBytes += inquiryCost
 		state.due.Schedule(groupCell)
@@ -61,7 +71,7 @@ func (r *Requester) SendInquiries() { r.inquiries.due.Resume(r.sendInquiry) }
 
 func (r *Requester) sendInquiry(groupCell arena.Cell) {
 	state, location := &r.inquiries, r.findLocationByCell(groupCell)
-	if location == nil || location.state != locationKnown || !r.Network.IsDemoted(location.master) || !r.isAwaited(location) {
+	if location == nil || !r.hasDemotedMaster(location) || !r.isAwaited(location) {
 		delete(state.isListed, groupCell)
 		*r.Memory.HeapBytes -= inquiryCost
 		return
@@ -69,10 +79,8 @@ func (r *Requester) sendInquiry(groupCell arena.Cell) {
 	reference := getReference(r.Groups.Get(groupCell), location)
 	if directory := r.GetDirectory(reference.Hash); r.Network.HasCredit(directory, network.Urgent) {
 		network.Send(r.Network, directory, peer.Inquiry{Reference: reference})
-		state.sent.Push(groupCell)
-	} else {
-		state.due.Add(directory, network.Urgent, groupCell)
 	}
+	state.sent.Push(groupCell)
 }
 
 // CountAwaitedGroups returns the number of groups in which a client waits for a demoted master.

@@ -2,6 +2,7 @@ package requester
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
@@ -18,7 +19,7 @@ func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
 	}
 	var members []arena.Cell
 	if lock.isCarrier(r.getLockBinding(lock)) {
-		members = r.rings.listMembers(new([peer.MaxCombinedCount]arena.Cell), arena.Cell(message.LockID))
+		members = slices.Collect(r.rings.eachMember(arena.Cell(message.LockID)))
 		if int(message.MemberIndex) >= len(members) {
 			return peer.LockDetails{State: peer.LockGone}
 		}
@@ -76,7 +77,8 @@ func (r *Requester) CheckAccounting() error {
 // IsUnconfirmed reports whether a master may still have a stronger mode for a lock ID than its client has.
 func (r *Requester) IsUnconfirmed(lockID uint32) bool {
 	lock := r.findLock(lockID)
-	return lock != nil && lock.has(lockUnconfirmed)
+	return lock != nil && lock.has(lockUnconfirmed|lockReleasing) || lock != nil && lock.has(lockCombined) &&
+		r.getLock(r.rings.getCarrier(arena.Cell(lockID))).has(lockUnconfirmed)
 }
 
 // IsSessionEnding reports whether a master may still have a lock of a closed session.

@@ -140,6 +140,11 @@ func (r *Requester) countLock(id SessionID, lock *lockRecord, change int) {
 // deleteLock frees a lock that no master has.
 func (r *Requester) deleteLock(cell arena.Cell) {
 	lock := r.getLock(cell)
+	if lock.has(lockCombined) {
+		r.detachMember(cell, lock)
+	} else if lock.isCarrier(r.getLockBinding(lock)) {
+		r.deleteRing(cell)
+	}
 	if r.inGroup.isActive() || r.inSession.isActive() {
 		r.inGroup.skipLock(cell)
 		r.inSession.skipLock(cell)
@@ -149,10 +154,6 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	}
 	bindingCell := lock.parent
 	binding := r.getBinding(bindingCell)
-	var member arena.Cell
-	if lock.isCarrier(binding) {
-		member = r.deleteRing(cell)
-	}
 	r.countLock(binding.session, lock, -1)
 	links, isLast := lock.links, lock.links.Next == binding.locks
 	lockList.Remove(r.Cells, &binding.locks, cell)
@@ -165,9 +166,6 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	r.freeCell(cell)
 	if binding.locks == 0 {
 		r.deleteBinding(bindingCell)
-	}
-	if member != 0 {
-		r.finishUpdate(member, r.getLock(member))
 	}
 }
 

@@ -22,12 +22,20 @@ func (r *Requester) releaseLock(cell arena.Cell, lock *lockRecord) {
 
 // markDirty sends the lock's weakened state to the master, now or once it is located and its link has credit.
 func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
-	if lock.isOnlyLocal() && lock.has(lockDelegated|lockReleasing) {
+	switch {
+	case lock.isOnlyLocal():
 		r.finishUpdate(cell, lock)
 		return
+	case lock.has(lockCombined):
+		lock.flags |= lockDirty
+		r.updateCarrier(r.rings.getCarrier(cell))
+		if !lock.has(lockDirty) { // a pass has sent it
+			return
+		}
 	}
-	lock.flags |= lockDirty | selectFlags(lock.has(lockCombined), lockRegistering)
+	lock.flags |= lockDirty
 	groupCell := r.getLockBinding(lock).group
+	r.inquireIfDemoted(groupCell)
 	group := r.Groups.Get(groupCell)
 	location := r.getLocationOf(group)
 	switch {
@@ -36,9 +44,6 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 		r.flushGroup(groupCell)
 	case !lock.has(lockUpdating):
 		r.sendUpdate(group, location, cell, lock)
-		if len(r.Network.Demoted) > 0 && r.Network.IsDemoted(location.master) {
-			r.startInquiry(groupCell)
-		}
 	}
 }
 
@@ -62,7 +67,7 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 	case lock.has(lockRegistering):
 		var carrier arena.Cell
 		if lock.has(lockCombined) {
-			carrier, _ = r.rings.getCarrier(cell)
+			carrier = r.rings.getCarrier(cell)
 		}
 		network.Send(r.Network, location.master, peer.Register{
 			LockAddress: address, File: r.getFile(group, lock), Kind: lock.getKind(), Mode: lock.getMode(),
@@ -92,7 +97,6 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 	r.clearDelegated(lock)
 	if lock.flags&(lockCombined|lockReleasing) == lockCombined {
 		r.leaveCarrier(arena.Cell(address.LockID), lock)
-		lock.flags |= selectFlags(lock.has(lockConfirm), lockDirty) // its confirmation must follow the carrier's release
 	}
 	if lock.has(lockDirty) {
 		r.markDirty(arena.Cell(address.LockID), lock)
@@ -103,10 +107,14 @@ func (r *Requester) acceptConfirmation(address peer.LockAddress, expected lockFl
 
 // finishUpdate finishes an update or release that the master has applied, or that no master needs.
 func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
-	if lock.flags&(lockCombined|lockReleasing) == lockCombined|lockReleasing {
-		r.deleteMember(cell, lock)
-		return
+	if lock.has(lockCombined) {
+		r.finishMemberUpdate(cell, lock)
+	} else {
+		r.confirmUpdate(cell, lock)
 	}
+}
+
+func (r *Requester) confirmUpdate(cell arena.Cell, lock *lockRecord) {
 	if lock.has(lockConfirm) {
 		r.event = wire.Event{Type: wire.EventDowngraded, Handle: uint32(cell), Mode: lock.getMode()}
 		if lock.has(lockReleasing) {
@@ -118,18 +126,19 @@ func (r *Requester) finishUpdate(cell arena.Cell, lock *lockRecord) {
 		r.deleteLock(cell)
 		return
 	}
-	if lock.has(lockCombined) { // the group is unmastered
-		r.leaveCarrier(cell, lock)
-	} else if lock.has(lockRegistering) {
-		r.clearDelegated(lock)
+	if lock.has(lockRegistering) {
+		r.clearDelegated(lock) // the group is unmastered
 	}
 	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
 	if !lock.has(lockReadsValue) {
 		r.storeValueCopy(cell, lock, nil)
 	}
-	if lock.has(lockHasFailure) {
+	switch binding := r.getLockBinding(lock); {
+	case lock.has(lockHasFailure):
 		r.detachFailure(lock)
-	} else if lock.has(lockHasRequest) {
-		r.submitRequest(r.getLockBinding(lock).group, lock.parent)
+	case lock.has(lockHasRequest):
+		r.submitRequest(binding.group, lock.parent)
+	case lock.isCarrier(binding):
+		r.confirmMembers(cell)
 	}
 }

@@ -73,6 +73,7 @@ type observation struct {
 	now              time.Duration
 	// masteredDepths has a bit for the depth of each group that the node serves.
 	masteredDepths uint8
+	generation     uint64 // of the last of those groups
 	mode           resource.Mode
 	// value is the last grant's value block, or zero. A writer stores its sequence number there.
 	value        uint64
@@ -155,6 +156,7 @@ func (a *automaton) apply(from *localState, next input) *localState {
 	a.current = &localState{parent: from, input: next, output: a.execute(next)}
 	a.seen.masteredDepths = 0
 	for _, group := range a.engine.ListGroupCopies() {
+		a.seen.generation = group.Generation
 		if key := []byte(group.Key); group.IsActive && resource.GetShape(key) == resource.Fragment {
 			a.seen.masteredDepths |= 1 << resource.GetDepth(key)
 		} else if group.IsActive {

@@ -115,7 +115,7 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		FragmentFileLimit: s.scenario.fragmentFileLimit,
 	}
 	config.DelegatesEagerly = s.isScripted || config.Seed%8 != 0
-	config.AllowsDemotion, config.ClaimsEagerly = s.scenario.allowsDemotion, config.DelegatesEagerly
+	config.AllowsDemotion, config.ClaimsEagerly = s.scenario.allowsDemotion || !s.isScripted, config.DelegatesEagerly
 	if config.Seed%2 == 0 {
 		config.SliceLength = 1 + int(config.Seed/2%4)
 	}
@@ -151,6 +151,8 @@ func (s *simulation) enter(target *node) {
 		target.engine.SetLease(target.leaseDeadline)
 		if s.scenario.allowsDemotion {
 			s.renewServiceLease(target, now)
+		} else {
+			target.engine.SetServiceLease(target.leaseDeadline)
 		}
 	}
 	if s.now >= target.memoryConstrainedUntil {

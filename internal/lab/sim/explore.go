@@ -316,7 +316,9 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 	for index, other := range state.nodes {
 		switch {
 		case other == nil || other == local:
-		case local.masteredDepths&other.masteredDepths != 0 && !mayBeSuperseded(index) && !mayBeSuperseded(step.index):
+		case local.masteredDepths&other.masteredDepths != 0 &&
+			(other.generation >= local.generation || !mayBeSuperseded(index)) &&
+			(local.generation >= other.generation || !mayBeSuperseded(step.index)):
 			panic(violation("exclusion: two nodes serve the group"))
 		case isGranted && other.phase == phaseHolding && other.mode.ConflictsWith(local.mode):
 			panic(violation("exclusion: two clients hold conflicting locks"))
@@ -324,8 +326,12 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 			panic(violation("order: the late request passed the waiter"))
 		}
 	}
-	if step.input.kind == inputPlainRead || step.input.kind == inputRead {
+	switch step.input.kind {
+	case inputPlainRead:
+		state.floors[step.index] = state.maxSequence + 1
+	case inputRead:
 		state.floors[step.index] = state.maxSequence
+	default:
 	}
 	if isGranted {
 		if x.Takeover == 0 || local.mode == resource.EX { // no compatible request can be concurrent

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -212,7 +213,7 @@ func (s *simulation) findLeakingNode() *node {
 
 // checkEngines checks what only the engines' records show.
 func (s *simulation) checkEngines() {
-	activeOn := make(map[string]view.MemberID)
+	activeOn := make(map[string][]servedCopy)
 	for _, member := range s.nodes {
 		if s.scenario.workload == workloadPressure && s.step%256 != 0 {
 			break
@@ -221,15 +222,29 @@ func (s *simulation) checkEngines() {
 			s.failf("node %d: %v", member.member.ID, err)
 		}
 		for _, group := range member.engine.ListGroupCopies() {
-			if member.mayBeSuperseded(group) {
-				continue
-			}
-			if other := activeOn[group.Key]; group.IsActive && other != 0 {
-				s.failf("exclusion: nodes %d and %d both serve group %q", other, member.member.ID, group.Key)
-			} else if group.IsActive {
-				activeOn[group.Key] = member.member.ID
+			if group.IsActive {
+				s.checkSoleMaster(servedCopy{member, group}, activeOn[group.Key])
+				activeOn[group.Key] = append(activeOn[group.Key], servedCopy{member, group})
 			}
 		}
 		s.result.UnmasteredCount += int(member.engine.GetLoadReport().UnmasteredCount)
+	}
+}
+
+type servedCopy struct {
+	home *node
+	master.CopyDescription
+}
+
+// checkSoleMaster allows two active copies of a group only if the older one may have been taken over.
+func (s *simulation) checkSoleMaster(served servedCopy, others []servedCopy) {
+	for _, older := range others {
+		newer := served
+		if newer.Generation < older.Generation {
+			older, newer = newer, older
+		}
+		if older.Generation == newer.Generation || !older.home.mayBeSuperseded(older.CopyDescription) {
+			s.failf("exclusion: nodes %d and %d both serve group %q", older.home.member.ID, newer.home.member.ID, served.Key)
+		}
 	}
 }

@@ -256,6 +256,8 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		marks := placement.ComputeWatermarks(target.member.CapBytes, i.views[len(i.views)-1].Members)
 		limits := map[string]int64{"admission": marks.Admission - requestBytes, "rebuild": (marks.Rebuild + marks.Records) / 2}
 		target.engine.SetExternalBytes(cmp.Or(limits[words[len(words)-1]], marks.Records) - target.engine.GetLoadReport().UsedBytes)
+	case "usage":
+		i.printf("%d bytes", target.engine.GetLoadReport().UsedBytes)
 	case "empty":
 		target.memoryConstrainedUntil = 0
 	case "suspend":
@@ -298,6 +300,8 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 		if text, isValue := strings.CutPrefix(word, "value="); isValue {
 			options.value = new(resource.Value)
 			copy(options.value[:], text)
+		} else if word == "unacknowledged" {
+			options.flags = 0
 		} else if word == "owner" {
 			owner = 1
 		}
