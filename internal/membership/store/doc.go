@@ -11,6 +11,7 @@
 //     the optional witness record (latest term and version, reserved term). On a voter also the Raft ID, term, vote,
 //     commit index, applied state and later entries
 //   - checksum: CRC-32C of state, big-endian
+//   - origin: optional. The inode and birth time of the file in which the database was created
 //
-// membership.db.stamp is JSON. Deleting it has the effect of a power loss.
+// membership.db.stamp is JSON. Deleting it has the effect of a power loss. membership.db.pending exists during a write.
 package store

@@ -38,6 +38,7 @@ var (
 	bucketName  = []byte("membership")
 	formatKey   = []byte("format")
 	stateKey    = []byte("state")
+	originKey   = []byte("origin")
 	checksumKey = []byte("checksum")
 
 	// ErrDamaged is wrapped by the error of a Load that found an unreadable file.
@@ -58,6 +59,8 @@ type File struct {
 	isDamaged bool
 	// stamp describes the last Save, or is nil if there is none or it failed.
 	stamp *stamp
+	// version is that of the last state that was loaded or saved.
+	version stateVersion
 }
 
 // OpenFile creates dataDirectory if necessary, and locks it.
@@ -111,7 +114,7 @@ func callGuarded(function func() error) (err error) {
 func (s *File) Load() (*State, error) {
 	var stored *State
 	err := callGuarded(func() (err error) {
-		stored, err = readDatabase(s.path)
+		stored, err = s.readDatabase()
 		return err
 	})
 	switch {
@@ -134,11 +137,11 @@ func indicatesDamage(err error) bool {
 	return !errors.Is(err, errLaterFormat)
 }
 
-func readDatabase(path string) (stored *State, err error) {
-	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+func (s *File) readDatabase() (stored *State, err error) {
+	if info, err := os.Stat(s.path); err == nil && info.Size() == 0 {
 		return nil, errors.New("it is empty")
 	}
-	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout})
+	database, err := bbolt.Open(s.path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout})
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +161,9 @@ func readDatabase(path string) (stored *State, err error) {
 			return errors.New("its checksum does not match")
 		}
 		if stored, err = codec.DecodeJSON[State](data); err == nil {
-			stored.Provenance = readProvenance(path, computeChecksum(data))
+			checksum := computeChecksum(data)
+			stored.Provenance = readProvenance(s.path, checksum, bucket.Get(originKey))
+			s.version = stateVersion{checksum, stored.Provenance}
 		}
 		return err
 	})
@@ -184,9 +189,8 @@ func (s *File) Save(stored *State) error {
 		s.abandonDatabase()
 	}
 	s.stamp = nil
-	checksum := computeChecksum(data)
-	pending := pendingWrite{StateChecksum: checksum, StartTime: time.Now().UnixNano(), Provenance: stored.Provenance}
-	_ = pending.write(s.path) // Its loss only lowers the provenance.
+	next := stateVersion{computeChecksum(data), stored.Provenance}
+	_ = announceWrite(s.path, s.version, next) // Its failure only lowers the provenance.
 	err := callGuarded(func() error {
 		if s.database == nil {
 			return s.replaceDatabase(data)
@@ -196,12 +200,13 @@ func (s *File) Save(stored *State) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}
-	if written, err := newStamp(s.path, checksum); err == nil {
+	s.version = next
+	if written, err := newStamp(s.path, next.checksum); err == nil {
 		written.Provenance = stored.Provenance
 		s.stamp = &written
 		_ = written.write(s.path) // The state is durable without it.
 	}
-	_ = os.Remove(s.path + pendingSuffix)
+	_ = os.Remove(s.path + markerSuffix)
 	return nil
 }
 
@@ -252,7 +257,10 @@ func writeDatabase(database *bbolt.DB, data []byte) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(
+		if bucket.Get(originKey) == nil {
+			err = bucket.Put(originKey, describeOrigin(database.Path()))
+		}
+		return errors.Join(err,
 			bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))),
 			bucket.Put(stateKey, data),
 			bucket.Put(checksumKey, encodeChecksum(data)))

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+)
+
+// provenanceCase is a data directory in which a daemon has saved a state twice.
+type provenanceCase struct {
+	*testing.T
+	storage *File
+}
+
+func (c provenanceCase) requireNoError(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+// runShell runs script beside the data directory, in a later tick of the file system's clock.
+func (c provenanceCase) runShell(script string) {
+	c.Helper()
+	time.Sleep(20 * time.Millisecond)
+	command := exec.CommandContext(c.Context(), "sh", "-ec", script)
+	command.Dir = filepath.Join(c.storage.path, "../..")
+	c.requireNoError(command.Run())
+}
+
+func (c provenanceCase) saveState(epoch uint32, provenance Provenance) {
+	c.requireNoError(c.storage.Save(&State{ClusterID: "test", Node: 1, Generation: 1, Epoch: epoch, Provenance: provenance}))
+}
+
+func (c provenanceCase) interruptWrite(isCommitted bool) {
+	data := codec.EncodeJSON(&State{ClusterID: "test", Node: 1, Generation: 1, Epoch: 9})
+	c.requireNoError(announceWrite(c.storage.path, c.storage.version, stateVersion{computeChecksum(data), ProvenanceCurrent}))
+	if isCommitted {
+		c.requireNoError(writeDatabase(c.storage.database, data))
+	}
+}
+
+func TestEveryCopyIsDetected(t *testing.T) {
+	const reboot = `sed -i 's/"boot_id":"/&earlier/' data/*.stamp`
+	for stopName, stop := range map[string]struct {
+		apply    func(provenanceCase)
+		expected Provenance
+	}{
+		"kill":                   {func(provenanceCase) {}, ProvenanceCurrent},
+		"kill before the commit": {func(c provenanceCase) { c.interruptWrite(false) }, ProvenanceUnknown},
+		"kill after the commit":  {func(c provenanceCase) { c.interruptWrite(true) }, ProvenanceUnknown},
+		"power loss":             {func(c provenanceCase) { c.runShell(reboot) }, ProvenanceUnknown},
+		"kill before a copy's catch-up is stored": {func(c provenanceCase) {
+			c.saveState(3, ProvenanceCopied)
+			c.interruptWrite(false)
+		}, ProvenanceCopied},
+	} {
+		for restoreName, restore := range map[string]string{
+			"none":           "",
+			"new directory":  "cp -a data copy; rm -r data; mv copy data",
+			"reused inodes":  "tar cf copy data; rm -r data; tar xf copy",
+			"in place":       "cp -a data copy; cp -a copy/. data",
+			"database alone": "cp data/membership.db copy; rm data/*; cp copy data/membership.db",
+			"old state":      "cat old.db >data/membership.db",
+		} {
+			t.Run(stopName+","+restoreName, func(t *testing.T) {
+				t.Parallel()
+				storage, err := OpenFile(filepath.Join(t.TempDir(), "data"))
+				c := provenanceCase{t, storage}
+				c.requireNoError(err)
+				defer storage.Close()
+				c.saveState(1, ProvenanceCurrent)
+				c.runShell("cp data/membership.db old.db")
+				c.saveState(2, ProvenanceCurrent)
+				stop.apply(c)
+				c.requireNoError(storage.database.Close())
+				expected := stop.expected
+				if c.runShell(restore); restore != "" {
+					expected = ProvenanceCopied
+				}
+				stored, err := storage.Load()
+				if c.requireNoError(err); stored.Provenance != expected {
+					t.Errorf("provenance = %d, expected %d", stored.Provenance, expected)
+				}
+			})
+		}
+	}
+}
+
+// saveUntilKilled prints one byte after its first Save.
+func saveUntilKilled(t *testing.T, directory string) {
+	storage, err := OpenFile(directory)
+	for epoch := uint32(1); err == nil; epoch++ {
+		err = storage.Save(&State{ClusterID: "test", Node: 1, Generation: 1, Epoch: epoch, Provenance: ProvenanceCurrent})
+		if err == nil && epoch == 1 {
+			_, err = os.Stdout.WriteString("\n")
+		}
+	}
+	t.Fatal(err)
+}
+
+func TestKillDuringSaveIsNotARestore(t *testing.T) {
+	const variable = "LOFTLOCK_TEST_SAVE_DIRECTORY"
+	if directory := os.Getenv(variable); directory != "" {
+		saveUntilKilled(t, directory)
+	}
+	for trial := range 20 {
+		directory := t.TempDir()
+		writer := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		writer.Env = append(os.Environ(), variable+"="+directory)
+		output, err := writer.StdoutPipe()
+		if err := errors.Join(err, writer.Start()); err != nil {
+			t.Fatal(err)
+		}
+		_, err = output.Read(make([]byte, 1))
+		time.Sleep(time.Duration(trial) * time.Millisecond)
+		if err := errors.Join(err, writer.Process.Kill()); err != nil {
+			t.Fatal(err)
+		}
+		_ = writer.Wait() // It reports the signal.
+		stored, err := (&File{path: filepath.Join(directory, FileName)}).Load()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if stored.Provenance == ProvenanceCopied {
+			t.Errorf("trial %d: the database of a killed writer counts as a copy", trial)
+		}
+	}
+}
