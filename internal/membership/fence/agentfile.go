@@ -23,6 +23,10 @@ var (
 	metadataPattern      = regexp.MustCompile(`<resource-agent\s`)
 	// storageAgentPattern matches a line of a script that names a storage agent outside a comment.
 	storageAgentPattern = regexp.MustCompile(`(?m)^[^#\n]*\b(fence_(scsi|mpath|brocade|cisco_mds|ifmib|sanbox2))\b`)
+	// networkAgentPattern does the same for the agents and options that disconnect a running node.
+	networkAgentPattern = regexp.MustCompile(`(?m)^[^#\n]*\b(fence_aws_vpc_net|network[-_]fencing)\b`)
+
+	errRebootWithoutPower = errors.New(`action is "reboot", and the agent does not switch power: use "off"`)
 
 	errArguments = errors.New("arguments is set, and a ClusterLabs agent with arguments ignores its parameters and " +
 		`its action, and reboots: write each "--some-name=VALUE" as some_name = "VALUE" in parameters`)
@@ -58,6 +62,9 @@ func (d Device) getAgentName() string {
 	return filepath.Base(path)
 }
 
+// listAgentNames returns the names of the agent's file and in its metadata.
+func (d Device) listAgentNames() []string { return []string{d.getAgentName(), d.Traits.AgentName} }
+
 func (f agentFile) isScript() bool { return bytes.HasPrefix(f, []byte("#!")) }
 
 // isClusterLabsAgent reports whether the agent uses the ClusterLabs library or is one of the
@@ -86,17 +93,18 @@ func (d Device) detectProtocol(file agentFile) (string, error) {
 	if err := d.checkArguments(); err != nil {
 		return "", err
 	}
-	switch {
-	case d.Protocol != "":
-		return d.Protocol, nil
-	case file.isClusterLabsAgent() || metadataPattern.Match(file) && len(d.Arguments) == 0:
+	if d.Protocol == ProtocolClusterLabs ||
+		d.Protocol == "" && (file.isClusterLabsAgent() || metadataPattern.Match(file) && len(d.Arguments) == 0) {
 		return ProtocolClusterLabs, nil
 	}
 	text := strings.Join(d.Arguments, "\n")
 	if file.isScript() {
 		text += "\n" + string(file)
 	}
-	if match := storageAgentPattern.FindStringSubmatch(text); match != nil {
+	if d.Action == actionReboot && networkAgentPattern.MatchString(d.getAgentName()+"\n"+text) {
+		return "", errRebootWithoutPower
+	}
+	if match := storageAgentPattern.FindStringSubmatch(text); match != nil && d.Protocol == "" {
 		return "", fmt.Errorf(`the agent runs %s, which fences nothing unless its action "on" has run: `+
 			`set protocol = %q if the agent passes its standard input on, or %q if something else runs "on"`,
 			match[1], ProtocolClusterLabs, ProtocolCustom)

@@ -74,6 +74,8 @@ type Device struct {
 
 // Traits holds what Prepare has derived from an agent's metadata. The zero value is a custom agent.
 type Traits struct {
+	// AgentName is the name in the metadata, which a wrapper does not hide.
+	AgentName string `json:"agent_name,omitempty"`
 	// StatusAction is the action that tests the device without changing it, or empty.
 	StatusAction string `json:"status_action,omitempty"`
 	// NeedsUnfencing marks a storage agent, whose action "on" must run before the node uses the storage.

@@ -16,8 +16,10 @@ const inspectionTimeout = time.Minute
 
 // metadata is the result of the action "metadata".
 type metadata struct {
-	Parameters []declaredParameter `xml:"parameters>parameter"`
-	Actions    []declaredAction    `xml:"actions>action"`
+	Name        string              `xml:"name,attr"`
+	Description string              `xml:"longdesc"`
+	Parameters  []declaredParameter `xml:"parameters>parameter"`
+	Actions     []declaredAction    `xml:"actions>action"`
 }
 
 type declaredParameter struct {

@@ -11,7 +11,12 @@ import (
 )
 
 // auxiliaryAgentPattern matches the agents whose success does not stop a node, according to their manuals.
-var auxiliaryAgentPattern = regexp.MustCompile(`^fence_(heuristics_.*|ack_manual|compute|evacuate)$`)
+var auxiliaryAgentPattern = regexp.MustCompile(`^fence_(heuristics_.*|ack_manual|compute|crosslink|evacuate)$`)
+
+// nonPowerAgentPattern matches the descriptions of agents that leave the node running, or may do so.
+// Many power switches call themselves "I/O Fencing" agents, so that term says nothing.
+var nonPowerAgentPattern = regexp.MustCompile(
+	`(?i)\bis an? (network|fabric|storage)( and power)? fenc|\bsecurity groups\b`)
 
 // crashAgent confirms a fence only when the node's kernel has crashed.
 const crashAgent = "fence_kdump"
@@ -36,6 +41,9 @@ func Prepare(ctx context.Context, config Config, target Target) (Config, error) 
 			hostError = cmp.Or(hostError, err)
 		}
 	}
+	if err := config.checkAgentRoles(); err != nil { // The names in the metadata are known now.
+		return Config{}, fmt.Errorf("[fence]: %w", err)
+	}
 	if len(config.PostFenceCommand) > 0 && hostError == nil {
 		if _, err := exec.LookPath(target.ExpandPlaceholders(config.PostFenceCommand[0])); err != nil {
 			hostError = &HostError{Key: "fence.post_fence_command", Cause: err}
@@ -50,9 +58,9 @@ func (c Config) checkAgentRoles() error {
 	for _, group := range c.listGroups() {
 		isProof, needsCrash := false, false
 		for _, device := range group {
-			name := device.getAgentName()
-			isProof = isProof || !auxiliaryAgentPattern.MatchString(name)
-			needsCrash = needsCrash || name == crashAgent
+			names := device.listAgentNames()
+			isProof = isProof || !slices.ContainsFunc(names, auxiliaryAgentPattern.MatchString)
+			needsCrash = needsCrash || slices.Contains(names, crashAgent)
 		}
 		if !isProof {
 			return fmt.Errorf("device %q does not stop a node: put it in a group with a device that does", group[0])
@@ -115,10 +123,11 @@ func (d *Device) prepare(ctx context.Context, target Target) error {
 
 func (s agentSettings) getTraits() Traits {
 	traits := Traits{
+		AgentName:          s.Name,
 		NeedsUnfencing:     slices.Contains(s.Actions, declaredAction{Name: actionOn, IsAutomatic: true}),
 		ReservationProgram: cmp.Or(s.getValue("sg_persist_path"), s.getValue("mpathpersist_path")),
 	}
-	traits.HasPowerOn = s.hasAction(actionOn) && !traits.NeedsUnfencing
+	traits.HasPowerOn = s.hasAction(actionOn) && !traits.NeedsUnfencing && !s.isNetworkFence()
 	if s.hasAction(actionStatus) {
 		traits.StatusAction = actionStatus
 	} else if s.hasAction(actionMonitor) {
@@ -127,13 +136,19 @@ func (s agentSettings) getTraits() Traits {
 	return traits
 }
 
+// isNetworkFence reports whether the action "off" succeeds once the running node is disconnected, so that
+// the action "on" would give its lock holders their access back. No attribute of the metadata says that.
+func (s agentSettings) isNetworkFence() bool {
+	return s.hasParameter("secg") || s.isEnabled("network_fencing") || nonPowerAgentPattern.MatchString(s.Description)
+}
+
 // checkAction never accepts an agent's own "reboot", whose method "cycle" can report success before the node is off.
 func (d Device) checkAction(settings agentSettings) error {
 	switch {
 	case !settings.hasAction(actionOff):
 		return errors.New(`the agent has no action "off", so it cannot verify that the node was off`)
 	case d.Action == actionReboot && !d.Traits.HasPowerOn:
-		return errors.New(`action is "reboot", and the agent does not switch power: use "off"`)
+		return errRebootWithoutPower
 	}
 	return nil
 }
@@ -145,6 +160,10 @@ func (s agentSettings) checkParameters() error {
 		if s.isEnabled(name) && s.keys[name] != "" {
 			return fmt.Errorf("parameter %q lets the agent report success while the node runs: remove it", name)
 		}
+	}
+	// fence_aws reports an instance as off from the start of its shutdown.
+	if name := "skip_os_shutdown"; s.hasParameter(name) && !s.isEnabled(name) {
+		return fmt.Errorf("parameter %q lets the agent report success while the node runs, unless it is true", name)
 	}
 	for _, parameter := range s.Parameters {
 		name := s.findParameter(parameter.Name).Name

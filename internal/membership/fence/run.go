@@ -7,12 +7,21 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 )
 
-// rebootMessage is what the ClusterLabs library prints after the action "reboot".
-const rebootMessage = "Success: Rebooted"
+// The ClusterLabs library prints these after the action "reboot", and after an action "off" that has changed nothing.
+const (
+	rebootMessage     = "Success: Rebooted"
+	alreadyOffMessage = "Success: Already OFF"
+)
+
+// hypervisorAgentPattern matches the agents that can report a suspended virtual machine as off.
+// Their action "on" resumes it, with its lock holders.
+var hypervisorAgentPattern = regexp.MustCompile(
+	`^fence_(nutanix_ahv|ovm|pve|rhevm|skalar|vbox|virsh|vmware.*|xenapi)$`)
 
 // Target identifies the incarnation that is fenced. Programs receive it in the
 // variables LOFTLOCK_NODE, LOFTLOCK_NODE_NAME, LOFTLOCK_NODE_ADDRESS and
@@ -81,10 +90,11 @@ func RunPostFenceCommand(ctx context.Context, config Config, target Target) erro
 
 func runGroup(ctx context.Context, devices []Device, target Target) error {
 	for _, device := range devices {
-		if err := device.fenceTarget(ctx, target); err != nil {
+		mayBeSuspended, err := device.fenceTarget(ctx, target)
+		if err != nil {
 			return fmt.Errorf("device %q: %w", device, err)
 		}
-		if device.needsPowerOn() {
+		if device.needsPowerOn() && !mayBeSuspended {
 			// The node was off, so it is fenced. Reporting a failure would power-cycle it at each retry.
 			_, _ = device.runAction(ctx, actionOn, target)
 		}
@@ -92,10 +102,10 @@ func runGroup(ctx context.Context, devices []Device, target Target) error {
 	return nil
 }
 
-func (d Device) fenceTarget(ctx context.Context, target Target) error {
+func (d Device) fenceTarget(ctx context.Context, target Target) (mayBeSuspended bool, err error) {
 	// The agent on this machine need not be the one that the target has checked.
 	if err := d.checkArguments(); err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := withKillTimeout(ctx, d.getTimeout())
 	defer cancel()
@@ -105,12 +115,15 @@ func (d Device) fenceTarget(ctx context.Context, target Target) error {
 	}
 	output, err := d.runAction(ctx, action, target)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if d.Group != "" && strings.Contains(output, rebootMessage) {
-		return fmt.Errorf("the agent rebooted instead of turning off, so group %q was never off as a whole", d.Group)
+		return false, fmt.Errorf("the agent rebooted instead of turning off, so group %q was never off as a whole",
+			d.Group)
 	}
-	return d.checkReservations(ctx, target)
+	mayBeSuspended = strings.Contains(output, alreadyOffMessage) &&
+		slices.ContainsFunc(d.listAgentNames(), hypervisorAgentPattern.MatchString)
+	return mayBeSuspended, d.checkReservations(ctx, target)
 }
 
 // runAction runs the agent once. The output may hold secrets, and the error holds none.

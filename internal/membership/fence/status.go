@@ -43,7 +43,8 @@ func (d Device) CheckStatus(ctx context.Context, target Target) error {
 	return d.checkReservations(ctx, target)
 }
 
-// CheckOwnPower returns an error if all power switches of a group report that target, which is this machine, is off.
+// CheckOwnPower returns an error if all devices of a group, besides storage agents, report that target,
+// which is this machine, is off.
 // A device that fails is only logged: many BMCs cannot be reached from their own machine.
 func CheckOwnPower(ctx context.Context, config Config, target Target, logger *slog.Logger) error {
 	ctx, cancel := withKillTimeout(ctx, selfCheckTimeout)
@@ -56,7 +57,8 @@ func checkPowerGroups(ctx context.Context, config Config, target Target, logger 
 		var offError error
 		mayHavePower := false
 		for _, device := range group {
-			if !device.Traits.HasPowerOn || device.getAgentName() == simulatedAgent {
+			if device.Traits.StatusAction != actionStatus || device.Traits.NeedsUnfencing ||
+				device.getAgentName() == simulatedAgent {
 				continue
 			}
 			err := device.CheckStatus(ctx, target)
