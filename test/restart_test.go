@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
@@ -129,6 +131,69 @@ func TestSequenceRisesAcrossRestoresOfAllDisks(t *testing.T) {
 		c.require(c.RestartCluster(c.newContext()))
 		sequence = c.requireSequenceAbove(1, sequence)
 	}
+}
+
+// copyDataDirectories returns a function that kills the daemons and restores their present data directories.
+func (c *testCluster) copyDataDirectories() (restore func()) {
+	backups := map[int]string{}
+	for _, node := range c.listNodes() {
+		backups[node] = c.t.TempDir()
+		c.require(c.PauseNode(node))
+		c.require(errors.Join(os.CopyFS(backups[node], os.DirFS(c.GetDataDirectory(node))), c.ResumeNode(node)))
+	}
+	return func() {
+		for node := range backups {
+			c.require(c.PauseNode(node))
+		}
+		for node, backup := range backups {
+			c.require(c.KillNode(node))
+			c.require(errors.Join(os.RemoveAll(c.GetDataDirectory(node)), os.CopyFS(c.GetDataDirectory(node), os.DirFS(backup))))
+		}
+	}
+}
+
+func TestCopiesOfRunningVotersServeWithoutAFence(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			settings := map[string]any{"fence.device": []any{map[string]any{"agent": "false"}}}
+			c := startCluster(t, localcluster.Options{NodeCount: nodeCount, Settings: settings})
+			restore := c.copyDataDirectories()
+			holder := c.startHolder(1, newResource("/counted"))
+			sequence := holder.waitForGrant()
+			c.require(holder.command.Process.Kill())
+			restore()
+			c.startNodes(c.listNodes()...)
+			c.requireSequenceAbove(1, sequence)
+		})
+	}
+}
+
+func TestFenceAfterARestoreStopsAHolderThatTheCopyLacks(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	restore := c.copyDataDirectories()
+	holder := c.startHolder(1, newResource("/counted"))
+	sequence := holder.waitForGrant()
+	process, _ := registry.IdentifyProcess(int32(holder.command.Process.Pid))
+	c.require(holder.command.Process.Signal(syscall.SIGSTOP))
+	restore()
+	c.startNodes(1)
+	if c.requireSequenceAbove(1, sequence); process.IsRunning() {
+		t.Error("the lock was granted again while its holder runs")
+	}
+}
+
+func TestSequenceRisesAfterADataDirectoryIsRenamedBack(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	directory, original := c.GetDataDirectory(1), c.GetDataDirectory(1)+".original"
+	c.stopNodes(1)
+	c.require(errors.Join(os.Rename(directory, original), os.CopyFS(directory, os.DirFS(original))))
+	c.startNodes(1)
+	sequence := c.requireSequenceAbove(1, 0)
+	c.stopNodes(1)
+	c.require(errors.Join(os.RemoveAll(directory), os.Rename(original, directory)))
+	c.startNodes(1)
+	c.requireSequenceAbove(1, sequence)
 }
 
 func TestVoterWithTruncatedDatabaseCatchesUp(t *testing.T) {

@@ -216,7 +216,7 @@ func (d *Daemon) openResources() (err error) {
 	if err := d.listenForClients(); err != nil {
 		return err
 	}
-	if err := d.registry.OpenMirror(d.config.Socket.Path); err != nil {
+	if err := d.registry.OpenMirror(d.config.Socket.Path, d.markStateAsCopy); err != nil {
 		return err
 	}
 	serveMetrics, err := d.listenForMetrics()

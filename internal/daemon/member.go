@@ -10,6 +10,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/runner"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -50,6 +51,8 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 	d.addCleanup(func() { d.logCloseError(d.runner.Close()) })
 	return nil
 }
+
+func (d *Daemon) markStateAsCopy() error { return store.MarkAsCopy(d.config.DataDirectory) }
 
 // getLoadReport never waits for the loop: while that is busy, it returns the
 // report from the last lease renewal.

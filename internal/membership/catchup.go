@@ -377,7 +377,7 @@ func (m *Machine) handleLogQuery(message *Message) {
 	m.voterRoutes[query.VoterID] = message.From
 	m.considerAppointment(replicated.FindVoterOfNode(query.Voters, m.config.Node), query.Voters)
 	if m.replica != nil {
-		m.replica.raiseTerm(query.MinTerm)
+		m.replica.raiseTermForCatchUp(message)
 	} else if m.idleLog != nil && m.idleLog.Term < query.MinTerm {
 		raised := *m.idleLog
 		raised.Term, raised.Vote = query.MinTerm, 0
@@ -388,6 +388,35 @@ func (m *Machine) handleLogQuery(message *Message) {
 		}
 	}
 	m.logQueries[message.From.Node] = message
+}
+
+// catchUpElection is the latest election that the catch-up of one node has caused.
+type catchUpElection struct {
+	time        time.Duration
+	incarnation uint64
+}
+
+// raiseTermForCatchUp raises the term as the logQuery in message asks, which causes an election. An election cancels
+// the running fence agents. So a voter that the quorum does not need waits, and is replaced like any silent
+// voter, if it has restarted twice within earlyFailureFactor failure timeouts or if another node's agent is due.
+func (r *replica) raiseTermForCatchUp(message *Message) {
+	node, minTerm := message.From.Node, message.LogQuery.MinTerm
+	last, exists := r.catchUpElections[node]
+	if minTerm == 0 {
+		return
+	}
+	isRepeated := exists && r.now-last.time < earlyFailureFactor*r.config.FailureTimeout
+	needsAgent := func(member replicated.Record) bool {
+		return member.Node != node && member.Stage == replicated.StageDead && member.AgentTimeout != 0
+	}
+	if last.incarnation != message.Incarnation {
+		if r.hasLeaderBesides(message.LogQuery.VoterID) &&
+			(isRepeated || r.storage.State != nil && slices.ContainsFunc(r.storage.State.Members, needsAgent)) {
+			return
+		}
+		r.catchUpElections[node] = catchUpElection{time: r.now, incarnation: message.Incarnation}
+	}
+	r.raiseTerm(minTerm)
 }
 
 func (m *Machine) answerLogQueries() {

@@ -130,7 +130,7 @@ func (m *Machine) startCoordinator() {
 			c.sessions[member.ID].grantTime = deathTime
 		}
 	}
-	c.restoreSuspicions()
+	c.restoreSuspicions(new(m.newSnapshotReport()))
 	c.applyResumption()
 	c.startAnnouncement()
 }

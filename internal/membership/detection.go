@@ -16,6 +16,8 @@ type probing struct {
 	// request is the latest probe request, or nil. It arrived at requestTime.
 	request     *Message
 	requestTime time.Duration
+	// reportedTerm is that of the last coordinator for which sendSnapshot was called.
+	reportedTerm uint64
 }
 
 func (m *Machine) handleProbeRequest(message *Message) {
@@ -31,6 +33,23 @@ func (m *Machine) handleProbeRequest(message *Message) {
 
 func (m *Machine) sendProbeReport() {
 	m.reply(m.probing.request, &Message{ProbeReport: &probeReport{Results: m.probing.prober.ListResults()}})
+}
+
+// sendSnapshot passes this voter's counts to a new coordinator, which may have restarted or missed them.
+func (m *Machine) sendSnapshot(coordinator replicated.Peer) {
+	if report := m.newSnapshotReport(); len(report.Snapshot.Members)+len(report.Snapshot.Links) > 0 {
+		report.Results = m.probing.prober.ListResults()
+		m.send(&Message{To: coordinator, ProbeReport: &report})
+	}
+}
+
+// newSnapshotReport returns the counts in the latest request, unless they are too old to mean anything.
+func (m *Machine) newSnapshotReport() probeReport {
+	p := &m.probing
+	if p.request == nil || m.now-p.requestTime >= 2*m.config.FailureTimeout {
+		return probeReport{}
+	}
+	return probeReport{Snapshot: p.request.ProbeRequest.Snapshot, SnapshotAge: m.now - p.requestTime}
 }
 
 func (m *Machine) sendProbes() {
@@ -53,10 +72,11 @@ func newProbeTarget(r *replicated.Record) detector.Target {
 	return detector.Target{ID: r.ID, Address: r.Address, Incarnation: r.Incarnation}
 }
 
-// restoreSuspicions continues the counts of the previous coordinator, unless they are too old to mean anything.
-func (c *coordinator) restoreSuspicions() {
-	if p := &c.probing; p.request != nil && c.now-p.requestTime < 2*c.config.FailureTimeout {
-		c.detector.Restore(p.request.ProbeRequest.Snapshot)
+// restoreSuspicions continues the counts of the previous coordinator.
+func (c *coordinator) restoreSuspicions(report *probeReport) {
+	c.detector.Restore(c.now, report.Snapshot, report.SnapshotAge)
+	if len(report.Snapshot.Members) > 0 {
+		c.planSoon(c.now)
 	}
 }
 
@@ -65,6 +85,7 @@ func (c *coordinator) handleProbeReport(message *Message) {
 	if join := c.joins[node]; join != nil && join.Incarnation == message.Incarnation {
 		join.probeResults = results
 	}
+	c.restoreSuspicions(message.ProbeReport)
 	c.detector.RecordResults(c.now, node, results)
 	isDecisive := func(result detector.Result) bool { return result.IsRefused || c.detector.IsOverdue(result.ID) }
 	if slices.ContainsFunc(results, isDecisive) {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,9 +13,10 @@ import (
 )
 
 var (
-	matrixSeedCount  = flag.Uint64("membership.matrix-seeds", 1, "number of seeds for each cell of TestFaultMatrix")
-	matrixNodeCount  = flag.Int("membership.matrix-nodes", 0, "number of nodes in TestFaultMatrix; by default 5 or 9, by seed and cell")
-	matrixVoterCount = flag.Int("membership.matrix-voters", 5, "number of voters that goes with -membership.matrix-nodes")
+	matrixSeedCount   = flag.Uint64("membership.matrix-seeds", 1, "number of seeds for each cell of TestFaultMatrix")
+	matrixNodeCount   = flag.Int("membership.matrix-nodes", 0, "number of nodes in TestFaultMatrix; by default 5 or 9, by seed and cell")
+	matrixLossPercent = flag.Int("membership.matrix-loss", 20, "highest packet loss of the second node in TestFaultPairs, in percent")
+	matrixVoterCount  = flag.Int("membership.matrix-voters", 5, "number of voters that goes with -membership.matrix-nodes")
 )
 
 const (
@@ -33,6 +35,9 @@ type matrixCell struct {
 	faulty *simHost
 	// dead is the host that also loses power, or nil. otherEnd may be fenced instead of faulty, if it is not nil.
 	dead, otherEnd *simHost
+	// second is the host that is also lossy or restarts in a loop, as company says, or nil.
+	second  *simHost
+	company string
 	// healthy lists the other hosts in random order.
 	healthy []*simHost
 	endTime time.Duration
@@ -44,6 +49,8 @@ type matrixFault struct {
 	inject func(*matrixCell)
 	// isHarmless is set if the faulty host must not be fenced either.
 	isHarmless bool
+	// isFatal is set if the faulty host's locks must be released within limit and one fence.
+	isFatal bool
 }
 
 func (s *simulator) isVoterHost(host *simHost) bool {
@@ -102,7 +109,7 @@ func listNetworkFaults() (faults []matrixFault) {
 					c.setFilter(filterAction(action), direction, c.selectPeers(subset), faultDuration, faultDuration)
 				}
 				if subset == "all" {
-					fault.limit = resumptionLimit
+					fault.limit, fault.isFatal = resumptionLimit, true
 				}
 				faults = append(faults, fault)
 			}
@@ -168,6 +175,44 @@ func (c *matrixCell) startCrashLoop(delay time.Duration, stopsClients bool, hasR
 	})
 }
 
+// startRestartLoop replaces the daemon of host at intervals of 0.1 to 0.6 s, unless the host is off.
+func (c *matrixCell) startRestartLoop(host *simHost) {
+	if c.now >= c.endTime {
+		return
+	}
+	if !host.isOff {
+		c.killProcess(host)
+		c.stopClients(host)
+		c.startProcess(host)
+	}
+	c.schedule(100*time.Millisecond+c.drawDuration(500*time.Millisecond), func() { c.startRestartLoop(host) })
+}
+
+// addLoss has host lose a multiple of 5% of its packets, in addition to the faulty host's losses.
+func (c *matrixCell) addLoss(host *simHost) {
+	getOtherRate, hostRate := c.packets.getLossRate, 0.05*float64(1+c.random.IntN(*matrixLossPercent/5))
+	c.tracef("node %d has a loss rate of %.2f", host.node, hostRate)
+	c.packets.getLossRate = func(from, to *simHost) (rate float64) {
+		if getOtherRate != nil {
+			rate = getOtherRate(from, to)
+		}
+		if c.now < c.endTime && (from == host || to == host) {
+			return max(rate, hostRate)
+		}
+		return rate
+	}
+}
+
+// requireRelease fails unless the locks of the host's present daemon are released within limit and one fence.
+func (c *matrixCell) requireRelease(host *simHost, limit time.Duration) {
+	p := host.process
+	c.schedule(limit+c.getFenceDuration(), func() {
+		if !p.isReleased {
+			c.failf("node %d keeps its locks %v and one fence after its failure", host.node, limit)
+		}
+	})
+}
+
 func listProcessFaults() (faults []matrixFault) {
 	hasView := func(p *simProcess) bool { return p.view != nil }
 	for _, phase := range []struct {
@@ -197,57 +242,106 @@ func listProcessFaults() (faults []matrixFault) {
 			c.faulty.isDiskFull = true
 			c.schedule(faultDuration, func() { c.faulty.isDiskFull = false })
 		}},
-		matrixFault{name: "stuck-loop", limit: resumptionLimit, inject: func(c *matrixCell) { c.faulty.process.stallTime = c.now }})
+		matrixFault{name: "stuck-loop", limit: resumptionLimit, inject: func(c *matrixCell) { c.faulty.process.stallTime = c.now }},
+		matrixFault{name: "restart-loop", limit: resumptionLimit, inject: func(c *matrixCell) { c.startRestartLoop(c.faulty) }},
+		matrixFault{name: "power-loss", limit: resumptionLimit, isFatal: true, inject: func(c *matrixCell) { c.powerOff(c.faulty) }})
 }
 
-func newMatrixCell(t *testing.T, options simOptions, role string, hasDeath bool) *matrixCell {
+func newMatrixCell(t *testing.T, options simOptions, role, company string) *matrixCell {
 	s := newSimulator(t, options)
 	s.minJobDuration = agentDuration
 	s.startStoppedHosts()
 	s.waitUntilHealthy(time.Minute)
 	s.runFor(2*time.Second + s.drawDuration(time.Second))
-	c := &matrixCell{endTime: s.now + faultDuration}
+	c := &matrixCell{endTime: s.now + faultDuration, company: company}
 	coordinator := s.findCoordinator()
 	for _, index := range s.random.Perm(len(s.hosts)) {
 		host := s.hosts[index]
 		hasRole := (host == coordinator) == (role == "coordinator") && s.isVoterHost(host) == (role != "member")
-		// Three voters tolerate one fault among them.
-		canDie := !s.isVoterHost(host) || options.voterCount == 5 || options.voterCount == 3 && role == "member"
+		canDie := !s.isVoterHost(host) || s.canLoseFurtherVoter(role)
 		switch {
 		case hasRole && c.faulty == nil:
 			c.faulty = host
-		case hasDeath && canDie && c.dead == nil:
+		case company == "death" && canDie && c.dead == nil:
 			c.dead = host
 		default:
 			c.healthy = append(c.healthy, host)
 		}
 	}
 	c.lockService = s.startLockService()
-	c.isFaulty[c.faulty], c.staysOff[c.dead] = true, true
+	if company == "lossy" || company == "restarts" {
+		c.chooseSecondHost(role)
+	}
+	c.isFaulty[c.faulty], c.isFaulty[c.second], c.staysOff[c.dead] = true, true, true
 	return c
+}
+
+// chooseSecondHost takes the coordinator in half of the cells that allow it.
+func (c *matrixCell) chooseSecondHost(role string) {
+	index := slices.IndexFunc(c.healthy, func(host *simHost) bool {
+		return !c.isVoterHost(host) || c.canLoseFurtherVoter(role)
+	})
+	if role != "coordinator" && c.canLoseFurtherVoter(role) && c.drawChance(0.5) {
+		index = slices.Index(c.healthy, c.findCoordinator())
+	}
+	c.second = c.healthy[index]
+	c.healthy = slices.Delete(c.healthy, index, index+1)
+}
+
+// canLoseFurtherVoter reports whether the quorum survives the loss of a voter beside a faulty host in role.
+func (s *simulator) canLoseFurtherVoter(role string) bool {
+	return s.voterCount == 5 || s.voterCount == 3 && role == "member"
+}
+
+// injectSecondFault starts the fault of c.second, and lets up to 2 s pass.
+func (c *matrixCell) injectSecondFault() {
+	if c.company == "lossy" {
+		c.addLoss(c.second)
+	} else {
+		c.startRestartLoop(c.second)
+	}
+	c.runFor(c.drawDuration(2 * time.Second))
+	c.faultTime, c.endTime = c.now, c.now+faultDuration
 }
 
 // runFault returns the number of the faulty host's incarnations that were fenced.
 func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
+	if c.second != nil {
+		c.injectSecondFault()
+	}
 	c.tracef("faulty node %d", c.faulty.node)
+	if fault.isFatal && c.dead == nil {
+		c.requireRelease(c.faulty, fault.limit)
+	}
 	fault.inject(c)
 	if c.dead != nil {
 		c.schedule(c.drawDuration(10*time.Second), func() {
+			c.requireRelease(c.dead, resumptionLimit)
 			c.powerOff(c.dead)
 			c.faultTime = c.now
 		})
 	}
 	c.runFor(faultDuration)
 	fenced := slices.DeleteFunc(c.listDeadNodes(), func(node uint32) bool { return c.hosts[node-1] == c.dead })
+	isSecondFenced := c.second != nil && slices.Contains(fenced, c.second.node)
+	fenced = slices.DeleteFunc(fenced, func(node uint32) bool { return c.hosts[node-1] == c.second })
 	fenceCount = len(fenced)
 	fenced = slices.Compact(fenced)
+	// The second node causes recoveries and reported links, during which short stalls add up.
+	isHarmless := fault.isHarmless && (c.second == nil || !strings.HasPrefix(fault.name, "stall"))
 	isHealthy := func(node uint32) bool {
-		return fault.isHarmless || c.hosts[node-1] != c.faulty && c.hosts[node-1] != c.otherEnd
+		return isHarmless || c.hosts[node-1] != c.faulty && c.hosts[node-1] != c.otherEnd
 	}
 	if len(fenced) > 1 || slices.ContainsFunc(fenced, isHealthy) {
 		c.failf("nodes %v were fenced for a fault of node %d", fenced, c.faulty.node)
 	}
 	limit := min(fault.limit+c.getFenceDuration(), promisedResumptionLimit)
+	if c.company == "lossy" { // Requests also cross the lossy host's links.
+		limit = linkResumptionLimit + c.getFenceDuration()
+	}
+	if isSecondFenced && fenceCount > 0 { // One recovery waits for both fences.
+		limit = min(limit+c.getFenceDuration(), promisedResumptionLimit)
+	}
 	if c.maxWait > limit {
 		c.failf("a healthy node waited %v after the last fault, expected at most %v", c.maxWait, limit)
 	}
@@ -282,15 +376,27 @@ func selectMatrixSize(index uint64) (nodeCount, voterCount int) {
 }
 
 // TestFaultMatrix requires that one faulty node costs at most that node, and a bounded wait. With -v it logs each cell.
-func TestFaultMatrix(t *testing.T) {
+func TestFaultMatrix(t *testing.T) { runMatrix(t, matrixCellStride, "alone", "death") }
+
+// TestFaultPairs requires the same while a second node is lossy or restarts in a loop.
+// With one seed for each cell, it runs every seventh cell.
+func TestFaultPairs(t *testing.T) {
+	cellStride := uint64(matrixCellStride)
+	if *matrixSeedCount == 1 {
+		cellStride *= 7
+	}
+	runMatrix(t, cellStride, "lossy", "restarts")
+}
+
+func runMatrix(t *testing.T, cellStride uint64, companies ...string) {
 	var cellIndex uint64
 	for _, fault := range slices.Concat(listNetworkFaults(), listPeriodicFaults(), listProcessFaults()) {
 		cellIndex++ // The next fault has the other cluster sizes.
 		for _, role := range []string{"coordinator", "voter", "member"} {
-			for _, company := range []string{"alone", "death"} {
+			for _, company := range companies {
 				for _, method := range []fence.Method{fence.MethodAgent, fence.MethodLease} {
 					cellIndex++
-					if cellIndex%matrixCellStride != 0 {
+					if cellIndex%cellStride != 0 {
 						continue
 					}
 					firstCellSeed := *firstSeed + 1001*cellIndex
@@ -301,7 +407,7 @@ func TestFaultMatrix(t *testing.T) {
 						for offset := range *matrixSeedCount {
 							options := simOptions{seed: firstCellSeed + offset, method: method}
 							options.nodeCount, options.voterCount = selectMatrixSize(options.seed)
-							c := newMatrixCell(t, options, role, company == "death")
+							c := newMatrixCell(t, options, role, company)
 							maxFenceCount = max(maxFenceCount, c.runFault(fault))
 							maxWait = max(maxWait, c.maxWait)
 						}
@@ -318,7 +424,7 @@ func TestThirdOfTheMachinesIsFencedAtOnce(t *testing.T) {
 	for _, size := range [][2]int{{6, 3}, {12, 1}, {12, 5}, {96, 5}} {
 		for _, method := range []fence.Method{fence.MethodAgent, fence.MethodLease} {
 			for _, stop := range []func(*simulator, *simHost){(*simulator).powerOff, (*simulator).killProcess} {
-				c := newMatrixCell(t, simOptions{seed: *firstSeed, nodeCount: size[0], voterCount: size[1], method: method}, "coordinator", false)
+				c := newMatrixCell(t, simOptions{seed: *firstSeed, nodeCount: size[0], voterCount: size[1], method: method}, "coordinator", "alone")
 				firstIndex := int(c.faulty.node-1) % 3 // The coordinator is among them, unless it is the only voter.
 				if c.voterCount == 1 {
 					firstIndex++

@@ -123,7 +123,8 @@ func (m *member) runTimers() {
 func (m *member) newJoinRequest() *joinRequest {
 	join := m.config.newJoinRequest()
 	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
-	join.RemovalEpoch = m.removalEpoch
+	pids, _ := m.config.ListSurvivingClients()
+	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
 	for _, peer := range m.listVoterPeers() {
 		join.Lookups = append(join.Lookups, peer.Node)
 	}
@@ -195,6 +196,10 @@ func (m *member) noteContact(from replicated.Peer, term uint64) {
 	}
 	if term != m.targetTerm || from != m.target {
 		m.setTarget(from, term)
+	}
+	if term != m.probing.reportedTerm {
+		m.probing.reportedTerm = term
+		m.sendSnapshot(from)
 	}
 	if !m.hasContact {
 		m.firstContactTime = m.now

@@ -100,6 +100,9 @@ type probeRequest struct {
 
 type probeReport struct {
 	Results []detector.Result `json:"results,omitempty"`
+	// Snapshot is that of an earlier term, which the sender has had for SnapshotAge.
+	Snapshot    detector.Snapshot `json:"snapshot,omitzero"`
+	SnapshotAge time.Duration     `json:"snapshot_age,omitempty"`
 }
 
 // probe is sent to the member with ID, which returns it.
@@ -116,6 +119,8 @@ type joinRequest struct {
 	SavedEpoch uint32 `json:"saved_epoch"`
 	// Stopped is the result of Config.ListStoppedIncarnations.
 	Stopped []uint64 `json:"stopped,omitempty"`
+	// HasSurvivingClients says that clients of an earlier incarnation are known to run.
+	HasSurvivingClients bool `json:"surviving_clients,omitempty"`
 	// Predecessor echoes joinReply.Predecessor. It proves that the sender is
 	// the later incarnation, and that the request is not a delayed one.
 	Predecessor uint64 `json:"predecessor,omitempty"`

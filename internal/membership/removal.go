@@ -62,6 +62,7 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 		s.isPostFenceDone = true
 	default:
 		s.fenceProgress = fenceProgress{isAgentDone: true}
+		c.forgetSuccessorContact(member)
 	}
 }
 
@@ -153,6 +154,8 @@ func (c *coordinator) planRemovals(d *draft) {
 		}
 		if isFenced {
 			member.Stage = replicated.StageFenced
+		} else if member.FencedSuccessor == 0 {
+			member.FencedSuccessor = c.findNeededSuccessor(&member)
 		}
 		needsPostFence := len(c.getFenceConfig(&member).PostFenceCommand) > 0
 		if isFenced && (!needsPostFence || s.isPostFenceDone && !c.isJobReported(member.Node)) {
@@ -182,6 +185,7 @@ func (c *coordinator) startJobs() {
 		case !needsAgent && !needsPostFence || member.Incarnation == c.config.Incarnation:
 		case c.now < startTime:
 			c.planSoon(startTime)
+		case needsAgent && !c.mayRunAgent(member):
 		default:
 			s.attemptCount++
 			c.runningJobs[member.Incarnation] = member.Node

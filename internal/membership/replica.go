@@ -34,6 +34,8 @@ type replica struct {
 	node        *raft.RawNode
 	storage     *store.LogStorage
 	changeTimes changeTimes
+	// catchUpElections is indexed by node.
+	catchUpElections map[uint32]catchUpElection
 
 	// ready waits for the disk write with the serial number readySerial.
 	ready       *raft.Ready
@@ -59,7 +61,10 @@ type replica struct {
 }
 
 func newReplica(m *Machine, stored *store.Log) *replica {
-	r := &replica{Machine: m, id: stored.VoterID, storage: store.NewLogStorage(stored), changeTimes: newChangeTimes()}
+	r := &replica{
+		Machine: m, id: stored.VoterID, storage: store.NewLogStorage(stored), changeTimes: newChangeTimes(),
+		catchUpElections: map[uint32]catchUpElection{},
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.storage, Applied: stored.Index, Logger: silentLogger,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
@@ -125,8 +130,7 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 			r.coordinator.noteVoterResponse(message.GetFrom(), senderIncarnation)
 		}
 	case raftpb.MsgPreVote:
-		hasLeader := r.leaderID != 0 && r.leaderID != message.GetFrom() && r.now-r.leaderTime < r.getElectionTimeout()
-		if hasLeader || r.leaderTerm != 0 {
+		if r.hasLeaderBesides(message.GetFrom()) {
 			return
 		}
 		// Nobody votes in a term before a quorum has stored the preceding one.
@@ -145,6 +149,11 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	// Step fails only for a response from a voter that has been removed.
 	_ = r.node.Step(message)
 	r.updateRole()
+}
+
+// hasLeaderBesides reports whether this replica leads, or has recently heard a leader other than voterID.
+func (r *replica) hasLeaderBesides(voterID uint64) bool {
+	return r.leaderTerm != 0 || r.leaderID != 0 && r.leaderID != voterID && r.now-r.leaderTime < r.getElectionTimeout()
 }
 
 // hasRemovedItself reports whether message is a late one from a leader that has stepped down on its removal.

@@ -16,7 +16,7 @@ func TestRequestedFenceRemovesOnlyItsTarget(t *testing.T) {
 			for _, isOwnRequest := range []bool{false, true} {
 				t.Run(fmt.Sprint(method, ",", role, ",own=", isOwnRequest), func(t *testing.T) {
 					options := simOptions{seed: *firstSeed, nodeCount: 5, voterCount: 3, method: method}
-					newMatrixCell(t, options, role, false).requestFence(isOwnRequest)
+					newMatrixCell(t, options, role, "alone").requestFence(isOwnRequest)
 				})
 			}
 		}

@@ -129,7 +129,7 @@ func (c *coordinator) monitorSuspendedMembers() {
 		switch {
 		case !isSuspended && !member.IsIdle:
 		case s.isRenewing(c.now, member.FailureTimeout):
-			c.detector.DeferSuspicion(c.now, member.ID)
+			c.detector.ResetSuspicion(c.now, member.ID)
 		case member.IsIdle && isSilent && !c.announcement.isPending[member.Address]:
 			c.decideDeath(member, "it was idle and does not answer")
 		}

@@ -106,6 +106,8 @@ type simProcess struct {
 	hasClients, holdsLocks, isAcknowledged, isPostFenceDone bool
 	// isReleased is set once a committed change has released the incarnation's locks.
 	isReleased bool
+	// isUnregistered is set if no client registry knows the incarnation.
+	isUnregistered bool
 
 	report    view.LoadReport
 	stallTime time.Duration // when the event loop got stuck, or zero
@@ -331,7 +333,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		},
 		ListStoppedIncarnations: func() (stopped []uint64) {
 			for _, earlier := range host.processes {
-				if earlier != p && !earlier.hasClients {
+				if earlier != p && !earlier.hasClients && !earlier.isUnregistered {
 					stopped = append(stopped, earlier.incarnation)
 				}
 			}

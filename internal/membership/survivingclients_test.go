@@ -79,3 +79,37 @@ func restoreUnwitnessedVoter(s *simulator) {
 	}
 	s.waitUntilHealthy(10 * time.Second)
 }
+
+// The restored directories lack the client registry, so no reboot proves that the predecessors' clients are gone.
+func TestVotersWithoutRestartProofDoNotPowerOffInALoop(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint("voters=", voterCount), func(t *testing.T) {
+			runSeeds(t, simOptions{nodeCount: voterCount, voterCount: voterCount}, restartWithoutProof)
+		})
+	}
+}
+
+func restartWithoutProof(s *simulator) {
+	for _, host := range s.hosts {
+		host.process.isUnregistered = true
+		s.killProcess(host)
+		s.stopClients(host)
+	}
+	s.startLockService()
+	s.runFor(5 * time.Minute)
+	for _, host := range s.hosts {
+		if fenceCount := len(host.processes) - 2; fenceCount > 2 {
+			s.failf("node %d was powered off %d times, expected at most 2", host.node, fenceCount)
+		}
+	}
+	for !s.runUntil(time.Minute, s.isHealthy) {
+		coordinator := s.findCoordinator().process
+		pending := coordinator.machine.GetStatus().Fences
+		if len(pending) == 0 || !strings.Contains(pending[0].LastError, "fence ack") {
+			s.failf("the pending fences are %+v, expected one that asks for an acknowledgement", pending)
+		}
+		if response := s.submitRequest(coordinator, Request{Kind: RequestFenceAck, Node: pending[0].Node}); response.Error != "" {
+			s.failf("fence ack: %s", response.Error)
+		}
+	}
+}

@@ -20,22 +20,28 @@ func (c *coordinator) noteVoterResponse(voterID, incarnation uint64) {
 	c.voterContacts[voterID] = voterContact{time: c.now, incarnation: incarnation}
 }
 
-func (c *coordinator) isResponsive(v replicated.Voter) bool {
-	contact := c.voterContacts[v.ID]
-	return v.ID == c.replica.id || contact.incarnation != 0 && c.now-contact.time <= 2*c.timing.heartbeat
+func (c *coordinator) getVoterContact(v replicated.Voter) voterContact {
+	if v.ID == c.replica.id {
+		return voterContact{time: c.now, incarnation: c.config.Incarnation}
+	}
+	return c.voterContacts[v.ID]
 }
 
-// hasQuorumWithout reports whether the voters that answer, and are not about to exit, have a quorum without node.
+func (c *coordinator) isResponsive(v replicated.Voter) bool {
+	contact := c.getVoterContact(v)
+	return contact.incarnation != 0 && c.now-contact.time <= 2*c.timing.heartbeat
+}
+
+// listVotersBesides returns the voters other than node that answer, and are not about to exit or to be fenced.
+func (c *coordinator) listVotersBesides(node uint32) []replicated.Voter {
+	return slices.DeleteFunc(slices.Clone(c.getState().Voters), func(v replicated.Voter) bool {
+		member := c.getState().FindNode(v.Node)
+		return v.Node == node || member != nil && c.sessions[member.ID].deathCause != "" || !c.isResponsive(v)
+	})
+}
+
 func (c *coordinator) hasQuorumWithout(node uint32) bool {
-	current, remainingCount := c.getState(), 0
-	for _, v := range current.Voters {
-		member := current.FindNode(v.Node)
-		isDead := member != nil && c.sessions[member.ID].deathCause != ""
-		if v.Node != node && !isDead && c.isResponsive(v) {
-			remainingCount++
-		}
-	}
-	return remainingCount >= replicated.GetQuorumSize(len(current.Voters))
+	return len(c.listVotersBesides(node)) >= replicated.GetQuorumSize(len(c.getState().Voters))
 }
 
 // hasFailed reports whether v has been silent for the failure timeout, as it is
@@ -45,10 +51,7 @@ func (c *coordinator) hasFailed(v replicated.Voter) bool {
 	if v.IsStopped || member != nil && member.IsIdle {
 		return false
 	}
-	contact := c.voterContacts[v.ID]
-	if v.ID == c.replica.id {
-		contact = voterContact{time: c.now, incarnation: c.config.Incarnation}
-	}
+	contact := c.getVoterContact(v)
 	if c.now-contact.time >= c.config.FailureTimeout {
 		return true
 	}

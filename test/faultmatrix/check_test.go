@@ -21,6 +21,8 @@ type expectation struct {
 	isHarmless bool
 	// linkPeer is the other end of a single broken link, which may be fenced instead of faultyNode.
 	linkPeer int
+	// secondNode has a fault of its own and may be fenced too. It is zero if there is none.
+	secondNode int
 	// waitLimit bounds a healthy node's wait for a free lock, and the
 	// time from a death until the dead node's lock is granted.
 	waitLimit time.Duration
@@ -122,7 +124,7 @@ func checkFences(r record, expected expectation, outcome *result) (exemptNodes [
 	}
 	outcome.FencedNodes, outcome.RemovalCount = slices.Sorted(maps.Keys(isFenced)), len(isRemoved)
 
-	exemptNodes = slices.Clone(outcome.DeadNodes)
+	exemptNodes = append(slices.Clone(outcome.DeadNodes), expected.secondNode)
 	switch {
 	case expected.isHarmless:
 	case expected.linkPeer == 0 || isLost[expected.faultyNode]:

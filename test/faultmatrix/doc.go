@@ -4,9 +4,10 @@
 // them a fault. A daemon that exits is restarted after 1 s, as by the systemd unit. A machine that the fence agent
 // powers off boots 3 s later, and still has its fault. A cell takes about 45 s and a fifth of a core.
 //
-// A cell is named FAULT/ROLE/DEATH/FENCE. ROLE is the faulty node's: coordinator, voter or member. DEATH is alone, or
-// death if another node loses its power within 8 s of the fault's start. FENCE is agent or lease. FAULT is one of
-// these:
+// A cell is named FAULT/ROLE/SECOND/FENCE. ROLE is the faulty node's: coordinator, voter or member. SECOND is alone;
+// death if another node loses its power within 8 s of the fault's start; lossy if another node loses 15% of its
+// packets; or restarts if its daemon is replaced every 0.1 to 0.6 s. The last two hit the coordinator where possible.
+// FENCE is agent or lease. FAULT is one of these:
 //
 //   - ACTION-DIRECTION-PEERS: A packet filter. drop is in the switch; reject (ICMP) and reset (TCP) are in the node's
 //     firewall. The direction is inbound, outbound or both. The peers are all, voters, members, coordinator,
@@ -27,11 +28,11 @@
 // Each node has a client process. It holds one lock for its whole life, waits for that lock of every other node,
 // contends for two resources in random modes, and asks for a free resource five times a second. A cell passes if:
 //
-//   - No node but the faulty one and the dead ones is fenced or exits. For a single broken link, either end may be,
+//   - No node but the faulty ones and the dead ones is fenced or exits. For a single broken link, either end may be,
 //     but not both. stall-brief and none may not even cost the faulty node.
 //   - Healthy nodes get each free lock, and a dead node's lock, within 15 s plus one fence (0.5 s for the agent, 6 s
 //     for lease). The limit is 20 s plus one fence if only some links or packets are affected, and 30 s if several
-//     nodes fail. A contended lock has 30 s. The fault lasts 10 s longer than the limit.
+//     nodes die. A contended lock has 30 s. The fault lasts 10 s longer than the limit.
 //   - The clients' history keeps the promises, and no daemon panics.
 //   - Within 90 s of the fault's end, all nodes are active and five vote.
 //

@@ -69,6 +69,8 @@ type machine struct {
 	recorder      *recorder
 	setAttached   func(isAttached bool) error
 	trigger       atomic.Pointer[logTrigger]
+	// skipsRestartDelay has a failed daemon restarted at once.
+	skipsRestartDelay atomic.Bool
 
 	mutex          sync.Mutex
 	daemon, client *process
@@ -186,7 +188,11 @@ func (m *machine) startProcessLocked(command *exec.Cmd, restart func(), onExit f
 		defer close(started.exited)
 		reportError(m.t, m.copyLog(started, output))
 		if command.Wait() != nil {
-			m.scheduleUnlessPoweredOff(powerOffCount, restartDelay, restart)
+			delay := restartDelay
+			if m.skipsRestartDelay.Load() && command.Path != testExecutable {
+				delay = 0
+			}
+			m.scheduleUnlessPoweredOff(powerOffCount, delay, restart)
 		}
 		onExit(command.ProcessState.ExitCode())
 	}()

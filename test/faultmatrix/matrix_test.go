@@ -23,6 +23,11 @@ const (
 	voterRole       = "voter"
 	memberRole      = "member"
 
+	noSecondFault  = "alone"
+	secondDies     = "death"
+	secondIsLossy  = "lossy"
+	secondRestarts = "restarts"
+
 	// minNodeCount leaves four non-voters beside five voters: a faulty one, two of its peers, and one that dies.
 	minNodeCount = 9
 	// maxNodeCount fits the subnet of formatAddress.
@@ -50,30 +55,29 @@ var sampleCells = []string{
 	"stall-1050-150/coordinator/death/lease",
 	"reject-inbound-two-nodes/voter/alone/lease",
 	"fence-ack-after-restart/coordinator/alone/agent",
+	"power-loss/member/restarts/agent",
 	"third-power-loss/coordinator/alone/agent",
 }
 
-// cell is one combination of a fault, the role of the node that has it, another node's death and a fence method.
+// cell is one combination of a fault, the role of the node that has it, a second node's fault and a fence method.
 type cell struct {
 	fault       fault
 	role        string
-	hasDeath    bool
+	secondFault string
 	fenceMethod string
 }
 
 func (c cell) String() string {
-	deathName := "alone"
-	if c.hasDeath {
-		deathName = "death"
-	}
-	return fmt.Sprintf("%s/%s/%s/%s", c.fault.name, c.role, deathName, c.fenceMethod)
+	return fmt.Sprintf("%s/%s/%s/%s", c.fault.name, c.role, c.secondFault, c.fenceMethod)
 }
+
+func (c cell) hasDeath() bool { return c.secondFault == secondDies }
 
 func (c cell) getNodeCount() int { return max(*defaultNodeCount, c.fault.minNodeCount) }
 
 // getWaitLimit returns the limit of the resumption promise if more than one node fails.
 func (c cell) getWaitLimit() time.Duration {
-	if c.hasDeath || c.fault.affectsSeveralNodes {
+	if c.hasDeath() || c.fault.affectsSeveralNodes {
 		return history.ResumptionLimit
 	}
 	limit := nodeFaultLimit
@@ -89,9 +93,9 @@ func (c cell) getWaitLimit() time.Duration {
 func listCells() (cells []cell) {
 	for _, nextFault := range slices.Concat(listNetworkFaults(), listNodeFaults()) {
 		for _, role := range []string{coordinatorRole, voterRole, memberRole} {
-			for _, hasDeath := range []bool{false, true} {
+			for _, secondFault := range []string{noSecondFault, secondDies, secondIsLossy, secondRestarts} {
 				for _, fenceMethod := range []string{agentFencing, leaseFencing} {
-					cells = append(cells, cell{nextFault, role, hasDeath, fenceMethod})
+					cells = append(cells, cell{nextFault, role, secondFault, fenceMethod})
 				}
 			}
 		}
@@ -218,12 +222,14 @@ func (tr *trial) chooseTargets(status loftlock.ClusterStatus) {
 	tr.expected = expectation{
 		faultyNode: nodeByRole[tr.cell.role], isHarmless: tr.cell.fault.isHarmless, waitLimit: tr.cell.getWaitLimit(),
 	}
-	if tr.cell.hasDeath {
+	if tr.cell.hasDeath() {
 		candidates := drawElement(tr.random, [][]int{tr.voters, tr.members})
 		if !canLoseTwoVoters() {
 			candidates = tr.members
 		}
 		tr.victim = candidates[len(candidates)-1]
+	} else if tr.cell.secondFault != noSecondFault {
+		tr.expected.secondNode = tr.chooseSecondNode()
 	}
 }
 
@@ -235,22 +241,27 @@ func (tr *trial) getFaultyMachine() *machine { return tr.machines[tr.expected.fa
 // death. A brief one follows it, and so falls into the death's detection or recovery.
 func (tr *trial) injectFaults() {
 	var faultDelay, deathDelay time.Duration
-	if tr.cell.hasDeath {
+	if tr.cell.hasDeath() {
 		deathDelay = drawDuration(tr.random, maxDeathOffset)
 		if tr.cell.fault.isBrief {
 			faultDelay, deathDelay = deathDelay, 0
 		}
 		tr.t.Logf("the fault starts after %.1f s, and node %d dies after %.1f s",
 			faultDelay.Seconds(), tr.victim, deathDelay.Seconds())
+	} else if tr.expected.secondNode != 0 {
+		faultDelay = drawDuration(tr.random, maxSecondFaultLead)
 	}
 	ctx, cancel := context.WithTimeout(tr.t.Context(), faultDelay+deathDelay+tr.expected.waitLimit+observationMargin)
 	defer cancel()
 	var group sync.WaitGroup
-	if tr.cell.hasDeath {
+	if tr.cell.hasDeath() {
 		group.Go(func() {
 			time.Sleep(deathDelay)
 			tr.killMachine(tr.victim)
 		})
+	} else if secondNode := tr.expected.secondNode; secondNode != 0 {
+		random := rand.New(rand.NewPCG(tr.random.Uint64(), 0))
+		group.Go(func() { reportError(tr.t, tr.injectSecondFault(ctx, secondNode, random)) })
 	}
 	time.Sleep(faultDelay)
 	tr.recorder.recordEvent(eventFault, tr.expected.faultyNode)

@@ -44,9 +44,9 @@ func (n namespace) runCommand(input string, arguments ...string) (string, error)
 	return string(output), nil
 }
 
-// addFilter installs rules, by hook, as one nftables table of family. Each rule needs a counter.
-func (n namespace) addFilter(family string, rules map[string][]string) error {
-	script := fmt.Sprintf("table %s fault {\n", family)
+// addFilter installs rules, by hook, as one nftables table, given as its family and name. Each rule needs a counter.
+func (n namespace) addFilter(table string, rules map[string][]string) error {
+	script := fmt.Sprintf("table %s {\n", table)
 	for hook, hookRules := range rules {
 		script += fmt.Sprintf("chain %[1]s {\ntype filter hook %[1]s priority 0\n", hook)
 		script += strings.Join(hookRules, "\n") + "\n}\n"
@@ -58,9 +58,9 @@ func (n namespace) addFilter(family string, rules map[string][]string) error {
 var nonzeroCounterPattern = regexp.MustCompile(`counter packets [1-9]`)
 
 // removeFilter undoes addFilter, and reports whether any rule has matched a packet.
-func (n namespace) removeFilter(family string) (hasMatched bool, err error) {
-	listing, listErr := n.runCommand("", "nft", "list", "table", family, "fault")
-	_, err = n.runCommand("", "nft", "delete", "table", family, "fault")
+func (n namespace) removeFilter(table string) (hasMatched bool, err error) {
+	listing, listErr := n.runCommand("", "nft", "list", "table", table)
+	_, err = n.runCommand("", "nft", "delete", "table", table)
 	return nonzeroCounterPattern.MatchString(listing), errors.Join(listErr, err)
 }
 

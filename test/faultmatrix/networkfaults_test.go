@@ -198,9 +198,10 @@ func (f filter) applyBetween(ctx context.Context, n *network, nodes, peers []int
 	if f.direction != inbound {
 		addRule(outboundHook, nodes, peers)
 	}
+	table := fmt.Sprintf("%s fault%d", family, nodes[0])
 	isEffective := f.action.mayMatchNothing
-	err := cycle.repeatUntilDone(ctx, func() error { return target.addFilter(family, rules) }, func() error {
-		hasMatched, err := target.removeFilter(family)
+	err := cycle.repeatUntilDone(ctx, func() error { return target.addFilter(table, rules) }, func() error {
+		hasMatched, err := target.removeFilter(table)
 		isEffective = isEffective || hasMatched
 		return err
 	})

@@ -102,7 +102,7 @@ func listNodeFaults() []fault {
 		newDiskFault("disk-full", faultydisk.Fault{WriteError: syscall.ENOSPC}),
 		{
 			name: "fence-ack-after-restart", inject: acknowledgeFenceAfterRestart,
-			appliesTo: func(c cell) bool { return c.fenceMethod == agentFencing && !c.hasDeath },
+			appliesTo: func(c cell) bool { return c.fenceMethod == agentFencing && c.secondFault == noSecondFault },
 		},
 		newRackFault("third-power-loss", powerOffRack),
 		newRackFault("third-partition", partitionRack),
@@ -210,7 +210,7 @@ func acknowledgeFenceAfterRestart(ctx context.Context, tr *trial) error {
 func newRackFault(name string, inject func(ctx context.Context, tr *trial, rack []int) error) fault {
 	return fault{
 		name: name, minNodeCount: 12, affectsSeveralNodes: true,
-		appliesTo: func(c cell) bool { return !c.hasDeath },
+		appliesTo: func(c cell) bool { return c.secondFault == noSecondFault },
 		inject: func(ctx context.Context, tr *trial) error {
 			rack := []int{tr.expected.faultyNode}
 			if tr.cell.role != memberRole && canLoseTwoVoters() {

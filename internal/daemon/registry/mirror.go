@@ -10,10 +10,43 @@ import (
 // mirrorSuffix turns the path of the client socket into that of the mirror.
 const mirrorSuffix = ".clients"
 
-// OpenMirror starts the mirror beside socketPath, on which the caller must listen. It must precede Add.
-func (r *Registry) OpenMirror(socketPath string) (err error) {
-	r.mirror, err = openFile(socketPath+mirrorSuffix, r.incarnation)
-	return err
+// OpenMirror starts the mirror beside socketPath, on which the caller must listen, and adds to the registry what
+// a restore has made it forget. It must precede Add. If the data directory has not seen the mirror's last
+// incarnation, it first calls handleRestore.
+func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) error {
+	mirrored, err := readHistory(socketPath+mirrorSuffix, r.host)
+	if err != nil {
+		return err
+	}
+	if len(mirrored.predecessors) > 0 && !slices.Contains(r.predecessors, mirrored.predecessors[0]) &&
+		!slices.Contains(r.unproven, mirrored.predecessors[0]) {
+		if err := handleRestore(); err != nil {
+			return err
+		}
+	}
+	if r.mergeHistory(mirrored) {
+		if err := r.createFile(); err != nil {
+			return err
+		}
+	}
+	mirror := &Registry{path: socketPath + mirrorSuffix, host: r.host, incarnation: r.incarnation, history: mirrored}
+	if err := mirror.createFile(); err != nil {
+		return err
+	}
+	r.mirror = mirror
+	return nil
+}
+
+// mergeHistory adds the predecessors and the clients of newer, and reports whether h lacked any.
+func (h *history) mergeHistory(newer history) (hasChanged bool) {
+	incarnations, clients := subtractSlice(newer.predecessors, h.predecessors), subtractSlice(newer.inherited, h.inherited)
+	h.predecessors, h.unproven = slices.Concat(incarnations, h.predecessors), subtractSlice(h.unproven, incarnations)
+	h.inherited = slices.Concat(h.inherited, clients)
+	return len(incarnations)+len(clients) > 0
+}
+
+func subtractSlice[T comparable](items, excluded []T) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return slices.Contains(excluded, item) })
 }
 
 // RemoveMirror deletes the mirror beside socketPath, if there is one. No daemon may be running.

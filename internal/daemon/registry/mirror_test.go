@@ -16,7 +16,7 @@ func TestMirrorOutlivesTheDataDirectory(t *testing.T) {
 	}
 	startIncarnation := func(incarnation uint64, clients ...Process) *Registry {
 		registry := openRegistry(t, t.TempDir(), incarnation)
-		requireNoError(registry.OpenMirror(socketPath))
+		requireNoError(registry.OpenMirror(socketPath, func() error { return nil }))
 		for _, client := range clients {
 			_, err := registry.Add(client)
 			requireNoError(err)

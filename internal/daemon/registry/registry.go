@@ -42,9 +42,11 @@ type header struct {
 	Inode     uint64
 	WriteTime int64
 	// InheritedCount is the number of leading records that belong to earlier incarnations.
-	InheritedCount uint64
-	// Incarnations lists, newest first, the incarnations whose clients are all
-	// either recorded in the file or gone. Unused entries are zero.
+	InheritedCount uint32
+	// UnprovenCount is the number of last used entries of Incarnations whose clients may be missing from the file.
+	UnprovenCount uint32
+	// Incarnations lists, newest first, the incarnations that have run on this machine. The clients
+	// of each are either recorded in the file or gone. Unused entries are zero.
 	Incarnations [maxIncarnationCount]uint64
 }
 
@@ -57,8 +59,17 @@ type Registry struct {
 	freeSlots    []int
 	mirror       *Registry
 
-	incarnation  uint64
-	predecessors []uint64
+	path        string
+	host        host
+	incarnation uint64
+	history
+}
+
+// history is what a registry knows about earlier incarnations.
+type history struct {
+	// Each running client of predecessors is in inherited. For unproven, which come from a copy or from
+	// another PID namespace, only a reboot shows that. Both are ordered from the newest to the oldest.
+	predecessors, unproven []uint64
 	// inherited is ordered from the oldest incarnation to the newest.
 	inherited []clientRecord
 }
@@ -73,38 +84,60 @@ type clientRecord struct {
 // of earlier incarnations' clients that still run. The caller must hold the
 // directory's lock.
 func Open(dataDirectory string, incarnation uint64) (*Registry, error) {
-	return openFile(filepath.Join(dataDirectory, fileName), incarnation)
-}
-
-func openFile(path string, incarnation uint64) (*Registry, error) {
+	path := filepath.Join(dataDirectory, fileName)
 	current, err := identifyHost()
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
-	previous, records, err := readFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnknownFormat) {
+	registry := &Registry{path: path, host: current, incarnation: incarnation}
+	if registry.history, err = readHistory(path, current); err != nil {
 		return nil, err
 	}
-	registry := &Registry{incarnation: incarnation}
-	isSameBoot := previous.Host.BootID == current.BootID
-	// Another machine's or namespace's records prove nothing here, nor does a copy from this boot.
-	if previous.Host == current && isOriginal(path, &previous) || !isSameBoot && previous.Host.MachineID == current.MachineID {
-		registry.predecessors = slices.DeleteFunc(previous.Incarnations[:], func(entry uint64) bool { return entry == 0 })
-	}
-	if previous.Host == current {
-		registry.inherited = selectRunningRecords(records)
-	}
-	registry.slotCount = len(registry.inherited)
-
-	next := header{Version: formatVersion, Host: current, InheritedCount: uint64(len(registry.inherited))}
-	next.Daemon, _ = IdentifyProcess(int32(os.Getpid()))
-	next.Incarnations[0] = incarnation
-	copy(next.Incarnations[1:], registry.predecessors)
-	registry.headerLength = binary.Size(&next)
-	if registry.file, err = replaceFile(path, &next, registry.inherited); err != nil {
-		return nil, fmt.Errorf("write the client registry: %w", err)
+	if err := registry.createFile(); err != nil {
+		return nil, err
 	}
 	return registry, nil
+}
+
+// readHistory returns what the file at path says about the host current.
+func readHistory(path string, current host) (result history, err error) {
+	previous, records, err := readFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnknownFormat) {
+		return result, err
+	}
+	incarnations := slices.DeleteFunc(previous.Incarnations[:], func(entry uint64) bool { return entry == 0 })
+	switch {
+	case previous.Host.MachineID != current.MachineID:
+	case previous.Host.BootID != current.BootID:
+		result.predecessors = incarnations
+	case previous.Host == current && isOriginal(path, &previous):
+		provenCount := max(0, len(incarnations)-int(previous.UnprovenCount))
+		result.predecessors, result.unproven = incarnations[:provenCount], incarnations[provenCount:]
+	default:
+		result.unproven = incarnations
+	}
+	if previous.Host == current {
+		result.inherited = selectRunningRecords(records)
+	}
+	return result, nil
+}
+
+// createFile writes a file with the history and without a client of this incarnation.
+func (r *Registry) createFile() error {
+	next := header{Version: formatVersion, Host: r.host, InheritedCount: uint32(len(r.inherited))}
+	next.Daemon, _ = IdentifyProcess(int32(os.Getpid()))
+	next.Incarnations[0] = r.incarnation
+	provenCount := 1 + copy(next.Incarnations[1:], r.predecessors)
+	next.UnprovenCount = uint32(copy(next.Incarnations[provenCount:], r.unproven))
+	file, err := replaceFile(r.path, &next, r.inherited)
+	if err != nil {
+		return fmt.Errorf("write the client registry: %w", err)
+	}
+	if r.file != nil {
+		err = r.file.Close()
+	}
+	r.file, r.headerLength, r.slotCount = file, binary.Size(&next), len(r.inherited)
+	return err
 }
 
 // isOriginal reports whether the file at path is the one that recorded describes.
@@ -231,7 +264,7 @@ func Read(dataDirectory string) (Snapshot, error) {
 	case recorded.Host.PIDNamespace != current.PIDNamespace:
 		return Snapshot{}, fmt.Errorf("the client registry in %s belongs to another PID namespace", dataDirectory)
 	}
-	inheritedCount := min(recorded.InheritedCount, uint64(len(records)))
+	inheritedCount := min(int(recorded.InheritedCount), len(records))
 	return Snapshot{
 		Incarnation:      recorded.Incarnations[0],
 		Daemon:           recorded.Daemon,

@@ -117,6 +117,16 @@ func TestRestoredCopyProvesNothing(t *testing.T) {
 	}
 }
 
+func TestRebootProvesTheIncarnationsOfARestoredCopy(t *testing.T) {
+	directory := t.TempDir()
+	changeHeader(t, directory, openRegistry(t, directory, 10), func(h *header) { h.Inode++ })
+	checkStopped(t, openRegistry(t, directory, 20))
+	third := openRegistry(t, directory, 30)
+	checkStopped(t, third, 20)
+	changeHeader(t, directory, third, func(h *header) { h.Host.BootID[0]++ })
+	checkStopped(t, openRegistry(t, directory, 40), 30, 20, 10)
+}
+
 func changeHeader(t *testing.T, directory string, registry *Registry, change func(*header)) {
 	t.Helper()
 	recorded, _, err := readFile(filepath.Join(directory, fileName))

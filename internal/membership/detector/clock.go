@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,12 +54,26 @@ type MemberSuspicion struct {
 	FormerCoordinator uint32 `json:"former_coordinator,omitempty"`
 }
 
-// newSnapshot includes the members that have not renewed in this term, since terms can be too short for a suspicion.
+// hasCount reports whether m belongs in a Snapshot. So does a member that has not renewed in this
+// term, since terms can be too short for a suspicion.
+func (d *Detector) hasCount(m *memberState) bool {
+	return m.downtime > 0 || d.isSuspect(m) || !m.hasShownLease && d.getAge(m) >= d.timing.firstRenewal
+}
+
+// updateSnapshotMembers reports whether the next Snapshot has other members than at the last call.
+func (d *Detector) updateSnapshotMembers() (hasChanged bool) {
+	for _, m := range d.members {
+		hasCount := d.hasCount(m)
+		hasChanged, m.isInSnapshot = hasChanged || hasCount != m.isInSnapshot, hasCount
+	}
+	return hasChanged
+}
+
 func (d *Detector) newSnapshot() (snapshot Snapshot) {
 	for _, m := range d.members {
-		if age := d.getAge(m); m.downtime > 0 || d.isSuspect(m) || !m.hasShownLease && age >= d.timing.round/2 {
+		if d.hasCount(m) {
 			snapshot.Members = append(snapshot.Members, MemberSuspicion{
-				ID: m.ID, Age: age, Downtime: m.downtime, FormerCoordinator: m.formerCoordinator,
+				ID: m.ID, Age: d.getAge(m), Downtime: m.downtime, FormerCoordinator: m.formerCoordinator,
 			})
 		}
 	}
@@ -69,16 +84,24 @@ func (d *Detector) newSnapshot() (snapshot Snapshot) {
 	return snapshot
 }
 
-// Restore continues the counts of an earlier term. Call it after AddMember and before Evaluate.
-func (d *Detector) Restore(snapshot Snapshot) {
+// Restore continues the counts of an earlier term, which a voter has had for snapshotAge. As within a term, up to
+// quorumGap of that time counts. Restore lowers no count, so it can be called with the Snapshot of each voter.
+func (d *Detector) Restore(now time.Duration, snapshot Snapshot, snapshotAge time.Duration) {
+	snapshotTime := d.clock.getTime(now) - min(snapshotAge, d.timing.quorumGap)
 	for _, suspicion := range snapshot.Members {
-		if m := d.byID[suspicion.ID]; m != nil {
-			m.leaseTime, m.downtime = -suspicion.Age, suspicion.Downtime
-			m.formerCoordinator = suspicion.FormerCoordinator
+		m := d.byID[suspicion.ID]
+		if m == nil {
+			continue
+		}
+		m.downtime = max(m.downtime, suspicion.Downtime)
+		if !m.hasShownLease {
+			m.leaseTime = min(m.leaseTime, snapshotTime-suspicion.Age)
+			m.restoredAge = max(m.restoredAge, d.clock.getTime(now)-snapshotTime+suspicion.Age)
+			m.formerCoordinator = cmp.Or(m.formerCoordinator, suspicion.FormerCoordinator)
 		}
 	}
 	for _, suspicion := range snapshot.Links {
-		if d.byID[suspicion.Ends[0]] != nil && d.byID[suspicion.Ends[1]] != nil {
+		if d.byID[suspicion.Ends[0]] != nil && d.byID[suspicion.Ends[1]] != nil && d.links[suspicion.Ends] == nil {
 			d.links[suspicion.Ends] = &linkState{LinkSuspicion: suspicion}
 		}
 	}

@@ -69,6 +69,9 @@ type memberState struct {
 	// leaseTime is when the member last showed a lease. hasShownLease is set if that was to this coordinator.
 	leaseTime     time.Duration
 	hasShownLease bool
+	// restoredAge is the time without a lease that earlier terms have counted.
+	restoredAge  time.Duration
+	isInSnapshot bool
 	// downtime rises while the member is a suspect that most observers miss. It falls at a quarter of that rate
 	// while the member is no suspect.
 	downtime time.Duration
@@ -156,14 +159,23 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	if m.isLateWithOthers {
 		d.returnDeadline = quorumTime + d.timing.timeout/2
 	}
-	m.leaseTime, m.hasShownLease = quorumTime, true
+	m.leaseTime, m.restoredAge, m.hasShownLease = quorumTime, 0, true
 	m.isRefused, m.isMissed, m.isLateWithOthers, m.formerCoordinator = false, false, false, 0
 }
 
-// DeferSuspicion restarts the count of a member that cannot be expected to renew yet, unless it is a suspect already.
+// DeferSuspicion discards this term's count of a member that cannot be expected to renew yet,
+// unless it is a suspect already.
 func (d *Detector) DeferSuspicion(now time.Duration, id view.MemberID) {
 	if m := d.byID[id]; m != nil && !d.isSuspect(m) {
-		m.leaseTime = d.clock.getTime(now)
+		m.leaseTime = d.clock.getTime(now) - m.restoredAge
+	}
+}
+
+// ResetSuspicion is DeferSuspicion for a member that is known to run. It also discards the count of earlier terms.
+func (d *Detector) ResetSuspicion(now time.Duration, id view.MemberID) {
+	if m := d.byID[id]; m != nil {
+		m.restoredAge = 0
+		d.DeferSuspicion(now, id)
 	}
 }
 
@@ -203,7 +215,12 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 		isLinkEnd := d.judgeLinks(links, &decision)
 		d.planHandover(now, isLinkEnd, &decision)
 	}
-	if now >= d.requestTime || decision.Successor != 0 {
+	if remaining := d.timing.firstRenewal - d.quorumTime; remaining > 0 {
+		decision.Deadline = min(decision.Deadline, now+remaining)
+	}
+	// The term may end at any time. The voters must have each count by then, and keep it until the death is in their logs.
+	hasNewCounts := d.updateSnapshotMembers() && d.quorumTime < d.timing.suspicion
+	if (now >= d.requestTime || hasNewCounts) && len(decision.Deaths) == 0 || decision.Successor != 0 {
 		d.requestTime = now + d.timing.round/2
 		decision.Requests = d.listRequests(suspects, observers, links)
 	}

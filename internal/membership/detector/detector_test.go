@@ -61,7 +61,7 @@ func (c *testCluster) electCoordinator(coordinator uint32) {
 	for _, node := range c.listLiveNodes() {
 		c.detector.AddMember(c.now, Member{Target: newTarget(node), Node: node, FailureTimeout: testTimeout})
 	}
-	c.detector.Restore(c.snapshots[coordinator])
+	c.detector.Restore(c.now, c.snapshots[coordinator], 0)
 }
 
 func (c *testCluster) isConnected(first, second uint32) bool {

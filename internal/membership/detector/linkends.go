@@ -10,8 +10,12 @@ import (
 
 // This file has the second half of rule 5: whether a link is broken, and which end is at fault.
 
-// maxUnreachedCount bounds Death.UnreachedNodes, which is replicated.
-const maxUnreachedCount = 16
+const (
+	// maxUnreachedCount bounds Death.UnreachedNodes, which is replicated.
+	maxUnreachedCount = 16
+	// maxPeerScore is the failure score of a peer that answers no probe. One whose answers are all slow has half of it.
+	maxPeerScore = 2 * roundsPerTimeout
+)
 
 // isSteady reports whether the member with the given id can be expected to answer probes.
 func (d *Detector) isSteady(id view.MemberID) bool {
@@ -105,6 +109,44 @@ func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHand
 	return needsHandover
 }
 
+// computeFailureScore sums the failures of end toward the members besides other, up to maxPeerScore for each.
+// It counts only rounds in which both ends have probed a peer, so that a faulty peer adds about as much to either.
+// A peer that is not steady counts if one end reaches it, since the coordinator may be the cause of its suspicion.
+func (d *Detector) computeFailureScore(end, other linkEnd) (total int) {
+	scores := map[view.MemberID]int{}
+	for id, result := range d.reports[end.Node].results {
+		control := d.reports[other.Node].results[id]
+		if control == nil || d.byID[id] == nil || !d.isSteady(id) && !result.isReached() && !control.isReached() {
+			continue
+		}
+		if roundCount := min(result.RoundCount, control.RoundCount); roundCount >= silentRoundCount {
+			mask := uint16(1)<<roundCount - 1
+			count := bits.OnesCount16(result.MissedRounds&mask) + bits.OnesCount16(result.SlowRounds&mask)
+			scores[id] = maxPeerScore * count / (2 * int(roundCount))
+		}
+	}
+	for _, id := range d.listFailedPeers(end.memberState) {
+		scores[id] = maxPeerScore
+	}
+	for id, score := range scores {
+		if id != end.ID && id != other.ID &&
+			!isCommonOutage(d.reports[end.Node].results[id], d.reports[other.Node].results[id]) {
+			total += score
+		}
+	}
+	return total
+}
+
+// isCommonOutage reports whether two probers have lost their target within one round of each other.
+func isCommonOutage(first, second *Result) bool {
+	if first == nil || second == nil {
+		return false
+	}
+	firstCount, secondCount := first.countSilentRounds(), second.countSilentRounds()
+	return firstCount+secondCount > 0 && max(firstCount-secondCount, secondCount-firstCount) <= 1 &&
+		first.SlowRounds>>firstCount == 0 && second.SlowRounds>>secondCount == 0
+}
+
 // compareEnds is positive if first should be removed rather than second.
 // Without a difference in failures, it spares the coordinator, a voter, and the holder of more locks.
 func (d *Detector) compareEnds(first, second linkEnd) int {
@@ -117,16 +159,8 @@ func (d *Detector) compareEnds(first, second linkEnd) int {
 		}
 		return 0
 	}
-	countFailures := func(end, other linkEnd) int {
-		peers := d.listFailedPeers(end.memberState)
-		if isOnlyLossyEnd(end, other) {
-			peers = append(peers, end.lossyPeers...)
-		}
-		return len(slices.DeleteFunc(peers, func(id view.MemberID) bool { return id == other.ID }))
-	}
 	return cmp.Or(
-		cmp.Compare(countFailures(first, second), countFailures(second, first)),
-		cmp.Compare(first.slowRoundCount, second.slowRoundCount),
+		cmp.Compare(d.computeFailureScore(first, second), d.computeFailureScore(second, first)),
 		cmp.Compare(getRank(second), getRank(first)),
 		cmp.Compare(second.renewal.HeldLocks, first.renewal.HeldLocks),
 		cmp.Compare(first.ID, second.ID))

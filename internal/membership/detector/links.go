@@ -82,6 +82,11 @@ func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {
 	}
 	// A probe is a round trip, so the result of either end covers both directions.
 	result, reverse := d.reports[first.Node].results[second.ID], d.reports[second.Node].results[first.ID]
+	if result != nil && reverse != nil && d.hasSteadyPeer(first) && d.hasSteadyPeer(second) {
+		// Both ends have run for these rounds, even if a lossy coordinator has not heard them.
+		roundCount := min(result.countSilentRounds(), reverse.countSilentRounds())
+		link.ProbeAge = max(link.ProbeAge, time.Duration(roundCount-1)*d.timing.round)
+	}
 	if result == nil || reverse != nil && reverse.RoundCount > result.RoundCount {
 		result = reverse
 	}
@@ -94,6 +99,16 @@ func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {
 	if link.isFailing() {
 		link.IdleAge = 0
 	}
+}
+
+// hasSteadyPeer reports whether another member has answered each of the recent probes of m.
+func (d *Detector) hasSteadyPeer(m *memberState) bool {
+	for id, result := range d.reports[m.Node].results {
+		if id != m.ID && result.RoundCount >= failedRoundCount && result.MissedRounds == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // sortLinks returns the links, with those that are closest to a verdict first.

@@ -18,6 +18,8 @@ type timing struct {
 	timeout time.Duration
 	// round (0.5 s) is the interval between two probes of one target, and between two quorum checks.
 	round time.Duration
+	// firstRenewal (20 ms) is the time in which a member answers a new coordinator on an idle network.
+	firstRenewal time.Duration
 	// quorumGap (1 s) is the longest time after a quorum check that counts toward a suspicion.
 	quorumGap time.Duration
 	// suspicion (1.5 s) is one and a half renewal intervals. It is also the age at which a report expires.
@@ -32,6 +34,7 @@ func newTiming(timeout time.Duration) timing {
 	return timing{
 		timeout:             timeout,
 		round:               timeout / roundsPerTimeout,
+		firstRenewal:        timeout / 300,
 		quorumGap:           timeout / 6,
 		suspicion:           timeout / 4,
 		maxSuspicion:        4 * timeout,

@@ -59,6 +59,8 @@ type Record struct {
 	History *FailureHistory `json:"history,omitempty"`
 	// AgentTimeout is not zero if a fence agent may have been started against the member.
 	AgentTimeout time.Duration `json:"agent_timeout,omitempty"`
+	// FencedSuccessor is the later incarnation of the node that the quorum needed when an agent was started, or zero.
+	FencedSuccessor uint64 `json:"fenced_successor,omitempty"`
 	// Fence may hold secrets. It is nil in what the coordinator sends to members.
 	Fence *fence.Config `json:"fence,omitempty"`
 }

@@ -233,7 +233,7 @@ func (r *Runner) FenceNode(ctx context.Context, node uint32, cause string) (inca
 // AcknowledgeFence confirms, on an operator's word, that the dead member with
 // the given node number is fenced. It returns once that is committed.
 func (r *Runner) AcknowledgeFence(ctx context.Context, node uint32) error {
-	isOnlyVoter := slices.Equal(r.GetLocalStatus().Voters, []uint32{node})
+	isOnlyVoter := node != r.config.Node && slices.Equal(r.GetLocalStatus().Voters, []uint32{node})
 	if isOnlyVoter { // No election can follow, so a longer wait would not help.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, r.config.FailureTimeout/2)

@@ -1,0 +1,64 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// repeatElections ends each coordinator's term at random intervals of up to maxInterval.
+func (s *simulator) repeatElections(maxInterval time.Duration) {
+	if host := s.findCoordinator(); host != nil {
+		term := host.process.machine.coordinator.term
+		for _, v := range s.checks.latest.Voters {
+			s.step(s.hosts[v.Node-1].process, func(m *Machine) { m.replica.raiseTerm(term + 1) })
+		}
+	}
+	s.schedule(maxInterval/2+s.drawDuration(maxInterval/2), func() { s.repeatElections(maxInterval) })
+}
+
+func TestSuspicionSurvivesElections(t *testing.T) {
+	for _, maxInterval := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 1400 * time.Millisecond} {
+		t.Run(fmt.Sprint(maxInterval), func(t *testing.T) {
+			runSeeds(t, simOptions{nodeCount: 9, voterCount: 5}, func(s *simulator) {
+				s.runFor(2 * time.Second)
+				s.repeatElections(maxInterval)
+				s.runFor(s.drawDuration(3 * time.Second))
+				s.powerOff(s.hosts[8])
+				s.waitUntil(DefaultFailureTimeout+2*time.Second, "a death", func() bool { return len(s.listDeadNodes()) > 0 })
+				s.runFor(5 * DefaultFailureTimeout)
+				if dead := s.listDeadNodes(); !slices.Equal(dead, []uint32{9}) {
+					s.failf("nodes %v were declared dead, expected only node 9", dead)
+				}
+			})
+		})
+	}
+}
+
+func TestCoordinatorWithoutCountsAdoptsThoseOfTheVoters(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		s.runFor(2 * time.Second)
+		s.powerOff(s.hosts[4])
+		s.runFor(4 * time.Second)
+		former := s.findCoordinator()
+		successor := s.hosts[former.node%3].process.machine
+		successor.probing.request = nil
+		s.step(former.process, func(m *Machine) { m.replica.transferLeadership(successor.replica.id) })
+		s.waitUntil(3*time.Second, "a death", func() bool { return len(s.listDeadNodes()) > 0 })
+	})
+}
+
+func TestVoterRestartsDoNotInterruptASlowFence(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		s.runFor(2 * time.Second)
+		s.minJobDuration = 4 * time.Second
+		dead, voter := s.hosts[4].process, s.hosts[s.findCoordinator().node%3]
+		s.killProcess(dead.host)
+		s.runFor(3 * time.Second)
+		s.killProcess(voter)
+		s.stopClients(voter)
+		s.startProcess(voter)
+		s.waitUntil(2*time.Second, "the release of the locks", func() bool { return dead.isReleased })
+	})
+}
