@@ -52,7 +52,7 @@ client held a lock.`,
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
 	command.Flags().BoolVar(&isCheck, "check", false,
-		"check the configuration, and the key, users, groups and fence devices that it names, and exit")
+		"check the configuration, and the key, paths, users, groups and fence devices that it names, and exit")
 	return command
 }
 

@@ -176,7 +176,7 @@ func Load(path string) (*Config, error) {
 
 // ReadTemplate reads a file that may be incomplete. It checks the keys and their types only.
 func ReadTemplate(path string) (*Config, error) {
-	content, err := os.ReadFile(path)
+	content, _, err := readSmallFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
 	}
@@ -188,6 +188,9 @@ func ReadTemplate(path string) (*Config, error) {
 }
 
 func parseConfig(content string) (*Config, error) {
+	if err := checkNesting(content); err != nil {
+		return nil, err
+	}
 	config := Default()
 	metadata, err := toml.Decode(content, config)
 	if err != nil {

@@ -62,6 +62,20 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{nodeKeys + "listen = \"7420\"\n" + fenceTable, `listen is "7420"`},
 		{nodeKeys + fenceTable + "[socket]\nmode = \"0999\"\n", "socket.mode"},
 		{nodeKeys + fenceTable + "[log]\nformat = \"xml\"\n", "log.format"},
+		{nodeKeys + "failure_timeout = \"2h\"\n" + fenceTable, "expected at most 1h"},
+		{nodeKeys + "drain_timeout = \"2562047h\"\n" + fenceTable, "drain_timeout is 2562047h"},
+		{nodeKeys + "listen = \":74200\"\n" + fenceTable, `listen is ":74200"`},
+		{nodeKeys + "listen = \"a b:1\"\n" + fenceTable, `listen is "a b:1"`},
+		{nodeKeys + "data_directory = \"a\\u0000\"\n" + fenceTable, `data_directory "a\x00"`},
+		{nodeKeys + fenceTable + "post_fence_command = [\"a\", \"\\u0000\"]\n", "NUL byte"},
+		{nodeKeys + fenceTable + "[metrics]\nlisten = \"127.0.0.1:7420\"\n", "need port 7420"},
+		{nodeKeys + fenceTable + "[socket]\npath = \"/run/" + strings.Repeat("s", 195) + "\"\n", "at most 80 bytes"},
+		{nodeKeys + fenceTable + "[socket]\npath = \"/run/loftlock/\"\n", "names a file"},
+		{nodeKeys + fenceTable + "[socket]\npath = \"/var/lib/loftlock\"\n", "is data_directory"},
+		{nodeKeys + fenceTable + "[address_overrides]\na = \"b\"\n\"a:7420\" = \"c\"\n", "two keys name a:7420"},
+		{"a = " + strings.Repeat("{a=", 20_000), "line 1: keys or brackets are nested"},
+		{nodeKeys + strings.Repeat("a.", 20_000) + "a = 1", "line 3: keys or brackets are nested"},
+		{"memory_cap = \"" + strings.Repeat("9", 500_000) + "\"", "more than 100 characters"},
 		{nodeKeys + "=\n", "line 3"},
 	} {
 		if _, err := loadText(t, t.TempDir(), test.text); err == nil || !strings.Contains(err.Error(), test.expected) {
@@ -95,6 +109,8 @@ func TestNormalizeAddress(t *testing.T) {
 	for address, expected := range map[string]string{
 		"Host.Example": "host.example:7420", " 10.0.0.1:80 ": "10.0.0.1:80", "::1": "[::1]:7420", "[::1]": "[::1]:7420",
 		"": "", ":80": "", "a:0": "", "a:65536": "", "a:b:c": "", "a b": "", "..": "", "[::]:1": "",
+		"[::1": "", "::1]": "", "[[a]]": "", "a..b": "", "-a": "", "10.0.0.256": "", "10.0.1": "", "224.0.0.1": "",
+		"255.255.255.255": "", strings.Repeat("a", 64): "", "fe80::1%eth0": "[fe80::1%eth0]:7420", "a_1.b.": "a_1.b.:7420",
 	} {
 		if actual, err := NormalizeAddress(address); actual != expected || (err != nil) != (expected == "") {
 			t.Errorf("NormalizeAddress(%q) = %q, %v; expected %q", address, actual, err, expected)

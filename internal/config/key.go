@@ -41,17 +41,13 @@ func (k Key) Write(path string) error {
 
 // ReadKey reads the key at path. It refuses a file that every user can access.
 func ReadKey(path string) (Key, error) {
-	content, readError := os.ReadFile(path)
-	if readError != nil {
-		return Key{}, fmt.Errorf("read the cluster key: %w", readError)
-	}
-	info, err := os.Stat(path)
+	content, mode, err := readSmallFile(path)
 	if err != nil {
-		return Key{}, err
+		return Key{}, fmt.Errorf("read the cluster key: %w", err)
 	}
-	if info.Mode().Perm()&0o007 != 0 {
+	if mode.Perm()&0o007 != 0 {
 		return Key{}, fmt.Errorf("cluster key %s has mode %04o, which gives every user access: run chmod 600 on it",
-			path, info.Mode().Perm())
+			path, mode.Perm())
 	}
 	decoded, err := hex.DecodeString(strings.Trim(string(content), "\ufeff \t\r\n"))
 	if err != nil || len(decoded) != len(Key{}) {

@@ -9,19 +9,33 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 const (
 	minFailureTimeout = 100 * time.Millisecond
-	maxNameLength     = 253
+	maxFailureTimeout = time.Hour
+	// maxDuration keeps sums of durations and clock readings from overflowing.
+	maxDuration   = 100_000 * time.Hour
+	maxNameLength = 253
+	// A socket address has 107 bytes, of which the mounts' socket needs 6 for its suffix. A longer
+	// path is reached through its directory's descriptor, which leaves maxSocketNameLength.
+	maxSocketPathLength = 101
+	maxSocketNameLength = 80
 )
+
+// hostNamePattern matches labels of up to 63 characters.
+var hostNamePattern = regexp.MustCompile(`^(\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?$`)
 
 // Normalize checks every value and brings it into its canonical form: keywords
 // in lower case, addresses with a port, and a Name. It may be called repeatedly.
@@ -29,8 +43,6 @@ func (c *Config) Normalize() error {
 	switch {
 	case c.Node == 0:
 		return errors.New("node is not set: expected this node's number, from 1")
-	case c.KeyFile == "" || c.DataDirectory == "" || c.Socket.Path == "":
-		return errors.New("key_file, data_directory and socket.path must not be empty")
 	case c.MemoryCap <= 0:
 		return fmt.Errorf("memory_cap is %d: expected a size such as \"1.5GB\"", c.MemoryCap)
 	case c.Socket.MaxConnections < 1 || c.Socket.MaxConnections >= math.MaxUint16:
@@ -38,17 +50,42 @@ func (c *Config) Normalize() error {
 	}
 	_, modeError := c.Socket.ParseMode()
 	return cmp.Or(
+		checkPath("key_file", c.KeyFile),
+		checkPath("data_directory", c.DataDirectory),
+		c.checkSocketPath(),
 		c.normalizeAddresses(),
 		c.normalizeName(),
-		checkDuration("failure_timeout", c.FailureTimeout, minFailureTimeout),
+		checkDuration("failure_timeout", c.FailureTimeout, minFailureTimeout, maxFailureTimeout),
 		checkOptionalDuration("deadlock_timeout", c.DeadlockTimeout),
-		checkDuration("drain_timeout", c.DrainTimeout, time.Millisecond),
+		checkDuration("drain_timeout", c.DrainTimeout, time.Millisecond, maxDuration),
 		checkOptionalDuration("restart_timeout", c.RestartTimeout),
 		modeError,
 		c.Fence.normalize(),
 		normalizeKeyword("log.level", &c.Log.Level, "debug", "info", "warn", "error"),
 		normalizeKeyword("log.format", &c.Log.Format, "text", "json"),
 	)
+}
+
+func checkPath(key, path string) error {
+	isTooLong := func(name string) bool { return len(name) > unix.NAME_MAX }
+	if path == "" || len(path) >= unix.PathMax || slices.ContainsFunc(strings.Split(path, "/"), isTooLong) ||
+		strings.ContainsFunc(path, unicode.IsControl) {
+		return fmt.Errorf("%s %.80q is invalid: expected 1 to %d bytes without control characters, and at most %d for each name",
+			key, path, unix.PathMax-1, unix.NAME_MAX)
+	}
+	return nil
+}
+
+func (c *Config) checkSocketPath() error {
+	path := c.Socket.Path
+	switch _, name := filepath.Split(path); {
+	case name == "" || name == "." || name == ".." || len(name) > maxSocketNameLength && len(path) > maxSocketPathLength:
+		return fmt.Errorf("socket.path %.80q is invalid: expected a last component that names a file, of at most %d bytes",
+			path, maxSocketNameLength)
+	case strings.HasPrefix(filepath.Clean(c.DataDirectory)+"/", filepath.Clean(path)+"/"):
+		return fmt.Errorf("socket.path %q is data_directory, or a directory above it", path)
+	}
+	return checkPath("socket.path", path)
 }
 
 func (c *Config) normalizeName() error {
@@ -74,7 +111,9 @@ func (c *Config) normalizeAddresses() (err error) {
 	}
 	overrides := make(map[string]string, len(c.AddressOverrides))
 	for original, replacement := range c.AddressOverrides {
-		if original, err = NormalizeAddress(original); err == nil {
+		if original, err = NormalizeAddress(original); err == nil && overrides[original] != "" {
+			err = fmt.Errorf("two keys name %s", original)
+		} else if err == nil {
 			overrides[original], err = NormalizeAddress(replacement)
 		}
 		if err != nil {
@@ -82,31 +121,58 @@ func (c *Config) normalizeAddresses() (err error) {
 		}
 	}
 	c.AddressOverrides = overrides
-	return cmp.Or(checkListenAddress("listen", c.Listen), checkListenAddress("metrics.listen", c.Metrics.Listen))
+	return cmp.Or(normalizeListenAddress("listen", &c.Listen), normalizeListenAddress("metrics.listen", &c.Metrics.Listen),
+		c.checkPortConflict())
+}
+
+func (c *Config) checkPortConflict() error {
+	peerHost, peerPort, _ := net.SplitHostPort(c.GetListenAddress())
+	metricsHost, metricsPort, _ := net.SplitHostPort(c.Metrics.Listen)
+	isWildcard := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	if peerPort == metricsPort && peerPort != "0" &&
+		(peerHost == metricsHost || isWildcard(peerHost) || isWildcard(metricsHost)) {
+		return fmt.Errorf("metrics.listen is %q, and the peers' connections need port %s", c.Metrics.Listen, peerPort)
+	}
+	return nil
 }
 
 // NormalizeAddress returns a node's address as host:port in lower case. The port
 // defaults to DefaultPort.
 func NormalizeAddress(address string) (string, error) {
-	host, port, err := net.SplitHostPort(strings.TrimSpace(address))
+	trimmed := strings.TrimSpace(address)
+	host, port, err := net.SplitHostPort(trimmed)
 	if err != nil {
-		host, port = strings.Trim(address, " \t[]"), DefaultPort
+		host, port, err = net.SplitHostPort(trimmed + ":" + DefaultPort)
 	}
-	ip, ipError := netip.ParseAddr(host)
-	isInvalid := func(character rune) bool {
-		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("-._", character)
+	if err != nil { // An IPv6 address without a port needs no brackets.
+		host, port = trimmed, DefaultPort
 	}
-	isHostName := strings.Trim(host, ".") != "" && !strings.ContainsFunc(host, isInvalid)
-	portNumber, portError := strconv.ParseUint(port, 10, 16)
-	if ipError != nil && !isHostName || ip.IsUnspecified() || portError != nil || portNumber == 0 {
-		return "", fmt.Errorf("%q is invalid: expected a HOST or HOST:PORT that other nodes can reach", address)
+	portNumber, err := strconv.ParseUint(port, 10, 16)
+	if !isValidHost(host) || net.ParseIP(host).IsUnspecified() || err != nil || portNumber == 0 {
+		return "", fmt.Errorf("%.300q is invalid: expected a HOST or HOST:PORT that other nodes can reach", address)
 	}
 	return net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(portNumber, 10)), nil
 }
 
-func checkListenAddress(key, address string) error {
-	if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
-		return fmt.Errorf("%s is %q: expected HOST:PORT or :PORT", key, address)
+// isValidHost reports whether host is a name or the IP address of one machine. Digits alone are a mistyped address.
+func isValidHost(host string) bool {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return !ip.IsMulticast() && !net.IPv4bcast.Equal(ip.AsSlice()) &&
+			(ip.Zone() == "" || len(ip.Zone()) < unix.IFNAMSIZ && hostNamePattern.MatchString(ip.Zone()))
+	}
+	return len(host) <= maxNameLength && hostNamePattern.MatchString(host) && strings.Trim(host, "0123456789.") != ""
+}
+
+func normalizeListenAddress(key string, address *string) error {
+	if *address = strings.TrimSpace(*address); *address == "" {
+		return nil
+	}
+	host, port, err := net.SplitHostPort(*address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil || port == "" || host != "" && !isValidHost(host) {
+		return fmt.Errorf("%s is %.300q: expected HOST:PORT or :PORT", key, *address)
 	}
 	return nil
 }
@@ -162,9 +228,11 @@ func normalizeKeyword(key string, value *string, keywords ...string) error {
 }
 
 // checkDuration also catches a number without a unit, which TOML decodes as nanoseconds.
-func checkDuration(key string, value, minimum time.Duration) error {
+func checkDuration(key string, value, minimum, maximum time.Duration) error {
 	if value < minimum {
 		return fmt.Errorf("%s is %v: expected at least %v, as a string with a unit such as \"6s\"", key, value, minimum)
+	} else if value > maximum {
+		return fmt.Errorf("%s is %v: expected at most %v", key, value, maximum)
 	}
 	return nil
 }
@@ -174,5 +242,5 @@ func checkOptionalDuration(key string, value time.Duration) error {
 	if value == 0 {
 		return nil
 	}
-	return checkDuration(key, value, time.Millisecond)
+	return checkDuration(key, value, time.Millisecond, maxDuration)
 }

@@ -29,6 +29,8 @@ type unit struct {
 	size Size
 }
 
+const maxTextLength = 100
+
 // units is in descending order of size.
 var units = [...]unit{
 	{"TiB", TiB}, {"TB", TB}, {"GiB", GiB}, {"GB", GB}, {"MiB", MiB}, {"MB", MB}, {"KiB", KiB}, {"kB", KB}, {"B", 1},
@@ -39,6 +41,9 @@ var units = [...]unit{
 // refused, because programs disagree on whether it is decimal or binary.
 func Parse(text string) (Size, error) {
 	trimmed := strings.TrimSpace(text)
+	if len(trimmed) > maxTextLength {
+		return 0, fmt.Errorf("invalid size %.20q: it has more than %d characters", trimmed, maxTextLength)
+	}
 	suffix := strings.TrimLeft(trimmed, "0123456789.")
 	number, isNumber := new(big.Rat).SetString(trimmed[:len(trimmed)-len(suffix)])
 	if !isNumber {

@@ -123,6 +123,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf(`fence method "lease" uses no device, but %d are configured`, len(c.Devices))
 	case len(c.PostFenceCommand) > 0 && c.PostFenceCommand[0] == "":
 		return errors.New("the program of post_fence_command is empty")
+	case strings.ContainsRune(strings.Join(c.PostFenceCommand, ""), 0):
+		return errors.New("post_fence_command contains a NUL byte")
 	case c.PostFenceTimeout < 0:
 		return fmt.Errorf("post-fence timeout %v is negative", c.PostFenceTimeout)
 	}
@@ -172,6 +174,8 @@ func (d Device) validate() error {
 	switch {
 	case d.Agent == "":
 		return errors.New("agent is empty")
+	case strings.ContainsRune(d.Agent+strings.Join(d.Arguments, ""), 0):
+		return errors.New("agent or arguments contains a NUL byte")
 	case d.Timeout < 0:
 		return fmt.Errorf("timeout %v is negative", d.Timeout)
 	case d.Action != "" && d.Action != actionOff && d.Action != actionReboot:
