@@ -109,10 +109,21 @@ func (d *Daemon) applyView(next *view.View) {
 
 func (d *Daemon) postLease(deadline time.Duration) {
 	d.pendingLeaseCount.Add(1)
+	grantTime := boottime.Now()
 	d.post(func() {
+		d.logLateRenewal(deadline, grantTime)
 		d.applyLease(deadline)
 		d.pendingLeaseCount.Add(-1)
 	})
+}
+
+// logLateRenewal warns if less than a third of the failure timeout was left of the lease that deadline extends.
+// A delay after grantTime is the event loop's, and any other is that of membership or the network.
+func (d *Daemon) logLateRenewal(deadline, grantTime time.Duration) {
+	now := boottime.Now()
+	if d.leaseDeadline != 0 && deadline > d.leaseDeadline && d.leaseDeadline-now < d.config.FailureTimeout/3 {
+		d.logger.Warn("the lease was renewed late", "remaining", d.leaseDeadline-now, "event_loop_delay", now-grantTime)
+	}
 }
 
 // isIdle implements membership.Config.IsIdle. It never waits for the loop.
