@@ -73,8 +73,8 @@ func (c *coordinator) newFailureHistory(member *replicated.Record) *replicated.F
 	return &history
 }
 
-// findRejoinObstacle returns why the failure of its predecessor keeps join from being admitted now, or "".
-func (c *coordinator) findRejoinObstacle(join *pendingJoin) string {
+// findRejoinWaitCondition returns why the failure of its predecessor keeps join from being admitted now, or "".
+func (c *coordinator) findRejoinWaitCondition(join *pendingJoin) string {
 	node := join.From.Node
 	departed := c.getState().FindLastDeparture(node)
 	if departed.Cause != "" && join.Join.RemovalEpoch != departed.Epoch {

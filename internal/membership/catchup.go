@@ -228,13 +228,13 @@ func (c *catchUp) advance() {
 		c.startReplica(&store.Log{VoterID: c.self.ID})
 		return
 	}
-	if c.findEpochObstacle() != "" {
+	if c.findEpochWaitCondition() != "" {
 		return
 	}
 	countsSelf := c.canTrustOwnDisk()
 	if c.diskCheck != nil {
 		c.diskCheck.advance()
-		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf || c.diskCheck.findClientObstacle() != "" {
+		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf || c.diskCheck.findClientWaitCondition() != "" {
 			return
 		}
 		c.maxTerm, c.resumption = max(c.maxTerm, c.diskCheck.query.Record.ReservedTerm), c.diskCheck.newResumption()
@@ -285,12 +285,12 @@ func (c *catchUp) getKnownEpoch() uint32 {
 	return max(c.member.savedEpoch, c.headers[len(c.headers)-1].Epoch)
 }
 
-// findEpochObstacle returns why this voter could repeat an epoch, or "".
-func (c *catchUp) findEpochObstacle() string {
+// findEpochWaitCondition returns why this voter could repeat an epoch, or "".
+func (c *catchUp) findEpochWaitCondition() string {
 	if c.best == nil || !c.mayHaveLostViews() {
 		return ""
 	}
-	return c.findClockObstacle(c.getKnownEpoch())
+	return c.findClockWaitCondition(c.getKnownEpoch())
 }
 
 // wasOnlyVoter reports whether this node can have committed changes that no other disk has.
@@ -340,15 +340,15 @@ func (c *catchUp) runTimers() {
 }
 
 func (c *catchUp) describeWait() string {
-	if obstacle := c.findEpochObstacle(); obstacle != "" {
-		return obstacle
+	if waitCondition := c.findEpochWaitCondition(); waitCondition != "" {
+		return waitCondition
 	}
 	if c.diskCheck != nil && !c.hasOwnLog() {
 		return "this node was the only voter and has lost its state" + RecoveryHint
 	}
 	if c.diskCheck != nil {
-		if obstacle := c.diskCheck.findClientObstacle(); obstacle != "" {
-			return obstacle
+		if waitCondition := c.diskCheck.findClientWaitCondition(); waitCondition != "" {
+			return waitCondition
 		}
 		if !c.diskCheck.hasPassed() {
 			return c.diskCheck.describeWait()

@@ -26,7 +26,7 @@ const (
 //     all reported ones, and reject late messages from lower terms.
 //
 // The log may still lack changes that no surviving node has seen. None of those
-// admitted another node that has learned of it. findClientObstacle covers the
+// admitted another node that has learned of it. findClientWaitCondition covers the
 // voter's own admissions, and resumption the other changes.
 type diskCheck struct {
 	*Machine
@@ -145,9 +145,9 @@ func (d *diskCheck) hasWriteQuorum() bool {
 	return len(witnesses) == 0 || len(nodes) >= getWitnessQuorumSize(len(witnesses))
 }
 
-// findClientObstacle returns why clients of an incarnation that the log lacks may still use their locks, or "".
+// findClientWaitCondition returns why clients of an incarnation that the log lacks may still use their locks, or "".
 // No other disk records an incarnation that served without a witness, so no coordinator would fence it.
-func (d *diskCheck) findClientObstacle() string {
+func (d *diskCheck) findClientWaitCondition() string {
 	isLeaseFenced := d.config.Fence.Method == fence.MethodLease
 	if isLeaseFenced && d.now >= d.leaseExpiryTime {
 		return ""

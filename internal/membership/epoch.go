@@ -56,8 +56,8 @@ func boundLostEpochs(wallTime time.Time, knownEpoch, margin uint32) uint32 {
 	return knownEpoch + margin
 }
 
-// findClockObstacle returns why the epochs that a copied disk has lost after knownEpoch have no bound, or "".
-func (m *Machine) findClockObstacle(knownEpoch uint32) string {
+// findClockWaitCondition returns why the epochs that a copied disk has lost after knownEpoch have no bound, or "".
+func (m *Machine) findClockWaitCondition(knownEpoch uint32) string {
 	wallTime := m.config.GetWallTime()
 	if _, isUsable := getEpochLimit(wallTime, knownEpoch); isUsable || m.provenance != store.ProvenanceCopied {
 		return ""

@@ -30,7 +30,7 @@ func (c *coordinator) handleJoin(message *Message) {
 	member := current.FindNode(node)
 	isAdmitted := member != nil && member.Incarnation == message.Incarnation
 	if isAdmitted && member.Stage == replicated.StageAlive && !c.isWitnessed(member) {
-		c.reply(message, &Message{JoinReply: &joinReply{Term: c.term, Reason: c.findWitnessObstacle(node)}})
+		c.reply(message, &Message{JoinReply: &joinReply{Term: c.term, Reason: c.findWitnessWaitCondition(node)}})
 		return
 	}
 	if isAdmitted {
@@ -59,7 +59,7 @@ func (c *coordinator) handleJoin(message *Message) {
 
 func (c *coordinator) sendJoinReply(join *pendingJoin) {
 	current, node := c.getState(), join.From.Node
-	answer := &joinReply{Term: c.term, Reason: c.findJoinObstacle(current, node)}
+	answer := &joinReply{Term: c.term, Reason: c.findJoinWaitCondition(current, node)}
 	if member := current.FindNode(node); member != nil {
 		answer.Predecessor = member.Incarnation
 	} else if departed := current.FindLastDeparture(node); departed.Cause != "" {
@@ -83,8 +83,8 @@ func (c *coordinator) examinePredecessor(member *replicated.Record, message *Mes
 	}
 }
 
-// findJoinObstacle returns why node cannot be added to s now, or "".
-func (c *coordinator) findJoinObstacle(s *replicated.State, node uint32) string {
+// findJoinWaitCondition returns why node cannot be added to s now, or "".
+func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) string {
 	switch member := s.FindNode(node); {
 	case member != nil && member.Stage == replicated.StageAlive:
 		return fmt.Sprintf("node number %d belongs to the live member at %s", node, member.Address)
@@ -97,11 +97,11 @@ func (c *coordinator) findJoinObstacle(s *replicated.State, node uint32) string 
 	case c.isRecovering:
 		return "the members are rebuilding the locks of a failed node"
 	}
-	return cmp.Or(c.findCapObstacle(s, node), c.findRejoinObstacle(c.joins[node]), c.findWitnessObstacle(node))
+	return cmp.Or(c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(c.joins[node]), c.findWitnessWaitCondition(node))
 }
 
-// findCapObstacle names a node whose cap would not hold its links once node has joined s, or returns "".
-func (c *coordinator) findCapObstacle(s *replicated.State, node uint32) string {
+// findCapWaitCondition names a node whose cap would not hold its links once node has joined s, or returns "".
+func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) string {
 	smallestNode, smallestBytes := node, c.joins[node].Join.CapBytes
 	for index := range s.Members {
 		if member := &s.Members[index]; member.CapBytes < smallestBytes {
@@ -164,7 +164,7 @@ func (c *coordinator) planJoins(d *draft) {
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		join := c.joins[node]
 		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil &&
-			c.findJoinObstacle(&d.State, node) == "" {
+			c.findJoinWaitCondition(&d.State, node) == "" {
 			c.admitNode(d, join)
 			delete(c.joins, node)
 		}

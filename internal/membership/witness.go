@@ -169,8 +169,8 @@ func (c *coordinator) releaseAdmissions(version uint64) {
 	}
 }
 
-// findWitnessObstacle returns why an admission of node could not be witnessed now, or "".
-func (c *coordinator) findWitnessObstacle(node uint32) string {
+// findWitnessWaitCondition returns why an admission of node could not be witnessed now, or "".
+func (c *coordinator) findWitnessWaitCondition(node uint32) string {
 	if !c.isOnlyVoter() || c.canServeAlone(node) {
 		return ""
 	}
