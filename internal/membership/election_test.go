@@ -62,3 +62,17 @@ func TestVoterRestartsDoNotInterruptASlowFence(t *testing.T) {
 		s.waitUntil(2*time.Second, "the release of the locks", func() bool { return dead.isReleased })
 	})
 }
+
+// The delays and stalls are those of machines whose processors are all overloaded.
+func TestSlowMessagesSuspendNoNode(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		s.slowRate, s.maxDelay = 1, 600*time.Millisecond
+		isSuspended := func(host *simHost) bool { return host.process == nil || !s.hasLease(host.process) }
+		for range 24 {
+			if s.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(s.hosts, isSuspended) }) {
+				s.failf("a node is suspended, although no renewal takes as long as a lease")
+			}
+			s.pauseProcess(s.hosts[s.random.IntN(len(s.hosts))], s.drawDuration(1500*time.Millisecond))
+		}
+	})
+}

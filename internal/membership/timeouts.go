@@ -19,12 +19,10 @@ func (r *replica) getRecentDelay() time.Duration {
 }
 
 // getElectionTimeout is longer in a large cluster, where an election makes
-// every member reconnect, and longer still after the leader has been slow.
+// every member reconnect, and after the leader has been slow: an election takes
+// several round trips, so it would cost the leases that a slow leader still renews.
 func (r *replica) getElectionTimeout() time.Duration {
 	clusterSize := r.EstimateClusterSize()
-	if clusterSize <= smallClusterSize {
-		return r.timing.election
-	}
 	scaled := r.timing.election + ScaleBoundedInterval(r.timing.renewal, clusterSize)
 	return min(max(scaled, 3*(r.getRecentDelay()-r.timing.heartbeat)), r.config.FailureTimeout)
 }
