@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // repeatElections ends each coordinator's term at random intervals of up to maxInterval.
@@ -73,6 +75,24 @@ func TestSlowMessagesSuspendNoNode(t *testing.T) {
 				s.failf("a node is suspended, although no renewal takes as long as a lease")
 			}
 			s.pauseProcess(s.hosts[s.random.IntN(len(s.hosts))], s.drawDuration(1500*time.Millisecond))
+		}
+	})
+}
+
+// The coordinator's requests to hand over are lost for longer than any suspicion may last, and so are its grants.
+func TestLateSuccessorGrantsLeasesBeforeItJudges(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		faulty, endTime := s.findCoordinator(), s.now+6*DefaultFailureTimeout
+		s.holdMessage = func(message *Message) bool {
+			if message.Raft != nil {
+				decoded, err := decodeRaftMessage(message.Raft.Data)
+				return err == nil && decoded.GetType() == raftpb.MsgTimeoutNow && s.now < endTime
+			}
+			return message.From.Node == faulty.node && message.Update != nil
+		}
+		s.runFor(8 * DefaultFailureTimeout)
+		if dead := s.listDeadNodes(); len(dead) > 0 || !s.isHealthy() {
+			s.failf("nodes %v were declared dead, expected a healthy cluster", dead)
 		}
 	})
 }

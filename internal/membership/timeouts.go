@@ -24,7 +24,14 @@ func (r *replica) getRecentDelay() time.Duration {
 func (r *replica) getElectionTimeout() time.Duration {
 	clusterSize := r.EstimateClusterSize()
 	scaled := r.timing.election + ScaleBoundedInterval(r.timing.renewal, clusterSize)
-	return min(max(scaled, 3*(r.getRecentDelay()-r.timing.heartbeat)), r.config.FailureTimeout)
+	limit := r.config.FailureTimeout
+	if clusterSize <= smallClusterSize {
+		limit /= 2
+		if r.member.leaseDeadline <= r.now || r.now < r.minElectionTime {
+			return scaled // The leader renews no lease, or this node hands over.
+		}
+	}
+	return min(max(scaled, 3*(r.getRecentDelay()-r.timing.heartbeat)), limit)
 }
 
 // getQuorumTimeout outlasts the election timeout: stepping down only helps if the others still hear this leader.

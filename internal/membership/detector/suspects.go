@@ -160,7 +160,8 @@ func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve 
 		return ""
 	case results.isMajority(results.failedCount) && !isVetoed:
 		return fmt.Sprintf("it has not renewed its lease for %v", m.FailureTimeout)
-	case hasSecondCoordinator && m.isMissed && (d.quorumTime >= m.FailureTimeout && !exceedsReserve || isAtBound):
+	case hasSecondCoordinator && m.isMissed && (d.quorumTime >= m.FailureTimeout && !exceedsReserve ||
+		isAtBound && d.quorumTime >= m.FailureTimeout/2): // This coordinator must have had time to grant a lease.
 		return "it has had no lease under two coordinators"
 	case len(d.voters) == 1 && age >= 2*m.FailureTimeout && !exceedsReserve:
 		return "it gets no lease from the only voter"
