@@ -59,3 +59,18 @@ They also refuse these faults, most of which `validate-all` accepts:
 | The power switches of a group report the running node as off | The parameters name another machine. `init` contacts no device. A device that does not answer within 5 s is a warning, since many BMCs cannot be reached from their own machine |
 
 A flag set to `"0"` is left out if that is its default, because most agents take any value of a flag for true.
+
+## Agents that confirm while the node runs
+
+No attribute of the metadata says whether an agent switches power. I searched the source and metadata of fence-agents at 35f4e8a0, and
+ran none of these agents. The tests use scripts with similar metadata.
+
+| Agent | Finding | Action |
+|---|---|---|
+| `fence_aws_vpc_net`; `fence_azure_arm` with `network_fencing` | "Off" means disconnected, and `on` reconnects | `reboot` is refused, by parameter and description, so a wrapper does not hide it |
+| `fence_aws` | Reports `stopping` as off, which includes an orderly shutdown if `skip_os_shutdown` is false | That value is refused |
+| `fence_crosslink` | Takes lost pings for a power loss | It counts as stopping nothing |
+| `fence_vmware_rest`, `fence_vmware_vcloud`, `fence_ovm`, `fence_nutanix_ahv`, `fence_skalar` | Report a suspended or paused machine as off | No `on` after "Already OFF". The other agents for hypervisors are included as a precaution |
+
+A list of permitted power switches was rejected: it would refuse every new one. So was the term "I/O Fencing agent", which version 4.12.1 uses
+for IPMI too.

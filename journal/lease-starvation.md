@@ -70,4 +70,27 @@ The mode switch and its thresholds are gone. [deletions.md](deletions.md) has th
 7189494561712812822, one run: no suspension, and all of 27,628,644 requests granted. The 32-vCPU machine was shared and had a load
 average of 164 to 240. It could not carry the whole rate: the mean was 92,000 operations a second, idle periods included, about
 half of the schedule's. The lowest remaining lease that any client saw was 0.75 s, against 4.3 s with ten nodes on a quiet
-machine. I did not find out whether a daemon or the test process was late then.
+machine.
+
+## Overloaded machines
+
+That run kept no record that could show the cause, so I repeated its conditions: 48 nodes on three cores of a shared machine for
+90 s, with each thread's state and `schedstat` sampled every 0.15 s. The lowest leases were 2.5 s. There was no election, no thread waited for the disk for 0.7 s,
+and the test process was not delayed. The coordinator was twice runnable for 0.9 s without a processor. A renewal needs the member, the
+coordinator, a voter, the coordinator and the member in turn, and local clusters turn `high_priority` off. So scheduling delays are the
+probable cause of the 0.75 s, with or without the election described next.
+
+With the race detector and 32 tests at a time on three cores, nodes were suspended 54 times, although no thread waited over 1.7 s.
+Coordinators stepped down 69 times. That is a fault of the product: one quorum check of over 1.5 s ended the term, and the election's round trips then
+outlasted the leases. Only clusters of over 64 nodes adapted their timeouts to a slow leader. Now all do.
+
+| Simulated delay of each message | Suspended node-seconds, before → after | With a stall of up to 1.5 s every 5 s |
+|---|---|---|
+| Up to 0.6 s | 0 → 0 | 97 → 0 |
+| Up to 0.8 s | 0 → 0 | 147 → 0 |
+| Up to 1.0 s | 39 → 0 | 499 → 22 |
+| Up to 1.2 s | 703 → 0 | 941 → 89 |
+
+Each figure sums eight runs of five nodes for 120 s. The race run then passed, with 19 suspensions and 26 step-downs, some of which its tests
+cause. The cores were less contended then, so that is no controlled comparison. Some leases in the first run ended before any election, and
+event loops were up to 4.2 s late. No timeout helps those.

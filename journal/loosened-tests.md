@@ -118,3 +118,12 @@ that follow a new signature are left out.
 | Two drain tests expect a holder's new lock to succeed | Intended. `TestShutdownRefusesAHoldersNewLocks` keeps the refusal for a shutdown |
 | `TestHolderOfLostLockCannotWrite` waits for the removal of one record, not of all | Slightly weaker: it would miss a second stale record. It gained a case |
 | The checker's passes, the short read, the codec's fuzz test and the test of mappings | As strict or stricter |
+
+## 65b082a: the concurrency of the race run
+
+This is a model-made review, by a model that did not write the commit.
+
+| Change | Finding | Action |
+|---|---|---|
+| `-p 6 -parallel 8`, because daemons lost leases | No assertion changed, but it hid a fault: [needless elections](lease-starvation.md#overloaded-machines) on overloaded machines | The product is fixed, and `TestSlowMessagesSuspendNoNode` has the case. The limit stays, since a daemon without a processor must lose its lease |
+| The simulators' packages are left out | For `internal/membership`, a simulation has one goroutine, and `runner` still runs | Kept |

@@ -4,7 +4,7 @@
 // These are all of its rules. T is the failure timeout, and a probe round lasts T/12.
 //
 //  1. Time counts only while the coordinator has a quorum. The voters keep a Snapshot of all counts, so that neither
-//     a stall nor an election restarts one.
+//     a stall nor an election restarts one. Each voter sends its Snapshot to a new coordinator.
 //  2. A member is a suspect once it has shown no lease for T/4, or its address refuses a connection. The other voters
 //     then probe it. It is dead if a majority of them is refused, or if a majority has had no answer for T/2 and it
 //     has shown no lease for T. While others wait for it, shorter outages in quick succession add up to that T.

@@ -1,0 +1,43 @@
+# Elections and pairs of faults
+
+## A voter in a restart loop
+
+Each start of a voter raises the term. With a restart every 0.1 to 0.6 s, the cell `power-loss/member/restarts/agent` waited 25.6 s with
+a0055ae, and now waits 6.4 s (one run each, on a shared machine). There were four causes:
+
+- A term under 0.25 s sent no counts, and the time from the last snapshot to the next term was lost.
+- The announcement of a coordinator reset every count below 1.5 s.
+- A coordinator that had restarted had no counts.
+- Every election cancels the running agents.
+
+Counts are now sent 20 ms into a term, up to 1 s of the gap counts, and every voter passes its counts to a new coordinator. With an
+election every 75 to 150 ms, a death is declared within 8 s. That does not help an agent, so the voters also refuse to raise the term for a
+voter that they do not need, if it has just restarted or a fence is due. Elections with other causes still cancel agents.
+
+## A lossy second node
+
+`TestFaultPairs` has 1,380 cells. Before these changes, 10 of those with a restart loop failed with one seed, with waits of up to 50 s.
+The next table is for the 270 cells with partly broken links and a second node that loses 5 to 30%, with up to 6 seeds each.
+
+| Version | Cells with a healthy node fenced | Cells over their time limit |
+|---|---|---|
+| Compare the ends' failed peers, then their slow rounds | 7 | 8 |
+| Score each peer over the rounds in which both ends probed it; hand over after slow probes of two suspects | 0 | 8 |
+| The score; hand over when several members lose their probes of the coordinator | 1 | 13 |
+| **The score; no handover; a link's age follows its ends' own counts of rounds** | 0 | 6 |
+
+I expected a handover from the lossy coordinator to help. It often went to a voter that the faulty node could not reach, which
+cost another 6 s. The six remaining cells have 25 or 30% loss, and wait 23.0 to 34.8 s.
+
+The default test draws losses of up to 20% and runs every seventh cell. With `-membership.matrix-seeds 4`, one of all the cells misses its
+limit, by 0.05 s. With `-membership.matrix-loss 30` too, three miss it by up to 1 s. No healthy node is fenced. With real daemons, 120
+cells (ten faults, with every role, second fault and fence method) pass, and the longest wait is 14.9 s.
+
+## Slow leaders
+
+See [lease-starvation.md](lease-starvation.md#overloaded-machines) for the longer election timeout. Its first version kept a flapping
+coordinator in office for 27 s. The successor then declared three healthy members dead in its first 10 ms, because their suspicions had reached their
+bound. A coordinator now has 3 s to grant leases first, and the longer timeout ends with the voter's lease.
+
+A cost may remain. With 40 seeds, five of the cells with 50% loss and a death miss their limit by up to 3.3 s, against two by up to 1 s before. With
+20 seeds, one cell with a flapping coordinator and a death releases the dead node's locks late, against none.
