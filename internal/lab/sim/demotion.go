@@ -54,19 +54,17 @@ func (s *simulation) changeDemotion() {
 	case demoted != nil && s.random.IntN(5) != 0:
 		s.promote(demoted)
 	case len(serving) >= 2:
-		isMaster := func(candidate *node) bool { return candidate.engine.GetLoadReport().MasteredBytes > 0 }
 		target := cmp.Or(pick(s.random, serving, isMaster), serving[0])
 		if s.random.IntN(4) == 0 {
 			target = drawElement(s.random, serving...)
 		}
 		s.demote(target)
-		s.stallSomeLinks(target)
+		s.stallSomeLinks(target, drawElement(s.random, 0, 50, 100), s.now+s.drawDuration(20*s.scenario.maxTimeStep))
 	}
 }
 
-// stallSomeLinks leaves a node fully, partly or not at all connected.
-func (s *simulation) stallSomeLinks(target *node) {
-	percent, until := drawElement(s.random, 0, 50, 100), s.now+s.drawDuration(20*s.scenario.maxTimeStep)
+// stallSomeLinks stalls each direction of a node's links with a probability of percent.
+func (s *simulation) stallSomeLinks(target *node, percent int, until time.Duration) {
 	for _, pair := range s.connections {
 		for direction := range pair.ends {
 			if slices.Contains(pair.ends[:], target) && s.random.IntN(100) < percent {
