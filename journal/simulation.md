@@ -102,3 +102,10 @@ later ticket to have existed at the death at which the earlier one was noted, wh
 Tripling the links' reserve ([memory-layout.md](memory-layout.md)) halved the record limit under the pressure workload's cap, so
 that an overrun stayed below the cap. A review noticed it ([design-review.md](design-review.md)). That cap is now tripled too.
 The squeezed workload had the same slack and was overlooked at first. Its cap is tripled as well, which restores the reserve's share of it.
+
+## Random demotions seldom reached a partial copy
+
+Most of their groups were claimed whole, or the node was promoted first. `TestSeedsWithTakeovers` lets the claims narrow before each demotion, and keeps
+the node's links stalled. A seed then has 12 grants from partial copies, not 0.3, and 40 combined grants, not 5. It found no fault of the
+engine in 13,000 seeds, not even the wrong sequence number of a queued read, which a script had shown. All seeded runs promote every node before
+they check liveness, so only scripts detect a request that waits for a fence without need.
