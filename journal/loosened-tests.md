@@ -119,6 +119,9 @@ that follow a new signature are left out.
 | `TestHolderOfLostLockCannotWrite` waits for the removal of one record, not of all | Slightly weaker: it would miss a second stale record. It gained a case |
 | The checker's passes, the short read, the codec's fuzz test and the test of mappings | As strict or stricter |
 
+84de649 narrowed the exemption to the older generation, gave plain reads a strict bound, and turned `AllowsDemotion` on in all seeded runs.
+The searches for migrations and seals still run without it.
+
 ## 65b082a: the concurrency of the race run
 
 This is a model-made review, by a model that did not write the commit.
