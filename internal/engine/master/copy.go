@@ -133,6 +133,7 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	groupCopy := m.GetCopy(cell)
 	group := m.Groups.Get(groupCopy.Group)
 	groupCopy.State = discarded
+	m.retrySilentWaitsOf(m.GetReference(groupCopy))
 	m.endTransition(cell, MigrationAborted)
 	m.deleteSeal(cell, groupCopy)
 	m.deleteRound(cell, groupCopy)
@@ -144,7 +145,6 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	if groupCopy.CellCount == 0 {
 		m.Cells.Free(cell)
 	} else {
-		m.RetrySilentWaits()
 		m.continueDiscard(&discard{cell, m.Table.NewGroupCursor(cell, m.GetIndexLimit(group))})
 	}
 }

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"slices"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -35,8 +37,18 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 	return isBlocked
 }
 
-// RetrySilentWaits follows each change of the suspects or of the view, and the end of a copy that has locks.
+// RetrySilentWaits follows each change of the suspects or of the view.
 func (m *Master) RetrySilentWaits() { m.wakeParked(&m.parked.forSilentHolders) }
+
+// retrySilentWaitsOf follows a silent holder's release in a copy, and the end of the copy's service.
+func (m *Master) retrySilentWaitsOf(reference peer.Reference) {
+	m.parked.forSilentHolders = slices.DeleteFunc(m.parked.forSilentHolders, func(key parkedKey) bool {
+		if key.Reference == reference {
+			m.parked.waiting.Schedule(key)
+		}
+		return key.Reference == reference
+	})
+}
 
 // CountSilentWaits returns the number of requests that are parked until a silent node answers or is fenced.
 func (m *Master) CountSilentWaits() (count int) {

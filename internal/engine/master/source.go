@@ -148,7 +148,7 @@ func (m *Master) freeze(current *transition) {
 		return
 	}
 	groupCopy.State, current.outgoing.frozenAt = Frozen, m.Now
-	m.RetrySilentWaits()
+	m.retrySilentWaitsOf(m.GetReference(groupCopy))
 	current.outgoing.cursor = m.Table.NewGroupCursor(current.cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
 	if groupCopy.flags&isSealed != 0 {
 		network.Send(m.Network, current.peer, peer.SealCopy{Reference: m.GetReference(groupCopy), Filter: m.seals[current.cell]})

@@ -51,7 +51,7 @@ func (m *Master) prepareDowngradeOrRelease(
 ) arena.Cell {
 	m.Activity.Master.Count++
 	if len(m.parked.forSilentHolders) > 0 && m.Network.IsSilent(owner) {
-		m.RetrySilentWaits()
+		m.retrySilentWaitsOf(address.Reference)
 	}
 	lockCell := m.Table.FindLock(cell, owner, address.LockID)
 	if lockCell != 0 && change.IsChanged {

@@ -249,6 +249,7 @@ func (r *Requester) finishMemberUpdate(cell arena.Cell, lock *lockRecord) {
 		return
 	}
 	lock.flags &^= lockUnconfirmed | lockRegistering
+	r.inquireIfDemoted(r.getLockBinding(lock).group)
 	if carrier := r.rings.getCarrier(cell); !r.updateCarrier(carrier) && !r.getLock(carrier).has(lockUnconfirmed) {
 		r.confirmUpdate(cell, lock)
 	}

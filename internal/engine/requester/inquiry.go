@@ -52,7 +52,7 @@ func (r *Requester) startInquiry(groupCell arena.Cell) {
 func (r *Requester) isAwaited(location *locationRecord) bool {
 	return location.requests != 0 || location.has(hasSentUpdates|needsUpdates) &&
 		r.mayHaveLock(location, func(lock *lockRecord) bool {
-			return lock.has(lockUnconfirmed) && lock.has(lockConfirm|lockHasFailure|lockHasRequest)
+			return lock.has(lockConfirm|lockHasFailure) || lock.has(lockUnconfirmed) && lock.has(lockHasRequest)
 		})
 }
 

@@ -124,6 +124,15 @@ func (n *node) mayBeSuperseded(group master.CopyDescription) bool {
 	return isDemoted(n) || uint32(group.Generation>>view.CounterBits) < n.member.PromotedEpoch
 }
 
+// hasLaterCopy reports whether a node has a later generation of group.
+func (s *simulation) hasLaterCopy(group master.CopyDescription) bool {
+	return slices.ContainsFunc(s.nodes, func(n *node) bool {
+		return n.engine != nil && slices.ContainsFunc(n.engine.ListGroupCopies(), func(other master.CopyDescription) bool {
+			return other.Key == group.Key && other.Generation > group.Generation
+		})
+	})
+}
+
 // recordHandover keeps a demotion or a promotion from excusing the loss of a value block that its writer had asked for.
 // Only a migration that is under way may lose one, since its copies are discarded if their shard moves.
 func (m *model) recordHandover() {

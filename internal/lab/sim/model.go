@@ -175,6 +175,9 @@ func (m *model) recordTicket(queued *request, kind resource.Kind, ticket uint64)
 // recordQueueOrder notes the queue positions that only a failing master knows.
 func (m *model) recordQueueOrder(master *node) {
 	for _, group := range master.engine.ListGroupCopies() {
+		if master.mayBeSuperseded(group) && m.simulation.hasLaterCopy(group) {
+			continue // the lock IDs of its waiters may have been reused
+		}
 		var lastTicket uint64
 		for _, waiter := range group.Waiters {
 			lastTicket = max(lastTicket, waiter.Ticket)

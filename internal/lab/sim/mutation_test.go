@@ -110,8 +110,11 @@ var mutations = []mutation{
 	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)", "mayGrant != nil"},
 }
 
+// sizeDetector stands for isCaughtAtSize.
+const sizeDetector = "size"
+
 // detectors lists the tests that may catch a mutation, in the order of trial.
-var detectors = []string{"TestScripts", "TestSeeds", "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover"}
+var detectors = []string{"TestScripts", "TestSeeds", sizeDetector, "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover"}
 
 var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 
@@ -130,6 +133,10 @@ func TestMutations(t *testing.T) {
 				if isCaught && mode != "all" {
 					break
 				}
+				if detector == sizeDetector {
+					isCaught = isCaughtAtSize(t, tested) || isCaught
+					continue
+				}
 				command := exec.CommandContext(t.Context(), binary, "-test.run=^"+detector+"$", "-test.failfast", "-test.cpu=1", "-seed-count=3000", "-max-failure-count=1")
 				output, _ := command.CombinedOutput() // a violation is recognized by its message
 				if found := violationPattern.Find(output); found != nil {
@@ -137,7 +144,7 @@ func TestMutations(t *testing.T) {
 					t.Logf("%s: caught by %s: %s", tested.name, detector, strings.Join(strings.Fields(string(found)), " "))
 				}
 			}
-			if !isCaught && !isCaughtAtSize(t, tested) {
+			if !isCaught {
 				t.Error("no check reported a violation")
 			}
 		})
