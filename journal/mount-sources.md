@@ -20,3 +20,7 @@ types is safer than a probe at the start, which has no second node to compare wi
 
 A marker file in the source fails on a read-only or squashed export, and stays after the last mount. The mounts hold shared
 locks named after the file handles of the source and its ancestors instead (`lockspace.go`).
+
+The same locks refuse a second file system in a lockspace, whose inode numbers would conflict falsely. Putting the file system's ID into
+each lock name would need no refusal, but the ID can differ between a server and its clients, and their locks would then not conflict at all.
+So IDs are compared only where a difference is certain.

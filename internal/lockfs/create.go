@@ -88,6 +88,9 @@ func (c *creation) openFile() (err error) {
 func (c *creation) findOrCreateFile() error {
 	fs, in := c.fs, c.in
 	c.call.finish()
+	if err := fs.checkCreation(in.Caller, c.entryName); err != nil {
+		return err
+	}
 	err := fs.runAsCreator(in.Caller, in.Umask, func() (err error) {
 		flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
 		c.descriptor, err = unix.Openat(c.parent.descriptor, c.name, flags, in.Mode)

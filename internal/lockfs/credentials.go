@@ -21,6 +21,40 @@ func (fs *fileSystem) readCredentials(from fuse.Caller) credentials {
 	return credentials{from.Owner, readThreadGroups(from.Pid)}
 }
 
+// getCheckedCredentials returns the credentials with which the source must check a change of nodes, whose meta locks
+// the caller has pinned. The kernel has checked it before that, and another node may have changed a permission since.
+// The result is zero if the change needs no further check.
+func (fs *fileSystem) getCheckedCredentials(from fuse.Caller, nodes ...*node) credentials {
+	if fs.source.isNFS || fs.owner.Uid != 0 || from.Uid == 0 || from.Pid == 0 {
+		return credentials{} // The request already runs as the caller, or the caller's groups are unknown.
+	}
+	const changeBits = unix.S_IWUSR | unix.S_IXUSR
+	for _, changed := range nodes {
+		var stat unix.Statx_t
+		if changed == nil || readStat(changed.descriptor, "", &stat) != nil ||
+			stat.Uid == from.Uid && (!changed.isDirectory() || stat.Mode&changeBits == changeBits) {
+			continue
+		}
+		if !hasCapability(from, unix.CAP_DAC_OVERRIDE, stat.Uid) && !hasCapability(from, unix.CAP_FOWNER, stat.Uid) {
+			return fs.readCredentials(from)
+		}
+	}
+	return credentials{}
+}
+
+// checkCreation repeats the kernel's check that from may add name, unless it exists. The caller has pinned the meta
+// lock of the directory.
+func (fs *fileSystem) checkCreation(from fuse.Caller, name entryName) error {
+	parent := name.parent
+	user := fs.getCheckedCredentials(from, parent)
+	if user.Uid == 0 || readStat(parent.descriptor, name.name, new(unix.Statx_t)) == nil {
+		return nil
+	}
+	return user.run(func() error {
+		return unix.Faccessat(parent.descriptor, ".", unix.W_OK|unix.X_OK, unix.AT_EACCESS)
+	})
+}
+
 // run calls operation on a thread that has the mount's own credentials. Unlike runAsCaller it gives up the capabilities
 // that override permissions, so every file system checks them.
 func (c credentials) run(operation func() error) error {

@@ -49,6 +49,9 @@ func (fs *fileSystem) createEntry(
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, header), func() error {
+			if err := fs.checkCreation(header.Caller, entryName{parent, name}); err != nil {
+				return err
+			}
 			if err := fs.runAsCreator(header.Caller, umask, func() error { return create(parent) }); err != nil {
 				return err
 			}
@@ -84,6 +87,9 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	link := func(parent, target *node) error {
 		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
+			if err := fs.checkCreation(in.Caller, entryName{parent, name}); err != nil {
+				return err
+			}
 			if fs.hidden.isRemoved(target) {
 				return unix.ENOENT
 			}

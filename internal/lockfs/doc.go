@@ -10,7 +10,8 @@
 // attributes also expire after 1 s, or with the node's lease if that is sooner.
 //
 //   - Attributes: Always
-//   - Existing directory entries: Except for 2 s after a conflict on the entry or, for a file, on its directory
+//   - Existing directory entries: Except for 2 s after a conflict on the entry or its directory. Before Linux 6.2, the
+//     entry of a directory lasts only 20 ms
 //   - Missing names, listings: None
 //   - Data of a file opened read-only: In the page cache. From Linux 6.6, not if it was opened within 2 s of a
 //     conflict

@@ -265,16 +265,12 @@ func (c *entryChange) getKernelView(changed entry) lookupResult {
 
 // apply changes the source, under all locks.
 func (c *entryChange) apply() error {
-	fs, change := c.fs, c.changeSource
-	if slices.ContainsFunc(c.entries, func(next entry) bool { return c.getKernelView(next).child != next.child }) {
-		// The kernel has checked the permission for other files, and would update those.
-		if c.canRestart {
-			return errRestart
-		}
-		if !fs.source.isNFS {
-			change = func() error { return fs.readCredentials(c.header.Caller).run(c.changeSource) }
-		}
+	fs, first, last := c.fs, c.entries[0], c.getLast()
+	if c.canRestart && (c.getKernelView(first).child != first.child || c.getKernelView(last).child != last.child) {
+		return errRestart // The kernel would update other files.
 	}
+	user := fs.getCheckedCredentials(c.header.Caller, first.parent, first.child, last.parent, last.child)
+	change := func() error { return user.run(c.changeSource) }
 	for _, next := range c.entries {
 		if next.child != nil && next.parentID != next.parent.id && fs.entries.markConflict(next.child) {
 			fs.entries.invalidateEntries(next.child) // The kernel updates only the entries of the alias.

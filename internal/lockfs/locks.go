@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -130,6 +132,11 @@ func (fs *fileSystem) pinLocks(from caller, claims ...claim) (pins pinSet, err e
 		return nil, errLocksUnavailable
 	}
 	slices.SortFunc(claims, compareClaims)
+	for index := 1; index < len(claims); index++ {
+		if first, second := claims[index-1].node, claims[index].node; first != second && first.inode == second.inode {
+			return nil, unix.ESTALE // One node is outdated, and its lock would wait for that of the other.
+		}
+	}
 	for index, next := range claims {
 		if index > 0 && next == claims[index-1] {
 			continue

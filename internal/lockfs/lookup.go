@@ -118,7 +118,7 @@ func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
 	case mayBeRemoved && kind >= callRemove:
 		// The name may change once more, and the kernel would then mark a file as removed that still exists.
 		return true, nil
-	case !isMoving:
+	case !isMoving || kind == callChdir: // The next lookup drops an alias, after which getcwd fails in it.
 		return false, nil
 	case kind == callRenameNoReplace && l.lastLookup.child == child && l.lastLookup.entryName != l.entryName &&
 		l.canRestart(l.lastLookup.entryName, l.entryName) && !l.restart.isFirstName(l.entryName):

@@ -248,7 +248,7 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 	directory.location.ownLocation = ""
 	isKnown := directory.lookupCount > 0
 	t.fs.mutex.Unlock()
-	if isOwnMove || !isKnown {
+	if isOwnMove || !isKnown || ctx.Err() != nil {
 		return
 	}
 	t.fs.entries.runWithDirectoryLocks(func() {

@@ -12,11 +12,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -34,6 +36,8 @@ var (
 // Each subtest expects what a local file system does. test/guest/nfs-names.sh runs them on NFS.
 func TestNamespace(t *testing.T) {
 	t.Parallel()
+	// With Yama, this lets a mount without root read the system calls of this process. Without Yama it fails.
+	_ = unix.Prctl(unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY, 0, 0, 0)
 	runSubtests(t, newNamespaceFixture(t), map[string]func(*fixture){
 		"SingleSuccess":        testSingleSuccess,
 		"RandomChanges":        testRandomChanges,
@@ -340,6 +344,44 @@ func testRenameOntoOwnLink(f *fixture) {
 	f.check(errors.Join(unix.Rename(paths[1]+"a/file", paths[1]+"b/file"), unix.Unlink(paths[0]+"b/file")))
 	f.expectError("stat", unix.Stat(paths[1]+"b/file", new(unix.Stat_t)), unix.ENOENT)
 	f.expectContent(paths[1]+"a/file", "a/file")
+}
+
+// The kernel checks the permission before it sends the request, which then waits for the directory's lock.
+func TestChangeAfterRemovalOfPermission(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("a mount for other users needs root")
+	}
+	f := newFixture(t, localcluster.Options{}, "--allow-other")
+	f.check(errors.Join(os.Chmod(filepath.Dir(f.source), 0o755), os.Chmod(f.source, 0o755)))
+	client := clustertest.Dial(t, f.cluster, 2)
+	for index, script := range []string{"rm file", "mv file new", "ln file new", "mkdir new", ": > new"} {
+		name := fmt.Sprint(index)
+		path, sourcePath := f.makeDirectory(name, "file")[0], filepath.Join(f.source, name)
+		f.check(errors.Join(os.Chmod(sourcePath, 0o777), os.Chmod(sourcePath+"/file", 0o666)))
+		meta := f.getResource(inodeFamily, name, loftlock.Meta)
+		lock, err := client.Lock(t.Context(), meta, loftlock.PR)
+		f.check(err)
+		command := f.newScript(fmt.Sprintf("cd %q; (%s) 2>&1 | grep 'Permission denied'", path, script))
+		command.Dir, command.Env = "/", append(os.Environ(), "LC_ALL=C")
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 100, Gid: 200}}
+		result := startOperation(command.Run)
+		f.waitForWaiters(client, meta, 1)
+		f.check(errors.Join(os.Chmod(sourcePath, 0o755), lock.Unlock(t.Context())))
+		if f.waitForResult(result) != nil {
+			t.Errorf("%q did not fail with EACCES", script)
+		}
+	}
+}
+
+// A node that the kernel has forgotten can outlast the creation of its successor. Their locks conflict.
+func TestClaimsOfTwoNodesOfOneInode(t *testing.T) {
+	file := identity{inode: 7}
+	_, err := new(fileSystem).pinLocks(caller{},
+		claimMeta(&node{identity: file}, loftlock.PR), claimMeta(&node{identity: file}, loftlock.PW))
+	if !errors.Is(err, unix.ESTALE) {
+		t.Errorf("pinLocks returned %v: expected ESTALE", err)
+	}
 }
 
 func testSubmount(f *fixture) {

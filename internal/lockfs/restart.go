@@ -230,6 +230,7 @@ const (
 	// callUnknown is for io_uring, and for a thread that this process may not trace.
 	callUnknown callType = iota
 	callOther
+	callChdir
 	// callCreate is an open with O_CREAT.
 	callCreate
 	callRemove
@@ -252,6 +253,8 @@ func readCallType(threadID uint32) callType {
 	}
 	hasFlag := func(index int, flag uint64) bool { return arguments[index]&flag != 0 }
 	switch number {
+	case unix.SYS_CHDIR:
+		return callChdir
 	case unix.SYS_OPENAT:
 		if hasFlag(openFlagsIndex, unix.O_CREAT) {
 			return callCreate
