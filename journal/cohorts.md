@@ -1,6 +1,6 @@
 # Hot shots of files that do not group
 
-Cohorts of single files were replaced by [fragments.md](fragments.md); the count by directory remains.
+Cohorts of single files were replaced by [fragments.md](fragments.md); the count by directory by [move-forecast.md](move-forecast.md).
 
 ## Problem
 

@@ -78,7 +78,9 @@ values.
 [migration-quota.md](migration-quota.md) replaced the affinity budget and the exponential pace, and covers joins and the
 refusals of a fast fill. [cohorts.md](cohorts.md) covers ungroupable names, which this first design never moved.
 
-## Open: flat names under alternating users
+## Flat names under alternating users
+
+[move-forecast.md](move-forecast.md) replaced the vote and the cooldown, and solved the following.
 
 `TestAlternatingUsersWithStaleReports/flat` bounds migrations at 600 a second. Seeds 1 and 2 pass, but seeds 3 to 6 peak at 746 to 828 in
 the first 25 s. `minMoveCost = 3` gave 421 to 515 on all six. It is not adopted, because its cost in locality has not been measured.

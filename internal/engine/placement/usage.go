@@ -18,7 +18,7 @@ type ShortTick uint16
 func ToShortTick(now time.Duration) ShortTick { return ShortTick(now / TickDuration) }
 
 const (
-	// cellsPerVisit is the number of cells whose transfer takes the processor time of one remote visit.
+	// cellsPerVisit is the number of cells whose transfer is estimated to cost as much as one remote visit.
 	cellsPerVisit = 1024
 	// maxVisitCount is the largest length that is stored for a run.
 	maxVisitCount = 1<<7 - 1
@@ -26,7 +26,7 @@ const (
 	isSampled = maxVisitCount + 1
 	// isResumed marks a run that has continued after minPause.
 	isResumed = maxVisitCount + 1
-	// These take the place of the previous run's length, which counts as 2 if it was 1.
+	// These replace the previous run's length, which counts as 2 if it was 1.
 	unknownHistory = 0
 	sharedHistory  = 1
 
