@@ -1,0 +1,72 @@
+# Sizes, whole writes and mappings in the mount
+
+Scripts that compare the mount with ext4 showed lost writes and old sizes without any fault. Before the changes below, the tests in
+`data_test.go` kept 200 of 600 `RWF_APPEND` records, mixed two writes in the second round, and got a wrong size in 17 of 24 cases.
+Kernel functions are those of Linux 6.1 and 6.12, in Debian's source packages. The tests ran on 7.3 and, emulated, on 6.1.
+
+## The size
+
+`generic_write_checks_count`, `generic_copy_file_checks` and `flock64_to_posix_lock` read the inode's size before FUSE sends any
+request, and so do `sendfile` and page faults. That cache cannot be turned off.
+
+| Option | Result | Chosen |
+|---|---|---|
+| Correct each request | A copy at the old end of the file and a fault beyond it send none | No |
+| Keep the write lock while the file is open | One reader would block all writers | No |
+| After a change, each node with the file open takes the write lock again | Not built. The writer must keep that lock between the requests of a call, and cannot write dirty pages during a truncation, so it would deadlock | No |
+| The writer keeps its lock and passes a barrier, at which the others read the size from the source | No wrong size | Yes |
+
+A node subscribes only when it loses the write lock of an open file, so a file with one user needs no further lock. Its writer pays one
+try-lock for each grant.
+
+**Raising.** A reply with a new size makes the kernel truncate its cache later, which zeroes newer data. `fuse_notify_store` raises the
+size and truncates nothing, even during a local truncation. An earlier attempt with zero bytes failed (mount.md). One byte from
+unreadable memory works: the size is set before the copy fails.
+
+**Lowering** still needs the mount's own `stat`. Root finds the file by `open_by_handle_at`, since the opener may have exited.
+I first lowered the size even while a page read waited for the lock. The `stat` then blocked on that page, the size could not be raised
+again, and 2 of 100 random histories had a wrong result, such as SIGBUS within the file. The size now stays too large until that read is served.
+
+## Whole writes
+
+The revocation waited for the end of an append's system call. It now does so for every write. The thread's `write_bytes` tells io_uring
+and AIO calls apart on 6.12, which counts a call's length at its start, and a thread that sleeps without a request has ended its call.
+Waiting 5 s for any blocked thread stalled other nodes behind `copy_file_range`, so the wait now checks the system call's number.
+
+## Mappings
+
+A direct write changed the source while a dirty page kept the old bytes, and the page's writeback undid it.
+
+| Option | Result | Chosen |
+|---|---|---|
+| Write back only the bytes that differ from a copy | Doubles the memory of each mapped file. Not built | No |
+| Send all writes through the page cache | Puts a concurrent append's data at an old offset, before any lock | Only before 6.6, and not for `O_APPEND` |
+| Drop the pages, and hold back their reads until the change is made | No lost write. It also replaced the hiding of the size during a write | Yes |
+
+The first version deadlocked within 40 random histories: `lockcache` admits no writeback while a revocation waits for pins, and the
+writer now has a pin while it waits for writeback. Page I/O therefore also pins reentrantly. A read that waited for a local
+truncation used to be served by force and fail with `EIO`. The invalidation now starts another pass without it.
+
+One run of the mapping test, at a load average near 130, loaded the old bytes directly after `fallocate`. About 25,000 further rounds and
+380,000 rounds of two narrower loops did not repeat it. My guess is `zap_present_folio_ptes`, which unmaps a clean page before it
+flushes the TLB, in a preempted `stat` of a third process. The narrower loops were meant to show that, and did not.
+
+## Pages of a mount that has ended
+
+The kernel keeps them, even after an abort. The daemon has a clone of the device, and now also a table of the open files, so it
+drops their pages before it releases the locks. Two things failed on the way:
+
+- A daemon that was killed during that notification could not exit, since it waited for its own reply. The watchdog now covers it too.
+- Recent kernels refuse notifications after an abort, and the watchdog aborted after 1 s. It now waits for the daemon, which frees
+  the killed mount's requests with `FUSE_NOTIFY_RESEND`.
+
+## What Linux forces
+
+| Result | Source |
+|---|---|
+| The offset after a simultaneous append | `generic_write_checks_count` sets it to the inode's size, and `fuse_direct_io` adds the reply's length. The reply has no other field, and `fuse_dev_do_write` rejects the errors that restart a call. Failing the call would break every shared log |
+| `RWF_APPEND` through io_uring or AIO | `fuse_write_flags` sends the open file's flags and the sync flags. The request equals a `pwrite` at the old end, which must succeed |
+| The end of a write | `fuse_direct_io` and `fuse_perform_write` send neither a total length nor a last-request flag |
+| A size that stays too large | `fuse_change_attributes` returns early under `FUSE_I_SIZE_UNSTABLE`, and otherwise calls `truncate_pagecache`, which waits for locked pages. A lock request has only absolute offsets |
+| Futexes | The kernel queues waiters by inode and offset, and tells the file system nothing. LMDB's lock on byte 0 lets the mount refuse that one program |
+| Pages without a running mount or daemon | A mapped page is read without the kernel, and `fuse_abort_conn` drops none |
