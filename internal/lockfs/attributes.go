@@ -217,7 +217,9 @@ func (fs *fileSystem) changeAttributes(target *node, in *fuse.SetAttrIn) (err er
 		err = unix.Fchownat(target.descriptor, "", int(int32(userID)), int(int32(groupID)), unix.AT_EMPTY_PATH)
 	}
 	if mode, isSet := in.GetMode(); isSet && err == nil {
-		err = unix.Chmod(target.getPath(), mode)
+		if err = unix.Chmod(target.getPath(), mode); errors.Is(err, unix.EPERM) && clearsOnlySetIDBits(target, mode) {
+			err = nil // A source that checks the caller clears them during the write.
+		}
 	}
 	if size, isSet := in.GetSize(); isSet && err == nil {
 		switch handleID, hasHandle := in.GetFh(); {

@@ -145,15 +145,21 @@ func checkAttributeChange(target *node, in *fuse.SetAttrIn) error {
 	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
 		return checkOwner(in.Caller, &stat, unix.CAP_CHOWN)
 	}
-	// The kernel clears set-ID bits in the name of any writer.
 	mode, hasMode := in.GetMode()
-	changedBits := mode ^ uint32(stat.Mode)&^unix.S_IFMT
-	isCleared := changedBits != 0 && changedBits&^setIDBits == 0 && changedBits&mode == 0
-	if hasMode && !isCleared || in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_ATIME_NOW) == fuse.FATTR_ATIME ||
+	if hasMode && !clearsOnlySetIDBits(target, mode) ||
+		in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_ATIME_NOW) == fuse.FATTR_ATIME ||
 		in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW) == fuse.FATTR_MTIME {
 		return checkOwner(in.Caller, &stat, unix.CAP_FOWNER)
 	}
 	return nil
+}
+
+// clearsOnlySetIDBits reports whether mode is one that the kernel gives target in the name of any writer.
+func clearsOnlySetIDBits(target *node, mode uint32) bool {
+	var stat unix.Statx_t
+	err := readStat(target.descriptor, "", &stat)
+	changedBits := mode ^ uint32(stat.Mode)&^unix.S_IFMT
+	return err == nil && changedBits != 0 && changedBits&^setIDBits == 0 && changedBits&mode == 0
 }
 
 // changeExtendedAttribute runs change, which sets or removes name, with the rules for from and not for this process.

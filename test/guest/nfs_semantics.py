@@ -26,6 +26,7 @@ COMMANDS = [
     "./execute_only output",
     "cat execute_only",
     "./private_program",
+    "echo data 1<> set_id; echo data > set_id; cat set_id",
     "touch -d @1000 empty; : > empty; test $(stat -c %Y empty) = 1000; echo $?; rm empty",
     f"python3 -c '{WAL_PROGRAM}'; rm db*",
 ]
@@ -54,7 +55,11 @@ def create_files(directory: Path) -> None:
         (directory / name).write_text(name)
         for path in (directory / name, directory / f"{name}.d"):
             set_acl(path, "access", named_bits, other_bits)
-    for name, mode in (("execute_only", 0o711), ("private_program", 0o700)):
+    for name, mode in (
+        ("execute_only", 0o711),
+        ("private_program", 0o700),
+        ("set_id", 0o4777),
+    ):
         shutil.copy("/bin/echo", directory / name)
         (directory / name).chmod(mode)
 
