@@ -157,8 +157,10 @@ func (r restart) isLastName(name entryName) bool {
 
 // canRestart reports whether the kernel has certainly not restarted the call whose final request is for names.
 func (s callState) canRestart(names ...entryName) bool {
-	return !s.wasStale && !slices.Equal(s.restart.names, names) &&
-		(!s.restart.isGuessed || !s.restart.isLastName(names[0]))
+	// The restarted walk can reach other directories. Once it has reached the same first one, another means a new call.
+	isRepeated := slices.EqualFunc(s.restart.names, names, func(a, b entryName) bool { return a.name == b.name }) &&
+		(s.restart.lookupCount == 0 || s.restart.isFirstName(names[0]))
+	return !s.wasStale && !isRepeated && (!s.restart.isGuessed || !s.restart.isLastName(names[0]))
 }
 
 // startRestart returns the error with which the request must fail.
