@@ -1,5 +1,7 @@
 package loftlock
 
+import "time"
+
 // The values of [NodeStatus.State].
 const (
 	NodeJoining   = "joining"   // not yet a member
@@ -27,6 +29,8 @@ type ClusterStatus struct {
 	Nodes []NodeStatus `json:"nodes"`
 	// Fences lists the members that are declared dead and still hold their locks.
 	Fences []FenceStatus `json:"fences"`
+	// Demotions lists the members that were found silent, and whose directory shards the others serve.
+	Demotions []DemotionStatus `json:"demotions,omitempty"`
 }
 
 // NodeStatus describes one node. [Client.GetNodeStatus] returns it for the connected one.
@@ -89,6 +93,16 @@ type MountStatus struct {
 	ChangeCount int `json:"change_count"`
 	// Diagnosis says why the node is not fenced although requests wait for the hung mount.
 	Diagnosis string `json:"diagnosis,omitempty"`
+}
+
+// DemotionStatus describes a member that is demoted, or that was demoted repeatedly and owns no directory shards yet.
+type DemotionStatus struct {
+	Node uint32 `json:"node"`
+	Name string `json:"name"`
+	// DemotedSince is the time of the demotion on the coordinator's clock. It is zero once the member is promoted.
+	DemotedSince time.Time `json:"demoted_since,omitzero"`
+	// RecentCount is the number of the member's demotions since it was last stable.
+	RecentCount int `json:"recent_count"`
 }
 
 // FenceStatus is the progress of one dead member's removal.

@@ -52,6 +52,8 @@ type Config struct {
 	RestartTimeout time.Duration `toml:"restart_timeout,omitzero"`
 	// DrainTimeout is how long a stopping daemon waits for its clients to release their locks.
 	DrainTimeout time.Duration `toml:"drain_timeout"`
+	// Demotion lets this node, as the coordinator, move a silent member's shards and groups before its fence.
+	Demotion bool `toml:"demotion"`
 
 	// ShortTimeSlice makes `loftlock serve` call eventloop.ShortenTimeSlice. With one
 	// busy thread per core, that lowers the p99 acquire wait by 9 to 41%. It is off
@@ -147,6 +149,7 @@ func Default() *Config {
 		FailureTimeout:  6 * time.Second,
 		DeadlockTimeout: 10 * time.Second,
 		DrainTimeout:    10 * time.Second,
+		Demotion:        true,
 		LockMemory:      true,
 		HighPriority:    true,
 		Fence:           Fence{StatusInterval: 10 * time.Minute},

@@ -58,6 +58,7 @@ type Daemon struct {
 	registry      *registry.Registry
 	registryQueue registryQueue
 	fencing       fencingState
+	demotion      demotionState
 
 	// capBytes is memory_cap, which can change while the daemon runs.
 	capBytes           atomic.Int64
@@ -314,6 +315,7 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 		d.closeFailedClients()
 		deadline = d.engine.Run()
 		d.mesh.SendOutput()
+		d.reportSuspects()
 	}
 	d.loop.Flush()
 	deadline = min(deadline, d.scheduler.getDeadline(d.now))

@@ -3,12 +3,17 @@ package daemon
 import (
 	"fmt"
 
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 // HandleInput implements eventloop.Handler. It stops at the end of the client's
 // turn, or at a request that has to wait; the scheduler then continues from there.
 func (c *client) HandleInput(data []byte) (consumedLength int) {
+	if c.connection != nil && c.daemon.engine != nil {
+		// data may have arrived during a pause since the loop read the clock, and after the service lease ended.
+		c.daemon.engine.SetTime(boottime.Now())
+	}
 	d, current := c.daemon, c.beginTurn()
 	c.hasUnhandledInput = false
 	for !c.hasUnhandledInput && !c.isDisconnected && consumedLength < len(data) {
@@ -132,6 +137,7 @@ func (c *client) submitRequest(request *wire.Request) {
 	c.trackRequest(request)
 	if request.Type == wire.RequestLock || request.Type == wire.RequestConvert {
 		request.Flags |= wire.FlagReportQueued // A request that waits for a holder is no longer in flight.
+		c.daemon.reportActivity()
 	}
 	c.daemon.engine.HandleRequest(c.session, request)
 }

@@ -28,9 +28,11 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			Seeds:                   d.config.Seeds,
 			FailureTimeout:          d.config.FailureTimeout,
 			RestartTimeout:          d.config.RestartTimeout,
+			DisablesDemotion:        !d.config.Demotion,
 			Fence:                   d.fencing.config,
 			Logger:                  d.logger,
 			GetLoadReport:           d.getLoadReport,
+			GetSuspects:             d.getSuspects,
 			IsIdle:                  d.isIdle,
 			GetStallDuration:        d.getStallDuration,
 			ListStoppedIncarnations: d.registry.ListStoppedIncarnations,
@@ -40,6 +42,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 		Transport:      d.transport,
 		OnView:         func(next *view.View) { d.post(func() { d.applyView(next) }) },
 		OnLease:        d.postLease,
+		OnServiceLease: func(deadline time.Duration) { d.post(func() { d.applyServiceLease(deadline) }) },
 		OnClusterLoad:  func(load view.ClusterLoad) { d.post(func() { d.applyClusterLoad(load) }) },
 		OnPolicyPaused: func(isPaused bool) { d.post(func() { d.applyPolicyPaused(isPaused) }) },
 		OnEvent:        func(event wire.MembershipEvent) { d.post(func() { d.notifyWatchers(event) }) },
@@ -96,6 +99,7 @@ func (d *Daemon) applyView(next *view.View) {
 		FailureTimeout:  d.config.FailureTimeout,
 		DeadlockTimeout: d.config.DeadlockTimeout,
 		Policy:          d.config.Remastering,
+		AllowsDemotion:  true, // Any coordinator may have the setting.
 	}, next, (*engineOutput)(d), d.now)
 	if err != nil {
 		d.stop(fmt.Errorf("start the lock engine: %w", err))

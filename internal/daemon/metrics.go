@@ -112,6 +112,7 @@ func writeMetrics(w metricWriter, node *wire.NodeStatus, cluster membership.Stat
 	w.writeGauge("loftlock_voter", "1 if the node is a voter.", convertBool(node.IsVoter))
 	w.writeGauge("loftlock_coordinator", "1 if the node is the coordinator.", convertBool(cluster.CoordinatorNode == node.Node))
 	w.writeGauge("loftlock_pending_fences", "Dead members that are not yet fenced, as far as the node knows.", float64(len(cluster.Fences)))
+	writeDemotionMetrics(w, cluster.Demotions)
 	w.writeGauge("loftlock_clients", "Client connections.", float64(process.ClientCount))
 	w.writeGauge("loftlock_peer_connections", "Lock connections to other members.", float64(process.PeerCount))
 	w.writeGauge("loftlock_memory_cap_bytes", "The cap on lock memory.", float64(node.CapBytes))
@@ -122,6 +123,21 @@ func writeMetrics(w metricWriter, node *wire.NodeStatus, cluster membership.Stat
 		w.writeGauge("loftlock_unreachable_members", "Members that acknowledge no lock traffic.", float64(len(node.Load.Unreachable)))
 		writeEngineMetrics(w, node.Engine)
 	}
+}
+
+func writeDemotionMetrics(w metricWriter, demotions []wire.DemotionStatus) {
+	startTimes, unstableCounts := map[string]float64{}, map[string]float64{}
+	for _, demotion := range demotions {
+		node := strconv.FormatUint(uint64(demotion.Node), 10)
+		if !demotion.DemotedSince.IsZero() {
+			startTimes[node] = float64(demotion.DemotedSince.Unix())
+		}
+		if demotion.RecentCount > 1 {
+			unstableCounts[node] = float64(demotion.RecentCount)
+		}
+	}
+	w.writeFamily("loftlock_demotion_start_time_seconds", "gauge", "Unix time since which a member is demoted.", "node", startTimes)
+	w.writeFamily("loftlock_repeated_demotions", "gauge", "Recent demotions of a member that has had several.", "node", unstableCounts)
 }
 
 func writeEngineMetrics(w metricWriter, statistics *wire.EngineStatistics) {

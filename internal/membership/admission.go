@@ -154,7 +154,7 @@ func (c *coordinator) updateRecovery() {
 		}
 	}
 	// A fence may wait for an operator. No recovery can finish meanwhile, so a view then restarts nothing.
-	maxWait, maxFenceWait := maxRecoveryWaitFactor*c.config.FailureTimeout, c.config.FailureTimeout*5/3
+	maxWait, maxFenceWait := maxRecoveryWaitFactor*c.config.FailureTimeout, c.timing.maxAbsenceWait
 	isRebuilding, isFencing := false, false
 	for index := range current.Members {
 		member := &current.Members[index]

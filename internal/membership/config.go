@@ -46,6 +46,8 @@ type Config struct {
 	// node as the coordinator waits for the others before it runs their fence
 	// agents. The default is three times FailureTimeout.
 	RestartTimeout time.Duration
+	// DisablesDemotion keeps this node, as the coordinator, from demoting any member.
+	DisablesDemotion bool
 	// Fence says how the coordinator fences this node.
 	Fence fence.Config
 	// Logger must not block; see package logqueue.
@@ -53,6 +55,8 @@ type Config struct {
 
 	// GetLoadReport returns the node's latest load report.
 	GetLoadReport func() view.LoadReport
+	// GetSuspects returns the peers that leave the node's lock traffic unanswered.
+	GetSuspects func() []view.MemberID
 	// GetStallDuration returns the time for which the event loop has had work
 	// and has made no progress. It returns zero for an idle loop.
 	GetStallDuration func() time.Duration
@@ -83,6 +87,9 @@ func (c Config) ApplyDefaults() Config {
 	}
 	if c.GetLoadReport == nil {
 		c.GetLoadReport = func() view.LoadReport { return view.LoadReport{} }
+	}
+	if c.GetSuspects == nil {
+		c.GetSuspects = func() []view.MemberID { return nil }
 	}
 	if c.GetStallDuration == nil {
 		c.GetStallDuration = func() time.Duration { return 0 }
@@ -145,6 +152,19 @@ type timing struct {
 	quorum time.Duration
 	// retry (20 ms) is the first delay of each exponential backoff.
 	retry time.Duration
+	// maxAbsenceWait (10 s) bounds the wait of joins and drains for a member that is dead or demoted.
+	maxAbsenceWait time.Duration
+
+	// serviceLease (0.75 s) has the same ratio to serviceExpiry (0.83 s), which the coordinator waits, as lease has.
+	serviceLease, serviceExpiry time.Duration
+	// ping (0.1 s) and observerPing (0.4 s) are the timeouts of the coordinator's ping and of those that follow it.
+	ping, observerPing time.Duration
+	// maxLoopDelay (0.2 s) is the stall of its event loop from which a member counts as silent.
+	maxLoopDelay time.Duration
+	// viewGap (0.2 s) is the least time between a view and a demotion.
+	viewGap time.Duration
+	// promotion (0.3 s) is the least time for which a demoted member must have renewed.
+	promotion time.Duration
 }
 
 func newTiming(failureTimeout time.Duration) timing {
@@ -155,8 +175,20 @@ func newTiming(failureTimeout time.Duration) timing {
 		election:  failureTimeout / 4,
 		quorum:    failureTimeout / 3,
 		retry:     min(20*time.Millisecond, failureTimeout/50),
+
+		maxAbsenceWait: failureTimeout * 5 / 3,
+		serviceLease:   failureTimeout / 8,
+		serviceExpiry:  failureTimeout / 8 * 10 / 9,
+		ping:           failureTimeout / 60,
+		observerPing:   failureTimeout / 15,
+		maxLoopDelay:   failureTimeout / 30,
+		viewGap:        failureTimeout / 30,
+		promotion:      failureTimeout / 20,
 	}
 }
+
+// getMaxRenewalGap (1.5 s) returns the longest time between two renewals of a healthy member, or between their answers.
+func (t timing) getMaxRenewalGap() time.Duration { return t.renewal + t.heartbeat }
 
 // backoff is a delay that grows with each use.
 type backoff struct{ delay time.Duration }

@@ -63,6 +63,11 @@ type coordinator struct {
 	policyPaused bool
 	announceTime time.Duration
 	announcement announcement
+	// silenceChecks is ordered by start time. The last view of this term was committed at viewTime.
+	silenceChecks []silenceCheck
+	viewTime      time.Duration
+	// demotionWaitCondition is the result of findDemotionWaitCondition in the last plan.
+	demotionWaitCondition string
 
 	// changes and deltas are without secrets. deltas is indexed by the
 	// number of changes that a delta has, which is zero for the whole state.
@@ -93,6 +98,7 @@ type session struct {
 	deathCause     string
 	unreachedNodes []uint32
 	fenceProgress
+	demotionProgress
 }
 
 type waitingRenewal struct {
@@ -207,6 +213,8 @@ func (c *coordinator) handleRenewal(message *Message) {
 		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable,
 	})
 	s.noteRenewal(r, c.now)
+	c.handleServiceRequest(member, r.Service)
+	c.startSilenceChecks(r.Suspects...)
 	c.waiting = append(c.waiting, waitingRenewal{id: r.ID, renewal: r, receiptTime: c.now})
 	c.needsCheck = c.needsCheck || r.LeaseLeft < member.FailureTimeout/2
 }
@@ -315,7 +323,8 @@ func (c *coordinator) grantLeases(renewals []waitingRenewal) {
 		s.grantTime = max(s.grantTime, waiting.receiptTime)
 		load := totals
 		load.Samples = c.sampleLoad(member.ID)
-		c.sendUpdate(member, &grant{SendTime: waiting.renewal.SendTime, Load: load})
+		service := c.newServiceGrant(member, waiting.renewal.Service)
+		c.sendUpdate(member, &grant{SendTime: waiting.renewal.SendTime, Load: load, Service: service})
 	}
 }
 

@@ -27,6 +27,7 @@ type invariantChecker struct {
 	// lostStates were committed and then lost in a restore. restoredVersion ends the log that was last restored.
 	lostStates      []*replicated.State
 	restoredVersion uint64
+	demotionCounts
 }
 
 func newInvariantChecker(s *simulator) *invariantChecker {
@@ -116,6 +117,7 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 			c.failf("node %d accepted a lease while it counts as idle", p.host.node)
 		}
 	}
+	c.checkServiceLease(p, output)
 	for _, job := range output.StartedJobs {
 		c.checkJob(job)
 	}
@@ -156,6 +158,7 @@ func (c *invariantChecker) checkState(applied *replicated.State) {
 			c.checkAdmission(applied, member)
 		}
 	}
+	c.checkDemotions(previous, applied)
 	for index, shard := range applied.Shards {
 		if old := previous.Shards[index]; shard.Owner != old.Owner && shard.Epoch <= old.Epoch || shard.Epoch > applied.Epoch {
 			c.failf("shard %d went from %+v to %+v in epoch %d", index, old, shard, applied.Epoch)

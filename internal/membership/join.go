@@ -90,6 +90,8 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 		return fmt.Sprintf("node number %d belongs to the live member at %s", node, member.Address)
 	case member != nil:
 		return fmt.Sprintf("the previous incarnation of node %d has not been fenced yet", node)
+	case c.demotionWaitCondition != "":
+		return c.demotionWaitCondition
 	case len(s.Members) >= MaxMemberCount:
 		return fmt.Sprintf("the cluster has reached its limit of %d members", MaxMemberCount)
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):

@@ -33,7 +33,9 @@ type Output struct {
 	View   *view.View
 	Events []wire.MembershipEvent
 	// Lease is the new lease deadline, or nil. It is zero once the lease has ended for good.
-	Lease        *time.Duration
+	Lease *time.Duration
+	// ServiceLease is a new time before which no view demotes this member, or nil. It applies only after View.
+	ServiceLease *time.Duration
 	Load         *view.ClusterLoad
 	PolicyPaused *bool
 	Responses    []Response
@@ -73,6 +75,7 @@ type Machine struct {
 
 	member      member
 	probing     probing
+	pings       []pendingPing
 	catchUp     *catchUp
 	replica     *replica
 	coordinator *coordinator
@@ -190,10 +193,12 @@ func (m *Machine) Run() Output {
 		}
 		if m.coordinator != nil {
 			m.coordinator.runTimers()
+			m.coordinator.runSilenceChecks()
 		}
 		m.runShutdownTimers()
 		m.member.runTimers()
 		m.sendProbes()
+		m.runPingTimers()
 
 		isActive = len(m.loopback) > 0
 		for len(m.loopback) > 0 {
@@ -255,6 +260,7 @@ func (m *Machine) dispatch(message *Message) {
 		if m.coordinator != nil {
 			m.coordinator.handleProbeReport(message)
 		}
+	case m.handleSilenceMessage(message):
 	case message.Update != nil && m.isSuperseded(message, message.Update.Term):
 	case message.Join == nil && message.Renewal == nil && message.Request == nil:
 		m.member.handleMessage(message)

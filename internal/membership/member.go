@@ -25,6 +25,8 @@ type member struct {
 	view          *view.View
 	leaseDeadline time.Duration
 	policyPaused  bool
+	// The service lease ends at serviceDeadline. It is renewed without a gap until activityDeadline.
+	serviceDeadline, activityDeadline time.Duration
 
 	isDraining, isLeaving bool
 	// hasEnded is set once the incarnation is dead or has left.
@@ -105,7 +107,7 @@ func (m *member) runTimers() {
 	}
 	m.releaseRedirects()
 	if m.now >= m.sendTime {
-		m.sendTime = m.now + m.timing.renewal
+		m.sendTime = m.now + m.getRenewalInterval()
 		if m.id == 0 {
 			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.EstimateClusterSize())
 			m.sendTime = m.now + m.sendBackoff.takeDelay(firstDelay, m.timing.renewal)
@@ -142,6 +144,7 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		FencingNodes: slices.Sorted(maps.Values(m.runningJobs)),
+		Service:      m.newServiceRequest(stallDuration), Suspects: m.listSuspects(),
 	}
 }
 
@@ -238,6 +241,7 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 	if u.Grant != nil && isAddressed && m.id != 0 && !m.hasEnded && m.mayAcceptLease() {
 		m.sendBackoff = backoff{}
 		m.alignRenewal()
+		m.acceptServiceLease(u.Grant)
 		m.output.Load = &u.Grant.Load
 		if deadline := min(u.Grant.SendTime, m.now) + m.timing.lease; deadline > m.leaseDeadline {
 			if m.leaseDeadline != 0 && m.leaseDeadline <= u.Grant.SendTime {
@@ -322,6 +326,10 @@ func (m *member) publishState(id view.MemberID) {
 	m.output.View = m.view
 	if previous != nil {
 		m.output.Events = append(m.output.Events, m.state.ListEvents(previous)...)
+		if previous.FindMember(id).IsDemoted() != m.isDemoted() {
+			m.logDemotion()
+			m.sendNow() // It asks for its promotion, or for a service lease.
+		}
 	}
 }
 

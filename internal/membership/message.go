@@ -39,6 +39,12 @@ type Message struct {
 	Probe        *probe        `json:"probe,omitempty"`
 	ProbeAnswer  *probe        `json:"probe_answer,omitempty"`
 
+	Suspects    []view.MemberID `json:"suspects,omitempty"`
+	PingRequest *pingRequest    `json:"ping_request,omitempty"`
+	PingReport  *pingReport     `json:"ping_report,omitempty"`
+	Ping        *probe          `json:"ping,omitempty"`
+	PingAnswer  *probe          `json:"ping_answer,omitempty"`
+
 	Join      *joinRequest `json:"join,omitempty"`
 	JoinReply *joinReply   `json:"join_reply,omitempty"`
 	Renewal   *renewal     `json:"renewal,omitempty"`
@@ -159,6 +165,9 @@ type renewal struct {
 	HasDiskFault bool `json:"disk_fault,omitempty"`
 	// FencingNodes lists the nodes against which the member still runs a program.
 	FencingNodes []uint32 `json:"fencing_nodes,omitempty"`
+
+	Service  serviceRequest  `json:"service,omitzero"`
+	Suspects []view.MemberID `json:"suspects,omitempty"`
 }
 
 // update is sent by the coordinator. An empty one announces it or probes a member.
@@ -174,6 +183,7 @@ type update struct {
 type grant struct {
 	SendTime time.Duration    `json:"send_time"`
 	Load     view.ClusterLoad `json:"load"`
+	Service  *serviceGrant    `json:"service,omitempty"`
 }
 
 // redirect names the coordinator, if the sender knows one, and answers joinRequest.Lookups.

@@ -27,6 +27,14 @@ func (d *draft) removeMember(member replicated.Record) {
 	})
 }
 
+// getNextEpoch returns the epoch that the draft gets if it changes the view. An admission can raise it.
+func (d *draft) getNextEpoch() uint32 { return max(d.Epoch+1, d.minEpoch) }
+
+// changesMembers reports whether the members of the draft's view differ from those of current.
+func (d *draft) changesMembers(current *replicated.State) bool {
+	return !slices.EqualFunc(d.Members, current.Members, func(a, b replicated.Record) bool { return a.Member == b.Member })
+}
+
 func (c *coordinator) proposeNextChange() {
 	current := c.getState()
 	d := &draft{State: *current, minEpoch: c.member.savedEpoch + 1}
@@ -36,26 +44,31 @@ func (c *coordinator) proposeNextChange() {
 	c.monitorSuspendedMembers()
 	c.detectFailures()
 	c.updateRecovery()
+	c.demotionWaitCondition = c.findDemotionWaitCondition()
 	mayChangeView := !c.mustAwaitEpoch()
 	if mayChangeView {
 		c.planRemovals(d)
 		c.planDrains(d)
 		c.planCaps(d)
 		c.planJoins(d)
+		c.planPromotions(d)
+		c.planStability(d)
+		if !c.needsEpoch && !d.changesMembers(current) {
+			c.planDemotion(d)
+		}
 	}
 	c.planShutdown(d)
 	c.planVoters(d)
 
 	next := &replicated.Change{Departures: d.departed}
-	changesView := len(d.departed) > 0 || c.needsEpoch && mayChangeView
+	changesView := d.changesMembers(current) || c.needsEpoch && mayChangeView
 	for _, member := range d.Members {
 		if old := current.FindMember(member.ID); old == nil || *old != member {
 			next.Members = append(next.Members, member)
-			changesView = changesView || old == nil || old.Member != member.Member
 		}
 	}
 	if changesView {
-		if d.Epoch = max(d.Epoch+1, d.minEpoch); d.Epoch > view.MaxEpoch {
+		if d.Epoch = d.getNextEpoch(); d.Epoch > view.MaxEpoch {
 			c.logger.Error("cannot change the view: the epochs are exhausted", "epoch", current.Epoch)
 			return
 		}
@@ -84,15 +97,9 @@ func recordEpoch(c *replicated.Change, version uint64, epoch uint32) {
 }
 
 func (d *draft) listShardMoves() [][2]uint16 {
-	var dead []view.MemberID
-	for index := range d.Members {
-		if d.Members[index].Stage != replicated.StageAlive {
-			dead = append(dead, d.Members[index].ID)
-		}
-	}
 	var moves [][2]uint16
-	for index, shard := range view.AssignShards(d.Shards, replicated.ListViewMembers(d.Members), dead, d.Epoch) {
-		if shard.Owner != d.Shards[index].Owner {
+	for index, shard := range d.assignShards() {
+		if shard != d.Shards[index] {
 			moves = append(moves, [2]uint16{uint16(index), uint16(shard.Owner)})
 		}
 	}
@@ -118,7 +125,8 @@ func (c *coordinator) planDrains(d *draft) {
 	isShutdown := replicated.FindFirst(members, func(member *replicated.Record) bool {
 		return !canLeave(member)
 	}) == nil
-	isHeld := c.isRecovering && len(d.departed) == 0 // A departure makes a view anyway.
+	// A departure makes a view anyway.
+	isHeld := (c.isRecovering || c.demotionWaitCondition != "") && len(d.departed) == 0
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {

@@ -54,6 +54,9 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 	clear(c.deltas)
 	c.planSoon(c.now)
 	c.logChange(previous, applied)
+	if applied.Epoch != previous.Epoch {
+		c.noteView(applied)
+	}
 	public := *applied
 	public.Members = replicated.RemoveSecrets(applied.Members)
 	c.changes = append(c.changes[max(0, len(c.changes)-retainedChangeCount):], &public)

@@ -53,12 +53,13 @@ func (s *simulator) requireBetween(description string, actual, lowest, highest t
 	}
 }
 
-// requireSameMembers runs for duration, and requires that the view stays and the cluster is healthy.
+// requireSameMembers runs for duration, and requires that the cluster is then healthy, and that
+// no view has done anything but demote a member or undo that.
 func (s *simulator) requireSameMembers(duration time.Duration) {
 	s.t.Helper()
-	epoch := s.checks.latest.Epoch
+	epoch, handoverViewCount := s.checks.latest.Epoch, s.checks.handoverViewCount
 	s.runFor(duration)
-	if s.checks.latest.Epoch != epoch || !s.isHealthy() {
+	if s.checks.latest.Epoch-epoch != s.checks.handoverViewCount-handoverViewCount || !s.isHealthy() {
 		s.failf("the epoch went from %d to %d, or the cluster is not healthy", epoch, s.checks.latest.Epoch)
 	}
 }
@@ -181,8 +182,8 @@ func TestFailedFenceKeepsOnlyItsMember(t *testing.T) {
 			s.failf("members = %+v, expected only node 5 to be removed", operator.view.Members)
 		}
 		for index, shard := range operator.view.Shards {
-			if old := before.Shards[index]; shard != old && old.Owner != before.FindNode(5).ID {
-				s.failf("shard %d moved from %+v to %+v while a fence is pending", index, old, shard)
+			if old := before.Shards[index]; (shard != old) != (before.FindMember(old.Owner).Node >= 5) {
+				s.failf("shard %d went from %+v to %+v, expected exactly the dead members' shards to move", index, old, shard)
 			}
 		}
 		fences := s.submitRequest(operator, Request{Kind: RequestStatus}).Status.Fences

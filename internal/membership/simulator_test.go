@@ -36,6 +36,7 @@ type simOptions struct {
 	nodeCount, voterCount  int
 	method                 fence.Method
 	hasPostFence, hasDrift bool
+	disablesDemotion       bool
 	// initialVoterCount defaults to voterCount, and shardCount to 64.
 	initialVoterCount, shardCount int
 }
@@ -110,16 +111,17 @@ type simProcess struct {
 	isUnregistered bool
 
 	report    view.LoadReport
+	suspects  []view.MemberID
 	stallTime time.Duration // when the event loop got stuck, or zero
 
-	view          *view.View
-	leaseDeadline time.Duration
-	load          view.ClusterLoad
-	policyPaused  bool
-	events        []wire.MembershipEvent
-	responses     map[uint64]Response
-	death         error
-	hasLeft       bool
+	view                           *view.View
+	leaseDeadline, serviceDeadline time.Duration
+	load                           view.ClusterLoad
+	policyPaused                   bool
+	events                         []wire.MembershipEvent
+	responses                      map[uint64]Response
+	death                          error
+	hasLeft                        bool
 }
 
 type simJob struct {
@@ -260,13 +262,13 @@ func (s *simulator) waitUntilHealthy(timeout time.Duration) {
 	s.waitUntil(timeout, "every running node serves in one view, with all voters", s.isHealthy)
 }
 
-// isHealthy reports whether exactly the running nodes are members, with leases and the latest view.
+// isHealthy reports whether exactly the running nodes are members, in service, with leases and the latest view.
 func (s *simulator) isHealthy() bool {
 	latest, runningCount := s.checks.latest, 0
 	for _, host := range s.hosts {
 		if p := host.process; p != nil {
 			runningCount++
-			if !s.hasLease(p) || p.view.Epoch != latest.Epoch {
+			if !s.hasLease(p) || p.view.Epoch != latest.Epoch || p.machine.member.isDemoted() {
 				return false
 			}
 		}
@@ -324,6 +326,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		Address: host.address, CapBytes: cmp.Or(host.capBytes, 1<<30), Fence: fence.Config{Method: s.method},
 		GetLoadReport: func() view.LoadReport { return p.report },
 		GetWallTime:   s.getWallTime,
+		GetSuspects:   func() []view.MemberID { return p.suspects },
 		IsIdle:        func() bool { return p.leaseDeadline == 0 && !p.holdsLocks },
 		GetStallDuration: func() time.Duration {
 			if p.stallTime == 0 {
@@ -341,6 +344,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		},
 		ListSurvivingClients: p.listSurvivingClients,
 	}
+	config.DisablesDemotion = s.disablesDemotion
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
@@ -491,6 +495,7 @@ func (p *simProcess) recordOutput(output *Output) {
 	p.view = cmp.Or(output.View, p.view)
 	p.events = append(p.events, output.Events...)
 	p.leaseDeadline = *cmp.Or(output.Lease, &p.leaseDeadline)
+	p.serviceDeadline = *cmp.Or(output.ServiceLease, &p.serviceDeadline)
 	p.load = *cmp.Or(output.Load, &p.load)
 	p.policyPaused = *cmp.Or(output.PolicyPaused, &p.policyPaused)
 	for _, response := range output.Responses {

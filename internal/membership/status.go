@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
@@ -92,6 +93,9 @@ func (m *Machine) newStatus(s *replicated.State, c *coordinator) Status {
 			node.State, node.Error = wire.NodeDead, member.Cause
 			status.Fences = append(status.Fences, newFenceStatus(member, c))
 		}
+		if member.IsDemoted() || member.IsUnstable() {
+			status.Demotions = append(status.Demotions, newDemotionStatus(member))
+		}
 		status.Nodes = append(status.Nodes, node)
 	}
 	slices.SortFunc(status.Nodes, func(a, b wire.NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
@@ -110,6 +114,14 @@ func (c *coordinator) describeSession(member *replicated.Record, node *wire.Node
 		node.Error = "the only voter cannot tell this node's failure from its own; if the node is off, see " +
 			"`loftlock fence ack`"
 	}
+}
+
+func newDemotionStatus(member *replicated.Record) wire.DemotionStatus {
+	status := wire.DemotionStatus{Node: member.Node, Name: member.Name, RecentCount: member.RecentDemotionCount}
+	if member.IsDemoted() {
+		status.DemotedSince = time.UnixMilli(member.DemotionUnixMilli).UTC()
+	}
+	return status
 }
 
 func newFenceStatus(member *replicated.Record, c *coordinator) wire.FenceStatus {

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/lofthouse-pictures/loftlock/internal/membership/view"
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
 
 // The values of NodeStatus.State.
 const (
@@ -27,6 +31,8 @@ type ClusterStatus struct {
 	Nodes []NodeStatus `json:"nodes"`
 	// Fences lists the members that are declared dead and still hold their locks.
 	Fences []FenceStatus `json:"fences"`
+	// Demotions lists the members that were found silent, and whose directory shards the others serve.
+	Demotions []DemotionStatus `json:"demotions,omitempty"`
 }
 
 // NodeStatus answers AdminNode, and describes one member in a ClusterStatus.
@@ -86,6 +92,16 @@ type MountStatus struct {
 	ChangeCount int `json:"change_count"`
 	// Diagnosis says why the node is not fenced although requests wait for the hung mount.
 	Diagnosis string `json:"diagnosis,omitempty"`
+}
+
+// DemotionStatus describes a member that is demoted, or that was demoted repeatedly and owns no directory shards yet.
+type DemotionStatus struct {
+	Node uint32 `json:"node"`
+	Name string `json:"name"`
+	// DemotedSince is the time of the demotion on the coordinator's clock. It is zero once the member is promoted.
+	DemotedSince time.Time `json:"demoted_since,omitzero"`
+	// RecentCount is the number of the member's demotions since it was last stable.
+	RecentCount int `json:"recent_count"`
 }
 
 // FenceStatus is the progress of one dead member's removal.

@@ -34,6 +34,22 @@ groups:
           summary: "Fence device {{ $labels.device }} of node {{ $labels.node }} fails its status check."
           description: A failure of that node could block its locks. The coordinator's log shows the agent's error.
 
+      - alert: LoftlockNodeDemoted
+        expr: max by (job, node) (loftlock_demotion_start_time_seconds) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is demoted since {{ $value | humanizeTimestamp }}."
+          description: "Requests that may conflict with its locks wait until it answers or is fenced. `loftlock status` counts them."
+
+      - alert: LoftlockNodeStallsRepeatedly
+        expr: max by (job, node) (loftlock_repeated_demotions) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} keeps falling silent."
+          description: Each stall delays the requests that depend on it. Check the machine's load, swap and network.
+
       - alert: LoftlockNodeSuspended
         expr: loftlock_state{state="suspended"} == 1
         for: 30s

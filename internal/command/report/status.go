@@ -132,7 +132,7 @@ func formatCounts(counts map[string]uint64) string {
 	return strings.Join(parts, ", ")
 }
 
-// formatProblems returns one line per fence, recovery and node that does not answer.
+// formatProblems returns one line per fence, demotion, recovery and node that does not answer.
 func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 	for _, fence := range status.Fences {
 		line := fmt.Sprintf("Fence        node %d (%s) keeps its locks: stage %s, attempt %d",
@@ -142,6 +142,7 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 		}
 		lines = append(lines, line)
 	}
+	lines = append(lines, formatDemotions(status)...)
 	var recoveringCount, unmasteredCount int64
 	for index := range status.Nodes {
 		recoveringCount += status.Nodes[index].Load.RecoveringCount
@@ -163,6 +164,34 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 		lines = append(lines, formatHungMounts(&status.Nodes[index])...)
 	}
 	return lines
+}
+
+// formatDemotions names the demoted nodes, and sums what waits for them on the others.
+func formatDemotions(status *loftlock.ClusterStatus) (lines []string) {
+	isAnyDemoted := false
+	for _, demotion := range status.Demotions {
+		line := fmt.Sprintf("Demotion     node %d (%s) ", demotion.Node, Escape(demotion.Name))
+		if demotion.DemotedSince.IsZero() {
+			line += fmt.Sprintf("was silent %d times, and owns no shards until it is stable", demotion.RecentCount)
+		} else {
+			isAnyDemoted = true
+			line += fmt.Sprintf("is demoted since %s, and keeps its locks", demotion.DemotedSince.Format(time.RFC3339))
+		}
+		lines = append(lines, line)
+	}
+	if !isAnyDemoted {
+		return lines
+	}
+	var parkedCount, awaitedCount, partialCount int64
+	for index := range status.Nodes {
+		if engine := status.Nodes[index].Engine; engine != nil {
+			parkedCount += engine.ParkedRequests
+			awaitedCount += engine.AwaitedGroups
+			partialCount += engine.PartialGroups
+		}
+	}
+	return append(lines, fmt.Sprintf("Waiting      %s parked requests; clients in %s groups of a demoted master; "+
+		"%s groups grant only shared locks", formatCount(parkedCount), formatCount(awaitedCount), formatCount(partialCount)))
 }
 
 func formatHungMounts(node *loftlock.NodeStatus) (lines []string) {

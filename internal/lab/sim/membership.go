@@ -40,6 +40,8 @@ type host struct {
 	node        *node
 	isRemoved   bool
 	inputs      []delayedInput
+	// suspects is what the machine has been told of the engine's suspects.
+	suspects []view.MemberID
 }
 
 type delayedInput struct {
@@ -49,9 +51,10 @@ type delayedInput struct {
 
 type hostedCluster struct {
 	*simulation
-	hosts           []*host
-	method          fence.Method
-	lastIncarnation uint64
+	hosts             []*host
+	method            fence.Method
+	lastIncarnation   uint64
+	lastDemotionEpoch uint32
 }
 
 // RunWithMembership is Run with the real membership protocol.
@@ -61,6 +64,12 @@ func RunWithMembership(seed uint64, trace io.Writer) (Result, error) {
 			s.scenario = drawScenario(s.random)
 		}
 		s.scenario.maxTimeStep = drawElement(s.random, 100*time.Millisecond, 500*time.Millisecond)
+		if s.scenario.allowsDemotion = seed%4 != 0; s.scenario.allowsDemotion {
+			// A group is taken over only if it keeps no values, and its master's clients do not write all of it.
+			s.scenario.omitsValues = s.random.IntN(4) != 0
+			s.scenario.readPercent = drawElement(s.random, s.scenario.readPercent, 75, 92)
+			s.scenario.passiveNodeCount = s.random.IntN(max(s.scenario.nodeCount, 3) - 1)
+		}
 		s.hosted = &hostedCluster{simulation: s, method: drawElement(s.random, fence.MethodAgent, fence.MethodLease)}
 		s.hosted.createHosts(max(s.scenario.nodeCount, 3))
 		for s.step < s.scenario.stepCount {
@@ -113,6 +122,8 @@ func (c *hostedCluster) startDaemon(h *host) {
 		GetWallTime: func() time.Time {
 			return time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC).Add(c.now)
 		},
+		DisablesDemotion: !c.scenario.allowsDemotion,
+		GetSuspects:      func() []view.MemberID { return h.suspects },
 		GetLoadReport: func() view.LoadReport {
 			if h.node == nil {
 				return view.LoadReport{}
@@ -131,7 +142,7 @@ func (c *hostedCluster) startDaemon(h *host) {
 	if err != nil {
 		c.failf("start node %d: %v", h.peer.Node, err)
 	}
-	h.incarnation, h.runAt, h.isRemoved = c.lastIncarnation, 0, false
+	h.incarnation, h.runAt, h.isRemoved, h.suspects = c.lastIncarnation, 0, false, nil
 }
 
 // stopDaemon cuts the host's power for a while.
@@ -164,6 +175,7 @@ func (c *hostedCluster) runHosts() {
 			h.machine.Leave()
 			h.runAt = 0
 		}
+		c.reportEngineState(h)
 		for h.machine != nil {
 			isDue := func(next delayedInput) bool { return next.dueAt <= c.now }
 			if index := slices.IndexFunc(h.inputs, isDue); index >= 0 {
@@ -177,6 +189,20 @@ func (c *hostedCluster) runHosts() {
 				c.handleOutput(h, h.machine.Run())
 			}
 		}
+	}
+}
+
+// reportEngineState reports no activity for every third daemon, whose service lease therefore has gaps.
+func (c *hostedCluster) reportEngineState(h *host) {
+	if h.node == nil {
+		return
+	}
+	if h.incarnation%3 != 0 {
+		h.machine.ReportActivity()
+	}
+	if suspects := h.node.engine.GetSuspects(); !slices.Equal(suspects, h.suspects) {
+		h.suspects, h.runAt = suspects, 0
+		h.machine.ReportSuspects()
 	}
 }
 
@@ -207,6 +233,7 @@ func (c *hostedCluster) handleOutput(h *host, output membership.Output) {
 	}
 	if output.View != nil {
 		c.checkRemovals(output.View)
+		c.recordDemotions(output.View)
 	}
 	switch {
 	case output.Death != nil || output.HasLeft:
@@ -246,6 +273,21 @@ func (c *hostedCluster) checkRemovals(next *view.View) {
 	}
 }
 
+// recordDemotions shows the checks a node's demotion before the node learns of it, since its groups may be taken over by then.
+func (c *hostedCluster) recordDemotions(next *view.View) {
+	for _, known := range c.nodes {
+		if member := next.FindMember(known.member.ID); member != nil {
+			known.member.DemotedEpoch = max(known.member.DemotedEpoch, member.DemotedEpoch)
+			known.member.PromotedEpoch = max(known.member.PromotedEpoch, member.PromotedEpoch)
+		}
+	}
+	isNew := func(member view.Member) bool { return member.DemotedEpoch > c.lastDemotionEpoch }
+	if slices.ContainsFunc(next.Members, isNew) {
+		c.lastDemotionEpoch = next.Epoch
+		c.result.DemotionCount++
+	}
+}
+
 func (c *hostedCluster) updateEngine(h *host, output *membership.Output) {
 	if output.View != nil && h.node == nil {
 		h.node = &node{member: *output.View.FindNode(h.peer.Node), drift: h.drift}
@@ -256,12 +298,15 @@ func (c *hostedCluster) updateEngine(h *host, output *membership.Output) {
 	}
 	c.enter(h.node)
 	if output.View != nil && output.View != h.node.view {
-		h.node.member = *output.View.FindNode(h.peer.Node)
+		h.node.member.Draining = output.View.FindNode(h.peer.Node).Draining
 		c.setView(h.node, output.View)
 	}
 	if output.Lease != nil {
 		h.node.leaseDeadline = *output.Lease
 		h.node.engine.SetLease(*output.Lease)
+	}
+	if output.ServiceLease != nil {
+		h.node.engine.SetServiceLease(*output.ServiceLease)
 	}
 	if output.Load != nil {
 		h.node.engine.SetClusterLoad(*output.Load)

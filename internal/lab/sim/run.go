@@ -16,7 +16,7 @@ import (
 // Result counts what happened in a run, so that tests can tell that it covered something.
 type Result struct {
 	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount         int
-	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount                  int
+	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount, DemotionCount   int
 	DelegatedCount, RangeCount, TakeoverCount, PartialGrantCount, CombinedCount int
 	// Digest summarizes every client event, for the check that a seed replays.
 	Digest uint64

@@ -68,6 +68,7 @@ func (r *Result) add(other Result) {
 	r.PartialGrantCount += other.PartialGrantCount
 	r.CombinedCount += other.CombinedCount
 	r.FencedCount += other.FencedCount
+	r.DemotionCount += other.DemotionCount
 }
 
 func TestSeeds(t *testing.T) {
@@ -93,7 +94,8 @@ func TestSeedsWithDemotion(t *testing.T) {
 
 func TestSeedsWithMembership(t *testing.T) {
 	total := sumResults(t, *seedCount/10, func(seed uint64) (Result, error) { return RunWithMembership(seed, nil) })
-	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.MigrationCount, total.RebuiltCount, total.FencedCount) == 0 {
+	if !t.Failed() && *seedCount >= 300 && min(total.GrantCount, total.MigrationCount, total.RebuiltCount, total.FencedCount,
+		total.DemotionCount, total.TakeoverCount) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

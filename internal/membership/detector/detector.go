@@ -206,7 +206,7 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	d.voters, d.isRecovering, d.quorumTime = voters, isRecovering, d.quorumTime+elapsed
 	maps.DeleteFunc(d.reports, func(_ uint32, r report) bool { return now-r.receiptTime > d.timing.suspicion })
 
-	suspects, observers := d.updateSuspects(elapsed), d.listObservers()
+	suspects, observers := d.updateSuspects(elapsed), d.ListObservers()
 	d.updateLinks(elapsed)
 	links := d.selectLinks()
 	d.updateCongestion(links)

@@ -29,6 +29,12 @@ func (d *Detector) isSuspect(m *memberState) bool {
 	return m.isRefused || d.getAge(m) >= newTiming(m.FailureTimeout).suspicion
 }
 
+// IsSuspect reports whether the member with the given id was a suspect at the last call of Evaluate.
+func (d *Detector) IsSuspect(id view.MemberID) bool {
+	m := d.byID[id]
+	return m != nil && d.isSuspect(m)
+}
+
 // IsOverdue reports whether the member with the given id has shown no lease for its failure timeout,
 // and has not been declared dead.
 func (d *Detector) IsOverdue(id view.MemberID) bool {
@@ -69,8 +75,8 @@ func (d *Detector) updateSuspects(elapsed time.Duration) (suspects []*memberStat
 	return suspects
 }
 
-// listObservers returns the nodes that probe the suspects.
-func (d *Detector) listObservers() (observers []uint32) {
+// ListObservers returns the nodes that probe the suspects.
+func (d *Detector) ListObservers() (observers []uint32) {
 	for _, v := range d.voters {
 		observers = append(observers, v.Node)
 	}

@@ -53,6 +53,10 @@ type Record struct {
 	Stage          stage         `json:"stage,omitempty"`
 	// IsIdle says that the member holds no lock and accepts no lease; see shutdown.go.
 	IsIdle bool `json:"idle,omitempty"`
+	// RecentDemotionCount is reset once the member has not been demoted for a while.
+	RecentDemotionCount int `json:"recent_demotion_count,omitempty"`
+	// DemotionUnixMilli is the wall time of the demotion while the member is demoted. It is only for display.
+	DemotionUnixMilli int64 `json:"demotion_unix_milli,omitempty"`
 	// Cause says why the member was declared dead.
 	Cause string `json:"cause,omitempty"`
 	// History is set with Cause, unless it is empty.
@@ -67,6 +71,9 @@ type Record struct {
 
 // GetPeer returns the member's node and address.
 func (r *Record) GetPeer() Peer { return Peer{Node: r.Node, Address: r.Address} }
+
+// IsUnstable reports whether the member has been demoted repeatedly. It owns no shards while a stable member can.
+func (r *Record) IsUnstable() bool { return r.RecentDemotionCount > 1 }
 
 // Departure describes a removed member.
 type Departure struct {
@@ -177,7 +184,7 @@ type Change struct {
 	Header
 	Members    []Record    `json:"members,omitempty"` // added or modified
 	Departures []Departure `json:"departures,omitempty"`
-	// Moves holds pairs of a shard index and its new owner.
+	// Moves holds pairs of a shard index and its new owner, which may be the previous one.
 	Moves [][2]uint16 `json:"moves,omitempty"`
 }
 

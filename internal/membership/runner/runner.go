@@ -49,6 +49,7 @@ type Options struct {
 	OnView         func(*view.View)
 	OnEvent        func(wire.MembershipEvent)
 	OnLease        func(deadline time.Duration)
+	OnServiceLease func(deadline time.Duration)
 	OnClusterLoad  func(view.ClusterLoad)
 	OnPolicyPaused func(bool)
 	OnDead         func(error)
@@ -176,6 +177,12 @@ func (r *Runner) Close() error {
 func (r *Runner) ReportRefused(node uint32) {
 	r.step(func(m *membership.Machine) { m.ReportRefused(node) })
 }
+
+// ReportSuspects tells the coordinator that the result of Options.GetSuspects has changed.
+func (r *Runner) ReportSuspects() { r.step((*membership.Machine).ReportSuspects) }
+
+// ReportActivity keeps the service lease without a gap for the next failure timeout.
+func (r *Runner) ReportActivity() { r.step((*membership.Machine).ReportActivity) }
 
 // Drain asks for a view in which this member is draining.
 func (r *Runner) Drain() { r.step((*membership.Machine).Drain) }
@@ -381,6 +388,7 @@ func (r *Runner) publish(output *membership.Output) {
 		notify(r.config.OnEvent, &output.Events[index])
 	}
 	notify(r.config.OnLease, output.Lease)
+	notify(r.config.OnServiceLease, output.ServiceLease)
 	notify(r.config.OnClusterLoad, output.Load)
 	notify(r.config.OnPolicyPaused, output.PolicyPaused)
 	for _, response := range output.Responses {

@@ -5,8 +5,8 @@
 // membership.db is a bbolt file with the bucket membership. A release refuses a later format version than its own. At
 // its first write after a start, the daemon atomically replaces the file with a new one in the current format.
 //
-//   - format: 2. Version 1 lacks some optional fields of state, such as stopped voters and idle members, and is read
-//     as it is
+//   - format: 3. Earlier versions lack some optional fields of state and are read as they are: version 2 has no
+//     demotions, and version 1 also no stopped voters and idle members
 //   - state: JSON, replaced as a whole: cluster ID, node number, generation, highest epoch, last known voters, and
 //     the optional witness record (latest term and version, reserved term). On a voter also the Raft ID, term, vote,
 //     commit index, applied state and later entries

@@ -27,7 +27,7 @@ const (
 	damagedSuffix = ".damaged"
 	// formatVersion is the version of the stored format that this release writes. It
 	// also reads version 1, which has a subset of the fields.
-	formatVersion = 2
+	formatVersion = 3
 	// maxFormatLength bounds the digits of a format version. A longer value is damage.
 	maxFormatLength = 4
 

@@ -132,10 +132,10 @@ func updateBucket(t *testing.T, directory string, update func(*bbolt.Bucket) err
 }
 
 func TestLoadRejectsUnreadableState(t *testing.T) {
-	for expected, key := range map[string][]byte{`format version "3"`: formatKey, "checksum does not match": stateKey} {
+	for expected, key := range map[string][]byte{`format version "4"`: formatKey, "checksum does not match": stateKey} {
 		directory := t.TempDir()
 		saveVoterState(t, directory)
-		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("3")) })
+		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("4")) })
 		_, err := loadDirectory(t, directory)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)
@@ -146,9 +146,15 @@ func TestLoadRejectsUnreadableState(t *testing.T) {
 	}
 }
 
-// The file is that of a voter of commit b575e8e, after one of four nodes had left. Never regenerate it.
-func TestFirstFormatOpensWhole(t *testing.T) {
-	compressed, err := os.ReadFile("testdata/format1.db.gz")
+// The files are those of a voter of commits b575e8e and a0055ae, after one of four nodes had left. Never regenerate them.
+func TestEarlierFormatsOpenWhole(t *testing.T) {
+	for _, name := range []string{"format1", "format2"} {
+		t.Run(name, func(t *testing.T) { checkMigration(t, "testdata/"+name+".db.gz") })
+	}
+}
+
+func checkMigration(t *testing.T, compressedPath string) {
+	compressed, err := os.ReadFile(compressedPath)
 	requireNoError(t, err)
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	requireNoError(t, err)
@@ -177,8 +183,8 @@ func TestFirstFormatOpensWhole(t *testing.T) {
 		t.Errorf("the migration changed the state to %.500s", codec.EncodeJSON(migrated))
 	}
 	updateBucket(t, directory, func(bucket *bbolt.Bucket) error {
-		if format := string(bucket.Get(formatKey)); format != "2" {
-			t.Errorf("format version = %q after a write, expected 2", format)
+		if format := string(bucket.Get(formatKey)); format != "3" {
+			t.Errorf("format version = %q after a write, expected 3", format)
 		}
 		return nil
 	})

@@ -12,6 +12,7 @@ import (
 // dead lists the members that are declared dead and not yet fenced. They keep
 // their shards and receive none. A moved shard is out of service until they
 // are fenced, so while any exists only the shards without an owner move.
+// The same holds while a member is demoted, but that one owns no shard.
 func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uint32) []Shard {
 	quotas := selectOwners(members, dead)
 	byID := make(map[MemberID]*shardQuota, len(quotas))
@@ -25,13 +26,20 @@ func AssignShards(previous []Shard, members []Member, dead []MemberID, epoch uin
 	}
 	setLimits(quotas, len(previous))
 
+	isAnyAbsent := len(dead) > 0
+	dead = slices.Clone(dead)
+	for _, member := range members {
+		if member.IsDemoted() {
+			isAnyAbsent, dead = true, slices.DeleteFunc(dead, func(id MemberID) bool { return id == member.ID })
+		}
+	}
 	shards := slices.Clone(previous)
 	var freeIndexes []int
 	for index, shard := range shards {
 		switch quota := byID[shard.Owner]; {
 		case quota == nil && !slices.Contains(dead, shard.Owner):
 			freeIndexes = append(freeIndexes, index)
-		case quota != nil && len(dead) == 0 && quota.count > quota.limit:
+		case quota != nil && !isAnyAbsent && quota.count > quota.limit:
 			quota.count--
 			freeIndexes = append(freeIndexes, index)
 		}
@@ -58,14 +66,17 @@ type shardQuota struct {
 }
 
 // selectOwners returns the members of the best non-empty class: serving, then
-// draining, then dead.
+// draining, then dead, then demoted.
 func selectOwners(members []Member, dead []MemberID) []*shardQuota {
-	var classes [3][]*shardQuota
+	var classes [4][]*shardQuota
 	for _, member := range members {
 		class := 0
-		if slices.Contains(dead, member.ID) {
+		switch {
+		case member.IsDemoted():
+			class = 3
+		case slices.Contains(dead, member.ID):
 			class = 2
-		} else if member.Draining {
+		case member.Draining:
 			class = 1
 		}
 		classes[class] = append(classes[class], &shardQuota{id: member.ID, share: float64(max(member.CapBytes, 1))})

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// demotionState is what the daemon has told membership about its clients and its peers.
+type demotionState struct {
+	// suspects is the engine's latest list, or nil. The list is immutable.
+	suspects atomic.Pointer[[]view.MemberID]
+	// activityReportTime is when a lock request is next reported. It is guarded by Daemon.mutex.
+	activityReportTime time.Duration
+}
+
+// getSuspects implements membership.Config.GetSuspects.
+func (d *Daemon) getSuspects() []view.MemberID {
+	if suspects := d.demotion.suspects.Load(); suspects != nil {
+		return *suspects
+	}
+	return nil
+}
+
+// reportSuspects is called after each run of the engine.
+func (d *Daemon) reportSuspects() {
+	if !slices.Equal(d.engine.GetSuspects(), d.getSuspects()) {
+		d.demotion.suspects.Store(new(d.engine.GetSuspects()))
+		d.goroutines.Go(d.runner.ReportSuspects)
+	}
+}
+
+// reportActivity is called for each lock request. A report lasts for a failure timeout.
+func (d *Daemon) reportActivity() {
+	if d.now >= d.demotion.activityReportTime {
+		d.demotion.activityReportTime = d.now + d.config.FailureTimeout/2
+		d.goroutines.Go(d.runner.ReportActivity)
+	}
+}
+
+// applyServiceLease is posted after the view with the node's last promotion, so the engine has applied that.
+func (d *Daemon) applyServiceLease(deadline time.Duration) {
+	if d.engine != nil {
+		d.engine.SetServiceLease(deadline)
+	}
+}

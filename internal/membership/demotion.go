@@ -1,0 +1,221 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file plans the views that demote a silent member and promote it again. journal/demotion-membership.md has the reasons.
+
+const (
+	minDemotionMemberCount = 3
+	// One of membersPerDemotion members may be demoted at a time, and one in a smaller cluster.
+	membersPerDemotion = 8
+	// reservedEpochCount epochs below the limit are left for promotions, removals and joins.
+	reservedEpochCount = 32
+	// A member's demotions are forgotten after stabilityFactor failure timeouts without another.
+	stabilityFactor = 10
+)
+
+// demotionProgress is the part of a session that demotions and promotions depend on.
+type demotionProgress struct {
+	// The member's last unimpaired renewal arrived at serviceTime. Such renewals have
+	// arrived without a gap since steadyTime, which is zero if none has since its demotion.
+	serviceTime, steadyTime time.Duration
+	// This coordinator last proposed to demote the member at demotionTime, for the view with proposedDemotionEpoch.
+	demotionTime          time.Duration
+	proposedDemotionEpoch uint32
+}
+
+// getDemotionAge counts from the start of the term for a demotion by an earlier coordinator.
+func (s *session) getDemotionAge(now time.Duration) time.Duration {
+	return now - max(s.createTime, s.demotionTime)
+}
+
+// planDemotion demotes at most one member in d, whose view must have no other change.
+func (c *coordinator) planDemotion(d *draft) {
+	member := c.selectDemotion(d)
+	if member == nil || !c.canAffordOptionalChange(d) {
+		return
+	}
+	// A node that skips the previous view cannot use the witness's report.
+	if dueTime := max(c.getServiceExpiryTime(member), c.viewTime+c.timing.viewGap); c.now < dueTime {
+		c.planSoon(dueTime)
+		return
+	}
+	member.DemotedEpoch, member.DemotionUnixMilli = d.getNextEpoch(), c.config.GetWallTime().UnixMilli()
+	member.RecentDemotionCount++
+	s := c.sessions[member.ID]
+	s.demotionTime, s.proposedDemotionEpoch, s.steadyTime = c.now, member.DemotedEpoch, 0
+}
+
+// selectDemotion returns the record in d of the member to demote, or nil. Moved shards return to service only once all
+// other members have reported. So a live member keeps its shards unless it is the only silent one: it may return first.
+func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
+	if c.config.DisablesDemotion || len(d.Members) < minDemotionMemberCount || d.IsQuorumStopped() {
+		return nil
+	}
+	var dead, silent *replicated.Record
+	var demotedCount, responsiveCount int
+	for index := range d.Members {
+		member := &d.Members[index]
+		switch check := c.findSilenceCheck(member.ID); {
+		case c.isFromBeforeRestart(member):
+			return nil
+		case member.IsDemoted():
+			demotedCount++
+		case member.Stage != replicated.StageAlive:
+			dead = member
+		case check != nil && check.isOverdue && !check.isAnswered || c.detector.IsSuspect(member.ID):
+			silent = member
+		default:
+			responsiveCount++
+		}
+	}
+	if responsiveCount == 0 || demotedCount >= max(1, len(d.Members)/membersPerDemotion) {
+		return nil
+	}
+	if silent != nil && responsiveCount == len(d.Members)-1 {
+		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() {
+			return silent
+		}
+		c.startSilenceChecks(silent.ID) // No member may have reported it.
+	}
+	// Among several failures a demotion gains little, and would delay the removals unless those are overdue anyway.
+	if dead != nil && (responsiveCount == len(d.Members)-1 || c.now >= c.sessions[dead.ID].grantTime+2*dead.FailureTimeout) {
+		return dead
+	}
+	return nil
+}
+
+// canAffordOptionalChange reports whether a change that the cluster can do without endangers nothing.
+// A write to a faulty disk would stop the quorum checks, and without a usable clock no epoch is spare.
+func (c *coordinator) canAffordOptionalChange(d *draft) bool {
+	hasDiskFault := func(v replicated.Voter) bool {
+		member := c.getState().FindNode(v.Node)
+		if member == nil || member.Stage != replicated.StageAlive {
+			return false
+		}
+		latest := c.sessions[member.ID].renewal
+		return latest != nil && latest.HasDiskFault
+	}
+	limit, isUsable := getEpochLimit(c.config.GetWallTime(), d.Epoch)
+	return isUsable && d.getNextEpoch()+reservedEpochCount <= limit && c.hasRecentQuorum() &&
+		!slices.ContainsFunc(d.Voters, hasDiskFault)
+}
+
+// planPromotions promotes the demoted members that renew steadily, and after a failure timeout those that renew at all.
+// If only demoted members remain it promotes them all, since the shards need an owner.
+func (c *coordinator) planPromotions(d *draft) {
+	needsOwner := replicated.FindFirst(d.Members, func(member *replicated.Record) bool { return !member.IsDemoted() }) == nil
+	for index := range d.Members {
+		member := &d.Members[index]
+		if !member.IsDemoted() {
+			continue
+		}
+		s := c.sessions[member.ID]
+		isSteady := s.serviceTime-s.steadyTime >= newTiming(member.FailureTimeout).promotion
+		hasReturned := s.steadyTime != 0 && (isSteady || s.getDemotionAge(c.now) >= member.FailureTimeout)
+		if needsOwner || hasReturned && s.deathCause == "" {
+			member.PromotedEpoch, member.DemotionUnixMilli = d.getNextEpoch(), 0
+		}
+	}
+}
+
+// planStability forgets old demotions. An unstable member then gets its shards back, so all members must be able to report.
+func (c *coordinator) planStability(d *draft) {
+	isAbsent := func(member *replicated.Record) bool {
+		return member.IsDemoted() || member.Stage != replicated.StageAlive || c.detector.IsSuspect(member.ID)
+	}
+	for index := range d.Members {
+		member := &d.Members[index]
+		if member.RecentDemotionCount > 0 &&
+			c.sessions[member.ID].getDemotionAge(c.now) >= stabilityFactor*member.FailureTimeout &&
+			!c.isRecovering && replicated.FindFirst(d.Members, isAbsent) == nil && c.canAffordOptionalChange(d) {
+			c.needsEpoch = c.needsEpoch || member.IsUnstable()
+			member.RecentDemotionCount = 0
+		}
+	}
+}
+
+// findDemotionWaitCondition returns why joins and drains wait for a demoted member, or "". The shards that they
+// move would be out of service until it returns. updateRecovery covers a dead member.
+func (c *coordinator) findDemotionWaitCondition() string {
+	member := replicated.FindFirst(c.getState().Members, func(member *replicated.Record) bool {
+		return member.IsDemoted() && member.Stage == replicated.StageAlive && !c.isFromBeforeRestart(member) &&
+			c.sessions[member.ID].getDemotionAge(c.now) < c.timing.maxAbsenceWait
+	})
+	if member == nil {
+		return ""
+	}
+	return fmt.Sprintf("node %d is demoted, and has neither returned nor been fenced", member.Node)
+}
+
+// assignShards returns the shard table of the draft's view, which has the epoch d.Epoch.
+func (d *draft) assignShards() []view.Shard {
+	members, previous := replicated.ListViewMembers(d.Members), slices.Clone(d.Shards)
+	hasStableOwner := replicated.FindFirst(d.Members, func(member *replicated.Record) bool {
+		return member.Stage == replicated.StageAlive && !member.Draining && !member.IsDemoted() && !member.IsUnstable()
+	}) != nil
+	var dead []view.MemberID
+	var demotedID view.MemberID
+	for index := range d.Members {
+		member := &d.Members[index]
+		if member.Stage != replicated.StageAlive {
+			dead = append(dead, member.ID)
+		}
+		members[index].Draining = member.Draining || member.IsUnstable() && hasStableOwner
+		switch d.Epoch {
+		case member.DemotedEpoch:
+			demotedID = member.ID
+		case member.PromotedEpoch:
+			reassignShards(previous, &members[index])
+		}
+	}
+	shards := view.AssignShards(previous, members, dead, d.Epoch)
+	for index, shard := range previous {
+		if demotedID != 0 && shard.Owner != demotedID {
+			shards[index] = shard
+		}
+	}
+	return shards
+}
+
+// reassignShards has the shards that were rebuilt without the member promoted rebuilt with it.
+// They return to it unless it is draining.
+func reassignShards(shards []view.Shard, promoted *view.Member) {
+	for index := range shards {
+		if shard := &shards[index]; shard.Epoch == promoted.DemotedEpoch {
+			shard.Epoch = promoted.PromotedEpoch
+			if !promoted.Draining {
+				shard.Owner = promoted.ID
+			}
+		}
+	}
+}
+
+func (m *member) logDemotion() {
+	if m.isDemoted() {
+		m.logger.Warn("this node was silent and is demoted; it keeps its locks", "epoch", m.view.Epoch)
+	} else {
+		m.logger.Info("this node is promoted again", "epoch", m.view.Epoch)
+	}
+}
+
+// noteView is called when the change applied, which has a new view, is committed.
+func (c *coordinator) noteView(applied *replicated.Change) {
+	c.viewTime = c.now
+	for _, member := range applied.Members {
+		switch applied.Epoch {
+		case member.DemotedEpoch:
+			c.logger.Warn("demoted a silent member; it keeps its locks", "demoted_node", member.Node, "epoch", applied.Epoch)
+		case member.PromotedEpoch:
+			c.logger.Info("promoted a member", "promoted_node", member.Node, "epoch", applied.Epoch,
+				"recent_demotion_count", member.RecentDemotionCount)
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file finds the members that are silent enough for a demotion. A member reports the peers that leave its lock
+// traffic unanswered. The coordinator pings each of them, and if that fails, has the other observers ping it too.
+// Package detector never sees these pings, so they cannot contribute to a death.
+
+const (
+	// maxSuspectCount bounds the peers in one report.
+	maxSuspectCount = 8
+	// maxObservedCount bounds the checks for which observers ping, since each ping may cost them a TLS handshake.
+	maxObservedCount = 4
+)
+
+// pingRequest asks an observer to ping Target. StartTime identifies the silenceCheck.
+type pingRequest struct {
+	Target    detector.Target `json:"target"`
+	StartTime time.Duration   `json:"start_time"`
+}
+
+type pingReport struct {
+	ID        view.MemberID `json:"id"`
+	StartTime time.Duration `json:"start_time"`
+	IsSilent  bool          `json:"silent,omitempty"`
+}
+
+// pendingPing is an observer's state for one pingRequest.
+type pendingPing struct {
+	request  *Message
+	deadline time.Duration
+}
+
+// silenceCheck is the coordinator's state for one reported member.
+type silenceCheck struct {
+	pingRequest
+	expiryTime time.Duration
+	// isOverdue is set once the coordinator's own ping has timed out.
+	isAnswered, isOverdue bool
+	// pendingNodes lists those of the observerCount other observers that have not reported silence.
+	observerCount int
+	pendingNodes  []uint32
+}
+
+// isConfirmed reports whether no observer has reached the member, and a majority with the coordinator has tried.
+func (s *silenceCheck) isConfirmed() bool {
+	return !s.isAnswered && s.observerCount > 0 && len(s.pendingNodes) <= s.observerCount/2
+}
+
+// ReportSuspects tells the coordinator at once that the result of Config.GetSuspects has changed.
+func (m *Machine) ReportSuspects() {
+	if suspects := m.member.listSuspects(); len(suspects) > 0 {
+		m.send(&Message{To: m.member.target, Suspects: suspects})
+	}
+}
+
+// listSuspects leaves out the members that are demoted already.
+func (m *member) listSuspects() (suspects []view.MemberID) {
+	if m.view == nil || m.hasEnded {
+		return nil
+	}
+	for _, id := range m.config.GetSuspects() {
+		if peer := m.view.FindMember(id); peer != nil && !peer.IsDemoted() && len(suspects) < maxSuspectCount {
+			suspects = append(suspects, id)
+		}
+	}
+	return suspects
+}
+
+// handleSilenceMessage reports whether message has one of this file's bodies.
+func (m *Machine) handleSilenceMessage(message *Message) bool {
+	switch c := m.coordinator; {
+	case message.Ping != nil:
+		if m.config.GetStallDuration() <= m.timing.maxLoopDelay {
+			m.reply(message, &Message{PingAnswer: message.Ping})
+		}
+	case message.PingAnswer != nil:
+		m.finishPings(false, func(p pendingPing) bool { return p.request.PingRequest.Target.ID == message.PingAnswer.ID })
+		if c != nil {
+			c.endSilenceCheck(message.PingAnswer.ID)
+		}
+	case message.PingRequest != nil:
+		m.pings = append(m.pings, pendingPing{request: message, deadline: m.now + m.timing.observerPing})
+		m.sendPing(message.PingRequest.Target)
+	case message.PingReport != nil && c != nil:
+		c.handlePingReport(message.From.Node, message.PingReport)
+	case len(message.Suspects) > 0 && c != nil:
+		c.startSilenceChecks(message.Suspects...)
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *Machine) sendPing(target detector.Target) {
+	peer := replicated.Peer{Address: target.Address}
+	m.send(&Message{To: peer, ToIncarnation: target.Incarnation, Ping: &probe{ID: target.ID}})
+}
+
+// finishPings reports the result of each pending ping that matches.
+func (m *Machine) finishPings(isSilent bool, matches func(pendingPing) bool) {
+	for _, p := range m.pings {
+		if request := p.request.PingRequest; matches(p) {
+			report := &pingReport{ID: request.Target.ID, StartTime: request.StartTime, IsSilent: isSilent}
+			m.reply(p.request, &Message{PingReport: report})
+		}
+	}
+	m.pings = slices.DeleteFunc(m.pings, matches)
+}
+
+func (m *Machine) runPingTimers() {
+	for index := range m.pings {
+		if p := &m.pings[index]; m.now > p.deadline+m.timing.ping { // This node was paused, so the answer may be unread.
+			p.deadline = m.now + m.timing.ping
+		}
+	}
+	m.finishPings(true, func(p pendingPing) bool { return m.now >= p.deadline })
+	for _, p := range m.pings {
+		m.wakeAt(p.deadline)
+	}
+}
+
+func (c *coordinator) findSilenceCheck(id view.MemberID) *silenceCheck {
+	return replicated.FindFirst(c.silenceChecks, func(check *silenceCheck) bool { return check.Target.ID == id })
+}
+
+func (c *coordinator) startSilenceChecks(suspects ...view.MemberID) {
+	for _, id := range suspects {
+		member := c.getState().FindMember(id)
+		if c.config.DisablesDemotion || member == nil || member.IsDemoted() || c.sessions[id].deathCause != "" ||
+			c.announcement.isPending[member.Address] || c.isFromBeforeRestart(member) || c.findSilenceCheck(id) != nil {
+			continue
+		}
+		c.silenceChecks = append(c.silenceChecks, silenceCheck{
+			pingRequest: pingRequest{Target: newProbeTarget(member), StartTime: c.now},
+			expiryTime:  max(c.now, c.getServiceExpiryTime(member)) + c.timing.renewal,
+		})
+		c.sendPing(newProbeTarget(member))
+	}
+}
+
+// endSilenceCheck records an answer. The check stays until its first timeout, which limits the rate of pings.
+func (c *coordinator) endSilenceCheck(id view.MemberID) {
+	if check := c.findSilenceCheck(id); check != nil {
+		check.isAnswered = true
+		c.planIfConfirmed()
+	}
+}
+
+// planIfConfirmed has a demotion planned if the checks show exactly one silent member.
+func (c *coordinator) planIfConfirmed() {
+	isSilent := func(check silenceCheck) bool { return check.isOverdue && !check.isAnswered }
+	index := slices.IndexFunc(c.silenceChecks, isSilent)
+	if index >= 0 && c.silenceChecks[index].isConfirmed() && !slices.ContainsFunc(c.silenceChecks[index+1:], isSilent) {
+		c.planSoon(c.now)
+	}
+}
+
+func (c *coordinator) handlePingReport(observer uint32, report *pingReport) {
+	switch check := c.findSilenceCheck(report.ID); {
+	case check == nil || check.StartTime != report.StartTime:
+	case report.IsSilent:
+		check.pendingNodes = slices.DeleteFunc(check.pendingNodes, func(node uint32) bool { return node == observer })
+		c.planIfConfirmed()
+	default:
+		c.endSilenceCheck(report.ID)
+	}
+}
+
+func (c *coordinator) runSilenceChecks() {
+	c.silenceChecks = slices.DeleteFunc(c.silenceChecks, func(check silenceCheck) bool {
+		return c.now >= check.expiryTime || check.isAnswered && c.now >= check.StartTime+c.timing.ping
+	})
+	for index := range c.silenceChecks {
+		check := &c.silenceChecks[index]
+		switch deadline := check.StartTime + c.timing.ping; {
+		case check.isAnswered || check.isOverdue:
+		case c.now < deadline:
+			c.wakeAt(deadline)
+		default:
+			check.isOverdue = true
+			if index < maxObservedCount { // The earlier checks are overdue too.
+				c.requestPings(check)
+			}
+		}
+	}
+}
+
+func (c *coordinator) requestPings(check *silenceCheck) {
+	for _, node := range c.detector.ListObservers() {
+		if peer := c.findPeer(node); node != c.config.Node && peer.Address != check.Target.Address {
+			check.pendingNodes = append(check.pendingNodes, node)
+			c.sendToNode(peer, Message{PingRequest: new(check.pingRequest)})
+		}
+	}
+	check.observerCount = len(check.pendingNodes)
+}
