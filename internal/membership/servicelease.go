@@ -67,7 +67,6 @@ func (m *member) acceptServiceLease(granted *grant) {
 func (c *coordinator) handleServiceRequest(member *replicated.Record, request serviceRequest) {
 	s := c.sessions[member.ID]
 	if request.IsImpaired {
-		s.steadyTime = 0
 		return
 	}
 	if s.steadyTime == 0 || c.now-s.serviceTime > newTiming(member.FailureTimeout).getMaxRenewalGap() {
