@@ -163,8 +163,6 @@ type timing struct {
 	maxLoopDelay time.Duration
 	// viewGap (0.2 s) is the least time between a view and a demotion.
 	viewGap time.Duration
-	// promotion (0.3 s) is the least time for which a demoted member must have renewed.
-	promotion time.Duration
 }
 
 func newTiming(failureTimeout time.Duration) timing {
@@ -183,12 +181,8 @@ func newTiming(failureTimeout time.Duration) timing {
 		observerPing:   failureTimeout / 15,
 		maxLoopDelay:   failureTimeout / 30,
 		viewGap:        failureTimeout / 30,
-		promotion:      failureTimeout / 20,
 	}
 }
-
-// getMaxRenewalGap (1.5 s) returns the longest time between two renewals of a healthy member, or between their answers.
-func (t timing) getMaxRenewalGap() time.Duration { return t.renewal + t.heartbeat }
 
 // backoff is a delay that grows with each use.
 type backoff struct{ delay time.Duration }

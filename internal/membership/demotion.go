@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,9 +24,9 @@ const (
 
 // demotionProgress is the part of a session that demotions and promotions depend on.
 type demotionProgress struct {
-	// The member's last unimpaired renewal arrived at serviceTime. Such renewals have
-	// arrived without a gap since steadyTime, which is zero if none has since its demotion.
-	serviceTime, steadyTime time.Duration
+	// The member's last unimpaired renewal arrived at serviceTime. It knew of the demotion in answeredDemotionEpoch.
+	serviceTime           time.Duration
+	answeredDemotionEpoch uint32
 	// This coordinator last proposed to demote the member at demotionTime, for the view with proposedDemotionEpoch.
 	demotionTime          time.Duration
 	proposedDemotionEpoch uint32
@@ -50,7 +51,7 @@ func (c *coordinator) planDemotion(d *draft) {
 	member.DemotedEpoch, member.DemotionUnixMilli = d.getNextEpoch(), c.config.GetWallTime().UnixMilli()
 	member.RecentDemotionCount++
 	s := c.sessions[member.ID]
-	s.demotionTime, s.proposedDemotionEpoch, s.steadyTime = c.now, member.DemotedEpoch, 0
+	s.demotionTime, s.proposedDemotionEpoch = c.now, member.DemotedEpoch
 }
 
 // selectDemotion returns the record in d of the member to demote, or nil. Moved shards return to service only once all
@@ -80,7 +81,7 @@ func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
 		return nil
 	}
 	if silent != nil && responsiveCount == len(d.Members)-1 {
-		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() {
+		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() && !c.isRebuilding() {
 			return silent
 		}
 		c.startSilenceChecks(silent.ID) // No member may have reported it.
@@ -90,6 +91,14 @@ func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
 		return dead
 	}
 	return nil
+}
+
+// isRebuilding reports whether the members may still be reporting for an earlier view. Each view restarts that, so the
+// demotions of a member that runs only briefly could keep it from ever finishing. No member finishes before all have reported.
+func (c *coordinator) isRebuilding() bool {
+	latest := slices.MaxFunc(c.getState().Shards, func(a, b view.Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	hasFinished := func(member *replicated.Record) bool { return c.sessions[member.ID].recoveredEpoch >= latest.Epoch }
+	return c.isRecovering || replicated.FindFirst(c.getState().Members, hasFinished) == nil
 }
 
 // canAffordOptionalChange reports whether a change that the cluster can do without endangers nothing.
@@ -108,8 +117,8 @@ func (c *coordinator) canAffordOptionalChange(d *draft) bool {
 		!slices.ContainsFunc(d.Voters, hasDiskFault)
 }
 
-// planPromotions promotes the demoted members that renew steadily, and after a failure timeout those that renew at all.
-// If only demoted members remain it promotes them all, since the shards need an owner.
+// planPromotions promotes the demoted members that have answered their demotion. A delay would prolong the wait of every
+// shard that is incomplete. If only demoted members remain it promotes them all, since the shards need an owner.
 func (c *coordinator) planPromotions(d *draft) {
 	needsOwner := replicated.FindFirst(d.Members, func(member *replicated.Record) bool { return !member.IsDemoted() }) == nil
 	for index := range d.Members {
@@ -118,9 +127,7 @@ func (c *coordinator) planPromotions(d *draft) {
 			continue
 		}
 		s := c.sessions[member.ID]
-		isSteady := s.serviceTime-s.steadyTime >= newTiming(member.FailureTimeout).promotion
-		hasReturned := s.steadyTime != 0 && (isSteady || s.getDemotionAge(c.now) >= member.FailureTimeout)
-		if needsOwner || hasReturned && s.deathCause == "" {
+		if needsOwner || s.answeredDemotionEpoch == member.DemotedEpoch && s.deathCause == "" {
 			member.PromotedEpoch, member.DemotionUnixMilli = d.getNextEpoch(), 0
 		}
 	}

@@ -90,11 +90,11 @@ func TestStalledMemberIsDemotedAndGetsItsShardsBack(t *testing.T) {
 			s.stallHost(stalled, 2*time.Second)
 			delay := s.measureDemotion(stalled)
 			s.requireBetween("the demotion", delay, 750*time.Millisecond, time.Second)
-			s.runFor(2200*time.Millisecond - delay)
+			s.runFor(2*time.Second - delay)
 			if !s.isDemoted(stalled) {
-				s.failf("the member was promoted before it had renewed steadily")
+				s.failf("the member was promoted during its stall")
 			}
-			s.waitUntilHealthy(800 * time.Millisecond)
+			s.waitUntilHealthy(100 * time.Millisecond)
 			if returned := s.listShardsOf(stalled); !slices.Equal(returned, shards) {
 				s.failf("the member has the shards %v, expected %v", returned, shards)
 			}
@@ -189,19 +189,19 @@ func TestProposedDemotionEndsServiceLeases(t *testing.T) {
 	})
 }
 
-func TestMemberThatMissedItsDemotionAcceptsNoServiceLease(t *testing.T) {
+// A member is promoted without its knowledge if all others have left.
+func TestServiceLeaseFromAfterUnseenPromotionIsIgnored(t *testing.T) {
 	runSeeds(t, demotionOptions, func(s *simulator) {
-		stalled := s.getLastHost()
-		s.observeSend = func(_ *simProcess, message *Message) { // A large cluster does not repeat lost changes with each grant.
-			if message.To.Node == stalled.node && message.Update != nil {
-				message.Update.Changes = nil
+		s.observeSend = func(_ *simProcess, message *Message) {
+			if message.Update != nil && message.Update.Grant != nil {
+				message.Update.Grant.Service = &serviceGrant{PromotedEpoch: s.checks.latest.Epoch + 2}
 			}
 		}
-		s.keepActive(stalled)
-		s.stallHost(stalled, 1500*time.Millisecond)
-		s.runFor(5 * time.Second)
-		if s.requireDemotionCount(1); s.isDemoted(stalled) || stalled.process.view.FindNode(stalled.node).DemotedEpoch != 0 {
-			s.failf("expected a promotion of which the member does not know")
+		s.runFor(100 * time.Millisecond)
+		p := s.getLastHost().process
+		deadline := p.serviceDeadline
+		if s.requireUnbrokenLeases(10 * time.Second); p.serviceDeadline != deadline {
+			s.failf("the member accepted a service lease")
 		}
 	})
 }
@@ -322,6 +322,13 @@ func TestDemotionIsSkipped(t *testing.T) {
 		"by the setting":   {simOptions{nodeCount: 8, voterCount: 3, disablesDemotion: true}, func(*simulator) {}},
 		"with two members": {simOptions{nodeCount: 2, voterCount: 1}, func(*simulator) {}},
 		"with few epochs":  {demotionOptions, func(s *simulator) { s.wallOffset = -(maxEpochLead - 10) * epochPeriod }},
+		"during a rebuild": {demotionOptions, func(s *simulator) {
+			for _, host := range s.hosts {
+				host.process.report.RecoveringCount = 1
+			}
+			s.step(s.hosts[3].process, func(m *Machine) { m.SetCapBytes(2 << 30) })
+			s.runFor(time.Second)
+		}},
 		"with a faulty disk": {demotionOptions, func(s *simulator) {
 			for _, host := range s.hosts[3:] { // None can replace the voter.
 				host.isDiskFull = true

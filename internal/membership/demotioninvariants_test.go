@@ -64,7 +64,7 @@ func (c *invariantChecker) checkDemotions(previous, applied *replicated.State) {
 	}
 	for index, shard := range applied.Shards {
 		owner := applied.FindMember(shard.Owner)
-		if owner != nil && (owner.IsDemoted() || hasStableOwner && shard.Epoch == applied.Epoch &&
+		if owner != nil && (owner.IsDemoted() || hasStableOwner && shard.Owner != previous.Shards[index].Owner &&
 			(owner.IsUnstable() || owner.Draining || owner.Stage != replicated.StageAlive)) {
 			c.failf("epoch %d gives shard %d to %+v", applied.Epoch, index, *owner)
 		}

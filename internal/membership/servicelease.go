@@ -29,7 +29,7 @@ func (m *member) isActive() bool { return m.now < m.activityDeadline }
 func (m *member) isDemoted() bool { return m.view != nil && m.view.FindMember(m.id).IsDemoted() }
 
 func (m *member) getRenewalInterval() time.Duration {
-	if m.isActive() || m.isDemoted() {
+	if m.isActive() {
 		return m.timing.heartbeat
 	}
 	return m.timing.renewal
@@ -42,12 +42,15 @@ type serviceRequest struct {
 	// IsActive asks for an answer before ServiceLeaseLeft has passed.
 	IsActive         bool          `json:"active,omitempty"`
 	ServiceLeaseLeft time.Duration `json:"service_lease_left,omitempty"`
+	// DemotedEpoch is that of the member in its own view.
+	DemotedEpoch uint32 `json:"demoted_epoch,omitempty"`
 }
 
 func (m *member) newServiceRequest(stallDuration time.Duration) serviceRequest {
 	return serviceRequest{
-		IsImpaired: stallDuration > m.timing.maxLoopDelay || m.now-m.contactTime > m.timing.getMaxRenewalGap(),
+		IsImpaired: stallDuration > m.timing.maxLoopDelay || m.now-m.contactTime > m.timing.renewal+m.timing.heartbeat,
 		IsActive:   m.isActive(), ServiceLeaseLeft: max(0, m.serviceDeadline-m.now),
+		DemotedEpoch: m.view.FindMember(m.id).DemotedEpoch,
 	}
 }
 
@@ -69,10 +72,7 @@ func (c *coordinator) handleServiceRequest(member *replicated.Record, request se
 	if request.IsImpaired {
 		return
 	}
-	if s.steadyTime == 0 || c.now-s.serviceTime > newTiming(member.FailureTimeout).getMaxRenewalGap() {
-		s.steadyTime = c.now
-	}
-	s.serviceTime = c.now
+	s.serviceTime, s.answeredDemotionEpoch = c.now, request.DemotedEpoch
 	c.endSilenceCheck(member.ID)
 	if member.IsDemoted() {
 		c.planSoon(c.now)
