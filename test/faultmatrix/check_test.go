@@ -26,6 +26,8 @@ type expectation struct {
 	// waitLimit bounds a healthy node's wait for a free lock, and the
 	// time from a death until the dead node's lock is granted.
 	waitLimit time.Duration
+	// demotionLimit, unless it is zero, bounds the time from the fault until faultyNode is demoted.
+	demotionLimit time.Duration
 }
 
 // result is the outcome of one cell.
@@ -38,6 +40,8 @@ type result struct {
 	FencedNodes []int `json:"fenced_nodes"`
 	// LostHealthyNodes were fenced, or their daemons exited, although the expectation does not allow that.
 	LostHealthyNodes []int `json:"lost_healthy_nodes"`
+	// DemotedNodes has one entry for each demotion.
+	DemotedNodes []int `json:"demoted_nodes"`
 	// RemovalCount is the number of incarnations that were removed after a fence.
 	RemovalCount int `json:"removal_count"`
 	// WaitSeconds is the longest wait to which expectation.waitLimit applies.
@@ -56,9 +60,9 @@ func (r *result) addViolation(format string, arguments ...any) {
 }
 
 func (r *result) String() string {
-	return fmt.Sprintf("faulty node %d, dead %v, fenced %v in %d removals; longest wait %.1f s (limit %.1f s), "+
-		"%.1f s if contended; degraded for %.1f s; %d grants checked", r.FaultyNode, r.DeadNodes, r.FencedNodes,
-		r.RemovalCount, r.WaitSeconds, r.LimitSeconds, r.ContendedWaitSeconds, r.DegradedSeconds, r.GrantCount)
+	return fmt.Sprintf("faulty node %d, dead %v, demoted %v, fenced %v in %d removals; longest wait %.1f s (limit %.1f s), "+
+		"%.1f s if contended; degraded for %.1f s; %d grants checked", r.FaultyNode, r.DeadNodes, r.DemotedNodes,
+		r.FencedNodes, r.RemovalCount, r.WaitSeconds, r.LimitSeconds, r.ContendedWaitSeconds, r.DegradedSeconds, r.GrantCount)
 }
 
 // checkHistory checks the history in directory against expected and against the promises.
@@ -101,6 +105,7 @@ func checkRecord(r record, expected expectation) *result {
 	})
 	checkWaits(r, expected, outcome)
 	checkTakeovers(r, expected, outcome)
+	checkDemotions(r, expected, outcome)
 	outcome.DegradedSeconds = computeDegradedTime(r.requests).Seconds()
 	return outcome
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -147,10 +148,12 @@ func checkAllActive(status loftlock.ClusterStatus, nodeCount int) error {
 			voters = append(voters, node.Node)
 		}
 	}
+	isDemoted := func(demotion loftlock.DemotionStatus) bool { return !demotion.DemotedSince.IsZero() }
 	if len(activeNodes) == nodeCount && len(voters) == *voterCount && status.CoordinatorNode != 0 &&
-		len(status.Fences) == 0 {
+		len(status.Fences) == 0 && !slices.ContainsFunc(status.Demotions, isDemoted) {
 		return nil
 	}
-	return fmt.Errorf("active nodes %v, voters %v, coordinator %d, fences %+v; expected %d active nodes and %d voters",
-		activeNodes, voters, status.CoordinatorNode, status.Fences, nodeCount, *voterCount)
+	return fmt.Errorf("active nodes %v, voters %v, coordinator %d, fences %+v, demotions %+v; "+
+		"expected %d active nodes and %d voters",
+		activeNodes, voters, status.CoordinatorNode, status.Fences, status.Demotions, nodeCount, *voterCount)
 }

@@ -33,8 +33,11 @@
 //   - Healthy nodes get each free lock, and a dead node's lock, within 15 s plus one fence (0.5 s for the agent, 6 s
 //     for lease). The limit is 20 s plus one fence if only some links or packets are affected, and 30 s if several
 //     nodes die. A contended lock has 30 s. The fault lasts 10 s longer than the limit.
+//   - At most one healthy node is demoted, which a busy test machine can cause. After stall or power-loss alone, the
+//     node is demoted within 3 s, or 5 s if it was the coordinator. From then until its fence, 95% of the free locks
+//     are granted within 2 s.
 //   - The clients' history keeps the promises, and no daemon panics.
-//   - Within 90 s of the fault's end, all nodes are active and five vote.
+//   - Within 90 s of the fault's end, all nodes are active, none is demoted, and five vote.
 //
 // -seed changes the targets and the timing, -nodes and -voters the cluster's size, and -binary the executable. A
 // failed cell keeps its history and logs, and prints their directory. The load is far below the memory cap, and the

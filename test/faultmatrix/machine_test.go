@@ -210,6 +210,7 @@ func (m *machine) copyLog(source *process, output io.Reader) error {
 		if trigger := m.trigger.Load(); trigger != nil && strings.Contains(scanner.Text(), trigger.text) {
 			trigger.action(source)
 		}
+		m.recorder.recordDemotion(scanner.Text())
 		fmt.Fprintln(logFile, scanner.Text())
 	}
 	return scanner.Err()

@@ -52,6 +52,7 @@ var sampleCells = []string{
 	"reset-outbound-all-brief/coordinator/alone/agent",
 	"drop-both-members/coordinator/alone/agent",
 	"crash-loop-joined/member/alone/lease",
+	"stall/voter/alone/lease",
 	"stall-1050-150/coordinator/death/lease",
 	"reject-inbound-two-nodes/voter/alone/lease",
 	"fence-ack-after-restart/coordinator/alone/agent",
@@ -221,6 +222,7 @@ func (tr *trial) chooseTargets(status loftlock.ClusterStatus) {
 	nodeByRole := map[string]int{coordinatorRole: tr.coordinator, voterRole: tr.voters[0], memberRole: tr.members[0]}
 	tr.expected = expectation{
 		faultyNode: nodeByRole[tr.cell.role], isHarmless: tr.cell.fault.isHarmless, waitLimit: tr.cell.getWaitLimit(),
+		demotionLimit: tr.cell.getDemotionLimit(),
 	}
 	if tr.cell.hasDeath() {
 		candidates := drawElement(tr.random, [][]int{tr.voters, tr.members})

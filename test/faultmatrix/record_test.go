@@ -15,6 +15,8 @@ const (
 	eventDeath history.EventType = "death"
 	// eventAgentRan reports that a daemon has had the fence agent power off Node.
 	eventAgentRan history.EventType = "agent"
+	// eventDemoted reports that a coordinator has demoted Node.
+	eventDemoted history.EventType = "demoted"
 )
 
 // recorder writes one event file.
