@@ -60,6 +60,25 @@ drops their pages before it releases the locks. Two things failed on the way:
 - Recent kernels refuse notifications after an abort, and the watchdog aborted after 1 s. It now waits for the daemon, which frees
   the killed mount's requests with `FUSE_NOTIFY_RESEND`.
 
+## Cost
+
+Medians and ranges of three alternating runs of a48b39b and 33c220e, on ext4 with three nodes. The 32-core machine had a load average
+near 140, so only the differences whose ranges do not overlap are real. The ratios are to bindfs, from
+`go test ./internal/lockfs -run '^$' -bench Programs -benchtime 5x`. The times are the median call of a 1 s Python loop.
+
+| Case | Before | After |
+|---|---|---|
+| `stat` | 0.98 (0.95–1.05) | 1.01 (0.96–1.12) |
+| `ls -l` | 1.27 (1.09–1.46) | 1.48 (1.06–1.69) |
+| 4 KiB reads | 0.31 (0.28–0.33) | 0.14 (0.11–0.42) |
+| `git status` | 1.43 (1.35–1.61) | 1.57 (1.46–1.73) |
+| `tar` and `rm` | 3.9 (3.8–4.0) | 3.2 (3.1–4.0) |
+| 4 KiB `pwrite`, which now reads `/proc` | 23 (19–66) µs | 48 (39–67) µs |
+| 1 MiB `pwrite` | 366 (245–485) µs | 409 (339–585) µs |
+| 100-byte append, with the file open on no other node | 58 (26–68) µs | 57 (38–63) µs |
+| The same, with the file open on two idle nodes | 65 (26–74) µs | 1,408 (1,107–1,801) µs |
+| The same, from two of those three nodes in turn | 612 (390–744) µs | 2,602 (2,084–3,237) µs |
+
 ## What Linux forces
 
 | Result | Source |
