@@ -65,7 +65,10 @@ func (p *pendingRequests) removeRequest(id uint32, removed pendingRequest) {
 	if p.count == 0 {
 		p.maxAnswerLength = 0
 	}
-	index, _ := slices.BinarySearchFunc(p.arrivals, removed.arrivalTime, compareArrivalSecond)
+	index := len(p.arrivals) - 1
+	if removed.arrivalTime < p.arrivals[index].firstTime {
+		index, _ = slices.BinarySearchFunc(p.arrivals, removed.arrivalTime, compareArrivalSecond)
+	}
 	p.arrivals[index].count--
 	if p.arrivals[index].count == 0 {
 		p.arrivals = slices.Delete(p.arrivals, index, index+1)

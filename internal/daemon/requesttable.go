@@ -35,7 +35,7 @@ func (t *requestTable) findRequest(id uint32) (request pendingRequest, isPending
 func (t *requestTable) insertRequest(id uint32, request pendingRequest) {
 	t.count++
 	t.peakCount = max(t.peakCount, t.count)
-	if int(id) < min(t.peakCount, maxCopiedCount) {
+	if int(id) < min(2*t.peakCount, maxCopiedCount) { // The Go client's confirmed releases take IDs too.
 		for len(t.indexed) <= int(id) {
 			t.indexed = append(t.indexed, pendingRequest{})
 		}

@@ -124,7 +124,7 @@ func (c *client) deferEvent(event *wire.Event) (isDeferred bool) {
 
 // dropNotification forgets what is deferred about handle, which a later grant may reuse.
 func (c *client) dropNotification(handle uint32) {
-	if _, isKnown := c.notifications[handle]; isKnown {
+	if len(c.notifications) > 0 {
 		delete(c.notifications, handle)
 		if len(c.notifications) == 0 {
 			c.notifications = nil

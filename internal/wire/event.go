@@ -175,5 +175,5 @@ func (e *Event) Decode(body []byte) error {
 	default:
 		reader.Require(false)
 	}
-	return checkFrameEnd(&reader, uint8(e.Type), len(body))
+	return checkFrameEnd(&reader)
 }

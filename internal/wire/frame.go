@@ -48,10 +48,14 @@ func finishFrame(buffer []byte, start int) []byte {
 	return buffer
 }
 
-func checkFrameEnd(reader *Reader, messageType uint8, length int) error {
-	if !reader.IsValid() || reader.Len() != 0 {
-		return fmt.Errorf("%w: type %d is unknown or does not match the body of %d bytes",
-			ErrMalformed, messageType, length)
+func checkFrameEnd(reader *Reader) error {
+	if reader.invalid || reader.offset != len(reader.data) {
+		return newFrameError(reader.data)
 	}
 	return nil
+}
+
+func newFrameError(body []byte) error {
+	reader := NewReader(body)
+	return fmt.Errorf("%w: type %d is unknown or does not match the body of %d bytes", ErrMalformed, reader.ReadUint8(), len(body))
 }

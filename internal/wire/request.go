@@ -63,6 +63,10 @@ func appendFlags(buffer []byte, flags Flags) []byte {
 }
 
 func (r *Reader) readFlags() Flags {
+	if offset := r.offset; offset < len(r.data) && r.data[offset] < 0x80 {
+		r.offset++
+		return Flags(r.data[offset])
+	}
 	flags := r.ReadUvarint()
 	r.Require(flags <= math.MaxUint16)
 	return Flags(flags)
@@ -169,5 +173,5 @@ func (r *Request) Decode(body []byte) error {
 	default:
 		reader.Require(false)
 	}
-	return checkFrameEnd(&reader, uint8(r.Type), len(body))
+	return checkFrameEnd(&reader)
 }
