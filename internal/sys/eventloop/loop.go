@@ -42,6 +42,7 @@ type source struct {
 type Loop struct {
 	epollDescriptor int
 	waiter          waiter
+	load            loadMeter
 	collector       collectorTuner
 	events          [maxEventCount]unix.EpollEvent
 	eventCount      int
@@ -143,6 +144,7 @@ func (l *Loop) runPosted() {
 // Wait blocks until there is an event or until deadline, and returns the time.
 // Times are CLOCK_BOOTTIME. It may return early.
 func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
+	startTime := boottime.Now()
 	l.waiter.yieldIfBusy()
 	switch {
 	case l.eventCount > 0: // The last Dispatch has left these.
@@ -151,9 +153,16 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.pollEvents()
 	default:
 		l.armTimer(deadline)
-		l.waiter.waitForEvents()
+		if l.load.isLoaded() {
+			l.waiter.pollUntil(startTime + maxPollTime)
+		}
+		if l.eventCount == 0 {
+			l.waiter.waitForEvents()
+		}
 	}
+	workTime := startTime - l.now
 	l.now = boottime.Now()
+	l.load.recordIteration(workTime, l.now-startTime)
 	l.collector.recordEvents(l.now, l.eventCount)
 	return l.now
 }

@@ -107,12 +107,14 @@ func (w *waiter) yieldIfBusy() {
 	}
 }
 
+func (w *waiter) mayYield() bool { return w.loop.now >= w.nextYieldTime }
+
 // yieldProcessor lets other threads run between two slices of background work.
 // The kernel often queues a process that the loop wakes on the loop's own core,
 // where it would wait for a whole time slice. Beside busy processes a yield
 // costs the loop such a slice, so a slow one suspends yielding for ten times as long.
 func (w *waiter) yieldProcessor() {
-	if w.loop.now < w.nextYieldTime {
+	if !w.mayYield() {
 		return
 	}
 	start := boottime.Now()
