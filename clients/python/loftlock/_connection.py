@@ -34,6 +34,10 @@ TRY_TIMEOUT = 2.0  # for the master to answer a request that may not wait
 _CLOSE_TIMEOUT = 1.0  # for the daemon to accept the buffered requests
 LEADER_TIMEOUT = 0.02  # after which a leader leaves the reading to the reader thread
 _RECHECK_INTERVAL = 1.0  # bounds the delay of a signal handler, and of noticing a closed socket
+# A leader polls for _SPIN_TIME before it sleeps, since its wake-up would take as long as a local
+# answer. If that fails, the next _SPIN_BACKOFF_COUNT leaders sleep at once.
+_SPIN_TIME = 100e-6
+_SPIN_BACKOFF_COUNT = 32
 
 _WELCOME_ID = 0
 _logger = logging.getLogger("loftlock")
@@ -77,6 +81,7 @@ class Connection:
         self._clock_offset = 0  # this process's boot time minus the daemon's
         self._last_id = _WELCOME_ID
         self._leader = 0  # a thread identifier
+        self._spin_backoff = 0
         self.leading_tasks: set[object] = set()  # the waits whose event loop reads
         self._deferred: list[bytes] = []  # grants read while suspended, and later notifications
         self.callbacks: queue.SimpleQueue[tuple[Callable[[bytes], None], bytes] | None]
@@ -188,12 +193,26 @@ class Connection:
     def _read_as_leader(self, request: Request, deadline: float) -> None:
         poller = select.poll()
         poller.register(self._socket.descriptor, select.POLLIN)
+        if self._spin_until_readable(poller):
+            with mutex:
+                self._receive_events()
         while not (request.is_done or self.close_reason):
             remaining = deadline - time.monotonic()
             if remaining <= 0 or not poller.poll(remaining * 1000):
                 return
             with mutex:
                 self._receive_events()
+
+    def _spin_until_readable(self, poller: select.poll) -> bool:
+        if self._spin_backoff > 0:
+            self._spin_backoff -= 1
+            return False
+        deadline = time.monotonic() + _SPIN_TIME
+        while not poller.poll(0):
+            if time.monotonic() >= deadline:
+                self._spin_backoff = _SPIN_BACKOFF_COUNT
+                return False
+        return True
 
     def flush_output(self) -> None:
         """Send what the socket accepts, and update the epoll set. The caller holds `mutex`."""
