@@ -25,8 +25,9 @@ type client struct {
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession
 
-	hasHello   bool
-	isWatching bool
+	hasRequestedRing bool
+	hasHello         bool
+	isWatching       bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
 	isDisconnected bool
 	isOutputClosed bool
@@ -60,7 +61,10 @@ type client struct {
 
 func (c *client) handleRequest(request *wire.Request) {
 	switch {
-	case request.Type == wire.RequestHello || !c.hasHello:
+	case request.Type == wire.RequestRing && !c.hasHello && !c.hasRequestedRing && c.connection != nil:
+		c.hasRequestedRing = true
+		c.connection.OfferRing()
+	case request.Type == wire.RequestHello || request.Type == wire.RequestRing || !c.hasHello:
 		c.handleHello(request)
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)

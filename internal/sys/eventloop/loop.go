@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/sharedring"
 )
 
 // NoDeadline makes Wait return only for an event.
@@ -53,10 +54,12 @@ type Loop struct {
 	timerDescriptor int
 	timerDeadline   time.Duration
 
-	dirtyConnections []*Connection
-	pool             chunkPool
-	bufferLimitBytes int64
-	readBuffer       []byte
+	dirtyConnections  []*Connection
+	polledConnections []*Connection
+	ringCount         int
+	pool              chunkPool
+	bufferLimitBytes  int64
+	readBuffer        []byte
 
 	postMutex      sync.Mutex
 	wakeDescriptor int
@@ -153,6 +156,9 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.pollEvents()
 	default:
 		l.armTimer(deadline)
+		if l.hasRingWork() {
+			break
+		}
 		if l.load.isLoaded() {
 			l.waiter.pollUntil(startTime + maxPollTime)
 		}
@@ -202,6 +208,7 @@ func (l *Loop) Dispatch() {
 		}
 	}
 	l.eventCount = 0
+	l.dispatchRings()
 }
 
 // Flush sends the output of each connection with one system call.
@@ -216,7 +223,9 @@ func (l *Loop) Flush() {
 
 // GetBufferBytes returns the memory that connections hold for unsent output
 // and incomplete input.
-func (l *Loop) GetBufferBytes() int64 { return int64(l.pool.usedCount) * chunkSize }
+func (l *Loop) GetBufferBytes() int64 {
+	return int64(l.pool.usedCount*chunkSize + l.ringCount*sharedring.RegionBytes)
+}
 
 // SetBufferLimit sets the value of GetBufferBytes above which connections with Options.IsLimited
 // add nothing to it by reading. Their unconsumed input then stays in the socket, and they are read
