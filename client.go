@@ -70,7 +70,11 @@ func ResolveSocketPath(socketPath string) string {
 // only the connection setup. A node that has not joined yet counts as suspended.
 func Dial(ctx context.Context, socketPath string) (*Client, error) {
 	socketPath = ResolveSocketPath(socketPath)
-	connection, err := connectToDaemon(ctx, socketPath, os.Getenv(ringVariable) == "1")
+	descriptor, err := unixsocket.Create()
+	if err != nil {
+		return nil, err
+	}
+	connection, err := unixsocket.ConnectToDaemon(ctx, descriptor, socketPath)
 	if err != nil {
 		return nil, err
 	}
@@ -79,22 +83,6 @@ func Dial(ctx context.Context, socketPath string) (*Client, error) {
 		return nil, fmt.Errorf("socket %q: %w", socketPath, err)
 	}
 	return client, nil
-}
-
-func connectToDaemon(ctx context.Context, socketPath string, usesRing bool) (io.ReadWriteCloser, error) {
-	descriptor, err := unixsocket.Create()
-	if err != nil {
-		return nil, err
-	}
-	socket, err := unixsocket.ConnectToDaemon(ctx, descriptor, socketPath)
-	unixSocket, isUnix := socket.(*net.UnixConn)
-	if err != nil || !usesRing || !isUnix {
-		return socket, err
-	}
-	if connection, err := requestRing(ctx, unixSocket); err == nil {
-		return connection, nil
-	}
-	return connectToDaemon(ctx, socketPath, false) // An older daemon has closed the connection.
 }
 
 // NewClient returns a Client that speaks the client protocol over connection and

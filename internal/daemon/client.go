@@ -25,9 +25,8 @@ type client struct {
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession
 
-	hasRequestedRing bool
-	hasHello         bool
-	isWatching       bool
+	hasHello   bool
+	isWatching bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
 	isDisconnected bool
 	isOutputClosed bool
@@ -61,10 +60,7 @@ type client struct {
 
 func (c *client) handleRequest(request *wire.Request) {
 	switch {
-	case request.Type == wire.RequestRing && !c.hasHello && !c.hasRequestedRing && c.connection != nil:
-		c.hasRequestedRing = true
-		c.connection.OfferRing()
-	case request.Type == wire.RequestHello || request.Type == wire.RequestRing || !c.hasHello:
+	case request.Type == wire.RequestHello || !c.hasHello:
 		c.handleHello(request)
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)

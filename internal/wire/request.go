@@ -37,9 +37,6 @@ const (
 	// RequestAdmin (ID, Payload) carries an AdminRequest as JSON. EventAdmin or
 	// EventFailed answers it.
 	RequestAdmin
-	// RequestRing may precede RequestHello. One zero byte answers it, with the descriptor of a
-	// sharedring.Pair if the daemon agrees. All frames then pass through that.
-	RequestRing
 )
 
 // Flags modifies a request. It is encoded as an unsigned varint, so the first seven flags take one byte.
@@ -173,7 +170,6 @@ func (r *Request) Decode(body []byte) error {
 	case RequestAdmin:
 		r.ID = reader.ReadUint32()
 		r.Payload = reader.ReadBytes(reader.Len())
-	case RequestRing:
 	default:
 		reader.Require(false)
 	}

@@ -4,8 +4,6 @@ import (
 	"io"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/lofthouse-pictures/loftlock/internal/sys/sharedring"
 )
 
 // Handler receives the events of one Connection during Loop.Dispatch. It may
@@ -52,9 +50,6 @@ type Connection struct {
 	events     uint32
 
 	input, output byteQueue
-	// ring, if not nil, carries the streams.
-	ring     *sharedring.Pair
-	isPolled bool
 
 	isDirty       bool
 	isBlocked     bool // the socket is full
@@ -148,9 +143,6 @@ func (c *Connection) Close() {
 	c.breakOutput()
 	c.input.discardBytes(&c.loop.pool, c.input.length)
 	c.loop.closeSource(c.descriptor)
-	if c.ring != nil {
-		c.closeRing()
-	}
 }
 
 // Flush sends the output without waiting for Loop.Flush.
@@ -161,9 +153,7 @@ func (c *Connection) Flush() {
 	if !c.isBlocked {
 		c.sendOutput()
 	}
-	if c.ring != nil {
-		c.startPolling()
-	} else if events := c.selectEvents(); events != c.events {
+	if events := c.selectEvents(); events != c.events {
 		c.events = events
 		c.loop.modifySource(c.descriptor, events)
 	}
@@ -205,10 +195,6 @@ func (c *Connection) sendOutput() {
 		c.isBlocked = false
 		return
 	}
-	if c.ring != nil {
-		c.sendToRing()
-		return
-	}
 	switch c.output.sendBytes(&c.loop.pool, c.descriptor) {
 	case 0, unix.EAGAIN, unix.EINTR, unix.ENOBUFS, unix.ENOMEM:
 		c.isBlocked = c.output.length > 0
@@ -223,14 +209,6 @@ func (c *Connection) breakOutput() {
 }
 
 func (c *Connection) handleEvents(events uint32) {
-	if c.ring != nil {
-		c.handleWakeup()
-	} else {
-		c.handleStreamEvents(events)
-	}
-}
-
-func (c *Connection) handleStreamEvents(events uint32) {
 	if events&unix.EPOLLOUT != 0 {
 		c.markDirty()
 		if c.isBlocked {
@@ -304,9 +282,6 @@ func (c *Connection) ReadInput() {
 func (c *Connection) receive(buffer []byte, flags uintptr) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
-	}
-	if c.ring != nil {
-		return c.receiveFromRing(buffer, flags)
 	}
 	switch count, errno := receiveBytes(c.descriptor, buffer, flags); {
 	case count > 0 || errno == unix.EAGAIN || errno == unix.EINTR:

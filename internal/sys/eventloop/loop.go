@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/sharedring"
 )
 
 // NoDeadline makes Wait return only for an event.
@@ -54,12 +53,10 @@ type Loop struct {
 	timerDescriptor int
 	timerDeadline   time.Duration
 
-	dirtyConnections  []*Connection
-	polledConnections []*Connection
-	ringCount         int
-	pool              chunkPool
-	bufferLimitBytes  int64
-	readBuffer        []byte
+	dirtyConnections []*Connection
+	pool             chunkPool
+	bufferLimitBytes int64
+	readBuffer       []byte
 
 	postMutex      sync.Mutex
 	wakeDescriptor int
@@ -156,9 +153,6 @@ func (l *Loop) Wait(deadline time.Duration) (now time.Duration) {
 		l.pollEvents()
 	default:
 		l.armTimer(deadline)
-		if l.hasRingWork() {
-			break
-		}
 		if l.load.isLoaded() {
 			l.waiter.pollUntil(startTime + maxPollTime)
 		}
@@ -208,7 +202,6 @@ func (l *Loop) Dispatch() {
 		}
 	}
 	l.eventCount = 0
-	l.dispatchRings()
 }
 
 // Flush sends the output of each connection with one system call.
@@ -223,9 +216,7 @@ func (l *Loop) Flush() {
 
 // GetBufferBytes returns the memory that connections hold for unsent output
 // and incomplete input.
-func (l *Loop) GetBufferBytes() int64 {
-	return int64(l.pool.usedCount*chunkSize + l.ringCount*sharedring.RegionBytes)
-}
+func (l *Loop) GetBufferBytes() int64 { return int64(l.pool.usedCount) * chunkSize }
 
 // SetBufferLimit sets the value of GetBufferBytes above which connections with Options.IsLimited
 // add nothing to it by reading. Their unconsumed input then stays in the socket, and they are read
