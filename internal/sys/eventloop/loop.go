@@ -25,6 +25,8 @@ const (
 	maxEventCount = 128
 	// maxDispatchTime ends a Dispatch, so that the answers to its first events do not wait for a hundred others.
 	maxDispatchTime = time.Millisecond
+	// maxBatchTime is the work beyond which a write is too small a part to save. It is below maxDispatchTime.
+	maxBatchTime = 200 * time.Microsecond
 	// MaxReadLength is the largest Options.ReadLength.
 	MaxReadLength = 32 << 10
 	// MaxUnconsumedLength is the longest message that a Handler can wait for.
@@ -191,7 +193,18 @@ func (l *Loop) armTimer(deadline time.Duration) {
 // Dispatch calls the handlers and posted functions for the events of the last
 // Wait. Each connection gets one read, so that none can starve the others.
 // After maxDispatchTime it leaves the remaining events to the next iteration.
+//
+// A loaded loop then also serves what has arrived meanwhile, so that it makes fewer and larger writes.
 func (l *Loop) Dispatch() {
+	hasEvents := l.eventCount > 0
+	if l.dispatchEvents(); hasEvents && l.load.isLoaded() && boottime.Now()-l.now < maxBatchTime {
+		l.pollEvents()
+		l.collector.recordEvents(l.now, l.eventCount)
+		l.dispatchEvents()
+	}
+}
+
+func (l *Loop) dispatchEvents() {
 	for index, event := range l.events[:l.eventCount] {
 		if index > 0 && boottime.Now()-l.now > maxDispatchTime {
 			l.eventCount = copy(l.events[:], l.events[index:l.eventCount])
