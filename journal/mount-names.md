@@ -48,6 +48,10 @@ Only a lookup of the new name moves a directory. Each mount therefore makes that
 cannot say where a directory has gone, so the path travels in value blocks. Polling the processes' working directories was not built, since
 it would be right only eventually.
 
+That wait widened an older window, which the random programs found: the renaming node's kernel uses its old entry until the reply, while other
+nodes already see the new one. No notification can pass the rename's own lock. But a path walk checks each directory's permission first, so
+the mount invalidates those attributes and delays their next request (`ownchange.go`).
+
 ## Open files on NFS
 
 | Option | Problem | Chosen |

@@ -101,6 +101,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return err
 		}
 		target.size.observeRequest(from)
+		if err := target.names.lastChange.Load().waitForKernel(from, target); err != nil {
+			return err
+		}
 		if precedesRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; precedesRead && !fs.canMapDirectFiles.Load() {
 			defer fs.waitForCachedWrite(target)
 		}

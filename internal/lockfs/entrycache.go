@@ -50,6 +50,8 @@ type cachedNames struct {
 	cancelWait context.CancelFunc
 	// restartDeadline is the boot time until which a restarted call may be on its way to this directory.
 	restartDeadline atomic.Int64
+	// lastChange is the last change of a cached entry in or of the node.
+	lastChange atomic.Pointer[ownChange]
 }
 
 // cachedEntry is a name in the directory with the node ID parentID.
@@ -70,6 +72,8 @@ func (c *cachedNames) forgetEntries() {
 		c.cancelWait()
 	}
 }
+
+func (c *cachedNames) hasEntries() bool { return len(c.entries) > 0 && time.Now().Before(c.deadline) }
 
 func (c *cachedNames) isRestarting() bool {
 	deadline := c.restartDeadline.Load()
@@ -155,7 +159,7 @@ func (c *entryCache) revokeEntries(target *node) (hasEntries bool) {
 func (c *entryCache) markConflict(target *node) (hasEntries bool) {
 	c.fs.mutex.Lock()
 	defer c.fs.mutex.Unlock()
-	if hasEntries = len(target.names.entries) > 0 && time.Now().Before(target.names.deadline); hasEntries {
+	if hasEntries = target.names.hasEntries(); hasEntries {
 		target.cache.recordConflict(nameSlot)
 	}
 	return hasEntries
@@ -185,7 +189,7 @@ func (c *entryCache) invalidateEntries(target *node) {
 			notify := fs.kernel.InvalidateEntry
 			if isExpiry {
 				notify = fs.kernel.ExpireEntry
-				c.waitForReplies(ctx, replies)
+				c.waitForReplies(ctx, replies, fusedev.OpcodeLookup) // Each would renew the entry.
 			}
 			c.runWithDirectoryLocks(func() {
 				for _, cached := range entries {
@@ -200,19 +204,19 @@ func (c *entryCache) invalidateEntries(target *node) {
 	_ = sleepContext(ctx, remainingTime) // Either end means that the entries are invalid.
 }
 
-// waitForReplies returns once the threads have processed replies, each of which would renew an expired entry. A thread
+// waitForReplies returns once the threads have processed the replies to their requests with opcodes. A thread
 // does so before it sleeps again, and within a clock tick of CPU time.
-func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply) {
+func (c *entryCache) waitForReplies(ctx context.Context, replies []entryReply, opcodes ...fusedev.Opcode) {
 	startTicks := map[uint32]int{}
 	for _, reply := range replies {
 		_, startTicks[reply.threadID] = readThreadActivity(reply.threadID)
 	}
-	// Another lookup of the same thread may wait for the node that waits for this one, hence the timeout.
+	// Another request of the same thread may wait for the node that waits for this one, hence the timeout.
 	replyCtx, cancel := context.WithTimeout(ctx, mountlink.CacheTimeoutMargin)
 	defer cancel()
 	_ = c.fs.waitForRequests(replyCtx, func(request fusedev.Summary) bool {
 		_, isSelected := startTicks[request.ThreadID]
-		return isSelected && request.Opcode == fusedev.OpcodeLookup
+		return isSelected && slices.Contains(opcodes, request.Opcode)
 	})
 	for threadID, start := range startTicks {
 		for {

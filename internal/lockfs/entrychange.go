@@ -38,6 +38,8 @@ type entryChange struct {
 	canRestart bool
 	// children has a reference to each node that has been a child.
 	children []*node
+	// applied is set once the change has outdated a cached entry.
+	applied *ownChange
 }
 
 // Unlink implements fuse.RawFileSystem.
@@ -104,6 +106,9 @@ func (c *entryChange) run(entries ...entry) error {
 	c.fs.moves.recordChange(names[0].parent, c.getLast().parent)
 	defer c.dropChildren()
 	err := c.runWithLocks(c.apply)
+	if c.applied != nil {
+		defer c.applied.markHandled()
+	}
 	if errors.Is(err, errRestart) {
 		for _, next := range entries {
 			c.fs.entries.expectRestart(next.parent)
@@ -285,6 +290,7 @@ func (c *entryChange) apply() error {
 	if err != nil {
 		return err
 	}
+	c.recordOwnChange()
 	if c.isRename() {
 		c.recordMove(c.entries[0], c.entries[1])
 		if c.isExchange() {
@@ -304,6 +310,25 @@ func (c *entryChange) apply() error {
 		err = errors.Join(err, fs.publishDirectoryChange(next.parent))
 	}
 	return err
+}
+
+func (c *entryChange) recordOwnChange() {
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
+	isCached := func(next entry) bool { return next.child != nil && next.child.names.hasEntries() }
+	if !slices.ContainsFunc(c.entries, isCached) {
+		return
+	}
+	c.applied = &ownChange{
+		fs: c.fs, threadID: c.from.threadID, parents: [2]*node{c.entries[0].parent, c.getLast().parent},
+		handled: make(chan struct{}),
+	}
+	for _, next := range c.entries {
+		next.parent.names.lastChange.Store(c.applied)
+		if next.child != nil {
+			next.child.names.lastChange.Store(c.applied)
+		}
+	}
 }
 
 // isUpdatedByKernel reports whether the kernel applies the change to its own inode of the child.

@@ -238,6 +238,7 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 		fs.releaseData(key.node)
 		fallthrough
 	case metaSlot:
+		key.node.names.lastChange.Load().prepareRelease()
 		fs.invalidateAttributes(key)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 )
 
 // entryName is a name in a directory.
@@ -50,7 +51,9 @@ func (fs *fileSystem) Lookup(
 			return err
 		}
 		if err = l.reportChild(out); isCreation && errors.Is(err, unix.ENOENT) {
-			call.retainPins(pins, restartTimeout) // The name must still be missing when the CREATE arrives.
+			// The name must still be missing when the CREATE arrives. If this lookup is a revalidation, the thread may
+			// first wait for requests that the pin blocks, so the timeout is short.
+			call.retainPins(pins, mountlink.CacheTimeoutMargin)
 		} else {
 			pins.unpinAll()
 		}
@@ -163,7 +166,7 @@ func (fs *fileSystem) reportAlias(child *node, out *fuse.EntryOut) error {
 
 // limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes for nodeID.
 func (n *node) limitAttributeTimeout(nodeID uint64, timeout time.Duration) time.Duration {
-	if nodeID != n.id || n.names.isRestarting() {
+	if nodeID != n.id || n.names.isRestarting() || n.names.lastChange.Load().blocksWalks(n) {
 		return 0
 	}
 	return timeout

@@ -48,6 +48,7 @@ func TestNamespace(t *testing.T) {
 		"LinkToRemovedFile":    testLinkToRemovedFile,
 		"RemovalAfterClose":    testRemovalAfterClose,
 		"RenameOntoOwnLink":    testRenameOntoOwnLink,
+		"UnansweredRename":     testUnansweredRename,
 		"RenameBack":           testRenameBack,
 		"Submount":             testSubmount,
 	})
@@ -333,6 +334,31 @@ func testRenameBack(f *fixture) {
 		f.check(unix.Rename(paths[0]+"a/moved", paths[0]+"b/moved"))
 		f.check(unix.Rename(paths[1]+"b/moved", paths[1]+"a/moved"))
 	}
+}
+
+// The renaming node's kernel keeps the old entry until the reply, which here waits for a watcher.
+func testUnansweredRename(f *fixture) {
+	paths := f.createTree("a/old/", "b/")
+	location := f.getResource(locationFamily, filepath.Base(paths[0])+"/a/old", loftlock.Open)
+	client := clustertest.Dial(f, f.cluster, 3)
+	watcher, err := client.Lock(f.Context(), location, loftlock.PR)
+	f.check(err)
+	for range 10 { // A lookup is cached only once its locks have arrived.
+		f.getStat(paths[0] + "a/old")
+	}
+	rename := startOperation(func() error { return unix.Rename(paths[0]+"a/old", paths[0]+"b/new") })
+	clustertest.WaitUntil(f, "the rename waits for the watcher", func() bool {
+		dump, err := f.getLocks(client, location)
+		return err == nil && len(dump.Waiting) > 0
+	})
+	// A lookup would request the name lock, and so end the rename's wait.
+	if entries, err := os.ReadDir(paths[1] + "b"); err != nil || len(entries) != 1 {
+		f.Errorf("node 2 lists %v with error %v: expected the new name", entries, err)
+	}
+	stat := startOperation(func() error { return unix.Stat(paths[0]+"a/old", new(unix.Stat_t)) })
+	f.expectPending("the rename", rename)
+	f.check(errors.Join(watcher.Unlock(f.Context()), f.waitForResult(rename)))
+	f.expectError("stat of the old name", f.waitForResult(stat), unix.ENOENT)
 }
 
 // Such a rename changes nothing, but the kernel may move its cached entry.

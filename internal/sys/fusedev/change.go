@@ -18,13 +18,13 @@ func (r Request) IsChange() bool {
 // IsChange reports whether every request of this type can modify the file system.
 func (o Opcode) IsChange() bool {
 	const (
-		setAttributes, symlink, mknod, mkdir, unlink, rmdir, rename, link = 4, 6, 8, 9, 10, 11, 12, 13
-		setXattr, removeXattr, create, fallocate, rename2                 = 21, 24, 35, 43, 45
-		copyFileRange, tmpfile, copyFileRange64                           = 47, 51, 53
+		setAttributes, symlink, mknod, mkdir, link = 4, 6, 8, 9, 13
+		setXattr, removeXattr, fallocate           = 21, 24, 43
+		copyFileRange, tmpfile, copyFileRange64    = 47, 51, 53
 	)
-	switch uint32(o) {
-	case setAttributes, symlink, mknod, mkdir, unlink, rmdir, rename, link, uint32(OpcodeWrite), setXattr, removeXattr,
-		create, fallocate, rename2, copyFileRange, tmpfile, copyFileRange64:
+	switch o {
+	case setAttributes, symlink, mknod, mkdir, OpcodeUnlink, OpcodeRmdir, OpcodeRename, link, OpcodeWrite, setXattr,
+		removeXattr, OpcodeCreate, fallocate, OpcodeRename2, copyFileRange, tmpfile, copyFileRange64:
 		return true
 	}
 	return false

@@ -25,6 +25,9 @@ type Opcode uint32
 const (
 	OpcodeLookup      Opcode = 1
 	OpcodeForget      Opcode = 2
+	OpcodeUnlink      Opcode = 10
+	OpcodeRmdir       Opcode = 11
+	OpcodeRename      Opcode = 12
 	OpcodeRead        Opcode = 15
 	OpcodeWrite       Opcode = 16
 	OpcodeStatFs      Opcode = 17
@@ -36,6 +39,7 @@ const (
 	OpcodeCreate      Opcode = 35
 	OpcodeInterrupt   Opcode = 36
 	OpcodeBatchForget Opcode = 42
+	OpcodeRename2     Opcode = 45
 )
 
 const (

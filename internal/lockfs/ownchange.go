@@ -1,0 +1,72 @@
+package lockfs
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// ownChange is an unlink, rmdir or rename of this node that has reached the source. The kernel uses the old entries
+// until it has processed the reply. If another node can see the change before that, path walks through its directories
+// must wait. Each asks for a directory's attributes first, unless they are cached.
+type ownChange struct {
+	fs       *fileSystem
+	threadID uint32
+	parents  [2]*node
+	// handled is closed just before the reply, and handledTime is set before that.
+	handled     chan struct{}
+	handledTime time.Time
+
+	isVisible, isProcessed atomic.Bool
+}
+
+func (c *ownChange) markHandled() {
+	c.handledTime = time.Now()
+	close(c.handled)
+}
+
+func (c *ownChange) isComplete() bool {
+	select {
+	case <-c.handled:
+		return c.isProcessed.Load() || time.Since(c.handledTime) > mountlink.MaxCacheTimeout
+	default:
+		return false
+	}
+}
+
+// blocksWalks reports whether the attributes of target must not be cached. c may be nil.
+func (c *ownChange) blocksWalks(target *node) bool {
+	return c != nil && c.isVisible.Load() && (target == c.parents[0] || target == c.parents[1]) && !c.isComplete()
+}
+
+// prepareRelease precedes the release of the meta lock of any node of the change. c may be nil.
+func (c *ownChange) prepareRelease() {
+	if c == nil || c.isComplete() {
+		return
+	}
+	c.isVisible.Store(true)
+	for _, parent := range c.parents {
+		c.fs.invalidateInode(parent, attributesOnly, 0)
+	}
+}
+
+// waitForKernel precedes a GETATTR of target. c may be nil.
+func (c *ownChange) waitForKernel(from caller, target *node) error {
+	if !c.blocksWalks(target) {
+		return nil
+	}
+	if from.threadID != c.threadID {
+		if err := from.waitForChannel(c.fs.lifetime, c.handled); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithDeadline(c.fs.lifetime, c.handledTime.Add(mountlink.MaxCacheTimeout))
+		defer cancel()
+		c.fs.entries.waitForReplies(ctx, []entryReply{{threadID: c.threadID}},
+			fusedev.OpcodeUnlink, fusedev.OpcodeRmdir, fusedev.OpcodeRename, fusedev.OpcodeRename2)
+	}
+	c.isProcessed.Store(true)
+	return nil
+}
