@@ -96,7 +96,9 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 		return fs.reportAlias(child, out)
 	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
-	if l.header.NodeId == l.parent.id && fs.entries.prepareLookup(l.parent, child) {
+	// A request for the name lock would end the wait of the node whose rename this mount is following.
+	if l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&
+		fs.entries.prepareLookup(l.parent, child) {
 		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
 	}
 	if err := l.from.waitForChannel(fs.lifetime, isWatched); err != nil {
