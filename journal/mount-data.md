@@ -44,7 +44,7 @@ A direct write changed the source while a dirty page kept the old bytes, and the
 | Drop the pages, and hold back their reads until the change is made | No lost write. It also replaced the hiding of the size during a write | Yes |
 
 The first version deadlocked within 40 random histories: `lockcache` admits no writeback while a revocation waits for pins, and the
-writer now has a pin while it waits for writeback. Page I/O therefore also pins reentrantly. A read that waited for a local
+writer now has a pin while it waits for writeback. Page I/O and truncations, which stop writeback, therefore also pin reentrantly. A read that waited for a local
 truncation used to be served by force and fail with `EIO`. The invalidation now starts another pass without it.
 
 One run of the mapping test, at a load average near 130, loaded the old bytes directly after `fallocate`. About 25,000 further rounds and

@@ -170,12 +170,12 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 // The kernel stops writeback during a truncation, and the revocation of the
 // write lock waits for writeback. So a truncation takes only that lock.
 func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, size uint64, truncate func() error) error {
-	pin, err := fs.pinLock(from, claimWriteback(target))
+	pin, err := fs.pinForWriteback(from, target)
 	if err != nil {
 		return err
 	}
 	defer pin.Unpin()
-	if err := fs.waitUntilActive(from); err != nil { // claimWriteback does not wait for that.
+	if err := fs.waitUntilActive(from); err != nil { // pinForWriteback does not wait for that.
 		return err
 	}
 	target.size.mutex.Lock()

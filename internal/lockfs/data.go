@@ -105,11 +105,14 @@ func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, 
 	return unix.Pwrite(opened.descriptor, data, int64(in.Offset))
 }
 
-// pinForWriteback pins the write lock of target in EX, for a write that another pin or the revocation may wait for.
+// pinForWriteback pins the write lock of target in EX, for a change that another pin or the revocation may wait for.
 func (fs *fileSystem) pinForWriteback(from caller, target *node) (lockcache.Pin, error) {
+	if fs.hasLostLock(from.threadID) {
+		return lockcache.Pin{}, errLocksUnavailable
+	}
 	for ; fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX; time.Sleep(callPollInterval) {
 		if pin, isPinned := fs.pinHeldLock(target, loftlock.EX); isPinned {
-			return pin, nil
+			return pin, fs.validatePin(pin, claimWriteback(target))
 		}
 		if err := fs.waitUntilActive(from); err != nil {
 			return lockcache.Pin{}, err

@@ -21,6 +21,7 @@ func TestFileData(t *testing.T) {
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"MappingAndSystemCalls": testMappingAndSystemCalls,
 		"MappingFollowsSize":    testMappingFollowsSize,
+		"MappingAndTruncations": func(f *fixture) { f.runMappingCheck("truncations") },
 		"AppendFlag":            testAppendFlag,
 		"NoAppendFlag":          testNoAppendFlag,
 		"LMDBLockFile":          testLMDBLockFile,

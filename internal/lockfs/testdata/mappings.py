@@ -87,6 +87,29 @@ def check_growth(path: str, other_path: str) -> None:
             expect_equal("the new page", observed[index * mmap.PAGESIZE], index)
 
 
+def check_truncations(path: str, other_path: str) -> None:
+    """A truncation stops the writeback of dirty pages, for which other requests wait. No call may hang."""
+    size = 2 * mmap.PAGESIZE
+    Path(path).write_bytes(bytes(size))
+    for index in range(6):
+        if os.fork() != 0:
+            continue
+        signal.alarm(60)
+        descriptor = os.open((path, other_path)[index % 2], os.O_RDWR)
+        pages = mmap.mmap(descriptor, size)
+        for round_index in range(ROUND_COUNT // 3):
+            pages[index] += 1
+            if index < 4:
+                os.ftruncate(descriptor, size + (index + round_index * 7) % 10)
+            else:
+                mmap.mmap(descriptor, size).close()
+        os._exit(0)
+    expect_equal("the exit statuses", [os.wait()[1] for _ in range(6)], [0] * 6)
+    expect_equal(
+        "the counters", Path(path).read_bytes()[:6], bytes([ROUND_COUNT // 3] * 6)
+    )
+
+
 def expect_no_old_data(descriptor: int, pages: mmap.mmap, other_path: str) -> None:
     """Kills the mount. Once another node has written, the last page must be unreadable."""
     os.kill(int(os.environ["MOUNT_PID"]), signal.SIGKILL)
