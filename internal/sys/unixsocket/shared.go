@@ -12,13 +12,6 @@ import (
 // waits for any input, and one that expects an answer soon. They serialize their
 // calls of SetWaitEnabled and TryRead, and do not call Read.
 
-// TryRead polls for spinTime before it sleeps, since its wake-up would take as long as a local
-// answer. If that fails, the next spinBackoffCount calls sleep at once.
-const (
-	spinTime         = 100 * time.Microsecond
-	spinBackoffCount = 32
-)
-
 // sharedInput holds their callbacks for syscall.RawConn, with the arguments and results, so that no call allocates.
 type sharedInput struct {
 	wait         func(epoll uintptr) (isDone bool)
@@ -27,7 +20,6 @@ type sharedInput struct {
 	timeout      unix.Timespec
 	modifyError  error
 	hasResult    bool
-	spinBackoff  int
 }
 
 // WaitUntilReadable waits until the socket has input or has ended, and waiting is enabled. It may return early.
@@ -68,28 +60,9 @@ func (c *DirectConn) TryRead(buffer []byte, timeout time.Duration) (int, error) 
 }
 
 func (c *DirectConn) receiveWithTimeout(uintptr) {
-	if c.shared.timeout != (unix.Timespec{}) && !c.spinUntilReadable() {
-		c.pollInput(c.shared.timeout)
+	if c.shared.timeout != (unix.Timespec{}) {
+		descriptors := [...]unix.PollFd{{Fd: int32(c.socket), Events: unix.POLLIN}}
+		_, _ = unix.Ppoll(descriptors[:], &c.shared.timeout, nil) // The transfer reports any error of the socket.
 	}
 	c.shared.hasResult = c.input.transferBytes(unix.SYS_RECVFROM, c.socket)
-}
-
-func (c *DirectConn) spinUntilReadable() bool {
-	if c.shared.spinBackoff > 0 {
-		c.shared.spinBackoff--
-		return false
-	}
-	for start := time.Now(); !c.pollInput(unix.Timespec{}); {
-		if time.Since(start) >= spinTime {
-			c.shared.spinBackoff = spinBackoffCount
-			return false
-		}
-	}
-	return true
-}
-
-func (c *DirectConn) pollInput(timeout unix.Timespec) (isReadable bool) {
-	descriptors := [...]unix.PollFd{{Fd: int32(c.socket), Events: unix.POLLIN}}
-	count, _ := unix.Ppoll(descriptors[:], &timeout, nil) // The transfer reports any error of the socket.
-	return count > 0
 }
