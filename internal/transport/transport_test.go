@@ -59,8 +59,8 @@ func TestDialUsesOverrideAndSourceAddress(t *testing.T) {
 func TestDialErrors(t *testing.T) {
 	server, client := startAddressServer(t), listenForTest(t, Options{})
 	address := server.Addr().String()
-	stranger := listenForTest(t, Options{ClusterKey: []byte("another key")})
-	if _, err := stranger.Dial(t.Context(), address, ChannelAdmin); !errors.Is(err, ErrWrongKey) {
+	wrongKeyPeer := listenForTest(t, Options{ClusterKey: []byte("another key")})
+	if _, err := wrongKeyPeer.Dial(t.Context(), address, ChannelAdmin); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("Dial with another key = %v", err)
 	}
 	if _, err := client.Dial(t.Context(), address, ChannelMembership); err == nil {
