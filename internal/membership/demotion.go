@@ -81,7 +81,7 @@ func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
 		return nil
 	}
 	if silent != nil && responsiveCount == len(d.Members)-1 {
-		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() && !c.isRebuilding() {
+		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() && !c.isRebuilding(silent.ID) {
 			return silent
 		}
 		c.startSilenceChecks(silent.ID) // No member may have reported it.
@@ -95,10 +95,15 @@ func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
 
 // isRebuilding reports whether the members may still be reporting for an earlier view. Each view restarts that, so the
 // demotions of a member that runs only briefly could keep it from ever finishing. No member finishes before all have reported.
-func (c *coordinator) isRebuilding() bool {
+func (c *coordinator) isRebuilding(silentID view.MemberID) bool {
 	latest := slices.MaxFunc(c.getState().Shards, func(a, b view.Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	hasFinished := func(member *replicated.Record) bool { return c.sessions[member.ID].recoveredEpoch >= latest.Epoch }
-	return c.isRecovering || replicated.FindFirst(c.getState().Members, hasFinished) == nil
+	for _, departed := range c.getState().Departures {
+		latest.Epoch = max(latest.Epoch, departed.Epoch)
+	}
+	hasFinished := func(member *replicated.Record) bool {
+		return member.ID != silentID && c.sessions[member.ID].recoveredEpoch >= latest.Epoch
+	}
+	return replicated.FindFirst(c.getState().Members, hasFinished) == nil
 }
 
 // canAffordOptionalChange reports whether a change that the cluster can do without endangers nothing.

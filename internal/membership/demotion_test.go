@@ -147,6 +147,17 @@ func TestStalledCoordinatorIsDemotedAfterTheElection(t *testing.T) {
 	})
 }
 
+// The new coordinator gets no report that the stalled one has finished the earlier recovery.
+func TestStalledCoordinatorIsDemotedSoonAfterARemoval(t *testing.T) {
+	runSeeds(t, demotionOptions, func(s *simulator) {
+		s.killProcess(s.getLastHost())
+		s.runFor(10 * time.Second)
+		stalled := s.findCoordinator()
+		s.stallHost(stalled, 4*time.Second)
+		s.requireBetween("the demotion", s.measureDemotion(stalled), time.Second, 3*time.Second)
+	})
+}
+
 // The new coordinator never hears the member, whose last service lease is from just before the handover.
 func TestDemotionWaitsForServiceLeaseOfEarlierCoordinator(t *testing.T) {
 	runSeeds(t, demotionOptions, func(s *simulator) {

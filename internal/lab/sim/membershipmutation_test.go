@@ -24,7 +24,7 @@ var demotionMutations = []mutation{
 	{"an eighth of the members", "demotion.go", "demotedCount >= max(", "demotedCount > max("},
 	{"reserved epochs", "demotion.go", "+reservedEpochCount", ""},
 	{"only silent member", "demotion.go", "silent != nil && responsiveCount == len(d.Members)-1", "silent != nil"},
-	{"no demotion during a rebuild", "demotion.go", " && !c.isRebuilding()", ""},
+	{"no demotion during a rebuild", "demotion.go", " && !c.isRebuilding(silent.ID)", ""},
 	{"promotion reassigns shards", "demotion.go", "shard.Epoch = promoted.PromotedEpoch", ""},
 	{"unstable member owns no shards", "demotion.go", "member.IsUnstable() && hasStableOwner", "false && hasStableOwner"},
 }
