@@ -23,6 +23,10 @@ const (
 	// Balance is not urgent, and a stale share has all nodes reject it. It pauses after balanceWindow
 	// rejections, and has as many open offers, and one more for each move since its last pause.
 	balanceWindow = 4
+	// maxBalanceWindow keeps a node whose network limits its leveling from queueing offers ahead of requests.
+	maxBalanceWindow = 64
+	// Balance offers about batchBytes in a row to one target, so that the moves of small groups share their packets.
+	batchBytes = 64 << 10
 	// A pause ends once the node's placement.Node.GetFill is retryFill above
 	// any that was rejected, since targets compare it with their own.
 	retryFill = 10
@@ -58,6 +62,10 @@ type sheddingState struct {
 	leftBytes    [rankCount]int64
 	largestBytes int64
 
+	// batchTarget is offered the next batchLeftBytes.
+	batchTarget    view.MemberID
+	batchLeftBytes int64
+
 	// requester has asked for requestedBytes, until requestedUntil.
 	requester      view.MemberID
 	requestedBytes int64
@@ -74,6 +82,7 @@ func (s *sheddingState) recordProgress(now time.Duration) {
 func (s *sheddingState) endPause() { s.rejectionCount, s.pause, s.pausedUntil = 0, 0, 0 }
 
 func (s *sheddingState) countRejection(now time.Duration) {
+	s.batchLeftBytes = 0
 	if now < s.pausedUntil {
 		return
 	}
@@ -171,7 +180,7 @@ func (r *Rebalancer) canShed() bool {
 		return false
 	}
 	return shedding.Trigger != placement.TriggerBalance ||
-		r.master.Counters.OutgoingCount < balanceWindow+shedding.moveCount && r.hasBudget()
+		r.master.Counters.OutgoingCount < min(balanceWindow+shedding.moveCount, maxBalanceWindow) && r.hasBudget()
 }
 
 func (r *Rebalancer) hasBudget() bool {
@@ -238,6 +247,10 @@ func (r *Rebalancer) chooseShedTarget(bytes int64) view.MemberID {
 		return shedding.requester
 	case shedding.IsRequested:
 		return 0
+	case shedding.batchLeftBytes < bytes:
+		shedding.batchTarget = r.Placement.ChooseShedTarget(placement.GoalBalance, bytes, r.Self, r.Now)
+		shedding.batchLeftBytes = batchBytes
 	}
-	return r.Placement.ChooseShedTarget(placement.GoalBalance, bytes, r.Self, r.Now)
+	r.shedding.batchLeftBytes -= bytes
+	return r.shedding.batchTarget
 }
