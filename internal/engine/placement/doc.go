@@ -50,7 +50,7 @@
 //
 // A new or restarted node gets its directory shards with the view that admits it. It then asks other nodes for a
 // twentieth of its share each second. A node above 1.25 times its share sheds at the constant pace that reaches that
-// ratio in 12 s. A busy node spreads these moves evenly over time.
+// ratio in 12 s. A busy node spreads these moves evenly over time, in batches of 64 KiB for one target.
 //
 // # Rate limits
 //
