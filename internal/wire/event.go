@@ -12,14 +12,15 @@ type EventType uint8
 
 // The event types, each with the Event fields that it carries.
 const (
-	// EventWelcome (Version, Node, LeaseDeadline, Clock) answers RequestHello.
+	// EventWelcome (Version, Node, LeaseDeadline, Clock, Token) answers RequestHello.
 	EventWelcome EventType = iota + 1
 	// EventGranted (ID, Path, Grants) has one Grant per requested kind, in kind order.
 	EventGranted
 	// EventFailed (ID, Status, RetryMilliseconds, Payload) ends a request. A
 	// failed conversion keeps its mode. Payload is an optional message.
 	EventFailed
-	// EventQueued (ID, Kind, Ticket) reports a queue position that survives faults.
+	// EventQueued (ID, Kind, Ticket) reports a queue position that survives faults. If Version is at least
+	// ReplayVersion, Grants holds by kind the handles that a Replay of the request needs.
 	EventQueued
 	// EventDowngraded (Handle, Mode) confirms each RequestDowngrade to a mode that
 	// covers Mode. One to a weaker mode has crossed it, and gets a later event.
@@ -42,6 +43,10 @@ const (
 	// EventContended (Handle, Mode) reports that the lock, which has FlagNotifyTry,
 	// conflicted with a request for Mode that did not wait. It may be repeated.
 	EventContended
+	// EventResuming accepts RequestResume. The lease of this connection then covers the session's earlier locks.
+	EventResuming
+	// EventResumed follows RequestEndReplay, once all that the node's clients have not replayed is released.
+	EventResumed
 )
 
 // Status is the reason for which a request failed.
@@ -57,6 +62,7 @@ const (
 	StatusInvalid
 	StatusDenied
 	StatusUnavailable
+	StatusLost // the previous daemon did not hold the replayed lock
 )
 
 // Path says how a request was served. It is a diagnostic.
@@ -92,6 +98,8 @@ type Event struct {
 	Node              uint32
 	RetryMilliseconds uint32
 	Ticket            uint64
+	// Token names the session in RequestResume. It is zero if the session cannot be resumed.
+	Token uint64
 	// LeaseDeadline is a CLOCK_BOOTTIME reading in nanoseconds. From then on
 	// the node is suspended and no lock may be used until a later EventLease.
 	LeaseDeadline int64
@@ -111,6 +119,9 @@ func (e *Event) Append(buffer []byte) []byte {
 		if e.Version >= clockVersion {
 			buffer = appendUint64(appendUint64(buffer, uint64(e.Clock.Time)), uint64(e.Clock.NamespaceOffset))
 		}
+		if e.Version >= ReplayVersion {
+			buffer = appendUint64(buffer, e.Token)
+		}
 	case EventGranted:
 		buffer = append(appendUint32(buffer, e.ID), byte(e.Path), e.GrantCount)
 		for _, grant := range e.Grants[:e.GrantCount] {
@@ -121,6 +132,10 @@ func (e *Event) Append(buffer []byte) []byte {
 		buffer = append(appendUint32(buffer, e.RetryMilliseconds), e.Payload...)
 	case EventQueued:
 		buffer = appendUint64(append(appendUint32(buffer, e.ID), byte(e.Kind)), e.Ticket)
+		for kind := 0; kind < resource.KindCount && e.Version >= ReplayVersion; kind++ {
+			buffer = appendUint32(buffer, e.Grants[kind].Handle)
+		}
+	case EventResuming, EventResumed:
 	case EventReleased, EventReclaim:
 		buffer = appendUint32(buffer, e.Handle)
 	case EventDowngraded, EventBlocking, EventContended:
@@ -147,6 +162,9 @@ func (e *Event) Decode(body []byte) error {
 			e.Clock.Time = time.Duration(reader.ReadUint64())
 			e.Clock.NamespaceOffset = time.Duration(reader.ReadUint64())
 		}
+		if e.Version >= ReplayVersion {
+			e.Token = reader.ReadUint64()
+		}
 	case EventGranted:
 		e.ID, e.Path, e.GrantCount = reader.ReadUint32(), Path(reader.ReadUint8()), reader.ReadUint8()
 		reader.Require(e.GrantCount >= 1 && e.GrantCount <= resource.KindCount)
@@ -161,6 +179,13 @@ func (e *Event) Decode(body []byte) error {
 	case EventQueued:
 		e.ID, e.Kind, e.Ticket = reader.ReadUint32(), resource.Kind(reader.ReadUint8()), reader.ReadUint64()
 		reader.Require(e.Kind.IsValid())
+		if reader.Len() > 0 {
+			e.Version = ReplayVersion
+			for kind := range e.Grants {
+				e.Grants[kind].Handle = reader.ReadUint32()
+			}
+		}
+	case EventResuming, EventResumed:
 	case EventReleased, EventReclaim:
 		e.Handle = reader.ReadUint32()
 	case EventDowngraded, EventBlocking, EventContended:

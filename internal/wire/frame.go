@@ -12,6 +12,8 @@ const (
 
 	// clockVersion is the first version whose EventWelcome has a Clock.
 	clockVersion = 2
+	// ReplayVersion is the first version whose sessions can outlast their daemon.
+	ReplayVersion = 3
 )
 
 // The limits of a client frame.

@@ -37,6 +37,11 @@ const (
 	// RequestAdmin (ID, Payload) carries an AdminRequest as JSON. EventAdmin or
 	// EventFailed answers it.
 	RequestAdmin
+	// RequestResume (Token) continues the session of the node's previous daemon that had
+	// this token. EventResuming or EventFatal answers it.
+	RequestResume
+	// RequestEndReplay says that each held lock's replay has been granted, and each waiting request's has been sent.
+	RequestEndReplay
 )
 
 // Flags modifies a request. It is encoded as an unsigned varint, so the first seven flags take one byte.
@@ -56,7 +61,70 @@ const (
 	FlagNotifyTry                         // send EventContended when the lock fails another request's FlagTry
 	FlagIgnoreWaiters                     // with FlagTry, only granted locks can make the request fail
 	flagRange                             // the frame has a range; Request.Flags never has this flag
+	flagReplay                            // the same for a replay
 )
+
+// Replay is what a client knows of a lock or request of the node's previous daemon.
+type Replay struct {
+	// Ticket and Kind are those of a waiting request's last EventQueued. Ticket is zero for held locks.
+	Ticket uint64
+	Kind   resource.Kind
+	// IsConverting says that the replay of a conversion with a ticket will follow that of this one held lock.
+	IsConverting bool
+	// Handles holds the previous daemon's handles by kind, and Sequences the sequence numbers of held locks.
+	Handles   [resource.KindCount]uint32
+	Sequences [resource.KindCount]uint64
+}
+
+func appendReplay(buffer []byte, replay *Replay) []byte {
+	buffer = append(appendUint64(buffer, replay.Ticket), byte(replay.Kind), 0)
+	if replay.IsConverting {
+		buffer[len(buffer)-1] = 1
+	}
+	for kind, handle := range replay.Handles {
+		buffer = appendUint64(appendUint32(buffer, handle), replay.Sequences[kind])
+	}
+	return buffer
+}
+
+func (r *Reader) readReplay() *Replay {
+	replay := &Replay{Ticket: r.ReadUint64(), Kind: resource.Kind(r.ReadUint8())}
+	isConverting := r.ReadUint8()
+	r.Require(replay.Kind.IsValid() && isConverting <= 1)
+	replay.IsConverting = isConverting == 1
+	for kind := range replay.Handles {
+		replay.Handles[kind], replay.Sequences[kind] = r.ReadUint32(), r.ReadUint64()
+	}
+	return replay
+}
+
+// appendOptions appends the flags of a lock or conversion, and the fields that they announce.
+func (r *Request) appendOptions(buffer []byte) []byte {
+	flags := r.Flags
+	if r.Range != nil {
+		flags |= flagRange
+	}
+	if r.Replay != nil {
+		flags |= flagReplay
+	}
+	if buffer = appendFlags(buffer, flags); r.Range != nil {
+		buffer = AppendRange(buffer, r.Range)
+	}
+	if r.Replay != nil {
+		buffer = appendReplay(buffer, r.Replay)
+	}
+	return buffer
+}
+
+func (r *Request) readOptions(reader *Reader) {
+	flags := reader.readFlags()
+	if r.Flags = flags &^ (flagRange | flagReplay); flags&flagRange != 0 {
+		r.Range = reader.ReadRange()
+	}
+	if flags&flagReplay != 0 {
+		r.Replay = reader.readReplay()
+	}
+}
 
 func appendFlags(buffer []byte, flags Flags) []byte {
 	return binary.AppendUvarint(buffer, uint64(flags))
@@ -102,6 +170,9 @@ type Request struct {
 	Parse resource.Parse
 	// Range, if not nil, makes a RequestLock ask for those bytes of one kind, in PR or EX.
 	Range *resource.Range
+	// Replay, if not nil, makes a RequestLock or RequestConvert take over what the previous daemon had.
+	Replay *Replay
+	Token  uint64
 	// Value is the value block to store, or nil. Only a PW or EX holder may set it.
 	Value   *resource.Value
 	Payload []byte
@@ -115,16 +186,11 @@ func (r *Request) Append(buffer []byte) []byte {
 	case RequestHello:
 		buffer = appendUint16(appendUint16(buffer, r.MinVersion), r.MaxVersion)
 	case RequestLock:
-		buffer = appendUint32(appendUint32(buffer, r.ID), r.Owner)
-		if r.Range == nil {
-			buffer = appendFlags(buffer, r.Flags)
-		} else {
-			buffer = AppendRange(appendFlags(buffer, r.Flags|flagRange), r.Range)
-		}
+		buffer = r.appendOptions(appendUint32(appendUint32(buffer, r.ID), r.Owner))
 		buffer = append(buffer, byte(r.Modes[0]), byte(r.Modes[1]), byte(r.Modes[2]), byte(len(r.Lockspace)))
 		buffer = append(append(buffer, r.Lockspace...), r.Name...)
 	case RequestConvert:
-		buffer = append(appendFlags(appendUint32(appendUint32(buffer, r.ID), r.Handle), r.Flags), byte(r.Mode))
+		buffer = append(r.appendOptions(appendUint32(appendUint32(buffer, r.ID), r.Handle)), byte(r.Mode))
 	case RequestDowngrade:
 		buffer = appendValue(append(appendFlags(appendUint32(buffer, r.Handle), r.Flags), byte(r.Mode)), r.Value)
 	case RequestUnlock:
@@ -133,6 +199,9 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = appendUint32(buffer, r.ID)
 	case RequestAdmin:
 		buffer = append(appendUint32(buffer, r.ID), r.Payload...)
+	case RequestResume:
+		buffer = appendUint64(buffer, r.Token)
+	case RequestEndReplay:
 	}
 	return finishFrame(buffer, start)
 }
@@ -148,10 +217,8 @@ func (r *Request) Decode(body []byte) error {
 		r.MinVersion, r.MaxVersion = reader.ReadUint16(), reader.ReadUint16()
 		reader.ReadBytes(reader.Len()) // later versions may append fields
 	case RequestLock:
-		r.ID, r.Owner, r.Flags = reader.ReadUint32(), reader.ReadUint32(), reader.readFlags()
-		if r.Flags&flagRange != 0 {
-			r.Flags, r.Range = r.Flags&^flagRange, reader.ReadRange()
-		}
+		r.ID, r.Owner = reader.ReadUint32(), reader.ReadUint32()
+		r.readOptions(&reader)
 		for kind := range r.Modes {
 			r.Modes[kind] = resource.Mode(reader.ReadUint8())
 		}
@@ -159,7 +226,8 @@ func (r *Request) Decode(body []byte) error {
 		r.Name = reader.ReadBytes(reader.Len())
 	case RequestConvert:
 		r.ID, r.Handle = reader.ReadUint32(), reader.ReadUint32()
-		r.Flags, r.Mode = reader.readFlags(), resource.Mode(reader.ReadUint8())
+		r.readOptions(&reader)
+		r.Mode = resource.Mode(reader.ReadUint8())
 	case RequestDowngrade:
 		r.Handle, r.Flags, r.Mode = reader.ReadUint32(), reader.readFlags(), resource.Mode(reader.ReadUint8())
 		r.Value = reader.readValue()
@@ -170,6 +238,9 @@ func (r *Request) Decode(body []byte) error {
 	case RequestAdmin:
 		r.ID = reader.ReadUint32()
 		r.Payload = reader.ReadBytes(reader.Len())
+	case RequestResume:
+		r.Token = reader.ReadUint64()
+	case RequestEndReplay:
 	default:
 		reader.Require(false)
 	}

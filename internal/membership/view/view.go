@@ -35,6 +35,9 @@ type Member struct {
 	// DemotedEpoch and PromotedEpoch are the epochs of the member's last demotion and promotion, or zero.
 	DemotedEpoch  uint32 `json:"demoted_epoch,omitempty"`
 	PromotedEpoch uint32 `json:"promoted_epoch,omitempty"`
+	// Successor, unless it is zero, is the next daemon of the same node. This member, its predecessor,
+	// has exited and is demoted for good. It stays in the view until the successor has adopted its locks.
+	Successor MemberID `json:"successor,omitempty"`
 }
 
 // IsDemoted reports whether the member has been found silent. It keeps its locks, but its shards
@@ -73,7 +76,7 @@ func (v *View) FindMember(id MemberID) *Member {
 // FindNode returns the member that is the current incarnation of node, or nil.
 func (v *View) FindNode(node uint32) *Member {
 	for index := range v.Members {
-		if v.Members[index].Node == node {
+		if v.Members[index].Node == node && v.Members[index].Successor == 0 {
 			return &v.Members[index]
 		}
 	}
