@@ -65,3 +65,9 @@ func (e *Engine) ListLocks(cursor int, filter *wire.LockFilter, collector reques
 	e.startBackgroundStep()
 	return e.requester.ListLocks(cursor, filter, collector)
 }
+
+// FinishReplay says that each client of the node's predecessor has ended its replay or has exited.
+func (e *Engine) FinishReplay() { e.requester.FinishReplay() }
+
+// IsReplayFinished reports whether the predecessor can leave the view.
+func (e *Engine) IsReplayFinished() bool { return e.requester.IsReplayFinished() }

@@ -60,6 +60,9 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(r.CanSendInquiries()) {
 		r.SendInquiries()
 	}
+	if turns.takeTurn(r.CanSubmitReplays()) {
+		r.SubmitReplays()
+	}
 	if turns.takeTurn(r.CanResumeExpedited()) {
 		r.ResumeExpedited()
 	}

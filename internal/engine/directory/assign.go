@@ -87,9 +87,9 @@ func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
 
 // findUserWithoutCredit keeps a stalled node's groups from filling the window. It returns zero if there is none.
 func (d *Directory) findUserWithoutCredit(groupCell arena.Cell) view.MemberID {
-	users := d.listUsers(d.getEntry(groupCell))
+	users := d.listUsers(groupCell)
 	for index := range users.Len() {
-		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && d.claims[groupCell] == nil {
+		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && d.claims[groupCell] == nil && !d.IsReplaced(user) {
 			return user
 		}
 	}
@@ -99,7 +99,7 @@ func (d *Directory) findUserWithoutCredit(groupCell arena.Cell) view.MemberID {
 // assignGroup asks the next candidate to rebuild an orphan, or leaves it unmastered if none is left.
 func (d *Directory) assignGroup(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
-	message := peer.Assign{Users: d.listUsers(entry), CellCount: entry.cellCount, KeepsValues: entry.flags&keepsValues != 0}
+	message := peer.Assign{Users: d.listUsers(groupCell), CellCount: entry.cellCount, KeepsValues: entry.flags&keepsValues != 0}
 	if bound := d.claims[groupCell]; bound != nil {
 		message.Absentee, message.Claim = bound.absentee, bound.slots
 	}

@@ -31,12 +31,15 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		return
 	}
 	groupCell, entry := d.findEntryByKey(message.Hash, message.Key)
+	if entry == nil && d.needsEntryForReplay(&message) {
+		groupCell, entry = d.createEntry(message.Hash, message.Key, entryPending)
+	}
 	if entry != nil && (entry.master != message.Requester || !d.isServed(entry)) {
 		d.recoverOnDemand(groupCell)
 		entry = d.findEntryByCell(groupCell)
 	}
 	switch shard := d.getShard(message.Hash); {
-	case entry == nil && !shard.hiddenGroups.Contains(message.Hash):
+	case entry == nil && !shard.mayHide(message.Hash):
 		d.createGroupForLookup(&message)
 	case entry == nil, d.Network.IsDemoted(entry.master) && entry.master != message.Requester:
 		d.postponeLookup(message.LookupID)
@@ -53,6 +56,13 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 	}
 }
 
+// needsEntryForReplay reports whether a successor looks up a group that only its predecessor may have had.
+func (d *Directory) needsEntryForReplay(lookup *peer.Lookup) bool {
+	shard := d.getShard(lookup.Hash)
+	return len(shard.predecessors) > 0 && shard.mayHide(lookup.Hash) && d.FindPredecessor(lookup.Requester) != 0 &&
+		d.Memory.CanAllocate(store.CountGroupCells(len(lookup.Key)), d.Memory.Rebuild)
+}
+
 // recordValueUse saves the master the claim that the lookup's request would need.
 func (e *entryRecord) recordValueUse(lookup *peer.Lookup) {
 	if lookup.Acquisition.Options&peer.OptionValue != 0 {
@@ -61,7 +71,7 @@ func (e *entryRecord) recordValueUse(lookup *peer.Lookup) {
 }
 
 func (d *Directory) isServed(entry *entryRecord) bool {
-	return entry.state == entryMastered && d.IsAlive(entry.master)
+	return entry.state == entryMastered && d.MayBeRunning(entry.master)
 }
 
 func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
@@ -97,7 +107,7 @@ func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 // passes it the lookup. It reports whether it did.
 func (d *Directory) createGroup(lookup *peer.Lookup, master view.MemberID, class network.Class) bool {
 	cellCount := store.CountGroupCells(len(lookup.Key))
-	if !d.IsAlive(master) || !d.Memory.CanAllocate(cellCount, d.Memory.Rebuild) {
+	if !d.MayBeRunning(master) || !d.Memory.CanAllocate(cellCount, d.Memory.Rebuild) {
 		return false
 	}
 	groupCell, entry := d.createEntry(lookup.Hash, lookup.Key, entryMastered)
@@ -157,8 +167,8 @@ func (d *Directory) RouteQuery(query *peer.Query) (master view.MemberID, generat
 	shard := d.getShard(query.Hash)
 	if groupCell, entry := d.findEntryByKey(query.Hash, query.Key); entry != nil {
 		d.recoverOnDemand(groupCell)
-	} else if shard.hiddenGroups.Contains(query.Hash) {
-		return shard.absentee, 0, peer.QueryDemoted
+	} else if shard.mayHide(query.Hash) {
+		return shard.getUnreported(), 0, peer.QueryDemoted
 	} else {
 		if query.Target == d.Self && !d.isWitnessed(query.Hash) {
 			return 0, 0, peer.QueryRetry

@@ -53,11 +53,15 @@ func (d *Directory) ContinueScan() {
 // queueIfOrphaned takes a group whose users are all known. From then on the commit of a frozen copy fails.
 func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 	entry := d.getEntry(groupCell)
-	if entry.state == entryOrphaned || d.IsAlive(entry.master) {
+	if entry.state == entryOrphaned || d.MayBeRunning(entry.master) {
 		return
 	}
 	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentee == 0 {
-		d.deleteClaim(groupCell) // the dead master may have served the claim's absentee
+		if bound := d.claims[groupCell]; bound != nil && entry.state == entryMastered && d.IsReplaced(entry.master) {
+			bound.absentee = entry.master
+		} else {
+			d.deleteClaim(groupCell) // the dead master may have served the claim's absentee
+		}
 		d.setState(groupCell, entryOrphaned)
 		d.orphans.Schedule(groupCell)
 	}

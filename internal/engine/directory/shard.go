@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
@@ -22,6 +23,34 @@ type shardState struct {
 	// group, and may master those in hiddenGroups. Its promotion assigns the shard anew.
 	absentee     view.MemberID
 	hiddenGroups peer.GroupFilter
+	// predecessors lists the members that have not reported because they have exited. They count as users of each group.
+	predecessors []view.MemberID
+}
+
+// mayHide reports whether a group without an entry may have locks.
+func (s *shardState) mayHide(hash uint32) bool {
+	return s.hiddenGroups.Contains(hash) || len(s.predecessors) > 0 && !s.isCertified
+}
+
+// getUnreported returns a member for whose sake mayHide holds.
+func (s *shardState) getUnreported() view.MemberID {
+	if s.absentee != 0 {
+		return s.absentee
+	}
+	return s.predecessors[0]
+}
+
+// updateUnreported follows a view in which a shard keeps its owner.
+func (d *Directory) updateUnreported(state *shardState) {
+	if d.IsReplaced(state.absentee) {
+		state.predecessors = append(state.predecessors, state.absentee)
+	}
+	if state.predecessors = slices.DeleteFunc(state.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) }); d.MayBeRunning(state.absentee) {
+		return
+	}
+	if state.absentee = 0; len(state.predecessors) == 0 {
+		state.isCertified, state.hiddenGroups = false, peer.GroupFilter{}
+	}
 }
 
 func (d *Directory) getShard(hash uint32) *shardState { return &d.shards[d.GetShardIndex(hash)] }
@@ -33,8 +62,8 @@ func (d *Directory) ApplyView(previous *view.View) map[int]peer.GroupFilter {
 	for index, shard := range d.View.Shards {
 		if state := &d.shards[index]; shard != previous.Shards[index] {
 			*state = shardState{}
-		} else if !d.IsAlive(state.absentee) {
-			state.isCertified, state.absentee, state.hiddenGroups = false, 0, peer.GroupFilter{}
+		} else {
+			d.updateUnreported(state)
 		}
 		if shard.Owner == d.Self && !d.shards[index].isComplete {
 			d.incompleteCount++
@@ -102,7 +131,7 @@ func (d *Directory) CompleteShards() {
 		if d.View.Shards[index].Owner == d.Self && !shard.isComplete && (absentee == 0 || shard.isCertified) {
 			shard.isComplete, shard.wasTooLarge = !shard.hasOverflowed, shard.hasOverflowed
 			if shard.isComplete {
-				shard.absentee = absentee
+				shard.absentee, shard.predecessors = absentee, slices.Clone(d.Network.Replaced)
 				d.incompleteCount--
 			}
 		}

@@ -57,11 +57,11 @@ func (d *Directory) recoverOnDemand(groupCell arena.Cell) {
 // takeOver makes a group an orphan if its master is demoted, and a rebuild would put it into service.
 func (d *Directory) takeOver(groupCell arena.Cell) {
 	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
-	if !d.Network.IsDemoted(entry.master) || entry.state != entryMastered || entry.flags&keepsValues != 0 ||
+	if !d.Network.IsDemoted(entry.master) || d.IsReplaced(entry.master) || entry.state != entryMastered || entry.flags&keepsValues != 0 ||
 		d.getShard(hash).absentee != 0 || !d.Network.HasCredit(entry.master, network.Reply) {
 		return
 	}
-	bound, users := d.claims[groupCell], d.listUsers(entry)
+	bound, users := d.claims[groupCell], d.listUsers(groupCell)
 	for index := range users.Len() {
 		if user := users.Get(index); d.Network.IsDemoted(user) && (user != entry.master || bound == nil) {
 			return
@@ -85,7 +85,7 @@ func (d *Directory) handleInquiry(sender view.MemberID, message peer.Inquiry) {
 	case !shard.isComplete:
 	case entry != nil:
 		d.recoverOnDemand(groupCell)
-	case !shard.hiddenGroups.Contains(message.Hash):
+	case !shard.mayHide(message.Hash):
 		network.Send(d.Network, sender, peer.NotMaster(message))
 	}
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
@@ -56,8 +57,9 @@ func (d *Directory) addUser(entry *entryRecord, user view.MemberID) {
 	}
 }
 
-// listUsers returns an entry's live users. The next call overwrites the result.
-func (d *Directory) listUsers(entry *entryRecord) peer.MemberList {
+// listUsers returns a group's live users. The next call overwrites the result.
+func (d *Directory) listUsers(groupCell arena.Cell) peer.MemberList {
+	entry, predecessors := d.getEntry(groupCell), d.getShard(d.Groups.Get(groupCell).Hash).predecessors
 	d.userBuffer = d.userBuffer[:0]
 	if entry.flags&hasUnlistedUsers != 0 {
 		for _, member := range d.View.Members {
@@ -66,9 +68,12 @@ func (d *Directory) listUsers(entry *entryRecord) peer.MemberList {
 		return d.userBuffer
 	}
 	for slot := range d.eachSlot(entry) {
-		if d.IsAlive(*slot) {
+		if d.IsAlive(*slot) && !slices.Contains(predecessors, *slot) {
 			d.userBuffer = d.userBuffer.Append(*slot)
 		}
+	}
+	for _, id := range predecessors {
+		d.userBuffer = d.userBuffer.Append(id)
 	}
 	return d.userBuffer
 }

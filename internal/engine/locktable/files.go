@@ -82,6 +82,13 @@ func (t *Table) findFile(group arena.Cell, sought resource.File) arena.Cell {
 	return cell
 }
 
+func (t *Table) findOrCreateFile(group arena.Cell, file resource.File) arena.Cell {
+	if cell := t.findFile(group, file); cell != 0 {
+		return cell
+	}
+	return t.createFile(group, file)
+}
+
 // HasFile reports whether a file of group has a lock.
 func (t *Table) HasFile(group arena.Cell, file resource.File) bool {
 	return t.findFile(group, file) != 0

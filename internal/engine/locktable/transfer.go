@@ -109,10 +109,7 @@ const importWork = 12
 // A waiter goes to the end of its queue.
 func (t *Table) Import(group arena.Cell, entry *peer.Entry) (cell, suspended arena.Cell) {
 	t.cells.AddWork(importWork)
-	fileCell := t.findFile(group, entry.File)
-	if fileCell == 0 {
-		fileCell = t.createFile(group, entry.File)
-	}
+	fileCell := t.findOrCreateFile(group, entry.File)
 	cell = t.createLock(fileCell, entry.Kind, Holder{entry.Owner, entry.LockID, entry.Options, entry.Range}, entry.Mode)
 	needsQueue := entry.IsWaiting() || entry.IsUnacknowledged
 	if needsQueue && !t.getFile(fileCell).has(hasQueue, entry.Kind) {

@@ -88,7 +88,7 @@ func (m *Master) prepareGroup(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) (cause waitCondition) {
 	if m.IsPartial(cell) {
-		if partial := m.findPartial(cell); !m.canServePartially(cell, partial, acquisition) {
+		if partial := m.findPartial(cell); !m.canServePartially(cell, partial, owner, acquisition) {
 			return waitCondition{isPresent: true, isSilent: true, list: &partial.parked}
 		}
 		m.Counters.PartialGrantCount++

@@ -163,7 +163,8 @@ func (m *Master) countRemoteRequest(cell arena.Cell, groupCopy *Copy) {
 func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy) {
 	current := m.claims.byCopy[cell]
 	switch {
-	case !m.HasServiceLease(m.View.Epoch) || !m.IsStable(cell) || m.Memory.IsUnderPressure():
+	case !m.HasServiceLease(m.View.Epoch) || !m.IsStable(cell) || m.Memory.IsUnderPressure(),
+		m.FindPredecessor(m.Self) != 0: // a replay cannot wait for a claim
 		return
 	case current == nil:
 	case current.isAwaited():

@@ -116,6 +116,7 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleAcknowledge)
 	peer.Handle(router, m.handleRecalled)
 	peer.Handle(router, m.handleRegister)
+	peer.Handle(router, m.handleReplay)
 	peer.Handle(router, m.handleForward)
 	peer.Handle(router, m.handleCreate)
 	peer.Handle(router, m.handleOffer)

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"slices"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -13,6 +15,7 @@ import (
 // The absentee may hold PR on any resource, and anything on the slots of its claim. So the partial copy grants only
 // shared locks outside the claim, and applies releases. Its queues stand still, and all other requests are parked.
 // The rebuild ends as any other when the absentee answers or is fenced.
+// A user that has a successor is left out in the same way, and claims everything unless it is the absentee.
 
 // IsPartial reports whether a copy is served although it lacks the locks of one node.
 func (m *Master) IsPartial(cell arena.Cell) bool {
@@ -26,18 +29,25 @@ func (m *Master) findPartial(cell arena.Cell) *rebuild {
 	return nil
 }
 
-// GetAbsentUser returns the node whose locks a partial copy lacks, or zero.
+// GetAbsentUser returns a node whose locks a partial copy lacks, or zero.
 func (m *Master) GetAbsentUser(cell arena.Cell) view.MemberID {
-	if partial := m.findPartial(cell); partial != nil {
-		return partial.absentee
+	partial := m.findPartial(cell)
+	switch {
+	case partial == nil:
+		return 0
+	case partial.absentee == 0 && len(partial.awaited) > 0:
+		return partial.awaited[0]
 	}
-	return 0
+	return partial.absentee
 }
 
 // CountPartial returns the number of partial copies.
 func (m *Master) CountPartial() int { return m.partialCount }
 
 func (m *Master) startPartialService(current *transition) {
+	if state := current.rebuild; len(state.awaited) > 1 || state.awaited[0] != state.absentee {
+		state.claim = peer.AllSlots()
+	}
 	current.rebuild.isPartial = true
 	m.partialCount++
 	m.GetCopy(current.cell).State = Active
@@ -54,12 +64,14 @@ func (m *Master) endPartialService(current *transition) {
 }
 
 // canServePartially reports whether a request's outcome is independent of what the absentee has.
-func (m *Master) canServePartially(cell arena.Cell, state *rebuild, request *peer.Acquisition) bool {
+func (m *Master) canServePartially(cell arena.Cell, state *rebuild, owner view.MemberID, request *peer.Acquisition) bool {
 	groupCopy := m.GetCopy(cell)
 	switch {
+	case request.File.Index == resource.SealFileIndex && slices.Contains(state.awaited, m.FindPredecessor(owner)):
+		return groupCopy.flags&isSealed != 0 || state.allowsReplaySeal()
 	case groupCopy.flags&isSealed != 0:
 		if request.File.Index == resource.SealFileIndex || m.isRedirected(cell, groupCopy, request.File) {
-			return true
+			return !slices.ContainsFunc(state.awaited, m.IsReplaced) // else the seal may be one of a replay
 		}
 	case len(request.File.Leaf) > 0 && state.claim.Contains(resource.SealFileIndex, resource.Meta):
 		return false // the absentee may have the only seal

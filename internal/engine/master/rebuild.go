@@ -164,6 +164,8 @@ func (m *Master) requestCollections(current *transition) {
 	if state.isExpedited {
 		class = network.Notice
 	}
+	state.unrequested = slices.DeleteFunc(state.unrequested, m.IsReplaced)
+	state.unexpedited = slices.DeleteFunc(state.unexpedited, m.IsReplaced)
 	state.unrequested = slices.DeleteFunc(state.unrequested, func(user view.MemberID) bool {
 		hasCredit := m.Network.HasCredit(user, class)
 		if hasCredit {
@@ -201,7 +203,7 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 	}
 	current.rebuild.awaited = slices.DeleteFunc(current.rebuild.awaited,
 		func(id view.MemberID) bool { return id == sender })
-	if len(current.rebuild.awaited) <= 1 {
+	if len(current.rebuild.awaited) <= 1+len(m.Network.Replaced) {
 		m.continueRebuild(current)
 	}
 }
@@ -209,10 +211,11 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 // continueRebuild asks the users and, once all have answered, sorts the waiters and activates the copy.
 func (m *Master) continueRebuild(current *transition) {
 	state := current.rebuild
+	isIndispensable := func(id view.MemberID) bool { return id != state.absentee && !m.IsReplaced(id) }
 	m.requestCollections(current)
 	switch copyState := m.GetCopy(current.cell).State; {
 	case len(state.awaited) == 0:
-	case len(state.awaited) > 1 || state.awaited[0] != state.absentee || copyState == Active:
+	case slices.ContainsFunc(state.awaited, isIndispensable) || copyState == Active:
 		return
 	case copyState == rebuilding:
 		m.startPartialService(current)

@@ -16,7 +16,7 @@ import (
 const maxHolderCheckCount = 2048
 
 func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (isBlocked bool) {
-	if request.IsTry || request.Range != nil || !m.canAdmit(request, parkedCells+parkedListCells) {
+	if request.IsTry && len(m.Network.Replaced) == 0 || request.Range != nil || !m.canAdmit(request, parkedCells+parkedListCells) {
 		return false
 	}
 	for _, item := range request.Items[:request.ItemCount] {
@@ -31,7 +31,9 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 			if !holder.Mode.ConflictsWith(item.Mode) {
 				break
 			}
-			isBlocked, lockCell = holder.Owner != owner && m.Network.IsSilent(holder.Owner), m.Table.GetNextLock(lockCell)
+			// A try-lock waits only for a lock whose release may have been lost with its daemon.
+			isBlocked = holder.Owner != owner && m.Network.IsSilent(holder.Owner) && (!request.IsTry || m.IsReplaced(holder.Owner))
+			lockCell = m.Table.GetNextLock(lockCell)
 		}
 	}
 	return isBlocked

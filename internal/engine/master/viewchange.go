@@ -91,7 +91,7 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 			m.dropCopy(current.cell, m.superseded.droppedAtView)
 		case current.rebuild != nil:
 			m.removeDeadUsers(current)
-		case m.IsAlive(current.peer):
+		case m.MayBeRunning(current.peer):
 		case current.outgoing != nil:
 			m.abortMigration(current)
 		case groupCopy.State == incoming:
@@ -105,7 +105,8 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 func (m *Master) removeDeadUsers(current *transition) {
 	state, isDead := current.rebuild, func(id view.MemberID) bool { return !m.IsAlive(id) }
 	state.awaited = slices.DeleteFunc(state.awaited, isDead)
-	if slices.Contains(state.awaited, state.absentee) && slices.ContainsFunc(current.owners, isDead) {
+	if slices.Contains(state.awaited, state.absentee) && !m.IsReplaced(state.absentee) &&
+		slices.ContainsFunc(current.owners, isDead) {
 		m.abandonRebuild(current, peer.AssignUnbalanced)
 	} else {
 		m.transfers.Schedule(current)

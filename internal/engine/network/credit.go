@@ -28,7 +28,7 @@ var classes = func() (classes [peer.TypeCount]Class) {
 		classes[index] = Reply
 	}
 	for class, types := range [...][]peer.Type{
-		Request: {peer.TypeAcquire, peer.TypeLookup},
+		Request: {peer.TypeAcquire, peer.TypeLookup, peer.TypeReplay},
 		Urgent:  {peer.TypeUpdate, peer.TypeRelease, peer.TypeRegister, peer.TypeQuery, peer.TypeInquiry},
 		Notice: {
 			peer.TypeGranted, peer.TypeTicket, peer.TypeBlocking, peer.TypeForward, peer.TypeCreate, peer.TypeOffer,

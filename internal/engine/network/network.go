@@ -61,8 +61,8 @@ type Network struct {
 
 	// Suspects lists the peers that leave a request unanswered. Each change replaces the slice.
 	Suspects []view.MemberID
-	// Demoted lists the demoted members of the view.
-	Demoted []view.MemberID
+	// Demoted lists the demoted members of the view, and Replaced those of them that have a successor.
+	Demoted, Replaced []view.MemberID
 	// silenceCheckAt is zero while no request is unanswered.
 	silenceCheckAt time.Duration
 
@@ -128,7 +128,7 @@ func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
 		}
 	}
 	n.ready = slices.DeleteFunc(n.ready, func(id view.MemberID) bool { return !n.IsMember(id) })
-	n.members, n.Demoted = n.members[:0], nil
+	n.members, n.Demoted, n.Replaced = n.members[:0], nil, nil
 	ownCap := next.FindMember(n.self).CapBytes
 	for _, listed := range members {
 		current := n.findOrAddMember(listed.ID)
@@ -136,6 +136,9 @@ func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
 		n.members = append(n.members, current)
 		if current.isDemoted = listed.IsDemoted(); current.isDemoted {
 			n.Demoted = append(n.Demoted, listed.ID)
+		}
+		if listed.Successor != 0 {
+			n.Replaced = append(n.Replaced, listed.ID)
 		}
 	}
 	n.MaxFreeBytes = int(min(ownCap/200, 128<<10))

@@ -29,7 +29,8 @@ func (n *Node) KnowsTakeoversOf(directory view.MemberID, next *view.View) bool {
 
 // GetAbsentee returns the member that the present view has demoted, if no other is demoted, or zero.
 func (n *Node) GetAbsentee() view.MemberID {
-	if demoted := n.Network.Demoted; len(demoted) == 1 && n.View.FindMember(demoted[0]).DemotedEpoch == n.View.Epoch {
+	if demoted := n.Network.Demoted; len(demoted) == 1 && len(n.Network.Replaced) == 0 &&
+		n.View.FindMember(demoted[0]).DemotedEpoch == n.View.Epoch {
 		return demoted[0]
 	}
 	return 0

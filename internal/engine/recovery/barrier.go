@@ -33,7 +33,7 @@ func (s *shardSet) merge(other []byte) {
 }
 
 type barrierState struct {
-	parent view.MemberID // zero at the root
+	root, parent view.MemberID // parent is zero at the root
 	// subtree holds the node itself and then its children, each with the last step that it has finished.
 	subtree []arrival
 	// arrivedStep is the last step of the whole subtree, and reachedStep that of all members.
@@ -49,10 +49,10 @@ type arrival struct {
 func (r *Recovery) resetBarrier() {
 	absentee := r.GetAbsentee()
 	members := slices.DeleteFunc(slices.Clone(r.View.Members), func(member view.Member) bool {
-		return (member.ID == absentee) != (r.Self == absentee)
+		return member.Successor != 0 || (member.ID == absentee) != (r.Self == absentee)
 	})
 	index := slices.IndexFunc(members, func(member view.Member) bool { return member.ID == r.Self })
-	r.barrier = barrierState{subtree: []arrival{{id: r.Self}}}
+	r.barrier = barrierState{root: members[0].ID, subtree: []arrival{{id: r.Self}}}
 	fanOut := int(math.Ceil(math.Sqrt(float64(len(members))))) // two levels below the root
 	if index > 0 {
 		r.barrier.parent = members[(index-1)/fanOut].ID

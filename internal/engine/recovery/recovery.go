@@ -5,6 +5,7 @@
 // groups (report.go). A member with nothing to report sends nothing, and a barrier (barrier.go) tells the
 // directories when they have every report. Each view starts a round, and replaces an unfinished one.
 // The round of a view that demotes a node runs without that absentee, for which its witness reports.
+// No round waits for a member that has a successor.
 package recovery
 
 import (
@@ -84,7 +85,7 @@ func (r *Recovery) ApplyView(next *view.View) {
 		r.removedAt, r.Duration, r.isTiming = r.Now, 0, true
 	}
 	// A member may also have joined and died in skipped views, with a lookup that was forwarded to it.
-	if hasRemoved || hasDemoted || previous.Epoch != 0 && next.Epoch > previous.Epoch+1 {
+	if hasRemoved || hasDemoted || len(r.Network.Replaced) > 0 || previous.Epoch != 0 && next.Epoch > previous.Epoch+1 {
 		r.requester.StartRelocation()
 	}
 	r.master.ApplyView(previous.Epoch, hasRemoved)
@@ -150,7 +151,7 @@ func (r *Recovery) RunHousekeeping() {
 	if r.phase == phaseIdle && !r.isNextRequested && r.directory.HasIncompleteShards() && r.directory.IsRetryDue() &&
 		r.GetAbsentee() == 0 {
 		r.isNextRequested = true
-		network.Send(r.Network, r.View.Members[0].ID, peer.Reached{
+		network.Send(r.Network, r.barrier.root, peer.Reached{
 			BarrierStep: r.describeStep(r.barrier.reachedStep + 1),
 		})
 	}

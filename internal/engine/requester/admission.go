@@ -22,6 +22,7 @@ type lockRequest struct {
 	lockFlags    lockFlags
 	requestFlags requestFlags
 	path         wire.Path
+	replay       *wire.Replay
 }
 
 // countCells returns the most cells that the request takes or reserves in a group that has a location.
@@ -43,12 +44,15 @@ func (l *lockRequest) countCells() int {
 // the descendant that holds its file. It reports false after a refusal.
 func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) bool {
 	cellCount := request.countCells() + store.CountGroupCells(len(key)+resource.MaxFragmentDepth)
-	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone {
+	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone &&
+		(request.replay == nil || !r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Rebuild)) {
 		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
 		return false
 	}
 	groupCell := r.findOrCreateLocation(hash, key, request.file)
 	switch {
+	case request.replay != nil:
+		r.startReplay(groupCell, r.storeRequest(groupCell, request).cell, request.replay)
 	case request.requestFlags&requestAllowsDelegation != 0 && r.grantAsDelegate(groupCell, request):
 	case request.canCombine() && r.combineRequest(groupCell, request):
 	default:

@@ -57,6 +57,9 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	if cell == 0 {
 		return // withdrawn; the master will get the withdrawal
 	}
+	if r.replay.requests != nil && r.acceptReplayAnswer(groupCell, cell, message) {
+		return
+	}
 	var offered *session
 	if message.OffersDelegation {
 		offered = r.getRequestSession(r.getRequest(cell))
@@ -84,6 +87,8 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 		r.failRequest(cell, failure{status: wire.StatusWouldBlock})
 	case peer.OutcomeDeadlock:
 		r.failRequest(cell, failure{status: wire.StatusDeadlock})
+	case peer.OutcomeLost:
+		r.failRequest(cell, failure{status: wire.StatusLost})
 	case peer.OutcomeRedirected:
 		r.redirectRequest(groupCell, cell)
 	default:
@@ -177,6 +182,9 @@ func (r *Requester) recordTicket(lockCell arena.Cell, ticket uint64) {
 		r.visitMembers(lockCell, func(member arena.Cell, _ *lockRecord) { r.recordTicket(member, ticket) })
 	} else if request.has(requestReportsQueued) {
 		r.event = wire.Event{Type: wire.EventQueued, ID: detail.id, Kind: lock.getKind(), Ticket: ticket}
+		for _, requested := range detail.getLocks() {
+			r.event.Grants[r.getLock(requested).getKind()].Handle = uint32(requested)
+		}
 		r.deliver(binding.session)
 	}
 }

@@ -86,6 +86,9 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 		return err
 	}
 	lockCount, err := checkLockRequest(request)
+	if err == nil && request.Replay != nil {
+		err = r.checkReplay(request, lockCount)
+	}
 	if err != nil {
 		r.rejectRequest(id, request, err)
 		return nil
@@ -96,7 +99,7 @@ func (r *Requester) handleLockRequest(id SessionID, request *wire.Request) error
 	if request.Flags&(wire.FlagAllowDelegation|wire.FlagValue) == wire.FlagAllowDelegation && request.Owner == 0 {
 		parsed.requestFlags |= requestAllowsDelegation
 	}
-	parsed.file = r.buildKey(request)
+	parsed.file, parsed.replay = r.buildKey(request), request.Replay
 	hash := request.Parse.Hash
 	request.Parse = resource.Parse{} // the caller may reuse the request for another name
 	if request.Range != nil {
@@ -127,7 +130,12 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 	if err := errors.Join(err, r.checkRequestID(id, request)); err != nil {
 		return err
 	}
+	if request.Replay != nil {
+		err = r.checkReplay(request, 0)
+	}
 	switch {
+	case err != nil:
+		r.rejectRequest(id, request, err)
 	case !request.Mode.IsValid():
 		r.rejectRequest(id, request, fmt.Errorf("unknown lock mode %d", request.Mode))
 	case lock.has(lockHasRequest | lockHasFailure):
@@ -139,6 +147,9 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 			lock.getMode(), request.Mode))
 	case !r.Memory.CanAllocate(countRequestCells(r.getBinding(lock.parent).hasOwner), r.Memory.Rebuild):
 		r.reportFailure(id, request.ID, r.recordRefusal(peer.LimitAdmission, r.Self, 0))
+		if request.Replay != nil {
+			r.markDirty(arena.Cell(request.Handle), lock) // the master has kept the conversion
+		}
 	default:
 		r.Activity.Client.Count++
 		r.startConversion(lock, request)
@@ -154,10 +165,14 @@ func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 	}
 	created := r.createRequest(lock.parent, request.ID, toRequestFlags(request.Flags))
 	created.addLock(0, arena.Cell(request.Handle), lock, request.Mode)
-	if lock.has(lockUnconfirmed) {
+	switch {
+	case lock.has(lockUnconfirmed):
 		created.state = requestDeferred
 		r.inquireIfDemoted(groupCell)
-	} else {
+	case request.Replay != nil:
+		created.flags |= requestWasSent
+		r.startReplay(groupCell, created.cell, request.Replay)
+	default:
 		r.submitRequest(groupCell, created.cell)
 	}
 }

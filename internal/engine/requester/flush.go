@@ -51,7 +51,9 @@ func (r *Requester) sendRequest(group *store.Group, location *locationRecord, re
 	if message.File.Index == resource.DelegationFileIndex {
 		timing = network.Lazy // it goes out with the release of the lock that earned the offer
 	}
-	message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
+	if r.replay.requests == nil || !r.sendReplay(location.master, class, request, &message) {
+		message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
+	}
 	request.state = requestInFlight
 	return true
 }

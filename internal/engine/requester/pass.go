@@ -118,7 +118,8 @@ func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, 
 func (r *Requester) refuseUnticketed(groupCell, cell arena.Cell, lock *lockRecord) {
 	hasNoCopy := r.getLocation(groupCell).has(isUnmastered)
 	if lock.has(lockHasRequest) {
-		if request := r.getRequest(lock.parent); request.ticket.Load() == 0 && request.state != requestDeferred {
+		if request := r.getRequest(lock.parent); request.ticket.Load() == 0 && request.state != requestDeferred &&
+			!r.isReplay(request) {
 			limit := cmp.Or(selectFlags(hasNoCopy, peer.LimitCluster), peer.LimitDirectory)
 			directory := r.GetDirectory(r.Groups.Get(groupCell).Hash)
 			reason := r.recordRefusal(limit, directory, 0)

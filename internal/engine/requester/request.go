@@ -112,7 +112,9 @@ func (r *Requester) deleteRequest(cell arena.Cell, detail *requestDetail) {
 	request := r.getRequest(cell)
 	*detail = *r.getDetail(request.detail)
 	binding := r.getBinding(detail.binding)
-	r.clearTicket(cell, request)
+	if r.clearTicket(cell, request); r.replay.requests != nil {
+		r.deleteReplay(cell)
+	}
 	if request.state < requestDeferred {
 		r.unlistRequest(binding.group, cell)
 	}

@@ -79,6 +79,7 @@ type Requester struct {
 	collectionsByReference map[peer.Reference]*collection
 	backoffs               backoffQueues
 	relocation             relocationState
+	replay                 replayState
 
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
@@ -105,6 +106,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		delegations:    make(map[arena.Cell]*delegation),
 		dueDelegations: container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		refusedGroups:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
+		replay:         replayState{deferred: container.NewHeap[arena.Cell](host.Memory.HeapBytes)},
 		passes:         make(map[arena.Cell]*pass),
 		blocked:        network.NewWaitQueue[arena.Cell](host.Network),
 		collections:    network.NewWaitQueue[*collection](host.Network),

@@ -65,6 +65,7 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 // moveToChild starts a request again, which the seal now routes to a child.
 func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 	request, group := *r.getRequest(cell), r.Groups.Get(groupCell)
+	replay, isReplay := r.findReplay(&request)
 	var detail requestDetail
 	r.deleteRequest(cell, &detail)
 	first := r.getLock(detail.locks[0])
@@ -82,6 +83,9 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 		lockFlags:    first.flags &^ lockHasValue,
 		requestFlags: request.flags &^ (requestInLookup | requestAwaitsSeal),
 		path:         request.path | wire.PathFirstUse,
+	}
+	if isReplay {
+		moved.replay = new(replay)
 	}
 	moved.file.Leaf = slices.Clone(moved.file.Leaf) // the next getFile would overwrite it
 	for index, lockCell := range detail.getLocks() {

@@ -33,7 +33,7 @@ var messageCases = []interface {
 	messageCase[Query]{}, messageCase[QueryMaster]{}, messageCase[QueryEntry]{}, messageCase[QueryEnd]{},
 	messageCase[Describe]{}, messageCase[Description]{}, messageCase[ProbeWaiter]{}, messageCase[ProbeHolder]{},
 	messageCase[Inquiry]{}, messageCase[Superseded]{}, messageCase[Claim]{}, messageCase[Claimed]{}, messageCase[Certificate]{}, messageCase[Handover]{},
-	messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
+	messageCase[Replay]{}, messageCase[Load]{}, messageCase[RebalanceRequest]{}, messageCase[Flush]{},
 }
 
 // addRoundTrip makes router store the encoding of each M that it decodes.

@@ -69,6 +69,7 @@ const (
 	TypeClaimed
 	TypeCertificate
 	TypeHandover
+	TypeReplay
 
 	TypeQuery
 	TypeQueryMaster

@@ -1,0 +1,196 @@
+package master
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A daemon that has exited keeps its locks until its successor has adopted those that the clients replay. Where the
+// master has the predecessor's record, that only changes its owner. A group that has been rebuilt since lacks such
+// records, and is a partial copy until the predecessor leaves the view. It takes each replay that no holder contradicts.
+
+// adoption is the state of one Replay.
+type adoption struct {
+	*peer.Replay
+	owner, predecessor view.MemberID
+	cell               arena.Cell
+	// rebuilt is the transition of a partial copy that lacks the predecessor's records, or nil.
+	rebuilt *transition
+}
+
+// allowsReplaySeal reports whether a full partial copy may be sealed for a successor, whose predecessor may have had the
+// only seal. The new one lacks the files that are not yet replayed, so no other node gets it while the copy is partial.
+func (r *rebuild) allowsReplaySeal() bool {
+	return len(r.awaited) == 1 && r.claim.Contains(resource.SealFileIndex, resource.Meta)
+}
+
+func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
+	cell, groupCopy := m.findServedCopy(sender, message.Reference)
+	if groupCopy == nil {
+		return
+	}
+	current := adoption{Replay: &message, owner: sender, predecessor: m.FindPredecessor(sender), cell: cell}
+	partial, file := m.findPartial(cell), message.Acquisition.File
+	if partial != nil && slices.Contains(partial.awaited, current.predecessor) {
+		current.rebuilt = m.transitions[cell]
+	}
+	answer := peer.Answer{LockAddress: peer.LockAddress{Reference: message.Reference, LockID: message.Acquisition.Items[0].LockID}}
+	switch {
+	case m.IsInChild(cell, file), current.rebuilt != nil && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
+		answer.Outcome = peer.OutcomeRedirected
+	// The old copy of an absentee that still runs would release the predecessor's locks.
+	case partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning),
+		m.IsPurging() && !m.purgeFile(cell, file), !m.hasAdoptionMemory(&current):
+		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
+	default:
+		m.adoptLocks(&current, &answer)
+		return
+	}
+	m.sendAnswer(sender, &answer)
+}
+
+func (a *adoption) buildRequest(index int) *locktable.Request {
+	acquisition := &a.Acquisition
+	item := acquisition.Items[index]
+	return &locktable.Request{
+		Address: locktable.Address{Group: a.cell, File: acquisition.File, Kind: item.Kind},
+		Holder:  locktable.Holder{Owner: a.owner, ID: item.LockID, Options: acquisition.Options, Range: acquisition.Range},
+		Mode:    item.Mode, IsTry: true, IgnoresWaiters: true, MayCreate: true,
+	}
+}
+
+// hasAdoptionMemory always holds for held locks that only change their owner.
+func (m *Master) hasAdoptionMemory(current *adoption) bool {
+	if m.Memory.CanAllocate(countAcquisitionCells(&current.Acquisition), m.Memory.Rebuild) {
+		return true
+	}
+	for index := range int(current.Acquisition.ItemCount) {
+		request := current.buildRequest(index)
+		if m.Table.FindLock(current.cell, current.owner, request.ID) == 0 && m.findPreviousLock(current, index, request) == 0 {
+			return false
+		}
+	}
+	return current.rebuilt == nil
+}
+
+// adoptLocks adopts the items in order, up to the first that waits or that the predecessor did not have, and answers.
+func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
+	groupCopy, previousLength, isHeld := m.GetCopy(current.cell), m.Cells.Len(), current.Ticket == 0
+	locks := make([]arena.Cell, 0, resource.KindCount)
+	for index := range int(current.Acquisition.ItemCount) {
+		lockCell := m.adoptLock(current, index)
+		if lockCell == 0 {
+			answer.Outcome = peer.OutcomeLost
+			break
+		}
+		if locks = append(locks, lockCell); isHeld {
+			m.sendValue(current.Reference, m.Table.GetLock(lockCell), network.Reply)
+			answer.GrantedCount++
+		} else if m.Table.GetLock(lockCell).IsWaiting() {
+			break
+		}
+	}
+	if isHeld {
+		answer.Sequence = m.AdvanceClock(1)
+	} else if answer.Outcome = peer.OutcomeAdopted; len(locks) > 0 {
+		answer.Sequence = m.Table.DescribeLock(locks[0]).Ticket
+	}
+	m.sendAnswer(current.owner, answer)
+	for _, lockCell := range locks {
+		m.Table.Announce(lockCell)
+	}
+	if m.chargeCopy(current.cell, groupCopy, previousLength); current.Acquisition.Options&peer.OptionValue != 0 {
+		m.protectValues(current.cell)
+	}
+}
+
+// adoptLock returns the successor's lock for an item, or zero.
+func (m *Master) adoptLock(current *adoption, index int) arena.Cell {
+	request := current.buildRequest(index)
+	lockCell := m.Table.FindLock(current.cell, current.owner, request.ID)
+	if lockCell == 0 {
+		if lockCell = m.findPreviousLock(current, index, request); lockCell != 0 {
+			m.Table.ChangeOwner(lockCell, request, current.Ticket != 0 || current.IsConverting)
+		}
+	}
+	wasWaiting := current.Ticket != 0 && request.Kind == current.WaitingKind
+	switch {
+	case wasWaiting && current.rebuilt != nil:
+		return m.restoreWaiter(current, lockCell, request)
+	case lockCell != 0, current.Ticket != 0 && request.Kind > current.WaitingKind:
+		return lockCell
+	case wasWaiting && request.Range == nil && resource.PR.Covers(request.Mode): // it may have been combined
+		if lockCell = m.Table.EnqueueBesideTicket(request, current.Ticket, maxHolderCheckCount); lockCell != 0 {
+			return lockCell
+		}
+	}
+	if current.rebuilt != nil || m.mayBeUnregistered(current, request) || m.mayBeFromParent(current) {
+		lockCell, _ = m.Table.Acquire(request)
+	}
+	return lockCell
+}
+
+// findPreviousLock returns the predecessor's record of an item, or zero. The ID of a request that
+// has failed unnoticed may have been reused. Held locks are replayed first, so it cannot take one of those.
+func (m *Master) findPreviousLock(current *adoption, index int, request *locktable.Request) arena.Cell {
+	lockCell := m.Table.FindLock(current.cell, current.predecessor, current.PreviousIDs[index])
+	if lockCell == 0 || !m.Table.IsOnResource(lockCell, request) {
+		return 0
+	}
+	switch found := m.Table.DescribeLock(lockCell); {
+	case current.Ticket == 0 && found.Mode.Covers(request.Mode):
+	case current.Ticket != 0 && !found.IsWaiting() && found.Mode == request.Mode:
+	case current.Ticket != 0 && found.Mode == resource.NL && found.RequestedMode == request.Mode &&
+		(request.Kind > current.WaitingKind || found.Ticket == current.Ticket):
+	default:
+		return 0
+	}
+	return lockCell
+}
+
+// restoreWaiter gives a request its position in the suspended queue of a partial copy. lockCell may be zero.
+func (m *Master) restoreWaiter(current *adoption, lockCell arena.Cell, request *locktable.Request) arena.Cell {
+	if lockCell != 0 && (m.Table.GetLock(lockCell).IsWaiting() || m.Table.GetLock(lockCell).Mode.Covers(request.Mode)) {
+		return lockCell
+	}
+	lockCell, queue := m.Table.ImportWaiter(lockCell, request, current.Ticket)
+	current.rebuilt.addQueue(queue)
+	current.rebuilt.rebuild.waiters.Push(current.Ticket, lockCell)
+	return lockCell
+}
+
+// mayBeUnregistered reports whether the predecessor may have granted a lock under a delegation or a carrier.
+func (m *Master) mayBeUnregistered(current *adoption, request *locktable.Request) bool {
+	if request.Range != nil || !resource.PR.Covers(request.Mode) {
+		return false
+	}
+	if delegated := m.rounds[current.cell]; delegated != nil && current.Ticket == 0 {
+		for _, listed := range delegated.delegates {
+			if listed.member == current.predecessor && listed.held.Contains(request.File.Index, request.Kind) {
+				return true
+			}
+		}
+	}
+	lockCell := m.Table.GetFirstLock(request.Address)
+	for count := 0; lockCell != 0 && m.Table.GetLock(lockCell).Mode.Covers(request.Mode); count++ {
+		if m.Table.GetLock(lockCell).Owner == current.predecessor || count == maxHolderCheckCount {
+			return true
+		}
+		lockCell = m.Table.GetNextLock(lockCell)
+	}
+	return false
+}
+
+// mayBeFromParent reports whether a held lock may have been in the fragment's parent, before that was sealed for the replay.
+func (m *Master) mayBeFromParent(current *adoption) bool {
+	group, delegated := m.Groups.Get(m.GetCopy(current.cell).Group), m.rounds[current.cell]
+	isOther := func(listed delegate) bool { return listed.member != current.predecessor }
+	return current.Ticket == 0 && current.predecessor != 0 && group.Shape == resource.Fragment &&
+		resource.GetDepth(m.Groups.LoadKey(group)) > 0 && (delegated == nil || !slices.ContainsFunc(delegated.delegates, isOther))
+}

@@ -1,0 +1,23 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// IsReplaced reports whether a member has exited and has a successor. It answers nothing, but its locks are in force.
+func (n *Node) IsReplaced(id view.MemberID) bool { return slices.Contains(n.Network.Replaced, id) }
+
+// MayBeRunning reports whether a member is in the view and is not replaced.
+func (n *Node) MayBeRunning(id view.MemberID) bool { return n.IsAlive(id) && !n.IsReplaced(id) }
+
+// FindPredecessor returns the member that successor has replaced, or zero if the view has none.
+func (n *Node) FindPredecessor(successor view.MemberID) view.MemberID {
+	for _, id := range n.Network.Replaced {
+		if n.View.FindMember(id).Successor == successor {
+			return id
+		}
+	}
+	return 0
+}

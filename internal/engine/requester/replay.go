@@ -1,0 +1,154 @@
+package requester
+
+import (
+	"errors"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// While the node has a predecessor, its clients replay what they had with that daemon, and it takes no other request.
+// A replay finds its master as any request does, but is sent as a peer.Replay. One of a request with a ticket is deferred
+// until all held locks are adopted, which it might otherwise be granted against. It then continues as an ordinary request.
+
+// replayCost is the memory that a replay is charged until it is adopted.
+const replayCost = 112
+
+type replayState struct {
+	requests map[arena.Cell]wire.Replay
+	// deferred holds requests by ticket. Their cells may have been freed or reused.
+	deferred container.Heap[arena.Cell]
+	// hasEnded is set once the clients have sent their last replay.
+	hasEnded bool
+}
+
+// isHeldBack reports whether a request must wait for the predecessor's removal.
+func (r *Requester) isHeldBack(request *wire.Request) bool {
+	return request.Replay == nil && (request.Type == wire.RequestLock || request.Type == wire.RequestConvert) &&
+		r.FindPredecessor(r.Self) != 0
+}
+
+// checkReplay takes a request that has a replay, and the number of its locks.
+func (r *Requester) checkReplay(request *wire.Request, lockCount int) error {
+	switch replay := request.Replay; {
+	case r.FindPredecessor(r.Self) == 0 || r.replay.hasEnded:
+		return errors.New("the daemon accepts no replay now")
+	case request.Flags&(wire.FlagTry|wire.FlagIgnoreWaiters) != 0:
+		return errors.New("a replay cannot be a try-lock")
+	case replay.IsConverting && (lockCount != 1 || replay.Ticket != 0):
+		return errors.New("a converting replay must be that of one held lock")
+	case request.Type == wire.RequestConvert && replay.Ticket == 0:
+		return errors.New("the replay of a conversion needs a ticket")
+	case max(replay.Ticket, replay.Sequences[0], replay.Sequences[1], replay.Sequences[2])>>view.CounterBits >= uint64(r.View.Epoch):
+		return errors.New("a replay's ticket and sequence numbers must be of an earlier epoch")
+	}
+	return nil
+}
+
+// startReplay is submitRequest for a replay.
+func (r *Requester) startReplay(groupCell, cell arena.Cell, replay *wire.Replay) {
+	state := &r.replay
+	if state.requests == nil {
+		state.requests = make(map[arena.Cell]wire.Replay)
+	}
+	state.requests[cell] = *replay
+	*r.Memory.HeapBytes += replayCost
+	if replay.Ticket == 0 || state.hasEnded {
+		r.submitRequest(groupCell, cell)
+		return
+	}
+	r.getRequest(cell).state = requestDeferred
+	state.deferred.Push(replay.Ticket, cell)
+}
+
+// findReplay returns the replay of a request that has not been adopted.
+func (r *Requester) findReplay(request *requestRecord) (replay wire.Replay, isFound bool) {
+	if r.replay.requests != nil {
+		replay, isFound = r.replay.requests[r.getLock(r.getDetail(request.detail).locks[0]).parent]
+	}
+	return replay, isFound
+}
+
+func (r *Requester) isReplay(request *requestRecord) bool {
+	_, isFound := r.findReplay(request)
+	return isFound
+}
+
+func (r *Requester) deleteReplay(cell arena.Cell) {
+	if _, isFound := r.replay.requests[cell]; isFound {
+		delete(r.replay.requests, cell)
+		*r.Memory.HeapBytes -= replayCost
+	}
+	if r.IsReplayFinished() {
+		r.replay.requests = nil
+	}
+}
+
+// sendReplay reports false if the request, whose items are in message, is no replay.
+func (r *Requester) sendReplay(master view.MemberID, class network.Class, request *requestRecord, message *peer.Acquire) bool {
+	replay, isFound := r.findReplay(request)
+	if !isFound {
+		return false
+	}
+	sent := peer.Replay{
+		Reference: message.Reference, Acquisition: message.Acquisition,
+		Ticket: replay.Ticket, WaitingKind: replay.Kind, IsConverting: replay.IsConverting,
+	}
+	for index, item := range message.Items[:message.ItemCount] {
+		sent.PreviousIDs[index] = replay.Handles[item.Kind]
+	}
+	network.SendAs(r.Network, master, class, network.Awaited, sent)
+	return true
+}
+
+// acceptReplayAnswer reports false if handleAnswer must treat the answer, which it may have changed, as any other.
+func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.Answer) bool {
+	request := r.getRequest(cell)
+	replay, isFound := r.findReplay(request)
+	switch locks := r.getDetail(request.detail).getLocks(); {
+	case !isFound:
+		return false
+	case answer.Outcome == peer.OutcomeRefused:
+		r.postponeRequest(groupCell, cell)
+	case answer.Outcome == peer.OutcomeAdopted:
+		r.deleteReplay(cell)
+		if answer.Sequence == replay.Ticket {
+			r.recordTicket(locks[0], replay.Ticket)
+		}
+		r.unlistRequest(groupCell, cell)
+		r.submitRequest(groupCell, cell)
+	default:
+		for index, lockCell := range locks {
+			answer.SharedSequences[index] = replay.Sequences[r.getLock(lockCell).getKind()]
+		}
+		return false
+	}
+	return true
+}
+
+// FinishReplay says that the clients have sent their last replay.
+func (r *Requester) FinishReplay() {
+	r.replay.hasEnded = true
+	r.deleteReplay(0)
+}
+
+// IsReplayFinished reports whether the masters have adopted all that the clients have replayed.
+func (r *Requester) IsReplayFinished() bool { return r.replay.hasEnded && len(r.replay.requests) == 0 }
+
+// CanSubmitReplays reports whether SubmitReplays has work.
+func (r *Requester) CanSubmitReplays() bool { return r.replay.hasEnded && r.replay.deferred.Len() > 0 }
+
+// SubmitReplays submits the deferred replays while the work budget lasts.
+func (r *Requester) SubmitReplays() {
+	for r.CanSubmitReplays() && r.Cells.HasWorkBudget() {
+		r.Cells.AddWork(1)
+		cell := r.replay.deferred.Pop()
+		if _, isFound := r.replay.requests[cell]; isFound && r.getRequest(cell).state == requestDeferred {
+			r.submitRequest(r.getBinding(r.getDetail(r.getRequest(cell).detail).binding).group, cell)
+		}
+	}
+}
