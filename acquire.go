@@ -93,12 +93,16 @@ func (c *Client) sendLock(
 	entry := c.requests.allocateEntry(wire.RequestLock, target)
 	entry.modes, entry.options.flags = modes, flags
 	entry.options.merge(options)
+	frameOffset := len(c.output.pending)
 	c.output.append(&wire.Request{
-		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags &^ c.unsupportedFlags,
+		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags&^c.unsupportedFlags | c.requiredFlags,
 		Owner: entry.options.owner,
 		Modes: modes.toProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
 		Range: entry.options.byteRange,
 	})
+	if c.session.token != 0 {
+		entry.recordIndex, c.session.mayBeRegistered = c.records.addRecord(c.output.pending[frameOffset:]), true
+	}
 	return c.submitEntryAndUnlock(entry), nil
 }
 
@@ -155,7 +159,7 @@ func (c *Client) acceptLocks(entry *request, event *wire.Event) (Result, error) 
 			return result, fmt.Errorf("%w: request %d got only %d grants",
 				wire.ErrMalformed, event.ID, event.GrantCount)
 		}
-		lock := c.newLock(kind, &entry.options, grants[0].Handle)
+		lock := c.newLock(kind, entry, grants[0].Handle)
 		lock.applyGrant(mode, event.Path, &grants[0])
 		grants = grants[1:]
 		if entry.isAbandoned {

@@ -3,6 +3,7 @@ package loftlock
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -134,6 +135,15 @@ func (c *Client) callAdminForResource(
 
 // callAdmin sends command and decodes the daemon's JSON into answer, unless that is nil.
 func (c *Client) callAdmin(ctx context.Context, command wire.AdminRequest, answer any) error {
+	for {
+		err := c.callAdminOnce(ctx, command, answer)
+		if !errors.Is(err, errDaemonRestarted) || command.IsOperatorCommand() {
+			return err
+		}
+	}
+}
+
+func (c *Client) callAdminOnce(ctx context.Context, command wire.AdminRequest, answer any) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

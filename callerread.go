@@ -39,7 +39,7 @@ func (c *Client) flushAndReadAsCaller() {
 	r.isCaller = true
 	err = cmp.Or(r.dispatchInput(length), c.socket.SetWaitEnabled(true), readErr, err)
 	r.isCaller = false
-	if err != nil {
+	if err != nil && !c.canResumeAfter(err) { // The reading goroutine also gets the end of file.
 		c.terminateAfterRead(err)
 	}
 	if len(r.deliveries) == 0 {

@@ -27,14 +27,17 @@ const (
 	closeTimeout = time.Second
 )
 
-// Client is a connection to a daemon. It is safe for concurrent use. It never
-// reconnects, because its locks end with the connection.
+// Client is a connection to a daemon. It is safe for concurrent use.
+//
+// When the daemon exits, the locks stay valid until the node's lease expires. If the node's next daemon starts by
+// then, the client keeps its locks and queue positions, and its calls only wait. Otherwise the connection has ended.
 type Client struct {
 	connection io.ReadWriteCloser
 	socket     *unixsocket.DirectConn // the connection, if callers may read it
 	node       uint32                 // set before welcomed is closed
 	welcomed   chan struct{}          // closed on EventWelcome
 	done       chan struct{}          // closed when err is set
+	closeOnce  sync.Once
 	// leaseDeadline is a boot time in nanoseconds; zero once err is set.
 	leaseDeadline atomic.Int64
 	helloClock    boottime.Sample // taken before RequestHello is sent
@@ -52,12 +55,17 @@ type Client struct {
 	notifiable   map[uint32]*Lock    // the held locks that have a notification callback, by handle
 	releases     map[uint32]*request // the requests that wait for EventReleased, by handle
 	downgrades   map[uint32]*request // the requests that wait for EventDowngraded, by handle
-	leaseChanged chan struct{}       // nil until Lease is called
+	records      recordTable
+	session      sessionState
+	paused       *pausedState  // nil unless the daemon is restarting
+	leaseChanged chan struct{} // nil until Lease is called
 	watchers     map[*membershipWatcher]struct{}
 	// callerReadBackoff is the number of calls until a caller reads the socket again.
 	callerReadBackoff int
 	// unsupportedFlags holds the optional request flags that the daemon does not know.
 	unsupportedFlags wire.Flags
+	// requiredFlags holds the flags that each lock request and conversion needs for a replay.
+	requiredFlags wire.Flags
 }
 
 // ResolveSocketPath returns socketPath, or if that is empty the value of
@@ -66,29 +74,11 @@ func ResolveSocketPath(socketPath string) string {
 	return cmp.Or(socketPath, os.Getenv(SocketVariable), DefaultSocketPath)
 }
 
-// Dial connects to the daemon at [ResolveSocketPath](socketPath). ctx bounds
-// only the connection setup. A node that has not joined yet counts as suspended.
-func Dial(ctx context.Context, socketPath string) (*Client, error) {
-	socketPath = ResolveSocketPath(socketPath)
-	descriptor, err := unixsocket.Create()
-	if err != nil {
-		return nil, err
-	}
-	connection, err := unixsocket.ConnectToDaemon(ctx, descriptor, socketPath)
-	if err != nil {
-		return nil, err
-	}
-	client, err := NewClient(ctx, connection)
-	if err != nil {
-		return nil, fmt.Errorf("socket %q: %w", socketPath, err)
-	}
-	return client, nil
-}
-
 // NewClient returns a Client that speaks the client protocol over connection and
 // owns it, also on an error. Close on connection must interrupt Read and Write.
 // A *net.UnixConn is replaced by a duplicate, which only [Client.Close] closes.
 // See [NonblockingWriter] for how a connection avoids a goroutine switch per write.
+// The client's locks end with connection; see [NewResumingClient].
 func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, error) {
 	if socket, isSocket := connection.(*net.UnixConn); isSocket {
 		direct, err := unixsocket.NewDirectConn(socket)
@@ -97,8 +87,12 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 		}
 		connection = direct
 	}
+	return newClient(ctx, connection, Resumption{})
+}
+
+func newClient(ctx context.Context, connection io.ReadWriteCloser, resumption Resumption) (*Client, error) {
 	c := &Client{
-		connection: connection,
+		session:    sessionState{Resumption: resumption},
 		helloClock: boottime.TakeSample(),
 		welcomed:   make(chan struct{}),
 		done:       make(chan struct{}),
@@ -107,15 +101,13 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 		downgrades: map[uint32]*request{},
 		watchers:   map[*membershipWatcher]struct{}{},
 	}
-	if runtime.GOMAXPROCS(0) > 1 { // A single processor has no second thread to wake, and must not be blocked.
-		c.socket, _ = connection.(*unixsocket.DirectConn)
-	}
-	c.output.nonblocking, _ = connection.(NonblockingWriter)
-	c.output.inline, _ = connection.(inlineConnection)
+	c.setConnection(connection)
 	c.reader = eventReader{client: c, buffer: make([]byte, readBufferBytes)}
-	c.output.append(&wire.Request{
-		Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion,
-	})
+	hello := wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion}
+	if resumption.Reconnect == nil {
+		hello.MaxVersion = wire.ReplayVersion - 1
+	}
+	c.output.append(&hello)
 	go c.readEvents()
 	c.mutex.Lock()
 	c.flushAndUnlock()
@@ -128,6 +120,15 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 		c.terminate(ErrClosed)
 		return nil, fmt.Errorf("the daemon did not answer: %w", ctx.Err())
 	}
+}
+
+func (c *Client) setConnection(connection io.ReadWriteCloser) {
+	c.connection = connection
+	if runtime.GOMAXPROCS(0) > 1 || c.socket != nil { // A single processor has no second thread to wake, and must not be blocked.
+		c.socket, _ = connection.(*unixsocket.DirectConn)
+	}
+	c.output.nonblocking, _ = connection.(NonblockingWriter)
+	c.output.inline, _ = connection.(inlineConnection)
 }
 
 // Node returns the number of the connected node.
@@ -150,7 +151,14 @@ func (c *Client) Err() error {
 // EX becomes invalid. Close always returns nil and may be repeated.
 func (c *Client) Close() error {
 	c.drainOutput(closeTimeout)
-	c.terminate(ErrClosed)
+	c.mutex.Lock()
+	connection := c.connection
+	if socket, isSocket := connection.(*unixsocket.DirectConn); isSocket && c.err == nil && c.paused == nil {
+		c.session.hadHungUp = c.session.mayBeRegistered && socket.HasHungUp()
+	}
+	c.invalidateLocks(ErrClosed)
+	c.mutex.Unlock()
+	c.closeConnection(connection)
 	return nil
 }
 
@@ -158,13 +166,23 @@ func (c *Client) Close() error {
 // reading goroutine then fails the unanswered requests. The first cause wins.
 func (c *Client) terminate(cause error) {
 	c.mutex.Lock()
-	if c.err != nil {
-		c.mutex.Unlock()
-		return
-	}
-	c.err = cause
-	c.setLeaseDeadline(0)
-	close(c.done)
+	isFirst, connection := c.err == nil, c.connection
+	c.invalidateLocks(cause)
 	c.mutex.Unlock()
-	_ = c.connection.Close() // cause is the error to report
+	if isFirst {
+		c.closeConnection(connection)
+	}
+}
+
+// invalidateLocks ends the session for the application, unless it has ended. The caller holds the mutex.
+func (c *Client) invalidateLocks(cause error) {
+	if c.err == nil {
+		c.err = cause
+		c.setLeaseDeadline(0)
+		close(c.done)
+	}
+}
+
+func (c *Client) closeConnection(connection io.Closer) {
+	c.closeOnce.Do(func() { _ = connection.Close() }) // Client.err is the error to report.
 }

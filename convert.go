@@ -111,16 +111,25 @@ func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
 }
 
 func (c *Client) appendConversion(entry *request) {
-	c.output.append(&wire.Request{
-		Type: wire.RequestConvert, ID: entry.id, Handle: entry.lock.handle, Mode: entry.mode.toProtocol(),
-		Flags: entry.options.flags & (wire.FlagTry | wire.FlagIgnoreWaiters | wire.FlagReportQueued),
-	})
+	entry.isQueued = false
+	message := c.newConversion(entry, entry.lock.getHandle())
+	c.output.append(&message)
+}
+
+func (c *Client) newConversion(entry *request, handle uint32) wire.Request {
+	return wire.Request{
+		Type: wire.RequestConvert, ID: entry.id, Handle: handle, Mode: entry.mode.toProtocol(),
+		Flags: entry.options.flags&(wire.FlagTry|wire.FlagIgnoreWaiters|wire.FlagReportQueued) | c.requiredFlags,
+	}
 }
 
 // appendDowngrade weakens the lock and encodes the request, whose confirmation
 // goes to target. The caller holds the mutex.
 func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
-	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.handle, Mode: mode.toProtocol()}
+	if paused := l.client.paused; paused != nil {
+		paused.preserveMode(l)
+	}
+	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.toProtocol()}
 	l.attachValue(&message)
 	l.updateState(stateModeMask, lockState(mode))
 	pending := l.requestConfirmation(&message, l.client.downgrades, target)
@@ -139,7 +148,7 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		result.Err = ErrReleased
 	case event.Type == wire.EventGranted && entry.isAbandoned:
 		// A modified value block stays with the holder: this is not its down-conversion.
-		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.handle, Mode: lock.Mode().toProtocol()})
+		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: lock.Mode().toProtocol()})
 	case event.Type == wire.EventGranted:
 		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
 	case isDemoting && entry.isCanceled:

@@ -54,7 +54,9 @@ func (c *Client) readEvents() {
 	r := &c.reader
 	var err error
 	for err == nil {
-		err = r.readBatch()
+		if err = r.readBatch(); err != nil && c.canResumeAfter(err) {
+			err = r.resumeSession()
+		}
 	}
 	c.terminateAfterRead(err)
 
@@ -175,7 +177,7 @@ func (r *eventReader) handleFrame(frame []byte) error {
 	case wire.EventMembership:
 		return c.publishMembershipEvent(event.Payload)
 	case wire.EventFatal:
-		return fmt.Errorf("the daemon reported: %s", event.Payload)
+		return fmt.Errorf("%w: %s", errDaemonReport, event.Payload)
 	}
 	return nil
 }
@@ -187,6 +189,9 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 	}
 	if event.Version == 1 { // Such a daemon reads one byte of flags, and would take a second one for a mode.
 		r.client.unsupportedFlags = wire.FlagAllowDelegation | wire.FlagNotifyTry | wire.FlagIgnoreWaiters
+	}
+	if r.client.session.Reconnect != nil && event.Token != 0 {
+		r.client.session.token, r.client.requiredFlags = event.Token, wire.FlagReportQueued
 	}
 	r.client.supportsRanges = event.Version > 1
 	r.isWelcomed, r.client.node = true, event.Node
@@ -229,7 +234,7 @@ func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
 	switch {
 	case event.Type == wire.EventQueued:
 		isFinal = false
-		if entry.options.onQueued != nil && !entry.isAbandoned {
+		if isNew := entry.storeTicket(event); isNew && entry.options.onQueued != nil && !entry.isAbandoned {
 			position := QueuePosition{Tag: entry.options.tag, Kind: protocolKinds[event.Kind], Ticket: event.Ticket}
 			r.deliveries = append(r.deliveries,
 				delivery{eventType: event.Type, onQueued: entry.options.onQueued, position: position})
@@ -289,6 +294,9 @@ func (r *eventReader) finishRequest(entry *request, result Result) {
 			r.wakeupCount++
 		}
 		r.deliveries = append(r.deliveries, delivery{target: entry.target, result: result})
+	}
+	if entry.requestType == wire.RequestLock && r.client.session.token != 0 {
+		r.client.records.finishRequest(entry.recordIndex)
 	}
 	r.client.requests.freeEntry(entry)
 }

@@ -19,6 +19,7 @@ func (c *Client) compareClocks(daemonClock boottime.Sample) {
 func (c *Client) setLeaseDeadline(deadline int64) {
 	if deadline != 0 {
 		deadline += int64(c.clockOffset)
+		c.session.lastLeaseDeadline = time.Duration(deadline)
 	}
 	c.leaseDeadline.Store(deadline)
 	if c.leaseChanged != nil {

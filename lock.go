@@ -7,15 +7,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Lock is a granted lock. It is safe for concurrent use. It takes 48 bytes, has
-// no goroutine and does not store the resource's name.
+// Lock is a granted lock. It is safe for concurrent use. It takes 48 bytes and has no
+// goroutine. For a restart of the daemon, its client also keeps 64 bytes and the encoded request.
 type Lock struct {
 	client     *Client
 	sequence   atomic.Uint64
 	tag        uint64
 	onBlocking func(*Lock, Mode)
 	extension  *lockExtension // nil until a field is needed
-	handle     uint32
+	// reference is the daemon's handle or, with stateRecorded, the index of the lockRecord that has it.
+	reference uint32
 	// state is a lockState. It is written under the client's mutex and read without it.
 	state atomic.Uint32
 }
@@ -36,11 +37,11 @@ const (
 	statePathShift           = 8
 	statePathMask  lockState = 0xFF << statePathShift
 	stateKindShift           = 16
-	stateKindMask  lockState = 0xFF << stateKindShift
+	stateKindMask  lockState = 0xF << stateKindShift
 )
 
 const (
-	stateReleased      lockState = 1 << (24 + iota)
+	stateReleased      lockState = 1 << (20 + iota)
 	stateConverting              // a RequestConvert is unanswered
 	stateDemoted                 // the last conversion passed through NL
 	stateValueModified           // the next unlock or down-conversion stores or invalidates the value block
@@ -48,6 +49,7 @@ const (
 	stateNotifiable              // the lock is in Client.notifiable while it is held
 	stateComposite               // the lock has no grant of its own and represents lockExtension.members
 	stateRange                   // the lock covers a byte range
+	stateRecorded                // the lock is in Client.records
 )
 
 // newCompositeLock returns the Result.Lock of a request that was granted several locks.
@@ -82,9 +84,14 @@ func (l *Lock) updateState(cleared, set lockState) {
 	l.state.Store(uint32(l.getState()&^cleared | set))
 }
 
-func (c *Client) newLock(kind Kind, options *Option, handle uint32) *Lock {
-	lock := &Lock{client: c, tag: options.tag, onBlocking: options.onBlocking, handle: handle}
+func (c *Client) newLock(kind Kind, entry *request, handle uint32) *Lock {
+	options := &entry.options
+	lock := &Lock{client: c, tag: options.tag, onBlocking: options.onBlocking, reference: handle}
 	state := lockState(kind) << stateKindShift
+	if c.session.token != 0 {
+		state |= stateRecorded
+		c.records.addLock(entry.recordIndex, lock, kind)
+	}
 	if options.onContended != nil || options.onReclaim != nil {
 		lock.extension = &lockExtension{onContended: options.onContended, onReclaim: options.onReclaim}
 	}
@@ -177,7 +184,7 @@ func (l *Lock) WasDemoted() bool { return l.hasState(stateDemoted) }
 // become true again. It needs no answer from the daemon.
 func (l *Lock) Valid() bool { return !l.hasState(stateReleased) && !l.client.Suspended() }
 
-// Lost returns a channel that is closed when the connection ends, which is the
+// Lost returns a channel that is closed when the connection ends for good, which is the
 // only way to lose a held lock. All locks of a Client share it, and Unlock does
 // not close it.
 func (l *Lock) Lost() <-chan struct{} { return l.client.done }

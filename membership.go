@@ -9,9 +9,12 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
+const resumedEventType = "resumed"
+
 // MembershipEvent reports one change of membership.
 type MembershipEvent struct {
-	// Type is "joined", "fenced" or "left".
+	// Type is "joined", "fenced" or "left". It is "resumed", with only Node set, after a restart of the connected
+	// node's daemon: the changes during that restart are not reported.
 	Type string `json:"type"`
 	Node uint32 `json:"node"`
 	Name string `json:"name"`
@@ -65,6 +68,9 @@ func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) erro
 		return err
 	}
 	for event := range events {
+		if event.Type == resumedEventType {
+			return errDaemonRestarted
+		}
 		if event.Node == node && event.Incarnation == target.Incarnation && event.Type != "joined" {
 			return nil
 		}
@@ -111,6 +117,18 @@ func (c *Client) publishMembershipEvent(payload []byte) error {
 	if err := json.Unmarshal(payload, &event); err != nil {
 		return fmt.Errorf("decode a membership event: %w", err)
 	}
+	c.notifyWatchers(event)
+	return nil
+}
+
+// publishRestart tells the watchers that they may have missed changes.
+func (c *Client) publishRestart() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.notifyWatchers(MembershipEvent{Type: resumedEventType, Node: c.node})
+}
+
+func (c *Client) notifyWatchers(event MembershipEvent) {
 	for watcher := range c.watchers {
 		watcher.events = append(watcher.events, event)
 		select {
@@ -118,5 +136,4 @@ func (c *Client) publishMembershipEvent(payload []byte) error {
 		default:
 		}
 	}
-	return nil
 }

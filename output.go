@@ -39,6 +39,8 @@ type outputQueue struct {
 	pending     []byte
 	spare       []byte // the buffer to swap in; owned by the writer while isWriting
 	isWriting   bool
+	// hasFailed says that the writer has stopped, because the daemon has closed the connection.
+	hasFailed bool
 	// isCoalescing is set while many synchronous callers are runnable at once.
 	isCoalescing bool
 	batchDepth   int
@@ -153,7 +155,7 @@ func (c *Client) writeInBackground(data []byte) {
 		}
 		if len(data) > 0 {
 			if _, err := c.connection.Write(data); err != nil {
-				time.AfterFunc(writeErrorTimeout, func() { c.terminate(fmt.Errorf("%w: %w", ErrClosed, err)) })
+				c.handleWriteError(err)
 				return
 			}
 		}
@@ -166,6 +168,16 @@ func (c *Client) writeInBackground(data []byte) {
 		data = q.takePending()
 		c.mutex.Unlock()
 	}
+}
+
+func (c *Client) handleWriteError(err error) {
+	if !c.canResumeAfter(err) {
+		time.AfterFunc(writeErrorTimeout, func() { c.terminate(fmt.Errorf("%w: %w", ErrClosed, err)) })
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.hasFailed = true
 }
 
 // drainOutput waits until the pending bytes are written, for at most timeout.

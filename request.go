@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -100,6 +101,25 @@ type request struct {
 	lock        *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock
 	answer      *[]byte  // receives the payload of EventAdmin
 	next        *request // links the free list, or the confirmations of one handle
+
+	// The remaining fields serve a replay. serial orders the requests by their start.
+	serial uint64
+	// ticket, queuedKind and queuedHandles are those of the last EventQueued. isQueued says that the present daemon sent it.
+	ticket        uint64
+	queuedHandles [KindCount]uint32
+	queuedKind    resource.Kind
+	isQueued      bool
+	recordIndex   uint32 // of RequestLock
+}
+
+// storeTicket applies an EventQueued. isNew is false if that repeats the position from before a restart.
+func (r *request) storeTicket(event *wire.Event) (isNew bool) {
+	isNew = r.ticket != event.Ticket || r.queuedKind != event.Kind
+	r.isQueued, r.ticket, r.queuedKind = true, event.Ticket, event.Kind
+	for kind := range r.queuedHandles {
+		r.queuedHandles[kind] = event.Grants[kind].Handle
+	}
+	return isNew
 }
 
 func (r *request) isCancelable() bool {
@@ -114,6 +134,7 @@ type requestTable struct {
 	free    *request
 	// activeCount counts the entries in use, and newCount those that the current call has allocated.
 	activeCount, newCount int
+	lastSerial            uint64
 }
 
 func (t *requestTable) findEntry(id uint32) *request {
@@ -132,7 +153,8 @@ func (t *requestTable) allocateEntry(requestType wire.RequestType, target comple
 	t.free, entry.next = entry.next, nil
 	t.activeCount++
 	t.newCount++
-	entry.requestType, entry.target = requestType, target
+	t.lastSerial++
+	entry.requestType, entry.target, entry.serial = requestType, target, t.lastSerial
 	return entry
 }
 

@@ -76,17 +76,23 @@ func (l *Lock) sendUnlock(target completion) (Request, error) {
 // confirmation goes to target. The caller holds the mutex.
 func (l *Lock) appendUnlock(target completion) Request {
 	c := l.client
-	l.updateState(0, stateReleased)
-	if l.hasState(stateNotifiable) {
-		delete(c.notifiable, l.handle)
+	if l.hasState(stateRecorded) && c.paused == nil {
+		c.records.removeLock(l)
+		l.updateState(stateRecorded, stateReleased)
+	} else { // During a pause the lock is still replayed, so that this request can store its value block.
+		l.updateState(0, stateReleased)
 	}
-	message := wire.Request{Type: wire.RequestUnlock, Handle: l.handle}
+	handle := l.getHandle()
+	if l.hasState(stateNotifiable) {
+		delete(c.notifiable, handle)
+	}
+	message := wire.Request{Type: wire.RequestUnlock, Handle: handle}
 	l.attachValue(&message)
 	// The daemon does not confirm a down-conversion after the release, so the
 	// confirmation of the release takes its role.
-	if downgrades := c.downgrades[l.handle]; downgrades != nil {
-		delete(c.downgrades, l.handle)
-		c.releases[l.handle] = downgrades
+	if downgrades := c.downgrades[handle]; downgrades != nil {
+		delete(c.downgrades, handle)
+		c.releases[handle] = downgrades
 		message.Flags |= wire.FlagAcknowledge
 	}
 	pending := l.requestConfirmation(&message, c.releases, target)
@@ -105,8 +111,8 @@ func (l *Lock) requestConfirmation(
 	message.Flags |= wire.FlagAcknowledge
 	entry := l.client.requests.allocateEntry(message.Type, target)
 	entry.lock, entry.mode, entry.options.tag = l, decodeMode(message.Mode), l.tag
-	if last := confirmations[l.handle]; last == nil {
-		confirmations[l.handle] = entry
+	if last := confirmations[message.Handle]; last == nil {
+		confirmations[message.Handle] = entry
 	} else {
 		for last.next != nil {
 			last = last.next

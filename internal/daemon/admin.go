@@ -29,11 +29,6 @@ const (
 )
 
 var (
-	operatorCommands = []string{
-		wire.AdminDrain, wire.AdminDrainNode, wire.AdminFenceNode, wire.AdminFenceAck, wire.AdminRemaster,
-		wire.AdminRemoveVoter,
-	}
-
 	errNotOperator = errors.New("this command needs root, the daemon's user or a member of socket.operator_group")
 	errNotJoined   = errors.New("the node has not joined the cluster")
 )
@@ -128,7 +123,7 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 		call.fail(wire.StatusInvalid, fmt.Errorf("invalid admin request: %w", err))
 		return
 	}
-	if slices.Contains(operatorCommands, request.Command) {
+	if request.IsOperatorCommand() {
 		log := d.logger.Info
 		if !c.isOperator {
 			log = d.logger.Warn // Warnings are rate-limited.

@@ -49,6 +49,15 @@ type AdminRequest struct {
 	Reason    string          `json:"reason,omitempty"`
 }
 
+// IsOperatorCommand reports whether the request changes the cluster, and so needs an operator.
+func (r *AdminRequest) IsOperatorCommand() bool {
+	switch r.Command {
+	case AdminDrain, AdminDrainNode, AdminFenceNode, AdminFenceAck, AdminRemaster, AdminRemoveVoter:
+		return true
+	}
+	return false
+}
+
 // Location holds the nodes to which one node sends its requests for a name.
 type Location struct {
 	// MasterNode is zero if the node would have to ask the directory.

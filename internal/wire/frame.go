@@ -8,7 +8,7 @@ import (
 // The client protocol versions that this release speaks.
 const (
 	MinClientVersion = 1
-	MaxClientVersion = 2
+	MaxClientVersion = 3
 
 	// clockVersion is the first version whose EventWelcome has a Clock.
 	clockVersion = 2

@@ -180,6 +180,19 @@ func (c *DirectConn) waitUntilWritable() error {
 	return cmp.Or(c.output.epoll.Read(isReady), c.controlEpoll(&c.output, unix.EPOLL_CTL_DEL, 0))
 }
 
+// HasHungUp reports whether the other side has closed its output, even if input remains.
+func (c *DirectConn) HasHungUp() (hasHungUp bool) {
+	_ = c.output.epoll.Control(func(uintptr) { hasHungUp = HasHungUp(c.socket) }) // It fails after Close.
+	return hasHungUp
+}
+
+// HasHungUp is [DirectConn.HasHungUp] for a descriptor.
+func HasHungUp(socket int) bool {
+	descriptors := [...]unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}
+	count, _ := unix.Ppoll(descriptors[:], &unix.Timespec{}, nil)
+	return count > 0
+}
+
 // SetDeadline makes Read and Write fail from deadline on.
 func (c *DirectConn) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.input.epollFile.SetDeadline(deadline), c.output.epollFile.SetDeadline(deadline))

@@ -1,0 +1,171 @@
+package loftlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// reconnectInterval separates the attempts to reach the next daemon.
+const reconnectInterval = 20 * time.Millisecond
+
+// errDaemonReport starts the error for an EventFatal.
+var errDaemonReport = errors.New("the daemon reported")
+
+// replayer speaks to the next daemon while the client is paused.
+type replayer struct {
+	client *Client
+	paused *pausedState
+
+	connection *unixsocket.DirectConn
+	token      uint64
+	// isResuming says that the daemon has accepted the old session.
+	isResuming bool
+	// input is the part of buffer that is read and not decoded yet.
+	buffer, input []byte
+	event         wire.Event
+
+	// handles holds the new handles by record, and events the frames that the client applies after the pause.
+	handles [][KindCount]uint32
+	events  []byte
+}
+
+// reconnectAndReplay returns nil once the connection can take the client's requests.
+func (p *replayer) reconnectAndReplay() error {
+	c := p.client
+	c.mutex.Lock()
+	session := c.session
+	c.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), session.lastLeaseDeadline-boottime.Now())
+	defer cancel()
+	err := errors.New("the node was suspended")
+	for ; ctx.Err() == nil; time.Sleep(reconnectInterval) {
+		if !session.mayBeRegistered && c.Err() != nil {
+			return ErrClosed
+		}
+		var isRefused bool
+		if isRefused, err = p.openSession(ctx, &session); err == nil {
+			break
+		}
+		p.closeConnection()
+		if isRefused && (p.paused.needsReplay || !session.mayBeRegistered) {
+			return fmt.Errorf("the daemon has exited or closed it, and the session cannot be resumed: %w", err)
+		}
+		session.mayBeRegistered = session.mayBeRegistered && !isRefused
+	}
+	if err != nil {
+		return fmt.Errorf("the daemon has exited or closed it, and did not return within the lease: %w", err)
+	}
+	if p.isResuming {
+		if err := p.replaySession(); err != nil {
+			return fmt.Errorf("the daemon has restarted, and the replay failed: %w", err)
+		}
+	}
+	p.events = append(p.events, p.input...)
+	return nil
+}
+
+// openSession connects, and resumes session if it may be registered. isRefused says that another attempt would fail too.
+func (p *replayer) openSession(ctx context.Context, session *sessionState) (isRefused bool, err error) {
+	c := p.client
+	connection, err := session.Reconnect(ctx)
+	if err != nil {
+		return false, err
+	}
+	if p.connection, err = newDirectConn(connection); err != nil {
+		return false, err
+	}
+	helloClock := boottime.TakeSample()
+	hello := wire.Request{Type: wire.RequestHello, MinVersion: wire.ReplayVersion, MaxVersion: wire.MaxClientVersion}
+	if err := p.exchangeFrames(&hello, wire.EventWelcome); err != nil {
+		return false, err
+	}
+	welcome := p.event
+	if welcome.Node != c.node || welcome.Token == 0 {
+		return true, fmt.Errorf("the daemon of node %d answered with token %d: expected node %d and a nonzero token",
+			welcome.Node, welcome.Token, c.node)
+	}
+	p.token = welcome.Token
+	c.mutex.Lock()
+	c.helloClock = helloClock
+	c.compareClocks(welcome.Clock)
+	c.mutex.Unlock()
+	if !session.mayBeRegistered {
+		p.applyLease(welcome.LeaseDeadline)
+		return false, nil
+	}
+	err = p.exchangeFrames(&wire.Request{Type: wire.RequestResume, Token: session.token}, wire.EventResuming)
+	p.isResuming = err == nil
+	return errors.Is(err, errDaemonReport), err
+}
+
+// exchangeFrames sends message, and reads its answer into p.event.
+func (p *replayer) exchangeFrames(message *wire.Request, expectedType wire.EventType) error {
+	_, _ = p.connection.Write(message.Append(nil)) // The read then fails too, and may get the daemon's reason.
+	for {
+		frame, err := p.readEvent()
+		if err != nil || frame != nil && p.event.Type == expectedType {
+			return err
+		}
+		if frame != nil {
+			return fmt.Errorf("%w: event type %d: expected type %d", wire.ErrMalformed, p.event.Type, expectedType)
+		}
+	}
+}
+
+// readEvent decodes the next frame into p.event and returns it. It handles EventLease and EventFatal itself.
+// If no frame is complete, it waits for more input and returns nil.
+func (p *replayer) readEvent() (frame []byte, err error) {
+	body, rest, err := wire.SplitFrame(p.input, wire.MaxEventFrameLength)
+	if err != nil {
+		return nil, err
+	}
+	if body == nil {
+		if len(p.input) == len(p.buffer) {
+			p.buffer = make([]byte, max(2*len(p.buffer), readBufferBytes))
+		}
+		keptLength := copy(p.buffer, p.input)
+		length, err := p.connection.Read(p.buffer[keptLength:])
+		p.input = p.buffer[:keptLength+length]
+		return nil, err
+	}
+	frame, p.input = p.input[:len(p.input)-len(rest)], rest
+	switch err := p.event.Decode(body); {
+	case err != nil:
+		return nil, err
+	case p.event.Type == wire.EventFatal:
+		return nil, fmt.Errorf("%w: %s", errDaemonReport, p.event.Payload)
+	case p.event.Type != wire.EventLease:
+		return frame, nil
+	case p.isResuming: // An earlier lease does not cover the old locks.
+		p.applyLease(p.event.LeaseDeadline)
+	}
+	return nil, nil
+}
+
+// hasEvent reports whether readEvent would not wait.
+func (p *replayer) hasEvent() bool {
+	body, _, _ := wire.SplitFrame(p.input, wire.MaxEventFrameLength)
+	return body != nil
+}
+
+func (p *replayer) applyLease(deadline int64) {
+	c := p.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err == nil {
+		c.setLeaseDeadline(deadline)
+	}
+}
+
+func (p *replayer) closeConnection() {
+	if p.connection != nil {
+		_ = p.connection.Close() // Nothing more is expected of it.
+	}
+	p.connection, p.input = nil, nil
+}
