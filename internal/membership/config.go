@@ -35,7 +35,7 @@ type Config struct {
 	// Incarnation is not zero and differs at every start. Its order does not matter.
 	Incarnation uint64
 	// Address is the advertised address. The node must listen on it from before
-	// it starts until it exits: a refused connection counts as its death.
+	// it starts until it exits: a refused connection counts as its exit.
 	Address  string
 	CapBytes int64
 	// Seeds are the addresses of nodes that can name the coordinator. They may include Address.
@@ -64,6 +64,9 @@ type Config struct {
 	// whose daemon and clients are certainly gone. They need no other fence.
 	// It is called for each join request.
 	ListStoppedIncarnations func() []uint64
+	// ListReplaceableIncarnations returns the earlier incarnations of this node that have exited, and whose clients this
+	// one can all account for. If it is nil, this incarnation gets no time to restart: a refused connection is its death.
+	ListReplaceableIncarnations func() []uint64
 	// ListSurvivingClients returns the PIDs of the running clients of this node's earlier incarnations,
 	// from a record outside the data directory. incarnations has the newest one that served any of them,
 	// and its successors before the current one.

@@ -165,6 +165,7 @@ func (c *coordinator) createSessions(members []replicated.Record, sentVersion ui
 		if member.Stage == replicated.StageAlive {
 			c.detector.AddMember(c.now, detector.Member{
 				Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout,
+				IsReplaceable: member.IsReplaceable,
 			})
 		}
 	}
@@ -205,6 +206,9 @@ func (c *coordinator) handleRenewal(message *Message) {
 	needsEpoch := r.Report.NeedsEpoch && r.Report.Epoch == current.Epoch
 	if s.renewal == nil || needsEpoch || r.IsLeaving || r.IsDraining != member.Draining {
 		c.planSoon(c.now + c.timing.retry)
+	}
+	if r.ReleasesPredecessor && member.HasPredecessor() {
+		c.planSoon(c.now)
 	}
 	c.needsEpoch, c.hasSurvivor = c.needsEpoch || needsEpoch, true
 	c.announcement.noteAnswer(member.Address)

@@ -103,7 +103,8 @@ func (c *coordinator) isRebuilding(silentID view.MemberID) bool {
 	hasFinished := func(member *replicated.Record) bool {
 		return member.ID != silentID && c.sessions[member.ID].recoveredEpoch >= latest.Epoch
 	}
-	return replicated.FindFirst(c.getState().Members, hasFinished) == nil
+	return replicated.FindFirst(c.getState().Members, hasFinished) == nil ||
+		replicated.FindFirst(c.getState().Members, (*replicated.Record).HasPredecessor) != nil
 }
 
 // canAffordOptionalChange reports whether a change that the cluster can do without endangers nothing.
@@ -169,7 +170,7 @@ func (c *coordinator) findDemotionWaitCondition() string {
 
 // assignShards returns the shard table of the draft's view, which has the epoch d.Epoch.
 func (d *draft) assignShards() []view.Shard {
-	members, previous := replicated.ListViewMembers(d.Members), slices.Clone(d.Shards)
+	members, previous := make([]view.Member, len(d.Members)), slices.Clone(d.Shards)
 	hasStableOwner := replicated.FindFirst(d.Members, func(member *replicated.Record) bool {
 		return member.Stage == replicated.StageAlive && !member.Draining && !member.IsDemoted() && !member.IsUnstable()
 	}) != nil
@@ -180,7 +181,11 @@ func (d *draft) assignShards() []view.Shard {
 		if member.Stage != replicated.StageAlive {
 			dead = append(dead, member.ID)
 		}
+		members[index] = member.Member
 		members[index].Draining = member.Draining || member.IsUnstable() && hasStableOwner
+		if member.HasPredecessor() && member.JoinVersion == d.Version {
+			inheritShards(previous, &member.Predecessor.Member, d.Epoch)
+		}
 		switch d.Epoch {
 		case member.DemotedEpoch:
 			demotedID = member.ID

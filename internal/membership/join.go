@@ -49,7 +49,9 @@ func (c *coordinator) handleJoin(message *Message) {
 		join.probeResults = earlier.probeResults
 	}
 	c.joins[node] = join
-	if member != nil {
+	if c.maySucceed(member, join) {
+		c.planSoon(c.now)
+	} else if member != nil {
 		c.examinePredecessor(member, message)
 	}
 	c.joinTime = max(c.joinTime, c.startTime+c.timing.retry)
@@ -65,6 +67,7 @@ func (c *coordinator) sendJoinReply(join *pendingJoin) {
 	} else if departed := current.FindLastDeparture(node); departed.Cause != "" {
 		answer.RemovalEpoch = departed.Epoch
 	}
+	answer.IsSuccessionRefused = !c.maySucceed(current.FindNode(node), join)
 	c.reply(join.Message, &Message{JoinReply: answer})
 }
 
@@ -72,7 +75,8 @@ func (c *coordinator) sendJoinReply(join *pendingJoin) {
 func (c *coordinator) examinePredecessor(member *replicated.Record, message *Message) {
 	const cause = "its node has restarted"
 	switch {
-	case slices.Contains(message.Join.Stopped, member.Incarnation):
+	case slices.Contains(message.Join.Stopped, member.Incarnation) &&
+		(!member.HasPredecessor() || slices.Contains(message.Join.Stopped, member.Predecessor.Incarnation)):
 		c.sessions[member.ID].hasRestartProof = true
 		c.decideDeath(member, cause)
 	case message.Join.Predecessor == member.Incarnation && message.From.Address == member.Address:
@@ -139,11 +143,15 @@ func (c *coordinator) mayHaveUnreportedAgent(s *replicated.State, node uint32) b
 		(slices.ContainsFunc(s.Members, isUnheardMember) || slices.ContainsFunc(s.Voters, isUnheardVoter))
 }
 
+func (c *coordinator) isExpired(join *pendingJoin) bool {
+	return c.now-join.receiptTime > 2*newTiming(join.Join.FailureTimeout).renewal
+}
+
 func (c *coordinator) planJoins(d *draft) {
 	maps.DeleteFunc(c.joins, func(_ uint32, join *pendingJoin) bool {
 		member := d.FindNode(join.From.Node)
 		isAdmitted := member != nil && member.Incarnation == join.Incarnation
-		return isAdmitted || c.now-join.receiptTime > 2*newTiming(join.Join.FailureTimeout).renewal
+		return isAdmitted || c.isExpired(join)
 	})
 	if len(c.joins) == 0 {
 		return
@@ -188,7 +196,8 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 	c.joinTime = c.now + 2*c.timing.retry + time.Duration(len(d.Members))*joinDelayPerMember +
 		ScaleBoundedInterval(c.timing.renewal, c.EstimateClusterSize())
 
-	for d.LastMemberID++; d.LastMemberID == 0 || c.getState().FindMember(d.LastMemberID) != nil; {
+	hasID := func(r *replicated.Record) bool { return r.ID == d.LastMemberID || r.Predecessor.ID == d.LastMemberID }
+	for d.LastMemberID++; d.LastMemberID == 0 || replicated.FindFirst(c.getState().Members, hasID) != nil; {
 		d.LastMemberID++
 	}
 	index, _ := replicated.SearchMember(d.Members, d.LastMemberID)
@@ -198,5 +207,6 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 			Address: join.From.Address, CapBytes: join.Join.CapBytes,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
+		IsReplaceable: join.Join.IsReplaceable,
 	})
 }

@@ -39,6 +39,8 @@ type Output struct {
 	Load         *view.ClusterLoad
 	PolicyPaused *bool
 	Responses    []Response
+	// IsSuccessionRefused is set once, if the node learns before it joins that it cannot be a successor.
+	IsSuccessionRefused bool
 	// HasLeft is set once, when the removal that Leave asked for is committed and the node may exit.
 	HasLeft bool
 	// Death is set once, when this incarnation learns that it was declared dead.

@@ -28,7 +28,8 @@ type member struct {
 	// The service lease ends at serviceDeadline. It is renewed without a gap until activityDeadline.
 	serviceDeadline, activityDeadline time.Duration
 
-	isDraining, isLeaving bool
+	isDraining, isLeaving                    bool
+	isSuccessionRefused, releasesPredecessor bool
 	// hasEnded is set once the incarnation is dead or has left.
 	hasEnded bool
 
@@ -127,6 +128,7 @@ func (m *member) newJoinRequest() *joinRequest {
 	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
 	pids, _ := m.config.ListSurvivingClients()
 	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
+	m.offerSuccession(join)
 	for _, peer := range m.listVoterPeers() {
 		join.Lookups = append(join.Lookups, peer.Node)
 	}
@@ -140,7 +142,7 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 	return &renewal{
 		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
 		Term: m.targetTerm, Version: m.state.Version, Report: report, CapBytes: m.config.CapBytes,
-		IsDraining: m.isDraining, IsLeaving: m.isLeaving,
+		IsDraining: m.isDraining, IsLeaving: m.isLeaving, ReleasesPredecessor: m.releasesPredecessor,
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
 		FencingNodes: slices.Sorted(maps.Values(m.runningJobs)),
@@ -169,6 +171,9 @@ func (m *member) handleMessage(message *Message) {
 		m.noteContact(message.From, message.JoinReply.Term)
 		if m.id == 0 { // else the reply is late
 			m.joinWait = message.JoinReply.Reason
+		}
+		if message.JoinReply.IsSuccessionRefused {
+			m.handleSuccessionRefusal()
 		}
 		if m.predecessor != message.JoinReply.Predecessor && message.JoinReply.Predecessor != 0 {
 			m.predecessor = message.JoinReply.Predecessor

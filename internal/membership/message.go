@@ -125,6 +125,9 @@ type joinRequest struct {
 	SavedEpoch uint32 `json:"saved_epoch"`
 	// Stopped is the result of Config.ListStoppedIncarnations.
 	Stopped []uint64 `json:"stopped,omitempty"`
+	// IsReplaceable says that Config.ListReplaceableIncarnations is set, and Replaceable is its result.
+	IsReplaceable bool     `json:"is_replaceable,omitempty"`
+	Replaceable   []uint64 `json:"replaceable,omitempty"`
 	// HasSurvivingClients says that clients of an earlier incarnation are known to run.
 	HasSurvivingClients bool `json:"surviving_clients,omitempty"`
 	// Predecessor echoes joinReply.Predecessor. It proves that the sender is
@@ -141,8 +144,9 @@ type joinReply struct {
 	Term        uint64 `json:"term"`
 	Predecessor uint64 `json:"predecessor,omitempty"`
 	// RemovalEpoch is that of the view that removed the node's last incarnation after a fence, or zero.
-	RemovalEpoch uint32 `json:"removal_epoch,omitempty"`
-	Reason       string `json:"reason"`
+	RemovalEpoch        uint32 `json:"removal_epoch,omitempty"`
+	Reason              string `json:"reason"`
+	IsSuccessionRefused bool   `json:"succession_refused,omitempty"`
 }
 
 type renewal struct {
@@ -156,13 +160,14 @@ type renewal struct {
 	Report   view.LoadReport `json:"report"`
 	CapBytes int64           `json:"cap_bytes"`
 
-	IsDraining   bool `json:"draining,omitempty"`
-	IsLeaving    bool `json:"leaving,omitempty"`
-	KeepsVote    bool `json:"keeps_vote,omitempty"`
-	IsIdle       bool `json:"idle,omitempty"` // in the state with Version
-	HasLostVote  bool `json:"lost_vote,omitempty"`
-	IsStalled    bool `json:"stalled,omitempty"` // the event loop is behind
-	HasDiskFault bool `json:"disk_fault,omitempty"`
+	IsDraining          bool `json:"draining,omitempty"`
+	IsLeaving           bool `json:"leaving,omitempty"`
+	KeepsVote           bool `json:"keeps_vote,omitempty"`
+	IsIdle              bool `json:"idle,omitempty"` // in the state with Version
+	HasLostVote         bool `json:"lost_vote,omitempty"`
+	IsStalled           bool `json:"stalled,omitempty"` // the event loop is behind
+	HasDiskFault        bool `json:"disk_fault,omitempty"`
+	ReleasesPredecessor bool `json:"releases_predecessor,omitempty"`
 	// FencingNodes lists the nodes against which the member still runs a program.
 	FencingNodes []uint32 `json:"fencing_nodes,omitempty"`
 

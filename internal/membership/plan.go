@@ -18,8 +18,8 @@ type draft struct {
 }
 
 func (d *draft) removeMember(member replicated.Record) {
-	index, _ := replicated.SearchMember(d.Members, member.ID)
-	d.Members = slices.Delete(d.Members, index, index+1)
+	d.removePredecessor(&member)
+	d.Members = replicated.DeleteMember(d.Members, member.ID)
 	d.departed = append(d.departed, replicated.Departure{
 		ID: member.ID, Node: member.Node, Incarnation: member.Incarnation, Name: member.Name,
 		JoinEpoch: member.JoinEpoch,
@@ -32,7 +32,9 @@ func (d *draft) getNextEpoch() uint32 { return max(d.Epoch+1, d.minEpoch) }
 
 // changesMembers reports whether the members of the draft's view differ from those of current.
 func (d *draft) changesMembers(current *replicated.State) bool {
-	return !slices.EqualFunc(d.Members, current.Members, func(a, b replicated.Record) bool { return a.Member == b.Member })
+	return !slices.EqualFunc(d.Members, current.Members, func(a, b replicated.Record) bool {
+		return a.Member == b.Member && a.Predecessor == b.Predecessor
+	})
 }
 
 func (c *coordinator) proposeNextChange() {
@@ -50,6 +52,7 @@ func (c *coordinator) proposeNextChange() {
 		c.planRemovals(d)
 		c.planDrains(d)
 		c.planCaps(d)
+		c.planSuccessions(d)
 		c.planJoins(d)
 		c.planPromotions(d)
 		c.planStability(d)
@@ -89,6 +92,9 @@ func recordEpoch(c *replicated.Change, version uint64, epoch uint32) {
 	for index := range c.Members {
 		if member := &c.Members[index]; member.JoinVersion == version {
 			member.JoinEpoch = epoch
+			if member.HasPredecessor() && !member.Predecessor.IsDemoted() {
+				member.Predecessor.DemotedEpoch = epoch
+			}
 		}
 	}
 	for index := range c.Departures {
@@ -130,6 +136,7 @@ func (c *coordinator) planDrains(d *draft) {
 	for index := range members {
 		member := &members[index]
 		switch s := c.sessions[member.ID]; {
+		case member.HasPredecessor():
 		case canLeave(member) &&
 			(isShutdown || s.keepsVote() || replicated.FindVoterOfNode(d.Voters, member.Node) == nil):
 			d.removeMember(*member)

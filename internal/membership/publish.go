@@ -62,6 +62,9 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 	c.changes = append(c.changes[max(0, len(c.changes)-retainedChangeCount):], &public)
 
 	for _, departed := range applied.Departures {
+		if previous.FindMember(departed.ID) == nil {
+			continue // A predecessor has no session.
+		}
 		if member := previous.FindMember(departed.ID); member.Stage == replicated.StageAlive && departed.Cause == "" {
 			c.sendUpdate(member, nil)
 		}
@@ -72,6 +75,7 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 		c.detector.RemoveMember(departed.ID)
 	}
 	c.createSessions(applied.Members, 0)
+	c.endPredecessorSessions(applied.Members)
 	for index := range c.getState().Members {
 		c.sendUpdate(&c.getState().Members[index], nil)
 	}

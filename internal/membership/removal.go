@@ -115,7 +115,7 @@ func (c *coordinator) isFenced(member *replicated.Record) bool {
 	if member.Stage != replicated.StageDead || member.Fence.Method != fence.MethodLease {
 		return false
 	}
-	expiryTime := s.grantTime + member.FailureTimeout
+	expiryTime := s.grantTime + max(member.FailureTimeout, member.Predecessor.FailureTimeout)
 	if c.now < expiryTime {
 		c.planSoon(expiryTime)
 	}

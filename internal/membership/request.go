@@ -59,7 +59,7 @@ func (c *coordinator) handleRequest(message *Message) {
 }
 
 // startRequestedFence decides the death of the incarnation that request names. A late or repeated request
-// therefore cannot affect a successor.
+// therefore cannot affect a later one, unless that is still adopting its locks.
 func (c *coordinator) startRequestedFence(request *Request) error {
 	if err := checkLabel("reason", request.Cause); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (c *coordinator) startRequestedFence(request *Request) error {
 	switch member := c.getState().FindNode(request.Node); {
 	case request.Incarnation == 0:
 		return fmt.Errorf("node %d is not a member in the connected node's view", request.Node)
-	case member == nil || member.Incarnation != request.Incarnation || c.sessions[member.ID].deathCause != "":
+	case member == nil || !member.HasIncarnation(request.Incarnation) || c.sessions[member.ID].deathCause != "":
 	case !c.hasQuorumWithout(request.Node):
 		return fmt.Errorf("cannot fence node %d: %w", request.Node, errVoteNeeded)
 	default:
@@ -107,7 +107,7 @@ func (c *coordinator) answerRequests() {
 		var isDone bool
 		request := pending.message.Request
 		member := current.FindNode(request.Node)
-		isRemoved := member == nil || member.Incarnation != pending.incarnation
+		isRemoved := member == nil || !member.HasIncarnation(pending.incarnation)
 		switch request.Kind {
 		case RequestFence:
 			isDone = isRemoved || member.Stage != replicated.StageAlive

@@ -157,7 +157,7 @@ func (c *coordinator) planShutdown(d *draft) {
 		switch s := c.sessions[member.ID]; {
 		case s == nil || s.renewal == nil || s.deathCause != "" || s.renewal.Version != current.Version:
 		case isSuspended:
-			member.IsIdle = member.IsIdle || s.renewal.IsIdle
+			member.IsIdle = member.IsIdle || s.renewal.IsIdle && !member.HasPredecessor()
 		case !current.IsSuspended(): // The renewal shows that the daemon has outlived the suspension.
 			member.IsIdle = false
 		}

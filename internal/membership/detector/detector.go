@@ -15,6 +15,8 @@ type Member struct {
 	Target
 	Node           uint32
 	FailureTimeout time.Duration
+	// IsReplaceable says that the member's daemon has FailureTimeout to restart.
+	IsReplaceable bool
 }
 
 // Renewal is what a member says about itself when it renews its lease.

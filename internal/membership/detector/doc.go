@@ -8,6 +8,7 @@
 //  2. A member is a suspect once it has shown no lease for T/4, or its address refuses a connection. The other voters
 //     then probe it. It is dead if a majority of them is refused, or if a majority has had no answer for T/2 and it
 //     has shown no lease for T. While others wait for it, shorter outages in quick succession add up to that T.
+//     A refusal too needs that T if the member can have a successor.
 //  3. A coordinator hands over if other voters reach a suspect that it does not, if its quorum checks are repeatedly
 //     late, or if it is an end of a broken link. A suspect that then has no lease for another T is dead.
 //  4. With more suspects than the memory reserve covers, a refusal is not enough, one voter that reaches a suspect

@@ -13,6 +13,8 @@ const (
 	EventJoined = "joined"
 	EventFenced = "fenced"
 	EventLeft   = "left"
+	// EventReplaced follows the EventJoined of the member's successor.
+	EventReplaced = "replaced"
 )
 
 // ListEvents returns the changes of membership since previous in the order of their epochs,
@@ -29,14 +31,17 @@ func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
 	addRemoval := func(member view.Member) {
 		eventType, epoch := EventFenced, uint32(0)
 		if departed := s.FindDeparture(member.Node, member.Incarnation); departed != nil {
-			if epoch = departed.Epoch; departed.Cause == "" {
+			if epoch = departed.Epoch; departed.IsReplaced {
+				eventType = EventReplaced
+			} else if departed.Cause == "" {
 				eventType = EventLeft
 			}
 		}
 		removals = append(removals, newEvent(eventType, member, epoch))
 	}
+	next := s.NewView()
 	for _, member := range previous.Members {
-		if current := s.FindMember(member.ID); current == nil || current.Incarnation != member.Incarnation {
+		if current := next.FindMember(member.ID); current == nil || current.Incarnation != member.Incarnation {
 			addRemoval(member)
 		}
 	}
@@ -47,11 +52,17 @@ func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
 			addRemoval(member)
 		}
 	}
+	addJoin := func(member *view.Member, epoch uint32) {
+		if known := previous.FindMember(member.ID); known == nil || known.Incarnation != member.Incarnation {
+			joins = append(joins, newEvent(EventJoined, *member, epoch))
+		}
+	}
 	for index := range s.Members {
 		member := &s.Members[index]
-		if known := previous.FindMember(member.ID); known == nil || known.Incarnation != member.Incarnation {
-			joins = append(joins, newEvent(EventJoined, member.Member, member.JoinEpoch))
+		if member.HasPredecessor() {
+			addJoin(&member.Predecessor.Member, member.Predecessor.JoinEpoch)
 		}
+		addJoin(&member.Member, member.JoinEpoch)
 	}
 	events := slices.Concat(removals, joins)
 	slices.SortStableFunc(events, func(first, second wire.MembershipEvent) int {

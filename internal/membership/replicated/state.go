@@ -53,6 +53,9 @@ type Record struct {
 	Stage          stage         `json:"stage,omitempty"`
 	// IsIdle says that the member holds no lock and accepts no lease; see shutdown.go.
 	IsIdle bool `json:"idle,omitempty"`
+	// IsReplaceable says that the daemon can have a successor, for which the coordinator waits after its exit.
+	IsReplaceable bool        `json:"replaceable,omitempty"`
+	Predecessor   Predecessor `json:"predecessor,omitzero"`
 	// RecentDemotionCount is reset once the member has not been demoted for a while.
 	RecentDemotionCount int `json:"recent_demotion_count,omitempty"`
 	// DemotionUnixMilli is the wall time of the demotion while the member is demoted. It is only for display.
@@ -67,6 +70,21 @@ type Record struct {
 	FencedSuccessor uint64 `json:"fenced_successor,omitempty"`
 	// Fence may hold secrets. It is nil in what the coordinator sends to members.
 	Fence *fence.Config `json:"fence,omitempty"`
+}
+
+// Predecessor is an exited daemon whose locks the node's present one is adopting.
+type Predecessor struct {
+	view.Member
+	FailureTimeout time.Duration `json:"failure_timeout"`
+	JoinEpoch      uint32        `json:"join_epoch,omitempty"`
+}
+
+// HasPredecessor reports whether the view has a second member for the node.
+func (r *Record) HasPredecessor() bool { return r.Predecessor.ID != 0 }
+
+// HasIncarnation reports whether incarnation is that of the member or of its predecessor.
+func (r *Record) HasIncarnation(incarnation uint64) bool {
+	return r.Incarnation == incarnation || r.HasPredecessor() && r.Predecessor.Incarnation == incarnation
 }
 
 // GetPeer returns the member's node and address.
@@ -84,7 +102,9 @@ type Departure struct {
 	// JoinEpoch and Epoch are those of the first views with and without the member.
 	JoinEpoch uint32 `json:"join_epoch,omitempty"`
 	Epoch     uint32 `json:"epoch,omitempty"`
-	// Cause is empty if the member left after a drain.
+	// IsReplaced is set for a predecessor that its successor has released.
+	IsReplaced bool `json:"replaced,omitempty"`
+	// Cause is empty for that, and if the member left after a drain.
 	Cause        string          `json:"cause,omitempty"`
 	AgentTimeout time.Duration   `json:"agent_timeout,omitempty"`
 	History      *FailureHistory `json:"history,omitempty"`
@@ -193,6 +213,14 @@ func SearchMember(members []Record, id view.MemberID) (index int, found bool) {
 	return slices.BinarySearchFunc(members, id, func(r Record, id view.MemberID) int { return cmp.Compare(r.ID, id) })
 }
 
+// DeleteMember removes the member with id from members, which is sorted by ID, if it is there.
+func DeleteMember(members []Record, id view.MemberID) []Record {
+	if index, found := SearchMember(members, id); found {
+		return slices.Delete(members, index, index+1)
+	}
+	return members
+}
+
 // FindMember returns the member with the given id, or nil.
 func (s *State) FindMember(id view.MemberID) *Record {
 	if index, found := SearchMember(s.Members, id); found {
@@ -229,15 +257,14 @@ func (s *State) ApplyChange(c *Change) (*State, error) {
 	}
 	next := &State{Header: c.Header, Members: slices.Clone(s.Members), Shards: s.Shards, Departures: s.Departures}
 	for _, departed := range c.Departures {
-		if index, found := SearchMember(next.Members, departed.ID); found {
-			next.Members = slices.Delete(next.Members, index, index+1)
-		}
+		next.Members = DeleteMember(next.Members, departed.ID)
 	}
 	if len(c.Departures) > 0 {
 		all := slices.Concat(s.Departures, c.Departures)
 		next.Departures = all[max(0, len(all)-MaxDepartureCount):]
 	}
 	for _, member := range c.Members {
+		next.Members = DeleteMember(next.Members, member.Predecessor.ID)
 		if index, found := SearchMember(next.Members, member.ID); found {
 			next.Members[index] = member
 		} else {
@@ -262,12 +289,16 @@ func (s *State) IsSuspended() bool {
 	return s.IsQuorumStopped() && FindFirst(s.Members, isDraining) == nil
 }
 
-// ListViewMembers returns the part of each record that a view has.
+// ListViewMembers returns the members of records and their predecessors, sorted by ID.
 func ListViewMembers(records []Record) []view.Member {
 	members := make([]view.Member, len(records))
 	for index := range records {
 		members[index] = records[index].Member
+		if records[index].HasPredecessor() {
+			members = append(members, records[index].Predecessor.Member)
+		}
 	}
+	slices.SortFunc(members, func(a, b view.Member) int { return cmp.Compare(a.ID, b.ID) })
 	return members
 }
 

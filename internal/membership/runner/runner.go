@@ -46,13 +46,14 @@ type Options struct {
 
 	// The callbacks publish the fields of Output. They are called under the
 	// runner's mutex, so they must not block or call the Runner. Each may be nil.
-	OnView         func(*view.View)
-	OnEvent        func(wire.MembershipEvent)
-	OnLease        func(deadline time.Duration)
-	OnServiceLease func(deadline time.Duration)
-	OnClusterLoad  func(view.ClusterLoad)
-	OnPolicyPaused func(bool)
-	OnDead         func(error)
+	OnView              func(*view.View)
+	OnEvent             func(wire.MembershipEvent)
+	OnLease             func(deadline time.Duration)
+	OnServiceLease      func(deadline time.Duration)
+	OnClusterLoad       func(view.ClusterLoad)
+	OnPolicyPaused      func(bool)
+	OnSuccessionRefused func()
+	OnDead              func(error)
 }
 
 // Runner runs a Machine. The goroutine that
@@ -183,6 +184,9 @@ func (r *Runner) ReportSuspects() { r.step((*membership.Machine).ReportSuspects)
 
 // ReportActivity keeps the service lease without a gap for the next failure timeout.
 func (r *Runner) ReportActivity() { r.step((*membership.Machine).ReportActivity) }
+
+// ReleasePredecessor asks for a view without this member's predecessor, until that is committed.
+func (r *Runner) ReleasePredecessor() { r.step((*membership.Machine).ReleasePredecessor) }
 
 // Drain asks for a view in which this member is draining.
 func (r *Runner) Drain() { r.step((*membership.Machine).Drain) }
@@ -393,6 +397,9 @@ func (r *Runner) publish(output *membership.Output) {
 	notify(r.config.OnPolicyPaused, output.PolicyPaused)
 	for _, response := range output.Responses {
 		r.responses[response.ID] <- response
+	}
+	if output.IsSuccessionRefused && r.config.OnSuccessionRefused != nil {
+		r.config.OnSuccessionRefused()
 	}
 	if output.HasLeft || output.Death != nil {
 		r.death = output.Death

@@ -1,0 +1,108 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// A daemon that restarts before its death is decided joins as the successor of the previous one, whose locks then stay.
+// The node keeps one record. The predecessor is a part of it, so it has no lease or timeout of its own, and leaves
+// the view when the successor releases it or is fenced.
+
+// ReleasePredecessor asks for a view without this member's predecessor. That releases the locks that were not adopted.
+func (m *Machine) ReleasePredecessor() {
+	m.member.releasesPredecessor = true
+	m.member.sendNow()
+}
+
+// offerSuccession adds to join what a succession depends on.
+func (m *member) offerSuccession(join *joinRequest) {
+	join.IsReplaceable = m.config.ListReplaceableIncarnations != nil
+	if join.IsReplaceable && !m.isSuccessionRefused {
+		join.Replaceable = m.config.ListReplaceableIncarnations()
+	}
+}
+
+// handleSuccessionRefusal makes a refusal final, since the node tells its clients that their locks are lost.
+func (m *member) handleSuccessionRefusal() {
+	if m.id == 0 && !m.isSuccessionRefused {
+		m.isSuccessionRefused, m.output.IsSuccessionRefused = true, true
+	}
+}
+
+// maySucceed reports whether join can replace member, which may be nil.
+func (c *coordinator) maySucceed(member *replicated.Record, join *pendingJoin) bool {
+	current := c.getState()
+	return member != nil && slices.Contains(join.Join.Replaceable, member.Incarnation) &&
+		c.sessions[member.ID].deathCause == "" && !member.HasPredecessor() && !member.IsIdle &&
+		len(current.Members) < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == ""
+}
+
+// planSuccessions does not wait as other joins do, because the clients' leases are running out.
+func (c *coordinator) planSuccessions(d *draft) {
+	for index := range d.Members {
+		member := &d.Members[index]
+		if s := c.sessions[member.ID]; s.deathCause == "" && s.renewal != nil && s.renewal.ReleasesPredecessor {
+			d.removePredecessor(member)
+		}
+	}
+	if slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool { return departed.Cause != "" }) {
+		return // The next change follows at once.
+	}
+	admissionCount := 0
+	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
+		join, member := c.joins[node], d.FindNode(node)
+		if admissionCount == maxAdmissionCount || c.isExpired(join) || !c.maySucceed(member, join) ||
+			c.findWitnessWaitCondition(node) != "" {
+			continue
+		}
+		predecessor := replicated.Predecessor{
+			Member: member.Member, JoinEpoch: member.JoinEpoch, FailureTimeout: member.FailureTimeout,
+		}
+		c.admitNode(d, join)
+		predecessor.Successor = d.LastMemberID
+		d.FindMember(predecessor.Successor).Predecessor = predecessor
+		d.Members = replicated.DeleteMember(d.Members, predecessor.ID)
+		delete(c.joins, node)
+		admissionCount++
+	}
+}
+
+// removePredecessor gives the predecessor of member, if there is one, the cause of that member's death or none.
+func (d *draft) removePredecessor(member *replicated.Record) {
+	if p := member.Predecessor; member.HasPredecessor() {
+		d.departed = append(d.departed, replicated.Departure{
+			ID: p.ID, Node: p.Node, Incarnation: p.Incarnation, Name: p.Name, JoinEpoch: p.JoinEpoch,
+			Cause: member.Cause, IsReplaced: member.Cause == "",
+		})
+		member.Predecessor = replicated.Predecessor{}
+	}
+}
+
+// inheritShards gives the successor the shards that predecessor owns, or has lost by its demotion.
+func inheritShards(shards []view.Shard, predecessor *view.Member, epoch uint32) {
+	for index, shard := range shards {
+		if shard.Owner == predecessor.ID || predecessor.IsDemoted() && shard.Epoch == predecessor.DemotedEpoch {
+			shards[index] = view.Shard{Owner: predecessor.Successor, Epoch: epoch}
+		}
+	}
+}
+
+// endPredecessorSessions follows the commit of a change with the given members. A death that was decided
+// while the succession was only proposed passes to the successor, since a fence may have been requested.
+func (c *coordinator) endPredecessorSessions(members []replicated.Record) {
+	for index := range members {
+		member := &members[index]
+		if s := c.sessions[member.Predecessor.ID]; s != nil {
+			c.logger.Info("admitted a restarted daemon as a successor", "restarted_node", member.Node, "epoch", member.JoinEpoch)
+			delete(c.sessions, member.Predecessor.ID)
+			c.detector.RemoveMember(member.Predecessor.ID)
+			if s.deathCause != "" {
+				c.decideDeath(member, s.deathCause)
+			}
+		}
+	}
+}
