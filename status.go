@@ -5,6 +5,7 @@ import "time"
 // The values of [NodeStatus.State].
 const (
 	NodeJoining   = "joining"   // not yet a member
+	NodeReplaying = "replaying" // a member that adopts the locks of the node's previous daemon
 	NodeActive    = "active"    // a member that serves
 	NodeSuspended = "suspended" // a member without a valid lease
 	NodeDraining  = "draining"  // a member that is leaving
@@ -72,6 +73,8 @@ type ProcessStatus struct {
 	PeerCount int `json:"peer_count"`
 	// LeaseSeconds is the remaining time of the node's lease; zero if it has expired.
 	LeaseSeconds float64 `json:"lease_seconds"`
+	// ReplayPIDs lists the previous daemon's clients that have neither replayed their locks nor exited.
+	ReplayPIDs []int32 `json:"replay_pids,omitempty"`
 	// DrainWaits describes what a drain of the node waits for.
 	DrainWaits []string `json:"drain_waits,omitempty"`
 	// Mounts lists the node's instances of `loftlock mount`.

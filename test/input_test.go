@@ -38,6 +38,7 @@ type rawClient struct {
 	net.Conn
 	t     *testing.T
 	input []byte
+	token uint64 // of the welcome, once readAnswer has skipped that
 }
 
 var helloFrame = (&wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion}).Append(nil)
@@ -62,6 +63,7 @@ func (r *rawClient) readAnswer() (event wire.Event) {
 		requireNoError(r.t, err)
 		if r.input = rest; body != nil {
 			requireNoError(r.t, event.Decode(body))
+			r.token = max(r.token, event.Token)
 			continue
 		}
 		buffer := make([]byte, 4096)

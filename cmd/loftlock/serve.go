@@ -33,8 +33,13 @@ func newServeCommand() *cobra.Command {
 SIGHUP reads the configuration again, applies a new memory_cap, and logs the
 other changed keys, which need a restart.
 
-SIGTERM or SIGINT drains the node: it refuses new locks, waits up to
-drain_timeout for the clients to release theirs, and leaves the cluster.
+SIGTERM prepares a restart. If clients hold or await locks, and all of those
+can replay them, the daemon exits at once and they keep their locks. The node is
+then fenced unless the daemon is started again within failure_timeout.
+
+SIGINT, or SIGTERM in any other case, drains the node: it refuses new locks,
+waits up to drain_timeout for the clients to release theirs, and leaves the
+cluster.
 The exit status is nonzero if the node was declared dead, or had to stop while a
 client held a lock.`,
 		Args: cobra.NoArgs,
@@ -52,7 +57,8 @@ client held a lock.`,
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
 	command.Flags().BoolVar(&isCheck, "check", false,
-		"check the configuration, and the key, paths, users, groups and fence devices that it names, and exit")
+		"check the configuration, and the key, paths, users, groups and fence devices that it names, and that "+
+			"this program can replace the running daemon, and exit")
 	return command
 }
 
@@ -108,10 +114,14 @@ func serveDaemon(configPath string, settings *config.Config, logger *slog.Logger
 		case <-ready:
 			ready, joinDeadline = nil, nil
 			notifySystemd(systemd.SdNotifyReady + "\nSTATUS=Serving")
-		case <-signals:
+		case received := <-signals:
 			ready, joinDeadline = nil, nil
 			notifySystemd(systemd.SdNotifyStopping + "\nSTATUS=Draining")
-			node.Shutdown()
+			if received == syscall.SIGTERM {
+				node.Terminate()
+			} else {
+				node.Shutdown()
+			}
 		case <-node.Done():
 			return node.Wait()
 		}

@@ -30,6 +30,7 @@ type client struct {
 	// isDisconnected says that no more is read or sent. The session may outlive that.
 	isDisconnected bool
 	isOutputClosed bool
+	hasPeerClosed  bool
 	isClosed       bool
 	adminCallCount int
 
@@ -38,6 +39,9 @@ type client struct {
 	command      string
 	ancestors    []int32
 	registrySlot int
+	// token is zero if the session ends with this daemon.
+	token      uint64
+	resumption resumption
 
 	pending  pendingRequests
 	deferred frameQueue
@@ -64,8 +68,10 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleHello(request)
 	case request.Type == wire.RequestAdmin:
 		c.handleAdminRequest(request)
+	case c.resumption.phase != resumptionNone || request.Type == wire.RequestResume || request.Type == wire.RequestEndReplay:
+		c.handleResumptionRequest(request)
 	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.isRefusedByDrain():
-		c.failRequest(request.ID, wire.StatusUnavailable, errDraining)
+		c.refuseLockForDrain(request.ID)
 	default:
 		c.handleOperation(request)
 	}
@@ -81,9 +87,12 @@ func (c *client) handleHello(request *wire.Request) {
 			request.MinVersion, request.MaxVersion, wire.MinClientVersion, wire.MaxClientVersion))
 	default:
 		c.hasHello = true
+		if version >= wire.ReplayVersion && c.connection != nil {
+			c.token = c.daemon.registry.NewToken()
+		}
 		c.sendEvent(&wire.Event{
 			Type: wire.EventWelcome, Version: version, Node: c.daemon.config.Node, LeaseDeadline: int64(c.daemon.leaseDeadline),
-			Clock: boottime.TakeSample(),
+			Clock: boottime.TakeSample(), Token: c.token,
 		})
 	}
 }
@@ -104,6 +113,9 @@ func (c *client) deliverEvent(event *wire.Event) {
 		c.mount.trackEvent(event)
 	}
 	if c.trackAnswer(event) {
+		if event.Type == wire.EventQueued && c.token != 0 {
+			event.Version = wire.ReplayVersion
+		}
 		c.sendEvent(event)
 	}
 	if c.connection != nil && c.connection.IsBlocked() {
@@ -151,7 +163,8 @@ func (c *client) close() {
 	if c.isClosed {
 		return
 	}
-	if c.isUsedByMount() { // The mount stops, and releaseUnclaimedLocks then closes the client.
+	// A mount stops, and releaseUnclaimedLocks then closes the client.
+	if c.isUsedByMount() || c.postponeClose() {
 		c.disconnect(nil)
 		return
 	}
@@ -181,8 +194,10 @@ func (d *Daemon) closeFailedClients() {
 
 // disconnectClients runs when the daemon stops. Records stay for the fence.
 func (d *Daemon) disconnectClients() {
+	cause := context.Cause(d.ctx)
+	d.expectsRestart = d.expectsRestart && errors.Is(cause, ErrStopped)
 	for client := range d.clients {
-		client.disconnect(context.Cause(d.ctx))
+		client.disconnectForStop(cause)
 	}
 }
 

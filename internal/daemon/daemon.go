@@ -95,6 +95,9 @@ type loopState struct {
 	isPolicyPaused bool
 	isReady        bool
 	isStopped      bool
+	// expectsRestart says that the daemon is stopping, and that the clients which can are to connect to the next one.
+	expectsRestart bool
+	replay         replayState
 	drain          drainState
 	jobs           jobCache
 	mountState
@@ -220,6 +223,7 @@ func (d *Daemon) openResources() (err error) {
 	if err := d.registry.OpenMirror(d.config.Socket.Path, d.markStateAsCopy); err != nil {
 		return err
 	}
+	d.loadInheritedSessions()
 	serveMetrics, err := d.listenForMetrics()
 	if err != nil {
 		return err
@@ -251,7 +255,7 @@ func (d *Daemon) logCloseError(err error) {
 	}
 }
 
-// Ready is closed once the node is a member and has its first lease.
+// Ready is closed once the node is a member, has its first lease, and has adopted the locks of its previous daemon.
 func (d *Daemon) Ready() <-chan struct{} { return d.ready }
 
 // Done is closed once the daemon has stopped and released its resources.
@@ -313,7 +317,13 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 	d.scheduler.serveQueue()
 	if d.engine != nil {
 		d.closeFailedClients()
+		if d.replay.phase == replayAwaitingClients {
+			d.endClientReplays()
+		}
 		deadline = d.engine.Run()
+		if d.replay.phase == replayAwaitingEngine {
+			d.releasePredecessor()
+		}
 		d.mesh.SendOutput()
 		d.reportSuspects()
 	}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,19 +48,21 @@ type drainState struct {
 	cancelCalls []adminCall
 	// releaseDeadline is the end of drain_timeout, or zero before Shutdown.
 	releaseDeadline time.Duration
+	// failure, unless it is nil, has caused the Shutdown.
+	failure error
 	// groupCount is the lowest number of mastered groups so far, reached at progressTime.
 	groupCount   int64
 	progressTime time.Duration
 }
 
 // Shutdown starts a drain that ends in bounded time, and returns at once. Use Wait.
-func (d *Daemon) Shutdown() {
-	d.post(func() {
-		if d.drain.releaseDeadline == 0 {
-			d.drain.releaseDeadline = d.now + d.config.DrainTimeout
-			d.startDrain()
-		}
-	})
+func (d *Daemon) Shutdown() { d.post(d.startShutdown) }
+
+func (d *Daemon) startShutdown() {
+	if d.drain.releaseDeadline == 0 {
+		d.drain.releaseDeadline = d.now + d.config.DrainTimeout
+		d.startDrain()
+	}
 }
 
 func (d *Daemon) startDrain() {
@@ -70,7 +73,7 @@ func (d *Daemon) startDrain() {
 	d.drain.isDraining, d.drain.progressTime = true, d.now
 	for client := range d.clients {
 		if client.isRefusedByDrain() {
-			client.failDeferredRequests(wire.StatusUnavailable, errDraining)
+			client.refuseDeferredForDrain()
 		}
 	}
 	isShutdown := d.drain.releaseDeadline != 0
@@ -123,6 +126,9 @@ func (d *Daemon) finishCancellation() {
 
 // runDrain runs outside the loop, and returns the reason for stopping.
 func (d *Daemon) runDrain(isShutdown bool) error {
+	if err := d.waitForReplay(); err != nil {
+		return err
+	}
 	if isShutdown {
 		d.runner.Stop()
 	} else {
@@ -139,6 +145,7 @@ func (d *Daemon) runDrain(isShutdown bool) error {
 		time.Sleep(drainPollInterval)
 	}
 	timeout := leaveTimeout + time.Duration(len(d.runner.GetLocalStatus().Nodes))*leaveTimePerMember
+	cause := ErrStopped
 	for isFinished := false; !isFinished; {
 		ctx, cancel := context.WithTimeout(d.ctx, timeout)
 		leaveError := d.runner.Leave(ctx)
@@ -155,13 +162,14 @@ func (d *Daemon) runDrain(isShutdown bool) error {
 			isFinished = leaveError == nil || d.drain.releaseDeadline != 0 && !mayWait
 			if isFinished {
 				d.finishDrain(leaveError)
+				cause = cmp.Or(d.drain.failure, cause)
 			}
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return ErrStopped
+	return cause
 }
 
 // advanceDrain sets isLeaving once the node may leave. An error ends the drain without leaving.
@@ -242,7 +250,7 @@ func (d *Daemon) finishDrain(leaveError error) {
 		call.finishEmpty(leaveError)
 	}
 	for client := range d.clients {
-		client.disconnect(errStopping)
+		client.disconnectForStop(errStopping)
 		client.close()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
@@ -22,6 +23,9 @@ import (
 // processes are certainly gone. It unfences before it joins, because it needs the storage to fence
 // others as the coordinator. It unfences again before it serves clients, because the fence of its
 // predecessor may have come in between; no agent runs against a node once it has been admitted.
+//
+// The exception is a daemon whose predecessor's clients can all resume. It joins without unfencing. As a successor
+// it needs none, since the node was not fenced. Otherwise it leaves again and fails, if one of them still runs.
 
 const (
 	// unfenceRecordSuffix names a file beside the socket, with the boot ID and the last incarnation that
@@ -40,7 +44,10 @@ type fencingState struct {
 	admitted   chan struct{}
 	isAdmitted bool
 	bootID     string
-	monitor    fence.Monitor
+	// hasPredecessor says that an incarnation has served clients since the boot. unfencedIncarnation is the last one.
+	hasPredecessor      bool
+	unfencedIncarnation uint64
+	monitor             fence.Monitor
 	// ownFenceCalls are the operators' unanswered requests to fence this node. Daemon.mutex guards it.
 	ownFenceCalls []adminCall
 }
@@ -61,39 +68,56 @@ func (d *Daemon) prepareFencing() (err error) {
 		return err
 	}
 	d.fencing.isFenced.Store(true)
-	hasPredecessor, err := d.checkPredecessorStopped()
-	if err != nil {
+	if err := d.readUnfenceRecord(); err != nil {
 		return fmt.Errorf("cannot unfence this node: %w", err)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), hasPredecessor)
+	if d.expectsResumptions() {
+		return nil
+	}
+	if err := d.checkPredecessorStopped(); err != nil {
+		return fmt.Errorf("cannot unfence this node: %w", err)
+	}
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.hasPredecessor)
+}
+
+// expectsResumptions reports whether the last daemon was unfenced, and has left clients that can all resume.
+func (d *Daemon) expectsResumptions() bool {
+	sessions, previous := d.registry.ListInheritedSessions(), d.fencing.unfencedIncarnation
+	cannotResume := func(session registry.Session) bool { return session.Token == 0 || session.Incarnation != previous }
+	return len(sessions) > 0 && !slices.ContainsFunc(sessions, cannotResume) &&
+		slices.Index(d.registry.ListReplaceableIncarnations(), previous) == 0
+}
+
+func (d *Daemon) readUnfenceRecord() error {
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return err
+	}
+	d.fencing.bootID = string(bootID)
+	record, err := os.ReadFile(d.config.Socket.Path + unfenceRecordSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var text string
+	if text, d.fencing.hasPredecessor = strings.CutPrefix(string(record), d.fencing.bootID); d.fencing.hasPredecessor {
+		d.fencing.unfencedIncarnation, _ = strconv.ParseUint(text, 10, 64) // Zero is no incarnation.
+	}
+	return nil
 }
 
 // checkPredecessorStopped returns an error if a client of an earlier incarnation may still run.
-// hasPredecessor reports whether one has served clients since the boot.
-func (d *Daemon) checkPredecessorStopped() (hasPredecessor bool, err error) {
+func (d *Daemon) checkPredecessorStopped() error {
 	if inherited := d.registry.ListInheritedClients(); len(inherited) > 0 {
 		var pids []int32
 		for _, process := range inherited {
 			pids = append(pids, process.PID)
 		}
-		return true, fmt.Errorf("processes %v are clients of the previous daemon: end them, or reboot", pids)
+		return fmt.Errorf("processes %v are clients of the previous daemon: end them, or reboot", pids)
 	}
-	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil {
-		return false, err
+	if d.fencing.hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), d.fencing.unfencedIncarnation) {
+		return errors.New("the data directory does not show that the previous daemon's clients have exited: reboot")
 	}
-	d.fencing.bootID = string(bootID)
-	record, err := os.ReadFile(d.config.Socket.Path + unfenceRecordSuffix)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	text, hasPredecessor := strings.CutPrefix(string(record), d.fencing.bootID)
-	predecessor, _ := strconv.ParseUint(text, 10, 64) // Zero is no incarnation.
-	if hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), predecessor) {
-		return true, errors.New(
-			"the data directory does not show that the previous daemon's clients have exited: reboot")
-	}
-	return hasPredecessor, nil
+	return nil
 }
 
 // startFencing starts the second unfencing and the checks of the devices.
@@ -121,14 +145,22 @@ func (d *Daemon) unfenceAfterAdmission() {
 		return
 	case <-d.fencing.admitted:
 	}
-	record := fmt.Append(nil, d.fencing.bootID, d.incarnation)
+	d.mutex.Lock()
+	isSuccessor := d.fencing.hasPredecessor && d.replay.predecessor != 0 && d.replay.predecessor == d.fencing.unfencedIncarnation
+	d.mutex.Unlock()
+	if err := d.checkPredecessorStopped(); err != nil && !isSuccessor {
+		d.post(func() {
+			d.drain.failure = fmt.Errorf("cannot unfence this node: %w", err)
+			d.startShutdown()
+		})
+		return
+	}
 	for {
-		err := errors.Join(
-			os.WriteFile(d.config.Socket.Path+unfenceRecordSuffix, record, 0o600),
-			fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), false))
+		err := d.unfenceAsMember(isSuccessor)
 		if err == nil {
 			d.logger.Info("unfenced")
-			d.fencing.isFenced.Store(false) // The next lease renewal opens the sessions.
+			d.fencing.isFenced.Store(false)
+			d.post(d.startServing)
 			return
 		}
 		d.logger.Error("cannot unfence this node; its clients wait", "error", err)
@@ -138,6 +170,14 @@ func (d *Daemon) unfenceAfterAdmission() {
 		case <-time.After(unfenceRetryInterval):
 		}
 	}
+}
+
+func (d *Daemon) unfenceAsMember(isSuccessor bool) error {
+	record := fmt.Append(nil, d.fencing.bootID, d.incarnation)
+	if err := os.WriteFile(d.config.Socket.Path+unfenceRecordSuffix, record, 0o600); err != nil || isSuccessor {
+		return err
+	}
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), false)
 }
 
 func (d *Daemon) writeFenceMetrics(w metricWriter) {

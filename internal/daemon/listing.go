@@ -124,7 +124,7 @@ func (d *Daemon) requestListing(call adminCall, request *wire.AdminRequest) {
 	if member == nil {
 		return
 	}
-	members := d.view.Members
+	members := d.listNodes()
 	if request.Node != 0 {
 		members = []view.Member{*member}
 	}

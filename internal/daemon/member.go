@@ -89,6 +89,7 @@ func (d *Daemon) applyView(next *view.View) {
 		d.view = next
 		d.engine.ApplyView(next)
 		d.mesh.ApplyView(next)
+		d.applyViewToReplay()
 		return
 	}
 	self := next.FindNode(d.config.Node).ID
@@ -109,6 +110,7 @@ func (d *Daemon) applyView(next *view.View) {
 	d.scheduler.pressure = created
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
+	d.applyViewToReplay()
 }
 
 func (d *Daemon) postLease(deadline time.Duration) {
@@ -136,7 +138,7 @@ func (d *Daemon) isIdle() bool {
 		return false
 	}
 	defer d.mutex.Unlock()
-	return d.pendingLeaseCount.Load() == 0 && d.leaseDeadline == 0 && len(d.listHolders()) == 0
+	return d.pendingLeaseCount.Load() == 0 && d.leaseDeadline == 0 && len(d.listHolders()) == 0 && len(d.replay.sessions) == 0
 }
 
 func (d *Daemon) applyLease(deadline time.Duration) {
@@ -157,10 +159,17 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 		client.sendLease()
 		client.compactRequests()
 	}
+	d.startServing()
+}
+
+// startServing makes the node ready, if it has had a lease and is unfenced.
+func (d *Daemon) startServing() {
 	if !d.isReady && d.mayServeClients() {
 		d.isReady = true
 		d.logger.Info("ready", "epoch", d.view.Epoch, "member_count", len(d.view.Members))
-		close(d.ready)
+		if !d.replay.isActive() {
+			close(d.ready)
+		}
 		for client := range d.clients {
 			client.openSession()
 		}

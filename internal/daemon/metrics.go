@@ -103,7 +103,7 @@ func convertBool(value bool) float64 {
 
 func writeMetrics(w metricWriter, node *wire.NodeStatus, cluster membership.Status) {
 	process := node.Process
-	states := map[string]float64{wire.NodeJoining: 0, wire.NodeActive: 0, wire.NodeSuspended: 0, wire.NodeDraining: 0}
+	states := map[string]float64{wire.NodeJoining: 0, wire.NodeReplaying: 0, wire.NodeActive: 0, wire.NodeSuspended: 0, wire.NodeDraining: 0}
 	states[node.State] = 1
 	w.writeFamily("loftlock_state", "gauge", "1 for the node's current state.", "state", states)
 	w.writeGauge("loftlock_lease_remaining_seconds", "Time until the node is suspended unless its lease is renewed.", process.LeaseSeconds)

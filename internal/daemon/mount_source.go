@@ -147,7 +147,7 @@ func (m *mount) monitorSource() {
 			if !m.isHangBlocking() {
 				m.source.diagnosis, tickCount = "", 0
 			} else if tickCount++; tickCount%hangCheckTickCount == 1 && !m.source.isFenceRequested {
-				members = slices.Clone(d.view.Members)
+				members = d.listNodes()
 			}
 		})
 		if members != nil {

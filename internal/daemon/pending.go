@@ -13,7 +13,7 @@ const (
 	// The lengths of the events that answer a request; see docs/protocol.md.
 	grantedEventLength = 11
 	grantLength        = 13
-	queuedEventLength  = 18
+	queuedEventLength  = 30
 )
 
 type pendingFlags uint8

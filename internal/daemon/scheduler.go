@@ -39,6 +39,8 @@ type pipelineLimits struct {
 var (
 	// throughputLimits keep an iteration below a millisecond, and the engine's queue at a few.
 	throughputLimits = pipelineLimits{windowCount: 2048, iterationCount: 256, deferredBytes: 16 << 10}
+	// replayLimits apply while all clients wait for the end of a replay.
+	replayLimits = pipelineLimits{windowCount: 8192, iterationCount: 1024, deferredBytes: 16 << 10}
 	// latencyLimits apply while there is an interactive client to protect.
 	latencyLimits = pipelineLimits{windowCount: 128, iterationCount: 32, deferredBytes: 16 << 10}
 	// pressureLimits apply while a node is about to refuse locks and is shedding groups. A delay serves a
@@ -97,6 +99,9 @@ func (c *client) isPipelining() bool { return c.daemon.now < c.pipeliningEndTime
 
 func (c *client) getLimits() *pipelineLimits {
 	s := &c.daemon.scheduler
+	if c.daemon.replay.isActive() {
+		return &replayLimits
+	}
 	if c.hasSession && c.isPipelining() && s.pressure.NeedsBackpressure() {
 		return &pressureLimits
 	}

@@ -19,6 +19,7 @@ const (
 	unregistered registration = iota
 	registering
 	registered
+	unregistering // The client is closed once its record is removed.
 )
 
 // sessionRetryMilliseconds is the retry hint when the engine has no memory for a session.
@@ -29,7 +30,7 @@ const sessionRetryMilliseconds = 100
 type registryQueue struct {
 	mutex        sync.Mutex
 	addedClients []*client
-	removedSlots []int
+	removals     []func() error
 	hasWriter    bool
 }
 
@@ -41,7 +42,7 @@ func (c *client) requestSession() {
 // openSession takes the next step toward a session, if a request waits for one.
 func (c *client) openSession() {
 	d := c.daemon
-	if c.hasSession || !c.needsSession || !d.isReady || c.registration == registering {
+	if c.hasSession || !c.needsSession || !d.isReady || c.registration == registering || !c.mayOpenSession() {
 		return
 	}
 	if c.registration == unregistered {
@@ -50,7 +51,7 @@ func (c *client) openSession() {
 	}
 	session, err := d.engine.OpenSession(c.getDisplayPID(), c.command)
 	if err != nil {
-		c.failDeferredRequests(wire.StatusMemoryLimit, err)
+		c.refuseSession(wire.StatusMemoryLimit, err)
 		return
 	}
 	for len(d.sessions) <= int(session) {
@@ -59,6 +60,7 @@ func (c *client) openSession() {
 	c.hasSession, c.session, d.sessions[session] = true, session, c
 	d.scheduler.idleTurnCount = 0
 	c.requestTurn()
+	c.acceptResumption()
 }
 
 // register requests a record for the client.
@@ -75,7 +77,7 @@ func (c *client) addRecord() {
 		_, command = registry.IdentifyProcess(displayPID)
 	}
 	ancestors := listAncestors(c.pid)
-	slot, err := d.registry.Add(process)
+	slot, err := d.registry.Add(process, c.token)
 	isNeeded := false
 	_ = d.runInline(func() { // a stopped daemon grants this client nothing
 		if isNeeded = !c.isClosed; !isNeeded {
@@ -84,12 +86,12 @@ func (c *client) addRecord() {
 		if err != nil {
 			d.logger.Error("cannot record a client for fencing", "pid", c.pid, "error", err)
 			c.registration = unregistered
-			c.failDeferredRequests(wire.StatusUnavailable, fmt.Errorf("record the client for fencing: %w", err))
+			c.refuseSession(wire.StatusUnavailable, fmt.Errorf("record the client for fencing: %w", err))
 			return
 		}
 		c.registration, c.process, c.command, c.registrySlot = registered, process, command, slot
 		if c.ancestors = ancestors; c.isRefusedByDrain() {
-			c.failDeferredRequests(wire.StatusUnavailable, errDraining)
+			c.refuseDeferredForDrain()
 		}
 		c.openSession()
 	})
@@ -111,7 +113,9 @@ func (c *client) unregister() {
 }
 
 func (d *Daemon) removeRecord(slot int) {
-	d.updateRegistryQueue(func(queue *registryQueue) { queue.removedSlots = append(queue.removedSlots, slot) })
+	d.updateRegistryQueue(func(queue *registryQueue) {
+		queue.removals = append(queue.removals, func() error { return d.registry.Remove(slot) })
+	})
 }
 
 func (d *Daemon) updateRegistryQueue(update func(queue *registryQueue)) {
@@ -126,26 +130,26 @@ func (d *Daemon) updateRegistryQueue(update func(queue *registryQueue)) {
 }
 
 // takeWork ends the writer's turn if it returns nothing.
-func (q *registryQueue) takeWork() (added *client, removedSlots []int) {
+func (q *registryQueue) takeWork() (added *client, removals []func() error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	removedSlots, q.removedSlots = q.removedSlots, nil
+	removals, q.removals = q.removals, nil
 	if len(q.addedClients) > 0 {
 		added = q.addedClients[0]
 		q.addedClients = slices.Delete(q.addedClients, 0, 1)
 	}
-	q.hasWriter = added != nil || removedSlots != nil
-	return added, removedSlots
+	q.hasWriter = added != nil || removals != nil
+	return added, removals
 }
 
 func (d *Daemon) writeRegistry() {
 	for {
-		added, removedSlots := d.registryQueue.takeWork()
-		if added == nil && removedSlots == nil {
+		added, removals := d.registryQueue.takeWork()
+		if added == nil && removals == nil {
 			return
 		}
-		for _, slot := range removedSlots {
-			if err := d.registry.Remove(slot); err != nil {
+		for _, remove := range removals {
+			if err := remove(); err != nil {
 				d.logger.Warn("cannot remove a client's record", "error", err)
 			}
 		}

@@ -70,6 +70,7 @@ func (d *Daemon) attachClient(descriptor int) *client {
 
 // HandleClose implements eventloop.Handler.
 func (c *client) HandleClose(error) {
+	c.hasPeerClosed = true
 	if c.mount != nil {
 		c.mount.handlePeerClose(c)
 		return

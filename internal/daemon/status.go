@@ -41,6 +41,7 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	err := d.runInline(func() {
 		status.State = d.getState()
 		status.Process.DrainWaits, status.Process.Mounts = d.describeDrainWaits(), d.listMounts()
+		status.Process.ReplayPIDs = d.listAwaitedPIDs()
 		status.Process.ClientCount, status.Process.PeerCount = len(d.clients), d.mesh.CountLinks()
 		status.Process.LeaseSeconds = max(d.leaseDeadline-d.now, 0).Seconds()
 		if d.engine != nil {
@@ -55,6 +56,8 @@ func (d *Daemon) getState() string {
 	switch {
 	case !d.isReady:
 		return wire.NodeJoining
+	case d.replay.isActive():
+		return wire.NodeReplaying
 	case d.drain.isDraining:
 		return wire.NodeDraining
 	case d.leaseDeadline <= d.now:
@@ -95,7 +98,7 @@ func (d *Daemon) startStatusCollection() {
 	d.statusRequests, d.isCollectingStatus = nil, true
 	var members []view.Member
 	if d.view != nil {
-		members = d.view.Members
+		members = d.listNodes()
 	}
 	d.computeAnswer(func(context.Context) (any, error) { return d.collectClusterStatus(members) }, func(payload []byte, err error) {
 		for _, call := range calls {

@@ -112,7 +112,7 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 	m.publishView(next, self)
 	m.isEager = len(next.Members) <= maxEagerMemberCount
 	for id, peer := range m.peers {
-		if member := next.FindMember(id); member == nil || member.Incarnation != peer.member.Incarnation {
+		if member := next.FindMember(id); member == nil || member.Incarnation != peer.member.Incarnation || member.Successor != 0 {
 			m.removePeer(peer)
 		}
 	}
@@ -121,7 +121,7 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 		delay = formationDelay
 	}
 	for _, member := range next.Members {
-		if member.ID == self || m.peers[member.ID] != nil {
+		if member.ID == self || member.Successor != 0 || m.peers[member.ID] != nil {
 			continue
 		}
 		added := &peer{member: member}

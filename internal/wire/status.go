@@ -9,6 +9,7 @@ import (
 // The values of NodeStatus.State.
 const (
 	NodeJoining   = "joining"   // not yet a member
+	NodeReplaying = "replaying" // a member that adopts the locks of the node's previous daemon
 	NodeActive    = "active"    // a member that serves
 	NodeSuspended = "suspended" // a member without a valid lease
 	NodeDraining  = "draining"  // a member that is leaving
@@ -73,6 +74,8 @@ type ProcessStatus struct {
 	LeaseSeconds float64 `json:"lease_seconds"`
 	// DrainWaits describes what a drain of the node waits for.
 	DrainWaits []string `json:"drain_waits,omitempty"`
+	// ReplayPIDs lists the previous daemon's clients that have neither replayed their locks nor exited.
+	ReplayPIDs []int32 `json:"replay_pids,omitempty"`
 	// Mounts lists the node's instances of `loftlock mount`.
 	Mounts []MountStatus `json:"mounts,omitempty"`
 }

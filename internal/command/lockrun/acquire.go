@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
@@ -38,10 +35,10 @@ type heldLock interface {
 	Unlock(ctx context.Context) error
 }
 
-// acquireLock connects socket, which stays open for the command to inherit, and takes the lock.
-func acquireLock(ctx context.Context, options Options, socket int) (*loftlock.Client, heldLock, *failure) {
+// acquireLock connects shared.socket, which stays open for the command to inherit, and takes the lock.
+func acquireLock(ctx context.Context, options Options, shared sharedConnection) (*loftlock.Client, heldLock, *failure) {
 	startTime := time.Now()
-	client, failed := connectClient(ctx, options, socket)
+	client, failed := connectClient(ctx, options, shared)
 	if failed != nil {
 		return nil, nil, failed
 	}
@@ -120,19 +117,19 @@ func limitContext(ctx context.Context, options Options, timeout time.Duration) (
 	return context.WithTimeout(ctx, timeout)
 }
 
-func connectClient(ctx context.Context, options Options, socket int) (*loftlock.Client, *failure) {
-	duplicate, err := unix.FcntlInt(uintptr(socket), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, &failure{ExitSystemError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err)}
-	}
+func connectClient(ctx context.Context, options Options, shared sharedConnection) (*loftlock.Client, *failure) {
 	ctx, cancel := limitContext(ctx, options, max(options.Timeout, minGreetingTimeout))
 	defer cancel()
 	socketPath := loftlock.ResolveSocketPath(options.SocketPath)
-	connection, err := unixsocket.ConnectToDaemon(ctx, duplicate, socketPath)
+	connection, err := connectDuplicate(ctx, shared.socket, socketPath)
 	if err != nil {
 		return nil, &failure{ExitNoDaemon, err}
 	}
-	client, err := loftlock.NewClient(ctx, connection)
+	later := &reconnector{sharedConnection: shared, socketPath: socketPath}
+	if absolutePath, err := filepath.Abs(socketPath); err == nil { // The supervisor may leave the working directory.
+		later.socketPath = absolutePath
+	}
+	client, err := loftlock.NewResumingClient(ctx, connection, loftlock.Resumption{Reconnect: later.reconnect})
 	switch {
 	case err == nil:
 		return client, nil

@@ -93,13 +93,14 @@ func newStatusOutcome(status unix.WaitStatus) *controlPacket {
 }
 
 // releaseInheritedDescriptors closes what this process inherited, other than
-// socket, so that a reader of the command's output does not wait for it.
-func releaseInheritedDescriptors(socket int) {
+// shared, so that a reader of the command's output does not wait for it.
+func releaseInheritedDescriptors(shared sharedConnection) {
 	entries, _ := os.ReadDir("/proc/self/fd")
 	for _, entry := range entries {
 		descriptor, _ := strconv.Atoi(entry.Name())
 		flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFD, 0)
-		if err == nil && flags&unix.FD_CLOEXEC == 0 && descriptor > unix.Stderr && descriptor != socket {
+		isShared := descriptor == shared.socket || descriptor == shared.receiver
+		if err == nil && flags&unix.FD_CLOEXEC == 0 && descriptor > unix.Stderr && !isShared {
 			_ = unix.Close(descriptor)
 		}
 	}

@@ -2,6 +2,7 @@ package lockrun
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strconv"
 	"syscall"
@@ -24,7 +25,7 @@ const (
 const (
 	// supervisorVariable marks the supervisor and holds its control socket's descriptor.
 	supervisorVariable = "LOFTLOCK_SUPERVISOR"
-	// socketVariable holds the descriptor that the supervisor connects to the daemon.
+	// socketVariable holds the descriptors of a sharedConnection.
 	socketVariable = "LOFTLOCK_SUPERVISOR_SOCKET"
 
 	packetHeaderLength = 3
@@ -92,14 +93,15 @@ func (s controlSocket) receivePacket() (controlPacket, bool) {
 func isSupervisor() bool { return os.Getenv(supervisorVariable) != "" }
 
 // takeDescriptors returns what the supervisor has inherited: the unconnected
-// socket, which stays inheritable, and its end of the control socket.
-func takeDescriptors() (socket int, control controlSocket, err error) {
-	socket, socketErr := strconv.Atoi(os.Getenv(socketVariable))
+// sharedConnection, which stays inheritable, and its end of the control socket.
+func takeDescriptors() (shared sharedConnection, control controlSocket, err error) {
+	_, socketErr := fmt.Sscan(os.Getenv(socketVariable), &shared.socket, &shared.receiver, &shared.sender)
 	descriptor, controlErr := strconv.Atoi(os.Getenv(supervisorVariable))
 	if socketErr != nil || controlErr != nil || syscall.SetNonblock(descriptor, true) != nil {
-		return 0, control, errors.New("the environment variable " + supervisorVariable + " is reserved: unset it")
+		return shared, control, errors.New("the environment variable " + supervisorVariable + " is reserved: unset it")
 	}
 	syscall.CloseOnExec(descriptor)
+	syscall.CloseOnExec(shared.sender)
 	err = errors.Join(os.Unsetenv(supervisorVariable), os.Unsetenv(socketVariable))
-	return socket, newControlSocket(descriptor), err
+	return shared, newControlSocket(descriptor), err
 }

@@ -1,7 +1,9 @@
 package lockrun
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"strconv"
@@ -72,15 +74,18 @@ func startSupervisor() (control controlSocket, pid int, err error) {
 	socket, socketErr := syscall.Socket(syscall.AF_UNIX,
 		syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
 	pair, pairErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
-	err = errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", pairErr),
+	queue, queueErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
+	err = errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", cmp.Or(pairErr, queueErr)),
 		processtree.BecomeSubreaper())
 	if err != nil {
 		return control, 0, err
 	}
 	socket, socketErr = makeInheritable(socket)
 	supervisorEnd, pairErr := makeInheritable(pair[1])
-	err = errors.Join(socketErr, pairErr,
-		os.Setenv(socketVariable, strconv.Itoa(socket)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)))
+	receiver, receiverErr := makeInheritable(queue[0])
+	sender, senderErr := makeInheritable(queue[1])
+	err = errors.Join(socketErr, pairErr, receiverErr, senderErr,
+		os.Setenv(socketVariable, fmt.Sprint(socket, receiver, sender)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)))
 	if err != nil {
 		return control, 0, err
 	}

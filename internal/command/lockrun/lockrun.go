@@ -56,10 +56,10 @@ func Run(options Options) (exitCode int, err error) {
 	if !isSupervisor() {
 		return runFrontend(), nil
 	}
-	socket, control, err := takeDescriptors()
+	shared, control, err := takeDescriptors()
 	if err != nil {
 		return ExitUsage, err
 	}
-	runSupervisor(options, socket, control)
+	runSupervisor(options, shared, control)
 	return 0, nil
 }

@@ -40,7 +40,7 @@ const (
 // supervisor is the process that owns the lock and the descendants.
 type supervisor struct {
 	options Options
-	socket  int
+	shared  sharedConnection
 	control controlSocket
 	// signals carries the signals that this process or the frontend received.
 	signals        chan controlPacket
@@ -61,9 +61,9 @@ type supervisor struct {
 }
 
 // runSupervisor reports the outcome of the run on control.
-func runSupervisor(options Options, socket int, control controlSocket) {
+func runSupervisor(options Options, shared sharedConnection, control controlSocket) {
 	s := &supervisor{
-		options: options, socket: socket, control: control,
+		options: options, shared: shared, control: control,
 		signals: make(chan controlPacket), frontendExited: make(chan struct{}), children: make(chan childEvent, 1),
 	}
 	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
@@ -119,7 +119,7 @@ func (s *supervisor) waitForLock(options Options) *controlPacket {
 		interruption <- s.waitForInterruption(ctx.Done())
 	}()
 	var failed *failure
-	s.client, s.lock, failed = acquireLock(ctx, options, s.socket)
+	s.client, s.lock, failed = acquireLock(ctx, options, s.shared)
 	cancel()
 	if outcome := <-interruption; outcome != nil || failed == nil {
 		return outcome
@@ -180,7 +180,8 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 		return newFailureOutcome(failure{ExitSystemError, err})
 	}
 	if s.options.ReleasesOnExit {
-		unix.CloseOnExec(s.socket)
+		unix.CloseOnExec(s.shared.socket)
+		unix.CloseOnExec(s.shared.receiver)
 	}
 	go runCommand(path, arguments, group, s.children)
 	return s.enforceLease(alarm)
@@ -253,7 +254,7 @@ func (s *supervisor) handleChildEvent(event childEvent) {
 	}
 	s.outcome, s.commandPID = event.outcome, 0
 	if !s.isEmpty { // As with flock(1), the frontend exits and the descendants keep the lock.
-		releaseInheritedDescriptors(s.socket)
+		releaseInheritedDescriptors(s.shared)
 		s.outcome.Type = packetDetach
 		s.control.sendPacket(*s.outcome)
 	}

@@ -161,6 +161,10 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 			}
 			lines = append(lines, line)
 		}
+		if node := &status.Nodes[index]; node.Process != nil && len(node.Process.ReplayPIDs) > 0 {
+			lines = append(lines, fmt.Sprintf("Node %-7d has restarted, and waits for processes %v to replay their locks or exit",
+				node.Node, node.Process.ReplayPIDs))
+		}
 		lines = append(lines, formatHungMounts(&status.Nodes[index])...)
 	}
 	return lines

@@ -70,7 +70,7 @@ func TestStopClientsEscalatesAndSparesOtherProcesses(t *testing.T) {
 	for expected, prologue := range map[string]string{"signal: terminated": "true", "signal: killed": `trap "" TERM`} {
 		command, process := startProcess(prologue)
 		commands[expected] = command
-		if _, err := clients.Add(process); err != nil {
+		if _, err := clients.Add(process, 0); err != nil {
 			t.Fatal(err)
 		}
 	}

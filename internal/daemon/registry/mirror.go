@@ -61,14 +61,16 @@ func RemoveMirror(socketPath string) error {
 // incarnations has the newest one that served any of them, and its successors before the current one.
 // It must follow OpenMirror, and is safe for concurrent use.
 func (r *Registry) ListSurvivingClients() (pids []int32, incarnations []uint64) {
-	running := selectRunningRecords(r.mirror.inherited)
+	running := selectRunningRecords(r.mirror.ListInheritedSessions())
 	if len(running) == 0 {
 		return nil, nil
 	}
 	for _, record := range running {
-		pids = append(pids, record.process.PID)
+		if !slices.Contains(pids, record.Process.PID) {
+			pids = append(pids, record.Process.PID)
+		}
 	}
-	newest := running[len(running)-1].incarnation
+	newest := running[len(running)-1].Incarnation
 	successorCount := max(0, slices.Index(r.mirror.predecessors, newest))
 	return pids, append([]uint64{newest}, r.mirror.predecessors[:successorCount]...)
 }

@@ -18,7 +18,7 @@ func TestMirrorOutlivesTheDataDirectory(t *testing.T) {
 		registry := openRegistry(t, t.TempDir(), incarnation)
 		requireNoError(registry.OpenMirror(socketPath, func() error { return nil }))
 		for _, client := range clients {
-			_, err := registry.Add(client)
+			_, err := registry.Add(client, 0)
 			requireNoError(err)
 		}
 		return registry
@@ -34,7 +34,7 @@ func TestMirrorOutlivesTheDataDirectory(t *testing.T) {
 	reconnected, kill := startProcess(t)
 	startIncarnation(10, reconnected, older)
 	second := startIncarnation(20, reconnected)
-	slot, err := second.Add(older)
+	slot, err := second.Add(older, 0)
 	requireNoError(err)
 	requireNoError(second.Remove(slot))
 	startIncarnation(30)

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -63,6 +64,8 @@ type Registry struct {
 	host        host
 	incarnation uint64
 	history
+	// replacedIncarnation is the argument of RemoveInherited, or zero.
+	replacedIncarnation atomic.Uint64
 }
 
 // history is what a registry knows about earlier incarnations.
@@ -71,13 +74,9 @@ type history struct {
 	// another PID namespace, only a reboot shows that. Both are ordered from the newest to the oldest.
 	predecessors, unproven []uint64
 	// inherited is ordered from the oldest incarnation to the newest.
-	inherited []clientRecord
-}
-
-// clientRecord is a client and the incarnation that served it.
-type clientRecord struct {
-	process     Process
-	incarnation uint64
+	inherited []Session
+	// hasRebooted says that even the newest of predecessors ran in an earlier boot.
+	hasRebooted bool
 }
 
 // Open starts the registry of incarnation in dataDirectory. It keeps the records
@@ -109,7 +108,7 @@ func readHistory(path string, current host) (result history, err error) {
 	switch {
 	case previous.Host.MachineID != current.MachineID:
 	case previous.Host.BootID != current.BootID:
-		result.predecessors = incarnations
+		result.predecessors, result.hasRebooted = incarnations, true
 	case previous.Host == current && isOriginal(path, &previous):
 		provenCount := max(0, len(incarnations)-int(previous.UnprovenCount))
 		result.predecessors, result.unproven = incarnations[:provenCount], incarnations[provenCount:]
@@ -148,7 +147,7 @@ func isOriginal(path string, recorded *header) bool {
 }
 
 // replaceFile atomically replaces path and returns the new file.
-func replaceFile(path string, next *header, records []clientRecord) (_ *os.File, err error) {
+func replaceFile(path string, next *header, records []Session) (_ *os.File, err error) {
 	file, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
@@ -167,7 +166,7 @@ func replaceFile(path string, next *header, records []clientRecord) (_ *os.File,
 		next.WriteTime = time.Now().UnixNano()
 		content, err := binary.Append(nil, binary.LittleEndian, next)
 		for _, record := range records {
-			encoded := encodeRecord(record.process, record.incarnation)
+			encoded := encodeRecord(record)
 			content = append(content, encoded[:]...)
 		}
 		if err == nil {
@@ -185,14 +184,14 @@ func replaceFile(path string, next *header, records []clientRecord) (_ *os.File,
 	return file, writeContent()
 }
 
-// Add records process and returns its slot.
-func (r *Registry) Add(process Process) (slot int, err error) {
+// Add records a session of process and returns its slot. token is zero or from NewToken.
+func (r *Registry) Add(process Process, token uint64) (slot int, err error) {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots = append(r.freeSlots, r.slotCount)
 		r.slotCount++
 	}
 	slot = r.freeSlots[len(r.freeSlots)-1]
-	if err := r.writeSlot(slot, process); err != nil {
+	if err := r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: token}); err != nil {
 		return 0, err
 	}
 	r.freeSlots = r.freeSlots[:len(r.freeSlots)-1]
@@ -202,15 +201,20 @@ func (r *Registry) Add(process Process) (slot int, err error) {
 // Remove drops the record in slot.
 func (r *Registry) Remove(slot int) error {
 	r.freeSlots = append(r.freeSlots, slot)
-	return r.writeSlot(slot, Process{})
+	return r.writeSlot(slot, Session{})
 }
 
-func (r *Registry) writeSlot(slot int, process Process) error {
-	record := encodeRecord(process, r.incarnation)
-	_, err := r.file.WriteAt(record[:], int64(r.headerLength+slot*recordLength))
+func (r *Registry) writeSlot(slot int, session Session) error {
+	err := r.writeRecord(slot, session)
 	if r.mirror != nil {
-		err = errors.Join(err, r.mirror.writeSlot(slot-len(r.inherited)+len(r.mirror.inherited), process))
+		err = errors.Join(err, r.mirror.writeRecord(slot-len(r.inherited)+len(r.mirror.inherited), session))
 	}
+	return err
+}
+
+func (r *Registry) writeRecord(slot int, session Session) error {
+	record := encodeRecord(session)
+	_, err := r.file.WriteAt(record[:], int64(r.headerLength+slot*recordLength))
 	return err
 }
 
@@ -226,7 +230,7 @@ func (r *Registry) ListStoppedIncarnations() []uint64 {
 
 // ListInheritedClients returns the clients of earlier incarnations that still
 // run. It is safe for concurrent use.
-func (r *Registry) ListInheritedClients() []Process { return selectRunning(r.inherited) }
+func (r *Registry) ListInheritedClients() []Process { return selectRunning(r.ListInheritedSessions()) }
 
 // Close closes the file and keeps its records.
 func (r *Registry) Close() error {
@@ -273,38 +277,36 @@ func Read(dataDirectory string) (Snapshot, error) {
 	}, nil
 }
 
-func selectRunning(records []clientRecord) (running []Process) {
+// selectRunning returns each running process of records once.
+func selectRunning(records []Session) (running []Process) {
+	isListed := make(map[Process]bool)
 	for _, record := range selectRunningRecords(records) {
-		running = append(running, record.process)
-	}
-	return running
-}
-
-// selectRunningRecords returns the last record of each running process, in the order of records.
-func selectRunningRecords(records []clientRecord) (running []clientRecord) {
-	isChecked := make(map[Process]bool)
-	for _, record := range slices.Backward(records) {
-		if !isChecked[record.process] && record.process.IsRunning() {
-			running = append(running, record)
+		if !isListed[record.Process] {
+			running = append(running, record.Process)
 		}
-		isChecked[record.process] = true
+		isListed[record.Process] = true
 	}
-	slices.Reverse(running)
 	return running
 }
 
-func encodeRecord(process Process, incarnation uint64) (record [recordLength]byte) {
-	binary.LittleEndian.PutUint32(record[:], uint32(process.PID))
-	binary.LittleEndian.PutUint64(record[8:], process.StartTicks)
+// selectRunningRecords returns the records whose process runs.
+func selectRunningRecords(records []Session) []Session {
+	return slices.DeleteFunc(slices.Clone(records), func(record Session) bool { return !record.Process.IsRunning() })
+}
+
+func encodeRecord(session Session) (record [recordLength]byte) {
+	binary.LittleEndian.PutUint32(record[:], uint32(session.Process.PID))
+	binary.LittleEndian.PutUint32(record[4:], uint32(session.Token))
+	binary.LittleEndian.PutUint64(record[8:], session.Process.StartTicks)
 	binary.LittleEndian.PutUint64(record[16:], uint64(time.Now().UnixNano()))
-	binary.LittleEndian.PutUint64(record[24:], incarnation)
+	binary.LittleEndian.PutUint64(record[24:], session.Incarnation)
 	return record
 }
 
 var errUnknownFormat = errors.New("unknown format")
 
 // readFile returns the header with the newest WriteTime of the whole file.
-func readFile(path string) (recorded header, clients []clientRecord, err error) {
+func readFile(path string) (recorded header, clients []Session, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return header{}, nil, err
@@ -316,9 +318,11 @@ func readFile(path string) (recorded header, clients []clientRecord, err error) 
 	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
 		recorded.WriteTime = max(recorded.WriteTime, int64(binary.LittleEndian.Uint64(records[16:])))
 		if pid := int32(binary.LittleEndian.Uint32(records)); pid != 0 {
-			clients = append(clients, clientRecord{
-				process:     Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])},
-				incarnation: binary.LittleEndian.Uint64(records[24:]),
+			incarnation := binary.LittleEndian.Uint64(records[24:])
+			clients = append(clients, Session{
+				Process:     Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])},
+				Incarnation: incarnation,
+				Token:       expandToken(binary.LittleEndian.Uint32(records[4:]), incarnation),
 			})
 		}
 	}

@@ -36,7 +36,7 @@ func openRegistry(t *testing.T, directory string, incarnation uint64, clients ..
 	}
 	t.Cleanup(func() { _ = registry.Close() })
 	for _, client := range clients {
-		if _, err := registry.Add(client); err != nil {
+		if _, err := registry.Add(client, 0); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -72,7 +72,7 @@ func TestRemovedRecordsAndReusedPIDsDoNotCount(t *testing.T) {
 	directory := t.TempDir()
 	process, _ := startProcess(t)
 	first := openRegistry(t, directory, 10, Process{PID: process.PID, StartTicks: process.StartTicks - 1})
-	slot, err := first.Add(process)
+	slot, err := first.Add(process, 0)
 	if err != nil || first.Remove(slot) != nil {
 		t.Fatal("cannot add and remove a record", err)
 	}

@@ -13,6 +13,7 @@
 //   - freeze, freeze-both: SIGSTOP to a daemon, or to its client too, until it is fenced (That node)
 //   - stall: A daemon is paused for 3 s (None)
 //   - pause-client: A client is paused, and reads nothing, for 10 s (None)
+//   - rolling-restart: Every daemon is restarted in turn, after SIGTERM and SIGKILL alternately (None)
 //   - quorum-loss: A majority of the voters is paused for 10 s (None)
 //   - restart-cluster: All daemons are killed and started (All)
 //   - old-disk, empty-disk: A voter restarts on an outdated or an empty disk (That node)

@@ -44,11 +44,12 @@ type fault struct {
 }
 
 var faults = map[string]fault{
-	"kill":        {inject: killAndWait},
-	"coordinator": {inject: killAndWait, selectNode: getCoordinator},
-	"crash":       {inject: crashNode},
-	"restart":     {inject: func(_ context.Context, i *injection) error { return i.killDaemon(i.allowEviction()) }},
-	"freeze":      {inject: freezeNode},
+	"kill":             {inject: killAndWait},
+	"coordinator":      {inject: killAndWait, selectNode: getCoordinator},
+	"crash":            {inject: crashNode},
+	"restart":          {inject: func(_ context.Context, i *injection) error { return i.killDaemon(i.allowEviction()) }},
+	rollingRestartName: {inject: restartNodesInTurn},
+	"freeze":           {inject: freezeNode},
 	"freeze-both": {inject: func(ctx context.Context, i *injection) error {
 		return i.pauseWorker(ctx, freezeNode)
 	}},

@@ -22,8 +22,13 @@ func (c *Cluster) CrashNode(ctx context.Context, number int) error {
 	return c.fenceNode(ctx, number, anyIncarnation)
 }
 
-// StopNode sends SIGTERM to the daemon of node number and waits for its exit.
+// StopNode sends SIGINT to the daemon of node number, which leaves the cluster, and waits for its exit.
 func (c *Cluster) StopNode(number int) error {
+	return c.getNode(number).getProcess().terminate(syscall.SIGINT)
+}
+
+// TerminateNode sends SIGTERM to the daemon of node number, whose clients then wait for the next one, and waits for its exit.
+func (c *Cluster) TerminateNode(number int) error {
 	return c.getNode(number).getProcess().terminate(syscall.SIGTERM)
 }
 

@@ -31,7 +31,7 @@ func runFakeDaemon(incarnation uint64, dataDirectory string, clientPIDs []string
 	for _, text := range clientPIDs {
 		pid, _ := strconv.ParseInt(text, 10, 32)
 		if client, _ := registry.IdentifyProcess(int32(pid)); err == nil {
-			_, err = clients.Add(client)
+			_, err = clients.Add(client, 0)
 		}
 	}
 	if err != nil {

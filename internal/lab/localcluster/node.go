@@ -172,7 +172,7 @@ func (n *node) close() error {
 	n.mutex.Lock()
 	n.isClosed = true
 	n.mutex.Unlock()
-	return n.getProcess().terminate(syscall.SIGTERM)
+	return n.getProcess().terminate(syscall.SIGINT)
 }
 
 // describeExit returns an error with the exit status and last output of process.

@@ -1,0 +1,228 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// A daemon that joins as the successor of the node's previous one serves only replays, until each session in the
+// registry of that predecessor has ended its replay or its process has exited. It then has the predecessor removed,
+// which releases the other locks. resume.go has the part of each client.
+
+// replayPollInterval separates the checks for the exit of an awaited process.
+const replayPollInterval = 20 * time.Millisecond
+
+var errNotSuccessor = errors.New("the previous daemon was declared dead, so its locks are lost")
+
+type replayPhase uint8
+
+const (
+	replayUndecided replayPhase = iota // The daemon may still join as a successor.
+	replayAwaitingClients
+	replayAwaitingEngine
+	replayAwaitingView
+	replayFailed // The node's fence is requested.
+	replayFinished
+)
+
+// replayState is a part of loopState.
+type replayState struct {
+	phase replayPhase
+	// predecessor is an incarnation, or zero unless the daemon has joined as a successor.
+	predecessor uint64
+	startTime   time.Duration
+	sessions    []*inheritedSession
+	// isTerminationPending says that Terminate waits for the end of the replay.
+	isTerminationPending bool
+}
+
+// inheritedSession is a session of an earlier daemon.
+type inheritedSession struct {
+	registry.Session
+	// client is the connection that resumes the session, or nil.
+	client    *client
+	hasExited bool
+	// progressTime is when the replay was last seen to advance, with heldCount locks. It is zero until the node is ready.
+	progressTime time.Duration
+	heldCount    int
+}
+
+// isActive reports whether the predecessor is in the view.
+func (s *replayState) isActive() bool { return s.phase != replayUndecided && s.phase != replayFinished }
+
+func (s *inheritedSession) isAwaited() bool {
+	c := s.client
+	return !s.hasExited && (c == nil || c.resumption.phase != resumptionEnded || c.deferred.count > 0)
+}
+
+func (d *Daemon) loadInheritedSessions() {
+	for _, session := range d.registry.ListInheritedSessions() {
+		d.replay.sessions = append(d.replay.sessions, &inheritedSession{Session: session})
+	}
+}
+
+// applyViewToReplay is called once the engine has d.view.
+func (d *Daemon) applyViewToReplay() {
+	state := &d.replay
+	if state.phase == replayFinished {
+		return
+	}
+	self := d.view.FindNode(d.config.Node).ID
+	index := slices.IndexFunc(d.view.Members, func(member view.Member) bool { return member.Successor == self })
+	switch {
+	case index < 0:
+		d.finishReplay()
+	case state.phase == replayUndecided:
+		state.phase, state.predecessor, state.startTime = replayAwaitingClients, d.view.Members[index].Incarnation, d.now
+		state.sessions = slices.DeleteFunc(state.sessions, func(session *inheritedSession) bool {
+			// A record without an incarnation may be the predecessor's.
+			isObsolete := session.Incarnation != state.predecessor && session.Incarnation != 0
+			if isObsolete && session.client != nil {
+				session.client.closeWithError(errNotSuccessor)
+			}
+			return isObsolete
+		})
+		d.logger.Info("joined as the successor of the previous daemon", "awaited_processes", d.listAwaitedPIDs())
+		d.goroutines.Go(d.superviseReplay)
+	}
+}
+
+// refuseResumptions tells the waiting clients that their locks are lost. Their exit may be the proof that the join needs.
+func (d *Daemon) refuseResumptions() {
+	for _, session := range d.replay.sessions {
+		session.Token = 0
+		if c := session.client; c != nil && c.resumption.phase == resumptionRequested {
+			c.closeWithError(errNotSuccessor)
+		}
+	}
+}
+
+func (d *Daemon) listAwaitedPIDs() (pids []int32) {
+	for _, session := range d.replay.sessions {
+		if d.replay.isActive() && session.isAwaited() {
+			pids = append(pids, session.Process.PID)
+		}
+	}
+	slices.Sort(pids)
+	return slices.Compact(pids)
+}
+
+// superviseReplay runs outside the loop while a session is awaited.
+func (d *Daemon) superviseReplay() {
+	for exited := []*inheritedSession(nil); ; {
+		var awaited []*inheritedSession
+		if d.runInline(func() { awaited = d.checkAwaitedSessions(exited) }) != nil || len(awaited) == 0 {
+			return
+		}
+		time.Sleep(replayPollInterval)
+		exited = slices.DeleteFunc(awaited, func(session *inheritedSession) bool { return session.Process.IsRunning() })
+	}
+}
+
+// checkAwaitedSessions returns the sessions that are still awaited, or none if one of them has timed out.
+func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*inheritedSession) {
+	for _, session := range exited {
+		if session.hasExited = true; session.client != nil && session.client.resumption.phase != resumptionEnded {
+			session.client.close()
+		}
+	}
+	if d.replay.phase != replayAwaitingClients {
+		return nil
+	}
+	for _, session := range d.replay.sessions {
+		if !session.isAwaited() {
+			continue
+		}
+		if d.isReady && (session.updateProgress() || session.progressTime == 0) {
+			session.progressTime = d.now
+		}
+		if d.isReady && d.now-session.progressTime >= d.config.FailureTimeout {
+			d.failReplay(session)
+			return nil
+		}
+		awaited = append(awaited, session)
+	}
+	return awaited
+}
+
+// updateProgress reports whether the client has replayed more locks since the last call, or waits for a master.
+func (s *inheritedSession) updateProgress() bool {
+	c, previousCount := s.client, s.heldCount
+	if c == nil || c.isDisconnected {
+		return false
+	}
+	s.heldCount = c.heldCount
+	return s.heldCount > previousCount || c.pending.count > c.resumption.ticketCount
+}
+
+func (d *Daemon) failReplay(session *inheritedSession) {
+	d.replay.phase = replayFailed
+	reason := fmt.Sprintf("process %d, a client of the previous daemon, has neither replayed its locks nor exited within %v",
+		session.Process.PID, d.config.FailureTimeout)
+	d.requestOwnFence(reason, func(err error) { d.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err)) })
+}
+
+// endClientReplays precedes each run of the engine while a session is awaited.
+func (d *Daemon) endClientReplays() {
+	if !slices.ContainsFunc(d.replay.sessions, (*inheritedSession).isAwaited) {
+		d.replay.phase = replayAwaitingEngine
+		d.engine.FinishReplay()
+	}
+}
+
+// releasePredecessor follows each run of the engine after FinishReplay.
+func (d *Daemon) releasePredecessor() {
+	if d.engine.IsReplayFinished() {
+		d.replay.phase = replayAwaitingView
+		d.goroutines.Go(d.runner.ReleasePredecessor)
+	}
+}
+
+// finishReplay starts the ordinary service, once the view has no predecessor.
+func (d *Daemon) finishReplay() {
+	d.refuseResumptions()
+	finished := d.replay
+	d.replay = replayState{phase: replayFinished, predecessor: finished.predecessor}
+	if finished.predecessor == 0 {
+		return
+	}
+	d.updateRegistryQueue(func(queue *registryQueue) {
+		queue.removals = append(queue.removals, func() error { return d.registry.RemoveInherited(finished.predecessor) })
+	})
+	if d.isReady {
+		close(d.ready)
+	}
+	heldCount := 0
+	for client := range d.clients {
+		if client.resumption.phase == resumptionEnded {
+			client.resumption = resumption{}
+			client.sendEvent(&wire.Event{Type: wire.EventResumed})
+			heldCount += client.heldCount
+		}
+		client.openSession()
+	}
+	d.logger.Info("the replay is complete", "lock_count", heldCount, "duration", d.now-finished.startTime)
+	if finished.isTerminationPending {
+		d.Terminate()
+	}
+}
+
+// waitForReplay runs outside the loop. A member cannot drain or leave while it has a predecessor.
+func (d *Daemon) waitForReplay() error {
+	for isActive := false; ; time.Sleep(replayPollInterval) {
+		if err := d.runInline(func() { isActive = d.replay.isActive() }); err != nil || !isActive {
+			return err
+		}
+	}
+}
+
+// listNodes returns the members of the view without those that a successor has replaced.
+func (d *Daemon) listNodes() []view.Member {
+	return slices.DeleteFunc(slices.Clone(d.view.Members), func(member view.Member) bool { return member.Successor != 0 })
+}

@@ -1,0 +1,111 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+type resumptionPhase uint8
+
+const (
+	resumptionNone      resumptionPhase = iota
+	resumptionRequested                 // RequestResume is unanswered.
+	resumptionReplaying                 // EventResuming is sent.
+	resumptionEnded                     // RequestEndReplay has arrived.
+)
+
+// resumption is a client's state from RequestResume to EventResumed.
+type resumption struct {
+	session *inheritedSession
+	// ticketCount is the number of replayed requests that wait for a holder.
+	ticketCount int
+	phase       resumptionPhase
+}
+
+// handleResumptionRequest takes RequestResume, RequestEndReplay and each request for the engine between them.
+func (c *client) handleResumptionRequest(request *wire.Request) {
+	switch state := &c.resumption; {
+	case request.Type == wire.RequestResume && c.token != 0 && !c.needsSession:
+		c.requestResumption(request.Token)
+	case state.phase == resumptionReplaying && request.Type == wire.RequestEndReplay:
+		state.phase = resumptionEnded
+	case state.phase == resumptionReplaying && request.Replay != nil:
+		if request.Replay.Ticket != 0 {
+			state.ticketCount++
+		}
+		c.handleOperation(request)
+	default:
+		c.closeWithError(fmt.Errorf("request type %d is out of order in a resumption", request.Type))
+	}
+}
+
+func (c *client) requestResumption(token uint64) {
+	sessions := c.daemon.replay.sessions
+	index := slices.IndexFunc(sessions, func(session *inheritedSession) bool {
+		return token != 0 && session.Token == token && session.client == nil && !session.hasExited &&
+			max(session.Process.PID, 0) == c.pid
+	})
+	if index < 0 { // A client without locks asks as a precaution, so this is not logged.
+		c.disconnect(errors.New("the previous daemon has left no session of this process with that token"))
+		c.close()
+		return
+	}
+	sessions[index].client, c.resumption = c, resumption{session: sessions[index], phase: resumptionRequested}
+	c.requestSession()
+}
+
+// mayOpenSession makes new clients wait for the end of the replay, or for the next daemon.
+func (c *client) mayOpenSession() bool {
+	return !c.daemon.replay.isActive() && !c.willReconnect() || c.resumption.phase == resumptionRequested
+}
+
+// acceptResumption is called when the client's session has been opened.
+func (c *client) acceptResumption() {
+	if c.resumption.phase != resumptionRequested {
+		return
+	}
+	if c.process != c.resumption.session.Process {
+		c.closeWithError(fmt.Errorf("the session belongs to an earlier process with the ID %d", c.pid))
+		return
+	}
+	c.resumption.phase = resumptionReplaying
+	c.sendEvent(&wire.Event{Type: wire.EventResuming})
+	c.sendLease()
+}
+
+// refuseSession fails whatever waits for the client's session.
+func (c *client) refuseSession(status wire.Status, reason error) {
+	if c.resumption.phase == resumptionRequested {
+		c.closeWithError(reason)
+		return
+	}
+	c.failDeferredRequests(status, reason)
+}
+
+// postponeClose reports whether the client's locks must outlast its connection for now. close is then called again.
+func (c *client) postponeClose() bool {
+	switch state := &c.resumption; {
+	case state.phase == resumptionRequested:
+		state.session.client, *state = nil, resumption{}
+	case state.phase == resumptionReplaying && !state.session.hasExited: // The process may still use them.
+		return true
+	}
+	// A client that misses EventFatal would replay its released locks to the next daemon, if that found the token.
+	if c.token != 0 && c.registration == registered && !c.hasPeerClosed && c.hasLockState() {
+		c.registration = unregistering
+		d, slot := c.daemon, c.registrySlot
+		d.updateRegistryQueue(func(queue *registryQueue) {
+			queue.removals = append(queue.removals, func() error {
+				defer d.post(func() { c.registration = unregistered; c.close() })
+				return d.registry.Remove(slot)
+			})
+		})
+	}
+	return c.registration == unregistering
+}
+
+// hasLockState reports whether the client holds or awaits a lock.
+func (c *client) hasLockState() bool { return c.heldCount > 0 || c.hasSession && c.pending.count > 0 }

@@ -1,0 +1,73 @@
+package daemon
+
+import "github.com/lofthouse-pictures/loftlock/internal/wire"
+
+// Terminate stops the daemon for a restart, and returns at once. Use Wait.
+//
+// If clients hold or await locks and all of those can resume, the daemon exits without leaving the cluster. The node is
+// then fenced unless its next daemon joins within failure_timeout. Otherwise Terminate is Shutdown.
+func (d *Daemon) Terminate() { d.post(d.terminate) }
+
+func (d *Daemon) terminate() {
+	if d.replay.isActive() { // The clients could not replay a second time.
+		d.replay.isTerminationPending = true
+		return
+	}
+	if d.drain.releaseDeadline != 0 {
+		return
+	}
+	resumingCount := 0
+	for client := range d.clients {
+		if client.hasLockState() && !client.canResume() {
+			d.logger.Warn("a client cannot keep its locks across a restart", "pid", client.pid, "command", client.command)
+			d.startShutdown()
+			return
+		}
+		if client.hasLockState() {
+			resumingCount++
+		}
+	}
+	d.expectsRestart = true
+	if resumingCount == 0 || d.drain.isLeaving {
+		d.startShutdown()
+		return
+	}
+	d.logger.Info("exiting with the clients' locks held; the node is fenced unless its next daemon joins in time",
+		"session_count", resumingCount, "failure_timeout", d.config.FailureTimeout)
+	for client := range d.clients {
+		if !client.hasLockState() { // The next daemon need not wait for it.
+			client.disconnectForStop(errStopping)
+			client.close()
+		}
+	}
+	d.isStopped = true
+	d.stop(ErrStopped)
+}
+
+// canResume is false also if only a descendant of the registered process has the connection.
+func (c *client) canResume() bool {
+	return c.token != 0 && !c.isDisconnected && !c.isOutputClosed && c.process.IsRunning()
+}
+
+// willReconnect reports whether the daemon is stopping and the client is to connect to the next one.
+// The client then repeats the lock requests that this daemon leaves unanswered.
+func (c *client) willReconnect() bool { return c.daemon.expectsRestart && c.token != 0 }
+
+func (c *client) disconnectForStop(reason error) {
+	if c.willReconnect() {
+		reason = nil
+	}
+	c.disconnect(reason)
+}
+
+func (c *client) refuseLockForDrain(id uint32) {
+	if !c.willReconnect() {
+		c.failRequest(id, wire.StatusUnavailable, errDraining)
+	}
+}
+
+func (c *client) refuseDeferredForDrain() {
+	if !c.willReconnect() {
+		c.failDeferredRequests(wire.StatusUnavailable, errDraining)
+	}
+}
