@@ -47,7 +47,7 @@ func grantAllRequests() {
 			}
 			switch {
 			case request.Type == wire.RequestHello:
-				output = (&wire.Event{Type: wire.EventWelcome, Version: 1, LeaseDeadline: math.MaxInt64}).Append(output)
+				output = (&wire.Event{Type: wire.EventWelcome, Version: wire.ReplayVersion, Token: 1, LeaseDeadline: math.MaxInt64}).Append(output)
 			case request.Type == wire.RequestLock:
 				handle++
 				output = (&wire.Event{Type: wire.EventGranted, ID: request.ID, GrantCount: 1, Grants: [3]wire.Grant{{Handle: handle}}}).Append(output)
@@ -84,7 +84,9 @@ func startResponder(t testing.TB) net.Conn {
 }
 
 func newResponderClient(t testing.TB) *loftlock.Client {
-	client, err := loftlock.NewClient(t.Context(), startResponder(t))
+	client, err := loftlock.NewResumingClient(t.Context(), startResponder(t), loftlock.Resumption{
+		Reconnect: func(context.Context) (net.Conn, error) { return nil, net.ErrClosed },
+	})
 	requireError(t, err, nil)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
