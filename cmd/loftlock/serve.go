@@ -91,7 +91,7 @@ func serveDaemon(configPath string, settings *config.Config, logger *slog.Logger
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 
-	node, err := daemon.Start(settings, daemon.Options{Logger: logger})
+	node, err := daemon.Start(settings, daemon.Options{Logger: logger, IsRestartable: true})
 	if err != nil {
 		return err
 	}

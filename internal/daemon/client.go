@@ -25,6 +25,7 @@ type client struct {
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession
 
+	version    uint16
 	hasHello   bool
 	isWatching bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
@@ -86,8 +87,8 @@ func (c *client) handleHello(request *wire.Request) {
 		c.closeWithError(fmt.Errorf("the client speaks protocol versions %d to %d, and the daemon %d to %d",
 			request.MinVersion, request.MaxVersion, wire.MinClientVersion, wire.MaxClientVersion))
 	default:
-		c.hasHello = true
-		if version >= wire.ReplayVersion && c.connection != nil {
+		c.hasHello, c.version = true, version
+		if version >= wire.ReplayVersion && c.connection != nil && c.daemon.isRestartable {
 			c.token = c.daemon.registry.NewToken()
 		}
 		c.sendEvent(&wire.Event{
@@ -113,8 +114,8 @@ func (c *client) deliverEvent(event *wire.Event) {
 		c.mount.trackEvent(event)
 	}
 	if c.trackAnswer(event) {
-		if event.Type == wire.EventQueued && c.token != 0 {
-			event.Version = wire.ReplayVersion
+		if event.Type == wire.EventQueued {
+			event.Version = c.version
 		}
 		c.sendEvent(event)
 	}

@@ -39,16 +39,19 @@ var ErrStopped = errors.New("the daemon has stopped")
 type Options struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// IsRestartable lets the node's next daemon adopt the clients' locks. The cluster then waits for it after an exit.
+	IsRestartable bool
 }
 
 // Daemon is one running incarnation of a node.
 type Daemon struct {
-	config      *config.Config
-	logger      *slog.Logger
-	logs        logqueue.Queue
-	incarnation uint64
-	startTime   time.Time
-	access      accessPolicy
+	config        *config.Config
+	logger        *slog.Logger
+	logs          logqueue.Queue
+	incarnation   uint64
+	startTime     time.Time
+	access        accessPolicy
+	isRestartable bool
 
 	loop          *eventloop.Loop
 	transport     *transport.Transport
@@ -131,10 +134,11 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	d := &Daemon{
 		config: settings,
 		// Programs that hold JSON numbers as doubles can represent it.
-		incarnation: 1 + rand.Uint64N(1<<53-1),
-		startTime:   time.Now(),
-		ready:       make(chan struct{}),
-		done:        make(chan struct{}),
+		incarnation:   1 + rand.Uint64N(1<<53-1),
+		isRestartable: options.IsRestartable,
+		startTime:     time.Now(),
+		ready:         make(chan struct{}),
+		done:          make(chan struct{}),
 	}
 	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default())).With("node", settings.Node)
 	d.addCleanup(d.logs.Flush)
