@@ -13,8 +13,8 @@ const resumedEventType = "resumed"
 
 // MembershipEvent reports one change of membership.
 type MembershipEvent struct {
-	// Type is "joined", "fenced" or "left". It is "resumed", with only Node set, after a restart of the connected
-	// node's daemon: the changes during that restart are not reported.
+	// Type is "joined", "fenced" or "left", or "replaced" for a daemon whose successor has joined and adopted its locks.
+	// It is "resumed", with only Node set, after a restart of the connected daemon, during which changes are not reported.
 	Type string `json:"type"`
 	Node uint32 `json:"node"`
 	Name string `json:"name"`

@@ -192,7 +192,9 @@ func TestOperatorCommandsNeedCredentials(t *testing.T) {
 			client.isOperator = false
 		}
 	}))
-	for _, command := range operatorCommands {
+	for _, command := range []string{
+		wire.AdminDrain, wire.AdminDrainNode, wire.AdminFenceNode, wire.AdminFenceAck, wire.AdminRemaster, wire.AdminRemoveVoter,
+	} {
 		client.sendAdmin(wire.AdminRequest{Command: command, Action: wire.RemasterPause})
 		client.expectFailure(wire.StatusDenied)
 	}
