@@ -165,7 +165,6 @@ func (c *coordinator) createSessions(members []replicated.Record, sentVersion ui
 		if member.Stage == replicated.StageAlive {
 			c.detector.AddMember(c.now, detector.Member{
 				Target: newProbeTarget(&member), Node: member.Node, FailureTimeout: member.FailureTimeout,
-				IsReplaceable: member.IsReplaceable,
 			})
 		}
 	}
@@ -207,7 +206,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 	if s.renewal == nil || needsEpoch || r.IsLeaving || r.IsDraining != member.Draining {
 		c.planSoon(c.now + c.timing.retry)
 	}
-	if r.ReleasesPredecessor && member.HasPredecessor() {
+	if r.ReleasesPredecessor && member.HasPredecessor() || r.IsEstablished && member.QuickRestartCount > 0 {
 		c.planSoon(c.now)
 	}
 	c.needsEpoch, c.hasSurvivor = c.needsEpoch || needsEpoch, true

@@ -81,7 +81,7 @@ func (c *invariantChecker) checkDemotion(previous, applied *replicated.State, de
 		if member := &expected[index]; member.ID == demoted.ID && !member.IsDemoted() {
 			member.DemotedEpoch = applied.Epoch
 		}
-		if expected[index].IsDemoted() {
+		if expected[index].IsDemoted() && expected[index].Successor == 0 {
 			demotedCount++
 		}
 	}

@@ -97,6 +97,7 @@ func (c *coordinator) detectFailures() {
 	current := c.getState()
 	for index := range current.Members {
 		member := &current.Members[index]
+		c.detector.SetReplaceable(member.ID, isReplaceable(member))
 		if c.announcement.isPending[member.Address] || c.now < c.getRestartDeadline(member)-member.FailureTimeout {
 			c.detector.DeferSuspicion(c.now, member.ID)
 		}

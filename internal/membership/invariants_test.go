@@ -151,7 +151,9 @@ func (c *invariantChecker) checkState(applied *replicated.State) {
 	}
 	for index := range previous.Members {
 		old := &previous.Members[index]
-		c.checkProgress(old, applied.FindMember(old.ID), applied.FindDeparture(old.Node, old.Incarnation))
+		if !c.checkSuccession(old, applied) {
+			c.checkProgress(old, applied.FindMember(old.ID), applied.FindDeparture(old.Node, old.Incarnation))
+		}
 	}
 	for index := range applied.Members {
 		if member := &applied.Members[index]; previous.FindMember(member.ID) == nil {
@@ -227,7 +229,7 @@ func (c *invariantChecker) checkView(p *simProcess, published *view.View) {
 		c.failf("node %d published epoch %d, which does not contain it", p.host.node, published.Epoch)
 	}
 	for _, earlier := range p.host.processes {
-		if earlier != p && !earlier.isReleased && c.canUseLocks(earlier) {
+		if earlier != p && !earlier.isReleased && c.canUseLocks(earlier) && c.findPredecessor(p, published) != earlier {
 			c.failf("node %d published a view while its incarnation %d is unfenced", p.host.node, earlier.incarnation)
 		}
 		if earlier.view != nil && published.Epoch <= earlier.view.Epoch {

@@ -207,6 +207,6 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 			Address: join.From.Address, CapBytes: join.Join.CapBytes,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
-		IsReplaceable: join.Join.IsReplaceable,
+		IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),
 	})
 }

@@ -248,6 +248,7 @@ func listProcessFaults() (faults []matrixFault) {
 }
 
 func newMatrixCell(t *testing.T, options simOptions, role, company string) *matrixCell {
+	options.allowsSuccession = true
 	s := newSimulator(t, options)
 	s.minJobDuration = agentDuration
 	s.startStoppedHosts()

@@ -22,6 +22,7 @@ type member struct {
 	state *replicated.State
 	// id is zero until the node has joined.
 	id            view.MemberID
+	joinedTime    time.Duration
 	view          *view.View
 	leaseDeadline time.Duration
 	policyPaused  bool
@@ -145,8 +146,9 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		IsDraining: m.isDraining, IsLeaving: m.isLeaving, ReleasesPredecessor: m.releasesPredecessor,
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
-		FencingNodes: slices.Sorted(maps.Values(m.runningJobs)),
-		Service:      m.newServiceRequest(stallDuration), Suspects: m.listSuspects(),
+		IsEstablished: m.now-m.joinedTime >= m.timing.heartbeat,
+		FencingNodes:  slices.Sorted(maps.Values(m.runningJobs)),
+		Service:       m.newServiceRequest(stallDuration), Suspects: m.listSuspects(),
 	}
 }
 
@@ -316,7 +318,7 @@ func (m *member) saveHints() {
 
 func (m *member) publishState(id view.MemberID) {
 	if m.id == 0 {
-		m.id, m.joinWait, m.sendBackoff = id, "", backoff{}
+		m.id, m.joinedTime, m.joinWait, m.sendBackoff = id, m.now, "", backoff{}
 		m.sendNow()
 		m.logger.Info("joined the cluster", "epoch", m.state.Epoch, "member_id", id)
 	}

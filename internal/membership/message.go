@@ -168,6 +168,8 @@ type renewal struct {
 	IsStalled           bool `json:"stalled,omitempty"` // the event loop is behind
 	HasDiskFault        bool `json:"disk_fault,omitempty"`
 	ReleasesPredecessor bool `json:"releases_predecessor,omitempty"`
+	// IsEstablished says that the member has run for a heartbeat interval since it joined.
+	IsEstablished bool `json:"established,omitempty"`
 	// FencingNodes lists the nodes against which the member still runs a program.
 	FencingNodes []uint32 `json:"fencing_nodes,omitempty"`
 

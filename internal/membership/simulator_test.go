@@ -37,6 +37,8 @@ type simOptions struct {
 	method                 fence.Method
 	hasPostFence, hasDrift bool
 	disablesDemotion       bool
+	// allowsSuccession makes the daemons replaceable, as those that are not embedded are.
+	allowsSuccession bool
 	// initialVoterCount defaults to voterCount, and shardCount to 64.
 	initialVoterCount, shardCount int
 }
@@ -63,6 +65,8 @@ type simulator struct {
 	jobFailureRate                    float64
 	minJobDuration, agentTimeout      time.Duration
 	failingAgents                     map[uint32]bool
+	// replayDuration is the time from a successor's join until it releases its predecessor.
+	replayDuration time.Duration
 	// holdMessage can withhold a message, and observeSend sees each one.
 	holdMessage func(*Message) bool
 	observeSend func(*simProcess, *Message)
@@ -107,6 +111,8 @@ type simProcess struct {
 	hasClients, holdsLocks, isAcknowledged, isPostFenceDone bool
 	// isReleased is set once a committed change has released the incarnation's locks.
 	isReleased bool
+	// isAdopted is set once the successor has asked for the incarnation's release, and hasRebooted by a power loss.
+	isAdopted, hasRebooted, isSuccessionRefused bool
 	// isUnregistered is set if no client registry knows the incarnation.
 	isUnregistered bool
 
@@ -273,7 +279,8 @@ func (s *simulator) isHealthy() bool {
 			}
 		}
 	}
-	if latest == nil || len(latest.Members) != runningCount || len(latest.PreviousVoters) > 0 {
+	if latest == nil || len(latest.Members) != runningCount || replicated.FindFirst(latest.Members, (*replicated.Record).HasPredecessor) != nil ||
+		len(latest.PreviousVoters) > 0 {
 		return false
 	}
 	for _, v := range latest.Voters {
@@ -344,6 +351,9 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		},
 		ListSurvivingClients: p.listSurvivingClients,
 	}
+	if s.allowsSuccession {
+		config.ListReplaceableIncarnations = p.listReplaceableIncarnations
+	}
 	config.DisablesDemotion = s.disablesDemotion
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
@@ -403,6 +413,9 @@ func (s *simulator) killProcess(host *simHost) {
 // powerOff stops the daemon and all clients silently.
 func (s *simulator) powerOff(host *simHost) {
 	host.isOff = true
+	for _, p := range host.processes {
+		p.hasRebooted = true
+	}
 	s.killProcess(host)
 	s.stopClients(host)
 	host.maxProvenance = min(host.maxProvenance, store.ProvenanceClosed)
@@ -454,6 +467,9 @@ func (s *simulator) step(p *simProcess, input func(*Machine)) {
 	input(p.machine)
 	output := p.machine.Run()
 	s.checks.checkStep(p, &output)
+	if p.view == nil && output.View != nil {
+		s.startReplay(p, output.View)
+	}
 	p.recordOutput(&output)
 
 	if output.Write != nil {
@@ -496,6 +512,7 @@ func (p *simProcess) recordOutput(output *Output) {
 	p.events = append(p.events, output.Events...)
 	p.leaseDeadline = *cmp.Or(output.Lease, &p.leaseDeadline)
 	p.serviceDeadline = *cmp.Or(output.ServiceLease, &p.serviceDeadline)
+	p.isSuccessionRefused = p.isSuccessionRefused || output.IsSuccessionRefused
 	p.load = *cmp.Or(output.Load, &p.load)
 	p.policyPaused = *cmp.Or(output.PolicyPaused, &p.policyPaused)
 	for _, response := range output.Responses {

@@ -12,6 +12,9 @@ import (
 // The node keeps one record. The predecessor is a part of it, so it has no lease or timeout of its own, and leaves
 // the view when the successor releases it or is fenced.
 
+// maxQuickRestartCount ends a crash loop, whose daemons would keep the others waiting without ever serving them.
+const maxQuickRestartCount = 3
+
 // ReleasePredecessor asks for a view without this member's predecessor. That releases the locks that were not adopted.
 func (m *Machine) ReleasePredecessor() {
 	m.member.releasesPredecessor = true
@@ -33,11 +36,27 @@ func (m *member) handleSuccessionRefusal() {
 	}
 }
 
+func isReplaceable(member *replicated.Record) bool {
+	return member.IsReplaceable && !member.HasPredecessor() && !member.IsIdle && member.QuickRestartCount < maxQuickRestartCount
+}
+
+// countQuickRestarts returns the QuickRestartCount of the daemon that joins as node.
+// After an early failure it must be established before it can have a successor.
+func (c *coordinator) countQuickRestarts(node uint32) int {
+	if predecessor := c.getState().FindNode(node); predecessor != nil {
+		return predecessor.QuickRestartCount + 1
+	}
+	if history := c.getState().FindLastDeparture(node).History; history != nil && history.EarlyFailureCount > 0 {
+		return maxQuickRestartCount
+	}
+	return 0
+}
+
 // maySucceed reports whether join can replace member, which may be nil.
 func (c *coordinator) maySucceed(member *replicated.Record, join *pendingJoin) bool {
 	current := c.getState()
 	return member != nil && slices.Contains(join.Join.Replaceable, member.Incarnation) &&
-		c.sessions[member.ID].deathCause == "" && !member.HasPredecessor() && !member.IsIdle &&
+		c.sessions[member.ID].deathCause == "" && isReplaceable(member) &&
 		len(current.Members) < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == ""
 }
 
@@ -45,8 +64,15 @@ func (c *coordinator) maySucceed(member *replicated.Record, join *pendingJoin) b
 func (c *coordinator) planSuccessions(d *draft) {
 	for index := range d.Members {
 		member := &d.Members[index]
-		if s := c.sessions[member.ID]; s.deathCause == "" && s.renewal != nil && s.renewal.ReleasesPredecessor {
+		s := c.sessions[member.ID]
+		if s.deathCause != "" || s.renewal == nil {
+			continue
+		}
+		if s.renewal.ReleasesPredecessor {
 			d.removePredecessor(member)
+		}
+		if s.renewal.IsEstablished {
+			member.QuickRestartCount = 0
 		}
 	}
 	if slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool { return departed.Cause != "" }) {

@@ -15,8 +15,6 @@ type Member struct {
 	Target
 	Node           uint32
 	FailureTimeout time.Duration
-	// IsReplaceable says that the member's daemon has FailureTimeout to restart.
-	IsReplaceable bool
 }
 
 // Renewal is what a member says about itself when it renews its lease.
@@ -79,6 +77,8 @@ type memberState struct {
 	downtime time.Duration
 	// isRefused is set if the member's address has refused a connection since leaseTime.
 	isRefused bool
+	// isReplaceable gives the member's daemon its failure timeout to restart.
+	isReplaceable bool
 	// steadyTime ends the period in which a failed probe of the member says nothing about the prober.
 	steadyTime time.Duration
 	// isMissed is set while other voters reach the suspect and the coordinator does not. It was set at missTime.
@@ -185,6 +185,13 @@ func (d *Detector) ResetSuspicion(now time.Duration, id view.MemberID) {
 func (d *Detector) RecordRefusal(id view.MemberID) {
 	if m := d.byID[id]; m != nil && !m.isRefused {
 		m.isRefused, d.requestTime = true, 0
+	}
+}
+
+// SetReplaceable says whether the member with the given id can have a successor at present.
+func (d *Detector) SetReplaceable(id view.MemberID, isReplaceable bool) {
+	if m := d.byID[id]; m != nil {
+		m.isReplaceable = isReplaceable
 	}
 }
 

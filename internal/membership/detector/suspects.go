@@ -154,7 +154,7 @@ func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve 
 	isVetoed := own != nil && own.isReached() || needsUnanimity && results.reachedCount > 0
 	hasSecondCoordinator := m.formerCoordinator != 0 && m.formerCoordinator != d.self
 	switch {
-	case results.isMajority(results.refusedCount) && !isAlone && !exceedsReserve && (!m.IsReplaceable || age >= m.FailureTimeout):
+	case results.isMajority(results.refusedCount) && !isAlone && !exceedsReserve && (!m.isReplaceable || age >= m.FailureTimeout):
 		return "its address refuses connections"
 	case isAlone && exceedsReserve:
 		return ""

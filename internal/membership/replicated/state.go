@@ -56,6 +56,8 @@ type Record struct {
 	// IsReplaceable says that the daemon can have a successor, for which the coordinator waits after its exit.
 	IsReplaceable bool        `json:"replaceable,omitempty"`
 	Predecessor   Predecessor `json:"predecessor,omitzero"`
+	// QuickRestartCount counts the successions since a daemon of the node was last established.
+	QuickRestartCount int `json:"quick_restart_count,omitempty"`
 	// RecentDemotionCount is reset once the member has not been demoted for a while.
 	RecentDemotionCount int `json:"recent_demotion_count,omitempty"`
 	// DemotionUnixMilli is the wall time of the demotion while the member is demoted. It is only for display.
