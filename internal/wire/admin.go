@@ -72,7 +72,7 @@ type FenceTarget struct {
 
 // MembershipEvent is the payload of EventMembership.
 type MembershipEvent struct {
-	// Type is "joined", "fenced" or "left".
+	// Type is "joined", "fenced", "left" or "replaced".
 	Type        string `json:"type"`
 	Node        uint32 `json:"node"`
 	Name        string `json:"name"`

@@ -293,9 +293,9 @@ func (s *State) IsSuspended() bool {
 
 // ListViewMembers returns the members of records and their predecessors, sorted by ID.
 func ListViewMembers(records []Record) []view.Member {
-	members := make([]view.Member, len(records))
+	members := make([]view.Member, 0, len(records))
 	for index := range records {
-		members[index] = records[index].Member
+		members = append(members, records[index].Member)
 		if records[index].HasPredecessor() {
 			members = append(members, records[index].Predecessor.Member)
 		}
