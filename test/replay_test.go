@@ -409,9 +409,12 @@ func TestReplayOfAFullNode(t *testing.T) {
 		c.require(c.StartNode(5))
 		probe, err := client.Lock(c.newContext(), newResource("/probe"), loftlock.EX)
 		c.require(err)
-		t.Logf("a call waited %v, from the signal on", time.Since(startTime))
+		waitTime := time.Since(startTime)
 		c.unlock(probe)
-		if heldCount := c.getNodeStatus(5).Engine.HeldLocks; heldCount != lockCount {
+		status := c.getNodeStatus(5)
+		t.Logf("a call waited %v from the signal on; the new daemon has used %.2f s of CPU and masters %d resources",
+			waitTime, status.Process.CPUSeconds, status.Engine.MasteredResources)
+		if heldCount := status.Engine.HeldLocks; heldCount != lockCount {
 			t.Fatalf("the node holds %d locks, expected %d", heldCount, lockCount)
 		}
 		c.requireBlocked(1, getFrame(lockCount/2))

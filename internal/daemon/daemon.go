@@ -190,7 +190,8 @@ func (d *Daemon) openResources() (err error) {
 	}
 	d.addCleanup(func() { d.logCloseError(d.registry.Close()) })
 	if inherited := d.registry.ListInheritedClients(); len(inherited) > 0 {
-		d.logger.Warn("clients of the previous daemon still run; it must be fenced unless they exit", "processes", inherited)
+		d.logger.Info("clients of the previous daemon still run; it must be fenced unless they replay their locks or exit",
+			"processes", inherited)
 	}
 	if err := d.prepareFencing(); err != nil {
 		return err

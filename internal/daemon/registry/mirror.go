@@ -66,9 +66,7 @@ func (r *Registry) ListSurvivingClients() (pids []int32, incarnations []uint64) 
 		return nil, nil
 	}
 	for _, record := range running {
-		if !slices.Contains(pids, record.Process.PID) {
-			pids = append(pids, record.Process.PID)
-		}
+		pids = append(subtractSlice(pids, []int32{record.Process.PID}), record.Process.PID)
 	}
 	newest := running[len(running)-1].Incarnation
 	successorCount := max(0, slices.Index(r.mirror.predecessors, newest))
