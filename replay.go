@@ -12,11 +12,11 @@ import (
 
 const (
 	// replayWindowCount bounds the unanswered replays, and replayBatchCount those encoded in one critical section.
-	replayWindowCount = 16384
+	replayWindowCount = 3584
 	replayBatchCount  = 512
 	// lastingFlags are the flags of a lock request that apply as long as the lock is held.
 	lastingFlags = wire.FlagNotify | wire.FlagNotifyTry | wire.FlagValue | wire.FlagReclaimable
-	// The request ID of a replay of held locks is the index of their record, followed by one bit for each Kind.
+	// The key of a replay of held locks is the index of their record, followed by one bit for each Kind.
 	replayKindMask = 1<<KindCount - 1
 )
 
@@ -24,9 +24,11 @@ const (
 type heldReplay struct {
 	nextIndex       uint32
 	unansweredCount int
-	// refusedIDs are sent again after retryDelay.
-	refusedIDs []uint32
-	retryDelay time.Duration
+	// keys is indexed by request ID, and is zero for one in freeIDs. The daemon finds low IDs without hashing.
+	keys, freeIDs []uint32
+	// refusedKeys are sent again after retryDelay.
+	refusedKeys []uint32
+	retryDelay  time.Duration
 	// unsent is the end of output.
 	output, unsent []byte
 }
@@ -58,13 +60,13 @@ func (p *replayer) replaySession() error {
 func (p *replayer) replayHeldLocks() error {
 	p.handles = make([][KindCount]uint32, p.paused.recordCount)
 	var held heldReplay
-	for held.nextIndex < p.paused.recordCount || held.unansweredCount > 0 || len(held.refusedIDs) > 0 {
+	for held.nextIndex < p.paused.recordCount || held.unansweredCount > 0 || len(held.refusedKeys) > 0 {
 		if held.unansweredCount == 0 {
 			time.Sleep(held.retryDelay)
 			held.retryDelay = 0
 		}
 		mayEncode := held.retryDelay == 0 && held.unansweredCount < replayWindowCount &&
-			(held.nextIndex < p.paused.recordCount || len(held.refusedIDs) > 0)
+			(held.nextIndex < p.paused.recordCount || len(held.refusedKeys) > 0)
 		if len(held.unsent) == 0 && mayEncode {
 			p.encodeBatch(&held)
 		}
@@ -93,14 +95,14 @@ func (p *replayer) encodeBatch(held *heldReplay) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
-		held.nextIndex, held.refusedIDs = p.paused.recordCount, nil
+		held.nextIndex, held.refusedKeys = p.paused.recordCount, nil
 		return
 	}
 	held.output = held.output[:0]
-	for _, id := range held.refusedIDs {
-		p.encodeHeldLocks(held, id)
+	for _, key := range held.refusedKeys {
+		p.encodeHeldLocks(held, key)
 	}
-	held.refusedIDs = nil
+	held.refusedKeys = nil
 	for endIndex := min(held.nextIndex+replayBatchCount, p.paused.recordCount); held.nextIndex < endIndex; held.nextIndex++ {
 		var kinds uint32
 		for kind, lock := range c.records.getRecord(held.nextIndex).locks {
@@ -119,49 +121,62 @@ func (p *replayer) encodeBatch(held *heldReplay) {
 	held.unsent = held.output
 }
 
-// encodeHeldLocks appends the replay with the request ID id. The caller holds the mutex.
-func (p *replayer) encodeHeldLocks(held *heldReplay, id uint32) {
-	record := p.client.records.getRecord(id >> KindCount)
+// encodeHeldLocks appends the replay that key names. The caller holds the mutex.
+func (p *replayer) encodeHeldLocks(held *heldReplay, key uint32) {
+	record := p.client.records.getRecord(key >> KindCount)
 	var message wire.Request
 	var replay wire.Replay
 	decodeOwnRequest(record.frame, &message)
-	message.ID, message.Flags, message.Replay = id, message.Flags&lastingFlags, &replay
+	message.ID, message.Flags, message.Replay = held.allocateID(key), message.Flags&lastingFlags, &replay
 	for index, kind := range protocolKinds {
 		message.Modes[index] = resource.NoMode
-		if lock := record.locks[kind]; id&(1<<kind) != 0 {
+		if lock := record.locks[kind]; key&(1<<kind) != 0 {
 			message.Modes[index] = cmp.Or(p.paused.modes[lock], lock.Mode()).toProtocol()
 			replay.Handles[index], replay.Sequences[index] = record.handles[kind], lock.Sequence()
 			replay.IsConverting = p.paused.converting[lock]
 		}
 	}
 	held.output = message.Append(held.output)
-	held.unansweredCount++
+}
+
+func (h *heldReplay) allocateID(key uint32) uint32 {
+	if len(h.freeIDs) == 0 {
+		h.freeIDs, h.keys = append(h.freeIDs, uint32(len(h.keys))), append(h.keys, 0)
+	}
+	id := h.freeIDs[len(h.freeIDs)-1]
+	h.freeIDs, h.keys[id] = h.freeIDs[:len(h.freeIDs)-1], key
+	h.unansweredCount++
+	return id
 }
 
 func (p *replayer) handleHeldEvent(held *heldReplay, frame []byte) error {
 	event := &p.event
-	index := event.ID >> KindCount
+	var key uint32
+	if uint64(event.ID) < uint64(len(held.keys)) {
+		key = held.keys[event.ID]
+	}
 	switch {
 	case event.Type != wire.EventGranted && event.Type != wire.EventFailed:
 		p.events = append(p.events, frame...)
 		return nil
-	case index >= held.nextIndex || held.unansweredCount == 0:
+	case key == 0:
 		return fmt.Errorf("%w: event type %d names the unknown request %d", wire.ErrMalformed, event.Type, event.ID)
 	case event.Type == wire.EventFailed && event.Status == wire.StatusMemoryLimit:
-		held.refusedIDs = append(held.refusedIDs, event.ID)
+		held.refusedKeys = append(held.refusedKeys, key)
 		held.retryDelay = time.Duration(max(event.RetryMilliseconds, 1)) * time.Millisecond
 	case event.Type == wire.EventFailed:
 		return decodeFailure(event)
-	case int(event.GrantCount) != bits.OnesCount32(event.ID&replayKindMask):
+	case int(event.GrantCount) != bits.OnesCount32(key&replayKindMask):
 		return fmt.Errorf("%w: request %d got %d grants", wire.ErrMalformed, event.ID, event.GrantCount)
 	default:
 		grants := event.Grants[:]
 		for _, kind := range protocolKinds {
-			if event.ID&(1<<kind) != 0 {
-				p.handles[index][kind], grants = grants[0].Handle, grants[1:]
+			if key&(1<<kind) != 0 {
+				p.handles[key>>KindCount][kind], grants = grants[0].Handle, grants[1:]
 			}
 		}
 	}
+	held.freeIDs, held.keys[event.ID] = append(held.freeIDs, event.ID), 0
 	held.unansweredCount--
 	return nil
 }

@@ -403,6 +403,7 @@ func TestReplayOfAFullNode(t *testing.T) {
 		c.require(err)
 	}
 	grants.Wait()
+	t.Logf("the first daemon has used %.2f s of CPU to get the locks", c.getNodeStatus(5).Process.CPUSeconds)
 	for _, stopDaemon := range []func(int) error{c.TerminateNode, c.KillNode, c.TerminateNode, c.KillNode} {
 		startTime := time.Now()
 		c.require(stopDaemon(5))

@@ -15,8 +15,13 @@ import (
 // registry of that predecessor has ended its replay or its process has exited. It then has the predecessor removed,
 // which releases the other locks. resume.go has the part of each client.
 
-// replayPollInterval separates the checks for the exit of an awaited process.
-const replayPollInterval = 20 * time.Millisecond
+const (
+	// replayPollInterval separates the checks for the exit of an awaited process.
+	replayPollInterval = 20 * time.Millisecond
+	// A replay fails after waiting for the cluster for stalledReplayTimeoutFactor times failure_timeout, as it can for
+	// a master without memory. That is longer than another node's death and recovery take.
+	stalledReplayTimeoutFactor = 3
+)
 
 var errNotSuccessor = errors.New("the previous daemon was declared dead, so its locks are lost")
 
@@ -37,7 +42,9 @@ type replayState struct {
 	// predecessor is an incarnation, or zero unless the daemon has joined as a successor.
 	predecessor uint64
 	startTime   time.Duration
-	sessions    []*inheritedSession
+	// progressTime is when a lock was last adopted, or the replay had a cause to wait that will end.
+	progressTime time.Duration
+	sessions     []*inheritedSession
 	// isTerminationPending says that Terminate waits for the end of the replay.
 	isTerminationPending bool
 }
@@ -48,7 +55,7 @@ type inheritedSession struct {
 	// client is the connection that resumes the session, or nil.
 	client    *client
 	hasExited bool
-	// progressTime is when the replay was last seen to advance, with heldCount locks. It is zero until the node is ready.
+	// progressTime is when the replay was last seen to advance, with heldCount locks.
 	progressTime time.Duration
 	heldCount    int
 }
@@ -113,11 +120,18 @@ func (d *Daemon) listAwaitedPIDs() (pids []int32) {
 	return slices.Compact(pids)
 }
 
-// superviseReplay runs outside the loop while a session is awaited.
+// superviseReplay runs outside the loop until the replay has finished or failed.
 func (d *Daemon) superviseReplay() {
-	for exited := []*inheritedSession(nil); ; {
-		var awaited []*inheritedSession
-		if d.runInline(func() { awaited = d.checkAwaitedSessions(exited) }) != nil || len(awaited) == 0 {
+	var awaited, exited []*inheritedSession
+	for isRunning := true; isRunning; {
+		err := d.runInline(func() {
+			if isRunning = d.replay.isActive(); isRunning {
+				awaited = d.checkAwaitedSessions(exited)
+				d.checkReplayProgress()
+				isRunning = d.replay.phase != replayFailed
+			}
+		})
+		if err != nil {
 			return
 		}
 		time.Sleep(replayPollInterval)
@@ -125,47 +139,56 @@ func (d *Daemon) superviseReplay() {
 	}
 }
 
-// checkAwaitedSessions returns the sessions that are still awaited, or none if one of them has timed out.
+// checkAwaitedSessions returns the sessions that are still awaited. It fails the replay if one of them has timed out.
 func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*inheritedSession) {
 	for _, session := range exited {
 		if session.hasExited = true; session.client != nil && session.client.resumption.phase != resumptionEnded {
 			session.client.close()
 		}
 	}
-	if d.replay.phase != replayAwaitingClients {
-		return nil
-	}
 	for _, session := range d.replay.sessions {
 		if !session.isAwaited() {
 			continue
 		}
-		if d.isReady && (session.updateProgress() || session.progressTime == 0) {
+		if c := session.client; c != nil && c.heldCount > session.heldCount {
+			session.heldCount, session.progressTime, d.replay.progressTime = c.heldCount, d.now, d.now
+		}
+		if !d.isReady || session.progressTime == 0 || session.isWaitingForMaster() {
 			session.progressTime = d.now
 		}
-		if d.isReady && d.now-session.progressTime >= d.config.FailureTimeout {
-			d.failReplay(session)
-			return nil
+		if d.now-session.progressTime >= d.config.FailureTimeout {
+			d.failReplay(fmt.Sprintf("process %d, a client of the previous daemon, has neither replayed its locks nor "+
+				"exited within %v", session.Process.PID, d.config.FailureTimeout))
 		}
 		awaited = append(awaited, session)
 	}
 	return awaited
 }
 
-// updateProgress reports whether the client has replayed more locks since the last call, or waits for a master.
-func (s *inheritedSession) updateProgress() bool {
-	c, previousCount := s.client, s.heldCount
-	if c == nil || c.isDisconnected {
-		return false
-	}
-	s.heldCount = c.heldCount
-	return s.heldCount > previousCount || c.pending.count > c.resumption.ticketCount
+func (s *inheritedSession) isWaitingForMaster() bool {
+	c := s.client
+	return c != nil && !c.isDisconnected && c.pending.count > c.resumption.ticketCount
 }
 
-func (d *Daemon) failReplay(session *inheritedSession) {
-	d.replay.phase = replayFailed
-	reason := fmt.Sprintf("process %d, a client of the previous daemon, has neither replayed its locks nor exited within %v",
-		session.Process.PID, d.config.FailureTimeout)
-	d.requestOwnFence(reason, func(err error) { d.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err)) })
+// checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one fenced.
+func (d *Daemon) checkReplayProgress() {
+	isSilent := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
+	if d.leaseDeadline <= d.now || slices.ContainsFunc(d.view.Members, isSilent) {
+		d.replay.progressTime = d.now
+	}
+	timeout := stalledReplayTimeoutFactor * d.config.FailureTimeout
+	if d.now-max(d.replay.progressTime, d.replay.startTime) >= timeout {
+		d.failReplay(fmt.Sprintf("the replay of the previous daemon's locks has made no progress for %v", timeout))
+	}
+}
+
+func (d *Daemon) failReplay(reason string) {
+	if d.replay.phase != replayFailed {
+		d.replay.phase = replayFailed
+		d.requestOwnFence(reason, func(err error) {
+			d.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err))
+		})
+	}
 }
 
 // endClientReplays precedes each run of the engine while a session is awaited.

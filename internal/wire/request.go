@@ -87,8 +87,12 @@ func appendReplay(buffer []byte, replay *Replay) []byte {
 	return buffer
 }
 
-func (r *Reader) readReplay() *Replay {
-	replay := &Replay{Ticket: r.ReadUint64(), Kind: resource.Kind(r.ReadUint8())}
+// readReplay overwrites replay, unless that is nil.
+func (r *Reader) readReplay(replay *Replay) *Replay {
+	if replay == nil {
+		replay = new(Replay)
+	}
+	*replay = Replay{Ticket: r.ReadUint64(), Kind: resource.Kind(r.ReadUint8())}
 	isConverting := r.ReadUint8()
 	r.Require(replay.Kind.IsValid() && isConverting <= 1)
 	replay.IsConverting = isConverting == 1
@@ -116,13 +120,13 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 	return buffer
 }
 
-func (r *Request) readOptions(reader *Reader) {
+func (r *Request) readOptions(reader *Reader, spareReplay *Replay) {
 	flags := reader.readFlags()
 	if r.Flags = flags &^ (flagRange | flagReplay); flags&flagRange != 0 {
 		r.Range = reader.ReadRange()
 	}
 	if flags&flagReplay != 0 {
-		r.Replay = reader.readReplay()
+		r.Replay = reader.readReplay(spareReplay)
 	}
 }
 
@@ -171,6 +175,7 @@ type Request struct {
 	// Range, if not nil, makes a RequestLock ask for those bytes of one kind, in PR or EX.
 	Range *resource.Range
 	// Replay, if not nil, makes a RequestLock or RequestConvert take over what the previous daemon had.
+	// The next Decode may overwrite it.
 	Replay *Replay
 	Token  uint64
 	// Value is the value block to store, or nil. Only a PW or EX holder may set it.
@@ -209,7 +214,7 @@ func (r *Request) Append(buffer []byte) []byte {
 // Decode fills r from a frame body. It checks the layout only; the engine
 // checks modes, names and handles.
 func (r *Request) Decode(body []byte) error {
-	reader := NewReader(body)
+	reader, spareReplay := NewReader(body), r.Replay
 	*r = Request{}
 	r.Type = RequestType(reader.ReadUint8())
 	switch r.Type {
@@ -218,7 +223,7 @@ func (r *Request) Decode(body []byte) error {
 		reader.ReadBytes(reader.Len()) // later versions may append fields
 	case RequestLock:
 		r.ID, r.Owner = reader.ReadUint32(), reader.ReadUint32()
-		r.readOptions(&reader)
+		r.readOptions(&reader, spareReplay)
 		for kind := range r.Modes {
 			r.Modes[kind] = resource.Mode(reader.ReadUint8())
 		}
@@ -226,7 +231,7 @@ func (r *Request) Decode(body []byte) error {
 		r.Name = reader.ReadBytes(reader.Len())
 	case RequestConvert:
 		r.ID, r.Handle = reader.ReadUint32(), reader.ReadUint32()
-		r.readOptions(&reader)
+		r.readOptions(&reader, spareReplay)
 		r.Mode = resource.Mode(reader.ReadUint8())
 	case RequestDowngrade:
 		r.Handle, r.Flags, r.Mode = reader.ReadUint32(), reader.readFlags(), resource.Mode(reader.ReadUint8())
