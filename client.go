@@ -152,13 +152,14 @@ func (c *Client) Err() error {
 func (c *Client) Close() error {
 	c.drainOutput(closeTimeout)
 	c.mutex.Lock()
-	connection := c.connection
-	if socket, isSocket := connection.(*unixsocket.DirectConn); isSocket && c.err == nil && c.paused == nil {
-		c.session.hadHungUp = c.session.mayBeRegistered && socket.HasHungUp()
-	}
+	connection, retained, leaseDeadline := c.connection, c.retainSocket(), c.session.lastLeaseDeadline
 	c.invalidateLocks(ErrClosed)
 	c.mutex.Unlock()
 	c.closeConnection(connection)
+	if retained != nil {
+		_ = retained.CloseWrite() // It fails only if the daemon has closed the socket.
+		go c.confirmClose(retained, leaseDeadline)
+	}
 	return nil
 }
 

@@ -34,8 +34,6 @@ type sessionState struct {
 	lastLeaseDeadline time.Duration
 	// mayBeRegistered says that the next daemon may wait for this session.
 	mayBeRegistered bool
-	// hadHungUp says that the daemon had closed the connection before Close did.
-	hadHungUp bool
 }
 
 // pausedState is what was unfinished when the client was paused. The client's mutex guards it.
@@ -60,7 +58,7 @@ func isConnectionEnd(err error) bool {
 func (c *Client) canResumeAfter(err error) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.session.token != 0 && (c.err == nil && isConnectionEnd(err) || c.session.hadHungUp)
+	return c.session.token != 0 && c.err == nil && isConnectionEnd(err)
 }
 
 // resumeSession continues the session with the next daemon. It runs on the reading goroutine.
@@ -69,6 +67,9 @@ func (r *eventReader) resumeSession() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	next := &replayer{client: c, paused: c.pauseSession()}
+	if next.paused == nil {
+		return ErrClosed
+	}
 	// After Close the replayer goes on in the background, because the daemon waits for it while this process runs.
 	outcome := make(chan error)
 	go func() {
@@ -118,6 +119,7 @@ func (r *eventReader) resumeSession() error {
 }
 
 // pauseSession takes the writer's role, and sorts the unanswered requests. What is not written yet counts as sent.
+// It returns nil after Close.
 func (c *Client) pauseSession() *pausedState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -126,7 +128,10 @@ func (c *Client) pauseSession() *pausedState {
 		time.Sleep(writerPollInterval)
 		c.mutex.Lock()
 	}
-	c.output.isWriting, c.output.pending, c.session.hadHungUp = true, nil, false
+	if c.err != nil {
+		return nil
+	}
+	c.output.isWriting, c.output.pending = true, nil
 	paused := &pausedState{recordCount: c.records.length, modes: map[*Lock]Mode{}, converting: map[*Lock]bool{}}
 	entries := slices.DeleteFunc(slices.Clone(c.requests.entries), func(entry *request) bool { return entry.requestType == 0 })
 	slices.SortFunc(entries, func(a, b *request) int { return cmp.Compare(a.serial, b.serial) })

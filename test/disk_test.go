@@ -86,13 +86,13 @@ func TestClusterRestartsWithOneVoterOnAnotherDisk(t *testing.T) {
 			target := newResource("/counted")
 			c.require(c.SaveDisk(c.newContext(), 1))
 			c.advanceEpoch()
-			sequence := c.lock(4, target, loftlock.EX).Sequence()
+			sequence := c.lock(4, target, loftlock.CR).Sequence() // Its client replays it.
 			for _, node := range c.listNodes() {
 				c.require(c.PauseNode(node))
 			}
 			c.require(replaceDisk(c.Cluster, c.newContext(), 1))
 			c.require(c.RestartCluster(c.newContext()))
-			if next := c.lock(1, target, loftlock.EX).Sequence(); next <= sequence {
+			if next := c.lock(1, target, loftlock.PW).Sequence(); next <= sequence {
 				t.Errorf("sequence = %d after the restart, expected more than %d", next, sequence)
 			}
 		})
@@ -106,7 +106,9 @@ func TestRecoveryCommandRestoresServiceAfterTotalLoss(t *testing.T) {
 	requireHigherSequence := func(event string) {
 		t.Helper()
 		previous := sequence
-		if sequence = c.lock(2, target, loftlock.EX).Sequence(); sequence <= previous {
+		lock := c.lock(2, target, loftlock.EX)
+		c.unlock(lock)
+		if sequence = lock.Sequence(); sequence <= previous {
 			t.Fatalf("sequence = %d after %s, expected more than %d", sequence, event, previous)
 		}
 	}

@@ -278,14 +278,19 @@ func TestWholeClusterRestart(t *testing.T) {
 				holder := c.startHolder(nodeCount, target)
 				sequence := holder.waitForGrant()
 				load.recordOutage(func() { c.require(c.RestartCluster(c.newContext())) })
-				lock := c.lock(1, target, loftlock.EX)
-				if holder.isRunning() || lock.Sequence() <= sequence {
-					t.Fatalf("sequence %d after %d; the earlier holder runs: %v", lock.Sequence(), sequence, holder.isRunning())
+				next := c.enqueue(1, target, loftlock.EX)
+				c.waitUntil("the holder's lock is valid", holder.isLockValid)
+				next.requireWaiting(0)
+				holder.sendSignal(syscall.SIGKILL)
+				lock := next.waitForGrant()
+				if lock.Sequence() <= sequence {
+					t.Fatalf("sequence %d after %d", lock.Sequence(), sequence)
 				}
 				c.unlock(lock)
 				load.waitForProgress()
 			}
-			load.check(c.listNodes()...)
+			load.check()
+			c.requireNoFence()
 		})
 	}
 }
@@ -297,9 +302,9 @@ func TestJoinAndRollingRestart(t *testing.T) {
 	lock := c.lock(5, target, loftlock.EX)
 	for _, node := range c.listNodes(5) {
 		c.pin(target, node)
-		c.require(c.StopNode(node))
-		c.require(c.RestartNode(c.newContext(), node))
+		c.restartDaemon(node, false)
 		c.requireRetained(lock, target, node)
 	}
-	load.check(c.listNodes(5)...)
+	load.check()
+	c.requireNoFence()
 }

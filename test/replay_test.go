@@ -20,6 +20,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
@@ -296,6 +297,33 @@ func TestReplayWaitsForAStoppedClient(t *testing.T) {
 			receive(t, neighbor.Lost())
 		})
 	}
+}
+
+func TestCloseThatTheDaemonMissedNeedsNoFence(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	client, target := c.dial(3), newResource("/held")
+	_, err := client.Lock(c.newContext(), target, loftlock.EX)
+	c.require(err)
+	next := c.enqueue(1, target, loftlock.EX)
+	c.require(c.PauseNode(3))
+	c.require(client.Close())
+	c.restartDaemon(3, true)
+	next.waitForGrant()
+	c.requireNoFence()
+}
+
+func TestCachedLockSurvivesARestartAndIsStillRevoked(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 2})
+	cache, target := lockcache.New(c.dial(2), lockcache.Config{}), newResource("/cached")
+	pin, err := cache.Pin(c.newContext(), target, loftlock.PR)
+	c.require(err)
+	c.restartDaemon(2, false)
+	next := c.enqueue(1, target, loftlock.EX)
+	c.restartDaemon(2, true)
+	next.requireWaiting(0)
+	pin.Unpin()
+	next.waitForGrant()
+	c.requireNoFence()
 }
 
 func TestClientOfProtocolVersion2GetsItsNodeFenced(t *testing.T) {

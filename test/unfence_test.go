@@ -36,6 +36,11 @@ func TestStorageIsUnfencedOnlyAfterOldHoldersExit(t *testing.T) {
 	holder.waitForGrant()
 	requireAccess(true, "after the start")
 	next := c.enqueue(1, target, loftlock.EX)
+	for _, isKilled := range []bool{false, true} {
+		c.restartDaemon(3, isKilled)
+		requireAccess(true, "after a replay")
+		next.requireWaiting(0)
+	}
 	c.require(c.KillNode(3))
 	next.waitForGrant()
 

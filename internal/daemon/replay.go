@@ -122,8 +122,9 @@ func (d *Daemon) listAwaitedPIDs() (pids []int32) {
 
 // superviseReplay runs outside the loop until the replay has finished or failed.
 func (d *Daemon) superviseReplay() {
-	var awaited, exited []*inheritedSession
+	var exited []*inheritedSession
 	for isRunning := true; isRunning; {
+		var awaited []*inheritedSession
 		err := d.runInline(func() {
 			if isRunning = d.replay.isActive(); isRunning {
 				awaited = d.checkAwaitedSessions(exited)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -96,15 +98,28 @@ func (c *client) postponeClose() bool {
 	// A client that misses EventFatal would replay its released locks to the next daemon, if that found the token.
 	if c.token != 0 && c.registration == registered && !c.hasPeerClosed && c.hasLockState() {
 		c.registration = unregistering
-		d, slot := c.daemon, c.registrySlot
-		d.updateRegistryQueue(func(queue *registryQueue) {
-			queue.removals = append(queue.removals, func() error {
-				defer d.post(func() { c.registration = unregistered; c.close() })
-				return d.registry.Remove(slot)
-			})
+		c.daemon.removeRecord(c.registrySlot, func() {
+			c.daemon.post(func() { c.registration = unregistered; c.close() })
 		})
 	}
 	return c.registration == unregistering
+}
+
+// PrepareClose implements eventloop.SocketHandler. It sends wire.CloseConfirmation once the client's record is removed.
+func (c *client) PrepareClose(descriptor int) {
+	if c.token == 0 || c.registration != registered || c.resumption.phase != resumptionNone || c.isUsedByMount() {
+		return
+	}
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return // The client then tries to resume, which this daemon refuses.
+	}
+	c.registration = unregistered
+	c.daemon.removeRecord(c.registrySlot, func() {
+		confirmation := wire.Event{Type: wire.EventFatal, Payload: []byte(wire.CloseConfirmation)}
+		_ = unix.Sendto(duplicate, confirmation.Append(nil), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil) // It may have exited.
+		_ = unix.Close(duplicate)
+	})
 }
 
 // hasLockState reports whether the client holds or awaits a lock.

@@ -96,7 +96,7 @@ func (c *client) addRecord() {
 		c.openSession()
 	})
 	if !isNeeded && err == nil {
-		d.removeRecord(slot)
+		d.removeRecord(slot, func() {})
 	}
 }
 
@@ -104,7 +104,7 @@ func (c *client) addRecord() {
 func (c *client) unregister() {
 	switch c.registration {
 	case registered:
-		c.daemon.removeRecord(c.registrySlot)
+		c.daemon.removeRecord(c.registrySlot, func() {})
 	case registering:
 		c.daemon.updateRegistryQueue(func(queue *registryQueue) {
 			queue.addedClients = slices.DeleteFunc(queue.addedClients, func(added *client) bool { return added == c })
@@ -112,9 +112,13 @@ func (c *client) unregister() {
 	}
 }
 
-func (d *Daemon) removeRecord(slot int) {
+// removeRecord calls onRemoved outside the loop.
+func (d *Daemon) removeRecord(slot int, onRemoved func()) {
 	d.updateRegistryQueue(func(queue *registryQueue) {
-		queue.removals = append(queue.removals, func() error { return d.registry.Remove(slot) })
+		queue.removals = append(queue.removals, func() error {
+			defer onRemoved()
+			return d.registry.Remove(slot)
+		})
 	})
 }
 

@@ -49,6 +49,10 @@ const (
 	EventResumed
 )
 
+// CloseConfirmation is the payload of the EventFatal that answers the end of a client's output, once the next daemon
+// would no longer wait for its session. Only a session with a token gets it.
+const CloseConfirmation = "the session is closed"
+
 // Status is the reason for which a request failed.
 type Status uint8
 

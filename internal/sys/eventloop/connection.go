@@ -20,6 +20,12 @@ type Handler interface {
 	HandleClose(err error)
 }
 
+// SocketHandler is an optional interface of a Handler.
+type SocketHandler interface {
+	// PrepareClose precedes HandleClose. It may duplicate descriptor, which is valid during the call.
+	PrepareClose(descriptor int)
+}
+
 // Options configures a Connection.
 type Options struct {
 	// ReadLength is the most input that is read in one loop iteration.
@@ -273,6 +279,9 @@ func (c *Connection) ReadInput() {
 	c.input.appendBytes(pool, buffer[consumedLength:end])
 	c.markDirty()
 	if err != nil && !isHandlerBehind {
+		if handler, needsSocket := c.handler.(SocketHandler); needsSocket {
+			handler.PrepareClose(c.descriptor)
+		}
 		c.Close()
 		c.handler.HandleClose(err)
 	}

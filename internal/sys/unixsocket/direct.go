@@ -180,17 +180,21 @@ func (c *DirectConn) waitUntilWritable() error {
 	return cmp.Or(c.output.epoll.Read(isReady), c.controlEpoll(&c.output, unix.EPOLL_CTL_DEL, 0))
 }
 
-// HasHungUp reports whether the other side has closed its output, even if input remains.
-func (c *DirectConn) HasHungUp() (hasHungUp bool) {
-	_ = c.output.epoll.Control(func(uintptr) { hasHungUp = HasHungUp(c.socket) }) // It fails after Close.
-	return hasHungUp
-}
-
-// HasHungUp is [DirectConn.HasHungUp] for a descriptor.
-func HasHungUp(socket int) bool {
-	descriptors := [...]unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}
-	count, _ := unix.Ppoll(descriptors[:], &unix.Timespec{}, nil)
-	return count > 0
+// Duplicate returns another connection for the same socket, which stays open after Close.
+func (c *DirectConn) Duplicate() (*net.UnixConn, error) {
+	var descriptor int
+	var err error
+	controlError := c.output.epoll.Control(func(uintptr) {
+		descriptor, err = unix.FcntlInt(uintptr(c.socket), unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = cmp.Or(controlError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err)); err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(descriptor), "socket")
+	defer func() { _ = file.Close() }()
+	connection, err := net.FileConn(file)
+	duplicate, _ := connection.(*net.UnixConn)
+	return duplicate, err
 }
 
 // SetDeadline makes Read and Write fail from deadline on.

@@ -1,0 +1,33 @@
+package registry
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestSessionsAreInheritedWithTheirTokensUntilTheyAreRemoved(t *testing.T) {
+	directory := t.TempDir()
+	process, _ := startProcess(t)
+	first := openRegistry(t, directory, 10)
+	// A record without a token has the bytes that release a0055ae writes.
+	expected := []Session{{process, 10, first.NewToken()}, {process, 10, 0}, {process, 10, first.NewToken()}}
+	for _, session := range expected {
+		if _, err := first.Add(process, session.Token); err != nil {
+			t.Fatal(err)
+		}
+	}
+	openRegistry(t, directory, 20) // It exits before it joins.
+	third := openRegistry(t, directory, 30)
+	if sessions := third.ListInheritedSessions(); !slices.Equal(sessions, expected) {
+		t.Fatalf("ListInheritedSessions = %v, expected %v", sessions, expected)
+	}
+	if replaceable := third.ListReplaceableIncarnations(); !slices.Equal(replaceable, []uint64{20, 10}) {
+		t.Fatalf("ListReplaceableIncarnations = %v, expected [20 10]", replaceable)
+	}
+	if err := third.RemoveInherited(10); err != nil {
+		t.Fatal(err)
+	}
+	if clients := slices.Concat(third.ListInheritedClients(), openRegistry(t, directory, 40).ListInheritedClients()); len(clients) > 0 {
+		t.Fatalf("the inherited clients are %v after their removal", clients)
+	}
+}
