@@ -89,7 +89,7 @@ func (d *Directory) prioritizePlacement(groupCell arena.Cell) {
 func (d *Directory) findUserWithoutCredit(groupCell arena.Cell) view.MemberID {
 	users := d.listUsers(groupCell)
 	for index := range users.Len() {
-		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && d.claims[groupCell] == nil && !d.IsReplaced(user) {
+		if user := users.Get(index); !d.Network.HasCredit(user, network.Bulk) && d.claims[groupCell] == nil {
 			return user
 		}
 	}

@@ -39,7 +39,9 @@ func (t *Table) ChangeOwner(cell arena.Cell, request *Request, keepsState bool) 
 		return
 	}
 	if lock.IsWaiting() {
-		t.findWaiter(cell).setState(ticketImported)
+		if t.findWaiter(cell).setState(ticketImported); request.Range != nil {
+			t.getRangeIndex(lock).makePending(t.findClaim(cell))
+		}
 	}
 	t.getQueue(lock.file, lock.Kind).restartTickets()
 }

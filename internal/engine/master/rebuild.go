@@ -164,8 +164,6 @@ func (m *Master) requestCollections(current *transition) {
 	if state.isExpedited {
 		class = network.Notice
 	}
-	state.unrequested = slices.DeleteFunc(state.unrequested, m.IsReplaced)
-	state.unexpedited = slices.DeleteFunc(state.unexpedited, m.IsReplaced)
 	state.unrequested = slices.DeleteFunc(state.unrequested, func(user view.MemberID) bool {
 		hasCredit := m.Network.HasCredit(user, class)
 		if hasCredit {

@@ -44,6 +44,10 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 	switch {
 	case m.IsInChild(cell, file), current.rebuilt != nil && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
 		answer.Outcome = peer.OutcomeRedirected
+	case current.rebuilt != nil && !m.hasAdoptionMemory(&current):
+		m.stopImport(current.rebuilt)
+		network.Send(m.Network, sender, peer.NotMaster{Reference: message.Reference})
+		return
 	// The old copy of an absentee that still runs would release the predecessor's locks.
 	case partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning),
 		m.IsPurging() && !m.purgeFile(cell, file), !m.hasAdoptionMemory(&current):
@@ -81,7 +85,9 @@ func (m *Master) hasAdoptionMemory(current *adoption) bool {
 
 // adoptLocks adopts the items in order, up to the first that waits or that the predecessor did not have, and answers.
 func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
-	groupCopy, previousLength, isHeld := m.GetCopy(current.cell), m.Cells.Len(), current.Ticket == 0
+	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
+	// A held lock keeps its sequence number. One for a new grant is not known before the delegates have been asked.
+	canGrant := current.Ticket == 0 || m.rounds[current.cell] == nil
 	locks := make([]arena.Cell, 0, resource.KindCount)
 	for index := range int(current.Acquisition.ItemCount) {
 		lockCell := m.adoptLock(current, index)
@@ -89,17 +95,19 @@ func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
 			answer.Outcome = peer.OutcomeLost
 			break
 		}
-		if locks = append(locks, lockCell); isHeld {
-			m.sendValue(current.Reference, m.Table.GetLock(lockCell), network.Reply)
-			answer.GrantedCount++
-		} else if m.Table.GetLock(lockCell).IsWaiting() {
+		lock := m.Table.GetLock(lockCell)
+		if locks = append(locks, lockCell); lock.IsWaiting() && current.Ticket != 0 {
+			if canGrant || index == 0 {
+				answer.Sequence = m.Table.DescribeLock(lockCell).Ticket
+			}
 			break
 		}
+		if canGrant {
+			m.grantAdopted(current, lock, answer)
+		}
 	}
-	if isHeld {
-		answer.Sequence = m.AdvanceClock(1)
-	} else if answer.Outcome = peer.OutcomeAdopted; len(locks) > 0 {
-		answer.Sequence = m.Table.DescribeLock(locks[0]).Ticket
+	if current.Ticket != 0 {
+		answer.Outcome = peer.OutcomeAdopted
 	}
 	m.sendAnswer(current.owner, answer)
 	for _, lockCell := range locks {
@@ -108,6 +116,15 @@ func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
 	if m.chargeCopy(current.cell, groupCopy, previousLength); current.Acquisition.Options&peer.OptionValue != 0 {
 		m.protectValues(current.cell)
 	}
+}
+
+func (m *Master) grantAdopted(current *adoption, lock *locktable.Lock, answer *peer.Answer) {
+	m.sendValue(current.Reference, lock, network.Reply)
+	if current.Ticket != 0 {
+		answer.SharedSequences[answer.GrantedCount] = m.AdvanceClock(1)
+		answer.NeedsAcknowledgement = answer.NeedsAcknowledgement || lock.NeedsAcknowledgement()
+	}
+	answer.GrantedCount++
 }
 
 // adoptLock returns the successor's lock for an item, or zero.

@@ -85,7 +85,7 @@ func (c *credit) setLimit(linkBytes int64) {
 // HasCredit reports whether a message of class may be sent to a member. One for a dead member may, and is dropped.
 func (n *Network) HasCredit(id view.MemberID, class Class) bool {
 	receiver := n.findMember(id)
-	return receiver == nil || receiver.used[class] < receiver.limits[class]
+	return receiver == nil || receiver.used[class] < receiver.limits[class] || receiver.isReplaced
 }
 
 // extendCharge counts a message of length bytes that has just been added to the link.

@@ -49,6 +49,9 @@ func (m *member) CanReceive(clock uint64) bool {
 
 // ReceiveFrame implements link.Receiver.
 func (m *member) ReceiveFrame(clock uint64, body []byte) error {
+	if m.isReplaced { // a late message could undo what the successor has done
+		return nil
+	}
 	m.network.Clock = max(m.network.Clock, clock)
 	m.frameEpoch, m.frameAt = uint32(clock>>view.CounterBits), *m.network.now
 	m.returnCredit()

@@ -75,7 +75,7 @@ type Network struct {
 	members []*member // in the order of the view
 
 	encoder peer.Coder
-	// dropped takes the messages for dead members.
+	// dropped takes the messages for dead and replaced members.
 	dropped      []byte
 	ready, taken []view.MemberID
 	// recentWriteCount is averagedStepCount times the moving average of a step's writes.
@@ -137,7 +137,7 @@ func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
 		if current.isDemoted = listed.IsDemoted(); current.isDemoted {
 			n.Demoted = append(n.Demoted, listed.ID)
 		}
-		if listed.Successor != 0 {
+		if current.isReplaced = listed.Successor != 0; current.isReplaced {
 			n.Replaced = append(n.Replaced, listed.ID)
 		}
 	}

@@ -54,7 +54,7 @@ var timings = [peer.TypeCount]Timing{
 // Allocate queues a message of length bytes for a member, and returns the buffer that the caller must fill at once.
 func (n *Network) Allocate(id view.MemberID, class Class, timing Timing, length int) []byte {
 	receiver := n.findMember(id)
-	if receiver == nil {
+	if receiver == nil || receiver.isReplaced {
 		n.dropped = slices.Grow(n.dropped, length)
 		return n.dropped[:length]
 	}

@@ -16,9 +16,9 @@ const (
 
 type suspicion struct {
 	// The peer had a request to answer and was at checkedOffset in the last silentCheckCount checks.
-	checkedOffset    uint64
-	silentCheckCount int
-	isDemoted        bool
+	checkedOffset         uint64
+	silentCheckCount      int
+	isDemoted, isReplaced bool
 	// frameEpoch and frameAt describe the peer's last frame.
 	frameEpoch uint32
 	frameAt    time.Duration

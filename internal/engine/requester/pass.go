@@ -99,7 +99,7 @@ func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, 
 		if lock.has(lockUnconfirmed) {
 			lock.flags = lock.flags&^lockUpdating | lockDirty
 			location.flags |= needsUpdates
-		} else if lock.has(lockHasRequest) && !lock.has(lockCombined) {
+		} else if lock.has(lockHasRequest) && r.getRequest(lock.parent).state < requestDeferred {
 			r.getRequest(lock.parent).state = requestUnsent
 		}
 	case kind == needsRefusal:

@@ -116,14 +116,17 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 		r.postponeRequest(groupCell, cell)
 	case answer.Outcome == peer.OutcomeAdopted:
 		r.deleteReplay(cell)
+		if r.acceptGrants(r.getLocation(groupCell).master, cell, answer) {
+			break
+		}
 		if answer.Sequence == replay.Ticket {
-			r.recordTicket(locks[0], replay.Ticket)
+			r.recordTicket(locks[request.grantedCount], replay.Ticket)
 		}
 		r.unlistRequest(groupCell, cell)
 		r.submitRequest(groupCell, cell)
 	default:
 		for index, lockCell := range locks {
-			answer.SharedSequences[index] = replay.Sequences[r.getLock(lockCell).getKind()]
+			answer.SharedSequences[index] = max(replay.Sequences[r.getLock(lockCell).getKind()], 1)
 		}
 		return false
 	}

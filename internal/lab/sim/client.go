@@ -22,6 +22,9 @@ type client struct {
 	unconfirmed []uint32
 	// onEvent, if not nil, sees each event before the model does.
 	onEvent func(*wire.Event)
+	// missesEvents is set once the daemon, which is about to exit, writes nothing more to the client.
+	missesEvents bool
+	replay       *clientReplay
 }
 
 func newClient(s *simulation, home *node) *client {
@@ -42,7 +45,7 @@ func (c *client) reconnect() {
 	c.simulation.tracef("%v disconnects", c)
 	c.simulation.model.removeClient(c)
 	c.node.engine.CloseSession(c.session)
-	c.requests, c.locks, c.unconfirmed = nil, nil, nil
+	c.requests, c.locks, c.unconfirmed, c.replay = nil, nil, nil, nil
 	c.connect()
 }
 
@@ -53,17 +56,28 @@ func (c *client) send(message wire.Request) {
 		c.simulation.tracef("%v sends type=%d id=%d handle=%d flags=%#x mode=%v modes=%v name=%.30s",
 			c, message.Type, message.ID, message.Handle, message.Flags, message.Mode, message.Modes, message.Name)
 	}
-	c.simulation.takeEngineStep(c.node, func() { c.node.engine.HandleRequest(c.session, &message) })
+	if !c.node.hasExited {
+		c.simulation.takeEngineStep(c.node, func() { c.node.engine.HandleRequest(c.session, &message) })
+	}
+}
+
+// sendRequest sends a lock or conversion. replay may be nil.
+func (c *client) sendRequest(pending *request, replay *wire.Replay) {
+	message := wire.Request{
+		Type: wire.RequestLock, ID: pending.id, Name: []byte(pending.name), Modes: pending.modes,
+		Flags: pending.flags | wire.FlagReportQueued, Owner: pending.owner, Replay: replay,
+	}
+	if lock := pending.converted; lock != nil {
+		message.Type, message.Handle, message.Mode = wire.RequestConvert, lock.handle, pending.modes[lock.key.kind]
+	} else if pending.byteRange != nil {
+		message.Range = new(pending.byteRange.Range)
+	}
+	c.send(message)
 }
 
 func (c *client) lock(name string, modes [resource.KindCount]resource.Mode, flags wire.Flags, owner uint32) {
-	pending := c.startRequest(&request{name: name, modes: modes, flags: flags})
-	c.send(wire.Request{
-		Type: wire.RequestLock, ID: pending.id, Name: []byte(name), Modes: modes, Flags: flags | wire.FlagReportQueued,
-		Owner: owner,
-	})
+	c.sendRequest(c.startRequest(&request{name: name, modes: modes, flags: flags, owner: owner}), nil)
 }
-
 func (c *client) startRequest(pending *request) *request {
 	c.lastID++
 	pending.client, pending.id = c, c.lastID
@@ -86,13 +100,9 @@ func (c *client) downgrade(lock *heldLock, mode resource.Mode, options releaseOp
 }
 
 func (c *client) convert(lock *heldLock, mode resource.Mode, flags wire.Flags) {
-	modes := [resource.KindCount]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
-	modes[lock.key.kind] = mode
+	modes := selectKind(lock.key.kind, mode)
 	lock.conversion = c.startRequest(&request{name: lock.key.name, modes: modes, flags: flags, converted: lock})
-	c.send(wire.Request{
-		Type: wire.RequestConvert, ID: lock.conversion.id, Handle: lock.handle, Mode: mode,
-		Flags: flags | wire.FlagReportQueued,
-	})
+	c.sendRequest(lock.conversion, nil)
 }
 
 // releaseOptions holds the optional parts of a downgrade or an unlock.
@@ -157,6 +167,12 @@ func (c *client) receive(event *wire.Event) {
 	}
 	eventHash := uint64(event.Type)<<56 + uint64(s.step)<<24 + uint64(event.ID) + event.Grants[0].Sequence
 	s.result.Digest = s.result.Digest*1099511628211 ^ eventHash
+	if c.missesEvents && event.Type == wire.EventFailed {
+		clear(c.findRequest(event.ID).tickets[:]) // its replay is a new request
+	}
+	if c.missesEvents || c.receiveReplayAnswer(event) {
+		return
+	}
 	if c.onEvent != nil {
 		c.onEvent(event)
 	}
@@ -166,7 +182,12 @@ func (c *client) receive(event *wire.Event) {
 	case wire.EventFailed:
 		s.model.checkFailure(c.takeRequest(event.ID), event)
 	case wire.EventQueued:
-		s.model.recordTicket(c.findRequest(event.ID), event.Kind, event.Ticket)
+		queued := c.findRequest(event.ID)
+		s.model.recordTicket(queued, event.Kind, event.Ticket)
+		queued.position = wire.Replay{Ticket: event.Ticket, Kind: event.Kind}
+		for kind, grant := range event.Grants {
+			queued.position.Handles[kind] = grant.Handle
+		}
 	case wire.EventReleased, wire.EventDowngraded:
 		if !slices.Contains(c.unconfirmed, event.Handle) {
 			s.failf("%v got a confirmation for handle %d that it did not ask for", c, event.Handle)
@@ -212,7 +233,7 @@ func (c *client) receiveGrant(granted *request, event *wire.Event) {
 		if lock == nil {
 			lock = &heldLock{
 				client: c, key: granted.getKey(resource.Kind(kind)), handle: grants[0].Handle, flags: granted.flags,
-				isFiller: strings.HasPrefix(granted.name, "/filler"), byteRange: granted.byteRange,
+				isFiller: strings.HasPrefix(granted.name, "/filler"), byteRange: granted.byteRange, owner: granted.owner,
 			}
 			c.locks = append(c.locks, lock)
 		}

@@ -43,6 +43,11 @@ type node struct {
 	isCrashed   bool
 	// isFencePending is set once the node will be fenced. Until then it may still run.
 	isFencePending bool
+	// A daemon that has exited is also crashed, but its clients keep their locks.
+	hasExited bool
+	// predecessor is nil once the node's clients have resumed.
+	predecessor    *node
+	replayDeadline time.Duration
 }
 
 func (s *simulation) isRunning(candidate *node) bool {
@@ -125,7 +130,7 @@ func (s *simulation) startEngine(added *node, firstView *view.View) {
 		s.failf("start node %d: %v", added.member.ID, err)
 	}
 	added.view = firstView
-	for range 3 {
+	for len(added.clients) < 3 {
 		added.clients = append(added.clients, newClient(s, added))
 	}
 }
@@ -188,7 +193,9 @@ func (s *simulation) runEngine(target *node) {
 	workPerAnswer := s.scenario.fillerNameLength / 3
 	excessWork, idleRunCount := 0, 0
 	for isBusy := true; isBusy; {
-		idleRunCount++
+		if idleRunCount++; target.predecessor != nil {
+			s.advanceSuccession(target)
+		}
 		requestCount := target.countRequests()
 		work := s.takeEngineStep(target, func() { target.runAt = target.engine.Run() })
 		if work > 0 {
@@ -264,18 +271,21 @@ func (s *simulation) setView(target *node, next *view.View) {
 	target.engine.ApplyView(next)
 }
 
+func (s *simulation) hasSurvivor(target *node) bool {
+	return slices.ContainsFunc(s.nodes, func(other *node) bool {
+		return other != target && !other.isFencePending && !isReplaced(other) && !other.member.Draining
+	})
+}
+
 func (s *simulation) injectNodeFault(kind action, target *node) {
 	duration := s.drawDuration(20 * s.scenario.maxTimeStep)
-	hasSuccessor := slices.ContainsFunc(s.nodes, func(other *node) bool {
-		return other != target && !other.isFencePending && !other.member.Draining
-	})
 	s.tracef("fault %d on node %d", kind, target.member.ID)
 	switch {
 	case kind == actionPauseNode:
 		target.pausedUntil = s.now + duration
 	case kind == actionSuspendNode:
 		target.suspendedUntil = s.now + duration
-	case !hasSuccessor || s.isProtected(target):
+	case !s.hasSurvivor(target) || s.isProtected(target):
 	case kind == actionDrain:
 		target.member.Draining = true
 		s.commitView()
@@ -301,14 +311,19 @@ func (s *simulation) fenceNode() {
 // stopNode is the fence: it ends a node's engine and its clients' locks.
 func (s *simulation) stopNode(target *node) {
 	s.tracef("node %d is fenced", target.member.ID)
-	s.result.FencedCount++
-	s.model.recordQueueOrder(target)
+	if slices.Contains(s.nodes, target.predecessor) {
+		s.stopNode(target.predecessor)
+	}
+	if !target.hasExited {
+		s.result.FencedCount++
+		s.model.recordQueueOrder(target)
+	}
 	for _, fenced := range target.clients {
 		s.model.removeClient(fenced)
 	}
 	s.closeEngine(target)
 	target.isCrashed = true
-	s.nodes = slices.DeleteFunc(s.nodes, func(member *node) bool { return member == target })
+	s.nodes = slices.DeleteFunc(slices.Clone(s.nodes), func(member *node) bool { return member == target })
 }
 
 func (s *simulation) closeEngine(target *node) {

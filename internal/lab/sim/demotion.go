@@ -14,34 +14,37 @@ import (
 
 // RunWithDemotion is Run with demotions and promotions.
 func RunWithDemotion(seed uint64, trace io.Writer) (Result, error) {
-	return simulate(seed, trace, func(s *simulation) {
-		s.scenario = drawScenario(s.random)
-		scenario := &s.scenario
-		scenario.allowsDemotion, scenario.nodeCount = true, max(scenario.nodeCount, 3)
-		scenario.omitsValues = s.random.IntN(4) != 0
-		scenario.weights[actionMigrate] /= drawElement(s.random, 1, 8, 1000)
-		scenario.policy.Disabled = s.random.IntN(2) == 0 && scenario.policy.Variant == nil
-		if s.random.IntN(3) != 0 { // frequent other views would end most handovers before they complete
-			for _, kind := range []action{actionCrash, actionIsolate, actionJoin, actionDrain, actionNewEpoch} {
-				scenario.weights[kind] /= drawElement(s.random, 4, 1000)
-			}
+	return simulate(seed, trace, func(s *simulation) { s.runWithDemotion(s.changeDemotion) })
+}
+
+// runWithDemotion calls injectFault at random steps.
+func (s *simulation) runWithDemotion(injectFault func()) {
+	s.scenario = drawScenario(s.random)
+	scenario := &s.scenario
+	scenario.allowsDemotion, scenario.nodeCount = true, max(scenario.nodeCount, 3)
+	scenario.omitsValues = s.random.IntN(4) != 0
+	scenario.weights[actionMigrate] /= drawElement(s.random, 1, 8, 1000)
+	scenario.policy.Disabled = s.random.IntN(2) == 0 && scenario.policy.Variant == nil
+	if s.random.IntN(3) != 0 { // frequent other views would end most handovers before they complete
+		for _, kind := range []action{actionCrash, actionIsolate, actionJoin, actionDrain, actionNewEpoch} {
+			scenario.weights[kind] /= drawElement(s.random, 4, 1000)
 		}
-		scenario.readPercent = drawElement(s.random, scenario.readPercent, 75, 92)
-		scenario.passiveNodeCount = s.random.IntN(scenario.nodeCount - 1)
-		scenario.groupCount *= drawElement(s.random, 1, 3)
-		scenario.maxBurstLength = drawElement(s.random, 0, 5)
-		period := drawElement(s.random, 30, 150, 400)
-		s.join(scenario.nodeCount)
-		if scenario.workload == workloadPressure {
-			s.fillCluster()
+	}
+	scenario.readPercent = drawElement(s.random, scenario.readPercent, 75, 92)
+	scenario.passiveNodeCount = s.random.IntN(scenario.nodeCount - 1)
+	scenario.groupCount *= drawElement(s.random, 1, 3)
+	scenario.maxBurstLength = drawElement(s.random, 0, 5)
+	period := drawElement(s.random, 30, 150, 400)
+	s.join(scenario.nodeCount)
+	if scenario.workload == workloadPressure {
+		s.fillCluster()
+	}
+	for range scenario.stepCount {
+		if s.takeStep(actionCount); s.random.IntN(period) == 0 {
+			injectFault()
 		}
-		for range scenario.stepCount {
-			if s.takeStep(actionCount); s.random.IntN(period) == 0 {
-				s.changeDemotion()
-			}
-		}
-		s.checkLiveness()
-	})
+	}
+	s.checkLiveness()
 }
 
 func isDemoted(candidate *node) bool { return candidate.member.IsDemoted() }
@@ -51,6 +54,7 @@ func (s *simulation) changeDemotion() {
 	demoted := pick(s.random, s.nodes, isDemoted)
 	serving := slices.DeleteFunc(slices.Clone(s.nodes), isDemoted)
 	switch {
+	case demoted != nil && demoted.hasExited:
 	case demoted != nil && s.random.IntN(5) != 0:
 		s.promote(demoted)
 	case len(serving) >= 2:
@@ -112,8 +116,10 @@ func (s *simulation) renewServiceLease(target *node, now time.Duration) {
 }
 
 func (s *simulation) promoteAll() {
-	for _, member := range s.nodes {
-		if isDemoted(member) && s.hosted == nil {
+	for _, member := range slices.Clone(s.nodes) {
+		if awaitsSuccessor(member) {
+			s.startSuccessor(member)
+		} else if isDemoted(member) && !member.hasExited && s.hosted == nil {
 			s.promote(member)
 		}
 	}

@@ -45,6 +45,9 @@ type heldLock struct {
 	isFiller   bool
 	byteRange  *ownedRange
 	sequence   uint64
+	owner      uint32
+	// previousHandle is that of the daemon's predecessor.
+	previousHandle uint32
 }
 
 type request struct {
@@ -57,6 +60,9 @@ type request struct {
 	isCanceled     bool
 	byteRange      *ownedRange
 	hasMetConflict bool
+	owner          uint32
+	// position is what the last Queued event has said.
+	position wire.Replay
 	// mayPass is set once the owner of byteRange may have had another lock on the resource, which may block waiters.
 	mayPass bool
 	// sequenceFloors holds each resource's highest sequence number when the request was sent.

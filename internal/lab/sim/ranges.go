@@ -42,12 +42,13 @@ func (s *simulation) drawRange() resource.Range {
 }
 
 func (c *client) lockRange(name string, requested resource.Range, mode resource.Mode, flags wire.Flags, owner uint32) {
-	modes := selectWrite(mode)
-	pending := c.startRequest(&request{
-		name: name, modes: modes, flags: flags, byteRange: &ownedRange{requested, c, c.session},
-	})
-	c.send(wire.Request{
-		Type: wire.RequestLock, ID: pending.id, Name: []byte(name), Modes: modes, Range: &requested,
-		Flags: flags | wire.FlagReportQueued, Owner: owner,
-	})
+	c.sendRequest(c.startRequest(&request{
+		name: name, modes: selectWrite(mode), flags: flags, owner: owner, byteRange: &ownedRange{requested, c, c.session},
+	}), nil)
+}
+
+func (r *ownedRange) setSession(session engine.SessionID) {
+	if r != nil {
+		r.session = session
+	}
 }

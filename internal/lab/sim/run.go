@@ -18,6 +18,7 @@ type Result struct {
 	GrantCount, QueuedCount, RefusedCount, VictimCount, ValidValueCount         int
 	MigrationCount, RebuiltCount, UnmasteredCount, FencedCount, DemotionCount   int
 	DelegatedCount, RangeCount, TakeoverCount, PartialGrantCount, CombinedCount int
+	RestartCount, ReplayedCount                                                 int
 	// Digest summarizes every client event, for the check that a seed replays.
 	Digest uint64
 }
@@ -206,7 +207,7 @@ func (s *simulation) checkLiveness() {
 func (s *simulation) findLeakingNode() *node {
 	return pick(s.random, s.nodes, func(candidate *node) bool {
 		statistics := candidate.engine.GetStatistics()
-		return statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0 ||
+		return candidate.hasExited || statistics.UsedBytes != statistics.BufferBytes || statistics.RecoveringCount != 0 ||
 			s.queryCounts[candidate] != 0
 	})
 }

@@ -69,6 +69,8 @@ func (r *Result) add(other Result) {
 	r.CombinedCount += other.CombinedCount
 	r.FencedCount += other.FencedCount
 	r.DemotionCount += other.DemotionCount
+	r.RestartCount += other.RestartCount
+	r.ReplayedCount += other.ReplayedCount
 }
 
 func TestSeeds(t *testing.T) {

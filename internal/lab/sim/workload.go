@@ -102,11 +102,20 @@ func (s *simulation) drawReleaseOptions(lock *heldLock) releaseOptions {
 
 // selectWrite returns the modes of a request for the write kind alone.
 func selectWrite(mode resource.Mode) [resource.KindCount]resource.Mode {
-	return [resource.KindCount]resource.Mode{resource.NoMode, mode, resource.NoMode}
+	return selectKind(resource.Write, mode)
+}
+
+func selectKind(kind resource.Kind, mode resource.Mode) [resource.KindCount]resource.Mode {
+	modes := [resource.KindCount]resource.Mode{resource.NoMode, resource.NoMode, resource.NoMode}
+	modes[kind] = mode
+	return modes
 }
 
 func (c *client) act() {
 	s := c.simulation
+	if c.missesEvents || c.node.predecessor != nil {
+		return
+	}
 	if s.isFinishing || c.node.member.Draining || int(c.node.member.ID) <= s.scenario.passiveNodeCount {
 		c.finish()
 		return

@@ -15,8 +15,8 @@ const (
 	OutcomeDeadlock
 	OutcomeRefused
 	OutcomeRedirected // the file belongs to a child of the fragment
-	// OutcomeAdopted says that the master has kept what it could of a waiting Replay, which an
-	// Acquire must now repeat. Sequence is the ticket of the first item, or zero.
+	// OutcomeAdopted says that the master has kept what it could of a waiting Replay, whose rest
+	// an Acquire must now repeat. Sequence is the ticket of the first item that is not granted, or zero.
 	OutcomeAdopted
 	OutcomeLost // the predecessor did not have the locks of a Replay
 	outcomeCount

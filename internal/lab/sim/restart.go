@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+)
+
+// This file stands in for membership and the daemon when a node's daemon is replaced. replay.go has the clients' part.
+
+// RunWithRestarts is RunWithDemotion with daemons that exit, and mostly have a successor.
+func RunWithRestarts(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, func(s *simulation) {
+		s.runWithDemotion(func() {
+			if s.random.IntN(6) == 0 {
+				s.changeDemotion()
+			} else {
+				s.advanceRestart()
+			}
+		})
+	})
+}
+
+func isReplaced(candidate *node) bool { return candidate.member.Successor != 0 }
+
+func awaitsSuccessor(candidate *node) bool {
+	return candidate.hasExited && !isReplaced(candidate) && !candidate.isFencePending
+}
+
+// advanceRestart mostly gives an exited daemon its successor before another exits. Some
+// clients miss the last events of a daemon, and it misses the last requests of some.
+func (s *simulation) advanceRestart() {
+	if exited := pick(s.random, s.nodes, awaitsSuccessor); exited != nil && s.random.IntN(5) != 0 {
+		s.startSuccessor(exited)
+		return
+	}
+	canExit := func(n *node) bool {
+		return s.isRunning(n) && !n.isFencePending && !n.member.Draining && n.predecessor == nil
+	}
+	target := pick(s.random, s.nodes, canExit)
+	if target == nil {
+		return
+	}
+	for _, c := range target.clients {
+		c.missesEvents = s.random.IntN(2) == 0 && !slices.ContainsFunc(c.requests, (*request).isLateralConversion)
+		for range s.random.IntN(12) {
+			s.takeStep(actionMigrate)
+		}
+	}
+	s.exitDaemon(target)
+	for range s.random.IntN(4) {
+		drawElement(s.random, target.clients...).act()
+	}
+	if s.random.IntN(2) == 0 {
+		s.startSuccessor(target)
+	}
+}
+
+func (s *simulation) exitDaemon(target *node) {
+	s.tracef("node %d exits", target.member.ID)
+	s.model.recordQueueOrder(target)
+	target.isCrashed, target.hasExited = true, true
+	for _, c := range target.clients {
+		s.model.recordAbandonment(c)
+	}
+}
+
+// startSuccessor commits the view with both daemons. The successor gets the shards that its predecessor still has.
+func (s *simulation) startSuccessor(exited *node) *node {
+	s.lastMemberID++
+	added := &node{
+		member:      view.Member{ID: s.lastMemberID, Node: exited.member.Node, CapBytes: exited.member.CapBytes},
+		predecessor: exited, replayDeadline: s.now + time.Minute,
+	}
+	s.tracef("node %d succeeds node %d", added.member.ID, exited.member.ID)
+	if exited.member.Successor = added.member.ID; !isDemoted(exited) {
+		exited.member.DemotedEpoch = uint32(len(s.views) + 1)
+	}
+	s.addNode(added)
+	s.appendView(func(next *view.View) {
+		next.Shards = slices.Clone(next.Shards)
+		for index, shard := range next.Shards {
+			if shard.Owner == exited.member.ID {
+				next.Shards[index] = view.Shard{Owner: added.member.ID, Epoch: next.Epoch}
+			}
+		}
+	})
+	added.clients, exited.clients = exited.clients, nil
+	s.startEngine(added, s.views[len(s.views)-1])
+	s.enter(added)
+	for _, c := range added.clients {
+		c.node = added
+		c.connect()
+	}
+	for _, c := range added.clients {
+		c.startReplay()
+	}
+	s.runEngine(added)
+	return added
+}
+
+// advanceSuccession does the work of a successor's daemon and clients before its engine runs.
+func (s *simulation) advanceSuccession(successor *node) {
+	// Only a lack of memory may keep a replay from finishing. The daemon then has its node fenced.
+	if !s.isFinishing {
+		successor.replayDeadline = s.now + time.Minute
+	} else if s.now > successor.replayDeadline && s.scenario.workload == workloadPressure {
+		if successor.isFencePending = true; !s.hasSurvivor(successor) {
+			s.join(1)
+		}
+	}
+	hasEnded := true
+	for _, c := range successor.clients {
+		hasEnded = c.continueReplay() && hasEnded
+	}
+	switch predecessor := successor.predecessor; {
+	case !hasEnded:
+	case !s.knowsPeer(successor, predecessor):
+		successor.predecessor = nil
+		s.result.RestartCount++
+		for _, c := range successor.clients {
+			c.resume()
+		}
+	case slices.Contains(s.nodes, predecessor):
+		if successor.engine.FinishReplay(); successor.engine.IsReplayFinished() && !successor.isFencePending {
+			s.stopNode(predecessor)
+			s.appendView(func(*view.View) {})
+		}
+	}
+}
