@@ -46,6 +46,9 @@ func (t *Table) ChangeOwner(cell arena.Cell, request *Request, keepsState bool) 
 	t.getQueue(lock.file, lock.Kind).restartTickets()
 }
 
+// RepeatNotifications takes a lock whose requester has ignored the notifications so far.
+func (t *Table) RepeatNotifications(cell arena.Cell) { t.clearNotifications(cell, t.GetLock(cell)) }
+
 func (q queue) restartTickets() {
 	q.firstUnacknowledged = q.waiters
 	q.flags &^= queueHasFullWindow

@@ -30,6 +30,8 @@ const (
 	// A claim is narrowed after minReadCount requests of other nodes, and at most once in narrowingInterval.
 	minReadCount      = 8
 	narrowingInterval = time.Second
+	// The scan of a group below smallGroupCells needs no work budget.
+	smallGroupCells = 64
 	// readCounterCount is the number of groups whose requests can be counted at once.
 	readCounterCount = 4096
 )
@@ -153,7 +155,8 @@ func (m *Master) countRemoteRequest(cell arena.Cell, groupCopy *Copy) {
 		*counter = readCounter{cell: cell, narrowedAt: placement.ToShortTick(m.Now - 2*narrowingInterval)}
 	}
 	counter.count++
-	if counter.count >= minReadCount && m.GetElapsed(counter.narrowedAt) > narrowingInterval || m.ClaimsEagerly {
+	isDue := counter.count >= minReadCount && m.GetElapsed(counter.narrowedAt) > narrowingInterval
+	if (isDue || m.ClaimsEagerly) && (groupCopy.CellCount < smallGroupCells || m.Cells.HasWorkBudget()) {
 		counter.count, counter.narrowedAt = 0, placement.ToShortTick(m.Now)
 		m.narrowClaim(cell, groupCopy)
 	}

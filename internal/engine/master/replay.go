@@ -131,10 +131,10 @@ func (m *Master) grantAdopted(current *adoption, lock *locktable.Lock, answer *p
 func (m *Master) adoptLock(current *adoption, index int) arena.Cell {
 	request := current.buildRequest(index)
 	lockCell := m.Table.FindLock(current.cell, current.owner, request.ID)
-	if lockCell == 0 {
-		if lockCell = m.findPreviousLock(current, index, request); lockCell != 0 {
-			m.Table.ChangeOwner(lockCell, request, current.Ticket != 0 || current.IsConverting)
-		}
+	if lockCell != 0 {
+		m.Table.RepeatNotifications(lockCell)
+	} else if lockCell = m.findPreviousLock(current, index, request); lockCell != 0 {
+		m.Table.ChangeOwner(lockCell, request, current.Ticket != 0 || current.IsConverting)
 	}
 	wasWaiting := current.Ticket != 0 && request.Kind == current.WaitingKind
 	switch {

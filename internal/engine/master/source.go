@@ -141,9 +141,16 @@ func (m *Master) ResumeAccepted() {
 	}
 }
 
+// wouldRiskValues reports whether a promotion, which may come at any moment, would discard the frozen copy's value blocks.
+func (m *Master) wouldRiskValues(groupCopy *Copy) bool {
+	shard := m.GetShard(m.Groups.Get(groupCopy.Group).Hash)
+	return groupCopy.flags&keepsValues != 0 &&
+		slices.ContainsFunc(m.Network.Demoted, func(id view.MemberID) bool { return m.View.FindMember(id).DemotedEpoch == shard.Epoch })
+}
+
 func (m *Master) freeze(current *transition) {
 	groupCopy := m.GetCopy(current.cell)
-	if int(groupCopy.CellCount) > current.outgoing.offeredCells {
+	if int(groupCopy.CellCount) > current.outgoing.offeredCells || m.wouldRiskValues(groupCopy) {
 		m.abortMigration(current)
 		return
 	}

@@ -109,6 +109,7 @@ func (m *Master) removeDeadUsers(current *transition) {
 		slices.ContainsFunc(current.owners, isDead) {
 		m.abandonRebuild(current, peer.AssignUnbalanced)
 	} else {
+		m.wakeParked(&state.parked)
 		m.transfers.Schedule(current)
 	}
 }

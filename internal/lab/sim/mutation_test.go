@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -110,6 +111,18 @@ var mutations = []mutation{
 	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)", "mayGrant != nil"},
 }
 
+// replayMutations can only be caught by TestSeedsWithRestarts.
+var replayMutations = []mutation{
+	{"late message of a replaced daemon", "network/input.go", "if m.isReplaced {", "if false {"},
+	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
+	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
+	{"predecessor claims everything", "master/partial.go", "state.claim = peer.AllSlots()", ""},
+	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
+	{"waiter keeps its ticket", "master/replay.go", "case wasWaiting && current.rebuilt != nil:", "case false:"},
+	{"combined waiter keeps its ticket", "master/replay.go", "case wasWaiting && request.Range == nil &&", "case false &&"},
+	{"adopted range waiter is examined", "locktable/adopt.go", "t.getRangeIndex(lock).makePending(t.findClaim(cell))", ""},
+}
+
 // sizeDetector stands for isCaughtAtSize.
 const sizeDetector = "size"
 
@@ -125,11 +138,15 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range mutations {
+	for _, tested := range slices.Concat(mutations, replayMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
-			for _, detector := range detectors {
+			candidates := detectors
+			if slices.Contains(replayMutations, tested) {
+				candidates = []string{"TestSeedsWithRestarts"}
+			}
+			for _, detector := range candidates {
 				if isCaught && mode != "all" {
 					break
 				}
