@@ -136,6 +136,9 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters,
 		redirects: redirectQueue{deadlines: map[uint32]time.Duration{}},
 	}
+	if stored.Provenance == store.ProvenanceCopied { // The copy may lack a death, or later clients.
+		m.member.handleSuccessionRefusal()
+	}
 	if stored.Log == nil { // The nodes of a large cluster start together, above all when it is new.
 		spread := m.timing.renewal
 		if stored.Generation == 0 {

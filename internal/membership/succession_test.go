@@ -9,6 +9,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -154,6 +155,17 @@ func TestDaemonThatRestartsTooLateIsFenced(t *testing.T) {
 		if s.runFor(time.Second); !late.isSuccessionRefused || late.view != nil {
 			s.failf("the daemon has joined, or has not learned that it is no successor")
 		}
+	})
+}
+
+func TestDaemonOnCopiedDiskIsNoSuccessor(t *testing.T) {
+	runSeeds(t, successionOptions, func(s *simulator) {
+		s.getLastHost().maxProvenance = store.ProvenanceCopied
+		if !s.restartDaemon(s.getLastHost(), 0).isSuccessionRefused {
+			s.failf("the daemon does not know that it is no successor")
+		}
+		s.runFor(time.Second)
+		s.requireDeadNodes(5)
 	})
 }
 
