@@ -17,6 +17,9 @@ type mutation struct {
 }
 
 var mutations = []mutation{
+	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
+	{"replay waits for a running absentee", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
+	{"adoption invalidates a writer's value", "locktable/adopt.go", "t.SetValue(lock, nil)", ""},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == address.Reference", ""},
 	{"superseding at collection", "requester/collect.go", "if !r.supersede(started.group, started.Generation) {", "if false {"},
 	{"key request of a user that follows another generation", "requester/collect.go", "location == nil && r.hasLocationWithHash(started.Hash)", "false"},
@@ -117,7 +120,6 @@ var replayMutations = []mutation{
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
 	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
 	{"predecessor claims everything", "master/partial.go", "state.claim = peer.AllSlots()", ""},
-	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
 	{"waiter keeps its ticket", "master/replay.go", "case wasWaiting && current.rebuilt != nil:", "case false:"},
 	{"combined waiter keeps its ticket", "master/replay.go", "case wasWaiting && request.Range == nil &&", "case false &&"},
 	{"adopted range waiter is examined", "locktable/adopt.go", "t.getRangeIndex(lock).makePending(t.findClaim(cell))", ""},

@@ -169,7 +169,7 @@ func (i *interpreter) addNodes(count int) {
 		i.commitView()
 		i.startEngine(added, i.views[len(i.views)-1])
 		for index, c := range added.clients {
-			c.onEvent = func(event *wire.Event) { i.printf("%d%c %s", added.member.ID, 'a'+index, formatEvent(c, event)) }
+			c.onEvent = func(event *wire.Event) { i.printf("%d%c %s", c.node.member.ID, 'a'+index, formatEvent(c, event)) }
 		}
 	}
 }
@@ -267,6 +267,10 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		i.demote(target)
 	case "promote":
 		i.promote(target)
+	case "exit":
+		i.exitDaemon(target)
+	case "replace":
+		i.startSuccessor(target)
 	case "pause":
 		target.pausedUntil = forever
 	case "continue":

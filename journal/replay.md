@@ -1,0 +1,47 @@
+# The engine's side of a restart
+
+## Problem
+
+The requesters' records are the truth, and a daemon that exits takes its node's with it. Its clients know names, modes and handles, but nothing of fragments, seals,
+delegations or carriers. The masters know those, except for the groups that the daemon mastered itself.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the engine's memory in a file | A crash in the middle of a step leaves it inconsistent, and an upgrade would need its layout |
+| Mirror each record in shared memory | A second copy of 1.25 million records, and a cost for each operation |
+| The same member ID with a reset link | The locks need no change of owner. But every test of whether a member is alive would need an epoch too |
+| A new member that rebuilds its records from the clients, and answers collections for its predecessor | It must know each lock's fragment before the fragment's parent is rebuilt, and that rebuild needs its answer |
+| A new member whose replays find their master as ordinary requests do | Chosen |
+
+The partial copy of [takeover.md](takeover.md) made the last one small. A rebuild that lacks the predecessor is served only to replays, and ends by the ordinary path when the predecessor leaves the view.
+Lookups, redirections, migrations and repeated requests needed no change.
+
+## Choices
+
+**Waiting requests come after all held locks.** A client can miss the failure of a request, whose handle then names another client's lock. And a conversion must not be granted against a lock
+that a slower client has yet to replay.
+
+**A partial copy may be sealed for the replay.** If only the predecessor had the seal, a directory's million files would otherwise land in one group. The new seal differs from the old one, so a child takes a replay without
+the predecessor's record, and no other node gets the seal meanwhile. With two predecessors in one group nothing is sealed, because the first successor to finish could use that seal against the other's locks.
+
+**No proof for each lock.** A keyed hash with each grant would let a partial copy refuse an invented lock, but not a released one, and would cost every operation.
+
+**A try-lock that a predecessor's lock blocks is parked.** The client may have sent that release to the daemon that exited.
+
+## What the simulator found
+
+`TestSeedsWithRestarts` drops each client's last events and requests, restarts several nodes at once, and mixes that with demotions, migrations and deaths. The model is not told of a restart, so it requires
+locks, sequence numbers and tickets to last. There is no exhaustive search for replays.
+
+- A predecessor's records arrived after its successor had replayed them. All messages of a replaced member are now dropped.
+- Messages to it had no bound while rebuilds were repeated. They are dropped too.
+- A request for several kinds lost its ticket if its master restarted next. Its earlier kinds are now granted with the adoption.
+- An adopted range waiter was never examined again, and a conversion that was granted during the replay lost its notification.
+
+## Left
+
+- Each partial copy costs 768 bytes, so a full cluster of small groups may not finish a replay. The node is then fenced.
+- A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
+- A conversion between PR and CW whose grant was lost with the daemon cannot be replayed, since the master no longer has the old mode.
