@@ -24,7 +24,8 @@ _DEFAULT_TIMEOUT = 30.0
 class Client:
     """A connection to a daemon, for any number of threads. Its locks end with it.
 
-    It never reconnects. In a forked child, it opens a connection of its own on first use.
+    It keeps them across a restart of the daemon, but never reconnects once they are lost.
+    In a forked child, it opens a connection of its own on first use.
     """
 
     def __init__(

@@ -7,6 +7,10 @@ thread reads.
 
 An event is removed from the input only after it has been applied, and applying it again changes
 nothing; see _interrupts.py.
+
+Restarts. When its daemon exits, the connection is paused: it applies no event and sends nothing.
+Calls work as usual, with the old handles, and their frames collect in the output. The reader thread
+replays a snapshot (_replay.py) to the next daemon (_resume.py), and then replaces all handles.
 """
 
 from __future__ import annotations
@@ -17,16 +21,21 @@ import logging
 import os
 import queue
 import select
-import struct
 import threading
 import time
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from . import _wire
 from ._clock import ClockComparison, compute_deadline, read_boot_time
-from ._errors import ConnectionClosedError, LoftlockError, UnavailableError
-from ._interrupts import check_not_nested, is_mutex_owned, mutex, run_atomically
+from ._errors import ConnectionClosedError, UnavailableError
+from ._interrupts import check_not_nested, defer_finalizers, is_mutex_owned, mutex, run_atomically
+from ._replay import Snapshot
+from ._resume import Resumption, Session, wait_for_close_confirmation
 from ._socket import BufferedSocket
+
+if TYPE_CHECKING:
+    from ._handle import Handle
 
 # All times are in seconds.
 CANCEL_TIMEOUT = 0.25  # for the daemon to confirm a cancellation
@@ -40,6 +49,7 @@ _SPIN_TIME = 100e-6
 _SPIN_BACKOFF_COUNT = 32
 
 _WELCOME_ID = 0
+_CLOSED_REASON = "the client was closed"
 _logger = logging.getLogger("loftlock")
 
 _connections: set[Connection] = set()
@@ -48,19 +58,37 @@ _connections: set[Connection] = set()
 class Request:
     """A request that waits for one event."""
 
-    __slots__ = ("answer", "id", "is_abandoned", "is_done", "wakers", "weakest_mode")
+    __slots__ = (
+        "answer",
+        "frame",
+        "id",
+        "is_abandoned",
+        "is_canceled",
+        "is_done",
+        "queued_event",
+        "wakers",
+        "weakest_mode",
+    )
+
+    frame: bytes  # set by Connection.append_request
 
     def __init__(self) -> None:
         self.id = 0
         self.answer = b""  # the event's body; stays empty if the connection ends first
         self.is_abandoned = False
+        self.is_canceled = False
         self.is_done = False
+        self.queued_event = b""  # the body of the last one from the present daemon
         self.weakest_mode = 0  # of the down-conversions that wait for it
         self.wakers: list[Callable[[], object]] = []  # one for each waiting thread or task
 
     def accept_grant(self, body: bytes) -> None:
         """Apply a Granted event. It may be called again with the same `body`."""
-        raise _ProtocolError(f"event {body.hex()} grants a request that asked for no lock")
+        raise _wire.ProtocolError(f"event {body.hex()} grants a request that asked for no lock")
+
+    def has_accepted_grant(self) -> bool:
+        """Return whether `accept_grant` has taken effect, even if it was interrupted."""
+        return False
 
 
 class Connection:
@@ -78,7 +106,15 @@ class Connection:
         # A listener gets each notification's body, and an empty one when its lock is lost.
         self.listeners: dict[int, Callable[[bytes], None]] = {}  # by handle
         self.holds: dict[object, object] = {}  # the Hold of each Grant that is not released
-        self._clock_offset = 0  # this process's boot time minus the daemon's
+        self.handles: dict[int, Handle] = {}  # An interrupt can leave a released one here.
+        self.request_flags = 0  # for each Lock and Convert
+        self.has_requested_lock = False  # If so, the next daemon may wait for a replay.
+        self.is_connected = True  # false while the connection is paused, and after its end
+        self._is_paused = False
+        self._is_closed = False  # by the application
+        self._session = Session(socket_path)
+        self._resumption: Resumption | None = None
+        self._confirmations: dict[int, Request] = {}  # that the previous daemon has not sent
         self._last_id = _WELCOME_ID
         self._leader = 0  # a thread identifier
         self._spin_backoff = 0
@@ -155,7 +191,9 @@ class Connection:
 
     def append_request(self, request: Request, frame: bytes) -> None:
         """Queue `frame`, whose answer finishes `request`. The caller holds `mutex`."""
-        self.check_open()
+        if self.close_reason:
+            self.check_open()
+        request.frame = frame
         run_atomically((self.requests.setdefault, request.id, request), (self.output.extend, frame))
 
     def allocate_id(self) -> int:
@@ -169,6 +207,7 @@ class Connection:
         """Ask the daemon to withdraw `request` if it is unanswered."""
         with mutex:
             if self.requests.get(request.id) is request:
+                request.is_canceled = True
                 self.output.extend(_wire.encode_cancel(request.id))
             self.flush_output()
 
@@ -196,7 +235,7 @@ class Connection:
         if self._spin_until_readable(poller):
             with mutex:
                 self._receive_events()
-        while not (request.is_done or self.close_reason):
+        while self.is_connected and not request.is_done:
             remaining = deadline - time.monotonic()
             if remaining <= 0 or not poller.poll(remaining * 1000):
                 return
@@ -216,7 +255,7 @@ class Connection:
 
     def flush_output(self) -> None:
         """Send what the socket accepts, and update the epoll set. The caller holds `mutex`."""
-        if self.close_reason:
+        if not self.is_connected:
             return
         try:
             has_leader = self._leader or self.leading_tasks
@@ -235,27 +274,28 @@ class Connection:
         if self.close_reason:
             return
         try:
-            self._socket.receive_input()
-            self._apply_input()
-        except (OSError, EOFError, _ProtocolError) as error:
+            if self.is_connected:
+                self._read_socket()
+            else:
+                self._socket.check_descriptor()
+        except (OSError, EOFError, _wire.ProtocolError) as error:
             if isinstance(error, OSError) and error.errno is None:
                 raise
             self.terminate(str(error))
 
-    def _apply_input(self) -> None:
-        data = self._socket.input
-        while len(data) >= 4 and not self.close_reason:
-            (length,) = _wire.UINT32.unpack_from(data)
-            if not 1 <= length <= _wire.MAX_EVENT_LENGTH:
-                raise _ProtocolError(f"frame length {length} is out of range")
-            if len(data) < 4 + length:
-                return
-            body = bytes(data[4 : 4 + length])
-            try:
-                self._apply_event(body)
-            except (struct.error, IndexError) as error:
-                raise _ProtocolError(f"event {body[:32].hex()} is malformed") from error
-            del data[: 4 + length]
+    def _read_socket(self) -> None:
+        try:
+            self._socket.receive_input()
+        except (EOFError, ConnectionResetError):
+            _wire.consume_events(self._socket.input, self._apply_event)
+            if not self._session.token:
+                raise
+            self._socket.set_epoll_mask(select.EPOLLIN)  # This wakes the reader thread.
+            run_atomically(
+                (setattr, self, "is_connected", False), (setattr, self, "_is_paused", True)
+            )
+        else:
+            _wire.consume_events(self._socket.input, self._apply_event)
 
     def _apply_event(self, body: bytes) -> None:
         event_type = body[0]
@@ -275,29 +315,32 @@ class Connection:
                 self._deferred.append(body)
             else:
                 self._queue_notification(body)
+        elif event_type == _wire.EVENT_QUEUED:
+            if request := self.requests.get(_read_key(body)):
+                request.queued_event = body
         elif event_type == _wire.EVENT_LEASE:
-            self._set_lease(*_wire.LEASE.unpack_from(body, 1))
+            self.set_lease(*_wire.LEASE.unpack_from(body, 1))
             self._apply_deferred_events()
         elif event_type == _wire.EVENT_WELCOME:
             self._apply_welcome(body)
         elif event_type == _wire.EVENT_FATAL:
-            raise _ProtocolError(f"the daemon reported: {body[1:].decode(errors='replace')}")
+            raise _wire.decode_fatal(body)
         else:
-            raise _ProtocolError(f"event type {event_type} is unexpected")
+            raise _wire.ProtocolError(f"event type {event_type} is unexpected")
 
     def _apply_welcome(self, body: bytes) -> None:
-        version, self.node, deadline = _wire.WELCOME.unpack_from(body, 1)
-        if version not in _wire.VERSIONS:
-            raise _ProtocolError(f"protocol version is {version}: expected one of {_wire.VERSIONS}")
-        self._version = version
-        if version >= _wire.CLOCK_VERSION:
-            daemon_clock = _wire.CLOCK.unpack_from(body, 1 + _wire.WELCOME.size)
-            self._clock_offset = self._clocks.compute_offset(*daemon_clock)
-        self._set_lease(deadline)
+        welcome = _wire.decode_welcome(body)
+        self._version, self.node = welcome.version, welcome.node
+        self._session.apply_welcome(welcome, self._clocks)
+        self.request_flags = _wire.FLAG_REPORT_QUEUED if welcome.token else 0
+        self.set_lease(welcome.lease_deadline)
         _finish_request(self.requests, _WELCOME_ID, body)
 
-    def _set_lease(self, daemon_deadline: int) -> None:
-        self.lease_deadline = daemon_deadline and daemon_deadline + self._clock_offset
+    def set_lease(self, daemon_deadline: int) -> None:
+        """Apply a lease deadline on the daemon's clock. The caller holds `mutex`."""
+        self._session.set_lease(daemon_deadline)
+        if not self.close_reason:
+            self.lease_deadline = self._session.lease_deadline
 
     def _apply_deferred_events(self) -> None:
         while self._deferred and self._has_lease():
@@ -335,16 +378,78 @@ class Connection:
                 self.leading_tasks.clear()  # Their event loop may be blocked.
                 if not self._leader:
                     self.read_events()
+                if self._is_paused and not self.close_reason:
+                    self._resume_session()
         except Exception as error:  # Without this thread, no caller could rely on its locks.
             self.read_events()  # It may find a more specific reason.
             self.terminate(f"the reader thread failed: {error!r}")
-        with mutex:
-            self._fail_requests()
-            for listener in self.listeners.values():
-                self.callbacks.put((listener, b""))
-            self.listeners.clear()
-            self.callbacks.put(None)
-        self._close_descriptors()
+        self._report_loss()
+        try:
+            self._end_session()
+        finally:
+            self._close_descriptors()
+
+    def _resume_session(self) -> bool:
+        """End the pause and return True, or terminate the connection."""
+        with mutex, defer_finalizers():
+            snapshot = self._take_snapshot()
+            resumption = self._resumption = Resumption(self, self._session, snapshot)
+        try:
+            events = resumption.replay_snapshot()
+            with mutex, defer_finalizers():
+                self._resumption, self._is_paused = None, False
+                if not self.close_reason:
+                    self._continue_session(snapshot, events)
+        except (ConnectionClosedError, _wire.ProtocolError) as error:
+            self.terminate(str(error))
+            return False
+        return True
+
+    def _take_snapshot(self) -> Snapshot:
+        # A deferred grant counts as never received, and the unsent output as sent.
+        for body in self._deferred:
+            request = self.requests.get(_read_key(body))
+            if body[0] == _wire.EVENT_GRANTED and request and request.has_accepted_grant():
+                self._apply_grant(body)
+        self._deferred.clear()
+        self.output.clear()
+        self._confirmations = dict(enumerate([*self.releases.values(), *self.downgrades.values()]))
+        snapshot = Snapshot(self)
+        self.releases.clear()
+        self.downgrades.clear()
+        return snapshot
+
+    def replace_socket(self, socket: BufferedSocket) -> None:
+        """Close the previous daemon's socket. The caller holds `mutex`."""
+        previous, self._socket = self._socket, socket
+        previous.close()
+
+    def _continue_session(self, snapshot: Snapshot, events: bytearray) -> None:
+        snapshot.update_connection(self)
+        self._socket.output = self.output
+        self._socket.input[:0] = events
+        self.is_connected = True
+        for request in snapshot.canceled_requests:
+            _finish_request(self.requests, request.id, _wire.encode_cancellation(request.id))
+        for key in list(self._confirmations):
+            _finish_request(self._confirmations, key, bytes([_wire.EVENT_RESUMED]))
+        _wire.consume_events(self._socket.input, self._apply_event)
+        self.flush_output()
+
+    def _end_session(self) -> None:
+        """Ensure that no daemon waits for a closed client's replay, which would end in a fence."""
+        if self._resumption:  # It has failed, and the program may still use the replayed locks.
+            while self._resumption.is_accepted and not self._is_closed:
+                time.sleep(_RECHECK_INTERVAL)
+        elif self._needs_close_confirmation():
+            while self._is_paused or not wait_for_close_confirmation(self._socket, self._session):
+                self._is_paused = True
+                if not self._resume_session():
+                    return
+
+    def _needs_close_confirmation(self) -> bool:
+        is_resumable = self.has_requested_lock and self._session.token != 0
+        return is_resumable and self.close_reason == _CLOSED_REASON
 
     def _run_callbacks(self) -> None:
         for listener, body in iter(self.callbacks.get, None):
@@ -353,17 +458,33 @@ class Connection:
             except BaseException:  # SystemExit would end only this thread.
                 _logger.exception("a lock's callback raised an exception")
 
-    def _fail_requests(self) -> None:
-        for table in (self.requests, self.releases, self.downgrades):
-            for key in list(table):
-                _finish_request(table, key, b"")
+    def _report_loss(self) -> None:
+        with mutex:
+            for table in (self.requests, self.releases, self.downgrades, self._confirmations):
+                for key in list(table):
+                    _finish_request(table, key, b"")
+            for listener in self.listeners.values():
+                self.callbacks.put((listener, b""))
+            self.listeners.clear()
+            self.handles.clear()
+            self.holds.clear()
+            self.callbacks.put(None)
 
     def terminate(self, reason: str) -> None:
         """Invalidate every lock, and only then end the connection. The first `reason` stays."""
         with mutex:
-            self.lease_deadline = 0
-            self.close_reason = self.close_reason or reason
-            self._socket.shut_down()
+            run_atomically(
+                (setattr, self, "lease_deadline", 0),
+                (setattr, self, "close_reason", self.close_reason or reason),
+                (setattr, self, "is_connected", False),
+            )
+            if self._is_paused:  # The reader thread is busy, and needs the socket.
+                self._report_loss()
+            elif self._needs_close_confirmation():
+                self._socket.shut_down(keeps_input=True)
+                self._report_loss()
+            else:
+                self._socket.shut_down()
 
     def close(self) -> None:
         """Send the buffered requests and end the connection."""
@@ -371,11 +492,14 @@ class Connection:
         deadline = time.monotonic() + _CLOSE_TIMEOUT
         while self.output and not self.close_reason and time.monotonic() < deadline:
             time.sleep(0.001)
-        self.terminate("the client was closed")
+        self._is_closed = True
+        self.terminate(_CLOSED_REASON)
 
     def _close_descriptors(self) -> None:
         with mutex:
             self._socket.close()
+            if self._resumption:
+                self._resumption.close_socket()
             self.holds.clear()
             _connections.discard(self)
 
@@ -384,11 +508,8 @@ class Connection:
         self.close_reason = "it belongs to the parent process"
         self.lease_deadline = 0
         self.is_inherited = True
+        self.is_connected = self._is_paused = False
         self._close_descriptors()
-
-
-class _ProtocolError(LoftlockError):
-    """An event that ends the connection."""
 
 
 def _read_key(body: bytes) -> int:

@@ -19,6 +19,8 @@ class Handle:
     __slots__ = (
         "connection",
         "conversion",
+        "frame",
+        "index",
         "is_released",
         "is_value_modified",
         "mode",
@@ -29,10 +31,12 @@ class Handle:
         "value",
     )
 
-    def __init__(self, request: LockRequest, mode: Mode, fields: _wire.GrantFields) -> None:
+    def __init__(self, request: LockRequest, index: int, fields: _wire.GrantFields) -> None:
         self.connection = request.connection
         self.name = request.name
-        self.mode = mode
+        self.frame = request.frame
+        self.index = index  # among the kinds that `frame` requests
+        self.mode = request.modes[index]
         self.number, self.sequence, self.value, self.path = fields
         self.is_released = False
         self.is_value_modified = False
@@ -84,6 +88,7 @@ class Handle:
             return self.append_downgrade(mode)
         conversion.id = connection.allocate_id()
         self.conversion = conversion
+        flags |= connection.request_flags
         frame = _wire.encode_convert(conversion.id, self.number, flags, mode)
         connection.append_request(conversion, frame)
         return conversion
@@ -126,6 +131,7 @@ class Handle:
             flags |= _wire.FLAG_ACKNOWLEDGE
         frame = _wire.encode_unlock(number, flags, value)
         run_atomically((setattr, self, "is_released", True), (connection.output.extend, frame))
+        connection.handles.pop(number, None)
         return request
 
 
@@ -167,22 +173,29 @@ class LockRequest(Request):
 
     def send(self, owner: int, flags: int, target: bytes) -> None:
         """Queue the request; see _wire.encode_lock."""
+        connection = self.connection
+        flags |= connection.request_flags
         with mutex:
-            self.id = self.connection.allocate_id()
-            self.connection.append_request(self, _wire.encode_lock(self.id, owner, flags, target))
+            self.id = connection.allocate_id()
+            connection.has_requested_lock = True
+            connection.append_request(self, _wire.encode_lock(self.id, owner, flags, target))
 
     def accept_grant(self, body: bytes) -> None:
         """Create the handles, and release them if the caller has stopped waiting."""
         if not self.handles:
             grants = _wire.decode_grants(body)
-            self.handles = [
-                Handle(self, mode, grants[index]) for index, mode in enumerate(self.modes)
-            ]
-        for index, handle in enumerate(self.handles):
+            self.handles = [Handle(self, index, grants[index]) for index in range(len(self.modes))]
+        for handle in self.handles:
             if self.is_abandoned:
                 handle.append_unlock(False)
-            elif self.listeners and not handle.is_released:
-                self.connection.listeners[handle.number] = self.listeners[index]
+            elif not handle.is_released:
+                self.connection.handles[handle.number] = handle
+                if self.listeners:
+                    self.connection.listeners[handle.number] = self.listeners[handle.index]
+
+    def has_accepted_grant(self) -> bool:
+        """See Request.has_accepted_grant."""
+        return bool(self.handles)
 
     def abandon(self) -> None:
         """Withdraw the request, and release its locks now or when they arrive."""
@@ -221,6 +234,10 @@ class _Conversion(Request):
             (setattr, handle, "mode", self.mode),
             (setattr, handle, "sequence", sequence),
         )
+
+    def has_accepted_grant(self) -> bool:
+        """See Request.has_accepted_grant."""
+        return self.is_applied
 
     def abandon(self) -> bool:
         """Withdraw an unanswered conversion, and return whether that released the lock."""

@@ -7,10 +7,13 @@ an interrupt can also skip the exit of a `with` block, so _steps.py releases the
 from __future__ import annotations
 
 import collections
+import contextlib
 import functools
+import gc
 import itertools
 import os
 import threading
+from collections.abc import Iterator
 
 # Guards every connection and lock of the process. No blocking call is made under it.
 mutex = threading.RLock()
@@ -29,6 +32,18 @@ def check_not_nested() -> None:
     """Raise RuntimeError if this thread was interrupted while it held the mutex."""
     if is_mutex_owned():
         raise RuntimeError("a signal handler or finalizer interrupted another loftlock call")
+
+
+@contextlib.contextmanager
+def defer_finalizers() -> Iterator[None]:
+    """Disable the garbage collector, which may close a task and so release its locks."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 os.register_at_fork(

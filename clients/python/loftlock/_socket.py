@@ -86,11 +86,11 @@ class BufferedSocket:
             self.epoll.modify(self.descriptor, mask)
             self._epoll_mask = mask
 
-    def shut_down(self) -> None:
-        """End the connection, which wakes the reader thread."""
+    def shut_down(self, keeps_input: bool = False) -> None:
+        """End the connection, which wakes the reader thread, or with `keeps_input` the output."""
         with contextlib.suppress(OSError):  # The socket may not be connected.
             self.check_descriptor()
-            self._socket.shutdown(socket.SHUT_RDWR)
+            self._socket.shutdown(socket.SHUT_WR if keeps_input else socket.SHUT_RDWR)
 
     def close(self) -> None:
         """Close the descriptors, unless their numbers may belong to other files by now."""

@@ -84,7 +84,7 @@ class Wait:
             if request.is_done:
                 return True
             request.wakers.append(wake_task)
-            if connection.output and not connection.close_reason:  # An answer is likely soon.
+            if connection.output and connection.is_connected:  # An answer is likely soon.
                 if (connection, id(loop)) not in _loop_readers:
                     with contextlib.suppress(OSError):  # The reader thread takes over.
                         _LoopReader(connection, loop)

@@ -3,14 +3,23 @@
 from __future__ import annotations
 
 import struct
-from typing import Optional
+from collections.abc import Callable
+from typing import NamedTuple, Optional
 
-from ._errors import DeadlockError, LoftlockError, MemoryLimitError, Timeout, UnavailableError
+from ._errors import (
+    DeadlockError,
+    LockLostError,
+    LoftlockError,
+    MemoryLimitError,
+    Timeout,
+    UnavailableError,
+)
 from ._resource import Kind, Mode
 
-VERSIONS = (1, 2)
+VERSIONS = (1, 2, 3)
 CLOCK_VERSION = 2  # the first whose Welcome has the daemon's clock
 RANGE_VERSION = 2  # the first with byte ranges
+REPLAY_VERSION = 3  # the first whose sessions outlast their daemon
 VALUE_SIZE = 64
 NO_MODE = 7
 MAX_ID = 0xFFFFFFFF
@@ -20,18 +29,25 @@ FLAG_TRY = 0x01
 FLAG_NOTIFY = 0x02
 FLAG_VALUE = 0x04
 FLAG_RECLAIMABLE = 0x08
+FLAG_REPORT_QUEUED = 0x10
 FLAG_ACKNOWLEDGE = 0x20
 FLAG_INVALIDATE = 0x40
 FLAG_ALLOW_DELEGATION = 0x80
 FLAG_IGNORE_WAITERS = 0x200
 FLAG_RANGE = 0x400
+FLAG_REPLAY = 0x800
 
 PATH_REMOTE = 0x01
 PATH_QUEUED = 0x04
 
+REQUEST_CONVERT = 3
+REQUEST_DOWNGRADE = 4
+REQUEST_UNLOCK = 5
+
 EVENT_WELCOME = 1
 EVENT_GRANTED = 2
 EVENT_FAILED = 3
+EVENT_QUEUED = 4
 EVENT_DOWNGRADED = 5
 EVENT_RELEASED = 6
 EVENT_BLOCKING = 7
@@ -39,6 +55,8 @@ EVENT_RECLAIM = 8
 EVENT_LEASE = 9
 EVENT_ADMIN = 10
 EVENT_FATAL = 12
+EVENT_RESUMING = 14
+EVENT_RESUMED = 15
 
 _STATUS_WOULD_BLOCK = 1
 _STATUS_MEMORY_LIMIT = 3
@@ -47,26 +65,44 @@ _STATUS_ERRORS: dict[int, tuple[type[Exception], str]] = {
     2: (DeadlockError, "would deadlock"),
     5: (ValueError, "is invalid"),
     7: (UnavailableError, "cannot be served now"),
+    8: (LockLostError, "names a lock that the previous daemon did not hold"),
 }
 
 # The layouts of events start after the type. Those of requests include the length and the type.
 UINT32 = struct.Struct("<I")
-WELCOME = struct.Struct("<HIq")
-CLOCK = struct.Struct("<qq")
+_WELCOME = struct.Struct("<HIq")
+_CLOCK = struct.Struct("<qq")
+_TOKEN = struct.Struct("<Q")
 LEASE = struct.Struct("<q")
 _GRANT = struct.Struct("<IQB")
 _VALUE = struct.Struct(f"{VALUE_SIZE}s")
 _FAILURE = struct.Struct("<IBI")
 _HEADER = struct.Struct("<IBI")
 _LOCK = struct.Struct("<IBIIB")
-_RANGE = struct.Struct("<QQI")
+RANGE = struct.Struct("<QQI")
 _CONVERT = struct.Struct("<IBIIBB")
 _DOWNGRADE = struct.Struct("<IBIBBB")
 _UNLOCK = struct.Struct("<IBIBB")
 
 GrantFields = tuple[int, int, Optional[bytes], int]  # handle, sequence number, value block, path
 
-HELLO = struct.pack("<IBHH", 5, 1, *VERSIONS)
+HELLO = struct.pack("<IBHH", 5, 1, VERSIONS[0], VERSIONS[-1])
+END_REPLAY = struct.pack("<IB", 1, 9)
+CLOSE_CONFIRMATION = bytes([EVENT_FATAL]) + b"the session is closed"  # an event's body
+
+
+class ProtocolError(LoftlockError):
+    """An event that ends the connection."""
+
+
+class Welcome(NamedTuple):
+    """The fields of a Welcome event."""
+
+    version: int
+    node: int
+    lease_deadline: int
+    clock: tuple[int, ...]  # empty before CLOCK_VERSION
+    token: int  # zero if the session ends with its daemon
 
 
 def encode_target(modes: dict[Kind, Mode], lockspace: bytes, name: bytes) -> bytes:
@@ -79,7 +115,7 @@ def encode_target(modes: dict[Kind, Mode], lockspace: bytes, name: bytes) -> byt
 
 def encode_range(byte_range: range, range_owner: int) -> bytes:
     """Encode the range of a Lock request."""
-    return _RANGE.pack(byte_range.start, byte_range.stop - 1, range_owner)
+    return RANGE.pack(byte_range.start, byte_range.stop - 1, range_owner)
 
 
 def encode_lock(request_id: int, owner: int, flags: int, target: bytes) -> bytes:
@@ -91,17 +127,18 @@ def encode_lock(request_id: int, owner: int, flags: int, target: bytes) -> bytes
 
 def encode_convert(request_id: int, handle: int, flags: int, mode: int) -> bytes:
     """Encode Convert."""
-    return _CONVERT.pack(11, 3, request_id, handle, flags, mode)
+    return _CONVERT.pack(11, REQUEST_CONVERT, request_id, handle, flags, mode)
 
 
 def encode_downgrade(handle: int, flags: int, mode: int, value: bytes) -> bytes:
     """Encode Downgrade. An empty `value` leaves the value block as it is."""
-    return _DOWNGRADE.pack(8 + len(value), 4, handle, flags, mode, bool(value)) + value
+    header = _DOWNGRADE.pack(8 + len(value), REQUEST_DOWNGRADE, handle, flags, mode, bool(value))
+    return header + value
 
 
 def encode_unlock(handle: int, flags: int, value: bytes) -> bytes:
     """Encode Unlock. An empty `value` leaves the value block as it is."""
-    return _UNLOCK.pack(7 + len(value), 5, handle, flags, bool(value)) + value
+    return _UNLOCK.pack(7 + len(value), REQUEST_UNLOCK, handle, flags, bool(value)) + value
 
 
 def encode_cancel(request_id: int) -> bytes:
@@ -112,6 +149,53 @@ def encode_cancel(request_id: int) -> bytes:
 def encode_admin(request_id: int, payload: bytes) -> bytes:
     """Encode Admin."""
     return _HEADER.pack(5 + len(payload), 7, request_id) + payload
+
+
+def encode_resume(token: int) -> bytes:
+    """Encode Resume."""
+    return struct.pack("<IBQ", 9, 8, token)
+
+
+def encode_frame(body: bytes) -> bytes:
+    """Prefix `body` with its length."""
+    return UINT32.pack(len(body)) + body
+
+
+def consume_events(data: bytearray, apply_event: Callable[[bytes], None]) -> None:
+    """Pass the body of each complete frame in `data` to `apply_event`, and then remove it."""
+    while len(data) >= 4:
+        (length,) = UINT32.unpack_from(data)
+        if not 1 <= length <= MAX_EVENT_LENGTH:
+            raise ProtocolError(f"frame length {length} is out of range")
+        if len(data) < 4 + length:
+            return
+        body = bytes(data[4 : 4 + length])
+        try:
+            apply_event(body)
+        except (struct.error, IndexError) as error:
+            raise ProtocolError(f"event {body[:32].hex()} is malformed") from error
+        del data[: 4 + length]
+
+
+def decode_welcome(body: bytes) -> Welcome:
+    """Decode a Welcome event, or raise ProtocolError if its version is not in VERSIONS."""
+    version, node, lease_deadline = _WELCOME.unpack_from(body, 1)
+    if version not in VERSIONS:
+        raise ProtocolError(f"protocol version is {version}: expected one of {VERSIONS}")
+    offset = 1 + _WELCOME.size
+    clock = _CLOCK.unpack_from(body, offset) if version >= CLOCK_VERSION else ()
+    token = _TOKEN.unpack_from(body, offset + _CLOCK.size)[0] if version >= REPLAY_VERSION else 0
+    return Welcome(version, node, lease_deadline, clock, token)
+
+
+def decode_fatal(body: bytes) -> ProtocolError:
+    """Return the exception for a Fatal event."""
+    return ProtocolError(f"the daemon reported: {body[1:].decode(errors='replace')}")
+
+
+def encode_cancellation(request_id: int) -> bytes:
+    """Return the body of the Failed event that confirms a Cancel."""
+    return bytes([EVENT_FAILED]) + _FAILURE.pack(request_id, _STATUS_CANCELED, 0)
 
 
 def decode_grants(body: bytes) -> list[GrantFields]:

@@ -47,6 +47,14 @@ class Cluster:
     def get_pid(self, node: int) -> int:
         return int((self.directory / f"node-{node}/pid").read_text())
 
+    def start_node(self, node: int) -> None:
+        """Start the daemon of a stopped node, and wait until it serves."""
+        command = [get_binary(), "cluster", "restart", f"--dir={self.directory}", f"--node={node}"]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
+    def is_running(self, node: int) -> bool:
+        return (self.directory / f"node-{node}/pid").exists()
+
     def run_command(self, *arguments: str) -> int:
         """Run a client command against node 1 and return its exit status."""
         environment = os.environ | {"LOFTLOCK_SOCKET": self.get_socket_path(1)}

@@ -49,9 +49,9 @@ class ClusterTestCase(unittest.TestCase):
         lock.acquire()
         return lock.grant
 
-    def is_available(self, **options):
+    def is_available(self, name=None, lock_type=Lock, **options):
         try:
-            with Lock(self.name, 0, client=self.second, **options):
+            with lock_type(name or self.name, 0, client=self.second, **options):
                 return True
         except Timeout:
             return False

@@ -2,6 +2,7 @@ import contextlib
 import os
 import queue
 import signal
+import time
 
 import loftlock
 from loftlock import Lock, Mode, Timeout
@@ -30,14 +31,19 @@ class FaultTest(ClusterTestCase):
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
 
-    def test_killed_daemon_loses_locks_and_fails_waiters(self):
+    def test_killed_daemon_loses_locks_and_fails_waiters_at_lease_deadline(self):
         lost_grants = queue.SimpleQueue()
         lock = Lock(self.name, client=self.first, on_lost=lost_grants.put)
         with self.assertRaises(loftlock.LockLostError), lock:
             waiter = self.executor.submit(self.acquire_grant, self.first)
             self.wait_for_entries(1, 1)
             os.kill(self.cluster.get_pid(1), signal.SIGKILL)
+            connection = self.first._connection
+            wait_until(lambda: not connection.is_connected, "the client has read the end of file")
+            lease_deadline = connection.lease_deadline / 1e9
+            self.assertTrue(lock.grant.is_valid)
             grant = lost_grants.get(timeout=TIMEOUT)
+            self.assertGreaterEqual(time.clock_gettime(time.CLOCK_BOOTTIME), lease_deadline)
             self.assertTrue(grant.is_lost)
             self.assertRaises(loftlock.LockLostError, grant.check_valid)
             self.assertRaises(loftlock.LockLostError, lock.acquire)

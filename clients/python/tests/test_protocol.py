@@ -2,6 +2,7 @@
 
 import os
 import queue
+import select
 import socket
 import struct
 import tempfile
@@ -24,16 +25,24 @@ class ScriptedDaemonTestCase(unittest.TestCase):
     def setUp(self):
         self.executor = ThreadPoolExecutor(1)
         self.addCleanup(self.executor.shutdown)
-        with tempfile.TemporaryDirectory() as directory, socket.socket(socket.AF_UNIX) as listener:
-            listener.bind(os.path.join(directory, "socket"))
-            listener.listen()
-            client = self.executor.submit(loftlock.Client, listener.getsockname())
-            self.daemon, _ = listener.accept()
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.listener = socket.socket(socket.AF_UNIX)
+        self.addCleanup(self.listener.close)
+        self.listener.settimeout(TIMEOUT)
+        self.listener.bind(os.path.join(directory.name, "socket"))
+        self.listener.listen()
+        client = self.executor.submit(loftlock.Client, self.listener.getsockname())
+        self.accept_connection()
+        self.client = client.result(TIMEOUT)
+        self.addCleanup(self.client.close)
+
+    def accept_connection(self):
+        self.daemon, _ = self.listener.accept()
         self.addCleanup(self.daemon.close)
         self.daemon.settimeout(TIMEOUT)
-        self.assertEqual(self.read_request(), bytes([1, 1, 0, 2, 0]))
+        self.assertEqual(self.read_request(), bytes([1, 1, 0, 3, 0]))
         self.send_welcome()
-        self.client = client.result(TIMEOUT)
 
     def read_request(self):
         return self.daemon.recv(struct.unpack("<I", self.daemon.recv(4))[0])
@@ -124,3 +133,92 @@ class ScriptedDaemonTest(ScriptedDaemonTestCase):
         self.send_event("B4sBB", 2, self.read_request()[1:5], 0, 1)
         self.assertIn("malformed", str(acquisition.exception(TIMEOUT)))
         self.assertTrue(self.client.is_closed)
+
+
+class ScriptedRestartTest(ScriptedDaemonTestCase):
+    token = 0
+
+    def send_welcome(self):
+        self.token += 1
+        now = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        self.lease_deadline = now + TIMEOUT * 10**9
+        self.send_event("BHIqqqQ", 1, 3, 3, self.lease_deadline, now, 0, self.token)
+
+    def acquire_grant(self):
+        lock = loftlock.Lock("/a", client=self.client, thread_local=False)
+        acquisition = self.executor.submit(lock.acquire)
+        self.grant_request()
+        acquisition.result(TIMEOUT)
+        return lock.grant
+
+    def restart_daemon(self):
+        self.daemon.close()
+        self.accept_connection()
+        self.assertEqual(self.read_request(), struct.pack("<BQ", 8, self.token - 1))
+
+    def finish_replay(self):
+        self.assertEqual(self.read_request(), bytes([9]))
+        self.send_event("B", 15)
+
+    def test_replay_is_repeated_after_memory_refusal(self):
+        grant = self.acquire_grant()
+        self.restart_daemon()
+        self.send_event("B", 14)
+        start = time.monotonic()
+        self.refuse_request(50)
+        request = self.read_request()
+        self.assertGreaterEqual(time.monotonic() - start, 0.05)
+        block = struct.pack("<QBBIQIQIQ", 0, 0, 0, 0, 0, 42, 7, 0, 0)
+        self.assertEqual(request[9:], b"\x80\x10" + block + bytes([7, 5, 7, 0]) + b"/a")
+        grant.release(confirm=False)
+        self.send_event("B4sBBIQB", 2, request[1:5], 0, 1, 43, 7, 0)
+        self.finish_replay()
+        self.assertEqual(self.read_request(), struct.pack("<BIBB", 5, 43, 0, 0))
+
+    def test_failed_replay_loses_locks_and_sends_nothing_until_close(self):
+        grant = self.acquire_grant()
+        self.restart_daemon()
+        self.send_event("B", 14)
+        self.send_event("B4sBI", 3, self.read_request()[1:5], 8, 0)
+        wait_until(lambda: grant.is_lost, "the lock is lost")
+        self.assertEqual(select.select([self.daemon], [], [], 0.1)[0], [])
+        self.client.close()
+        self.assertEqual(self.daemon.recv(1), b"")
+
+    def test_refused_resumption_loses_locks(self):
+        grant = self.acquire_grant()
+        self.restart_daemon()
+        self.send_event("B9s", 12, b"bad token")
+        wait_until(lambda: grant.is_lost, "the lock is lost")
+        self.assertRaisesRegex(loftlock.LockLostError, "bad token", grant.check_valid)
+
+    def test_end_of_file_during_replay_loses_locks(self):
+        grant = self.acquire_grant()
+        self.restart_daemon()
+        self.send_event("B", 14)
+        self.grant_request()
+        self.daemon.close()
+        wait_until(lambda: grant.is_lost, "the lock is lost")
+        self.assertRaisesRegex(loftlock.LockLostError, "replay", grant.check_valid)
+
+    def test_lease_before_resuming_is_ignored_and_deferred_grant_is_requested_again(self):
+        self.send_event("Bq", 9, 1)
+        acquisition = self.start_acquisition()
+        self.grant_request()
+        self.restart_daemon()
+        self.send_event("Bq", 9, self.lease_deadline)
+        self.send_event("B", 14)
+        self.finish_replay()
+        self.grant_request()
+        self.assertTrue(self.client.is_suspended)
+        self.send_event("Bq", 9, self.lease_deadline)
+        acquisition.result(TIMEOUT)
+
+    def test_unconfirmed_close_ends_session_with_next_daemon(self):
+        self.acquire_grant()
+        self.client.close()
+        self.assertEqual(self.daemon.recv(1), b"")
+        self.restart_daemon()
+        self.send_event("B", 14)
+        self.finish_replay()
+        self.assertEqual(self.daemon.recv(1), b"")
