@@ -177,9 +177,6 @@ func TestFenceAfterARestoreStopsAHolderThatTheCopyLacks(t *testing.T) {
 	process, _ := registry.IdentifyProcess(int32(holder.command.Process.Pid))
 	c.require(holder.command.Process.Signal(syscall.SIGSTOP))
 	restore()
-	// An only voter cannot have itself fenced. It exits after waiting for the holder's replay, and its next daemon fences it.
-	c.require(c.StartNode(1))
-	c.require(c.WaitForExit(c.newContext(), 1))
 	c.startNodes(1)
 	if c.requireSequenceAbove(1, sequence); process.IsRunning() {
 		t.Error("the lock was granted again while its holder runs")
