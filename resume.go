@@ -225,7 +225,8 @@ func getReplayOutcome(entry *request) error {
 // the locks that were released during the pause.
 func (c *Client) replaceHandles(handles [][KindCount]uint32, translations map[uint32]uint32) {
 	clear(c.notifiable)
-	for index := uint32(0); index < min(uint32(len(handles)), c.records.length); index++ {
+	// The removal of the last lock can empty the table.
+	for index := uint32(0); int(index) < len(handles) && index < c.records.length; index++ {
 		record := c.records.getRecord(index)
 		for kind, lock := range record.locks {
 			if lock == nil {
