@@ -68,7 +68,7 @@ func (s *simulation) exitDaemon(target *node) {
 }
 
 // startSuccessor commits the view with both daemons. The successor gets the shards that its predecessor still has.
-func (s *simulation) startSuccessor(exited *node) *node {
+func (s *simulation) startSuccessor(exited *node) {
 	s.lastMemberID++
 	added := &node{
 		member:      view.Member{ID: s.lastMemberID, Node: exited.member.Node, CapBytes: exited.member.CapBytes},
@@ -98,7 +98,6 @@ func (s *simulation) startSuccessor(exited *node) *node {
 		c.startReplay()
 	}
 	s.runEngine(added)
-	return added
 }
 
 // advanceSuccession does the work of a successor's daemon and clients before its engine runs.
