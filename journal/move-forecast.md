@@ -125,3 +125,5 @@ third between like runs, so it does not resolve 5%; the cores do. *New* is 68d23
 - After the heavy master's death the highest master had 1.10 times the mean.
 - Leveling a heavy master with mixed names failed as a measurement: 4.74 to 2.76 in 25 s, with a p99 of 51 ms. The benchmark unpins such files one at a time
   during the run, which loads that master, and a machine was lost.
+- With `frames`, which it unpins by group, e4a8f30 leveled a master of 4.84 times the mean in 13 s, and a0055ae in 22.5 s. The p99 was 7.3 against 7.7 ms, but
+  the worst node's was 73 against 16 ms, probably for the doubled pace. Moved shots became local in a median of 0.05 against 0.40 s.
