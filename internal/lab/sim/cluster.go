@@ -178,7 +178,9 @@ func (s *simulation) constrainMemory(target *node) {
 
 func (n *node) countRequests() (count int) {
 	for _, c := range n.clients {
-		count += len(c.requests)
+		if count += len(c.requests); c.replay != nil {
+			count += len(c.replay.unsent) + len(c.replay.sent)
+		}
 	}
 	return count
 }

@@ -74,7 +74,10 @@ func (m *model) recordWithdrawal(withdrawn *request, mayExist func() bool) {
 // mayOutliveFence reports whether home has exited or been fenced, and some copy of a group has not been purged since.
 func (m *model) mayOutliveFence(home *node) bool {
 	s := m.simulation
-	return (home.hasExited || !slices.Contains(s.nodes, home)) && slices.ContainsFunc(s.nodes, func(member *node) bool {
+	if slices.Contains(s.nodes, home) {
+		return home.hasExited
+	}
+	return slices.ContainsFunc(s.nodes, func(member *node) bool {
 		return s.isRecovering(member) || member.engine.HasMovingGroups()
 	})
 }
