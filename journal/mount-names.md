@@ -31,7 +31,8 @@ Function names are those of Linux 6.12, whose source I read. The tests ran on 7.
 
 The first version still waited in 2 of 1,012 races. I had assumed that holding the name lock in EX meant that no entry was cached, but
 a conversion keeps the node's own. A later version deadlocked once in 379 random programs: the stacks fit a restart that claims both a
-forgotten node and its successor for one inode, which `pinLocks` now refuses.
+forgotten node and its successor for one inode, which `pinLocks` now refuses. Restarts also broke overlayfs above the mount, which
+does not repeat a change, so they now depend on the system call.
 
 ## The second success
 

@@ -25,8 +25,9 @@ func (fs *fileSystem) withDirectory(id uint64, operation func(*node) error) fuse
 	})
 }
 
-// reportNewEntry is reportEntry for name, which has just been created in parent. parentID may be an alias.
-func (fs *fileSystem) reportNewEntry(parentID uint64, parent *node, name string, out *fuse.EntryOut) error {
+// reportNewEntry is reportEntry for name, which has just been created in parent. header.NodeId may be an alias.
+func (fs *fileSystem) reportNewEntry(header *fuse.InHeader, parent *node, name string, out *fuse.EntryOut) error {
+	fs.calls.getCall(header.Pid).finish()
 	if err := fs.publishDirectoryChange(parent); err != nil {
 		return err
 	}
@@ -35,7 +36,7 @@ func (fs *fileSystem) reportNewEntry(parentID uint64, parent *node, name string,
 		return err
 	}
 	defer fs.dropReference(child)
-	if parentID != parent.id && child.isDirectory() { // The kernel would keep it below the alias.
+	if header.NodeId != parent.id && child.isDirectory() { // The kernel would keep it below the alias.
 		return fs.reportAlias(child, out)
 	}
 	return fs.reportEntry(entryName{parent, name}, child, false, out)
@@ -55,7 +56,7 @@ func (fs *fileSystem) createEntry(
 			if err := fs.runAsCreator(header.Caller, umask, func() error { return create(parent) }); err != nil {
 				return err
 			}
-			return fs.reportNewEntry(header.NodeId, parent, name, out)
+			return fs.reportNewEntry(header, parent, name, out)
 		}, claimMeta(parent, loftlock.EX))
 	})
 }
@@ -98,7 +99,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 				return err
 			}
 			target.expectEntryReply(&in.InHeader)
-			return fs.reportNewEntry(in.NodeId, parent, name, out)
+			return fs.reportNewEntry(&in.InHeader, parent, name, out)
 		}, claimMeta(parent, loftlock.EX), claimMeta(target, loftlock.EX))
 	}
 	return fs.withDirectory(in.NodeId, func(parent *node) error {

@@ -126,6 +126,15 @@ func (c *entryChange) run(entries ...entry) error {
 	return err
 }
 
+// mayRestart is false within other calls, such as the mount of an overlay, which do not repeat their changes.
+func (c *entryChange) mayRestart() bool {
+	if !c.canRestart {
+		return false
+	}
+	kind := readCallType(c.from.threadID)
+	return kind == callUnknown || kind >= callRemove
+}
+
 func (c *entryChange) dropChildren() {
 	for _, child := range c.children {
 		c.fs.dropReference(child)
@@ -235,7 +244,7 @@ func (c *entryChange) pinNames(claims []claim) (pins pinSet, err error) {
 	}
 	ctx, cancel := c.from.newContext(c.fs.lifetime, false)
 	defer cancel()
-	if c.canRestart {
+	if c.mayRestart() {
 		ctx, cancel = c.fs.entries.newYieldingContext(ctx)
 		defer cancel()
 	}
@@ -271,7 +280,7 @@ func (c *entryChange) getKernelView(changed entry) lookupResult {
 // apply changes the source, under all locks.
 func (c *entryChange) apply() error {
 	fs, first, last := c.fs, c.entries[0], c.getLast()
-	if c.canRestart && (c.getKernelView(first).child != first.child || c.getKernelView(last).child != last.child) {
+	if (c.getKernelView(first).child != first.child || c.getKernelView(last).child != last.child) && c.mayRestart() {
 		return errRestart // The kernel would update other files.
 	}
 	user := fs.getCheckedCredentials(c.header.Caller, first.parent, first.child, last.parent, last.child)

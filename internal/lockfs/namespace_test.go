@@ -49,6 +49,7 @@ func TestNamespace(t *testing.T) {
 		"RemovalAfterClose":    testRemovalAfterClose,
 		"RenameOntoOwnLink":    testRenameOntoOwnLink,
 		"UnansweredRename":     testUnansweredRename,
+		"OverlayMount":         testOverlayMount,
 		"RenameBack":           testRenameBack,
 		"Submount":             testSubmount,
 	})
@@ -407,6 +408,21 @@ func TestClaimsOfTwoNodesOfOneInode(t *testing.T) {
 		claimMeta(&node{identity: file}, loftlock.PR), claimMeta(&node{identity: file}, loftlock.PW))
 	if !errors.Is(err, unix.ESTALE) {
 		t.Errorf("pinLocks returned %v: expected ESTALE", err)
+	}
+}
+
+// overlayfs changes entries without a lookup before each, and does not repeat a change after ESTALE.
+func testOverlayMount(f *fixture) {
+	path, mountpoint := f.createTree("lower/", "lower/file", "upper/", "work/")[0], f.TempDir()
+	options := fmt.Sprintf("lowerdir=%slower,upperdir=%[1]supper,workdir=%[1]swork", path)
+	for round := range 3 {
+		err := unix.Mount("overlay", mountpoint, "overlay", 0, options)
+		if round == 0 && err != nil && !errors.Is(err, unix.ESTALE) {
+			f.Skipf("cannot mount overlayfs: %v", err)
+		}
+		f.check(err)
+		f.check(errors.Join(unix.Rename(mountpoint+"/file", mountpoint+"/new"),
+			unix.Rename(mountpoint+"/new", mountpoint+"/file"), unix.Unmount(mountpoint, unix.MNT_DETACH)))
 	}
 }
 
