@@ -156,7 +156,8 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 		}
 		buffer, _ := direntBuffers.Get().(*direntBuffer)
 		defer direntBuffers.Put(buffer)
-		for isEmpty := true; isEmpty; { // An empty reply ends the listing.
+		// A signal or hidden names shorten a result. An empty reply ends a listing, and overlayfs reads only one.
+		for {
 			length, err := unix.Getdents(directory.descriptor, buffer[:min(in.Size, maxDirentBytes)])
 			if length <= 0 {
 				return err
@@ -166,12 +167,11 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 				offset += next.Parse(buffer[offset:])
 				if fs.source.isHiddenName(next.Name) { // The mount that has hidden it may have ended.
 					fs.hidden.scheduleDeletion(in.Caller, entryName{directory.node, next.Name})
-				} else if isEmpty = false; !out.AddDirEntry(next) {
-					break
+				} else if !out.AddDirEntry(next) {
+					return nil
 				}
 			}
 		}
-		return nil
 	}, claimMeta(directory.node, loftlock.PR)))
 }
 
