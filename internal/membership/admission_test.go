@@ -80,7 +80,7 @@ func TestOnlyVoterThatHearsNobodyWaitsForAnOperator(t *testing.T) {
 		s.isolateHosts(only)
 		s.runFor(time.Minute)
 		clear(s.cuts)
-		s.requireSameMembers(10 * time.Second)
+		s.requireSameView(10 * time.Second)
 		s.requireDepartureCount(0)
 
 		for _, host := range s.hosts[1:] {

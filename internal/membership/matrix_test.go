@@ -35,9 +35,9 @@ type matrixCell struct {
 	faulty *simHost
 	// dead is the host that also loses power, or nil. otherEnd may be fenced instead of faulty, if it is not nil.
 	dead, otherEnd *simHost
-	// second is the host that is also lossy or restarts in a loop, as company says, or nil.
-	second  *simHost
-	company string
+	// second is the host that is also lossy or restarts in a loop, as secondFault says, or nil.
+	second      *simHost
+	secondFault string
 	// healthy lists the other hosts in random order.
 	healthy []*simHost
 	endTime time.Duration
@@ -247,14 +247,14 @@ func listProcessFaults() (faults []matrixFault) {
 		matrixFault{name: "power-loss", limit: resumptionLimit, isFatal: true, inject: func(c *matrixCell) { c.powerOff(c.faulty) }})
 }
 
-func newMatrixCell(t *testing.T, options simOptions, role, company string) *matrixCell {
+func newMatrixCell(t *testing.T, options simOptions, role, secondFault string) *matrixCell {
 	options.allowsSuccession = true
 	s := newSimulator(t, options)
 	s.minJobDuration = agentDuration
 	s.startStoppedHosts()
 	s.waitUntilHealthy(time.Minute)
 	s.runFor(2*time.Second + s.drawDuration(time.Second))
-	c := &matrixCell{endTime: s.now + faultDuration, company: company}
+	c := &matrixCell{endTime: s.now + faultDuration, secondFault: secondFault}
 	coordinator := s.findCoordinator()
 	for _, index := range s.random.Perm(len(s.hosts)) {
 		host := s.hosts[index]
@@ -263,14 +263,14 @@ func newMatrixCell(t *testing.T, options simOptions, role, company string) *matr
 		switch {
 		case hasRole && c.faulty == nil:
 			c.faulty = host
-		case company == "death" && canDie && c.dead == nil:
+		case secondFault == "death" && canDie && c.dead == nil:
 			c.dead = host
 		default:
 			c.healthy = append(c.healthy, host)
 		}
 	}
 	c.lockService = s.startLockService()
-	if company == "lossy" || company == "restarts" {
+	if secondFault == "lossy" || secondFault == "restarts" {
 		c.chooseSecondHost(role)
 	}
 	c.isFaulty[c.faulty], c.isFaulty[c.second], c.staysOff[c.dead] = true, true, true
@@ -296,7 +296,7 @@ func (s *simulator) canLoseFurtherVoter(role string) bool {
 
 // injectSecondFault starts the fault of c.second, and lets up to 2 s pass.
 func (c *matrixCell) injectSecondFault() {
-	if c.company == "lossy" {
+	if c.secondFault == "lossy" {
 		c.addLoss(c.second)
 	} else {
 		c.startRestartLoop(c.second)
@@ -328,8 +328,8 @@ func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
 	fenced = slices.DeleteFunc(fenced, func(node uint32) bool { return c.hosts[node-1] == c.second })
 	fenceCount = len(fenced)
 	fenced = slices.Compact(fenced)
-	// The second node causes recoveries and reported links, during which short stalls add up.
-	isHarmless := fault.isHarmless && (c.second == nil || !strings.HasPrefix(fault.name, "stall"))
+	// The second node causes recoveries and reported links, during which the longest harmless stalls add up.
+	isHarmless := fault.isHarmless && (c.second == nil || !strings.HasPrefix(fault.name, "stall-2.5s"))
 	isHealthy := func(node uint32) bool {
 		return isHarmless || c.hosts[node-1] != c.faulty && c.hosts[node-1] != c.otherEnd
 	}
@@ -337,8 +337,8 @@ func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
 		c.failf("nodes %v were fenced for a fault of node %d", fenced, c.faulty.node)
 	}
 	limit := min(fault.limit+c.getFenceDuration(), promisedResumptionLimit)
-	if c.company == "lossy" { // Requests also cross the lossy host's links.
-		limit = linkResumptionLimit + c.getFenceDuration()
+	if c.secondFault == "lossy" { // Requests also cross the lossy host's links.
+		limit = min(linkResumptionLimit+c.getFenceDuration(), promisedResumptionLimit)
 	}
 	if isSecondFenced && fenceCount > 0 { // One recovery waits for both fences.
 		limit = min(limit+c.getFenceDuration(), promisedResumptionLimit)
@@ -389,26 +389,26 @@ func TestFaultPairs(t *testing.T) {
 	runMatrix(t, cellStride, "lossy", "restarts")
 }
 
-func runMatrix(t *testing.T, cellStride uint64, companies ...string) {
+func runMatrix(t *testing.T, cellStride uint64, secondFaults ...string) {
 	var cellIndex uint64
 	for _, fault := range slices.Concat(listNetworkFaults(), listPeriodicFaults(), listProcessFaults()) {
 		cellIndex++ // The next fault has the other cluster sizes.
 		for _, role := range []string{"coordinator", "voter", "member"} {
-			for _, company := range companies {
+			for _, secondFault := range secondFaults {
 				for _, method := range []fence.Method{fence.MethodAgent, fence.MethodLease} {
 					cellIndex++
 					if cellIndex%cellStride != 0 {
 						continue
 					}
 					firstCellSeed := *firstSeed + 1001*cellIndex
-					t.Run(fmt.Sprint(fault.name, ",", role, ",", company, ",", method), func(t *testing.T) {
+					t.Run(fmt.Sprint(fault.name, ",", role, ",", secondFault, ",", method), func(t *testing.T) {
 						t.Parallel()
 						var maxWait time.Duration
 						maxFenceCount := 0
 						for offset := range *matrixSeedCount {
 							options := simOptions{seed: firstCellSeed + offset, method: method}
 							options.nodeCount, options.voterCount = selectMatrixSize(options.seed)
-							c := newMatrixCell(t, options, role, company)
+							c := newMatrixCell(t, options, role, secondFault)
 							maxFenceCount = max(maxFenceCount, c.runFault(fault))
 							maxWait = max(maxWait, c.maxWait)
 						}

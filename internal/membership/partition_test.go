@@ -98,7 +98,7 @@ func TestLastOfManySlowLinksEvictsNobody(t *testing.T) {
 		s.runFor(500 * time.Millisecond)
 		withdrawReports(pair)
 	}
-	s.requireSameMembers(10 * time.Second)
+	s.requireSameView(10 * time.Second)
 	s.requireDepartureCount(0)
 }
 

@@ -40,7 +40,7 @@ func TestLargeCluster(t *testing.T) {
 	s.startStoppedHosts()
 	s.waitUntilHealthy(time.Minute)
 	s.reportPhase("start", startTime)
-	s.requireSameMembers(10 * time.Second)
+	s.requireSameView(10 * time.Second)
 	s.requireDepartureCount(0)
 
 	startTime = s.now
@@ -54,7 +54,7 @@ func TestLargeCluster(t *testing.T) {
 	s.runFor(DefaultFailureTimeout + time.Second) // Every lease from before the stall has ended.
 	s.waitUntilHealthy(30 * time.Second)
 	s.reportPhase("stalled coordinator", startTime)
-	s.requireSameMembers(10 * time.Second)
+	s.requireSameView(10 * time.Second)
 
 	startTime = s.now
 	silent = s.findCoordinator().process
@@ -142,7 +142,7 @@ func TestOnlyVoterKeepsItsTermThroughAStall(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
 		before := s.hosts[0].process.machine.coordinator
 		s.pauseProcess(s.hosts[0], time.Minute)
-		if s.requireSameMembers(70 * time.Second); s.hosts[0].process.machine.coordinator != before {
+		if s.requireSameView(70 * time.Second); s.hosts[0].process.machine.coordinator != before {
 			s.failf("the only voter stepped down")
 		}
 	})

@@ -53,6 +53,15 @@ func (s *simulator) requireBetween(description string, actual, lowest, highest t
 	}
 }
 
+// requireSameView runs for duration, and requires that the view stays and the cluster is healthy.
+func (s *simulator) requireSameView(duration time.Duration) {
+	s.t.Helper()
+	epoch := s.checks.latest.Epoch
+	if s.requireSameMembers(duration); s.checks.latest.Epoch != epoch {
+		s.failf("the epoch went from %d to %d, expected no demotion", epoch, s.checks.latest.Epoch)
+	}
+}
+
 // requireSameMembers runs for duration, and requires that the cluster is then healthy, and that
 // no view has done anything but demote a member or undo that.
 func (s *simulator) requireSameMembers(duration time.Duration) {
@@ -132,7 +141,7 @@ func TestLongPauseOfAllNodesEvictsNobody(t *testing.T) {
 			for _, host := range s.hosts {
 				s.pauseProcess(host, time.Minute+s.drawDuration(time.Second))
 			}
-			s.requireSameMembers(80 * time.Second)
+			s.requireSameView(80 * time.Second)
 		})
 	}
 }
@@ -146,7 +155,7 @@ func TestMinuteWithoutQuorumEvictsNobody(t *testing.T) {
 			s.failf("a node has a lease without a quorum")
 		}
 		clear(s.cuts)
-		s.requireSameMembers(15 * time.Second)
+		s.requireSameView(15 * time.Second)
 	})
 }
 
@@ -282,7 +291,7 @@ func TestPartialPartitionRemovesFewestMembers(t *testing.T) {
 			}
 			s.measureRemoval(removed)
 			s.waitUntilHealthy(5 * time.Second)
-			s.requireSameMembers(20 * time.Second)
+			s.requireSameView(20 * time.Second)
 			if count := len(s.checks.latest.Members); count != 6 {
 				s.failf("%d members remain, expected 6", count)
 			}

@@ -118,7 +118,7 @@ func TestAlternatingUsersWithStaleReports(t *testing.T) {
 				if highest, last := c.getMigrationRates(); last <= maxRate != (baseline == "") {
 					t.Errorf("the migrations a second went from %.0f to %.0f", highest, last)
 				}
-				if baseline == "" {
+				if baseline == "" || names == workload.Frames {
 					c.requireMigrationBound(t)
 				}
 			})
