@@ -124,7 +124,7 @@ func (c *testCluster) readRepeatedly(target loftlock.Resource) {
 func TestWrongDemotionLosesNothing(t *testing.T) {
 	c := startCluster(t, localcluster.Options{NodeCount: silentNode, FailureTimeout: 15 * time.Second})
 	target, value := newResource("/queue/file"), loftlock.Value{42}
-	keeper := c.lock(4, target, loftlock.NL)
+	valueHolder := c.lock(4, target, loftlock.NL)
 	c.pin(target, silentNode)
 	writer := c.lock(2, target, loftlock.EX, loftlock.WithValue())
 	c.require(writer.SetValue(value))
@@ -157,6 +157,6 @@ func TestWrongDemotionLosesNothing(t *testing.T) {
 	}
 	c.unlock(granted)
 	second.waitForGrant()
-	c.unlock(keeper)
+	c.unlock(valueHolder)
 	load.check()
 }

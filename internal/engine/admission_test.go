@@ -151,7 +151,7 @@ func TestRaisedCapAdmitsMoreLocks(t *testing.T) {
 	}
 }
 
-// The asset's 48,000 locks take twice placement.Watermarks.Group, but none of its resources is crowded.
+// The asset's 48,000 locks take twice placement.Watermarks.Group, but none of its resources is congested.
 func TestAssetThatEveryNodeHoldsIsAdmitted(t *testing.T) {
 	skipUnderRaceDetector(t)
 	const nodeCount, fileCount = 400, 40

@@ -40,7 +40,7 @@ func (s *session) getDemotionAge(now time.Duration) time.Duration {
 // planDemotion demotes at most one member in d, whose view must have no other change.
 func (c *coordinator) planDemotion(d *draft) {
 	member := c.selectDemotion(d)
-	if member == nil || !c.canAffordOptionalChange(d) {
+	if member == nil || !c.canCommitOptionalChange(d) {
 		return
 	}
 	// A node that skips the previous view cannot use the witness's report.
@@ -107,9 +107,9 @@ func (c *coordinator) isRebuilding(silentID view.MemberID) bool {
 		replicated.FindFirst(c.getState().Members, (*replicated.Record).HasPredecessor) != nil
 }
 
-// canAffordOptionalChange reports whether a change that the cluster can do without endangers nothing.
+// canCommitOptionalChange reports whether a view that the cluster does not need can be committed safely.
 // A write to a faulty disk would stop the quorum checks, and without a usable clock no epoch is spare.
-func (c *coordinator) canAffordOptionalChange(d *draft) bool {
+func (c *coordinator) canCommitOptionalChange(d *draft) bool {
 	hasDiskFault := func(v replicated.Voter) bool {
 		member := c.getState().FindNode(v.Node)
 		if member == nil || member.Stage != replicated.StageAlive {
@@ -148,7 +148,7 @@ func (c *coordinator) planStability(d *draft) {
 		member := &d.Members[index]
 		if member.RecentDemotionCount > 0 &&
 			c.sessions[member.ID].getDemotionAge(c.now) >= stabilityFactor*member.FailureTimeout &&
-			!c.isRecovering && replicated.FindFirst(d.Members, isAbsent) == nil && c.canAffordOptionalChange(d) {
+			!c.isRecovering && replicated.FindFirst(d.Members, isAbsent) == nil && c.canCommitOptionalChange(d) {
 			c.needsEpoch = c.needsEpoch || member.IsUnstable()
 			member.RecentDemotionCount = 0
 		}

@@ -80,7 +80,7 @@ func TestSlowMessagesSuspendNoNode(t *testing.T) {
 }
 
 // The coordinator's requests to hand over are lost for longer than any suspicion may last, and so are its grants.
-func TestLateSuccessorGrantsLeasesBeforeItJudges(t *testing.T) {
+func TestLateSuccessorGrantsLeasesBeforeItDeclaresDeaths(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
 		faulty, endTime := s.findCoordinator(), s.now+6*DefaultFailureTimeout
 		s.holdMessage = func(message *Message) bool {

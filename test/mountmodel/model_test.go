@@ -94,8 +94,8 @@ func failWith(errno syscall.Errno) outcome { return -outcome(errno) }
 type progress struct {
 	outcomes  [maxStepCount]outcome
 	stepCount int
-	// confirmedFacts has a bit for each fact of observeFacts that has been true.
-	confirmedFacts uint64
+	// confirmedPredicates has a bit for each predicate of observePredicates that has been true.
+	confirmedPredicates uint64
 }
 
 // execution advances a call by one atomic step. A call's model is an ordinary function that accesses mutable state
@@ -137,24 +137,24 @@ func (x *execution) updateState(step func() outcome) outcome {
 	})
 }
 
-// observeFacts is a call's last step. It succeeds once each of factCount facts has been true, at any moments.
-func (x *execution) observeFacts(factCount int, isTrue func(index int) bool) outcome {
+// observePredicates is a call's last step. It succeeds once each of predicateCount predicates has been true, at any moments.
+func (x *execution) observePredicates(predicateCount int, isTrue func(index int) bool) outcome {
 	if x.hasStepped {
 		return suspended
 	}
-	for index := range factCount {
+	for index := range predicateCount {
 		if isTrue(index) {
-			x.confirmedFacts |= 1 << index
+			x.confirmedPredicates |= 1 << index
 		}
 	}
-	if x.confirmedFacts != 1<<factCount-1 {
+	if x.confirmedPredicates != 1<<predicateCount-1 {
 		return suspended
 	}
 	return 0
 }
 
-func (x *execution) observeAll(facts ...bool) outcome {
-	return x.observeFacts(len(facts), func(index int) bool { return facts[index] })
+func (x *execution) observeAll(predicates ...bool) outcome {
+	return x.observePredicates(len(predicates), func(index int) bool { return predicates[index] })
 }
 
 // errorCase is an error and whether its condition holds.

@@ -63,12 +63,12 @@ func (x *execution) readBlocks(file outcome) outcome {
 	}
 	lowest, highest := node.getSizeRange()
 	end := x.Offset + len(blocks)
-	facts := []bool{len(blocks) == 0 || highest >= end, len(blocks) == x.Count || lowest <= end, x.isPartialAllowed(file)}
+	predicates := []bool{len(blocks) == 0 || highest >= end, len(blocks) == x.Count || lowest <= end, x.isPartialAllowed(file)}
 	for index, value := range blocks {
 		// A block beyond the end reads as zero only while a truncation clears it.
-		facts = append(facts, x.Offset+index < highest && x.canSeeBlock(file, x.Offset+index, value))
+		predicates = append(predicates, x.Offset+index < highest && x.canSeeBlock(file, x.Offset+index, value))
 	}
-	return x.observeAll(facts...)
+	return x.observeAll(predicates...)
 }
 
 func (x *execution) writeBlocks(file outcome) outcome {

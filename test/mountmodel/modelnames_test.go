@@ -294,7 +294,7 @@ func (x *execution) listDirectory(directory outcome) outcome {
 	if slices.ContainsFunc(names, func(name string) bool { return len(name) != 1 || !strings.Contains(entryNames, name) }) {
 		return impossible
 	}
-	return x.observeFacts(len(entryNames)+1, func(index int) bool {
+	return x.observePredicates(len(entryNames)+1, func(index int) bool {
 		if index == len(entryNames) {
 			return !x.Result.HasPlaceholder || x.inodes[directory].canHavePlaceholder
 		}

@@ -12,7 +12,7 @@ import (
 // while a standby has room for it. At its limit, the resources that have made it large are refused. Their
 // neighbors go on for half of placement.Watermarks.Group, which every node's memory reserve can still hold.
 const (
-	// A resource counts as crowded from highLockCount locks, and highLocksPerMember for each member.
+	// A resource counts as congested from highLockCount locks, and highLocksPerMember for each member.
 	highLockCount      = 32
 	highLocksPerMember = 2
 )

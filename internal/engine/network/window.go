@@ -32,7 +32,7 @@ type window struct {
 	requestOffsets [maxWritesInFlight]uint64
 	// lastRequestOffset is the end of the last request, which may be unwritten.
 	lastRequestOffset uint64
-	// A closed window slows only a node that has sent requests lately.
+	// A closed window slows only a node that has sent requests recently.
 	requestedAt time.Duration
 	isHeld      bool // output waits for an answer
 }

@@ -9,7 +9,7 @@ import (
 
 // Watermarks holds one node's memory thresholds in bytes, in ascending order.
 type Watermarks struct {
-	// Group is the size of a group from which its crowded resources are refused.
+	// Group is the size of a group from which its congested resources are refused.
 	Group int64
 	// Shed is the usage above which the node drops idle state and sheds groups.
 	Shed int64

@@ -99,9 +99,9 @@ func (r *Rebalancer) ListHotGroups() (groups []wire.HotGroup) {
 	return groups
 }
 
-// relieveOverload offers one group, since the node then needs a new measurement
+// shedOverload offers one group, since the node then needs a new measurement
 // of its rate: the busiest that several nodes use and that was not offered recently.
-func (r *Rebalancer) relieveOverload() {
+func (r *Rebalancer) shedOverload() {
 	for _, entry := range r.rankHotGroups() {
 		if entry.getRate()*minLoadShare < float64(r.Activity.Master.Get()) {
 			return

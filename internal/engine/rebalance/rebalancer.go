@@ -67,7 +67,7 @@ func (r *Rebalancer) RunHousekeeping() {
 	r.forecast.Update()
 	r.hotGroups.decayCounts(r.Now)
 	if self := r.Describe(); self.IsOverloaded() && r.isRemastering() {
-		r.relieveOverload()
+		r.shedOverload()
 	}
 	r.updateShedding()
 	r.requestRebalance()

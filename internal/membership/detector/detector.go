@@ -220,7 +220,7 @@ func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool
 	links := d.selectLinks()
 	d.updateCongestion(links)
 	if d.clock.isRunning(now) {
-		d.judgeSuspects(now, elapsed, suspects, observers, &decision)
+		d.evaluateSuspects(now, elapsed, suspects, observers, &decision)
 		isLinkEnd := d.judgeLinks(links, &decision)
 		d.planHandover(now, isLinkEnd, &decision)
 	}

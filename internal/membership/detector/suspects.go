@@ -120,7 +120,7 @@ func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
 	return t
 }
 
-func (d *Detector) judgeSuspects(
+func (d *Detector) evaluateSuspects(
 	now, elapsed time.Duration, suspects []*memberState, observers []uint32, decision *Decision,
 ) {
 	exceedsReserve := d.exceedsReserve(len(suspects))

@@ -1,0 +1,94 @@
+package lockfs
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// readExtendedAttributes runs read, which returns a length, under the meta lock.
+func (fs *fileSystem) readExtendedAttributes(
+	cancel <-chan struct{}, header *fuse.InHeader, read func(path string) (int, error),
+) (length uint32, status fuse.Status) {
+	status = fs.withMetaLock(cancel, header, loftlock.PR, func(target *node) error {
+		fs.mutex.Lock()
+		target.cache.hasAttributes[metaSlot] = true // The kernel caches access control lists.
+		fs.mutex.Unlock()
+		readLength, err := read(target.getPath())
+		length = uint32(max(readLength, 0))
+		return err
+	})
+	return length, status
+}
+
+// GetXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) GetXAttr(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte,
+) (uint32, fuse.Status) {
+	if _, isOwn := fs.ownThreads.Load(header.Pid); isOwn {
+		return 0, fuse.EACCES // The kernel does not cache this, and a capability overrides it.
+	}
+	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
+		return fs.getVirtualAttribute(newCaller(cancel, header), header.NodeId, key, value)
+	}
+	return fs.readExtendedAttributes(cancel, header, func(path string) (int, error) {
+		length, err := unix.Getxattr(path, name, value)
+		switch {
+		case !errors.Is(err, unix.EOPNOTSUPP):
+		case name == accessACLName:
+			return fs.readCallerACL(header, path, value)
+		case strings.HasPrefix(name, aclNamePrefix):
+			err = unix.ENODATA // The kernel fails its permission check with any other error.
+		}
+		return length, err
+	})
+}
+
+// virtualAttributePrefix starts the names of the extended attributes that the mount answers itself.
+const virtualAttributePrefix = "system.loftlock."
+
+// getVirtualAttribute tells other clients of the lock manager how to lock a file; see docs/mount.md.
+func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string, value []byte) (uint32, fuse.Status) {
+	var content string
+	status := fs.withNode(nodeID, func(target *node) error {
+		switch key {
+		case inodeFamily, flockFamily, fcntlFamily:
+			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
+		case "barrier":
+			return fs.passCloseBarrier(from, target)
+		default:
+			return unix.ENODATA
+		}
+		if copy(value, content) < len(content) {
+			return unix.ERANGE
+		}
+		return nil
+	})
+	return uint32(len(content)), status
+}
+
+// ListXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, names []byte) (uint32, fuse.Status) {
+	return fs.readExtendedAttributes(cancel, header,
+		func(path string) (int, error) { return unix.Listxattr(path, names) })
+}
+
+// SetXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return fs.withMetaLock(cancel, &in.InHeader, loftlock.EX, func(target *node) error {
+		return fs.changeExtendedAttribute(in.Caller, target, name,
+			func() error { return unix.Setxattr(target.getPath(), name, value, int(in.Flags)) })
+	})
+}
+
+// RemoveXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.withMetaLock(cancel, header, loftlock.EX, func(target *node) error {
+		return fs.changeExtendedAttribute(header.Caller, target, name,
+			func() error { return unix.Removexattr(target.getPath(), name) })
+	})
+}
