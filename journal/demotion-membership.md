@@ -49,7 +49,7 @@ final rules with seeds 2 and 3 had a median of 0.15 to 0.57 s with and without d
 
 ## Several failures
 
-Only a sole absentee has a witness. Demoting a stalled member beside an unfenced one would take its shards out of service until that fence, so a live
+Only a sole absent node has a witness. Demoting a stalled member beside an unfenced one would take its shards out of service until that fence, so a live
 member is demoted only if no other is silent.
 
 ## A cost

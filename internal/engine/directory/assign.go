@@ -101,7 +101,7 @@ func (d *Directory) assignGroup(groupCell arena.Cell) {
 	group, entry := d.Groups.Get(groupCell), d.getEntry(groupCell)
 	message := peer.Assign{Users: d.listUsers(groupCell), CellCount: entry.cellCount, KeepsValues: entry.flags&keepsValues != 0}
 	if bound := d.claims[groupCell]; bound != nil {
-		message.Absentee, message.Claim = bound.absentee, bound.slots
+		message.AbsentNode, message.Claim = bound.absentNode, bound.slots
 	}
 	target := d.chooseTarget(entry, message.Users)
 	switch {
@@ -162,7 +162,7 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 	}
 	bytes := store.ToBytes(int(entry.cellCount))
 	d.Loads.AddBytes(sender, -bytes)
-	if shard := d.getShard(message.Hash); !shard.isComplete || shard.absentee != 0 {
+	if shard := d.getShard(message.Hash); !shard.isComplete || shard.absentNode != 0 {
 		entry.master = 0
 		d.setState(groupCell, entryPending)
 		return

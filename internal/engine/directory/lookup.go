@@ -49,7 +49,7 @@ func (d *Directory) handleLookup(_ view.MemberID, message peer.Lookup) {
 		network.Send(d.Network, entry.master, peer.Forward{Lookup: message, Generation: entry.generation.Load()})
 	case entry.flags&isUnmastered != 0 && entry.state != entryAssigned:
 		d.sendUnmastered(message.LookupID, entry.generation.Load())
-	case entry.state == entryAssigned, shard.absentee != 0 && !d.isServed(entry), d.Network.IsSilent(entry.master):
+	case entry.state == entryAssigned, shard.absentNode != 0 && !d.isServed(entry), d.Network.IsSilent(entry.master):
 		d.postponeLookup(message.LookupID)
 	default:
 		d.sendRetry(message.LookupID, peer.RetryInTransition) // the window of assignments or a link is full
@@ -141,7 +141,7 @@ func (d *Directory) handleRemove(_ view.MemberID, message peer.Remove) {
 func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
 	result := peer.CommitResult{Reference: message.Reference}
 	switch groupCell, entry := d.findEntry(message.Reference, entryMastered); {
-	case !d.getShard(message.Hash).isComplete, entry == nil && d.getShard(message.Hash).absentee != 0:
+	case !d.getShard(message.Hash).isComplete, entry == nil && d.getShard(message.Hash).absentNode != 0:
 		result.IsPostponed = true
 	case entry == nil:
 	case sender == d.Self && entry.master != d.Self && !d.isWitnessed(message.Hash):

@@ -56,11 +56,11 @@ func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 	if entry.state == entryOrphaned || d.MayBeRunning(entry.master) {
 		return
 	}
-	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentee == 0 {
+	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentNode == 0 {
 		if bound := d.claims[groupCell]; bound != nil && entry.state == entryMastered && d.IsReplaced(entry.master) {
-			bound.absentee = entry.master
+			bound.absentNode = entry.master
 		} else {
-			d.deleteClaim(groupCell) // the dead master may have served the claim's absentee
+			d.deleteClaim(groupCell) // the dead master may have served the claim's absent node
 		}
 		d.setState(groupCell, entryOrphaned)
 		d.orphans.Schedule(groupCell)

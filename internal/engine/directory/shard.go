@@ -19,9 +19,9 @@ type shardState struct {
 	hasOverflowed, wasTooLarge bool
 	// isCertified is set once the witness of the shard's demoted owner has handed it over.
 	isCertified bool
-	// absentee, unless it is zero, is that node. It has not reported, so it may be a user of any
+	// absentNode, unless it is zero, is that node. It has not reported, so it may be a user of any
 	// group, and may master those in hiddenGroups. Its promotion assigns the shard anew.
-	absentee     view.MemberID
+	absentNode   view.MemberID
 	hiddenGroups peer.GroupFilter
 	// predecessors lists the members that have not reported because they have exited. They count as users of each group.
 	predecessors []view.MemberID
@@ -34,21 +34,21 @@ func (s *shardState) mayHide(hash uint32) bool {
 
 // getUnreported returns a member for whose sake mayHide holds.
 func (s *shardState) getUnreported() view.MemberID {
-	if s.absentee != 0 {
-		return s.absentee
+	if s.absentNode != 0 {
+		return s.absentNode
 	}
 	return s.predecessors[0]
 }
 
 // updateUnreported follows a view in which a shard keeps its owner.
 func (d *Directory) updateUnreported(state *shardState) {
-	if d.IsReplaced(state.absentee) {
-		state.predecessors = append(state.predecessors, state.absentee)
+	if d.IsReplaced(state.absentNode) {
+		state.predecessors = append(state.predecessors, state.absentNode)
 	}
-	if state.predecessors = slices.DeleteFunc(state.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) }); d.MayBeRunning(state.absentee) {
+	if state.predecessors = slices.DeleteFunc(state.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) }); d.MayBeRunning(state.absentNode) {
 		return
 	}
-	if state.absentee = 0; len(state.predecessors) == 0 {
+	if state.absentNode = 0; len(state.predecessors) == 0 {
 		state.isCertified, state.hiddenGroups = false, peer.GroupFilter{}
 	}
 }
@@ -120,18 +120,18 @@ func (d *Directory) handleReport(sender view.MemberID, message peer.Report) {
 	}
 }
 
-// CompleteShards puts the shards into service for which every member has reported, or a witness in place of the absentee.
+// CompleteShards puts the shards into service for which every member has reported, or a witness in place of the absent node.
 func (d *Directory) CompleteShards() {
 	if d.incompleteCount == 0 {
 		return
 	}
-	absentee := d.GetAbsentee()
+	absentNode := d.GetAbsentNode()
 	for index := range d.shards {
 		shard := &d.shards[index]
-		if d.View.Shards[index].Owner == d.Self && !shard.isComplete && (absentee == 0 || shard.isCertified) {
+		if d.View.Shards[index].Owner == d.Self && !shard.isComplete && (absentNode == 0 || shard.isCertified) {
 			shard.isComplete, shard.wasTooLarge = !shard.hasOverflowed, shard.hasOverflowed
 			if shard.isComplete {
-				shard.absentee, shard.predecessors = absentee, slices.Clone(d.Network.Replaced)
+				shard.absentNode, shard.predecessors = absentNode, slices.Clone(d.Network.Replaced)
 				d.incompleteCount--
 			}
 		}

@@ -16,8 +16,8 @@ const claimCost = 96
 
 type claim struct {
 	slots peer.Slots
-	// absentee is the master that has made the claim, once the group is being taken from it.
-	absentee view.MemberID
+	// absentNode is the master that has made the claim, once the group is being taken from it.
+	absentNode view.MemberID
 }
 
 // handleClaim is a compare-and-swap on the generation. Without memory for the bound, the entry claims everything.
@@ -58,7 +58,7 @@ func (d *Directory) recoverOnDemand(groupCell arena.Cell) {
 func (d *Directory) takeOver(groupCell arena.Cell) {
 	entry, hash := d.getEntry(groupCell), d.Groups.Get(groupCell).Hash
 	if !d.Network.IsDemoted(entry.master) || d.IsReplaced(entry.master) || entry.state != entryMastered || entry.flags&keepsValues != 0 ||
-		d.getShard(hash).absentee != 0 || !d.Network.HasCredit(entry.master, network.Reply) {
+		d.getShard(hash).absentNode != 0 || !d.Network.HasCredit(entry.master, network.Reply) {
 		return
 	}
 	bound, users := d.claims[groupCell], d.listUsers(groupCell)
@@ -68,7 +68,7 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 		}
 	}
 	if bound != nil {
-		bound.absentee = entry.master
+		bound.absentNode = entry.master
 	}
 	d.TakeoverCount++
 	reference := peer.Reference{Hash: hash, Generation: entry.generation.Load()}

@@ -39,8 +39,8 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	}
 	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
 	cell, groupCopy := m.FindActiveCopy(reference)
-	isAbsentee := m.IsPartial(cell) && m.GetAbsentUser(cell) == message.Requester
-	if groupCopy == nil || isAbsentee || !m.Network.HasCredit(message.Requester, network.Reply) {
+	isAbsentNode := m.IsPartial(cell) && m.GetAbsentUser(cell) == message.Requester
+	if groupCopy == nil || isAbsentNode || !m.Network.HasCredit(message.Requester, network.Reply) {
 		m.bounceLookup(directory, message.LookupID)
 		return
 	}

@@ -11,11 +11,11 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
-// A group that is taken from a demoted user, the absentee, is served in part as soon as all other users have answered.
-// The absentee may hold PR on any resource, and anything on the slots of its claim. So the partial copy grants only
+// A group that is taken from a demoted user, the absent node, is served in part as soon as all other users have answered.
+// The absent node may hold PR on any resource, and anything on the slots of its claim. So the partial copy grants only
 // shared locks outside the claim, and applies releases. Its queues stand still, and all other requests are parked.
-// The rebuild ends as any other when the absentee answers or is fenced.
-// A user that has a successor is left out in the same way, and claims everything unless it is the absentee.
+// The rebuild ends as any other when the absent node answers or is fenced.
+// A user that has a successor is left out in the same way, and claims everything unless it is the absent node.
 
 // IsPartial reports whether a copy is served although it lacks the locks of one node.
 func (m *Master) IsPartial(cell arena.Cell) bool {
@@ -35,23 +35,23 @@ func (m *Master) GetAbsentUser(cell arena.Cell) view.MemberID {
 	switch {
 	case partial == nil:
 		return 0
-	case partial.absentee == 0 && len(partial.awaited) > 0:
+	case partial.absentNode == 0 && len(partial.awaited) > 0:
 		return partial.awaited[0]
 	}
-	return partial.absentee
+	return partial.absentNode
 }
 
 // CountPartial returns the number of partial copies.
 func (m *Master) CountPartial() int { return m.partialCount }
 
 func (m *Master) startPartialService(current *transition) {
-	if state := current.rebuild; len(state.awaited) > 1 || state.awaited[0] != state.absentee {
+	if state := current.rebuild; len(state.awaited) > 1 || state.awaited[0] != state.absentNode {
 		state.claim = peer.AllSlots()
 	}
 	current.rebuild.isPartial = true
 	m.partialCount++
 	m.GetCopy(current.cell).State = Active
-	m.announceRebuild(current, func(owner view.MemberID) bool { return owner != current.rebuild.absentee })
+	m.announceRebuild(current, func(owner view.MemberID) bool { return owner != current.rebuild.absentNode })
 	network.Send(m.Network, current.peer, peer.AssignResult{Reference: m.GetReference(m.GetCopy(current.cell))})
 }
 
@@ -63,7 +63,7 @@ func (m *Master) endPartialService(current *transition) {
 	}
 }
 
-// canServePartially reports whether a request's outcome is independent of what the absentee has.
+// canServePartially reports whether a request's outcome is independent of what the absent node has.
 func (m *Master) canServePartially(cell arena.Cell, state *rebuild, owner view.MemberID, request *peer.Acquisition) bool {
 	groupCopy := m.GetCopy(cell)
 	switch {
@@ -74,9 +74,9 @@ func (m *Master) canServePartially(cell arena.Cell, state *rebuild, owner view.M
 			return !slices.ContainsFunc(state.awaited, m.IsReplaced) // else the seal may be one of a replay
 		}
 	case len(request.File.Leaf) > 0 && state.claim.Contains(resource.SealFileIndex, resource.Meta):
-		return false // the absentee may have the only seal
+		return false // the absent node may have the only seal
 	case m.isRedirected(cell, groupCopy, request.File):
-		return false // a seal would need the absentee's files
+		return false // a seal would need the absent node's files
 	}
 	if request.File.Index >= resource.MaxFileCount || request.Options&peer.OptionValue != 0 {
 		return false

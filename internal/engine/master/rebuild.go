@@ -28,11 +28,11 @@ type rebuild struct {
 	size                              locktable.SizeEstimate
 	otherCells                        int
 	waiters                           container.Heap[arena.Cell] // by ticket
-	// absentee, unless it is zero, is the owner without which the copy may be served in part; see partial.go.
-	absentee  view.MemberID
-	claim     peer.Slots
-	isPartial bool
-	parked    []parkedKey
+	// absentNode, unless it is zero, is the owner without which the copy may be served in part; see partial.go.
+	absentNode view.MemberID
+	claim      peer.Slots
+	isPartial  bool
+	parked     []parkedKey
 }
 
 func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
@@ -53,7 +53,7 @@ func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {
 		owners:        make([]view.MemberID, 0, message.Users.Len()),
 		rebuild: &rebuild{
 			previousGeneration: message.PreviousGeneration,
-			absentee:           message.Absentee,
+			absentNode:         message.AbsentNode,
 			claim:              message.Claim,
 			hasReservation:     message.CellCount != 0,
 			waiters:            container.NewHeap[arena.Cell](m.Memory.HeapBytes),
@@ -179,7 +179,7 @@ func (m *Master) requestCollections(current *transition) {
 		return hasCredit
 	})
 	if blockers := slices.Concat(state.unrequested, state.unexpedited); len(blockers) > 0 {
-		if blockers[0] == state.absentee { // it must not delay the others
+		if blockers[0] == state.absentNode { // it must not delay the others
 			slices.Reverse(blockers)
 		}
 		m.transfers.Add(blockers[0], class, current)
@@ -209,16 +209,16 @@ func (m *Master) handleCollectEnd(sender view.MemberID, message peer.CollectEnd)
 // continueRebuild asks the users and, once all have answered, sorts the waiters and activates the copy.
 func (m *Master) continueRebuild(current *transition) {
 	state := current.rebuild
-	isIndispensable := func(id view.MemberID) bool { return id != state.absentee && !m.IsReplaced(id) }
+	isRequired := func(id view.MemberID) bool { return id != state.absentNode && !m.IsReplaced(id) }
 	m.requestCollections(current)
 	switch copyState := m.GetCopy(current.cell).State; {
 	case len(state.awaited) == 0:
-	case slices.ContainsFunc(state.awaited, isIndispensable) || copyState == Active:
+	case slices.ContainsFunc(state.awaited, isRequired) || copyState == Active:
 		return
 	case copyState == rebuilding:
 		m.startPartialService(current)
 		return
-	default: // the group is measured without the absentee, and must not count as empty
+	default: // the group is measured without the absent node, and must not count as empty
 		state.otherCells++
 	}
 	for state.waiters.Len() > 0 {
@@ -241,7 +241,7 @@ func (m *Master) finishRebuild(current *transition) {
 		network.Send(m.Network, current.peer, result)
 		return
 	}
-	m.announceRebuild(current, func(owner view.MemberID) bool { return !state.isPartial || owner == state.absentee })
+	m.announceRebuild(current, func(owner view.MemberID) bool { return !state.isPartial || owner == state.absentNode })
 	if !state.isPartial {
 		network.Send(m.Network, current.peer, result)
 	}

@@ -48,7 +48,7 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 		m.stopImport(current.rebuilt)
 		network.Send(m.Network, sender, peer.NotMaster{Reference: message.Reference})
 		return
-	// The old copy of an absentee that still runs would release the predecessor's locks.
+	// The old copy of an absent node that still runs would release the predecessor's locks.
 	case partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning),
 		m.IsPurging() && !m.purgeFile(cell, file), !m.hasAdoptionMemory(&current):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking

@@ -27,8 +27,8 @@ func (n *Node) KnowsTakeoversOf(directory view.MemberID, next *view.View) bool {
 	return epoch == 0 || n.Network.HasReceivedUpTo(directory, epoch)
 }
 
-// GetAbsentee returns the member that the present view has demoted, if no other is demoted, or zero.
-func (n *Node) GetAbsentee() view.MemberID {
+// GetAbsentNode returns the member that the present view has demoted, if no other is demoted, or zero.
+func (n *Node) GetAbsentNode() view.MemberID {
 	if demoted := n.Network.Demoted; len(demoted) == 1 && len(n.Network.Replaced) == 0 &&
 		n.View.FindMember(demoted[0]).DemotedEpoch == n.View.Epoch {
 		return demoted[0]

@@ -99,11 +99,11 @@ func (s *Service) findQuery(token uint32) *query {
 }
 
 func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
-	pending, absentee := s.findQuery(message.Token), s.View.FindMember(message.Absentee)
+	pending, absentNode := s.findQuery(message.Token), s.View.FindMember(message.AbsentNode)
 	switch {
 	case pending == nil:
-	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && absentee != nil:
-		pending.dump.MasterNode, pending.dump.DemotedNode, pending.dump.OmittedCount = absentee.Node, absentee.Node, 1
+	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && absentNode != nil:
+		pending.dump.MasterNode, pending.dump.DemotedNode, pending.dump.OmittedCount = absentNode.Node, absentNode.Node, 1
 		s.finishQuery(pending, nil)
 	case message.Result == peer.QueryRetry, message.Result == peer.QueryDemoted:
 		pending.resendAt = s.Now + retryDelay<<min(pending.retryCount/retriesPerDoubling, maxDoublingCount)
@@ -122,8 +122,8 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	default:
 		pending.dump.MasterNode, pending.dump.Pinned = s.View.FindMember(sender).Node, message.IsPinned
 		pending.dump.OmittedCount += int(message.OmittedCount)
-		if absentee != nil {
-			pending.dump.DemotedNode = absentee.Node
+		if absentNode != nil {
+			pending.dump.DemotedNode = absentNode.Node
 			pending.dump.OmittedCount++
 		}
 		s.describeEntries(pending)

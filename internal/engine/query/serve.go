@@ -27,7 +27,7 @@ func (s *Service) endQuery(id peer.QueryID, result peer.QueryResult) {
 func (s *Service) handleQuery(_ view.MemberID, message peer.Query) {
 	switch master, generation, result := s.directory.RouteQuery(&message); {
 	case result != peer.QueryDone:
-		network.Send(s.Network, message.Origin, peer.QueryEnd{Token: message.Token, Result: result, Absentee: master})
+		network.Send(s.Network, message.Origin, peer.QueryEnd{Token: message.Token, Result: result, AbsentNode: master})
 	case !s.Network.HasCredit(master, network.Notice):
 		s.endQuery(message.QueryID, peer.QueryRetry)
 	default:
@@ -90,7 +90,7 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 	limit := int(min(max((s.Memory.Rebuild-s.Memory.GetUsedBytes())/entryBytes, minDumpEntries), maxDumpEntries))
 	started := &count{id: id, end: peer.QueryEnd{Token: id.Token, IsPinned: s.master.GetCopy(group).IsPinned()}}
 	started.end.OmittedCount = uint32(delegateCount) // each may hold a lock
-	started.end.Absentee = s.master.GetAbsentUser(group)
+	started.end.AbsentNode = s.master.GetAbsentUser(group)
 	var cells []arena.Cell
 	if message.Range != nil {
 		holder := locktable.Holder{Owner: id.Origin, Range: message.Range}

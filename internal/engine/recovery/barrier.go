@@ -45,11 +45,11 @@ type arrival struct {
 	step uint32
 }
 
-// resetBarrier starts the barrier of a new view at step zero. The view's absentee has a barrier of its own.
+// resetBarrier starts the barrier of a new view at step zero. The view's absent node has a barrier of its own.
 func (r *Recovery) resetBarrier() {
-	absentee := r.GetAbsentee()
+	absentNode := r.GetAbsentNode()
 	members := slices.DeleteFunc(slices.Clone(r.View.Members), func(member view.Member) bool {
-		return member.Successor != 0 || (member.ID == absentee) != (r.Self == absentee)
+		return member.Successor != 0 || (member.ID == absentNode) != (r.Self == absentNode)
 	})
 	index := slices.IndexFunc(members, func(member view.Member) bool { return member.ID == r.Self })
 	r.barrier = barrierState{root: members[0].ID, subtree: []arrival{{id: r.Self}}}

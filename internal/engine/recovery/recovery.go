@@ -4,7 +4,7 @@
 // directory shard that has changed hands needs a round, in which every member reports what it has of the shard's
 // groups (report.go). A member with nothing to report sends nothing, and a barrier (barrier.go) tells the
 // directories when they have every report. Each view starts a round, and replaces an unfinished one.
-// The round of a view that demotes a node runs without that absentee, for which its witness reports.
+// The round of a view that demotes a node runs without that absent node, for which its witness reports.
 // No round waits for a member that has a successor.
 package recovery
 
@@ -51,7 +51,7 @@ type Recovery struct {
 	shards    shardSet
 	reports   reportState
 	barrier   barrierState
-	// certificates holds those of the view's absentee, by shard, if the node is its witness.
+	// certificates holds those of the view's absent node, by shard, if the node is its witness.
 	certificates map[int]peer.GroupFilter
 	// isNextRequested is set once the node has asked for another round.
 	isNextRequested bool
@@ -149,7 +149,7 @@ func (r *Recovery) finishStep(step uint32) {
 // RunHousekeeping asks for another round if a shard did not fit in the last.
 func (r *Recovery) RunHousekeeping() {
 	if r.phase == phaseIdle && !r.isNextRequested && r.directory.HasIncompleteShards() && r.directory.IsRetryDue() &&
-		r.GetAbsentee() == 0 {
+		r.GetAbsentNode() == 0 {
 		r.isNextRequested = true
 		network.Send(r.Network, r.barrier.root, peer.Reached{
 			BarrierStep: r.describeStep(r.barrier.reachedStep + 1),

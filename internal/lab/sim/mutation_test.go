@@ -18,7 +18,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
-	{"replay waits for a running absentee", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
+	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "locktable/adopt.go", "t.SetValue(lock, nil)", ""},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == address.Reference", ""},
 	{"superseding at collection", "requester/collect.go", "if !r.supersede(started.group, started.Generation) {", "if false {"},
@@ -108,9 +108,9 @@ var mutations = []mutation{
 	{"doubtful copy is not reported", "master/superseded.go", "m.superseded.doubtfulEpochs[index] = next.Epoch", ""},
 	{"handover names the witnessed groups", "directory/witness.go", "= message.Groups\n", "= peer.GroupFilter{}\n"},
 	{"handover names the discarded copies", "recovery/report.go", "message.Groups.Unite(r.master.GetDroppedGroups(index))", ""},
-	{"handover needs a certificate", "directory/shard.go", " && (absentee == 0 || shard.isCertified)", ""},
+	{"handover needs a certificate", "directory/shard.go", " && (absentNode == 0 || shard.isCertified)", ""},
 	{"own group waits for the witness", "directory/lookup.go", "if master == d.Self && ", "if false && "},
-	{"orphans wait for the absentee", "directory/orphan.go", " && shard.absentee == 0", ""},
+	{"orphans wait for the absent node", "directory/orphan.go", " && shard.absentNode == 0", ""},
 	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)", "mayGrant != nil"},
 }
 

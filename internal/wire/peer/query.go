@@ -114,7 +114,7 @@ const (
 	QueryDeclined
 	QueryRedirected // the file belongs to a child of the fragment
 	QueryUnmastered // the group has locks, but no node has memory to master it
-	QueryDemoted    // the group waits for the demoted Absentee
+	QueryDemoted    // the group waits for the demoted AbsentNode
 	queryResultCount
 )
 
@@ -125,8 +125,8 @@ type QueryEnd struct {
 	IsPinned bool
 	// OmittedCount is the number of locks that a dump leaves out.
 	OmittedCount uint32
-	// Absentee, unless it is zero, is a demoted member whose locks are unknown.
-	Absentee view.MemberID
+	// AbsentNode, unless it is zero, is a demoted member whose locks are unknown.
+	AbsentNode view.MemberID
 }
 
 // Code implements Message.
@@ -136,7 +136,7 @@ func (m QueryEnd) Code(c *Coder) QueryEnd {
 	codeEnum(c, &m.Result, queryResultCount)
 	codeFlags(c, &m.IsPinned)
 	code32(c, &m.OmittedCount)
-	code16(c, &m.Absentee)
+	code16(c, &m.AbsentNode)
 	return m
 }
 

@@ -35,9 +35,9 @@ type Assign struct {
 	IsForced bool
 	// KeepsValues repeats an earlier master's Claim.
 	KeepsValues bool
-	// Absentee, unless it is zero, is a demoted user whose locks are bounded by Claim.
-	Absentee view.MemberID
-	Claim    Slots
+	// AbsentNode, unless it is zero, is a demoted user whose locks are bounded by Claim.
+	AbsentNode view.MemberID
+	Claim      Slots
 }
 
 // Code implements Message.
@@ -49,8 +49,8 @@ func (m Assign) Code(c *Coder) Assign {
 	code64(c, &m.PreviousGeneration)
 	code32(c, &m.CellCount)
 	codeFlags(c, &m.IsForced, &m.KeepsValues)
-	code16(c, &m.Absentee)
-	if m.Absentee != 0 {
+	code16(c, &m.AbsentNode)
+	if m.AbsentNode != 0 {
 		m.Claim.code(c)
 	}
 	return m
