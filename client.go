@@ -60,6 +60,7 @@ type Client struct {
 	paused       *pausedState  // nil unless the daemon is restarting
 	leaseChanged chan struct{} // nil until Lease is called
 	watchers     map[*membershipWatcher]struct{}
+	watchCursor  watchCursor
 	// callerReadBackoff is the number of calls until a caller reads the socket again.
 	callerReadBackoff int
 	// unsupportedFlags holds the optional request flags that the daemon does not know.

@@ -5,16 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-const resumedEventType = "resumed"
-
 // MembershipEvent reports one change of membership.
 type MembershipEvent struct {
 	// Type is "joined", "fenced" or "left", or "replaced" for a daemon whose successor has joined and adopted its locks.
-	// It is "resumed", with only Node set, after a restart of the connected daemon, during which changes are not reported.
 	Type string `json:"type"`
 	Node uint32 `json:"node"`
 	Name string `json:"name"`
@@ -29,21 +27,48 @@ type MembershipEvent struct {
 type membershipWatcher struct {
 	events []MembershipEvent // guarded by the client's mutex
 	wakeup chan struct{}
+	// stop is nil until the daemon has confirmed the subscription.
+	stop context.CancelFunc
+}
+
+// watchCursor is the position from which the next daemon continues the events. The client's mutex guards it.
+type watchCursor struct {
+	// epoch is zero if the position is unknown. events are those that have arrived of that epoch.
+	epoch  uint32
+	events []MembershipEvent
+}
+
+// advance reports whether event is new.
+func (w *watchCursor) advance(event MembershipEvent) bool {
+	if event.Epoch != w.epoch {
+		*w = watchCursor{epoch: event.Epoch}
+	} else if slices.Contains(w.events, event) {
+		return false
+	}
+	w.events = append(w.events, event)
+	return true
 }
 
 // WatchMembership returns a channel that receives every later change of
-// membership, in order. It is closed when ctx or the connection ends.
+// membership, in order, also across a restart of the daemon. It is closed when ctx or the connection ends.
+// A restart also closes it if the node had not joined at the call, and no event has arrived since.
 func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, error) {
 	watcher := &membershipWatcher{wakeup: make(chan struct{}, 1)}
 	c.mutex.Lock()
 	c.watchers[watcher] = struct{}{}
 	c.mutex.Unlock()
-	if err := c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminWatch}, nil); err != nil {
+	var start wire.WatchStart
+	if err := c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminWatch}, &start); err != nil {
 		c.removeWatcher(watcher)
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	c.mutex.Lock()
+	watcher.stop, c.watchCursor.epoch = cancel, cmp.Or(c.watchCursor.epoch, start.FirstEpoch)
+	c.mutex.Unlock()
 	events := make(chan MembershipEvent)
 	go func() {
+		defer cancel()
 		defer close(events)
 		defer c.removeWatcher(watcher)
 		c.forwardMembershipEvents(ctx, watcher, events)
@@ -68,16 +93,13 @@ func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) erro
 		return err
 	}
 	for event := range events {
-		if event.Type == resumedEventType {
-			return errDaemonRestarted
-		}
 		if event.Node == node && event.Incarnation == target.Incarnation && event.Type != "joined" {
 			return nil
 		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return fmt.Errorf("node %d is declared dead, and its fence is not confirmed yet: %w", node, cmp.Or(ctx.Err(), c.err))
+	return fmt.Errorf("node %d is declared dead, and its fence is not confirmed yet: %w", node, cmp.Or(ctx.Err(), c.err, errDaemonRestarted))
 }
 
 func (c *Client) removeWatcher(watcher *membershipWatcher) {
@@ -117,18 +139,9 @@ func (c *Client) publishMembershipEvent(payload []byte) error {
 	if err := json.Unmarshal(payload, &event); err != nil {
 		return fmt.Errorf("decode a membership event: %w", err)
 	}
-	c.notifyWatchers(event)
-	return nil
-}
-
-// publishRestart tells the watchers that they may have missed changes.
-func (c *Client) publishRestart() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.notifyWatchers(MembershipEvent{Type: resumedEventType, Node: c.node})
-}
-
-func (c *Client) notifyWatchers(event MembershipEvent) {
+	if !c.watchCursor.advance(event) {
+		return nil
+	}
 	for watcher := range c.watchers {
 		watcher.events = append(watcher.events, event)
 		select {
@@ -136,4 +149,23 @@ func (c *Client) notifyWatchers(event MembershipEvent) {
 		default:
 		}
 	}
+	return nil
+}
+
+// resumeWatchers subscribes to the events of a restarted daemon. The caller holds the mutex.
+func (c *Client) resumeWatchers() {
+	if len(c.watchers) == 0 {
+		c.watchCursor = watchCursor{}
+		return
+	}
+	for watcher := range c.watchers {
+		if c.watchCursor.epoch == 0 && watcher.stop != nil { // It would miss events.
+			watcher.stop()
+		}
+	}
+	entry := c.requests.allocateEntry(wire.RequestAdmin, completion{})
+	entry.answer = new([]byte)
+	command := wire.AdminRequest{Command: wire.AdminWatch, FirstEpoch: c.watchCursor.epoch}
+	payload, _ := json.Marshal(command) // The type always encodes.
+	c.output.append(&wire.Request{Type: wire.RequestAdmin, ID: entry.id, Payload: payload})
 }

@@ -3,7 +3,6 @@ package loftlock
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -179,13 +178,7 @@ func (r *eventReader) continueSession(next *replayer) {
 	}
 	c.replaceHandles(next.handles, translations)
 
-	if len(c.watchers) > 0 {
-		entry := c.requests.allocateEntry(wire.RequestAdmin, completion{})
-		entry.answer = new([]byte)
-		payload, _ := json.Marshal(wire.AdminRequest{Command: wire.AdminWatch}) // The type always encodes.
-		c.output.append(&wire.Request{Type: wire.RequestAdmin, ID: entry.id, Payload: payload})
-		entry.target.callback = func(Result) { c.publishRestart() }
-	}
+	c.resumeWatchers()
 	for _, entry := range paused.queued {
 		entry.isQueued = false // until the next daemon has sent its handles
 	}

@@ -29,6 +29,8 @@ preserve the lock for the replay, so a value block that is stored during the res
   before it is killed makes that time seconds long. `Close` now shuts down only its output, and awaits a confirmation in the background.
 - **Removing the token before every release** would put a disk write between a process's death and the release of its locks. It is needed only if the daemon
   ends the session, since a client that has closed its socket replays nothing. So only that case waits.
+- **A marker in place of missed membership events** broke the promise of `WatchMembership`, as `test/independent` showed. The replicated state records
+  the last 256 departures, so a watch now names the epoch from which it continues.
 - **`run`** protects its command through a socket that the descendants inherit, and they cannot inherit a later one. They now also inherit one end
   of a socket pair, into whose queue the supervisor sends each new connection.
 

@@ -100,6 +100,7 @@ func TestRestartKeepsLocksAndTheOrderOfWaiters(t *testing.T) {
 
 func TestRestartKeepsFileLocksRangesPathsAndWatches(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
+	c.waitUntilMembers(1, 2, 3)
 	client, idleClient, ctx := c.dial(2), c.dial(3), c.newContext()
 	file := loftlock.File{Path: "/shots/a.exr"}
 	blocked := make(chan loftlock.Kind, 1)
@@ -115,14 +116,17 @@ func TestRestartKeepsFileLocksRangesPathsAndWatches(t *testing.T) {
 	c.require(err)
 	events, err := client.WatchMembership(ctx)
 	c.require(err)
+	idleEvents, err := idleClient.WatchMembership(ctx)
+	c.require(err)
 
 	c.restartDaemon(2, true)
-	for receive(t, events).Type != "resumed" {
-		continue
-	}
 	c.restartDaemon(3, false) // It has no holder, and so leaves.
-	if event := receive(t, events); event.Type != "left" || event.Node != 3 {
-		t.Fatalf("event = %+v, expected that node 3 has left", event)
+	for _, expected := range []string{"2 joined", "2 replaced", "3 left", "3 joined"} {
+		for _, channel := range []<-chan loftlock.MembershipEvent{events, idleEvents} {
+			if event := receive(t, channel); fmt.Sprint(event.Node, " ", event.Type) != expected {
+				t.Fatalf("event = %+v, expected %q", event, expected)
+			}
+		}
 	}
 	_, err = idleClient.TryLock(ctx, file.Resource(loftlock.Meta), loftlock.EX)
 	c.require(err)

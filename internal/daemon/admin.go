@@ -153,8 +153,7 @@ func (c *client) handleAdminRequest(frame *wire.Request) {
 			call.finish(json.Marshal(d.engine.GetCachedLocation(request.Lockspace, request.Name)))
 		}
 	case wire.AdminWatch:
-		c.isWatching = true
-		call.finishEmpty(nil)
+		c.startWatching(call, request.FirstEpoch)
 	case wire.AdminDrain:
 		d.requestDrain(call, d.config.Node, request.Action)
 	case wire.AdminDrainNode:
@@ -250,17 +249,5 @@ func (d *Daemon) remaster(call adminCall, request *wire.AdminRequest) {
 		}
 	default:
 		call.fail(wire.StatusInvalid, fmt.Errorf("unknown remaster action %q", request.Action))
-	}
-}
-
-func (d *Daemon) notifyWatchers(event wire.MembershipEvent) {
-	payload, err := json.Marshal(event)
-	if err != nil {
-		panic(fmt.Sprintf("encode membership event %+v: %v", event, err))
-	}
-	for client := range d.clients {
-		if client.isWatching {
-			client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload})
-		}
 	}
 }

@@ -25,9 +25,10 @@ type client struct {
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession
 
-	version    uint16
-	hasHello   bool
-	isWatching bool
+	version           uint16
+	hasHello          bool
+	isWatching        bool
+	firstWatchedEpoch uint32
 	// isDisconnected says that no more is read or sent. The session may outlive that.
 	isDisconnected bool
 	isOutputClosed bool

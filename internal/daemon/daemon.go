@@ -114,6 +114,7 @@ type loopState struct {
 	buffers       bufferAccount
 	waitTimes     waitTimes
 
+	pastEvents         []wire.MembershipEvent
 	statusRequests     []adminCall
 	isCollectingStatus bool
 	queuedDumps        []queuedDump

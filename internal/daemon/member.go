@@ -52,6 +52,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 		OnPolicyPaused:      func(isPaused bool) { d.post(func() { d.applyPolicyPaused(isPaused) }) },
 		OnEvent:             func(event wire.MembershipEvent) { d.post(func() { d.notifyWatchers(event) }) },
 		OnSuccessionRefused: func() { d.post(d.refuseResumptions) },
+		OnPastEvents:        func(events []wire.MembershipEvent) { d.post(func() { d.setPastEvents(events) }) },
 		OnDead:              d.handleOwnDeath,
 	})
 	if err != nil {

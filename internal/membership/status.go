@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -140,4 +141,9 @@ func newFenceStatus(member *replicated.Record, c *coordinator) wire.FenceStatus 
 		status.AttemptCount, status.LastError = c.sessions[member.ID].attemptCount, c.sessions[member.ID].lastError
 	}
 	return status
+}
+
+// ListPastEvents returns the changes of membership that the state still records. The node must have joined.
+func (m *Machine) ListPastEvents() []wire.MembershipEvent {
+	return m.member.state.ListEvents(new(view.View))
 }

@@ -47,6 +47,14 @@ type AdminRequest struct {
 	Mode      resource.Mode   `json:"mode,omitempty"`
 	Filter    *LockFilter     `json:"filter,omitempty"`
 	Reason    string          `json:"reason,omitempty"`
+	// FirstEpoch, unless it is zero, makes AdminWatch also report the past changes from that epoch on.
+	FirstEpoch uint32 `json:"first_epoch,omitempty"`
+}
+
+// WatchStart answers AdminWatch.
+type WatchStart struct {
+	// FirstEpoch is that of the next view. It is zero before ReplayVersion, or if the node has not joined.
+	FirstEpoch uint32 `json:"first_epoch,omitempty"`
 }
 
 // IsOperatorCommand reports whether the request changes the cluster, and so needs an operator.

@@ -46,8 +46,10 @@ type Options struct {
 
 	// The callbacks publish the fields of Output. They are called under the
 	// runner's mutex, so they must not block or call the Runner. Each may be nil.
-	OnView              func(*view.View)
-	OnEvent             func(wire.MembershipEvent)
+	OnView  func(*view.View)
+	OnEvent func(wire.MembershipEvent)
+	// OnPastEvents follows the first OnView, with the recorded changes up to that view.
+	OnPastEvents        func([]wire.MembershipEvent)
 	OnLease             func(deadline time.Duration)
 	OnServiceLease      func(deadline time.Duration)
 	OnClusterLoad       func(view.ClusterLoad)
@@ -387,6 +389,11 @@ func (r *Runner) startJob(job membership.FenceJob) {
 func (r *Runner) publish(output *membership.Output) {
 	if output.View != nil && r.config.OnView != nil {
 		r.config.OnView(output.View)
+	}
+	if output.View != nil && r.config.OnPastEvents != nil {
+		r.config.OnPastEvents(r.machine.ListPastEvents())
+		r.config.OnPastEvents = nil
+		output.Events = nil // They are among those.
 	}
 	for index := range output.Events {
 		notify(r.config.OnEvent, &output.Events[index])

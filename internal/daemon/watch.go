@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// maxPastEventCount bounds the changes of membership that are kept for watchers which resume after a restart.
+const maxPastEventCount = 512
+
+// startWatching subscribes the client. Unless firstEpoch is zero, it first gets the changes from that epoch on.
+func (c *client) startWatching(call adminCall, firstEpoch uint32) {
+	d := c.daemon
+	if !c.isWatching {
+		c.isWatching, c.firstWatchedEpoch = true, firstEpoch
+		c.sendPastEvents()
+	}
+	var answer wire.WatchStart
+	if c.version >= wire.ReplayVersion && d.view != nil {
+		answer.FirstEpoch = d.view.Epoch + 1
+	}
+	call.finish(codec.EncodeJSON(&answer), nil)
+}
+
+func (c *client) sendPastEvents() {
+	for _, event := range c.daemon.pastEvents {
+		if c.firstWatchedEpoch != 0 && event.Epoch >= c.firstWatchedEpoch {
+			c.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: codec.EncodeJSON(&event)})
+		}
+	}
+}
+
+// setPastEvents takes the changes up to the node's first view.
+func (d *Daemon) setPastEvents(events []wire.MembershipEvent) {
+	d.pastEvents = slices.Clone(events[max(0, len(events)-maxPastEventCount):])
+	for client := range d.clients {
+		client.sendPastEvents()
+	}
+}
+
+func (d *Daemon) notifyWatchers(event wire.MembershipEvent) {
+	d.pastEvents = append(d.pastEvents[max(0, len(d.pastEvents)+1-maxPastEventCount):], event)
+	payload := codec.EncodeJSON(&event)
+	for client := range d.clients {
+		if client.isWatching {
+			client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload})
+		}
+	}
+}
