@@ -15,7 +15,7 @@ that the memory target allows for a further lock. It also leaves phantom locks, 
 2. **Reliable links, and duplicates only across generations.** A small layer retransmits by stream offset. A message is
    then lost only if a node dies, and reordered only across different masters.
 
-I took 2. The remaining argument is short enough to check by hand:
+I took 2. The remaining argument is short enough to check by reading:
 
 - A requester accepts lock messages only under the exact generation that it follows, and a generation is served by one
   node for one unbroken time. Within it, the two have an ordered, exactly-once stream.
