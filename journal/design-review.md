@@ -221,3 +221,16 @@ continue on a resource with 2,100 ranges, a new waiter gets no ticket. With 4,00
 | Long lines and field assignments in conditions, in the engine, the simulators, `history`, `provision` and `membership/store` | Wrapped and split. About 400 lines over 120 columns outside tests, most in `membership`, `bench` and `cmd/loftlock`, were wrapped later |
 | The Python client's seven core modules import each other | The cycle, which only annotations caused, was removed later |
 | The cursor and the flags of a queue mean one thing for whole resources and another for ranges. Most faults above are in ranges or delegation | Kept. An interval tree would bound each range operation, which now reads all ranges of its resource |
+
+## Sixth review: the structure and vocabulary of the changes since a0055ae
+
+A sixth model, which had written none of the code, checked these 36,000 lines mostly with tools: the import graph, a search for
+repeated lines, `deadcode -test`, and a list of the words that are new in the source. It did not review the protocols.
+
+| Finding | Change |
+|---|---|
+| `deadcode` lists only examples. Of 102 repetitions, all but the public status types are imports or alike only in shape | None |
+| `lockfs/attributes.go` also had the extended attributes, and `daemon/mount.go` the metrics | `xattr.go` and `mount_metrics.go` |
+| Everyday words: `absentee`, `company`, `canAffordOptionalChange`, `judgeSuspects`, `relieveOverload`, `observeFacts`, "crowded" | `absentNode`, `secondFault`, `canCommitOptionalChange`, `evaluateSuspects`, `shedOverload`, `observePredicates`, "congested" |
+| Five Python modules import each other, only for annotations. `_connection.py`, at 565 lines, is the only source file over 440 | Kept. The reader thread and the resumption share the connection's state, so a split is no small change |
+| "Witness" names a seed that stores admissions, the member that keeps a filter of groups, and a node that is asked about a mount's source. "Restart" and "claim" also have a second meaning in `lockfs` | Kept: each meaning stays in its own packages |

@@ -130,3 +130,30 @@ This is a model-made review, by a model that did not write the commit.
 |---|---|---|
 | `-p 6 -parallel 8`, because daemons lost leases | No assertion changed, but it hid a fault: [needless elections](lease-starvation.md#overloaded-machines) on overloaded machines | The product is fixed, and `TestSlowMessagesSuspendNoNode` has the case. The limit stays, since a daemon without a processor must lose its lease |
 | The simulators' packages are left out | For `internal/membership`, a simulation has one goroutine, and `runner` still runs | Kept |
+
+## Every test that changed from 22b5526 to 14a2a5b
+
+This is a model-made review, by a model that wrote none of the changes. Of 47 changed files, those that only gained cases or follow a
+new name, signature or version number are left out.
+
+| Change | Finding | Action |
+|---|---|---|
+| `TestJoinAndRollingRestart` restarts with SIGTERM | Stricter for restarts, but it **dropped the stop and rejoin, which had regressed**. After SIGINT with a remaining holder, the next daemon waited 6 s for a replay that could not come, requested its own fence and exited, in 3 of 3 runs | Reported with the old test |
+| `requireSameMembers` allows demotions | Needed by the three tests in which one member stalls. Weaker for eight other calls | Those use `requireSameView`, the old check |
+| 8385043 checks `requireMigrationBound` only for the standard policy | Needlessly weaker for frames, which still pass | Restored |
+| `TestFaultPairs` lets a stalling node be fenced | Too wide. With 30 seeds, no node with stalls of up to 1.8 s is fenced. With 10, five cells with stalls of 2.5 s need it | Narrowed to 2.5 s, and listed as a limit |
+| `TestFaultPairs` draws up to 20% loss, in every seventh cell | No earlier test was stricter, but the default stops just below the losses that [miss the limits](fault-pairs.md). One seed also hides a fault: with 30, **four cells wait 25 to 40 s**, with stalls of 2.5 s in each 2.6 s beside a restart loop | Kept. Both are listed as limits. A lossy cell's limit can no longer exceed the promise |
+| `TestWholeClusterRestart`, two tests of disks, Python's killed daemon | Intended: locks outlast the daemon. They still check sequence numbers, and the loss must not precede the lease's end | Kept |
+| `TestFailedFenceKeepsOnlyItsMember` | Intended, and exact: a dead member's shards now move before its fence | Kept |
+| Membership's invariants exempt a predecessor | Intended. `checkSuccession` takes their place for it | Kept |
+| `pendingwrite_test.go` was deleted | `TestEveryCopyIsDetected` has 30 cases for its five, and the test of kills moved | Kept |
+
+The engine simulator's new exemptions were judged by reading, except for the first:
+
+| Exemption | Finding |
+|---|---|
+| A client with a conversion between PR and CW misses no event | It **hides a limit that the manual lacked**. Without it, seed 406 of 1,000 grants CW while the client still counts on its PR. The manual now says that neither mode may be used during the call, and that the node is then fenced |
+| A replay that lasts a minute gets its node fenced | Only in the workload that fills the memory, as the manual says. It does not check that memory was the cause |
+| A request loses its tickets if it may be failing, or missed its failure | Right: the engine has withdrawn it, so its replay is a new request |
+| A try-lock may fail on a remnant | Each ends with an observable state of the engine. A fenced node's lasts while any group moves, which is wider than its own group, but stricter than before these checks |
+| `hasLaterCopy` | Right: only a demoted node's superseded copy is skipped, and disclosed tickets are still checked |

@@ -62,3 +62,18 @@ The highest mastery on 96 daemons reached twice the mean in short runs with `mix
 
 Loftlock's exclusive throughput in the comparison was 1.47–1.61 million after a longer warm-up, in a run without the other
 systems. A last run with 11 to 67% steal gave 0.95–1.07 million against sharded Valkey's 1.17–1.22.
+
+## Compatibility with a0055ae
+
+A model that wrote none of the code tried these against the daemon of 14a2a5b, on local clusters, once each.
+
+| Tried | Result |
+|---|---|
+| Clusters of 1, 3 and 7 nodes that a0055ae (format 2) and b575e8e (format 1) had created and stopped, each started twice | All serve with their voters, and epochs and sequence numbers rise |
+| `go doc -all` of the four public packages | No declaration was removed or changed |
+| a0055ae's Go examples for the client, `pathlock`, ranges and `lockcache`, built from a0055ae | They work. The example of `embedded` was not run |
+| Its Python examples, with both versions of the package | They work |
+| Its 66 Python tests other than those of the installation and the scripted daemon | They pass |
+| The commands of its introduction, with both programs; its `locks` listings, `drain` and `remaster pause` | They work. A killed daemon's lock is granted after 5.7 s, since the cluster now waits for a successor |
+| Its `run` against flock(1) on a new mount | They conflict |
+| Its `mount` | **Reads and writes work, but `flock` fails with `ENOLCK`.** The link's messages have changed. Its manual requires equal versions, and the changelog has the step |
