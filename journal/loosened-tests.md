@@ -147,6 +147,7 @@ new name, signature or version number are left out.
 | `TestFailedFenceKeepsOnlyItsMember` | Intended, and exact: a dead member's shards now move before its fence | Kept |
 | Membership's invariants exempt a predecessor | Intended. `checkSuccession` takes their place for it | Kept |
 | `pendingwrite_test.go` was deleted | `TestEveryCopyIsDetected` has 30 cases for its five, and the test of kills moved | Kept |
+| Two mutations no longer matched the source | That fails `TestMutations`, which runs only on request | Updated. Both are caught |
 
 The engine simulator's new exemptions were judged by reading, except for the first:
 
