@@ -90,7 +90,10 @@ func (m *Master) checkClaim(cell arena.Cell, groupCopy *Copy, owner view.MemberI
 	case request.Options&peer.OptionValue != 0:
 		return m.awaitClaim(cell, m.claimValues(cell))
 	case owner != m.Self:
-		m.countRemoteRequest(cell, groupCopy)
+		// A takeover can grant only what is compatible with PR, so other nodes' writers gain nothing from a narrow claim.
+		if m.ClaimsEagerly || hasReadItem(request) {
+			m.countRemoteRequest(cell, groupCopy)
+		}
 	case len(m.claims.byCopy) > 0:
 		if current := m.claims.byCopy[cell]; current != nil && !m.claimSlots(cell, current, request) {
 			return m.awaitClaim(cell, current)
@@ -144,6 +147,15 @@ func (m *Master) claimSlots(cell arena.Cell, current *claim, request *peer.Acqui
 		m.requestClaim(cell, current, network.Immediate)
 	}
 	return isCovered || current.confirmed == peer.AllSlots()
+}
+
+func hasReadItem(request *peer.Acquisition) bool {
+	for _, item := range request.Items[:request.ItemCount] {
+		if resource.PR.Covers(item.Mode) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Master) countRemoteRequest(cell arena.Cell, groupCopy *Copy) {
