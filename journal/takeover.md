@@ -44,6 +44,9 @@ Only messages that are answered at once count.
 **Routing a migration's Accept through the directory** was built first, so that no group freezes behind a silent directory. It adds a packet to every move. The source now
 probes the directory only if it has not heard from it for 50 ms.
 
+**Narrowing has a budget.** At first any remote request counted towards it, and each busy group was narrowed once a second and widened again by its master's next two writes. That
+cost about 15% of the saturated throughput. Only reads count now, and a node scans at most 64 groups a second.
+
 ## What the simulator found
 
 - A try-lock on a superseded copy failed for a lock whose release the new master had already confirmed. A claim makes grants safe, but not refusals. Without a service lease,

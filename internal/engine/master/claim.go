@@ -30,6 +30,8 @@ const (
 	// A claim is narrowed after minReadCount requests of other nodes, and at most once in narrowingInterval.
 	minReadCount      = 8
 	narrowingInterval = time.Second
+	// maxNarrowingCount bounds the scans in one narrowingInterval, and so the own writes that wait for a claim.
+	maxNarrowingCount = 64
 	// The scan of a group below smallGroupCells needs no work budget.
 	smallGroupCells = 64
 	// readCounterCount is the number of groups whose requests can be counted at once.
@@ -62,6 +64,8 @@ type claimTable struct {
 	// awaited holds the copies whose claims may be awaited.
 	awaited  container.Queue[arena.Cell]
 	counters [readCounterCount]readCounter
+	// budgetTime is ahead of the clock by the share of narrowingInterval that recent scans have used.
+	budgetTime time.Duration
 }
 
 func (m *Master) findOrAddClaim(cell arena.Cell) *claim {
@@ -166,8 +170,9 @@ func (m *Master) countRemoteRequest(cell arena.Cell, groupCopy *Copy) {
 	if counter.cell != cell {
 		*counter = readCounter{cell: cell, narrowedAt: placement.ToShortTick(m.Now - 2*narrowingInterval)}
 	}
-	counter.count++
-	isDue := counter.count >= minReadCount && m.GetElapsed(counter.narrowedAt) > narrowingInterval
+	counter.count = min(counter.count+1, minReadCount)
+	isDue := counter.count >= minReadCount && m.GetElapsed(counter.narrowedAt) > narrowingInterval &&
+		m.claims.budgetTime < m.Now+narrowingInterval
 	if (isDue || m.ClaimsEagerly) && (groupCopy.CellCount < smallGroupCells || m.Cells.HasWorkBudget()) {
 		counter.count, counter.narrowedAt = 0, placement.ToShortTick(m.Now)
 		m.narrowClaim(cell, groupCopy)
@@ -190,6 +195,7 @@ func (m *Master) narrowClaim(cell arena.Cell, groupCopy *Copy) {
 	case current.confirmed == peer.Slots{}:
 		return
 	}
+	m.claims.budgetTime = max(m.claims.budgetTime, m.Now) + narrowingInterval/maxNarrowingCount
 	needed := m.Table.FindReadableSlots(cell, m.GetIndexLimit(m.Groups.Get(groupCopy.Group)))
 	needed.Invert()
 	if groupCopy.flags&isSealed != 0 {
