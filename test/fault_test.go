@@ -108,6 +108,11 @@ func TestRestartWithinFailureTimeout(t *testing.T) {
 		holder := c.startHolder(victim, target)
 		holder.waitForGrant()
 		next := c.enqueue(1, target, loftlock.EX)
+		c.restartDaemon(victim, true)
+		c.waitUntil("the replayed lock is valid", holder.isLockValid)
+		next.requireWaiting(0)
+
+		holder.pause() // It cannot replay, so the next daemon has the node fenced.
 		c.require(c.KillNode(victim))
 		c.require(c.StartNode(victim))
 		lock := next.waitForGrant()
@@ -115,7 +120,8 @@ func TestRestartWithinFailureTimeout(t *testing.T) {
 			t.Fatal("the lock was regranted while the earlier incarnation's client exists")
 		}
 		c.unlock(lock)
-		c.require(c.WaitUntilServing(c.newContext(), victim))
+		c.require(c.WaitForExit(c.newContext(), victim))
+		c.require(c.RestartNode(c.newContext(), victim))
 		load.waitForProgress()
 	}
 	load.check(2, 3)
@@ -293,6 +299,19 @@ func TestWholeClusterRestart(t *testing.T) {
 			c.requireNoFence()
 		})
 	}
+}
+
+func TestEachMasterLeavesAndRejoins(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 5})
+	load, target := c.startLoad(), newResource("/held")
+	lock := c.lock(5, target, loftlock.EX)
+	for _, node := range c.listNodes(5) {
+		c.pin(target, node)
+		c.require(c.StopNode(node))
+		c.require(c.RestartNode(c.newContext(), node))
+		c.requireRetained(lock, target, node)
+	}
+	load.check(c.listNodes(5)...)
 }
 
 func TestJoinAndRollingRestart(t *testing.T) {

@@ -316,6 +316,19 @@ func TestCloseThatTheDaemonMissedNeedsNoFence(t *testing.T) {
 	c.requireNoFence()
 }
 
+func TestDaemonAwaitsNoReplayOfLocksThatWereReportedLost(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	target := newResource("/held")
+	holder := c.startHolder(3, target)
+	holder.waitForGrant()
+	c.require(c.StopNode(3))
+	c.require(c.RestartNode(c.newContext(), 3))
+	if c.lock(3, target, loftlock.EX); holder.isRunning() {
+		t.Fatal("the holder exists at the next grant")
+	}
+	c.waitUntilFenced(3)
+}
+
 func TestCachedLockSurvivesARestartAndIsStillRevoked(t *testing.T) {
 	c := startCluster(t, localcluster.Options{NodeCount: 2})
 	cache, target := lockcache.New(c.dial(2), lockcache.Config{}), newResource("/cached")

@@ -200,6 +200,9 @@ func (d *Daemon) disconnectClients() {
 	d.expectsRestart = d.expectsRestart && errors.Is(cause, ErrStopped)
 	for client := range d.clients {
 		client.disconnectForStop(cause)
+		if d.isRestartable && client.registration == registered && !client.willReconnect() {
+			client.revokeSession()
+		}
 	}
 }
 

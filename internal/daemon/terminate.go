@@ -60,6 +60,14 @@ func (c *client) disconnectForStop(reason error) {
 	c.disconnect(reason)
 }
 
+// revokeSession keeps the next daemon from waiting for the client's replay.
+func (c *client) revokeSession() {
+	d, slot, process := c.daemon, c.registrySlot, c.process
+	d.updateRegistryQueue(func(queue *registryQueue) {
+		queue.removals = append(queue.removals, func() error { return d.registry.Revoke(slot, process) })
+	})
+}
+
 func (c *client) refuseLockForDrain(id uint32) {
 	if !c.willReconnect() {
 		c.failRequest(id, wire.StatusUnavailable, errDraining)

@@ -15,9 +15,12 @@ type Session struct {
 	Token uint64
 }
 
+// revokedToken is the stored half of the token of a session that was told that its locks are lost.
+const revokedToken = math.MaxUint32
+
 // NewToken returns the token for a session of this incarnation. It is safe for concurrent use.
 func (r *Registry) NewToken() uint64 {
-	return expandToken(1+rand.Uint32N(math.MaxUint32), r.incarnation)
+	return expandToken(1+rand.Uint32N(revokedToken-1), r.incarnation)
 }
 
 // expandToken returns the token whose lower half a record stores. That half takes bytes which
@@ -38,12 +41,24 @@ func (r *Registry) ListInheritedSessions() []Session {
 }
 
 // ListReplaceableIncarnations returns the earlier incarnations of this boot and PID namespace. They have exited,
-// and ListInheritedSessions has each of their sessions that may hold a lock. It is safe for concurrent use.
+// and ListInheritedSessions has each of their sessions that may hold a lock. It leaves out one with a revoked session
+// whose process runs, for which a successor would wait in vain. It is safe for concurrent use.
 func (r *Registry) ListReplaceableIncarnations() []uint64 {
 	if r.hasRebooted {
 		return nil
 	}
-	return r.predecessors
+	replaceable := r.predecessors
+	for _, session := range r.inherited {
+		if uint32(session.Token) == revokedToken && session.Process.IsRunning() {
+			replaceable = subtractSlice(replaceable, []uint64{session.Incarnation})
+		}
+	}
+	return replaceable
+}
+
+// Revoke records that the session of process in slot will not be resumed. It must not run concurrently with Add or Remove.
+func (r *Registry) Revoke(slot int, process Process) error {
+	return r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: revokedToken})
 }
 
 // RemoveInherited drops the records of incarnation, whose locks are all adopted or released.
