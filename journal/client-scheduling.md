@@ -46,3 +46,27 @@ Its effect on latency was not measured.
 The daemon now keeps a record of each unanswered request, which also gives the wait-time metrics. With a map, four pairs of
 simultaneous saturated runs lost 7 to 10% of their throughput, although the map and the scheduler were about 3% of a profile. Low
 IDs are now array indexes. Four more pairs gave −18, −9, −6 and +13%, which says nothing; this needs a quiet machine.
+
+## One queue and one window
+
+Memory pressure had a mechanism of its own: a client with 12 lock requests in a turn paused for 100 ms, while the scheduler's threshold
+was 32. Now one threshold of 16 defines a pipelining client, and pressure only selects a third row of limits. A smaller window alone
+would limit no rate, since a local master answers at once. Under pressure a request therefore stays in the window until it expires.
+
+A turn also computes its limits once, and decodes only the requests that it will handle. Before, a turn of 8 decoded and prefetched 64.
+The deferred requests stay, because releases must pass them. The buffer limits stay too: they bound memory, not requests.
+
+Three alternating runs on an idle machine:
+
+| Scanners, depth | Neighbor's p99 before, ms | After | Over the quiet p99 before | After | Scanners before, thousands a second | After |
+|---|---|---|---|---|---|---|
+| 16, 16,384 | 1.18–1.65 | 0.95–1.06 | 2.3–3.3 | 1.8–2.1 | 351–368 | 383–415 |
+| 16, 256 | 0.82–1.23 | 0.66–0.80 | 1.6–2.4 | 1.4–1.6 | 326–337 | 317–335 |
+| 16, 24 | 0.63–0.84 | 0.52–0.65 | 1.6–2.4 | 1.4–1.9 | 439–479 | 364–442 |
+| 1, 16,384 | 1.22–1.78 | 1.17–1.58 | 2.6–3.9 | 2.2–3.3 | 341–378 | 339–375 |
+
+Three later, shorter runs compared a0055ae with 9aba82f on 16 cores, beside another test. The rows' median p99 went from 2.0, 1.3, 1.0
+and 3.1 ms to 1.7, 1.4, 0.6 and 2.5, and every p50 fell by a fifth or more. The median ratios were 2.7, 2.4, 1.3 and 4.3, so the goal of 2 is not met.
+
+The p99 of `job-launch` on 96 daemons, in two runs, was 35–46 ms before this change and 46–53 ms after it. With the later changes
+to the loop and the engine it was 33 ms. a0055ae had 153 ms, and 881 at 20% steal. A third run had about 100% steal, and seconds for every build.
