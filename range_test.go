@@ -226,6 +226,17 @@ func TestRefusedSplitChangesNothing(t *testing.T) {
 	requireError(t, receiveValue(t, result), nil)
 }
 
+func TestLostRangesAreNotListed(t *testing.T) {
+	f := newFixture(t)
+	owner := newRangeOwner(f.client, testResource, 1)
+	result := startCall(func() error { return owner.Lock(t.Context(), newRange(0, 9), loftlock.EX) })
+	f.grantRequest(f.ExpectRequest(wire.RequestLock), testSequence)
+	requireError(t, receiveValue(t, result), nil)
+	f.SendEvents(wire.Event{Type: wire.EventFatal})
+	receiveValue(t, f.client.Done())
+	requireEqual(t, "the number of ranges", len(owner.ListRanges()), 0)
+}
+
 func testSplitAndMergeKeepBytesLocked(t *testing.T, target loftlock.Resource, clients [3]*loftlock.Client) {
 	other := newRangeOwner(clients[1], target, 1)
 	repeatDuringSplits(t, newRangeOwner(clients[0], target, 1), func(ctx context.Context) {

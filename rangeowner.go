@@ -123,10 +123,13 @@ func (o *RangeOwner) FindConflict(ctx context.Context, bytes Range, mode Mode) (
 	})), nil
 }
 
-// ListRanges returns the held ranges in ascending order.
+// ListRanges returns the held ranges in ascending order, and none once the client's locks are lost.
 func (o *RangeOwner) ListRanges() []HeldRange {
 	o.semaphore <- struct{}{}
 	defer o.releaseSemaphore()
+	if o.client.Err() != nil {
+		return nil
+	}
 	return o.held.Values()
 }
 
