@@ -44,6 +44,9 @@ Only messages that are answered at once count.
 **Routing a migration's Accept through the directory** was built first, so that no group freezes behind a silent directory. It adds a packet to every move. The source now
 probes the directory only if it has not heard from it for 50 ms.
 
+**A frozen copy with value blocks outlasts its directory.** I first left that out as a window of milliseconds. The independent check lost a value block twice in nine minutes: a node that wakes starts
+the moves that were queued for it, and is promoted at that moment. The source now reports its copy once the target has said that it discarded its own.
+
 **Narrowing has a budget.** At first any remote request counted towards it, and each busy group was narrowed once a second and widened again by its master's next two writes. That
 cost about 15% of the saturated throughput. Only reads count now, and a node scans at most 64 groups a second.
 
@@ -75,8 +78,7 @@ The seeded tests also ran without demotion allowed, which no daemon does, so the
 
 ## Left
 
-- A migration that is frozen when its directory is demoted loses both copies. The group then waits for that node, and its value blocks are lost. Keeping the source's copy needs
-  an answer from the target before the reports start.
+- A frozen copy is still discarded, with its value blocks, if its target's answer comes after the reports have started, or if its own commit was on its way.
 - A value that a writer stores without having asked for the value block is protected only a round trip later, since a release cannot wait.
 - A writer that got its ticket before the holder became a suspect still blocks later readers until the fence.
 - Shards still complete together, and nodes do not index their groups by shard. The handover now precedes the fence, and does not compete with the bulk rebuild.

@@ -59,6 +59,10 @@ type outgoing struct {
 	frozenAt, progressAt  time.Duration
 	cursor                locktable.GroupCursor
 	isExported, isAborted bool
+	// mayBeActivated is set from the end of the transfer until the target says that it has not activated its copy.
+	mayBeActivated bool
+	// isUnreported is set while the copy has outlasted its directory, and the new one does not know of it.
+	isUnreported bool
 }
 
 // countAnnouncementCells bounds the buffers in which a group's next master sends its key to every node with a lock.
@@ -141,16 +145,9 @@ func (m *Master) ResumeAccepted() {
 	}
 }
 
-// wouldRiskValues reports whether a promotion, which may come at any moment, would discard the frozen copy's value blocks.
-func (m *Master) wouldRiskValues(groupCopy *Copy) bool {
-	shard := m.GetShard(m.Groups.Get(groupCopy.Group).Hash)
-	return groupCopy.flags&keepsValues != 0 &&
-		slices.ContainsFunc(m.Network.Demoted, func(id view.MemberID) bool { return m.View.FindMember(id).DemotedEpoch == shard.Epoch })
-}
-
 func (m *Master) freeze(current *transition) {
 	groupCopy := m.GetCopy(current.cell)
-	if int(groupCopy.CellCount) > current.outgoing.offeredCells || m.wouldRiskValues(groupCopy) {
+	if int(groupCopy.CellCount) > current.outgoing.offeredCells {
 		m.abortMigration(current)
 		return
 	}
@@ -191,6 +188,7 @@ func (m *Master) continueExport(current *transition) {
 	if m.Policy != nil {
 		end.PolicyState = m.Policy.EncodeMigrationState(groupCopy)
 	}
+	migration.mayBeActivated = true
 	network.Send(m.Network, receiver, end)
 }
 
@@ -225,6 +223,7 @@ func (m *Master) handleMigrationEnd(_ view.MemberID, message peer.MigrationEnd) 
 		m.endTransition(current.cell, MigrationCommitted)
 		m.deleteCopy(current.cell)
 	default:
+		current.outgoing.mayBeActivated = false
 		m.abortMigration(current)
 	}
 }

@@ -46,11 +46,15 @@ func (m *Master) PrepareView(next *view.View) {
 
 // dropCopy is deleteCopy for a copy that may be its group's only one.
 func (m *Master) dropCopy(cell arena.Cell, dropped map[int]peer.GroupFilter) {
+	m.addDroppedGroup(cell, dropped)
+	m.deleteCopy(cell)
+}
+
+func (m *Master) addDroppedGroup(cell arena.Cell, dropped map[int]peer.GroupFilter) {
 	hash := m.GetReference(m.GetCopy(cell)).Hash
 	groups := dropped[m.GetShardIndex(hash)]
 	groups.Add(hash)
 	dropped[m.GetShardIndex(hash)] = groups
-	m.deleteCopy(cell)
 }
 
 // GetDroppedGroups returns the groups of a shard that may have locks although no node has a copy.
@@ -61,9 +65,9 @@ func (m *Master) GetDroppedGroups(shardIndex int) peer.GroupFilter {
 }
 
 // PrepareReport returns the generation under which a new directory must list the node as the master of a copy, which
-// may be zero, or zero. A copy that was frozen before the shard moved is gone, so no other copy of a frozen one is active.
+// may be zero, or zero. No other copy of a frozen one that it reports has been active.
 func (m *Master) PrepareReport(cell arena.Cell) (generation uint64, mayHaveValues bool) {
-	if cell == 0 || m.GetCopy(cell).State > Frozen {
+	if cell == 0 || m.GetCopy(cell).State > Frozen || !m.prepareFrozenReport(cell) {
 		return 0, false
 	}
 	groupCopy, current := m.GetCopy(cell), m.claims.byCopy[cell]

@@ -54,6 +54,7 @@ func (m *Master) handleAbort(sender view.MemberID, message peer.Abort) {
 	// A copy that is committing waits for the directory's decision.
 	current := m.findTransition(message.Reference, incoming)
 	if current != nil && current.peer == sender && current.token == message.Token {
+		network.Send(m.Network, sender, peer.MigrationEnd{MigrationID: message.MigrationID})
 		m.deleteCopy(current.cell)
 	}
 }
@@ -61,6 +62,9 @@ func (m *Master) handleAbort(sender view.MemberID, message peer.Abort) {
 // sendCommit is also how a source aborts. The node's own requester is told of the activation even if
 // it has no lock, since the group has probably come for its sake.
 func (m *Master) sendCommit(current *transition) {
+	if current.mustRecommit = current.isUnreported(); current.mustRecommit {
+		return
+	}
 	groupCopy := m.GetCopy(current.cell)
 	commit := peer.Commit{Reference: m.GetReference(groupCopy), IsUser: m.Groups.Get(groupCopy.Group).Location != 0}
 	if commit.IsUser {

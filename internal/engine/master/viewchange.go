@@ -82,10 +82,13 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 		groupCopy := m.GetCopy(current.cell)
 		hasShardMoved := m.GetShard(m.Groups.Get(groupCopy.Group).Hash).Epoch > previousEpoch
 		switch {
-		case hasShardMoved && groupCopy.State != Active:
+		case hasShardMoved && m.canOutlastDirectory(current):
+			current.outgoing.isUnreported = true
+			m.abortMigration(current)
+		case hasShardMoved && groupCopy.State != Active, current.isUnreported() && !m.MayBeRunning(current.peer):
 			// The old directory may or may not have committed another copy.
 			// If no copy is active, the new one has the group rebuilt.
-			if groupCopy.State == incoming {
+			if groupCopy.State == incoming || groupCopy.State == committing {
 				network.Send(m.Network, current.peer, peer.MigrationEnd{MigrationID: m.getMigrationID(current)})
 			}
 			m.dropCopy(current.cell, m.superseded.droppedAtView)
