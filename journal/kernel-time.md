@@ -6,7 +6,7 @@ The goal was twice sharded Valkey's throughput in `benchmarks/peers`, which leav
 [cheaper engine](engine-cost.md) it took 2,600: 35% in the kernel, 14% in the daemon, the loop and TLS, and 50% in the engine. A TCP
 send cost 11 µs. The p99 at 250,000 operations a second was five to ten times Valkey's.
 
-**The goal was missed: the result is about 1.15 times Valkey, and 0.85 times de51638.** The engine alone still takes 1,300 ns.
+**The goal was missed: the result is about 1.2 times Valkey, and 0.8 times de51638.** The engine alone still takes 1,300 ns.
 
 ## Method
 
@@ -70,10 +70,19 @@ Rings take 400 lines, 64 KiB for each client and a second transport, and help on
 
 With demotion enabled, throughput fell from 1.10–1.21 to 0.93–0.98 times Valkey's. `TestOperationCosts` showed nothing, since its
 master has no clients and no claims. A master narrowed the claim of every group that other nodes used, and its own writers then waited
-for the directory to widen it. Counting only other nodes' reads gave 1.12–1.16. With 95% shared requests, claims still cost a tenth or more.
+for the directory to widen it. Counting only other nodes' reads gave 1.12–1.16. With 95% shared requests, claims still cost a tenth,
+so b89cd8d limits the narrowings in a second. That change was not timed by itself.
 
-In three runs of `benchmarks/peers` before that correction, the exclusive load gave 1.14–1.30 million operations a second for a0055ae,
-1.91–2.20 for de51638, 1.36–1.70 for 9aba82f and 1.47–1.72 for sharded Valkey. Their p99 was 2.8–3.9, 0.7–1.1, 1.8–2.8 and 0.6–0.7 ms.
+## Result
+
+Three alternating runs of `benchmarks/peers/run.sh -warmup 400ms -duration 1s`, in millions of operations a second:
+
+| | Exclusive | Zipf, 95% shared | Exclusive p99, ms |
+|---|---|---|---|
+| de51638 | 1.97–2.26 | 1.94–2.35 | 0.65–0.77 |
+| a0055ae | 1.09–1.23 | 1.17–1.34 | 5.2–6.7 |
+| 1344529 | 1.47–1.80 | 1.67–1.72 | 0.71–0.95 |
+| Sharded Valkey | 1.36–1.50 | 1.44–1.64 | 0.60–0.68 |
 
 ## Synchronous callers
 
