@@ -47,6 +47,13 @@ func (d *Daemon) requestOwnFence(reason string, handleFailure func(error)) {
 	})
 }
 
+// requireOwnFence is requestOwnFence, and stops the daemon if the request fails.
+func (d *Daemon) requireOwnFence(reason string) {
+	d.requestOwnFence(reason, func(err error) {
+		d.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err))
+	})
+}
+
 func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
 	if request.Node != d.config.Node {
 		cause := fmt.Sprintf("an operator on node %d has requested its fence", d.config.Node)

@@ -39,7 +39,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			GetSuspects:                 d.getSuspects,
 			IsIdle:                      d.isIdle,
 			GetStallDuration:            d.getStallDuration,
-			ListStoppedIncarnations:     d.registry.ListStoppedIncarnations,
+			ListStoppedIncarnations:     d.listStoppedIncarnations,
 			ListReplaceableIncarnations: listReplaceable,
 			ListSurvivingClients:        d.registry.ListSurvivingClients,
 		},

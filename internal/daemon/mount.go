@@ -19,7 +19,8 @@ import (
 
 // A mount takes locks for other processes, so it is no ordinary client. It creates its connections over a link
 // (package mountlink), and the daemon then serves it during a drain, kills it if it stalls while others wait, and
-// keeps its advisory locks after its death (mount_orphan.go). mount_source.go handles a source that hangs.
+// keeps its advisory locks after its death (mount_orphan.go). mount_source.go handles a source that hangs, and
+// mount_restart.go a death during a restart of the daemon.
 
 // maxMissedStatusCount is the number of status intervals after which a silent mount is stalled. It is counted in
 // ticks and not in time, so that a stall of the daemon is not attributed to the mount.
@@ -69,6 +70,8 @@ type mountSession struct {
 	// blockingHandles are the locks that have conflicted with another request. Each has the time at which one first
 	// waited for it, or zero if only try-locks have failed.
 	blockingHandles map[uint32]time.Duration
+	// lacksHolders is set from the resumption of an advisory session until the mount has named its holders again.
+	lacksHolders bool
 }
 
 func (d *Daemon) listenForMounts() error {
@@ -180,6 +183,10 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 		}
 	case message.Forget != nil:
 		delete(m.holders, *message.Forget)
+	case message.RestoredSession != nil:
+		if session := m.sessions[*message.RestoredSession]; session != nil {
+			session.mount.lacksHolders = false
+		}
 	case message.Status != nil:
 		m.status, m.missedStatusCount = *message.Status, 0
 	case message.IsCacheEmpty:
@@ -191,12 +198,12 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 }
 
 func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) error {
-	if m.sessions[session.ID] != nil {
-		return fmt.Errorf("session %d exists", session.ID)
-	}
 	descriptor, err := link.TakeDescriptor()
 	if err != nil {
 		return err
+	}
+	if m.sessions[session.ID] != nil { // The mount has mistaken the end of a connection for a restart.
+		return unix.Close(descriptor)
 	}
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return errors.Join(err, unix.Close(descriptor))
@@ -308,8 +315,11 @@ func (c *client) getDisplayPID() int32 {
 	return c.pid
 }
 
-// isUsedByMount reports whether the client has locks under which a mount's process may be accessing its source.
-func (c *client) isUsedByMount() bool { return c.mount != nil && !c.mount.hasEnded && c.heldCount > 0 }
+// isUsedByMount reports whether the client has locks under which a mount's process may be accessing its source, or
+// whose holders are unknown.
+func (c *client) isUsedByMount() bool {
+	return c.mount != nil && (!c.mount.hasEnded || c.mount.lacksHolders) && c.heldCount > 0
+}
 
 // handlePeerClose replaces client.close when the mount has closed the connection.
 func (s *mountSession) handlePeerClose(c *client) {

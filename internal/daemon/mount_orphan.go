@@ -20,7 +20,7 @@ const openFileScanInterval = 500 * time.Millisecond
 
 // checkEnd takes the mount's locks over once the daemon has read all that its process has sent.
 func (m *mount) checkEnd() {
-	if m.hasEnded || !m.isLinkClosed {
+	if m.hasEnded || !m.isLinkClosed || m.daemon.ctx.Err() != nil { // A daemon that stops closes the link itself.
 		return
 	}
 	for _, session := range m.sessions {
@@ -31,6 +31,7 @@ func (m *mount) checkEnd() {
 	d := m.daemon
 	m.hasEnded = true
 	m.adoptChanges()
+	m.fenceUnknownHolders()
 	d.endedMountCounters.AddCounters(&m.status)
 	for _, session := range m.sessions {
 		for id := range session.mount.pendingIDs {
@@ -60,6 +61,9 @@ func (m *mount) checkEnd() {
 func (m *mount) releaseUnclaimedLocks() {
 	needsIOLocks := !m.isCacheEmpty || m.source.hasOrphanedChanges
 	for id, session := range m.sessions {
+		if session.isUsedByMount() {
+			continue
+		}
 		for handle := range session.mount.handles {
 			if _, isClaimed := m.holders[mountlink.LockID{Session: id, Handle: handle}]; !isClaimed {
 				session.handleRequest(&wire.Request{Type: wire.RequestUnlock, Handle: handle})

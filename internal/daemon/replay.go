@@ -143,6 +143,12 @@ func (d *Daemon) superviseReplay() {
 // checkAwaitedSessions returns the sessions that are still awaited. It fails the replay if one of them has timed out.
 func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*inheritedSession) {
 	for _, session := range exited {
+		if session.IsMount {
+			if session.isAwaited() {
+				d.failReplay(fmt.Sprintf("process %d, a mount, has exited before it replayed its locks", session.Process.PID))
+			}
+			continue
+		}
 		if session.hasExited = true; session.client != nil && session.client.resumption.phase != resumptionEnded {
 			session.client.close()
 		}
@@ -186,9 +192,7 @@ func (d *Daemon) checkReplayProgress() {
 func (d *Daemon) failReplay(reason string) {
 	if d.replay.phase != replayFailed {
 		d.replay.phase = replayFailed
-		d.requestOwnFence(reason, func(err error) {
-			d.stop(fmt.Errorf("%s, and the request for a fence failed: %w", reason, err))
-		})
+		d.requireOwnFence(reason)
 	}
 }
 
@@ -214,6 +218,9 @@ func (d *Daemon) finishReplay() {
 	finished := d.replay
 	d.replay = replayState{phase: replayFinished, predecessor: finished.predecessor}
 	if finished.predecessor == 0 {
+		d.updateRegistryQueue(func(queue *registryQueue) {
+			queue.removals = append(queue.removals, d.registry.RemoveExitedMounts)
+		})
 		return
 	}
 	d.updateRegistryQueue(func(queue *registryQueue) {

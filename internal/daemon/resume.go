@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -74,6 +75,9 @@ func (c *client) acceptResumption() {
 		return
 	}
 	c.resumption.phase = resumptionReplaying
+	if c.mount != nil {
+		c.mount.lacksHolders = c.mount.id != mountlink.IOSession
+	}
 	c.sendEvent(&wire.Event{Type: wire.EventResuming})
 	c.sendLease()
 }

@@ -77,7 +77,11 @@ func (c *client) addRecord() {
 		_, command = registry.IdentifyProcess(displayPID)
 	}
 	ancestors := listAncestors(c.pid)
-	slot, err := d.registry.Add(process, c.token)
+	addSession := d.registry.Add
+	if c.mount != nil {
+		addSession = d.registry.AddMount
+	}
+	slot, err := addSession(process, c.token)
 	isNeeded := false
 	_ = d.runInline(func() { // a stopped daemon grants this client nothing
 		if isNeeded = !c.isClosed; !isNeeded {

@@ -44,9 +44,11 @@ func (d *Daemon) terminate() {
 	d.stop(ErrStopped)
 }
 
-// canResume is false also if only a descendant of the registered process has the connection.
+// canResume is false also if only a descendant of the registered process has the connection, and for a mount whose
+// changes hang, since no process could replay its change record.
 func (c *client) canResume() bool {
-	return c.token != 0 && !c.isDisconnected && !c.isOutputClosed && c.process.IsRunning()
+	return c.token != 0 && !c.isDisconnected && !c.isOutputClosed && c.process.IsRunning() &&
+		(c.mount == nil || c.mount.source.changeRecord == nil)
 }
 
 // willReconnect reports whether the daemon is stopping and the client is to connect to the next one.
@@ -64,7 +66,7 @@ func (c *client) disconnectForStop(reason error) {
 func (c *client) revokeSession() {
 	d, slot, process := c.daemon, c.registrySlot, c.process
 	d.updateRegistryQueue(func(queue *registryQueue) {
-		queue.removals = append(queue.removals, func() error { return d.registry.Revoke(slot, process) })
+		queue.removals = append(queue.removals, func() error { return d.registry.Revoke(slot, process, c.mount != nil) })
 	})
 }
 

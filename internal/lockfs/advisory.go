@@ -17,6 +17,9 @@ const passRetryInterval = 250 * time.Millisecond
 // tryTimeout bounds a call that must not block, while the node is suspended or another one does not answer.
 const tryTimeout = 2 * time.Second
 
+// errTryTimeout is the result of a call after tryTimeout.
+const errTryTimeout = unix.ENOLCK
+
 // errPreempted ends the wait of a flock request, so that a non-blocking one for the same open file can run.
 var errPreempted = errors.New("the request is preempted")
 
@@ -80,18 +83,32 @@ func (r advisoryRequest) conflictsWithAll() bool {
 	return r.mode == loftlock.EX && r.bytes == wholeFile
 }
 
-// newContext limits a non-blocking request to tryTimeout. An unlock has no limit, since it cannot be undone and
-// other nodes must see it once it has returned.
-func (r advisoryRequest) newContext(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := r.from.newContext(parent, r.isBlocking)
-	if r.isBlocking || r.mode == loftlock.NoMode {
-		return ctx, cancel
+// newAdvisoryContext limits a non-blocking request to tryTimeout, which a restart of the daemon extends. An unlock has
+// no limit, since it cannot be undone and other nodes must see it once it has returned.
+func (fs *fileSystem) newAdvisoryContext(request advisoryRequest) (context.Context, context.CancelFunc) {
+	parent, cancelParent := request.from.newContext(fs.lifetime, request.isBlocking)
+	if request.isBlocking || request.mode == loftlock.NoMode {
+		return parent, cancelParent
 	}
-	ctx, cancelTimeout := context.WithTimeoutCause(ctx, tryTimeout, unix.ENOLCK)
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(tryTimeout, func() {
+		for fs.isDelayedByRestart(tryTimeout) {
+			if sleepContext(ctx, redialInterval) != nil {
+				return
+			}
+		}
+		cancel(errTryTimeout)
+	})
 	return ctx, func() {
-		cancelTimeout()
-		cancel()
+		timer.Stop()
+		cancel(nil)
+		cancelParent()
 	}
+}
+
+// isTryTimeout reports whether err is the result of the timeout of ctx, which is from newAdvisoryContext.
+func isTryTimeout(ctx context.Context, err error) bool {
+	return err != nil && errors.Is(context.Cause(ctx), errTryTimeout)
 }
 
 func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
@@ -109,7 +126,7 @@ func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
 	if err != nil {
 		return unix.ENOLCK
 	}
-	ctx, cancel := request.newContext(fs.lifetime)
+	ctx, cancel := fs.newAdvisoryContext(request)
 	defer cancel()
 	setLock := fs.setRecordLock
 	if request.owner.isFlock {
@@ -167,7 +184,7 @@ func (fs *fileSystem) tryTwice(ctx context.Context, target *node, attempt func()
 	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err := fs.waitForClosedFiles(ctx, target); errors.Is(err, context.DeadlineExceeded) {
+	if err := fs.waitForClosedFiles(ctx, target); isTryTimeout(ctx, err) {
 		return loftlock.ErrWouldBlock
 	} else if err != nil {
 		return err
@@ -226,9 +243,9 @@ func waitForHolders(ctx context.Context, acquire acquireFunction) (*loftlock.Loc
 
 // passCloseBarrier is waitForClosedFiles for another client whose try-lock has failed, and takes at most tryTimeout.
 func (fs *fileSystem) passCloseBarrier(from caller, target *node) error {
-	ctx, cancel := advisoryRequest{from: from, mode: loftlock.EX}.newContext(fs.lifetime)
+	ctx, cancel := fs.newAdvisoryContext(advisoryRequest{from: from, mode: loftlock.EX})
 	defer cancel()
-	if err := fs.waitForClosedFiles(ctx, target); !errors.Is(err, context.DeadlineExceeded) {
+	if err := fs.waitForClosedFiles(ctx, target); !isTryTimeout(ctx, err) {
 		return err
 	}
 	return nil

@@ -111,7 +111,8 @@ func (fs *fileSystem) referenceAdvisoryLock(request advisoryRequest) (*advisoryL
 	index := slices.IndexFunc(file.locks, request.owner.owns)
 	if index < 0 {
 		index = file.addLock(&advisoryLock{
-			node: request.node, owner: request.owner, session: fs.daemon.referenceSession(fs.lifetime, request.pid),
+			node: request.node, owner: request.owner,
+			session: fs.daemon.referenceSession(fs.lifetime, request.pid, table.restoreHolders),
 		})
 		if request.owner.isFlock {
 			file.locks[index].semaphore, file.locks[index].preemptions = make(chan struct{}, 1), make(chan struct{})
@@ -196,17 +197,41 @@ func (fs *fileSystem) takeFlock(state *advisoryLock) *loftlock.Lock {
 // sendForget undoes sendRetain. The caller holds the mutex.
 func (fs *fileSystem) sendForget(state *advisoryLock, lock *loftlock.Lock) {
 	forgotten := mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()}
-	_ = fs.daemon.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if the lock is lost.
+	delete(state.session.holders, lock)
+	_ = state.session.link.Send(mountlink.Message{Forget: &forgotten}) // It fails if that daemon has exited.
 }
 
 // sendRetain makes the daemon keep lock if this process ends. The caller holds the mutex.
 func (fs *fileSystem) sendRetain(state *advisoryLock, lock *loftlock.Lock) error {
-	return fs.daemon.link.Send(mountlink.Message{Retain: &mountlink.Holder{
-		Lock: mountlink.LockID{Session: state.session.ID, Handle: lock.Handle()},
+	state.session.holders[lock] = mountlink.Holder{
 		Owner: fusedev.LockOwner{NodeID: state.node.id, FileHandle: state.handleID, ID: state.owner.id,
 			IsFlock: state.owner.isFlock},
 		Inode: state.node.inode,
-	}})
+	}
+	return ignoreClosedLink(state.session.sendHolder(lock))
+}
+
+// sendHolder sends the holder of lock with its current handle. The caller holds advisoryTable.mutex.
+func (s *session) sendHolder(lock *loftlock.Lock) error {
+	holder := s.holders[lock]
+	holder.Lock = mountlink.LockID{Session: s.ID, Handle: lock.Handle()}
+	return s.link.Send(mountlink.Message{Retain: &holder})
+}
+
+// restoreHolders sets the link of connected. After a resumption, it tells the new daemon of the holders.
+func (t *advisoryTable) restoreHolders(connected *session, link *linkConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isNew := connected.link == nil
+	if connected.link = link; isNew {
+		return
+	}
+	for lock := range connected.holders {
+		if connected.sendHolder(lock) != nil {
+			return // The daemon then has the node fenced if this process ends.
+		}
+	}
+	_ = link.Send(mountlink.Message{RestoredSession: &connected.ID}) // A failure has the same effect.
 }
 
 func (fs *fileSystem) releaseOwnerLock(from caller, target *node, owner advisoryOwner) {

@@ -5,14 +5,10 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
@@ -35,14 +31,17 @@ const (
 
 // daemonLink creates the mount's connections to the daemon.
 type daemonLink struct {
-	link *mountlink.Conn
+	connector
+	io atomic.Pointer[ioConnection]
+	// resumed receives a value after the I/O session has resumed.
+	resumed chan struct{}
 	// drained is closed when the mount is to stop for a drain.
 	drained chan struct{}
 	// lost receives the error of the first connection that ends while it is in use.
 	lost       chan error
 	querySlots chan struct{}
 
-	// mutex guards the fields below and those of every session.
+	// mutex guards the fields below and the references of every session.
 	mutex         sync.Mutex
 	sessions      map[int32]*session // by process ID
 	idleSessions  list.List          // of *session, the most recently used first
@@ -59,41 +58,25 @@ type session struct {
 
 	referenceCount int
 	idleElement    *list.Element
+
+	// The fields below are guarded by advisoryTable.mutex. link leads to the daemon that has been told of holders.
+	link    *linkConnection
+	holders map[*loftlock.Lock]mountlink.Holder
 }
 
 func dialDaemon(ctx context.Context, socketPath string) (*daemonLink, error) {
-	link, err := mountlink.Dial(ctx, socketPath)
-	if err != nil {
-		return nil, err
-	}
-	return &daemonLink{
-		link: link, drained: make(chan struct{}), querySlots: make(chan struct{}, maxQueryCount),
+	d := &daemonLink{
+		connector: connector{socketPath: socketPath, directives: make(chan mountlink.Directive)},
+		drained:   make(chan struct{}), resumed: make(chan struct{}, 1), querySlots: make(chan struct{}, maxQueryCount),
 		sessions: map[int32]*session{}, lost: make(chan error, 1),
-	}, nil
-}
-
-// openClient passes one end of a new socket pair to the daemon, and returns a client for the other.
-func (d *daemonLink) openClient(ctx context.Context, description mountlink.Session) (*loftlock.Client, error) {
-	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
 	}
-	file := os.NewFile(uintptr(sockets[0]), "daemon connection")
-	defer file.Close()
-	err = d.link.Send(mountlink.Message{Session: &description}, sockets[1])
-	closeDescriptor(sockets[1])
-	if err != nil {
-		return nil, err
-	}
-	connection, err := net.FileConn(file)
-	if err != nil {
-		return nil, err
-	}
-	return loftlock.NewClient(ctx, connection)
+	return d, d.dialLink(ctx)
 }
 
 // referenceSession returns the session of the process pid, which may not be connected yet.
-func (d *daemonLink) referenceSession(lifetime context.Context, pid int32) *session {
+func (d *daemonLink) referenceSession(
+	lifetime context.Context, pid int32, onConnected func(*session, *linkConnection),
+) *session {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.sessions[pid] == nil && len(d.sessions) >= maxSessionCount {
@@ -102,9 +85,13 @@ func (d *daemonLink) referenceSession(lifetime context.Context, pid int32) *sess
 	found := d.sessions[pid]
 	if found == nil || found.hasFailed() {
 		d.lastSessionID++
-		created := &session{Session: mountlink.Session{ID: d.lastSessionID, PID: pid}, connected: make(chan struct{})}
+		created := &session{
+			Session: mountlink.Session{ID: d.lastSessionID, PID: pid}, connected: make(chan struct{}),
+			holders: map[*loftlock.Lock]mountlink.Holder{},
+		}
 		go func() {
-			created.client, created.err = d.openClient(lifetime, created.Session)
+			created.client, created.err = d.openClient(lifetime, created.Session,
+				func(link *linkConnection) { onConnected(created, link) })
 			close(created.connected)
 			if created.err == nil {
 				d.watchSession(created)
@@ -255,22 +242,10 @@ func (c *counters) countRequest(request fusedev.Request) {
 
 // reportStatus sends heartbeats and follows the daemon's directives, for the life of the process.
 func (fs *fileSystem) reportStatus() {
-	directives := make(chan mountlink.Directive)
-	go func() {
-		for {
-			var directive mountlink.Directive
-			if fs.daemon.link.Receive(&directive) != nil {
-				return
-			}
-			directives <- directive
-		}
-	}()
 	signalDrained := sync.OnceFunc(func() { close(fs.daemon.drained) })
 	for directive := (mountlink.Directive{}); ; {
 		status, interval := fs.getStatus(directive.IsDraining), mountlink.StatusInterval
-		if fs.daemon.link.Send(mountlink.Message{Status: &status}) != nil {
-			return
-		}
+		_ = fs.daemon.current.Load().Send(mountlink.Message{Status: &status}) // It fails while no daemon runs.
 		if directive.IsDraining {
 			interval = drainStatusInterval
 		}
@@ -278,7 +253,7 @@ func (fs *fileSystem) reportStatus() {
 			signalDrained()
 		}
 		select {
-		case directive = <-directives:
+		case directive = <-fs.daemon.directives:
 		case <-time.After(interval):
 		}
 	}

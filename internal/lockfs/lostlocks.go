@@ -16,11 +16,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
-// If a node loses its locks and stays powered, for example when its daemon restarts, the holders of advisory locks are
+// If a node loses its locks and stays powered, for example when its daemon returns late, holders of advisory locks are
 // not told. Their open files fail, but they could write by path through the next mount. So each mount keeps a record
 // of its locked files, and a mount of a later daemon refuses changes from the processes that have them open.
 
@@ -90,17 +91,35 @@ func getLostLockLocation(mountpoint string) (directory, prefix string) {
 // openLockRecords loads the records of mountpoint, and creates that of this mount. It must run before the mount, which
 // may get the device number of a record that has no holder.
 func (fs *fileSystem) openLockRecords(ctx context.Context, mountpoint string) error {
-	status, err := fs.client.GetNodeStatus(ctx)
+	incarnation, err := fs.queryIncarnation(ctx)
 	if err != nil {
 		return err
 	}
-	fs.lostLocks.Store(new(loadLostLocks(mountpoint, status.Incarnation)))
+	fs.lostLocks.Store(new(loadLostLocks(mountpoint, incarnation)))
 	if fs.advisory.record.file, err = os.CreateTemp(getLostLockLocation(mountpoint)); err != nil {
 		return err
 	}
 	// The lock shows that the mount runs, as it does after a lazy unmount while files are open.
 	return errors.Join(unix.Flock(int(fs.advisory.record.file.Fd()), unix.LOCK_EX),
-		fs.advisory.record.writeNumber(incarnationIndex, status.Incarnation))
+		fs.advisory.record.writeNumber(incarnationIndex, incarnation))
+}
+
+func (fs *fileSystem) queryIncarnation(ctx context.Context) (uint64, error) {
+	var status loftlock.NodeStatus
+	err := fs.runQuery(ctx, func() (err error) {
+		status, err = fs.client.GetNodeStatus(ctx)
+		return err
+	})
+	return status.Incarnation, err
+}
+
+// recordIncarnations assigns the record to each daemon that has adopted the locks.
+func (fs *fileSystem) recordIncarnations() {
+	for range fs.daemon.resumed {
+		if incarnation, err := fs.queryIncarnation(context.WithoutCancel(fs.lifetime)); err == nil {
+			_ = fs.advisory.record.writeNumber(incarnationIndex, incarnation) // An old one can only cause a refusal.
+		}
+	}
 }
 
 // loadLostLocks returns the records of mountpoint that have a holder and whose daemon is not currentIncarnation.

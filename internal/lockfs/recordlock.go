@@ -113,7 +113,7 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	if request.mode == loftlock.NoMode { // F_OFD_GETLK with F_UNLCK, which Linux before 6.6 also refuses
 		return fuse.EINVAL
 	}
-	ctx, stop := request.newContext(fs.lifetime)
+	ctx, stop := fs.newAdvisoryContext(request)
 	defer stop()
 	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
 	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {

@@ -36,6 +36,8 @@ const (
 	shutdownTimeout      = 10 * time.Second
 	connectTimeout       = 30 * time.Second
 	shutdownPollInterval = 5 * time.Millisecond
+	// restoreTimeout is the time that a shutdown leaves the advisory sessions to resume after the I/O session.
+	restoreTimeout = time.Second
 )
 
 // Options describes a mount.
@@ -83,7 +85,7 @@ func Serve(ctx context.Context, options Options) error {
 		return err
 	}
 	defer exitPipe.Close()
-	watchdog, err := startWatchdog(options.Mountpoint, fs.openNodes.File)
+	armWatchdog, err := startWatchdog(options.Mountpoint, fs.openNodes.File)
 	if err := errors.Join(err, exitPipeWriter.Close()); err != nil {
 		return fmt.Errorf("start the watchdog: %w", err)
 	}
@@ -106,7 +108,7 @@ func Serve(ctx context.Context, options Options) error {
 		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
 			options.Mountpoint, err)
 	}
-	if err := fs.startServer(options.Mountpoint, watchdog, exitPipe); err != nil {
+	if err := fs.startServer(options.Mountpoint, armWatchdog, exitPipe); err != nil {
 		if attached.staleDevice == 0 {
 			err = errors.Join(err, fusedev.Detach(options.Mountpoint))
 		}
@@ -115,6 +117,7 @@ func Serve(ctx context.Context, options Options) error {
 	go fs.expireDescriptors()
 	go fs.expireCalls()
 	go fs.expireLostLocks()
+	go fs.recordIncarnations()
 	go fs.reportDirectoryLocks()
 	options.OnReady()
 
@@ -129,6 +132,11 @@ func Serve(ctx context.Context, options Options) error {
 	case cause := <-fs.daemon.lost:
 		err = fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w",
 			options.Mountpoint, cause)
+		stop(errLocksUnavailable)
+	}
+	// An exit during a restart of the daemon would get the node fenced.
+	for lifetime.Err() == nil && fs.isDelayedByRestart(restoreTimeout) {
+		time.Sleep(shutdownPollInterval)
 	}
 	stop(errLocksUnavailable)
 	return errors.Join(err, fs.stopServer())
@@ -141,7 +149,7 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err
 	if err != nil {
 		return err
 	}
-	fs.client, err = fs.daemon.openClient(ctx, mountlink.Session{ID: mountlink.IOSession})
+	fs.client, err = fs.daemon.openClient(ctx, mountlink.Session{ID: mountlink.IOSession}, fs.handleIOConnection)
 	if err != nil {
 		return fmt.Errorf("socket %q: %w", socketPath, err)
 	}
@@ -157,22 +165,26 @@ func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err
 }
 
 // startServer begins to answer the kernel, and gives the daemon and the watchdog what they need after a crash.
-func (fs *fileSystem) startServer(mountpoint string, watchdog, exitPipe *os.File) (err error) {
+func (fs *fileSystem) startServer(mountpoint string, armWatchdog armFunction, exitPipe *os.File) (err error) {
 	if fs.mountDevice, err = readDevice(mountpoint); err != nil {
 		return err
 	}
 	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
 		return err
 	}
-	clone, err := fs.kernel.Clone()
-	if err != nil {
-		return err
-	}
-	defer closeDescriptor(int(clone))
-	device := mountlink.Message{Device: &mountlink.Device{Mountpoint: mountpoint, Number: fs.mountDevice}}
-	err = fs.daemon.link.Send(device, int(clone), int(fs.openNodes.File.Fd()), int(exitPipe.Fd()))
-	if err := errors.Join(err, fs.dropPagesOnSuspension(),
-		armWatchdog(watchdog, unix.Minor(fs.mountDevice), fs.daemon.link.GetPeerPID())); err != nil {
+	err = fs.daemon.addDescriber(func(link *linkConnection) error {
+		if err := armWatchdog(unix.Minor(fs.mountDevice), link.GetPeerPID()); err != nil {
+			fs.warn(fmt.Sprintf("cannot reach the watchdog, so SIGKILL may not end this process: %v", err))
+		}
+		clone, err := fs.kernel.Clone()
+		if err != nil {
+			return err
+		}
+		defer closeDescriptor(int(clone))
+		device := mountlink.Message{Device: &mountlink.Device{Mountpoint: mountpoint, Number: fs.mountDevice}}
+		return link.Send(device, int(clone), int(fs.openNodes.File.Fd()), int(exitPipe.Fd()))
+	})
+	if err := errors.Join(err, fs.dropPagesOnSuspension()); err != nil {
 		return err
 	}
 	// Without ExplicitDataCacheControl the kernel checks the attributes before each cached read, and so the lease.
@@ -303,7 +315,7 @@ func (fs *fileSystem) stopServer() error {
 	if err := fs.waitForRequests(ctx, func(fusedev.Summary) bool { return true }); err != nil {
 		return fmt.Errorf("requests are unanswered after %v", shutdownTimeout)
 	}
-	_ = fs.daemon.link.Send(mountlink.Message{IsCacheEmpty: true}) // It fails if the locks are lost.
+	_ = fs.daemon.current.Load().Send(mountlink.Message{IsCacheEmpty: true}) // It fails if the locks are lost.
 	return nil
 }
 

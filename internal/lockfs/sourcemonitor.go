@@ -50,10 +50,11 @@ func (fs *fileSystem) startSourceMonitor() error {
 	if fs.monitor.changes, counterDescriptor, err = mountlink.NewChangeCounter(); err != nil {
 		return err
 	}
-	defer closeDescriptor(counterDescriptor)
 	go fs.monitorSourceHealth()
 	description := mountlink.Source{ID: keys[len(keys)-1], Completion: getCompletion(fs.source.fileSystemType)}
-	return fs.daemon.link.Send(mountlink.Message{Source: &description}, counterDescriptor, fs.source.descriptor)
+	return fs.daemon.addDescriber(func(link *linkConnection) error {
+		return link.Send(mountlink.Message{Source: &description}, counterDescriptor, fs.source.descriptor)
+	})
 }
 
 // monitorSourceHealth probes the source for the life of the process. It counts ticks and not time, so that a stall of

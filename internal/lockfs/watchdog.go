@@ -20,7 +20,7 @@ import (
 const watchdogScript = `{
 	is_stuck() { grep -q '^State:.Z' "/proc/$1/status" && ! grep -q '^Threads:.1$' "/proc/$1/status"; }
 	read -r connection daemon <&3 || exit 0
-	read -r _ <&3
+	while read -r _ successor <&3; do daemon=$successor; done
 	case $(uname -r) in [45].* | 6.[0-8].*) wait_count=0 ;; *) wait_count=60 ;; esac
 	while sleep 1; test -s /proc/self/fd/4 && grep -q '^State:.[^Z]' "/proc/$daemon/status"; do
 		is_stuck "$1" && test $((wait_count -= 1)) -lt 0 && break
@@ -28,6 +28,9 @@ const watchdogScript = `{
 	is_stuck "$1" || { test -s /proc/self/fd/4 && is_stuck "$daemon"; } || exit 0
 	echo 1 > "/sys/fs/fuse/connections/$connection/abort" || umount -f -c -i "$2"
 } &`
+
+// armFunction sends the watchdog its parameters. It is called for each daemon, and not concurrently.
+type armFunction func(connectionNumber uint32, daemonPID int32) error
 
 // startWatchdog starts a process that lets this one exit after SIGKILL.
 //
@@ -39,27 +42,33 @@ const watchdogScript = `{
 // Only a thread with a private descriptor table keeps the pipe open, so the pipe
 // ends although other threads remain.
 //
-// It must run before the mount, or that thread would keep /dev/fuse open. The
-// caller passes pipe to armWatchdog.
-func startWatchdog(mountpoint string, nodeTable *os.File) (pipe *os.File, err error) {
+// It must run before the mount, or that thread would keep /dev/fuse open.
+func startWatchdog(mountpoint string, nodeTable *os.File) (armFunction, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	result := make(chan error)
+	defer writer.Close()
+	lines, result, descriptor := make(chan []byte, 1), make(chan error), int(writer.Fd())
 	go runOnPrivateThread(func() {
 		result <- unix.Unshare(unix.CLONE_FILES)
-		select {}
+		for line := range lines {
+			_, err := unix.Write(descriptor, line)
+			result <- err
+		}
 	})
 	command := exec.Command("/bin/sh", "-c", watchdogScript, "loftlock-mount-watchdog", strconv.Itoa(os.Getpid()),
 		mountpoint)
 	command.Dir, command.ExtraFiles = "/", []*os.File{reader, nodeTable}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := errors.Join(<-result, command.Run()); err != nil {
-		return nil, errors.Join(err, writer.Close())
+		return nil, err
 	}
-	return writer, nil
+	return func(connectionNumber uint32, daemonPID int32) error {
+		lines <- fmt.Appendln(nil, connectionNumber, daemonPID)
+		return <-result
+	}, nil
 }
 
 // runOnPrivateThread runs operation on a thread that no other goroutine uses afterwards, and must end its goroutine.
@@ -78,10 +87,4 @@ func runOnPrivateThread(operation func()) {
 		operation()
 	})
 	<-started
-}
-
-// armWatchdog sends the watchdog its parameters, and closes pipe.
-func armWatchdog(pipe *os.File, connectionNumber uint32, daemonPID int32) error {
-	_, err := fmt.Fprintln(pipe, connectionNumber, daemonPID)
-	return errors.Join(err, pipe.Close())
 }

@@ -108,8 +108,8 @@ func (m Mount) isServed(ctx context.Context) bool {
 	return m.isListed(ctx) && syscall.Statfs(m.Mountpoint, &statistics) == nil
 }
 
-// startService runs the mount as a transient service, which mounts again after the daemon has
-// restarted or joined late. It does not pull the daemon in, which would undo a drain.
+// startService runs the mount as a transient service, which mounts again after a drain, a loss of the locks or a late
+// join. It does not depend on the daemon's unit, which would undo a drain, and restart the mount with the daemon.
 func (m Mount) startService(ctx context.Context, program string, arguments []string) error {
 	instance, err := runProgram(ctx, "systemd-escape", "--path", m.Mountpoint)
 	if err != nil {

@@ -54,7 +54,9 @@ type Message struct {
 	// Retain is sent before the application learns of a grant, and Forget before the lock is released.
 	Retain *Holder `json:"retain,omitempty"`
 	Forget *LockID `json:"forget,omitempty"`
-	Status *Status `json:"status,omitempty"`
+	// RestoredSession is the ID of a resumed session. It follows a Retain for each of its locks.
+	RestoredSession *uint64 `json:"restored_session,omitempty"`
+	Status          *Status `json:"status,omitempty"`
 	// IsCacheEmpty says that the mount has stopped and the kernel caches nothing under its locks.
 	IsCacheEmpty bool `json:"is_cache_empty,omitempty"`
 }
@@ -254,6 +256,14 @@ func (c *Conn) TakeDescriptors(count int) ([]int, error) {
 	c.descriptors = c.descriptors[count:]
 	return descriptors, nil
 }
+
+// IsClosedError reports whether err, a result of Send, shows that either end has closed the link.
+func IsClosedError(err error) bool {
+	return errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, net.ErrClosed)
+}
+
+// Close closes a mount's end. It is safe for concurrent use.
+func (c *Conn) Close() { _ = c.socket.Close() }
 
 // WaitForClose ends the output, discards the input until the peer has closed the link, and closes this end.
 func (c *Conn) WaitForClose() {

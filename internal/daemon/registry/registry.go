@@ -116,7 +116,9 @@ func readHistory(path string, current host) (result history, err error) {
 		result.unproven = incarnations
 	}
 	if previous.Host == current {
-		result.inherited = selectRunningRecords(records)
+		result.inherited = slices.DeleteFunc(records, func(record Session) bool {
+			return !record.IsMount && !record.Process.IsRunning()
+		})
 	}
 	return result, nil
 }
@@ -186,12 +188,21 @@ func replaceFile(path string, next *header, records []Session) (_ *os.File, err 
 
 // Add records a session of process and returns its slot. token is zero or from NewToken.
 func (r *Registry) Add(process Process, token uint64) (slot int, err error) {
+	return r.addSession(Session{Process: process, Incarnation: r.incarnation, Token: token})
+}
+
+// AddMount is Add for a session of a mount.
+func (r *Registry) AddMount(process Process, token uint64) (slot int, err error) {
+	return r.addSession(Session{Process: process, Incarnation: r.incarnation, Token: token, IsMount: true})
+}
+
+func (r *Registry) addSession(session Session) (slot int, err error) {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots = append(r.freeSlots, r.slotCount)
 		r.slotCount++
 	}
 	slot = r.freeSlots[len(r.freeSlots)-1]
-	if err := r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: token}); err != nil {
+	if err := r.writeSlot(slot, session); err != nil {
 		return 0, err
 	}
 	r.freeSlots = r.freeSlots[:len(r.freeSlots)-1]
@@ -296,7 +307,11 @@ func selectRunningRecords(records []Session) []Session {
 
 func encodeRecord(session Session) (record [recordLength]byte) {
 	binary.LittleEndian.PutUint32(record[:], uint32(session.Process.PID))
-	binary.LittleEndian.PutUint32(record[4:], uint32(session.Token))
+	storedToken := uint32(session.Token)
+	if session.IsMount {
+		storedToken |= mountFlag
+	}
+	binary.LittleEndian.PutUint32(record[4:], storedToken)
 	binary.LittleEndian.PutUint64(record[8:], session.Process.StartTicks)
 	binary.LittleEndian.PutUint64(record[16:], uint64(time.Now().UnixNano()))
 	binary.LittleEndian.PutUint64(record[24:], session.Incarnation)
@@ -318,11 +333,12 @@ func readFile(path string) (recorded header, clients []Session, err error) {
 	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
 		recorded.WriteTime = max(recorded.WriteTime, int64(binary.LittleEndian.Uint64(records[16:])))
 		if pid := int32(binary.LittleEndian.Uint32(records)); pid != 0 {
-			incarnation := binary.LittleEndian.Uint64(records[24:])
+			storedToken, incarnation := binary.LittleEndian.Uint32(records[4:]), binary.LittleEndian.Uint64(records[24:])
 			clients = append(clients, Session{
 				Process:     Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])},
 				Incarnation: incarnation,
-				Token:       expandToken(binary.LittleEndian.Uint32(records[4:]), incarnation),
+				Token:       expandToken(storedToken&^mountFlag, incarnation),
+				IsMount:     storedToken&mountFlag != 0,
 			})
 		}
 	}

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -13,10 +12,15 @@ type Session struct {
 	Incarnation uint64
 	// Token is zero if the session cannot be resumed.
 	Token uint64
+	// IsMount says that other processes and the kernel use the locks, also after the exit of Process.
+	IsMount bool
 }
 
+// mountFlag is Session.IsMount in the stored half of a token.
+const mountFlag = 1 << 31
+
 // revokedToken is the stored half of the token of a session that was told that its locks are lost.
-const revokedToken = math.MaxUint32
+const revokedToken = mountFlag - 1
 
 // NewToken returns the token for a session of this incarnation. It is safe for concurrent use.
 func (r *Registry) NewToken() uint64 {
@@ -33,7 +37,7 @@ func expandToken(stored uint32, incarnation uint64) uint64 {
 }
 
 // ListInheritedSessions returns the sessions of earlier incarnations whose process ran when the
-// registry was opened. It is safe for concurrent use.
+// registry was opened, and those of mounts. It is safe for concurrent use.
 func (r *Registry) ListInheritedSessions() []Session {
 	return slices.DeleteFunc(slices.Clone(r.inherited), func(session Session) bool {
 		return session.Incarnation == r.replacedIncarnation.Load() && session.Incarnation != 0
@@ -44,7 +48,7 @@ func (r *Registry) ListInheritedSessions() []Session {
 // and ListInheritedSessions has each of their sessions that may hold a lock. It leaves out one with a revoked session
 // whose process runs, for which a successor would wait in vain. It is safe for concurrent use.
 func (r *Registry) ListReplaceableIncarnations() []uint64 {
-	if r.hasRebooted {
+	if r.hasRebooted || r.HasExitedMount() {
 		return nil
 	}
 	replaceable := r.predecessors
@@ -57,21 +61,40 @@ func (r *Registry) ListReplaceableIncarnations() []uint64 {
 }
 
 // Revoke records that the session of process in slot will not be resumed. It must not run concurrently with Add or Remove.
-func (r *Registry) Revoke(slot int, process Process) error {
-	return r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: revokedToken})
+func (r *Registry) Revoke(slot int, process Process, isMount bool) error {
+	return r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: revokedToken, IsMount: isMount})
 }
+
+func (s Session) isExitedMount() bool { return s.IsMount && !s.Process.IsRunning() }
+
+// HasExitedMount reports whether a mount of an earlier incarnation has exited while it may have held locks.
+// It is safe for concurrent use.
+func (r *Registry) HasExitedMount() bool {
+	return slices.ContainsFunc(r.ListInheritedSessions(), Session.isExitedMount)
+}
+
+// RemoveExitedMounts drops the records of those mounts from the files, once their locks are released.
+// It is not called concurrently with Add or Remove.
+func (r *Registry) RemoveExitedMounts() error { return r.clearInherited(Session.isExitedMount) }
 
 // RemoveInherited drops the records of incarnation, whose locks are all adopted or released.
 // It is called at most once, and not concurrently with Add or Remove.
-func (r *Registry) RemoveInherited(incarnation uint64) (err error) {
+func (r *Registry) RemoveInherited(incarnation uint64) error {
 	r.replacedIncarnation.Store(incarnation)
+	if r.mirror != nil {
+		r.mirror.replacedIncarnation.Store(incarnation)
+	}
+	return r.clearInherited(func(session Session) bool { return session.Incarnation == incarnation })
+}
+
+func (r *Registry) clearInherited(isSelected func(Session) bool) (err error) {
 	for slot, session := range r.inherited {
-		if session.Incarnation == incarnation {
+		if isSelected(session) {
 			err = errors.Join(err, r.writeRecord(slot, Session{}))
 		}
 	}
 	if r.mirror != nil {
-		err = errors.Join(err, r.mirror.RemoveInherited(incarnation))
+		err = errors.Join(err, r.mirror.clearInherited(isSelected))
 	}
 	return err
 }

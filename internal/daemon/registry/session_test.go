@@ -10,7 +10,7 @@ func TestSessionsAreInheritedWithTheirTokensUntilTheyAreRemoved(t *testing.T) {
 	process, _ := startProcess(t)
 	first := openRegistry(t, directory, 10)
 	// A record without a token has the bytes that release a0055ae writes.
-	expected := []Session{{process, 10, first.NewToken()}, {process, 10, 0}, {process, 10, first.NewToken()}}
+	expected := []Session{{process, 10, first.NewToken(), false}, {process, 10, 0, false}, {process, 10, first.NewToken(), false}}
 	for _, session := range expected {
 		if _, err := first.Add(process, session.Token); err != nil {
 			t.Fatal(err)
@@ -29,5 +29,30 @@ func TestSessionsAreInheritedWithTheirTokensUntilTheyAreRemoved(t *testing.T) {
 	}
 	if clients := slices.Concat(third.ListInheritedClients(), openRegistry(t, directory, 40).ListInheritedClients()); len(clients) > 0 {
 		t.Fatalf("the inherited clients are %v after their removal", clients)
+	}
+}
+
+func TestExitedMountPreventsSuccessionUntilItIsRemoved(t *testing.T) {
+	directory := t.TempDir()
+	process, kill := startProcess(t)
+	first := openRegistry(t, directory, 10)
+	expected := Session{Process: process, Incarnation: 10, Token: first.NewToken(), IsMount: true}
+	if _, err := first.AddMount(process, expected.Token); err != nil {
+		t.Fatal(err)
+	}
+	kill()
+	openRegistry(t, directory, 20) // It exits before it joins.
+	third := openRegistry(t, directory, 30)
+	if sessions := third.ListInheritedSessions(); !slices.Equal(sessions, []Session{expected}) {
+		t.Fatalf("ListInheritedSessions = %v, expected %v", sessions, expected)
+	}
+	if replaceable := third.ListReplaceableIncarnations(); len(replaceable) > 0 {
+		t.Fatalf("ListReplaceableIncarnations = %v, expected none", replaceable)
+	}
+	if err := third.RemoveExitedMounts(); err != nil {
+		t.Fatal(err)
+	}
+	if openRegistry(t, directory, 40).HasExitedMount() {
+		t.Fatal("HasExitedMount is true after RemoveExitedMounts")
 	}
 }

@@ -1,0 +1,196 @@
+package lockfs
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// restartOptions leave a daemon more than tryTimeout to start again.
+var restartOptions = localcluster.Options{FailureTimeout: 15 * time.Second}
+
+func (f *fixture) isFenced(number int) bool {
+	_, isFenced := f.cluster.GetFenceTime(number)
+	return isFenced
+}
+
+// startLoop repeats operation until it fails, or until one more call has followed that of stop.
+func (f *fixture) startLoop(operation func() error) (stop func()) {
+	var isStopped atomic.Bool
+	result := startOperation(func() error {
+		for !isStopped.Load() {
+			if err := operation(); err != nil {
+				return err
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		return operation()
+	})
+	return func() {
+		f.Helper()
+		isStopped.Store(true)
+		f.check(f.waitForResult(result))
+	}
+}
+
+// startInterpreter returns a function that runs a line of Python in one process, whose working directory is directory.
+// The test process itself must have no file open on a mount without a daemon, or the next daemon's exec would wait for it.
+func (f *fixture) startInterpreter(directory string) (runLine func(line string) error) {
+	f.Helper()
+	command := f.newScript(`cd "$WORKING_DIRECTORY"; exec python3 -uc '
+import fcntl, os, struct, sys
+files = {}
+def open_file(name):
+    files[name] = os.open(name, os.O_CREAT | os.O_RDWR | os.O_APPEND)
+    return files[name]
+for line in sys.stdin:
+    try:
+        exec(line)
+        print("ok")
+    except Exception as error:
+        print(repr(error))'`, "python3")
+	command.Env = append(os.Environ(), "WORKING_DIRECTORY="+directory)
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	f.check(errors.Join(inputErr, outputErr, command.Start()))
+	f.Cleanup(func() { _, _ = input.Close(), command.Wait() }) // The end of the test may have killed it.
+	results := bufio.NewScanner(output)
+	runLine = func(line string) error {
+		_, err := fmt.Fprintln(input, line)
+		if results.Scan(); results.Text() != "ok" {
+			return fmt.Errorf("%q printed %q: expected ok", line, results.Text())
+		}
+		return err
+	}
+	f.check(runLine("pass"))
+	return runLine
+}
+
+func TestDaemonRestartKeepsFilesOpen(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	f.check(os.Mkdir(f.mounts[0].getPath("show"), 0o755))
+	runLine := f.startInterpreter(f.mounts[2].getPath("show"))
+	rows := &database{fixture: f, journalMode: "delete"}
+	commitRow, _ := rows.startWriter(f.mounts[2])
+	f.check(errors.Join(commitRow(), runLine(`open_file("log")`)))
+	var expected []byte
+	stops := []func(){f.startLoop(commitRow), f.startLoop(func() error {
+		record := fmt.Sprint(len(expected), ",")
+		expected = append(expected, record...)
+		return runLine(fmt.Sprintf(`os.write(files["log"], b%q)`, record))
+	}), f.startLoop(func() error {
+		_, err := os.Stat(f.mounts[0].getPath("show/log"))
+		return err
+	})}
+	for _, stopDaemon := range []func(int) error{f.cluster.TerminateNode, f.cluster.KillNode} {
+		f.check(errors.Join(stopDaemon(3), f.cluster.RestartNode(clustertest.NewContext(t), 3)))
+		// A new file needs a new lock, which waits for the end of the replay.
+		f.runScript(`echo content > "$(mktemp -p "$3")"`)
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	f.expectContent(f.mounts[0].getPath("show/log"), string(expected))
+	f.writeFile(f.mounts[0].getPath("show/log"), "new")
+	f.check(runLine(`assert open("log", "rb").read() == os.pread(files["log"], 9, 0) == b"new"`))
+	rows.expectCommittedRows()
+	if f.isFenced(3) {
+		t.Error("node 3 was fenced")
+	}
+}
+
+func TestDaemonRestartKeepsAdvisoryLocks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	mountpoint := f.mounts[2].mountpoint
+	runInHolder := f.startInterpreter(mountpoint)
+	f.check(errors.Join(runInHolder(`fcntl.flock(open_file("flock"), fcntl.LOCK_EX)`),
+		runInHolder(`fcntl.lockf(open_file("posix"), fcntl.LOCK_EX); open_file("free")`),
+		runInHolder(`fcntl.fcntl(open_file("ofd"), fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))`)))
+	runInWaiter, runWithoutSession := f.startInterpreter(mountpoint), f.startInterpreter(mountpoint)
+	awaited := f.openFile(f.mounts[0].getPath("awaited"), os.O_CREATE)
+	f.check(errors.Join(setFlock(awaited, unix.LOCK_EX), runWithoutSession(`open_file("free")`)))
+	waiter := startOperation(func() error { return runInWaiter(`fcntl.flock(open_file("awaited"), fcntl.LOCK_EX)`) })
+	f.waitForWaiters(clustertest.Dial(t, f.cluster, 1), f.getResource("flock", "awaited", loftlock.Write), 1)
+
+	f.check(f.cluster.KillNode(3))
+	tryResult := startOperation(func() error {
+		return runInHolder(`fcntl.lockf(files["free"], fcntl.LOCK_EX | fcntl.LOCK_NB)`)
+	})
+	newSessionResult := startOperation(func() error {
+		return runWithoutSession(`fcntl.flock(files["free"], fcntl.LOCK_EX | fcntl.LOCK_NB)`)
+	})
+	time.Sleep(tryTimeout + 200*time.Millisecond)
+	f.check(f.cluster.RestartNode(clustertest.NewContext(t), 3))
+	f.check(errors.Join(f.waitForResult(tryResult), f.waitForResult(newSessionResult)))
+	f.expectPending("flock", waiter)
+	f.check(errors.Join(setFlock(awaited, unix.LOCK_UN), f.waitForResult(waiter)))
+
+	// The new daemon knows the holders, and the next mount does not take their locks as lost.
+	f.killMount(f.mounts[2])
+	f.check(runInHolder(fmt.Sprintf(`open_file(%q)`, f.startMount(3, mountpoint).getPath("output"))))
+	for lockType, tryLock := range tryLockFunctions {
+		contender := f.openFile(f.mounts[0].getPath(lockType), os.O_RDWR)
+		f.expectError("a "+lockType+" lock", tryLock(contender), unix.EAGAIN)
+		_ = runInHolder(fmt.Sprintf(`os.close(files[%q])`, lockType)) // It reports that the mount has ended.
+		f.waitForTryLock(lockType, contender)
+	}
+	if f.isFenced(3) {
+		t.Error("node 3 was fenced")
+	}
+}
+
+func TestMountKilledDuringDaemonRestart(t *testing.T) {
+	t.Parallel()
+	// killDuringReplay stops process pid, for which the replay then waits.
+	killDuringReplay := func(f *fixture, pid int) {
+		f.Cleanup(func() { _ = f.mounts[2].command.Process.Kill() }) // It fails unless the test has failed.
+		f.check(errors.Join(localcluster.PauseProcess(pid), f.cluster.KillNode(3), f.cluster.StartNode(3)))
+		clustertest.WaitUntil(f, "the replay waits only for the stopped process", func() bool {
+			status, err := f.cluster.GetNodeStatus(f.Context(), 3)
+			return err == nil && status.Process != nil && len(status.Process.ReplayPIDs) == 1
+		})
+		f.killMount(f.mounts[2])
+	}
+	for name, restart := range map[string]func(*fixture){
+		"WithoutDaemon": func(f *fixture) {
+			f.check(f.cluster.KillNode(3))
+			f.killMount(f.mounts[2])
+			f.check(f.cluster.StartNode(3))
+		},
+		"BeforeItsReplay": func(f *fixture) { killDuringReplay(f, f.mounts[2].command.Process.Pid) },
+		"AfterItsReplay": func(f *fixture) {
+			other := f.startMount(3, f.TempDir())
+			f.Cleanup(func() {
+				_ = other.command.Process.Kill() // It fails unless the test has failed.
+				f.waitForExit(other)
+			})
+			killDuringReplay(f, other.command.Process.Pid)
+			_ = other.command.Process.Signal(syscall.SIGCONT) // The fence may have killed it.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, restartOptions)
+			f.startHolder(f.mounts[2].getPath("lock"))
+			contender := f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)
+			restart(f)
+			f.check(f.waitForResult(startOperation(func() error { return setFlock(contender, unix.LOCK_EX) })))
+			if !f.isFenced(3) {
+				t.Error("the lock of a running holder was released without a fence")
+			}
+		})
+	}
+}
