@@ -46,10 +46,22 @@ run_in_nodes 'systemctl start loftlock'
 wait_for_members 1 3
 wait_for_mount
 
-print_step "the mount follows umount, mount and a restart of the daemon"
+print_step "the mount follows umount and mount"
 run_in_guest 3 'umount /mnt/my-shows && test ! -e /mnt/my-shows/marker && mount /mnt/my-shows && cat /mnt/my-shows/marker'
-run_in_guest 3 'systemctl restart loftlock'
-wait_for_mount
+
+print_step "a writer, its lock and a bind mount survive a restart and a crash of the daemon"
+run_in_guest 3 'set -e
+	mkdir /mnt/my-shows/shot /mnt/container; mount --bind /mnt/my-shows/shot /mnt/container
+	(cd /mnt/container; exec 3>>log; flock 3
+		until test -e /run/stop-writer; do echo line >&3; echo line >>/run/expected-log; sleep 0.1; done) &
+	writer_pid=$!
+	until test -s /run/expected-log; do kill -0 $writer_pid; sleep 0.1; done
+	systemctl restart loftlock; echo content >/mnt/container/restarted
+	systemctl kill --kill-who=main --signal=KILL loftlock; echo content >/mnt/container/killed
+	flock --nonblock --conflict-exit-code 0 /mnt/my-shows/shot/log false
+	touch /run/stop-writer; wait $writer_pid
+	cmp /run/expected-log /mnt/container/log; umount /mnt/container'
+require_no_fence
 
 print_step "the first access starts an automount, also after an unmount"
 run_in_guest 3 'set -e
