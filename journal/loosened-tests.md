@@ -138,7 +138,7 @@ new name, signature or version number are left out.
 
 | Change | Finding | Action |
 |---|---|---|
-| `TestJoinAndRollingRestart` restarts with SIGTERM | Stricter for restarts, but it **dropped the stop and rejoin, which had regressed**. After SIGINT with a remaining holder, the next daemon waited 6 s for a replay that could not come, requested its own fence and exited, in 3 of 3 runs | Reported with the old test |
+| `TestJoinAndRollingRestart` restarts with SIGTERM | Stricter for restarts, but it **dropped the stop and rejoin, which had regressed**. After SIGINT with a remaining holder, the next daemon waited 6 s for a replay that could not come, requested its own fence and exited, in 3 of 3 runs | 2fa6537 fixed the daemon. The old test is back as `TestEachMasterLeavesAndRejoins` |
 | `requireSameMembers` allows demotions | Needed by the three tests in which one member stalls. Weaker for eight other calls | Those use `requireSameView`, the old check |
 | 8385043 checks `requireMigrationBound` only for the standard policy | Needlessly weaker for frames, which still pass | Restored |
 | `TestFaultPairs` lets a stalling node be fenced | Too wide. With 30 seeds, no node with stalls of up to 1.8 s is fenced. With 10, five cells with stalls of 2.5 s need it | Narrowed to 2.5 s, and listed as a limit |
@@ -158,3 +158,13 @@ The engine simulator's new exemptions were judged by reading, except for the fir
 | A request loses its tickets if it may be failing, or missed its failure | Right: the engine has withdrawn it, so its replay is a new request |
 | A try-lock may fail on a remnant | Each ends with an observable state of the engine. A fenced node's lasts while any group moves, which is wider than its own group, but stricter than before these checks |
 | `hasLaterCopy` | Right: only a demoted node's superseded copy is skipped, and disclosed tickets are still checked |
+
+### Later commits, up to d14ff8a
+
+| Change | Finding |
+|---|---|
+| 4eb2890 skips the mount model's concurrent rounds with `chdir` by default | **Weaker, to avoid failures.** About 1% give wrong results that the manual lists for moved directories. Skipping them also hides hangs and other wrong results. A model that allows exactly those results would be as strict, and is not written |
+| 1b5eb71 averages the request path's allocations over two runs | Slightly weaker: it allows one allocation in 4,000 locks. The count includes the runtime's, so the old test could fail without a fault |
+| `TestRestartWithinFailureTimeout` pauses its holder, and expects the successor to exit | Intended. It still requires the holder's end before the next grant, and gained the replay |
+| An exited node's remnants last until it leaves the view | Right: its locks stay that long |
+| A third mutation no longer matched the source | Updated |

@@ -56,7 +56,7 @@ var mutations = []mutation{
 	{"verified flag", "requester/locate.go", "case location.has(isVerified):", "case true:"},
 	{"epoch check of a forward", "master/lookup.go", " && message.Epoch == m.View.Epoch", ""},
 	{"current directory check", "node/node.go", "return GetEpoch(reference.Generation) >= n.GetShard(reference.Hash).Epoch", "return true"},
-	{"discard on shard move", "master/viewchange.go", "case hasShardMoved && groupCopy.State != Active:", "case hasShardMoved && false:"},
+	{"discard on shard move", "master/viewchange.go", "case hasShardMoved && groupCopy.State != Active,", "case hasShardMoved && false,"},
 	{"commit compare-and-swap", "directory/entry.go", "entry.generation.Load() == reference.Generation", "entry != nil"},
 	{"freeze of the source", "master/acquire.go", "cell, groupCopy := m.FindActiveCopy(reference)", "cell, groupCopy := m.findCopy(reference)"},
 	{"purge after an activation", "master/transition.go", "m.requirePurge()", ""},
