@@ -41,6 +41,18 @@ seeds, `rm -r` failing with `ENOTEMPTY` on NFS 3, and `link` reviving a removed 
 succeeded after its permission had been removed, and a blocking lock that periodic signals restarted without end.
 So the default of a few seeds guards only against frequent faults. After a change to the mount, run 500 seeds and the guest.
 
+At c8b375c, 400 new seeds of each workload gave 2 violations in 6,000 rounds. These faults were then open:
+
+| Fault | Seen |
+|---|---|
+| A mapped load gives 0 for a byte that the same process has just read as written, after another node's truncation and write. The page had a store | `mapped-stores`, seed 7309 |
+| `rename` gives `EACCES` after two nodes have exchanged its parent | `permissions`, seed 7291 |
+| A blocking lock never completes if signals arrive faster than its round trip | `TestSignals/critical-sections`, in each run in the guest |
+| `getcwd` fails or `..` is old after another node has moved a directory, or `chdir` gives `ESTALE` during the move | `working-directory`, 5 of 1,500 seeds on slightly earlier commits |
+
+Because of the last, the default run omits the concurrent rounds of `working-directory`. At d14ff8a, 150 further seeds of each
+gave one `EIO` from `copy_file_range` (`copies`) and one `EPERM` from `fchmod` (`permissions`).
+
 ## Wrong guesses
 
 - Mounts that were killed during a hang seemed unable to exit. The test was at fault: the watchdog inherited the seccomp filter, and its `sleep` hung in the dynamic loader.
@@ -77,6 +89,6 @@ a0055ae kept set-ID bits after a write, `fallocate` or `setfacl` (355, 375, 683 
 | 477, 777 | A file handle does not survive a remount | Fails |
 | 020, 486 | The test's attributes exceed ext4's limit | Fails; passes |
 | 394, 504, 732 | The test setup: a hard `ulimit`, a PID namespace, a lockspace for each mountpoint | Fails; fails; passes |
-| 631 | A regression: overlayfs on the mount does not restart a call after `ESTALE` | Fails |
+| 631 | A regression: overlayfs on the mount does not restart a call after `ESTALE`. It passes at d14ff8a | Fails |
 
 074, 521, 522, 551 and 707 time out, as on bindfs.

@@ -114,7 +114,7 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 	for index := range seedCount {
 		seed = *firstSeedFlag + index
 		p := generateProgram(w, supported, kind, seed)
-		// About 1% of these rounds still fail, with results that docs/guarantees.md lists for moved directories.
+		// Up to 1% of these rounds still fail while directories move; see journal/mount-model-test.md.
 		if *seedCountFlag == 0 && p.isConcurrent && w.hasKind(callChdir) {
 			t.Logf("seed %d is concurrent, and needs -seed-count", seed)
 			continue
