@@ -54,12 +54,13 @@ func newSpeedCluster(b testing.TB, nodeCount int, isHashed bool) *speedCluster {
 	}
 	c.view.Shards = view.AssignShards(make([]view.Shard, view.DefaultShardCount), owners, nil, 1)
 	for _, member := range c.view.Members {
-		added, err := New(Config{Self: member.ID, CapBytes: capBytes, Policy: placement.Options{Variant: experiment.Variant{Baseline: baseline}}}, c.view, c, time.Second)
+		added, err := New(Config{Self: member.ID, AllowsDemotion: true, CapBytes: capBytes, Policy: placement.Options{Variant: experiment.Variant{Baseline: baseline}}}, c.view, c, time.Second)
 		if err != nil {
 			b.Fatal(err)
 		}
 		b.Cleanup(added.Close)
 		added.SetLease(time.Hour)
+		added.SetServiceLease(time.Hour)
 		_, _ = added.OpenSession(0, "")
 		c.engines = append(c.engines, added)
 	}
