@@ -37,8 +37,12 @@ func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 	defer func() { target.size.minimum = size }()
 	// The notification sets the size and then locks the last page, which a pending read may have locked.
 	finished := make(chan struct{})
+	var threadID atomic.Uint32
 	go func() {
 		defer close(finished)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadID.Store(uint32(unix.Gettid()))
 		fs.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
 	}()
 	descriptor := noDescriptor
@@ -49,7 +53,8 @@ func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 			return
 		case <-time.After(refreshPollInterval):
 		}
-		if fs.countDataRequests(target) == 0 {
+		// A write's reply also raises the size. A notification that has not reached the kernel would undo a later truncation.
+		if state, _ := readThreadActivity(threadID.Load()); state != "D" || fs.countDataRequests(target) == 0 {
 			continue
 		}
 		if !isOpened {
