@@ -55,6 +55,8 @@ cost about 15% of the saturated throughput. Only reads count now, and a node sca
 - A try-lock on a superseded copy failed for a lock whose release the new master had already confirmed. A claim makes grants safe, but not refusals. Without a service lease,
   any own request now claims everything first, also one for a byte range. Only the new check of failed try-locks could see this.
 - A master's own request for a seal waited for its claim, while the redirected request behind it went round without pause.
+- One seed in 40,000 delayed a `Create` until its group had been taken over and had migrated back to that node. The `Create` then replaced the later copy.
+- The engine's own tests ran without witnesses. With them, a burst of first uses never ended: each eight additions to a filter started a scan, and two scans dropped the groups that were waiting for the witness.
 - Marking silent nodes as full got requests refused when no other node was left. They are now only avoided.
 
 ## What a review found

@@ -78,7 +78,7 @@ func (d *Directory) RunHousekeeping() {
 	if d.placedCount = 0; d.orphans.Len() == 0 {
 		d.maxOrphanCount = 0
 	}
-	if d.unmasteredCount > 0 && d.orphans.Len() == 0 && d.IsRetryDue() {
+	if (d.unmasteredCount > 0 && d.orphans.Len() == 0 || d.witness.needsRenewal()) && d.IsRetryDue() {
 		d.scan.isRunning = true
 	}
 }

@@ -83,6 +83,11 @@ func (d *Directory) recordOwnGroup(hash uint32) {
 	current.scanned.Add(hash)
 }
 
+// needsRenewal is checked only in housekeeping. Two scans within one round trip would drop the groups that wait for the witness.
+func (s *witnessState) needsRenewal() bool {
+	return s.addedCount > maxAddedPerShard*len(s.certificates)
+}
+
 // renewCertificates follows each scan.
 func (d *Directory) renewCertificates() {
 	for _, current := range d.witness.certificates {
@@ -140,7 +145,6 @@ func (d *Directory) isWitnessed(hash uint32) bool {
 		d.sendCertificate(d.GetShardIndex(hash), network.Immediate)
 		current.offset = d.Network.RequestAcknowledgement(state.member)
 		state.addedCount++
-		d.scan.isRunning = d.scan.isRunning || state.addedCount > maxAddedPerShard*len(state.certificates)
 	}
 	return false
 }

@@ -10,7 +10,9 @@ import (
 
 func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 	reference := peer.Reference{Hash: message.Hash, Generation: message.Generation}
-	if !m.IsFromCurrentDirectory(reference) {
+	// A takeover can overtake a Create, and the group can then migrate to this node.
+	existing := m.Groups.Check(m.Groups.Find(message.Hash, message.Key)).Copy
+	if !m.IsFromCurrentDirectory(reference) || existing != 0 && m.GetCopy(existing).generation.Load() > message.Generation {
 		m.bounceLookup(directory, message.LookupID)
 		return
 	}

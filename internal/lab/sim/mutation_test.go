@@ -17,6 +17,7 @@ type mutation struct {
 }
 
 var mutations = []mutation{
+	{"late Create keeps a later copy", "master/lookup.go", "existing != 0 && m.GetCopy", "false && m.GetCopy"},
 	{"frozen copy waits for its target", "master/frozen.go", "case !current.outgoing.mayBeActivated:", "case current.outgoing != nil:"},
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
 	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
