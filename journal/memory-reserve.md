@@ -18,6 +18,8 @@ The reservation alone left one fault: all delegations of a job become idle toget
 An idle delegation with locks is therefore returned only while its master reports under 30% usage. That is a hint, and a recall can still
 take a master above its admission watermark until it has shed groups. The cluster has the room for them.
 
+Shedding a delegated group for memory had the same effect, since a move ends the delegations. A target went 17 KB above its watermark, so such a group now stays unless it is large.
+
 ## A group was measured at several times its size
 
 Each user sent the size of its own locks, with their files, names, queues and value blocks. Those are shared, so 83 holders of 1,000

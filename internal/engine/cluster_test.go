@@ -50,12 +50,13 @@ func newShardedTestCluster(t *testing.T, nodeCount, shardCount int, capBytes int
 	}
 	for _, member := range c.view.Members {
 		firstView := c.view
-		added, err := New(Config{Self: member.ID, CapBytes: capBytes, FailureTimeout: 6 * time.Second, DeadlockTimeout: time.Second, Policy: policy}, &firstView, c, c.now)
+		added, err := New(Config{Self: member.ID, AllowsDemotion: true, CapBytes: capBytes, FailureTimeout: 6 * time.Second, DeadlockTimeout: time.Second, Policy: policy}, &firstView, c, c.now)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(added.Close)
 		added.SetLease(1000 * time.Hour)
+		added.SetServiceLease(1000 * time.Hour)
 		if _, err := added.OpenSession(0, ""); err != nil {
 			t.Fatal(err)
 		}

@@ -48,6 +48,8 @@ func TestDelegationResumesAfterWriteBurst(t *testing.T) {
 func TestCanceledParkedRequestsAreFreed(t *testing.T) {
 	c := newTestCluster(t, 3, 16<<20, firstNodeMasters)
 	c.acquireDelegation(1, "name")
+	c.lock(0, 1, []byte("unrelated"), resource.NL, 0) // a new group would wait for the witness, which is about to stall
+	c.expectEvent(wire.EventGranted)
 	c.stalled = c.engines[1]
 	for range 25_000 {
 		c.lock(2, 1, []byte("name"), resource.EX, 0)

@@ -54,6 +54,9 @@ func (r *Rebalancer) rankGroup(groupCopy *master.Copy, bytes int64) rank {
 	// Nearly full nodes, whose buffers change their order, would otherwise pass a group around without pause.
 	case groupCopy.IsPinned(), usage.CountRecentMoves() == placement.MaxRecentMoves && idleTime < busyTime:
 		return rankBlocked
+	// The move frees little, and the delegates then register all their locks at a target that has not reserved them.
+	case groupCopy.HasDelegates() && r.shedding.Trigger == placement.TriggerMemory && bytes < r.Memory.Group/2:
+		return rankBlocked
 	case usage.CountRecentMoves() > 1 && r.Placement.IsRateLimited():
 		return rankMoved
 	case groupCopy.HasDelegates():
