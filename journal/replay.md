@@ -44,4 +44,5 @@ locks, sequence numbers and tickets to last. There is no exhaustive search for r
 
 - Each partial copy costs 768 bytes, so a full cluster of small groups may not finish a replay. The node is then fenced.
 - A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
+- A conversion whose file the replay moves to a child gets a new ticket. Only clients of the same node can be waiting for that file.
 - A conversion between PR and CW whose grant was lost with the daemon cannot be replayed, since the master no longer has the old mode.

@@ -67,6 +67,19 @@ func (t *Table) ImportWaiter(lockCell arena.Cell, request *Request, ticket uint6
 	return cell, suspended
 }
 
+// EnqueueWithTicket queues request last, with the given ticket. It returns zero if a waiter has that or a later one.
+func (t *Table) EnqueueWithTicket(request *Request, ticket uint64) arena.Cell {
+	fileCell := t.findOrCreateFile(request.Group, request.File)
+	if t.getFile(fileCell).has(hasQueue, request.Kind) {
+		if first := t.getQueue(fileCell, request.Kind).waiters; first != 0 && t.getWaiter(t.getWaiter(first).links.Previous).ticket.Load() >= ticket {
+			return 0
+		}
+	}
+	cell := t.createLock(fileCell, request.Kind, request.Holder, resource.NL)
+	t.enqueue(cell, request.Mode, ticket, ticketImported)
+	return cell
+}
+
 // EnqueueBesideTicket queues request just behind a waiter with the same mode and ticket.
 // It returns zero if the first limit waiters include none.
 func (t *Table) EnqueueBesideTicket(request *Request, ticket uint64, limit int) arena.Cell {

@@ -147,9 +147,16 @@ func (m *Master) adoptLock(current *adoption, index int) arena.Cell {
 			return lockCell
 		}
 	}
-	if current.rebuilt != nil || m.mayBeUnregistered(current, request) || m.mayBeFromParent(current) {
-		lockCell, _ = m.Table.Acquire(request)
+	switch {
+	case current.rebuilt != nil || m.mayBeUnregistered(current, request):
+	case !m.mayBeFromParent(current):
+		return 0
+	case wasWaiting: // the requests of such a file are all replays, and arrive in the order of their tickets
+		return m.Table.EnqueueWithTicket(request, current.Ticket)
+	default:
+		request.IgnoresWaiters = current.Ticket == 0
 	}
+	lockCell, _ = m.Table.Acquire(request)
 	return lockCell
 }
 
@@ -204,10 +211,10 @@ func (m *Master) mayBeUnregistered(current *adoption, request *locktable.Request
 	return false
 }
 
-// mayBeFromParent reports whether a held lock may have been in the fragment's parent, before that was sealed for the replay.
+// mayBeFromParent reports whether a lock may have been in the fragment's parent, before that was sealed for the replay.
 func (m *Master) mayBeFromParent(current *adoption) bool {
 	group, delegated := m.Groups.Get(m.GetCopy(current.cell).Group), m.rounds[current.cell]
 	isOther := func(listed delegate) bool { return listed.member != current.predecessor }
-	return current.Ticket == 0 && current.predecessor != 0 && group.Shape == resource.Fragment &&
+	return current.predecessor != 0 && group.Shape == resource.Fragment &&
 		resource.GetDepth(m.Groups.LoadKey(group)) > 0 && (delegated == nil || !slices.ContainsFunc(delegated.delegates, isOther))
 }
