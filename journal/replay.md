@@ -38,6 +38,7 @@ locks, sequence numbers and tickets to last. There is no exhaustive search for r
 - A predecessor's records arrived after its successor had replayed them. All messages of a replaced member are now dropped.
 - Messages to it had no bound while rebuilds were repeated. They are dropped too.
 - A request for several kinds lost its ticket if its master restarted next. Its earlier kinds are now granted with the adoption.
+- Two successors waited for each other: one for a seal that only the other could get, and the other for a master that had been replaced. A requester now looks such a group up again, as after a death.
 - An adopted range waiter was never examined again, and a conversion that was granted during the replay lost its notification.
 
 ## Left

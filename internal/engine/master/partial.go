@@ -67,7 +67,7 @@ func (m *Master) endPartialService(current *transition) {
 func (m *Master) canServePartially(cell arena.Cell, state *rebuild, owner view.MemberID, request *peer.Acquisition) bool {
 	groupCopy := m.GetCopy(cell)
 	switch {
-	case request.File.Index == resource.SealFileIndex && slices.Contains(state.awaited, m.FindPredecessor(owner)):
+	case request.File.Index == resource.SealFileIndex && slices.Contains(m.transitions[cell].owners, m.FindPredecessor(owner)):
 		return groupCopy.flags&isSealed != 0 || state.allowsReplaySeal()
 	case groupCopy.flags&isSealed != 0:
 		if request.File.Index == resource.SealFileIndex || m.isRedirected(cell, groupCopy, request.File) {

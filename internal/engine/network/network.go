@@ -117,6 +117,12 @@ func (n *Network) findPeer(id view.MemberID) *member {
 // IsMember reports whether id is in the view.
 func (n *Network) IsMember(id view.MemberID) bool { return n.findMember(id) != nil }
 
+// MayBeRunning reports whether id is in the view and has no successor.
+func (n *Network) MayBeRunning(id view.MemberID) bool {
+	found := n.findMember(id)
+	return found != nil && !found.isReplaced
+}
+
 // SetMembers makes the links match a view and reports whether a member was removed.
 func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
 	next := view.View{Members: members}

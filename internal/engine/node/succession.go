@@ -10,7 +10,7 @@ import (
 func (n *Node) IsReplaced(id view.MemberID) bool { return slices.Contains(n.Network.Replaced, id) }
 
 // MayBeRunning reports whether a member is in the view and is not replaced.
-func (n *Node) MayBeRunning(id view.MemberID) bool { return n.IsAlive(id) && !n.IsReplaced(id) }
+func (n *Node) MayBeRunning(id view.MemberID) bool { return n.Network.MayBeRunning(id) }
 
 // FindPredecessor returns the member that successor has replaced, or zero if the view has none.
 func (n *Node) FindPredecessor(successor view.MemberID) view.MemberID {

@@ -13,7 +13,7 @@ import (
 func (r *Requester) flushGroup(groupCell arena.Cell) {
 	group := r.Groups.Get(groupCell)
 	location := r.getLocationOf(group)
-	if location.state == locationKnown && !r.IsAlive(location.master) {
+	if location.state == locationKnown && !r.MayBeRunning(location.master) {
 		r.forgetMaster(groupCell, location)
 	}
 	r.inquireIfDemoted(groupCell)

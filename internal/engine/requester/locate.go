@@ -13,7 +13,7 @@ import (
 
 // isFollowing reports whether the requester knows a live master of the group.
 func (r *Requester) isFollowing(location *locationRecord) bool {
-	return location.state == locationKnown && r.IsAlive(location.master)
+	return location.state == locationKnown && r.MayBeRunning(location.master)
 }
 
 // forgetMaster has everything that the known master has not answered sent again.
