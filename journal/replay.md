@@ -47,3 +47,4 @@ locks, sequence numbers and tickets to last. There is no exhaustive search for r
 - A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
 - A conversion whose file the replay moves to a child gets a new ticket. Only clients of the same node can be waiting for that file.
 - A conversion between PR and CW whose grant was lost with the daemon cannot be replayed, since the master no longer has the old mode.
+- Seed 1014826 of `TestSeedsWithRestarts` fails: a request is a deadlock victim, and the model knows no cycle. The master still had a predecessor's waiters, and the probable cause is a cycle through one of those. I have not confirmed that.

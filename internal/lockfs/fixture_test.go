@@ -109,7 +109,7 @@ func (f *fixture) startMount(number int, mountpoint string, flags ...string) *mo
 	mount.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	stdout, err := mount.command.StdoutPipe()
 	f.check(err)
-	f.check(mount.command.Start())
+	f.check(localcluster.StartFromPermanentThread(mount.command))
 	line, _ := bufio.NewReader(stdout).ReadString('\n')
 	go func() {
 		_ = mount.command.Wait() // Tests read ProcessState.

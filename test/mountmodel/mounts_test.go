@@ -137,7 +137,7 @@ func (s *mountSet) startMount(t *testing.T, node int) {
 	mount.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	output, err := mount.command.StdoutPipe()
 	requireNoError(t, err)
-	requireNoError(t, mount.command.Start())
+	requireNoError(t, localcluster.StartFromPermanentThread(mount.command))
 	requireNoError(t, childSocket.Close())
 	if s.hasGates {
 		listener, err := receiveListener(sockets[0])

@@ -102,7 +102,7 @@ func (h *harness) startWorker(node int) error {
 	command.Stderr = command.Stdout
 	command.WaitDelay = time.Second // The mount of a killed worker keeps the output pipe open.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	if err := command.Start(); err != nil {
+	if err := localcluster.StartFromPermanentThread(command); err != nil {
 		return err
 	}
 	h.workers[node] = command

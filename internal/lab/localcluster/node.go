@@ -139,7 +139,7 @@ func (n *node) startProcess() error {
 	command.Env = append(command.Env, cluster.options.Environment...)
 	// Its own process group keeps a terminal's signals from the daemon.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := startFromPermanentThread(command); err != nil {
+	if err := StartFromPermanentThread(command); err != nil {
 		return err
 	}
 	process := &daemonProcess{command: command, logOffset: logInfo.Size(), exited: make(chan struct{})}
@@ -199,9 +199,9 @@ var getStarterQueue = sync.OnceValue(func() chan<- func() {
 	return queue
 })
 
-// startFromPermanentThread starts command. The kernel sends Pdeathsig when the
+// StartFromPermanentThread starts command. The kernel sends Pdeathsig when the
 // parent thread exits, and the Go runtime may end any ordinary thread.
-func startFromPermanentThread(command *exec.Cmd) error {
+func StartFromPermanentThread(command *exec.Cmd) error {
 	result := make(chan error)
 	getStarterQueue() <- func() { result <- command.Start() }
 	return <-result
