@@ -5,10 +5,12 @@ settings and `lease` fencing. The network is a user-space tunnel that runs on th
 4 ms, a machine carries 6,000 to 12,000 packets a second each way, and processor speeds differ by up to a factor of 2. So
 absolute latencies say little, and each line below is a single run.
 
+[takeover-at-scale.md](takeover-at-scale.md) has the later runs, with demotion, combining and restarts.
+
 ## Fragments and delegation, on 96 machines
 
 All runs have `--names mixed`, 60 million resources and 30 s of traffic, and none had a violation. de51638 has the released
-engine. [performance.md](../docs/performance.md#on-separate-machines) has more figures of 35ffbbf. The two versions ran on different machines, whose echo floors
+engine. The two versions ran on different machines, whose echo floors
 had a p99 of 15.5 and 12.3 ms, so the studio's p99 is unchanged, not better.
 
 | | de51638 | 35ffbbf | With delegation |
