@@ -159,12 +159,14 @@ The engine simulator's new exemptions were judged by reading, except for the fir
 | A try-lock may fail on a remnant | Each ends with an observable state of the engine. A fenced node's lasts while any group moves, which is wider than its own group, but stricter than before these checks |
 | `hasLaterCopy` | Right: only a demoted node's superseded copy is skipped, and disclosed tickets are still checked |
 
-### Later commits, up to d14ff8a
+### Later commits, up to dc9352b
 
 | Change | Finding |
 |---|---|
-| 4eb2890 skips the mount model's concurrent rounds with `chdir` by default | **Weaker, to avoid failures.** About 1% give wrong results that the manual lists for moved directories. Skipping them also hides hangs and other wrong results. A model that allows exactly those results would be as strict, and is not written |
+| 4eb2890 skips the mount model's concurrent rounds with `chdir` by default | **Weaker, to avoid failures.** Up to 1% give [wrong results](mount-model-test.md) while directories move. Skipping them also hides hangs and other wrong results. A model that allows exactly the listed limits would be as strict, and is not written |
 | 1b5eb71 averages the request path's allocations over two runs | Slightly weaker: it allows one allocation in 4,000 locks. The count includes the runtime's, so the old test could fail without a fault |
 | `TestRestartWithinFailureTimeout` pauses its holder, and expects the successor to exit | Intended. It still requires the holder's end before the next grant, and gained the replay |
 | An exited node's remnants last until it leaves the view | Right: its locks stay that long |
 | A third mutation no longer matched the source | Updated |
+| The engine's tests allow demotion, and the recorded costs rose by 0.6 to 1.3% | Right: that is the daemon's configuration. The tolerance is the same |
+| Tests start their mounts from a permanent thread | No assertion changed |
