@@ -19,6 +19,7 @@ func TestAdvisoryLocks(t *testing.T) {
 		"OpenFileLocks":   testOpenFileLocks,
 		"InterruptedWait": testInterruptedWait,
 		"InterruptedDown": testInterruptedDownConversion,
+		"FrequentSignals": testFrequentSignals,
 		"KilledReader":    testKilledReader,
 	})
 }
@@ -119,6 +120,20 @@ for index in range(500):
     is_converted = set_lock(holder, fcntl.F_SETLKW, fcntl.F_RDLCK)
     signal.setitimer(signal.ITIMER_REAL, 0)
     assert is_converted or not set_lock(other, fcntl.F_SETLK, fcntl.F_RDLCK), f"overlap in round {index}"
+END`, "python3")
+}
+
+// If most attempts on a free lock fail, a caller that restarts them may never get it.
+func testFrequentSignals(f *fixture) {
+	f.runScript(`python3 - "$1/signals" <<'END'
+import ctypes, fcntl, os, signal, sys
+library = ctypes.CDLL(None)
+descriptors = [os.open(f"{sys.argv[1]}-{index}", os.O_CREAT | os.O_RDWR) for index in range(100)]
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+failure_count = sum(library.flock(descriptor, fcntl.LOCK_EX) != 0 for descriptor in descriptors)
+signal.setitimer(signal.ITIMER_REAL, 0)
+assert failure_count < 50, f"{failure_count} of 100 calls on free locks failed: expected fewer than 50"
 END`, "python3")
 }
 

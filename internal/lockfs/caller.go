@@ -16,6 +16,10 @@ import (
 // signalPollInterval is how often an interrupted wait looks for a fatal signal.
 const signalPollInterval = 50 * time.Millisecond
 
+// minInterruptibleWait is how long a lock request runs before a signal that is not fatal cancels it. A restarted call
+// begins a new request, so signals that arrive faster than a round trip to the master would prevent any grant.
+const minInterruptibleWait = 50 * time.Millisecond
+
 // caller is the thread that waits for the answer to a request.
 type caller struct {
 	// interrupted is closed when the thread has received any signal.
@@ -58,14 +62,18 @@ func (c caller) isKilled() bool {
 
 // newContext returns a context that ends with parent or when the caller is
 // killed. Programs do not expect EINTR from file I/O, so other signals end it
-// only if isInterruptible.
+// only if isInterruptible, and not before minInterruptibleWait.
 func (c caller) newContext(parent context.Context, isInterruptible bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
+	startTime := time.Now()
 	go func() {
 		select {
 		case <-c.interrupted:
 		case <-ctx.Done():
 			return
+		}
+		if isInterruptible && !c.isKilled() {
+			time.Sleep(minInterruptibleWait - time.Since(startTime))
 		}
 		for ctx.Err() == nil && !isInterruptible && !c.isKilled() {
 			time.Sleep(signalPollInterval)
