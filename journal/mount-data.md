@@ -27,6 +27,17 @@ unreadable memory works: the size is set before the copy fails.
 I first lowered the size even while a page read waited for the lock. The `stat` then blocked on that page, the size could not be raised
 again, and 2 of 100 random histories had a wrong result, such as SIGBUS within the file. The size now stays too large until that read is served.
 
+Two other paths still lowered the size under a pending read. The kernel then zeroed the page's tail after the read, by which time
+another node had written there. 750 repetitions of the model's seed 7309 did not repeat its wrong load, so that this was its cause is
+inferred from the history. `pendingread_test.go` forces the order.
+
+| Path | Result before | Now |
+|---|---|---|
+| `stat`, `open` or a lookup under PR, while the read needs EX | The size stayed too small after the write | The call takes EX, whose revocation serves the read. A lookup counts as unlocked |
+| A reply without the write lock, as for `futimes`, after a canceled refresh | Loads gave 0, and a store wrote the zeros over the other node's data | It repeats the kernel's size |
+
+A fault that locks its page between the mount's check and the kernel's truncation is still not covered.
+
 ## Whole writes
 
 The revocation waited for the end of an append's system call. It now does so for every write. The thread's `write_bytes` tells io_uring

@@ -53,6 +53,9 @@ At c8b375c, 400 new seeds of each workload gave 2 violations in 6,000 rounds. Th
 Because of the last, the default run omits the concurrent rounds of `working-directory`. At d14ff8a, 150 further seeds of each
 gave one `EIO` from `copy_file_range` (`copies`) and one `EPERM` from `fchmod` (`permissions`).
 
+The mapped load is treated in mount-data.md. A signal now cancels a lock request only after 50 ms: with a signal every 100 µs,
+99 or 100 of 100 `flock` calls on free locks had failed. The guest has not run since. docs/guarantees.md lists the other faults.
+
 ## Wrong guesses
 
 - Mounts that were killed during a hang seemed unable to exit. The test was at fault: the watchdog inherited the seccomp filter, and its `sleep` hung in the dynamic loader.

@@ -59,8 +59,8 @@ func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *f
 	if err := readAttributes(target, out); err != nil {
 		return err
 	}
-	if isOpen && !isLocked && bounds.isExactly(bounds.minimum) {
-		out.Size = bounds.minimum
+	if isOpen && !isLocked && (bounds.isExactly(bounds.minimum) || fs.hasPageRequest(target)) {
+		out.Size = bounds.getExpectedSize()
 	}
 	bounds.addCandidate(out.Size)
 	bounds.permissions = permissions{out.Mode, out.Owner}
@@ -106,7 +106,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		if precedesRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; precedesRead && !fs.canMapDirectFiles.Load() {
 			defer fs.waitForCachedWrite(target)
 		}
-		return fs.withLocks(from, func() error {
+		return fs.withSizeLocks(from, target, func() error {
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
 			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))

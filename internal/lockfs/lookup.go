@@ -106,7 +106,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	}
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
-	return fs.reportEntry(l.entryName, child, isLocked, out)
+	return fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)
 }
 
 // needsAlias reports whether the kernel must get child as a separate inode, of which it caches nothing.

@@ -3,6 +3,7 @@ package lockfs
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -73,6 +75,14 @@ type sizeReply struct {
 
 // isExactly needs the mutex.
 func (k *kernelSize) isExactly(size uint64) bool { return k.minimum == size && k.maximum == size }
+
+// getExpectedSize returns the size that the kernel has unless a reply without locks has lowered it. It needs the mutex.
+func (k *kernelSize) getExpectedSize() uint64 {
+	if reply := k.lastReply.Load(); reply != nil && reply.isLatest {
+		return reply.size
+	}
+	return k.maximum
+}
 
 // addCandidate needs the mutex.
 func (k *kernelSize) addCandidate(size uint64) {
@@ -164,6 +174,43 @@ func readSize(descriptor int) (uint64, error) {
 	var stat unix.Statx_t
 	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_SIZE, &stat)
 	return stat.Size, err
+}
+
+// needsSizeUpgrade reports whether the kernel may get the size of target only under EX, which this node does not hold.
+// The caller has pinned the write lock.
+//
+// A kernel that lowers its size waits for the pending read of the last page, and then zeroes that page past the size.
+// The file must not grow in between, so the revocation must be able to serve the read.
+func (fs *fileSystem) needsSizeUpgrade(target *node) bool {
+	fs.mutex.Lock()
+	pageMode := target.cache.getPageMode()
+	fs.mutex.Unlock()
+	if pageMode != loftlock.EX || fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX {
+		return false
+	}
+	target.size.mutex.Lock()
+	defer target.size.mutex.Unlock()
+	size, err := readSize(target.descriptor)
+	return err == nil && size < target.size.maximum || target.size.refreshCount.Load() > 0
+}
+
+// withSizeLocks is withLocks for an operation that gives the kernel the size of target. It replaces a claim on the
+// write lock in PR if needsSizeUpgrade requires that.
+func (fs *fileSystem) withSizeLocks(from caller, target *node, operation func() error, claims ...claim) error {
+	needsUpgrade := false
+	err := fs.withLocks(from, func() error {
+		if needsUpgrade = fs.needsSizeUpgrade(target) && !fs.hasLostLock(from.threadID); needsUpgrade {
+			return nil
+		}
+		return operation()
+	}, claims...)
+	if !needsUpgrade {
+		return err
+	}
+	if index := slices.Index(claims, claimData(target, loftlock.PR)); index >= 0 {
+		claims[index].mode = loftlock.EX
+	}
+	return fs.withLocks(from, operation, claims...)
 }
 
 // synchronizeSize gives the kernel the size and the permissions of target, which is open. After errSizeChanging and

@@ -110,6 +110,20 @@ def check_truncations(path: str, other_path: str) -> None:
     )
 
 
+def check_pending_read(path: str, control_directory: str) -> None:
+    """Faults once the test has removed the marker. Another node writes byte 5 before the fault is served."""
+    page = mmap.mmap(os.open(path, os.O_RDWR), 0)
+    marker = Path(control_directory, "mapped")
+    marker.touch()
+    while marker.exists():
+        time.sleep(0.001)
+    loaded_values = set()
+    for _ in range(100_000):
+        page[0] = ord("s")
+        loaded_values.add(page[5])
+    expect_equal("the set of values of byte 5", loaded_values, {ord("n")})
+
+
 def expect_no_old_data(descriptor: int, pages: mmap.mmap, other_path: str) -> None:
     """Kills the mount. Once another node has written, the last page must be unreadable."""
     os.kill(int(os.environ["MOUNT_PID"]), signal.SIGKILL)
