@@ -47,7 +47,7 @@ for the cluster, except while this node is suspended or another is demoted.
 
 ## Speed
 
-`LOFTLOCK_LONG_TESTS=1 go test ./test -run TestReplayOfAFullNode -v` restarts one of five daemons under 1.25 million locks. The join takes 0.1 s and the
+`go test ./test -run TestReplayOfAFullNode -overload -v` restarts one of five daemons under 1.25 million locks. The join takes 0.1 s and the
 client about 0.4 s of CPU. The successor's event loop is the limit.
 
 | Change | Successor's CPU time |

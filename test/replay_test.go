@@ -425,8 +425,8 @@ func TestServeCheckComparesWithTheRunningDaemon(t *testing.T) {
 
 // TestReplayOfAFullNode logs how long the calls of a client wait that has as many locks as a studio's node.
 func TestReplayOfAFullNode(t *testing.T) {
-	if os.Getenv(longTestsVariable) == "" {
-		t.Skipf("set %s=1 to run it", longTestsVariable)
+	if !*runsOverloadTests {
+		t.Skip("pass -overload to run it")
 	}
 	const lockCount, maxPendingCount, framesPerShot = 1_250_000, 4096, 250
 	c := startCluster(t, localcluster.Options{NodeCount: 5, MemoryCap: 1500 << 20})
