@@ -28,8 +28,10 @@ The number is the order of the runs. Latencies are non-conflicting acquires in m
 | 6 | | a0055ae | 0.25 / 91 / 156 | | 119 | 271 | 35 | 0.35% | 16 of 144 | 7.7 |
 | 7 | `studio` | 1344529 | 1.51 / 8.0 / 14 | 7.4 | 15 | 22 | 31 | 0 | 221 of 240 | 13.8 |
 | 18 | | dc9352b | 1.58 / 15.1 / 66 | 14.0 | 144 | 927 | 137 | 0.29% | 216 of 238 | 14.5 |
+| 20 | | dc9352b | 1.77 / 10.1 / 17 | 9.7 | 18 | 26 | 35 | 0.00% | 224 of 238 | 14.9 |
 | 16 | | a0055ae | 1.44 / 9.6 / 18 | 11.9 | 29 | 32 | 39 | 0.01% | 233 of 240 | 15.7 |
 | 8 | `demotion = false` | 1344529 | 1.52 / 7.2 / 12 | | 12 | 19 | 22 | 0 | 228 of 240 | 14.1 |
+| 19 | | dc9352b | 1.65 / 9.8 / 18 | | 21 | 28 | 33 | 0.01% | 219 of 238 | 14.6 |
 | 11 | Two restarts | 1344529 | 1.7 / 16 / 6,241 | | 11,543 | 11,073 | 11,878 | 0.62% | 223 of 240 | 16.3 |
 | 17 | | dc9352b | 1.6 / 10 / 3,674 | | 6,208 | 5,839 | 6,443 | 0.34% | 222 of 240 | 16.0 |
 
@@ -38,7 +40,10 @@ The number is the order of the runs. Latencies are non-conflicting acquires in m
   as run 7's. So runs 12 and 14 are no fair pair for the steady p99.
 - Run 18 lacks one history, because that machine was lost afterwards. Its traffic overlapped that of the 500 machines, and its floor had a long
   tail too. I did not confirm that this explains its conflicting p99.
-- The daemons used 1.50 and 1.48 times the echo daemons' CPU time in runs 7 and 18, and a0055ae 1.62 times.
+- Runs 19 and 20 used the remaining 95 machines.
+- Demotion changed the daemons' CPU time by −1.6% (runs 7 and 8) and +2.0% (20 and 19), and the p99 by +11% and +3%. The floor itself varied from 7.4 to
+  14 ms between runs, so two pairs cannot resolve a few percent of p99.
+- The daemons used 1.48 to 1.53 times the echo daemons' CPU time in `studio`, and a0055ae 1.62 times.
 
 ## Delays by a silent node
 
@@ -72,3 +77,4 @@ The daemons were d14ff8a, with 312.5 million resources and 625 million held lock
 |---|---|
 | `job-launch`, `mixed`, 20 s | 644 million grants without a violation, refusal or demotion. Non-conflicting 19 / 667 / 1,258 ms; conflicting p50 3.6 s; publications p50 0.22 s and p99 4.2 s. `status` counted 9 deadlocks, which I did not examine. The busiest daemon used 0.28 core on average. [The earlier run](separate-machines.md#500-machines-at-full-load), with 69,320 refusals, allowed delegation, and this one did not |
 | `heavy-master`, `mixed` | No result. Pinning the groups took longer than the 200 s that I had allowed together with the preload |
+| `heavy-master`, `frames`, 27 s, SIGSTOP | 646 million grants without a violation or refusal, and only the frozen node was demoted. Non-conflicting 1.5 / 55 / 232 ms; other groups' p99 53 ms before and 144 ms during the recovery. Of 3.3 million requests meanwhile, 13,546 waited over 1.5 s without a conflict, 12,644 of them behind one. The longest wait after the fence was 2.1 s, and the rebuild took 3.7 s |
