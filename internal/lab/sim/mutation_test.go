@@ -17,6 +17,7 @@ type mutation struct {
 }
 
 var mutations = []mutation{
+	{"late message of a replaced daemon", "network/input.go", "if m.isReplaced {", "if false {"},
 	{"late Create keeps a later copy", "master/lookup.go", "existing != 0 && m.GetCopy", "false && m.GetCopy"},
 	{"frozen copy waits for its target", "master/frozen.go", "case !current.outgoing.mayBeActivated:", "case current.outgoing != nil:"},
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
@@ -119,7 +120,6 @@ var mutations = []mutation{
 
 // replayMutations can only be caught by TestSeedsWithRestarts.
 var replayMutations = []mutation{
-	{"late message of a replaced daemon", "network/input.go", "if m.isReplaced {", "if false {"},
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
 	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
 	{"predecessor claims everything", "master/partial.go", "state.claim = peer.AllSlots()", ""},
