@@ -138,6 +138,11 @@ func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
 	} else if err == nil {
 		err = setLock(ctx, request, state)
 	}
+	if isTryTimeout(ctx, err) && fs.isDowngrade(request, state) { // Like an unlock, it cannot fail on a local file system.
+		unlimited, stop := request.from.newContext(fs.lifetime, false)
+		defer stop()
+		err = setLock(unlimited, request, state)
+	}
 	if err == nil && request.mode != loftlock.NoMode {
 		fs.advisory.setHandle(request.node, request.owner, request.handleID)
 		fs.synchronizeSizeUntilDone(ctx, request)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -63,4 +64,22 @@ func TestTryLockDuringASuspension(t *testing.T) {
 	f.check(f.waitForResult(startOperation(func() error {
 		return errors.Join(setFlock(other, unix.LOCK_EX), setRecordLock(other, unix.F_SETLKW, unix.F_WRLCK))
 	})))
+}
+
+func TestQueryAndDowngradeWaitForARecovery(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	client, file := clustertest.Dial(t, f.cluster, 1), f.openFile(f.mounts[0].getPath("lock"), os.O_CREATE|os.O_RDWR)
+	f.check(setRecordLock(file, unix.F_SETLK, unix.F_WRLCK))
+	f.check(errors.Join(f.cluster.PauseNode(2), f.cluster.PauseNode(3)))
+	clustertest.WaitUntil(t, "node 1 is suspended", client.Suspended)
+	var results []<-chan error
+	for _, command := range []int{unix.F_GETLK, unix.F_SETLK} {
+		results = append(results, startOperation(func() error {
+			return unix.FcntlFlock(file.Fd(), command, &unix.Flock_t{Type: unix.F_RDLCK, Len: 10})
+		}))
+	}
+	time.Sleep(tryTimeout + tryTimeout/4)
+	f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3)))
+	f.check(errors.Join(f.waitForResult(results[0]), f.waitForResult(results[1])))
 }

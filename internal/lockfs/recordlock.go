@@ -115,6 +115,9 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	}
 	ctx, stop := fs.newAdvisoryContext(request)
 	defer stop()
+	// The query itself waits for a recovery. Programs do not repeat it, and SQLite reports its failure as an I/O error.
+	queryContext, stopQuery := request.from.newContext(fs.lifetime, false)
+	defer stopQuery()
 	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
 	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {
 		defer fs.dropAdvisoryLock(state)
@@ -122,8 +125,8 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	}
 	var holder *loftlock.LockEntry
 	err := fs.tryTwice(ctx, request.node, func() error {
-		return fs.runQuery(ctx, func() (err error) {
-			if holder, err = owner.FindConflict(ctx, request.bytes, request.mode); holder != nil {
+		return fs.runQuery(queryContext, func() (err error) {
+			if holder, err = owner.FindConflict(queryContext, request.bytes, request.mode); holder != nil {
 				return loftlock.ErrWouldBlock
 			}
 			return err
@@ -141,4 +144,13 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 		out.Lk.Pid = uint32(holder.PID)
 	}
 	return fuse.OK
+}
+
+// isDowngrade reports whether request is for a shared record lock on bytes that its owner holds.
+func (fs *fileSystem) isDowngrade(request advisoryRequest, state *advisoryLock) bool {
+	fs.advisory.mutex.Lock()
+	owner := state.ranges
+	fs.advisory.mutex.Unlock()
+	return owner != nil && request.mode == loftlock.PR &&
+		slices.ContainsFunc(owner.ListRanges(), func(held loftlock.HeldRange) bool { return held.Contains(request.bytes) })
 }
