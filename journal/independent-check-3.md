@@ -89,3 +89,11 @@ the conflict-free requests for its groups.
 
 Separate machines, NFS, mappings on the mount, the Python client, `run`, path locks, `RangeOwner`, deadlocks across resources, and clock faults.
 Seals and combining are not visible to a client, so only their effects are checked.
+
+## Later runs
+
+The author of the code repeated the harness twice. All 21 checks passed on a011384. On f34922f, whose engine is the same, **one check failed**: a pause of 1.9 s, with a demotion and no death, lost a value block,
+and six grants read it as invalid. The cause is not confirmed. The frozen copy that [takeover.md](takeover.md) still discards is the likely one, and a report that waits for the target's answer would close that gap.
+
+`go test ./test/soak -run Soak -duration 17m -fault-seed 2` on a011384 had no exclusion violation any more, but **failed on retention**. The coordinator was restarted on an old disk, so its mount lost its locks, as it must.
+Its worker outlived that fault and went on using the dead mount, and 208,755 records then counted against a healthy node. It is not settled whether the fence should have ended that worker, or the test should mount again.
