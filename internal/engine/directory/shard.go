@@ -45,10 +45,11 @@ func (d *Directory) updateUnreported(state *shardState) {
 	if d.IsReplaced(state.absentNode) {
 		state.predecessors = append(state.predecessors, state.absentNode)
 	}
-	if state.predecessors = slices.DeleteFunc(state.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) }); d.MayBeRunning(state.absentNode) {
-		return
+	state.predecessors = slices.DeleteFunc(state.predecessors, func(id view.MemberID) bool { return !d.IsAlive(id) })
+	if !d.MayBeRunning(state.absentNode) {
+		state.absentNode = 0
 	}
-	if state.absentNode = 0; len(state.predecessors) == 0 {
+	if state.absentNode == 0 && len(state.predecessors) == 0 {
 		state.isCertified, state.hiddenGroups = false, peer.GroupFilter{}
 	}
 }

@@ -1,15 +1,9 @@
 package sim
 
-import (
-	"os"
-	"testing"
-)
+import "testing"
 
 func TestSeedsWithRestarts(t *testing.T) {
-	if *tracedSeed != 0 {
-		if _, err := RunWithRestarts(*tracedSeed, os.Stdout); err != nil {
-			t.Fatal(err)
-		}
+	if runTracedSeed(t, RunWithRestarts) {
 		return
 	}
 	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithRestarts(seed, nil) })

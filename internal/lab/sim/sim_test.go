@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -14,7 +15,7 @@ var (
 	seedCount          = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds; TestSeedsWithMembership runs a tenth")
 	injectionSeedCount = flag.Uint64("injection-seed-count", 1, "number of seeds of TestInjectAtEveryStep")
 	maxFailureCount    = flag.Int64("max-failure-count", 5, "number of failed seeds at which a test stops")
-	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay or TestSeedsWithDemotion prints")
+	tracedSeed         = flag.Uint64("trace-seed", 0, "seed whose steps TestReplay or a test of seeds with demotions, takeovers or restarts prints")
 )
 
 // runSeeds calls run for count seeds on all processors, and stops after maxFailureCount failures.
@@ -36,6 +37,18 @@ func runSeeds(t *testing.T, count uint64, run func(seed uint64) error) {
 		})
 	}
 	workers.Wait()
+}
+
+// runTracedSeed prints the steps of -trace-seed, and reports whether that flag is set.
+func runTracedSeed(t *testing.T, run func(seed uint64, trace io.Writer) (Result, error)) bool {
+	t.Helper()
+	if *tracedSeed == 0 {
+		return false
+	}
+	if _, err := run(*tracedSeed, os.Stdout); err != nil {
+		t.Fatal(err)
+	}
+	return true
 }
 
 // sumResults returns the sum of run's results for count seeds.
@@ -82,10 +95,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsWithDemotion(t *testing.T) {
-	if *tracedSeed != 0 {
-		if _, err := RunWithDemotion(*tracedSeed, os.Stdout); err != nil {
-			t.Fatal(err)
-		}
+	if runTracedSeed(t, RunWithDemotion) {
 		return
 	}
 	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithDemotion(seed, nil) })
@@ -125,10 +135,7 @@ func TestInjectAtEveryStep(t *testing.T) {
 }
 
 func TestReplay(t *testing.T) {
-	if *tracedSeed != 0 {
-		if _, err := Run(*tracedSeed, os.Stdout); err != nil {
-			t.Fatal(err)
-		}
+	if runTracedSeed(t, Run) {
 		return
 	}
 	for seed := uint64(1); seed <= 10; seed++ {

@@ -1,15 +1,9 @@
 package sim
 
-import (
-	"os"
-	"testing"
-)
+import "testing"
 
 func TestSeedsWithTakeovers(t *testing.T) {
-	if *tracedSeed != 0 {
-		if _, err := RunWithTakeovers(*tracedSeed, os.Stdout); err != nil {
-			t.Fatal(err)
-		}
+	if runTracedSeed(t, RunWithTakeovers) {
 		return
 	}
 	total := sumResults(t, *seedCount/5, func(seed uint64) (Result, error) { return RunWithTakeovers(seed, nil) })
