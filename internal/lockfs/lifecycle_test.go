@@ -145,9 +145,21 @@ func TestStalledMountIsKilled(t *testing.T) {
 
 // runCommand runs the binary on node 2.
 func (f *fixture) runCommand(arguments ...string) (output string, err error) {
+	return f.startCommand(arguments...)()
+}
+
+// startCommand is runCommand, but returns once the program has started.
+func (f *fixture) startCommand(arguments ...string) (waitForExit func() (output string, err error)) {
 	arguments = append([]string{arguments[0], "--socket", f.cluster.GetSocketPath(2)}, arguments[1:]...)
-	content, err := exec.CommandContext(clustertest.NewContext(f), f.cluster.GetBinary(), arguments...).CombinedOutput()
-	return string(content), err
+	command, content := exec.CommandContext(clustertest.NewContext(f), f.cluster.GetBinary(), arguments...), new(strings.Builder)
+	command.Stdout, command.Stderr = content, content
+	err := command.Start()
+	return func() (string, error) {
+		if err == nil {
+			err = command.Wait()
+		}
+		return content.String(), err
+	}
 }
 
 func TestDrainServesTheMountUntilItIsIdle(t *testing.T) {
@@ -165,8 +177,10 @@ func TestDrainServesTheMountUntilItIsIdle(t *testing.T) {
 		f.writeFile(mount.getPath(fmt.Sprint("frame", frame)), "pixels")
 		f.expectContent(f.mounts[0].getPath(fmt.Sprint("frame", frame)), "pixels")
 	}
+	// An exec closes the files of other tests' stalled mounts, which can take longer than the drain then lasts.
+	waitForDrain := f.startCommand("drain")
 	f.check(errors.Join(setFlock(log, unix.LOCK_EX), log.Close()))
-	if output, err := f.runCommand("drain"); err != nil || !strings.Contains(output, "node 2 has left") {
+	if output, err := waitForDrain(); err != nil || !strings.Contains(output, "node 2 has left") {
 		t.Errorf("drain returned %v: %s", err, output)
 	}
 	if code := f.waitForExit(mount); code != 0 {
