@@ -88,3 +88,7 @@ average was 55 to 125, so small differences mean nothing, and I know no cause fo
 - **`RENAME_NOREPLACE`.** `do_renameat2` returns `EEXIST` for a positive second lookup, and a lookup request does not say that it belongs to a rename.
   An open cannot use an alias, so a caller of unknown type gets none for a file with several links, whose names alternate without any rename.
 - **inotify.** `fuse_notify` has no message for a creation, a write or a rename.
+
+## Still failing
+
+`TestNamespace/RandomChanges` failed twice when the package's tests ran together, once with `ESTALE` from `rename` and once from `rmdir`. Alone it passed 30 of 30 runs. A second `ESTALE` reaches the program; which path sends it is unknown.
