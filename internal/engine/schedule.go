@@ -106,6 +106,7 @@ func (e *Engine) runHousekeeping() {
 		e.rebalancer.RunHousekeeping()
 		e.requester.RetryRefused()
 		e.requester.RepeatInquiries()
+		e.requester.RepeatProtections()
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.Memory.RecentRefusals *= refusalDecay

@@ -139,8 +139,10 @@ func (d *Directory) handleRemove(_ view.MemberID, message peer.Remove) {
 // handleCommit is the compare-and-swap that decides a migration. The target
 // commits to finish it, and the source commits to abort it.
 func (d *Directory) handleCommit(sender view.MemberID, message peer.Commit) {
-	result := peer.CommitResult{Reference: message.Reference}
+	result := peer.CommitResult{Reference: message.Reference, ShardEpoch: message.ShardEpoch}
 	switch groupCell, entry := d.findEntry(message.Reference, entryMastered); {
+	case message.ShardEpoch != d.GetShard(message.Hash).Epoch:
+		return
 	case !d.getShard(message.Hash).isComplete, entry == nil && d.getShard(message.Hash).absentNode != 0:
 		result.IsPostponed = true
 	case entry == nil:

@@ -132,6 +132,9 @@ type discard struct {
 func (m *Master) detachCopy(cell arena.Cell) {
 	groupCopy := m.GetCopy(cell)
 	group := m.Groups.Get(groupCopy.Group)
+	if groupCopy.State == incoming || groupCopy.State == committing {
+		m.sendMigrationEnd(m.transitions[cell], false)
+	}
 	groupCopy.State = discarded
 	m.retrySilentWaitsOf(m.GetReference(groupCopy))
 	m.endTransition(cell, MigrationAborted)

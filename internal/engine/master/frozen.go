@@ -3,29 +3,31 @@ package master
 import "github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 
 // When a shard moves, both copies of a migration are discarded and the group is rebuilt. That would lose value blocks,
-// so a source that may have some keeps its frozen copy. It reports that copy if the target has not activated its own.
+// so a source that may have some keeps its frozen copy until the target has answered, even if its own commit fails.
+// It reports that copy if the target has not activated its own.
 
 func (t *transition) isUnreported() bool { return t.outgoing != nil && t.outgoing.isUnreported }
 
-// canOutlastDirectory requires that no answer of the old directory is on its way.
 func (m *Master) canOutlastDirectory(current *transition) bool {
 	groupCopy := m.GetCopy(current.cell)
-	return groupCopy.State == Frozen && groupCopy.flags&keepsValues != 0 && m.MayBeRunning(current.peer) &&
-		(!current.isCommitSent || current.mustRecommit)
+	return groupCopy.State == Frozen && groupCopy.flags&keepsValues != 0 && m.MayBeRunning(current.peer)
+}
+
+// CanReport reports false while PrepareReport needs the answer of a copy's target. cell may be zero.
+func (m *Master) CanReport(cell arena.Cell) bool {
+	current := m.transitions[cell]
+	return current == nil || !current.isUnreported() || !current.outgoing.mayBeActivated || current.peer == m.GetAbsentNode()
 }
 
 // prepareFrozenReport reports false if the target of a copy that has outlasted its directory may have activated its own.
-// The copy then stays only if the round runs without that target, whose return starts another.
+// The round then runs without that target, whose return starts another.
 func (m *Master) prepareFrozenReport(cell arena.Cell) bool {
 	switch current := m.transitions[cell]; {
 	case current == nil || !current.isUnreported():
 	case !current.outgoing.mayBeActivated:
 		current.outgoing.isUnreported = false
-	case current.peer == m.GetAbsentNode():
-		m.addDroppedGroup(cell, m.superseded.droppedAtView)
-		return false
 	default:
-		m.dropCopy(cell, m.superseded.droppedAtView)
+		m.addDroppedGroup(cell, m.superseded.droppedAtView)
 		return false
 	}
 	return true

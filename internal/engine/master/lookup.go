@@ -46,17 +46,18 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 		m.bounceLookup(directory, message.LookupID)
 		return
 	}
+	usesValues := message.Acquisition.Options&peer.OptionValue != 0
 	// In a later epoch the requester may have looked the group up
 	// again, and since have finished with the lock IDs in this message.
-	hasAcquisition := message.Acquisition.ItemCount > 0 && message.Epoch == m.View.Epoch
+	hasAcquisition := (message.Acquisition.ItemCount > 0 || usesValues) && message.Epoch == m.View.Epoch
 	located := peer.Located{
 		Reference: reference, Token: message.Token, Directory: directory, HasAcquisition: hasAcquisition,
 	}
 	network.Send(m.Network, message.Requester, located)
-	if hasAcquisition {
-		if message.Acquisition.Options&peer.OptionValue != 0 {
-			groupCopy.flags |= keepsValues // as the directory has noted
-		}
+	if hasAcquisition && usesValues {
+		groupCopy.flags |= keepsValues // as the directory has noted
+	}
+	if hasAcquisition && message.Acquisition.ItemCount > 0 {
 		m.receiveAcquisition(cell, groupCopy, message.Requester, &peer.Acquire{
 			Reference: reference, Acquisition: message.Acquisition,
 		})

@@ -54,7 +54,6 @@ func (m *Master) handleAbort(sender view.MemberID, message peer.Abort) {
 	// A copy that is committing waits for the directory's decision.
 	current := m.findTransition(message.Reference, incoming)
 	if current != nil && current.peer == sender && current.token == message.Token {
-		network.Send(m.Network, sender, peer.MigrationEnd{MigrationID: message.MigrationID})
 		m.deleteCopy(current.cell)
 	}
 }
@@ -67,6 +66,7 @@ func (m *Master) sendCommit(current *transition) {
 	}
 	groupCopy := m.GetCopy(current.cell)
 	commit := peer.Commit{Reference: m.GetReference(groupCopy), IsUser: m.Groups.Get(groupCopy.Group).Location != 0}
+	commit.ShardEpoch = m.GetShard(commit.Hash).Epoch
 	if commit.IsUser {
 		current.addOwner(m.Self)
 	}
@@ -76,22 +76,18 @@ func (m *Master) sendCommit(current *transition) {
 
 func (m *Master) handleCommitResult(_ view.MemberID, message peer.CommitResult) {
 	current := m.findTransition(message.Reference, committing, Frozen)
-	if current == nil || !current.isCommitSent {
-		return // the copy was discarded when its shard moved
+	if current == nil || !current.isCommitSent || message.ShardEpoch != m.GetShard(message.Hash).Epoch {
+		return // the shard has moved
 	}
-	if message.IsPostponed {
+	switch isCommitted := message.NextGeneration != 0; {
+	case message.IsPostponed, !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated:
 		current.mustRecommit = true
 		return
-	}
-	isCommitted := message.NextGeneration != 0
-	if current.outgoing == nil {
-		network.Send(m.Network, current.peer, peer.MigrationEnd{
-			MigrationID: m.getMigrationID(current), IsCommitted: isCommitted,
-		})
-	}
-	if !isCommitted {
+	case !isCommitted:
 		m.deleteCopy(current.cell)
 		return
+	case current.outgoing == nil:
+		m.sendMigrationEnd(current, true)
 	}
 	announcement := peer.Mastered{
 		Reference: peer.Reference{Hash: message.Hash, Generation: message.NextGeneration},
@@ -102,4 +98,9 @@ func (m *Master) handleCommitResult(_ view.MemberID, message peer.CommitResult) 
 	}
 	m.Cells.AddWork(len(current.owners))
 	m.activate(current, message.NextGeneration)
+}
+
+// sendMigrationEnd precedes the activation or the discarding of every copy that has come from a source.
+func (m *Master) sendMigrationEnd(current *transition, isCommitted bool) {
+	network.Send(m.Network, current.peer, peer.MigrationEnd{MigrationID: m.getMigrationID(current), IsCommitted: isCommitted})
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
-	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
@@ -83,14 +82,11 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 		hasShardMoved := m.GetShard(m.Groups.Get(groupCopy.Group).Hash).Epoch > previousEpoch
 		switch {
 		case hasShardMoved && m.canOutlastDirectory(current):
-			current.outgoing.isUnreported = true
+			current.outgoing.isUnreported, current.mustRecommit = true, current.mustRecommit || current.isCommitSent
 			m.abortMigration(current)
 		case hasShardMoved && groupCopy.State != Active, current.isUnreported() && !m.MayBeRunning(current.peer):
 			// The old directory may or may not have committed another copy.
 			// If no copy is active, the new one has the group rebuilt.
-			if groupCopy.State == incoming || groupCopy.State == committing {
-				network.Send(m.Network, current.peer, peer.MigrationEnd{MigrationID: m.getMigrationID(current)})
-			}
 			m.dropCopy(current.cell, m.superseded.droppedAtView)
 		case current.rebuild != nil:
 			m.removeDeadUsers(current)

@@ -33,7 +33,8 @@ func (r *Recovery) canReport() bool {
 	if state.isFlushed {
 		return r.Network.HasProcessed(state.blockedOn, state.offsets[state.blockedOn])
 	}
-	return r.Network.HasCredit(state.blockedOn, network.Bulk)
+	return r.Network.HasCredit(state.blockedOn, network.Bulk) &&
+		(len(state.groups) == 0 || r.master.CanReport(r.Groups.Check(state.groups[len(state.groups)-1]).Copy))
 }
 
 // continueReports reports whether every directory has processed the node's reports.
@@ -89,14 +90,14 @@ func (r *Recovery) scanGroups() {
 	r.reports.hasScanned = isLast
 }
 
-// reportGroup reports false if it must wait for credit. The cell may have been freed or reused.
+// reportGroup reports false if it must wait for credit or for a migration's target. The cell may have been freed or reused.
 func (r *Recovery) reportGroup(cell arena.Cell) bool {
 	group := r.Groups.Check(cell)
 	if group.Location == 0 && group.Copy == 0 || !r.shards.contains(r.GetShardIndex(group.Hash)) {
 		return true
 	}
 	directory := r.GetDirectory(group.Hash)
-	if !r.checkCredit(directory) {
+	if !r.checkCredit(directory) || !r.master.CanReport(group.Copy) {
 		return false
 	}
 	report := peer.Report{Hash: group.Hash, Epoch: r.View.Epoch}

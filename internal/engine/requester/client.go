@@ -231,6 +231,8 @@ func (r *Requester) applyClientFlags(cell arena.Cell, flags wire.Flags, value *r
 	}
 	if lock.getMode().CanWriteValue() {
 		r.storeValueCopy(cell, lock, value)
-		lock.flags |= lockChangedValue
+		if lock.flags |= lockChangedValue; value != nil && !lock.has(lockReadsValue) {
+			r.requireProtection(lock)
+		}
 	}
 }

@@ -99,6 +99,10 @@ func (r *Requester) acceptLookupAnswer(reference peer.Reference, token uint32) (
 }
 
 func (r *Requester) handleLocated(sender view.MemberID, message peer.Located) {
+	if message.Token == protectionToken {
+		r.acceptProtection(&message)
+		return
+	}
 	groupCell, location := r.acceptLookupAnswer(message.Reference, message.Token)
 	if location == nil {
 		return
@@ -159,6 +163,8 @@ func (r *Requester) handleNotMaster(_ view.MemberID, message peer.NotMaster) {
 func (r *Requester) handleRetry(_ view.MemberID, message peer.Retry) {
 	groupCell, location := r.findLookup(message.Hash, message.Token)
 	switch {
+	case message.Token == protectionToken && message.Reason == peer.RetryNoMemory:
+		r.refuseProtection(message.Hash)
 	case location == nil:
 	case message.Reason == peer.RetryNoMemory:
 		r.startRefusal(groupCell, 0)
@@ -179,6 +185,7 @@ func (r *Requester) handleUnmastered(_ view.MemberID, message peer.Unmastered) {
 
 func (r *Requester) startRefusal(groupCell arena.Cell, flags locationFlags) {
 	location := r.getLocation(groupCell)
+	r.endProtection(groupCell)
 	location.state = locationBackoff
 	location.flags = location.flags&^isUnmastered | needsRefusal | flags
 	r.flushGroup(groupCell)

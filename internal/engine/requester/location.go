@@ -41,6 +41,7 @@ func (r *Requester) findOrCreateLocation(hash uint32, key []byte, file resource.
 func (r *Requester) deleteLocation(groupCell arena.Cell) {
 	group := r.Groups.Get(groupCell)
 	r.takePass(groupCell)
+	r.endProtection(groupCell)
 	if group.Shape == resource.Fragment {
 		r.leaveParent(r.Groups.LoadKey(group))
 	}

@@ -24,9 +24,13 @@ type pass struct {
 	isRepeated bool
 }
 
-// runPasses makes the passes that a group needs, and reports whether it has finished. If not, the group is blocked.
+// runPasses makes the passes that a group needs, and reports whether it has finished. If not, the group is blocked
+// or awaits a protection.
 func (r *Requester) runPasses(groupCell arena.Cell, location *locationRecord) bool {
 	for location.has(needsReset|needsRefusal) || location.has(needsUpdates) && location.state == locationKnown {
+		if !location.has(needsReset|needsRefusal) && r.requestProtection(groupCell, location) {
+			return false
+		}
 		kind, cell, isRepeated := r.takePass(groupCell)
 		if kind == 0 {
 			kind, cell = location.flags&-location.flags, r.getFirstLock(location.bindings) // the lowest flag

@@ -39,7 +39,8 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 	group := r.Groups.Get(groupCell)
 	location := r.getLocationOf(group)
 	switch {
-	case !r.isFollowing(location) || location.has(needsReset) || !r.Network.HasCredit(location.master, network.Urgent):
+	case !r.isFollowing(location) || location.has(needsReset) || !r.Network.HasCredit(location.master, network.Urgent),
+		r.awaitsProtection(lock):
 		r.requireUpdates(groupCell, location)
 		r.flushGroup(groupCell)
 	case !lock.has(lockUpdating):

@@ -80,6 +80,7 @@ type Requester struct {
 	backoffs               backoffQueues
 	relocation             relocationState
 	replay                 replayState
+	protections            protectionState
 
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
@@ -114,6 +115,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		inquiries:      newInquiryState(host),
 	}
 	r.collections.FinishesLists, r.collectionsByReference = true, make(map[peer.Reference]*collection)
+	r.protections.byGroup, r.protections.byLock = make(map[arena.Cell]*protection), make(map[*lockRecord]*protection)
 	r.sessions.byID = []*session{internalSession: {}}
 	r.sessions.closing = container.NewQueue[SessionID](host.Memory.HeapBytes)
 	r.inGroup.getNext, r.inSession.getNext = r.getNextInGroup, r.getNextInSession

@@ -38,6 +38,7 @@ func (r *Requester) storeValueCopy(cell arena.Cell, lock *lockRecord, value *res
 	if lock.has(lockHasValue) {
 		r.attachments.DeleteBlob(cell, store.TagValueCopy, 0)
 		r.countValueCopy(lock, -1)
+		r.dropProtection(lock)
 		lock.flags &^= lockHasValue
 	}
 	if value != nil {

@@ -138,7 +138,6 @@ func (c *client) weaken(lock *heldLock, message wire.Request, options releaseOpt
 	}
 	if options.value != nil || options.flags&wire.FlagInvalidate != 0 {
 		c.simulation.model.storeValue(lock.key, options.value)
-		c.simulation.model.getResource(lock.key).wasValueRequested = lock.flags&wire.FlagValue != 0
 	}
 	c.simulation.model.recordWeakening(lock, lock.mode)
 	c.send(message)

@@ -323,6 +323,7 @@ func (s *simulation) stopNode(target *node) {
 	for _, fenced := range target.clients {
 		s.model.removeClient(fenced)
 	}
+	s.model.recordExit()
 	s.closeEngine(target)
 	target.isCrashed = true
 	s.nodes = slices.DeleteFunc(slices.Clone(s.nodes), func(member *node) bool { return member == target })

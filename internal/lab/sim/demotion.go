@@ -93,7 +93,6 @@ func (s *simulation) promote(target *node) {
 
 // commitHandover commits a view that assigns only the matching shards anew. In a script they go to the first node in service.
 func (s *simulation) commitHandover(matches func(view.Shard) bool) {
-	s.model.recordHandover()
 	s.appendView(func(next *view.View) {
 		next.Shards = slices.Clone(next.Shards)
 		owners := slices.DeleteFunc(slices.Clone(s.nodes), isDemoted)
@@ -137,18 +136,4 @@ func (s *simulation) hasLaterCopy(group master.CopyDescription) bool {
 			return other.Key == group.Key && other.Generation > group.Generation
 		})
 	})
-}
-
-// recordHandover keeps a demotion or a promotion from excusing the loss of a value block that its writer had asked for.
-// Only a migration that is under way may lose one, since its copies are discarded if their shard moves.
-func (m *model) recordHandover() {
-	s := m.simulation
-	if s.scenario.weights[actionMigrate]+s.scenario.weights[actionDrain] != 0 || !s.scenario.policy.Disabled && !s.isScripted {
-		return
-	}
-	for _, state := range m.resources {
-		if state.valueViewCount == len(s.views) && state.wasValueRequested {
-			state.valueViewCount++
-		}
-	}
 }

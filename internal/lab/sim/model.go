@@ -29,9 +29,8 @@ type resourceState struct {
 	rangeGrants []heldLock
 	// value is the last value block written, or nil after a writer failed.
 	value *resource.Value
-	// valueViewCount is the number of views when value was written, or zero if the value may have ended since.
-	valueViewCount    int
-	wasValueRequested bool
+	// isValueKept is cleared by each event that may end the value.
+	isValueKept bool
 }
 
 type heldLock struct {
@@ -84,6 +83,8 @@ type request struct {
 type model struct {
 	simulation *simulation
 	resources  map[resourceKey]*resourceState
+	// isAfterExit is set from a daemon's end until the others have recovered from it.
+	isAfterExit bool
 }
 
 func newModel(s *simulation) model {
@@ -134,16 +135,24 @@ func (m *model) removeLock(lock *heldLock) {
 	state := m.getResource(lock.key)
 	state.holders = slices.DeleteFunc(state.holders, func(holder *heldLock) bool { return holder == lock })
 	if len(state.holders) == 0 {
-		state.valueViewCount = 0
+		state.isValueKept = false
 	}
 }
 
-// storeValue records a value block. Only the end of the resource's last lock or a change of view may lose it.
+// storeValue records a value block. Only the end of the resource's last lock or of a daemon may lose it.
 func (m *model) storeValue(key resourceKey, value *resource.Value) {
-	s, state := m.simulation, m.getResource(key)
-	state.value, state.valueViewCount = value, 0
-	if value != nil && len(state.holders) > 0 && s.hosted == nil && !slices.ContainsFunc(s.nodes, s.isRecovering) {
-		state.valueViewCount = len(s.views)
+	state := m.getResource(key)
+	m.isAfterExit = m.isAfterExit && slices.ContainsFunc(m.simulation.nodes, func(member *node) bool {
+		return member.hasExited || m.simulation.isRecovering(member)
+	})
+	state.value, state.isValueKept = value, len(state.holders) > 0 && m.simulation.hosted == nil && !m.isAfterExit
+}
+
+// recordExit excuses the loss of the value blocks that a daemon may have had.
+func (m *model) recordExit() {
+	m.isAfterExit = true
+	for _, state := range m.resources {
+		state.isValueKept = false
 	}
 }
 
@@ -242,7 +251,7 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 			s.failf("value block: %v got %x on %v, expected %x", lock.client, grant.Value, lock.key, state.value)
 		}
 	}
-	isValueKept := state.value != nil && state.valueViewCount != 0 && state.valueViewCount == len(s.views)
+	isValueKept := state.value != nil && state.isValueKept
 	if grant.Value == nil && isValueKept && lock.flags&wire.FlagValue != 0 && mode.ConflictsWith(resource.PW) {
 		s.failf("value block: %v got none on %v, expected %x", lock.client, lock.key, state.value)
 	}

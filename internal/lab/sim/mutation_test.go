@@ -128,6 +128,15 @@ var replayMutations = []mutation{
 	{"adopted range waiter is examined", "locktable/adopt.go", "t.getRangeIndex(lock).makePending(t.findClaim(cell))", ""},
 }
 
+// valueMutations are caught by TestSeedsWithValues.
+var valueMutations = []mutation{
+	{"report waits for a migration's target", "recovery/report.go", " || !r.master.CanReport(group.Copy)", ""},
+	{"result of a former directory is ignored", "master/target.go", " || message.ShardEpoch != m.GetShard(message.Hash).Epoch", ""},
+	{"failed commit keeps a frozen value", "master/target.go", ", !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated", ""},
+	{"unread value waits for protection", "requester/client.go", "r.requireProtection(lock)", ""},
+	{"unprotected value is collected", "requester/collect.go", " || r.awaitsProtection(lock)", ""},
+}
+
 // sizeDetector stands for isCaughtAtSize.
 const sizeDetector = "size"
 
@@ -143,13 +152,15 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, valueMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
 			candidates := detectors
 			if slices.Contains(replayMutations, tested) {
 				candidates = []string{"TestSeedsWithRestarts"}
+			} else if slices.Contains(valueMutations, tested) {
+				candidates = []string{"TestScripts", "TestSeedsWithValues"}
 			}
 			for _, detector := range candidates {
 				if isCaught && mode != "all" {

@@ -61,6 +61,7 @@ func (s *simulation) advanceRestart() {
 func (s *simulation) exitDaemon(target *node) {
 	s.tracef("node %d exits", target.member.ID)
 	s.model.recordQueueOrder(target)
+	s.model.recordExit()
 	target.isCrashed, target.hasExited = true, true
 	for _, c := range target.clients {
 		s.model.recordAbandonment(c)

@@ -145,3 +145,13 @@ func TestReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsWithValues(t *testing.T) {
+	if runTracedSeed(t, RunWithValues) {
+		return
+	}
+	total := sumResults(t, *seedCount, func(seed uint64) (Result, error) { return RunWithValues(seed, nil) })
+	if !t.Failed() && *seedCount >= 300 && min(total.ValidValueCount, total.MigrationCount, total.TakeoverCount) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}

@@ -101,6 +101,8 @@ func (m TransferEnd) Code(c *Coder) TransferEnd {
 // Commit asks the directory to make the sender the master if the generation is current.
 type Commit struct {
 	Reference
+	// ShardEpoch is that of the group's shard in the sender's view. Any later assignment ignores the commit and its result.
+	ShardEpoch uint32
 	// IsUser says that the sender's own clients will use the group without a lookup.
 	IsUser bool
 }
@@ -109,6 +111,7 @@ type Commit struct {
 func (m Commit) Code(c *Coder) Commit {
 	c.begin(TypeCommit)
 	m.code(c)
+	code32(c, &m.ShardEpoch)
 	codeFlags(c, &m.IsUser)
 	return m
 }
@@ -116,6 +119,7 @@ func (m Commit) Code(c *Coder) Commit {
 // CommitResult answers a Commit.
 type CommitResult struct {
 	Reference
+	ShardEpoch uint32
 	// NextGeneration is zero unless the commit has succeeded.
 	NextGeneration uint64
 	// IsPostponed says that the shard is incomplete, and that the commit must be repeated.
@@ -126,6 +130,7 @@ type CommitResult struct {
 func (m CommitResult) Code(c *Coder) CommitResult {
 	c.begin(TypeCommitResult)
 	m.code(c)
+	code32(c, &m.ShardEpoch)
 	code64(c, &m.NextGeneration)
 	codeFlags(c, &m.IsPostponed)
 	return m

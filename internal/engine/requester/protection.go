@@ -1,0 +1,123 @@
+package requester
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// A takeover would lose a value block, so the directory and the master must know of one before it is stored. A request
+// that reads the value block tells them. Any other writer's downgrade or release waits until a lookup with
+// protectionToken has done so. Meanwhile a rebuild collects the lock as a writer's, and its group sends no request.
+
+const (
+	// protectionToken matches no lookup of a location.
+	protectionToken = 0
+	// protectionCost is the memory that a waiting lock is charged.
+	protectionCost = 96
+	// protectedCacheLength is the number of generations that can be known to need no lookup.
+	protectedCacheLength = 256
+)
+
+// protection is the wait of one group.
+type protection struct {
+	// generation is that of the last lookup, or zero if another is due.
+	generation uint64
+	hasEnded   bool
+}
+
+type protectionState struct {
+	byGroup   map[arena.Cell]*protection
+	byLock    map[*lockRecord]*protection
+	protected [protectedCacheLength]peer.Reference
+}
+
+// requireProtection takes a lock that has stored a value block without having read it.
+func (r *Requester) requireProtection(lock *lockRecord) {
+	state, groupCell := &r.protections, r.getLockBinding(lock).group
+	reference := getReference(r.Groups.Get(groupCell), r.getLocation(groupCell))
+	if !r.AllowsDemotion || state.protected[reference.Hash%protectedCacheLength] == reference {
+		return
+	}
+	if state.byGroup[groupCell] == nil {
+		state.byGroup[groupCell] = new(protection)
+	}
+	state.byLock[lock] = state.byGroup[groupCell]
+	*r.Memory.HeapBytes += protectionCost
+}
+
+// dropProtection precedes the deletion of a lock's copy of the value block.
+func (r *Requester) dropProtection(lock *lockRecord) {
+	if r.protections.byLock[lock] != nil {
+		delete(r.protections.byLock, lock)
+		*r.Memory.HeapBytes -= protectionCost
+	}
+}
+
+func (r *Requester) awaitsProtection(lock *lockRecord) bool {
+	return lock.has(lockHasValue) && r.protections.byLock[lock] != nil && !r.protections.byLock[lock].hasEnded
+}
+
+// requestProtection reports whether a group with a known master must wait, and sends the lookup if that is due.
+func (r *Requester) requestProtection(groupCell arena.Cell, location *locationRecord) bool {
+	current, hash := r.protections.byGroup[groupCell], r.Groups.Get(groupCell).Hash
+	if current == nil {
+		return false
+	}
+	if directory := r.GetDirectory(hash); current.generation != location.generation.Load() && r.Network.HasCredit(directory, network.Urgent) {
+		current.generation = location.generation.Load()
+		network.SendAs(r.Network, directory, network.Urgent, network.Immediate, peer.Lookup{
+			LookupID: peer.LookupID{Hash: hash, Token: protectionToken, Requester: r.Self},
+			Key:      r.Groups.LoadKey(r.Groups.Get(groupCell)), Epoch: r.View.Epoch,
+			Acquisition: peer.Acquisition{Options: peer.OptionValue},
+		})
+	}
+	return true
+}
+
+// acceptProtection applies the answer to a lookup with protectionToken.
+func (r *Requester) acceptProtection(message *peer.Located) {
+	groupCell, _ := r.findLocation(message.Reference)
+	current := r.protections.byGroup[groupCell]
+	if current == nil {
+		return
+	}
+	if current.generation = 0; message.HasAcquisition {
+		r.protections.protected[message.Hash%protectedCacheLength] = message.Reference
+		r.endProtection(groupCell)
+	}
+	r.flushGroup(groupCell)
+}
+
+// refuseProtection follows a directory's lack of memory, for which no release may wait.
+func (r *Requester) refuseProtection(hash uint32) {
+	for cell := r.Groups.GetFirst(hash); cell != 0; cell = r.Groups.GetNext(cell) {
+		if r.Groups.Get(cell).Hash == hash && r.protections.byGroup[cell] != nil {
+			r.endProtection(cell)
+			r.flushGroup(cell)
+			return
+		}
+	}
+}
+
+func (r *Requester) endProtection(groupCell arena.Cell) {
+	if current := r.protections.byGroup[groupCell]; current != nil {
+		current.hasEnded = true
+		delete(r.protections.byGroup, groupCell)
+	}
+}
+
+// RepeatProtections has the lookups sent again, since a directory may have ignored them.
+func (r *Requester) RepeatProtections() {
+	if len(r.protections.byGroup) == 0 {
+		return // without an allocation
+	}
+	for _, groupCell := range slices.Sorted(maps.Keys(r.protections.byGroup)) {
+		if r.protections.byGroup[groupCell].generation = 0; !r.getLocation(groupCell).has(isBlocked) {
+			r.blockGroup(groupCell, 0, network.Urgent)
+		}
+	}
+}
