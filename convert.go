@@ -117,10 +117,14 @@ func (c *Client) appendConversion(entry *request) {
 }
 
 func (c *Client) newConversion(entry *request, handle uint32) wire.Request {
-	return wire.Request{
+	message := wire.Request{
 		Type: wire.RequestConvert, ID: entry.id, Handle: handle, Mode: entry.mode.toProtocol(),
 		Flags: entry.options.flags&(wire.FlagTry|wire.FlagIgnoreWaiters|wire.FlagReportQueued) | c.requiredFlags,
 	}
+	if c.session.token != 0 {
+		message.Flags |= wire.FlagAcknowledge
+	}
+	return message
 }
 
 // appendDowngrade weakens the lock and encodes the request, whose confirmation
@@ -150,6 +154,9 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		// A modified value block stays with the holder: this is not its down-conversion.
 		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: lock.Mode().toProtocol()})
 	case event.Type == wire.EventGranted:
+		if !entry.mode.Covers(lock.Mode()) && c.session.token != 0 { // The daemon has kept both modes for a replay.
+			c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: entry.mode.toProtocol()})
+		}
 		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
 	case isDemoting && entry.isCanceled:
 		result.Err = context.Canceled

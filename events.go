@@ -275,7 +275,8 @@ func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, hand
 
 func (r *eventReader) handleNotification(event *wire.Event) {
 	lock := r.client.notifiable[event.Handle]
-	if lock == nil { // The notification crossed the release.
+	// A notification can cross the release, or the down-conversion that ends the conflict.
+	if lock == nil || event.Type != wire.EventReclaim && !lock.Mode().ConflictsWith(decodeMode(event.Mode)) {
 		return
 	}
 	notification := delivery{eventType: event.Type, mode: decodeMode(event.Mode), extension: lock.extension}

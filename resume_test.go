@@ -155,6 +155,18 @@ func TestQueuedConversionIsReplayedAndReportedOnce(t *testing.T) {
 	requireNoValue(t, positions)
 }
 
+func TestLateralConversionEndsTheOldModeOnlyAfterItsGrant(t *testing.T) {
+	f := newRestartFixture(t)
+	lock := f.holdLock(loftlock.PR)
+	converted := startCall(func() error { return lock.Convert(t.Context(), loftlock.CW) })
+	conversion := f.ExpectRequest(wire.RequestConvert)
+	requireEqual(t, "the flag that keeps both modes", conversion.Flags&wire.FlagAcknowledge, wire.FlagAcknowledge)
+	f.ExpectSilence(silenceDuration)
+	f.SendEvents(fakedaemon.NewGrant(conversion, wire.Grant{Handle: testHandle, Sequence: testSequence + 1}))
+	requireError(t, receiveValue(t, converted), nil)
+	requireEqual(t, "the downgrade's mode", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.CW)
+}
+
 func TestRestartRepeatsQueriesAndFailsOperatorCommands(t *testing.T) {
 	f := newRestartFixture(t)
 	paused := startCall(func() error { return f.client.PauseRemastering(t.Context()) })

@@ -55,7 +55,7 @@ const (
 	FlagValue                             // return the value block with each grant
 	FlagReclaimable                       // send EventReclaim under memory pressure
 	FlagReportQueued                      // send EventQueued when the request has a ticket
-	FlagAcknowledge                       // confirm an unlock or downgrade
+	FlagAcknowledge                       // confirm an unlock or downgrade; a conversion between PR and CW stays PW until a downgrade
 	FlagInvalidate                        // a PW or EX holder's unlock or downgrade invalidates the value block
 	FlagAllowDelegation                   // a shared lock may have the same sequence number as compatible ones
 	FlagNotifyTry                         // send EventContended when the lock fails another request's FlagTry

@@ -306,7 +306,7 @@ class Grant:
         elif body[0] == _wire.EVENT_RECLAIM:
             if options.on_reclaim:
                 options.on_reclaim(self)
-        elif options.on_blocking:
+        elif options.on_blocking and self._primary.mode.conflicts_with(Mode(body[5])):
             options.on_blocking(self, Mode(body[5]))
 
 

@@ -88,7 +88,8 @@ class Handle:
             return self.append_downgrade(mode)
         conversion.id = connection.allocate_id()
         self.conversion = conversion
-        flags |= connection.request_flags
+        if connection.request_flags:
+            flags |= connection.request_flags | _wire.FLAG_ACKNOWLEDGE
         frame = _wire.encode_convert(conversion.id, self.number, flags, mode)
         connection.append_request(conversion, frame)
         return conversion
@@ -229,8 +230,13 @@ class _Conversion(Request):
         _, sequence, value, handle.path = _wire.decode_grants(body)[0]
         if not handle.is_value_modified:
             handle.value = value
+        frame = b""
+        if handle.connection.request_flags and not self.mode.covers(handle.mode):
+            # The daemon has kept both modes for a replay.
+            frame = _wire.encode_downgrade(handle.number, 0, self.mode, b"")
         run_atomically(
             mark_applied,
+            (handle.connection.output.extend, frame),
             (setattr, handle, "mode", self.mode),
             (setattr, handle, "sequence", sequence),
         )

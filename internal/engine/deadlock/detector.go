@@ -6,7 +6,7 @@
 //
 // The probe saw the edges at different times, so it carries the age of the youngest. If that is well above the time
 // for which the probe has traveled, every edge existed when it started, and the initiator fails. A probe that meets
-// a migration or a recovery ends there, and the initiator starts again after another timeout.
+// a migration, a recovery or a restart ends there, and the initiator starts again after another timeout.
 package deadlock
 
 import (

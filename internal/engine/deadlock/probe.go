@@ -79,7 +79,9 @@ type blockersProbe struct {
 }
 
 func (d *Detector) handleProbeWaiter(sender view.MemberID, message peer.ProbeWaiter) {
-	d.runProbe(&blockersProbe{ProbeWaiter: message, sender: sender})
+	if len(d.Network.Replaced) == 0 { // else the waiter may be behind one that no client will replay
+		d.runProbe(&blockersProbe{ProbeWaiter: message, sender: sender})
+	}
 }
 
 func (p *blockersProbe) abandon(d *Detector) {

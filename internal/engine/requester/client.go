@@ -165,6 +165,9 @@ func (r *Requester) startConversion(lock *lockRecord, request *wire.Request) {
 	}
 	created := r.createRequest(lock.parent, request.ID, toRequestFlags(request.Flags))
 	created.addLock(0, arena.Cell(request.Handle), lock, request.Mode)
+	if created.modes[keptModeIndex] = request.Mode; request.Flags&wire.FlagAcknowledge != 0 {
+		created.modes[keptModeIndex] = lock.getMode().Join(request.Mode) // a client that misses the grant replays the old mode
+	}
 	switch {
 	case lock.has(lockUnconfirmed):
 		created.state = requestDeferred

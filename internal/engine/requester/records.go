@@ -175,10 +175,13 @@ type requestRecord struct {
 	links        arena.Links
 	// ticket is zero until the first lock that is not granted has one.
 	ticket arena.Uint64
-	// modes holds the mode that is asked for each lock.
+	// modes holds the mode that is asked for each lock. A conversion has one lock, and see keptModeIndex.
 	modes [resource.KindCount]resource.Mode
 	path  wire.Path
 }
+
+// keptModeIndex is the element of requestRecord.modes with the mode that a converted lock has after its grant.
+const keptModeIndex = 1
 
 type requestFlags uint8
 

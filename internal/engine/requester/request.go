@@ -146,7 +146,7 @@ func (r *Requester) completeRequest(cell arena.Cell) {
 	if id == internalSession {
 		r.finishInternalRequest(r.getBinding(detail.binding).group)
 	}
-	if first := r.getLock(locks[0]); first.getMode() != request.modes[0] {
+	if first := r.getLock(locks[0]); first.getMode() != request.modes[0] && first.getMode() != request.modes[keptModeIndex] {
 		first.setMode(request.modes[0]) // a conversion between PR and CW has been granted as PW
 		r.markDirty(locks[0], first)
 	}

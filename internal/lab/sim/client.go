@@ -20,6 +20,8 @@ type client struct {
 	locks      []*heldLock
 	// unconfirmed holds the handles whose release or downgrade the engine must confirm.
 	unconfirmed []uint32
+	// joinedLocks holds the locks that the daemon keeps in PW until the client has acknowledged their conversion.
+	joinedLocks []*heldLock
 	// onEvent, if not nil, sees each event before the model does.
 	onEvent func(*wire.Event)
 	// missesEvents is set once the daemon, which is about to exit, writes nothing more to the client.
@@ -45,13 +47,14 @@ func (c *client) reconnect() {
 	c.simulation.tracef("%v disconnects", c)
 	c.simulation.model.removeClient(c)
 	c.node.engine.CloseSession(c.session)
-	c.requests, c.locks, c.unconfirmed, c.replay = nil, nil, nil, nil
+	c.requests, c.locks, c.unconfirmed, c.joinedLocks, c.replay = nil, nil, nil, nil, nil
 	c.connect()
 }
 
 func (c *client) String() string { return fmt.Sprintf("client %d/%d", c.node.member.ID, c.session) }
 
 func (c *client) send(message wire.Request) {
+	c.acknowledgeConversions()
 	if c.simulation.trace != nil {
 		c.simulation.tracef("%v sends type=%d id=%d handle=%d flags=%#x mode=%v modes=%v name=%.30s",
 			c, message.Type, message.ID, message.Handle, message.Flags, message.Mode, message.Modes, message.Name)
@@ -69,6 +72,9 @@ func (c *client) sendRequest(pending *request, replay *wire.Replay) {
 	}
 	if lock := pending.converted; lock != nil {
 		message.Type, message.Handle, message.Mode = wire.RequestConvert, lock.handle, pending.modes[lock.key.kind]
+		if c.simulation.hasRestarts {
+			message.Flags |= wire.FlagAcknowledge
+		}
 	} else if pending.byteRange != nil {
 		message.Range = new(pending.byteRange.Range)
 	}
@@ -222,6 +228,9 @@ func (c *client) takeRequest(id uint32) *request {
 func (c *client) receiveGrant(granted *request, event *wire.Event) {
 	if c.simulation.getLocalTime(c.node) >= c.node.leaseDeadline {
 		c.simulation.failf("%v got a grant while its node is suspended", c)
+	}
+	if c.simulation.hasRestarts && granted.isLateralConversion() {
+		c.joinedLocks = append(c.joinedLocks, granted.converted)
 	}
 	grants := event.Grants[:event.GrantCount]
 	for kind, mode := range granted.modes {

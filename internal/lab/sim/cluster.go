@@ -198,6 +198,9 @@ func (s *simulation) runEngine(target *node) {
 		if idleRunCount++; target.predecessor != nil {
 			s.advanceSuccession(target)
 		}
+		for _, c := range target.clients {
+			c.acknowledgeConversions()
+		}
 		requestCount := target.countRequests()
 		work := s.takeEngineStep(target, func() { target.runAt = target.engine.Run() })
 		if work > 0 {

@@ -47,7 +47,8 @@ func (m *model) addRemnant(key resourceKey, left remnant) {
 func (m *model) recordWeakening(lock *heldLock, mode resource.Mode) {
 	home := lock.client.node
 	m.addRemnant(lock.key, remnant{mode, lock.byteRange, func() bool {
-		return m.mayOutliveFence(home) || slices.Contains(m.simulation.nodes, home) && home.engine.IsUnconfirmed(lock.handle)
+		return m.mayOutliveFence(home) || slices.Contains(m.simulation.nodes, home) &&
+			(home.engine.IsUnconfirmed(lock.handle) || slices.Contains(lock.client.joinedLocks, lock))
 	}})
 }
 

@@ -16,13 +16,21 @@ type clientReplay struct {
 	hasEnded bool
 }
 
-// isLateralConversion reports whether the grant ends a mode that the client counts on until it has read that grant.
+// isLateralConversion reports whether a request converts between PR and CW.
 func (r *request) isLateralConversion() bool {
 	return r.converted != nil && !r.modes[r.converted.key.kind].Covers(r.converted.mode)
 }
 
+func (c *client) acknowledgeConversions() {
+	locks := c.joinedLocks
+	c.joinedLocks = nil
+	for _, lock := range locks {
+		c.send(wire.Request{Type: wire.RequestDowngrade, Handle: lock.handle, Mode: lock.mode})
+	}
+}
+
 func (c *client) startReplay() {
-	c.missesEvents, c.unconfirmed = false, nil
+	c.missesEvents, c.unconfirmed, c.joinedLocks = false, nil, nil
 	c.replay = &clientReplay{unsent: slices.Clone(c.locks), sent: make(map[uint32]*heldLock)}
 	for _, pending := range slices.Clone(c.requests) {
 		if pending.isCanceled {

@@ -13,6 +13,7 @@ import (
 // RunWithRestarts is RunWithDemotion with daemons that exit, and mostly have a successor.
 func RunWithRestarts(seed uint64, trace io.Writer) (Result, error) {
 	return simulate(seed, trace, func(s *simulation) {
+		s.hasRestarts = true
 		s.runWithDemotion(func() {
 			if s.random.IntN(6) == 0 {
 				s.changeDemotion()
@@ -44,7 +45,7 @@ func (s *simulation) advanceRestart() {
 		return
 	}
 	for _, c := range target.clients {
-		c.missesEvents = s.random.IntN(2) == 0 && !slices.ContainsFunc(c.requests, (*request).isLateralConversion)
+		c.missesEvents = s.random.IntN(2) == 0
 		for range s.random.IntN(12) {
 			s.takeStep(actionMigrate)
 		}

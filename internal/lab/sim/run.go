@@ -42,6 +42,8 @@ type simulation struct {
 	isFinishing bool
 	// isScripted makes each engine finish its background work at once.
 	isScripted bool
+	// hasRestarts makes the clients prepare for a replay.
+	hasRestarts bool
 	// queryCount is the number of unanswered dumps and moves of each node.
 	queryCounts map[*node]int
 }
