@@ -336,3 +336,9 @@ func (l *Link) processFrames(data []byte) (rest []byte, err error) {
 	}
 	return data, nil
 }
+
+// SplitFrame returns the messages of the whole frame at the start of data, and the bytes after it.
+func SplitFrame(data []byte) (body, rest []byte) {
+	length := frameHeaderLength + int(binary.LittleEndian.Uint16(data))
+	return data[frameHeaderLength:length], data[length:]
+}

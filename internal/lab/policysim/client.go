@@ -46,6 +46,8 @@ type node struct {
 	name      []byte
 
 	refusedCount int
+	// shotUses gives the first job on each file of a hot shot, in the last turn that used it.
+	shotUses map[workload.File]*job
 }
 
 func (n *node) DeliverEvent(_ engine.SessionID, event *wire.Event) {

@@ -94,7 +94,7 @@ func (c *cluster) addNodes(nodeCount int) {
 	next.Shards = view.AssignShards(next.Shards, next.Members, nil, next.Epoch)
 	c.applyView(&next)
 	for _, member := range next.Members[len(c.nodes):] {
-		n := &node{cluster: c, id: member.ID, jobs: make(map[uint32]*job)}
+		n := &node{cluster: c, id: member.ID, jobs: make(map[uint32]*job), shotUses: make(map[workload.File]*job)}
 		var err error
 		config := engine.Config{
 			Self: member.ID, CapBytes: member.CapBytes, Seed: c.Seed, FailureTimeout: time.Minute,
@@ -162,6 +162,7 @@ func (c *cluster) runStep() {
 func (c *cluster) collectOutput(sender *node) {
 	const readLength = 16 << 10
 	for _, receiver := range sender.engine.TakeReadyPeers() {
+		firstByte, firstFrame := len(c.frameBytes), len(c.frames)
 		for {
 			start := len(c.frameBytes)
 			c.frameBytes = slices.Grow(c.frameBytes, readLength)
@@ -169,10 +170,9 @@ func (c *cluster) collectOutput(sender *node) {
 			if end == start {
 				break
 			}
-			c.counts.packetCount++
-			c.counts.peerBytes += end - start
 			c.frames, c.frameBytes = append(c.frames, frame{sender.id, receiver, start, end}), c.frameBytes[:end]
 		}
+		c.counts.addPackets(len(c.frames)-firstFrame, c.frameBytes[firstByte:])
 	}
 }
 

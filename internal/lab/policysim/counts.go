@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 
 const (
@@ -30,10 +32,31 @@ func (g *grantCounts) getLocality() float64 { return float64(g.localCount) / flo
 // trafficCounts describes the cluster's traffic since it was last reset.
 type trafficCounts struct {
 	packetCount, peerBytes int
-	// shotGrants counts only from shotSettleTime after each move of a hot shot.
-	grants, shotGrants grantCounts
+	// migrationPacketCount counts the packets that have a message of a migration.
+	migrationPacketCount int
+	// shotGrants counts only from shotSettleTime after each move of a hot shot, and reuseGrants from each file's second use.
+	grants, shotGrants, reuseGrants grantCounts
 	// slowCount counts the acquires without a conflict that took more than lookupSteps.
 	slowCount int
+}
+
+// addPackets counts packetCount packets that together hold the whole frames in data.
+func (t *trafficCounts) addPackets(packetCount int, data []byte) {
+	t.packetCount += packetCount
+	t.peerBytes += len(data)
+	for len(data) > 0 {
+		var messages []byte
+		for messages, data = link.SplitFrame(data); len(messages) > 0; messages = messages[peer.FindMessageEnd(messages):] {
+			if messageType := peer.Type(messages[0]); messageType >= peer.TypeOffer && messageType <= peer.TypeMastered {
+				t.migrationPacketCount += packetCount
+				return
+			}
+		}
+	}
+}
+
+func (t *trafficCounts) getMigrationFraction() float64 {
+	return float64(t.migrationPacketCount) / float64(t.packetCount)
 }
 
 func (t *trafficCounts) getPacketsPerGrant() float64 {
@@ -45,8 +68,8 @@ func (t *trafficCounts) getSlowFraction() float64 {
 }
 
 func (t *trafficCounts) format() string {
-	return fmt.Sprintf("%d packets, %.3f a grant, %.1f%% of the grants local, %.2f%% slower than a lookup",
-		t.packetCount, t.getPacketsPerGrant(), 100*t.grants.getLocality(), 100*t.getSlowFraction())
+	return fmt.Sprintf("%d packets, %.3f a grant, %.1f%% for migration, %.1f%% of the grants local, %.2f%% slower than a lookup",
+		t.packetCount, t.getPacketsPerGrant(), 100*t.getMigrationFraction(), 100*t.grants.getLocality(), 100*t.getSlowFraction())
 }
 
 func (n *node) countGrant(current *job, path wire.Path) {
@@ -59,7 +82,16 @@ func (n *node) countGrant(current *job, path wire.Path) {
 	}
 	// The shot of the first turn has not moved.
 	elapsed := n.now - n.trafficStart
-	if start, _ := n.GetShotSchedule(int(n.id) - 1).GetTurn(elapsed); start > 0 && elapsed-start >= shotSettleTime {
+	start, _ := n.GetShotSchedule(int(n.id) - 1).GetTurn(elapsed)
+	if start <= 0 {
+		return
+	}
+	if elapsed-start >= shotSettleTime {
 		n.counts.shotGrants.add(path)
+	}
+	if first := n.shotUses[current.File]; first == nil || first.startedAt < n.trafficStart+start {
+		n.shotUses[current.File] = current
+	} else if first != current {
+		n.counts.reuseGrants.add(path)
 	}
 }

@@ -26,6 +26,7 @@ var (
 	capBytes         = flag.Int64("cap-bytes", 0, "memory cap")
 	rateFactor       = flag.Float64("rate-factor", 1, "multiple of the studio's operations a second")
 	allowsDelegation = flag.Bool("allow-delegation", false, "let nodes grant shared locks")
+	locksAncestors   = flag.Bool("lock-ancestors", false, "also lock the directories above each file")
 	firstUserCount   = flag.Int("first-users", 0, "nodes that create the shared groups; the policy starts 3 s into the traffic")
 	duration         = flag.Duration("duration", time.Minute, "virtual time of the traffic")
 )
@@ -34,7 +35,7 @@ func main() {
 	flag.Parse()
 	s := newSetup(workload.Scenario(*scenarioName), workload.Shape(*shapeName), *nodeCount, *resourcesPerNode)
 	s.capBytes, s.variant.Baseline = *capBytes, experiment.Baseline(*baselineName)
-	s.Rate, s.allowsDelegation = *rateFactor*s.Rate, *allowsDelegation
+	s.Rate, s.allowsDelegation, s.LocksAncestors = *rateFactor*s.Rate, *allowsDelegation, *locksAncestors
 	if err := errors.Join(s.Normalize(), s.variant.Validate()); err != nil {
 		log.Fatal(err)
 	}
@@ -73,9 +74,9 @@ func (c *cluster) printFigures() {
 		}
 	}
 	highestRate, lastRate := c.getMigrationRates()
-	fmt.Printf("%v: mastery %.2f to %.2f, moves/s %.0f (highest %.0f) %v, shots %.0f%% local, ",
+	fmt.Printf("%v: mastery %.2f to %.2f, moves/s %.0f (highest %.0f) %v, shots %.0f%% local (%.0f%% from the second use), ",
 		c.now-c.trafficStart, slices.Min(c.listMastery()), c.getHighestMastery(), lastRate, highestRate, migrations,
-		100*c.counts.shotGrants.getLocality())
+		100*c.counts.shotGrants.getLocality(), 100*c.counts.reuseGrants.getLocality())
 	fmt.Printf("%d refusals, %d bytes a resource, cap use %d%% (peak %d%%, requester %d%%), %d kB sent, ",
 		c.countRefusals(), usedBytes/c.ResourceCount, 100*usedBytes/int64(len(c.nodes))/c.capBytes,
 		100*peakBytes/c.capBytes, 100*requesterBytes/c.capBytes, c.counts.peerBytes/1000)
