@@ -275,11 +275,12 @@ func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, hand
 
 func (r *eventReader) handleNotification(event *wire.Event) {
 	lock := r.client.notifiable[event.Handle]
-	// A notification can cross the release, or the down-conversion that ends the conflict.
-	if lock == nil || event.Type != wire.EventReclaim && !lock.Mode().ConflictsWith(decodeMode(event.Mode)) {
+	mode := decodeMode(event.Mode)
+	// A notification can cross the release, or the downgrade that ends a conversion between PR and CW.
+	if lock == nil || mode == lock.Mode() && (mode == PR || mode == CW) {
 		return
 	}
-	notification := delivery{eventType: event.Type, mode: decodeMode(event.Mode), extension: lock.extension}
+	notification := delivery{eventType: event.Type, mode: mode, extension: lock.extension}
 	notification.result.Lock = lock
 	r.deliveries = append(r.deliveries, notification)
 }

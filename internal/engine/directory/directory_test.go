@@ -15,7 +15,7 @@ func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
 	results := nodetest.NewRecorder[peer.CommitResult](host)
 	tested := New(host)
 	tested.ApplyView(&view.View{Shards: make([]view.Shard, 1)})
-	nodetest.SendMessage(host, peer.Commit{})
+	nodetest.SendMessage(host, peer.Commit{ShardEpoch: 1})
 	if result := results.TakeMessages(t, 1)[0]; !result.IsPostponed {
 		t.Fatalf("an incomplete shard answered a commit with %+v", result)
 	}
@@ -25,8 +25,8 @@ func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
 	lookup := peer.Lookup{LookupID: peer.LookupID{Hash: resource.HashKey(key), Requester: host.Self}, Key: key}
 	nodetest.SendMessage(host, lookup)
 	first := peer.Reference{Hash: lookup.Hash, Generation: creates.TakeMessages(t, 1)[0].Generation}
-	nodetest.SendMessage(host, peer.Commit{Reference: first})
-	nodetest.SendMessage(host, peer.Commit{Reference: first})
+	nodetest.SendMessage(host, peer.Commit{Reference: first, ShardEpoch: 1})
+	nodetest.SendMessage(host, peer.Commit{Reference: first, ShardEpoch: 1})
 	commits := results.TakeMessages(t, 2)
 	second := peer.Reference{Hash: lookup.Hash, Generation: commits[0].NextGeneration}
 	if second.Generation <= first.Generation || commits[1].NextGeneration != 0 {
