@@ -1,9 +1,6 @@
 package resource
 
-import (
-	"bytes"
-	"math/bits"
-)
+import "bytes"
 
 // This file chooses the digits that make a name part of a sequence. The choice affects only speed and memory. A
 // wrong "yes" gives each file a group, and a wrong "no" costs only its leaf, so doubtful names go to a fragment.
@@ -64,30 +61,30 @@ var characterClasses = func() (classes [256]uint8) {
 	return classes
 }()
 
-// scanWord is not inlined, because its loop would then keep its variables on the caller's stack.
-//
-//go:noinline
-func scanWord(text []byte) word {
+// scanWord returns the word that starts at text[start].
+func scanWord(text []byte, start int) word {
 	var classes uint64
-	for index, character := range text {
-		class := characterClasses[character]
-		if class == 0 {
-			return word{index, classes}
-		}
-		classes = classes*4 + uint64(class)
+	end := uint(start)
+	for ; end < uint(len(text)) && characterClasses[text[end]] != 0; end++ {
+		classes = classes*4 + uint64(characterClasses[text[end]])
 	}
-	return word{len(text), classes}
+	return word{int(end) - start, classes}
 }
 
 func (w word) isNumber() bool { return w.classes&letterBits == 0 }
 
 func (w word) isHexadecimal() bool { return w.classes&(w.classes>>1)&letterBits == 0 }
 
-// countChanges returns the number of changes between digits and letters.
-func (w word) countChanges() int {
+// hasManyChanges reports whether the word changes minRandomChanges times between digits and letters.
+// bits.OnesCount64 may call a function, for which the caller's loop would keep its variables on the stack.
+func (w word) hasManyChanges() bool {
 	letters := w.classes & letterBits
 	digits := w.classes >> 1 & letterBits &^ letters
-	return bits.OnesCount64(letters&(digits>>2) | digits&(letters>>2))
+	changes := letters&(digits>>2) | digits&(letters>>2)
+	for count := 1; count < minRandomChanges && changes != 0; count++ {
+		changes &= changes - 1
+	}
+	return changes != 0
 }
 
 // findFrameDigits returns the offset of the last digitCount digits of the leaf's frame, tile or inode number, or -1.
@@ -103,14 +100,14 @@ func findFrameDigits(leaf []byte, digitCount int) int {
 func findRegularDigits(leaf []byte, digitCount int) int {
 	frameEnd, frameLength, followsDot, identifierCount := 0, 0, false, 0
 	for start := 0; start < len(leaf); {
-		current := scanWord(leaf[start:])
+		current := scanWord(leaf, start)
 		end := start + current.length
 		switch {
 		case current.length == len(leaf) && current.isNumber():
 			return len(leaf) - digitCount
 		case !current.isNumber():
 			if current.length >= minRandomLength &&
-				(current.isHexadecimal() || current.countChanges() >= minRandomChanges || end == len(leaf)) {
+				(current.isHexadecimal() || current.hasManyChanges() || end == len(leaf)) {
 				return -1
 			}
 		case current.length > maxFrameLength, frameEnd != 0 && end == len(leaf): // a timestamp, or a temporary suffix
@@ -141,7 +138,7 @@ func findCameraDigits(leaf []byte, digitCount int) int {
 	}
 	number := leaf[start:end]
 	if len(number) < minCameraFrameLength || len(number) > maxFrameLength ||
-		start == 0 || scanWord(leaf[start-1:]).length > 0 {
+		start == 0 || scanWord(leaf, start-1).length > 0 {
 		return -1
 	}
 	// Dates, times of day and image widths have other lengths, or rarely start with two zeros.
@@ -174,7 +171,7 @@ func findImageExtension(leaf []byte) int {
 // hasReelName reports whether a word of text starts with a camera's letter and a reel number, as in A001 or A_0001.
 func hasReelName(text []byte) bool {
 	const minReelLength = 3
-	for start := 0; start < len(text); start += scanWord(text[start:]).length + 1 {
+	for start := 0; start < len(text); start += scanWord(text, start).length + 1 {
 		reel := bytes.TrimPrefix(text[start+1:], []byte("_"))
 		if isUppercase(text[start]) && len(reel) >= minReelLength &&
 			findLastDigits(reel[:minReelLength], minReelLength) == 0 {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -144,11 +145,11 @@ func (p *Parse) parseName(name []byte, digitCount int) {
 // eight bytes at a time, because bytes.LastIndexByte is not vectorized.
 func findLeaf(name []byte) int {
 	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
-	for len(name) >= 8 {
-		if word := binary.LittleEndian.Uint64(name[len(name)-8:]) ^ '/'*lowBits; (word-lowBits)&^word&highBits != 0 {
-			break
+	for ; len(name) >= 8; name = name[:len(name)-8] {
+		word := binary.LittleEndian.Uint64(name[len(name)-8:]) ^ '/'*lowBits
+		if slashes := highBits &^ (word | ((word | highBits) - lowBits)); slashes != 0 {
+			return len(name) - bits.LeadingZeros64(slashes)>>3
 		}
-		name = name[:len(name)-8]
 	}
 	return bytes.LastIndexByte(name, '/') + 1
 }
