@@ -360,6 +360,15 @@ func (a *Arena) getAddress(cell Cell) unsafe.Pointer {
 	return unsafe.Add(a.base, uintptr(cell)*CellSize)
 }
 
+// Find is Get for a cell that may be any number. It returns nil unless the cell has the given tag.
+func Find[T any](a *Arena, cell Cell, tag Tag) *T {
+	a.workCount++
+	if address := unsafe.Add(a.base, uintptr(cell)*CellSize); a.IsInRange(cell) && *(*Tag)(address) == tag {
+		return (*T)(address)
+	}
+	return nil
+}
+
 // Get returns the record in cell. T must be pointer-free, fit in CellSize bytes
 // and start with a Tag. Get panics if the cell does not have the given tag,
 // which catches a use after free.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -19,12 +21,15 @@ func (r *Requester) findAddressedLock(address peer.LockAddress) (*lockRecord, ar
 	if lock := r.findLock(address.LockID); lock != nil {
 		groupCell := r.getLockBinding(lock).group
 		group := r.Groups.Get(groupCell)
-		location := r.getLocationOf(group)
-		if location.state == locationKnown && getReference(group, location) == address.Reference {
+		if isCurrentReference(address.Reference, group, r.getLocationOf(group)) {
 			return lock, groupCell
 		}
 	}
 	return nil, 0
+}
+
+func isCurrentReference(reference peer.Reference, group *store.Group, location *locationRecord) bool {
+	return location.state == locationKnown && getReference(group, location) == reference
 }
 
 // findPendingRequest returns the request of which lock is the first that is not granted, or nil.
@@ -41,36 +46,44 @@ func (r *Requester) findPendingRequest(lock *lockRecord) *requestRecord {
 
 // findAddressedRequest returns the request that waits, in the given state, for the addressed lock, with its group.
 func (r *Requester) findAddressedRequest(address peer.LockAddress, state requestState) (cell, groupCell arena.Cell) {
-	lock, groupCell := r.findAddressedLock(address)
-	request := r.findPendingRequest(lock)
-	if request == nil || request.state != state || r.getLocation(groupCell).has(needsReset) {
+	var chain requestChain
+	if !r.loadAddressedChain(&chain, &address, state) {
 		return 0, 0
 	}
-	if r.HasClosingSessions() && r.getRequestSession(request).isClosing {
-		return 0, 0 // it is about to be withdrawn
+	return chain.cell, chain.binding.group
+}
+
+// loadAddressedChain is findAddressedRequest that fills chain, and reports whether there is such a request.
+func (r *Requester) loadAddressedChain(chain *requestChain, address *peer.LockAddress, state requestState) bool {
+	lock := r.findLock(address.LockID)
+	if lock == nil || !lock.has(lockHasRequest) {
+		return false
 	}
-	return lock.parent, groupCell
+	r.loadChain(chain, lock.parent)
+	return isCurrentReference(address.Reference, chain.group, chain.location) && !chain.location.has(needsReset) &&
+		chain.request.state == state && chain.detail.locks[chain.request.grantedCount] == arena.Cell(address.LockID) &&
+		!r.sessions.byID[chain.binding.session].isClosing // else it is about to be withdrawn
 }
 
 func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
-	cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight)
-	if cell == 0 {
+	var chain requestChain
+	if !r.loadAddressedChain(&chain, &message.LockAddress, requestInFlight) {
 		return // withdrawn; the master will get the withdrawal
 	}
+	cell, groupCell, request := chain.cell, chain.binding.group, chain.request
 	if r.replay.requests != nil && r.acceptReplayAnswer(groupCell, cell, message) {
 		return
 	}
 	var offered *session
 	if message.OffersDelegation {
-		offered = r.getRequestSession(r.getRequest(cell))
+		offered = r.getRequestSession(request)
 	}
-	if r.acceptGrants(sender, cell, message) {
+	if r.acceptGrants(sender, &chain, message) {
 		if offered != nil {
 			r.requestDelegation(groupCell, offered)
 		}
 		return
 	}
-	request := r.getRequest(cell)
 	if message.Outcome == peer.OutcomeQueued {
 		request.state = requestQueued
 		request.path |= wire.PathQueued
@@ -98,16 +111,15 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 
 // acceptGrants records that the next locks of a request are granted, and
 // reports whether that completed the request.
-func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, grant *peer.Answer) bool {
-	request, count := r.getRequest(cell), grant.GrantedCount
-	detail := r.getDetail(request.detail)
-	locks := detail.getLocks()
-	for index, lockCell := range locks[request.grantedCount:][:count] {
+func (r *Requester) acceptGrants(sender view.MemberID, chain *requestChain, grant *peer.Answer) bool {
+	request, detail, count := chain.request, chain.detail, grant.GrantedCount
+	for index := range count {
+		lockCell := detail.locks[request.grantedCount]
 		lock, mode := r.getLock(lockCell), request.modes[request.grantedCount]
 		if lock.has(lockHasHandle) {
 			mode = mode.Join(lock.getMode())
 		}
-		r.clearTicket(cell, request)
+		r.clearTicket(chain.cell, request)
 		r.recordGrant(lock, mode, cmp.Or(grant.SharedSequences[index], grant.Sequence))
 		request.grantedCount++
 		if grant.NeedsAcknowledgement {
@@ -118,17 +130,17 @@ func (r *Requester) acceptGrants(sender view.MemberID, cell arena.Cell, grant *p
 		r.Waits.RecordGrant(r.getOwner(detail.binding))
 	}
 	switch {
-	case r.getBinding(detail.binding).session == internalSession:
+	case chain.binding.session == internalSession:
 	case sender == r.Self && !grant.WasParked:
 		r.Counters.LocalGrantCount += uint64(count)
 	default:
 		r.Counters.RemoteGrantCount += uint64(count)
 		request.path |= wire.PathRemote
 	}
-	if int(request.grantedCount) < len(locks) {
+	if request.grantedCount < resource.KindCount && detail.locks[request.grantedCount] != 0 {
 		return false
 	}
-	r.completeRequest(cell)
+	r.completeRequest(chain)
 	return true
 }
 
@@ -137,11 +149,11 @@ func (r *Requester) acknowledge(master view.MemberID, address peer.LockAddress) 
 }
 
 func (r *Requester) handleGranted(sender view.MemberID, message peer.Granted) {
-	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestQueued); cell != 0 {
+	if chain := new(requestChain); r.loadAddressedChain(chain, &message.LockAddress, requestQueued) {
 		grant := peer.Answer{LockAddress: message.LockAddress, GrantedCount: 1, Sequence: message.Sequence}
 		grant.NeedsAcknowledgement = message.NeedsAcknowledgement
-		if !r.acceptGrants(sender, cell, &grant) {
-			r.resubmitRequest(groupCell, cell) // the master took no lock after the one that waited
+		if !r.acceptGrants(sender, chain, &grant) {
+			r.resubmitRequest(chain.binding.group, chain.cell) // the master took no lock after the one that waited
 		}
 		return
 	}

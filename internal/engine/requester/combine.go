@@ -182,7 +182,7 @@ func (r *Requester) grantMembers(granted *requestRecord, detail *requestDetail) 
 		}
 		r.Counters.RemoteGrantCount++
 		r.Counters.CombinedGrantCount++
-		r.completeRequest(lock.parent)
+		r.completeRequest(r.loadChain(new(requestChain), lock.parent))
 	})
 }
 

@@ -277,10 +277,7 @@ func (r *Requester) getLock(cell arena.Cell) *lockRecord {
 
 // findLock returns the lock with the given ID or handle, which may be any number, or nil.
 func (r *Requester) findLock(id uint32) *lockRecord {
-	if !r.Cells.HasTag(arena.Cell(id), store.TagLock) {
-		return nil
-	}
-	return r.getLock(arena.Cell(id))
+	return arena.Find[lockRecord](r.Cells, arena.Cell(id), store.TagLock)
 }
 
 func (r *Requester) getRequest(cell arena.Cell) *requestRecord {

@@ -116,13 +116,13 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 		r.postponeRequest(groupCell, cell)
 	case answer.Outcome == peer.OutcomeAdopted:
 		r.deleteReplay(cell)
-		if r.acceptGrants(r.getLocation(groupCell).master, cell, answer) {
+		if r.acceptGrants(r.getLocation(groupCell).master, r.loadChain(new(requestChain), cell), answer) {
 			break
 		}
 		if answer.Sequence == replay.Ticket {
 			r.recordTicket(locks[request.grantedCount], replay.Ticket)
 		}
-		r.unlistRequest(groupCell, cell)
+		r.unlistRequest(r.getLocation(groupCell), cell)
 		r.submitRequest(groupCell, cell)
 	default:
 		for index, lockCell := range locks {

@@ -42,6 +42,26 @@ type newRequest struct {
 	*requestDetail
 }
 
+// requestChain holds the records from a request up to its location, so that a message's handler looks each up once.
+type requestChain struct {
+	cell     arena.Cell
+	request  *requestRecord
+	detail   *requestDetail
+	binding  *bindingRecord
+	group    *store.Group
+	location *locationRecord
+}
+
+// loadChain fills chain for the request in cell, and returns it.
+func (r *Requester) loadChain(chain *requestChain, cell arena.Cell) *requestChain {
+	request := r.getRequest(cell)
+	detail := r.getDetail(request.detail)
+	binding := r.getBinding(detail.binding)
+	group := r.Groups.Get(binding.group)
+	*chain = requestChain{cell, request, detail, binding, group, r.getLocationOf(group)}
+	return chain
+}
+
 // createRequest allocates a request. The caller adds its locks.
 func (r *Requester) createRequest(bindingCell arena.Cell, id uint32, flags requestFlags) newRequest {
 	cell, request := arena.Create[requestRecord](r.Cells, store.TagRequest)
@@ -83,8 +103,7 @@ func (r *Requester) submitRequest(groupCell, cell arena.Cell) {
 	r.flushGroup(groupCell)
 }
 
-func (r *Requester) unlistRequest(groupCell, cell arena.Cell) {
-	location := r.getLocation(groupCell)
+func (r *Requester) unlistRequest(location *locationRecord, cell arena.Cell) {
 	if location.getFirstUnsent() == cell {
 		location.setFirstUnsent(requestList.GetNext(r.Cells, location.requests, cell))
 	}
@@ -94,7 +113,7 @@ func (r *Requester) unlistRequest(groupCell, cell arena.Cell) {
 // resubmitRequest sends the rest of a request of which the master has kept nothing but the granted locks.
 func (r *Requester) resubmitRequest(groupCell, cell arena.Cell) {
 	r.getRequest(cell).flags &^= requestWasSent
-	r.unlistRequest(groupCell, cell)
+	r.unlistRequest(r.getLocation(groupCell), cell)
 	r.submitRequest(groupCell, cell)
 }
 
@@ -103,48 +122,50 @@ func (r *Requester) resubmitRequest(groupCell, cell arena.Cell) {
 func (r *Requester) postponeRequest(groupCell, cell arena.Cell) {
 	r.getLocation(groupCell).flags |= isBlocked
 	r.refusedGroups.Push(groupCell)
-	r.unlistRequest(groupCell, cell)
+	r.unlistRequest(r.getLocation(groupCell), cell)
 	r.submitRequest(groupCell, cell)
 }
 
 // deleteRequest frees a request and copies its second record to detail. The binding becomes its locks' parent.
 func (r *Requester) deleteRequest(cell arena.Cell, detail *requestDetail) {
-	request := r.getRequest(cell)
-	*detail = *r.getDetail(request.detail)
-	binding := r.getBinding(detail.binding)
-	if r.clearTicket(cell, request); r.replay.requests != nil {
-		r.deleteReplay(cell)
+	deleted := r.loadChain(new(requestChain), cell)
+	*detail = *deleted.detail
+	r.freeRequest(deleted)
+}
+
+func (r *Requester) freeRequest(chain *requestChain) {
+	if r.clearTicket(chain.cell, chain.request); r.replay.requests != nil {
+		r.deleteReplay(chain.cell)
 	}
-	if request.state < requestDeferred {
-		r.unlistRequest(binding.group, cell)
+	if chain.request.state < requestDeferred {
+		r.unlistRequest(chain.location, chain.cell)
 	}
-	if request.has(requestHasOwner) {
+	if chain.request.has(requestHasOwner) {
 		r.reserveCells(-WaitCells)
 	}
-	for _, lockCell := range detail.getLocks() {
+	for _, lockCell := range chain.detail.getLocks() {
 		lock := r.getLock(lockCell)
-		lock.parent = detail.binding
+		lock.parent = chain.detail.binding
 		lock.flags &^= lockHasRequest
 	}
-	r.sessions.byID[binding.session].requestCount--
-	r.requests.Remove(hashRequest(binding.session, detail.id), request.detail)
-	r.freeCell(request.detail)
-	r.freeCell(cell)
+	r.sessions.byID[chain.binding.session].requestCount--
+	r.requests.Remove(hashRequest(chain.binding.session, chain.detail.id), chain.request.detail)
+	r.freeCell(chain.request.detail)
+	r.freeCell(chain.cell)
 }
 
 // completeRequest gives the client the locks of a request that is granted in full.
-func (r *Requester) completeRequest(cell arena.Cell) {
-	request := *r.getRequest(cell)
-	var detail requestDetail
-	r.deleteRequest(cell, &detail)
-	id, locks := r.getBinding(detail.binding).session, detail.getLocks()
+func (r *Requester) completeRequest(chain *requestChain) {
+	request, detail := *chain.request, *chain.detail
+	r.freeRequest(chain)
+	id, locks := chain.binding.session, detail.getLocks()
 	r.deliverGrant(id, detail.id, request.path, locks)
-	if id == internalSession && r.getLock(locks[0]).isCarrier(r.getBinding(detail.binding)) {
+	if id == internalSession && r.getLock(locks[0]).isCarrier(chain.binding) {
 		r.grantMembers(&request, &detail)
 		return
 	}
 	if id == internalSession {
-		r.finishInternalRequest(r.getBinding(detail.binding).group)
+		r.finishInternalRequest(chain.binding.group)
 	}
 	if first := r.getLock(locks[0]); first.getMode() != request.modes[0] && first.getMode() != request.modes[keptModeIndex] {
 		first.setMode(request.modes[0]) // a conversion between PR and CW has been granted as PW
