@@ -76,7 +76,7 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	}
 	var offered *session
 	if message.OffersDelegation {
-		offered = r.getRequestSession(request)
+		offered = r.getRequestSession(&chain)
 	}
 	if r.acceptGrants(sender, &chain, message) {
 		if offered != nil {

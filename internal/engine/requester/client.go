@@ -191,14 +191,14 @@ func (r *Requester) handleWeakenRequest(id SessionID, request *wire.Request) err
 		(request.Value != nil || request.Type == wire.RequestDowngrade && request.Mode != resource.PR):
 		return fmt.Errorf("range lock %d has no value block, and no mode but PR and EX", request.Handle)
 	case request.Type == wire.RequestUnlock:
-		r.unlock(cell, request.Flags, request.Value)
+		r.unlock(cell, lock, request.Flags, request.Value)
 	case !request.Mode.IsValid() || !lock.getMode().Covers(request.Mode):
 		return fmt.Errorf("%v to %v is not a downgrade", lock.getMode(), request.Mode)
 	case lock.has(lockHasRequest | lockHasFailure):
 		return fmt.Errorf("lock %d has an unanswered conversion", request.Handle)
 	default:
 		r.Activity.Client.Count++
-		r.applyClientFlags(cell, request.Flags, request.Value)
+		r.applyClientFlags(cell, lock, request.Flags, request.Value)
 		lock.setMode(request.Mode)
 		r.markDirty(cell, lock)
 	}
@@ -206,10 +206,9 @@ func (r *Requester) handleWeakenRequest(id SessionID, request *wire.Request) err
 }
 
 // unlock releases a lock that the client holds.
-func (r *Requester) unlock(cell arena.Cell, flags wire.Flags, value *resource.Value) {
+func (r *Requester) unlock(cell arena.Cell, lock *lockRecord, flags wire.Flags, value *resource.Value) {
 	r.Activity.Client.Count++
 	r.Counters.HeldLocks--
-	lock := r.getLock(cell)
 	r.reclaim.recordRelease(lock)
 	// The release also removes a conversion from the master's queue.
 	if lock.has(lockHasRequest) {
@@ -219,13 +218,12 @@ func (r *Requester) unlock(cell arena.Cell, flags wire.Flags, value *resource.Va
 		r.detachFailure(lock)
 	}
 	lock.flags &^= lockConfirm
-	r.applyClientFlags(cell, flags, value)
+	r.applyClientFlags(cell, lock, flags, value)
 	r.releaseLock(cell, lock)
 }
 
 // applyClientFlags records the confirmation and the value change that an unlock or downgrade asks for.
-func (r *Requester) applyClientFlags(cell arena.Cell, flags wire.Flags, value *resource.Value) {
-	lock := r.getLock(cell)
+func (r *Requester) applyClientFlags(cell arena.Cell, lock *lockRecord, flags wire.Flags, value *resource.Value) {
 	lock.flags |= selectFlags(flags&wire.FlagAcknowledge != 0, lockConfirm)
 	if flags&wire.FlagInvalidate != 0 {
 		value = nil

@@ -24,9 +24,8 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 		r.sendLookup(groupCell, group, location)
 	}
 	for cell := location.getFirstUnsent(); cell != 0; {
-		request := r.getRequest(cell)
-		if !r.sendRequest(group, location, request) {
-			r.blockGroup(groupCell, location.master, r.getRequestSession(request).getRequestClass())
+		if chain := r.loadChain(new(requestChain), cell); !r.sendRequest(chain) {
+			r.blockGroup(groupCell, location.master, r.getRequestSession(chain).getRequestClass())
 			return
 		}
 		cell = requestList.GetNext(r.Cells, location.requests, cell)
@@ -39,22 +38,22 @@ func (r *Requester) flushGroup(groupCell arena.Cell) {
 }
 
 // sendRequest sends a request to its group's known master, and reports false if the link has no credit for it.
-func (r *Requester) sendRequest(group *store.Group, location *locationRecord, request *requestRecord) bool {
-	class := r.getRequestSession(request).getRequestClass()
+func (r *Requester) sendRequest(chain *requestChain) bool {
+	location, class := chain.location, r.getRequestSession(chain).getRequestClass()
 	if !r.Network.HasCredit(location.master, class) {
 		return false
 	}
 	var message peer.Acquire
-	message.Reference = getReference(group, location)
-	r.fillAcquisition(&message.Acquisition, group, request)
+	message.Reference = getReference(chain.group, location)
+	r.fillAcquisition(&message.Acquisition, chain)
 	timing := network.Awaited
 	if message.File.Index == resource.DelegationFileIndex {
 		timing = network.Lazy // it goes out with the release of the lock that earned the offer
 	}
-	if r.replay.requests == nil || !r.sendReplay(location.master, class, request, &message) {
+	if r.replay.requests == nil || !r.sendReplay(location.master, class, chain.request, &message) {
 		message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
 	}
-	request.state = requestInFlight
+	chain.request.state = requestInFlight
 	return true
 }
 
@@ -64,15 +63,14 @@ func getReference(group *store.Group, location *locationRecord) peer.Reference {
 	return peer.Reference{Hash: group.Hash, Generation: location.generation.Load()}
 }
 
-func (r *Requester) getRequestSession(request *requestRecord) *session {
-	return r.sessions.byID[r.getBinding(r.getDetail(request.detail).binding).session]
+func (r *Requester) getRequestSession(chain *requestChain) *session {
+	return r.sessions.byID[chain.binding.session]
 }
 
 // fillAcquisition puts the locks of request that are not yet granted into acquisition.
-func (r *Requester) fillAcquisition(acquisition *peer.Acquisition, group *store.Group, request *requestRecord) {
+func (r *Requester) fillAcquisition(acquisition *peer.Acquisition, chain *requestChain) {
+	request, detail, binding, group := chain.request, chain.detail, chain.binding, chain.group
 	request.flags |= requestWasSent
-	detail := r.getDetail(request.detail)
-	binding := r.getBinding(detail.binding)
 	var lock *lockRecord
 	for index := request.grantedCount; index < resource.KindCount && detail.locks[index] != 0; index++ {
 		lock = r.getLock(detail.locks[index])

@@ -51,7 +51,7 @@ func (r *Requester) supersede(groupCell arena.Cell, generation uint64) bool {
 func (r *Requester) sendLookup(groupCell arena.Cell, group *store.Group, location *locationRecord) {
 	directory, class := r.GetDirectory(group.Hash), network.Urgent
 	if location.requests != 0 {
-		class = r.getRequestSession(r.getRequest(location.requests)).getRequestClass()
+		class = r.getRequestSession(r.loadChain(new(requestChain), location.requests)).getRequestClass()
 	}
 	if r.blockWithoutCredit(groupCell, directory, class) {
 		return
@@ -68,7 +68,7 @@ func (r *Requester) sendLookup(groupCell arena.Cell, group *store.Group, locatio
 		first.flags &^= requestInLookup
 		if location.generation.Load() == 0 && !r.isReplay(first) {
 			first.flags |= requestInLookup
-			r.fillAcquisition(&message.Acquisition, group, first)
+			r.fillAcquisition(&message.Acquisition, r.loadChain(new(requestChain), location.requests))
 		}
 	}
 	r.supersede(groupCell, lookedUpGeneration)

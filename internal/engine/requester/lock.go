@@ -29,13 +29,15 @@ func (r *Requester) findOrCreateBinding(groupCell arena.Cell, owner Owner) arena
 	location := r.getLocationOf(group)
 	cell := location.bindings
 	for count := 0; cell != 0 && count < bindingSearchLimit; count++ {
-		if r.getBinding(cell).session == owner.Session && r.getOwner(cell) == owner {
+		if binding := r.getBinding(cell); binding.session == owner.Session &&
+			(!binding.hasOwner && owner.ID == 0 || r.getOwner(cell) == owner) {
 			return cell
 		}
 		cell = groupBindingList.GetNext(r.Cells, location.bindings, cell)
 	}
-	cell = r.allocateCell(store.TagBinding)
-	binding, client := r.getBinding(cell), r.sessions.byID[owner.Session]
+	cell, binding := arena.Create[bindingRecord](r.Cells, store.TagBinding)
+	r.Memory.RequesterCells++
+	client := r.sessions.byID[owner.Session]
 	binding.session, binding.group, binding.hasOwner = owner.Session, groupCell, owner.ID != 0
 	groupBindingList.PushFront(r.Cells, &location.bindings, cell)
 	sessionBindingList.PushBack(r.Cells, &client.bindings, cell)
@@ -59,7 +61,8 @@ func (r *Requester) getOwner(bindingCell arena.Cell) Owner {
 func (r *Requester) deleteBinding(cell arena.Cell) {
 	binding := *r.getBinding(cell)
 	group, client := r.Groups.Get(binding.group), r.sessions.byID[binding.session]
-	groupBindingList.Remove(r.Cells, &r.getLocationOf(group).bindings, cell)
+	location := r.getLocationOf(group)
+	groupBindingList.Remove(r.Cells, &location.bindings, cell)
 	sessionBindingList.Remove(r.Cells, &client.bindings, cell)
 	client.cellCount -= group.CountCells()
 	if binding.hasOwner {
@@ -68,7 +71,7 @@ func (r *Requester) deleteBinding(cell arena.Cell) {
 	}
 	r.freeCell(cell)
 	r.freeSessionIfUnused(binding.session)
-	if r.getLocationOf(group).bindings == 0 || r.hasInternalLocks(binding.group) {
+	if !location.has(isListedAsIdle) && (location.bindings == 0 || r.hasInternalLocks(binding.group)) {
 		r.listAsIdle(binding.group)
 	}
 }
@@ -140,9 +143,10 @@ func (r *Requester) countLock(id SessionID, lock *lockRecord, change int) {
 // deleteLock frees a lock that no master has.
 func (r *Requester) deleteLock(cell arena.Cell) {
 	lock := r.getLock(cell)
+	binding := r.getLockBinding(lock)
 	if lock.has(lockCombined) {
 		r.detachMember(cell, lock)
-	} else if lock.isCarrier(r.getLockBinding(lock)) {
+	} else if lock.isCarrier(binding) {
 		r.deleteRing(cell)
 	}
 	if r.inGroup.isActive() || r.inSession.isActive() {
@@ -153,7 +157,6 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 		r.deleteAttachments(cell, lock)
 	}
 	bindingCell := lock.parent
-	binding := r.getBinding(bindingCell)
 	r.countLock(binding.session, lock, -1)
 	links, isLast := lock.links, lock.links.Next == binding.locks
 	lockList.Remove(r.Cells, &binding.locks, cell)

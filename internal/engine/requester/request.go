@@ -86,16 +86,15 @@ func (n newRequest) addLock(index int, lockCell arena.Cell, lock *lockRecord, mo
 
 // submitRequest puts a request at the end of its group's list and sends it if it can.
 func (r *Requester) submitRequest(groupCell, cell arena.Cell) {
-	group, request := r.Groups.Get(groupCell), r.getRequest(cell)
-	location := r.getLocationOf(group)
+	chain := r.loadChain(new(requestChain), cell)
+	request, location := chain.request, chain.location
 	request.state = requestUnsent
 	location.usedAt = placement.ToShortTick(r.Now)
 	requestList.PushBack(r.Cells, &location.requests, cell)
 	if location.state != locationKnown {
 		request.path |= wire.PathFirstUse
 	} else if location.getFirstUnsent() == 0 {
-		if !location.has(isBlocked|needsPass) && r.Network.IsInService(location.master) &&
-			r.sendRequest(group, location, request) {
+		if !location.has(isBlocked|needsPass) && r.Network.IsInService(location.master) && r.sendRequest(chain) {
 			return
 		}
 		location.setFirstUnsent(cell)

@@ -102,7 +102,7 @@ func (r *Requester) ReleaseClosedSessions() {
 
 func (r *Requester) abandonLock(cell arena.Cell, lock *lockRecord) bool {
 	if lock.isHeld() {
-		r.unlock(cell, wire.FlagInvalidate, nil)
+		r.unlock(cell, lock, wire.FlagInvalidate, nil)
 	} else if lock.has(lockHasRequest) {
 		r.failRequest(lock.parent, failure{status: wire.StatusCanceled})
 	}
