@@ -75,11 +75,15 @@ func (t *Table) findFile(group arena.Cell, sought resource.File) arena.Cell {
 	for ; cell != 0; cell = t.files.GetNext(cell) {
 		file := t.getFile(cell)
 		if file.group == group && file.getIndex() == sought.Index &&
-			(file.name == 0 && len(sought.Leaf) == 0 || bytes.Equal(t.loadName(file.name), t.buildName(sought))) {
+			(file.name == 0 && len(sought.Leaf) == 0 || t.hasName(file, &sought)) {
 			break
 		}
 	}
 	return cell
+}
+
+func (t *Table) hasName(file *fileRecord, sought *resource.File) bool {
+	return bytes.Equal(t.loadName(file.name), t.buildName(*sought))
 }
 
 func (t *Table) findOrCreateFile(group arena.Cell, file resource.File) arena.Cell {
@@ -111,8 +115,7 @@ func (t *Table) CountNamedFiles(group arena.Cell) int {
 }
 
 func (t *Table) createFile(group arena.Cell, created resource.File) arena.Cell {
-	cell := t.cells.Allocate(tagFile)
-	file := t.getFile(cell)
+	cell, file := arena.Create[fileRecord](t.cells, tagFile)
 	file.group = group
 	file.lowIndex, file.flags = uint8(created.Index), fileFlags(created.Index>>8)<<indexShift
 	t.files.Insert(hashFile(group, created.Index), cell)

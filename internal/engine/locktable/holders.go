@@ -12,18 +12,21 @@ import (
 // the next weaker mode. Each insertion and removal therefore takes constant time.
 
 // findModeList returns the link to the list of mode, or to where that list belongs.
-func (t *Table) findModeList(file *fileRecord, kind resource.Kind, mode resource.Mode) *arena.Cell {
-	link := &file.locks[kind]
-	for *link != 0 && t.GetLock(*link).Mode > mode {
-		link = &t.GetLock(*link).links.Previous
+func (t *Table) findModeList(file *fileRecord, kind resource.Kind, mode resource.Mode) (link *arena.Cell) {
+	for link = &file.locks[kind]; *link != 0; {
+		first := t.GetLock(*link)
+		if first.Mode <= mode {
+			break
+		}
+		link = &first.links.Previous
 	}
 	return link
 }
 
 func (t *Table) linkHolder(file *fileRecord, cell arena.Cell, lock *Lock) {
-	if strongest := t.findStrongestMode(file, lock.Kind, 0); strongest.ConflictsWith(lock.Mode) && !file.hasRanges() {
+	if first := file.locks[lock.Kind]; first != 0 && t.GetLock(first).Mode.ConflictsWith(lock.Mode) && !file.hasRanges() {
 		panic(fmt.Sprintf("locktable: lock %d of member %d would hold %v beside %v",
-			lock.ID, lock.Owner, lock.Mode, strongest))
+			lock.ID, lock.Owner, lock.Mode, t.GetLock(first).Mode))
 	}
 	link := t.findModeList(file, lock.Kind, lock.Mode)
 	if *link == 0 || t.GetLock(*link).Mode != lock.Mode {

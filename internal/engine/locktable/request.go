@@ -53,8 +53,10 @@ func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
 		t.PrefetchLock(request.Owner, request.ID)
 	}
 	fileCell := t.findFile(request.Group, request.File)
-	if cell := t.findRequestedLock(fileCell, request); cell != 0 {
-		return cell, t.convert(cell, request)
+	if fileCell != 0 {
+		if cell := t.findRequestedLock(t.getFile(fileCell).locks[request.Kind], request); cell != 0 {
+			return cell, t.convert(cell, request)
+		}
 	}
 	outcome := Granted
 	switch {
@@ -80,16 +82,15 @@ func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
 	return cell, Queued
 }
 
-// findRequestedLock returns the lock that request repeats or converts, or zero. It
-// searches the index, which costs several cache misses, only for a resource with several locks.
-func (t *Table) findRequestedLock(fileCell arena.Cell, request *Request) arena.Cell {
-	if fileCell == 0 || t.getFile(fileCell).locks[request.Kind] == 0 {
+// findRequestedLock returns the lock that request repeats or converts, or zero. firstCell is the resource's first lock.
+// It searches the index, which costs several cache misses, only for a resource with several locks.
+func (t *Table) findRequestedLock(firstCell arena.Cell, request *Request) arena.Cell {
+	if firstCell == 0 {
 		return 0
 	}
-	cell := t.getFile(fileCell).locks[request.Kind]
-	switch first := t.GetLock(cell); {
+	switch first := t.GetLock(firstCell); {
 	case first.ID == request.ID && first.Owner == request.Owner:
-		return cell
+		return firstCell
 	case first.links == arena.Links{}:
 		return 0
 	}

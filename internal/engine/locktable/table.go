@@ -132,8 +132,7 @@ func (t *Table) GetFileIndex(lock *Lock) uint16 { return t.getFile(lock.file).ge
 
 // createLock adds a granted lock.
 func (t *Table) createLock(fileCell arena.Cell, kind resource.Kind, holder Holder, mode resource.Mode) arena.Cell {
-	cell := t.cells.Allocate(TagLock)
-	lock := t.GetLock(cell)
+	cell, lock := arena.Create[Lock](t.cells, TagLock)
 	lock.Mode, lock.Kind, lock.file = mode, kind, fileCell
 	lock.Owner, lock.ID, lock.Options = holder.Owner, holder.ID, holder.Options
 	t.locks.Insert(hashLock(holder.Owner, holder.ID), cell)
@@ -164,12 +163,12 @@ func (t *Table) deleteLock(cell arena.Cell) bool {
 		return true
 	}
 	t.countResource(file, -1)
-	if file.has(hasQueue|hasValue|hasValueReservation, kind) {
+	if file.has(hasQueue|hasValue, kind) {
 		t.storeValue(fileCell, kind, nil)
 		t.deleteQueue(fileCell, kind)
-		t.updateValueReservation(fileCell, kind)
 	}
-	if file.locks == [resource.KindCount]arena.Cell{} {
+	t.setValueReservation(file, kind, false)
+	if file.locks[resource.Meta]|file.locks[resource.Write]|file.locks[resource.Open] == 0 {
 		t.deleteFile(fileCell)
 	}
 	return false

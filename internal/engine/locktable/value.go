@@ -45,7 +45,11 @@ func (t *Table) updateValueReservation(fileCell arena.Cell, kind resource.Kind) 
 		modes := t.getQueue(fileCell, kind).getWaiterModes()
 		hasWriter = modes.Contains(resource.PW) || modes.Contains(resource.EX)
 	}
-	switch isNeeded := hasWriter && !file.has(hasValue, kind) && !file.hasRanges(); {
+	t.setValueReservation(file, kind, hasWriter && !file.has(hasValue, kind) && !file.hasRanges())
+}
+
+func (t *Table) setValueReservation(file *fileRecord, kind resource.Kind, isNeeded bool) {
+	switch {
 	case isNeeded == file.has(hasValueReservation, kind):
 	case isNeeded:
 		file.flags |= hasValueReservation << kind

@@ -59,7 +59,8 @@ func (m *Master) acquire(
 		return waitCondition{isPresent: true}
 	}
 	previousLength := m.Cells.Len()
-	answer := peer.Answer{LockAddress: getFirstAddress(message), WasParked: wasParked}
+	var answer peer.Answer // a composite literal would be built and then copied
+	answer.LockAddress, answer.WasParked = getFirstAddress(message), wasParked
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
 	case cause.lacksMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
@@ -129,7 +130,7 @@ func (m *Master) takeLocks(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) waitCondition {
 	answer.Limit = m.findExceededLimit(cell, groupCopy, acquisition)
-	var request locktable.Request // a composite literal would be built and then copied
+	var request locktable.Request
 	request.Group, request.File = cell, acquisition.File
 	request.Owner, request.Options, request.Range = owner, acquisition.Options, acquisition.Range
 	request.IsTry, request.IgnoresWaiters = acquisition.IsTry, acquisition.IgnoresWaiters

@@ -86,8 +86,13 @@ func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Fil
 
 // deleteSealIfUnused follows each change of the locks of the file with the given index.
 func (m *Master) deleteSealIfUnused(cell arena.Cell, groupCopy *Copy, fileIndex uint16) {
-	if fileIndex == resource.SealFileIndex && groupCopy.flags&isSealed != 0 && !m.Table.HasFile(cell, sealFile) &&
-		!m.IsPartial(cell) {
+	if fileIndex == resource.SealFileIndex { // this condition is inlined
+		m.deleteSealWithoutLocks(cell, groupCopy)
+	}
+}
+
+func (m *Master) deleteSealWithoutLocks(cell arena.Cell, groupCopy *Copy) {
+	if groupCopy.flags&isSealed != 0 && !m.Table.HasFile(cell, sealFile) && !m.IsPartial(cell) {
 		m.deleteSeal(cell, groupCopy)
 		if current := m.findRound(cell, groupCopy); current != nil {
 			m.retireSequence(cell, current)
