@@ -53,18 +53,18 @@ func (a *Arena) AppendChain(buffer []byte, cell Cell, length int) []byte {
 
 // IsChainEqual reports whether the chain at cell, which must have the length of data, equals data.
 func (a *Arena) IsChainEqual(cell Cell, data []byte) bool {
-	area, offset := &Get[chainRecord](a, cell, tagChain).data, 0
-	for ; len(data)-offset > chainDataSize; offset += chainPayloadSize {
+	area := &Get[chainRecord](a, cell, tagChain).data
+	for data = data[:len(data):len(data)]; len(data) > chainDataSize; data = data[chainPayloadSize:len(data):len(data)] {
 		// Three overlapping words, where the == operator would call the runtime.
 		const last = chainPayloadSize - 8
-		part, order := (*[chainPayloadSize]byte)(data[offset:offset+chainPayloadSize]), binary.LittleEndian
+		part, order := (*[chainPayloadSize]byte)(data), binary.LittleEndian
 		if order.Uint64(area[:]) != order.Uint64(part[:]) || order.Uint64(area[8:]) != order.Uint64(part[8:]) ||
 			order.Uint64(area[last:]) != order.Uint64(part[last:]) {
 			return false
 		}
 		area = &Get[chainRecord](a, Cell(order.Uint32(area[chainPayloadSize:])), tagChain).data
 	}
-	return string(area[:len(data)-offset]) == string(data[offset:])
+	return string(area[:len(data)]) == string(data)
 }
 
 // FreeChain frees the chain of length bytes at cell.

@@ -155,10 +155,17 @@ func (l *Link) Append(message []byte) {
 
 // Extend adds a message of length bytes to the output. The caller must fill the result before the next Read.
 func (l *Link) Extend(length int) []byte {
-	// The open frame ends its chunk, and so has the chunk's spare capacity.
-	if cap(l.openFrame)-len(l.openFrame) < length {
+	if !l.HasFrameCapacity(length) {
 		l.startFrame(length)
 	}
+	return l.ExtendFrame(length)
+}
+
+// HasFrameCapacity reports whether length more bytes fit into the open frame, which has its chunk's spare capacity.
+func (l *Link) HasFrameCapacity(length int) bool { return cap(l.openFrame)-len(l.openFrame) >= length }
+
+// ExtendFrame is Extend for a length for which HasFrameCapacity holds. It can be inlined.
+func (l *Link) ExtendFrame(length int) []byte {
 	start := len(l.openFrame)
 	l.openFrame = l.openFrame[:start+length]
 	l.messageEndOffset = l.sealedOffset + uint64(start+length)

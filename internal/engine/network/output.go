@@ -52,26 +52,34 @@ var timings = [peer.TypeCount]Timing{
 }
 
 // Allocate queues a message of length bytes for a member, and returns the buffer that the caller must fill at once.
-func (n *Network) Allocate(id view.MemberID, class Class, timing Timing, length int) []byte {
+func (n *Network) Allocate(id view.MemberID, class Class, timing Timing, length int) (buffer []byte) {
 	receiver := n.findMember(id)
 	if receiver == nil || receiver.isReplaced {
 		n.dropped = slices.Grow(n.dropped, length)
 		return n.dropped[:length]
 	}
 	receiver.used[class] += int32(length)
-	if receiver.link == nil {
+	switch {
+	case receiver.link == nil:
 		start := len(n.localOutput)
 		if start+length > cap(n.localOutput) {
 			n.setLocalOutput(slices.Grow(n.localOutput, length))
 		}
 		n.localOutput = n.localOutput[:start+length]
 		return n.localOutput[start:]
+	case receiver.link.HasFrameCapacity(length):
+		buffer = receiver.link.ExtendFrame(length)
+	default:
+		buffer = receiver.link.Extend(length)
 	}
-	buffer := receiver.link.Extend(length)
 	if !receiver.extendCharge(class, length) {
 		receiver.finishCharge(class)
 	}
-	if !receiver.isReady || timing == Awaited {
+	if timing == Awaited {
+		receiver.lastRequestOffset, receiver.requestedAt = receiver.link.GetMessageEndOffset(), *n.now
+		n.scheduleSilenceCheck()
+	}
+	if !receiver.isReady {
 		receiver.scheduleWrite(timing)
 	}
 	return buffer
@@ -79,12 +87,8 @@ func (n *Network) Allocate(id view.MemberID, class Class, timing Timing, length 
 
 func (m *member) scheduleWrite(timing Timing) {
 	switch {
-	case timing == Awaited:
-		m.lastRequestOffset, m.requestedAt = m.link.GetMessageEndOffset(), *m.network.now
-		m.network.scheduleSilenceCheck()
-		fallthrough
-	case timing == Paced:
-		if !m.isHeld && !m.isReady {
+	case timing == Paced || timing == Awaited:
+		if !m.isHeld {
 			m.isHeld = true
 			m.releaseHeldOutput()
 		}
