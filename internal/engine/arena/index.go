@@ -12,10 +12,18 @@ import (
 // gives to its Index.
 const IndexLinkOffset = 4
 
-const bucketSize = int(unsafe.Sizeof(Cell(0)))
+const (
+	bucketSize = int(unsafe.Sizeof(Cell(0)))
+	// Up to maxSparseBucketCount, an index has sparseBucketsPerRecord buckets for each record, so that a
+	// search rarely reads another record first. A larger one has one, because its memory matters more.
+	sparseBucketsPerRecord = 4
+	maxSparseBucketCount   = 64 << 10
+	// The first denseRecordCount records get one bucket each, since so few stay in the cache.
+	denseRecordCount = 32
+)
 
 // Index is an intrusive hash table with linear hashing: each insertion splits
-// at most one bucket, so there is no rehash pause and no second table. At its
+// at most a few buckets, so there is no rehash pause and no second table. At its
 // bucket limit it stops growing and its chains get longer.
 //
 // An Index never shrinks, and a split moves records only to a higher bucket. A
@@ -28,6 +36,7 @@ type Index struct {
 	lowMask         uint32 // the largest power of two up to len(buckets), minus 1
 	skippedBitCount int
 	recordCount     int
+	peakRecordCount int
 	cellsPerBucket  int
 	computeHash     func(Cell) uint32
 }
@@ -61,6 +70,11 @@ func (x *Index) Len() int { return x.recordCount }
 
 // CountBuckets returns the number of buckets.
 func (x *Index) CountBuckets() int { return len(x.buckets) }
+
+// GetSparseness returns the number of buckets that hold about one record, from 1 to sparseBucketsPerRecord.
+func (x *Index) GetSparseness() int {
+	return min(max(len(x.buckets)/max(x.recordCount, 1), 1), sparseBucketsPerRecord)
+}
 
 // AppendRecords appends the records of at most bucketCount buckets, from firstIndex on, to
 // cells. It walks all chains in step, so that their cache misses overlap.
@@ -124,8 +138,18 @@ func (x *Index) findBucket(hash uint32) *Cell {
 func (x *Index) Insert(hash uint32, cell Cell) {
 	x.link(hash, cell)
 	x.recordCount++
-	if x.recordCount > len(x.buckets) && len(x.buckets)*x.cellsPerBucket < x.arena.capacity {
-		x.splitBucket()
+	if x.recordCount > x.peakRecordCount || x.recordCount > len(x.buckets) {
+		x.peakRecordCount = max(x.peakRecordCount, x.recordCount)
+		x.addBuckets()
+	}
+}
+
+func (x *Index) addBuckets() {
+	bucketCount := max(x.recordCount, min((x.recordCount-denseRecordCount)*sparseBucketsPerRecord, maxSparseBucketCount))
+	for range min(bucketCount-len(x.buckets), sparseBucketsPerRecord) {
+		if len(x.buckets)*x.cellsPerBucket < x.arena.capacity {
+			x.splitBucket()
+		}
 	}
 }
 

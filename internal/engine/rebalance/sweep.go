@@ -32,7 +32,7 @@ func (r *Rebalancer) renewSearchBudget() {
 	if r.IsDraining || r.Memory.RecentRefusals >= 1 || isActive && r.isCloseToRefusal(backpressurePercent) {
 		bucketCount = urgentSearchBuckets
 	}
-	r.sweep.bucketBudget = min(bucketCount, searchPassCount*(r.Groups.CountBuckets()+store.ScanBucketCount))
+	r.sweep.bucketBudget = min(bucketCount, searchPassCount*(r.Groups.CountBuckets()/r.Groups.GetSparseness()+store.ScanBucketCount))
 }
 
 // CanSweep reports whether Sweep has work.

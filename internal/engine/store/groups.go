@@ -127,15 +127,16 @@ type Scan struct{ bucketIndex int }
 // ListNext returns the groups of the scan's next few buckets, and whether they were the last, in which case the
 // scan starts again. The next call overwrites the result. The given parts of the groups are prefetched.
 func (g *Groups) ListNext(scan *Scan, parts Parts) (cells []arena.Cell, isLast bool) {
-	g.listBuffer = g.AppendRecords(g.listBuffer[:0], scan.bucketIndex, ScanBucketCount)
+	bucketCount := ScanBucketCount * g.GetSparseness()
+	g.listBuffer = g.AppendRecords(g.listBuffer[:0], scan.bucketIndex, bucketCount)
 	g.cells.AddWork(ScanBucketCount)
 	g.prefetchParts(g.listBuffer, parts)
-	scan.bucketIndex += ScanBucketCount
+	scan.bucketIndex += bucketCount
 	if scan.bucketIndex >= g.CountBuckets() {
 		*scan = Scan{}
 	}
 	return g.listBuffer, scan.bucketIndex == 0
 }
 
-// ScanBucketCount is the number of buckets of one call of ListNext.
+// ScanBucketCount is the number of buckets of one call of ListNext. In a sparse index, several count as one.
 const ScanBucketCount = 32
