@@ -73,9 +73,14 @@ func (e *Engine) prefetchMessages(sender view.MemberID, batch []peer.Encoded) {
 	for index := range batch {
 		switch message := &batch[index]; message.Type {
 		case peer.TypeAcquire, peer.TypeRelease, peer.TypeUpdate:
-			requests = append(requests, message)
+			if e.master.Table.ShouldPrefetch() {
+				requests = append(requests, message)
+			} else if message.Type == peer.TypeAcquire {
+				hash, _, _ := message.Peek()
+				hashes, parts = append(hashes, hash), parts|store.PartCopy
+			}
 		case peer.TypeAnswer, peer.TypeReleased, peer.TypeUpdated:
-			if sender != e.node.Self { // else the request has just read the same records
+			if sender != e.node.Self && e.requester.ShouldPrefetchLocks() { // an own request has just read the same records
 				_, lockID, _ := message.Peek()
 				locks = e.requester.AppendLockID(locks, lockID)
 			}

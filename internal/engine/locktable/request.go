@@ -42,14 +42,17 @@ const (
 	Undecided
 )
 
-// A smaller index than one of minPrefetchLockCount locks is in the cache.
-const minPrefetchLockCount = 16 << 10
+// MinPrefetchLockCount is the number of locks from which their records and indexes no longer stay in the processor's cache.
+const MinPrefetchLockCount = 2 << 10
+
+// ShouldPrefetch reports whether the table has MinPrefetchLockCount locks.
+func (t *Table) ShouldPrefetch() bool { return t.locks.Len() >= MinPrefetchLockCount }
 
 // Acquire applies request. It is idempotent: a repeated request has the outcome
 // that the lock's present state implies. It tells the Listener nothing, so that
 // the caller can answer first and then call Announce with the returned lock.
 func (t *Table) Acquire(request *Request) (arena.Cell, Outcome) {
-	if t.locks.Len() >= minPrefetchLockCount {
+	if t.ShouldPrefetch() {
 		t.PrefetchLock(request.Owner, request.ID)
 	}
 	fileCell := t.findFile(request.Group, request.File)

@@ -2,10 +2,16 @@ package requester
 
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
+
+// ShouldPrefetchLocks reports whether the node has more locks than stay in the processor's cache.
+func (r *Requester) ShouldPrefetchLocks() bool {
+	return r.Counters.ClientLocks >= locktable.MinPrefetchLockCount
+}
 
 // AppendLockID prefetches a lock ID or a handle, which may be any number, and adds it to the argument of PrefetchLocks.
 func (r *Requester) AppendLockID(cells []arena.Cell, id uint32) []arena.Cell {
@@ -46,9 +52,9 @@ func (r *Requester) PrefetchRequests(requests []wire.Request) {
 	}
 	hashes, locks := make([]uint32, 0, store.BatchLength), make([]arena.Cell, 0, store.BatchLength)
 	for index := range requests {
-		if request := &requests[index]; request.Type != wire.RequestLock {
+		if request := &requests[index]; request.Type != wire.RequestLock && r.ShouldPrefetchLocks() {
 			locks = r.AppendLockID(locks, request.Handle)
-		} else if len(request.Name) <= resource.MaxNameLength {
+		} else if request.Type == wire.RequestLock && len(request.Name) <= resource.MaxNameLength {
 			r.buildKey(request)
 			r.Groups.PrefetchBucket(request.Parse.Hash)
 			hashes = append(hashes, request.Parse.Hash)
