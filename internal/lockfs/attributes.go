@@ -109,6 +109,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.withSizeLocks(from, target, func() error {
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
 			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
+			if fs.isRenameThroughAlias(&in.InHeader, target) {
+				out.Mode, timeout = out.Mode|writeBits, 0
+			}
 			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
 			return err
 		}, claimAttributes(target)...)
@@ -268,6 +271,10 @@ func (fs *fileSystem) withMetaLock(
 // Readlink implements fuse.RawFileSystem. A link's content is immutable and needs no lock.
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (content []byte, status fuse.Status) {
 	status = fs.withNode(header.NodeId, func(target *node) error {
+		if target.isDirectory() {
+			content = fs.readRetryLink(header.Pid, target)
+			return nil
+		}
 		buffer := make([]byte, unix.PathMax)
 		length, err := unix.Readlinkat(target.descriptor, "", buffer)
 		content = buffer[:max(length, 0)]

@@ -37,7 +37,6 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 			entryName: entryName{parent, name}, fs: fs, from: newCaller(cancel, &in.InHeader), in: in,
 			call: fs.calls.getCall(in.Pid), descriptor: noDescriptor,
 		}
-		fs.moves.recordChange(parent, parent)
 		err := c.openFile()
 		if c.child != nil {
 			defer fs.dropReference(c.child)

@@ -48,7 +48,6 @@ func (fs *fileSystem) createEntry(
 	create func(parent *node) error,
 ) fuse.Status {
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
-		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, header), func() error {
 			if err := fs.checkCreation(header.Caller, entryName{parent, name}); err != nil {
 				return err
@@ -86,7 +85,6 @@ func (fs *fileSystem) Symlink(
 // Link implements fuse.RawFileSystem.
 func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	link := func(parent, target *node) error {
-		fs.moves.recordChange(parent, parent)
 		return fs.withLocks(newCaller(cancel, &in.InHeader), func() error {
 			if err := fs.checkCreation(in.Caller, entryName{parent, name}); err != nil {
 				return err
@@ -127,6 +125,9 @@ func (s *source) listHiddenEntries(directory *node) (names []string, hasVisible 
 // OpenDir implements fuse.RawFileSystem.
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return fs.withNode(in.NodeId, func(target *node) error {
+		if fs.mustReopenDirectory(&in.InHeader, target) {
+			return unix.ESTALE
+		}
 		descriptor, err := unix.Open(target.getPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err == nil {
 			out.Fh = fs.addHandle(&handle{node: target, descriptor: descriptor, threadID: in.Pid})

@@ -21,7 +21,11 @@ type entry struct {
 	// parentID is the node ID in the request, which may be an alias.
 	parentID uint64
 	child    *node // nil if the name does not exist
+	// mayBeCached is false if the kernel has not had child under this name.
+	mayBeCached bool
 }
+
+func (e entry) getCachedEntry() cachedEntry { return cachedEntry{e.parentID, e.name} }
 
 // entryChange is an unlink, rmdir or rename. It needs the meta locks of its directories and files, and the name locks
 // of the files, in EX.
@@ -103,7 +107,6 @@ func (c *entryChange) run(entries ...entry) error {
 	}
 	c.entries, c.call = entries, c.fs.calls.getCall(c.from.threadID)
 	c.canRestart = c.call.getState().canRestart(names...)
-	c.fs.moves.recordChange(names[0].parent, c.getLast().parent)
 	defer c.dropChildren()
 	err := c.runWithLocks(c.apply)
 	if c.applied != nil {
@@ -122,6 +125,10 @@ func (c *entryChange) run(entries ...entry) error {
 	c.call.finish()
 	if err == nil {
 		c.fs.moves.waitForWatchers(c.from, c.entries[0].child, c.getLast().child)
+	} else if errors.Is(err, unix.ENOENT) { // The kernel drops the entries of both names.
+		for _, next := range entries {
+			c.fs.moves.restoreEntry(next.child)
+		}
 	}
 	return err
 }
@@ -220,7 +227,8 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 	for index := range c.entries {
 		next := &c.entries[index]
 		metaClaims = append(metaClaims, claimMeta(next.parent, loftlock.EX))
-		if next.child, err = c.fs.findChild(next.parent, next.name, new(unix.Statx_t)); errors.Is(err, unix.ENOENT) {
+		var stat unix.Statx_t
+		if next.child, err = c.fs.findChild(next.parent, next.name, &stat); errors.Is(err, unix.ENOENT) {
 			continue
 		} else if err != nil {
 			return nil, nil, err
@@ -230,6 +238,7 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 		} else {
 			c.children = append(c.children, next.child)
 		}
+		next.mayBeCached = c.fs.moves.mayHaveEntry(*next, stat.Nlink)
 		metaClaims = append(metaClaims, claimMeta(next.child, loftlock.EX))
 		nameClaims = append(nameClaims, claimName(next.child, loftlock.EX))
 	}
@@ -273,6 +282,9 @@ func (c *entryChange) pinNames(claims []claim) (pins pinSet, err error) {
 func (c *entryChange) getKernelView(changed entry) lookupResult {
 	if result, isFound := c.call.findLookup(changed.entryName); isFound {
 		return result
+	}
+	if !changed.mayBeCached {
+		return lookupResult{} // The kernel has used an entry that has expired and changed since.
 	}
 	return lookupResult{child: changed.child}
 }
@@ -363,17 +375,20 @@ func (c *entryChange) recordMove(from, to entry) {
 	isExact := c.isUpdatedByKernel(from) && to.parentID == to.parent.id
 	fs.mutex.Lock()
 	moved.parent, moved.name = to.parent, to.name
-	if index := slices.Index(moved.names.entries, cachedEntry{from.parentID, from.name}); index >= 0 {
-		moved.names.entries[index] = cachedEntry{to.parentID, to.name}
+	if index := slices.Index(moved.names.entries, from.getCachedEntry()); index >= 0 {
+		moved.names.entries[index] = to.getCachedEntry()
 		if moved == to.child { // Both names remain, and an exchange must not undo this.
-			moved.names.entries = append(moved.names.entries, cachedEntry{from.parentID, from.name})
+			moved.names.entries = append(moved.names.entries, from.getCachedEntry())
 		}
 	}
 	if view.child != nil && !view.isAlias {
 		view.child.location.name = to.entryName
 		if !isExact {
-			view.child.location.moveCount++
+			view.child.location.version++
 		}
+	}
+	for _, candidate := range slices.Compact([]*node{moved, view.child}) {
+		fs.moves.recordOwnRename(candidate, from.getCachedEntry(), to.getCachedEntry(), isExact)
 	}
 	fs.mutex.Unlock()
 	if moved.isDirectory() {

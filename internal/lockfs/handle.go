@@ -54,7 +54,7 @@ func (fs *fileSystem) getHandle(id uint64) *handle {
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return fs.withNode(in.NodeId, func(target *node) error {
 		if in.NodeId != target.id { // The pages of an alias are never invalidated.
-			fs.moves.settleNode(target, nil)
+			fs.moves.settleFile(target)
 			return unix.ESTALE
 		}
 		from := newCaller(cancel, &in.InHeader)

@@ -82,5 +82,6 @@ func (fs *fileSystem) keepIfTarget(descriptor int, target *node) int {
 
 // readCachedStat is readStat without a request to the file system.
 func readCachedStat(directory int, name string, stat *unix.Statx_t) error {
-	return unix.Statx(directory, name, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, stat)
+	const flags = unix.AT_EMPTY_PATH | unix.AT_SYMLINK_NOFOLLOW | unix.AT_STATX_DONT_SYNC
+	return unix.Statx(directory, name, flags, unix.STATX_BASIC_STATS, stat)
 }

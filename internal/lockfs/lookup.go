@@ -26,6 +26,8 @@ type lookup struct {
 	call *systemCall
 	// header.NodeId may be an alias of parent.
 	header *fuse.InHeader
+	// kind is read only if needsAlias depends on it.
+	kind callType
 }
 
 // Lookup implements fuse.RawFileSystem. A missing name is not cached.
@@ -37,7 +39,7 @@ func (fs *fileSystem) Lookup(
 	}
 	return fs.withDirectory(header.NodeId, func(parent *node) error {
 		call := fs.calls.getCall(header.Pid)
-		l := lookup{entryName{parent, name}, call.getState(), fs, newCaller(cancel, header), call, header}
+		l := lookup{entryName{parent, name}, call.getState(), fs, newCaller(cancel, header), call, header, callUnknown}
 		if l.restart.isFirstName(l.entryName) {
 			call.takePreparation() // The thread has locked the directory again.
 		}
@@ -92,7 +94,10 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	if result.isAlias, err = l.needsAlias(child, stat.Nlink); err != nil {
 		return err
 	}
-	if result.isAlias {
+	if result.isAlias && l.kind == callChdir {
+		fs.reportRetryLink(l.header.Caller, child, out)
+		return nil
+	} else if result.isAlias {
 		return fs.reportAlias(child, out)
 	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
@@ -111,20 +116,34 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 
 // needsAlias reports whether the kernel must get child as a separate inode, of which it caches nothing.
 func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
-	if l.header.NodeId != l.parent.id && child.isDirectory() {
+	moves, isBelowAlias := &l.fs.moves, l.header.NodeId != l.parent.id
+	var isMoving bool
+	switch {
+	case !child.isDirectory():
+		isMoving = moves.recordFileName(l.entryName, child)
+	case isBelowAlias:
 		return true, nil // The kernel would move the directory below the alias.
+	default:
+		isMoving = !moves.admitDirectory(l.from, cachedEntry{l.parent.id, l.name}, child)
 	}
-	isMoving := l.fs.moves.recordName(l.entryName, child)
-	mayBeRemoved := l.restart.removesLast && l.restart.isLastName(l.entryName)
-	if !isMoving && !mayBeRemoved || l.fs.moves.isOwnThread(l.from.threadID) {
+	if moves.isOwnThread(l.from.threadID) {
+		if isMoving && child.isDirectory() {
+			return false, errMoveDeferred
+		}
 		return false, nil
 	}
-	switch kind := readCallType(l.from.threadID); {
+	mayBeRemoved := l.restart.removesLast && l.restart.isLastName(l.entryName)
+	if !isMoving && !mayBeRemoved && !isBelowAlias {
+		return false, nil
+	}
+	l.kind = readCallType(l.from.threadID)
+	switch kind := l.kind; {
 	case mayBeRemoved && kind >= callRemove:
 		// The name may change once more, and the kernel would then mark a file as removed that still exists.
+		moves.restoreEntry(child)
 		return true, nil
-	case !isMoving || kind == callChdir: // The next lookup drops an alias, after which getcwd fails in it.
-		return false, nil
+	case !isMoving: // settleFile does not wait for a rename that has locked an alias.
+		return isBelowAlias && kind >= callRename, nil
 	case kind == callRenameNoReplace && l.lastLookup.child == child && l.lastLookup.entryName != l.entryName &&
 		l.canRestart(l.lastLookup.entryName, l.entryName) && !l.restart.isFirstName(l.entryName):
 		// The kernel would answer EEXIST, although the old name may be gone.
@@ -133,10 +152,10 @@ func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
 	case kind >= callRename:
 		// A rename whose two lookups give one inode succeeds without a request.
 		return true, nil
-	case kind == callUnknown:
-		return child.isDirectory() || linkCount == 1, nil
+	case child.isDirectory():
+		return kind == callRemove || !moves.delegateMove(child), nil
 	}
-	return child.isDirectory() && l.fs.moves.mayFailToMove(child), nil
+	return l.kind == callUnknown && linkCount == 1, nil
 }
 
 // reportEntry fills out and counts the kernel's new reference to child.
@@ -155,15 +174,6 @@ func (fs *fileSystem) reportEntry(name entryName, child *node, isLocked bool, ou
 	child.lookupCount++
 	child.isPrefetched = false
 	return nil
-}
-
-// reportAlias is reportEntry for a new alias of child.
-func (fs *fileSystem) reportAlias(child *node, out *fuse.EntryOut) error {
-	err := readAttributes(child, &out.Attr)
-	if err == nil {
-		out.NodeId = fs.addAlias(child)
-	}
-	return err
 }
 
 // limitAttributeTimeout returns zero instead of timeout if the kernel must not cache the attributes for nodeID.

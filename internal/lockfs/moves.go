@@ -2,14 +2,11 @@ package lockfs
 
 import (
 	"context"
-	"errors"
 	"path"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -21,33 +18,6 @@ import (
 // in that tree, but a lookup of its new name does. So a mount watches each directory that its kernel knows, through
 // a barrier. A node that has renamed or removed the directory publishes the new location
 // and passes the barrier, for which each watcher looks that location up on its own mountpoint.
-
-const (
-	// moveRetryInterval separates the attempts to move a directory, which fail during a local rename.
-	moveRetryInterval = 500 * time.Microsecond
-	// maxMoveAttemptCount bounds those attempts. The next lookup of the directory starts further ones.
-	maxMoveAttemptCount = 100
-	// barrierName is in no directory, so its invalidation only waits for the kernel's lock of the directory.
-	barrierName = "/"
-)
-
-// location is where the kernel has a node. fileSystem.mutex guards it.
-type location struct {
-	// name is from the last lookup or local rename, and previousParent is the directory that it has replaced.
-	name           entryName
-	previousParent *node
-	// moveCount counts the changes of name that the kernel has not made itself. Until settledCount reaches it, a
-	// system call may hold the node under an earlier name.
-	moveCount, settledCount uint64
-	isSettling              bool
-
-	// The other fields are for directories.
-	watch *directoryWatch
-	// ownLocation is the last published location, if the kernel has made that move itself.
-	ownLocation string
-	// lastChangeTime is when a request last came with the kernel's exclusive lock of the directory.
-	lastChangeTime time.Time
-}
 
 // directoryWatch is the barrier of one directory.
 type directoryWatch struct {
@@ -61,93 +31,8 @@ type directoryWatch struct {
 type moveTracker struct {
 	fs         *fileSystem
 	mountpoint string
-	// ownThreads has the IDs of the threads that are in lookUpPath.
-	ownThreads sync.Map
-	// lastMoveTime is when a rename between two directories last began. fileSystem.mutex guards it.
-	lastMoveTime time.Time
-}
-
-func (t *moveTracker) isOwnThread(threadID uint32) bool {
-	_, isFound := t.ownThreads.Load(threadID)
-	return isFound
-}
-
-// recordChange notes a request for which the kernel has locked two directories, which may be the same.
-func (t *moveTracker) recordChange(first, second *node) {
-	now := time.Now()
-	t.fs.mutex.Lock()
-	defer t.fs.mutex.Unlock()
-	first.location.lastChangeTime, second.location.lastChangeTime = now, now
-	if first != second {
-		t.lastMoveTime = now
-	}
-}
-
-// mayFailToMove reports whether local calls compete for the locks that the kernel needs to give directory a new
-// parent. The kernel only tries those locks, and otherwise fails the lookup with ESTALE.
-func (t *moveTracker) mayFailToMove(directory *node) bool {
-	t.fs.mutex.Lock()
-	defer t.fs.mutex.Unlock()
-	previous := directory.location.previousParent
-	return time.Since(t.lastMoveTime) < conflictTimeout ||
-		previous != nil && time.Since(previous.location.lastChangeTime) < conflictTimeout
-}
-
-// recordName notes that a lookup has found child at name, and reports whether the kernel may have it elsewhere.
-func (t *moveTracker) recordName(name entryName, child *node) (isMoving bool) {
-	t.fs.mutex.Lock()
-	defer t.fs.mutex.Unlock()
-	current := &child.location
-	if child.lookupCount > 0 && current.name != name {
-		if current.name.parent != name.parent {
-			current.previousParent = current.name.parent
-		}
-		current.name = name
-		current.moveCount++
-	}
-	isMoving = child.lookupCount > 0 && current.moveCount != current.settledCount
-	if isMoving && !current.isSettling {
-		current.isSettling = true
-		go func() {
-			t.settleNode(child, func() (string, bool) { return t.getPath(nil, child) })
-			t.fs.mutex.Lock()
-			defer t.fs.mutex.Unlock()
-			current.isSettling = false
-		}()
-	}
-	return isMoving
-}
-
-// settleNode moves a directory to the result of getPath, and waits for the calls that may hold target elsewhere.
-func (t *moveTracker) settleNode(target *node, getPath func() (relativePath string, isKnown bool)) {
-	fs := t.fs
-	for range maxMoveAttemptCount {
-		fs.mutex.Lock()
-		previous := target.location
-		fs.mutex.Unlock()
-		if target.isDirectory() {
-			relativePath, isKnown := getPath()
-			if !isKnown {
-				return
-			}
-			if err := t.lookUpPath(target, relativePath); errors.Is(err, unix.ESTALE) {
-				time.Sleep(moveRetryInterval)
-				continue
-			} else if err != nil {
-				return
-			}
-		}
-		fs.runBlockingCall(func() { _ = fs.kernel.InvalidateEntry(previous.name.parent.id, barrierName) })
-		fs.mutex.Lock()
-		isUnchanged := target.location.moveCount == previous.moveCount
-		if isUnchanged {
-			target.location.settledCount, target.location.previousParent = previous.moveCount, nil
-		}
-		fs.mutex.Unlock()
-		if isUnchanged {
-			return
-		}
-	}
+	// ownLookups has the *ownLookup of each thread that is in lookUpPath.
+	ownLookups sync.Map
 }
 
 // getPath returns the last known path of target below ancestor, or below the root if that is nil.
@@ -158,34 +43,6 @@ func (t *moveTracker) getPath(ancestor, target *node) (relativePath string, isKn
 		relativePath = path.Join(target.name, relativePath)
 	}
 	return relativePath, target == ancestor || ancestor == nil && target.parent == nil
-}
-
-// lookUpPath resolves relativePath on the mountpoint, and returns ENOENT unless that gives directory.
-func (t *moveTracker) lookUpPath(directory *node, relativePath string) (err error) {
-	var user credentials
-	t.fs.mutex.Lock()
-	if watch := directory.location.watch; watch != nil {
-		user = watch.user
-	}
-	t.fs.mutex.Unlock()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	threadID := uint32(unix.Gettid())
-	t.ownThreads.Store(threadID, nil)
-	defer t.ownThreads.Delete(threadID)
-	var stat unix.Statx_t
-	t.fs.runBlockingCall(func() {
-		if err = t.fs.lifetime.Err(); err == nil {
-			err = user.run(func() error {
-				return readCachedStat(unix.AT_FDCWD, path.Join(t.mountpoint, relativePath), &stat)
-			})
-		}
-	})
-	// Another device means that the directory is a mountpoint.
-	if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == t.fs.mountDevice && stat.Ino != directory.inode {
-		return unix.ENOENT
-	}
-	return err
 }
 
 func (t *moveTracker) getBarrier(directory *node) barrier {
@@ -251,18 +108,7 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 	if isOwnMove || !isKnown || ctx.Err() != nil {
 		return
 	}
-	t.fs.entries.runWithDirectoryLocks(func() {
-		if ancestor != nil {
-			t.settleNode(directory, func() (string, bool) {
-				ancestorPath, isKnown := t.getPath(nil, ancestor)
-				return path.Join(ancestorPath, path.Join("/", pathBelow)), isKnown
-			})
-		}
-		// If the directory is removed, this lookup makes the kernel drop it.
-		if lastPath, isKnown := t.getPath(nil, directory); isKnown {
-			_ = t.lookUpPath(directory, lastPath)
-		}
-	})
+	t.fs.entries.runWithDirectoryLocks(func() { t.settleDirectory(directory, entryName{ancestor, pathBelow}) })
 }
 
 func (t *moveTracker) getMailbox(directory *node) mailbox {

@@ -41,6 +41,7 @@ func TestNamespace(t *testing.T) {
 	runSubtests(t, newNamespaceFixture(t), map[string]func(*fixture){
 		"SingleSuccess":        testSingleSuccess,
 		"RandomChanges":        testRandomChanges,
+		"MovingDirectories":    testMovingDirectories,
 		"OpenOrCreate":         testOpenOrCreate,
 		"RepeatedReplacement":  testRepeatedReplacement,
 		"RemovedOpenFile":      testRemovedOpenFile,

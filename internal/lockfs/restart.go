@@ -96,6 +96,17 @@ func (t *callTable) deleteIdleCalls(isWaiting map[uint32]bool) {
 	}
 }
 
+// listReceivers returns the threads whose last lookup is selected.
+func (t *callTable) listReceivers(isSelected func(lookupResult) bool) (replies []entryReply) {
+	for key, value := range t.byThreadID.Range {
+		threadID, _ := key.(uint32)
+		if call, _ := value.(*systemCall); isSelected(call.getState().lastLookup) {
+			replies = append(replies, entryReply{threadID: threadID})
+		}
+	}
+	return replies
+}
+
 func (c *systemCall) recordLookup(result lookupResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -124,6 +135,13 @@ func (c *systemCall) findLookup(name entryName) (result lookupResult, isFound bo
 		}
 	}
 	return result, false
+}
+
+// hasAliasOf reports whether one of the thread's last lookups has given an alias of target.
+func (c *systemCall) hasAliasOf(target *node) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.lookups[:], func(result lookupResult) bool { return result.isAlias && result.child == target })
 }
 
 // callState is a copy of what a lookup needs from a systemCall.
@@ -233,6 +251,8 @@ const (
 	callUnknown callType = iota
 	callOther
 	callChdir
+	// callOpen is an open without O_CREAT.
+	callOpen
 	// callCreate is an open with O_CREAT.
 	callCreate
 	callRemove
@@ -261,6 +281,7 @@ func readCallType(threadID uint32) callType {
 		if hasFlag(openFlagsIndex, unix.O_CREAT) {
 			return callCreate
 		}
+		return callOpen
 	case unix.SYS_RENAMEAT2:
 		if hasFlag(renameFlagsIndex, unix.RENAME_NOREPLACE) {
 			return callRenameNoReplace

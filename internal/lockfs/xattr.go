@@ -12,13 +12,13 @@ import (
 
 // readExtendedAttributes runs read, which returns a length, under the meta lock.
 func (fs *fileSystem) readExtendedAttributes(
-	cancel <-chan struct{}, header *fuse.InHeader, read func(path string) (int, error),
+	cancel <-chan struct{}, header *fuse.InHeader, read func(target *node) (int, error),
 ) (length uint32, status fuse.Status) {
 	status = fs.withMetaLock(cancel, header, loftlock.PR, func(target *node) error {
 		fs.mutex.Lock()
 		target.cache.hasAttributes[metaSlot] = true // The kernel caches access control lists.
 		fs.mutex.Unlock()
-		readLength, err := read(target.getPath())
+		readLength, err := read(target)
 		length = uint32(max(readLength, 0))
 		return err
 	})
@@ -35,9 +35,12 @@ func (fs *fileSystem) GetXAttr(
 	if key, isVirtual := strings.CutPrefix(name, virtualAttributePrefix); isVirtual {
 		return fs.getVirtualAttribute(newCaller(cancel, header), header.NodeId, key, value)
 	}
-	return fs.readExtendedAttributes(cancel, header, func(path string) (int, error) {
+	return fs.readExtendedAttributes(cancel, header, func(target *node) (int, error) {
+		path := target.getPath()
 		length, err := unix.Getxattr(path, name, value)
 		switch {
+		case err == nil && name == accessACLName && fs.isRenameThroughAlias(header, target):
+			return length, fs.grantWriteInACL(header.NodeId, value[:min(length, len(value))])
 		case !errors.Is(err, unix.EOPNOTSUPP):
 		case name == accessACLName:
 			return fs.readCallerACL(header, path, value)
@@ -74,7 +77,7 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 // ListXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, names []byte) (uint32, fuse.Status) {
 	return fs.readExtendedAttributes(cancel, header,
-		func(path string) (int, error) { return unix.Listxattr(path, names) })
+		func(target *node) (int, error) { return unix.Listxattr(target.getPath(), names) })
 }
 
 // SetXAttr implements fuse.RawFileSystem.

@@ -1,0 +1,101 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// Each name is an empty directory or missing, and the directories keep changing their parents.
+func testMovingDirectories(f *fixture) {
+	rename := func(first, second string) error { return os.NewSyscallError("rename", unix.Rename(first, second)) }
+	calls := []func(first, second string) error{
+		rename, rename, rename,
+		func(path, _ string) error { return os.Mkdir(path, 0o755) },
+		func(path, _ string) error { return os.Mkdir(path, 0o755) },
+		func(path, _ string) error { return os.NewSyscallError("rmdir", unix.Rmdir(path)) },
+		func(path, _ string) error { return os.NewSyscallError("chdir", unix.Chdir(path)) },
+		func(path, _ string) error { return os.NewSyscallError("open", openAndClose(path, unix.O_DIRECTORY)) },
+		func(path, _ string) error { return os.NewSyscallError("lstat", unix.Lstat(path, new(unix.Stat_t))) },
+	}
+	names := []string{"a/1", "a/2", "b/1", "c/1"}
+	f.check(errors.Join(runThreads(f.createTree("a/", "b/", "c/"), func(path string, threadIndex int) (err error) {
+		runtime.LockOSThread() // The thread gets its own working directory, and ends with the goroutine.
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return err
+		}
+		random := rand.New(rand.NewPCG(uint64(*firstSeed), uint64(threadIndex)))
+		for round := 0; round < 40**namespaceRoundCount && err == nil; round++ {
+			err = calls[random.IntN(len(calls))](path+names[random.IntN(len(names))], path+names[random.IntN(len(names))])
+			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EEXIST) {
+				err = nil
+			}
+		}
+		return errors.Join(err, unix.Chdir("/"))
+	})...))
+}
+
+// A rename in the source gives the state in which a mount has not followed another node's rename yet.
+func TestCallsBeforeMoveIsFollowed(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("a mount for other users needs root")
+	}
+	f := newFixture(t, localcluster.Options{}, "--allow-other")
+	f.check(errors.Join(os.Chmod(filepath.Dir(f.source), 0o755), os.Chmod(f.source, 0o755)))
+	moveDirectory := func(f *fixture) (path string, opened *os.File) {
+		path = f.createTree("a/old/protected/", "a/old/public/", "b/")[0]
+		f.check(errors.Join(os.Chmod(path, 0o755), os.Chmod(path+"a/old", 0o777), os.Chmod(path+"a/old/public", 0o777)))
+		opened = f.openFile(path+"a/old", unix.O_DIRECTORY)
+		sourcePath := filepath.Join(f.source, filepath.Base(path))
+		f.check(os.Rename(sourcePath+"/a/old", sourcePath+"/b/new"))
+		return path, opened
+	}
+	renameAsUser := func(oldPath, newPath string) error {
+		user := credentials{}
+		user.Uid, user.Gid = 100, 200
+		return user.run(func() error { return syscall.Rename(oldPath, newPath) })
+	}
+	readPath := func(f *fixture, opened *os.File) string {
+		path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", opened.Fd()))
+		f.check(err)
+		return path
+	}
+	runSubtests(t, f, map[string]func(*fixture){
+		"RenameWithinParent": func(f *fixture) {
+			path, _ := moveDirectory(f)
+			f.check(renameAsUser(path+"b/new/protected", path+"b/new/renamed"))
+		},
+		"RenameToOtherParent": func(f *fixture) {
+			path, _ := moveDirectory(f)
+			f.expectError("rename", renameAsUser(path+"b/new/protected", path+"b/new/public/moved"), unix.EACCES)
+		},
+		"Chdir": func(f *fixture) {
+			path, _ := moveDirectory(f)
+			f.runScript(fmt.Sprintf(`test "$(env -C %q sh -c 'ls "$0"; readlink /proc/self/cwd' %[1]q)" = %[1]q`, path+"b/new/public"))
+		},
+		"Open": func(f *fixture) {
+			path, first := moveDirectory(f)
+			second := f.openFile(path+"b/new", unix.O_DIRECTORY)
+			clustertest.WaitUntil(f, "the directory is moved", func() bool { return readPath(f, first) == path+"b/new" })
+			if actual := readPath(f, second); actual != path+"b/new" {
+				f.Errorf("the new descriptor has the path %q: expected %q", actual, path+"b/new")
+			}
+		},
+		"ChdirBelowCoveredPath": func(f *fixture) {
+			path, _ := moveDirectory(f)
+			f.runScript(fmt.Sprintf(`top=%q; cd "$top/b"; mount -t tmpfs tmpfs "$top"; trap 'umount -l "$top"' EXIT
+				test "$(env -C new readlink /proc/self/cwd)" = "${top}b/new"`, path), "mount")
+		},
+	})
+}
