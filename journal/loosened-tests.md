@@ -170,3 +170,4 @@ The engine simulator's new exemptions were judged by reading, except for the fir
 | A third mutation no longer matched the source | Updated |
 | The engine's tests allow demotion, and the recorded costs rose by 0.6 to 1.3% | Right: that is the daemon's configuration. The tolerance is the same |
 | Tests start their mounts from a permanent thread | No assertion changed |
+| Two tests of a restarted only voter take their timeouts from the phase of the epoch period | Its two views take 2 to 4 s by that phase, so the fixed 3 and 4 s held only for some seeds. The limit is now 0.1 s after the second period begins |

@@ -26,6 +26,27 @@ The database now records its own inode and birth time, which needs no further `f
 change time of a marker file, so no time window remains. A directory that was renamed back lowered sequence numbers even with a
 correct clock. The mirror now exposes it.
 
-What remains needs a wall clock that is behind the epoch, and a restore that looks like a power loss: a machine's snapshot, or a file of the
-same run that is overwritten in place before a reboot. Refusing to serve after every such power loss would stop clusters with a dead
-clock battery. An offset that ties a `recover --min-epoch` to the clock was rejected too: a later `recover` from an empty disk would not know it.
+## Snapshots with a clock behind the epoch
+
+A snapshot looks like a power loss. With an unusable clock the voters skipped 256 epochs, so a second restore of one snapshot repeated the
+epochs of the first. Waiting for the clock and an offset had both been rejected, for their cost in availability. That traded a right answer for time.
+
+| Case | Information | Rule |
+|---|---|---|
+| The clock is behind the stored epoch | The disk | Wait for the clock, after a reboot too. A dead clock battery costs the time until the clock is set |
+| `recover --min-epoch` has put the epoch ahead for years | The recovery | It stores an offset that makes the clock usable. Every node keeps it, or a second `recover` on a node that does not vote would miss a skip |
+| The clock is restored with the disks | Nodes that were not restored | The voters ask 16 of them for their epochs. Before, such a node raised the epoch only when it joined |
+| A directory is renamed back with its socket | Its change time, which then differs from its modification time | It counts as after a power loss. So does a renamed ancestor or a replaced symbolic link |
+
+A rename does not count as a copy, because a `chmod` of the directory beside a new file in its parent looks the same, and a copy loses its clients' locks.
+
+No information exists anywhere in these cases, so sequence numbers can repeat:
+
+- The disk and the clock of every node that has seen the later epochs are restored together. The machines are then in a state that they have been in before.
+- Every disk that knows an offset is lost, or is restored to before its `recover`. Only the operator can supply `--min-epoch` again.
+
+In these it exists but is out of reach:
+
+- The voters' clocks are restored, and the nodes that know better are off or not among the 16. Waiting for every member would let one dead machine stop each restart.
+- In one boot, the mirror and the data directory go back by a mount, or by a rename after which a file is created in the renamed directory, and no other
+  node answers. Only the displaced directory has the later state, and nothing names its path. Skipping epochs at every start would cover it, but adds 2 to 4 s to each restart of an only voter.

@@ -28,4 +28,5 @@ failure, or while it has a predecessor. With those rules together, every cell is
 ## Checks
 
 1,500 seeds of random faults completed 14,396 successions without a violated invariant, before the crash loop rule. One seed did not resume for another
-reason: an only voter resumed alone, below a term that its previous daemon had reserved at a witness.
+reason: an only voter resumed alone, below a term that its previous daemon had reserved at a witness, which then rejected its updates. The voter
+now stores that term before it sends it (`TestOnlyVoterResumesAboveItsReservedTerm`).

@@ -24,6 +24,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/runner"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
@@ -186,6 +187,9 @@ func (d *Daemon) openResources() (err error) {
 		return err
 	}
 	d.addCleanup(func() { d.logCloseError(directoryLock.Close()) })
+	if err := store.DetectRename(d.config.DataDirectory); err != nil {
+		return err
+	}
 	if d.registry, err = registry.Open(d.config.DataDirectory, d.incarnation); err != nil {
 		return err
 	}

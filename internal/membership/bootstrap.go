@@ -111,29 +111,38 @@ type RecoverConfig struct {
 // NewRecoveredState returns the disk contents with which config.Self starts a
 // new generation of the cluster. stored is the node's present state, or nil.
 func NewRecoveredState(stored *store.State, config RecoverConfig, wallTime time.Time) (*store.State, error) {
-	if _, isPlausible := getEpochFloor(wallTime); !isPlausible {
+	floor, isPlausible := getEpochFloor(wallTime)
+	if !isPlausible {
 		return nil, fmt.Errorf("the wall clock reads %s, which gives no safe epoch: set it first",
 			wallTime.Format(time.RFC3339))
 	}
-	epoch := config.MinEpoch
+	epoch, offset := config.MinEpoch, uint32(0)
 	if stored != nil {
 		if err := stored.CheckOwner(config.Self.Node); err != nil {
 			return nil, err
 		}
 		config.ClusterID = cmp.Or(stored.ClusterID, config.ClusterID)
-		epoch = max(epoch, stored.Epoch, stored.Generation+1)
+		epoch, offset = max(epoch, stored.Epoch, stored.Generation+1), stored.EpochOffset
 		if stored.Log != nil && stored.Log.State != nil {
 			epoch = max(epoch, stored.Log.State.Epoch)
 		}
 	}
-	if epoch >= view.MaxEpoch-2*recoveryEpochMargin {
-		return nil, fmt.Errorf("epoch %d is too close to the limit of %d", epoch, view.MaxEpoch)
+	if max(epoch, floor+offset) >= maxEpochFloor {
+		return nil, fmt.Errorf("epoch %d is too close to the limit of %d", max(epoch, floor+offset), view.MaxEpoch)
 	}
-	epoch = boundLostEpochs(wallTime, epoch, recoveryEpochMargin)
-	return newStoredState(BootstrapConfig{
+	limit, isUsable := getEpochLimit(wallTime, offset, epoch)
+	if epoch = max(epoch, limit); !isUsable {
+		epoch += recoveryEpochMargin
+		offset += epoch - limit
+	}
+	recovered, err := newStoredState(BootstrapConfig{
 		ClusterID: config.ClusterID, Node: config.Self.Node, Voters: []replicated.Peer{config.Self},
 		VoterCount: cmp.Or(config.VoterCount, 3), GroupDigits: config.GroupDigits, ShardCount: config.ShardCount,
 	}, epoch, epoch)
+	if err == nil {
+		recovered.EpochOffset = offset
+	}
+	return recovered, err
 }
 
 // Recover restores service after the voters' state is lost for good. It makes

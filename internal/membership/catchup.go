@@ -49,6 +49,9 @@ type catchUp struct {
 
 	// diskCheck is set while the best log says that this node was the only voter.
 	diskCheck *diskCheck
+	// pendingAddresses have not answered pollEpochs, which waits for them until pollDeadline.
+	pendingAddresses []string
+	pollDeadline     time.Duration
 
 	queryTime    time.Duration
 	queryBackoff backoff
@@ -251,12 +254,36 @@ func (c *catchUp) advance() {
 		return
 	}
 	if c.mayHaveLostViews() {
-		c.raiseSavedEpoch(boundLostEpochs(c.config.GetWallTime(), c.getKnownEpoch(),
-			getResumeEpochMargin(c.best.State)))
+		epoch, isUsable := c.boundLostEpochs(c.getKnownEpoch())
+		if !isUsable || c.diskCheck == nil && !c.pollEpochs() {
+			return
+		}
+		c.raiseSavedEpoch(epoch)
 	}
 	adopted := *c.best
 	adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
 	c.startReplica(&adopted)
+}
+
+// pollEpochs asks the seeds and members that do not vote for their epochs, which expose a clock that was restored
+// together with the voters' disks. It reports whether all have answered or the poll has timed out.
+func (c *catchUp) pollEpochs() bool {
+	const maxPolledCount = 16 // Each query may cost a TLS handshake.
+	if c.pollDeadline == 0 {
+		c.pollDeadline = c.now + c.timing.heartbeat
+		addresses, voters := c.listWitnesses(), c.listVoters()
+		for index := range c.best.State.Members {
+			addresses = append(addresses, c.best.State.Members[index].Address)
+		}
+		for _, address := range addresses {
+			isVoter := slices.ContainsFunc(voters, func(v replicated.Voter) bool { return v.Address == address })
+			if !isVoter && len(c.pendingAddresses) < maxPolledCount && !slices.Contains(c.pendingAddresses, address) {
+				c.pendingAddresses = append(c.pendingAddresses, address)
+			}
+		}
+		c.queryNow()
+	}
+	return len(c.pendingAddresses) == 0 || c.now >= c.pollDeadline
 }
 
 // canTrustOwnDisk reports whether this voter's disk counts like another voter's answer.
@@ -269,6 +296,10 @@ func (c *catchUp) handleWitnessReport(message *Message) {
 	if reported := message.WitnessReport.Record.Position; reported.Compare(c.witnessedPosition) > 0 {
 		c.witnessedPosition = reported
 	}
+	c.raiseSavedEpoch(message.WitnessReport.Epoch)
+	c.pendingAddresses = slices.DeleteFunc(c.pendingAddresses, func(address string) bool {
+		return address == message.WitnessReport.Address
+	})
 	if c.diskCheck != nil {
 		c.diskCheck.handleReport(message)
 	}
@@ -307,13 +338,18 @@ func (c *catchUp) runTimers() {
 		c.catchUp = nil
 		return
 	}
+	if c.diskCheck != nil {
+		c.diskCheck.sendStoredReservation()
+	}
 	if c.now >= c.queryTime {
 		if c.advance(); c.catchUp != c {
 			return
 		}
 		c.queryTime = c.now + c.queryBackoff.takeDelay(c.timing.retry, c.timing.renewal)
-		if c.now < c.trustTime {
-			c.queryTime = min(c.queryTime, c.trustTime)
+		for _, deadline := range []time.Duration{c.trustTime, c.pollDeadline} {
+			if c.now < deadline {
+				c.queryTime = min(c.queryTime, deadline)
+			}
 		}
 		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters()}
 		queried := []replicated.Peer{}
@@ -323,13 +359,7 @@ func (c *catchUp) runTimers() {
 				c.sendToNode(v.Peer, Message{LogQuery: query})
 			}
 		}
-		if c.diskCheck != nil && c.hasOwnLog() {
-			c.diskCheck.sendQueries()
-		} else if c.provenance >= store.ProvenanceClosed {
-			for _, address := range c.listWitnesses() {
-				c.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: &witnessQuery{}})
-			}
-		}
+		c.sendWitnessQueries()
 		if c.diskCheck != nil || replicated.FindVoter(query.Voters, c.self.ID) == nil {
 			for _, peer := range c.member.listSearchTargets() {
 				c.send(&Message{To: peer, LogQuery: query})
@@ -337,6 +367,20 @@ func (c *catchUp) runTimers() {
 		}
 	}
 	c.wakeAt(c.queryTime)
+}
+
+func (c *catchUp) sendWitnessQueries() {
+	if c.diskCheck != nil && c.hasOwnLog() {
+		c.diskCheck.sendQueries()
+		return
+	}
+	addresses := c.pendingAddresses
+	if c.provenance >= store.ProvenanceClosed {
+		addresses = slices.Concat(addresses, c.listWitnesses())
+	}
+	for _, address := range addresses {
+		c.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: &witnessQuery{}})
+	}
 }
 
 func (c *catchUp) describeWait() string {
@@ -378,16 +422,22 @@ func (m *Machine) handleLogQuery(message *Message) {
 	m.considerAppointment(replicated.FindVoterOfNode(query.Voters, m.config.Node), query.Voters)
 	if m.replica != nil {
 		m.replica.raiseTermForCatchUp(message)
-	} else if m.idleLog != nil && m.idleLog.Term < query.MinTerm {
-		raised := *m.idleLog
-		raised.Term, raised.Vote = query.MinTerm, 0
-		m.idleLog = &raised
-		m.disk.requestWrite()
-		if m.catchUp != nil {
-			m.catchUp.considerLog(m.idleLog)
-		}
+	} else if m.raiseIdleTerm(query.MinTerm) && m.catchUp != nil {
+		m.catchUp.considerLog(m.idleLog)
 	}
 	m.logQueries[message.From.Node] = message
+}
+
+// raiseIdleTerm stores term in idleLog, and reports whether that exists and had a lower one.
+func (m *Machine) raiseIdleTerm(term uint64) bool {
+	if m.idleLog == nil || m.idleLog.Term >= term {
+		return false
+	}
+	raised := *m.idleLog
+	raised.Term, raised.Vote = term, 0
+	m.idleLog = &raised
+	m.disk.requestWrite()
+	return true
 }
 
 // catchUpElection is the latest election that the catch-up of one node has caused.

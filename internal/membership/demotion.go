@@ -118,7 +118,7 @@ func (c *coordinator) canCommitOptionalChange(d *draft) bool {
 		latest := c.sessions[member.ID].renewal
 		return latest != nil && latest.HasDiskFault
 	}
-	limit, isUsable := getEpochLimit(c.config.GetWallTime(), d.Epoch)
+	limit, isUsable := getEpochLimit(c.config.GetWallTime(), c.epochOffset, d.Epoch)
 	return isUsable && d.getNextEpoch()+reservedEpochCount <= limit && c.hasRecentQuorum() &&
 		!slices.ContainsFunc(d.Voters, hasDiskFault)
 }

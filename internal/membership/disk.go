@@ -36,7 +36,7 @@ func (m *Machine) startWrite() {
 	}
 	d.isWriting, d.startedSerial, d.startTime = true, d.requestedSerial, m.now
 	m.output.Write = &store.State{
-		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation,
+		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation, EpochOffset: m.epochOffset,
 		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
 		Witness: m.witness, Log: m.exportLog(), Provenance: m.provenance,
 	}

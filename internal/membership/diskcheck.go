@@ -11,19 +11,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
-const (
-	// resumeTermMargin exceeds the terms that an only voter can have started without any node hearing of them.
-	resumeTermMargin = 1 << 10
-	// resumeEpochMargin, plus two for each member, exceeds the epochs that it can have lost undetected.
-	resumeEpochMargin = 1 << 8
-)
+// resumeTermMargin exceeds the terms that an only voter can have started without any node hearing of them.
+const resumeTermMargin = 1 << 10
 
 // diskCheck is the part of a catch-up that decides whether an only voter may resume from its log:
 //
 //  1. A read quorum of its witnesses and every live member in the log report
 //     their positions. A later one than the log's shows that the disk is old.
 //  2. The same nodes store the log's position, and a term and an epoch above
-//     all reported ones, and reject late messages from lower terms.
+//     all reported ones, and reject late messages from lower terms. The voter
+//     stores the term first, since its next incarnation may resume without them.
 //
 // The log may still lack changes that no surviving node has seen. None of those
 // admitted another node that has learned of it. findClientWaitCondition covers the
@@ -39,6 +36,8 @@ type diskCheck struct {
 	seedNodes map[string]uint32
 	// query is empty in step 1.
 	query witnessQuery
+	// reservationSerial is the disk write that step 2 waits for, or zero.
+	reservationSerial uint64
 	// laterNode has reported a later position, if it is not zero.
 	laterNode uint32
 	// leaseExpiryTime follows the end of every lease of this node's earlier incarnations.
@@ -51,10 +50,6 @@ type resumption struct {
 	isAlone bool
 	// expiredIncarnations had no lease, so a lost change may have released their locks.
 	expiredIncarnations []uint64
-}
-
-func getResumeEpochMargin(s *replicated.State) uint32 {
-	return resumeEpochMargin + 2*uint32(len(s.Members))
 }
 
 func newDiskCheck(m *Machine, log *store.Log) *diskCheck {
@@ -96,6 +91,9 @@ func (d *diskCheck) listMissing() (members []replicated.Peer, witnesses []string
 }
 
 func (d *diskCheck) sendQueries() {
+	if d.reservationSerial != 0 {
+		return
+	}
 	members, witnesses := d.listMissing()
 	query := d.query
 	for _, peer := range members {
@@ -126,12 +124,24 @@ func (d *diskCheck) advance() {
 		term, epoch = max(term, message.WitnessReport.Record.ReservedTerm), max(epoch, message.WitnessReport.Epoch)
 	}
 	if d.provenance != store.ProvenanceCurrent {
-		epoch = boundLostEpochs(d.config.GetWallTime(), epoch, getResumeEpochMargin(d.state))
+		var isUsable bool
+		if epoch, isUsable = d.boundLostEpochs(epoch); !isUsable {
+			return
+		}
 	}
 	d.query = witnessQuery{
 		Record: store.WitnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch,
 	}
-	d.sendQueries()
+	d.raiseIdleTerm(d.query.Record.ReservedTerm)
+	d.reservationSerial = d.disk.requestedSerial
+}
+
+// sendStoredReservation sends the queries of step 2 once this voter's disk has their term.
+func (d *diskCheck) sendStoredReservation() {
+	if d.reservationSerial != 0 && d.disk.durableSerial >= d.reservationSerial {
+		d.reservationSerial = 0
+		d.sendQueries()
+	}
 }
 
 // hasWriteQuorum counts nodes, since several seeds can be names of one.

@@ -14,6 +14,9 @@ import (
 //
 //  1. No view gets an epoch above the limit, which rises with the wall clock.
 //  2. Voters that cannot show that their disks are current skip to the limit.
+//     If their clock is behind a known epoch, there is no limit, and they wait.
+//
+// A recovery at an epoch above the limit raises the limit by an offset, which every node of that generation stores.
 
 // epochOrigin is the wall time at which the epoch floor is zero.
 var epochOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -41,30 +44,27 @@ func getEpochFloor(wallTime time.Time) (floor uint32, isPlausible bool) {
 }
 
 // getEpochLimit returns the limit at wallTime, and false if the clock is implausible or is behind knownEpoch.
-func getEpochLimit(wallTime time.Time, knownEpoch uint32) (limit uint32, isUsable bool) {
+func getEpochLimit(wallTime time.Time, offset, knownEpoch uint32) (limit uint32, isUsable bool) {
 	floor, isPlausible := getEpochFloor(wallTime)
-	limit = floor + maxEpochLead
-	return limit, isPlausible && knownEpoch <= limit+maxEpochSkew
+	limit = floor + offset + maxEpochLead
+	return limit, isPlausible && floor+offset <= maxEpochFloor && knownEpoch <= limit+maxEpochSkew
 }
 
 // boundLostEpochs returns an epoch that no lost view after knownEpoch exceeds.
-// Without a usable clock it assumes that at most margin views were lost.
-func boundLostEpochs(wallTime time.Time, knownEpoch, margin uint32) uint32 {
-	if limit, isUsable := getEpochLimit(wallTime, knownEpoch); isUsable {
-		return max(limit, knownEpoch)
-	}
-	return knownEpoch + margin
+// It returns false if the clock gives no such bound.
+func (m *Machine) boundLostEpochs(knownEpoch uint32) (epoch uint32, isUsable bool) {
+	limit, isUsable := getEpochLimit(m.config.GetWallTime(), m.epochOffset, knownEpoch)
+	return max(limit, knownEpoch), isUsable
 }
 
-// findClockWaitCondition returns why the epochs that a copied disk has lost after knownEpoch have no bound, or "".
+// findClockWaitCondition returns why the epochs that the disks may have lost after knownEpoch have no bound, or "".
 func (m *Machine) findClockWaitCondition(knownEpoch uint32) string {
-	wallTime := m.config.GetWallTime()
-	if _, isUsable := getEpochLimit(wallTime, knownEpoch); isUsable || m.provenance != store.ProvenanceCopied {
+	if _, isUsable := m.boundLostEpochs(knownEpoch); isUsable {
 		return ""
 	}
-	return fmt.Sprintf("sequence numbers could repeat: %s is a restored copy, and the wall clock (%s) is wrong or is "+
-		"behind its epoch %d; set the clock, or see `loftlock recover --min-epoch`",
-		store.FileName, wallTime.Format(time.RFC3339), knownEpoch)
+	return fmt.Sprintf("sequence numbers could repeat: %s may have been restored, and the wall clock (%s) is wrong "+
+		"or is behind epoch %d; set the clock, or see `loftlock recover --min-epoch`",
+		store.FileName, m.config.GetWallTime().Format(time.RFC3339), knownEpoch)
 }
 
 // raiseSavedEpoch makes every view that this node plans or joins exceed epoch.
@@ -83,7 +83,7 @@ func (c *coordinator) mustAwaitEpoch() bool {
 		epoch = max(epoch, join.Join.SavedEpoch)
 	}
 	wallTime := c.config.GetWallTime()
-	if limit, isUsable := getEpochLimit(wallTime, epoch); !isUsable || epoch < limit {
+	if limit, isUsable := getEpochLimit(wallTime, c.epochOffset, epoch); !isUsable || epoch < limit {
 		return false
 	}
 	c.planSoon(c.now + epochPeriod - wallTime.Sub(epochOrigin)%epochPeriod)

@@ -4,8 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
+
+const day = 24 * time.Hour
+
+// restoreEvidence has the provenance of a snapshot of a running node, of one of a stopped node, and of a copy.
+var restoreEvidence = []store.Provenance{store.ProvenanceUnknown, store.ProvenanceClosed, store.ProvenanceCopied}
 
 func (s *simulator) copyDisks() (copies []*store.State) {
 	for _, host := range s.hosts {
@@ -64,21 +70,67 @@ func TestEpochsRiseAcrossRestoresOfAllDisks(t *testing.T) {
 	}
 }
 
-func TestCopiedDisksWaitForAUsableClock(t *testing.T) {
-	const day = 24 * time.Hour
+func TestRestoredDisksWaitForAUsableClock(t *testing.T) {
 	for _, clockError := range []time.Duration{30 * day, 20_000 * day} {
 		for _, voterCount := range []int{1, 3} {
-			s := startSimulator(t, simOptions{nodeCount: voterCount, voterCount: voterCount})
-			copies := s.copyDisks()
-			s.requestEpochs(time.Second)
-			s.wallOffset = -clockError
-			s.restoreAllDisks(copies, store.ProvenanceCopied)
-			s.requireNoCoordinator()
-			s.requireWaitReason(s.hosts[0], "sequence numbers could repeat")
-			s.wallOffset = 0
-			s.waitUntilHealthy(15 * time.Second)
+			for _, evidence := range restoreEvidence {
+				s := startSimulator(t, simOptions{nodeCount: voterCount, voterCount: voterCount})
+				copies := s.copyDisks()
+				s.requestEpochs(time.Second)
+				s.wallOffset = -clockError
+				s.restoreAllDisks(copies, evidence)
+				s.requireNoCoordinator()
+				s.requireWaitReason(s.hosts[0], "sequence numbers could repeat")
+				s.wallOffset = 0
+				s.waitUntilHealthy(15 * time.Second)
+			}
 		}
 	}
+}
+
+func TestEpochsRiseAcrossRestoresAfterRecoveryAheadOfTheClock(t *testing.T) {
+	for _, nodeCount := range []int{1, 4} {
+		s := startSimulator(t, simOptions{nodeCount: nodeCount, voterCount: min(nodeCount, 3)})
+		recoverHost := func(host *simHost, stored *store.State, minEpoch uint32) {
+			recovered, err := NewRecoveredState(stored, RecoverConfig{
+				Self: replicated.Peer{Node: host.node, Address: host.address}, VoterCount: s.voterCount,
+				GroupDigits: 2, ShardCount: 64, MinEpoch: minEpoch,
+			}, s.getWallTime())
+			s.requireSuccess(err)
+			disks := s.copyDisks()
+			disks[host.node-1] = recovered
+			s.restoreAllDisks(disks, store.ProvenanceUnknown)
+			s.waitUntilHealthy(15 * time.Second)
+		}
+		recoverHost(s.hosts[0], s.copyDisks()[0], 500_000_000)
+		copies := s.copyDisks()
+		for _, evidence := range restoreEvidence {
+			for _, downtime := range []time.Duration{0, 7 * day} {
+				s.wallOffset += downtime
+				s.restoreAllDisks(copies, evidence)
+				s.waitUntilHealthy(15 * time.Second)
+			}
+		}
+		recoverHost(s.getLastHost(), copies[nodeCount-1], 0)
+	}
+}
+
+// The voters' disks and clocks return to the time of a snapshot. Only node 4, which is no seed, has seen later epochs.
+func TestMemberExposesRestoredClocks(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		copies := s.copyDisks()
+		s.wallOffset = day
+		s.restoreAllDisks(copies, store.ProvenanceUnknown)
+		s.waitUntilHealthy(15 * time.Second)
+		s.runFor(time.Second)
+		s.wallOffset, copies[3] = 0, s.copyDisks()[3]
+		s.holdMessage = func(message *Message) bool { return message.Join != nil && message.From.Node == 4 }
+		s.restoreAllDisks(copies, store.ProvenanceUnknown)
+		s.requireNoCoordinator()
+		s.requireWaitReason(s.hosts[0], "sequence numbers could repeat")
+		s.wallOffset, s.holdMessage = day, nil
+		s.waitUntilHealthy(15 * time.Second)
+	})
 }
 
 // The snapshot of the stopped voter looks current, and it forms a majority with a voter that lags.

@@ -58,15 +58,16 @@ type Output struct {
 // Every Machine is a member. It may also be a voter: a restarted one is in
 // catchUp, and then becomes a replica. The leading replica is the coordinator.
 type Machine struct {
-	config     Config
-	timing     timing
-	logger     *slog.Logger
-	random     *rand.Rand
-	now        time.Duration
-	generation uint32
-	output     Output
-	loopback   []*Message
-	disk       diskState
+	config      Config
+	timing      timing
+	logger      *slog.Logger
+	random      *rand.Rand
+	now         time.Duration
+	generation  uint32
+	epochOffset uint32
+	output      Output
+	loopback    []*Message
+	disk        diskState
 
 	// clusterID is empty until the node has met a cluster. clusterMismatch describes the last node with another.
 	clusterID, clusterMismatch string
@@ -125,7 +126,8 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
 		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now,
 		clusterID: stored.ClusterID, provenance: stored.Provenance,
-		generation: stored.Generation, idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
+		generation: stored.Generation, epochOffset: stored.EpochOffset,
+		idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{},
 		witness: stored.Witness, witnessQueries: map[replicated.Peer]*Message{}, termLimits: map[uint32]termLimit{},
@@ -232,7 +234,7 @@ func (m *Machine) dispatch(message *Message) {
 		return
 	}
 	if message.Generation > m.generation {
-		m.adoptGeneration(message.Generation)
+		m.adoptGeneration(message.Generation, message.EpochOffset)
 	}
 	if message.From.Node != m.config.Node {
 		m.addresses[message.From.Node] = message.From.Address
@@ -296,8 +298,9 @@ func (m *Machine) handleRaftMessage(message *Message) {
 }
 
 // adoptGeneration discards everything from before a recovery of the cluster, except the saved epoch.
-func (m *Machine) adoptGeneration(generation uint32) {
+func (m *Machine) adoptGeneration(generation, epochOffset uint32) {
 	m.stopCoordinator()
+	m.epochOffset = epochOffset
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
 	m.witness, m.resumption = store.WitnessRecord{}, resumption{}
 	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
@@ -313,7 +316,7 @@ func (m *Machine) getPeer() replicated.Peer {
 }
 
 func (m *Machine) send(message *Message) {
-	message.ClusterID = m.clusterID
+	message.ClusterID, message.EpochOffset = m.clusterID, m.epochOffset
 	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
 	switch message.To.Address {
 	case "":

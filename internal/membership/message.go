@@ -21,6 +21,7 @@ type Message struct {
 	// Generation rises when Recover replaces the voters' state. Nodes of
 	// different generations do not cooperate.
 	Generation  uint32          `json:"generation"`
+	EpochOffset uint32          `json:"epoch_offset,omitempty"`
 	From        replicated.Peer `json:"from"`
 	Incarnation uint64          `json:"incarnation"`
 	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.

@@ -23,6 +23,15 @@ func (s *simulator) restartOnRestoredDisk(host *simHost, stored *store.State) {
 	s.startProcess(host)
 }
 
+// waitUntilResumed requires service 0.1 s after the second epoch period that begins once the only voter on host has
+// skipped to the epoch limit. The removal of its predecessor and its admission need one period each.
+func (s *simulator) waitUntilResumed(host *simHost) {
+	s.t.Helper()
+	const margin = 100 * time.Millisecond
+	s.waitUntil(margin, "a replica", func() bool { return host.process.machine.replica != nil })
+	s.waitUntilHealthy(2*epochPeriod - s.getWallTime().Sub(epochOrigin)%epochPeriod + margin)
+}
+
 // Each disk from node 1's time as the only voter is restored while it cannot reach the grown group.
 func TestOldDiskOfOnlyVoterDoesNotForkGrownGroup(t *testing.T) {
 	options := simOptions{nodeCount: 4, voterCount: 3, initialVoterCount: 1, method: fence.MethodLease}
@@ -105,7 +114,7 @@ func TestRestartOfOnlyVoterKeepsMembers(t *testing.T) {
 			s.powerOff(s.hosts[0])
 			s.runFor(downtime)
 			s.startStoppedHosts()
-			if s.waitUntilHealthy(2*time.Second + epochPeriod); !s.isMember(member) {
+			if s.waitUntilResumed(s.hosts[0]); !s.isMember(member) {
 				s.failf("node 2 was removed")
 			}
 		})
@@ -196,8 +205,30 @@ func TestOnlyVoterSkipsLostEpochsAndLateChanges(t *testing.T) {
 			s.failf("node 2 applied a lost change")
 		}
 		s.holdMessage = nil
-		if s.waitUntilHealthy(3 * time.Second); member.view.Epoch <= lostEpoch || !s.isMember(member) {
+		if s.waitUntilResumed(only); member.view.Epoch <= lostEpoch || !s.isMember(member) {
 			s.failf("node 2 has epoch %d after the lost epoch %d, or was removed", member.view.Epoch, lostEpoch)
+		}
+	})
+}
+
+// The first restart reserves a term at node 2 and ends before the answer. The second resumes without node 2.
+func TestOnlyVoterResumesAboveItsReservedTerm(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 2, voterCount: 1, allowsSuccession: true}, func(s *simulator) {
+		only, witness := s.hosts[0], s.hosts[1].process
+		previousTerm := witness.machine.witness.ReservedTerm
+		s.holdMessage = func(message *Message) bool {
+			return message.WitnessReport != nil && message.WitnessReport.Record.ReservedTerm > previousTerm
+		}
+		s.killProcess(only)
+		s.startProcess(only)
+		s.waitUntil(time.Second, "a reservation", func() bool { return witness.machine.witness.ReservedTerm > previousTerm })
+		s.killProcess(only)
+		s.stopClients(only)
+		s.startProcess(only)
+		s.waitUntil(2*time.Second, "a coordinator", func() bool { return s.findCoordinator() != nil })
+		s.holdMessage = nil
+		if s.waitUntilHealthy(3 * time.Second); !s.isMember(witness) {
+			s.failf("node 2 was removed")
 		}
 	})
 }

@@ -90,6 +90,13 @@ func newStamp(path string, stateChecksum uint32) (stamp, error) {
 	return stamp{File: identity, BootID: string(bootID)}, errors.Join(readError, err)
 }
 
+// readStamp returns the stamp of the database at path, and false if it is missing or malformed.
+func readStamp(path string) (recorded stamp, isValid bool) {
+	content, err := os.ReadFile(path + stampSuffix)
+	isValid = err == nil && json.Unmarshal(content, &recorded) == nil
+	return recorded, isValid
+}
+
 // stateVersion identifies a state in the database.
 type stateVersion struct {
 	checksum   uint32
@@ -119,10 +126,9 @@ func readProvenance(path string, stateChecksum uint32, origin []byte) Provenance
 	if len(origin) > 0 && !bytes.Equal(origin, describeOrigin(path)) {
 		return ProvenanceCopied
 	}
-	var recorded stamp
-	content, readError := os.ReadFile(path + stampSuffix)
+	recorded, isValid := readStamp(path)
 	actual, err := newStamp(path, stateChecksum)
-	if errors.Join(readError, err, json.Unmarshal(content, &recorded)) != nil {
+	if !isValid || err != nil {
 		return ProvenanceUnknown
 	}
 	isSameBoot := recorded.BootID == actual.BootID

@@ -92,6 +92,33 @@ func TestEveryCopyIsDetected(t *testing.T) {
 	}
 }
 
+func TestRenamedDirectoryIsNotCurrent(t *testing.T) {
+	for script, expected := range map[string]Provenance{
+		"touch sibling data/clients ../sibling":                   ProvenanceCurrent,
+		"chmod 750 data .":                                        ProvenanceCurrent,
+		"mv data old; mkdir data; rmdir data; mv old data":        ProvenanceUnknown,
+		"cd ..; mv node old; mkdir node; rmdir node; mv old node": ProvenanceUnknown,
+		"cd ..; ln -sfn other link; ln -sfn node link":            ProvenanceUnknown,
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			root := t.TempDir()
+			storage, err := OpenFile(filepath.Join(root, "node/data"))
+			c := provenanceCase{t, storage}
+			c.requireNoError(errors.Join(err, os.Symlink("node", filepath.Join(root, "link"))))
+			c.runShell("") // The write gets a later change time than the link.
+			c.saveState(1, ProvenanceCurrent)
+			c.requireNoError(storage.Close())
+			c.runShell(script)
+			c.requireNoError(DetectRename(filepath.Join(root, "link/data")))
+			stored, err := storage.Load()
+			if c.requireNoError(err); stored.Provenance != expected {
+				t.Errorf("provenance = %d, expected %d", stored.Provenance, expected)
+			}
+		})
+	}
+}
+
 // saveUntilKilled prints one byte after its first Save.
 func saveUntilKilled(t *testing.T, directory string) {
 	storage, err := OpenFile(directory)

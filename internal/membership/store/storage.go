@@ -14,6 +14,8 @@ type State struct {
 	Generation uint32 `json:"generation"`
 	// Epoch is the highest epoch that the node has seen.
 	Epoch uint32 `json:"epoch"`
+	// EpochOffset is what this generation adds to the epoch limit that the wall clock gives.
+	EpochOffset uint32 `json:"epoch_offset,omitempty"`
 	// Voters are the last known voters, which the node contacts beside the seeds.
 	Voters []replicated.Peer `json:"voters"`
 	// RetiredVersion is the latest state version known to have no use for the node as a voter.
