@@ -52,6 +52,12 @@ final rules with seeds 2 and 3 had a median of 0.15 to 0.57 s with and without d
 Only a sole absent node has a witness. Demoting a stalled member beside an unfenced one would take its shards out of service until that fence, so a live
 member is demoted only if no other is silent.
 
+## Disk faults
+
+Leases need no disk, so a voter does not notice a full or hung one until it writes. With that fault on most voters, a stall of 3 s made them append a demotion,
+and every lease expired. A periodic write would leave a window of its period. Instead each voter rewrites its state while it pings, and confirms the silence
+only after that. A disk that fails between a demotion and its promotion, or the change that forgets it 60 s later, still stops the voter like any other change.
+
 ## A cost
 
 In 3,600 simulated runs with 30 or 50% packet loss on one node and another's death, the wait exceeded 23 s in 11 runs without demotion, in 18 with the

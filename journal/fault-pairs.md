@@ -14,6 +14,11 @@ Counts are now sent 20 ms into a term, up to 1 s of the gap counts, and every vo
 election every 75 to 150 ms, a death is declared within 8 s. That does not help an agent, so the voters also refuse to raise the term for a
 voter that they do not need, if it has just restarted or a fence is due. Elections with other causes still cancel agents.
 
+## A stalling node beside a restart loop
+
+A node that ran for 0.1 s in every 2.6 s was demoted and promoted in each cycle, and each view restarted the recovery of the other node's groups, for 40 s.
+A demotion waited only until one member had finished, and a member with nothing to recover finishes at once. After a death it now waits for all the others.
+
 ## A lossy second node
 
 `TestFaultPairs` has 1,380 cells. Before these changes, 10 of those with a restart loop failed with one seed, with waits of up to 50 s.

@@ -81,7 +81,8 @@ func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
 		return nil
 	}
 	if silent != nil && responsiveCount == len(d.Members)-1 {
-		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() && !c.isRebuilding(silent.ID) {
+		if check := c.findSilenceCheck(silent.ID); check != nil && check.isConfirmed() && !c.isRebuilding(silent.ID) &&
+			c.disk.durableSerial >= check.diskSerial {
 			return silent
 		}
 		c.startSilenceChecks(silent.ID) // No member may have reported it.
@@ -97,13 +98,19 @@ func (c *coordinator) selectDemotion(d *draft) *replicated.Record {
 // demotions of a member that runs only briefly could keep it from ever finishing. No member finishes before all have reported.
 func (c *coordinator) isRebuilding(silentID view.MemberID) bool {
 	latest := slices.MaxFunc(c.getState().Shards, func(a, b view.Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	var removalEpoch uint32
 	for _, departed := range c.getState().Departures {
-		latest.Epoch = max(latest.Epoch, departed.Epoch)
+		removalEpoch = max(removalEpoch, departed.Epoch)
 	}
 	hasFinished := func(member *replicated.Record) bool {
-		return member.ID != silentID && c.sessions[member.ID].recoveredEpoch >= latest.Epoch
+		return member.ID != silentID && c.sessions[member.ID].recoveredEpoch >= max(latest.Epoch, removalEpoch)
+	}
+	// The groups of a dead member have no common end: a member that gets none of them finishes at once.
+	isRecovering := func(member *replicated.Record) bool {
+		return c.isRecovering && member.ID != silentID && c.sessions[member.ID].recoveredEpoch < removalEpoch
 	}
 	return replicated.FindFirst(c.getState().Members, hasFinished) == nil ||
+		replicated.FindFirst(c.getState().Members, isRecovering) != nil ||
 		replicated.FindFirst(c.getState().Members, (*replicated.Record).HasPredecessor) != nil
 }
 

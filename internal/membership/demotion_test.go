@@ -378,3 +378,24 @@ func TestRandomFaultsWithDemotions(t *testing.T) {
 		demotionCount.Add(int64(s.checks.demotionCount))
 	})
 }
+
+// No voter has written since its disk failed, so none has reported the fault.
+func TestStallSuspendsNobodyWithUndetectedDiskFaults(t *testing.T) {
+	for _, breakDisk := range []func(*simHost){
+		func(host *simHost) { host.isDiskFull = true }, func(host *simHost) { host.diskResumeTime = time.Hour },
+	} {
+		for _, voterCount := range []int{1, 3, 5} {
+			runSeeds(t, simOptions{nodeCount: 8, voterCount: voterCount}, func(s *simulator) {
+				s.runFor(2 * time.Second)
+				for _, index := range s.random.Perm(voterCount)[:voterCount/2+1] {
+					breakDisk(s.hosts[index])
+				}
+				s.stallHost(s.getLastHost(), 3*time.Second)
+				isSuspended := func(host *simHost) bool { return !s.hasLease(host.process) }
+				if s.runUntil(12*time.Second, func() bool { return slices.ContainsFunc(s.hosts, isSuspended) }) {
+					s.failf("a node has lost its lease")
+				}
+			})
+		}
+	}
+}

@@ -446,3 +446,13 @@ func TestThirdOfTheMachinesIsFencedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// In some of these seeds, one member has nothing to recover while the others wait for the stalling node.
+func TestDemotionsDoNotRestartARecovery(t *testing.T) {
+	faults := listPeriodicFaults()
+	fault := faults[slices.IndexFunc(faults, func(f matrixFault) bool { return f.name == "stall-2.5s-100ms" })]
+	for seed := range uint64(12) {
+		options := simOptions{seed: 1115136 + seed, nodeCount: 5, voterCount: 3, method: fence.MethodLease}
+		newMatrixCell(t, options, "voter", "restarts").runFault(fault)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // This file finds the members that are silent enough for a demotion. A member reports the peers that leave its lock
 // traffic unanswered. The coordinator pings each of them, and if that fails, has the other observers ping it too.
 // Package detector never sees these pings, so they cannot contribute to a death.
+//
+// The voters rewrite their state meanwhile, and confirm a silence only once that has succeeded. Leases need no disk,
+// but a demotion that most voters cannot store would stop the quorum checks.
 
 const (
 	// maxSuspectCount bounds the peers in one report.
@@ -36,6 +39,8 @@ type pingReport struct {
 type pendingPing struct {
 	request  *Message
 	deadline time.Duration
+	// diskSerial is the test write of a voter, or zero.
+	diskSerial uint64
 }
 
 // silenceCheck is the coordinator's state for one reported member.
@@ -47,6 +52,8 @@ type silenceCheck struct {
 	// pendingNodes lists those of the observerCount other observers that have not reported silence.
 	observerCount int
 	pendingNodes  []uint32
+	// diskSerial is the coordinator's test write.
+	diskSerial uint64
 }
 
 // isConfirmed reports whether no observer has reached the member, and a majority with the coordinator has tried.
@@ -87,7 +94,11 @@ func (m *Machine) handleSilenceMessage(message *Message) bool {
 			c.endSilenceCheck(message.PingAnswer.ID)
 		}
 	case message.PingRequest != nil:
-		m.pings = append(m.pings, pendingPing{request: message, deadline: m.now + m.timing.observerPing})
+		ping := pendingPing{request: message, deadline: m.now + m.timing.observerPing}
+		if m.replica != nil {
+			ping.diskSerial = m.disk.requestWrite()
+		}
+		m.pings = append(m.pings, ping)
 		m.sendPing(message.PingRequest.Target)
 	case message.PingReport != nil && c != nil:
 		c.handlePingReport(message.From.Node, message.PingReport)
@@ -116,8 +127,12 @@ func (m *Machine) finishPings(isSilent bool, matches func(pendingPing) bool) {
 }
 
 func (m *Machine) runPingTimers() {
+	awaitsDisk := func(p pendingPing) bool { return m.disk.durableSerial < p.diskSerial }
+	m.pings = slices.DeleteFunc(m.pings, func(p pendingPing) bool { return awaitsDisk(p) && m.getDiskFault() != nil })
 	for index := range m.pings {
-		if p := &m.pings[index]; m.now > p.deadline+m.timing.ping { // This node was paused, so the answer may be unread.
+		p := &m.pings[index]
+		wasPaused := m.now > p.deadline+m.timing.ping // The answer may be unread.
+		if wasPaused || m.now >= p.deadline && awaitsDisk(*p) {
 			p.deadline = m.now + m.timing.ping
 		}
 	}
@@ -200,5 +215,5 @@ func (c *coordinator) requestPings(check *silenceCheck) {
 			c.sendToNode(peer, Message{PingRequest: new(check.pingRequest)})
 		}
 	}
-	check.observerCount = len(check.pendingNodes)
+	check.observerCount, check.diskSerial = len(check.pendingNodes), c.disk.requestWrite()
 }
