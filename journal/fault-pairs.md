@@ -34,8 +34,20 @@ The next table is for the 270 cells with partly broken links and a second node t
 I expected a handover from the lossy coordinator to help. It often went to a voter that the faulty node could not reach, which
 cost another 6 s. The six remaining cells have 25 or 30% loss, and wait 23.0 to 34.8 s.
 
-The default test draws losses of up to 20% and runs every seventh cell. With `-membership.matrix-seeds 4`, one of all the cells misses its
-limit, by 0.05 s. With `-membership.matrix-loss 30` too, three miss it by up to 1 s. No healthy node is fenced. With real daemons, 120
+A further 2,592 runs combined dropped, rejected or reset links with only 25 or 30% loss. In one of the first 1,296, two healthy nodes were fenced. The faulty node had
+become the coordinator, so both of its lost peers were suspects, and a suspect was no evidence against it. The ends then tied. A link that has carried
+no probe for 2 s while both ends ran now counts whatever happens to its other end. A peer that stalls sooner still gives no evidence, as if only one link were broken.
+
+| Version, each with those above it | Runs over their limit | Longest wait |
+|---|---|---|
+| **That rule** | 24 | 34 s |
+| No handover in the plan that declares a death | 22 | 34 s |
+| Hand over after three quorum checks of 150 ms | 12 | 34 s |
+
+None of the three fenced a healthy node. The second is within the noise. The third was not kept, because every coordinator on overloaded machines has such checks, and its
+effect there is unmeasured. In many of the late runs the lossy node is fenced too, and the first recovery waits for that.
+
+The default test draws losses of up to 30% and runs every seventh cell. With real daemons, 120
 cells (ten faults, with every role, second fault and fence method) pass, and the longest wait is 14.9 s.
 
 ## Slow leaders

@@ -15,7 +15,7 @@ import (
 var (
 	matrixSeedCount   = flag.Uint64("membership.matrix-seeds", 1, "number of seeds for each cell of TestFaultMatrix")
 	matrixNodeCount   = flag.Int("membership.matrix-nodes", 0, "number of nodes in TestFaultMatrix; by default 5 or 9, by seed and cell")
-	matrixLossPercent = flag.Int("membership.matrix-loss", 20, "highest packet loss of the second node in TestFaultPairs, in percent")
+	matrixLossPercent = flag.Int("membership.matrix-loss", 30, "highest packet loss of the second node in TestFaultPairs, in percent")
 	matrixVoterCount  = flag.Int("membership.matrix-voters", 5, "number of voters that goes with -membership.matrix-nodes")
 )
 

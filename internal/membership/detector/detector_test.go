@@ -26,6 +26,8 @@ type testCluster struct {
 	beforeRound  func() bool
 	unreachable  map[uint32][]view.MemberID
 	isRecovering bool
+	// stalledNode says in its renewals that its event loop is behind.
+	stalledNode uint32
 
 	deathTimes    map[uint32]time.Duration
 	handoverCount int
@@ -71,14 +73,15 @@ func (c *testCluster) isConnected(first, second uint32) bool {
 func (c *testCluster) runNode(node uint32) {
 	targets, _ := c.probers[node].TakeDueTargets(c.now)
 	for _, target := range targets {
-		if c.isConnected(node, uint32(target.ID)) {
+		if c.isConnected(node, uint32(target.ID)) && uint32(target.ID) != c.stalledNode {
 			c.probers[node].RecordAnswer(c.now, target.ID)
 		} else if c.isRefusing {
 			c.probers[node].RecordRefusal(target.Address, c.now)
 		}
 	}
 	if c.isConnected(node, c.coordinator) {
-		c.detector.RecordRenewal(c.now, view.MemberID(node), Renewal{HasLease: true, Unreachable: c.unreachable[node]})
+		renewal := Renewal{HasLease: true, IsStalled: node == c.stalledNode, Unreachable: c.unreachable[node]}
+		c.detector.RecordRenewal(c.now, view.MemberID(node), renewal)
 	} else if c.isRefusing {
 		c.detector.RecordRefusal(view.MemberID(node))
 	}
@@ -195,6 +198,16 @@ var ruleTests = []struct {
 		c.cutLinks(2, 8, 9)
 		c.unreachable = map[uint32][]view.MemberID{9: {2}}
 	}, []uint32{2}, 3, 4.5, 0},
+	{"stalled peer still shows the faulty end", 5, func(c *testCluster) {
+		c.cutLinks(2, 8, 9)
+		c.unreachable = map[uint32][]view.MemberID{2: {8, 9}}
+		c.beforeRound = func() bool {
+			if c.now >= 7*testRound {
+				c.stalledNode = 9
+			}
+			return true
+		}
+	}, []uint32{2}, 3, 6, 0},
 	{"lossy end is removed although the link works", 5, func(c *testCluster) {
 		c.isCut = func(first, second uint32) bool { return first == 2 && (uint32(c.now/testRound)+second)%3 == 0 }
 		c.unreachable = map[uint32][]view.MemberID{9: {2}}

@@ -23,19 +23,21 @@ func (d *Detector) isSteady(id view.MemberID) bool {
 }
 
 // listFailedPeers returns the steady members with which m has a failing link, or which do not answer its probes.
+// A peer that is not steady counts if the link had failed for silentRoundCount rounds in which it ran.
 func (d *Detector) listFailedPeers(m *memberState) (peers []view.MemberID) {
 	for ends, link := range d.links {
-		if index := slices.Index(ends[:], m.ID); index >= 0 && link.isFailing() {
+		if index := slices.Index(ends[:], m.ID); index >= 0 && link.isFailing() &&
+			(d.isSteady(ends[1-index]) || link.ProbeAge >= silentRoundCount*d.timing.round) {
 			peers = append(peers, ends[1-index])
 		}
 	}
 	for id, result := range d.reports[m.Node].results {
-		if result.countSilentRounds() >= silentRoundCount {
+		if result.countSilentRounds() >= silentRoundCount && d.isSteady(id) {
 			peers = append(peers, id)
 		}
 	}
 	slices.Sort(peers)
-	return slices.DeleteFunc(slices.Compact(peers), func(id view.MemberID) bool { return !d.isSteady(id) })
+	return slices.Compact(peers)
 }
 
 // linkEnd summarizes the probes that one end of a link has sent to further peers.
