@@ -18,6 +18,7 @@ voter that they do not need, if it has just restarted or a fence is due. Electio
 
 A node that ran for 0.1 s in every 2.6 s was demoted and promoted in each cycle, and each view restarted the recovery of the other node's groups, for 40 s.
 A demotion waited only until one member had finished, and a member with nothing to recover finishes at once. After a death it now waits for all the others.
+With 30 seeds for each of the six cells, the longest wait is 11.8 s.
 
 ## A lossy second node
 
@@ -47,7 +48,12 @@ no probe for 2 s while both ends ran now counts whatever happens to its other en
 None of the three fenced a healthy node. The second is within the noise. The third was not kept, because every coordinator on overloaded machines has such checks, and its
 effect there is unmeasured. In many of the late runs the lossy node is fenced too, and the first recovery waits for that.
 
-The default test draws losses of up to 30% and runs every seventh cell. With real daemons, 120
+The default test draws losses of up to 30% and runs every seventh cell. With `-membership.matrix-seeds 4`, six of the 1,380 cells fail. Four miss their
+limit by up to 2.4 s, and one releases a dead node's locks late. In seed 933937, with two nodes at 30% loss, **a healthy node is fenced**, with and without
+that rule. One lossy node's link to it carried no probe for 6 s, while that node's probes of all other healthy peers were prompt for 4 s. The scores of
+21 and 22 were those of a single broken link. Counting the lossy node's earlier handover against it is untried.
+
+With real daemons, 120
 cells (ten faults, with every role, second fault and fence method) pass, and the longest wait is 14.9 s.
 
 ## Slow leaders
