@@ -19,7 +19,7 @@ const (
 	frameHeaderLength = 18
 	// The window is the upper byte of the field with the offset.
 	windowShift    = 56
-	preambleLength = 8
+	PreambleLength = 8
 	chunkSize      = 2 << 10
 
 	// MaxMessageLength is the largest message that Append accepts.
@@ -211,7 +211,7 @@ func (l *Link) Read(buffer []byte) int {
 			return 0
 		}
 		binary.LittleEndian.PutUint64(buffer, l.firstOffset)
-		length, l.needsPreamble = preambleLength, false
+		length, l.needsPreamble = PreambleLength, false
 	}
 	for l.readChunk < len(l.chunks) {
 		copied := copy(buffer[length:], l.chunks[l.readChunk][l.readIndex:])
@@ -256,7 +256,7 @@ func (l *Link) acknowledge(offset uint64) error {
 
 // Receive processes the next bytes of the connection. It does not retain data.
 func (l *Link) Receive(data []byte) error {
-	if missing := preambleLength - len(l.preamble); missing > 0 {
+	if missing := PreambleLength - len(l.preamble); missing > 0 {
 		l.preamble = append(l.preamble, data[:min(missing, len(data))]...)
 		if len(data) < missing {
 			return nil

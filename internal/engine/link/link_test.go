@@ -64,7 +64,7 @@ func TestStreamSurvivesResets(t *testing.T) {
 				end.Append(message)
 				end.sent = append(end.sent, message...)
 			case "read":
-				end.readOutput(preambleLength + length)
+				end.readOutput(PreambleLength + length)
 			case "deliver":
 				require(end.deliverTo(other, length))
 			case "pause":
@@ -112,7 +112,7 @@ func TestLargestMessage(t *testing.T) {
 func TestInvalidOffsets(t *testing.T) {
 	for name, input := range map[string][]byte{
 		"gap before the connection":      binary.LittleEndian.AppendUint64(nil, 1),
-		"acknowledgement of unsent data": binary.LittleEndian.AppendUint64(make([]byte, preambleLength+10), 1),
+		"acknowledgement of unsent data": binary.LittleEndian.AppendUint64(make([]byte, PreambleLength+10), 1),
 	} {
 		if newEndpoint().Receive(input) == nil {
 			t.Errorf("%s is accepted", name)
@@ -126,7 +126,7 @@ func FuzzReceive(f *testing.F) {
 	sender.Append([]byte("message"))
 	sender.readOutput(100)
 	f.Add(sender.inTransit, uint8(3))
-	f.Add(binary.LittleEndian.AppendUint64(make([]byte, preambleLength+10), frameHeaderLength+5), uint8(0))
+	f.Add(binary.LittleEndian.AppendUint64(make([]byte, PreambleLength+10), frameHeaderLength+5), uint8(0))
 	f.Fuzz(func(t *testing.T, input []byte, fragmentLength uint8) {
 		receive := func(length int) []byte {
 			peer, end := &endpoint{inTransit: bytes.Clone(input)}, newEndpoint()

@@ -30,6 +30,8 @@ type node struct {
 	session engine.SessionID
 	runAt   time.Duration
 
+	hasSentPreamble map[view.MemberID]bool
+
 	report     view.LoadReport
 	reportedAt time.Duration
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/link"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
@@ -95,6 +96,7 @@ func (c *cluster) addNodes(nodeCount int) {
 	c.applyView(&next)
 	for _, member := range next.Members[len(c.nodes):] {
 		n := &node{cluster: c, id: member.ID, jobs: make(map[uint32]*job), shotUses: make(map[workload.File]*job)}
+		n.hasSentPreamble = make(map[view.MemberID]bool)
 		var err error
 		config := engine.Config{
 			Self: member.ID, CapBytes: member.CapBytes, Seed: c.Seed, FailureTimeout: time.Minute,
@@ -171,6 +173,10 @@ func (c *cluster) collectOutput(sender *node) {
 				break
 			}
 			c.frames, c.frameBytes = append(c.frames, frame{sender.id, receiver, start, end}), c.frameBytes[:end]
+		}
+		if len(c.frames) > firstFrame && !sender.hasSentPreamble[receiver] {
+			sender.hasSentPreamble[receiver] = true
+			firstByte += link.PreambleLength
 		}
 		c.counts.addPackets(len(c.frames)-firstFrame, c.frameBytes[firstByte:])
 	}
