@@ -36,8 +36,13 @@ killed thread until its request is answered, and so keeps the link open.
 
 A later daemon would still have vouched for its predecessor once the mount's process was gone. So a stopping mount now waits for
 its changes without a timeout, and a hang adds a record without a process to the registry. That record follows the hang by up to
-about 4 s. If both processes are killed sooner, only the fence agent protects the change. Keeping the record all the time would
-close that gap, and would make every crash of a daemon with an NFS mount need the agent.
+about 4 s. If both processes were killed sooner, the next daemon vouched for them after a failed fence.
+
+| Option | Result |
+|---|---|
+| Keep the record all the time | Every crash of a daemon with an NFS mount would need the agent |
+| Keep the counter in a file | Exact. Not built: a file cannot be sealed, so a user's mount could give the daemon SIGBUS |
+| Never vouch for an exited mount once the machine has had a network source | Chosen. With a broken fence device, even an idle mount's exit without a daemon needs `fence ack` or a reboot |
 
 ## Whose failure it is
 

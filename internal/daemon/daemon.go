@@ -233,6 +233,9 @@ func (d *Daemon) openResources() (err error) {
 	if err := d.registry.OpenMirror(d.config.Socket.Path, d.markStateAsCopy); err != nil {
 		return err
 	}
+	if err := d.checkExitedMounts(); err != nil {
+		d.logger.Warn("the previous daemon's locks stay until it is fenced", "error", err)
+	}
 	d.loadInheritedSessions()
 	serveMetrics, err := d.listenForMetrics()
 	if err != nil {

@@ -117,7 +117,7 @@ func (d *Daemon) checkPredecessorStopped() error {
 	if d.fencing.hasPredecessor && !slices.Contains(d.registry.ListStoppedIncarnations(), d.fencing.unfencedIncarnation) {
 		return errors.New("the data directory does not show that the previous daemon's clients have exited: reboot")
 	}
-	return nil
+	return d.checkExitedMounts()
 }
 
 // startFencing starts the second unfencing and the checks of the devices.

@@ -1,7 +1,10 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"time"
 )
 
@@ -12,11 +15,35 @@ import (
 // exitedMountDelayFactor times failure_timeout lets the cluster declare the previous daemon dead and fence it.
 const exitedMountDelayFactor = 2
 
+// networkSourceSuffix turns the path of the client socket into that of a file that exists once a mount has had a source
+// whose changes can outlast its process.
+const networkSourceSuffix = ".network-source"
+
+var errChangesMayArrive = errors.New("a mount of a network file system has exited without a daemon, and its changes " +
+	"may still reach the server: reboot")
+
+// recordNetworkSource must precede the first lock of such a mount.
+func (d *Daemon) recordNetworkSource() error {
+	return os.WriteFile(d.config.Socket.Path+networkSourceSuffix, nil, 0o600)
+}
+
+// checkExitedMounts returns errChangesMayArrive unless the changes of earlier incarnations' exited mounts have ended.
+func (d *Daemon) checkExitedMounts() error {
+	if !d.registry.HasExitedMount() {
+		return nil
+	}
+	if _, err := os.Stat(d.config.Socket.Path + networkSourceSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errChangesMayArrive
+}
+
 // listStoppedIncarnations implements membership.Config.ListStoppedIncarnations. After the exit of a mount it delays the
-// proof, which then only replaces a fence that has not succeeded.
+// proof, which then only replaces a fence that has not succeeded. It gives none while a change may be in progress.
 func (d *Daemon) listStoppedIncarnations() []uint64 {
 	stopped := d.registry.ListStoppedIncarnations()
-	if time.Since(d.startTime) < exitedMountDelayFactor*d.config.FailureTimeout && d.registry.HasExitedMount() {
+	if time.Since(d.startTime) < exitedMountDelayFactor*d.config.FailureTimeout && d.registry.HasExitedMount() ||
+		d.checkExitedMounts() != nil {
 		return nil
 	}
 	return stopped

@@ -56,6 +56,11 @@ type mountSource struct {
 }
 
 func (m *mount) setSource(description *mountlink.Source, link *mountlink.Conn) error {
+	if description.Completion != mountlink.CompletionAtExit {
+		if err := m.daemon.recordNetworkSource(); err != nil {
+			return err
+		}
+	}
 	counterDescriptor, err := link.TakeDescriptor()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"os"
 	"slices"
@@ -76,4 +77,28 @@ func TestMountKeepsLocksThatAChangeMayUse(t *testing.T) {
 	})
 	checkError(t, mounts["disconnected"].socket.Close())
 	client.acquireLock("disconnected")
+}
+
+// The old daemon has had no time to see a change hang.
+func TestExitedMountOfNetworkSourceNeedsFence(t *testing.T) {
+	t.Parallel()
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	dataDirectory := t.TempDir()
+	killed, err := registry.Open(dataDirectory, 1)
+	checkError(t, err)
+	exited, _ := registry.IdentifyProcess(int32(os.Getpid()))
+	exited.StartTicks++
+	_, err = killed.AddMount(exited, killed.NewToken())
+	checkError(t, errors.Join(err, killed.Close()))
+	next := &Daemon{config: node.config}
+	next.registry, err = registry.Open(dataDirectory, 2)
+	checkError(t, err)
+	defer next.registry.Close()
+	if stopped := next.listStoppedIncarnations(); !slices.Equal(stopped, []uint64{1}) {
+		t.Errorf("the stopped incarnations are %v without a network source: expected [1]", stopped)
+	}
+	connectMount(t, node).acquireLock("changing")
+	if stopped, err := next.listStoppedIncarnations(), next.checkPredecessorStopped(); stopped != nil || err == nil {
+		t.Errorf("the stopped incarnations are %v, with error %v: expected none, and an error", stopped, err)
+	}
 }

@@ -69,7 +69,6 @@ check_hung_rename() {
 	run_in_guest 1 'cd /shows; echo 1 >first; echo 2 >second'
 	run_in_guest 2 'rm -f /run/delayed; touch /run/delay; systemd-run -q python3 -c "import os; os.rename(\"/shows/first\", \"/shows/latest\")"'
 	wait_until 60 run_in_guest 2 'test -e /run/delayed'
-	sleep 4
 	run_in_guest 2 "$1"
 	run_in_guest 1 '! timeout -s KILL 20 mv /shows/second /shows/latest'
 	run_in_guest 2 'rm /run/delay'
