@@ -36,7 +36,20 @@ inferred from the history. `pendingread_test.go` forces the order.
 | `stat`, `open` or a lookup under PR, while the read needs EX | The size stayed too small after the write | The call takes EX, whose revocation serves the read. A lookup counts as unlocked |
 | A reply without the write lock, as for `futimes`, after a canceled refresh | Loads gave 0, and a store wrote the zeros over the other node's data | It repeats the kernel's size |
 
-A fault that locks its page between the mount's check and the kernel's truncation is still not covered.
+**Zeroing after a reply.** `fuse_change_attributes`, `fuse_do_setattr` and `fuse_file_fallocate` zero part of a cached page after the reply. They first
+visit every mapping, so 50,000 mappings widen that window from microseconds to tens of milliseconds (`delayed_zeroing.py`). Each case then failed in 2 of 2 runs.
+
+| Change, followed by another node's | Result before | Now |
+|---|---|---|
+| A local truncation or hole; a write | A store wrote zeros over the acknowledged write | The revocation waits for the end of the call, even without a pending read |
+| A local truncation; a shorter one | `EIO`, since the call waited for the read and the read for the smaller size | The same |
+| A remote truncation; a write | Loads gave zeros | The read that blocks the refresh fails, and the kernel repeats it once |
+
+The first fix still gave `EIO`: it took 30 ms of CPU time as proof that the call had ended. For these calls it now needs that much user time.
+
+In the last case no right result is certain. Only a reply with attributes lowers the size exactly, `truncate_inode_partial_folio` then zeroes the page,
+and `filemap_fault` may take the page's lock before it. If that happens again after the failure, the program gets SIGBUS or `EIO`. At first a local write could
+cause this too, in 1 of 300 rounds of `data`, so it now waits for the refresh before it extends the file.
 
 ## Whole writes
 
@@ -60,7 +73,8 @@ truncation used to be served by force and fail with `EIO`. The invalidation now 
 
 One run of the mapping test, at a load average near 130, loaded the old bytes directly after `fallocate`. About 25,000 further rounds and
 380,000 rounds of two narrower loops did not repeat it. My guess is `zap_present_folio_ptes`, which unmaps a clean page before it
-flushes the TLB, in a preempted `stat` of a third process. The narrower loops were meant to show that, and did not.
+flushes the TLB, in a preempted `stat` of a third process. The narrower loops were meant to show that, and did not. `fuse_file_fallocate`
+itself zeroes the range in the page cache before it returns, so the old bytes cannot have come from a page that the mount had left there.
 
 ## Pages of a mount that has ended
 

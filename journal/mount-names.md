@@ -81,7 +81,7 @@ average was 55 to 125, so small differences mean nothing, and I know no cause fo
 
 - **`flock` on a directory.** `fuse_dir_operations` has no `flock`, so the system call goes to `locks_lock_file_wait` and sends no request.
   Only refusing every `opendir` would prevent it.
-- **`getcwd` and mounts during a rename or removal.** The source and the kernel's tree cannot change at the same instant. `getcwd` cannot be made to wait.
+- **`getcwd` and mounts during a rename or removal.** The source and the kernel's tree cannot change at the same instant. `getcwd` and `follow_dotdot` send no request.
   A lookup of the old name must fail, upon which `lookup_fast` and `lookup_dcache` call `d_invalidate`. Delaying it is no remedy, since its caller
   may hold the directory's lock, which the move needs. `d_splice_alias` moves one directory and never exchanges two.
 - **Two nodes that move entries at once.** Each holds its rename mutex until its request is answered, so neither can follow the other first.
@@ -89,6 +89,28 @@ average was 55 to 125, so small differences mean nothing, and I know no cause fo
   An open cannot use an alias, so a caller of unknown type gets none for a file with several links, whose names alternate without any rename.
 - **inotify.** `fuse_notify` has no message for a creation, a write or a rename.
 
-## Still failing
+## The second ESTALE
 
-`TestNamespace/RandomChanges` failed twice when the package's tests ran together, once with `ESTALE` from `rename` and once from `rmdir`. Alone it passed 30 of 30 runs. A second `ESTALE` reaches the program; which path sends it is unknown.
+`TestNamespace/RandomChanges` sometimes got `ESTALE` from `rename` or `rmdir` on a loaded machine, and the model from `chdir`. I expected a fault
+in the count of restarts. But `__d_unalias` makes its `ESTALE` after a successful reply, so the mount cannot count it. The mount guessed from
+recent requests whether the try-locks would fail. It also waited only for the new parent's lock, so a reply in transit could move the directory back.
+
+| Option | Result |
+|---|---|
+| Cache no entries of directories | Not built: an expired entry is still the one that `d_splice_alias` must move |
+| Always give a directory's alias | Not built: each lookup would detach mounts and break `getcwd` |
+| Record the kernel's entry, give the ID only there, and let only the mount's own lookup move it, after the old parent's lock | Chosen. It replaced the guess |
+
+`chdir` must not end in an alias, and has only four attempts. It gets a symbolic link to the same name, which the kernel reads without a
+lock and follows up to 40 times. `opendir` is restarted once.
+
+| | Before | After |
+|---|---|---|
+| `TestNamespace/MovingDirectories` | 2 of 4 runs of 1,920 calls fail | None of 8 runs of 9,600 |
+| The model's `working-directory`, seeds 1 to 800 | 3 violations | None |
+
+On NFS the new test found another cause. A restarted rename checks the permissions of a directory that another node has just removed, and the
+server's `ESTALE` was the second. That check now passes, and the request decides.
+
+**The spurious `EACCES`.** A rename walks to its parent twice, and got two aliases. `vfs_rename` then sees a move between directories, and
+requires the permission to write to the moved one. The mount now grants that in the kernel's check, which the source repeats.

@@ -27,7 +27,8 @@ zeroes the end of the data segment, and all users share the mount's page cache. 
 
 `setattr_prepare` uses the cached owner even after its timeout. A random history showed a previous owner's `chmod` succeeding. The
 mount now repeats the check under the lock. For the new owner's sake, `chown` also ends the file's cached entries and passes the size
-barrier. An open directory has neither, and there the kernel refuses without a request.
+barrier. A directory passes its location barrier instead, whose lookup brings the owner. `O_PATH` and `fifo_open` send no request, so
+the mount does not know those descriptors, and the kernel refuses.
 
 xfstests generic/355, 375 and 683 to 685 showed set-ID bits that stayed. A write had cleared them in the source, but not in the kernel's
 cache, and the other calls ran with the mount's `CAP_FSETID`.

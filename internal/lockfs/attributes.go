@@ -100,13 +100,18 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return err
 		}
 		target.size.observeRequest(from)
+		if in.NodeId == fuse.FUSE_ROOT_ID { // It has no lookup.
+			if err := from.waitForChannel(fs.lifetime, fs.moves.watchDirectory(target, in.Caller)); err != nil {
+				return err
+			}
+		}
 		if err := target.names.lastChange.Load().waitForKernel(from, target); err != nil {
 			return err
 		}
 		if precedesRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; precedesRead && !fs.canMapDirectFiles.Load() {
 			defer fs.waitForCachedWrite(target)
 		}
-		return fs.withSizeLocks(from, target, func() error {
+		err := fs.withSizeLocks(from, target, func() error {
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
 			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 			if fs.isRenameThroughAlias(&in.InHeader, target) {
@@ -115,6 +120,10 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
 			return err
 		}, claimAttributes(target)...)
+		if isCheckOfRemovedDirectory(in.Pid, target, err) {
+			out.Attr, err = fuse.Attr{Ino: target.inode, Mode: unix.S_IFDIR | unix.S_IRWXU, Owner: in.Owner}, nil
+		}
+		return err
 	})
 }
 
@@ -151,7 +160,14 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 	if err != nil {
 		return err
 	}
-	defer pins.unpinAll()
+	var previous unix.Statx_t
+	userID, hasUserID := in.GetUID()
+	hasNewOwner := hasUserID && target.isDirectory() && readStat(target.descriptor, "", &previous) == nil && previous.Uid != userID
+	defer func() {
+		if pins.unpinAll(); hasNewOwner && err == nil {
+			fs.moves.publishOwner(from, target)
+		}
+	}()
 	if !fs.isCheckedBySource() {
 		err = checkAttributeChange(target, in)
 	}

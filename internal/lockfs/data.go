@@ -157,6 +157,8 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	var cached byteRange
 	if request.isCached {
 		cached = byteRange{int64(in.Offset), int64(in.Offset) + int64(len(data))}
+	} else {
+		fs.waitForRefreshes(target)
 	}
 	err = fs.withoutPages(target, changed, cached, func() (err error) {
 		if changed.end > int64(previousSize) {
@@ -253,6 +255,7 @@ func (fs *fileSystem) changeData(
 	if change.previousSize, err = readSize(target.descriptor); err != nil {
 		return err
 	}
+	fs.waitForRefreshes(target)
 	applyErr := fs.withoutPages(target, changed, byteRange{}, func() error {
 		fs.waitForShortRead(target)
 		if err := fs.waitUntilActive(from); err != nil {

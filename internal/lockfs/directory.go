@@ -25,6 +25,12 @@ func (fs *fileSystem) withDirectory(id uint64, operation func(*node) error) fuse
 	})
 }
 
+// isCheckOfRemovedDirectory reports whether err says that NFS no longer has a directory whose permissions a rename or a
+// removal checks. That check must pass, since the call may have used its restart. Its later requests decide the result.
+func isCheckOfRemovedDirectory(threadID uint32, target *node, err error) bool {
+	return errors.Is(err, unix.ESTALE) && target.isDirectory() && readCallType(threadID) >= callRemove
+}
+
 // reportNewEntry is reportEntry for name, which has just been created in parent. header.NodeId may be an alias.
 func (fs *fileSystem) reportNewEntry(header *fuse.InHeader, parent *node, name string, out *fuse.EntryOut) error {
 	fs.calls.getCall(header.Pid).finish()

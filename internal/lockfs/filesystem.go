@@ -118,6 +118,9 @@ func (fs *fileSystem) finishRequest(request fusedev.Request, errno unix.Errno) e
 	if isChangeOfAlias {
 		fs.invalidateInode(target, attributesOnly, 0)
 	}
+	if request.GetOpcode() == fusedev.OpcodeGetXAttr && isCheckOfRemovedDirectory(request.GetCaller().Pid, target, errno) {
+		return unix.ENODATA
+	}
 	if errno == unix.ESTALE && fs.calls.getCall(request.GetCaller().Pid).recordStaleReply() &&
 		fs.source.isNFS && target.isDirectory() {
 		return unix.ENOENT // Unlike a file, a removed directory is not kept for a restarted call.

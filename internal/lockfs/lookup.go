@@ -109,6 +109,9 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	if err := l.from.waitForChannel(fs.lifetime, isWatched); err != nil {
 		return err
 	}
+	if fs.source.isNFS && fs.moves.isOwnThread(l.from.threadID) {
+		_ = readCurrentStat(child.descriptor, &stat) // The owner may be new. reportEntry reports a failure.
+	}
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
 	return fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)

@@ -94,8 +94,13 @@ func (t *moveTracker) stopWatch(directory *node) {
 	directory.location.stopWatch()
 }
 
-// followDirectory updates the kernel's tree after a rename or removal of directory.
+// followDirectory updates the kernel's tree after a rename, a removal or a change of the owner of directory.
 func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
+	if directory.id == fuse.FUSE_ROOT_ID {
+		// After a failure the kernel keeps the old owner until the next access.
+		t.fs.runBlockingCall(func() { _ = readStat(unix.AT_FDCWD, t.mountpoint, new(unix.Statx_t)) })
+		return
+	}
 	published := t.getMailbox(directory).read(ctx)
 	ancestorText, pathBelow, _ := strings.Cut(published, "/")
 	ancestorInode, _ := strconv.ParseUint(ancestorText, 10, 64) // Without a location there is no such node.
@@ -132,6 +137,16 @@ func (t *moveTracker) publishLocation(directory, oldParent *node, isMovedByKerne
 			return
 		}
 	}
+}
+
+// publishOwner follows a change of the owner of directory, without its locks. The kernel permits chmod by the owner that it
+// has cached, which each watcher's lookup replaces.
+func (t *moveTracker) publishOwner(from caller, directory *node) {
+	t.fs.mutex.Lock()
+	parent := directory.parent
+	t.fs.mutex.Unlock()
+	t.publishLocation(directory, parent, true)
+	t.waitForWatchers(from, directory)
 }
 
 // waitForWatchers returns once all nodes have followed the rename or removal of the directories among children, unless

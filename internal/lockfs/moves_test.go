@@ -7,14 +7,27 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"syscall"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
+
+var otherUser = credentials{Owner: fuse.Owner{Uid: 100, Gid: 200}}
+
+// newPublicFixture returns mounts that otherUser can enter.
+func newPublicFixture(t *testing.T) *fixture {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("a mount for other users needs root")
+	}
+	f := newFixture(t, localcluster.Options{}, "--allow-other")
+	f.check(errors.Join(os.Chmod(filepath.Dir(f.source), 0o755), os.Chmod(f.source, 0o755)))
+	return f
+}
 
 // Each name is an empty directory or missing, and the directories keep changing their parents.
 func testMovingDirectories(f *fixture) {
@@ -48,11 +61,7 @@ func testMovingDirectories(f *fixture) {
 // A rename in the source gives the state in which a mount has not followed another node's rename yet.
 func TestCallsBeforeMoveIsFollowed(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("a mount for other users needs root")
-	}
-	f := newFixture(t, localcluster.Options{}, "--allow-other")
-	f.check(errors.Join(os.Chmod(filepath.Dir(f.source), 0o755), os.Chmod(f.source, 0o755)))
+	f := newPublicFixture(t)
 	moveDirectory := func(f *fixture) (path string, opened *os.File) {
 		path = f.createTree("a/old/protected/", "a/old/public/", "b/")[0]
 		f.check(errors.Join(os.Chmod(path, 0o755), os.Chmod(path+"a/old", 0o777), os.Chmod(path+"a/old/public", 0o777)))
@@ -62,9 +71,7 @@ func TestCallsBeforeMoveIsFollowed(t *testing.T) {
 		return path, opened
 	}
 	renameAsUser := func(oldPath, newPath string) error {
-		user := credentials{}
-		user.Uid, user.Gid = 100, 200
-		return user.run(func() error { return syscall.Rename(oldPath, newPath) })
+		return otherUser.run(func() error { return unix.Rename(oldPath, newPath) })
 	}
 	readPath := func(f *fixture, opened *os.File) string {
 		path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", opened.Fd()))
@@ -98,4 +105,15 @@ func TestCallsBeforeMoveIsFollowed(t *testing.T) {
 				test "$(env -C new readlink /proc/self/cwd)" = "${top}b/new"`, path), "mount")
 		},
 	})
+}
+
+// The kernel checks the owner for fchmod without a request.
+func TestNewOwnerChangesOpenDirectory(t *testing.T) {
+	t.Parallel()
+	f := newPublicFixture(t)
+	for _, paths := range [][]string{f.createTree(), {f.mounts[0].mountpoint, f.mounts[1].mountpoint}} {
+		opened := f.openFile(paths[1], unix.O_DIRECTORY)
+		f.check(os.Chown(paths[0], int(otherUser.Uid), -1))
+		f.check(otherUser.run(func() error { return opened.Chmod(0o711) }))
+	}
 }

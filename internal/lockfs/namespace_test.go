@@ -377,11 +377,7 @@ func testRenameOntoOwnLink(f *fixture) {
 // The kernel checks the permission before it sends the request, which then waits for the directory's lock.
 func TestChangeAfterRemovalOfPermission(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("a mount for other users needs root")
-	}
-	f := newFixture(t, localcluster.Options{}, "--allow-other")
-	f.check(errors.Join(os.Chmod(filepath.Dir(f.source), 0o755), os.Chmod(f.source, 0o755)))
+	f := newPublicFixture(t)
 	client := clustertest.Dial(t, f.cluster, 2)
 	for index, script := range []string{"rm file", "mv file new", "ln file new", "mkdir new", ": > new"} {
 		name := fmt.Sprint(index)

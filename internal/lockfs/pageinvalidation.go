@@ -206,16 +206,22 @@ func (fs *fileSystem) releaseData(target *node) {
 	fs.subscribeToSize(target)
 }
 
-// findBlockedChange returns the last reply if its call may wait for a pending read. It needs fileSystem.mutex.
+// findBlockedChange returns the last reply if its call may wait for a pending read, or may yet zero a page that is read
+// later. It needs fileSystem.mutex.
 func (n *node) findBlockedChange() *sizeReply {
-	if reply := n.size.lastReply.Load(); reply != nil && !reply.isApplied.Load() && len(n.cache.pageRequests) > 0 {
+	reply := n.size.lastReply.Load()
+	if reply == nil || reply.isApplied.Load() {
+		return nil
+	}
+	if len(n.cache.pageRequests) > 0 || reply.zeroesPages() && n.handleCount > 0 {
 		return reply
 	}
 	return nil
 }
 
-// waitForBlockedChange lets a truncation or a write drop its pages. The kernel accepts no smaller size until then, and
-// the read that blocks it would wait for that size.
+// waitForBlockedChange lets a truncation, an allocation or a write drop its pages. It would otherwise zero data of the
+// lock's next holder. The kernel also accepts no smaller size until then, and a read that blocks the call would wait for
+// that size.
 func (fs *fileSystem) waitForBlockedChange(target *node) {
 	fs.mutex.Lock()
 	reply := target.findBlockedChange()

@@ -69,6 +69,9 @@ func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte
 		return 0, err
 	}
 	err = fs.synchronizeSize(from, target)
+	if errors.Is(err, errSizeLimited) && target.size.getRefreshedTail().overlaps(byteRange{offset, offset + int64(length)}) {
+		return 0, err
+	}
 	if length == len(buffer) || errors.Is(err, errSizeLimited) {
 		return length, nil
 	}
@@ -97,6 +100,19 @@ func (fs *fileSystem) hasPageRequest(target *node) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return len(target.cache.pageRequests) > 0
+}
+
+// failPageReads fails the reads of pages that wait for the write lock, and reports whether there were any.
+func (fs *fileSystem) failPageReads(target *node, pages byteRange) (hasFailed bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, request := range target.cache.pageRequests {
+		if request.write == nil && request.overlaps(pages) && request.waitContext.Err() == nil {
+			request.cancelWait()
+			hasFailed = true
+		}
+	}
+	return hasFailed
 }
 
 // countDataRequests returns the number of unanswered requests that may keep pages of target locked.

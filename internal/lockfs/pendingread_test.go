@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -95,4 +96,15 @@ func checkPendingRead(f *fixture, name string, callNeedsWriteLock bool, call fun
 		f.Errorf("the mapping process failed: %v", err)
 	}
 	f.expectContent(f.mounts[1].getPath(name), "sooonn")
+}
+
+func TestDelayedZeroingKeepsLaterWrite(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*fixture){}
+	for _, change := range []string{"remote_truncation", "truncation", "hole", "two_truncations"} {
+		tests[change] = func(f *fixture) {
+			f.runScript(fmt.Sprintf(`python3 testdata/delayed_zeroing.py %s %q "$@"`, change, f.source), "python3")
+		}
+	}
+	runSubtests(t, newFixture(t, localcluster.Options{}), tests)
 }

@@ -197,7 +197,8 @@ func (c *systemCall) recordStaleReply() (isRepeated bool) {
 	if c.restart != nil && c.restart.lookupCount == 0 {
 		return false // It is the reply of startRestart.
 	}
-	isRepeated, c.staleTime, c.remainingLookupCount = c.wasStale(), time.Now(), maxWalkLookupCount
+	isRepeated = c.wasStale() || c.restart != nil && c.restart.isCreation
+	c.staleTime, c.remainingLookupCount = time.Now(), maxWalkLookupCount
 	return isRepeated
 }
 

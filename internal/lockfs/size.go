@@ -44,7 +44,7 @@ type kernelSize struct {
 	// refreshCount is the number of unfinished calls of refreshKernelSize. Each zeroes the cached data past
 	// refreshedSize.
 	refreshCount     atomic.Int64
-	refreshedSize    uint64
+	refreshedSize    atomic.Uint64
 	isRetryScheduled atomic.Bool
 	// exactGrant is a grant of the write lock under which a finished change has left the kernel with the right size.
 	exactGrant atomic.Uint64
@@ -246,11 +246,8 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		bounds.isExactly(stat.Size) && getPermissions(&stat) == bounds.permissions {
 		return err
 	}
-	for bounds.refreshCount.Load() > 0 && stat.Size > bounds.refreshedSize {
-		if fs.countDataRequests(target) > 0 {
-			return errSizeLimited
-		}
-		time.Sleep(refreshPollInterval)
+	if stat.Size > bounds.refreshedSize.Load() && !fs.endOutdatedRefreshes(target) {
+		return errSizeLimited
 	}
 	bounds.addCandidate(stat.Size)
 	if stat.Size == bounds.maximum && stat.Size > bounds.minimum {

@@ -103,7 +103,8 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 		}
 		if startedCount == finishedCount.Load() || time.Since(lastStartTime) > refreshRepeatInterval {
 			startedCount++
-			lastStartTime, bounds.refreshedSize = time.Now(), refresh.size
+			lastStartTime = time.Now()
+			bounds.refreshedSize.Store(refresh.size)
 			bounds.refreshCount.Add(1)
 			refreshes.Go(func() {
 				fs.refreshKernelSize(descriptor, refresh)
@@ -150,6 +151,29 @@ func (fs *fileSystem) waitForRefreshes(target *node) {
 			!slices.ContainsFunc(target.cache.pageRequests, func(request *pageRequest) bool { return request.isRepeated })
 		fs.mutex.Unlock()
 	}
+}
+
+// endOutdatedRefreshes waits for the refreshes that the file has outgrown, and reports whether they have ended. It needs
+// the size's mutex.
+//
+// A read that has locked its page just after answerOwnRequest blocks such a refresh, which would then zero the new data.
+// So that read fails, and the kernel repeats it once.
+func (fs *fileSystem) endOutdatedRefreshes(target *node) (haveEnded bool) {
+	for deadline := time.Now().Add(blockedCallTimeout); target.size.refreshCount.Load() > 0; time.Sleep(refreshPollInterval) {
+		switch {
+		case time.Now().Before(deadline):
+		case fs.failPageReads(target, target.size.getRefreshedTail()):
+			deadline = time.Now().Add(blockedCallTimeout)
+		case fs.countDataRequests(target) > 0:
+			return false
+		}
+	}
+	return true
+}
+
+// getRefreshedTail returns the bytes that an unfinished refresh zeroes.
+func (k *kernelSize) getRefreshedTail() byteRange {
+	return byteRange{int64(k.refreshedSize.Load()), allPages.end}
 }
 
 // answerOwnRequest fills out if the request is from runOwnRequests, whose caller has the size's mutex.

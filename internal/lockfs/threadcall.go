@@ -16,6 +16,8 @@ const (
 	// callEndTicks of its CPU time bound the wait for a runnable thread, which may be preempted for any duration.
 	// User and system time are rounded separately, so fewer do not prove that it has run.
 	callEndTicks = 3
+	// zeroingEndTicks replaces it for the system time of a call that zeroes pages, since that visits all pages and mappings.
+	zeroingEndTicks = 1000
 	// blockedCallTimeout bounds the wait for a blocked thread, which may be in a later call that waits for the caller.
 	blockedCallTimeout = 50 * time.Millisecond
 	// runningCallerTimeout bounds the wait for a thread to sleep after it has queued a request.
@@ -38,6 +40,11 @@ func newThreadCall(from caller, opcode fusedev.Opcode, target *node) threadCall 
 	}
 }
 
+// zeroesPages reports whether the kernel may zero cached data after the reply.
+func (c threadCall) zeroesPages() bool {
+	return c.request.Opcode == fusedev.OpcodeSetAttr || c.request.Opcode == fusedev.OpcodeFallocate
+}
+
 // ioCounters is the content of /proc/PID/io.
 type ioCounters string
 
@@ -54,15 +61,20 @@ func (c ioCounters) getCount(counter string) uint64 {
 // readThreadActivity returns the state of the thread as in ps(1), which is empty if it is not visible, and its CPU
 // time in clock ticks.
 func readThreadActivity(threadID uint32) (state string, ticks int) {
+	state, userTicks, systemTicks := readThreadTimes(threadID)
+	return state, userTicks + systemTicks
+}
+
+func readThreadTimes(threadID uint32) (state string, userTicks, systemTicks int) {
 	const userTimeIndex, systemTimeIndex = 11, 12 // in the fields after the command name
 	content := readThreadFile(threadID, "stat")
 	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
 	if len(fields) <= systemTimeIndex {
-		return "", 0
+		return "", 0, 0
 	}
-	userTicks, _ := strconv.Atoi(fields[userTimeIndex])
-	systemTicks, _ := strconv.Atoi(fields[systemTimeIndex])
-	return fields[0], userTicks + systemTicks
+	userTicks, _ = strconv.Atoi(fields[userTimeIndex])
+	systemTicks, _ = strconv.Atoi(fields[systemTimeIndex])
+	return fields[0], userTicks, systemTicks
 }
 
 // waitForEnd returns true once the call has ended or isAbandoned reports true, and false if the thread is blocked after
@@ -74,7 +86,11 @@ func (c threadCall) waitForEnd(timeout time.Duration, hasRequest, isAbandoned fu
 			return true
 		}
 		hadRequest := hasRequest()
-		state, ticks := readThreadActivity(threadID)
+		state, userTicks, systemTicks := readThreadTimes(threadID)
+		if c.zeroesPages() {
+			systemTicks = systemTicks * callEndTicks / zeroingEndTicks
+		}
+		ticks := userTicks + systemTicks
 		if endTicks == 0 {
 			endTicks = ticks + callEndTicks
 		}
@@ -82,6 +98,9 @@ func (c threadCall) waitForEnd(timeout time.Duration, hasRequest, isAbandoned fu
 		case state == "R":
 			if ticks >= endTicks {
 				return true
+			}
+			if c.zeroesPages() {
+				deadline = time.Now().Add(timeout)
 			}
 		case state != "D" && threadID != 0 && !hadRequest && !hasRequest():
 			return true

@@ -18,13 +18,13 @@ func (r Request) IsChange() bool {
 // IsChange reports whether every request of this type can modify the file system.
 func (o Opcode) IsChange() bool {
 	const (
-		setAttributes, symlink, mknod, mkdir, link = 4, 6, 8, 9, 13
-		setXattr, removeXattr, fallocate           = 21, 24, 43
-		copyFileRange, tmpfile, copyFileRange64    = 47, 51, 53
+		symlink, mknod, mkdir, link             = 6, 8, 9, 13
+		setXattr, removeXattr                   = 21, 24
+		copyFileRange, tmpfile, copyFileRange64 = 47, 51, 53
 	)
 	switch o {
-	case setAttributes, symlink, mknod, mkdir, OpcodeUnlink, OpcodeRmdir, OpcodeRename, link, OpcodeWrite, setXattr,
-		removeXattr, OpcodeCreate, fallocate, OpcodeRename2, copyFileRange, tmpfile, copyFileRange64:
+	case OpcodeSetAttr, symlink, mknod, mkdir, OpcodeUnlink, OpcodeRmdir, OpcodeRename, link, OpcodeWrite, setXattr,
+		removeXattr, OpcodeCreate, OpcodeFallocate, OpcodeRename2, copyFileRange, tmpfile, copyFileRange64:
 		return true
 	}
 	return false

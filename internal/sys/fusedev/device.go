@@ -25,6 +25,7 @@ type Opcode uint32
 const (
 	OpcodeLookup      Opcode = 1
 	OpcodeForget      Opcode = 2
+	OpcodeSetAttr     Opcode = 4
 	OpcodeUnlink      Opcode = 10
 	OpcodeRmdir       Opcode = 11
 	OpcodeRename      Opcode = 12
@@ -32,6 +33,7 @@ const (
 	OpcodeWrite       Opcode = 16
 	OpcodeStatFs      Opcode = 17
 	OpcodeRelease     Opcode = 18
+	OpcodeGetXAttr    Opcode = 22
 	OpcodeFlush       Opcode = 25
 	OpcodeInit        Opcode = 26
 	OpcodeSetLock     Opcode = 32
@@ -39,6 +41,7 @@ const (
 	OpcodeCreate      Opcode = 35
 	OpcodeInterrupt   Opcode = 36
 	OpcodeBatchForget Opcode = 42
+	OpcodeFallocate   Opcode = 43
 	OpcodeRename2     Opcode = 45
 )
 
