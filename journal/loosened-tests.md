@@ -163,7 +163,7 @@ The engine simulator's new exemptions were judged by reading, except for the fir
 
 | Change | Finding |
 |---|---|
-| 4eb2890 skips the mount model's concurrent rounds with `chdir` by default | **Weaker, to avoid failures.** Up to 1% give [wrong results](mount-model-test.md) while directories move. Skipping them also hides hangs and other wrong results. A model that allows exactly the listed limits would be as strict, and is not written |
+| 4eb2890 skips the mount model's concurrent rounds with `chdir` by default | **Weaker, to avoid failures.** Up to 1% give [wrong results](mount-model-test.md) while directories move. Skipping them also hides hangs and other wrong results. They run again since those faults were fixed, and the model now also allows an old `..` during the move |
 | 1b5eb71 averages the request path's allocations over two runs | Slightly weaker: it allows one allocation in 4,000 locks. The count includes the runtime's, so the old test could fail without a fault |
 | `TestRestartWithinFailureTimeout` pauses its holder, and expects the successor to exit | Intended. It still requires the holder's end before the next grant, and gained the replay |
 | An exited node's remnants last until it leaves the view | Right: its locks stay that long |

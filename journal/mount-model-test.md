@@ -50,11 +50,11 @@ At c8b375c, 400 new seeds of each workload gave 2 violations in 6,000 rounds. Th
 | A blocking lock never completes if signals arrive faster than its round trip | `TestSignals/critical-sections`, in each run in the guest |
 | `getcwd` fails or `..` is old after another node has moved a directory, or `chdir` gives `ESTALE` during the move | `working-directory`, 5 of 1,500 seeds on slightly earlier commits |
 
-Because of the last, the default run omits the concurrent rounds of `working-directory`. At d14ff8a, 150 further seeds of each
+At d14ff8a, 150 further seeds of each
 gave one `EIO` from `copy_file_range` (`copies`) and one `EPERM` from `fchmod` (`permissions`).
 
 The mapped load is treated in mount-data.md. A signal now cancels a lock request only after 50 ms: with a signal every 100 µs,
-99 or 100 of 100 `flock` calls on free locks had failed. The guest has not run since. docs/guarantees.md lists the other faults.
+99 or 100 of 100 `flock` calls on free locks had failed. The guest has not run since. mount-names.md and mount-permissions.md treat the other faults.
 
 ## Wrong guesses
 
@@ -67,8 +67,9 @@ The mapped load is treated in mount-data.md. A signal now cancels a lock request
 Each of these was first a failure of the test.
 
 - `exemptions_test.go`: an old size in an append's offset or a `SEEK_END` lock, `getcwd` during another node's rename or `rmdir`, and
-  an early view of a node's own write before Linux 6.6. The conditions are wider than the limits in docs/guarantees.md: they ignore which
-  file the other call has, and an append's wrong offset excuses its node for the rest of the round.
+  an early view of a node's own write before Linux 6.6. `..` is treated like `getcwd`. The other call must have the same file, or
+  an ancestor of the directory. An append's old size excuses its node only until that reads the size while no call changes it.
+  A move that overlaps another node's rename or removal may be followed 250 ms late. In 1 of 1,100 rounds `getcwd` was old 3 ms after two such renames.
 - On NFS: `.nfsXXXX` names, `ESTALE` for a removed directory or, on version 3, a removed open file, `EACCES` on an open file after a
   `chmod`, and timestamps that change after a removal.
 

@@ -114,11 +114,6 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 	for index := range seedCount {
 		seed = *firstSeedFlag + index
 		p := generateProgram(w, supported, kind, seed)
-		// Up to 1% of these rounds still fail while directories move; see journal/mount-model-test.md.
-		if *seedCountFlag == 0 && p.isConcurrent && w.hasKind(callChdir) {
-			t.Logf("seed %d is concurrent, and needs -seed-count", seed)
-			continue
-		}
 		history := r.runProgram(t, p)
 		totals.addHistory(history, seed)
 		failedCall, isDecided := checkHistory(history, &p)

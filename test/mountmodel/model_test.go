@@ -3,6 +3,7 @@ package mountmodel
 import (
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +30,10 @@ type inode struct {
 	content content
 	// pastSizes has a bit for each size that the file has had.
 	pastSizes uint64
+	// pastParents has a bit for each parent that a directory has had. moveEndTimes has, for each node, the latest
+	// followedTime of a call that has renamed or removed it.
+	pastParents  uint64
+	moveEndTimes [nodeCount]time.Duration
 	// canHavePlaceholder marks a removed file that NFS may have renamed instead, and its directory.
 	canHavePlaceholder bool
 	// While a process changes the data, writer is its index plus 1, and readers can see content or newContent.

@@ -51,7 +51,7 @@ func (x *execution) lookUpName(directory outcome, name string) outcome {
 		case name == ".":
 			return directory
 		case name == "..":
-			return outcome(x.inodes[directory].parent)
+			return x.chooseParent(uint8(directory))
 		case *x.getEntry(directory, name) == 0:
 			return failWith(unix.ENOENT)
 		}
@@ -210,6 +210,7 @@ func (x *execution) getStaleCase(file outcome) errorCase {
 
 // dropLink is part of an update step.
 func (x *execution) dropLink(directory outcome, file uint8) {
+	x.recordMove(file)
 	x.inodes[file].linkCount--
 	isOpen := slices.ContainsFunc(x.processes[:], func(process processState) bool {
 		return slices.ContainsFunc(process.descriptions[:], func(open description) bool { return open.inode == file })
@@ -267,6 +268,7 @@ func (x *execution) renameEntry() outcome {
 		cases = slices.Concat(cases, x.listChangeErrors(oldDirectory), x.listChangeErrors(newDirectory))
 		moveFile := func(file uint8, directory outcome, entry *uint8) {
 			*entry = file
+			x.recordMove(file)
 			if x.inodes[file].isDirectory() && oldDirectory != newDirectory {
 				cases = append(cases, x.requireAccess(outcome(file), unix.W_OK))
 				x.inodes[file].parent = uint8(directory)
@@ -326,12 +328,13 @@ func (x *execution) changeDirectory(directory outcome) outcome {
 }
 
 func (x *execution) getWorkingDirectory() outcome {
-	if x.canUseOldPath && x.getProcess().workingDirectory != rootInode && (x.Result.Errno == 0 || x.Result.Errno == unix.ENOENT) {
-		return failWith(x.Result.Errno)
-	}
 	return x.readState(func() outcome {
 		path := ""
 		for current := x.getProcess().workingDirectory; current != rootInode; current = x.inodes[current].parent {
+			if x.isMovedByOtherNode(current) &&
+				(x.Result.Errno == unix.ENOENT || x.Result.Errno == 0 && strings.HasSuffix(x.Result.Text, path)) {
+				return failWith(x.Result.Errno)
+			}
 			index := slices.Index(x.inodes[x.inodes[current].parent].entries[:], current)
 			if index < 0 {
 				return failWith(unix.ENOENT)

@@ -75,13 +75,14 @@ func TestCheckerRejectsWrongResults(t *testing.T) {
 	t.Logf("%d histories rejected", historyCount)
 }
 
+func scheduleCall(process int, start, end time.Duration, c call) call {
+	c.Process, c.Result.Start, c.Result.End = process, start, end
+	return c
+}
+
 // TestCheckerDecidesConcurrentHistories covers what depends on the times of the calls.
 func TestCheckerDecidesConcurrentHistories(t *testing.T) {
 	t.Parallel()
-	schedule := func(process int, start, end time.Duration, c call) call {
-		c.Process, c.Result.Start, c.Result.End = process, start, end
-		return c
-	}
 	newWrite := func(kind callKind, value byte) call { return call{Kind: kind, Count: 2, Value: value} }
 	newRead := func(blocks ...byte) call { return call{Kind: callPread, Count: 8, Result: result{Blocks: blocks}} }
 	newStat := func(modifyTime int64) call {
@@ -97,34 +98,65 @@ func TestCheckerDecidesConcurrentHistories(t *testing.T) {
 		prefix               []call
 		possible, impossible call
 	}{
-		"stale read": {[]call{schedule(0, 10, 20, newWrite(callPwrite, 1))},
-			schedule(1, 19, 30, newRead()), schedule(1, 21, 30, newRead())},
-		"mixed writes": {[]call{schedule(0, 10, 20, newWrite(callPwrite, 1)), schedule(1, 10, 20, newWrite(callPwrite, 2))},
-			schedule(2, 15, 30, newRead(1, 2)), schedule(2, 21, 30, newRead(1, 2))},
-		"lost append": {[]call{schedule(0, 10, 20, newWrite(callRWFAppend, 1)), schedule(1, 10, 20, newWrite(callRWFAppend, 2))},
-			schedule(2, 21, 30, newRead(2, 2, 1, 1)), schedule(2, 21, 30, newRead(2, 2))},
-		"interrupted write": {[]call{schedule(0, 10, 20, interrupted), schedule(1, 21, 22, newRead(1, 1))},
-			schedule(2, 23, 30, newRead(1, 1)), schedule(2, 23, 30, newRead())},
-		"late write": {[]call{schedule(0, 10, 20, interrupted), schedule(1, 21, 22, newRead())},
-			schedule(2, 23, 30, newRead()), schedule(2, 23, 30, newRead(1, 1))},
-		"two renames": {[]call{schedule(0, 10, 20, rename)},
-			schedule(1, 10, 20, newMiss("/a")), schedule(1, 10, 20, rename)},
-		"rename in two steps": {[]call{schedule(0, 10, 30, rename), schedule(1, 15, 16, newMiss("/a"))},
-			schedule(2, 15, 18, newMiss("/b")), schedule(2, 17, 18, newMiss("/b"))},
-		"two holders": {[]call{schedule(0, 10, 11, lock), schedule(0, 20, 21, call{Kind: callClose})},
-			schedule(1, 12, 20, lock), schedule(1, 12, 19, lock)},
-		"stale timestamp": {[]call{schedule(0, 10, 11, newStat(5))},
-			schedule(1, 12, 13, newStat(5)), schedule(1, 12, 13, newStat(4))},
+		"stale read": {[]call{scheduleCall(0, 10, 20, newWrite(callPwrite, 1))},
+			scheduleCall(1, 19, 30, newRead()), scheduleCall(1, 21, 30, newRead())},
+		"mixed writes": {[]call{scheduleCall(0, 10, 20, newWrite(callPwrite, 1)), scheduleCall(1, 10, 20, newWrite(callPwrite, 2))},
+			scheduleCall(2, 15, 30, newRead(1, 2)), scheduleCall(2, 21, 30, newRead(1, 2))},
+		"lost append": {[]call{scheduleCall(0, 10, 20, newWrite(callRWFAppend, 1)), scheduleCall(1, 10, 20, newWrite(callRWFAppend, 2))},
+			scheduleCall(2, 21, 30, newRead(2, 2, 1, 1)), scheduleCall(2, 21, 30, newRead(2, 2))},
+		"interrupted write": {[]call{scheduleCall(0, 10, 20, interrupted), scheduleCall(1, 21, 22, newRead(1, 1))},
+			scheduleCall(2, 23, 30, newRead(1, 1)), scheduleCall(2, 23, 30, newRead())},
+		"late write": {[]call{scheduleCall(0, 10, 20, interrupted), scheduleCall(1, 21, 22, newRead())},
+			scheduleCall(2, 23, 30, newRead()), scheduleCall(2, 23, 30, newRead(1, 1))},
+		"two renames": {[]call{scheduleCall(0, 10, 20, rename)},
+			scheduleCall(1, 10, 20, newMiss("/a")), scheduleCall(1, 10, 20, rename)},
+		"rename in two steps": {[]call{scheduleCall(0, 10, 30, rename), scheduleCall(1, 15, 16, newMiss("/a"))},
+			scheduleCall(2, 15, 18, newMiss("/b")), scheduleCall(2, 17, 18, newMiss("/b"))},
+		"two holders": {[]call{scheduleCall(0, 10, 11, lock), scheduleCall(0, 20, 21, call{Kind: callClose})},
+			scheduleCall(1, 12, 20, lock), scheduleCall(1, 12, 19, lock)},
+		"stale timestamp": {[]call{scheduleCall(0, 10, 11, newStat(5))},
+			scheduleCall(1, 12, 13, newStat(5)), scheduleCall(1, 12, 13, newStat(4))},
 	} {
 		var history []call
 		for process := range nodeCount {
-			history = append(history, schedule(process, 0, 1, call{Kind: callOpen, Path: "/a", Flags: unix.O_RDWR | unix.O_CREAT}))
+			history = append(history, scheduleCall(process, 0, 1, call{Kind: callOpen, Path: "/a", Flags: unix.O_RDWR | unix.O_CREAT}))
 		}
 		for isPossible, last := range map[bool]call{true: test.possible, false: test.impossible} {
 			failedCall, isDecided := checkHistory(slices.Concat(history, test.prefix, []call{last}), &program{blockSize: 1})
 			if !isDecided || (failedCall == nil) != isPossible {
 				t.Errorf("%s: isDecided is %t and failedCall is %+v for a history with isPossible %t", name, isDecided,
 					failedCall, isPossible)
+			}
+		}
+	}
+}
+
+func TestExemptionsApplyOnlyToChangedFile(t *testing.T) {
+	t.Parallel()
+	for name, listCalls := range map[string]func(changedPath string) []call{
+		"old offset": func(changedPath string) []call {
+			const flags = unix.O_RDWR | unix.O_CREAT | unix.O_APPEND
+			write := call{Kind: callWrite, Count: 1, Result: result{IsAppend: true, Size: 1}}
+			return []call{
+				scheduleCall(0, 0, 1, call{Kind: callOpen, Path: "/a", Flags: flags}),
+				scheduleCall(1, 2, 3, call{Kind: callOpen, Path: changedPath, Flags: flags}),
+				scheduleCall(0, 4, 5, write), scheduleCall(0, 10, 20, write),
+				scheduleCall(1, 10, 20, call{Kind: callRWFAppend, Count: 1}),
+			}
+		},
+		"old path": func(changedPath string) []call {
+			return []call{
+				scheduleCall(0, 0, 1, call{Kind: callMkdir, Path: "/a"}), scheduleCall(0, 2, 3, call{Kind: callMkdir, Path: "/b"}),
+				scheduleCall(0, 4, 5, call{Kind: callChdir, Path: "/a"}),
+				scheduleCall(1, 10, 20, call{Kind: callRename, Path: changedPath, NewPath: "/c"}),
+				scheduleCall(0, 11, 12, call{Kind: callGetcwd, Result: result{Errno: unix.ENOENT}}),
+			}
+		},
+	} {
+		for changedPath, isPossible := range map[string]bool{"/a": true, "/b": false} {
+			failedCall, isDecided := checkHistory(listCalls(changedPath), &program{blockSize: 1, features: features{isMount: true}})
+			if !isDecided || (failedCall == nil) != isPossible {
+				t.Errorf("%s: isDecided is %t and failedCall is %+v after a change of %s", name, isDecided, failedCall, changedPath)
 			}
 		}
 	}
