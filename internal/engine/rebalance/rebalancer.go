@@ -36,6 +36,7 @@ type Rebalancer struct {
 	viewChangedAt time.Duration
 	forecast      *placement.Forecast
 	visits        [1 << slotBits]visit
+	workingSets   workingSets
 	hotGroups     hotGroupTable
 	shedding      sheddingState
 	sweep         sweepState
