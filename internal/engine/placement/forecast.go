@@ -12,10 +12,10 @@ const (
 	// A run of longRunLength visits is taken to continue, without a measurement.
 	longRunLength = 12
 	// A run's class is the bit length of the length of the group's previous run,
-	// below resumedClass. That is the class of a run that has continued after MinPause.
+	// below resumedClass. That is the class of a run that has continued after minPause.
 	resumedClass = 5
 	classCount   = resumedClass + 1
-	MinPause     = time.Second / 2
+	minPause     = time.Second / 2
 
 	// updateInterval is the period in which a busy node calls Forecast.Update.
 	updateInterval = 250 * time.Millisecond
@@ -126,7 +126,7 @@ func (f *Forecast) countRuns(state RunState, runCount float32) {
 // countContinuation completes the sample of a run that reached state idleTime ago.
 func (f *Forecast) countContinuation(state RunState, idleTime time.Duration) {
 	elapsedUpdates := int(idleTime/updateInterval) + 1
-	if due := f.getPending(state, max(state.getDelay()-1-elapsedUpdates, 0)); idleTime < MinPause {
+	if due := f.getPending(state, max(state.getDelay()-1-elapsedUpdates, 0)); idleTime < minPause {
 		due.continuedCount++
 	} else {
 		due.resumedCount++
@@ -164,8 +164,5 @@ func (f *Forecast) estimateSavedVisits(state RunState) float32 {
 
 // RepaysMove reports whether a move is best made now for a run in state. It is false for an invalid state.
 func (f *Forecast) RepaysMove(state RunState) bool {
-	if state.countVisits() == 0 {
-		return state.isResumed() && f.savedVisits[state] >= 1
-	}
 	return state < stateCount && f.savedVisits[state] >= moveVisitCount
 }

@@ -24,7 +24,7 @@ const (
 	maxVisitCount = 1<<7 - 1
 	// isSampled marks a run that began on another node than the master, and so counts in the Forecast.
 	isSampled = maxVisitCount + 1
-	// isResumed marks a run that has continued after MinPause.
+	// isResumed marks a run that has continued after minPause.
 	isResumed = maxVisitCount + 1
 	// These replace the previous run's length, which counts as 2 if it was 1.
 	unknownHistory = 0
@@ -109,7 +109,7 @@ func (u *Usage) RecordVisit(forecast *Forecast, user view.MemberID, isRemote boo
 		u.startRun(user, isRemote, idleTime)
 	} else if u.visits&isSampled != 0 {
 		forecast.countContinuation(u.GetRunState(), idleTime)
-		if idleTime >= MinPause {
+		if idleTime >= minPause {
 			u.history |= isResumed
 		}
 	}
@@ -143,24 +143,6 @@ func (u *Usage) startRun(user view.MemberID, isRemote bool, idleTime time.Durati
 	}
 }
 
-// IsInWorkingSet reports whether the group, last used idleTime ago, is used repeatedly and by one node at a time.
-func (u *Usage) IsInWorkingSet(idleTime time.Duration) bool {
-	return u.history > sharedHistory && idleTime <= historyTimeout
-}
-
-// RecordHandover starts a run without a visit for successor, which has taken over the working set of the group's user.
-func (u *Usage) RecordHandover(forecast *Forecast, successor view.MemberID, isRemote bool, idleTime time.Duration) {
-	if u.visits&isSampled != 0 && u.CountVisits() > 0 {
-		forecast.countContinuation(u.GetRunState(), idleTime)
-	}
-	wasUsed := u.CountVisits() > 0 || u.countPreviousVisits() > 0
-	u.startRun(successor, isRemote && wasUsed, idleTime)
-	if wasUsed {
-		u.history |= isResumed
-	}
-	u.countSample(forecast, 1)
-}
-
 // CoversCost reports whether the group's own runs are long enough for
 // what a move of cellCount cells costs beyond the moveVisitCount of the Forecast.
 func (u *Usage) CoversCost(cellCount uint32) bool {
@@ -169,7 +151,7 @@ func (u *Usage) CoversCost(cellCount uint32) bool {
 		return false
 	}
 	// A stale location costs almost two visits, and each further bit stands for more users.
-	redirectCost := max(setBitCount-1, 0) * (setBitCount - 1)
+	redirectCost := (setBitCount - 1) * (setBitCount - 1)
 	cost := min(moveVisitCount+int(cellCount/cellsPerVisit)+redirectCost, maxVisitCount) << (u.debt / debtPerMove)
 	return max(u.CountVisits(), u.countPreviousVisits()) >= cost-moveVisitCount
 }

@@ -45,9 +45,6 @@ func (r *Rebalancer) EncodeMigrationState(groupCopy *master.Copy) []byte {
 // LoadMigrationState implements master.Policy.
 func (r *Rebalancer) LoadMigrationState(groupCopy *master.Copy, state []byte) {
 	groupCopy.Usage.LoadMigrationState(r.forecast, state, r.Now)
-	if usage := &groupCopy.Usage; usage.IsInWorkingSet(0) {
-		r.workingSets.addGroup(r.Groups.Get(groupCopy.Group).Copy, usage.GetUser())
-	}
 }
 
 // RecordAccess implements master.Policy. It moves the group to user if that repays the move.
@@ -63,24 +60,8 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	}
 	*last = next
 	usage.Age(r.Now)
-	idleTime, previousUser := r.GetElapsed(groupCopy.UsedAt), usage.GetUser()
-	wasInWorkingSet := usage.IsInWorkingSet(idleTime)
-	if wasInWorkingSet && (user != previousUser || idleTime >= placement.MinPause) {
-		r.workingSets.countVisit(previousUser, user, r.Now-idleTime)
-	}
-	usage.RecordVisit(r.forecast, user, isRemote, idleTime)
-	if usage.IsInWorkingSet(0) && (!wasInWorkingSet || user != previousUser) {
-		r.workingSets.addGroup(cell, user)
-	}
-	if isRemote {
-		r.considerAffinity(cell, groupCopy)
-	}
-}
-
-// considerAffinity offers a group to the node that makes its current run, if that repays the move.
-func (r *Rebalancer) considerAffinity(cell arena.Cell, groupCopy *master.Copy) {
-	usage := &groupCopy.Usage
-	if user := usage.GetUser(); user != r.Self && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() &&
+	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
+	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() &&
 		r.master.CountDelegates(cell) <= maxDelegateCount && r.canMigrate(cell, groupCopy) {
 		r.offerGroup(cell, user, placement.TriggerAffinity, int64(usage.GetRunState()))
 	}

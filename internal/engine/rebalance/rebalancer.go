@@ -36,7 +36,6 @@ type Rebalancer struct {
 	viewChangedAt time.Duration
 	forecast      *placement.Forecast
 	visits        [1 << slotBits]visit
-	workingSets   workingSets
 	hotGroups     hotGroupTable
 	shedding      sheddingState
 	sweep         sweepState

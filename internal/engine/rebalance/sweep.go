@@ -36,14 +36,11 @@ func (r *Rebalancer) renewSearchBudget() {
 }
 
 // CanSweep reports whether Sweep has work.
-func (r *Rebalancer) CanSweep() bool { return r.canContinueHandover() || r.canSearch() }
-
-func (r *Rebalancer) canSearch() bool { return r.sweep.bucketBudget > 0 && r.canShed() }
+func (r *Rebalancer) CanSweep() bool { return r.sweep.bucketBudget > 0 && r.canShed() }
 
 // Sweep visits groups while the work budget lasts.
 func (r *Rebalancer) Sweep() {
-	r.continueHandover()
-	for sweep := &r.sweep; r.canSearch() && r.Cells.HasWorkBudget(); {
+	for sweep := &r.sweep; r.CanSweep() && r.Cells.HasWorkBudget(); {
 		sweep.bucketBudget -= store.ScanBucketCount
 		groups, isLast := r.Groups.ListNext(&sweep.scan, store.PartCopy)
 		for _, groupCell := range groups {
