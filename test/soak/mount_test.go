@@ -80,7 +80,8 @@ func createMountSource(t *testing.T) string {
 	return source
 }
 
-// runMount starts a mount and uses it until the daemon or the load ends.
+// runMount starts a mount and uses it until it exits or the load ends. The session holds no lock, so it can outlast a
+// daemon whose successor adopts nothing. The next session then mounts again, as the mount's systemd service does.
 func runMount(s *session) {
 	mountpoint := getMountpoint(*outputDirectory, s.node)
 	_ = os.Mkdir(mountpoint, 0o700) // It exists after the first session, and the mount reports any other cause.
@@ -91,7 +92,13 @@ func runMount(s *session) {
 		s.recordError(mountpoint, err)
 		return
 	}
-	if _, err = bufio.NewReader(output).ReadString('\n'); err == nil {
+	_, err = bufio.NewReader(output).ReadString('\n')
+	exited := make(chan error, 1)
+	go func() {
+		exited <- command.Wait()
+		s.client.Close()
+	}()
+	if err == nil {
 		s.repeatStep(2, scaleDelay(30*time.Millisecond), func() {
 			// The kernel caches a file only if it has had no conflict for 2 s, so writers pause for 4 s in every 6.
 			mode := loftlock.PR
@@ -102,7 +109,7 @@ func runMount(s *session) {
 			s.recordMountError(s.accessVersion(mountpoint, chooseElement(versionedFiles...), mode))
 		})
 	}
-	s.recordMountError(errors.Join(err, command.Process.Signal(unix.SIGTERM), command.Wait()))
+	s.recordMountError(errors.Join(err, command.Process.Signal(unix.SIGTERM), <-exited))
 }
 
 // recordMountError records err as a loss of locks, which only a fault of this node permits.

@@ -120,8 +120,10 @@ func (h *harness) stopWorkers() {
 			h.t.Errorf("worker of node %d: %v", node, err)
 		}
 		timer.Stop()
-		// Only a mount that has lost its locks is still mounted.
-		_ = syscall.Unmount(getMountpoint(h.outputDirectory, node), syscall.MNT_DETACH)
+		// Only mounts that have lost their locks are still mounted, and one may cover another.
+		for err := error(nil); err == nil; {
+			err = syscall.Unmount(getMountpoint(h.outputDirectory, node), syscall.MNT_DETACH)
+		}
 	}
 	clear(h.workers)
 }
