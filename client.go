@@ -91,7 +91,7 @@ func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, err
 	return newClient(ctx, connection, Resumption{})
 }
 
-func newClient(ctx context.Context, connection io.ReadWriteCloser, resumption Resumption) (*Client, error) {
+func allocateClient(resumption Resumption) *Client {
 	c := &Client{
 		session:    sessionState{Resumption: resumption},
 		helloClock: boottime.TakeSample(),
@@ -102,8 +102,13 @@ func newClient(ctx context.Context, connection io.ReadWriteCloser, resumption Re
 		downgrades: map[uint32]*request{},
 		watchers:   map[*membershipWatcher]struct{}{},
 	}
-	c.setConnection(connection)
 	c.reader = eventReader{client: c, buffer: make([]byte, readBufferBytes)}
+	return c
+}
+
+func newClient(ctx context.Context, connection io.ReadWriteCloser, resumption Resumption) (*Client, error) {
+	c := allocateClient(resumption)
+	c.setConnection(connection)
 	hello := wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion}
 	if resumption.Reconnect == nil {
 		hello.MaxVersion = wire.ReplayVersion - 1

@@ -280,6 +280,11 @@ func (r *eventReader) handleNotification(event *wire.Event) {
 	if lock == nil || mode == lock.Mode() && (mode == PR || mode == CW) {
 		return
 	}
+	if event.Type == wire.EventReclaim {
+		lock.updateState(0, stateWasReclaimed)
+	} else {
+		lock.updateState(0, stateWasBlocking)
+	}
 	notification := delivery{eventType: event.Type, mode: mode, extension: lock.extension}
 	notification.result.Lock = lock
 	r.deliveries = append(r.deliveries, notification)

@@ -50,6 +50,8 @@ const (
 	stateComposite               // the lock has no grant of its own and represents lockExtension.members
 	stateRange                   // the lock covers a byte range
 	stateRecorded                // the lock is in Client.records
+	stateWasBlocking             // the lock has had EventBlocking or EventContended
+	stateWasReclaimed            // the lock has had EventReclaim
 )
 
 // newCompositeLock returns the Result.Lock of a request that was granted several locks.

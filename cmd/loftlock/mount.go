@@ -1,19 +1,28 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"os/signal"
+	"path/filepath"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs"
 )
 
+const interimFlag = "interim"
+
 func init() { commandConstructors = append(commandConstructors, newMountCommand) }
 
 func newMountCommand() *cobra.Command {
 	var options lockfs.Options
+	var interimTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "mount [flags] SOURCE MOUNTPOINT",
 		Short: "Mount a shared directory so that unmodified programs take locks",
@@ -22,12 +31,22 @@ and open locks for every access. flock(2) and fcntl(2) locks work across nodes.
 
 The command stays in the foreground, prints a line that starts with "ready", and
 unmounts on SIGINT or SIGTERM. If the locks are lost it exits with status 1, and
-MOUNTPOINT fails every access until it is mounted again or unmounted.`,
+MOUNTPOINT fails every access until it is mounted again or unmounted.
+
+If another process serves MOUNTPOINT, this one replaces it, and all open files and
+locks stay valid. On SIGHUP it exits, and a background process serves until then.`,
 		Example: "  loftlock mount --allow-other --lockspace shows /san/shows /shows",
 		Args:    requireArguments("SOURCE", "MOUNTPOINT"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT)
 			defer stop()
+			options.RestartSignals, options.NewInterimCommand = notifyOfSignal(syscall.SIGHUP), newInterimCommand
+			if options.IsInterim = command.Flags().Changed(interimFlag); options.IsInterim {
+				ctx, stop = prepareInterimProcess(ctx, interimTimeout)
+				defer stop()
+			} else {
+				options.TerminationSignals = notifyOfSignal(syscall.SIGTERM)
+			}
 			options.Source, options.Mountpoint = arguments[0], arguments[1]
 			options.OnReady = func() {
 				fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1])
@@ -47,5 +66,33 @@ MOUNTPOINT fails every access until it is mounted again or unmounted.`,
 		"declare that SOURCE shows each node's changes to all others at once, with the same inode numbers")
 	set.StringVar(&options.MountpointLink, "mountpoint-link", "", "`PATH` of the mount helper's descriptor of MOUNTPOINT")
 	set.Lookup("mountpoint-link").Hidden = true
+	set.DurationVar(&interimTimeout, interimFlag, 0, "serve another process's mount for `DURATION`, or with 0 without limit")
+	set.Lookup(interimFlag).Hidden = true
 	return command
+}
+
+func notifyOfSignal(number syscall.Signal) <-chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, number)
+	return signals
+}
+
+// newInterimCommand runs the executable of this process, even if an upgrade has replaced it.
+func newInterimCommand(timeout time.Duration) *exec.Cmd {
+	index := slices.Index(os.Args[1:], "mount") + 2
+	return &exec.Cmd{
+		Path: "/proc/self/exe", Args: slices.Concat(os.Args[:index], []string{fmt.Sprintf("--%s=%v", interimFlag, timeout)}, os.Args[index:]),
+		Stderr: os.Stderr, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+}
+
+// prepareInterimProcess returns a context that also ends on SIGTERM, and after timeout unless that is zero.
+func prepareInterimProcess(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // ps would show "exe".
+	signal.Ignore(syscall.SIGPIPE)                                            // The reader of the predecessor's output may exit.
+	ctx, stop := signal.NotifyContext(parent, syscall.SIGTERM)
+	if timeout > 0 {
+		time.AfterFunc(timeout, stop)
+	}
+	return ctx, stop
 }

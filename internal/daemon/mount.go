@@ -38,6 +38,7 @@ type mountState struct {
 type mount struct {
 	daemon     *Daemon
 	process    registry.Process
+	userID     uint32
 	isOperator bool
 	source     mountSource
 	mountlink.Device
@@ -104,6 +105,7 @@ func (d *Daemon) acceptMount(descriptor int) error {
 	m := &mount{
 		daemon: d, sessions: map[uint64]*client{}, holders: map[mountlink.LockID]mountlink.Holder{},
 		directives: make(chan mountlink.Directive, 1), isOperator: d.access.isOperator(descriptor, credentials),
+		userID: credentials.Uid,
 	}
 	d.mounts[m] = struct{}{}
 	d.goroutines.Go(func() {
@@ -152,15 +154,18 @@ func (m *mount) sendDirectives(ctx context.Context, link *mountlink.Conn) {
 }
 
 func (m *mount) setDirective(directive mountlink.Directive) {
-	if directive == m.directive {
-		return
+	if directive != m.directive {
+		m.directive = directive
+		m.repeatDirective()
 	}
-	m.directive = directive
+}
+
+func (m *mount) repeatDirective() {
 	select {
 	case <-m.directives:
 	default:
 	}
-	m.directives <- directive
+	m.directives <- m.directive
 }
 
 func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) error {
@@ -174,6 +179,10 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 		m.Device = *message.Device
 		m.device, err = receiveMountDevice(m.daemon.ctx, link)
 		return err
+	case message.HasSuccessor && m.device != nil:
+		return m.setSuccessor(link)
+	case message.NeedsDirective:
+		m.repeatDirective()
 	case message.Retain != nil:
 		lock := message.Retain.Lock
 		if session := m.sessions[lock.Session]; session != nil {

@@ -13,6 +13,9 @@ func (e *Engine) OpenSession(pid int32, command string) (SessionID, error) {
 	return e.requester.OpenSession(pid, command)
 }
 
+// SetSessionPID replaces the process ID that listings show for a session.
+func (e *Engine) SetSessionPID(id SessionID, pid int32) { e.requester.SetSessionPID(id, pid) }
+
 // CloseSession withdraws a client's requests and releases its locks. The session gets no further event.
 func (e *Engine) CloseSession(id SessionID) { e.requester.CloseSession(id) }
 

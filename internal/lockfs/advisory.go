@@ -75,7 +75,15 @@ func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 
 // SetLkw implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return toStatus(fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, true)))
+	err := fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, true))
+	select {
+	case <-cancel:
+		if errors.Is(err, errRepeatRequest) { // The kernel would not interrupt the repetition.
+			return fuse.EINTR
+		}
+	default:
+	}
+	return toStatus(err)
 }
 
 // conflictsWithAll reports whether every lock of another owner blocks the request, which then never passes a waiter.
@@ -86,8 +94,11 @@ func (r advisoryRequest) conflictsWithAll() bool {
 // newAdvisoryContext limits a non-blocking request to tryTimeout, which a restart of the daemon extends. An unlock has
 // no limit, since it cannot be undone and other nodes must see it once it has returned.
 func (fs *fileSystem) newAdvisoryContext(request advisoryRequest) (context.Context, context.CancelFunc) {
-	parent, cancelParent := request.from.newContext(fs.lifetime, request.isBlocking)
-	if request.isBlocking || request.mode == loftlock.NoMode {
+	if request.isBlocking {
+		return request.from.newContext(fs.gate.getWaitContext(fs.lifetime), true)
+	}
+	parent, cancelParent := request.from.newContext(fs.lifetime, false)
+	if request.mode == loftlock.NoMode {
 		return parent, cancelParent
 	}
 	ctx, cancel := context.WithCancelCause(parent)
@@ -164,6 +175,9 @@ func (fs *fileSystem) synchronizeSizeUntilDone(ctx context.Context, request advi
 	select {
 	case <-finished:
 	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), errRepeatRequest) {
+			<-finished
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 type barrier struct {
 	client   *loftlock.Client
 	resource loftlock.Resource
+	gate     *gate
 }
 
 // hold keeps a request granted or queued, from the close of the returned channel until ctx ends. It calls onPass
@@ -28,7 +29,7 @@ func (b barrier) hold(ctx context.Context, onPass, onLoss func()) (isQueued <-ch
 	})
 	options := []loftlock.Option{
 		loftlock.OnQueued(func(loftlock.QueuePosition) { signalQueued() }),
-		loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) { go giveWay() }), loftlock.InlineNotifications(),
+		loftlock.OnBlocking(func(*loftlock.Lock, loftlock.Mode) { go b.gate.runTask(giveWay) }), loftlock.InlineNotifications(),
 	}
 	go func() {
 		defer signalQueued()

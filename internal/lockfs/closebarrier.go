@@ -42,7 +42,7 @@ func (f *advisoryFile) hasHandle(handleID uint64) bool {
 }
 
 func (fs *fileSystem) getCloseBarrier(target *node) barrier {
-	return barrier{fs.client, fs.getResource(closeFamily, target, loftlock.Write)}
+	return barrier{fs.client, fs.getResource(closeFamily, target, loftlock.Write), &fs.gate}
 }
 
 // waitForClosedFiles returns once each close of target that has returned on any node has released its locks.

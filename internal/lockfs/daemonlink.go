@@ -64,13 +64,16 @@ type session struct {
 	holders map[*loftlock.Lock]mountlink.Holder
 }
 
-func dialDaemon(ctx context.Context, socketPath string) (*daemonLink, error) {
-	d := &daemonLink{
+func newDaemonLink(socketPath string) *daemonLink {
+	return &daemonLink{
 		connector: connector{socketPath: socketPath, directives: make(chan mountlink.Directive)},
 		drained:   make(chan struct{}), resumed: make(chan struct{}, 1), querySlots: make(chan struct{}, maxQueryCount),
 		sessions: map[int32]*session{}, lost: make(chan error, 1),
 	}
-	return d, d.dialLink(ctx)
+}
+
+func newSession(description mountlink.Session) *session {
+	return &session{Session: description, connected: make(chan struct{}), holders: map[*loftlock.Lock]mountlink.Holder{}}
 }
 
 // referenceSession returns the session of the process pid, which may not be connected yet.
@@ -85,10 +88,7 @@ func (d *daemonLink) referenceSession(
 	found := d.sessions[pid]
 	if found == nil || found.hasFailed() {
 		d.lastSessionID++
-		created := &session{
-			Session: mountlink.Session{ID: d.lastSessionID, PID: pid}, connected: make(chan struct{}),
-			holders: map[*loftlock.Lock]mountlink.Holder{},
-		}
+		created := newSession(mountlink.Session{ID: d.lastSessionID, PID: pid})
 		go func() {
 			created.client, created.err = d.openClient(lifetime, created.Session,
 				func(link *linkConnection) { onConnected(created, link) })

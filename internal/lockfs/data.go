@@ -21,14 +21,11 @@ const maxCopyBytes = 64 << 20
 func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openFlags uint32, err error) {
 	target, required := opened.node, claimData(opened.node, loftlock.PR)
 	fs.mutex.Lock()
-	if opened.accessMode == unix.O_RDWR {
-		target.cache.readWriteCount++
-	}
+	err = fs.registerData(opened)
 	isContended := target.cache.hasRecentConflict(writeSlot)
 	if target.cache.hasPages { // A mapping of opened could write to them.
 		required.mode = target.cache.getPageMode()
 	}
-	err = fs.openNodes.Add(target.id)
 	fs.mutex.Unlock()
 	if err != nil {
 		return 0, err
@@ -47,6 +44,14 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 		return openFlags, err
 	}
 	return openFlags, nil
+}
+
+// registerData is undone by closeData. It needs the mutex.
+func (fs *fileSystem) registerData(opened *handle) error {
+	if opened.accessMode == unix.O_RDWR {
+		opened.node.cache.readWriteCount++
+	}
+	return fs.openNodes.Add(opened.node.id)
 }
 
 // closeData follows the removal of opened from the counts of its node. It needs the mutex.

@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,15 +37,22 @@ type fileSystem struct {
 	entries   entryCache
 	moves     moveTracker
 	hidden    hiddenFiles
+	gate      gate
+	handover  handoverListener
 	// lostLocks has the records that earlier mounts have left.
 	lostLocks atomic.Pointer[[]lostLocks]
 	// refusedHolders has the process IDs that hasLostLock has reported.
 	refusedHolders sync.Map
 	warn           func(message string)
 
-	kernel   fusedev.Device
-	server   *fusedev.Server
-	protocol *fuse.ProtocolServer
+	kernel      fusedev.Device
+	server      *fusedev.Server
+	protocol    *fuse.ProtocolServer
+	attached    attachment
+	initRequest fusedev.Request
+	armWatchdog armFunction
+	// exitPipe ends when this process is killed.
+	exitPipe *os.File
 	// canMapDirectFiles is set on Linux 6.6 and later.
 	canMapDirectFiles atomic.Bool
 	// mountDevice is st_dev of the files on the mount.
@@ -76,7 +85,6 @@ type fileSystem struct {
 
 func (fs *fileSystem) String() string { return "loftlock" }
 
-// handleRequest is the fusedev.Handler.
 func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (reply []byte) {
 	dispatch := func() error {
 		length, status := fs.protocol.HandleRequest([][]byte{request}, [][]byte{buffer})
@@ -84,6 +92,7 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 		return toError(status)
 	}
 	if request.GetOpcode() == fusedev.OpcodeInit {
+		fs.initRequest = slices.Clone(request)
 		fs.canMapDirectFiles.Store(request.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
 		fs.entries.canExpire.Store(request.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0)
 	}

@@ -34,14 +34,19 @@ func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
 func (fs *fileSystem) addHandle(opened *handle) uint64 {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	fs.lastID++
+	fs.insertHandle(fs.lastID, opened)
+	return fs.lastID
+}
+
+// insertHandle needs the mutex.
+func (fs *fileSystem) insertHandle(id uint64, opened *handle) {
 	fs.addReference(opened.node)
 	opened.node.handleCount++
 	if opened.isWritable() {
 		opened.node.writableCount++
 	}
-	fs.lastID++
-	fs.handles[fs.lastID] = opened
-	return fs.lastID
+	fs.handles[id] = opened
 }
 
 func (fs *fileSystem) getHandle(id uint64) *handle {

@@ -33,7 +33,7 @@ func (s *source) isHiddenName(name string) bool {
 // hiddenFiles keeps the removed files of an NFS source while any node has them open.
 type hiddenFiles struct {
 	fs *fileSystem
-	// pending has each entryName for which deleteWhenClosed runs.
+	// pending has the credentials for each entryName for which deleteWhenClosed runs.
 	pending sync.Map
 	// mutex serializes the changes of hidden names, since the pins of one node do not exclude each other.
 	mutex sync.Mutex
@@ -186,13 +186,17 @@ func (h *hiddenFiles) moveToParent(user fuse.Caller, directory, parent *node) er
 
 // scheduleDeletion starts deleteWhenClosed, unless it runs. The caller has a reference to the parent.
 func (h *hiddenFiles) scheduleDeletion(user fuse.Caller, name entryName) {
-	if _, isPending := h.pending.LoadOrStore(name, nil); isPending {
+	h.scheduleDeletionAs(h.fs.readCredentials(user), name)
+}
+
+func (h *hiddenFiles) scheduleDeletionAs(user credentials, name entryName) {
+	if _, isPending := h.pending.LoadOrStore(name, user); isPending {
 		return
 	}
 	h.fs.mutex.Lock()
 	h.fs.addReference(name.parent)
 	h.fs.mutex.Unlock()
-	go h.deleteWhenClosed(h.fs.readCredentials(user), name, h.lockMarker(name))
+	go h.deleteWhenClosed(user, name, h.lockMarker(name))
 }
 
 // lockMarker returns nil after a failure, which leaves the hidden name in the file's link count.
@@ -215,7 +219,9 @@ func (h *hiddenFiles) deleteWhenClosed(user credentials, name entryName, marker 
 	defer h.fs.dropReference(name.parent)
 	defer h.pending.Delete(name)
 	for interval := minDeletionInterval; sleepContext(h.fs.lifetime, interval) == nil; {
-		if err := user.run(func() error { return h.tryDelete(name) }); !errors.Is(err, loftlock.ErrWouldBlock) {
+		var err error
+		h.fs.gate.runTask(func() { err = user.run(func() error { return h.tryDelete(name) }) })
+		if !errors.Is(err, loftlock.ErrWouldBlock) {
 			return
 		}
 		interval = min(2*interval, maxDeletionInterval)

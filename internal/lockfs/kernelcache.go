@@ -60,7 +60,7 @@ func (fs *fileSystem) getCacheTimeout() time.Duration {
 func (fs *fileSystem) runBlockingCall(call func()) {
 	fs.blockingCallCount.Add(1)
 	defer fs.blockingCallCount.Add(-1)
-	call()
+	fs.gate.runCounted(true, call)
 }
 
 func (fs *fileSystem) invalidateAttributes(key lockKey) {

@@ -46,17 +46,9 @@ func (d declaration) getResources() (general, specific loftlock.Resource) {
 // claimLockspace fails if a mount with another lockspace serves some of the same files, or one with the same lockspace
 // serves another file system.
 func (fs *fileSystem) claimLockspace(ctx context.Context) error {
-	held, checked, err := fs.source.listDeclarations(fs.lockspace)
+	checked, err := fs.declareLockspace(ctx)
 	if err != nil {
 		return err
-	}
-	for _, declared := range held {
-		general, specific := declared.getResources()
-		for _, target := range []loftlock.Resource{specific, general} {
-			if _, err := lockWithRetry(ctx, fs.client, target, loftlock.CR); err != nil {
-				return fmt.Errorf("register the lockspace: %w", err)
-			}
-		}
 	}
 	deadline := time.Now().Add(mismatchTimeout)
 	for _, declared := range checked {
@@ -68,6 +60,22 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (fs *fileSystem) declareLockspace(ctx context.Context) (checked []declaration, err error) {
+	held, checked, err := fs.source.listDeclarations(fs.lockspace)
+	if err != nil {
+		return nil, err
+	}
+	for _, declared := range held {
+		general, specific := declared.getResources()
+		for _, target := range []loftlock.Resource{specific, general} {
+			if _, err := lockWithRetry(ctx, fs.client, target, loftlock.CR); err != nil {
+				return nil, fmt.Errorf("register the lockspace: %w", err)
+			}
+		}
+	}
+	return checked, nil
 }
 
 func (s *source) listDeclarations(lockspace string) (held, checked []declaration, err error) {

@@ -88,15 +88,11 @@ func getLostLockLocation(mountpoint string) (directory, prefix string) {
 	return directory, fmt.Sprintf("loftlock-lost-locks-%x-", sha256.Sum256([]byte(mountpoint)))
 }
 
-// openLockRecords loads the records of mountpoint, and creates that of this mount. It must run before the mount, which
+// openLockRecords loads the records of the mountpoint, and creates that of this mount. It must run before the mount, which
 // may get the device number of a record that has no holder.
-func (fs *fileSystem) openLockRecords(ctx context.Context, mountpoint string) error {
-	incarnation, err := fs.queryIncarnation(ctx)
-	if err != nil {
-		return err
-	}
-	fs.lostLocks.Store(new(loadLostLocks(mountpoint, incarnation)))
-	if fs.advisory.record.file, err = os.CreateTemp(getLostLockLocation(mountpoint)); err != nil {
+func (fs *fileSystem) openLockRecords(incarnation uint64) (err error) {
+	fs.lostLocks.Store(new(loadLostLocks(fs.mountpoint, incarnation)))
+	if fs.advisory.record.file, err = os.CreateTemp(getLostLockLocation(fs.mountpoint)); err != nil {
 		return err
 	}
 	// The lock shows that the mount runs, as it does after a lazy unmount while files are open.

@@ -46,7 +46,7 @@ func (t *moveTracker) getPath(ancestor, target *node) (relativePath string, isKn
 }
 
 func (t *moveTracker) getBarrier(directory *node) barrier {
-	return barrier{t.fs.client, t.fs.getResource(locationFamily, directory, loftlock.Open)}
+	return barrier{t.fs.client, t.fs.getResource(locationFamily, directory, loftlock.Open), &t.fs.gate}
 }
 
 // watchDirectory returns a channel that is closed once later changes of the location of target will be noticed.
@@ -61,10 +61,14 @@ func (t *moveTracker) watchDirectory(target *node, user fuse.Caller) (isWatched 
 	if watch != nil {
 		return watch.isQueued
 	}
-	watch = new(directoryWatch)
 	if t.fs.source.isNFS {
-		watch.user = t.fs.readCredentials(user)
+		return t.startWatch(target, t.fs.readCredentials(user))
 	}
+	return t.startWatch(target, credentials{})
+}
+
+func (t *moveTracker) startWatch(target *node, user credentials) (isWatched <-chan struct{}) {
+	watch := &directoryWatch{user: user}
 	t.fs.mutex.Lock()
 	defer t.fs.mutex.Unlock()
 	if target.location.watch == nil {

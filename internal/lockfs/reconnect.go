@@ -30,6 +30,12 @@ type linkConnection struct {
 	*mountlink.Conn
 	// ended is closed at the end of the input.
 	ended chan struct{}
+	// successorRecorded is closed instead when the rest of the input is for another process.
+	successorRecorded chan struct{}
+}
+
+func newLinkConnection(connection *mountlink.Conn) *linkConnection {
+	return &linkConnection{Conn: connection, ended: make(chan struct{}), successorRecorded: make(chan struct{})}
 }
 
 func (l *linkConnection) hasEnded() bool {
@@ -46,6 +52,8 @@ type connector struct {
 	socketPath string
 	directives chan mountlink.Directive
 	current    atomic.Pointer[linkConnection]
+	// inheritedLink is that of a predecessor, which has described the mount.
+	inheritedLink *linkConnection
 
 	// mutex guards describers and the changes of current.
 	mutex sync.Mutex
@@ -59,7 +67,7 @@ func (c *connector) dialLink(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	link := &linkConnection{Conn: connection, ended: make(chan struct{})}
+	link := newLinkConnection(connection)
 	for _, describe := range c.describers {
 		if err := describe(link); err != nil {
 			link.Close()
@@ -81,6 +89,10 @@ func (c *connector) receiveDirectives(link *linkConnection) {
 			c.directives <- mountlink.Directive{} // A drain ends with its daemon.
 			return
 		}
+		if directive.IsSuccessorRecorded {
+			close(link.successorRecorded)
+			return
+		}
 		c.directives <- directive
 	}
 }
@@ -91,6 +103,9 @@ func (c *connector) addDescriber(describe func(*linkConnection) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.describers = append(c.describers, describe)
+	if c.inheritedLink != nil {
+		return nil
+	}
 	return ignoreClosedLink(describe(c.current.Load()))
 }
 
@@ -128,27 +143,31 @@ func (c *connector) connectSession(
 	return connection, c.current.Load(), err
 }
 
-// openClient returns a client that resumes after each restart, and waits if one is in progress. It calls onConnected
-// with the session's link before it returns, and after each resumption as loftlock.Resumption.OnResumed.
-func (c *connector) openClient(
-	ctx context.Context, description mountlink.Session, onConnected func(*linkConnection),
-) (*loftlock.Client, error) {
+func (c *connector) newResumption(description mountlink.Session, onResumed func(*linkConnection)) loftlock.Resumption {
 	var sessionLink atomic.Pointer[linkConnection]
-	var callbackMutex sync.Mutex
-	hasResumed := false
-	resumption := loftlock.Resumption{
+	return loftlock.Resumption{
 		Reconnect: func(ctx context.Context) (net.Conn, error) {
 			connection, link, err := c.connectSession(ctx, description)
 			sessionLink.Store(link)
 			return connection, err
 		},
-		OnResumed: func() {
-			callbackMutex.Lock()
-			defer callbackMutex.Unlock()
-			hasResumed = true
-			onConnected(sessionLink.Load())
-		},
+		OnResumed: func() { onResumed(sessionLink.Load()) },
 	}
+}
+
+// openClient returns a client that resumes after each restart, and waits if one is in progress. It calls onConnected
+// with the session's link before it returns, and after each resumption as loftlock.Resumption.OnResumed.
+func (c *connector) openClient(
+	ctx context.Context, description mountlink.Session, onConnected func(*linkConnection),
+) (*loftlock.Client, error) {
+	var callbackMutex sync.Mutex
+	hasResumed := false
+	resumption := c.newResumption(description, func(link *linkConnection) {
+		callbackMutex.Lock()
+		defer callbackMutex.Unlock()
+		hasResumed = true
+		onConnected(link)
+	})
 	for {
 		var client *loftlock.Client
 		connection, link, err := c.connectSession(ctx, description)

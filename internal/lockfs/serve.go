@@ -8,6 +8,9 @@ import (
 	"io"
 	"log"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -38,6 +41,8 @@ const (
 	shutdownPollInterval = 5 * time.Millisecond
 	// restoreTimeout is the time that a shutdown leaves the advisory sessions to resume after the I/O session.
 	restoreTimeout = time.Second
+	// bindMountTimeout is how long bind mounts are served after a termination, which may be part of a restart.
+	bindMountTimeout = 10 * time.Second
 )
 
 // Options describes a mount.
@@ -57,83 +62,53 @@ type Options struct {
 	MaxCachedFiles int
 	// AssumeCoherent accepts a source that is not known to be coherent.
 	AssumeCoherent bool
+	// RestartSignals makes Serve pass the mount to an interim process, which serves it until the next one starts.
+	// TerminationSignals does so for bindMountTimeout if there are bind mounts, and otherwise unmounts.
+	RestartSignals, TerminationSignals <-chan os.Signal
+	// NewInterimCommand returns a command that serves with these options and IsInterim, for timeout unless that is zero.
+	NewInterimCommand func(timeout time.Duration) *exec.Cmd
+	// IsInterim makes Serve fail unless it can take the mount over.
+	IsInterim bool
 	// OnReady is called once the mount serves.
 	OnReady func()
 	// OnWarning receives messages for the operator.
 	OnWarning func(message string)
 }
 
-// Serve mounts options.Source and serves it until ctx ends, it is unmounted or a drain stops it.
-// It sets the umask of the process to zero.
+// Serve mounts options.Source, or takes the mount over from the process that serves it. It serves it until ctx ends,
+// it is unmounted, a drain stops it or another process takes it over. It sets the umask of the process to zero.
 //
 // If the locks are lost, it returns an error. Then and after a drain it leaves the mount in place,
 // failing every access, so that no program writes to the directory below it.
 // The process must exit after Serve returns, which ends the remaining open files.
 func Serve(ctx context.Context, options Options) error {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2) // for loftlock.Client.Freeze
+	}
 	lifetime, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(errLocksUnavailable)
-	fs, err := openFileSystem(lifetime, &options)
+	fs, err := startFileSystem(ctx, lifetime, &options)
 	if err != nil {
 		return err
-	}
-	if fs.openNodes, err = fusedev.NewNodeTable(); err != nil {
-		return err
-	}
-	// The private descriptor table of startWatchdog keeps the writer open until the process is killed.
-	exitPipe, exitPipeWriter, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	defer exitPipe.Close()
-	armWatchdog, err := startWatchdog(options.Mountpoint, fs.openNodes.File)
-	if err := errors.Join(err, exitPipeWriter.Close()); err != nil {
-		return fmt.Errorf("start the watchdog: %w", err)
-	}
-	if err := fs.connectDaemon(ctx, loftlock.ResolveSocketPath(options.SocketPath)); err != nil {
-		return err
-	}
-	if err := fs.claimLockspace(ctx); err != nil {
-		return fmt.Errorf("source %q: %w", options.Source, err)
-	}
-	if err := fs.startSourceMonitor(); err != nil {
-		return fmt.Errorf("source %q: %w", options.Source, err)
-	}
-	if err := fs.openLockRecords(ctx, options.Mountpoint); err != nil {
-		return fmt.Errorf("create the record of advisory locks: %w", err)
-	}
-	defer fs.advisory.removeUnusedRecord()
-	unix.Umask(0)
-	var attached attachment
-	if fs.kernel, attached, err = attachMount(&options, fs.String()); err != nil {
-		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
-			options.Mountpoint, err)
-	}
-	if err := fs.startServer(options.Mountpoint, armWatchdog, exitPipe); err != nil {
-		if attached.staleDevice == 0 {
-			err = errors.Join(err, fusedev.Detach(options.Mountpoint))
-		}
-		return fmt.Errorf("mount on %q: %w", options.Mountpoint, err)
 	}
 	go fs.expireDescriptors()
 	go fs.expireCalls()
 	go fs.expireLostLocks()
 	go fs.recordIncarnations()
 	go fs.reportDirectoryLocks()
+	if fs.handover.listener != nil {
+		go fs.handover.acceptSuccessors()
+	}
 	options.OnReady()
 
-	select {
-	case <-fs.server.Done():
-		err = errors.Join(fs.server.Err(), attached.detachStaleMount())
-	case <-ctx.Done():
-		err = errors.Join(fusedev.Detach(options.Mountpoint), attached.detachStaleMount())
-	case <-fs.daemon.drained:
-		options.OnWarning(fmt.Sprintf("the node is draining, and %q fails until it is mounted again or unmounted",
-			options.Mountpoint))
-	case cause := <-fs.daemon.lost:
-		err = fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w",
-			options.Mountpoint, cause)
-		stop(errLocksUnavailable)
+	isHandedOver, err := fs.waitForEnd(ctx, &options, stop)
+	if isHandedOver {
+		return nil
 	}
+	if fs.handover.listener != nil {
+		_ = fs.handover.listener.Close() // The next mount may need its address.
+	}
+	defer fs.advisory.removeUnusedRecord()
 	// An exit during a restart of the daemon would get the node fenced.
 	for lifetime.Err() == nil && fs.isDelayedByRestart(restoreTimeout) {
 		time.Sleep(shutdownPollInterval)
@@ -142,47 +117,181 @@ func Serve(ctx context.Context, options Options) error {
 	return errors.Join(err, fs.stopServer())
 }
 
-func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	fs.daemon, err = dialDaemon(ctx, socketPath)
+// waitForEnd returns when this process is to stop serving. It calls stop if the locks are lost.
+func (fs *fileSystem) waitForEnd(ctx context.Context, options *Options, stop context.CancelCauseFunc) (isHandedOver bool, err error) {
+	isSuccess := func(err error) bool {
+		if err != nil {
+			fs.warn(fmt.Sprintf("cannot pass %q to another process: %v", fs.mountpoint, err))
+		}
+		return err == nil
+	}
+	for !isHandedOver {
+		select {
+		case successor := <-fs.handover.successors:
+			isHandedOver = isSuccess(fs.handOverMount(successor))
+		case <-options.RestartSignals:
+			isHandedOver = isSuccess(fs.handOverToInterim(options, 0))
+		case <-fs.server.Done():
+			return false, errors.Join(fs.server.Err(), fs.attached.detachStaleMount())
+		case <-options.TerminationSignals:
+			if fs.hasBindMounts() && isSuccess(fs.handOverToInterim(options, bindMountTimeout)) {
+				return true, nil
+			}
+			return false, fs.detachMount()
+		case <-ctx.Done():
+			return false, fs.detachMount()
+		case <-fs.daemon.drained:
+			fs.warn(fmt.Sprintf("the node is draining, and %q fails until it is mounted again or unmounted", fs.mountpoint))
+			return false, nil
+		case cause := <-fs.daemon.lost:
+			stop(errLocksUnavailable)
+			return false, fmt.Errorf("the locks are lost, and %q fails until it is mounted again or unmounted: %w",
+				fs.mountpoint, cause)
+		}
+	}
+	return true, nil
+}
+
+func (fs *fileSystem) detachMount() error {
+	return errors.Join(fusedev.Detach(fs.mountpoint), fs.attached.detachStaleMount())
+}
+
+// startFileSystem returns a mount that answers the kernel.
+func startFileSystem(ctx, lifetime context.Context, options *Options) (fs *fileSystem, err error) {
+	previous := dialPredecessor(options)
+	switch {
+	case previous != nil:
+		fs, err = newFileSystem(lifetime, *options)
+	case options.IsInterim:
+		err = fmt.Errorf("no process serves %q", options.Mountpoint)
+	default:
+		fs, err = openFileSystem(lifetime, options)
+	}
 	if err != nil {
+		return nil, err
+	}
+	if fs.openNodes, err = fusedev.NewNodeTable(); err != nil {
+		return nil, err
+	}
+	// The private descriptor table of startWatchdog keeps the writer open until the process is killed.
+	var exitPipeWriter *os.File
+	if fs.exitPipe, exitPipeWriter, err = os.Pipe(); err != nil {
+		return nil, err
+	}
+	fs.armWatchdog, err = startWatchdog(fs.mountpoint, fs.openNodes.File)
+	if err := errors.Join(err, exitPipeWriter.Close()); err != nil {
+		return nil, fmt.Errorf("start the watchdog: %w", err)
+	}
+	unix.Umask(0)
+	if previous == nil {
+		return fs, fs.createMount(ctx, options)
+	}
+	if err := fs.takeOverMount(previous); err != nil {
+		return nil, fmt.Errorf("cannot replace the process that serves %q: %w", fs.mountpoint, err)
+	}
+	go fs.reportStatus()
+	return fs, nil
+}
+
+func (fs *fileSystem) createMount(ctx context.Context, options *Options) (err error) {
+	if err := fs.connectDaemon(ctx, loftlock.ResolveSocketPath(options.SocketPath)); err != nil {
 		return err
 	}
-	fs.client, err = fs.daemon.openClient(ctx, mountlink.Session{ID: mountlink.IOSession}, fs.handleIOConnection)
+	go fs.reportStatus()
+	if fs.monitor.changes, fs.monitor.counterDescriptor, err = mountlink.NewChangeCounter(); err != nil {
+		return err
+	}
+	if err := fs.claimLockspace(ctx); err != nil {
+		return fmt.Errorf("source %q: %w", options.Source, err)
+	}
+	if err := fs.startSourceMonitor(); err != nil {
+		return fmt.Errorf("source %q: %w", options.Source, err)
+	}
+	incarnation, err := fs.queryIncarnation(ctx)
+	if err == nil {
+		err = fs.openLockRecords(incarnation)
+	}
+	if err != nil {
+		return fmt.Errorf("create the record of advisory locks: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			fs.advisory.removeUnusedRecord()
+		}
+	}()
+	if fs.kernel, fs.attached, err = attachMount(options, fs.String()); err != nil {
+		return fmt.Errorf("mount on %q, which needs read and write access to /dev/fuse, and root or fusermount3: %w",
+			fs.mountpoint, err)
+	}
+	if err := fs.createServer(); err != nil {
+		if fs.attached.staleDevice == 0 {
+			err = errors.Join(err, fusedev.Detach(fs.mountpoint))
+		}
+		return fmt.Errorf("mount on %q: %w", fs.mountpoint, err)
+	}
+	if fs.handover.listener, err = listenForSuccessors(fs.mountpoint, fs.mountDevice); err != nil {
+		fs.warn(fmt.Sprintf("no other process will be able to take this mount over: %v", err))
+	}
+	fs.server.Start()
+	return nil
+}
+
+func (fs *fileSystem) connectDaemon(ctx context.Context, socketPath string) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	fs.daemon = newDaemonLink(socketPath)
+	if err := fs.daemon.dialLink(ctx); err != nil {
+		return err
+	}
+	client, err := fs.daemon.openClient(ctx, mountlink.Session{ID: mountlink.IOSession}, fs.handleIOConnection)
 	if err != nil {
 		return fmt.Errorf("socket %q: %w", socketPath, err)
 	}
+	fs.setClient(client)
+	return nil
+}
+
+func (fs *fileSystem) setClient(client *loftlock.Client) {
+	fs.client = client
 	fs.locks = lockcache.New(fs.client, lockcache.Config{
 		MaxLockCount:         -1, // dropReference evicts whole nodes.
 		Options:              []loftlock.Option{loftlock.AllowDelegation()},
 		AllowConflictingPins: true,
-		OnRevoke:             fs.handleRevocation,
+		OnRevoke: func(entry *lockcache.Entry, reason lockcache.Reason) {
+			fs.gate.runTask(func() { fs.handleRevocation(entry, reason) })
+		},
 	})
-	go fs.reportStatus()
 	go fs.daemon.watchSession(&session{client: fs.client, referenceCount: 1})
-	return nil
 }
 
-// startServer begins to answer the kernel, and gives the daemon and the watchdog what they need after a crash.
-func (fs *fileSystem) startServer(mountpoint string, armWatchdog armFunction, exitPipe *os.File) (err error) {
-	if fs.mountDevice, err = readDevice(mountpoint); err != nil {
+// withDeviceDescriptors calls send with the descriptors of a mountlink.Device.
+func (fs *fileSystem) withDeviceDescriptors(send func(descriptors ...int) error) error {
+	clone, err := fs.kernel.Clone()
+	if err != nil {
+		return err
+	}
+	defer closeDescriptor(int(clone))
+	return send(int(clone), int(fs.openNodes.File.Fd()), int(fs.exitPipe.Fd()))
+}
+
+func (fs *fileSystem) updateWatchdog(link *linkConnection) {
+	if err := fs.armWatchdog(unix.Minor(fs.mountDevice), link.GetPeerPID()); err != nil {
+		fs.warn(fmt.Sprintf("cannot reach the watchdog, so SIGKILL may not end this process: %v", err))
+	}
+}
+
+// createServer also gives the daemon and the watchdog what they need after a crash.
+func (fs *fileSystem) createServer() (err error) {
+	if fs.mountDevice, err = readDevice(fs.mountpoint); err != nil {
 		return err
 	}
 	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
 		return err
 	}
+	device := mountlink.Message{Device: &mountlink.Device{Mountpoint: fs.mountpoint, Number: fs.mountDevice}}
 	err = fs.daemon.addDescriber(func(link *linkConnection) error {
-		if err := armWatchdog(unix.Minor(fs.mountDevice), link.GetPeerPID()); err != nil {
-			fs.warn(fmt.Sprintf("cannot reach the watchdog, so SIGKILL may not end this process: %v", err))
-		}
-		clone, err := fs.kernel.Clone()
-		if err != nil {
-			return err
-		}
-		defer closeDescriptor(int(clone))
-		device := mountlink.Message{Device: &mountlink.Device{Mountpoint: mountpoint, Number: fs.mountDevice}}
-		return link.Send(device, int(clone), int(fs.openNodes.File.Fd()), int(exitPipe.Fd()))
+		fs.updateWatchdog(link)
+		return fs.withDeviceDescriptors(func(descriptors ...int) error { return link.Send(device, descriptors...) })
 	})
 	if err := errors.Join(err, fs.dropPagesOnSuspension()); err != nil {
 		return err
@@ -196,10 +305,7 @@ func (fs *fileSystem) startServer(mountpoint string, armWatchdog armFunction, ex
 		Logger:               log.New(io.Discard, "", 0), // It reports each optional request that it lacks.
 		PanicHandler:         func(cause any) fuse.Status { panic(cause) },
 	})
-	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleCountedRequest)
-	if err == nil {
-		fs.server.Start()
-	}
+	fs.server, err = fusedev.NewServer(fs.kernel, fs.handleGatedRequest)
 	return err
 }
 
@@ -239,8 +345,13 @@ func openFileSystem(lifetime context.Context, options *Options) (fs *fileSystem,
 			return err
 		}
 		if fs, err = newFileSystem(lifetime, *options); err != nil {
+			return err
+		}
+		if fs.source, err = openSource(options.Source, options.AssumeCoherent); err != nil {
 			return fmt.Errorf("source %q: %w", options.Source, err)
 		}
+		root := fs.addNode(fs.source.root) // The first ID is fuse.FUSE_ROOT_ID.
+		root.descriptor, root.referenceCount, root.lookupCount = fs.source.descriptor, 1, 1
 		return nil
 	}
 	if err := open(); !errors.Is(err, unix.ENOTCONN) || !isStaleMount(options.Mountpoint) {
@@ -265,7 +376,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, err
 	}
-	opened, err := openSource(options.Source, options.AssumeCoherent)
+	socketPath, err := filepath.Abs(loftlock.ResolveSocketPath(options.SocketPath))
 	if err != nil {
 		return nil, err
 	}
@@ -274,7 +385,6 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		lockspace:     cmp.Or(options.Lockspace, resource.DefaultLockspace),
 		advisory:      advisoryTable{files: map[*node]*advisoryFile{}},
 		warn:          options.OnWarning,
-		source:        opened,
 		mountpoint:    options.Mountpoint,
 		owner:         fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
 		maxIdleCount:  options.MaxCachedFiles,
@@ -286,8 +396,8 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		handles:            map[uint64]*handle{},
 	}
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
-	root := fs.addNode(opened.root) // The first ID is fuse.FUSE_ROOT_ID.
-	root.descriptor, root.referenceCount, root.lookupCount = opened.descriptor, 1, 1
+	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}
+	fs.handover.successors = make(chan handoverSocket)
 	return fs, nil
 }
 

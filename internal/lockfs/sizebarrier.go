@@ -38,14 +38,20 @@ func (fs *fileSystem) subscribeToSize(target *node) {
 		fs.mutex.Unlock()
 		return
 	}
+	isQueued := fs.startSubscription(target)
+	fs.mutex.Unlock()
+	<-isQueued
+}
+
+// startSubscription needs the mutex.
+func (fs *fileSystem) startSubscription(target *node) (isQueued <-chan struct{}) {
 	ctx, cancel := context.WithCancel(fs.lifetime)
 	target.sizeBarrier.unsubscribe = cancel
-	fs.mutex.Unlock()
-	<-fs.getSizeBarrier(target).hold(ctx, func() { fs.receiveSize(caller{}, target) }, nil)
+	return fs.getSizeBarrier(target).hold(ctx, func() { fs.receiveSize(caller{}, target) }, nil)
 }
 
 func (fs *fileSystem) getSizeBarrier(target *node) barrier {
-	return barrier{fs.client, fs.getResource(sizeFamily, target, loftlock.Write)}
+	return barrier{fs.client, fs.getResource(sizeFamily, target, loftlock.Write), &fs.gate}
 }
 
 // endSubscription needs fileSystem.mutex.

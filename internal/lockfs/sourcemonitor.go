@@ -23,6 +23,7 @@ var asynchronousTypes = []string{"ceph", "gpfs", "lustre"} //nolint:misspell // 
 // sourceMonitor is the mount's record of its calls to the source.
 type sourceMonitor struct {
 	changes            *mountlink.ChangeCounter
+	counterDescriptor  int
 	activeRequestCount atomic.Int64
 	health             atomic.Pointer[mountlink.SourceHealth]
 }
@@ -46,14 +47,10 @@ func (fs *fileSystem) startSourceMonitor() error {
 	if err != nil {
 		return err
 	}
-	var counterDescriptor int
-	if fs.monitor.changes, counterDescriptor, err = mountlink.NewChangeCounter(); err != nil {
-		return err
-	}
 	go fs.monitorSourceHealth()
 	description := mountlink.Source{ID: keys[len(keys)-1], Completion: getCompletion(fs.source.fileSystemType)}
 	return fs.daemon.addDescriber(func(link *linkConnection) error {
-		return link.Send(mountlink.Message{Source: &description}, counterDescriptor, fs.source.descriptor)
+		return link.Send(mountlink.Message{Source: &description}, fs.monitor.counterDescriptor, fs.source.descriptor)
 	})
 }
 

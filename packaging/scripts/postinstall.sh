@@ -14,7 +14,7 @@ if [ -n "$DPKG_ROOT" ]; then
 fi
 groupadd --system --force loftlock
 
-# A running daemon is not restarted, because that would end its clients' locks.
+# Nothing is restarted, because the nodes must restart in turn: see docs/operations.md.
 if [ -d /run/systemd/system ]; then
 	systemctl daemon-reload
 fi

@@ -49,17 +49,43 @@ wait_for_mount
 print_step "the mount follows umount and mount"
 run_in_guest 3 'umount /mnt/my-shows && test ! -e /mnt/my-shows/marker && mount /mnt/my-shows && cat /mnt/my-shows/marker'
 
-print_step "a writer, its lock and a bind mount survive a restart and a crash of the daemon"
+print_step "SQLite, a writer, its lock and a bind mount survive a crash of the daemon, restarts and an upgrade"
+run_in_guest 3 'cat >/root/database.py' <<'END'
+import os, sqlite3
+database = sqlite3.connect("/mnt/container/database")
+database.execute("create table rows (number)")
+row_count = 0
+while not os.path.exists("/run/stop-writer"):
+    with database:
+        database.execute("insert into rows values (?)", (row_count,))
+    row_count += 1
+assert database.execute("select count(*) from rows").fetchone() == (row_count,)
+assert database.execute("pragma integrity_check").fetchone() == ("ok",)
+print(row_count, "transactions")
+END
 run_in_guest 3 'set -e
 	mkdir /mnt/my-shows/shot /mnt/container; mount --bind /mnt/my-shows/shot /mnt/container
 	(cd /mnt/container; exec 3>>log; flock 3
 		until test -e /run/stop-writer; do echo line >&3; echo line >>/run/expected-log; sleep 0.1; done) &
 	writer_pid=$!
-	until test -s /run/expected-log; do kill -0 $writer_pid; sleep 0.1; done
+	python3 /root/database.py &
+	database_pid=$!
+	until test -s /run/expected-log -a -s /mnt/container/database; do kill -0 $writer_pid $database_pid; sleep 0.1; done
+	mount_unit=loftlock-mount-$(systemd-escape --path /mnt/my-shows).service
+	# The mount is restarted once the only processes are the daemon and a new mount.
+	restart_units() {
+		local previous_pid=$(systemctl show --property MainPID --value "$mount_unit")
+		systemctl restart "$@"
+		timeout 100 sh -c "while pgrep --full -- --interi[m]= >/dev/null; do sleep 0.5; done"
+		test ! -e "/proc/$previous_pid" -a "$(pgrep --count --runstates D,R,S --exact loftlock)" = 2
+	}
+	restart_units "$mount_unit"
+	dpkg --install /shared/loftlock*.deb >/dev/null
+	restart_units loftlock "$mount_unit"
 	systemctl restart loftlock; echo content >/mnt/container/restarted
 	systemctl kill --kill-who=main --signal=KILL loftlock; echo content >/mnt/container/killed
 	flock --nonblock --conflict-exit-code 0 /mnt/my-shows/shot/log false
-	touch /run/stop-writer; wait $writer_pid
+	touch /run/stop-writer; wait $writer_pid; wait $database_pid
 	cmp /run/expected-log /mnt/container/log; umount /mnt/container'
 require_no_fence
 

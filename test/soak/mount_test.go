@@ -95,8 +95,10 @@ func runMount(s *session) {
 	_, err = bufio.NewReader(output).ReadString('\n')
 	exited := make(chan error, 1)
 	go func() {
-		exited <- command.Wait()
-		s.client.Close()
+		exitErr := command.Wait()
+		if exited <- exitErr; exitErr != nil {
+			s.client.Close()
+		}
 	}()
 	if err == nil {
 		s.repeatStep(2, scaleDelay(30*time.Millisecond), func() {

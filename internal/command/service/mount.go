@@ -130,8 +130,10 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		// Only a drain leaves it in the mount table, and needs a restart.
 		"--setenv=MOUNTPOINT=" + m.Mountpoint,
 		`--property=ExecStopPost=sh -c '! findmnt -C --types=fuse.loftlock --mountpoint "$$MOUNTPOINT" >/dev/null'`,
-		// The mount's watchdog must outlive it.
-		"--property=KillMode=process",
+		// The mount's watchdog must outlive it, and so must the interim process of a restart.
+		"--property=KillMode=process", "--property=KillSignal=SIGINT", "--property=RestartKillSignal=SIGHUP",
+		// After a failed handover, the process serves until the next one has taken the mount over.
+		"--property=SendSIGKILL=no",
 		// Other nodes wait for the locks that the mount caches.
 		"--property=Nice=-10", "--property=OOMScoreAdjust=-900",
 		"--", program,

@@ -12,6 +12,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,7 +38,7 @@ const (
 	// maxMessageBytes holds a mountpoint of PATH_MAX bytes that all need an escape.
 	maxMessageBytes = 32 << 10
 	// maxMessageDescriptors is the most descriptors that come with one message.
-	maxMessageDescriptors = 2
+	maxMessageDescriptors = 4
 	// maxQueuedDescriptors exceeds what a valid peer can cause, since a read ends at each descriptor.
 	maxQueuedDescriptors = 4 * maxMessageDescriptors
 )
@@ -51,6 +52,11 @@ type Message struct {
 	// Device comes with a clone of the FUSE device, the file of a fusedev.NodeTable, and a pipe that ends when the
 	// mount is killed.
 	Device *Device `json:"device,omitempty"`
+	// HasSuccessor says that another process continues the link and the sessions. It comes with a socket whose peer is
+	// that process, and with that process's descriptors of Device.
+	HasSuccessor bool `json:"has_successor,omitempty"`
+	// NeedsDirective is sent by the successor when it begins to read the link.
+	NeedsDirective bool `json:"needs_directive,omitempty"`
 	// Retain is sent before the application learns of a grant, and Forget before the lock is released.
 	Retain *Holder `json:"retain,omitempty"`
 	Forget *LockID `json:"forget,omitempty"`
@@ -141,6 +147,8 @@ type Directive struct {
 	MayStop bool `json:"may_stop,omitempty"`
 	// MinIdleTime is the time without a request after which a mount without open files is idle.
 	MinIdleTime time.Duration `json:"min_idle_time,omitempty"`
+	// IsSuccessorRecorded answers Message.HasSuccessor. The previous process reads no further directive.
+	IsSuccessorRecorded bool `json:"is_successor_recorded,omitempty"`
 }
 
 // AddCounters adds the fields of other that only increase.
@@ -294,3 +302,6 @@ func (r *descriptorReader) Read(buffer []byte) (int, error) {
 	}
 	return length, nil
 }
+
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }

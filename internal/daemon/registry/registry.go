@@ -196,6 +196,11 @@ func (r *Registry) AddMount(process Process, token uint64) (slot int, err error)
 	return r.addSession(Session{Process: process, Incarnation: r.incarnation, Token: token, IsMount: true})
 }
 
+// ReplaceMount assigns the record of AddMount in slot to process.
+func (r *Registry) ReplaceMount(slot int, process Process, token uint64) error {
+	return r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: token, IsMount: true})
+}
+
 func (r *Registry) addSession(session Session) (slot int, err error) {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots = append(r.freeSlots, r.slotCount)

@@ -71,6 +71,9 @@ func (r *Requester) OpenSession(pid int32, command string) (SessionID, error) {
 	return id, nil
 }
 
+// SetSessionPID replaces the pid of OpenSession.
+func (r *Requester) SetSessionPID(id SessionID, pid int32) { r.sessions.byID[id].pid = pid }
+
 // CloseSession withdraws a client's requests and releases its locks, as those
 // of a failed holder. The session gets no further event.
 func (r *Requester) CloseSession(id SessionID) {

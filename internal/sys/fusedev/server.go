@@ -86,7 +86,7 @@ type Server struct {
 	epoll   int
 	handler Handler
 
-	idleWorkerCount atomic.Int32
+	idleWorkerCount, unfinishedCount atomic.Int32
 	// readGate is held shared from the read of a request until it is in active.
 	readGate    sync.RWMutex
 	isStopped   bool   // guarded by readGate
@@ -214,7 +214,12 @@ func (s *Server) readRequest(buffer []byte) (Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := Request(buffer[:length])
+	s.addRequest(buffer[:length])
+	return buffer[:length], nil
+}
+
+func (s *Server) addRequest(request Request) {
+	s.unfinishedCount.Add(1)
 	if request.hasReply() {
 		summary := Summary{
 			request.GetOpcode(), binary.NativeEndian.Uint64(request[16:]), request.GetCaller().Pid, request.isWriteback(),
@@ -223,7 +228,6 @@ func (s *Server) readRequest(buffer []byte) (Request, error) {
 		s.active[request.getUnique()] = activeRequest{Summary: summary}
 		s.mutex.Unlock()
 	}
-	return request, nil
 }
 
 func (r Request) isWriteback() bool {
@@ -237,6 +241,7 @@ func (r Request) hasReply() bool {
 }
 
 func (s *Server) answerRequest(request Request, buffer []byte) {
+	defer s.unfinishedCount.Add(-1)
 	if reply := s.handler(request, buffer); len(reply) > 0 {
 		_, _ = unix.Write(int(s.device), reply) // It fails if the request or the connection has ended.
 	}

@@ -1,0 +1,164 @@
+package lockfs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// The types of this file are the format in which two releases exchange a mount, in encoding/gob. Each field is a copy
+// of the one with its name. Nodes are named by their IDs, of which zero is nil, and times are relative to the freeze.
+
+// handoverVersion changes if a successor would be wrong with a missing field, or with one that it ignores. That
+// includes the names and modes of the locks.
+const handoverVersion = 1
+
+// descriptorIndex selects one of the descriptors that come with a mountState, or is noDescriptor.
+type descriptorIndex int
+
+type mountState struct {
+	Device, Link, Listener, ChangeCounter descriptorIndex
+	SourceDevice                          uint64
+	FileSystemType                        string
+	Incarnation                           uint64
+	StaleDevice                           uint64
+	InitRequest                           fusedev.Request
+	// Requests have been read from the device, and not begun.
+	Requests []fusedev.Request
+
+	// Sessions starts with the I/O session, and Nodes with the root.
+	Sessions              []savedSession
+	Nodes                 []savedNode
+	LastSessionID, LastID uint64
+	// Aliases maps the ID of each alias to that of its node.
+	Aliases       map[uint64]uint64
+	Handles       []savedHandle
+	AdvisoryLocks []savedAdvisoryLock
+	Calls         []savedCall
+	HiddenFiles   []savedHiddenFile
+}
+
+type savedSession struct {
+	mountlink.Session
+	Socket descriptorIndex
+	Frozen *loftlock.FrozenSession
+}
+
+type savedName struct {
+	ParentID uint64
+	Name     string
+}
+
+type savedNode struct {
+	ID         uint64
+	Descriptor descriptorIndex
+	Inode      uint64
+	FileType   uint16
+	FileHandle string
+	HandleType int32
+	BirthTime  unix.StatxTimestamp
+	// HasID and HasInode say which of the tables list the node.
+	HasID, HasInode        bool
+	Name, Location         savedName
+	LookupCount            uint64
+	WasOpened, WasUnlinked bool
+	IsMoving               bool
+	// Watcher is the user of the directory's watch, if it has one.
+	Watcher *savedCredentials
+
+	Modes             [slotCount]loftlock.Mode
+	ConflictDeadlines [slotCount]time.Duration
+	HasAttributes     [writeSlot + 1]bool
+	HasPages          bool
+	RecentReads       [][2]int64
+	Entries           []savedName
+	EntryTimeout      time.Duration
+
+	Size      savedSize
+	LastWrite *savedWrite
+}
+
+type savedSize struct {
+	Minimum, Maximum         uint64
+	IsReported, IsSubscribed bool
+	Mode                     uint32
+	Owner                    fuse.Owner
+	LastReply                *savedSizeReply
+	LastShortRead            *savedThreadCall
+}
+
+type savedThreadCall struct {
+	Request fusedev.Summary
+	Age     time.Duration
+	Counter string
+	Count   uint64
+}
+
+type savedSizeReply struct {
+	Call                             savedThreadCall
+	Size                             uint64
+	IsExtension, IsLatest, IsApplied bool
+}
+
+type savedWrite struct {
+	Call                        savedThreadCall
+	AccountedBytes              uint64
+	IsCached, IsAppend, IsLarge bool
+}
+
+type savedCredentials struct {
+	Owner    fuse.Owner
+	GroupIDs []int
+}
+
+type savedHandle struct {
+	ID, NodeID           uint64
+	Descriptor           descriptorIndex
+	AccessMode, ThreadID uint32
+	CopiedTime           *unix.StatxTimestamp
+}
+
+type savedAdvisoryLock struct {
+	NodeID, OwnerID, SessionID, HandleID uint64
+	RangeOwnerID                         uint32
+	UsesWALIndex, IsCloseAnnounced       bool
+	// FlockMode is NoMode for an owner of Ranges. FlockHandle orders the locks as loftlock.Inheritance grants them.
+	FlockMode   loftlock.Mode
+	FlockHandle uint32
+	Ranges      []savedRange
+}
+
+type savedRange struct {
+	Bytes loftlock.Range
+	Mode  loftlock.Mode
+}
+
+type savedCall struct {
+	ThreadID             uint32
+	Lookups              [2]savedLookup
+	Restart              *savedRestart
+	StaleAge             time.Duration
+	RemainingLookupCount int
+}
+
+type savedLookup struct {
+	Name    savedName
+	ChildID uint64
+	IsAlias bool
+}
+
+type savedRestart struct {
+	Names                                         []savedName
+	IsCreation, RemovesLast, HidesLast, IsGuessed bool
+	LookupCount                                   int
+}
+
+type savedHiddenFile struct {
+	Name savedName
+	User savedCredentials
+}

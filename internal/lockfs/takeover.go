@@ -1,0 +1,176 @@
+package lockfs
+
+import (
+	"errors"
+	"net"
+	"os"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// predecessor is the process from which this one takes a mount over.
+type predecessor struct {
+	handoverSocket
+	state       mountState
+	descriptors []int
+	// inheritances are those of the sessions.
+	inheritances []*loftlock.Inheritance
+}
+
+// dialPredecessor returns nil unless a process serves the mountpoint. It then resolves options.
+func dialPredecessor(options *Options) *predecessor {
+	resolved := *options
+	if resolveOptions(&resolved) != nil || isStaleMount(resolved.getMountTarget()) {
+		return nil
+	}
+	device, _ := readDevice(resolved.getMountTarget()) // No process listens for device zero.
+	address := getHandoverAddress(resolved.Mountpoint, device)
+	connection, err := net.DialUnix(address.Net, nil, address)
+	if err != nil {
+		return nil
+	}
+	*options = resolved
+	return &predecessor{handoverSocket: handoverSocket{connection}}
+}
+
+func (p *predecessor) getDescriptor(index descriptorIndex) int {
+	if index == noDescriptor {
+		return noDescriptor
+	}
+	return p.descriptors[index]
+}
+
+// takeSocket passes a descriptor to convert, which duplicates it.
+func takeSocket[Socket, Result any](p *predecessor, index descriptorIndex, convert func(*os.File) (Result, error)) (Socket, error) {
+	file := os.NewFile(uintptr(p.getDescriptor(index)), "inherited socket")
+	defer file.Close()
+	result, err := convert(file)
+	socket, _ := any(result).(Socket)
+	return socket, err
+}
+
+// takeOverMount begins to serve the mount of previous. After an error that process still serves it.
+func (fs *fileSystem) takeOverMount(previous *predecessor) (err error) {
+	defer previous.Close()
+	defer func() { previous.sendFailure(err) }()
+	if err := previous.checkPeer(); err != nil {
+		return err
+	}
+	if err := previous.sendMessage(handoverMessage{Settings: &fs.handover.settings}); err != nil {
+		return err
+	}
+	message, descriptors, err := previous.receiveMessage()
+	if err != nil {
+		return err
+	}
+	previous.state, previous.descriptors = *message.State, descriptors
+	fs.gate.close()
+	fs.gate.tryFreeze()
+	if err := fs.openLockRecords(previous.state.Incarnation); err != nil {
+		return err
+	}
+	restorer := &tableRestorer{previous, fs, map[uint64]*node{}, map[uint64]*session{}}
+	for _, step := range []func() error{
+		restorer.restoreSource, restorer.restoreSessions, restorer.restoreDevice, restorer.restoreTables,
+		restorer.waitForCommit,
+	} {
+		if err := step(); err != nil {
+			return errors.Join(err, os.Remove(fs.advisory.record.file.Name()))
+		}
+	}
+	restorer.startServing()
+	return nil
+}
+
+func (r *tableRestorer) restoreSource() error {
+	root := &r.state.Nodes[0]
+	r.fs.source = source{
+		descriptor: r.getDescriptor(root.Descriptor), root: root.getIdentity(), device: r.state.SourceDevice,
+		isNFS: isNFSType(r.state.FileSystemType), fileSystemType: r.state.FileSystemType,
+	}
+	var err error
+	r.fs.monitor.counterDescriptor = r.getDescriptor(r.state.ChangeCounter)
+	r.fs.monitor.changes, err = mountlink.MapChangeCounter(r.fs.monitor.counterDescriptor)
+	return err
+}
+
+func (r *tableRestorer) restoreSessions() error {
+	fs := r.fs
+	socket, err := takeSocket[*net.UnixConn](r.predecessor, r.state.Link, net.FileConn)
+	if err != nil {
+		return err
+	}
+	link := newLinkConnection(mountlink.NewConn(socket))
+	fs.daemon = newDaemonLink(fs.handover.settings.SocketPath)
+	fs.daemon.lastSessionID, fs.daemon.inheritedLink = r.state.LastSessionID, link
+	fs.daemon.current.Store(link)
+	for _, saved := range r.state.Sessions {
+		restored, onConnected := newSession(saved.Session), fs.handleIOConnection
+		if saved.ID != mountlink.IOSession {
+			onConnected = func(link *linkConnection) { fs.advisory.restoreHolders(restored, link) }
+			r.sessions[saved.ID], fs.daemon.sessions[saved.PID] = restored, restored
+		}
+		socket, err := takeSocket[net.Conn](r.predecessor, saved.Socket, net.FileConn)
+		if err != nil {
+			return err
+		}
+		inheritance, err := loftlock.InheritSession(saved.Frozen, socket, fs.daemon.newResumption(saved.Session, onConnected))
+		if err != nil {
+			return err
+		}
+		r.inheritances = append(r.inheritances, inheritance)
+		restored.client, restored.referenceCount = inheritance.Client, 1
+		close(restored.connected)
+		onConnected(link)
+	}
+	fs.setClient(r.inheritances[0].Client)
+	_, err = fs.declareLockspace(fs.lifetime)
+	return errors.Join(err, fs.startSourceMonitor())
+}
+
+func (r *tableRestorer) restoreDevice() (err error) {
+	fs := r.fs
+	fs.kernel, fs.attached = fusedev.Device(r.getDescriptor(r.state.Device)), attachment{fs.mountpoint, r.state.StaleDevice}
+	if fs.handover.listener, err = takeSocket[*net.UnixListener](r.predecessor, r.state.Listener, net.FileListener); err != nil {
+		return err
+	}
+	if err := fs.createServer(); err != nil {
+		return err
+	}
+	fs.handleRequest(r.state.InitRequest, make([]byte, pageBytes))
+	return nil
+}
+
+func (r *tableRestorer) waitForCommit() error {
+	err := r.fs.withDeviceDescriptors(func(descriptors ...int) error { return r.sendMessage(handoverMessage{}, descriptors...) })
+	if err == nil {
+		_, _, err = r.receiveMessage()
+	}
+	return err
+}
+
+func (r *tableRestorer) startServing() {
+	fs := r.fs
+	link := fs.daemon.inheritedLink
+	fs.updateWatchdog(link)
+	fs.server.AddRequests(r.state.Requests)
+	fs.server.Start()
+	for _, inheritance := range r.inheritances {
+		inheritance.Commit()
+	}
+	for _, restored := range r.sessions {
+		go fs.daemon.watchSession(restored)
+		fs.daemon.dropSession(restored)
+	}
+	r.dropReferences()
+	fs.gate.open()
+	for _, saved := range r.state.Nodes {
+		if saved.Size.Minimum != saved.Size.Maximum { // The predecessor may have scheduled this.
+			fs.repeatSynchronization(r.nodes[saved.ID])
+		}
+	}
+	go fs.daemon.receiveDirectives(link)
+	_ = link.Send(mountlink.Message{NeedsDirective: true}) // It fails if that daemon has exited.
+}
