@@ -111,6 +111,7 @@ func (f *frozenMount) stopWork(timeout time.Duration) error {
 
 // listRecentReplies returns the replies about names that the kernel may not have processed.
 func (fs *fileSystem) listRecentReplies() (replies []entryReply) {
+	replies = fs.calls.listReceivers(func(last lookupResult) bool { return last.child != nil })
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, target := range fs.nodesByID {

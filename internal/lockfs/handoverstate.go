@@ -67,7 +67,8 @@ type savedNode struct {
 	Name, Location         savedName
 	LookupCount            uint64
 	WasOpened, WasUnlinked bool
-	IsMoving               bool
+	IsMoving, IsUncertain  bool
+	Entry                  savedName
 	// Watcher is the user of the directory's watch, if it has one.
 	Watcher *savedCredentials
 

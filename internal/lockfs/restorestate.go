@@ -87,8 +87,9 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 	target.parent, target.name = r.nodes[saved.Name.ParentID], saved.Name.Name
 	target.wasOpened, target.wasUnlinked = saved.WasOpened, saved.WasUnlinked
 	if target.location.name = r.restoreName(saved.Location); saved.IsMoving {
-		target.location.moveCount++
+		target.location.version++
 	}
+	target.location.entry, target.location.isUncertain = cachedEntry{saved.Entry.ParentID, saved.Entry.Name}, saved.IsUncertain
 	cache := &target.cache
 	cache.conflictDeadlines, cache.hasAttributes, cache.hasPages = saved.ConflictDeadlines, saved.HasAttributes, saved.HasPages
 	for _, read := range saved.RecentReads {

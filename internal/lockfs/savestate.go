@@ -95,7 +95,9 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 		HasID: s.fs.nodesByID[target.id] == target, HasInode: s.fs.nodesByInode[target.inode] == target,
 		Name: s.saveName(entryName{target.parent, target.name}), Location: s.saveName(target.location.name),
 		LookupCount: target.lookupCount, WasOpened: target.wasOpened, WasUnlinked: target.wasUnlinked,
-		IsMoving:          target.location.moveCount != target.location.settledCount,
+		IsMoving:          target.location.version != target.location.settledVersion,
+		IsUncertain:       target.location.isUncertain || target.location.pendingMove != nil,
+		Entry:             savedName{target.location.entry.parentID, target.location.entry.name},
 		ConflictDeadlines: target.cache.conflictDeadlines, HasAttributes: target.cache.hasAttributes,
 		HasPages: target.cache.hasPages, Size: saveSize(target),
 	}
