@@ -140,7 +140,9 @@ func (fs *fileSystem) hasBindMounts() bool {
 	isSearched := map[string]bool{}
 	for _, directory := range directories {
 		namespace, _ := os.Readlink(directory + "/ns/mnt")
-		if namespace == "" || isSearched[namespace] {
+		var root unix.Statx_t // A process sees only the mounts below its root directory.
+		err := unix.Statx(unix.AT_FDCWD, directory+"/root", unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &root)
+		if namespace += fmt.Sprint(root.Mnt_id, root.Ino); err != nil || isSearched[namespace] {
 			continue
 		}
 		table, err := os.Open(directory + "/mountinfo")
