@@ -31,6 +31,17 @@ Eight engines pipeline 256 PR requests each on one resource of a ninth, in locks
 
 The search for an equal request costs a load without any 330 of 9,000 instructions for a pipelined lock and release.
 
+## The exhaustive search
+
+`TestExploreCombining` takes every order for a carrier of two members and a writer. It found no violation in these states. A migration together with a death (level 2) has not been run.
+
+| Carrier | A member cancels | Any node's death | Migration |
+|---|---|---|---|
+| New | 971 | 41,640 | 101,521 |
+| Waiting | 19 | 1,775 | 34,309 |
+| Granted | | 1,195 | 5,353 |
+| With a converting member | | 62,465 | 1,138,987 |
+
 ## A publication costs one recall
 
 A recalled slot stayed with the master until 8 misses for each delegate ended the whole round, which recalled everything again. The slot now gets a number of its own when it is readable,

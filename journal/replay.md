@@ -33,7 +33,7 @@ the predecessor's record, and no other node gets the seal meanwhile. With two pr
 ## What the simulator found
 
 `TestSeedsWithRestarts` drops each client's last events and requests, restarts several nodes at once, and mixes that with demotions, migrations and deaths. The model is not told of a restart, so it requires
-locks, sequence numbers and tickets to last. There is no exhaustive search for replays.
+locks, sequence numbers and tickets to last.
 
 - A predecessor's records arrived after its successor had replayed them. All messages of a replaced member are now dropped.
 - Messages to it had no bound while rebuilds were repeated. They are dropped too.
@@ -41,8 +41,20 @@ locks, sequence numbers and tickets to last. There is no exhaustive search for r
 - Two successors waited for each other: one for a seal that only the other could get, and the other for a master that had been replaced. A requester now looks such a group up again, as after a death.
 - An adopted range waiter was never examined again, and a conversion that was granted during the replay lost its notification.
 
+## The search
+
+`TestExploreRestart` replaces any of three daemons at any step of 12 scenarios, with its last event read or unread. A search of every order did not finish
+its first scenario in 25 s, so levels 0 and 1 take one fixed order and those that differ from it by a bounded number of delayed channels, views or clients.
+
+| Faults | Delays | States for each scenario | Result |
+|---|---|---|---|
+| One restart | 2 | 26,470 to 262,077 | No violation |
+| One restart, a migration and any node's death | 0 | 10,694 to 35,355 | No violation |
+| Two restarts | 0 | 8,858 to 21,399 in the 4 that pass | 8 scenarios violate the order; see below |
+
 ## Left
 
+- Level 1 of `TestExploreRestart` fails: a waiter loses its ticket if a successor exits after the replay, but before the client has read an event with the new handle.
 - Each partial copy costs 768 bytes, so a full cluster of small groups may not finish a replay. The node is then fenced.
 - A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
 - A conversion whose file the replay moves to a child gets a new ticket. Only clients of the same node can be waiting for that file.

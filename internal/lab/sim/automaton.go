@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,11 +13,13 @@ import (
 )
 
 // An engine is deterministic, so its inputs so far identify its state. This file
-// turns a real engine and one client into an automaton over those histories.
+// turns a real engine and its clients into an automaton over those histories.
 // Each transition runs on the engine once, however many global states share it.
 
 const (
-	exploredNodeCount = 3
+	exploredNodeCount, exploredClientCount = 3, 2
+	// The daemons that start with the nodes have the nodes' indexes. Each successor takes the next one.
+	exploredDaemonCount = exploredNodeCount + 2
 	// The clients use sequenceName or leafName. A lock on fillerName fills the first fragment of leafName's directory.
 	sequenceName, leafName, fillerName = "/shot/a.00", "/tree/leaf", "/tree/filler"
 	// idleDuration exceeds the time for which an engine keeps unused records.
@@ -43,46 +43,35 @@ const (
 	inputKeep // a request for NL, which keeps the value block
 	inputFill
 	inputUnfill
-	inputPlainRead // a request for PR that needs its own sequence number
-	inputLeaseEnd  // of the service lease
+	inputPlainRead    // a request for PR that needs its own sequence number
+	inputLeaseEnd     // of the service lease
+	inputCombinedRead // both clients ask for PR, in one write
+	inputConvert      // to EX
+	inputReplay       // the clients connect to a successor
 )
 
 type input struct {
-	kind inputKind
-	peer int
-	data string
+	kind         inputKind
+	peer, client int
+	data         string
 }
 
-type clientPhase uint8
-
-const (
-	phaseIdle clientPhase = iota
-	phaseWaiting
-	phaseCanceling
-	phaseHolding
-	phaseDone
-)
-
-// observation is what the checks and the search need to know of a node.
+// observation is what the checks and the search need to know of a daemon.
 type observation struct {
-	phase            clientPhase
-	handle           uint32
-	ticket, sequence uint64
-	epoch            uint32
-	tickCount        int
-	now              time.Duration
+	nodeIndex        int
+	predecessorIndex int // of a successor
+	// clientsBeforeEvent is the clients' state if they have not read the last event. A request implies that they have.
+	clients, clientsBeforeEvent exploredClients
+	replayPhase                 replayPhase
+	epoch                       uint32
+	tickCount                   int
+	now                         time.Duration
+	// members has a bit for the index of each daemon in the view.
+	members uint8
 	// masteredDepths has a bit for the depth of each group that the node serves.
-	masteredDepths uint8
-	generation     uint64 // of the last of those groups
-	mode           resource.Mode
-	// value is the last grant's value block, or zero. A writer stores its sequence number there.
-	value        uint64
-	fillerHandle uint32
-	isFilling    bool
-	// operationCount is the number of the client's requests so far, with its idle periods.
-	operationCount                                   int
-	readCount                                        int
-	delegatedCount, takeoverCount, partialGrantCount uint64
+	masteredDepths                                                                 uint8
+	generation                                                                     uint64 // of the last of those groups
+	delegatedCount, takeoverCount, partialGrantCount, combinedCount, replayedCount uint64
 }
 
 // localState is a node after the inputs on the path from its root.
@@ -91,26 +80,28 @@ type localState struct {
 	parent *localState
 	input  input
 	// output holds the bytes that input caused for each node.
-	output   [exploredNodeCount]string
+	output   [exploredDaemonCount]string
 	children map[input]*localState
 }
 
 type automaton struct {
-	index          int
-	name           string
-	allowsDemotion bool
-	stateCount     int
+	index                                   int
+	name                                    string
+	allowsDemotion, omitsValues, usesRanges bool
+	stateCount                              int
 	// engine is in the state current, whose observation is in seen.
 	engine  *engine.Engine
 	session engine.SessionID
 	current *localState
 	seen    observation
+	// leadingHandles holds the handles of those leading requests that were granted at once.
+	leadingHandles [leadingRequestCount]uint32
 }
 
 func toMemberID(index int) view.MemberID { return view.MemberID(index + 1) }
 
-// A change of view is one of these bytes, followed by the digit of a node's index.
-const changeRemoval, changeDemotion, changePromotion = 'x', 'd', 'p'
+// A change of view is one of these bytes, followed by the digit of a daemon's index.
+const changeRemoval, changeDemotion, changePromotion, changeRestart = 'x', 'd', 'p', 'r'
 
 func formatChange(change byte, index int) string { return fmt.Sprintf("%c%d", change, index) }
 
@@ -124,6 +115,7 @@ func buildExploredView(changes string) *view.View {
 			ID: toMemberID(index), Node: uint32(index + 1), CapBytes: engine.MinCapBytes,
 		})
 	}
+	lastID := toMemberID(exploredNodeCount - 1)
 	for change := range slices.Chunk([]byte(changes), 2) {
 		built.Epoch++
 		switch changed := built.FindMember(toMemberID(int(change[1] - '0'))); change[0] {
@@ -133,9 +125,18 @@ func buildExploredView(changes string) *view.View {
 			if changed.PromotedEpoch = built.Epoch; built.Shards[0].Epoch == changed.DemotedEpoch {
 				built.Shards[0] = view.Shard{Owner: changed.ID, Epoch: built.Epoch}
 			}
+		case changeRestart:
+			lastID++
+			if !changed.IsDemoted() {
+				changed.DemotedEpoch = built.Epoch
+			}
+			if changed.Successor = lastID; built.Shards[0].Owner == changed.ID {
+				built.Shards[0] = view.Shard{Owner: lastID, Epoch: built.Epoch}
+			}
+			built.Members = append(built.Members, view.Member{ID: lastID, Node: changed.Node, CapBytes: changed.CapBytes})
 		default:
 			id := changed.ID
-			built.Members = slices.DeleteFunc(built.Members, func(member view.Member) bool { return member.ID == id })
+			built.Members = slices.DeleteFunc(built.Members, func(member view.Member) bool { return member.ID == id || member.Successor == id })
 		}
 		owners := slices.DeleteFunc(slices.Clone(built.Members), func(member view.Member) bool { return member.IsDemoted() })
 		if !slices.ContainsFunc(owners, func(member view.Member) bool { return member.ID == built.Shards[0].Owner }) {
@@ -151,7 +152,7 @@ func (a *automaton) apply(from *localState, next input) *localState {
 		return known
 	}
 	if a.current != from {
-		a.replay(from)
+		a.restoreState(from)
 	}
 	a.current = &localState{parent: from, input: next, output: a.execute(next)}
 	a.seen.masteredDepths = 0
@@ -164,7 +165,7 @@ func (a *automaton) apply(from *localState, next input) *localState {
 		}
 	}
 	a.seen.takeoverCount, a.seen.partialGrantCount = a.engine.CountTakeovers()
-	a.seen.delegatedCount = a.engine.CountDelegatedGrants()
+	a.seen.delegatedCount, a.seen.combinedCount = a.engine.CountDelegatedGrants(), a.engine.CountCombinedGrants()
 	a.current.observation = a.seen
 	if err := a.engine.CheckAccounting(); err != nil {
 		panic(violation(err.Error()))
@@ -177,9 +178,10 @@ func (a *automaton) apply(from *localState, next input) *localState {
 	return a.current
 }
 
-func (a *automaton) replay(state *localState) {
+// restoreState runs the inputs of state on a new engine. The input of a root has the changes before its first view.
+func (a *automaton) restoreState(state *localState) {
 	if state.parent != nil {
-		a.replay(state.parent)
+		a.restoreState(state.parent)
 		a.execute(state.input)
 		return
 	}
@@ -187,7 +189,8 @@ func (a *automaton) replay(state *localState) {
 	var err error
 	config := engine.Config{Self: toMemberID(a.index), CapBytes: engine.MinCapBytes, FailureTimeout: failureTimeout}
 	config.FragmentFileLimit, config.AllowsDemotion, config.ClaimsEagerly = 1, a.allowsDemotion, true
-	a.engine, err = engine.New(config, buildExploredView(""), a, 0)
+	firstView := buildExploredView(state.input.data)
+	a.engine, err = engine.New(config, firstView, a, 0)
 	if err == nil {
 		a.session, err = a.engine.OpenSession(0, "")
 	}
@@ -196,7 +199,15 @@ func (a *automaton) replay(state *localState) {
 	}
 	a.engine.SetLease(time.Hour)
 	a.engine.SetServiceLease(time.Hour)
-	a.seen = observation{epoch: 1}
+	a.seen = state.observation
+	a.seen.recordView(firstView)
+}
+
+func (o *observation) recordView(current *view.View) {
+	o.epoch, o.members = current.Epoch, 0
+	for _, member := range current.Members {
+		o.members |= 1 << (member.ID - 1)
+	}
 }
 
 func (a *automaton) close() {
@@ -206,15 +217,16 @@ func (a *automaton) close() {
 	}
 }
 
-func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
+func (a *automaton) execute(next input) (output [exploredDaemonCount]string) {
 	switch next.kind {
 	case inputBytes:
 		if err := a.engine.Receive(toMemberID(next.peer), []byte(next.data)); err != nil {
 			panic(violation(err.Error()))
 		}
 	case inputView:
-		a.seen.epoch++
-		a.engine.ApplyView(buildExploredView(next.data))
+		nextView := buildExploredView(next.data)
+		a.seen.recordView(nextView)
+		a.engine.ApplyView(nextView)
 		if strings.HasSuffix(next.data, formatChange(changePromotion, a.index)) {
 			a.engine.SetServiceLease(time.Hour)
 		}
@@ -225,12 +237,14 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 	case inputTick:
 		a.seen.tickCount++
 		a.seen.now += tickDuration
+	case inputReplay:
+		a.replayHeldLocks()
 	default:
-		a.executeOperation(next.kind)
+		a.executeOperation(next.client, next.kind)
 	}
 	a.engine.SetTime(a.seen.now)
 	for isBusy := true; isBusy; {
-		isBusy = a.engine.Run() <= a.seen.now
+		isBusy = a.engine.Run() <= a.seen.now || a.advanceReplay()
 	}
 	var buffer [1024]byte
 	for _, id := range a.engine.TakeReadyPeers() {
@@ -239,71 +253,6 @@ func (a *automaton) execute(next input) (output [exploredNodeCount]string) {
 		}
 	}
 	return output
-}
-
-func (a *automaton) executeOperation(kind inputKind) {
-	seen := &a.seen
-	seen.operationCount++
-	switch kind {
-	case inputLock:
-		flags := wire.FlagReportQueued | wire.FlagValue
-		if a.allowsDemotion {
-			flags &^= wire.FlagValue // it would rule a takeover out
-		}
-		a.lock(a.name, resource.EX, flags)
-	case inputRead:
-		seen.readCount++
-		a.lock(a.name, resource.PR, wire.FlagAllowDelegation)
-	case inputPlainRead:
-		a.lock(a.name, resource.PR, 0)
-	case inputKeep:
-		a.lock(a.name, resource.NL, 0)
-	case inputFill:
-		seen.isFilling = true
-		a.lock(fillerName, resource.NL, 0)
-	case inputUnfill:
-		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestUnlock, Handle: seen.fillerHandle})
-	case inputCancel:
-		seen.phase = phaseCanceling
-		a.engine.HandleRequest(a.session, &wire.Request{Type: wire.RequestCancel})
-	case inputUnlock:
-		seen.phase = phaseDone
-		request := wire.Request{Type: wire.RequestUnlock, Handle: seen.handle}
-		if seen.mode == resource.NL {
-			request.Flags = wire.FlagAcknowledge // a lazy confirmation would keep the seal until the last timer
-		} else if seen.mode == resource.EX && !a.allowsDemotion {
-			request.Value = new(resource.Value)
-			binary.LittleEndian.PutUint64(request.Value[:], seen.sequence)
-		}
-		a.engine.HandleRequest(a.session, &request)
-	default:
-		seen.now += idleDuration
-	}
-}
-
-func (a *automaton) lock(name string, mode resource.Mode, flags wire.Flags) {
-	a.seen.phase, a.seen.mode = phaseWaiting, mode
-	a.engine.HandleRequest(a.session, &wire.Request{
-		Type: wire.RequestLock, Name: []byte(name), Modes: selectWrite(mode), Flags: flags,
-	})
-}
-
-// DeliverEvent implements engine.Output.
-func (a *automaton) DeliverEvent(_ engine.SessionID, event *wire.Event) {
-	switch seen := &a.seen; {
-	case event.Type == wire.EventQueued && seen.phase == phaseWaiting && seen.ticket == 0:
-		seen.ticket = event.Ticket
-	case event.Type == wire.EventReleased:
-	case event.Type == wire.EventGranted && seen.isFilling:
-		seen.phase, seen.fillerHandle, seen.isFilling = phaseDone, event.Grants[0].Handle, false
-	case event.Type == wire.EventGranted && seen.phase == phaseWaiting:
-		seen.value = binary.LittleEndian.Uint64(cmp.Or(event.Grants[0].Value, new(resource.Value))[:])
-		seen.phase, seen.handle, seen.sequence = phaseHolding, event.Grants[0].Handle, event.Grants[0].Sequence
-	case event.Type == wire.EventFailed && event.Status == wire.StatusCanceled && seen.phase == phaseCanceling:
-		seen.phase = phaseDone
-	default:
-		panic(violation(fmt.Sprintf("no loss: node %d got %+v in %+v", a.index, *event, *seen)))
-	}
 }
 
 // CloseSession implements engine.Output.

@@ -36,6 +36,13 @@ type Configuration struct {
 	// DelaysViews lets the other nodes learn of a demotion or a promotion at any point, and MayPromote lets
 	// the promotion come at any point. Without them the former is at once, and the latter the last step.
 	DelaysViews, MayPromote bool
+	// RestartCount lets that many daemons be replaced, any one at any point; see explorerestart.go.
+	RestartCount int
+	// IsBounded takes only the orders with at most MaxDelayCount delays; see exploredelay.go.
+	IsBounded     bool
+	MaxDelayCount int
+	// scenario, unless it is nil, replaces the start and the clients' behavior.
+	scenario *exploredScenario
 }
 
 // Exploration counts what a search visited.
@@ -45,6 +52,8 @@ type Exploration struct {
 	StateCount, FinalCount, LocalStateCount int
 	// TakeoverCount counts the final states in which a group has been taken over, and PartialCount served in part.
 	TakeoverCount, PartialCount int
+	// ReplayCount counts those with a replayed lock or request, and CombinedCount those with two grants under a carrier.
+	ReplayCount, CombinedCount int
 }
 
 // maxReadCount counts a delegate's requests: one earns the delegation, one is held at the start, and one follows.
@@ -72,30 +81,34 @@ func (c *channel) append(data string) *channel {
 }
 
 type globalState struct {
-	// nodes has nil for the fenced node.
-	nodes [exploredNodeCount]*localState
+	// nodes has nil for each daemon that is fenced, has exited or has not started.
+	nodes [exploredDaemonCount]*localState
 	// channels is indexed by sender and receiver.
-	channels                      [exploredNodeCount][exploredNodeCount]*channel
+	channels                      [exploredDaemonCount][exploredDaemonCount]*channel
 	maxSequence, maxWriteSequence uint64
 	// value is the only valid value block.
 	value uint64
-	// floors holds maxSequence as of each client's last request.
-	floors [exploredNodeCount]uint64
+	// floors belongs to each client's unanswered request.
+	floors [exploredNodeCount][exploredClientCount]requestFloors
 	// changes lists the committed changes of view.
-	changes      string
-	crashedIndex int
+	changes    string
+	hasCrashed bool
+	// delayedSources lists the sources of steps that have been delayed, in that order.
+	delayedSources string
 }
 
 type explorer struct {
 	Configuration
-	automata     [exploredNodeCount]automaton
-	programs     [exploredNodeCount][]inputKind // with Sealing or Takeover
-	demotedIndex int
-	emptyChannel *channel
-	seed         maphash.Seed
-	visited      map[uint64]struct{}
-	result       Exploration
-	path         []exploredStep
+	automata [exploredDaemonCount]automaton
+	// programs and secondPrograms are those of each node's two clients, with Sealing or a scenario.
+	programs, secondPrograms [exploredNodeCount][]inputKind
+	successorRoots           map[successorStart]*localState
+	demotedIndex             int
+	emptyChannel             *channel
+	seed                     maphash.Seed
+	visited                  map[uint64]struct{}
+	result                   Exploration
+	path                     []exploredStep
 }
 
 type exploredStep struct {
@@ -108,7 +121,10 @@ type exploredStep struct {
 func Explore(configuration Configuration) (result Exploration, err error) {
 	x := &explorer{
 		Configuration: configuration, emptyChannel: &channel{appended: map[string]*channel{}},
-		seed: maphash.MakeSeed(), visited: make(map[uint64]struct{}),
+		seed: maphash.MakeSeed(), visited: make(map[uint64]struct{}), successorRoots: make(map[successorStart]*localState),
+	}
+	if x.Takeover != 0 {
+		x.scenario, x.demotedIndex = x.Takeover.getScenario()
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -130,29 +146,35 @@ func (x *explorer) formatPath() string {
 	for _, step := range x.path {
 		name := [...]string{
 			"bytes from", "view", "move to", "tick", "lock", "cancel", "unlock", "read", "idle", "keep", "fill", "unfill",
-			"plain read", "end of the service lease",
+			"plain read", "end of the service lease", "combined read", "convert", "replay",
 		}[step.input.kind]
-		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind == inputView {
+		if fmt.Fprintf(&text, "\nnode %d: %s", step.index, name); step.input.kind == inputView || step.input.kind == inputReplay {
 			fmt.Fprintf(&text, " after %s", step.input.data)
 		} else if step.input.kind <= inputMove {
 			fmt.Fprintf(&text, " node %d", step.input.peer)
+		} else if step.input.client != 0 {
+			fmt.Fprintf(&text, " by client %d", step.input.client)
 		}
 	}
 	return text.String()
 }
 
 func (x *explorer) buildInitialState() globalState {
-	state := globalState{crashedIndex: -1}
-	for index := range exploredNodeCount {
-		x.automata[index].index, x.automata[index].name = index, sequenceName
-		x.automata[index].allowsDemotion = x.Takeover != 0
-		if x.Sealing != 0 {
-			x.automata[index].name = leafName
+	var state globalState
+	for index := range x.automata {
+		added := &x.automata[index]
+		added.index, added.name = index, sequenceName
+		if x.scenario != nil {
+			added.allowsDemotion, added.omitsValues, added.usesRanges = true, !x.scenario.usesValues, x.scenario.usesRanges
+		} else if x.Sealing != 0 {
+			added.name = leafName
 		}
-		state.nodes[index] = &localState{}
-		for receiver := range exploredNodeCount {
+		for receiver := range exploredDaemonCount {
 			state.channels[index][receiver] = x.emptyChannel
 		}
+	}
+	for index := range exploredNodeCount {
+		state.nodes[index] = &localState{observation: observation{nodeIndex: index}}
 	}
 	for index := range exploredNodeCount {
 		state = x.takeStep(state, exploredStep{index, input{kind: inputTick}})
@@ -160,25 +182,25 @@ func (x *explorer) buildInitialState() globalState {
 	if x.Sealing != 0 {
 		return x.buildSealedState(state)
 	}
-	if x.Takeover != 0 {
-		return x.buildTakeoverState(state)
+	if x.scenario != nil {
+		return x.buildScenarioState(state)
 	}
 	steps := []exploredStep{{x.Holder, input{kind: inputLock}}, {x.Waiter, input{kind: inputLock}}}
 	if read := (exploredStep{x.Holder, input{kind: inputRead}}); x.HasDelegate {
 		steps = []exploredStep{read, {x.Holder, input{kind: inputUnlock}}, read}
 	}
-	for _, step := range append([]exploredStep{{0, input{kind: inputMove, peer: x.Master, data: sequenceName}}}, steps...) {
+	for _, step := range append([]exploredStep{newMoveStep(x.Master)}, steps...) {
 		state = x.deliverAll(x.takeStep(x.deliverAll(state), step))
 	}
 	holder := state.nodes[x.Holder]
-	if state.nodes[x.Master].masteredDepths == 0 || holder.phase != phaseHolding ||
-		state.nodes[x.Waiter].ticket+holder.delegatedCount == 0 {
+	if state.nodes[x.Master].masteredDepths == 0 || holder.clients[0].phase != phaseHolding ||
+		state.nodes[x.Waiter].clients[0].ticket+holder.delegatedCount == 0 {
 		panic(violation("the initial state was not reached"))
 	}
 	if x.SkipsMove {
 		return state
 	}
-	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: x.Target, data: sequenceName}})
+	return x.takeStep(state, newMoveStep(x.Target))
 }
 
 func (x *explorer) deliverAll(state globalState) globalState {
@@ -216,14 +238,15 @@ func (x *explorer) listRequiredSteps(state *globalState) []exploredStep {
 		if length := 2 * int(local.epoch); length <= len(state.changes) {
 			steps = append(steps, exploredStep{index, input{kind: inputView, data: state.changes[:length]}})
 		}
-		switch {
-		case x.Sealing != 0 || x.Takeover != 0:
-			steps = x.appendProgramStep(steps, index, local)
-		case local.phase == phaseHolding:
+		switch first := &local.clients[0]; {
+		case local.replayPhase != replayNone:
+		case x.Sealing != 0 || x.scenario != nil:
+			steps = x.appendProgramSteps(steps, index, local)
+		case first.phase == phaseHolding:
 			steps = append(steps, exploredStep{index, input{kind: inputUnlock}})
-		case local.phase == phaseDone && local.readCount > 0 && local.readCount < maxReadCount:
+		case first.phase == phaseDone && first.readCount > 0 && first.readCount < maxReadCount:
 			steps = append(steps, exploredStep{index, input{kind: inputRead}})
-		case local.phase == phaseIdle && (x.HasLateRequest || index == x.Waiter):
+		case first.phase == phaseIdle && (x.HasLateRequest || local.nodeIndex == x.Waiter):
 			steps = append(steps, exploredStep{index, input{kind: inputLock}})
 		}
 	}
@@ -240,10 +263,13 @@ func (x *explorer) visit(state globalState) {
 	if isDemoted := x.visitDemotion(state, len(steps) == 0); len(steps) == 0 && !isDemoted {
 		x.visitAfterTimers(state)
 	}
+	if x.IsBounded {
+		steps = x.visitDelay(state, steps)
+	}
 	if master := state.nodes[x.Master]; x.MayTimeOut && master != nil && master.tickCount == 1 {
 		steps = append(steps, exploredStep{x.Master, input{kind: inputTick}})
 	}
-	if waiter := state.nodes[x.Waiter]; x.MayCancel && waiter != nil && waiter.phase == phaseWaiting {
+	if waiter := state.nodes[x.Waiter]; x.MayCancel && waiter != nil && waiter.clients[0].phase == phaseWaiting {
 		steps = append(steps, exploredStep{x.Waiter, input{kind: inputCancel}})
 	}
 	depth := len(x.path)
@@ -251,25 +277,40 @@ func (x *explorer) visit(state globalState) {
 		x.visit(x.takeStep(state, step))
 		x.path = x.path[:depth]
 	}
-	for index := 0; x.MayCrash && state.crashedIndex < 0 && index < exploredNodeCount; index++ {
-		next := state
-		if crashed := state.nodes[index]; crashed.phase == phaseHolding && crashed.mode == resource.EX {
-			next.value = 0
+	for index, local := range state.nodes {
+		if local != nil {
+			x.visitCrash(&state, index)
+			x.visitRestart(&state, index)
 		}
-		next.nodes[index], next.crashedIndex = nil, index
-		next.changes += formatChange(changeRemoval, index)
-		for sender := range next.channels {
-			next.channels[sender][index] = x.emptyChannel
-		}
-		x.visit(next)
 	}
+}
+
+func (x *explorer) visitCrash(state *globalState, index int) {
+	if !x.MayCrash || state.hasCrashed {
+		return
+	}
+	next := x.stopDaemon(*state, changeRemoval, index)
+	if next.hasCrashed = true; state.nodes[index].clients[0].getHeldMode() == resource.EX {
+		next.value = 0
+	}
+	x.visit(next)
+}
+
+// stopDaemon commits change for a daemon. The bytes that it has sent stay in transit.
+func (x *explorer) stopDaemon(state globalState, change byte, index int) globalState {
+	state.nodes[index] = nil
+	state.changes += formatChange(change, index)
+	for sender := range state.channels {
+		state.channels[sender][index] = x.emptyChannel
+	}
+	return state
 }
 
 // visitAfterTimers continues from a state without a required step, unless every client has finished.
 func (x *explorer) visitAfterTimers(state globalState) {
 	isFinal := true
 	for _, local := range state.nodes {
-		isFinal = isFinal && (local == nil || local.phase == phaseDone || local.phase == phaseIdle)
+		isFinal = isFinal && (local == nil || local.replayPhase == replayNone && local.clients.areDone())
 	}
 	if isFinal {
 		x.result.FinalCount++
@@ -277,6 +318,8 @@ func (x *explorer) visitAfterTimers(state globalState) {
 			if local != nil {
 				x.result.TakeoverCount += int(min(local.takeoverCount, 1))
 				x.result.PartialCount += int(min(local.partialGrantCount, 1))
+				x.result.ReplayCount += int(min(local.replayedCount, 1))
+				x.result.CombinedCount += int(local.combinedCount / exploredClientCount)
 			}
 		}
 		return
@@ -303,60 +346,19 @@ func (x *explorer) takeStep(state globalState, step exploredStep) globalState {
 	state.nodes[step.index] = local
 	if incoming := &state.channels[step.input.peer][step.index]; step.input.kind == inputBytes {
 		*incoming = (*incoming).rest
-	} else if step.input.kind == inputView && strings.ContainsRune(step.input.data, changeRemoval) {
-		state.channels[state.crashedIndex][step.index] = x.emptyChannel
 	}
-	for receiver, data := range local.output {
-		if outgoing := &state.channels[step.index][receiver]; data != "" && receiver != state.crashedIndex {
+	for peer, data := range local.output {
+		if previous.members&^local.members&(1<<peer) != 0 {
+			state.channels[peer][step.index] = x.emptyChannel
+		}
+		if outgoing := &state.channels[step.index][peer]; data != "" && state.nodes[peer] != nil {
 			*outgoing = (*outgoing).append(string(rune(local.epoch)) + data)
 		}
 	}
-	isGranted := local.phase == phaseHolding && previous.phase != phaseHolding
-	mayBeSuperseded := func(index int) bool { return strings.Contains(state.changes, formatChange(changeDemotion, index)) }
-	for index, other := range state.nodes {
-		switch {
-		case other == nil || other == local:
-		case local.masteredDepths&other.masteredDepths != 0 &&
-			(other.generation >= local.generation || !mayBeSuperseded(index)) &&
-			(local.generation >= other.generation || !mayBeSuperseded(step.index)):
-			panic(violation("exclusion: two nodes serve the group"))
-		case isGranted && other.phase == phaseHolding && other.mode.ConflictsWith(local.mode):
-			panic(violation("exclusion: two clients hold conflicting locks"))
-		case isGranted && index == x.Waiter && other.phase == phaseWaiting && !x.HasDelegate && x.Sealing == 0 && x.Takeover == 0:
-			panic(violation("order: the late request passed the waiter"))
-		}
+	if local.replayPhase == replayAwaitingView && previous.replayPhase != replayAwaitingView {
+		state.changes += formatChange(changeRemoval, findPredecessorIndex(state.changes, step.index))
 	}
-	switch step.input.kind {
-	case inputPlainRead:
-		state.floors[step.index] = state.maxSequence + 1
-	case inputRead:
-		state.floors[step.index] = state.maxSequence
-	default:
-	}
-	if isGranted {
-		if x.Takeover == 0 || local.mode == resource.EX { // no compatible request can be concurrent
-			state.floors[step.index] = state.maxSequence
-		}
-		state.checkSequence(local, state.floors[step.index])
-		state.floors[step.index] = 0
-		if local.value != 0 && local.value != state.value {
-			panic(violation(fmt.Sprintf("value block: %#x, expected %#x", local.value, state.value)))
-		}
-	}
-	if step.input.kind == inputUnlock && local.mode == resource.EX {
-		state.value = local.sequence
-	}
+	state.checkMasters(step.index)
+	state.checkClients(step.input, previous, local, x.scenario != nil)
 	return state
-}
-
-// checkSequence requires that a grant's number is at least minSequence, and above those of conflicting grants.
-func (s *globalState) checkSequence(granted *localState, minSequence uint64) {
-	floor := s.maxWriteSequence
-	if granted.mode != resource.PR {
-		floor, s.maxWriteSequence = s.maxSequence, granted.sequence
-	}
-	if granted.sequence <= floor || granted.sequence < minSequence {
-		panic(violation(fmt.Sprintf("sequence: %#x after %#x", granted.sequence, s.maxSequence)))
-	}
-	s.maxSequence = max(s.maxSequence, granted.sequence)
 }

@@ -48,11 +48,15 @@ func (x *explorer) buildSealedState(state globalState) globalState {
 	return state
 }
 
-func (x *explorer) appendProgramStep(steps []exploredStep, index int, local *localState) []exploredStep {
-	if local.phase == phaseWaiting || local.operationCount == len(x.programs[index]) {
-		return steps
+func (x *explorer) appendProgramSteps(steps []exploredStep, index int, local *localState) []exploredStep {
+	for client, program := range [...][]inputKind{x.programs[local.nodeIndex], x.secondPrograms[local.nodeIndex]} {
+		state := &local.clients[client]
+		hasStarted := client == 0 || state.phase != phaseIdle // by inputCombinedRead
+		if hasStarted && !state.hasRequest() && state.operationCount < len(program) {
+			steps = append(steps, exploredStep{index, input{kind: program[state.operationCount], client: client}})
+		}
 	}
-	return append(steps, exploredStep{index, input{kind: x.programs[index][local.operationCount]}})
+	return steps
 }
 
 // runSetup takes the first steps of the clients' programs, each to its end.

@@ -19,24 +19,21 @@ const (
 	TakeoverOfCommit                           // it is the directory and the only holder of a group that moves
 )
 
-type takeoverScenario struct {
-	demotedIndex int
-	setup        []exploredStep
-	programs     [exploredNodeCount][]inputKind
-	// moveTarget, unless it is zero, is the node to which a move has been asked for.
-	moveTarget int
-}
-
-func (t Takeover) getScenario() takeoverScenario {
-	newStep := func(index int, kind inputKind) exploredStep { return exploredStep{index, input{kind: kind}} }
-	create := exploredStep{0, input{kind: inputMove, peer: 1, data: sequenceName}}
+// getScenario also returns the index of the node that is demoted.
+func (t Takeover) getScenario() (*exploredScenario, int) {
+	create := newMoveStep(1)
 	read, write := []inputKind{inputPlainRead, inputUnlock}, []inputKind{inputLock, inputUnlock}
 	queue := []exploredStep{create, newStep(2, inputLock), newStep(0, inputLock)}
 	shared := []exploredStep{
 		create, newStep(1, inputPlainRead), newStep(1, inputUnlock), newStep(2, inputPlainRead), newStep(2, inputUnlock),
 	}
 	delegation := []exploredStep{create, newStep(2, inputRead), newStep(2, inputUnlock)}
-	return [...]takeoverScenario{
+	selected := [...]struct {
+		demotedIndex int
+		setup        []exploredStep
+		programs     [exploredNodeCount][]inputKind
+		moveTarget   int
+	}{
 		TakeoverOfMaster:       {1, queue, [...][]inputKind{{inputUnlock}, write, {inputUnlock}}, 0},
 		TakeoverOfMovingMaster: {1, queue, [...][]inputKind{{inputUnlock}, nil, {inputUnlock}}, 2},
 		TakeoverOfReader:       {1, shared, [...][]inputKind{nil, read, read}, 0},
@@ -45,18 +42,7 @@ func (t Takeover) getScenario() takeoverScenario {
 		TakeoverOfDirectory:    {0, nil, [...][]inputKind{write, nil, write}, 0},
 		TakeoverOfCommit:       {0, []exploredStep{create, newStep(0, inputLock)}, [...][]inputKind{{inputUnlock}, write, nil}, 2},
 	}[t]
-}
-
-func (x *explorer) buildTakeoverState(state globalState) globalState {
-	scenario := x.Takeover.getScenario()
-	x.demotedIndex, state = scenario.demotedIndex, x.runSetup(state, scenario.setup...)
-	for index, program := range scenario.programs {
-		x.programs[index] = append(x.programs[index], program...)
-	}
-	if scenario.moveTarget == 0 {
-		return state
-	}
-	return x.takeStep(state, exploredStep{0, input{kind: inputMove, peer: scenario.moveTarget, data: sequenceName}})
+	return &exploredScenario{setup: selected.setup, programs: selected.programs, moveTarget: selected.moveTarget}, selected.demotedIndex
 }
 
 // visitDemotion continues from state with the next demotion or promotion, and reports whether the node is demoted.
