@@ -14,6 +14,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/cpucache"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // heldLockCount is the number of its latest grants that a client keeps. A lock
@@ -38,6 +39,7 @@ type lock struct {
 	nameIndex int32
 	token     uint64         // unique within a measurement
 	grant     *loftlock.Lock // only for Loftlock
+	pin       lockcache.Pin  // only for lockcache
 	isShared  bool
 }
 

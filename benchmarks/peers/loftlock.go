@@ -8,9 +8,11 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 )
 
-// startLoftlock starts a local cluster with default settings. Clients are spread over its nodes,
-// and request every lock with lockOptions.
-func startLoftlock(ctx context.Context, s *system, lockOptions ...loftlock.Option) (err error) {
+// connectionFactory returns the connection of a client that has opened session.
+type connectionFactory func(ctx context.Context, session *loftlock.Client, c *client) connection
+
+// startLoftlock starts a local cluster with default settings. Clients are spread over its nodes.
+func startLoftlock(ctx context.Context, s *system, newConnection connectionFactory) (err error) {
 	if s.version, err = s.runCommand("loftlock", "--version"); err != nil {
 		return err
 	}
@@ -20,8 +22,7 @@ func startLoftlock(ctx context.Context, s *system, lockOptions ...loftlock.Optio
 		if err != nil {
 			return nil, err
 		}
-		callbacks := make([]func(loftlock.Result), s.options.Depth)
-		return &loftlockConnection{Client: session, client: c, lockOptions: lockOptions, callbacks: callbacks}, nil
+		return newConnection(ctx, session, c), nil
 	}
 	err = s.startServer(ctx, "ready", "loftlock", "cluster", "up", "--dir=cluster", "--memory-cap=1.5GB", fmt.Sprintf("--nodes=%d", nodeCount))
 	if err != nil {
@@ -38,25 +39,42 @@ type loftlockConnection struct {
 	callbacks   []func(loftlock.Result) // by slot
 }
 
+// newDirectFactory returns a factory of connections that request every lock with lockOptions.
+func newDirectFactory(lockOptions ...loftlock.Option) connectionFactory {
+	return func(_ context.Context, session *loftlock.Client, c *client) connection {
+		callbacks := make([]func(loftlock.Result), c.trial.system.options.Depth)
+		return &loftlockConnection{Client: session, client: c, lockOptions: lockOptions, callbacks: callbacks}
+	}
+}
+
 func (l *loftlockConnection) send(r *request) error {
 	if l.callbacks[r.slot] == nil {
 		l.callbacks[r.slot] = func(result loftlock.Result) {
 			r.grant = result.Lock
-			if errors.Is(result.Err, loftlock.ErrWouldBlock) {
-				l.client.complete(r, false, nil)
-			} else {
-				l.client.complete(r, true, result.Err)
-			}
+			l.client.completeWithError(r, result.Err)
 		}
 	}
 	if r.isRelease {
 		return r.grant.UnlockWithCallback(l.callbacks[r.slot])
 	}
-	target := loftlock.Resource{Name: l.client.getName(r).text, Kind: loftlock.Write}
+	target, mode := l.client.getTarget(r)
+	_, err := l.LockAsync(target, mode, l.callbacks[r.slot], l.lockOptions...)
+	return err
+}
+
+func (c *client) getTarget(r *request) (loftlock.Resource, loftlock.Mode) {
 	mode := loftlock.EX
 	if r.isShared {
 		mode = loftlock.PR
 	}
-	_, err := l.LockAsync(target, mode, l.callbacks[r.slot], l.lockOptions...)
-	return err
+	return loftlock.Resource{Name: c.getName(r).text, Kind: loftlock.Write}, mode
+}
+
+// completeWithError is complete for the error of a Loftlock request, which may be nil.
+func (c *client) completeWithError(r *request, err error) {
+	if errors.Is(err, loftlock.ErrWouldBlock) {
+		c.complete(r, false, nil)
+	} else {
+		c.complete(r, true, err)
+	}
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	allSystems       = "loftlock,loftlock-delegated,valkey,valkey-sharded,postgresql,etcd"
+	allSystems       = "loftlock,loftlock-delegated,loftlock-cached,valkey,valkey-sharded,postgresql,etcd"
 	allDistributions = "zipf,uniform,zipf-95%-shared,zipf-all-shared"
 	// defaultWarmup outlasts the second for which a Loftlock daemon favors the last trial's unpipelined clients.
 	defaultWarmup = 1100 * time.Millisecond

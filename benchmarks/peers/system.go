@@ -24,15 +24,16 @@ const (
 var starters = map[string]func(context.Context, *system) error{
 	"loftlock": func(ctx context.Context, s *system) error {
 		s.minRemoteFraction = 0.5
-		return startLoftlock(ctx, s, loftlock.NoWait())
+		return startLoftlock(ctx, s, newDirectFactory(loftlock.NoWait()))
 	},
 	"loftlock-delegated": func(ctx context.Context, s *system) error {
-		return startLoftlock(ctx, s, loftlock.NoWait(), loftlock.AllowDelegation())
+		return startLoftlock(ctx, s, newDirectFactory(loftlock.NoWait(), loftlock.AllowDelegation()))
 	},
-	"valkey":         func(ctx context.Context, s *system) error { return startValkey(ctx, s, 1) },
-	"valkey-sharded": func(ctx context.Context, s *system) error { return startValkey(ctx, s, s.options.NodeCount) },
-	"postgresql":     startPostgreSQL,
-	"etcd":           startEtcd,
+	"loftlock-cached": func(ctx context.Context, s *system) error { return startLoftlock(ctx, s, newCachedConnection) },
+	"valkey":          func(ctx context.Context, s *system) error { return startValkey(ctx, s, 1) },
+	"valkey-sharded":  func(ctx context.Context, s *system) error { return startValkey(ctx, s, s.options.NodeCount) },
+	"postgresql":      startPostgreSQL,
+	"etcd":            startEtcd,
 }
 
 // system is a lock service and its server processes.
