@@ -64,7 +64,7 @@ func (g *Groups) Check(cell arena.Cell) Group {
 func (g *Groups) Find(hash uint32, key []byte) arena.Cell {
 	cell := g.GetFirst(hash)
 	// The key and a role's record usually follow the group record.
-	if g.Len() >= minPrefetchGroupCount {
+	if g.cells.Len() >= minPrefetchCellCount {
 		g.cells.Prefetch(cell, min(CountGroupCells(len(key)), 2+maxPrefetchedKeyCells))
 	}
 	for ; cell != 0; cell = g.GetNext(cell) {

@@ -12,9 +12,9 @@ import (
 const (
 	// BatchLength is the number of requests or messages that are prefetched together.
 	BatchLength = 64
-	// Fewer items in a batch, or groups in the table, do not repay a prefetch.
-	minPrefetchLength     = 4
-	minPrefetchGroupCount = 1024
+	// Fewer items in a batch, or cells in the arena, do not repay a prefetch.
+	minPrefetchLength    = 4
+	minPrefetchCellCount = 8 << 10
 	// maxPrefetchedKeyCells covers a key of about 180 bytes.
 	maxPrefetchedKeyCells = 8
 	// prefetchedLockCells covers a location, a binding and the first locks, which were often allocated together.
@@ -35,7 +35,7 @@ const (
 
 // ShouldPrefetch reports whether prefetching pays for a batch of itemCount items.
 func (g *Groups) ShouldPrefetch(itemCount int) bool {
-	return itemCount >= minPrefetchLength && g.Len() >= minPrefetchGroupCount
+	return itemCount >= minPrefetchLength && g.cells.Len() >= minPrefetchCellCount
 }
 
 // Prefetch returns the likely group, or zero, of at most BatchLength hashes. The next call overwrites the result.
