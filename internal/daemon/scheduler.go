@@ -58,7 +58,10 @@ type scheduler struct {
 	// queue holds the clients with deferred requests or unhandled input, in the order of their turns.
 	queue          container.Queue[*client]
 	isServingQueue bool
-	turn           turn
+	// hasInteractiveWork says that this iteration has a request of an interactive client, or its answer.
+	// The queue then waits for the next iteration, unless wasQueuePostponed says that it has just done so.
+	hasInteractiveWork, wasQueuePostponed bool
+	turn                                  turn
 	// idleTurnCount is the number of turns since a request last arrived, started or left the window.
 	idleTurnCount int
 	// handledCount is the number of requests that this iteration has handled.
@@ -144,7 +147,7 @@ func (c *client) endTurn() {
 			s.interactive[1] = s.interactive[0]
 			s.interactive[0].client = c
 		}
-		s.interactive[0].time = now
+		s.interactive[0].time, s.hasInteractiveWork = now, true
 	}
 	c.updateCharges()
 }
@@ -165,6 +168,11 @@ func (c *client) requestTurn() {
 
 // serveQueue ends an iteration's input with as many turns as still fit.
 func (s *scheduler) serveQueue() {
+	s.wasQueuePostponed = s.hasInteractiveWork && !s.wasQueuePostponed
+	if s.hasInteractiveWork = false; s.wasQueuePostponed {
+		s.handledCount = 0
+		return
+	}
 	s.isServingQueue = true
 	for index := range min(s.queue.Len(), maxTurnsPerIteration) {
 		next := *s.queue.GetFirst()

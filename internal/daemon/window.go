@@ -83,7 +83,8 @@ func (c *client) removeInFlight(request *pendingRequest) {
 	if request.flags&pendingInFlight != 0 {
 		request.flags &^= pendingInFlight
 		c.inFlight.removeRequest(request.period)
-		c.daemon.scheduler.inFlight.removeRequest(request.period)
-		c.daemon.scheduler.idleTurnCount = 0
+		s := &c.daemon.scheduler
+		s.inFlight.removeRequest(request.period)
+		s.idleTurnCount, s.hasInteractiveWork = 0, s.hasInteractiveWork || !c.isPipelining()
 	}
 }
