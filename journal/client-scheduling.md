@@ -70,3 +70,17 @@ and 3.1 ms to 1.7, 1.4, 0.6 and 2.5, and every p50 fell by a fifth or more. The 
 
 The p99 of `job-launch` on 96 daemons, in two runs, was 35–46 ms before this change and 46–53 ms after it. With the later changes
 to the loop and the engine it was 33 ms. a0055ae had 153 ms, and 881 at 20% steal. A third run had about 100% steal, and seconds for every build.
+
+## Interactive output first
+
+A neighbor's request or answer was written only after the same iteration's turns of the queue. Such an iteration now skips the queue, but never two in a row.
+Three runs of `-benchtime 4x`, with the variants at once on 10 cores each. The quiet p99 was 0.34 to 0.55 ms.
+
+| Scanners, depth | p50 before, µs | After | p99 over quiet before | After |
+|---|---|---|---|---|
+| 16, 16,384 | 311–336 | 218–233 | 3.8, 2.6, 2.4 | 6.8, 2.5, 2.5 |
+| 16, 256 | 165–172 | 108–124 | 2.7, 2.5, 2.4 | 2.3, 2.2, 2.4 |
+| 1, 16,384 | 177–205 | 127–136 | 5.3, 6.6, 5.8 | 4.6, 5.6, 4.9 |
+
+The scanners lost nothing, but the goal for the p99 is still missed. 54b51be had 6.8, 3.4 and 2.8 in the last row. In a trace before this change, the
+longest of about 200,000 iterations on the scanners' node took 1.9 ms of CPU time, in its writes. Two dispatches on other nodes took 2.6 ms, for an unknown reason.

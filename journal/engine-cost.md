@@ -12,6 +12,13 @@ Each row includes those above it.
 | The new placement policy and takeover | 9,055 | 19,788 |
 | A table of character classes | 8,671 | |
 | Combining | 8,996 | 18,836 |
+| Later features, up to 54b51be | 9,111 | 19,003 |
+| A leaf scanned without calls; its slash found by a bit count | 8,986 | 18,864 |
+| An answer's handler looks each record up once | 8,756 | 18,662 |
+| The same for sending a request or a release | 8,734 | 18,603 |
+| Fewer calls in the lock table for a lock without a queue | 8,637 | 18,494 |
+| `Link.Extend` inlined; a key compared with fewer bounds checks | 8,490 | About 18,500 |
+| [Sparse indexes, and prefetching by the number of locks](kernel-time.md#cache-misses-and-the-order-of-writes) | 8,483 | 18,479 |
 
 The checks for waiting work were the surprise: a fifth of an unbatched operation, and nearly all requests of the studio load are unbatched. The test does not prefetch, so it
 does not show the gain of parsing once.
@@ -20,6 +27,7 @@ does not show the gain of parsing once.
 
 - Profile-guided optimization saved 6% and 8%. It needs a binary profile in the repository that ages with the code.
 - Passing a node's messages to itself without encoding. The fixed encoding takes about 45 instructions each way, and a second queue would have to keep the order with the first.
+- Routing by offsets in place of slices took 9 instructions more.
 - Classifying eight characters at a time came to about the table's cost on paper.
 
 ## Why not 5,000

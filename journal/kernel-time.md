@@ -6,7 +6,7 @@ The goal was twice sharded Valkey's throughput in `benchmarks/peers`, which leav
 [cheaper engine](engine-cost.md) it took 2,600: 35% in the kernel, 14% in the daemon, the loop and TLS, and 50% in the engine. A TCP
 send cost 11 µs. The p99 at 250,000 operations a second was five to ten times Valkey's.
 
-**The goal was missed: the result is about 1.2 times Valkey, and 0.8 times de51638.** The engine alone still takes 1,300 ns.
+**The goal was missed: the result is 1.0 to 1.35 times Valkey, and 0.75 to 0.95 times de51638.**
 
 ## Method
 
@@ -73,6 +73,30 @@ master has no clients and no claims. A master narrowed the claim of every group 
 for the directory to widen it. Counting only other nodes' reads gave 1.12–1.16. With 95% shared requests, claims still cost a tenth,
 so b89cd8d limits the narrowings in a second. That change was not timed by itself.
 
+## Cache misses and the order of writes
+
+Two series of six runs of 8 rounds each. A figure is the mean throughput against the unchanged build, and up to 3% is noise.
+
+| Variant | Throughput, % | Kept |
+|---|---|---|
+| Four buckets for each record | +5 | Up to 65,536 buckets in an index |
+| No prefetching of the requester's locks; of messages; of keys | +1; +3; +1 | Locks are prefetched from 2,048 on |
+| Short-lived records within the arena's first 4,096 cells | −1 | No |
+| Clients written before peers | +3, and −1 in the second series | No |
+| Clients written in every second iteration | −4, on 15% less client CPU | No |
+| Polling without `sched_yield` | +2 | No |
+| A poll after the write to each peer: the oldest output first; the largest first; after two peers | −3; −2; −4 | No |
+| The first two rows, with [7% fewer instructions](engine-cost.md), against 54b51be | +8, and +5 in three later runs | Yes |
+
+The wrong guess was that polling between writes would shorten each hop, and so let the same pipeline fill larger packets.
+Prefetching was a third of the engine's time, and removing it only moved that time to the misses.
+
+Prefetching also used to start at 1,024 groups. A scanner with 16,384 locks in 1,000 groups therefore spent a tenth of its daemon's time in
+`FindLock`. It now starts at 8,192 cells. The scanners' throughput, which the scheduler limits, did not change measurably.
+
+At the studio's rate on 16 daemons, 54b51be used 1.43 times the echo daemons' CPU time. The engine had under a fifth of the samples, and waking
+other processes a quarter. The third packet of an unbatched lock and release is the `Release`, whose confirmation already waits for other traffic.
+
 ## Result
 
 Three alternating runs of `benchmarks/peers/run.sh -warmup 400ms -duration 1s`, in millions of operations a second:
@@ -83,6 +107,18 @@ Three alternating runs of `benchmarks/peers/run.sh -warmup 400ms -duration 1s`, 
 | a0055ae | 1.09–1.23 | 1.17–1.34 | 5.2–6.7 |
 | 1344529 | 1.47–1.80 | 1.67–1.72 | 0.71–0.95 |
 | Sharded Valkey | 1.36–1.50 | 1.44–1.64 | 0.60–0.68 |
+
+With the sparse indexes, each run of the exclusive load:
+
+| | The same command | Its p99, ms | Side by side, 10 rounds |
+|---|---|---|---|
+| de51638 | 2.28, 2.23, 1.84 | 0.80, 0.89, 1.19 | 2.04, 2.06, 2.30 |
+| a0055ae | 1.49, 1.10, 1.33 | 4.9, 9.9, 6.1 | |
+| 54b51be | | | 1.79, 1.75, 1.96 |
+| Now | 1.71, 1.84, 1.41 | 0.98, 1.11, 1.00 | 1.90, 1.83, 2.07 |
+| Sharded Valkey | 1.42, 1.40, 1.38 | 0.94, 0.61, 0.84 | 1.40, 1.47, 1.73 |
+
+`lockcache` is only level with Valkey on a million Zipf names, since its caches start empty and each miss takes a goroutine and a request.
 
 ## Synchronous callers
 
