@@ -109,6 +109,8 @@ lock and follows up to 40 times. `opendir` is restarted once.
 | `TestNamespace/MovingDirectories` | 2 of 4 runs of 1,920 calls fail | None of 8 runs of 9,600 |
 | The model's `working-directory`, seeds 1 to 800 | 3 violations | None |
 
+The first version did not record the entry from `mkdir`. Each new directory then got an alias, which broke overlayfs.
+
 On NFS the new test found another cause. A restarted rename checks the permissions of a directory that another node has just removed, and the
 server's `ESTALE` was the second. That check now passes, and the request decides.
 

@@ -227,8 +227,7 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 	for index := range c.entries {
 		next := &c.entries[index]
 		metaClaims = append(metaClaims, claimMeta(next.parent, loftlock.EX))
-		var stat unix.Statx_t
-		if next.child, err = c.fs.findChild(next.parent, next.name, &stat); errors.Is(err, unix.ENOENT) {
+		if next.child, err = c.fs.findChild(next.parent, next.name, new(unix.Statx_t)); errors.Is(err, unix.ENOENT) {
 			continue
 		} else if err != nil {
 			return nil, nil, err
@@ -238,7 +237,7 @@ func (c *entryChange) resolveChildren() (metaClaims, nameClaims []claim, err err
 		} else {
 			c.children = append(c.children, next.child)
 		}
-		next.mayBeCached = c.fs.moves.mayHaveEntry(*next, stat.Nlink)
+		next.mayBeCached = c.fs.moves.mayHaveEntry(*next)
 		metaClaims = append(metaClaims, claimMeta(next.child, loftlock.EX))
 		nameClaims = append(nameClaims, claimName(next.child, loftlock.EX))
 	}

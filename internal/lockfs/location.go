@@ -114,15 +114,14 @@ func (t *moveTracker) delegateMove(directory *node) bool {
 	return isDelegated
 }
 
-// mayHaveEntry reports whether the kernel may have had the child of changed, which has linkCount links, under that name.
-func (t *moveTracker) mayHaveEntry(changed entry, linkCount uint32) bool {
+// mayHaveEntry reports whether the kernel may have the child of changed under that name. overlayfs keeps even the entry of
+// an alias without a further lookup.
+func (t *moveTracker) mayHaveEntry(changed entry) bool {
 	t.fs.mutex.Lock()
 	defer t.fs.mutex.Unlock()
-	current := &changed.child.location
-	if changed.child.isDirectory() {
-		return current.entry == changed.getCachedEntry()
-	}
-	return current.name == changed.entryName || linkCount > 1 && changed.child.lookupCount > 0
+	child := changed.child
+	return child.aliasCount > 0 ||
+		child.lookupCount > 0 && (!child.isDirectory() || child.location.entry == changed.getCachedEntry())
 }
 
 // recordOwnRename precedes the reply to a rename, upon which the kernel moves whatever it has at from. Unless isExact,

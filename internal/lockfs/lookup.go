@@ -172,7 +172,9 @@ func (fs *fileSystem) reportEntry(name entryName, child *node, isLocked bool, ou
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if child.lookupCount == 0 {
-		child.location.name = name
+		if child.location.name = name; child.isDirectory() {
+			child.location.setEntry(cachedEntry{name.parent.id, name.name})
+		}
 	}
 	child.lookupCount++
 	child.isPrefetched = false

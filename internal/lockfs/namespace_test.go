@@ -412,7 +412,7 @@ func TestClaimsOfTwoNodesOfOneInode(t *testing.T) {
 func testOverlayMount(f *fixture) {
 	path, mountpoint := f.createTree("lower/", "lower/file", "upper/", "work/")[0], f.TempDir()
 	options := fmt.Sprintf("lowerdir=%slower,upperdir=%[1]supper,workdir=%[1]swork", path)
-	for round := range 3 {
+	for round := range 40 {
 		err := unix.Mount("overlay", mountpoint, "overlay", 0, options)
 		if round == 0 && err != nil && !errors.Is(err, unix.ESTALE) {
 			f.Skipf("cannot mount overlayfs: %v", err)
