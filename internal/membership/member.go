@@ -320,6 +320,10 @@ func (m *member) publishState(id view.MemberID) {
 	if m.id == 0 {
 		m.id, m.joinedTime, m.joinWait, m.sendBackoff = id, m.now, "", backoff{}
 		m.sendNow()
+		if m.provenance == store.ProvenanceCopied { // Whatever the copy lacks is from before this incarnation.
+			m.provenance = store.ProvenanceUnknown
+			m.disk.requestWrite()
+		}
 		m.logger.Info("joined the cluster", "epoch", m.state.Epoch, "member_id", id)
 	}
 	if m.policyPaused != m.state.PolicyPaused {

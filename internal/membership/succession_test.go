@@ -169,6 +169,21 @@ func TestDaemonOnCopiedDiskIsNoSuccessor(t *testing.T) {
 	})
 }
 
+func TestCopiedDiskPermitsSuccessionAfterAJoin(t *testing.T) {
+	runSeeds(t, successionOptions, func(s *simulator) {
+		s.getLastHost().maxProvenance = store.ProvenanceCopied
+		s.killProcess(s.getLastHost())
+		s.runFor(time.Minute)
+		s.startProcess(s.getLastHost())
+		s.waitUntilHealthy(time.Minute)
+		s.runFor(time.Minute)
+		s.getLastHost().maxProvenance = store.ProvenanceCurrent
+		if s.restartDaemon(s.getLastHost(), 0).isSuccessionRefused {
+			s.failf("the disk still counts as a copy after a daemon has joined with it")
+		}
+	})
+}
+
 func TestCrashLoopEndsWithAFence(t *testing.T) {
 	runSeeds(t, successionOptions, func(s *simulator) {
 		for range maxQuickRestartCount {
