@@ -30,6 +30,11 @@ and loses its queue position, which Linux does not promise either.
 The commit point is the daemon's confirmation. Before it, any failure thaws the old process. If the daemon dies between its registry
 write and that confirmation, the replay is refused and the node loses its locks, as after any other failed replay.
 
+## systemd
+
+The mount's unit was ordered after the daemon's. In a guest, one `systemctl restart` of both then lost the locks: the daemon stopped first,
+its start waited for the mount's stop, and the handover waited for the daemon. The order now follows only from `loftlock-shutdown.service`.
+
 ## Signals
 
 SIGTERM is documented to unmount, and scripts remove the mountpoint afterwards. So the unit restarts with SIGHUP. SIGTERM hands over only

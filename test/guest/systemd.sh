@@ -72,7 +72,7 @@ run_in_guest 3 'set -e
 	database_pid=$!
 	until test -s /run/expected-log -a -s /mnt/container/database; do kill -0 $writer_pid $database_pid; sleep 0.1; done
 	mount_unit=loftlock-mount-$(systemd-escape --path /mnt/my-shows).service
-	# The mount is restarted once the only processes are the daemon and a new mount.
+	# restart_units returns once only the daemon and a new mount run.
 	restart_units() {
 		local previous_pid=$(systemctl show --property MainPID --value "$mount_unit")
 		systemctl restart "$@"

@@ -122,7 +122,9 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 	shutdownUnit := strconv.Quote(shutdownUnitPrefix + "@" + instance + ".service")
 	runArguments := []string{
 		"--quiet", "--collect", "--unit=" + unit, "--description=Loftlock mount on " + m.Mountpoint,
-		"--property=After=loftlock.service " + shutdownUnitPrefix + ".service",
+		// That unit follows the daemon's. With a direct order, a restart of both would start the daemon only after the
+		// mount's handover, which needs the daemon.
+		"--property=After=" + shutdownUnitPrefix + ".service",
 		"--property=Wants=" + shutdownUnit, "--property=Before=" + shutdownUnit,
 		"--property=RequiresMountsFor=" + strconv.Quote(m.Source),
 		"--property=Restart=on-failure", "--property=RestartSec=2s", "--property=StartLimitIntervalSec=0",
