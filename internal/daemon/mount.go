@@ -201,7 +201,7 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 	case message.IsCacheEmpty:
 		m.isCacheEmpty = true
 	default:
-		return errors.New("the message is unknown: the mount and the daemon must have the same version")
+		return errors.New("the message is unknown: the daemon must be at least as new as the mount")
 	}
 	return nil
 }

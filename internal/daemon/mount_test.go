@@ -24,7 +24,8 @@ type testMount struct {
 	changes     *mountlink.ChangeCounter
 }
 
-func connectMount(t *testing.T, node *Daemon) *testMount {
+// connectMount first sends each of messages with one descriptor.
+func connectMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testMount {
 	t.Helper()
 	socket, err := unixsocket.Dial(t.Context(), node.config.Socket.Path+mountlink.SocketSuffix)
 	checkError(t, err)
@@ -37,6 +38,9 @@ func connectMount(t *testing.T, node *Daemon) *testMount {
 	defer unix.Close(pair[1])
 	link, file := mountlink.NewConn(socket), os.NewFile(uintptr(pair[0]), "session")
 	defer file.Close()
+	for _, message := range messages {
+		checkError(t, link.Send(message, descriptor))
+	}
 	checkError(t, link.Send(mountlink.Message{Source: &mountlink.Source{}}, descriptor, descriptor))
 	checkError(t, link.Send(mountlink.Message{Session: &mountlink.Session{ID: mountlink.IOSession}}, pair[1]))
 	connection, err := net.FileConn(file)
@@ -101,4 +105,11 @@ func TestExitedMountOfNetworkSourceNeedsFence(t *testing.T) {
 	if stopped, err := next.listStoppedIncarnations(), next.checkPredecessorStopped(); stopped != nil || err == nil {
 		t.Errorf("the stopped incarnations are %v, with error %v: expected none, and an error", stopped, err)
 	}
+}
+
+// The mount of a0055ae sends its device without a node table and an exit pipe.
+func TestReleasedMountOpensSessions(t *testing.T) {
+	t.Parallel()
+	node := startDaemons(t, createConfigs(t, 1))[0]
+	connectMount(t, node, mountlink.Message{Device: &mountlink.Device{}}).acquireLock("name")
 }
