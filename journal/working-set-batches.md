@@ -52,3 +52,6 @@ This is `-scenario own-files -names ocfs2 -rate-factor 0.2 -resources-per-node 8
 
 With `-all-shapes -seed 11`, the `memory-blind` control of `TestHeavyMasterDiesUnderTightCaps` stays below the cap with `binary` names, at 0.94, which fails that test.
 The shipped policy passes with all 18 shapes.
+
+That run timed out within `TestAlternatingUsersWithStaleReports`. Until then `binary` had failed, with 7 moves a second against a bound of 6.
+`frames` fell from 8 to 5, which misses the earlier requirement that the rate halves.

@@ -18,7 +18,8 @@ import (
 const (
 	frameHeaderLength = 18
 	// The window is the upper byte of the field with the offset.
-	windowShift    = 56
+	windowShift = 56
+	// PreambleLength is the number of bytes before the first frame of a connection.
 	PreambleLength = 8
 	chunkSize      = 2 << 10
 
