@@ -20,8 +20,8 @@ import (
 // restartOptions leave a daemon more than tryTimeout to start again.
 var restartOptions = localcluster.Options{FailureTimeout: 15 * time.Second}
 
-func (f *fixture) isFenced(number int) bool {
-	_, isFenced := f.cluster.GetFenceTime(number)
+func (f *fixture) isLastNodeFenced() bool {
+	_, isFenced := f.cluster.GetFenceTime(nodeCount)
 	return isFenced
 }
 
@@ -106,7 +106,7 @@ func TestDaemonRestartKeepsFilesOpen(t *testing.T) {
 	f.writeFile(f.mounts[0].getPath("show/log"), "new")
 	f.check(runLine(`assert open("log", "rb").read() == os.pread(files["log"], 9, 0) == b"new"`))
 	rows.expectCommittedRows()
-	if f.isFenced(3) {
+	if f.isLastNodeFenced() {
 		t.Error("node 3 was fenced")
 	}
 }
@@ -147,7 +147,7 @@ func TestDaemonRestartKeepsAdvisoryLocks(t *testing.T) {
 		_ = runInHolder(fmt.Sprintf(`os.close(files[%q])`, lockType)) // It reports that the mount has ended.
 		f.waitForTryLock(lockType, contender)
 	}
-	if f.isFenced(3) {
+	if f.isLastNodeFenced() {
 		t.Error("node 3 was fenced")
 	}
 }
@@ -188,7 +188,7 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 			contender := f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)
 			restart(f)
 			f.check(f.waitForResult(startOperation(func() error { return setFlock(contender, unix.LOCK_EX) })))
-			if !f.isFenced(3) {
+			if !f.isLastNodeFenced() {
 				t.Error("the lock of a running holder was released without a fence")
 			}
 		})

@@ -71,7 +71,7 @@ func TestHandoverKeepsFilesOpenUnderLoad(t *testing.T) {
 			t.Fatalf("the record at offset %d is torn", offset)
 		}
 	}
-	if f.isFenced(3) {
+	if f.isLastNodeFenced() {
 		t.Error("node 3 was fenced")
 	}
 }
