@@ -116,9 +116,9 @@ func (r *Recovery) checkCredit(directory view.MemberID) bool {
 	return r.Network.HasCredit(directory, network.Bulk)
 }
 
-// sendHandovers names the groups of the absent node's shards that no report may cover. It reports whether it has finished.
+// sendHandovers names the groups of the witnessed node's shards that no report may cover. It reports whether it has finished.
 func (r *Recovery) sendHandovers() bool {
-	if absentNode := r.GetAbsentNode(); absentNode == 0 || absentNode == r.Self {
+	if witnessed := r.GetWitnessedNode(); witnessed == 0 || witnessed == r.Self {
 		return true
 	}
 	for state := &r.reports; state.handedCount < len(r.View.Shards); state.handedCount++ {

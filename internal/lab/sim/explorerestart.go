@@ -46,7 +46,7 @@ func (x *explorer) visitRestart(state *globalState, index int) {
 	exited, successorIndex, depth := state.nodes[index], exploredNodeCount+restartCount, len(x.path)
 	for _, clients := range slices.Compact([]exploredClients{exited.clients, exited.clientsBeforeEvent}) {
 		if clients.awaitAdoption() {
-			continue // the replay ended only after they had read that event
+			continue // a session resumes only after its client has read the answers to its replays
 		}
 		next := x.stopDaemon(*state, changeRestart, index)
 		start := successorStart{next.changes, clients}
@@ -62,7 +62,7 @@ func (x *explorer) visitRestart(state *globalState, index int) {
 }
 
 func (c *exploredClients) awaitAdoption() bool {
-	return slices.ContainsFunc(c[:], func(client exploredClient) bool { return client.awaitsAdoption })
+	return slices.ContainsFunc(c[:], func(client exploredClient) bool { return client.awaitsAdoption || client.mayRepeatTicket })
 }
 
 func (a *automaton) replayHeldLocks() {
