@@ -24,6 +24,9 @@ const (
 	maxSmallAnswerLength = 256
 	// adminCallBytes is the memory of a call without its request: mostly the stack of its goroutine.
 	adminCallBytes = 8 << 10
+	// adminWaitTimeout bounds the time for which a call that lacks memory delays its client's later requests.
+	// The running calls may be waiting for a silent node.
+	adminWaitTimeout = 100 * time.Millisecond
 	// coordinatorTimeout bounds an operator command that the coordinator commits.
 	coordinatorTimeout = 15 * time.Second
 )
@@ -48,6 +51,16 @@ func (c *client) canStartAdminCall() bool {
 		return buffers.adminBytes < buffers.limits.adminBytes/2
 	}
 	return buffers.adminBytes < buffers.limits.adminBytes
+}
+
+// mustDelayAdminCall reports false if the client's next admin request can start, or is to be refused.
+func (c *client) mustDelayAdminCall() bool {
+	if c.canStartAdminCall() || c.hasHungUp() {
+		c.adminWaitDeadline = 0
+	} else if c.adminWaitDeadline == 0 {
+		c.adminWaitDeadline = c.daemon.now + adminWaitTimeout
+	}
+	return c.daemon.now < c.adminWaitDeadline || c.adminWaitDeadline != 0 && !c.hasSession
 }
 
 func (a adminCall) releaseCharge() {
@@ -108,7 +121,8 @@ func (d *Daemon) computeAnswer(compute func(ctx context.Context) (any, error), f
 
 func (c *client) handleAdminRequest(frame *wire.Request) {
 	if !c.canStartAdminCall() {
-		return // The client has hung up; otherwise canHandle would have made it wait.
+		c.failRequest(frame.ID, wire.StatusUnavailable, errors.New("unanswered admin requests fill the daemon's buffers: try again"))
+		return
 	}
 	d := c.daemon
 	call := adminCall{client: c, id: frame.ID, chargedBytes: adminCallBytes + int64(len(frame.Payload))}

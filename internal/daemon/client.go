@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
@@ -35,6 +36,8 @@ type client struct {
 	hasPeerClosed  bool
 	isClosed       bool
 	adminCallCount int
+	// adminWaitDeadline is zero unless the last admin request lacked memory.
+	adminWaitDeadline time.Duration
 
 	registration registration
 	process      registry.Process
