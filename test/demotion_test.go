@@ -160,3 +160,26 @@ func TestWrongDemotionLosesNothing(t *testing.T) {
 	c.unlock(valueHolder)
 	load.check()
 }
+
+func TestQueriesForASilentNodeDoNotDelayTheirConnection(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: silentNode, MemoryCap: 2 << 20})
+	c.require(c.SetFenceFault(silentNode, localcluster.FenceFails))
+	held, released := c.findForeignName("/held"), c.findForeignName("/released")
+	c.lock(silentNode, held, loftlock.EX)
+	c.pin(held, silentNode)
+	client, ctx := c.dial(1), c.newContext()
+	lock, err := client.Lock(ctx, released, loftlock.EX)
+	c.require(err)
+	c.pin(released, 2)
+	next := c.enqueue(3, released, loftlock.EX)
+
+	c.require(c.PauseNode(silentNode))
+	const queryCount = 60 // Two at a time, each until its timeout, would outlast the test's.
+	results := make(chan error, queryCount)
+	for range queryCount {
+		go func() { results <- client.MoveGroup(ctx, held, 2) }()
+	}
+	requireErrorIs(t, receive(t, results), loftlock.ErrUnavailable)
+	c.unlock(lock)
+	next.waitForGrant()
+}

@@ -48,6 +48,8 @@ type node struct {
 	// predecessor is nil once the node's clients have resumed.
 	predecessor    *node
 	replayDeadline time.Duration
+	// hasSlowClient keeps the replay from ending.
+	hasSlowClient bool
 }
 
 func (s *simulation) isRunning(candidate *node) bool {

@@ -11,6 +11,7 @@ func TestExploreRestart(t *testing.T) {
 	switch *explorationLevel {
 	case 0:
 		runScenarios(t, Configuration{RestartCount: 1, IsBounded: true}, 0, names...)
+		runScenarios(t, Configuration{RestartCount: 2, IsBounded: true}, 0, "remote holder", "two waiters")
 		runScenarios(t, Configuration{RestartCount: 1, IsBounded: true, MaxDelayCount: 1}, 2, "holder at master", "master at directory", "ranges")
 		runScenarios(t, Configuration{RestartCount: 1, IsBounded: true, MayCrash: true}, 2, "remote holder", "holder at directory", "delegate")
 	case 1:

@@ -21,6 +21,7 @@ var mutations = []mutation{
 	{"late Create keeps a later copy", "master/lookup.go", "existing != 0 && m.GetCopy", "false && m.GetCopy"},
 	{"frozen copy waits for its target", "master/frozen.go", "case !current.outgoing.mayBeActivated:", "case current.outgoing != nil:"},
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
+	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
 	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "locktable/adopt.go", "t.SetValue(lock, nil)", ""},

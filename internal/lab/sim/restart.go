@@ -112,7 +112,7 @@ func (s *simulation) advanceSuccession(successor *node) {
 			s.join(1)
 		}
 	}
-	hasEnded := true
+	hasEnded := !successor.hasSlowClient
 	for _, c := range successor.clients {
 		hasEnded = c.continueReplay() && hasEnded
 	}

@@ -39,6 +39,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	step FROM TO                          delivers one stalled frame
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
 //	empty NODE
+//	exit|replace NODE; hold-replay|finish-replay SUCCESSOR
 //	lag|catch-up NODE                     the node gets no view in between
 //	suspend|renew NODE; fence NODE; drain|cancel-drain NODE; join; wait DURATION
 //	batch COMMAND, COMMAND...             no delivery between the commands
@@ -271,6 +272,8 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		i.exitDaemon(target)
 	case "replace":
 		i.startSuccessor(target)
+	case "hold-replay", "finish-replay":
+		target.hasSlowClient = command == "hold-replay"
 	case "pause":
 		target.pausedUntil = forever
 	case "continue":
