@@ -34,6 +34,8 @@ write and that confirmation, the replay is refused and the node loses its locks,
 
 The mount's unit was ordered after the daemon's. In a guest, one `systemctl restart` of both then lost the locks: the daemon stopped first,
 its start waited for the mount's stop, and the handover waited for the daemon. The order now follows only from `loftlock-shutdown.service`.
+In the next run, under emulation, the interim process did not connect within 10 s. The mount served for 180 s, until systemd stopped it.
+It now waits 30 s, and repeats a failed restart.
 
 ## Signals
 

@@ -23,6 +23,9 @@ import (
 // handoverTimeout bounds each wait for the successor.
 const handoverTimeout = 10 * time.Second
 
+// restartRetryInterval separates the attempts of a restart, since systemd sends its signal only once.
+const restartRetryInterval = 20 * time.Second
+
 // handoverListener accepts the successors of a mount.
 type handoverListener struct {
 	settings   mountSettings
@@ -128,9 +131,9 @@ func (fs *fileSystem) handOverToInterim(options *Options, timeout time.Duration)
 		return fs.handOverMount(successor)
 	case err := <-exited:
 		return fmt.Errorf("the interim process has exited: %w", err)
-	case <-time.After(handoverTimeout):
+	case <-time.After(connectTimeout):
 		_ = command.Process.Kill() // It may have exited.
-		return fmt.Errorf("the interim process has not connected within %v", handoverTimeout)
+		return fmt.Errorf("the interim process has not connected within %v", connectTimeout)
 	}
 }
 

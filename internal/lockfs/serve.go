@@ -125,12 +125,16 @@ func (fs *fileSystem) waitForEnd(ctx context.Context, options *Options, stop con
 		}
 		return err == nil
 	}
+	var retry <-chan time.Time
 	for !isHandedOver {
 		select {
 		case successor := <-fs.handover.successors:
 			isHandedOver = isSuccess(fs.handOverMount(successor))
 		case <-options.RestartSignals:
+			retry = time.After(0)
+		case <-retry:
 			isHandedOver = isSuccess(fs.handOverToInterim(options, 0))
+			retry = time.After(restartRetryInterval)
 		case <-fs.server.Done():
 			return false, errors.Join(fs.server.Err(), fs.attached.detachStaleMount())
 		case <-options.TerminationSignals:
