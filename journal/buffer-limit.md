@@ -46,3 +46,9 @@ b52b25e fails the first three rows.
 The first version let a paced client defer 256 KiB. `TestClientThatDoesNotReadKeepsItsLockInBoundedMemory` then found 44 to
 69 kB held for a client that read nothing, against its limit of 32 KiB: the deferred requests had turned into answers. Not
 starting them was worse (343 kB). Reading less ahead gave 14 kB.
+
+## Admin requests that wait
+
+An admin request without memory made its connection wait. Under a 2 MiB cap, two moves that waited for a silent node took all of a client's share, and the third then held back that client's locks
+and releases: 96% of its unused names waited for the fence. The first guess, the window under memory pressure, was wrong; a log of the blocked request's type showed 420 admin requests and one lock.
+Such a request is now refused after 100 ms.

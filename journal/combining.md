@@ -49,3 +49,8 @@ and goes back to each delegate with the answer to that delegate's next request. 
 
 The simulator found that a new delegate got such a slot with the round's older number. It also found that the search for an equal request overwrote the leaf of a request that was
 moving to a child fragment, because both used one buffer.
+
+## Search
+
+`TestExploreCombining` takes every order for two clients of one node against a writer: 19 to 971 states with a cancellation, 1,195 to 62,465 with any node's death, and 5,353 to 1,138,987 with
+a migration. It found no fault. A migration together with a death has not been run.

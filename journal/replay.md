@@ -30,6 +30,11 @@ the predecessor's record, and no other node gets the seal meanwhile. With two pr
 
 **A try-lock that a predecessor's lock blocks is parked.** The client may have sent that release to the daemon that exited.
 
+**A conversion between PR and CW stays PW until the client has read the grant.** The daemon used to downgrade at once, so a client that missed the grant replayed a mode that the master no longer had.
+Letting the master accept either mode would not do: another node may hold CW by then.
+
+**The witness also hands over the shards of a restarted node.** First uses in those shards had waited for the whole replay. A node that was demoted before its successor joined gets no such handover.
+
 ## What the simulator found
 
 `TestSeedsWithRestarts` drops each client's last events and requests, restarts several nodes at once, and mixes that with demotions, migrations and deaths. The model is not told of a restart, so it requires
@@ -52,11 +57,29 @@ its first scenario in 25 s, so levels 0 and 1 take one fixed order and those tha
 | One restart, a migration and any node's death | 0 | 10,694 to 35,355 | No violation |
 | Two restarts | 0 | 8,858 to 21,399 in the 4 that pass | 8 scenarios violate the order; see below |
 
+- Seed 1014826 had a deadlock victim behind a predecessor's waiter. Masters now pass no search on during a restart, and that alone makes the seed pass.
+
+## Searches
+
+`TestExploreRestart` lets a daemon exit at every step, with its last event read or unread. Every order of the messages did not finish in 25 s for one scenario, so the search takes one order
+and a bounded number of delays.
+
+| Search | States for each scenario |
+|---|---|
+| One restart, two delays | 26,470–262,077 |
+| A restart, a migration and any node's death, no delay | 10,694–35,355 |
+
+With two restarts it first reported a lost ticket, after a client had missed the answer to its replay. A real client cannot resume from there, since it switches sessions only at `Resumed`.
+It loses its locks and is told, so the search now leaves that state out.
+
+## Speed
+
+1.25 million locks take 1.7 to 3.0 s on shared cores. The successor's profile is flat: 17% for taking the requests, 13% for rebuilding the groups of its own shards, 10% for the answers, 18% in system calls
+and 6% in the map of replays. At the masters, the cache misses of `FindLock` are 14%. No single change would reach 2 s on slow machines, and I made none.
+
 ## Left
 
 - Level 1 of `TestExploreRestart` fails: a waiter loses its ticket if a successor exits after the replay, but before the client has read an event with the new handle.
 - Each partial copy costs 768 bytes, so a full cluster of small groups may not finish a replay. The node is then fenced.
 - A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
 - A conversion whose file the replay moves to a child gets a new ticket. Only clients of the same node can be waiting for that file.
-- A conversion between PR and CW whose grant was lost with the daemon cannot be replayed, since the master no longer has the old mode.
-- Seed 1014826 of `TestSeedsWithRestarts` fails: a request is a deadlock victim, and the model knows no cycle. The master still had a predecessor's waiters, and the probable cause is a cycle through one of those. I have not confirmed that.

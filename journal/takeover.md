@@ -50,6 +50,22 @@ the moves that were queued for it, and is promoted at that moment. The source no
 **Narrowing has a budget.** At first any remote request counted towards it, and each busy group was narrowed once a second and widened again by its master's next two writes. That
 cost about 15% of the saturated throughput. Only reads count now, and a node scans at most 64 groups a second.
 
+## The last lost value blocks
+
+The independent check still lost a value block in a pause. The simulator's model excused that whenever groups moved, and 1,000 seeds read only about 100 valid values.
+`TestSeedsWithValues` keeps NL locks and ends no daemon, and the model now excuses only a daemon's end. It failed 12 of 1,000 seeds before these changes, and none of 3,000 after.
+With fewer stalls, so that more requests finish, it passed 10,000.
+
+| Gap | Fix |
+|---|---|
+| The reports started before the target's answer | The report waits. Every discarded incoming copy now answers, from one function |
+| The source's own commit was on its way | A commit and its result name the shard's epoch, so the source can ignore the old directory |
+| The source's commit failed, and the target then discarded the winning copy | The source repeats its commit until the target has answered |
+| A writer stored a value without having asked for one | Its release waits for one lookup, which tells the directory and the master |
+
+For the last, I first wanted a rebuild to take the value of an unconfirmed release. A requester cannot know whether an earlier master has applied that release, so after a death it could
+restore an old value as valid. A release that has not been sent has no such doubt. The cost is three messages before such a writer's first release in a generation.
+
 ## What the simulator found
 
 - A try-lock on a superseded copy failed for a lock whose release the new master had already confirmed. A claim makes grants safe, but not refusals. Without a service lease,
@@ -76,11 +92,9 @@ The seeded tests also ran without demotion allowed, which no daemon does, so the
 ## Checks
 
 `TestExploreTakeover` searches all orders of three real engines, with a wrong demotion at any point, for seven roles of the demoted node. It covers the claim for each slot.
-`TestSeedsWithDemotion` adds repeated and concurrent demotions, partly connected nodes, deaths and tight caps. Twenty-one safeguards each have a mutation.
+`TestSeedsWithDemotion` adds repeated and concurrent demotions, partly connected nodes, deaths and tight caps. Its safeguards have mutations.
 
 ## Left
 
-- A frozen copy is still discarded, with its value blocks, if its target's answer comes after the reports have started, or if its own commit was on its way.
-- A value that a writer stores without having asked for the value block is protected only a round trip later, since a release cannot wait.
 - A writer that got its ticket before the holder became a suspect still blocks later readers until the fence.
 - Shards still complete together, and nodes do not index their groups by shard. The handover now precedes the fence, and does not compete with the bulk rebuild.

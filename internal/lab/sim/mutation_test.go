@@ -21,6 +21,7 @@ var mutations = []mutation{
 	{"late Create keeps a later copy", "master/lookup.go", "existing != 0 && m.GetCopy", "false && m.GetCopy"},
 	{"frozen copy waits for its target", "master/frozen.go", "case !current.outgoing.mayBeActivated:", "case current.outgoing != nil:"},
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
+	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
 	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
 	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
@@ -119,7 +120,7 @@ var mutations = []mutation{
 	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)", "mayGrant != nil"},
 }
 
-// replayMutations can only be caught by TestSeedsWithRestarts.
+// replayMutations can only be caught by a test with restarts.
 var replayMutations = []mutation{
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
 	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
@@ -142,7 +143,7 @@ var valueMutations = []mutation{
 const sizeDetector = "size"
 
 // detectors lists the tests that may catch a mutation, in the order of trial.
-var detectors = []string{"TestScripts", "TestSeeds", sizeDetector, "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover"}
+var detectors = []string{"TestScripts", "TestSeeds", sizeDetector, "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover", "TestExploreCombining"}
 
 var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 
@@ -159,7 +160,7 @@ func TestMutations(t *testing.T) {
 			binary, isCaught := buildMutant(t, tested, "."), false
 			candidates := detectors
 			if slices.Contains(replayMutations, tested) {
-				candidates = []string{"TestSeedsWithRestarts"}
+				candidates = []string{"TestExploreRestart", "TestSeedsWithRestarts"}
 			} else if slices.Contains(valueMutations, tested) {
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
 			}
