@@ -83,3 +83,9 @@ and 6% in the map of replays. At the masters, the cache misses of `FindLock` are
 - Each partial copy costs 768 bytes, so a full cluster of small groups may not finish a replay. The node is then fenced.
 - A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
 - A conversion whose file the replay moves to a child gets a new ticket. Only clients of the same node can be waiting for that file.
+
+## 96 nodes in turn
+
+`loftlock bench --scenario studio --names mixed --nodes 96 --resources 3000000 --memory-cap 150MB --duration 150s --echo-duration 0 --faults rolling-restart`, on a2619b8 and a shared machine,
+restarted 109 daemons during 249,000 operations a second, alternating SIGTERM and SIGKILL. Its 25 million grants had no violation or refusal. In the first round a daemon served again after
+1.4 s in the median and 2.4 s at most. With one node always restarting, non-conflicting acquires had a p99 of 0.33 s and a p99.9 of 1.5 s, and the longest wait was 14.8 s.
