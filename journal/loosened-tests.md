@@ -171,3 +171,22 @@ The engine simulator's new exemptions were judged by reading, except for the fir
 | The engine's tests allow demotion, and the recorded costs rose by 0.6 to 1.3% | Right: that is the daemon's configuration. The tolerance is the same |
 | Tests start their mounts from a permanent thread | No assertion changed |
 | Two tests of a restarted only voter take their timeouts from the phase of the epoch period | Its two views take 2 to 4 s by that phase, so the fixed 3 and 4 s held only for some seeds. The limit is now 0.1 s after the second period begins |
+
+## Every test that changed from 54b51be to a2619b8
+
+This is a model-made review, by a model that wrote none of the changes. It includes two older commits, and is based on reading.
+
+| Change | Finding |
+|---|---|
+| The simulator's model excuses a lost value block only after a daemon's exit | Stricter: most view changes did. Any daemon's exit still excuses every value block, which is wider than the manual. It hides that a restart during a conversion from PR to CW invalidates one, as a script showed |
+| The searches' checks cover two clients, conversions and successors | Exclusion and sequence are as strict. Order now compares tickets in every scenario, but no longer covers a waiter that has not received its ticket |
+| `awaitAdoption` skips a second restart while a replayed request is unanswered | Right: `replaySession` returns only after `EventResumed`. A grant does not clear `mayRepeatTicket`, so the skip is exact only while `EventQueued` precedes each such grant |
+| A client with a conversion between PR and CW may miss events | Stricter. The old mode's remnant lasts until the client's downgrade, as intended |
+| The mount model allows an old `..` | Wider, but only for a former parent of a directory that another node is moving. The manual lists it, and the concurrent rounds run again |
+| The mount model lets a move be followed 250 ms late | **Weaker.** The manual says "some milliseconds", and 3 ms were observed. Any overlapping rename of another node starts the delay, even one that fails |
+| Its other exemptions need the same file, or an ancestor | Stricter, and tested in both directions |
+| The soak mounts again after a mount's exit | The exit is still recorded as a lost lock |
+| Two tests of the only voter use `waitUntilResumed` | The timeout is 2.1 to 4.1 s by the epoch period's phase, instead of 3 and 4 s. Longer for some phases, but derived from the protocol |
+| The recorded costs, 30% loss in `TestFaultPairs`, 40 overlay mounts, restored disks, and the guests' scripts | Stricter |
+| 9b56471 starts the second drain of `TestDrainServesTheMountUntilItIsIdle` earlier | As strict: the first drain is still in force, and no assertion changed |
+| a011384 puts `TestReplayOfAFullNode` behind `-overload` | **Less coverage.** No assertion changed, but CI does not pass that flag |
