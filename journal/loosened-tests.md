@@ -190,3 +190,5 @@ This is a model-made review, by a model that wrote none of the changes. It inclu
 | The recorded costs, 30% loss in `TestFaultPairs`, 40 overlay mounts, restored disks, and the guests' scripts | Stricter |
 | 9b56471 starts the second drain of `TestDrainServesTheMountUntilItIsIdle` earlier | As strict: the first drain is still in force, and no assertion changed |
 | a011384 puts `TestReplayOfAFullNode` behind `-overload` | **Less coverage.** No assertion changed, but CI does not pass that flag |
+
+The review then confirmed that `awaitAdoption` also skipped clients whose replayed request had been granted. It now skips only those that still wait.

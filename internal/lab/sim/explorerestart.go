@@ -62,7 +62,9 @@ func (x *explorer) visitRestart(state *globalState, index int) {
 }
 
 func (c *exploredClients) awaitAdoption() bool {
-	return slices.ContainsFunc(c[:], func(client exploredClient) bool { return client.awaitsAdoption || client.mayRepeatTicket })
+	return slices.ContainsFunc(c[:], func(client exploredClient) bool {
+		return client.awaitsAdoption || client.mayRepeatTicket && client.isWaiting()
+	})
 }
 
 func (a *automaton) replayHeldLocks() {

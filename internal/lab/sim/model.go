@@ -223,6 +223,9 @@ func (m *model) checkGrant(granted *request, lock *heldLock, mode resource.Mode,
 			s.failf("exclusion: %v got %v on %v while %v holds %v",
 				lock.client, mode, lock.key, holder.client, holder.mode)
 		}
+		if holder.sequence == grant.Sequence && (holder.flags|granted.flags)&wire.FlagAllowDelegation == 0 {
+			s.failf("sequence: %v got %#x on %v, which %v has too", lock.client, grant.Sequence, lock.key, holder.client)
+		}
 	}
 	floor := granted.sequenceFloors[kind]
 	if granted.flags&wire.FlagAllowDelegation != 0 && resource.PR.Covers(mode) && floor > 0 {
