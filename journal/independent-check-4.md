@@ -90,3 +90,13 @@ Two faults at once, packet loss, single broken links, failing fence agents, drai
 Python, `pathlock`, `run`, `RangeOwner`, deadlocks across resources, and older clients. The mount ran on a local source and on one machine, without renamed
 directories or permissions. Overlaps under 2.1 ms between separate machines cannot be seen, and a hold's first and last microseconds nowhere. That the large
 directories were sealed is assumed from their size. Try-locks against a cache's locks are not checked for false failures.
+
+## The repeat on f033898
+
+The author of the engine's changes ran seed 2133 for 4 minutes, with 102 faults. **It failed**, in the cluster with mounts.
+
+- Finding 5 recurred: a read returned old content 154 ms after another node's change had returned.
+- A restart of node 1 ended a client's session 55 ms after the successor had joined, and the node was fenced 6 s later. The run counted 113 violations of retention, 8 of
+  "no other fence", 792 of "no loss" and 4 mount errors. All printed examples are from that restart.
+
+Exclusion, sequence, order, the cap, value blocks and the check of silent nodes passed.

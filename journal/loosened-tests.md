@@ -192,3 +192,5 @@ This is a model-made review, by a model that wrote none of the changes. It inclu
 | a011384 puts `TestReplayOfAFullNode` behind `-overload` | **Less coverage.** No assertion changed, but CI does not pass that flag |
 
 The review then confirmed that `awaitAdoption` also skipped clients whose replayed request had been granted. It now skips only those that still wait.
+
+A second model-made review found the two tests of the only voter **weaker**: one allows up to 4.1 s for 3 s, and the other up to 4.2 s for 4 s. Their limits are not restored yet.
