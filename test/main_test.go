@@ -32,6 +32,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	clustertest.EnterMountNamespace()
 	if name := os.Getenv(holderVariable); name != "" {
 		if err := runHolder(name); err != nil {
 			fmt.Println("error:", err)

@@ -35,6 +35,7 @@ var programs = map[string]func() (exitCode int, err error){
 }
 
 func TestMain(m *testing.M) {
+	clustertest.EnterMountNamespace()
 	exitCode, err := runMain(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

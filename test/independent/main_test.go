@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 var (
@@ -26,6 +28,7 @@ var roles = map[string]func(arguments []string) error{
 }
 
 func TestMain(m *testing.M) {
+	clustertest.EnterMountNamespace()
 	exitCode, err := runMain(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -32,6 +32,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	clustertest.EnterMountNamespace()
 	var err error
 	switch {
 	case len(os.Args) == 3 && os.Args[1] == workerRole:
