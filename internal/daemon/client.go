@@ -22,6 +22,7 @@ type client struct {
 	connection *eventloop.Connection
 	receiver   LocalReceiver
 	pid        int32
+	peer       registry.Peer
 	isOperator bool
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession

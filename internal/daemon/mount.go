@@ -26,6 +26,8 @@ import (
 // ticks and not in time, so that a stall of the daemon is not attributed to the mount.
 const maxMissedStatusCount = 10
 
+var errUnknownMessage = errors.New("the message is unknown: the daemon must be at least as new as the mount")
+
 // mountState is a part of loopState.
 type mountState struct {
 	// mounts includes those that have ended and still have locks.
@@ -36,7 +38,9 @@ type mountState struct {
 
 // mount is one `loftlock mount`. Its fields are guarded by Daemon.mutex.
 type mount struct {
-	daemon     *Daemon
+	daemon *Daemon
+	// pid is the peer of the link, or its latest successor. process is set later, outside the loop.
+	pid        int32
 	process    registry.Process
 	userID     uint32
 	isOperator bool
@@ -105,12 +109,13 @@ func (d *Daemon) acceptMount(descriptor int) error {
 	m := &mount{
 		daemon: d, sessions: map[uint64]*client{}, holders: map[mountlink.LockID]mountlink.Holder{},
 		directives: make(chan mountlink.Directive, 1), isOperator: d.access.isOperator(descriptor, credentials),
-		userID: credentials.Uid,
+		userID: credentials.Uid, pid: credentials.Pid,
 	}
+	peer := registry.NewPeer(credentials.Uid)
 	d.mounts[m] = struct{}{}
 	d.goroutines.Go(func() {
 		defer context.AfterFunc(d.ctx, func() { _ = socket.Close() })()
-		process, _ := registry.IdentifyProcess(credentials.Pid)
+		process, _ := peer.Identify(credentials.Pid)
 		_ = d.runInline(func() { m.process = process }) // A stopped daemon closes the link.
 		m.serveLink(mountlink.NewConn(socket))
 	})
@@ -127,8 +132,10 @@ func (m *mount) serveLink(link *mountlink.Conn) {
 	var err error
 	for err == nil {
 		var message mountlink.Message
-		if err = link.Receive(&message); err == nil &&
-			d.runInline(func() { err = m.handleMessage(&message, link) }) != nil {
+		if err = link.Receive(&message); err == nil {
+			err = checkDescriptorTypes(&message, link.PeekDescriptors())
+		}
+		if err == nil && d.runInline(func() { err = m.handleMessage(&message, link) }) != nil {
 			err = ErrStopped
 		}
 	}
@@ -201,7 +208,7 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 	case message.IsCacheEmpty:
 		m.isCacheEmpty = true
 	default:
-		return errors.New("the message is unknown: the daemon must be at least as new as the mount")
+		return errUnknownMessage
 	}
 	return nil
 }
@@ -214,10 +221,11 @@ func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) err
 	if m.sessions[session.ID] != nil { // The mount has mistaken the end of a connection for a restart.
 		return unix.Close(descriptor)
 	}
-	if err := unix.SetNonblock(descriptor, true); err != nil {
+	if err := errors.Join(m.checkSessionPeer(descriptor), unix.SetNonblock(descriptor, true)); err != nil {
 		return errors.Join(err, unix.Close(descriptor))
 	}
 	if accepted := m.daemon.attachClient(descriptor); accepted != nil {
+		accepted.isOperator = m.isOperator
 		accepted.mount = &mountSession{
 			mount: m, id: session.ID, displayPID: session.PID,
 			pendingIDs: map[uint32]struct{}{}, handles: map[uint32]struct{}{}, blockingHandles: map[uint32]time.Duration{},

@@ -76,7 +76,8 @@ func (m *mount) setSource(description *mountlink.Source, link *mountlink.Conn) e
 	}
 	m.source = mountSource{
 		Source: *description, changes: changes, descriptor: descriptor,
-		closeDescriptor: sync.OnceFunc(func() { _ = unix.Close(descriptor) }),
+		// The close of the last reference to a detached file system waits for that file system.
+		closeDescriptor: sync.OnceFunc(func() { go unix.Close(descriptor) }), //nolint:errcheck // Nothing was written.
 	}
 	m.daemon.goroutines.Go(m.monitorSource)
 	return nil

@@ -32,20 +32,21 @@ func (m *mount) setSuccessor(link *mountlink.Conn) error {
 		return err
 	}
 	m.device.release()
-	m.device = device
+	m.device, m.pid = device, peer.Pid
+	successor := registry.NewPeer(peer.Uid)
 	for _, session := range m.sessions {
-		session.pid = peer.Pid
+		session.pid, session.peer = peer.Pid, successor
 	}
 	d.updateRegistryQueue(func(queue *registryQueue) {
-		queue.removals = append(queue.removals, func() error { return m.recordSuccessor(peer.Pid, link) })
+		queue.removals = append(queue.removals, func() error { return m.recordSuccessor(successor, peer.Pid, link) })
 	})
 	return nil
 }
 
 // recordSuccessor runs on the goroutine that writes the registry, so no slot is reused meanwhile.
-func (m *mount) recordSuccessor(pid int32, link *mountlink.Conn) error {
+func (m *mount) recordSuccessor(successor registry.Peer, pid int32, link *mountlink.Conn) error {
 	d := m.daemon
-	process, _ := registry.IdentifyProcess(pid)
+	process, _ := successor.Identify(pid)
 	ancestors, tokens := listAncestors(pid), map[int]uint64{}
 	if d.runInline(func() {
 		m.process = process

@@ -24,7 +24,7 @@ type testMount struct {
 	changes     *mountlink.ChangeCounter
 }
 
-// connectMount first sends each of messages with one descriptor.
+// connectMount first sends each of messages with a FUSE device.
 func connectMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *testMount {
 	t.Helper()
 	socket, err := unixsocket.Dial(t.Context(), node.config.Socket.Path+mountlink.SocketSuffix)
@@ -39,9 +39,9 @@ func connectMount(t *testing.T, node *Daemon, messages ...mountlink.Message) *te
 	link, file := mountlink.NewConn(socket), os.NewFile(uintptr(pair[0]), "session")
 	defer file.Close()
 	for _, message := range messages {
-		checkError(t, link.Send(message, descriptor))
+		checkError(t, link.Send(message, openDescriptor(t, "/dev/fuse", unix.O_RDWR)))
 	}
-	checkError(t, link.Send(mountlink.Message{Source: &mountlink.Source{}}, descriptor, descriptor))
+	checkError(t, link.Send(mountlink.Message{Source: &mountlink.Source{}}, descriptor, openDescriptor(t, "/", unix.O_PATH)))
 	checkError(t, link.Send(mountlink.Message{Session: &mountlink.Session{ID: mountlink.IOSession}}, pair[1]))
 	connection, err := net.FileConn(file)
 	checkError(t, err)

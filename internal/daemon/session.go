@@ -72,7 +72,7 @@ func (c *client) register() {
 // addRecord runs outside the loop.
 func (c *client) addRecord() {
 	d := c.daemon
-	process, command := registry.IdentifyProcess(c.pid)
+	process, command := c.peer.Identify(c.pid)
 	if displayPID := c.getDisplayPID(); displayPID != c.pid {
 		_, command = registry.IdentifyProcess(displayPID)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
@@ -54,6 +55,7 @@ func (d *Daemon) attachClient(descriptor int) *client {
 		eventloop.CloseDescriptor(descriptor)
 	} else {
 		accepted.pid, accepted.isOperator = credentials.Pid, d.access.isOperator(descriptor, credentials)
+		accepted.peer = registry.NewPeer(credentials.Uid)
 		accepted.connection, err = d.loop.Attach(descriptor, accepted, eventloop.ClientOptions)
 	}
 	if err != nil {

@@ -245,6 +245,9 @@ func (c *Conn) Receive(message any) error {
 	return io.EOF
 }
 
+// PeekDescriptors returns the descriptors that have arrived and are not taken.
+func (c *Conn) PeekDescriptors() []int { return c.descriptors }
+
 // TakeDescriptor returns the descriptor that came with the last message. The caller closes it.
 func (c *Conn) TakeDescriptor() (int, error) {
 	if len(c.descriptors) == 0 {
