@@ -18,9 +18,7 @@ import (
 // Any other conversion may wait, and is granted with a new sequence number. After
 // an error the lock keeps its mode, unless [DemoteOnDeadlock] has made that NL.
 //
-// Cancellation works as in [Client.Lock], with one exception: if the daemon does
-// not confirm the cancellation of a conversion between PR and CW in time, neither
-// mode is certain, so the lock is released and the error also wraps [ErrLockLost].
+// Cancellation works as in [Client.Lock].
 func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error {
 	if err := ctx.Err(); err != nil && !l.Mode().Covers(mode) {
 		return err
@@ -117,14 +115,11 @@ func (c *Client) appendConversion(entry *request) {
 }
 
 func (c *Client) newConversion(entry *request, handle uint32) wire.Request {
-	message := wire.Request{
+	return wire.Request{
 		Type: wire.RequestConvert, ID: entry.id, Handle: handle, Mode: entry.mode.toProtocol(),
-		Flags: entry.options.flags&(wire.FlagTry|wire.FlagIgnoreWaiters|wire.FlagReportQueued) | c.requiredFlags,
+		Flags: entry.options.flags&(wire.FlagTry|wire.FlagIgnoreWaiters|wire.FlagReportQueued) | c.requiredFlags |
+			wire.FlagAcknowledge,
 	}
-	if c.session.token != 0 {
-		message.Flags |= wire.FlagAcknowledge
-	}
-	return message
 }
 
 // appendDowngrade weakens the lock and encodes the request, whose confirmation
@@ -142,7 +137,7 @@ func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 }
 
 // acceptConversion applies the answer to a conversion. isFinal is false if the
-// conversion has been sent again.
+// conversion has been sent again, or waits for a confirmation.
 func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Result, isFinal bool) {
 	lock := entry.lock
 	isDemoting := event.Type == wire.EventFailed && event.Status == wire.StatusDeadlock &&
@@ -154,10 +149,12 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		// A modified value block stays with the holder: this is not its down-conversion.
 		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: lock.Mode().toProtocol()})
 	case event.Type == wire.EventGranted:
-		if !entry.mode.Covers(lock.Mode()) && c.session.token != 0 { // The daemon has kept both modes for a replay.
-			c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: entry.mode.toProtocol()})
-		}
+		hasBothModes := !entry.mode.Covers(lock.Mode())
 		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
+		if hasBothModes {
+			c.endPreviousMode(entry)
+			return result, false
+		}
 	case isDemoting && entry.isCanceled:
 		result.Err = context.Canceled
 	case isDemoting:
@@ -170,4 +167,16 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 	}
 	lock.updateState(stateConverting, 0)
 	return result, true
+}
+
+// endPreviousMode follows the grant of a conversion between PR and CW, for which the daemon holds PW. It turns entry
+// into the down-conversion to the new mode.
+func (c *Client) endPreviousMode(entry *request) {
+	handle := entry.lock.getHandle()
+	entry.lock.updateState(stateConverting, 0)
+	entry.requestType, entry.isGranted, entry.isCanceled = wire.RequestDowngrade, true, false
+	appendConfirmation(c.downgrades, handle, entry)
+	c.output.append(&wire.Request{
+		Type: wire.RequestDowngrade, Handle: handle, Mode: entry.mode.toProtocol(), Flags: wire.FlagAcknowledge,
+	})
 }

@@ -130,14 +130,44 @@ func TestLateConversionGrantIsUndoneBeforeNextConversion(t *testing.T) {
 	requireEqual(t, "mode", lock.Mode(), loftlock.PW)
 }
 
-func TestAbandonedConversionFromPRToCWReleasesLock(t *testing.T) {
+func TestAbandonedConversionFromPRToCWKeepsLock(t *testing.T) {
 	f := newFixture(t)
 	lock := f.holdLock(loftlock.PR)
-	_, err := f.abandonConversion(lock, loftlock.CW)
-	requireError(t, err, context.Canceled)
-	requireError(t, err, loftlock.ErrLockLost)
-	f.ExpectRequest(wire.RequestUnlock)
-	requireEqual(t, "Valid", lock.Valid(), false)
+	request, err := f.abandonConversion(lock, loftlock.CW)
+	requireEqual(t, "error", err, context.Canceled)
+	requireEqual(t, "Valid", lock.Valid(), true)
+	requireEqual(t, "conversion flags", request.Flags, wire.FlagAcknowledge)
+	f.grantRequest(request, testSequence+1)
+	requireEqual(t, "restored mode", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.PR)
+	requireEqual(t, "mode", lock.Mode(), loftlock.PR)
+}
+
+// startConversionToCW returns once the client has ended the old mode, which the daemon has not confirmed.
+func (f *fixture) startConversionToCW(ctx context.Context, lock *loftlock.Lock) <-chan error {
+	f.t.Helper()
+	converted := startCall(func() error { return lock.Convert(ctx, loftlock.CW) })
+	request := f.ExpectRequest(wire.RequestConvert)
+	requireEqual(f.t, "conversion flags", request.Flags, wire.FlagAcknowledge)
+	f.grantRequest(request, testSequence+1)
+	requireEqual(f.t, "mode of the downgrade", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.CW)
+	requireEqual(f.t, "mode at the downgrade", lock.Mode(), loftlock.CW)
+	return converted
+}
+
+func TestConversionFromPRToCWReturnsOnceOldModeHasEnded(t *testing.T) {
+	f := newFixture(t)
+	converted := f.startConversionToCW(t.Context(), f.holdLock(loftlock.PR))
+	requireNoValue(t, converted)
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: resource.CW})
+	requireError(t, receiveValue(t, converted), nil)
+}
+
+func TestGrantedConversionFromPRToCWSucceedsAfterContextEnds(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	converted := f.startConversionToCW(ctx, f.holdLock(loftlock.PR))
+	cancel()
+	requireError(t, receiveValue(t, converted), nil)
 }
 
 func TestCanceledDemotingConversionReportsNoDeadlock(t *testing.T) {

@@ -3,7 +3,6 @@ package loftlock
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -94,13 +93,15 @@ type request struct {
 	isCanceled  bool
 	// isAbandoned is set once the caller has been given an error, so a grant must be undone.
 	isAbandoned bool
-	modes       FileModes // of RequestLock
-	mode        Mode      // of RequestConvert and RequestDowngrade
-	options     Option
-	target      completion
-	lock        *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock
-	answer      *[]byte  // receives the payload of EventAdmin
-	next        *request // links the free list, or the confirmations of one handle
+	// isGranted marks a RequestDowngrade that completes a conversion, which has therefore succeeded.
+	isGranted bool
+	modes     FileModes // of RequestLock
+	mode      Mode      // of RequestConvert and RequestDowngrade
+	options   Option
+	target    completion
+	lock      *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock
+	answer    *[]byte  // receives the payload of EventAdmin
+	next      *request // links the free list, or the confirmations of one handle
 
 	// The remaining fields serve a replay. serial orders the requests by their start.
 	serial uint64
@@ -215,12 +216,8 @@ func (c *Client) cancelWait(ctx context.Context, pending Request, target complet
 	}
 	entry.isAbandoned, entry.target = true, completion{}
 	err := ctx.Err()
-	// A late grant between PR and CW could not be undone by a down-conversion.
-	if lock := entry.lock; entry.requestType == wire.RequestConvert && lock.checkHeld() == nil &&
-		!entry.mode.Covers(lock.Mode()) {
-		err = fmt.Errorf("%w: the conversion from %v to %v has an unknown outcome: %w",
-			ErrLockLost, lock.Mode(), entry.mode, err)
-		lock.appendUnlock(completion{})
+	if entry.isGranted {
+		err = nil
 	}
 	c.flushAndUnlock()
 	return Result{Err: err}

@@ -163,8 +163,10 @@ func TestLateralConversionEndsTheOldModeOnlyAfterItsGrant(t *testing.T) {
 	requireEqual(t, "the flag that keeps both modes", conversion.Flags&wire.FlagAcknowledge, wire.FlagAcknowledge)
 	f.ExpectSilence(silenceDuration)
 	f.SendEvents(fakedaemon.NewGrant(conversion, wire.Grant{Handle: testHandle, Sequence: testSequence + 1}))
-	requireError(t, receiveValue(t, converted), nil)
 	requireEqual(t, "the downgrade's mode", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.CW)
+	requireNoValue(t, converted)
+	f.SendEvents(wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: resource.CW})
+	requireError(t, receiveValue(t, converted), nil)
 }
 
 func TestRestartRepeatsQueriesAndFailsOperatorCommands(t *testing.T) {

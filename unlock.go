@@ -111,15 +111,20 @@ func (l *Lock) requestConfirmation(
 	message.Flags |= wire.FlagAcknowledge
 	entry := l.client.requests.allocateEntry(message.Type, target)
 	entry.lock, entry.mode, entry.options.tag = l, decodeMode(message.Mode), l.tag
-	if last := confirmations[message.Handle]; last == nil {
-		confirmations[message.Handle] = entry
+	appendConfirmation(confirmations, message.Handle, entry)
+	return Request{client: l.client, id: entry.id, generation: entry.generation}
+}
+
+// appendConfirmation adds entry to the end of the list of handle in confirmations.
+func appendConfirmation(confirmations map[uint32]*request, handle uint32, entry *request) {
+	if last := confirmations[handle]; last == nil {
+		confirmations[handle] = entry
 	} else {
 		for last.next != nil {
 			last = last.next
 		}
 		last.next = entry
 	}
-	return Request{client: l.client, id: entry.id, generation: entry.generation}
 }
 
 // FileLocks holds a file's locks by kind, all of one Client. A kind that was not
