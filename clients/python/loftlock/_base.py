@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeVar, cast
 
 from ._client import connect_client, find_connection
 from ._clock import compute_deadline
-from ._connection import TRY_TIMEOUT, Request
+from ._connection import TRY_TIMEOUT, Connection, Request
 from ._errors import LockLostError, LoftlockError, NotHeldError, Timeout
 from ._grant import Grant, release_grants
 from ._hold import Hold, get_current_task
@@ -33,6 +33,8 @@ _FunctionT = TypeVar("_FunctionT", bound=Callable[..., Any])
 
 # A thread that shares a hold looks at this interval for the end of another thread's acquisition.
 _SHARED_POLL_INTERVAL = 0.002
+
+_GENERATOR_FLAGS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 
 _singletons: weakref.WeakValueDictionary[object, BaseLock] = weakref.WeakValueDictionary()
 
@@ -201,12 +203,10 @@ class BaseLock(metaclass=_LockType):
         try:
             connection = find_connection(options.client)
             if connection is None:
-                connection = yield Call(functools.partial(connect_client, options.client))
-            while owner is None and self._pending_shared_hold is not hold:
-                if self._join_shared_hold(hold, task):
-                    return
-                if self._pending_shared_hold is not hold:
-                    yield Wait(connection, Request(), time.monotonic() + _SHARED_POLL_INTERVAL)
+                arguments = (options.client, self._name, hold.deadline)
+                connection = yield Call(functools.partial(connect_client, *arguments))
+            if owner is None and (yield from self._wait_for_shared_hold(connection, hold, task)):
+                return
             yield from hold.acquire(connection, self._resolve_name)
             yield from self._complete_acquisition(hold)
             self._register_hold(hold, async_owner or task)
@@ -217,6 +217,16 @@ class BaseLock(metaclass=_LockType):
         finally:
             if self._pending_shared_hold is hold:
                 self._pending_shared_hold = None
+
+    def _wait_for_shared_hold(
+        self, connection: Connection, hold: Hold, task: object
+    ) -> Steps[bool]:
+        """Return true after entering another thread's hold, or false once `hold` may request."""
+        while not self._join_shared_hold(hold, task):
+            if self._pending_shared_hold is hold:
+                return False
+            yield Wait(connection, Request(), time.monotonic() + _SHARED_POLL_INTERVAL)
+        return True
 
     def _join_shared_hold(self, hold: Hold, task: object) -> bool:
         """Return true after entering another thread's hold. Otherwise try to be the requester."""
@@ -257,12 +267,22 @@ class BaseLock(metaclass=_LockType):
             if self._holds.get(hold.owner) is hold:
                 del self._holds[hold.owner]
 
-    def _exit_block(self, block_error: BaseException | None) -> Steps[None]:
-        owner: object = get_current_task()
-        # A generator that holds the lock may be finalized by another thread or task.
-        if isinstance(block_error, GeneratorExit) and len(self._holds) == 1:
-            owner = next(iter(self._holds), None)
-        return self._release(owner)
+    def _enter_block(self, async_owner: object, generator_id: int) -> Steps[None]:
+        yield from self._acquire(async_owner)
+        self._record_block(generator_id)
+
+    def _record_block(self, generator_id: int) -> None:
+        if generator_id:
+            self._get_hold().generator_ids.append(generator_id)
+
+    def _exit_block(self) -> Steps[None]:
+        """Release the hold of the block, which in a generator may be another thread's or task's."""
+        task, generator_id = get_current_task(), find_generator_id()
+        for hold in (self._find_hold(task), *self._holds.values()) if generator_id else ():
+            if hold and generator_id in hold.generator_ids:
+                hold.generator_ids.remove(generator_id)
+                return self._release(hold.owner)
+        return self._release(task)
 
     def _check_unheld_release(self, task: object, force: bool) -> None:
         """Raise NotHeldError if the caller seems to mean another owner's hold."""
@@ -283,12 +303,12 @@ class BaseLock(metaclass=_LockType):
             raise error
 
     async def __aenter__(self) -> Self:
-        await run_steps_async(self._acquire(get_current_task()))
+        await run_steps_async(self._enter_block(get_current_task(), find_generator_id()))
         return self
 
     async def __aexit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
         try:
-            await run_steps_async(self._exit_block(block_error))
+            await run_steps_async(self._exit_block())
         except LoftlockError as error:
             self._handle_exit_error(error, block_error)
 
@@ -309,6 +329,14 @@ class BaseLock(metaclass=_LockType):
 
     def _wrap_function(self, function: Callable[..., Any]) -> Callable[..., Any]:
         raise TypeError(f"{self!r} decorates only coroutine functions, not {function!r}")
+
+
+def find_generator_id() -> int:
+    """Return the identity of the innermost generator that the caller runs in, or 0."""
+    frame = inspect.currentframe()
+    while frame and not frame.f_code.co_flags & _GENERATOR_FLAGS:
+        frame = frame.f_back
+    return id(frame) if frame else 0
 
 
 def create_deferred_error(lock: BaseLock, function: object) -> TypeError:

@@ -3,15 +3,19 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import json
+import math
 import os
 import threading
+import time
+from collections.abc import Iterator
 from typing import Any
 
 from . import _wire
 from ._clock import compute_deadline
-from ._connection import Connection, Request
-from ._errors import UnavailableError
+from ._connection import CANCEL_TIMEOUT, Connection, Request
+from ._errors import ConnectionClosedError, Timeout, UnavailableError
 from ._interrupts import mutex
 from ._resource import ALL_BYTES, Kind, Mode, Name, encode_lockspace, encode_name
 from ._steps import Steps, Wait, run_steps
@@ -43,11 +47,12 @@ class Client:
         self._is_closed = False
         self._connection = Connection(self._socket_path, timeout)
 
-    def _get_connection(self) -> Connection:
+    def _get_connection(self, deadline: float = math.inf) -> Connection:
         if self._connection.is_inherited and not self._is_closed:
-            with _connect_mutex:
+            with _hold_connect_mutex(deadline):
                 if self._connection.is_inherited:
-                    self._connection = Connection(self._socket_path, self._timeout)
+                    timeout = _limit_timeout(self._timeout, deadline)
+                    self._connection = Connection(self._socket_path, timeout)
         return self._connection
 
     def __enter__(self) -> Client:
@@ -162,10 +167,16 @@ _default_client: Client | None = None
 
 def get_default_client() -> Client:
     """Return the client of locks that name none. It is replaced if its connection has ended."""
+    return _connect_default_client(math.inf)
+
+
+def _connect_default_client(deadline: float) -> Client:
     global _default_client
-    with _connect_mutex:
+    with _hold_connect_mutex(deadline):
         if _default_client is None or _default_client.is_closed:
-            _default_client = Client()
+            client = Client(timeout=_limit_timeout(_DEFAULT_TIMEOUT, deadline))
+            client._timeout = _DEFAULT_TIMEOUT
+            _default_client = client
         return _default_client
 
 
@@ -176,9 +187,33 @@ def find_connection(client: Client | None) -> Connection | None:
     return client._connection if client and not client._connection.close_reason else None
 
 
-def connect_client(client: Client | None) -> Connection:
-    """Return the connection of `client`, or of the default client. It may block to connect."""
-    return (client or get_default_client())._get_connection()
+def connect_client(client: Client | None, name: str, deadline: float) -> Connection:
+    """Return the connection of `client`, or of the default client, for a request for `name`."""
+    deadline = max(deadline, time.monotonic() + CANCEL_TIMEOUT)
+    try:
+        return (client or _connect_default_client(deadline))._get_connection(deadline)
+    except ConnectionClosedError as error:
+        if time.monotonic() >= deadline:
+            raise Timeout(name) from error
+        raise
+
+
+@contextlib.contextmanager
+def _hold_connect_mutex(deadline: float) -> Iterator[None]:
+    """Exclude the other threads that connect, or raise ConnectionClosedError at `deadline`."""
+    held = _connect_mutex
+    try:
+        if not held.acquire(timeout=-1 if deadline == math.inf else _limit_timeout(None, deadline)):
+            raise ConnectionClosedError("another thread is still connecting to the daemon")
+        yield
+    finally:
+        with contextlib.suppress(RuntimeError):  # It was not acquired.
+            held.release()
+
+
+def _limit_timeout(timeout: float | None, deadline: float) -> float:
+    """Return the seconds until `timeout` or `deadline` ends."""
+    return max(min(compute_deadline(timeout), deadline) - time.monotonic(), 0)
 
 
 def _reset_connect_mutex() -> None:

@@ -5,6 +5,8 @@ from __future__ import annotations
 import math
 import time
 
+from ._interrupts import reraise_interrupt
+
 
 def compute_deadline(timeout: float | None) -> float:
     """Return the monotonic time at which `timeout` ends. None or a negative value never ends."""
@@ -40,6 +42,7 @@ def _read_namespace_offset() -> int:
     try:
         with open("/proc/self/timens_offsets", "rb") as offsets:
             seconds, nanoseconds = offsets.read().partition(b"boottime")[2].split()[:2]
-    except (OSError, ValueError):
+    except (OSError, ValueError) as error:
+        reraise_interrupt(error)
         return 0
     return int(seconds) * 10**9 + int(nanoseconds)

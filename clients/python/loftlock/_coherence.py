@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from ._errors import StorageError
+from ._interrupts import reraise_interrupt
 
 MISSING_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
 # After these the caller cannot use the file, and so none of its caches.
@@ -48,8 +49,7 @@ def translate_errors(action: str, path: bytes, *ignored_errors: int) -> Iterator
     try:
         yield
     except OSError as error:
-        if error.errno is None:  # from a signal handler, such as TimeoutError
-            raise
+        reraise_interrupt(error)
         if error.errno not in _UNREACHABLE_ERRORS + ignored_errors:
             message = f"cannot {action} {os.fsdecode(path)!r}: {error.strerror}"
             raise StorageError(error.errno, message) from error
@@ -79,6 +79,7 @@ def _discard_pages(descriptor: int) -> None:
     try:  # That skips mapped pages, which the kernel revalidates at the start of any read.
         os.pread(descriptor, 1, os.fstat(descriptor).st_size)
     except OSError as error:
+        reraise_interrupt(error)
         if error.errno != errno.EBADF:
             raise
 

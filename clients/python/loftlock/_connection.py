@@ -21,6 +21,7 @@ import logging
 import os
 import queue
 import select
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -29,7 +30,14 @@ from typing import TYPE_CHECKING
 from . import _wire
 from ._clock import ClockComparison, compute_deadline, read_boot_time
 from ._errors import ConnectionClosedError, UnavailableError
-from ._interrupts import check_not_nested, defer_finalizers, is_mutex_owned, mutex, run_atomically
+from ._interrupts import (
+    check_not_nested,
+    defer_finalizers,
+    is_mutex_owned,
+    mutex,
+    reraise_interrupt,
+    run_atomically,
+)
 from ._replay import Snapshot
 from ._resume import Resumption, Session, wait_for_close_confirmation
 from ._socket import BufferedSocket
@@ -137,6 +145,7 @@ class Connection:
             self._close_descriptors()
             recover_connections()
             if isinstance(error, OSError):
+                reraise_interrupt(error)
                 message = f"cannot connect to the daemon at {socket_path!r}: {error}"
                 raise ConnectionClosedError(message) from error
             raise
@@ -168,10 +177,12 @@ class Connection:
 
     def refresh_lease(self) -> bool:
         """Return whether the lease is valid, after reading what the reader thread has not seen."""
-        with contextlib.suppress(OSError):
+        try:
             self._socket.check_descriptor()
             if self._has_lease():
                 return True
+        except OSError as error:
+            reraise_interrupt(error)
         check_not_nested()
         try:
             self.read_events()
@@ -215,6 +226,8 @@ class Connection:
         """Send the output and return whether `request` is done before `deadline`."""
         if request.is_done:
             return True
+        if sys.is_finalizing():
+            return self._wait_without_reader(request, deadline)
         thread = threading.get_ident()
         try:
             with mutex:
@@ -228,6 +241,18 @@ class Connection:
                 with mutex:
                     self.flush_output()
         return request.is_done or _wait_for_reader(request, deadline)
+
+    def _wait_without_reader(self, request: Request, deadline: float) -> bool:
+        """Wait while the interpreter exits. No other thread runs, so a restart ends the session."""
+        while not request.is_done and time.monotonic() < deadline:
+            self.read_events()
+            if self.is_connected:
+                self._read_as_leader(request, min(deadline, time.monotonic() + LEADER_TIMEOUT))
+            else:
+                self.terminate("the daemon has exited during the interpreter's exit")
+                self._report_loss()
+                break
+        return request.is_done
 
     def _read_as_leader(self, request: Request, deadline: float) -> None:
         poller = select.poll()
@@ -265,8 +290,7 @@ class Connection:
             if self.output and not has_leader:
                 self._socket.set_epoll_mask(select.EPOLLIN | select.EPOLLOUT)
         except OSError as error:
-            if error.errno is None:  # from a signal handler, such as TimeoutError
-                raise
+            reraise_interrupt(error)
             self._receive_events()  # It may find a more specific reason.
             self.terminate(str(error))
 
@@ -279,14 +303,14 @@ class Connection:
             else:
                 self._socket.check_descriptor()
         except (OSError, EOFError, _wire.ProtocolError) as error:
-            if isinstance(error, OSError) and error.errno is None:
-                raise
+            reraise_interrupt(error)
             self.terminate(str(error))
 
     def _read_socket(self) -> None:
         try:
             self._socket.receive_input()
-        except (EOFError, ConnectionResetError):
+        except (EOFError, ConnectionResetError) as error:
+            reraise_interrupt(error)
             _wire.consume_events(self._socket.input, self._apply_event)
             if not self._session.token:
                 raise

@@ -13,7 +13,7 @@ from ._clock import compute_deadline
 from ._coherence import flush_file, revalidate_caches
 from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection, Request
 from ._directory import publish_entry
-from ._errors import LockLostError, LoftlockError, NotHeldError, SuspendedError, Timeout
+from ._errors import LoftlockError, SuspendedError, Timeout
 from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
 from ._path import Resolution, ResourceName
@@ -177,8 +177,6 @@ class Grant:
 
         A down-conversion takes effect at once, even if its confirmation raises Timeout, and keeps
         the sequence number. Any other conversion gets a new one, or raises and keeps the mode.
-        Only a conversion between PR and CW that fails partway leaves neither
-        mode certain: it releases the lock and raises LockLostError.
         """
         run_steps(self._convert(Mode.parse(mode), timeout, blocking))
 
@@ -233,37 +231,42 @@ class Grant:
                 self._check_held()
 
     def _upgrade(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
-        resolution, previous = self._resolution, self._list_targets(self.mode)
-        # From CW to PR, an intention name is weakened. That cannot be undone, so it goes last.
-        targets = sorted(self._list_targets(mode), key=lambda pair: pair[0].mode.covers(pair[1]))
+        previous, targets = self._list_targets(self.mode), self._list_targets(mode)
         try:
-            for handle, target in targets:
-                yield from handle.convert(target, flags, deadline)
-            if resolution.volume.is_cached:
-                call = functools.partial(revalidate_caches, resolution.directory, resolution.path)
-                yield self._options.create_call(call)
-            self._update_sequence()
+            yield from self._strengthen_handles(targets, flags, deadline)
         except BaseException as error:
-            confirmations = self._restore_modes(previous)
-            if not isinstance(error, LoftlockError) or isinstance(error, NotHeldError):
-                raise
-            if confirmations is None:
-                message = f"lock {self._name!r} was released to cancel its conversion"
-                raise LockLostError(message) from error
-            deadline = time.monotonic() + CANCEL_TIMEOUT
-            for confirmation in confirmations:
-                yield Wait(self._connection, confirmation, deadline)
+            confirmations = self._weaken_handles(previous)
+            if isinstance(error, LoftlockError):
+                deadline = time.monotonic() + CANCEL_TIMEOUT
+                for confirmation in confirmations:
+                    yield Wait(self._connection, confirmation, deadline)
             raise
+        # Between PR and CW, each name keeps the old mode until all have the new one.
+        for confirmation in self._weaken_handles(targets):
+            yield Wait(self._connection, confirmation, deadline)
 
-    def _restore_modes(self, previous: list[tuple[Handle, Mode]]) -> list[Request] | None:
-        """Return the confirmations of the down-conversions, or release the lock and return None."""
+    def _strengthen_handles(
+        self, targets: list[tuple[Handle, Mode]], flags: int, deadline: float
+    ) -> Steps[None]:
+        for handle, target in targets:
+            if not handle.mode.covers(target):
+                yield from handle.convert(target, flags, deadline)
+        resolution = self._resolution
+        if resolution.volume.is_cached:
+            call = functools.partial(revalidate_caches, resolution.directory, resolution.path)
+            yield self._options.create_call(call)
+        self._update_sequence()
+
+    def _weaken_handles(self, targets: list[tuple[Handle, Mode]]) -> list[Request]:
+        """Convert each handle down to its target, and return the confirmations."""
+        # The primary name goes first, so that `mode` never claims more than is held.
+        targets = sorted(targets, key=lambda pair: pair[0] is not self._primary)
         with mutex:
-            if any(handle.is_released or not handle.mode.covers(mode) for handle, mode in previous):
-                discard_handles(self._connection, self._handles)
-                self._forget()
-                return None
-            changed = [(handle, mode) for handle, mode in previous if handle.mode != mode]
-            confirmations = [handle.append_downgrade(mode) for handle, mode in changed]
+            confirmations = [
+                handle.append_downgrade(mode)
+                for handle, mode in targets
+                if handle.mode != mode and not (handle.is_released or self._connection.close_reason)
+            ]
             self._connection.flush_output()
             return confirmations
 

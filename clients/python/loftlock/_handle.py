@@ -60,16 +60,15 @@ class Handle:
             raise Timeout(self.name)
 
     def convert(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
-        """Change the mode; see Grant.convert."""
+        """Change the mode; see Grant.convert. Between PR and CW the result is PW."""
         connection = self.connection
         yield from self.wait_for_abandoned_conversion(deadline)
         conversion = _Conversion(self, mode)
         try:
             with mutex:
                 request = self._append_conversion(conversion, flags)
-            is_done = yield from wait_or_cancel(connection, request, deadline)
-            if not is_done and conversion.abandon():
-                raise LockLostError(f"lock {self.name!r} was released to cancel its conversion")
+            if not (yield from wait_or_cancel(connection, request, deadline)):
+                conversion.abandon()
         except BaseException:
             conversion.abandon()
             raise
@@ -88,8 +87,7 @@ class Handle:
             return self.append_downgrade(mode)
         conversion.id = connection.allocate_id()
         self.conversion = conversion
-        if connection.request_flags:
-            flags |= connection.request_flags | _wire.FLAG_ACKNOWLEDGE
+        flags |= connection.request_flags | _wire.FLAG_ACKNOWLEDGE
         frame = _wire.encode_convert(conversion.id, self.number, flags, mode)
         connection.append_request(conversion, frame)
         return conversion
@@ -230,14 +228,9 @@ class _Conversion(Request):
         _, sequence, value, handle.path = _wire.decode_grants(body)[0]
         if not handle.is_value_modified:
             handle.value = value
-        frame = b""
-        if handle.connection.request_flags and not self.mode.covers(handle.mode):
-            # The daemon has kept both modes for a replay.
-            frame = _wire.encode_downgrade(handle.number, 0, self.mode, b"")
         run_atomically(
             mark_applied,
-            (handle.connection.output.extend, frame),
-            (setattr, handle, "mode", self.mode),
+            (setattr, handle, "mode", self.mode if self.mode.covers(handle.mode) else Mode.PW),
             (setattr, handle, "sequence", sequence),
         )
 
@@ -245,14 +238,9 @@ class _Conversion(Request):
         """See Request.has_accepted_grant."""
         return self.is_applied
 
-    def abandon(self) -> bool:
-        """Withdraw an unanswered conversion, and return whether that released the lock."""
-        handle, connection = self.handle, self.handle.connection
+    def abandon(self) -> None:
+        """Withdraw an unanswered conversion."""
+        connection = self.handle.connection
         with mutex:
             self.is_abandoned = connection.requests.get(self.id) is self and not self.is_applied
-            # A late grant between PR and CW cannot be undone by a down-conversion.
-            must_release = self.is_abandoned and not self.mode.covers(handle.mode)
-            if must_release:
-                handle.append_unlock(False)
             connection.cancel_request(self)
-        return must_release

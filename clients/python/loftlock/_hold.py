@@ -27,7 +27,7 @@ from ._errors import (
 )
 from ._grant import Grant
 from ._handle import LockRequest, wait_or_cancel
-from ._interrupts import mutex
+from ._interrupts import mutex, reraise_interrupt
 from ._links import LinkSearch, add_links
 from ._options import LockOptions
 from ._path import Resolution, ResourceName
@@ -64,6 +64,7 @@ class Hold:
         # What the wait blocks. It is not the owner if that has started a task to acquire.
         self._waiter = get_current_task() or self.thread
         self.entries: list[object] = []  # the task, or None, of each nested acquisition
+        self.generator_ids: list[int] = []  # of each `with` block that a generator has entered
         self.grants: list[Grant] = []  # in ascending order of kind
         self.is_exposed = False  # the program has the grants, so any thread may release them
         self.is_try = False
@@ -103,7 +104,7 @@ class Hold:
                     arguments = (resolution.directory, resolution.path)
                     yield options.create_call(functools.partial(revalidate_caches, *arguments))
                 # The previous holder may have created or replaced the file.
-                if resolution.volume.shared_name or (resolution.path and self._has_waited()):
+                if resolution.path:
                     resolution = yield from resolve(self, True)
                     yield from self._add_locked_links(resolution)
                     yield from self._adopt_resolution(resolution)
@@ -139,9 +140,6 @@ class Hold:
         if remaining_time <= 0 or (self.cancel_check and self.cancel_check()):
             raise Timeout(self.name)
         return remaining_time
-
-    def _has_waited(self) -> bool:
-        return any(request.handles[0].path & _wire.PATH_QUEUED for request in self.requests)
 
     def _adopt_resolution(self, resolution: Resolution) -> Steps[None]:
         """Keep the leading locks that `resolution` also needs, in their modes."""
@@ -212,6 +210,8 @@ class Hold:
         request = LockRequest(connection, self.name, list(modes.values()), listeners)
         self.requests.append(request)
         flags = options.flags | (_wire.FLAG_TRY if self.is_try else 0)
+        if connection.holds:  # _check_self_deadlock needs the ticket.
+            flags |= _wire.FLAG_REPORT_QUEUED
         target = _wire.encode_target(modes, name.lockspace, name.name)
         if options.byte_range:
             connection.check_range_support()
@@ -240,9 +240,10 @@ class Hold:
                 raise SelfDeadlockError(message)
 
     def _list_waiting_modes(self, name: ResourceName, grant: Grant) -> Steps[list[Mode]]:
-        """Return the modes that wait for what `grant` covers, ahead of this process's waiter."""
+        """Return the modes that wait for what `grant` covers, ahead of the last request."""
         connection, resource = self.connection, (name.lockspace, name.name, grant.kind)
         modes: list[Mode] = []
+        own_ticket = _wire.decode_ticket(self.requests[-1].queued_event, grant.kind)
         with contextlib.suppress(UnavailableError):
             if byte_range := self.options.byte_range:
                 query = (byte_range, Mode.EX, 0)
@@ -252,7 +253,7 @@ class Hold:
                 steps = request_admin(connection, command, _MAX_CHECK_INTERVAL)
             dump = yield from steps
             for waiter in dump.get("waiting") or ():
-                if (waiter["node"], waiter["pid"]) == (self.connection.node, os.getpid()):
+                if own_ticket and waiter.get("ticket") == own_ticket:
                     return modes
                 held, waited = grant._options.byte_range, waiter.get("range")
                 if not held or (waited["start"] < held.stop and held.start <= waited["last"]):
@@ -276,5 +277,6 @@ def _wait_for_closes(path: bytes) -> None:
     try:
         os.getxattr(path, _BARRIER_ATTRIBUTE)
     except OSError as error:
+        reraise_interrupt(error)
         if error.errno not in MISSING_ERRORS:
             raise StorageError(error.errno, error.strerror, path) from error

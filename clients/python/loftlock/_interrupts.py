@@ -2,6 +2,8 @@
 
 Every state change in this package is idempotent, or is one call of run_atomically. On Python 3.9
 an interrupt can also skip the exit of a `with` block, so _steps.py releases the mutex after one.
+From Python 3.13 on, an interrupt at the end of a loop's body can skip the enclosing `try`, so a
+`try` that cleans up calls a function for its loops.
 """
 
 from __future__ import annotations
@@ -12,6 +14,7 @@ import functools
 import gc
 import itertools
 import os
+import sys
 import threading
 from collections.abc import Iterator
 
@@ -32,6 +35,26 @@ def check_not_nested() -> None:
     """Raise RuntimeError if this thread was interrupted while it held the mutex."""
     if is_mutex_owned():
         raise RuntimeError("a signal handler or finalizer interrupted another loftlock call")
+    if sys.is_finalizing():  # The other threads have ended, and one may have held the mutex.
+        mutex._at_fork_reinit()  # type: ignore[attr-defined]
+
+
+def reraise_interrupt(error: BaseException) -> None:
+    """Raise `error` if code outside this package raised it, as a signal handler does."""
+    traceback = error.__traceback__
+    while traceback and traceback.tb_next:
+        traceback = traceback.tb_next
+    if traceback and traceback.tb_frame.f_globals.get("__package__") != __package__:
+        raise error
+
+
+@contextlib.contextmanager
+def suppress_system_errors() -> Iterator[None]:
+    """Suppress an OSError, unless a signal handler raised it."""
+    try:
+        yield
+    except OSError as error:
+        reraise_interrupt(error)
 
 
 @contextlib.contextmanager

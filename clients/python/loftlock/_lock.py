@@ -7,7 +7,7 @@ import inspect
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
-from ._base import BaseLock, create_deferred_error
+from ._base import BaseLock, create_deferred_error, find_generator_id
 from ._errors import LoftlockError, NotHeldError
 from ._hold import get_current_task
 from ._steps import ReleaseCoroutine, Steps, run_steps, run_steps_async
@@ -64,12 +64,12 @@ class Lock(BaseLock):
         run_steps(self._release(get_current_task(), force))
 
     def __enter__(self) -> Self:
-        self._run_acquisition(self._acquire(None))
+        self._run_acquisition(self._enter_block(None, find_generator_id()))
         return self
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
         try:
-            run_steps(self._exit_block(block_error))
+            run_steps(self._exit_block())
         except LoftlockError as error:
             self._handle_exit_error(error, block_error)
 
@@ -133,11 +133,12 @@ class _Acquisition(Generic[_LockT]):
     def __enter__(self) -> _LockT:
         if not self.lock.lock_counter:
             raise NotHeldError(f"{self.lock!r} is not held by this thread or task")
+        self.lock._record_block(find_generator_id())
         return self.lock
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
         try:
-            run_steps(self.lock._exit_block(block_error))
+            run_steps(self.lock._exit_block())
         except LoftlockError as error:
             self.lock._handle_exit_error(error, block_error)
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import errno
 import fcntl
 import os
@@ -13,6 +12,7 @@ from typing import NamedTuple
 
 from ._coherence import MISSING_ERRORS
 from ._errors import StorageError
+from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._resource import Mode, clean_path, encode_name
 from ._volume import Volume, find_volume, list_blocking_mountpoints
 
@@ -78,7 +78,7 @@ class _InodePin:
 
     def __init__(self, path: bytes) -> None:
         # A missing pin can cause only a needless conflict, so it yields to the program's files.
-        with contextlib.suppress(OSError):
+        with suppress_system_errors():
             descriptor = os.open(path, os.O_PATH)
             if descriptor > resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2:
                 os.close(descriptor)
@@ -108,8 +108,7 @@ def resolve_path(
     except _LookupWouldBlockError:
         return None
     except OSError as error:
-        if error.errno is None:  # from a signal handler, such as TimeoutError
-            raise
+        reraise_interrupt(error)
         message = (
             f"cannot identify the file {os.fsdecode(path)!r}: "
             f"{os.fsdecode(error.filename or '.')!r}: {error.strerror}; "
@@ -188,6 +187,7 @@ def _walk_path(
                 continue
             target = os.readlink(prefix)
         except OSError as error:
+            reraise_interrupt(error)
             if error.errno in MISSING_ERRORS:
                 continue
             if error.errno != errno.EINVAL:

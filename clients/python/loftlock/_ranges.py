@@ -186,7 +186,7 @@ class RangeOwner:
         index = _count_parts_before(self._held, part.start)
         return any(held is handle for _, held in self._held[index : index + 1])
 
-    def _get_connection(self) -> Steps[Connection]:
+    def _get_connection(self, deadline: float) -> Steps[Connection]:
         """Raise LockLostError once if the ranges are lost. A forked child starts without ranges."""
         with mutex:
             handle = self._get_first_handle()
@@ -197,11 +197,12 @@ class RangeOwner:
         if handle and not handle.connection.is_inherited:
             raise handle.create_loss_error()
         client = self._options.client
-        return find_connection(client) or (yield Call(functools.partial(connect_client, client)))
+        connect = functools.partial(connect_client, client, self._name, deadline)
+        return find_connection(client) or (yield Call(connect))
 
     def _find_conflict(self, byte_range: range, mode: Mode) -> Steps[dict[str, Any] | None]:
         check_byte_range(byte_range, mode)
-        connection = yield from self._get_connection()
+        connection = yield from self._get_connection(math.inf)
         resource = (self._options.encoded_lockspace, self._encoded_name, self._kind)
         query = (byte_range, mode, self._id)
         dump = yield from request_range_conflicts(connection, resource, query, _QUERY_TIMEOUT)
@@ -212,30 +213,14 @@ class RangeOwner:
         return self._change(_create_part(byte_range, Mode.EX)._replace(mode=Mode.NL), None)
 
     def _change(self, change: _Part, timeout: float | None) -> Steps[None]:
-        connection = yield from self._get_connection()
         deadline = compute_deadline(TRY_TIMEOUT if timeout == 0 else timeout)
+        connection = yield from self._get_connection(deadline)
         requests: dict[_Part, LockRequest] = {}
         previous: dict[_Part, Handle] = {}
         try:
-            if change.mode != Mode.NL:
-                flags = _wire.FLAG_TRY if timeout == 0 else 0
-                yield from self._acquire_part(connection, requests, change, flags, deadline)
-            while not self._start_change(requests):
-                if time.monotonic() >= deadline:
-                    raise Timeout(self._name)
-                yield Wait(connection, Request(), time.monotonic() + _POLL_INTERVAL)
-            held = self._held
-            neighbors = _find_neighbors(held, change)
-            previous = dict(held[neighbors])
-            planned = _plan_change(list(previous), change)
-            for part in planned:
-                if part not in previous and part not in requests:  # The owner has its bytes.
-                    flags = _wire.FLAG_TRY | _wire.FLAG_IGNORE_WAITERS
-                    yield from self._acquire_part(connection, requests, part, flags, deadline)
-            connection.check_open()
-            held[neighbors] = [
-                (part, previous.get(part) or requests[part].handles[0]) for part in planned
-            ]
+            yield from self._replace_parts(
+                connection, requests, previous, change, timeout == 0, deadline
+            )
             confirmations = self._finish_change(connection, requests, previous)
         except BaseException as error:
             confirmations = self._finish_change(connection, requests, previous)
@@ -247,6 +232,36 @@ class RangeOwner:
             yield Wait(connection, confirmation, deadline)
         if connection.close_reason:
             raise LockLostError(f"lock {self._name!r} is lost: {connection.close_reason}")
+
+    def _replace_parts(
+        self,
+        connection: Connection,
+        requests: dict[_Part, LockRequest],
+        previous: dict[_Part, Handle],
+        change: _Part,
+        is_try: bool,
+        deadline: float,
+    ) -> Steps[None]:
+        """Apply `change` to `_held`. Store new locks in `requests`, and old ones in `previous`."""
+        if change.mode != Mode.NL:
+            flags = _wire.FLAG_TRY if is_try else 0
+            yield from self._acquire_part(connection, requests, change, flags, deadline)
+        while not self._start_change(requests):
+            if time.monotonic() >= deadline:
+                raise Timeout(self._name)
+            yield Wait(connection, Request(), time.monotonic() + _POLL_INTERVAL)
+        held = self._held
+        neighbors = _find_neighbors(held, change)
+        previous.update(held[neighbors])
+        planned = _plan_change(list(previous), change)
+        for part in planned:
+            if part not in previous and part not in requests:  # The owner has its bytes.
+                flags = _wire.FLAG_TRY | _wire.FLAG_IGNORE_WAITERS
+                yield from self._acquire_part(connection, requests, part, flags, deadline)
+        connection.check_open()
+        held[neighbors] = [
+            (part, previous.get(part) or requests[part].handles[0]) for part in planned
+        ]
 
     def _start_change(self, requests: dict[_Part, LockRequest]) -> bool:
         with mutex:

@@ -9,7 +9,7 @@ import select
 import socket
 import time
 
-from ._interrupts import exhaust_iterator
+from ._interrupts import exhaust_iterator, reraise_interrupt, suppress_system_errors
 
 _MAX_ADDRESS_LENGTH = 107
 _RETRY_INTERVAL = 0.005
@@ -53,8 +53,8 @@ class BufferedSocket:
         try:
             if os.path.samestat(os.fstat(self.descriptor), self._identity):
                 return
-        except OSError:
-            pass
+        except OSError as error:
+            reraise_interrupt(error)
         raise OSError(errno.EBADF, f"the program closed the client's descriptor {self.descriptor}")
 
     def send_output(self) -> None:
@@ -63,9 +63,10 @@ class BufferedSocket:
         lengths = map(self._socket.send, (self.output,), _SEND_FLAGS)
         try:
             exhaust_iterator(map(self.output.__delitem__, map(slice, lengths)))
-        except BlockingIOError:
-            pass
-        except ConnectionError:  # Reading reports the daemon's reason.
+        except BlockingIOError as error:
+            reraise_interrupt(error)
+        except ConnectionError as error:  # Reading reports the daemon's reason.
+            reraise_interrupt(error)
             self.output.clear()
 
     def receive_input(self) -> None:
@@ -74,7 +75,8 @@ class BufferedSocket:
         length = len(self.input)
         try:
             exhaust_iterator(map(self.input.extend, map(self._socket.recv, _RECEIVE_SIZES)))
-        except BlockingIOError:
+        except BlockingIOError as error:
+            reraise_interrupt(error)
             return
         if len(self.input) == length:
             raise EOFError("the daemon has exited or closed it")
@@ -88,7 +90,7 @@ class BufferedSocket:
 
     def shut_down(self, keeps_input: bool = False) -> None:
         """End the connection, which wakes the reader thread, or with `keeps_input` the output."""
-        with contextlib.suppress(OSError):  # The socket may not be connected.
+        with suppress_system_errors():  # The socket may not be connected.
             self.check_descriptor()
             self._socket.shutdown(socket.SHUT_WR if keeps_input else socket.SHUT_RDWR)
 
@@ -98,7 +100,8 @@ class BufferedSocket:
             return
         try:
             self.check_descriptor()
-        except OSError:
+        except OSError as error:
+            reraise_interrupt(error)
             import ctypes
 
             self._socket.detach()

@@ -86,8 +86,11 @@ class Wait:
             request.wakers.append(wake_task)
             if connection.output and connection.is_connected:  # An answer is likely soon.
                 if (connection, id(loop)) not in _loop_readers:
-                    with contextlib.suppress(OSError):  # The reader thread takes over.
+                    try:
                         _LoopReader(connection, loop)
+                    except OSError as error:  # The reader thread takes over.
+                        if error.errno is None:  # from a signal handler, such as TimeoutError
+                            raise
                 connection.leading_tasks.add(self)
             connection.flush_output()
         remaining = self.deadline - time.monotonic()

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-import contextlib
 import errno
 import functools
 import os
 import re
 from typing import NamedTuple
 
+from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._resource import clean_path
 
 # These have the same ID and inode numbers on every machine.
@@ -142,6 +142,7 @@ def _find_mount_volume(mountpoint: bytes, lockspace: bytes) -> Volume:
     try:
         mount_lockspace = os.getxattr(mountpoint, _FLOCK_ATTRIBUTE).partition(b"\0")[0]
     except OSError as error:
+        reraise_interrupt(error)
         message = f"the mount does not report {_FLOCK_ATTRIBUTE} (restart it with this version)"
         raise OSError(error.errno, f"{message}: {error.strerror}", mountpoint) from None
     if lockspace in (b"", b"default", mount_lockspace):
@@ -153,7 +154,7 @@ def _read_nfs_volume_id(device: int, mountpoint: bytes) -> int:
     """Return the server's file system ID, since a server has many names and addresses."""
     pattern = rb"(?m)^\S+ +\S+ +\S+ +%s +([0-9a-f]+):([0-9a-f]+)" % _format_device(device)
     for volume_file in _NFS_VOLUME_FILES:
-        with contextlib.suppress(OSError):
+        with suppress_system_errors():
             if match := re.search(pattern, _read_file(volume_file)):
                 return _fold_nfs_volume_id(int(match[1], 16), int(match[2], 16))
     message = "the NFS file system was mounted in another network namespace, which hides its ID"

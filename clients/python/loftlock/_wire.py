@@ -38,7 +38,6 @@ FLAG_RANGE = 0x400
 FLAG_REPLAY = 0x800
 
 PATH_REMOTE = 0x01
-PATH_QUEUED = 0x04
 
 REQUEST_CONVERT = 3
 REQUEST_DOWNGRADE = 4
@@ -76,6 +75,7 @@ _TOKEN = struct.Struct("<Q")
 LEASE = struct.Struct("<q")
 _GRANT = struct.Struct("<IQB")
 _VALUE = struct.Struct(f"{VALUE_SIZE}s")
+_TICKET = struct.Struct("<5xBQ")
 _FAILURE = struct.Struct("<IBI")
 _HEADER = struct.Struct("<IBI")
 _LOCK = struct.Struct("<IBIIB")
@@ -196,6 +196,12 @@ def decode_fatal(body: bytes) -> ProtocolError:
 def encode_cancellation(request_id: int) -> bytes:
     """Return the body of the Failed event that confirms a Cancel."""
     return bytes([EVENT_FAILED]) + _FAILURE.pack(request_id, _STATUS_CANCELED, 0)
+
+
+def decode_ticket(body: bytes, kind: Kind) -> int:
+    """Return the ticket of a Queued event for `kind`. It is 0 for another kind or no event."""
+    queued_kind, ticket = _TICKET.unpack_from(body) if body else (kind, 0)
+    return ticket if queued_kind == kind else 0
 
 
 def decode_grants(body: bytes) -> list[GrantFields]:

@@ -3,11 +3,15 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import functools
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -47,6 +51,19 @@ class Cluster:
     def get_pid(self, node: int) -> int:
         return int((self.directory / f"node-{node}/pid").read_text())
 
+    @contextlib.contextmanager
+    def pause_nodes(self, *nodes: int) -> Iterator[None]:
+        pids = [self.get_pid(node) for node in nodes]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+                while not is_stopped(pid):
+                    time.sleep(0.002)
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
     def start_node(self, node: int) -> None:
         """Start the daemon of a stopped node, and wait until it serves."""
         command = [get_binary(), "cluster", "restart", f"--dir={self.directory}", f"--node={node}"]
@@ -59,3 +76,8 @@ class Cluster:
         """Run a client command against node 1 and return its exit status."""
         environment = os.environ | {"LOFTLOCK_SOCKET": self.get_socket_path(1)}
         return subprocess.run([get_binary(), *arguments], env=environment, check=False).returncode
+
+
+def is_stopped(pid: int) -> bool:
+    with open(f"/proc/{pid}/stat") as stat:
+        return stat.read().rpartition(")")[2].split()[0] == "T"

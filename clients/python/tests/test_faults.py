@@ -1,8 +1,8 @@
-import contextlib
 import os
 import queue
 import signal
 import time
+from unittest import mock
 
 import loftlock
 from loftlock import Lock, Mode, Timeout
@@ -18,18 +18,6 @@ class FaultTest(ClusterTestCase):
         cluster = Cluster("--failure-timeout=3s")
         self.addCleanup(cluster.close)
         return cluster
-
-    @contextlib.contextmanager
-    def pause_nodes(self, *nodes):
-        pids = [self.cluster.get_pid(node) for node in nodes]
-        try:
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
-                wait_until(lambda pid=pid: is_stopped(pid), f"process {pid} is stopped")
-            yield
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
 
     def test_killed_daemon_loses_locks_and_fails_waiters_at_lease_deadline(self):
         lost_grants = queue.SimpleQueue()
@@ -52,7 +40,7 @@ class FaultTest(ClusterTestCase):
 
     def test_frozen_daemons_suspend_locks_until_they_resume(self):
         grant = self.acquire_grant(self.first)
-        with self.pause_nodes(1, 2, 3):
+        with self.cluster.pause_nodes(1, 2, 3):
             wait_until(lambda: not grant.is_valid, "the lease has expired")
             self.assertRaises(loftlock.SuspendedError, grant.check_valid)
         wait_until(lambda: grant.is_valid, "the lease is renewed")
@@ -61,24 +49,35 @@ class FaultTest(ClusterTestCase):
     def test_late_grants_are_undone(self):
         upgraded = self.acquire_grant(self.first, mode=Mode.PR, kind="meta")
         sideways = self.acquire_grant(self.first, mode=Mode.PR, kind="open")
-        with self.pause_nodes(1):
+        with self.cluster.pause_nodes(1):
             self.assertRaises(Timeout, Lock(self.name, 0.01, client=self.first).acquire)
             self.assertRaises(Timeout, upgraded.convert, Mode.EX, 0.01)
-            self.assertRaises(loftlock.LockLostError, sideways.convert, Mode.CW, 0.01)
+            self.assertRaises(Timeout, sideways.convert, Mode.CW, 0.01)
         upgraded.convert(Mode.PR, TIMEOUT)
         self.assertTrue(self.is_available(mode=Mode.PR, kind="meta"))
         self.assertFalse(self.is_available(kind="meta"))
-        wait_until(lambda: self.is_available(kind="open"), "the open lock is free")
+        wait_until(lambda: self.is_available(kind="open", mode=Mode.PR), "the open lock is PR")
+        self.assertFalse(self.is_available(kind="open", mode=Mode.CW))
+        sideways.release()
+        self.assertTrue(self.is_available(kind="open"))
         self.wait_for_entries(0, 0)
 
     def test_releases_beyond_socket_buffer_are_sent_later(self):
         grants = [self.acquire_grant(self.first, mode=Mode.PR) for _ in range(2000)]
-        with self.pause_nodes(1):
+        with self.cluster.pause_nodes(1):
             for grant in grants:
                 grant.release(confirm=False)
         self.wait_for_entries(0, 0)
 
-
-def is_stopped(pid):
-    with open(f"/proc/{pid}/stat") as stat:
-        return stat.read().rpartition(")")[2].split()[0] == "T"
+    def test_timeout_covers_first_connection(self):
+        environment = {"LOFTLOCK_SOCKET": self.cluster.get_socket_path(1)}
+        with (
+            mock.patch.dict(os.environ, environment),
+            mock.patch("loftlock._client._default_client", None),
+            self.cluster.pause_nodes(1),
+        ):
+            for acquire in (
+                Lock(self.name, 0.1).acquire,
+                lambda: loftlock.RangeOwner(self.name).lock(range(1), Mode.EX, 0.1),
+            ):
+                self.assertIsInstance(self.executor.submit(acquire).exception(TIMEOUT), Timeout)

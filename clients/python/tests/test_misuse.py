@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import threading
+from unittest import mock
 
 import loftlock
 from loftlock import AsyncLock, FileLock, Kind, Lock, Mode, Timeout
@@ -103,6 +104,21 @@ class MisuseTest(ClusterTestCase):
             with self.assertRaises(loftlock.SelfDeadlockError):
                 Lock(self.name, mode=Mode.PR, client=self.first).acquire()
         writer.result(TIMEOUT)
+
+    def test_unlimited_wait_behind_writer_of_same_process_raises(self):
+        def acquire_twice():
+            with Lock(self.name, mode=Mode.PR, client=self.first):
+                self.executor.submit(self.acquire_grant, self.first)
+                self.wait_for_entries(1, 1)
+                Lock(self.name, mode=Mode.PR, client=self.first).acquire()
+
+        error = self.executor.submit(acquire_twice).exception(TIMEOUT / 2)
+        self.assertIsInstance(error, loftlock.SelfDeadlockError)
+
+    def test_unlimited_wait_behind_writer_raises_in_other_pid_namespace(self):
+        with mock.patch("os.getpid", return_value=1):
+            test = self.test_unlimited_wait_behind_writer_that_own_lock_blocks_raises
+            self.executor.submit(test).result(TIMEOUT / 2)
 
     def test_unlimited_wait_for_ended_thread_raises(self):
         lock = Lock(self.name, client=self.first)

@@ -4,9 +4,11 @@ import subprocess
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import loftlock
 from loftlock import FileLock, Lock, Mode, Timeout
+from loftlock._path import resolve_path
 
 from .cluster import get_binary
 from .support import TIMEOUT, ClusterTestCase
@@ -82,6 +84,33 @@ class PathTest(ClusterTestCase):
                 for path in ("a/comp", "b/hard"):
                     expected = mode in (Mode.PR, Mode.NL)
                     self.assertEqual(self.is_path_available(path, mode=Mode.PR), expected)
+
+    def test_conversion_from_pr_to_cw_that_fails_partway_keeps_lock(self):
+        other = FileLock("b/hard", mode=Mode.PR, client=self.second).acquire()
+        with FileLock("a/comp", mode=Mode.PR, client=self.first) as lock:
+            with other:
+                self.assertRaises(Timeout, lock.grant.convert, Mode.CW, 0)
+            self.assertEqual((lock.grant.mode, lock.grant.is_valid), (Mode.PR, True))
+            self.assertTrue(self.is_path_available("a/comp", mode=Mode.PR))
+            self.assertFalse(self.is_path_available("b/hard", mode=Mode.CW))
+
+    def test_old_mode_has_ended_when_conversion_from_cw_to_pr_returns(self):
+        for _ in range(1000):
+            with Lock(self.name, TIMEOUT, Mode.CW, client=self.first) as lock:
+                lock.grant.convert(Mode.PR, TIMEOUT)
+                self.assertTrue(self.is_available(mode=Mode.PR))
+
+    def test_link_is_retargeted_between_resolution_and_grant(self):
+        def resolve_and_retarget(*arguments):
+            resolution = resolve_path(*arguments)
+            os.remove("current")
+            os.symlink("b", "current")
+            return resolution
+
+        with mock.patch("loftlock._filelock.resolve_path", resolve_and_retarget):
+            FileLock("current/comp", TIMEOUT, client=self.first).acquire()
+        self.assert_conflict("b/comp", True)
+        self.assert_conflict("a/comp", False)
 
     def test_waiter_for_another_spelling_notifies_holder(self):
         FileLock(

@@ -1,0 +1,96 @@
+"""Exceptions from signal handlers, and the end of the interpreter."""
+
+import contextlib
+import errno
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+
+from loftlock import FileLock, Lock, Mode, RangeOwner
+
+from .cluster import REPOSITORY
+from .support import TIMEOUT, ClusterTestCase, wait_until
+
+EXIT_SCRIPT = """
+import sys, loftlock
+def generate_rows():
+    with loftlock.Lock(sys.argv[1] + "/inner"):
+        yield
+loftlock.Lock(sys.argv[1]).acquire()
+rows = generate_rows()
+next(rows)
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+class InterruptTest(ClusterTestCase):
+    def interrupt_repeatedly(self, error, use_lock, clean_up):
+        def raise_error(*_):
+            raise error.with_traceback(None)
+
+        def use_until_alarm():
+            while signal.getitimer(signal.ITIMER_REAL)[0]:
+                use_lock()
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, raise_error))
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        # An interrupt in a finalizer is reported instead of raised.
+        self.addCleanup(setattr, sys, "unraisablehook", sys.unraisablehook)
+        sys.unraisablehook = lambda _: None
+        generator = random.Random(1)
+        for _ in range(2000):
+            with contextlib.suppress(type(error)):
+                signal.setitimer(signal.ITIMER_REAL, generator.uniform(1e-6, 8e-4))
+                use_until_alarm()
+                time.sleep(0.001)
+            clean_up()
+
+    def test_os_error_from_handler_releases_no_other_lock(self):
+        grant = self.acquire_grant(self.first)
+        lock = FileLock(self.cluster.directory / "interrupted", TIMEOUT, client=self.first)
+
+        def use_lock():
+            with lock:
+                lock.grant.check_valid()
+
+        for error in TimeoutError("alarm"), OSError(errno.EBADF, "alarm"), BrokenPipeError():
+            self.interrupt_repeatedly(error, use_lock, lambda: lock.release(force=True))
+            grant.check_valid()
+        self.assertFalse(self.is_available())
+
+    def test_interrupts_leak_no_range(self):
+        owner = RangeOwner(self.name, client=self.first)
+
+        def use_ranges():
+            for start in range(0, 40, 10):
+                owner.lock(range(start, start + 15), Mode.PR if start % 20 else Mode.EX, TIMEOUT)
+            owner.unlock(range(3, 7))
+
+        def clean_up():
+            self.assertIsNone(owner._changer)
+            owner.unlock()
+
+        self.interrupt_repeatedly(KeyboardInterrupt(), use_ranges, clean_up)
+        wait_until(lambda: not self.second.get_range_locks(self.name)["granted"], "no range")
+
+    def test_release_at_interpreter_exit_outlasts_paused_daemon(self):
+        with subprocess.Popen(
+            [sys.executable, "-c", EXIT_SCRIPT, self.name],
+            cwd=REPOSITORY / "clients/python",
+            env=os.environ | {"LOFTLOCK_SOCKET": self.cluster.get_socket_path(1)},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        ) as process:
+            try:
+                process.stdout.readline()
+                with self.cluster.pause_nodes(1):
+                    process.stdin.close()
+                    time.sleep(0.4)
+                self.assertEqual(process.wait(TIMEOUT), 0)
+            finally:
+                process.kill()
+        Lock(self.name, TIMEOUT, client=self.second).acquire()
