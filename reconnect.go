@@ -11,8 +11,14 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// reconnectInterval separates the attempts to reach the next daemon.
-const reconnectInterval = 20 * time.Millisecond
+const (
+	// reconnectInterval separates the attempts to reach the next daemon, and connectTimeout bounds the connect of each.
+	reconnectInterval = 20 * time.Millisecond
+	connectTimeout    = time.Second
+	// A renewed lease has at least 73% of the daemon's failure_timeout left, so restartTimeoutPercent of that
+	// remainder covers the time that the cluster allows for a restart.
+	restartTimeoutPercent = 140
+)
 
 // errDaemonReport starts the error for an EventFatal.
 var errDaemonReport = errors.New("the daemon reported")
@@ -41,25 +47,8 @@ func (p *replayer) reconnectAndReplay() error {
 	c.mutex.Lock()
 	session := c.session
 	c.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), session.lastLeaseDeadline-boottime.Now())
-	defer cancel()
-	err := errors.New("the node was suspended")
-	for ; ctx.Err() == nil; time.Sleep(reconnectInterval) {
-		if !session.mayBeRegistered && c.Err() != nil {
-			return ErrClosed
-		}
-		var isRefused bool
-		if isRefused, err = p.openSession(ctx, &session); err == nil {
-			break
-		}
-		p.closeConnection()
-		if isRefused && (p.paused.needsReplay || !session.mayBeRegistered) {
-			return fmt.Errorf("the daemon has exited or closed it, and the session cannot be resumed: %w", err)
-		}
-		session.mayBeRegistered = session.mayBeRegistered && !isRefused
-	}
-	if err != nil {
-		return fmt.Errorf("the daemon has exited or closed it, and did not return within the lease: %w", err)
+	if err := p.reconnectSession(&session); err != nil {
+		return err
 	}
 	if p.isResuming {
 		if err := p.replaySession(); err != nil {
@@ -70,9 +59,38 @@ func (p *replayer) reconnectAndReplay() error {
 	return nil
 }
 
+// reconnectSession makes at least one attempt: the next daemon may be waiting although this process was stopped for
+// longer than its lease. The locks are suspended from the end of the lease until a daemon accepts the session.
+func (p *replayer) reconnectSession(session *sessionState) error {
+	timeout := (session.lastLeaseDeadline - boottime.Now()) / 100 * restartTimeoutPercent
+	for deadline := boottime.Now() + timeout; ; time.Sleep(reconnectInterval) {
+		if !session.mayBeRegistered && p.client.Err() != nil {
+			return ErrClosed
+		}
+		isLastAttempt, previousToken := boottime.Now() >= deadline, p.token
+		isRefused, err := p.openSession(session)
+		if err == nil {
+			return nil
+		}
+		p.closeConnection()
+		switch {
+		case isRefused && (p.paused.needsReplay || !session.mayBeRegistered):
+			return fmt.Errorf("the daemon has exited or closed it, and the session cannot be resumed: %w", err)
+		case isRefused:
+			session.mayBeRegistered = false
+		case p.token != previousToken: // A daemon has answered, and has exited in its turn.
+			deadline = boottime.Now() + timeout
+		case isLastAttempt:
+			return fmt.Errorf("the daemon has exited or closed it, and did not return in time: %w", err)
+		}
+	}
+}
+
 // openSession connects, and resumes session if it may be registered. isRefused says that another attempt would fail too.
-func (p *replayer) openSession(ctx context.Context, session *sessionState) (isRefused bool, err error) {
+func (p *replayer) openSession(session *sessionState) (isRefused bool, err error) {
 	c := p.client
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
 	connection, err := session.Reconnect(ctx)
 	if err != nil {
 		return false, err

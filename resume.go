@@ -169,6 +169,8 @@ func (p *pausedState) preserveMode(lock *Lock) {
 func (r *eventReader) continueSession(next *replayer) {
 	c, paused := r.client, next.paused
 	c.paused, c.session.token, c.session.mayBeRegistered = nil, next.token, c.records.usedCount > 0 || next.isResuming
+	// The grants that the previous daemon sent during a suspension are requested or replayed again.
+	r.deferred, r.isSuspended = nil, c.Suspended()
 	calls := c.output.pending
 	c.output.pending = nil
 	// translations maps the old handles that occur in calls to the new ones.

@@ -21,6 +21,9 @@ if TYPE_CHECKING:
     from ._connection import Connection
 
 _RECONNECT_INTERVAL = 0.02  # in seconds
+# A renewed lease has at least 73% of the daemon's failure_timeout left, so this multiple of the
+# remainder covers the time that the cluster allows for a restart.
+_RESTART_TIMEOUT_FACTOR = 1.4
 _POLL_TIMEOUT = 1.0  # in seconds; bounds the delay of noticing a closed descriptor
 _MAX_UNANSWERED_COUNT = 2048  # of the replays of held locks
 _CONNECTION_ERRORS = (OSError, EOFError, _wire.ProtocolError)
@@ -88,7 +91,10 @@ class Resumption:
     def _reconnect_socket(self) -> BufferedSocket:
         # The first attempt is made even without a lease, since this thread may have had to wait
         # for the global interpreter lock. The locks are suspended until the daemon accepts it.
+        timeout = (self._session.lease_deadline - read_boot_time()) * _RESTART_TIMEOUT_FACTOR
+        deadline = read_boot_time() + timeout
         while self._needs_resume or not self._connection.close_reason:
+            is_last_attempt = read_boot_time() >= deadline
             try:
                 return self._open_session()
             except _CONNECTION_ERRORS as error:
@@ -99,10 +105,12 @@ class Resumption:
                 self.close_socket()
                 if is_refused:
                     self._needs_resume = False
-                elif read_boot_time() < self._session.lease_deadline:
-                    time.sleep(_RECONNECT_INTERVAL)
-                else:
-                    raise _create_error("did not return within the lease", error) from error
+                    continue
+                if self._welcome:  # A daemon has answered, and has exited in its turn.
+                    deadline = read_boot_time() + timeout
+                elif is_last_attempt:
+                    raise _create_error("did not return in time", error) from error
+                time.sleep(_RECONNECT_INTERVAL)
         raise ConnectionClosedError(self._connection.close_reason)
 
     def _open_session(self) -> BufferedSocket:

@@ -1,0 +1,32 @@
+"""A daemon that returns between the end of the lease and the end of its failure timeout."""
+
+import os
+import signal
+import time
+
+from loftlock import Lock
+
+from .cluster import Cluster
+from .support import ClusterTestCase, wait_until
+
+
+class ReconnectTest(ClusterTestCase):
+    def get_cluster(self):
+        cluster = Cluster()
+        self.addCleanup(cluster.close)
+        return cluster
+
+    def test_client_tries_to_reconnect_after_its_lease(self):
+        loss_times = []
+        lock = Lock("held", client=self.first, on_lost=lambda _: loss_times.append(read_clock()))
+        lock.acquire()
+        os.kill(self.cluster.get_pid(1), signal.SIGKILL)
+        wait_until(lambda: self.first._connection._resumption, "the client has taken its snapshot")
+        lease_deadline = self.first._connection._resumption._session.lease_deadline
+        remaining_time = lease_deadline - read_clock()
+        wait_until(lambda: loss_times, "the lock is lost")
+        self.assertGreater(loss_times[0] - lease_deadline, remaining_time / 4)
+
+
+def read_clock():
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)

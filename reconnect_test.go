@@ -1,0 +1,67 @@
+package loftlock_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// suspendClient returns once the client has read an expired lease.
+func (f *restartFixture) suspendClient() {
+	f.t.Helper()
+	_, changed := f.client.Lease()
+	f.SetLease(-time.Second)
+	receiveValue(f.t, changed)
+}
+
+func TestSuspendedClientReplaysItsLocks(t *testing.T) {
+	f := newRestartFixture(t)
+	lock := f.holdLock(loftlock.EX)
+	f.suspendClient()
+	f.restartDaemon()
+	f.acceptResumption()
+	f.adoptLock(resource.EX)
+	f.finishReplay()
+	requireEqual(t, "the validity", lock.Valid(), true)
+}
+
+func TestGrantDuringASuspensionEndsWithItsDaemon(t *testing.T) {
+	f := newRestartFixture(t)
+	callback, results := newCollector[loftlock.Result]()
+	_, err := f.client.LockAsync(testResource, loftlock.EX, callback)
+	requireError(t, err, nil)
+	request := f.ExpectRequest(wire.RequestLock)
+	f.suspendClient()
+	f.SendEvents(fakedaemon.NewGrant(request, wire.Grant{Handle: testHandle, Sequence: testSequence}))
+	f.restartDaemon()
+	f.acceptResumption()
+	f.finishReplay()
+	request = f.ExpectRequest(wire.RequestLock)
+	f.SetLease(time.Hour)
+	f.SendEvents(fakedaemon.NewGrant(request, wire.Grant{Handle: newHandle, Sequence: testSequence + 1}))
+	requireEqual(t, "the sequence number", receiveValue(t, results).Lock.Sequence(), testSequence+1)
+}
+
+func TestClientReconnectsAfterTheEndOfItsLease(t *testing.T) {
+	f := newRestartFixture(t)
+	lock := f.holdLock(loftlock.EX)
+	const leaseDuration = 6 * time.Second
+	f.SetLease(leaseDuration)
+	hiddenPath := f.daemon.SocketPath + ".hidden"
+	requireError(t, os.Rename(f.daemon.SocketPath, hiddenPath), nil)
+	requireError(t, f.Connection.Close(), nil)
+	time.Sleep(leaseDuration + 100*time.Millisecond)
+	requireEqual(t, "the validity without a daemon", lock.Valid(), false)
+	requireError(t, os.Rename(hiddenPath, f.daemon.SocketPath), nil)
+	f.acceptClient(secondToken)
+	f.ExpectRequest(wire.RequestResume)
+	f.acceptResumption()
+	f.adoptLock(resource.EX)
+	f.finishReplay()
+	requireEqual(t, "the validity", lock.Valid(), true)
+}
