@@ -31,6 +31,8 @@ type client struct {
 	hasHello          bool
 	isWatching        bool
 	firstWatchedEpoch uint32
+	// hasRequestedFence says that the client takes a member's removal for the release of its locks.
+	hasRequestedFence bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
 	isDisconnected bool
 	isOutputClosed bool
@@ -62,6 +64,8 @@ type client struct {
 	session      engine.SessionID
 	// heldCount is the number of locks that the client may consider its own.
 	heldCount int
+	// releasingCount is the number of releases whose EventReleased the client awaits.
+	releasingCount int
 
 	// needsLease and notifications hold events until the socket has room.
 	needsLease    bool
@@ -109,6 +113,9 @@ func (c *client) trackRequest(request *wire.Request) {
 	}
 	if request.Type == wire.RequestUnlock {
 		c.heldCount--
+		if request.Flags&wire.FlagAcknowledge != 0 {
+			c.releasingCount++
+		}
 		c.dropNotification(request.Handle)
 	}
 }
@@ -117,6 +124,9 @@ func (c *client) trackRequest(request *wire.Request) {
 func (c *client) deliverEvent(event *wire.Event) {
 	if c.mount != nil {
 		c.mount.trackEvent(event)
+	}
+	if event.Type == wire.EventReleased {
+		c.releasingCount--
 	}
 	if c.trackAnswer(event) {
 		if event.Type == wire.EventQueued {

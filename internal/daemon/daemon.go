@@ -101,9 +101,12 @@ type loopState struct {
 	isStopped      bool
 	// expectsRestart says that the daemon is stopping, and that the clients which can are to connect to the next one.
 	expectsRestart bool
-	replay         replayState
-	drain          drainState
-	jobs           jobCache
+	// terminationTime is when Terminate was first called, or zero.
+	terminationTime time.Duration
+	replay          replayState
+	drain           drainState
+	viewBarriers    []*viewBarrier
+	jobs            jobCache
 	mountState
 
 	clients map[*client]struct{}
@@ -238,7 +241,10 @@ func (d *Daemon) openResources() (err error) {
 	}
 	d.loadInheritedSessions()
 	serveMetrics, err := d.listenForMetrics()
-	if err != nil {
+	if err != nil && d.expectsResumptions() {
+		d.logger.Error("starting without metrics, because clients wait to replay their locks", "error", err)
+		serveMetrics = func() {}
+	} else if err != nil {
 		return err
 	}
 	// Last, because a node that joins and then fails to start has to be fenced.
@@ -330,6 +336,9 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 	d.scheduler.serveQueue()
 	if d.engine != nil {
 		d.closeFailedClients()
+		if len(d.viewBarriers) > 0 {
+			d.finishViewBarriers()
+		}
 		if d.replay.phase == replayAwaitingClients {
 			d.endClientReplays()
 		}

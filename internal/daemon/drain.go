@@ -22,6 +22,7 @@ import (
 
 const (
 	drainPollInterval = 10 * time.Millisecond
+	votePollInterval  = 100 * time.Millisecond
 	// holderExitTimeout is how long a disconnected holder has to exit.
 	holderExitTimeout = 3 * time.Second
 	// handoverTimeout is how long Shutdown waits for the next group to be handed
@@ -42,6 +43,8 @@ type drainState struct {
 	isDraining bool
 	// isLeaving is set once the node holds no lock and grants none.
 	isLeaving bool
+	// awaitsVote says that the node is drained, but may still be needed as a voter (drain_voter.go).
+	awaitsVote bool
 	// calls are the operators' requests, answered once the node has left.
 	calls []adminCall
 	// cancelCalls are the requests to end the drain.
@@ -126,23 +129,11 @@ func (d *Daemon) finishCancellation() {
 
 // runDrain runs outside the loop, and returns the reason for stopping.
 func (d *Daemon) runDrain(isShutdown bool) error {
-	if err := d.waitForReplay(); err != nil {
+	if err := d.waitForReplay(d.checkDrainBeforeReplay); err != nil {
 		return err
 	}
-	if isShutdown {
-		d.runner.Stop()
-	} else {
-		d.runner.Drain()
-	}
-	for isLeaving := false; !isLeaving; {
-		var failure error
-		if err := d.runInline(func() { failure = d.advanceDrain(); isLeaving = d.drain.isLeaving }); err != nil {
-			return err
-		}
-		if failure != nil {
-			return failure
-		}
-		time.Sleep(drainPollInterval)
+	if err := d.waitUntilDrained(isShutdown); err != nil {
+		return err
 	}
 	timeout := leaveTimeout + time.Duration(len(d.runner.GetLocalStatus().Nodes))*leaveTimePerMember
 	cause := ErrStopped
@@ -172,9 +163,47 @@ func (d *Daemon) runDrain(isShutdown bool) error {
 	return cause
 }
 
-// advanceDrain sets isLeaving once the node may leave. An error ends the drain without leaving.
-func (d *Daemon) advanceDrain() error {
+// checkDrainBeforeReplay returns an error if a drain is to end although the replay is pending.
+func (d *Daemon) checkDrainBeforeReplay() error {
+	switch drain := &d.drain; {
+	case len(drain.cancelCalls) > 0:
+		return errDrainCanceled
+	case drain.releaseDeadline != 0 && d.hasJoinTimedOut(drain.releaseDeadline-d.config.DrainTimeout):
+		return errors.New("stopped before joining, so the node will be fenced: clients of the previous daemon still run")
+	}
+	return nil
+}
+
+// waitUntilDrained runs outside the loop, and returns nil once the node is leaving.
+func (d *Daemon) waitUntilDrained(keepsVote bool) error {
+	if keepsVote {
+		d.runner.Stop()
+	} else {
+		d.runner.Drain()
+	}
+	for mayLeave := keepsVote; ; {
+		var failure error
+		var drain drainState
+		if err := d.runInline(func() { failure = d.advanceDrain(mayLeave); drain = d.drain }); err != nil {
+			return err
+		}
+		if failure != nil || drain.isLeaving {
+			return failure
+		}
+		if mayLeave = keepsVote || drain.awaitsVote && d.canGiveUpVote(); mayLeave || !drain.awaitsVote {
+			time.Sleep(drainPollInterval)
+		} else if keepsVote = drain.releaseDeadline != 0; keepsVote {
+			d.runner.Stop()
+		} else {
+			time.Sleep(votePollInterval)
+		}
+	}
+}
+
+// advanceDrain sets isLeaving once the node is drained and mayLeave holds. An error ends the drain without leaving.
+func (d *Daemon) advanceDrain(mayLeave bool) error {
 	drain := &d.drain
+	drain.awaitsVote = false
 	if len(drain.cancelCalls) > 0 {
 		return errDrainCanceled
 	}
@@ -207,8 +236,10 @@ func (d *Daemon) advanceDrain() error {
 	hasWaiters := statistics.PendingRequests > 0 && !isOverdue
 	isStuck := isShutdown && (statistics.Suspended || !hasWaiters && d.now-drain.progressTime >= handoverTimeout)
 	if d.engine.IsDrained() || isStuck || !hasSuccessor && !hasWaiters {
-		drain.isLeaving, d.leaseDeadline = true, 0
-		d.engine.SetLease(0)
+		if drain.awaitsVote = !mayLeave; mayLeave {
+			drain.isLeaving, d.leaseDeadline = true, 0
+			d.engine.SetLease(0)
+		}
 	}
 	return nil
 }

@@ -48,6 +48,9 @@ func (d *Daemon) describeDrainWaits() (waits []string) {
 	if d.drain.isLeaving {
 		return []string{"the coordinator, which must remove the node"}
 	}
+	if d.drain.awaitsVote {
+		return []string{"a node that can take over its vote, or the end of all other members' drains"}
+	}
 	for m := range d.mounts {
 		waits = append(waits, m.describeUse())
 	}

@@ -1,11 +1,9 @@
 package daemon
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"slices"
 	"strconv"
@@ -13,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
@@ -24,8 +21,9 @@ import (
 // others as the coordinator. It unfences again before it serves clients, because the fence of its
 // predecessor may have come in between; no agent runs against a node once it has been admitted.
 //
-// The exception is a daemon whose predecessor's clients can all resume. It joins without unfencing. As a successor
-// it needs none, since the node was not fenced. Otherwise it leaves again and fails, if one of them still runs.
+// The exception is a daemon whose predecessor's clients wait to replay their locks. It joins without unfencing. As a
+// successor it knows that the node was not fenced, and unfences beside the replay, since its keys may have changed or
+// been lost. Otherwise it leaves again and fails, if one of those clients still runs.
 
 const (
 	// unfenceRecordSuffix names a file beside the socket, with the boot ID and the last incarnation that
@@ -47,27 +45,28 @@ type fencingState struct {
 	// hasPredecessor says that an incarnation has served clients since the boot. unfencedIncarnation is the last one.
 	hasPredecessor      bool
 	unfencedIncarnation uint64
-	monitor             fence.Monitor
+	// replaceable has the incarnations whose clients the registry knew at the start.
+	replaceable []uint64
+	monitor     fence.Monitor
+	// needsPowerCheck says that the start has skipped fence.CheckOwnPower.
+	needsPowerCheck bool
 	// ownFenceCalls are the operators' unanswered requests to fence this node. Daemon.mutex guards it.
 	ownFenceCalls []adminCall
-}
-
-func prepareFenceConfig(ctx context.Context, settings *config.Config, logger *slog.Logger) (fence.Config, error) {
-	prepared, err := fence.Prepare(ctx, settings.Fence.GetConfig(), settings.GetFenceTarget())
-	if err != nil {
-		return fence.Config{}, err
-	}
-	return prepared, fence.CheckOwnPower(ctx, prepared, settings.GetFenceTarget(), logger)
 }
 
 // prepareFencing returns an error if the node could not be fenced or unfenced.
 func (d *Daemon) prepareFencing() (err error) {
 	d.fencing.admitted = make(chan struct{})
-	d.fencing.config, err = prepareFenceConfig(d.ctx, d.config, d.logger)
+	d.fencing.needsPowerCheck = d.expectsResumptions() // A device may take longer than the clients can wait.
+	d.fencing.config, err = fence.Prepare(d.ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget())
+	if err == nil && !d.fencing.needsPowerCheck {
+		err = d.checkOwnPower()
+	}
 	if err != nil || !d.fencing.config.NeedsUnfencing() {
 		return err
 	}
 	d.fencing.isFenced.Store(true)
+	d.fencing.replaceable = d.registry.ListReplaceableIncarnations()
 	if err := d.readUnfenceRecord(); err != nil {
 		return fmt.Errorf("cannot unfence this node: %w", err)
 	}
@@ -80,12 +79,34 @@ func (d *Daemon) prepareFencing() (err error) {
 	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.hasPredecessor)
 }
 
-// expectsResumptions reports whether the last daemon was unfenced, and has left clients that can all resume.
+func (d *Daemon) checkOwnPower() error {
+	return fence.CheckOwnPower(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.logger)
+}
+
+// checkPowerAfterStart drains the node if its fence would be false. Unlike Shutdown, a drain never needs that fence.
+func (d *Daemon) checkPowerAfterStart() {
+	if err := d.checkOwnPower(); err != nil {
+		d.logger.Error("draining, because the node cannot be fenced", "error", err)
+		d.post(func() {
+			d.drain.failure = err
+			d.startDrain()
+		})
+	}
+}
+
+// expectsResumptions reports whether the daemon may become the successor of one whose clients still run.
 func (d *Daemon) expectsResumptions() bool {
-	sessions, previous := d.registry.ListInheritedSessions(), d.fencing.unfencedIncarnation
-	cannotResume := func(session registry.Session) bool { return session.Token == 0 || session.Incarnation != previous }
-	return len(sessions) > 0 && !slices.ContainsFunc(sessions, cannotResume) &&
-		slices.Index(d.registry.ListReplaceableIncarnations(), previous) == 0
+	replaceable := d.registry.ListReplaceableIncarnations()
+	return d.isRestartable && slices.ContainsFunc(d.registry.ListInheritedSessions(), func(session registry.Session) bool {
+		return slices.Contains(replaceable, session.Incarnation)
+	})
+}
+
+// isUnfencedSuccessor reports whether the daemon is a successor, and no client of a fenced incarnation may run.
+// The caller holds the mutex.
+func (d *Daemon) isUnfencedSuccessor() bool {
+	return d.replay.predecessor != 0 && !d.replay.hasObsoleteClients && (!d.fencing.hasPredecessor ||
+		slices.Contains(d.fencing.replaceable, d.fencing.unfencedIncarnation))
 }
 
 func (d *Daemon) readUnfenceRecord() error {
@@ -125,18 +146,21 @@ func (d *Daemon) startFencing() {
 	if d.fencing.isFenced.Load() {
 		d.goroutines.Go(d.unfenceAfterAdmission)
 	}
+	if d.fencing.needsPowerCheck {
+		d.goroutines.Go(d.checkPowerAfterStart)
+	}
 	if interval := d.config.Fence.StatusInterval; interval > 0 {
 		d.goroutines.Go(func() { d.fencing.monitor.Run(d.ctx, interval, d.runner.ListFenceMembers, d.logger) })
 	}
 }
 
-// mayServeClients reports whether the node has been unfenced. The caller holds the mutex, and the node a lease.
+// mayServeClients reports whether the node has been unfenced, or may serve replays. The caller holds the mutex, and the node a lease.
 func (d *Daemon) mayServeClients() bool {
 	if !d.fencing.isAdmitted {
 		d.fencing.isAdmitted = true
 		close(d.fencing.admitted)
 	}
-	return !d.fencing.isFenced.Load()
+	return !d.fencing.isFenced.Load() || d.isUnfencedSuccessor()
 }
 
 func (d *Daemon) unfenceAfterAdmission() {
@@ -146,11 +170,14 @@ func (d *Daemon) unfenceAfterAdmission() {
 	case <-d.fencing.admitted:
 	}
 	d.mutex.Lock()
-	isSuccessor := d.fencing.hasPredecessor && d.replay.predecessor != 0 && d.replay.predecessor == d.fencing.unfencedIncarnation
+	isSuccessor := d.isUnfencedSuccessor()
 	d.mutex.Unlock()
 	if err := d.checkPredecessorStopped(); err != nil && !isSuccessor {
 		d.post(func() {
 			d.drain.failure = fmt.Errorf("cannot unfence this node: %w", err)
+			if d.replay.isActive() { // It would never end.
+				d.stop(d.drain.failure)
+			}
 			d.startShutdown()
 		})
 		return
@@ -160,7 +187,10 @@ func (d *Daemon) unfenceAfterAdmission() {
 		if err == nil {
 			d.logger.Info("unfenced")
 			d.fencing.isFenced.Store(false)
-			d.post(d.startServing)
+			d.post(func() {
+				d.startServing()
+				d.finishUnfencedReplay()
+			})
 			return
 		}
 		d.logger.Error("cannot unfence this node; its clients wait", "error", err)
@@ -174,8 +204,11 @@ func (d *Daemon) unfenceAfterAdmission() {
 
 func (d *Daemon) unfenceAsMember(isSuccessor bool) error {
 	record := fmt.Append(nil, d.fencing.bootID, d.incarnation)
-	if err := os.WriteFile(d.config.Socket.Path+unfenceRecordSuffix, record, 0o600); err != nil || isSuccessor {
+	if err := os.WriteFile(d.config.Socket.Path+unfenceRecordSuffix, record, 0o600); err != nil {
 		return err
+	}
+	if isSuccessor {
+		return fence.RestoreAccess(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.waitForRenewal)
 	}
 	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), false)
 }

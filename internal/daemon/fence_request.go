@@ -56,6 +56,7 @@ func (d *Daemon) requireOwnFence(reason string) {
 
 func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
 	if request.Node != d.config.Node {
+		call.client.hasRequestedFence = true
 		cause := fmt.Sprintf("an operator on node %d has requested its fence", d.config.Node)
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			incarnation, err := d.runner.FenceNode(ctx, request.Node, appendFenceReason(cause, request.Reason))

@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
 )
@@ -25,7 +26,11 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if _, err := newAccessPolicy(settings.Socket); err != nil {
 		return err
 	}
-	if _, err := prepareFenceConfig(ctx, settings, logger); err != nil {
+	prepared, err := fence.Prepare(ctx, settings.Fence.GetConfig(), settings.GetFenceTarget())
+	if err != nil {
+		return err
+	}
+	if err := fence.CheckOwnPower(ctx, prepared, settings.GetFenceTarget(), logger); err != nil {
 		return err
 	}
 	return checkRunningDaemon(ctx, settings, key, logger)

@@ -43,6 +43,9 @@ func (d *Daemon) getJobPIDs() map[int32]bool {
 			pids[client.getDisplayPID()] = true
 		}
 	}
+	for _, session := range d.replay.sessions {
+		pids[session.Process.PID] = session.Process.PID > 0
+	}
 	for m := range d.mounts {
 		if !m.hasEnded && !m.status.IsIdle(minMountIdleTime) {
 			for _, pid := range m.status.ProcessIDs {
@@ -63,7 +66,7 @@ func (c *client) isJobHolder() bool {
 // registered, so addRecord asks again.
 func (c *client) isRefusedByDrain() bool {
 	switch drain := &c.daemon.drain; {
-	case !drain.isDraining || c.mount != nil:
+	case !drain.isDraining || c.mount != nil || c.resumption.phase != resumptionNone:
 		return false
 	case drain.releaseDeadline != 0 || drain.isLeaving:
 		return true

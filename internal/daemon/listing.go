@@ -20,6 +20,8 @@ import (
 // maxRunningListingCount bounds the scans and the merges of a node, and so their memory.
 const maxRunningListingCount = 2
 
+var errReplaying = errors.New("its daemon has restarted, and its clients have yet to replay their locks")
+
 // listingSlots holds two semaphores. With one, the merges of two nodes could each wait for the other's scan.
 type listingSlots struct{ scans, merges chan struct{} }
 
@@ -35,6 +37,8 @@ type lockScan struct {
 	cursor    int
 	startTime time.Duration
 	done      chan struct{}
+	// err is set before done is closed.
+	err error
 }
 
 // GetWaitTime implements requester.LockCollector. One reference time keeps the node's waiters in order.
@@ -49,7 +53,9 @@ func (s *lockScan) GetWaitTime(session engine.SessionID, requestID uint32) time.
 func (s *lockScan) runStep(ctx context.Context) {
 	d := s.daemon
 	s.startTime = cmp.Or(s.startTime, d.now)
-	if d.engine != nil { // A member that has not yet received its first view has no locks.
+	if d.replay.mayHaveMissingLocks() {
+		s.err = errReplaying
+	} else if d.engine != nil { // A member that has not yet received its first view has no locks.
 		s.cursor = d.engine.ListLocks(s.cursor, s.filter, s)
 	}
 	if s.cursor == 0 {
@@ -74,8 +80,10 @@ func (d *Daemon) scanLocks(
 	d.post(func() { scan.runStep(ctx) })
 	select {
 	case <-scan.done:
-		consume(scan.matchCount, scan.sortLocks())
-		return nil
+		if scan.err == nil {
+			consume(scan.matchCount, scan.sortLocks())
+		}
+		return scan.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}

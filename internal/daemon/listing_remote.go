@@ -95,7 +95,7 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 		d.sendListingHeartbeats(ctx, conn)
 		cancel()
 	}()
-	_ = d.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) {
+	err := d.scanLocks(ctx, &request.Filter, func(matchCount int, locks []*wire.ListedLock) {
 		cancel()
 		<-heartbeatsEnded
 		err := encoder.Encode(listingHeader{MatchCount: matchCount, LockCount: len(locks)})
@@ -104,6 +104,11 @@ func (d *Daemon) serveRemoteListing(ctx context.Context, conn *transport.Conn) {
 			err = cmp.Or(conn.SetWriteDeadline(time.Now().Add(listingIdleTimeout)), encoder.Encode(locks[index]))
 		}
 	})
+	if errors.Is(err, errReplaying) {
+		cancel()
+		<-heartbeatsEnded
+		_ = encoder.Encode(listingHeader{Error: err.Error()})
+	}
 }
 
 // sendListingHeartbeats returns when ctx ends, the daemon stops or the other side has closed conn.

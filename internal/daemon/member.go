@@ -120,6 +120,23 @@ func (d *Daemon) applyView(next *view.View) {
 	d.applyViewToReplay()
 }
 
+// renewalTimeoutDivisor turns failure_timeout into the time of two lease renewals.
+const renewalTimeoutDivisor = 3
+
+// waitForRenewal runs outside the loop. It reports whether the coordinator has granted a lease that was requested
+// after the call, which shows that the node had not been declared dead by then.
+func (d *Daemon) waitForRenewal() (isRenewed bool) {
+	minDeadline := boottime.Now() + d.runner.GetLeaseDuration()
+	d.runner.RenewLease()
+	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, func() bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		isRenewed = d.leaseDeadline >= minDeadline
+		return isRenewed
+	})
+	return isRenewed
+}
+
 func (d *Daemon) postLease(deadline time.Duration) {
 	d.pendingLeaseCount.Add(1)
 	grantTime := boottime.Now()

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,8 @@ const (
 	replayAwaitingClients
 	replayAwaitingEngine
 	replayAwaitingView
+	replayAwaitingPeers // The predecessor is removed, but a master may not know that yet.
+	replayAwaitingUnfencing
 	replayFailed // The node's fence is requested.
 	replayFinished
 )
@@ -45,8 +48,10 @@ type replayState struct {
 	// progressTime is when a lock was last adopted, or the replay had a cause to wait that will end.
 	progressTime time.Duration
 	sessions     []*inheritedSession
-	// isTerminationPending says that Terminate waits for the end of the replay.
-	isTerminationPending bool
+	// isRefused says that the daemon will not join as a successor.
+	isRefused bool
+	// hasObsoleteClients says that clients of an earlier incarnation than the predecessor ran at the start.
+	hasObsoleteClients bool
 }
 
 // inheritedSession is a session of an earlier daemon.
@@ -60,8 +65,16 @@ type inheritedSession struct {
 	heldCount    int
 }
 
-// isActive reports whether the predecessor is in the view.
+// isActive reports whether the daemon has joined as a successor, and serves only replays.
 func (s *replayState) isActive() bool { return s.phase != replayUndecided && s.phase != replayFinished }
+
+// mayHaveMissingLocks reports whether clients of the previous daemon may hold locks that the engine lacks.
+func (s *replayState) mayHaveMissingLocks() bool {
+	return len(s.sessions) > 0 && s.phase != replayAwaitingPeers && s.phase != replayAwaitingUnfencing
+}
+
+// isPending reports whether a replay is active, or may still begin.
+func (s *replayState) isPending() bool { return s.isActive() || len(s.sessions) > 0 && !s.isRefused }
 
 func (s *inheritedSession) isAwaited() bool {
 	c := s.client
@@ -77,19 +90,22 @@ func (d *Daemon) loadInheritedSessions() {
 // applyViewToReplay is called once the engine has d.view.
 func (d *Daemon) applyViewToReplay() {
 	state := &d.replay
-	if state.phase == replayFinished {
+	if state.phase == replayFinished || state.phase == replayAwaitingPeers || state.phase == replayAwaitingUnfencing {
 		return
 	}
 	self := d.view.FindNode(d.config.Node).ID
 	index := slices.IndexFunc(d.view.Members, func(member view.Member) bool { return member.Successor == self })
 	switch {
-	case index < 0:
+	case index < 0 && state.phase == replayUndecided:
 		d.finishReplay()
+	case index < 0:
+		d.confirmReplay()
 	case state.phase == replayUndecided:
 		state.phase, state.predecessor, state.startTime = replayAwaitingClients, d.view.Members[index].Incarnation, d.now
 		state.sessions = slices.DeleteFunc(state.sessions, func(session *inheritedSession) bool {
 			// A record without an incarnation may be the predecessor's.
 			isObsolete := session.Incarnation != state.predecessor && session.Incarnation != 0
+			state.hasObsoleteClients = state.hasObsoleteClients || isObsolete
 			if isObsolete && session.client != nil {
 				session.client.closeWithError(errNotSuccessor)
 			}
@@ -102,6 +118,7 @@ func (d *Daemon) applyViewToReplay() {
 
 // refuseResumptions tells the waiting clients that their locks are lost. Their exit may be the proof that the join needs.
 func (d *Daemon) refuseResumptions() {
+	d.replay.isRefused = true
 	for _, session := range d.replay.sessions {
 		session.Token = 0
 		if c := session.client; c != nil && c.resumption.phase == resumptionRequested {
@@ -120,13 +137,14 @@ func (d *Daemon) listAwaitedPIDs() (pids []int32) {
 	return slices.Compact(pids)
 }
 
-// superviseReplay runs outside the loop until the replay has finished or failed.
+// superviseReplay runs outside the loop until the masters have adopted all locks, or the replay has failed.
 func (d *Daemon) superviseReplay() {
 	var exited []*inheritedSession
 	for isRunning := true; isRunning; {
 		var awaited []*inheritedSession
 		err := d.runInline(func() {
-			if isRunning = d.replay.isActive(); isRunning {
+			// The later phases wait only for other nodes.
+			if isRunning = d.replay.phase == replayAwaitingClients || d.replay.phase == replayAwaitingEngine; isRunning {
 				awaited = d.checkAwaitedSessions(exited)
 				d.checkReplayProgress()
 				isRunning = d.replay.phase != replayFailed
@@ -177,15 +195,19 @@ func (s *inheritedSession) isWaitingForMaster() bool {
 	return c != nil && !c.isDisconnected && c.pending.count > c.resumption.ticketCount
 }
 
-// checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one fenced.
+// checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one
+// fenced. A silent node need not be demoted, and may delay the replay by way of a third.
 func (d *Daemon) checkReplayProgress() {
-	isSilent := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
-	if d.leaseDeadline <= d.now || slices.ContainsFunc(d.view.Members, isSilent) {
-		d.replay.progressTime = d.now
+	state := &d.replay
+	isDemoted := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
+	if d.leaseDeadline <= d.now || len(d.engine.GetSuspects()) > 0 || slices.ContainsFunc(d.view.Members, isDemoted) {
+		state.progressTime = d.now
 	}
-	timeout := stalledReplayTimeoutFactor * d.config.FailureTimeout
-	if d.now-max(d.replay.progressTime, d.replay.startTime) >= timeout {
+	stallTime := d.now - max(state.progressTime, state.startTime)
+	if timeout := stalledReplayTimeoutFactor * d.config.FailureTimeout; stallTime >= timeout {
 		d.failReplay(fmt.Sprintf("the replay of the previous daemon's locks has made no progress for %v", timeout))
+	} else if stallTime >= d.config.FailureTimeout {
+		d.engine.ProbePeers()
 	}
 }
 
@@ -209,6 +231,27 @@ func (d *Daemon) releasePredecessor() {
 	if d.engine.IsReplayFinished() {
 		d.replay.phase = replayAwaitingView
 		d.goroutines.Go(d.runner.ReleasePredecessor)
+	}
+}
+
+// confirmReplay follows the predecessor's removal. EventResumed confirms the releases that it did not answer.
+func (d *Daemon) confirmReplay() {
+	d.replay.phase = replayAwaitingPeers
+	finish := func() {
+		d.replay.phase = replayAwaitingUnfencing
+		d.finishUnfencedReplay()
+	}
+	if slices.ContainsFunc(d.replay.sessions, func(session *inheritedSession) bool { return session.client != nil }) {
+		d.awaitPeerViews(finish)
+	} else {
+		finish()
+	}
+}
+
+// finishUnfencedReplay lets no client take a new lock while a fence of the node might have no effect.
+func (d *Daemon) finishUnfencedReplay() {
+	if d.replay.phase == replayAwaitingUnfencing && !d.fencing.isFenced.Load() {
+		d.finishReplay()
 	}
 }
 
@@ -239,18 +282,29 @@ func (d *Daemon) finishReplay() {
 		client.openSession()
 	}
 	d.logger.Info("the replay is complete", "lock_count", heldCount, "duration", d.now-finished.startTime)
-	if finished.isTerminationPending {
-		d.Terminate()
+}
+
+// waitForReplay runs outside the loop. A member cannot drain, leave or have a successor while it has a predecessor,
+// and a daemon that has asked to join can get one at any time. An error is the reason for stopping, or errDrainCanceled.
+func (d *Daemon) waitForReplay(checkAbort func() error) error {
+	for {
+		var isPending bool
+		var cause error
+		err := d.runInline(func() {
+			if isPending = d.replay.isPending(); isPending {
+				cause = checkAbort()
+			}
+		})
+		if err = cmp.Or(err, cause); err != nil || !isPending {
+			return err
+		}
+		time.Sleep(replayPollInterval)
 	}
 }
 
-// waitForReplay runs outside the loop. A member cannot drain or leave while it has a predecessor.
-func (d *Daemon) waitForReplay() error {
-	for isActive := false; ; time.Sleep(replayPollInterval) {
-		if err := d.runInline(func() { isActive = d.replay.isActive() }); err != nil || !isActive {
-			return err
-		}
-	}
+// hasJoinTimedOut reports whether a daemon that was told to stop at stopTime is to exit without having joined.
+func (d *Daemon) hasJoinTimedOut(stopTime time.Duration) bool {
+	return d.replay.phase == replayUndecided && d.now-stopTime >= d.config.FailureTimeout
 }
 
 // listNodes returns the members of the view without those that a successor has replaced.

@@ -126,5 +126,7 @@ func (c *client) PrepareClose(descriptor int) {
 	})
 }
 
-// hasLockState reports whether the client holds or awaits a lock.
-func (c *client) hasLockState() bool { return c.heldCount > 0 || c.hasSession && c.pending.count > 0 }
+// hasLockState reports whether the client holds a lock, or awaits one or the confirmation of a release.
+func (c *client) hasLockState() bool {
+	return c.heldCount+c.releasingCount > 0 || c.hasSession && c.pending.count > 0
+}

@@ -1,18 +1,70 @@
 package daemon
 
-import "github.com/lofthouse-pictures/loftlock/internal/wire"
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+const pollInterval = 5 * time.Millisecond
 
 // Terminate stops the daemon for a restart, and returns at once. Use Wait.
 //
 // If clients hold or await locks and all of those can resume, the daemon exits without leaving the cluster. The node is
 // then fenced unless its next daemon joins within failure_timeout. Otherwise Terminate is Shutdown.
-func (d *Daemon) Terminate() { d.post(d.terminate) }
+func (d *Daemon) Terminate() {
+	d.post(func() {
+		if d.terminationTime == 0 {
+			d.terminationTime = d.now
+			d.goroutines.Go(d.runTermination)
+		}
+	})
+}
 
-func (d *Daemon) terminate() {
-	if d.replay.isActive() { // The clients could not replay a second time.
-		d.replay.isTerminationPending = true
+// runTermination runs outside the loop, and calls terminate once the next daemon could take over.
+func (d *Daemon) runTermination() {
+	err := d.waitForReplay(func() error {
+		if !d.hasJoinTimedOut(d.terminationTime) {
+			return nil
+		}
+		d.expectsRestart = true
+		return ErrStopped
+	})
+	if err != nil {
+		d.stop(err)
 		return
 	}
+	hasLocks := false
+	_ = d.runInline(func() { hasLocks = d.hasClient((*client).hasLockState) }) // A stopped daemon has none.
+	if hasLocks && d.isRestartable {
+		d.prepareRestart()
+	}
+	d.post(d.terminate)
+}
+
+// prepareRestart gives the next daemon its whole failure_timeout, and keeps quick restarts from counting as a crash loop.
+func (d *Daemon) prepareRestart() {
+	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, d.runner.IsReplaceable)
+	d.waitForRenewal()
+}
+
+// pollUntil runs outside the loop until isDone holds, timeout has passed or the daemon stops.
+func (d *Daemon) pollUntil(timeout time.Duration, isDone func() bool) {
+	for deadline := time.Now().Add(timeout); !isDone() && d.ctx.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+}
+
+func (d *Daemon) hasClient(isSelected func(*client) bool) bool {
+	for client := range d.clients {
+		if isSelected(client) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *Daemon) terminate() {
 	if d.drain.releaseDeadline != 0 {
 		return
 	}

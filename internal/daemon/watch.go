@@ -44,8 +44,12 @@ func (d *Daemon) notifyWatchers(event wire.MembershipEvent) {
 	d.pastEvents = append(d.pastEvents[max(0, len(d.pastEvents)+1-maxPastEventCount):], event)
 	payload := codec.EncodeJSON(&event)
 	for client := range d.clients {
-		if client.isWatching {
-			client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload})
+		send := func() { client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload}) }
+		switch {
+		case client.isWatching && client.hasRequestedFence && d.engine != nil:
+			d.awaitPeerViews(send)
+		case client.isWatching:
+			send()
 		}
 	}
 }

@@ -1,0 +1,31 @@
+package runner
+
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
+)
+
+// RenewLease asks for a lease at once.
+func (r *Runner) RenewLease() { r.step((*membership.Machine).RenewLease) }
+
+// IsReplaceable reports whether the node's next daemon could join as a successor now.
+func (r *Runner) IsReplaceable() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.IsReplaceable()
+}
+
+// GetMaxFailureTimeout returns the longest failure timeout of any member.
+func (r *Runner) GetMaxFailureTimeout() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.GetMaxFailureTimeout()
+}
+
+// GetLeaseDuration returns the time from the sending of a renewal to the end of its lease.
+func (r *Runner) GetLeaseDuration() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.GetLeaseDuration()
+}
