@@ -34,6 +34,8 @@ type mountState struct {
 	mounts             map[*mount]struct{}
 	endedMountCounters mountlink.Status
 	killedMountCount   uint64
+	// inheritedDevices is also used outside the loop.
+	inheritedDevices inheritedDevices
 }
 
 // mount is one `loftlock mount`. Its fields are guarded by Daemon.mutex.
@@ -81,6 +83,7 @@ type mountSession struct {
 
 func (d *Daemon) listenForMounts() error {
 	d.mounts = map[*mount]struct{}{}
+	d.inheritedDevices.load(d.config.Socket.Path)
 	return d.listenOnSocket(d.config.Socket.Path+mountlink.SocketSuffix, func(descriptor int) {
 		if err := d.acceptMount(descriptor); err != nil {
 			d.logger.Warn("cannot accept a mount", "error", err)
@@ -184,8 +187,10 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 	case message.Device != nil && m.device == nil:
 		var err error
 		m.Device = *message.Device
-		m.device, err = receiveMountDevice(m.daemon.ctx, link)
-		return err
+		if m.device, err = receiveMountDevice(m.daemon.ctx, link); err != nil {
+			return err
+		}
+		return m.daemon.recordDevices()
 	case message.HasSuccessor && m.device != nil:
 		return m.setSuccessor(link)
 	case message.NeedsDirective:

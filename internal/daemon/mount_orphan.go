@@ -75,6 +75,9 @@ func (m *mount) releaseUnclaimedLocks() {
 	}
 	if len(m.sessions) == 0 {
 		delete(m.daemon.mounts, m)
+		if m.device != nil {
+			_ = m.daemon.recordDevices() // A device that stays recorded can only delay a proof.
+		}
 	}
 }
 

@@ -39,11 +39,12 @@ func (d *Daemon) checkExitedMounts() error {
 }
 
 // listStoppedIncarnations implements membership.Config.ListStoppedIncarnations. After the exit of a mount it delays the
-// proof, which then only replaces a fence that has not succeeded. It gives none while a change may be in progress.
+// proof, which then only replaces a fence that has not succeeded. It gives none while a change may be in progress
+// or a process has a file of the mount open.
 func (d *Daemon) listStoppedIncarnations() []uint64 {
 	stopped := d.registry.ListStoppedIncarnations()
-	if time.Since(d.startTime) < exitedMountDelayFactor*d.config.FailureTimeout && d.registry.HasExitedMount() ||
-		d.checkExitedMounts() != nil {
+	if len(stopped) > 0 && d.registry.HasExitedMount() && (d.checkExitedMounts() != nil ||
+		time.Since(d.startTime) < exitedMountDelayFactor*d.config.FailureTimeout || !d.areInheritedDevicesUnused()) {
 		return nil
 	}
 	return stopped

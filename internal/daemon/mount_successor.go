@@ -48,8 +48,9 @@ func (m *mount) recordSuccessor(successor registry.Peer, pid int32, link *mountl
 	d := m.daemon
 	process, _ := successor.Identify(pid)
 	ancestors, tokens := listAncestors(pid), map[int]uint64{}
+	var predecessor registry.Process
 	if d.runInline(func() {
-		m.process = process
+		predecessor, m.process = m.process, process
 		for _, session := range m.sessions {
 			if session.registration == registered {
 				session.process, session.ancestors, tokens[session.registrySlot] = process, ancestors, session.token
@@ -61,10 +62,7 @@ func (m *mount) recordSuccessor(successor registry.Peer, pid int32, link *mountl
 	}) != nil {
 		return nil //nolint:nilerr // The mount sees the end of the link.
 	}
-	for slot, token := range tokens {
-		if err := d.registry.ReplaceMount(slot, process, token); err != nil {
-			return err
-		}
-	}
-	return link.Send(mountlink.Directive{IsSuccessorRecorded: true})
+	return d.registry.HandOverMount(tokens, predecessor, process, func() error {
+		return link.Send(mountlink.Directive{IsSuccessorRecorded: true})
+	})
 }

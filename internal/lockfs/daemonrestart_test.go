@@ -194,3 +194,19 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestHolderOutlivesMountAndDaemon(t *testing.T) {
+	t.Parallel()
+	const failureTimeout = 3 * time.Second
+	f := newFixture(t, localcluster.Options{FailureTimeout: failureTimeout})
+	_, stopHolder := f.startHolder(f.mounts[2].getPath("lock"))
+	runInContender := f.startInterpreter(f.mounts[0].mountpoint)
+	f.check(errors.Join(runInContender(`open_file("lock")`), f.cluster.SetFenceFault(3, localcluster.FenceFails), f.cluster.KillNode(3)))
+	f.killMount(f.mounts[2])
+	f.check(f.cluster.StartNode(3))
+	contender := startOperation(func() error { return runInContender(`fcntl.flock(files["lock"], fcntl.LOCK_EX)`) })
+	time.Sleep(3 * failureTimeout)
+	f.expectPending("flock beside the running holder", contender)
+	stopHolder()
+	f.check(f.waitForResult(contender))
+}

@@ -6,12 +6,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/moby/sys/mountinfo"
-	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 )
@@ -61,6 +57,10 @@ func (h *handoverListener) checkSuccessor(successor handoverSocket) error {
 	if err == nil && (message.Settings == nil || *message.Settings != h.settings) {
 		return fmt.Errorf("it has the settings %+v, so unmount it to change them", h.settings)
 	}
+	// Otherwise the interim process of an earlier mount would replace this one, and then stop.
+	if message.InterimParentPID != 0 && message.InterimParentPID != os.Getpid() {
+		return errors.New("another process has replaced the one that started this interim process")
+	}
 	return err
 }
 
@@ -86,8 +86,8 @@ func (fs *fileSystem) handOverMount(successor handoverSocket) (err error) {
 	}
 	// A failure is a crash of the successor, which the daemon now handles.
 	_ = errors.Join(successor.SetDeadline(time.Time{}), successor.sendMessage(handoverMessage{}))
-	// The successor has its own record and node table. An empty table ends the watchdog.
-	_ = errors.Join(os.Remove(fs.advisory.record.file.Name()), fs.openNodes.File.Truncate(0))
+	// The successor has its own record and watchdog.
+	_ = errors.Join(os.Remove(fs.advisory.record.file.Name()), fs.armWatchdog(0, watchdogDisarmed))
 	return nil
 }
 
@@ -126,39 +126,21 @@ func (fs *fileSystem) handOverToInterim(options *Options, timeout time.Duration)
 	}
 	exited := make(chan error, 1)
 	go func() { exited <- command.Wait() }()
-	select {
-	case successor := <-fs.handover.successors:
-		return fs.handOverMount(successor)
-	case err := <-exited:
-		return fmt.Errorf("the interim process has exited: %w", err)
-	case <-time.After(connectTimeout):
-		_ = command.Process.Kill() // It may have exited.
-		return fmt.Errorf("the interim process has not connected within %v", connectTimeout)
-	}
-}
-
-// hasBindMounts reports whether any process has the file system mounted on a path other than the mountpoint.
-func (fs *fileSystem) hasBindMounts() bool {
-	directories, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
-	isSearched := map[string]bool{}
-	for _, directory := range directories {
-		namespace, _ := os.Readlink(directory + "/ns/mnt")
-		var root unix.Statx_t // A process sees only the mounts below its root directory.
-		err := unix.Statx(unix.AT_FDCWD, directory+"/root", unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &root)
-		if namespace += fmt.Sprint(root.Mnt_id, root.Ino); err != nil || isSearched[namespace] {
-			continue
-		}
-		table, err := os.Open(directory + "/mountinfo")
-		if err != nil {
-			continue // The process has exited.
-		}
-		isSearched[namespace] = true
-		mounts, _ := mountinfo.GetMountsFromReader(table, func(mount *mountinfo.Info) (isSkipped, isLast bool) {
-			return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) != fs.mountDevice || mount.Mountpoint == fs.mountpoint, false
-		})
-		if _ = table.Close(); len(mounts) > 0 {
-			return true
+	for expired := time.After(connectTimeout); ; {
+		select {
+		case successor := <-fs.handover.successors:
+			if peer, err := successor.getPeer(); err != nil || int(peer.Pid) == command.Process.Pid {
+				return fs.handOverMount(successor)
+			}
+			if fs.handOverMount(successor) == nil { // Otherwise that process reports the failure.
+				_ = command.Process.Kill() // It may have exited.
+				return nil
+			}
+		case err := <-exited:
+			return fmt.Errorf("the interim process has exited: %w", err)
+		case <-expired:
+			_ = command.Process.Kill() // It may have exited.
+			return fmt.Errorf("the interim process has not connected within %v", connectTimeout)
 		}
 	}
-	return false
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -162,4 +163,62 @@ func TestTerminationKeepsBindMounts(t *testing.T) {
 	clustertest.WaitUntil(f, "the process has exited", func() bool { return previous.command.Process.Signal(syscall.Signal(0)) != nil })
 	f.restartMount(false)
 	f.expectContent(container+"/file", "content")
+}
+
+// It is not parallel, since its namespace would keep the mounts of other tests.
+func TestTerminationKeepsMountOfOtherNamespace(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a mount namespace needs root")
+	}
+	f := newFixture(t, restartOptions)
+	previous := f.mounts[2]
+	f.writeFile(previous.getPath("file"), "content")
+	runInContainer := f.startInterpreter("/")
+	f.check(runInContainer(fmt.Sprintf(`import ctypes; assert ctypes.CDLL(None).unshare(%d) == 0`, unix.CLONE_NEWNS)))
+	f.check(previous.command.Process.Signal(syscall.SIGTERM))
+	clustertest.WaitUntil(f, "the process has exited", func() bool { return previous.command.Process.Signal(syscall.Signal(0)) != nil })
+	f.restartMount(false)
+	f.check(runInContainer(fmt.Sprintf(`assert open(%q).read() == "content"`, previous.getPath("file"))))
+	_ = runInContainer(`sys.exit()`) // It prints nothing.
+}
+
+func TestInterimProcessReplacesOnlyItsParent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	output, err := f.runCommand("mount", "--interim=100ms", f.source, f.mounts[1].mountpoint)
+	if err == nil || !strings.Contains(output, "another process has replaced") {
+		t.Errorf("the interim process of another mount returned %v: %s", err, output)
+	}
+	f.writeFile(f.mounts[1].getPath("file"), "content")
+	f.expectContent(f.mounts[0].getPath("file"), "content")
+}
+
+func TestDaemonRestartDuringHandover(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	runInHolder, runInWriter := f.startInterpreter(f.mounts[2].mountpoint), f.startInterpreter(f.mounts[2].mountpoint)
+	f.check(runInHolder(`fcntl.flock(open_file("flock"), fcntl.LOCK_EX)`))
+	// A request that waits for this lock delays the handover.
+	f.writeFile(f.source+"/blocked", "")
+	ctx, client, blocked := clustertest.NewContext(t), clustertest.Dial(t, f.cluster, 1), f.getResource(inodeFamily, "blocked", loftlock.Meta)
+	blocker, err := client.Lock(ctx, blocked, loftlock.PR)
+	f.check(err)
+	change := startOperation(func() error { return runInWriter(`os.chmod("blocked", 0o600)`) })
+	clustertest.WaitUntil(t, "chmod waits", func() bool {
+		dump, err := client.GetLocks(ctx, blocked)
+		return err == nil && len(dump.Waiting) > 0
+	})
+	restart := startOperation(func() error {
+		time.Sleep(time.Second) // The successor connects meanwhile.
+		return errors.Join(f.cluster.KillNode(3), f.cluster.RestartNode(ctx, 3), blocker.Unlock(ctx))
+	})
+	f.restartMount(false)
+	f.check(errors.Join(f.waitForResult(restart), f.waitForResult(change), runInHolder(`os.write(files["flock"], b"x")`)))
+	// The record of the successor names the new daemon, which keeps the lock.
+	status, err := f.cluster.GetNodeStatus(ctx, 3)
+	f.check(err)
+	clustertest.WaitUntil(t, "the record has the new incarnation", func() bool {
+		_, incarnation, _ := readLockRecord(listLostLockRecords(f.mounts[2].mountpoint)[0])
+		return incarnation == status.Incarnation
+	})
 }

@@ -30,7 +30,9 @@ const (
 // then sends an empty message with its descriptors for the daemon, and the mount commits with an empty message.
 type handoverMessage struct {
 	Settings *mountSettings
-	State    *mountState
+	// InterimParentPID comes with the Settings of an interim process, which may replace only its parent.
+	InterimParentPID int
+	State            *mountState
 	// Failure replaces any step, and the mount continues to serve.
 	Failure string
 }
@@ -59,9 +61,13 @@ func listenForSuccessors(mountpoint string, device uint64) (*net.UnixListener, e
 	}
 }
 
+func (s handoverSocket) getPeer() (*unix.Ucred, error) {
+	return unix.GetsockoptUcred(getDescriptor(s), unix.SOL_SOCKET, unix.SO_PEERCRED)
+}
+
 // checkPeer is necessary because every user can use an abstract address.
 func (s handoverSocket) checkPeer() error {
-	peer, err := unix.GetsockoptUcred(getDescriptor(s), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	peer, err := s.getPeer()
 	if err == nil && int(peer.Uid) != os.Geteuid() {
 		return fmt.Errorf("process %d has user ID %d: expected %d", peer.Pid, peer.Uid, os.Geteuid())
 	}

@@ -113,6 +113,7 @@ func testHolderOfLostLock(t *testing.T, isMountKilled bool) {
 	f.commandPrefix = []string{"sh", "-c", `exec "$@" 2> /dev/null`, "sh"} // The mount warns.
 	f.mounts[2] = f.startMount(3, f.mounts[2].mountpoint)
 	f.expectError("a write by the holder", os.WriteFile(f.mounts[2].getPath("output"), nil, 0o644), unix.EIO)
+	f.expectError("an open that allows mapped stores", openAndClose(f.mounts[2].getPath("unlocked"), os.O_RDWR), unix.EIO)
 	f.runScript(`cat "$3/lock"; ! touch "$3/output"`)
 	f.expectError("close", lockFile.Close(), unix.ENOTCONN)
 	f.writeFile(f.mounts[2].getPath("output"), "")

@@ -91,7 +91,7 @@ func getLostLockLocation(mountpoint string) (directory, prefix string) {
 // openLockRecords loads the records of the mountpoint, and creates that of this mount. It must run before the mount, which
 // may get the device number of a record that has no holder.
 func (fs *fileSystem) openLockRecords(incarnation uint64) (err error) {
-	fs.lostLocks.Store(new(loadLostLocks(fs.mountpoint, incarnation)))
+	fs.lostLocks.Store(new(loadLostLocks(fs.mountpoint, incarnation, fs.mountDevice)))
 	if fs.advisory.record.file, err = os.CreateTemp(getLostLockLocation(fs.mountpoint)); err != nil {
 		return err
 	}
@@ -119,7 +119,8 @@ func (fs *fileSystem) recordIncarnations() {
 }
 
 // loadLostLocks returns the records of mountpoint that have a holder and whose daemon is not currentIncarnation.
-func loadLostLocks(mountpoint string, currentIncarnation uint64) []lostLocks {
+// ownDevice is zero, or the device of the mount that this process takes over, whose locks are valid whatever a record says.
+func loadLostLocks(mountpoint string, currentIncarnation, ownDevice uint64) []lostLocks {
 	var lost, retained []lostLocks
 	directory, prefix := getLostLockLocation(mountpoint)
 	entries, _ := os.ReadDir(directory) // openLockRecords reports an unusable directory.
@@ -129,9 +130,14 @@ func loadLostLocks(mountpoint string, currentIncarnation uint64) []lostLocks {
 		if !strings.HasPrefix(entry.Name(), prefix) || unix.Lstat(path, &stat) != nil || int(stat.Uid) != os.Geteuid() {
 			continue
 		}
-		if record, incarnation, isInUse := readLockRecord(path); incarnation != currentIncarnation {
+		record, incarnation, isInUse := readLockRecord(path)
+		switch isOwn := ownDevice != 0 && record.device == ownDevice; {
+		case incarnation != currentIncarnation && !isOwn:
 			lost = append(lost, record)
-		} else if !isInUse {
+		case isInUse:
+		case isOwn: // Its process was killed during a handover.
+			_ = os.Remove(path) // The next mount tries again.
+		default:
 			retained = append(retained, record)
 		}
 	}
@@ -171,6 +177,12 @@ func (fs *fileSystem) expireLostLocks() {
 	for len(*fs.lostLocks.Load()) > 0 && sleepContext(fs.lifetime, lostLockPollInterval) == nil {
 		fs.lostLocks.Store(new(removeUnheldRecords(*fs.lostLocks.Load())))
 	}
+}
+
+// isRefusedOpen reports whether request opens a file for writing, for a process that has lost a lock. A store through a
+// mapping of that file would send no request that could be refused.
+func (fs *fileSystem) isRefusedOpen(request fusedev.Request) bool {
+	return request.IsWritableOpen() && fs.hasLostLock(request.GetCaller().Pid)
 }
 
 // hasLostLock reports whether the thread or an ancestor has a file open whose lock is lost.

@@ -203,10 +203,15 @@ type ioConnection struct {
 func (fs *fileSystem) handleIOConnection(link *linkConnection) {
 	if !fs.daemon.io.CompareAndSwap(nil, &ioConnection{link: link}) {
 		fs.daemon.io.Store(&ioConnection{link: link, resumeTime: boottime.Now()})
-		select {
-		case fs.daemon.resumed <- struct{}{}:
-		default:
-		}
+		fs.daemon.requestIncarnationUpdate()
+	}
+}
+
+// requestIncarnationUpdate wakes recordIncarnations.
+func (d *daemonLink) requestIncarnationUpdate() {
+	select {
+	case d.resumed <- struct{}{}:
+	default:
 	}
 }
 

@@ -43,6 +43,8 @@ const (
 	restoreTimeout = time.Second
 	// bindMountTimeout is how long bind mounts are served after a termination, which may be part of a restart.
 	bindMountTimeout = 10 * time.Second
+	// maxStartAttemptCount bounds the processes that may exit while this one tries to replace them.
+	maxStartAttemptCount = 5
 )
 
 // Options describes a mount.
@@ -88,6 +90,9 @@ func Serve(ctx context.Context, options Options) error {
 	lifetime, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(errLocksUnavailable)
 	fs, err := startFileSystem(ctx, lifetime, &options)
+	for attemptCount := 1; errors.Is(err, errPredecessorExited) && attemptCount < maxStartAttemptCount; attemptCount++ {
+		fs, err = startFileSystem(ctx, lifetime, &options)
+	}
 	if err != nil {
 		return err
 	}

@@ -88,6 +88,9 @@ func (fs *fileSystem) monitorSourceHealth() {
 func (fs *fileSystem) handleCountedRequest(request fusedev.Request, buffer []byte) (reply []byte) {
 	fs.monitor.activeRequestCount.Add(1)
 	defer fs.monitor.activeRequestCount.Add(-1)
+	if fs.isRefusedOpen(request) {
+		return request.EncodeFailure(unix.EIO)
+	}
 	if request.IsChange() {
 		if !fs.monitor.changes.Begin() {
 			return request.EncodeFailure(unix.EIO)

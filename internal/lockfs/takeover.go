@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"io"
 	"net"
 	"os"
 
@@ -10,11 +11,16 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
+// errPredecessorExited says that the process has ended, or has passed the mount to another one, before it has answered.
+var errPredecessorExited = errors.New("it has exited")
+
 // predecessor is the process from which this one takes a mount over.
 type predecessor struct {
 	handoverSocket
-	state       mountState
-	descriptors []int
+	// interimParentPID is zero unless this is an interim process.
+	interimParentPID int
+	state            mountState
+	descriptors      []int
 	// inheritances are those of the sessions.
 	inheritances []*loftlock.Inheritance
 }
@@ -32,7 +38,11 @@ func dialPredecessor(options *Options) *predecessor {
 		return nil
 	}
 	*options = resolved
-	return &predecessor{handoverSocket: handoverSocket{connection}}
+	previous := &predecessor{handoverSocket: handoverSocket{connection}}
+	if options.IsInterim {
+		previous.interimParentPID = os.Getppid()
+	}
+	return previous
 }
 
 func (p *predecessor) getDescriptor(index descriptorIndex) int {
@@ -51,6 +61,21 @@ func takeSocket[Socket, Result any](p *predecessor, index descriptorIndex, conve
 	return socket, err
 }
 
+func (p *predecessor) requestState(settings *mountSettings) error {
+	var message handoverMessage
+	err := p.sendMessage(handoverMessage{Settings: settings, InterimParentPID: p.interimParentPID})
+	if err == nil {
+		message, p.descriptors, err = p.receiveMessage()
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || mountlink.IsClosedError(err) {
+		return errPredecessorExited
+	}
+	if err == nil {
+		p.state = *message.State
+	}
+	return err
+}
+
 // takeOverMount begins to serve the mount of previous. After an error that process still serves it.
 func (fs *fileSystem) takeOverMount(previous *predecessor) (err error) {
 	defer previous.Close()
@@ -58,16 +83,14 @@ func (fs *fileSystem) takeOverMount(previous *predecessor) (err error) {
 	if err := previous.checkPeer(); err != nil {
 		return err
 	}
-	if err := previous.sendMessage(handoverMessage{Settings: &fs.handover.settings}); err != nil {
+	if err := previous.requestState(&fs.handover.settings); err != nil {
 		return err
 	}
-	message, descriptors, err := previous.receiveMessage()
-	if err != nil {
-		return err
-	}
-	previous.state, previous.descriptors = *message.State, descriptors
 	fs.gate.close()
 	fs.gate.tryFreeze()
+	if fs.mountDevice, err = readDevice(fs.mountpoint); err != nil {
+		return err
+	}
 	if err := fs.openLockRecords(previous.state.Incarnation); err != nil {
 		return err
 	}
@@ -171,6 +194,7 @@ func (r *tableRestorer) startServing() {
 			fs.repeatSynchronization(r.nodes[saved.ID])
 		}
 	}
+	fs.daemon.requestIncarnationUpdate() // The daemon may have restarted since the predecessor's query.
 	go fs.daemon.receiveDirectives(link)
 	_ = link.Send(mountlink.Message{NeedsDirective: true}) // It fails if that daemon has exited.
 }

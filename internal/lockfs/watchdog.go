@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,9 +19,10 @@ import (
 // The daemon drops the pages of the node table, which is descriptor 4, and then empties it. From Linux 6.9 that lets the
 // process exit, and an abort may prevent it, so the script waits for it. It also aborts if the daemon is killed meanwhile.
 const watchdogScript = `{
-	is_stuck() { grep -q '^State:.Z' "/proc/$1/status" && ! grep -q '^Threads:.1$' "/proc/$1/status"; }
+	is_stuck() { test "$(grep -Ec '^(State:.Z|Threads:.([2-9]|[0-9][0-9]))' "/proc/$1/status")" = 2; }
 	read -r connection daemon <&3 || exit 0
 	while read -r _ successor <&3; do daemon=$successor; done
+	test "$daemon" -ge 0 || exit 0
 	case $(uname -r) in [45].* | 6.[0-8].*) wait_count=0 ;; *) wait_count=60 ;; esac
 	while sleep 1; test -s /proc/self/fd/4 && grep -q '^State:.[^Z]' "/proc/$daemon/status"; do
 		is_stuck "$1" && test $((wait_count -= 1)) -lt 0 && break
@@ -29,7 +31,10 @@ const watchdogScript = `{
 	echo 1 > "/sys/fs/fuse/connections/$connection/abort" || umount -f -c -i "$2"
 } &`
 
-// armFunction sends the watchdog its parameters. It is called for each daemon, and not concurrently.
+// watchdogDisarmed replaces the daemon's PID once another process serves the connection.
+const watchdogDisarmed = -1
+
+// armFunction sends the watchdog its parameters. It is called for each daemon.
 type armFunction func(connectionNumber uint32, daemonPID int32) error
 
 // startWatchdog starts a process that lets this one exit after SIGKILL.
@@ -65,7 +70,10 @@ func startWatchdog(mountpoint string, nodeTable *os.File) (armFunction, error) {
 	if err := errors.Join(<-result, command.Run()); err != nil {
 		return nil, err
 	}
+	var mutex sync.Mutex
 	return func(connectionNumber uint32, daemonPID int32) error {
+		mutex.Lock()
+		defer mutex.Unlock()
 		lines <- fmt.Appendln(nil, connectionNumber, daemonPID)
 		return <-result
 	}, nil

@@ -116,7 +116,7 @@ func readHistory(path string, current host) (result history, err error) {
 		result.unproven = incarnations
 	}
 	if previous.Host == current {
-		result.inherited = slices.DeleteFunc(records, func(record Session) bool {
+		result.inherited = slices.DeleteFunc(resolveHandovers(records), func(record Session) bool {
 			return !record.IsMount && !record.Process.IsRunning()
 		})
 	}

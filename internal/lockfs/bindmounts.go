@@ -1,0 +1,77 @@
+package lockfs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// mountTable is the content of a mountinfo file.
+type mountTable []*mountinfo.Info
+
+// readMountTable returns an empty table if the process of processDirectory, which is in /proc, has exited.
+func readMountTable(processDirectory string) mountTable {
+	file, err := os.Open(processDirectory + "/mountinfo")
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	table, _ := mountinfo.GetMountsFromReader(file, nil) // The kernel has written it.
+	return table
+}
+
+// listParentTags returns the propagation tags of the parent of child, such as "shared:1".
+func (t mountTable) listParentTags(child *mountinfo.Info) []string {
+	if index := slices.IndexFunc(t, func(mount *mountinfo.Info) bool { return mount.ID == child.Parent }); index >= 0 {
+		return strings.Fields(t[index].Optional)
+	}
+	return nil
+}
+
+func (fs *fileSystem) isOwnFileSystem(mount *mountinfo.Info) bool {
+	return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == fs.mountDevice
+}
+
+// hasBindMounts reports whether any process has a mount of the file system that would remain after an unmount of the
+// mountpoint. An unmount propagates to the peers and slaves of the parent mount.
+func (fs *fileSystem) hasBindMounts() bool {
+	ownTable := readMountTable("/proc/self")
+	var ownIDs []int
+	var receiverTags []string
+	for _, mount := range ownTable {
+		if !fs.isOwnFileSystem(mount) || mount.Mountpoint != fs.mountpoint {
+			continue
+		}
+		ownIDs = append(ownIDs, mount.ID)
+		for _, tag := range ownTable.listParentTags(mount) {
+			if group, isShared := strings.CutPrefix(tag, "shared:"); isShared {
+				receiverTags = append(receiverTags, tag, "master:"+group)
+			}
+		}
+	}
+	isReceiverTag := func(tag string) bool { return slices.Contains(receiverTags, tag) }
+	directories, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
+	isSearched := map[string]bool{}
+	for _, directory := range directories {
+		namespace, _ := os.Readlink(directory + "/ns/mnt")
+		var root unix.Statx_t // A process sees only the mounts below its root directory.
+		err := unix.Statx(unix.AT_FDCWD, directory+"/root", unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &root)
+		if namespace += fmt.Sprint(root.Mnt_id, root.Ino); err != nil || isSearched[namespace] {
+			continue
+		}
+		table := readMountTable(directory)
+		isSearched[namespace] = len(table) > 0
+		for _, mount := range table {
+			if fs.isOwnFileSystem(mount) && !slices.Contains(ownIDs, mount.ID) &&
+				(mount.Mountpoint != fs.mountpoint || !slices.ContainsFunc(table.listParentTags(mount), isReceiverTag)) {
+				return true
+			}
+		}
+	}
+	return false
+}
