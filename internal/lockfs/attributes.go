@@ -149,6 +149,12 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 // setMetadata is SetAttr without a size. The kernel permits chmod, for example, by the owner that it has cached. So a
 // new owner ends the cached entries of other nodes, and is published like a size to those that have the file open.
 func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in *fuse.SetAttrIn, out *fuse.Attr) error {
+	if in.Valid&fuse.FATTR_MTIME != 0 { // The writeback of an earlier store would replace the time.
+		fs.writeDirtyPages(target, allPages)
+		if err := fs.writeRemotePages(from, target); err != nil {
+			return err
+		}
+	}
 	claims, dataClaim := []claim{claimMeta(target, loftlock.EX)}, claimData(target, loftlock.EX)
 	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
 		claims = append(claims, claimName(target, loftlock.EX))

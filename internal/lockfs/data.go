@@ -2,7 +2,6 @@ package lockfs
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,9 +11,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
-
-// maxCopyBytes bounds how long one copy_file_range pins its locks.
-const maxCopyBytes = 64 << 20
 
 // openData prepares the kernel's cache for opened, which is a new handle with flags, and returns its FOPEN flags. The
 // caller passes opened to closeData even after an error.
@@ -26,7 +22,11 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 	if target.cache.hasPages { // A mapping of opened could write to them.
 		required.mode = target.cache.getPageMode()
 	}
+	lastCopy := target.cache.lastCopy
 	fs.mutex.Unlock()
+	if err == nil && lastCopy != nil && opened.accessMode == unix.O_RDWR {
+		err = fs.waitForCopy(from, target, lastCopy)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -50,6 +50,7 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 func (fs *fileSystem) registerData(opened *handle) error {
 	if opened.accessMode == unix.O_RDWR {
 		opened.node.cache.readWriteCount++
+		fs.markMappable(opened.node)
 	}
 	return fs.openNodes.Add(opened.node.id)
 }
@@ -58,6 +59,9 @@ func (fs *fileSystem) registerData(opened *handle) error {
 func (fs *fileSystem) closeData(opened *handle) {
 	if opened.accessMode == unix.O_RDWR {
 		opened.node.cache.readWriteCount--
+	}
+	if opened.node.cache.readWriteCount == 0 && fs.mappableNodes[opened.node.inode] == opened.node {
+		delete(fs.mappableNodes, opened.node.inode)
 	}
 	if opened.node.handleCount == 0 {
 		opened.node.sizeBarrier.endSubscription()
@@ -70,7 +74,7 @@ func (fs *fileSystem) closeData(opened *handle) {
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	read := fs.readPages
 	if isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0; isDirect {
-		read = fs.readDirectly
+		read = fs.readIntoBuffer
 	}
 	length, err := read(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), buffer[:in.Size], int64(in.Offset))
 	return fuse.ReadResultData(buffer[:max(length, 0)]), toStatus(err)
@@ -82,10 +86,21 @@ func (fs *fileSystem) readDirectly(from caller, opened *handle, buffer []byte, o
 		fs.writeDirtyPages(target, byteRange{offset, offset + int64(len(buffer))})
 	}
 	err = fs.withLocks(from, func() (err error) {
-		length, err = opened.readAt(buffer, offset)
+		if length, err = opened.readAt(buffer, offset); length > 0 {
+			return nil // The next read reports an error.
+		}
 		return err
 	}, claimData(target, loftlock.PR))
 	return length, err
+}
+
+// readIntoBuffer is readDirectly for a program's buffer.
+func (fs *fileSystem) readIntoBuffer(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+	length, err := fs.readDirectly(from, opened, buffer, offset)
+	if err != nil {
+		return 0, err
+	}
+	return length, fs.storeReadData(from, buffer[:length], offset)
 }
 
 // Write implements fuse.RawFileSystem.
@@ -96,18 +111,6 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	}
 	length, err := write(newCaller(cancel, &in.InHeader), fs.getHandle(in.Fh), in, data)
 	return uint32(max(length, 0)), toStatus(err)
-}
-
-func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, data []byte) (length int, err error) {
-	pin, err := fs.pinForWriteback(from, opened.node)
-	if err != nil {
-		return 0, err
-	}
-	defer pin.Unpin()
-	if err := fs.waitUntilActive(from); err != nil { // A pin during a revocation does not wait for that.
-		return 0, err
-	}
-	return unix.Pwrite(opened.descriptor, data, int64(in.Offset))
 }
 
 // pinForWriteback pins the write lock of target in EX, for a change that another pin or the revocation may wait for.
@@ -307,39 +310,4 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 		out.Offset = uint64(offset)
 		return err
 	}, claimData(opened.node, loftlock.PR)))
-}
-
-// CopyFileRange implements fuse.RawFileSystem.
-func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source, destination, from := fs.getHandle(in.FhIn), fs.getHandle(in.FhOut), newCaller(cancel, &in.InHeader)
-	target := destination.node
-	target.size.beginChange()
-	fs.mutex.Lock()
-	mayBeMapped := target.cache.readWriteCount > 0
-	fs.mutex.Unlock()
-	if mayBeMapped {
-		// After the reply the kernel would discard whole pages, even dirty ones. It now reads and writes instead.
-		return 0, fuse.Status(unix.EOPNOTSUPP)
-	}
-	required := claimData(target, loftlock.EX)
-	claims := []claim{required}
-	if source.node != target {
-		claims = append(claims, claimData(source.node, loftlock.PR))
-	}
-	pins, err := fs.pinLocks(from, claims...)
-	if err != nil {
-		return 0, toStatus(err)
-	}
-	defer pins.unpinAll()
-	pin, length := pins[slices.Index(claims, required)], int(min(in.Len, maxCopyBytes))
-	changed := byteRange{int64(in.OffOut), int64(in.OffOut) + int64(length)}
-	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() (err error) {
-		if err := fs.clearSetIDBits(in.Caller, target); err != nil {
-			return err
-		}
-		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
-			new(int64(in.OffOut)), length, 0)
-		return err
-	})
-	return uint32(max(length, 0)), toStatus(err)
 }

@@ -37,14 +37,16 @@ type entryCache struct {
 	// waiterCount is the number of goroutines for which another node may wait, and which need a directory lock of
 	// the kernel.
 	waiterCount atomic.Int64
+	// pendingEntries has the pending entry of each thread. fileSystem.mutex guards it.
+	pendingEntries map[uint32]*pendingEntry
 }
 
 // cachedNames records the directory entries of one node that the kernel may have cached.
 type cachedNames struct {
-	// entries lead to the node, and expire by deadline.
+	// entries lead to the node, and expire by deadline unless there are replies.
 	entries  []cachedEntry
 	deadline time.Time
-	// replies are the cacheable replies that have not expired.
+	// replies are the cacheable replies that may not have been processed.
 	replies []entryReply
 	// cancelWait, if set, ends invalidateEntries.
 	cancelWait context.CancelFunc
@@ -60,20 +62,24 @@ type cachedEntry struct {
 	name     string
 }
 
-type entryReply struct {
-	threadID uint32
-	deadline time.Time
-}
-
 // forgetEntries is for a node that the kernel has forgotten, and so has no entry.
 func (c *cachedNames) forgetEntries() {
-	c.entries, c.replies = nil, nil
+	c.entries = nil
 	if c.cancelWait != nil {
 		c.cancelWait()
 	}
 }
 
-func (c *cachedNames) hasEntries() bool { return len(c.entries) > 0 && time.Now().Before(c.deadline) }
+func (c *cachedNames) hasEntries() bool {
+	return len(c.entries) > 0 && (len(c.replies) > 0 || time.Now().Before(c.deadline))
+}
+
+// extendDeadline covers an entry whose timeout starts now.
+func (c *cachedNames) extendDeadline(timeout time.Duration) {
+	if deadline := time.Now().Add(timeout + mountlink.CacheTimeoutMargin); deadline.After(c.deadline) {
+		c.deadline = deadline
+	}
+}
 
 func (c *cachedNames) isRestarting() bool {
 	deadline := c.restartDeadline.Load()
@@ -109,7 +115,7 @@ func (c *entryCache) prepareLookup(parent, child *node) (isCacheable bool) {
 }
 
 // cacheEntry returns how long the kernel may cache that name is child.
-// The caller has pinned the meta lock of the parent.
+// The caller has pinned the meta lock of the parent, and has counted the lookup, so that no FORGET erases the record.
 func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.Duration {
 	pin, isPinned := c.fs.tryPin(claimName(child, loftlock.PR))
 	if !isPinned {
@@ -120,14 +126,14 @@ func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.D
 	if !c.canInvalidate(child) {
 		maxTimeout = shortEntryTimeout
 	}
-	timeout, now := min(c.fs.getCacheTimeout(), maxTimeout), time.Now()
+	timeout := min(c.fs.getCacheTimeout(), maxTimeout)
 	c.fs.mutex.Lock()
 	defer c.fs.mutex.Unlock()
 	if isEntryContended(name.parent, child) {
 		return 0
 	}
 	names, added := &child.names, cachedEntry{name.parent.id, name.name}
-	if now.After(names.deadline) {
+	if !names.hasEntries() {
 		names.entries = nil
 	}
 	if !slices.Contains(names.entries, added) {
@@ -136,10 +142,8 @@ func (c *entryCache) cacheEntry(from caller, name entryName, child *node) time.D
 		}
 		names.entries = append(names.entries, added)
 	}
-	names.deadline = now.Add(maxTimeout + mountlink.CacheTimeoutMargin)
-	names.replies = append(
-		slices.DeleteFunc(names.replies, func(reply entryReply) bool { return now.After(reply.deadline) }),
-		entryReply{from.threadID, names.deadline})
+	names.extendDeadline(maxTimeout)
+	c.addPendingEntry(from, name.parent, child, maxTimeout)
 	return timeout
 }
 
@@ -175,21 +179,20 @@ func (c *entryCache) invalidateEntries(target *node) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	fs.mutex.Lock()
-	entries, replies, remainingTime := target.names.entries, target.names.replies, time.Until(target.names.deadline)
-	target.names.entries, target.names.replies, target.names.cancelWait = nil, nil, cancel
+	hasEntries, entries, replies := target.names.hasEntries(), target.names.entries, slices.Clone(target.names.replies)
+	target.names.entries, target.names.cancelWait = nil, cancel
 	isConflict := target.cache.hasRecentConflict(nameSlot)
 	// The change may still fail, and a dropped entry appears as deleted to its users.
 	isExpiry := c.canExpire.Load() && (target.isDirectory() || target.handleCount > 0)
 	fs.mutex.Unlock()
-	if len(entries) == 0 || remainingTime <= 0 {
+	if !hasEntries {
 		return
 	}
 	if isConflict && c.canInvalidate(target) {
 		go func() {
 			notify := fs.kernel.InvalidateEntry
-			if isExpiry {
+			if isExpiry && c.prepareExpiry(ctx, target, replies) {
 				notify = fs.kernel.ExpireEntry
-				c.waitForReplies(ctx, replies, fusedev.OpcodeLookup) // Each would renew the entry.
 			}
 			c.runWithDirectoryLocks(func() {
 				for _, cached := range entries {
@@ -201,7 +204,24 @@ func (c *entryCache) invalidateEntries(target *node) {
 			})
 		}()
 	}
-	_ = sleepContext(ctx, remainingTime) // Either end means that the entries are invalid.
+	if c.waitForReceivers(ctx, replies) {
+		fs.mutex.Lock()
+		remainingTime := time.Until(target.names.deadline)
+		fs.mutex.Unlock()
+		_ = sleepContext(ctx, remainingTime) // Either end means that the entries are invalid.
+	}
+}
+
+// prepareExpiry waits for the receivers of replies, each of which would renew an entry of target. It reports false if
+// the entries must be dropped instead, because a receiver may be waiting for a page.
+func (c *entryCache) prepareExpiry(ctx context.Context, target *node, replies []entryReply) (canExpire bool) {
+	if target.isDirectory() {
+		c.waitForReplies(ctx, replies, fusedev.OpcodeLookup)
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockedChangeTimeout)
+	defer cancel()
+	return c.waitForReceivers(ctx, replies)
 }
 
 // waitForReplies returns once the threads have processed the replies to their requests with opcodes. A thread

@@ -61,7 +61,7 @@ func (h *handle) readAt(buffer []byte, offset int64) (int, error) {
 			return 0, unix.EIO
 		}
 	}
-	return unix.Pread(h.descriptor, buffer, offset)
+	return readFull(h.descriptor, buffer, offset)
 }
 
 // copyProgram returns a memory file with the size bytes of program, if user may execute it.

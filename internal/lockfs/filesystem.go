@@ -79,8 +79,10 @@ type fileSystem struct {
 	// idleDescriptors holds those of them that have a descriptor.
 	idleNodes, idleDescriptors list.List
 	handles                    map[uint64]*handle
-	openNodes                  *fusedev.NodeTable
-	lastID                     uint64 // of a node or a handle
+	// mappableNodes has, by inode number, the nodes that may be mapped for writing.
+	mappableNodes map[uint64]*node
+	openNodes     *fusedev.NodeTable
+	lastID        uint64 // of a node or a handle
 }
 
 func (fs *fileSystem) String() string { return "loftlock" }

@@ -1,6 +1,8 @@
 package lockfs
 
 import (
+	"cmp"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -27,6 +29,8 @@ type handle struct {
 	threadID uint32
 	// copiedTime is set if descriptor is a copy of a program, which had that modification time.
 	copiedTime *unix.StatxTimestamp
+	// writebackStatus is the first failure to write pages of the file. fileSystem.mutex guards it.
+	writebackStatus fuse.Status
 }
 
 func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
@@ -126,7 +130,9 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	from := newCaller(cancel, &in.InHeader)
 	fs.releaseProcessLocks(from, opened.node, in.LockOwner)
 	fs.announceClose(from, opened.node, in.Fh)
-	return toStatus(err)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return cmp.Or(opened.writebackStatus, toStatus(err))
 }
 
 // Release implements fuse.RawFileSystem. The kernel sends it after the last close and unmap.
@@ -135,7 +141,6 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { fs.releas
 func (fs *fileSystem) releaseHandle(id uint64) {
 	opened := fs.getHandle(id)
 	fs.releaseAdvisoryLocks(caller{}, opened.node, func(held *advisoryLock) bool { return held.handleID == id })
-	closeDescriptor(opened.descriptor)
 	fs.mutex.Lock()
 	delete(fs.handles, id)
 	if opened.isWritable() {
@@ -144,18 +149,23 @@ func (fs *fileSystem) releaseHandle(id uint64) {
 	opened.node.handleCount--
 	fs.closeData(opened)
 	fs.mutex.Unlock()
+	closeDescriptor(opened.descriptor)
 	opened.pins.unpinAll()
 	fs.dropReference(opened.node)
 }
 
 // Fsync implements fuse.RawFileSystem.
 func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if err := fs.waitUntilActive(newCaller(cancel, &in.InHeader)); err != nil {
+	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
+	err := fs.waitUntilActive(from)
+	if err == nil {
+		err = fs.writeRemotePages(from, opened.node)
+	}
+	if err != nil {
 		return toStatus(err)
 	}
-	descriptor := fs.getHandle(in.Fh).descriptor
 	if in.FsyncFlags&syncDataOnly != 0 {
-		return toStatus(unix.Fdatasync(descriptor))
+		return toStatus(unix.Fdatasync(opened.descriptor))
 	}
-	return toStatus(unix.Fsync(descriptor))
+	return toStatus(unix.Fsync(opened.descriptor))
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ type storageLink struct {
 	fuse.RawFileSystem
 	// renameGate delays renames while it is locked, and queryGate lookups, stat and statfs.
 	renameGate, queryGate sync.RWMutex
+	badRange              atomic.Pointer[byteRange]
 }
 
 func passGate(gate *sync.RWMutex) {

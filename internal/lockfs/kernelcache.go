@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,11 @@ type kernelCache struct {
 	readWriteCount int
 	pageRequests   []*pageRequest
 	exclusion      *pageExclusion
+	// exclusionMutex is held by the owner of exclusion.
+	exclusionMutex sync.Mutex
+	lastCopy       *copyCall
+	// holeBytes bounds the space that the writeback of the pages can allocate in the source.
+	holeBytes atomic.Int64
 }
 
 func (c *kernelCache) recordConflict(index slot) {

@@ -34,6 +34,7 @@ type lookup struct {
 func (fs *fileSystem) Lookup(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
 ) fuse.Status {
+	fs.entries.observeRequest(newCaller(cancel, header))
 	if fs.source.isHiddenName(name) {
 		return fuse.EINVAL
 	}
@@ -102,10 +103,8 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	}
 	isWatched := fs.moves.watchDirectory(child, l.header.Caller)
 	// A request for the name lock would end the wait of the node whose rename this mount is following.
-	if l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&
-		fs.entries.prepareLookup(l.parent, child) {
-		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
-	}
+	isCacheable := l.header.NodeId == l.parent.id && !fs.moves.isOwnThread(l.from.threadID) &&
+		fs.entries.prepareLookup(l.parent, child)
 	if err := l.from.waitForChannel(fs.lifetime, isWatched); err != nil {
 		return err
 	}
@@ -114,7 +113,11 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	}
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
-	return fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)
+	err = fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)
+	if err == nil && isCacheable {
+		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
+	}
+	return err
 }
 
 // needsAlias reports whether the kernel must get child as a separate inode, of which it caches nothing.

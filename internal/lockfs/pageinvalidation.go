@@ -48,9 +48,11 @@ func (c *kernelCache) findExclusion(request *pageRequest) *pageExclusion {
 // cached is the range that a cached write has already copied into the page cache.
 func (fs *fileSystem) withoutPages(target *node, changed, cached byteRange, change func() error) error {
 	cache, exclusion := &target.cache, &pageExclusion{changed, make(chan struct{})}
+	cache.exclusionMutex.Lock()
+	defer cache.exclusionMutex.Unlock()
 	fs.mutex.Lock()
 	hasPages, recentReads := cache.hasPages || cached.end > 0, cache.recentReads
-	cache.exclusion, cache.recentReads = exclusion, nil // The kernel serializes the calls that change one file.
+	cache.exclusion, cache.recentReads = exclusion, nil
 	fs.mutex.Unlock()
 	defer func() {
 		fs.mutex.Lock()
@@ -199,6 +201,7 @@ func (fs *fileSystem) releaseData(target *node) {
 		isComplete = !cache.hasPages && target.lastWrite == nil && target.findBlockedChange() == nil
 		if isComplete {
 			cache.recentReads = nil
+			cache.holeBytes.Store(0)
 		}
 		fs.mutex.Unlock()
 	}

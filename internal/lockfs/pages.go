@@ -23,13 +23,18 @@ type byteRange struct{ start, end int64 }
 
 func (r byteRange) overlaps(other byteRange) bool { return r.start < other.end && other.start < r.end }
 
+// intersect returns a range whose start is not before its end if the two do not overlap.
+func (r byteRange) intersect(other byteRange) byteRange {
+	return byteRange{max(r.start, other.start), min(r.end, other.end)}
+}
+
 // pageRequest is a read into the page cache, or a write from it, that has not pinned the write lock yet. The kernel
 // keeps its pages locked until it is answered.
 type pageRequest struct {
 	byteRange
 	threadID uint32
 	write    *writeRequest // nil for a read
-	// isRepeated says that the read waits for a local call that changes the size, and may need the next grant.
+	// isRepeated says that the read waits for a local call that changes the size, or for a writeback, and may need the next grant.
 	isRepeated bool
 	// forcedPin is a pin that an invalidation gives to the request because it may wait for the pages.
 	forcedPin   *lockcache.Pin
@@ -46,12 +51,12 @@ func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offs
 		if err != nil {
 			return 0, err
 		}
-		length, err := fs.readPinnedPages(from, opened, buffer, offset)
+		length, err := fs.readPinnedPages(from, opened, buffer, offset, read.isRepeated)
 		target.cache.activeReadCount.Add(-1)
 		if errors.Is(err, errSizeChanging) && (!read.isRepeated || fs.hasChangeRequest(target)) {
 			deadline = time.Now().Add(blockedReadTimeout)
 		}
-		if !errors.Is(err, errSizeChanging) || time.Now().After(deadline) {
+		if !errors.Is(err, errSpaceUnknown) && (!errors.Is(err, errSizeChanging) || time.Now().After(deadline)) {
 			pin.Unpin()
 			return length, err
 		}
@@ -62,9 +67,12 @@ func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offs
 }
 
 // readPinnedPages returns errSizeChanging if the kernel would add zeros to a short read, up to its own size.
-func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte, offset int64, isRepeated bool) (int, error) {
 	target := opened.node
 	length, err := opened.readAt(buffer, offset)
+	if err == nil {
+		err = fs.checkSpaceForStores(opened, buffer[:length], isRepeated)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -161,7 +169,7 @@ func (fs *fileSystem) pinForPages(from caller, target *node, request *pageReques
 			continue
 		}
 		if request.forcedPin == nil && required.mode.Covers(cache.getPageMode()) && cache.findExclusion(request) == nil {
-			target.admitPageRequest(request)
+			fs.admitPageRequest(target, request)
 			return pin, nil
 		}
 		pin.Unpin()
@@ -188,18 +196,19 @@ func (fs *fileSystem) waitForPagePin(
 	return fs.waitForPin(ctx, required)
 }
 
-// admitPageRequest records that request has a pin. It needs fileSystem.mutex.
-func (n *node) admitPageRequest(request *pageRequest) {
+// admitPageRequest records that request has a pin. It needs the mutex.
+func (fs *fileSystem) admitPageRequest(target *node, request *pageRequest) {
 	if request.write != nil {
-		n.lastWrite = request.write
+		target.lastWrite = request.write
 		return
 	}
-	n.cache.hasPages, n.cache.lastPageRead = true, time.Now()
-	n.cache.pageReadCount++
-	n.cache.activeReadCount.Add(1)
-	if n.cache.readWriteCount > 0 {
-		n.cache.recentReads = append(n.cache.recentReads, request.byteRange)
-		n.cache.recentReads = n.cache.recentReads[max(len(n.cache.recentReads)-maxRecentReadCount, 0):]
+	target.cache.hasPages, target.cache.lastPageRead = true, time.Now()
+	fs.markMappable(target)
+	target.cache.pageReadCount++
+	target.cache.activeReadCount.Add(1)
+	if target.cache.readWriteCount > 0 {
+		target.cache.recentReads = append(target.cache.recentReads, request.byteRange)
+		target.cache.recentReads = target.cache.recentReads[max(len(target.cache.recentReads)-maxRecentReadCount, 0):]
 	}
 }
 
@@ -218,7 +227,7 @@ func (fs *fileSystem) forcePageRequest(target *node, request *pageRequest, mode 
 	if isPinned {
 		request.forcedPin = &pin
 		request.cancelWait()
-		target.admitPageRequest(request)
+		fs.admitPageRequest(target, request)
 	}
 	return isPinned
 }

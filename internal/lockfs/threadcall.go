@@ -42,7 +42,8 @@ func newThreadCall(from caller, opcode fusedev.Opcode, target *node) threadCall 
 
 // zeroesPages reports whether the kernel may zero cached data after the reply.
 func (c threadCall) zeroesPages() bool {
-	return c.request.Opcode == fusedev.OpcodeSetAttr || c.request.Opcode == fusedev.OpcodeFallocate
+	return c.request.Opcode == fusedev.OpcodeSetAttr || c.request.Opcode == fusedev.OpcodeFallocate ||
+		c.request.Opcode.IsCopy()
 }
 
 // ioCounters is the content of /proc/PID/io.

@@ -18,14 +18,19 @@ func (r Request) IsChange() bool {
 // IsChange reports whether every request of this type can modify the file system.
 func (o Opcode) IsChange() bool {
 	const (
-		symlink, mknod, mkdir, link             = 6, 8, 9, 13
-		setXattr, removeXattr                   = 21, 24
-		copyFileRange, tmpfile, copyFileRange64 = 47, 51, 53
+		symlink, mknod, mkdir, link    = 6, 8, 9, 13
+		setXattr, removeXattr, tmpfile = 21, 24, 51
 	)
 	switch o {
 	case OpcodeSetAttr, symlink, mknod, mkdir, OpcodeUnlink, OpcodeRmdir, OpcodeRename, link, OpcodeWrite, setXattr,
-		removeXattr, OpcodeCreate, OpcodeFallocate, OpcodeRename2, copyFileRange, tmpfile, copyFileRange64:
+		removeXattr, OpcodeCreate, OpcodeFallocate, OpcodeRename2, tmpfile:
 		return true
 	}
-	return false
+	return o.IsCopy()
+}
+
+// IsCopy reports whether the request is for copy_file_range.
+func (o Opcode) IsCopy() bool {
+	const copyFileRange, copyFileRange64 = 47, 53
+	return o == copyFileRange || o == copyFileRange64
 }

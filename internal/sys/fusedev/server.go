@@ -66,7 +66,8 @@ type Handler func(request Request, buffer []byte) (reply []byte)
 
 // Summary identifies a request that is being handled.
 type Summary struct {
-	Opcode   Opcode
+	Opcode Opcode
+	// NodeID is the destination of a copy.
 	NodeID   uint64
 	ThreadID uint32
 	// IsWriteback is set for a write of dirty pages.
@@ -221,8 +222,9 @@ func (s *Server) readRequest(buffer []byte) (Request, error) {
 func (s *Server) addRequest(request Request) {
 	s.unfinishedCount.Add(1)
 	if request.hasReply() {
-		summary := Summary{
-			request.GetOpcode(), binary.NativeEndian.Uint64(request[16:]), request.GetCaller().Pid, request.isWriteback(),
+		summary := Summary{request.GetOpcode(), request.GetNodeID(), request.GetCaller().Pid, request.isWriteback()}
+		if summary.Opcode.IsCopy() {
+			summary.NodeID = binary.NativeEndian.Uint64(request[unsafe.Offsetof(fuse.CopyFileRangeIn{}.NodeIdOut):])
 		}
 		s.mutex.Lock()
 		s.active[request.getUnique()] = activeRequest{Summary: summary}

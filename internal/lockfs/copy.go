@@ -1,0 +1,87 @@
+package lockfs
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// maxCopyBytes bounds how long one copy_file_range pins its locks.
+const maxCopyBytes = 64 << 20
+
+// copyCall is a copy_file_range. After the reply the kernel discards whole pages of the destination, even dirty ones. So
+// no handle may permit a writable mapping until the call has returned.
+type copyCall struct {
+	threadCall
+	// handled is closed just before the reply.
+	handled chan struct{}
+	// hasCopied is set before that. Only such a call discards pages, and it advances the counter afterwards.
+	hasCopied bool
+}
+
+// beginCopy returns nil if target may be mapped for writing, or if the end of the call would not be visible.
+func (fs *fileSystem) beginCopy(from caller, opcode fusedev.Opcode, target *node) *copyCall {
+	started, counters := &copyCall{threadCall: newThreadCall(from, opcode, target), handled: make(chan struct{})}, readIOCounters(from.threadID)
+	started.counter, started.count = "syscw", counters.getCount("syscw")
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target.cache.readWriteCount > 0 || counters == "" {
+		return nil
+	}
+	target.cache.lastCopy = started // The kernel serializes the calls that change one file.
+	return started
+}
+
+// waitForCopy returns once the call of last has returned.
+func (fs *fileSystem) waitForCopy(from caller, target *node, last *copyCall) error {
+	if err := from.waitForChannel(fs.lifetime, last.handled); err != nil {
+		return err
+	}
+	for hasEnded := !last.hasCopied; !hasEnded; {
+		hasEnded = fs.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return fs.lifetime.Err() != nil })
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target.cache.lastCopy == last {
+		target.cache.lastCopy = nil
+	}
+	return nil
+}
+
+// CopyFileRange implements fuse.RawFileSystem.
+func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	source, destination, from := fs.getHandle(in.FhIn), fs.getHandle(in.FhOut), newCaller(cancel, &in.InHeader)
+	target := destination.node
+	target.size.beginChange()
+	started := fs.beginCopy(from, fusedev.Opcode(in.Opcode), target)
+	if started == nil {
+		return 0, fuse.Status(unix.EOPNOTSUPP) // The kernel now reads and writes instead.
+	}
+	defer close(started.handled)
+	required := claimData(target, loftlock.EX)
+	claims := []claim{required}
+	if source.node != target {
+		claims = append(claims, claimData(source.node, loftlock.PR))
+	}
+	pins, err := fs.pinLocks(from, claims...)
+	if err != nil {
+		return 0, toStatus(err)
+	}
+	defer pins.unpinAll()
+	pin, length := pins[slices.Index(claims, required)], int(min(in.Len, maxCopyBytes))
+	changed := byteRange{int64(in.OffOut), int64(in.OffOut) + int64(length)}
+	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() (err error) {
+		if err := fs.clearSetIDBits(in.Caller, target); err != nil {
+			return err
+		}
+		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
+			new(int64(in.OffOut)), length, 0)
+		return err
+	})
+	started.hasCopied = err == nil && length > 0
+	return uint32(max(length, 0)), toStatus(err)
+}

@@ -1,0 +1,129 @@
+package lockfs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+)
+
+// The kernel starts the timeout of an entry when the receiver of a lookup's reply has applied the attributes. If the size
+// or the modification time is new, that thread first drops the file's pages, and so can wait for a cluster lock. Until
+// then it also undoes an expiry. So an entry's deadline counts from the time at which its receiver is seen to be done.
+
+// receiverPollInterval separates the checks of a thread that has not processed its reply.
+const receiverPollInterval = 2 * time.Millisecond
+
+// entryReply is a reply about a name, which the thread may not have processed yet.
+type entryReply struct {
+	threadID uint32
+	// pending is set if the reply lets the kernel cache an entry.
+	pending *pendingEntry
+}
+
+// pendingEntry is an entry whose timeout may not have started.
+type pendingEntry struct {
+	request fusedev.Summary
+	child   *node
+	timeout time.Duration
+	// timer starts watchReceiver, which the thread's next lookup usually makes unnecessary.
+	timer *time.Timer
+	// processed is closed under fileSystem.mutex.
+	processed chan struct{}
+}
+
+func (p *pendingEntry) isProcessed() bool {
+	select {
+	case <-p.processed:
+		return true
+	default:
+		return false
+	}
+}
+
+// addPendingEntry precedes the reply that lets from cache child in parent for timeout. It needs the mutex.
+func (c *entryCache) addPendingEntry(from caller, parent, child *node, timeout time.Duration) {
+	pending := &pendingEntry{
+		request: fusedev.Summary{Opcode: fusedev.OpcodeLookup, NodeID: parent.id, ThreadID: from.threadID},
+		child:   child, timeout: timeout, processed: make(chan struct{}),
+	}
+	pending.timer = time.AfterFunc(mountlink.CacheTimeoutMargin, func() { c.watchReceiver(pending) })
+	child.names.replies = append(child.names.replies, entryReply{from.threadID, pending})
+	if c.pendingEntries == nil {
+		c.pendingEntries = map[uint32]*pendingEntry{}
+	}
+	if from.threadID != 0 { // Threads outside this PID namespace cannot be told apart.
+		c.pendingEntries[from.threadID] = pending
+	}
+}
+
+// observeRequest notes that from has sent another lookup, and so has processed the reply to its previous one.
+func (c *entryCache) observeRequest(from caller) {
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
+	if pending := c.pendingEntries[from.threadID]; pending != nil {
+		c.startTimeout(pending)
+	}
+}
+
+// startTimeout follows the kernel's start of the timeout of pending. It needs the mutex.
+func (c *entryCache) startTimeout(pending *pendingEntry) {
+	if pending.isProcessed() {
+		return
+	}
+	close(pending.processed)
+	pending.timer.Stop()
+	if c.pendingEntries[pending.request.ThreadID] == pending {
+		delete(c.pendingEntries, pending.request.ThreadID)
+	}
+	names := &pending.child.names
+	names.replies = slices.DeleteFunc(names.replies, func(reply entryReply) bool { return reply.pending == pending })
+	names.extendDeadline(pending.timeout)
+}
+
+// watchReceiver calls startTimeout once the thread has processed its reply.
+func (c *entryCache) watchReceiver(pending *pendingEntry) {
+	fs, threadID := c.fs, pending.request.ThreadID
+	_, startUserTicks, startSystemTicks := readThreadTimes(threadID)
+	for busyTime := time.Now(); !pending.isProcessed() && fs.lifetime.Err() == nil; time.Sleep(receiverPollInterval) {
+		// The thread waits for the reply itself, or may wait for a page.
+		isWaiting := len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == pending.request })) > 0
+		hasDataRequests := fs.countDataRequests(pending.child) > 0
+		fs.mutex.Lock()
+		hasPages := pending.child.cache.hasPages
+		fs.mutex.Unlock()
+		state, userTicks, systemTicks := readThreadTimes(threadID)
+		ticks := userTicks - startUserTicks
+		if !hasPages { // Dropping them takes any amount of system time.
+			ticks += systemTicks - startSystemTicks
+		}
+		isBlocked := state == "D" || threadID == 0
+		if isWaiting || isBlocked && hasDataRequests || state == "R" && ticks < callEndTicks {
+			busyTime = time.Now()
+		} else if !isBlocked || !hasPages || time.Since(busyTime) > blockedCallTimeout {
+			break
+		}
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	c.startTimeout(pending)
+}
+
+// waitForReceivers reports whether replies, which are pending entries, have been processed before ctx has ended.
+func (c *entryCache) waitForReceivers(ctx context.Context, replies []entryReply) (areProcessed bool) {
+	for _, reply := range replies {
+		if reply.pending.timer.Stop() {
+			go c.watchReceiver(reply.pending)
+		}
+	}
+	for _, reply := range replies {
+		select {
+		case <-reply.pending.processed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}

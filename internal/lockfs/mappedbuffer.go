@@ -1,0 +1,143 @@
+package lockfs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// A direct read pins the pages of its buffer before its request, and fills them with the reply. If they belong to a
+// shared mapping on this mount, any invalidation in between detaches them from their file, and the data is lost. The
+// kernel also invalidates by itself, as for each mmap. So the mount writes the data to the mapped file before the reply.
+
+// fileMapping is a writable shared mapping of a file on this mount.
+type fileMapping struct {
+	addresses byteRange
+	offset    int64
+	inode     uint64
+}
+
+// markMappable notes that the kernel has pages of target, which a handle may permit to map for writing. It needs the
+// mutex.
+func (fs *fileSystem) markMappable(target *node) {
+	if target.cache.hasPages && target.cache.readWriteCount > 0 {
+		if fs.mappableNodes == nil {
+			fs.mappableNodes = map[uint64]*node{}
+		}
+		fs.mappableNodes[target.inode] = target
+	}
+}
+
+// storeReadData writes data, which from has read at offset, to the files whose mappings are its buffers. The caller has
+// no pin.
+func (fs *fileSystem) storeReadData(from caller, data []byte, offset int64) error {
+	fs.mutex.Lock()
+	mayBeMapped := len(fs.mappableNodes) > 0
+	fs.mutex.Unlock()
+	if !mayBeMapped || len(data) == 0 {
+		return nil
+	}
+	parts := findReadBuffers(from.threadID, byteRange{offset, offset + int64(len(data))})
+	if !slices.ContainsFunc(parts, func(part bufferPart) bool { return !isAnonymousMemory(from.threadID, part.addresses) }) {
+		return nil
+	}
+	for _, mapping := range fs.listWritableMappings(from.threadID) {
+		for _, part := range parts {
+			stored := part.addresses.intersect(mapping.addresses)
+			if stored.start >= stored.end {
+				continue
+			}
+			storedData := data[part.dataIndex+stored.start-part.addresses.start:][:stored.end-stored.start]
+			if err := fs.storeData(from, mapping.inode, storedData, mapping.offset+stored.start-mapping.addresses.start); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isAnonymousMemory spares most reads the list of all mappings. It reports false if it cannot tell.
+func isAnonymousMemory(threadID uint32, addresses byteRange) bool {
+	const entryBytes, presentBit, fileBit = 8, 1 << 63, 1 << 61
+	firstIndex, lastIndex := addresses.start/pageBytes, (addresses.end-1)/pageBytes
+	entries := make([]byte, (lastIndex-firstIndex+1)*entryBytes)
+	if readProcessFile(threadID, "pagemap", entries, firstIndex*entryBytes) != nil {
+		return false
+	}
+	for entry := range slices.Chunk(entries, entryBytes) {
+		if binary.NativeEndian.Uint64(entry)&(presentBit|fileBit) != presentBit {
+			return false
+		}
+	}
+	return true
+}
+
+func (fs *fileSystem) listWritableMappings(threadID uint32) (mappings []fileMapping) {
+	device := fmt.Sprintf("%02x:%02x", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
+	for line := range strings.Lines(readThreadFile(threadID, "maps")) {
+		fields := strings.Fields(line)
+		if len(fields) < 5 || fields[3] != device || fields[1][1] != 'w' || fields[1][3] != 's' {
+			continue
+		}
+		// The kernel has written these numbers.
+		var mapping fileMapping
+		_, _ = fmt.Sscanf(fields[0], "%x-%x", &mapping.addresses.start, &mapping.addresses.end)
+		mapping.offset, _ = strconv.ParseInt(fields[2], 16, 64)
+		mapping.inode, _ = strconv.ParseUint(fields[4], 10, 64)
+		mappings = append(mappings, mapping)
+	}
+	return mappings
+}
+
+// storeData has the effect of stores of data to a mapping of inode at offset. It drops their pages, so the reply fills
+// pages that belong to no file.
+func (fs *fileSystem) storeData(from caller, inode uint64, data []byte, offset int64) error {
+	target, descriptor, err := fs.referenceMappedFile(inode)
+	if target == nil {
+		return err
+	}
+	defer fs.dropReference(target)
+	defer closeDescriptor(descriptor)
+	pin, err := fs.pinLock(from, claimData(target, loftlock.EX))
+	if err != nil {
+		return err
+	}
+	defer pin.Unpin()
+	defer fs.invalidateInode(target, attributesOnly, 0)
+	return fs.withoutPages(target, byteRange{offset, offset + int64(len(data))}, byteRange{}, func() error {
+		if err := fs.waitUntilActive(from); err != nil {
+			return err
+		}
+		target.size.mutex.Lock() // It excludes a local truncation.
+		defer target.size.mutex.Unlock()
+		size, err := readSize(descriptor)
+		if err != nil {
+			return err
+		}
+		return writeFull(descriptor, data[:max(min(int64(len(data)), int64(size)-offset), 0)], offset)
+	})
+}
+
+// referenceMappedFile returns a reference to the node of inode and a new writable descriptor, or nil if it has been
+// closed.
+func (fs *fileSystem) referenceMappedFile(inode uint64) (target *node, descriptor int, err error) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target = fs.mappableNodes[inode]
+	for _, opened := range fs.handles {
+		if opened.node == target && opened.accessMode == unix.O_RDWR {
+			if descriptor, err = unix.FcntlInt(uintptr(opened.descriptor), unix.F_DUPFD_CLOEXEC, 0); err != nil {
+				break
+			}
+			fs.addReference(target)
+			return target, descriptor, nil
+		}
+	}
+	return nil, noDescriptor, err
+}

@@ -1,0 +1,64 @@
+package lockfs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// runMappedIOCheck runs a function of testdata/mapped_io.py.
+func (f *fixture) runMappedIOCheck(name string) {
+	f.Helper()
+	f.runScript(fmt.Sprintf(`python3 testdata/mapped_io.py %s %q "$@"`, name, f.source), "python3")
+}
+
+func TestMappingBesideOtherIO(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*fixture){}
+	for _, name := range []string{
+		"read_beside_stat", "read_beside_mmap", "store_beside_copy", "fsync_on_other_node", "time_after_store",
+	} {
+		tests[name] = func(f *fixture) { f.runMappedIOCheck(name) }
+	}
+	runSubtests(t, newFixture(t, localcluster.Options{}), tests)
+}
+
+// newFixtureOnFileSystem is newFixture with a new file system as the source. The first mount writes its warnings to
+// logPath.
+func newFixtureOnFileSystem(t *testing.T, fileSystemType, options string) (f *fixture, logPath string) {
+	t.Helper()
+	skipWithoutFUSE(t)
+	source, logPath := t.TempDir(), filepath.Join(t.TempDir(), "log")
+	if err := unix.Mount("source", source, fileSystemType, 0, options); err != nil {
+		t.Skipf("a mount of type %s needs root: %v", fileSystemType, err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(source, unix.MNT_DETACH) })
+	f = &fixture{TB: t, cluster: clustertest.Start(t, localcluster.Options{NodeCount: nodeCount}), source: source}
+	f.commandPrefix = []string{"sh", "-c", `exec "$@" 2> "$0"`, logPath}
+	for number := 1; number <= nodeCount; number++ {
+		f.mounts, f.commandPrefix = append(f.mounts, f.startMount(number, t.TempDir())), nil
+	}
+	return f, logPath
+}
+
+func TestMappingOnFullSource(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"load_of_large_hole", "store_to_full_source", "source_fills_after_store"} {
+		t.Run(name, func(t *testing.T) {
+			f, logPath := newFixtureOnFileSystem(t, "tmpfs", "size=2m")
+			f.runMappedIOCheck(name)
+			output, err := os.ReadFile(logPath)
+			f.check(err)
+			if hasWarning := strings.Contains(string(output), "are lost"); hasWarning != (name == "source_fills_after_store") {
+				t.Errorf("the mount's warnings are %q", output)
+			}
+		})
+	}
+}

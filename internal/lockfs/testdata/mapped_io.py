@@ -1,0 +1,184 @@
+"""Checks shared mappings beside other I/O.
+
+Usage: mapped_io.py CHECK SOURCE MOUNTPOINT MOUNTPOINT MOUNTPOINT
+"""
+
+import ctypes
+import errno
+import mmap
+import os
+import resource
+import signal
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+PAGE_BYTES = mmap.PAGESIZE
+libc = ctypes.CDLL(None, use_errno=True)
+check_name = sys.argv[1]
+source_path, path, other_path, _ = (Path(name, check_name) for name in sys.argv[2:])
+
+
+def expect_equal(subject: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        sys.exit(f"{subject} is {actual!r}: expected {expected!r}")
+
+
+def create_file(size: int, flags: int = 0) -> int:
+    descriptor = os.open(path, os.O_CREAT | os.O_TRUNC | os.O_RDWR | flags)
+    os.ftruncate(descriptor, size)
+    return descriptor
+
+
+def open_input(content: bytes, flags: int = os.O_RDWR) -> int:
+    input_path = path.with_suffix(".input")
+    input_path.write_bytes(content)
+    return os.open(input_path, flags)
+
+
+@contextmanager
+def repeat_in_child(operation: Callable[[], object]) -> Iterator[None]:
+    is_stopped = mmap.mmap(-1, 1)
+    if (process_id := os.fork()) == 0:
+        signal.alarm(120)
+        while not is_stopped[0]:
+            operation()
+        os._exit(0)
+    try:
+        yield
+    finally:
+        is_stopped[0] = 1
+        expect_equal("the child's status", os.waitpid(process_id, 0)[1], 0)
+
+
+def read_into_mapping(input_descriptor: int, content: bytes) -> None:
+    """Each call reads all of content to another unaligned position of a mapping."""
+    size, half = len(content), len(content) // 2
+    calls: list[Callable[[memoryview], int]] = [
+        lambda view: libc.read(input_descriptor, get_array(view), size),
+        lambda view: libc.pread(input_descriptor, get_array(view), size, 0),
+        lambda view: os.readv(input_descriptor, [view[:half], view[half:]]),
+        lambda view: os.preadv(input_descriptor, [view[:half], view[half:]], 0),
+    ]
+    for index, call in enumerate(calls * 2):
+        start = PAGE_BYTES + index * 512
+        descriptor = create_file(start + size)
+        pages = mmap.mmap(descriptor, 0, offset=PAGE_BYTES)
+        os.lseek(input_descriptor, 0, os.SEEK_SET)
+        with memoryview(pages) as view:
+            expect_equal("the length", call(view[start - PAGE_BYTES :]), size)
+        pages.flush()
+        is_equal = source_path.read_bytes() == bytes(start) + content
+        expect_equal(f"the equality of copy {index}", is_equal, True)
+        pages.close()
+        os.close(descriptor)
+
+
+def get_array(view: memoryview) -> object:
+    return (ctypes.c_char * len(view)).from_buffer(view)
+
+
+def check_read_beside_stat() -> None:
+    content = os.urandom(4 << 20)
+    os.close(create_file(0))
+    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
+        read_into_mapping(open_input(content), content)
+
+
+def check_read_beside_mmap() -> None:
+    """The kernel drops all pages of the file for each mmap, and does not tell the mount."""
+    content, descriptor = os.urandom(4 << 20), create_file(0)
+
+    def map_file() -> None:
+        address = libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0)
+        libc.munmap(ctypes.c_void_p(address), 1)
+        time.sleep(0.002)
+
+    libc.mmap.restype = ctypes.c_void_p
+    with repeat_in_child(map_file):
+        read_into_mapping(open_input(content), content)
+
+
+def check_local_direct_read() -> None:
+    content, input_path = os.urandom(4 << 20), source_path.with_suffix(".input")
+    input_path.write_bytes(content)
+    os.close(create_file(0))
+    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
+        read_into_mapping(os.open(input_path, os.O_RDONLY | os.O_DIRECT), content)
+
+
+def check_store_beside_copy() -> None:
+    """A copy to the rest of the first page must keep the stores to its first word."""
+    size = 1 << 20
+    copied = open_input(bytes(size), os.O_RDONLY)
+    path.write_bytes(bytes(size))
+    output = os.open(path, os.O_WRONLY)
+    with repeat_in_child(lambda: os.copy_file_range(copied, output, size, 0, 8)):
+        for index in range(150):
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 8) as page:
+                page[:] = b"%8d" % index
+                time.sleep(0.002)
+                page.flush()
+            with source_path.open("rb") as source_file:
+                expect_equal("the word", source_file.read(8), b"%8d" % index)
+            time.sleep(0.002)
+
+
+def check_fsync_on_other_node() -> None:
+    descriptor = create_file(PAGE_BYTES)
+    other_descriptor = os.open(other_path, os.O_RDONLY)
+    page = mmap.mmap(descriptor, 0)
+    for index, synchronize in enumerate((os.fsync, os.fdatasync), 1):
+        page[0] = index
+        synchronize(other_descriptor)
+        expect_equal("the source's first byte", source_path.read_bytes()[0], index)
+
+
+def check_time_after_store() -> None:
+    descriptor = create_file(PAGE_BYTES)
+    for changed in (descriptor, os.open(other_path, os.O_RDONLY)):
+        with mmap.mmap(descriptor, 0) as page:
+            page[0] += 1
+            os.utime(changed, (1000, 1000))
+        expect_equal("the modification time", other_path.stat().st_mtime, 1000)
+
+
+def get_free_bytes() -> int:
+    usage = os.statvfs(source_path.parent)
+    return usage.f_bavail * usage.f_frsize
+
+
+def check_store_to_full_source() -> None:
+    """The program has closed its descriptor, so only a signal can report the error."""
+    size = 2 * get_free_bytes()
+    if (process_id := os.fork()) == 0:
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        with mmap.mmap(create_file(size), size) as pages:
+            pages[:] = b"x" * size
+        os._exit(0)
+    status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    expect_equal("the exit status", status, -signal.SIGBUS)
+    path.unlink()
+
+
+def check_load_of_large_hole() -> None:
+    size = 4 * get_free_bytes()
+    with mmap.mmap(create_file(size), size) as pages:
+        expect_equal("the number of zeros", pages[:].count(0), size)
+    expect_equal("the allocated blocks", source_path.stat().st_blocks, 0)
+
+
+def check_source_fills_after_store() -> None:
+    """The source has space for only the first of two dirty pages."""
+    descriptor = create_file(2 * PAGE_BYTES)
+    pages = mmap.mmap(descriptor, 0)
+    pages[:] = b"x" * len(pages)
+    source_path.with_suffix(".filler").write_bytes(bytes(get_free_bytes() - PAGE_BYTES))
+    pages.close()  # It closes a duplicate of descriptor, and ignores the error.
+    result = (libc.close(descriptor), ctypes.get_errno())
+    expect_equal("the result of close", result, (-1, errno.ENOSPC))
+
+
+globals()[f"check_{check_name}"]()
