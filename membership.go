@@ -52,6 +52,7 @@ func (w *watchCursor) advance(event MembershipEvent) bool {
 // WatchMembership returns a channel that receives every later change of
 // membership, in order, also across a restart of the daemon. It is closed when ctx or the connection ends.
 // A restart also closes it if the node had not joined at the call, and no event has arrived since.
+// It is closed in place of a gap, which needs a node that has fallen behind by over 200 removals.
 func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, error) {
 	watcher := &membershipWatcher{wakeup: make(chan struct{}, 1)}
 	c.mutex.Lock()
@@ -115,7 +116,9 @@ func (c *Client) forwardMembershipEvents(
 	for {
 		var output chan<- MembershipEvent
 		var next MembershipEvent
-		if len(queue) > 0 {
+		if len(queue) > 0 && queue[0].Type == wire.MembershipIncomplete {
+			return
+		} else if len(queue) > 0 {
 			output, next = events, queue[0]
 		}
 		select {

@@ -68,7 +68,7 @@ func OnBlocking(callback func(lock *Lock, mode Mode)) Option { return Option{onB
 // may be repeated. It lasts as long as the lock.
 func OnContended(callback func(lock *Lock, mode Mode)) Option { return Option{onContended: callback} }
 
-// OnReclaim marks the lock as reclaimable: under memory pressure, callback is
+// OnReclaim marks the lock as reclaimable: under memory pressure or during a drain, callback is
 // asked to release it if it is idle. It lasts as long as the lock.
 func OnReclaim(callback func(lock *Lock)) Option { return Option{onReclaim: callback} }
 

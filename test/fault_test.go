@@ -112,7 +112,7 @@ func TestRestartWithinFailureTimeout(t *testing.T) {
 		c.waitUntil("the replayed lock is valid", holder.isLockValid)
 		next.requireWaiting(0)
 
-		holder.pause() // It cannot replay, so the next daemon has the node fenced.
+		holder.pause() // It cannot replay, so the next daemon kills it.
 		c.require(c.KillNode(victim))
 		c.require(c.StartNode(victim))
 		lock := next.waitForGrant()
@@ -120,11 +120,11 @@ func TestRestartWithinFailureTimeout(t *testing.T) {
 			t.Fatal("the lock was regranted while the earlier incarnation's client exists")
 		}
 		c.unlock(lock)
-		c.require(c.WaitForExit(c.newContext(), victim))
-		c.require(c.RestartNode(c.newContext(), victim))
+		c.require(c.WaitUntilServing(c.newContext(), victim))
 		load.waitForProgress()
 	}
-	load.check(2, 3)
+	c.requireNoFence()
+	load.check()
 }
 
 func TestMinorityPartitionIsFenced(t *testing.T) {

@@ -53,7 +53,7 @@ func TestMain(m *testing.M) {
 }
 
 // runHolder locks name in EX, prints the sequence number, and then answers each
-// line of input with the lock's validity.
+// line of input with the lock's validity. The lines "unlock" and "lock" first do that.
 func runHolder(name string) error {
 	client, err := loftlock.Dial(context.Background(), "")
 	if err != nil {
@@ -65,6 +65,15 @@ func runHolder(name string) error {
 	}
 	fmt.Println(lock.Sequence())
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+		switch input.Text() {
+		case "unlock":
+			err = lock.Unlock(context.Background())
+		case "lock":
+			lock, err = client.Lock(context.Background(), newResource(name), loftlock.EX)
+		}
+		if err != nil {
+			return err
+		}
 		fmt.Println(lock.Valid())
 	}
 	return client.Close()
@@ -111,6 +120,16 @@ func (h *holderProcess) waitForGrant() uint64 {
 func (h *holderProcess) isLockValid() bool {
 	_, err := io.WriteString(h.input, "\n")
 	return err == nil && h.readLine() == "true"
+}
+
+// runOperation makes the process "lock" or "unlock" its resource.
+func (h *holderProcess) runOperation(operation string) {
+	h.t.Helper()
+	_, err := fmt.Fprintln(h.input, operation)
+	requireNoError(h.t, err)
+	if answer := h.readLine(); answer != "true" && answer != "false" {
+		h.t.Fatalf("%s ended with %q", operation, answer)
+	}
 }
 
 func (h *holderProcess) sendSignal(signal syscall.Signal) {

@@ -297,6 +297,11 @@ func TestReplayWaitsForAStoppedClient(t *testing.T) {
 			if next.waitForGrant(); holder.isRunning() {
 				t.Fatal("the stopped holder exists at the next grant")
 			}
+			if outcome == "times out" {
+				c.unlock(neighbor)
+				c.requireNoFence()
+				return
+			}
 			c.waitUntilFenced(3)
 			receive(t, neighbor.Lost())
 		})
@@ -343,6 +348,7 @@ func TestCachedLockSurvivesARestartAndIsStillRevoked(t *testing.T) {
 	c.requireNoFence()
 }
 
+// The daemon cannot evict this client, which is its parent.
 func TestClientOfProtocolVersion2GetsItsNodeFenced(t *testing.T) {
 	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
 	hello := (&wire.Request{Type: wire.RequestHello, MinVersion: 1, MaxVersion: 2}).Append(nil)
@@ -425,11 +431,12 @@ func TestServeCheckComparesWithTheRunningDaemon(t *testing.T) {
 
 // TestReplayOfAFullNode logs how long the calls of a client wait that has as many locks as a studio's node.
 func TestReplayOfAFullNode(t *testing.T) {
-	if !*runsOverloadTests {
-		t.Skip("pass -overload to run it")
+	if clustertest.IsRaceEnabled() && !*runsOverloadTests {
+		t.Skip("pass -overload to run it with the race detector")
 	}
 	const lockCount, maxPendingCount, framesPerShot = 1_250_000, 4096, 250
-	c := startCluster(t, localcluster.Options{NodeCount: 5, MemoryCap: 1500 << 20})
+	// It is not parallel, since it would take the CPU from the tests that depend on timeouts.
+	c := &testCluster{clustertest.Start(t, localcluster.Options{NodeCount: 5, MemoryCap: 1500 << 20}), t}
 	client := c.dial(5)
 	getFrame := func(index int) loftlock.Resource {
 		return newResource(fmt.Sprintf("/shows/a/shot%d/beauty.%04d.exr", index/framesPerShot, index%framesPerShot))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -111,6 +112,23 @@ func TestStopBeforeTheJoinWaitsForTheReplay(t *testing.T) {
 			c.requireNoFence()
 		})
 	}
+}
+
+func TestDrainTimeoutStartsAfterTheReplay(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4, NodeSettings: map[int]map[string]any{4: {"failure_timeout": "20s"}}})
+	c.startJob(4, newResource("/job"), 0)
+	holder := c.startHolder(4, newResource("/held"))
+	holder.waitForGrant()
+	holder.pause()
+	c.require(c.KillNode(4))
+	c.require(c.StartNode(4))
+	c.waitUntilReplaying(4, holder.command.Process.Pid)
+	c.require(syscall.Kill(c.GetPID(4), syscall.SIGINT))
+	time.Sleep(4 * time.Second) // That exceeds drain_timeout and the time for a holder's exit.
+	c.require(holder.command.Process.Kill())
+	c.require(c.WaitForExit(c.newContext(), 4))
+	c.waitUntilMembers(1, 2, 3)
+	c.requireNoFence()
 }
 
 func TestQuickPlannedRestartsAreNoCrashLoop(t *testing.T) {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -82,4 +83,47 @@ func TestUnusableFenceDeviceIsRefusedEverywhere(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(content), "status_file", "STATUS_FILE", 1)), 0o600))
 	requireFailure(t, expected, "serve", "--check", "--config", path)
 	requireFailure(t, expected, "serve", "--config", path)
+}
+
+func TestLateSuccessorFlushesOldPagesBeforeUnfencing(t *testing.T) {
+	agent := writeScript(t, storageAgentScript)
+	accessPath, flush := filepath.Join(filepath.Dir(agent), "node-4"), filepath.Join(t.TempDir(), "sync")
+	requireNoError(t, os.Rename(writeScript(t, fmt.Sprintf(`[ -e %q ] || touch "$0.fenced"`, accessPath)), flush))
+	c := startCluster(t, localcluster.Options{
+		NodeCount: 4, FailureTimeout: shortFailureTimeout, UseProxies: true,
+		Settings:    map[string]any{"fence.device": []any{map[string]any{"agent": agent}}},
+		Environment: []string{"PATH=" + filepath.Dir(flush) + ":" + os.Getenv("PATH")},
+	})
+	target := newResource("/held")
+	holder := c.startHolder(4, target)
+	holder.waitForGrant()
+	c.require(errors.Join(c.IsolateNode(4), c.KillNode(4), c.StartNode(4)))
+	c.lock(1, target, loftlock.EX)
+	c.require(holder.command.Process.Kill())
+	c.waitUntil("the holder has exited", func() bool { return !holder.isRunning() })
+	c.require(c.Heal())
+	c.lock(4, newResource("/other"), loftlock.EX)
+	if _, err := os.Stat(flush + ".fenced"); err != nil {
+		t.Fatal("the node was unfenced without a sync:", err)
+	}
+}
+
+func TestSuccessorThatCannotUnfenceReleasesAndRestarts(t *testing.T) {
+	agent := writeScript(t, strings.Replace(storageAgentScript, `on) `, `on) [ ! -e "$0.broken" ] && `, 1))
+	c, target := startClusterWithAgent(t, agent), newResource("/held")
+	client := c.dial(4)
+	released, err := client.Lock(c.newContext(), newResource("/released"), loftlock.EX)
+	c.require(err)
+	lock := c.lock(4, target, loftlock.EX)
+	c.require(os.WriteFile(agent+".broken", nil, 0o600))
+	c.require(errors.Join(c.TerminateNode(4), c.StartNode(4)))
+	c.unlock(released)
+	for _, caller := range []*loftlock.Client{client, c.dial(4)} {
+		_, err = caller.Lock(c.newContext(), newResource("/new"), loftlock.EX)
+		requireErrorIs(t, err, loftlock.ErrUnavailable)
+	}
+	c.require(errors.Join(c.TerminateNode(4), os.Remove(agent+".broken"), c.StartNode(4)))
+	_, err = client.Lock(c.newContext(), newResource("/new"), loftlock.EX)
+	c.require(err)
+	c.requireRetained(lock, target, 1)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/command/report"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -94,9 +94,7 @@ func addFlagCompletions(command *cobra.Command, flagName string, choices ...stri
 
 // writeIndentedJSON prints value for a --json flag.
 func writeIndentedJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	return report.WriteJSON(output, value, "  ")
 }
 
 // requireArguments returns a validator for exactly the named positional arguments.

@@ -14,11 +14,14 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/logqueue"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/residency"
 )
 
 // startupJoinTimeout is how long systemd waits for the node to join. A boot must finish without a quorum too.
 const startupJoinTimeout = 10 * time.Second
+
+const errorOutputTimeout = 2 * time.Second
 
 func init() { commandConstructors = append(commandConstructors, newServeCommand) }
 
@@ -52,7 +55,11 @@ client held a lock.`,
 			if isCheck {
 				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(command.Context(), settings, logger))
 			}
-			return serveDaemon(configPath, settings, logger)
+			if err = serveDaemon(configPath, settings, logger); err != nil {
+				// The supervisor must see the exit even if a blocked standard error never takes the message.
+				time.AfterFunc(errorOutputTimeout, func() { os.Exit(1) })
+			}
+			return err
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", config.DefaultPath, "configuration `FILE`")
@@ -76,7 +83,8 @@ func protectProcess(settings *config.Config, logger *slog.Logger) {
 	}
 }
 
-func serveDaemon(configPath string, settings *config.Config, logger *slog.Logger) error {
+func serveDaemon(configPath string, settings *config.Config, blockingLogger *slog.Logger) error {
+	logger := new(logqueue.Queue).WrapLogger(blockingLogger)
 	const heapSlackPercent = 1 // of the cap
 	eventloop.DedicateProcess(int64(settings.MemoryCap) * heapSlackPercent / 100)
 	if settings.ShortTimeSlice {
@@ -91,7 +99,7 @@ func serveDaemon(configPath string, settings *config.Config, logger *slog.Logger
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 
-	node, err := daemon.Start(settings, daemon.Options{Logger: logger, IsRestartable: true})
+	node, err := daemon.Start(settings, daemon.Options{Logger: blockingLogger, IsRestartable: true})
 	if err != nil {
 		return err
 	}

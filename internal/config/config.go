@@ -211,7 +211,29 @@ func parseConfig(content string) (*Config, error) {
 		}
 		spellings[strings.ToLower(spelling)] = spelling
 	}
+	if err := checkTables(content); err != nil {
+		return nil, err
+	}
 	return config, nil
+}
+
+// checkTables checks the types of the keys that are decoded into maps, where the decoder ignores any value but a table.
+func checkTables(content string) error {
+	var values struct {
+		AddressOverrides any `toml:"address_overrides"`
+		Fence            struct{ Device []struct{ Parameters any } }
+	}
+	_, err := toml.Decode(content, &values)
+	checkTable := func(key string, value any) {
+		if _, isTable := value.(map[string]any); value != nil && !isTable {
+			err = fmt.Errorf(`%s is not a table: expected the form { KEY = "VALUE" }`, key)
+		}
+	}
+	checkTable("address_overrides", values.AddressOverrides)
+	for _, device := range values.Fence.Device {
+		checkTable("fence.device.parameters", device.Parameters)
+	}
+	return err
 }
 
 func (c *Config) resolvePaths(directory string) {

@@ -51,6 +51,12 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{nodeKeys + fenceTable + "[remastering]\nbaseline = \"hashed\"\n", `unknown key "remastering.baseline"`},
 		{nodeKeys + "NODE = 4\n" + fenceTable, "differ only in letter case"},
 		{nodeKeys, "no fence method"},
+		{nodeKeys + "address_overrides = \"a=b\"\n" + fenceTable, "address_overrides is not a table"},
+		{
+			nodeKeys + "[fence]\nmethod = \"agent\"\n[[fence.device]]\nagent = \"a\"\nParameters = [\"outlet=7\"]\n" +
+				"[[fence.device]]\nagent = \"b\"\nParameters = {outlet = \"7\"}\n",
+			"fence.device.parameters is not a table",
+		},
 		{nodeKeys + "[fence]\nmethod = \"agent\"\n", "at least one device"},
 		{"address = \"a\"\n" + fenceTable, "node is not set"},
 		{"node = -1\n", `"node"`},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -22,6 +23,8 @@ const (
 	maxQueuedDumpCount  = 256
 	// maxSmallAnswerLength is the longest answer that is no larger than its refusal would be.
 	maxSmallAnswerLength = 256
+	// An answer that is larger than the buffers' limit may raise the usage to answerUsagePercent of the cap.
+	answerUsagePercent = 93
 	// adminCallBytes is the memory of a call without its request: mostly the stack of its goroutine.
 	adminCallBytes = 8 << 10
 	// adminWaitTimeout bounds the time for which a call that lacks memory delays its client's later requests.
@@ -68,12 +71,29 @@ func (a adminCall) releaseCharge() {
 	a.client.daemon.buffers.adminBytes -= a.chargedBytes
 }
 
-// canSendAnswer reports whether the buffers or the client's socket have capacity for length bytes.
-func (c *client) canSendAnswer(length int) bool {
+// checkAnswerLength returns an error unless the client's socket or the buffers have capacity for length bytes.
+// A client that has yet to read earlier output gets only half of the buffers, so that it cannot block the others.
+func (c *client) checkAnswerLength(length int) error {
 	d := c.daemon
-	return length <= maxSmallAnswerLength || c.connection == nil ||
-		d.loop.GetBufferBytes() <= d.buffers.limits.socketBytes ||
-		length <= eventloop.SendCapacity && c.connection.HasSendCapacity()
+	if length <= maxSmallAnswerLength || c.connection == nil || length <= eventloop.SendCapacity && c.connection.HasSendCapacity() {
+		return nil
+	}
+	usedBytes, limitBytes := d.loop.GetBufferBytes(), d.buffers.limits.socketBytes
+	isFull := c.connection.IsBlocked() && usedBytes+int64(length) > limitBytes/2
+	if isFull || usedBytes > limitBytes {
+		// One answer may exceed the limit, so the largest output does not count against another client.
+		if largest, largestBytes, totalBytes := d.findLargestOutput(); largest != nil && (isFull || totalBytes-largestBytes > limitBytes) {
+			return fmt.Errorf("unread replies fill the daemon's buffers, most of them for process %d: try again", largest.pid)
+		}
+	}
+	// A buffer that grows is copied.
+	addedBytes := int64(length + c.connection.GetOutputLength())
+	if addedBytes > limitBytes && d.engine != nil &&
+		d.engine.GetLoadReport().UsedBytes+usedBytes+addedBytes > d.capBytes.Load()*answerUsagePercent/100 {
+		return fmt.Errorf("the answer has %d bytes, for which memory_cap %v of node %d has no room: ask for fewer entries",
+			length, bytesize.Size(d.capBytes.Load()), d.config.Node)
+	}
+	return nil
 }
 
 func (a adminCall) fail(status wire.Status, reason error) {
@@ -83,8 +103,8 @@ func (a adminCall) fail(status wire.Status, reason error) {
 
 // finish answers with payload, or with err if that is not nil.
 func (a adminCall) finish(payload []byte, err error) {
-	if !a.client.canSendAnswer(len(payload)) {
-		err = errors.New("unread replies fill the daemon's buffers: try again")
+	if err == nil {
+		err = a.client.checkAnswerLength(len(payload))
 	}
 	if err != nil {
 		a.fail(wire.StatusUnavailable, err)

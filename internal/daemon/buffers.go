@@ -1,11 +1,5 @@
 package daemon
 
-import (
-	"fmt"
-
-	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
-)
-
 // This file bounds the memory that other processes can make the daemon hold outside
 // the engine, and charges it to the cap. journal/buffer-limit.md has the reasons.
 
@@ -18,11 +12,6 @@ const (
 
 	// clientBytes is the Go heap that one client takes, apart from its buffers.
 	clientBytes = 1280
-	// Connections may take connectionLimitPercent of the cap, and none is accepted while
-	// the usage is above connectionUsagePercent. minConnectionCount are exempt from both.
-	connectionLimitPercent = 10
-	connectionUsagePercent = 90
-	minConnectionCount     = 32
 
 	// Above overflowUsagePercent of the cap, the client with the most unread events loses its output.
 	overflowUsagePercent = 97
@@ -118,38 +107,12 @@ func (d *Daemon) isUsageAbove(percent int64) bool {
 	return d.engine != nil && d.engine.GetLoadReport().UsedBytes > d.capBytes.Load()*percent/100
 }
 
-// checkConnectionCount returns an error if the newest client is one too many.
-func (d *Daemon) checkConnectionCount() error {
-	count, capBytes := len(d.clients), d.capBytes.Load()
-	switch {
-	case count > d.config.Socket.MaxConnections:
-		return fmt.Errorf("too many connections: socket.max_connections is %d", d.config.Socket.MaxConnections)
-	case count <= minConnectionCount:
-		return nil
-	case int64(count)*clientBytes > capBytes*connectionLimitPercent/100 || d.isUsageAbove(connectionUsagePercent):
-		return fmt.Errorf("too many connections: memory_cap %v of node %d has no memory for more than %d",
-			bytesize.Size(capBytes), d.config.Node, count-1)
-	}
-	return nil
-}
-
 // discardLargestOutput is the last resort against events that nobody asked for, such as blocking
 // notifications for a million locks of a stopped process. The client keeps its locks until it
 // closes the connection, which it does after it has read the end of file.
 func (d *Daemon) discardLargestOutput() {
-	var largest *client
-	var largestBytes, totalBytes int
-	for client := range d.clients {
-		if client.connection == nil || !client.connection.IsBlocked() {
-			continue
-		}
-		unreadBytes := client.connection.GetOutputLength() + len(client.notifications)*notificationBytes
-		totalBytes += unreadBytes
-		if unreadBytes > largestBytes {
-			largest, largestBytes = client, unreadBytes
-		}
-	}
-	if int64(totalBytes) <= d.buffers.limits.socketBytes {
+	largest, largestBytes, totalBytes := d.findLargestOutput()
+	if totalBytes <= d.buffers.limits.socketBytes {
 		return
 	}
 	d.logger.Warn("ending the connection of a client whose unread events would exceed memory_cap",
@@ -158,4 +121,19 @@ func (d *Daemon) discardLargestOutput() {
 	largest.isOutputClosed = true
 	largest.notifications = nil
 	largest.updateCharges()
+}
+
+// findLargestOutput returns the client with the most unread events, or nil, and the memory of its and of all such events.
+func (d *Daemon) findLargestOutput() (largest *client, largestBytes, totalBytes int64) {
+	for client := range d.clients {
+		if client.connection == nil || !client.connection.IsBlocked() {
+			continue
+		}
+		unreadBytes := int64(client.connection.GetOutputLength() + len(client.notifications)*notificationBytes)
+		totalBytes += unreadBytes
+		if unreadBytes > largestBytes {
+			largest, largestBytes = client, unreadBytes
+		}
+	}
+	return largest, largestBytes, totalBytes
 }

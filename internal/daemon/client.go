@@ -24,6 +24,10 @@ type client struct {
 	pid        int32
 	peer       registry.Peer
 	isOperator bool
+	// acceptedInode is that of the daemon's end of the connection.
+	acceptedInode uint32
+	// hasReservation says that the connection is one of connectionReservations.
+	hasReservation bool
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession
 
@@ -47,6 +51,10 @@ type client struct {
 	command      string
 	ancestors    []int32
 	registrySlot int
+	socket       registry.Socket
+	idleFlag     registry.IdleFlag
+	// mayBeIdle says that the client is in idleClients.
+	mayBeIdle bool
 	// token is zero if the session ends with this daemon.
 	token      uint64
 	resumption resumption
@@ -82,6 +90,8 @@ func (c *client) handleRequest(request *wire.Request) {
 		c.handleResumptionRequest(request)
 	case request.Type == wire.RequestLock && c.daemon.drain.isDraining && c.isRefusedByDrain():
 		c.refuseLockForDrain(request.ID)
+	case request.Type == wire.RequestLock && c.daemon.terminationTime != 0 && c.token == 0 && c.heldCount == 0 && c.mount == nil:
+		c.failRequest(request.ID, wire.StatusUnavailable, errStopping)
 	default:
 		c.handleOperation(request)
 	}
@@ -134,6 +144,7 @@ func (c *client) deliverEvent(event *wire.Event) {
 		}
 		c.sendEvent(event)
 	}
+	c.noteLockStateEnd()
 	if c.connection != nil && c.connection.IsBlocked() {
 		c.compactRequests() // No further burst is read from it.
 	}
@@ -190,6 +201,9 @@ func (c *client) close() {
 	c.pending = pendingRequests{}
 	c.updateCharges()
 	delete(d.clients, c)
+	if c.hasReservation {
+		d.replay.reservations.addCount(c.pid, 1)
+	}
 	if c.mount != nil {
 		delete(c.mount.sessions, c.mount.id)
 	}
@@ -214,7 +228,7 @@ func (d *Daemon) disconnectClients() {
 	d.expectsRestart = d.expectsRestart && errors.Is(cause, ErrStopped)
 	for client := range d.clients {
 		client.disconnectForStop(cause)
-		if d.isRestartable && client.registration == registered && !client.willReconnect() {
+		if d.isRestartable && client.registration == registered && !client.willReconnect() && !d.leavesLocks {
 			client.revokeSession()
 		}
 	}

@@ -101,6 +101,8 @@ type loopState struct {
 	isStopped      bool
 	// expectsRestart says that the daemon is stopping, and that the clients which can are to connect to the next one.
 	expectsRestart bool
+	// leavesLocks says that the daemon exits for a successor.
+	leavesLocks bool
 	// terminationTime is when Terminate was first called, or zero.
 	terminationTime time.Duration
 	replay          replayState
@@ -114,9 +116,11 @@ type loopState struct {
 	sessions []*client
 	// failedClients broke the protocol during an engine call, and are closed after it.
 	failedClients []*client
-	scheduler     scheduler
-	buffers       bufferAccount
-	waitTimes     waitTimes
+	// idleClients may have become idle in this iteration.
+	idleClients []*client
+	scheduler   scheduler
+	buffers     bufferAccount
+	waitTimes   waitTimes
 
 	pastEvents         []wire.MembershipEvent
 	statusRequests     []adminCall
@@ -146,7 +150,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 		done:          make(chan struct{}),
 	}
 	d.logger = d.logs.WrapLogger(cmp.Or(options.Logger, slog.Default())).With("node", settings.Node)
-	d.addCleanup(d.logs.Flush)
+	d.addCleanup(d.flushLog)
 	d.clients = make(map[*client]struct{})
 	d.scheduler = newScheduler()
 	d.listingSlots = newListingSlots()
@@ -159,7 +163,11 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 	}
 	d.logger.Info("daemon started", "name", settings.Name, "incarnation", d.incarnation, "address", settings.Address,
 		"socket", settings.Socket.Path, "memory_cap", settings.MemoryCap.String())
+	warnAboutDescriptorLimit(settings, d.logger)
 	d.startFencing()
+	if d.isRestartable {
+		d.goroutines.Go(d.repairFiles)
+	}
 	context.AfterFunc(d.ctx, func() { d.loop.Post(func() { d.isStopped = true }) })
 	go d.runLoop()
 	return d, nil
@@ -260,6 +268,16 @@ func (d *Daemon) openResources() (err error) {
 	return nil
 }
 
+// flushLog does not let a blocked log use up the time that the next daemon has.
+func (d *Daemon) flushLog() {
+	const restartTimeoutDivisor = 20
+	if d.expectsRestart {
+		d.logs.FlushWithin(d.config.FailureTimeout / restartTimeoutDivisor)
+	} else {
+		d.logs.Flush()
+	}
+}
+
 func (d *Daemon) addCleanup(cleanup func()) { d.cleanups = append(d.cleanups, cleanup) }
 
 func (d *Daemon) releaseResources() {
@@ -350,6 +368,7 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 		d.reportSuspects()
 	}
 	d.loop.Flush()
+	d.markIdleSessions()
 	deadline = min(deadline, d.scheduler.getDeadline(d.now))
 	if len(d.failedClients) > 0 {
 		deadline = 0

@@ -113,4 +113,5 @@ func (c *client) answerDeferredRequest(failure *wire.Event) {
 	c.pending.removeRequest(failure.ID, failed)
 	c.updateCharges()
 	c.sendEvent(failure)
+	c.noteLockStateEnd()
 }

@@ -6,9 +6,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+const repairInterval = 500 * time.Millisecond
 
 // LockDataDirectory creates directory if necessary, and excludes every other
 // daemon from it until the result is closed or the process exits.
@@ -28,4 +31,35 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock data_directory %s: %w", directory, err)
 	}
 	return file, nil
+}
+
+// repairFiles runs outside the loop until the daemon stops. The next daemon would take a file with a foreign change time,
+// as after chown, for a restored copy, and could then be no successor. This one knows the content, and writes it again.
+func (d *Daemon) repairFiles() {
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-time.After(repairInterval):
+			<-d.startFileRepair()
+		}
+	}
+}
+
+// startFileRepair returns a channel that is closed at its end.
+func (d *Daemon) startFileRepair() <-chan struct{} {
+	finished, registryResult := make(chan struct{}), make(chan error, 1)
+	d.updateRegistryQueue(func(queue *registryQueue) {
+		queue.removals = append(queue.removals, func() error {
+			registryResult <- d.registry.Repair()
+			return nil
+		})
+	})
+	d.goroutines.Go(func() {
+		defer close(finished)
+		if err := errors.Join(d.runner.RepairStorage(), <-registryResult); err != nil {
+			d.logger.Warn("cannot rewrite a file that another program has changed; a restart may lose the node's locks", "error", err)
+		}
+	})
+	return finished
 }

@@ -50,9 +50,13 @@ type fencingState struct {
 	monitor     fence.Monitor
 	// needsPowerCheck says that the start has skipped fence.CheckOwnPower.
 	needsPowerCheck bool
+	// refusal is the error for lock requests while a successor fails to unfence. Daemon.mutex guards it.
+	refusal error
 	// ownFenceCalls are the operators' unanswered requests to fence this node. Daemon.mutex guards it.
 	ownFenceCalls []adminCall
 }
+
+func (s *fencingState) mayHaveDirtyPages() bool { return s.hasPredecessor || len(s.replaceable) > 0 }
 
 // prepareFencing returns an error if the node could not be fenced or unfenced.
 func (d *Daemon) prepareFencing() (err error) {
@@ -76,7 +80,7 @@ func (d *Daemon) prepareFencing() (err error) {
 	if err := d.checkPredecessorStopped(); err != nil {
 		return fmt.Errorf("cannot unfence this node: %w", err)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.hasPredecessor)
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.mayHaveDirtyPages())
 }
 
 func (d *Daemon) checkOwnPower() error {
@@ -182,18 +186,25 @@ func (d *Daemon) unfenceAfterAdmission() {
 		})
 		return
 	}
-	for {
+	for startTime := time.Now(); ; {
 		err := d.unfenceAsMember(isSuccessor)
 		if err == nil {
 			d.logger.Info("unfenced")
 			d.fencing.isFenced.Store(false)
 			d.post(func() {
+				d.fencing.refusal = nil
 				d.startServing()
 				d.finishUnfencedReplay()
 			})
 			return
 		}
-		d.logger.Error("cannot unfence this node; its clients wait", "error", err)
+		d.logger.Error("cannot unfence this node; it grants no lock", "error", err)
+		if isSuccessor && time.Since(startTime) >= d.config.FailureTimeout { // Releases and a further restart must not wait.
+			d.post(func() {
+				d.fencing.refusal = fmt.Errorf("node %d cannot be unfenced, as its log shows", d.config.Node)
+				d.finishUnfencedReplay()
+			})
+		}
 		select {
 		case <-d.ctx.Done():
 			return
@@ -210,7 +221,7 @@ func (d *Daemon) unfenceAsMember(isSuccessor bool) error {
 	if isSuccessor {
 		return fence.RestoreAccess(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.waitForRenewal)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), false)
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.mayHaveDirtyPages())
 }
 
 func (d *Daemon) writeFenceMetrics(w metricWriter) {

@@ -2,15 +2,24 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
+
+// minFreeBytes holds the files that a daemon of a small cluster replaces at its start.
+const minFreeBytes = 256 << 10
 
 // CheckHost makes the checks of Start that depend on this machine, and changes nothing:
 // the key, the paths, the users, the groups and the fence configuration. If the node's daemon
@@ -23,9 +32,13 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err := settings.CheckPaths(); err != nil {
 		return err
 	}
+	if err := errors.Join(checkFreeSpace(settings.DataDirectory), checkFreeSpace(filepath.Dir(settings.Socket.Path))); err != nil {
+		return err
+	}
 	if _, err := newAccessPolicy(settings.Socket); err != nil {
 		return err
 	}
+	warnAboutDescriptorLimit(settings, logger)
 	prepared, err := fence.Prepare(ctx, settings.Fence.GetConfig(), settings.GetFenceTarget())
 	if err != nil {
 		return err
@@ -46,6 +59,10 @@ func checkRunningDaemon(ctx context.Context, settings *config.Config, key config
 		return nil //nolint:nilerr // No daemon runs.
 	}
 	defer socket.Close()
+	if version := queryClientVersion(socket); version != 0 && version < wire.ReplayVersion {
+		logger.Warn("the running daemon is too old to have a successor: stop all nodes before the upgrade")
+		return nil
+	}
 	host, _, _ := net.SplitHostPort(settings.GetListenAddress()) // CheckConfig has validated it.
 	peer, err := transport.Listen(transport.Options{
 		ClusterKey: key[:], ListenAddress: net.JoinHostPort(host, "0"), AcknowledgeTimeout: remoteAnswerTimeout, Logger: logger,
@@ -60,4 +77,32 @@ func checkRunningDaemon(ctx context.Context, settings *config.Config, key config
 			"so a restart would lose the node's locks: %w", err)
 	}
 	return conn.Close()
+}
+
+// queryClientVersion returns the protocol version that the daemon on socket chooses, or zero.
+func queryClientVersion(socket net.Conn) uint16 {
+	hello := wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion}
+	_ = socket.SetDeadline(time.Now().Add(remoteAnswerTimeout / 2)) // The read then fails too, as it does after a failed write.
+	_, _ = socket.Write(hello.Append(nil))
+	buffer := make([]byte, maxSmallAnswerLength)
+	length, _ := socket.Read(buffer)
+	var welcome wire.Event
+	if body, _, _ := wire.SplitFrame(buffer[:length], len(buffer)); body == nil || welcome.Decode(body) != nil {
+		return 0
+	}
+	return welcome.Version
+}
+
+// checkFreeSpace writes a file without a name in directory, if that exists and the caller may do so.
+func checkFreeSpace(directory string) error {
+	file, err := os.CreateTemp(directory, "check")
+	if err == nil {
+		err = os.Remove(file.Name())
+		_, writeError := file.Write(make([]byte, minFreeBytes))
+		err = errors.Join(err, writeError, file.Sync(), file.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("the daemon could not write its files in %s: %w", directory, err)
+	}
+	return nil
 }

@@ -105,6 +105,10 @@ func (c *client) addPendingRequest(request *wire.Request) {
 		c.closeWithError(fmt.Errorf("request ID %d is already in use", request.ID))
 		return
 	}
+	if refusal := c.daemon.fencing.refusal; refusal != nil && request.Replay == nil && !c.daemon.replay.isActive() {
+		c.failRequest(request.ID, wire.StatusUnavailable, refusal)
+		return
+	}
 	added := pendingRequest{arrivalTime: c.daemon.now}
 	if request.Flags&wire.FlagReportQueued != 0 {
 		added.flags |= pendingReportsQueued
@@ -138,8 +142,10 @@ func (c *client) submitRequest(request *wire.Request) {
 	if request.Type == wire.RequestLock || request.Type == wire.RequestConvert {
 		request.Flags |= wire.FlagReportQueued // A request that waits for a holder is no longer in flight.
 		c.daemon.reportActivity()
+		c.idleFlag.Clear()
 	}
 	c.daemon.engine.HandleRequest(c.session, request)
+	c.noteLockStateEnd()
 }
 
 // trackAnswer updates the pending requests, and reports whether the client has asked for event.

@@ -13,7 +13,7 @@ import (
 )
 
 // A daemon that joins as the successor of the node's previous one serves only replays, until each session in the
-// registry of that predecessor has ended its replay or its process has exited. It then has the predecessor removed,
+// registry of that predecessor has ended its replay, has exited or is evicted. It then has the predecessor removed,
 // which releases the other locks. resume.go has the part of each client.
 
 const (
@@ -48,6 +48,7 @@ type replayState struct {
 	// progressTime is when a lock was last adopted, or the replay had a cause to wait that will end.
 	progressTime time.Duration
 	sessions     []*inheritedSession
+	reservations connectionReservations
 	// isRefused says that the daemon will not join as a successor.
 	isRefused bool
 	// hasObsoleteClients says that clients of an earlier incarnation than the predecessor ran at the start.
@@ -58,8 +59,10 @@ type replayState struct {
 type inheritedSession struct {
 	registry.Session
 	// client is the connection that resumes the session, or nil.
-	client    *client
+	client *client
+	// hasExited says that no process can use the session's locks any more.
 	hasExited bool
+	isEvicted bool
 	// progressTime is when the replay was last seen to advance, with heldCount locks.
 	progressTime time.Duration
 	heldCount    int
@@ -78,11 +81,19 @@ func (s *replayState) isPending() bool { return s.isActive() || len(s.sessions) 
 
 func (s *inheritedSession) isAwaited() bool {
 	c := s.client
-	return !s.hasExited && (c == nil || c.resumption.phase != resumptionEnded || c.deferred.count > 0)
+	return !s.hasExited && (s.isEvicted || c == nil || c.resumption.phase != resumptionEnded || c.deferred.count > 0)
+}
+
+func (s *inheritedSession) markExited() {
+	if s.hasExited = true; s.client != nil && (s.isEvicted || s.client.resumption.phase != resumptionEnded) {
+		s.client.close()
+	}
 }
 
 func (d *Daemon) loadInheritedSessions() {
+	d.replay.reservations.countByPID = map[int32]int{}
 	for _, session := range d.registry.ListInheritedSessions() {
+		d.replay.reservations.addCount(max(session.Process.PID, 0), 1)
 		d.replay.sessions = append(d.replay.sessions, &inheritedSession{Session: session})
 	}
 }
@@ -118,7 +129,7 @@ func (d *Daemon) applyViewToReplay() {
 
 // refuseResumptions tells the waiting clients that their locks are lost. Their exit may be the proof that the join needs.
 func (d *Daemon) refuseResumptions() {
-	d.replay.isRefused = true
+	d.replay.isRefused, d.replay.reservations = true, connectionReservations{}
 	for _, session := range d.replay.sessions {
 		session.Token = 0
 		if c := session.client; c != nil && c.resumption.phase == resumptionRequested {
@@ -154,11 +165,13 @@ func (d *Daemon) superviseReplay() {
 			return
 		}
 		time.Sleep(replayPollInterval)
-		exited = slices.DeleteFunc(awaited, func(session *inheritedSession) bool { return session.Process.IsRunning() })
+		exited = slices.DeleteFunc(awaited, func(session *inheritedSession) bool {
+			return session.Process.IsRunning() || session.Socket.IsOpen()
+		})
 	}
 }
 
-// checkAwaitedSessions returns the sessions that are still awaited. It fails the replay if one of them has timed out.
+// checkAwaitedSessions returns the sessions whose replay or exit is still awaited, and evicts those that have timed out.
 func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*inheritedSession) {
 	for _, session := range exited {
 		if session.IsMount {
@@ -167,32 +180,45 @@ func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*in
 			}
 			continue
 		}
-		if session.hasExited = true; session.client != nil && session.client.resumption.phase != resumptionEnded {
-			session.client.close()
+		if !session.isEvicted { // Its descendants may still run.
+			session.markExited()
 		}
 	}
+	var overdue []*inheritedSession
 	for _, session := range d.replay.sessions {
 		if !session.isAwaited() {
+			continue
+		}
+		if session.isEvicted {
+			d.replay.progressTime = d.now
 			continue
 		}
 		if c := session.client; c != nil && c.heldCount > session.heldCount {
 			session.heldCount, session.progressTime, d.replay.progressTime = c.heldCount, d.now, d.now
 		}
-		if !d.isReady || session.progressTime == 0 || session.isWaitingForMaster() {
+		if !d.isReady || session.progressTime == 0 || session.isWaitingForCluster() {
 			session.progressTime = d.now
 		}
-		if d.now-session.progressTime >= d.config.FailureTimeout {
-			d.failReplay(fmt.Sprintf("process %d, a client of the previous daemon, has neither replayed its locks nor "+
-				"exited within %v", session.Process.PID, d.config.FailureTimeout))
+		switch {
+		case d.now-session.progressTime < d.config.FailureTimeout:
+			awaited = append(awaited, session)
+		case session.IsMount:
+			d.failReplay(fmt.Sprintf("process %d, a mount, has not replayed its locks within %v",
+				session.Process.PID, d.config.FailureTimeout))
+		default:
+			overdue = append(overdue, session)
 		}
-		awaited = append(awaited, session)
+	}
+	if len(overdue) > 0 {
+		d.startEviction(overdue)
 	}
 	return awaited
 }
 
-func (s *inheritedSession) isWaitingForMaster() bool {
+// isWaitingForCluster reports whether the client waits for a master, or for its record in the registry.
+func (s *inheritedSession) isWaitingForCluster() bool {
 	c := s.client
-	return c != nil && !c.isDisconnected && c.pending.count > c.resumption.ticketCount
+	return c != nil && !c.isDisconnected && (c.pending.count > c.resumption.ticketCount || c.resumption.phase == resumptionRequested)
 }
 
 // checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one
@@ -250,7 +276,7 @@ func (d *Daemon) confirmReplay() {
 
 // finishUnfencedReplay lets no client take a new lock while a fence of the node might have no effect.
 func (d *Daemon) finishUnfencedReplay() {
-	if d.replay.phase == replayAwaitingUnfencing && !d.fencing.isFenced.Load() {
+	if d.replay.phase == replayAwaitingUnfencing && (!d.fencing.isFenced.Load() || d.fencing.refusal != nil) {
 		d.finishReplay()
 	}
 }
@@ -269,6 +295,9 @@ func (d *Daemon) finishReplay() {
 	d.updateRegistryQueue(func(queue *registryQueue) {
 		queue.removals = append(queue.removals, func() error { return d.registry.RemoveInherited(finished.predecessor) })
 	})
+	if d.drain.releaseDeadline != 0 { // No client could release a lock during the replay.
+		d.drain.releaseDeadline, d.drain.progressTime = d.now+d.config.DrainTimeout, d.now
+	}
 	if d.isReady {
 		close(d.ready)
 	}
@@ -277,6 +306,7 @@ func (d *Daemon) finishReplay() {
 		if client.resumption.phase == resumptionEnded {
 			client.resumption = resumption{}
 			client.sendEvent(&wire.Event{Type: wire.EventResumed})
+			client.noteLockStateEnd()
 			heldCount += client.heldCount
 		}
 		client.openSession()

@@ -32,6 +32,8 @@ type registryQueue struct {
 	addedClients []*client
 	removals     []func() error
 	hasWriter    bool
+	// sockets belongs to the writer.
+	sockets registry.SocketFinder
 }
 
 func (c *client) requestSession() {
@@ -49,6 +51,10 @@ func (c *client) openSession() {
 		c.register()
 		return
 	}
+	if d.fencing.refusal != nil && c.resumption.phase == resumptionNone {
+		c.refuseSession(wire.StatusUnavailable, d.fencing.refusal)
+		return
+	}
 	session, err := d.engine.OpenSession(c.getDisplayPID(), c.command)
 	if err != nil {
 		c.refuseSession(wire.StatusMemoryLimit, err)
@@ -58,9 +64,13 @@ func (c *client) openSession() {
 		d.sessions = append(d.sessions, nil)
 	}
 	c.hasSession, c.session, d.sessions[session] = true, session, c
+	if c.mount == nil { // A mount needs its cache for the running jobs, and is stopped after them.
+		d.engine.AllowDrainReclaim(session)
+	}
 	d.scheduler.idleTurnCount = 0
 	c.requestTurn()
 	c.acceptResumption()
+	c.noteLockStateEnd()
 }
 
 // register requests a record for the client.
@@ -69,19 +79,23 @@ func (c *client) register() {
 	c.daemon.updateRegistryQueue(func(queue *registryQueue) { queue.addedClients = append(queue.addedClients, c) })
 }
 
-// addRecord runs outside the loop.
-func (c *client) addRecord() {
+// addRecord runs outside the loop. pendingCount further clients wait for it.
+func (c *client) addRecord(pendingCount int) {
 	d := c.daemon
 	process, command := c.peer.Identify(c.pid)
 	if displayPID := c.getDisplayPID(); displayPID != c.pid {
 		_, command = registry.IdentifyProcess(displayPID)
 	}
 	ancestors := listAncestors(c.pid)
-	addSession := d.registry.Add
-	if c.mount != nil {
-		addSession = d.registry.AddMount
+	record := registry.Session{Process: process, Token: c.token, IsMount: c.mount != nil}
+	if !record.IsMount && c.acceptedInode != 0 {
+		record.Socket = d.registryQueue.sockets.FindPeer(c.acceptedInode, c.pid, pendingCount)
 	}
-	slot, err := addSession(process, c.token)
+	slot, err := d.registry.AddSession(record)
+	var idleFlag registry.IdleFlag
+	if err == nil && !record.IsMount && c.token != 0 {
+		idleFlag = d.registry.CreateIdleFlag(slot, c.token)
+	}
 	isNeeded := false
 	_ = d.runInline(func() { // a stopped daemon grants this client nothing
 		if isNeeded = !c.isClosed; !isNeeded {
@@ -94,6 +108,7 @@ func (c *client) addRecord() {
 			return
 		}
 		c.registration, c.process, c.command, c.registrySlot = registered, process, command, slot
+		c.socket, c.idleFlag = record.Socket, idleFlag
 		if c.ancestors = ancestors; c.isRefusedByDrain() {
 			c.refuseDeferredForDrain()
 		}
@@ -138,7 +153,7 @@ func (d *Daemon) updateRegistryQueue(update func(queue *registryQueue)) {
 }
 
 // takeWork ends the writer's turn if it returns nothing.
-func (q *registryQueue) takeWork() (added *client, removals []func() error) {
+func (q *registryQueue) takeWork() (added *client, pendingCount int, removals []func() error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	removals, q.removals = q.removals, nil
@@ -147,12 +162,12 @@ func (q *registryQueue) takeWork() (added *client, removals []func() error) {
 		q.addedClients = slices.Delete(q.addedClients, 0, 1)
 	}
 	q.hasWriter = added != nil || removals != nil
-	return added, removals
+	return added, len(q.addedClients), removals
 }
 
 func (d *Daemon) writeRegistry() {
 	for {
-		added, removals := d.registryQueue.takeWork()
+		added, pendingCount, removals := d.registryQueue.takeWork()
 		if added == nil && removals == nil {
 			return
 		}
@@ -162,7 +177,7 @@ func (d *Daemon) writeRegistry() {
 			}
 		}
 		if added != nil {
-			added.addRecord()
+			added.addRecord(pendingCount)
 		}
 	}
 }

@@ -55,7 +55,10 @@ func (d *Daemon) attachClient(descriptor int) *client {
 		eventloop.CloseDescriptor(descriptor)
 	} else {
 		accepted.pid, accepted.isOperator = credentials.Pid, d.access.isOperator(descriptor, credentials)
-		accepted.peer = registry.NewPeer(credentials.Uid)
+		accepted.peer = registry.NewSocketPeer(descriptor, credentials.Uid)
+		var stat unix.Stat_t
+		_ = unix.Fstat(descriptor, &stat) // The client's socket is then unknown.
+		accepted.acceptedInode = uint32(stat.Ino)
 		accepted.connection, err = d.loop.Attach(descriptor, accepted, eventloop.ClientOptions)
 	}
 	if err != nil {
@@ -63,7 +66,7 @@ func (d *Daemon) attachClient(descriptor int) *client {
 		return nil
 	}
 	d.clients[accepted] = struct{}{}
-	if err := d.checkConnectionCount(); err != nil {
+	if err := d.checkConnectionCount(accepted); err != nil {
 		accepted.closeWithError(err)
 		return nil
 	}
@@ -139,6 +142,7 @@ func (c *client) dropNotification(handle uint32) {
 // HandleWritable implements eventloop.Handler. It sends deferred events.
 func (c *client) HandleWritable() {
 	const batchLength = 256
+	c.noteLockStateEnd()
 	c.requestTurn()
 	if c.needsLease {
 		c.needsLease = false

@@ -3,6 +3,7 @@ package daemon
 import (
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -10,8 +11,9 @@ const pollInterval = 5 * time.Millisecond
 
 // Terminate stops the daemon for a restart, and returns at once. Use Wait.
 //
-// If clients hold or await locks and all of those can resume, the daemon exits without leaving the cluster. The node is
-// then fenced unless its next daemon joins within failure_timeout. Otherwise Terminate is Shutdown.
+// If clients that can resume hold or await locks, the daemon exits without leaving the cluster, after up to drain_timeout
+// for the other clients. The node is then fenced unless its next daemon joins within failure_timeout. Otherwise, or
+// beside a mount that cannot resume, Terminate is Shutdown.
 func (d *Daemon) Terminate() {
 	d.post(func() {
 		if d.terminationTime == 0 {
@@ -34,9 +36,15 @@ func (d *Daemon) runTermination() {
 		d.stop(err)
 		return
 	}
-	hasLocks := false
-	_ = d.runInline(func() { hasLocks = d.hasClient((*client).hasLockState) }) // A stopped daemon has none.
-	if hasLocks && d.isRestartable {
+	mayLeaveLocks := false
+	d.pollUntil(d.config.DrainTimeout, func() (isDone bool) {
+		_ = d.runInline(func() { // A stopped daemon ends the poll.
+			mayLeaveLocks = d.mayLeaveLocks()
+			isDone = !mayLeaveLocks || !d.hasClient((*client).wouldLoseLocks)
+		})
+		return isDone
+	})
+	if mayLeaveLocks {
 		d.prepareRestart()
 	}
 	d.post(d.terminate)
@@ -44,6 +52,10 @@ func (d *Daemon) runTermination() {
 
 // prepareRestart gives the next daemon its whole failure_timeout, and keeps quick restarts from counting as a crash loop.
 func (d *Daemon) prepareRestart() {
+	select {
+	case <-d.startFileRepair():
+	case <-time.After(d.config.DrainTimeout): // The disk is stalled.
+	}
 	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, d.runner.IsReplaceable)
 	d.waitForRenewal()
 }
@@ -68,33 +80,37 @@ func (d *Daemon) terminate() {
 	if d.drain.releaseDeadline != 0 {
 		return
 	}
-	resumingCount := 0
+	hasLoss := false
 	for client := range d.clients {
-		if client.hasLockState() && !client.canResume() {
+		if client.wouldLoseLocks() {
+			hasLoss = true
 			d.logger.Warn("a client cannot keep its locks across a restart", "pid", client.pid, "command", client.command)
-			d.startShutdown()
-			return
-		}
-		if client.hasLockState() {
-			resumingCount++
 		}
 	}
-	d.expectsRestart = true
-	if resumingCount == 0 || d.drain.isLeaving {
+	d.leavesLocks = d.mayLeaveLocks()
+	if d.expectsRestart = d.leavesLocks || !hasLoss; !d.leavesLocks {
 		d.startShutdown()
 		return
 	}
-	d.logger.Info("exiting with the clients' locks held; the node is fenced unless its next daemon joins in time",
-		"session_count", resumingCount, "failure_timeout", d.config.FailureTimeout)
 	for client := range d.clients {
-		if !client.hasLockState() { // The next daemon need not wait for it.
+		if !client.hasLockState() || client.heldCount == 0 && !client.canResume() { // The next daemon need not wait for it.
 			client.disconnectForStop(errStopping)
 			client.close()
 		}
 	}
+	d.logger.Info("exiting with the clients' locks held; the node is fenced unless its next daemon joins in time",
+		"session_count", len(d.clients), "failure_timeout", d.config.FailureTimeout)
 	d.isStopped = true
 	d.stop(ErrStopped)
 }
+
+// mayLeaveLocks reports whether a successor would adopt a lock or a request. It can evict any client but a mount.
+func (d *Daemon) mayLeaveLocks() bool {
+	return !d.drain.isLeaving && d.hasClient(func(c *client) bool { return c.hasLockState() && c.canResume() }) &&
+		!d.hasClient(func(c *client) bool { return c.mount != nil && c.wouldLoseLocks() })
+}
+
+func (c *client) wouldLoseLocks() bool { return c.hasLockState() && !c.canResume() }
 
 // canResume is false also if only a descendant of the registered process has the connection, and for a mount whose
 // changes hang, since no process could replay its change record.
@@ -116,9 +132,10 @@ func (c *client) disconnectForStop(reason error) {
 
 // revokeSession keeps the next daemon from waiting for the client's replay.
 func (c *client) revokeSession() {
-	d, slot, process := c.daemon, c.registrySlot, c.process
+	d, slot := c.daemon, c.registrySlot
+	record := registry.Session{Process: c.process, Socket: c.socket, IsMount: c.mount != nil}
 	d.updateRegistryQueue(func(queue *registryQueue) {
-		queue.removals = append(queue.removals, func() error { return d.registry.Revoke(slot, process, c.mount != nil) })
+		queue.removals = append(queue.removals, func() error { return d.registry.Revoke(slot, record) })
 	})
 }
 

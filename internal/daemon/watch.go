@@ -32,16 +32,24 @@ func (c *client) sendPastEvents() {
 	}
 }
 
+// truncateEvents replaces the oldest of events with a marker, so that at most maxPastEventCount remain.
+func truncateEvents(events []wire.MembershipEvent) []wire.MembershipEvent {
+	for ; len(events) > maxPastEventCount; events = events[1:] {
+		events[1] = wire.MembershipEvent{Type: wire.MembershipIncomplete, Epoch: max(events[0].Epoch, events[1].Epoch)}
+	}
+	return events
+}
+
 // setPastEvents takes the changes up to the node's first view.
 func (d *Daemon) setPastEvents(events []wire.MembershipEvent) {
-	d.pastEvents = slices.Clone(events[max(0, len(events)-maxPastEventCount):])
+	d.pastEvents = truncateEvents(slices.Clone(events))
 	for client := range d.clients {
 		client.sendPastEvents()
 	}
 }
 
 func (d *Daemon) notifyWatchers(event wire.MembershipEvent) {
-	d.pastEvents = append(d.pastEvents[max(0, len(d.pastEvents)+1-maxPastEventCount):], event)
+	d.pastEvents = truncateEvents(append(d.pastEvents, event))
 	payload := codec.EncodeJSON(&event)
 	for client := range d.clients {
 		send := func() { client.sendEvent(&wire.Event{Type: wire.EventMembership, Payload: payload}) }

@@ -16,6 +16,9 @@ func (e *Engine) OpenSession(pid int32, command string) (SessionID, error) {
 // SetSessionPID replaces the process ID that listings show for a session.
 func (e *Engine) SetSessionPID(id SessionID, pid int32) { e.requester.SetSessionPID(id, pid) }
 
+// AllowDrainReclaim makes the node ask for all reclaimable locks of a session while it drains.
+func (e *Engine) AllowDrainReclaim(id SessionID) { e.requester.AllowDrainReclaim(id) }
+
 // CloseSession withdraws a client's requests and releases its locks. The session gets no further event.
 func (e *Engine) CloseSession(id SessionID) { e.requester.CloseSession(id) }
 

@@ -14,12 +14,12 @@ func (m *Machine) IsReplaceable() bool {
 	return self != nil && isReplaceable(self)
 }
 
-// GetMaxFailureTimeout returns the longest failure timeout of any member, which no lease outlasts.
+// GetMaxFailureTimeout returns the longest failure timeout of any member or predecessor, which no lease outlasts.
 func (m *Machine) GetMaxFailureTimeout() time.Duration {
 	timeout := m.config.FailureTimeout
 	if known := m.member.state; known != nil {
 		for index := range known.Members {
-			timeout = max(timeout, known.Members[index].FailureTimeout)
+			timeout = max(timeout, known.Members[index].FailureTimeout, known.Members[index].Predecessor.FailureTimeout)
 		}
 	}
 	return timeout

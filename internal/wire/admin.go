@@ -78,9 +78,12 @@ type FenceTarget struct {
 	Incarnation uint64 `json:"incarnation"`
 }
 
+// MembershipIncomplete is the type of a MembershipEvent that says that changes up to its Epoch are no longer recorded.
+const MembershipIncomplete = "incomplete"
+
 // MembershipEvent is the payload of EventMembership.
 type MembershipEvent struct {
-	// Type is "joined", "fenced", "left" or "replaced".
+	// Type is "joined", "fenced", "left", "replaced" or MembershipIncomplete.
 	Type        string `json:"type"`
 	Node        uint32 `json:"node"`
 	Name        string `json:"name"`

@@ -3,7 +3,6 @@ package top
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"strings"
@@ -58,7 +57,7 @@ func Run(ctx context.Context, options Options) error {
 		switch {
 		case err != nil:
 		case options.IsJSON:
-			err = json.NewEncoder(options.Output).Encode(next.status)
+			err = report.WriteJSON(options.Output, next.status, "")
 		default:
 			statuses.addSample(next)
 			_, err = fmt.Fprintf(options.Output, "%s\n%s\n\n",

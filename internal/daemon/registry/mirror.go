@@ -24,7 +24,9 @@ func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) err
 			return err
 		}
 	}
-	if r.mergeHistory(mirrored) {
+	inheritedCount := len(r.inherited)
+	removeIdleSessions(socketPath+idleSuffix, mirrored.predecessors, &r.history, &mirrored)
+	if hasRemoval := len(r.inherited) < inheritedCount; r.mergeHistory(mirrored) || hasRemoval {
 		if err := r.createFile(); err != nil {
 			return err
 		}
@@ -33,7 +35,7 @@ func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) err
 	if err := mirror.createFile(); err != nil {
 		return err
 	}
-	r.mirror = mirror
+	r.mirror, r.idle = mirror, createIdleFile(socketPath+idleSuffix)
 	return nil
 }
 
@@ -66,7 +68,9 @@ func (r *Registry) ListSurvivingClients() (pids []int32, incarnations []uint64) 
 		return nil, nil
 	}
 	for _, record := range running {
-		pids = append(subtractSlice(pids, []int32{record.Process.PID}), record.Process.PID)
+		for _, process := range record.listProcesses() {
+			pids = append(subtractSlice(pids, []int32{process.PID}), process.PID)
+		}
 	}
 	newest := running[len(running)-1].Incarnation
 	successorCount := max(0, slices.Index(r.mirror.predecessors, newest))

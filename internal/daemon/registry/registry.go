@@ -25,6 +25,8 @@ const (
 	fileName      = "clients"
 	formatVersion = 1
 	recordLength  = 32
+	// A slot has a session's record and that of its Socket, which earlier releases take for a free one.
+	slotLength = 2 * recordLength
 	// maxIncarnationCount bounds the starts in a row, none of which joined,
 	// after which the last member's incarnation is still covered.
 	maxIncarnationCount = 1023
@@ -56,9 +58,12 @@ type header struct {
 type Registry struct {
 	file         *os.File
 	headerLength int
-	slotCount    int
-	freeSlots    []int
-	mirror       *Registry
+	// slots has the content of the file, and written its Inode and newest WriteTime.
+	slots     []Session
+	written   fileStamp
+	freeSlots []int
+	mirror    *Registry
+	idle      *idleFile
 
 	path        string
 	host        host
@@ -109,7 +114,7 @@ func readHistory(path string, current host) (result history, err error) {
 	case previous.Host.MachineID != current.MachineID:
 	case previous.Host.BootID != current.BootID:
 		result.predecessors, result.hasRebooted = incarnations, true
-	case previous.Host == current && isOriginal(path, &previous):
+	case previous.Host == current && isOriginal(path, fileStamp{previous.Inode, previous.WriteTime}):
 		provenCount := max(0, len(incarnations)-int(previous.UnprovenCount))
 		result.predecessors, result.unproven = incarnations[:provenCount], incarnations[provenCount:]
 	default:
@@ -117,7 +122,7 @@ func readHistory(path string, current host) (result history, err error) {
 	}
 	if previous.Host == current {
 		result.inherited = slices.DeleteFunc(resolveHandovers(records), func(record Session) bool {
-			return !record.IsMount && !record.Process.IsRunning()
+			return !record.IsMount && !record.IsRunning()
 		})
 	}
 	return result, nil
@@ -125,75 +130,49 @@ func readHistory(path string, current host) (result history, err error) {
 
 // createFile writes a file with the history and without a client of this incarnation.
 func (r *Registry) createFile() error {
+	r.slots = slices.Clone(r.inherited)
+	return r.writeFile()
+}
+
+// Repair writes each file again that would pass for a copy. It must not run concurrently with Add or Remove.
+func (r *Registry) Repair() (err error) {
+	if !isOriginal(r.path, r.written) {
+		err = r.writeFile()
+	}
+	if r.mirror != nil {
+		err = errors.Join(err, r.mirror.Repair())
+	}
+	return err
+}
+
+func (r *Registry) writeFile() error {
 	next := header{Version: formatVersion, Host: r.host, InheritedCount: uint32(len(r.inherited))}
 	next.Daemon, _ = IdentifyProcess(int32(os.Getpid()))
 	next.Incarnations[0] = r.incarnation
 	provenCount := 1 + copy(next.Incarnations[1:], r.predecessors)
 	next.UnprovenCount = uint32(copy(next.Incarnations[provenCount:], r.unproven))
-	file, err := replaceFile(r.path, &next, r.inherited)
+	file, err := replaceFile(r.path, &next, r.slots)
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		file, err = overwriteFile(r.path, &next, r.slots)
+	}
 	if err != nil {
 		return fmt.Errorf("write the client registry: %w", err)
 	}
 	if r.file != nil {
 		err = r.file.Close()
 	}
-	r.file, r.headerLength, r.slotCount = file, binary.Size(&next), len(r.inherited)
+	r.file, r.headerLength, r.written = file, binary.Size(&next), fileStamp{next.Inode, next.WriteTime}
 	return err
-}
-
-// isOriginal reports whether the file at path is the one that recorded describes.
-func isOriginal(path string, recorded *header) bool {
-	var stat unix.Stat_t
-	return unix.Stat(path, &stat) == nil && stat.Ino == recorded.Inode &&
-		time.Duration(stat.Ctim.Nano()-recorded.WriteTime) <= maxWriteDelay
-}
-
-// replaceFile atomically replaces path and returns the new file.
-func replaceFile(path string, next *header, records []Session) (_ *os.File, err error) {
-	file, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if err != nil {
-			_ = file.Close()
-		}
-	}()
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
-		return nil, err
-	}
-	next.Inode = stat.Ino
-	writeContent := func() error {
-		next.WriteTime = time.Now().UnixNano()
-		content, err := binary.Append(nil, binary.LittleEndian, next)
-		for _, record := range records {
-			encoded := encodeRecord(record)
-			content = append(content, encoded[:]...)
-		}
-		if err == nil {
-			_, err = file.WriteAt(content, 0)
-		}
-		return err
-	}
-	if err := errors.Join(writeContent(), file.Sync()); err != nil {
-		return nil, err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return nil, err
-	}
-	// The rename has set the change time, possibly long after the first write.
-	return file, writeContent()
 }
 
 // Add records a session of process and returns its slot. token is zero or from NewToken.
 func (r *Registry) Add(process Process, token uint64) (slot int, err error) {
-	return r.addSession(Session{Process: process, Incarnation: r.incarnation, Token: token})
+	return r.AddSession(Session{Process: process, Token: token})
 }
 
 // AddMount is Add for a session of a mount.
 func (r *Registry) AddMount(process Process, token uint64) (slot int, err error) {
-	return r.addSession(Session{Process: process, Incarnation: r.incarnation, Token: token, IsMount: true})
+	return r.AddSession(Session{Process: process, Token: token, IsMount: true})
 }
 
 // ReplaceMount assigns the record of AddMount in slot to process.
@@ -201,10 +180,11 @@ func (r *Registry) ReplaceMount(slot int, process Process, token uint64) error {
 	return r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: token, IsMount: true})
 }
 
-func (r *Registry) addSession(session Session) (slot int, err error) {
+// AddSession is Add for any session of this incarnation.
+func (r *Registry) AddSession(session Session) (slot int, err error) {
+	session.Incarnation = r.incarnation
 	if len(r.freeSlots) == 0 {
-		r.freeSlots = append(r.freeSlots, r.slotCount)
-		r.slotCount++
+		r.freeSlots = append(r.freeSlots, len(r.slots))
 	}
 	slot = r.freeSlots[len(r.freeSlots)-1]
 	if err := r.writeSlot(slot, session); err != nil {
@@ -229,8 +209,15 @@ func (r *Registry) writeSlot(slot int, session Session) error {
 }
 
 func (r *Registry) writeRecord(slot int, session Session) error {
-	record := encodeRecord(session)
-	_, err := r.file.WriteAt(record[:], int64(r.headerLength+slot*recordLength))
+	if slot >= len(r.slots) {
+		r.slots = append(r.slots, make([]Session, slot+1-len(r.slots))...)
+		reserveSlots(r.file, r.headerLength, len(r.slots))
+	}
+	writeTime := time.Now().UnixNano()
+	_, err := r.file.WriteAt(appendSlot(nil, session, writeTime), int64(r.headerLength+slot*slotLength))
+	if err == nil {
+		r.slots[slot], r.written.writeTime = session, writeTime
+	}
 	return err
 }
 
@@ -250,10 +237,14 @@ func (r *Registry) ListInheritedClients() []Process { return selectRunning(r.Lis
 
 // Close closes the file and keeps its records.
 func (r *Registry) Close() error {
+	err := r.file.Close()
 	if r.mirror != nil {
-		return errors.Join(r.file.Close(), r.mirror.Close())
+		err = errors.Join(err, r.mirror.Close())
 	}
-	return r.file.Close()
+	if r.idle != nil {
+		err = errors.Join(err, r.idle.close())
+	}
+	return err
 }
 
 // Snapshot is the content of a registry. It lists each running client once.
@@ -297,55 +288,17 @@ func Read(dataDirectory string) (Snapshot, error) {
 func selectRunning(records []Session) (running []Process) {
 	isListed := make(map[Process]bool)
 	for _, record := range selectRunningRecords(records) {
-		if !isListed[record.Process] {
-			running = append(running, record.Process)
+		for _, process := range record.listProcesses() {
+			if !isListed[process] {
+				running = append(running, process)
+			}
+			isListed[process] = true
 		}
-		isListed[record.Process] = true
 	}
 	return running
 }
 
-// selectRunningRecords returns the records whose process runs.
+// selectRunningRecords returns the records of which IsRunning holds.
 func selectRunningRecords(records []Session) []Session {
-	return slices.DeleteFunc(slices.Clone(records), func(record Session) bool { return !record.Process.IsRunning() })
-}
-
-func encodeRecord(session Session) (record [recordLength]byte) {
-	binary.LittleEndian.PutUint32(record[:], uint32(session.Process.PID))
-	storedToken := uint32(session.Token)
-	if session.IsMount {
-		storedToken |= mountFlag
-	}
-	binary.LittleEndian.PutUint32(record[4:], storedToken)
-	binary.LittleEndian.PutUint64(record[8:], session.Process.StartTicks)
-	binary.LittleEndian.PutUint64(record[16:], uint64(time.Now().UnixNano()))
-	binary.LittleEndian.PutUint64(record[24:], session.Incarnation)
-	return record
-}
-
-var errUnknownFormat = errors.New("unknown format")
-
-// readFile returns the header with the newest WriteTime of the whole file.
-func readFile(path string) (recorded header, clients []Session, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return header{}, nil, err
-	}
-	headerLength, err := binary.Decode(content, binary.LittleEndian, &recorded)
-	if err != nil || recorded.Version != formatVersion {
-		return header{}, nil, fmt.Errorf("client registry %s: %w", path, errUnknownFormat)
-	}
-	for records := content[headerLength:]; len(records) >= recordLength; records = records[recordLength:] {
-		recorded.WriteTime = max(recorded.WriteTime, int64(binary.LittleEndian.Uint64(records[16:])))
-		if pid := int32(binary.LittleEndian.Uint32(records)); pid != 0 {
-			storedToken, incarnation := binary.LittleEndian.Uint32(records[4:]), binary.LittleEndian.Uint64(records[24:])
-			clients = append(clients, Session{
-				Process:     Process{PID: pid, StartTicks: binary.LittleEndian.Uint64(records[8:])},
-				Incarnation: incarnation,
-				Token:       expandToken(storedToken&^mountFlag, incarnation),
-				IsMount:     storedToken&mountFlag != 0,
-			})
-		}
-	}
-	return recorded, clients, nil
+	return slices.DeleteFunc(slices.Clone(records), func(record Session) bool { return !record.IsRunning() })
 }

@@ -9,11 +9,26 @@ import (
 // Session is a client connection that may hold locks, and the incarnation that served it.
 type Session struct {
 	Process     Process
+	Socket      Socket
 	Incarnation uint64
 	// Token is zero if the session cannot be resumed.
 	Token uint64
 	// IsMount says that other processes and the kernel use the locks, also after the exit of Process.
 	IsMount bool
+}
+
+// IsRunning reports whether the session's process may still run, or another one has its connection.
+func (s Session) IsRunning() bool { return s.Process.IsRunning() || s.Socket.IsOpen() }
+
+// listProcesses returns the process of a session that IsRunning or, after its exit, those with its connection.
+func (s Session) listProcesses() []Process {
+	if s.Process.IsRunning() {
+		return []Process{s.Process}
+	}
+	if users := ListSocketUsers(s); len(users) > 0 || !s.Socket.IsOpen() {
+		return users
+	}
+	return []Process{{PID: UnknownPID}}
 }
 
 // mountFlag is Session.IsMount in the stored half of a token.
@@ -53,16 +68,17 @@ func (r *Registry) ListReplaceableIncarnations() []uint64 {
 	}
 	replaceable := r.predecessors
 	for _, session := range r.inherited {
-		if uint32(session.Token) == revokedToken && session.Process.IsRunning() {
+		if uint32(session.Token) == revokedToken && session.IsRunning() {
 			replaceable = subtractSlice(replaceable, []uint64{session.Incarnation})
 		}
 	}
 	return replaceable
 }
 
-// Revoke records that the session of process in slot will not be resumed. It must not run concurrently with Add or Remove.
-func (r *Registry) Revoke(slot int, process Process, isMount bool) error {
-	return r.writeSlot(slot, Session{Process: process, Incarnation: r.incarnation, Token: revokedToken, IsMount: isMount})
+// Revoke records that session, which is in slot, will not be resumed. It must not run concurrently with Add or Remove.
+func (r *Registry) Revoke(slot int, session Session) error {
+	session.Incarnation, session.Token = r.incarnation, revokedToken
+	return r.writeSlot(slot, session)
 }
 
 func (s Session) isExitedMount() bool { return s.IsMount && !s.Process.IsRunning() }

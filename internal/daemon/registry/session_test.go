@@ -10,7 +10,7 @@ func TestSessionsAreInheritedWithTheirTokensUntilTheyAreRemoved(t *testing.T) {
 	process, _ := startProcess(t)
 	first := openRegistry(t, directory, 10)
 	// A record without a token has the bytes that release a0055ae writes.
-	expected := []Session{{process, 10, first.NewToken(), false}, {process, 10, 0, false}, {process, 10, first.NewToken(), false}}
+	expected := []Session{{Process: process, Incarnation: 10, Token: first.NewToken()}, {Process: process, Incarnation: 10, Token: 0}, {Process: process, Incarnation: 10, Token: first.NewToken()}}
 	for _, session := range expected {
 		if _, err := first.Add(process, session.Token); err != nil {
 			t.Fatal(err)

@@ -7,7 +7,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Under memory pressure the node asks its clients for their reclaimable locks, the oldest first.
+// Under memory pressure, and while it drains, the node asks its clients for their reclaimable locks, the oldest first.
 
 const (
 	// In one housekeeping interval, the node asks for at most maxUnansweredReclaims locks that are not then released.
@@ -22,6 +22,8 @@ const (
 type reclaimState struct {
 	// wasRefused is set if a request has been refused for a node's memory since the last housekeeping.
 	wasRefused bool
+	// isForDrain limits the interval to the sessions of AllowDrainReclaim.
+	isForDrain bool
 	// These are left of the interval's limits.
 	lockCount, unansweredCount, visitCount int
 	// sessionCount sessions, from sessionIndex on, are left to visit, so that no lock is asked for twice.
@@ -33,13 +35,18 @@ func (r *Requester) ScheduleReclaim(isPressureReal bool) {
 	// The node's locks also take memory at other masters, so a full cluster counts as pressure.
 	isNeeded := r.reclaim.wasRefused || r.GetMeanUsedBytes() > r.Memory.Shed ||
 		isPressureReal && r.Memory.IsUnderPressure()
-	r.reclaim = reclaimState{sessionIndex: r.reclaim.sessionIndex}
-	if isNeeded && r.reclaimableCount > 0 {
-		r.reclaim.lockCount = int(r.Counters.HeldLocks)/locksPerReclaim + 1
+	r.reclaim = reclaimState{sessionIndex: r.reclaim.sessionIndex, isForDrain: r.IsDraining && !isNeeded}
+	if (isNeeded || r.IsDraining) && r.reclaimableCount > 0 {
+		if r.reclaim.lockCount = int(r.Counters.HeldLocks); isNeeded {
+			r.reclaim.lockCount = r.reclaim.lockCount/locksPerReclaim + 1
+		}
 		r.reclaim.unansweredCount, r.reclaim.visitCount = maxUnansweredReclaims, reclaimVisits
 		r.reclaim.sessionCount = len(r.sessions.byID)
 	}
 }
+
+// AllowDrainReclaim makes the node ask for all reclaimable locks of a session while it drains.
+func (r *Requester) AllowDrainReclaim(id SessionID) { r.sessions.byID[id].allowsDrainReclaim = true }
 
 // CanReclaim reports whether Reclaim has work.
 func (r *Requester) CanReclaim() bool {
@@ -53,7 +60,7 @@ func (r *Requester) Reclaim() {
 	for r.CanReclaim() && r.Cells.HasWorkBudget() {
 		r.Cells.AddWork(1)
 		client := r.sessions.byID[state.sessionIndex]
-		if client.isOpen && client.reclaimableCount > 0 {
+		if client.isOpen && client.reclaimableCount > 0 && (client.allowsDrainReclaim || !state.isForDrain) {
 			first := cmp.Or(r.inSession.Take(&client.cursor), r.getFirstLock(client.bindings))
 			r.inSession.Set(&client.cursor, r.visitLocks(&r.inSession, first, r.reclaimLock))
 			if client.cursor.IsSet() && r.CanReclaim() {

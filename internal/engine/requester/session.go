@@ -25,8 +25,9 @@ type session struct {
 	requestCount     int
 	reclaimableCount int
 	// cursor is the next lock to reclaim, or after the session has closed the next one to release.
-	cursor    arena.Cursor
-	isClosing bool // the session is in sessionTable.closing
+	cursor             arena.Cursor
+	isClosing          bool // the session is in sessionTable.closing
+	allowsDrainReclaim bool
 }
 
 type sessionTable struct {

@@ -138,9 +138,9 @@ func (l layout) fenceNode(ctx context.Context, number int, incarnation uint64) (
 	if err != nil {
 		return err
 	}
-	victims := newProcessSet(isProtected)
+	victims := registry.NewProcessSet(isProtected)
 	// Whatever was frozen is killed, even if the fence fails.
-	defer func() { err = errors.Join(err, victims.killAll(ctx)) }()
+	defer func() { err = errors.Join(err, victims.KillAll(ctx)) }()
 
 	snapshot, err := registry.Read(l.GetDataDirectory(number))
 	if err != nil {
@@ -150,7 +150,7 @@ func (l layout) fenceNode(ctx context.Context, number int, incarnation uint64) (
 		incarnation = snapshot.Incarnation
 	}
 	if snapshot.Incarnation == incarnation && incarnation != 0 {
-		if err := errors.Join(victims.addProcess(snapshot.Daemon), victims.waitUntilFrozen(ctx)); err != nil {
+		if err := errors.Join(victims.AddProcess(snapshot.Daemon), victims.WaitUntilFrozen(ctx)); err != nil {
 			return err
 		}
 		// The list of clients is complete only now that the daemon cannot extend it.
@@ -163,9 +163,9 @@ func (l layout) fenceNode(ctx context.Context, number int, incarnation uint64) (
 		clients = append(clients, snapshot.Clients...)
 	}
 	for _, client := range clients {
-		err = errors.Join(err, victims.addProcess(client))
+		err = errors.Join(err, victims.AddProcess(client))
 	}
-	return errors.Join(err, victims.addDescendants(ctx))
+	return errors.Join(err, victims.AddDescendants(ctx))
 }
 
 // listProtectedProcesses returns the processes that a fence of node number must
@@ -180,7 +180,7 @@ func (l layout) listProtectedProcesses(number int) (map[int]bool, error) {
 	if !saved.Supervisor.IsRunning() {
 		return isProtected, nil // Its daemons are gone too, and their pid files are stale.
 	}
-	for pid := int(saved.Supervisor.PID); pid > 0; pid = getParentPID(pid) {
+	for pid := int(saved.Supervisor.PID); pid > 0; pid = registry.GetParentPID(pid) {
 		isProtected[pid] = true
 	}
 	for other := 1; other <= saved.NodeCount; other++ {

@@ -146,8 +146,8 @@ func TestAgentSparesProcessThatReusedAPID(t *testing.T) {
 	pid, _ := startClient(t)
 	earlier, _ := registry.IdentifyProcess(int32(pid))
 	earlier.StartTicks--
-	victims := newProcessSet(nil)
-	requireNoError(t, errors.Join(victims.addProcess(earlier), victims.killAll(t.Context())))
+	victims := registry.NewProcessSet(nil)
+	requireNoError(t, errors.Join(victims.AddProcess(earlier), victims.KillAll(t.Context())))
 	requireStates(t, nil, []int{pid})
 }
 

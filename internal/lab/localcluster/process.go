@@ -3,29 +3,10 @@ package localcluster
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
-
-const (
-	freezePollInterval = time.Millisecond
-	// uninterruptibleTimeout bounds the wait for a thread in uninterruptible
-	// sleep. It may be in the middle of a fork, which ends soon, or it may wait
-	// for a frozen child of vfork or a frozen FUSE server, which never ends.
-	uninterruptibleTimeout = 500 * time.Millisecond
-)
-
-// getParentPID returns zero if process pid is gone.
-func getParentPID(pid int) int {
-	stat, _ := procfs.ReadStat(pid)
-	return stat.ParentPID
-}
 
 // PauseProcess sends SIGSTOP to process pid and waits until its threads have
 // stopped, which takes milliseconds on a busy machine.
@@ -36,138 +17,8 @@ func PauseProcess(pid int) error {
 	if process.PID == registry.UnknownPID {
 		return nil // It has exited.
 	}
-	paused := newProcessSet(nil)
-	return errors.Join(paused.addProcess(process), paused.waitUntilFrozen(ctx), paused.close())
-}
-
-func hasRunningThread(pid int, countsUninterruptible bool) bool {
-	return slices.ContainsFunc(procfs.ReadThreadStats(pid), func(thread procfs.Stat) bool {
-		return thread.State == 'R' || thread.State == 'S' || thread.State == 'D' && countsUninterruptible
-	})
-}
-
-// processSet collects frozen processes. Each is held by a pidfd, so a signal
-// cannot reach a later process with the same PID.
-type processSet struct {
-	isProtected map[int]bool
-	descriptors map[int]int
-	// pids lists the members in the order of their addition.
-	pids []int
-}
-
-func newProcessSet(isProtected map[int]bool) *processSet {
-	return &processSet{isProtected: isProtected, descriptors: make(map[int]int)}
-}
-
-// add freezes process pid if isExpected holds after its pidfd is opened.
-func (s *processSet) add(pid int, isExpected func() bool) error {
-	if _, isMember := s.descriptors[pid]; isMember || s.isProtected[pid] {
-		return nil
-	}
-	descriptor, err := unix.PidfdOpen(pid, 0)
-	switch {
-	case err != nil && !isExpected():
-		return nil
-	case err != nil:
-		return fmt.Errorf("open process %d: %w", pid, err)
-	case !isExpected():
-		return unix.Close(descriptor)
-	}
-	s.descriptors[pid] = descriptor
-	s.pids = append(s.pids, pid)
-	return s.sendSignal(pid, unix.SIGSTOP)
-}
-
-// addProcess freezes process unless it is gone or protected.
-func (s *processSet) addProcess(process registry.Process) error {
-	if process.PID == registry.UnknownPID || process.StartTicks == 0 {
-		return errors.New("a client that the daemon could not identify may still run")
-	}
-	return s.add(int(process.PID), process.IsRunning)
-}
-
-func (s *processSet) sendSignal(pid int, signal unix.Signal) error {
-	if err := unix.PidfdSendSignal(s.descriptors[pid], signal, nil, 0); err != nil && !errors.Is(err, unix.ESRCH) {
-		return fmt.Errorf("send %s to process %d: %w", unix.SignalName(signal), pid, err)
-	}
-	return nil
-}
-
-// waitUntilFrozen waits until no member runs. It repeats SIGSTOP, because a
-// process that was not yet frozen may have sent SIGCONT.
-func (s *processSet) waitUntilFrozen(ctx context.Context) error {
-	deadline := time.Now().Add(uninterruptibleTimeout)
-	for _, pid := range s.pids {
-		for hasRunningThread(pid, time.Now().Before(deadline)) {
-			if err := errors.Join(s.sendSignal(pid, unix.SIGSTOP), sleep(ctx, freezePollInterval)); err != nil {
-				return fmt.Errorf("stop process %d: %w", pid, err)
-			}
-		}
-	}
-	return nil
-}
-
-// addDescendants freezes the members' descendants. A frozen process cannot fork,
-// so the set is complete when a scan of frozen members finds nothing new.
-func (s *processSet) addDescendants(ctx context.Context) error {
-	for memberCount := 0; memberCount != len(s.pids); {
-		memberCount = len(s.pids)
-		if err := s.waitUntilFrozen(ctx); err != nil {
-			return err
-		}
-		children, err := procfs.ScanChildren()
-		if err != nil {
-			return err
-		}
-		for index := 0; index < len(s.pids); index++ { //nolint:intrange // The loop appends to s.pids.
-			parentPID := s.pids[index]
-			for _, pid := range children[parentPID] {
-				if err := s.add(pid, func() bool { return getParentPID(pid) == parentPID }); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// killAll kills the members, waits until each has exited and closes the set.
-func (s *processSet) killAll(ctx context.Context) error {
-	var errs []error
-	// Children go first: the kernel sends SIGCONT to a process group whose parent exits.
-	for _, pid := range slices.Backward(s.pids) {
-		errs = append(errs, s.sendSignal(pid, unix.SIGKILL))
-	}
-	for _, pid := range s.pids {
-		if errors.Join(errs...) == nil {
-			errs = append(errs, s.waitForExit(ctx, pid))
-		}
-	}
-	return errors.Join(append(errs, s.close())...)
-}
-
-func (s *processSet) close() (err error) {
-	for _, descriptor := range s.descriptors {
-		err = errors.Join(err, unix.Close(descriptor))
-	}
-	return err
-}
-
-// waitForExit waits until all threads of member pid have exited, reaped or not.
-func (s *processSet) waitForExit(ctx context.Context, pid int) error {
-	for {
-		request := []unix.PollFd{{Fd: int32(s.descriptors[pid]), Events: unix.POLLIN}}
-		readyCount, err := unix.Poll(request, int(pollInterval.Milliseconds()))
-		if readyCount > 0 {
-			return nil
-		}
-		if err == nil || errors.Is(err, unix.EINTR) {
-			err = ctx.Err()
-		}
-		if err != nil {
-			return fmt.Errorf("process %d has not exited: %w", pid, err)
-		}
-	}
+	paused := registry.NewProcessSet(nil)
+	return errors.Join(paused.AddProcess(process), paused.WaitUntilFrozen(ctx), paused.Close())
 }
 
 // sleep waits for duration or until ctx ends.

@@ -14,7 +14,7 @@ var errMayBeFenced = errors.New("the coordinator has not renewed the lease, so t
 // The access is restored only after that, and is withdrawn again if ctx ends before a second confirmation.
 func RestoreAccess(ctx context.Context, config Config, target Target, isMember func() bool) error {
 	for _, device := range config.Devices {
-		if !device.Traits.NeedsUnfencing || device.Traits.StatusAction == actionStatus && device.CheckStatus(ctx, target) == nil {
+		if !device.Traits.NeedsUnfencing || device.hasAccess(ctx, target) {
 			continue
 		}
 		if !isMember() {

@@ -28,7 +28,10 @@ func Unfence(ctx context.Context, config Config, target Target, mayHaveDirtyPage
 		if !device.Traits.NeedsUnfencing {
 			continue
 		}
-		if mayHaveDirtyPages && device.CheckStatus(ctx, target) != nil {
+		if mayHaveDirtyPages {
+			if device.hasAccess(ctx, target) { // The action could undo a fence that follows the check.
+				continue
+			}
 			if output, err := runProgram(ctx, []string{"sync"}, "", target, device.getTimeout()); err != nil {
 				return fmt.Errorf("sync before unfencing device %q: %w%s", device, err, quoteOutput(output))
 			}
@@ -42,6 +45,10 @@ func Unfence(ctx context.Context, config Config, target Target, mayHaveDirtyPage
 		}
 	}
 	return nil
+}
+
+func (d Device) hasAccess(ctx context.Context, target Target) bool {
+	return d.Traits.StatusAction == actionStatus && d.CheckStatus(ctx, target) == nil
 }
 
 // normalizeReservation checks the parameters of fence_scsi and fence_mpath. Both search for the key as

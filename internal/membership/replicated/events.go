@@ -68,5 +68,8 @@ func (s *State) ListEvents(previous *view.View) []wire.MembershipEvent {
 	slices.SortStableFunc(events, func(first, second wire.MembershipEvent) int {
 		return cmp.Compare(first.Epoch, second.Epoch)
 	})
+	if len(s.Departures) == MaxDepartureCount && s.Departures[0].Epoch > previous.Epoch {
+		events = slices.Insert(events, 0, wire.MembershipEvent{Type: wire.MembershipIncomplete, Epoch: s.Departures[0].Epoch})
+	}
 	return events
 }

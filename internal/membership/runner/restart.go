@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // RenewLease asks for a lease at once.
@@ -28,4 +29,12 @@ func (r *Runner) GetLeaseDuration() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.machine.GetLeaseDuration()
+}
+
+// RepairStorage calls store.File.Repair, if the state is in a file.
+func (r *Runner) RepairStorage() error {
+	if file, isFile := r.config.Storage.(*store.File); isFile {
+		return file.Repair()
+	}
+	return nil
 }

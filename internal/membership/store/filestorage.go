@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -54,6 +55,10 @@ var (
 type File struct {
 	path      string
 	directory *os.File
+	// mutex lets Repair run beside Save and Close.
+	mutex sync.Mutex
+	// savedData is the encoded state of the last Save, or nil if that failed.
+	savedData []byte
 	// database is nil before the first Save, and after a failed one.
 	database  *bbolt.DB
 	isDamaged bool
@@ -184,12 +189,32 @@ func checkFormat(format []byte) error {
 
 // Save implements Storage.
 func (s *File) Save(stored *State) error {
-	data := codec.EncodeJSON(stored)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedData = codec.EncodeJSON(stored)
+	err := s.saveData(s.savedData, stored.Provenance)
+	if err != nil {
+		s.savedData = nil
+	}
+	return err
+}
+
+// Repair repeats the last Save if another program has changed the file or its attributes since.
+func (s *File) Repair() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.savedData == nil || s.isIntact() {
+		return nil
+	}
+	return s.saveData(s.savedData, s.version.provenance)
+}
+
+func (s *File) saveData(data []byte, provenance Provenance) error {
 	if !s.isIntact() {
 		s.abandonDatabase()
 	}
 	s.stamp = nil
-	next := stateVersion{computeChecksum(data), stored.Provenance}
+	next := stateVersion{computeChecksum(data), provenance}
 	_ = announceWrite(s.path, s.version, next) // Its failure only lowers the provenance.
 	err := callGuarded(func() error {
 		if s.database == nil {
@@ -202,7 +227,7 @@ func (s *File) Save(stored *State) error {
 	}
 	s.version = next
 	if written, err := newStamp(s.path, next.checksum); err == nil {
-		written.Provenance = stored.Provenance
+		written.Provenance = provenance
 		s.stamp = &written
 		_ = written.write(s.path) // The state is durable without it.
 	}
@@ -269,6 +294,9 @@ func writeDatabase(database *bbolt.DB, data []byte) error {
 
 // Close implements Storage.
 func (s *File) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedData = nil
 	var err error
 	if s.isIntact() {
 		s.stamp.IsClosed = true

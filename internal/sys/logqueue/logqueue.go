@@ -39,14 +39,17 @@ func (q *Queue) WrapLogger(logger *slog.Logger) *slog.Logger {
 }
 
 // Flush waits until the queued records are written, for at most two seconds.
-func (q *Queue) Flush() {
+func (q *Queue) Flush() { q.FlushWithin(flushTimeout) }
+
+// FlushWithin is Flush with the given timeout.
+func (q *Queue) FlushWithin(timeout time.Duration) {
 	q.mutex.Lock()
 	idle := q.idle
 	q.mutex.Unlock()
 	if idle != nil {
 		select {
 		case <-idle:
-		case <-time.After(flushTimeout):
+		case <-time.After(timeout):
 		}
 	}
 }

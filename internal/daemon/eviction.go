@@ -1,0 +1,96 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+)
+
+// Only a client knows its locks after a restart, so the replay can end without it only once it cannot use them. An eviction
+// does to one client what the node's fence would do to all: under lease fencing its lease expires, and otherwise its
+// processes are killed. The node is fenced only if that fails.
+
+var errEvicted = errors.New("the client did not replay its locks within failure_timeout, so they are lost")
+
+// startEviction ends the lease renewals of sessions and refuses their resumption. They stay awaited until it succeeds.
+func (d *Daemon) startEviction(sessions []*inheritedSession) {
+	var records []registry.Session
+	var pids []int32
+	renewalTime := d.replay.startTime
+	for _, session := range sessions {
+		session.isEvicted, session.Token = true, 0
+		records, pids = append(records, session.Session), append(pids, session.Process.PID)
+		if session.client != nil {
+			renewalTime = d.now
+			session.client.disconnect(errEvicted)
+		}
+	}
+	slices.Sort(pids)
+	pids = slices.Compact(pids)
+	needsKill := d.fencing.config.Method != fence.MethodLease || len(d.fencing.config.PostFenceCommand) > 0
+	d.logger.Error("evicting clients of the previous daemon that have neither replayed their locks nor exited",
+		"pids", pids, "failure_timeout", d.config.FailureTimeout, "kills_processes", needsKill)
+	d.goroutines.Go(func() {
+		var err error
+		if needsKill {
+			err = d.killClients(records)
+		} else {
+			err = d.waitForLeaseExpiry(renewalTime)
+		}
+		d.post(func() {
+			if err != nil {
+				d.failReplay(fmt.Sprintf("processes %v have not replayed their locks, and cannot be evicted: %v", pids, err))
+				return
+			}
+			for _, session := range sessions {
+				session.markExited()
+			}
+		})
+	})
+}
+
+// waitForLeaseExpiry waits as long as a lease fence would after a renewal at renewalTime.
+func (d *Daemon) waitForLeaseExpiry(renewalTime time.Duration) error {
+	select {
+	case <-time.After(renewalTime + d.runner.GetMaxFailureTimeout() - boottime.Now()):
+		return nil
+	case <-d.ctx.Done():
+		return ErrStopped
+	}
+}
+
+// killClients kills the processes of sessions, those that share their connections, and the descendants of both.
+func (d *Daemon) killClients(sessions []registry.Session) error {
+	ctx, cancel := context.WithTimeout(d.ctx, d.config.FailureTimeout)
+	defer cancel()
+	isProtected := map[int]bool{1: true}
+	for pid := os.Getpid(); pid > 0; pid = registry.GetParentPID(pid) {
+		isProtected[pid] = true
+	}
+	processes := registry.ListSocketUsers(sessions...)
+	for _, session := range sessions {
+		processes = append(processes, session.Process)
+	}
+	victims := registry.NewProcessSet(isProtected)
+	var err error
+	for _, process := range processes {
+		if isProtected[int(process.PID)] {
+			err = errors.Join(err, fmt.Errorf("process %d is an ancestor of the daemon", process.PID))
+		}
+		err = errors.Join(err, victims.AddProcess(process))
+	}
+	if err := errors.Join(err, victims.AddDescendants(ctx), victims.KillAll(ctx)); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(sessions, registry.Session.IsRunning) {
+		return errors.New("an unknown process has a client's connection")
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
+)
+
+// startJob runs a command under `run`, and returns the process IDs of `run`, of its supervisor and of the command's child.
+func (c *testCluster) startJob(node int, target loftlock.Resource, cloneFlags uintptr) (runPID, supervisorPID, childPID int) {
+	c.t.Helper()
+	pidPath := filepath.Join(c.t.TempDir(), "pid")
+	command := exec.CommandContext(c.newContext(), clustertest.BuildBinary(c.t), "run", "--socket", c.GetSocketPath(node),
+		"--exact", target.Name, "--", "sh", "-c", `setsid sleep 100 & echo $! >"$0"; wait`, pidPath)
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: cloneFlags}
+	c.require(command.Start())
+	c.t.Cleanup(func() { _ = command.Wait() }) // The end of the context has killed it.
+	c.waitUntil("the command runs", func() bool {
+		content, _ := os.ReadFile(pidPath)
+		childPID, _ = strconv.Atoi(strings.TrimSpace(string(content)))
+		return childPID != 0
+	})
+	child, err := os.FindProcess(childPID)
+	c.require(err)
+	c.t.Cleanup(func() { _ = child.Kill() })
+	return command.Process.Pid, int(c.getLocks(node, target).Granted[0].PID), childPID
+}
+
+func TestClientThatDoesNotReplayIsKilledWithItsDescendants(t *testing.T) {
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
+	target, other := newResource("/held"), newResource("/neighbor")
+	runPID, supervisorPID, childPID := c.startJob(3, target, 0)
+	neighbor, next := c.lock(3, other, loftlock.EX), c.enqueue(1, target, loftlock.EX)
+	c.require(localcluster.PauseProcess(runPID))
+	c.require(localcluster.PauseProcess(supervisorPID))
+	c.require(c.TerminateNode(3))
+	c.require(c.StartNode(3))
+	if next.waitForGrant(); isProcessRunning(childPID) {
+		t.Fatal("the holder's descendant runs at the next grant")
+	}
+	c.requireNoFence()
+	c.requireRetained(neighbor, other, 1)
+}
+
+func TestClientThatCannotReplayLosesOnlyItsLease(t *testing.T) {
+	t.Parallel()
+	for _, isKilled := range []bool{false, true} {
+		t.Run(fmt.Sprint("killed=", isKilled), func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, FenceMethod: "lease"})
+			target, other := newResource("/held"), newResource("/neighbor")
+			connection, err := unixsocket.Dial(c.newContext(), c.GetSocketPath(3))
+			c.require(err)
+			client, err := loftlock.NewClient(c.newContext(), struct{ net.Conn }{connection})
+			c.require(err)
+			defer client.Close()
+			_, err = client.Lock(c.newContext(), target, loftlock.EX)
+			c.require(err)
+			neighbor := c.lock(3, other, loftlock.EX)
+			holder := c.startHolder(3, newResource("/stopped"))
+			holder.waitForGrant()
+			holder.pause()
+
+			c.restartDaemon(3, isKilled)
+			c.lock(1, newResource("/stopped"), loftlock.EX)
+			if holder.sendSignal(syscall.SIGCONT); holder.isLockValid() || !holder.isRunning() {
+				t.Fatal("the stopped holder has a valid lock, or was killed")
+			}
+			c.lock(1, target, loftlock.EX)
+			c.requireRetained(neighbor, other, 1)
+		})
+	}
+}
+
+func createMemoryDirectory(t *testing.T) string {
+	t.Helper()
+	var fileSystem unix.Statfs_t
+	if unix.Statfs("/dev/shm", &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
+		t.Skip("the test needs tmpfs on /dev/shm")
+	}
+	directory, err := os.MkdirTemp("/dev/shm", "loftlock-test-") //nolint:usetesting // TempDir may be on a disk.
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
+func TestReplayAwaitsOnlyClientsWithLocks(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Directory: createMemoryDirectory(t)})
+	target := newResource("/held")
+	idle := c.startHolder(3, newResource("/released"))
+	idle.waitForGrant()
+	idle.runOperation("unlock")
+	idle.pause()
+	holder := c.startHolder(3, target)
+	holder.waitForGrant()
+	holder.runOperation("unlock")
+	holder.runOperation("lock")
+	holder.pause()
+
+	c.require(c.KillNode(3))
+	c.require(c.StartNode(3))
+	c.waitUntilReplaying(3, holder.command.Process.Pid)
+	holder.sendSignal(syscall.SIGCONT)
+	c.waitUntilMembers(1, 2, 3)
+	c.requireBlocked(1, target)
+	idle.sendSignal(syscall.SIGCONT)
+	idle.runOperation("lock")
+	c.requireNoFence()
+}
+
+func requireSocketDiagnostics(t *testing.T) {
+	t.Helper()
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	requireNoError(t, err)
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	var stat unix.Stat_t
+	requireNoError(t, unix.Fstat(pair[0], &stat))
+	if !new(registry.SocketFinder).FindPeer(uint32(stat.Ino), int32(os.Getpid()), 0).IsOpen() {
+		t.Skip("the test needs the kernel's unix_diag")
+	}
+}
+
+func TestRestartAwaitsADescendantWithTheConnection(t *testing.T) {
+	t.Parallel()
+	requireSocketDiagnostics(t)
+	for _, variant := range []string{"SIGTERM", "SIGKILL", "network namespace"} {
+		t.Run(variant, func(t *testing.T) {
+			var cloneFlags uintptr
+			if variant == "network namespace" {
+				if cloneFlags = unix.CLONE_NEWNET; exec.Command("unshare", "--net", "true").Run() != nil {
+					t.Skip("the test needs a network namespace")
+				}
+			}
+			c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
+			target := newResource("/held")
+			runPID, supervisorPID, childPID := c.startJob(3, target, cloneFlags)
+			for _, pid := range []int{runPID, supervisorPID} {
+				c.require(localcluster.PauseProcess(pid))
+			}
+			for _, pid := range []int{supervisorPID, runPID} {
+				c.require(syscall.Kill(pid, syscall.SIGKILL))
+				c.waitUntil("the process has exited", func() bool { return !isProcessRunning(pid) })
+			}
+			next := c.enqueue(1, target, loftlock.EX)
+			if variant == "SIGTERM" {
+				c.require(c.TerminateNode(3))
+			} else {
+				c.require(c.KillNode(3))
+			}
+			c.require(c.StartNode(3))
+			if next.waitForGrant(); isProcessRunning(childPID) {
+				t.Fatal("the descendant runs at the next grant")
+			}
+		})
+	}
+}
