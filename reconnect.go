@@ -15,9 +15,9 @@ const (
 	// reconnectInterval separates the attempts to reach the next daemon, and connectTimeout bounds the connect of each.
 	reconnectInterval = 20 * time.Millisecond
 	connectTimeout    = time.Second
-	// A renewed lease has at least 73% of the daemon's failure_timeout left, so restartTimeoutPercent of that
-	// remainder covers the time that the cluster allows for a restart.
-	restartTimeoutPercent = 140
+	// The client tries for restartTimeoutPercent of its remaining lease. It must report a loss before 111% of a
+	// whole lease, when another node may get the locks under lease fencing.
+	restartTimeoutPercent = 105
 )
 
 // errDaemonReport starts the error for an EventFatal.

@@ -50,7 +50,7 @@ func TestGrantDuringASuspensionEndsWithItsDaemon(t *testing.T) {
 func TestClientReconnectsAfterTheEndOfItsLease(t *testing.T) {
 	f := newRestartFixture(t)
 	lock := f.holdLock(loftlock.EX)
-	const leaseDuration = 6 * time.Second
+	const leaseDuration = 12 * time.Second
 	f.SetLease(leaseDuration)
 	hiddenPath := f.daemon.SocketPath + ".hidden"
 	requireError(t, os.Rename(f.daemon.SocketPath, hiddenPath), nil)
@@ -64,4 +64,18 @@ func TestClientReconnectsAfterTheEndOfItsLease(t *testing.T) {
 	f.adoptLock(resource.EX)
 	f.finishReplay()
 	requireEqual(t, "the validity", lock.Valid(), true)
+}
+
+func TestLossIsReportedBeforeALeaseFenceEnds(t *testing.T) {
+	f := newRestartFixture(t)
+	lock := f.holdLock(loftlock.EX)
+	const failureTimeout = 15 * time.Second
+	f.SetLease(failureTimeout / 10 * 9)
+	renewalTime := time.Now()
+	requireError(t, os.Remove(f.daemon.SocketPath), nil)
+	requireError(t, f.Connection.Close(), nil)
+	<-lock.Lost()
+	if delay := time.Since(renewalTime); delay >= failureTimeout {
+		t.Fatalf("the loss was reported after %v, expected less than %v", delay, failureTimeout)
+	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
@@ -166,5 +167,26 @@ func TestRestartAwaitsADescendantWithTheConnection(t *testing.T) {
 				t.Fatal("the descendant runs at the next grant")
 			}
 		})
+	}
+}
+
+func TestCrashDuringAReplayKeepsLocks(t *testing.T) {
+	knownissue.ExpectFailure(t, "the session cannot be resumed|the replay failed")
+	c, holder, _, neighbor := restartUnderStoppedHolder(t, newResource("/held"))
+	c.require(c.KillNode(3))
+	holder.sendSignal(syscall.SIGCONT)
+	c.require(c.StartNode(3))
+	c.unlock(neighbor)
+}
+
+func TestClientThatIsStoppedDuringARestartKeepsItsLock(t *testing.T) {
+	knownissue.ExpectFailure(t, "the stopped holder has lost its lock")
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
+	holder := c.startHolder(3, newResource("/held"))
+	holder.waitForGrant()
+	holder.pause()
+	c.restartDaemon(3, false)
+	if _, err := c.dial(1).TryLock(c.newContext(), newResource("/held"), loftlock.EX); err == nil || !holder.isRunning() {
+		t.Fatal("the stopped holder has lost its lock")
 	}
 }

@@ -5,6 +5,8 @@ Only the reader thread runs it, so no signal handler interrupts it.
 
 from __future__ import annotations
 
+import errno
+import resource
 import select
 import time
 from collections.abc import Callable
@@ -21,9 +23,9 @@ if TYPE_CHECKING:
     from ._connection import Connection
 
 _RECONNECT_INTERVAL = 0.02  # in seconds
-# A renewed lease has at least 73% of the daemon's failure_timeout left, so this multiple of the
-# remainder covers the time that the cluster allows for a restart.
-_RESTART_TIMEOUT_FACTOR = 1.4
+# The client tries for this multiple of its remaining lease. It must report a loss before 1.11 times
+# a whole lease, when another node may get the locks under lease fencing.
+_RESTART_TIMEOUT_FACTOR = 1.05
 _POLL_TIMEOUT = 1.0  # in seconds; bounds the delay of noticing a closed descriptor
 _MAX_UNANSWERED_COUNT = 2048  # of the replays of held locks
 _CONNECTION_ERRORS = (OSError, EOFError, _wire.ProtocolError)
@@ -116,7 +118,7 @@ class Resumption:
     def _open_session(self) -> BufferedSocket:
         self._welcome = None
         with mutex:  # A forked child must find the socket to close it.
-            socket = self._socket = BufferedSocket()
+            socket = self._socket = _create_socket()
         socket.connect(self._session.socket_path, deadline=0)
         self._clocks = ClockComparison()
         socket.output += _wire.HELLO
@@ -191,6 +193,21 @@ class Resumption:
             raise _wire.ProtocolError(str(error))
         self._unsent_ids.append(request_id)
         self._retry_time = time.monotonic() + error.retry_after
+
+
+def _create_socket() -> BufferedSocket:
+    """Exceed the soft limit on descriptors if necessary, since the old socket must stay open."""
+    try:
+        return BufferedSocket()
+    except OSError as error:
+        if error.errno != errno.EMFILE:
+            raise
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    try:
+        return BufferedSocket()
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 def _create_error(outcome: str, cause: Exception) -> ConnectionClosedError:

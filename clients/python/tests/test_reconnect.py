@@ -1,12 +1,14 @@
 """A daemon that returns between the end of the lease and the end of its failure timeout."""
 
 import os
+import resource
 import signal
+import subprocess
 import time
 
 from loftlock import Lock
 
-from .cluster import Cluster
+from .cluster import Cluster, get_binary
 from .support import ClusterTestCase, wait_until
 
 
@@ -25,7 +27,20 @@ class ReconnectTest(ClusterTestCase):
         lease_deadline = self.first._connection._resumption._session.lease_deadline
         remaining_time = lease_deadline - read_clock()
         wait_until(lambda: loss_times, "the lock is lost")
-        self.assertGreater(loss_times[0] - lease_deadline, remaining_time / 4)
+        self.assertGreater(loss_times[0] - lease_deadline, remaining_time / 25)
+        self.assertLess(loss_times[0] - lease_deadline, remaining_time / 4)
+
+    def test_client_without_a_free_descriptor_reconnects(self):
+        lock = Lock("held", client=self.first)
+        lock.acquire()
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self.addCleanup(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        script = 'sleep 0.5; kill -KILL $1; sleep 0.5; "$0" cluster restart --dir="$2" --node=1'
+        arguments = [get_binary(), str(self.cluster.get_pid(1)), self.cluster.directory]
+        restart = subprocess.Popen(["sh", "-c", script, *arguments], stdout=subprocess.DEVNULL)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        self.assertEqual(restart.wait(), 0)
+        lock.release()
 
 
 def read_clock():
