@@ -9,7 +9,7 @@ restored, so the disk rejected healthy nodes. With a newly added storage agent t
 
 **Fix.** A daemon whose predecessor's clients still run joins first. As a successor it checks each storage device beside the replay, and runs `on` where it has no access.
 The clients' calls wait for that. Simply running `on` could undo a fence that came just after the admission, while holders run. So `fence.RestoreAccess` needs a new lease
-before `on` and after it, and runs `off` if the daemon stops without the second.
+before `on` and after it, and [withdraws the access](bug-slow-unfence-undoes-fence.md) without the second.
 
 **Cost.** One `status` of each device delays the end of a replay. Between the admission and `on`, about a second, a fence with a changed key still has no effect: the coordinator
 has only the new configuration, and `on` before the admission could undo a fence.

@@ -4,34 +4,81 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"time"
 )
+
+// confirmationInterval separates the confirmations of the membership while an access is being restored.
+const confirmationInterval = 200 * time.Millisecond
 
 var errMayBeFenced = errors.New("the coordinator has not renewed the lease, so the node may have been fenced")
 
 // RestoreAccess is Unfence for a machine whose processes hold locks. It skips a device that reports access.
 //
-// It must not undo a fence. isMember reports true only if the node had not been declared dead at the time of its call.
-// The access is restored only after that, and is withdrawn again if ctx ends before a second confirmation.
+// It must not undo a fence. isMember reports true only if the node had not been declared dead at the time of its call, and
+// reports false well before that can happen. It must hold before, during and after each action, which is otherwise killed and undone.
 func RestoreAccess(ctx context.Context, config Config, target Target, isMember func() bool) error {
-	for _, device := range config.Devices {
-		if !device.Traits.NeedsUnfencing || device.hasAccess(ctx, target) {
+	for _, device := range config.listStorageDevices() {
+		if device.hasAccess(ctx, target) {
 			continue
 		}
 		if !isMember() {
 			return errMayBeFenced
 		}
-		err := Unfence(ctx, Config{Devices: []Device{device}}, target, false)
-		for !isMember() {
-			if ctx.Err() != nil {
-				if _, err := device.runAction(context.WithoutCancel(ctx), actionOff, target); err != nil {
-					return fmt.Errorf("%w, and device %q may still give it access: %w", errMayBeFenced, device, err)
-				}
-				return errMayBeFenced
+		err := device.unfenceAsMember(ctx, target, isMember)
+		if errors.Is(err, errMayBeFenced) {
+			if err := device.withdrawAccess(context.WithoutCancel(ctx), target); err != nil {
+				return fmt.Errorf("%w, and device %q may still give it access: %w", errMayBeFenced, device, err)
 			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (d Device) unfenceAsMember(ctx context.Context, target Target, isMember func() bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- Unfence(ctx, Config{Devices: []Device{d}}, target, false) }()
+	for {
+		select {
+		case err := <-result:
+			if !isMember() {
+				return errMayBeFenced
+			}
+			return err
+		case <-time.After(confirmationInterval):
+			if !isMember() {
+				cancel()
+				<-result
+				return errMayBeFenced
+			}
+		}
+	}
+}
+
+// withdrawAccess removes a reservation key itself, because fence_scsi refuses the action "off" for its own machine.
+func (d Device) withdrawAccess(ctx context.Context, target Target) error {
+	if d.Traits.ReservationProgram == "" {
+		_, err := d.runAction(ctx, actionOff, target)
+		return err
+	}
+	path := d.Parameters["devices"]
+	reservation, err := d.readReservation(ctx, path, target)
+	if err != nil {
+		return err
+	}
+	keys := regexp.QuoteMeta(d.Parameters["key"]) + "|" + regexp.QuoteMeta(d.Parameters["plug"])
+	if regexp.MustCompile(reservationPattern.String() + "(" + keys + `)\b`).MatchString(reservation) {
+		return fmt.Errorf("its key holds the reservation of %q, without which that disk would accept all writes", path)
+	}
+	// This is REGISTER AND IGNORE EXISTING KEY with the key zero.
+	arguments := []string{d.Traits.ReservationProgram, "-o", "-I", "-S", "0", "-d", path}
+	if output, err := runProgram(ctx, arguments, "", target, d.getTimeout()); err != nil {
+		return fmt.Errorf("remove the key from %q: %w%s", path, err, quoteOutput(output))
 	}
 	return nil
 }

@@ -24,7 +24,10 @@ func TestRestoreAccessUndoesNoFence(t *testing.T) {
 		ctx, stopDaemon := context.WithCancel(t.Context())
 		callCount := 0
 		err := RestoreAccess(ctx, config, Target{Node: 1}, func() bool {
-			if callCount++; callCount > confirmationCount {
+			if log, _ := os.ReadFile(agent + ".log"); callCount > 0 && len(log) == 0 {
+				return true // The action is slow.
+			}
+			if callCount++; callCount > confirmationCount && confirmationCount < 2 {
 				stopDaemon()
 			}
 			return ctx.Err() == nil
@@ -35,5 +38,40 @@ func TestRestoreAccessUndoesNoFence(t *testing.T) {
 			errors.Is(err, errMayBeFenced) != (confirmationCount < 2) {
 			t.Errorf("with %d confirmations: actions %q and error %v, expected actions %q", confirmationCount, actions, err, expectedActions)
 		}
+	}
+}
+
+// newReservingDevice returns an agent like fence_mpath. Its disks are files, which have the key if they are not empty.
+func newReservingDevice(t *testing.T, registration string, disks ...string) Config {
+	t.Helper()
+	agent := writeScript(t, `input=$(cat); disks=$(echo "$input" | sed -n 's/^devices=//p' | tr , ' ')
+for disk in $disks; do [ ! -s "$disk" ] || exit 0; done
+echo "$input" | grep -qx action=on || exit 2
+for disk in $disks; do `+registration+`; done`)
+	program := writeScript(t, `if [ "$1" = --in ]; then echo Key=0x11; else : >"$6"; fi`)
+	return Config{Devices: []Device{{
+		Agent: agent, Timeout: time.Minute, Parameters: map[string]string{"devices": strings.Join(disks, ","), "key": "1"},
+		Traits: Traits{NeedsUnfencing: true, StatusAction: actionStatus, ReservationProgram: program},
+	}}}
+}
+
+func TestRestoreAccessRegistersAnAddedDisk(t *testing.T) {
+	first, added := filepath.Join(t.TempDir(), "disk"), filepath.Join(t.TempDir(), "disk")
+	config := newReservingDevice(t, `echo 1 >"$disk"`, first, added)
+	err := errors.Join(os.WriteFile(first, []byte("1"), 0o600),
+		RestoreAccess(t.Context(), config, Target{Node: 1}, func() bool { return true }))
+	if _, statError := os.Stat(added); err != nil || statError != nil {
+		t.Fatal("the added disk has no key:", err, statError)
+	}
+}
+
+func TestRestoreAccessEndsASlowActionWithTheMembership(t *testing.T) {
+	disk := filepath.Join(t.TempDir(), "disk")
+	config := newReservingDevice(t, `echo 1 >"$disk"; sleep 100`, disk)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := RestoreAccess(ctx, config, Target{Node: 1}, func() bool { _, err := os.Stat(disk); return err != nil })
+	if key, _ := os.ReadFile(disk); len(key) > 0 || ctx.Err() != nil || !errors.Is(err, errMayBeFenced) {
+		t.Fatalf("the disk has the key %q after error %v, with context error %v", key, err, ctx.Err())
 	}
 }

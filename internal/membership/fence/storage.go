@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,16 +19,32 @@ func (c Config) NeedsUnfencing() bool {
 	return slices.ContainsFunc(c.Devices, func(device Device) bool { return device.Traits.NeedsUnfencing })
 }
 
+// listStorageDevices returns the storage agents, and a separate one for each disk with reservations.
+// fence_scsi and fence_mpath report access if any of their disks has the key.
+func (c Config) listStorageDevices() (devices []Device) {
+	for _, device := range c.Devices {
+		switch {
+		case !device.Traits.NeedsUnfencing:
+		case device.Traits.ReservationProgram == "":
+			devices = append(devices, device)
+		default:
+			for path := range strings.SplitSeq(device.Parameters["devices"], ",") {
+				device.Parameters = maps.Clone(device.Parameters)
+				device.Parameters["devices"] = path
+				devices = append(devices, device)
+			}
+		}
+	}
+	return devices
+}
+
 // Unfence gives this machine, which must be target, access to the storage of each storage agent.
 // The caller must know that no process here still acts on a lock of an earlier incarnation.
 //
 // mayHaveDirtyPages says that such a process has run since the boot. Its buffered writes are then
 // flushed while a fence still rejects them, since they would overwrite those of the next holder.
 func Unfence(ctx context.Context, config Config, target Target, mayHaveDirtyPages bool) error {
-	for _, device := range config.Devices {
-		if !device.Traits.NeedsUnfencing {
-			continue
-		}
+	for _, device := range config.listStorageDevices() {
 		if mayHaveDirtyPages {
 			if device.hasAccess(ctx, target) { // The action could undo a fence that follows the check.
 				continue
@@ -83,14 +100,22 @@ func (d Device) checkReservations(ctx context.Context, target Target) error {
 		return nil
 	}
 	for path := range strings.SplitSeq(d.Parameters["devices"], ",") {
-		arguments := []string{d.Traits.ReservationProgram, "--in", "--read-reservation", "--device=" + path}
-		output, err := runProgram(ctx, arguments, "", target, d.getTimeout())
+		output, err := d.readReservation(ctx, path, target)
 		if err != nil {
-			return fmt.Errorf("read the reservation of %q: %w%s", path, err, quoteOutput(output))
+			return err
 		}
 		if !reservationPattern.MatchString(output) {
 			return fmt.Errorf("%q has no reservation, so it accepts all writes: restart every daemon", path)
 		}
 	}
 	return nil
+}
+
+func (d Device) readReservation(ctx context.Context, path string, target Target) (string, error) {
+	arguments := []string{d.Traits.ReservationProgram, "--in", "--read-reservation", "--device=" + path}
+	output, err := runProgram(ctx, arguments, "", target, d.getTimeout())
+	if err != nil {
+		return "", fmt.Errorf("read the reservation of %q: %w%s", path, err, quoteOutput(output))
+	}
+	return output, nil
 }
