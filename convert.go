@@ -131,9 +131,36 @@ func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.toProtocol()}
 	l.attachValue(&message)
 	l.updateState(stateModeMask, lockState(mode))
+	// EventDowngraded names only the mode, so it could not be told from the confirmation of an earlier value block.
+	isAmbiguous := false
+	for entry := l.client.downgrades[message.Handle]; entry != nil; entry = entry.next {
+		isAmbiguous = entry.mode == mode && mode.CanWriteValue()
+	}
 	pending := l.requestConfirmation(&message, l.client.downgrades, target)
+	if isAmbiguous && target.isSet() {
+		message.Flags &^= wire.FlagAcknowledge
+		pending.findEntry().isDeferred = true
+	}
 	l.client.output.append(&message)
 	return pending
+}
+
+// requestDeferredConfirmations repeats the lock's down-conversion once only deferred requests wait for a confirmation.
+func (c *Client) requestDeferredConfirmations(handle uint32) {
+	first := c.downgrades[handle]
+	for entry := first; entry != nil; entry = entry.next {
+		if !entry.isDeferred || entry.lock.hasState(stateConverting) {
+			return
+		}
+	}
+	for entry := first; entry != nil; entry = entry.next {
+		entry.isDeferred, entry.mode = false, entry.lock.Mode()
+	}
+	if first != nil {
+		c.output.append(&wire.Request{
+			Type: wire.RequestDowngrade, Handle: handle, Mode: first.mode.toProtocol(), Flags: wire.FlagAcknowledge,
+		})
+	}
 }
 
 // acceptConversion applies the answer to a conversion. isFinal is false if the
@@ -166,6 +193,9 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		result.Err = decodeFailure(event)
 	}
 	lock.updateState(stateConverting, 0)
+	if !lock.hasState(stateReleased) {
+		c.requestDeferredConfirmations(lock.getHandle())
+	}
 	return result, true
 }
 

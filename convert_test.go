@@ -53,6 +53,25 @@ func TestConfirmationDoesNotFinishLaterDowngrade(t *testing.T) {
 	requireError(t, receiveValue(t, second), nil)
 }
 
+func TestConfirmationDoesNotFinishLaterDowngradeToSameMode(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PW)
+	callback, results := newCollector[loftlock.Result]()
+	for version := range byte(2) {
+		requireError(t, lock.SetValue(loftlock.Value{version}), nil)
+		_, err := lock.ConvertAsync(loftlock.PW, callback)
+		requireError(t, err, nil)
+		requireEqual(t, "stored value", *f.ExpectRequest(wire.RequestDowngrade).Value, loftlock.Value{version})
+	}
+	confirmation := wire.Event{Type: wire.EventDowngraded, Handle: testHandle, Mode: resource.PW}
+	f.SendEvents(confirmation)
+	requireError(t, receiveValue(t, results).Err, nil)
+	requireNoValue(t, results)
+	requireEqual(t, "flags", f.ExpectRequest(wire.RequestDowngrade).Flags, wire.FlagAcknowledge)
+	f.SendEvents(confirmation)
+	requireError(t, receiveValue(t, results).Err, nil)
+}
+
 func TestGrantKeepsModifiedValue(t *testing.T) {
 	f := newFixture(t)
 	lock := f.holdLock(loftlock.PW, loftlock.WithValue())

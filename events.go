@@ -172,6 +172,7 @@ func (r *eventReader) handleFrame(frame []byte) error {
 		r.handleConfirmation(c.releases, event.Handle, NL)
 	case wire.EventDowngraded:
 		r.handleConfirmation(c.downgrades, event.Handle, decodeMode(event.Mode))
+		c.requestDeferredConfirmations(event.Handle)
 	case wire.EventBlocking, wire.EventContended, wire.EventReclaim:
 		r.handleNotification(event)
 	case wire.EventMembership:
@@ -261,7 +262,7 @@ func (r *eventReader) handleAnswer(event *wire.Event) (err error) {
 // by weakening the lock to appliedMode. The others were sent after that.
 func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, handle uint32, appliedMode Mode) {
 	entry := confirmations[handle]
-	for entry != nil && entry.mode.Covers(appliedMode) {
+	for entry != nil && entry.mode.Covers(appliedMode) && (!entry.isDeferred || entry.mode != appliedMode) {
 		next := entry.next
 		r.finishRequest(entry, Result{})
 		entry = next

@@ -95,13 +95,15 @@ type request struct {
 	isAbandoned bool
 	// isGranted marks a RequestDowngrade that completes a conversion, which has therefore succeeded.
 	isGranted bool
-	modes     FileModes // of RequestLock
-	mode      Mode      // of RequestConvert and RequestDowngrade
-	options   Option
-	target    completion
-	lock      *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock
-	answer    *[]byte  // receives the payload of EventAdmin
-	next      *request // links the free list, or the confirmations of one handle
+	// isDeferred marks a RequestDowngrade that asks for its confirmation only after that of an earlier one.
+	isDeferred bool
+	modes      FileModes // of RequestLock
+	mode       Mode      // of RequestConvert and RequestDowngrade
+	options    Option
+	target     completion
+	lock       *Lock    // of RequestConvert, RequestDowngrade and RequestUnlock
+	answer     *[]byte  // receives the payload of EventAdmin
+	next       *request // links the free list, or the confirmations of one handle
 
 	// The remaining fields serve a replay. serial orders the requests by their start.
 	serial uint64

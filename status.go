@@ -69,6 +69,8 @@ type ProcessStatus struct {
 	// CPUSeconds is user plus system time.
 	CPUSeconds  float64 `json:"cpu_seconds"`
 	ClientCount int     `json:"client_count"`
+	// BootID identifies the present boot of the daemon's machine.
+	BootID string `json:"boot_id,omitempty"`
 	// PeerCount is the number of established lock connections to other members.
 	PeerCount int `json:"peer_count"`
 	// LeaseSeconds is the remaining time of the node's lease; zero if it has expired.

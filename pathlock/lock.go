@@ -2,6 +2,7 @@ package pathlock
 
 import (
 	"context"
+	"crypto/sha512"
 	"errors"
 	"fmt"
 	"os"
@@ -62,7 +63,7 @@ func (l *Lock) acquireNames(
 ) error {
 	var links []string
 	for searched := (inode{}); ; {
-		resolution, err := Resolve(ctx, file)
+		resolution, err := ResolveForClient(ctx, l.client, file)
 		if err == nil && (resolution.file.number != searched.number || resolution.file.linkCount != searched.linkCount) {
 			searched = resolution.file
 			links, err = resolution.findLockedLinks(ctx, linksearch.Search{Client: l.client}, kind)
@@ -154,29 +155,42 @@ func (l *Lock) releaseLocks(ctx context.Context, locks []*loftlock.Lock) (err er
 
 // Sequence returns the fencing token, which is higher than that of every earlier
 // conflicting lock on the file, whatever its spelling.
-func (l *Lock) Sequence() (sequence uint64) {
+func (l *Lock) Sequence() uint64 {
 	// A release carries its node's Lamport clock, which has passed all these
 	// numbers, to the master of each name. So the next grant of any name is higher.
+	return slices.Max(l.Sequences())
+}
+
+// Sequences returns the sequence number of each name's grant, as listings show them.
+func (l *Lock) Sequences() (sequences []uint64) {
 	for _, lock := range l.locks {
-		sequence = max(sequence, lock.Sequence())
+		sequences = append(sequences, lock.Sequence())
 	}
-	return sequence
+	return sequences
 }
 
 // Valid reports whether the lock protects its file now; see [loftlock.Lock.Valid].
 func (l *Lock) Valid() bool { return l.locks[0].Valid() }
 
 // Value returns the value block of the primary name; see [loftlock.Lock.Value].
-// It can be invalid after a writer has used another link to the file.
+// It can be invalid after a writer has used another link to the file, or another mount point.
 func (l *Lock) Value() (value loftlock.Value, isValid bool) {
-	common := l.resolution.resolvedName
-	if l.resolution.hasOtherLinks() {
-		common = l.resolution.inodeName
+	r := l.resolution
+	value, isValid = l.locks[r.PrimaryIndex].Value()
+	// A writer with another spelling has changed only the names that both have.
+	for index, name := range r.Names {
+		other, isOtherValid := l.locks[index].Value()
+		// The last writer of a local path may have been on another machine.
+		isRequired := name == r.resolvedName || r.hasOtherLinks() && name == r.inodeName ||
+			r.volume.isShared && slices.Contains(r.pathNames, name)
+		isOutdated := isOtherValid && other != value && other != r.hashPath() && !name.IsIntention
+		isValid = isValid && !isOutdated && (isOtherValid || !isRequired)
 	}
-	value, isValid = l.locks[l.resolution.PrimaryIndex].Value()
-	commonValue, isCommonValid := l.locks[slices.Index(l.resolution.Names, common)].Value()
-	return value, isValid && isCommonValid && value == commonValue
+	return value, isValid
 }
+
+// hashPath returns the value block of the volume's names, which identifies the path of the last writer.
+func (r *Resolution) hashPath() loftlock.Value { return sha512.Sum512([]byte(r.Path)) }
 
 // SetValue sets the value block that Unlock stores. The lock must be held in PW or EX.
 func (l *Lock) SetValue(value loftlock.Value) error {
@@ -186,12 +200,15 @@ func (l *Lock) SetValue(value loftlock.Value) error {
 // InvalidateValue makes Unlock mark the value block invalid. The lock must be held in PW or EX.
 func (l *Lock) InvalidateValue() error { return l.modifyValues((*loftlock.Lock).InvalidateValue) }
 
-func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
+func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) (err error) {
+	r := l.resolution
 	for index, lock := range l.locks {
-		if l.resolution.Names[index].IsIntention {
-			continue
+		if index >= r.spellingCount {
+			err = lock.SetValue(r.hashPath())
+		} else if !r.Names[index].IsIntention {
+			err = modify(lock)
 		}
-		if err := modify(lock); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -21,33 +21,45 @@ type fixture struct {
 	ctx           context.Context
 	root          string
 	first, second *loftlock.Client
+	// binaryPath is the program, and socketPath the socket of the second client's node.
+	binaryPath, socketPath string
 }
 
 func TestPathLocks(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
 	for name, test := range map[string]func(*fixture){
-		"Spellings":        testSpellings,
-		"RelativeNames":    testRelativeNames,
-		"PlainResources":   testPlainResources,
-		"ChangesWhenHeld":  testChangesWhenHeld,
-		"ChangesInWait":    testChangesInWait,
-		"NewHardLink":      testNewHardLink,
-		"ValueOfOtherLink": testValueOfOtherLink,
-		"BindMount":        testBindMount,
-		"Unresolved":       testUnresolved,
+		"Spellings":                   testSpellings,
+		"RelativeNames":               testRelativeNames,
+		"PlainResources":              testPlainResources,
+		"ChangesWhenHeld":             testChangesWhenHeld,
+		"ChangesInWait":               testChangesInWait,
+		"NewHardLink":                 testNewHardLink,
+		"ValueOfOtherLink":            testValueOfOtherLink,
+		"BindMount":                   testBindMount,
+		"BindMountOfMissingDirectory": testBindMountOfMissingDirectory,
+		"BindMountOfNewFile":          testBindMountOfNewFile,
+		"ValueOfOtherMountpoint":      testValueOfOtherMountpoint,
+		"LinkToHiddenPath":            testLinkToHiddenPath,
+		"LinkToInaccessiblePath":      testLinkToInaccessiblePath,
+		"OtherBootID":                 testOtherBootID,
+		"Unresolved":                  testUnresolved,
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := &fixture{
-				T: t, ctx: clustertest.NewContext(t), root: t.TempDir(),
-				first: clustertest.Dial(t, cluster, 1), second: clustertest.Dial(t, cluster, 2),
-			}
-			t.Chdir(f.root)
-			f.requireSuccess(os.MkdirAll("a/v2", 0o755), os.Mkdir("b", 0o755), createFile("a/comp"), createFile("b/comp"),
-				os.Symlink("a", "current"), os.Symlink(f.root+"/a/v2", "latest"), os.Link("a/comp", "b/hard"),
-				os.Symlink("../a/missing", "b/dangling"))
-			test(f)
-		})
+		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })
 	}
+}
+
+func newFixture(t *testing.T, cluster *localcluster.Cluster) *fixture {
+	t.Helper()
+	f := &fixture{
+		T: t, ctx: clustertest.NewContext(t), root: t.TempDir(),
+		first: clustertest.Dial(t, cluster, 1), second: clustertest.Dial(t, cluster, 2),
+		binaryPath: clustertest.BuildBinary(t), socketPath: cluster.GetSocketPath(2),
+	}
+	t.Chdir(f.root)
+	f.requireSuccess(os.MkdirAll("a/v2", 0o755), os.Mkdir("b", 0o755), createFile("a/comp"), createFile("b/comp"),
+		os.Symlink("a", "current"), os.Symlink(f.root+"/a/v2", "latest"), os.Link("a/comp", "b/hard"),
+		os.Symlink("../a/missing", "b/dangling"))
+	return f
 }
 
 func createFile(path string) error { return os.WriteFile(path, nil, 0o644) }
@@ -196,11 +208,7 @@ func testValueOfOtherLink(f *fixture) {
 }
 
 func testBindMount(f *fixture) {
-	mountpoint := filepath.Join(f.root, "b")
-	if err := unix.Mount("a", mountpoint, "", unix.MS_BIND, ""); err != nil {
-		f.Skipf("cannot bind-mount: %v", err)
-	}
-	defer func() { f.requireSuccess(unix.Unmount(mountpoint, unix.MNT_DETACH)) }()
+	f.bindMount("a", "b")
 	for _, name := range []string{"comp", "missing"} {
 		f.holdPath("a/"+name, loftlock.EX)
 		f.expectConflict("b/"+name, true)

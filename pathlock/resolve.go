@@ -11,7 +11,6 @@ package pathlock
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -76,6 +75,10 @@ type Resolution struct {
 	file inode
 	// resolvedName has Path, and inodeName is zero unless exists.
 	resolvedName, inodeName Name
+	// spellingCount is the number of Names before those of volume.
+	spellingCount int
+	// pathNames has the name of Path in each tree of volume.
+	pathNames []Name
 	// fcntlName is the resource of the file's fcntl locks on a Loftlock mount. It is set if the file exists.
 	fcntlName Name
 	// directory is the nearest existing directory above Path.
@@ -86,9 +89,23 @@ type Resolution struct {
 // IsOnMount reports whether the path is on a Loftlock mount, and has names in the mount's lockspace.
 func (r *Resolution) IsOnMount() bool { return r.volume.loftlockMountpoint != "" }
 
+// PathInVolume returns Path from the root of its file system, or on NFS from the root of the server.
+func (r *Resolution) PathInVolume() string {
+	if r.volume.mount == nil {
+		return r.Path
+	}
+	return r.volume.getPathName(tree{}, r.Path)
+}
+
 // Resolve returns the names of file, which need not exist. It locks nothing.
 func Resolve(ctx context.Context, file loftlock.File) (*Resolution, error) {
-	return resolveFile(ctx, file, nil)
+	return resolveFile(ctx, nil, file, nil)
+}
+
+// ResolveForClient returns the names that [Acquire] uses. They differ from those of [Resolve] only in a container
+// that has its own boot ID.
+func ResolveForClient(ctx context.Context, client *loftlock.Client, file loftlock.File) (*Resolution, error) {
+	return resolveFile(ctx, client, file, nil)
 }
 
 // Inspect is [Resolve] for a caller that only reports locks. If a Loftlock mount does not answer, as when its lookup
@@ -104,18 +121,24 @@ func Inspect(ctx context.Context, file loftlock.File) (*Resolution, error) {
 	if err != nil {
 		return nil, err
 	}
-	return resolveFile(ctx, file, mounts)
+	return resolveFile(ctx, nil, file, mounts)
 }
 
-// resolveFile reads the sources of bypassedMounts instead of those mounts.
-func resolveFile(ctx context.Context, file loftlock.File, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
+// resolveFile reads the sources of bypassedMounts instead of those mounts. For client, see getBootID.
+func resolveFile(
+	ctx context.Context, client *loftlock.Client, file loftlock.File, bypassedMounts []*mountinfo.Info,
+) (*Resolution, error) {
 	typedName := file.Resource(loftlock.Write).Name
 	if err := resource.CheckName(len(file.Lockspace), len(typedName)); err != nil {
 		return nil, fmt.Errorf("%w: %w", loftlock.ErrInvalid, err)
 	}
+	bootID, err := getBootID(ctx, client)
+	if err != nil {
+		return nil, fmt.Errorf("%w %q: boot ID: %w", ErrUnresolved, file.Path, err)
+	}
 	var resolution *Resolution
-	err := callStorage(ctx, func() (err error) {
-		resolution, err = resolveNames(file, typedName, bypassedMounts)
+	err = callStorage(ctx, func() (err error) {
+		resolution, err = resolveNames(file, typedName, bootID, bypassedMounts)
 		return err
 	})
 	if err != nil {
@@ -150,7 +173,7 @@ func callStorage(ctx context.Context, call func() error) error {
 	}
 }
 
-func resolveNames(file loftlock.File, typedName string, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
+func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
 	components, inodes, err := walkPath(file.Path, bypassedMounts)
 	if err != nil {
 		return nil, err
@@ -162,26 +185,28 @@ func resolveNames(file loftlock.File, typedName string, bypassedMounts []*mounti
 		directory: joinComponents(components[:min(len(inodes), parentDepth)]),
 	}
 	r.addPathNames(file.Lockspace, typedName)
-	if len(inodes) > 0 { // Otherwise only the root directory exists, and Path says everything.
-		deepest := inodes[len(inodes)-1]
-		if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace); err != nil {
-			return nil, err
-		}
-		if r.volume.sharedName != "" {
-			r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.sharedName})
-		}
-		if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
-			r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
-		} else if !r.exists && r.volume.mountpointName == "" {
-			// Only an entry name lets findLockedLinks find this lock.
-			r.addVolumeName(fmt.Sprintf("entry/0/%x", sha256.Sum256([]byte(r.Path))))
-		}
-		if r.exists {
-			r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
-			r.file, r.inodeName = deepest, r.Names[len(r.Names)-1]
-			r.fcntlName.Lockspace = r.volume.lockspace
-			r.fcntlName.Name = fmt.Sprintf("%sfcntl/%d", r.volume.prefix, deepest.number)
-		}
+	if len(inodes) == 0 { // Only the root directory exists, and the path says everything.
+		return r, nil
+	}
+	deepest := inodes[len(inodes)-1]
+	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
+		return nil, err
+	}
+	if r.volume.proxyName != "" {
+		r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.proxyName})
+	}
+	for _, names := range r.volume.trees {
+		r.pathNames = append(r.pathNames, Name{Lockspace: r.volume.lockspace, Name: r.volume.getPathName(names, r.Path)})
+	}
+	r.Names = append(r.Names, r.pathNames...)
+	if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
+		r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
+	}
+	if r.exists {
+		r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
+		r.file, r.inodeName = deepest, r.Names[len(r.Names)-1]
+		r.fcntlName.Lockspace = r.volume.lockspace
+		r.fcntlName.Name = fmt.Sprintf("%sfcntl/%d", r.volume.prefix, deepest.number)
 	}
 	for _, name := range r.Names {
 		if err := resource.CheckName(len(name.Lockspace), len(name.Name)); err != nil {
@@ -201,7 +226,7 @@ func (r *Resolution) addPathNames(lockspace, typedName string) {
 		slices.Reverse(r.Names)
 	}
 	r.Names = slices.Compact(r.Names)
-	r.PrimaryIndex = slices.Index(r.Names, typed)
+	r.spellingCount, r.PrimaryIndex = len(r.Names), slices.Index(r.Names, typed)
 	if typed.IsIntention {
 		r.PrimaryIndex = slices.Index(r.Names, resolved)
 	}
@@ -230,7 +255,7 @@ func newInode(stat *unix.Stat_t, device uint64) inode {
 func findSourcePath(filePath string, mounts []*mountinfo.Info) (sourcePath string, device uint64) {
 	for _, mount := range slices.Backward(mounts) {
 		if pathInMount, isInside := strings.CutPrefix(filePath+"/", mount.Mountpoint+"/"); isInside {
-			return path.Join(mount.Source, mount.Root, pathInMount), unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
+			return path.Join(mount.Source, mount.Root, pathInMount), getDevice(mount)
 		}
 	}
 	return filePath, 0

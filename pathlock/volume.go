@@ -1,6 +1,9 @@
 package pathlock
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -14,6 +17,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/nfsclient"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
 
 // mountType is the file system type of a Loftlock mount.
@@ -23,6 +27,8 @@ const mountType = "fuse.loftlock"
 const (
 	// flockAttribute is the lockspace of the flock(2) locks, a zero byte and a name.
 	flockAttribute = "system.loftlock.flock"
+	// sourceAttribute is the path of the mount's source from the root of its file system.
+	sourceAttribute = "system.loftlock.source"
 	// barrierAttribute is answered once every earlier close(2) of its file on any node has released its lock.
 	barrierAttribute = "system.loftlock.barrier"
 )
@@ -39,74 +45,131 @@ type volume struct {
 	// lockspace and prefix are the same wherever the inode numbers mean the same
 	// files. A prefix starts with two slashes, which no cleaned path does.
 	lockspace, prefix string
-	// sharedName names the path without its mount point. It is empty on a local file system.
-	sharedName string
-	// mountpointName is the sharedName of mountpoint, without a final slash. Both are empty unless prefix is the same on
-	// all machines.
-	mountpoint, mountpointName string
-	isNFS3                     bool
+	// proxyName names the path on a file system that may invent inode numbers. It is empty on any other.
+	proxyName string
+	// trees name the path without its mount point, in byte order.
+	trees []tree
+	// mount contains the path, and mounts is the caller's whole table.
+	mount  *mountinfo.Info
+	mounts []*mountinfo.Info
+	isNFS3 bool
+	// isShared is true if the names of trees are the same on all machines.
+	isShared bool
 	// isCached is true if this machine's caches can be stale after another's write.
 	isCached bool
 	// loftlockMountpoint is set if the names are shared with flock(2) on that mount.
 	loftlockMountpoint string
 }
 
-var getBootID = sync.OnceValues(func() (string, error) {
-	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(content)), err
-})
+// tree is a family of names that follow the directories of a file system.
+type tree struct {
+	// family precedes each name, and base is the path within it of the root of the file system.
+	family, base string
+}
+
+// getRootName returns the name of the mount point of mount, without a final slash.
+func (t tree) getRootName(mount *mountinfo.Info) string {
+	export := ""
+	if isNFS(mount) {
+		_, export, _ = strings.Cut(mount.Source, ":/")
+	}
+	return t.family + strings.TrimSuffix(path.Join("/", t.base, export, mount.Root), "/")
+}
+
+func isNFS(mount *mountinfo.Info) bool { return mount.FSType == "nfs" || mount.FSType == "nfs4" }
+
+func getDevice(mount *mountinfo.Info) uint64 {
+	return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
+}
+
+// getPathName returns the name of the resolved filePath in one of the volume's trees.
+func (v *volume) getPathName(names tree, filePath string) string {
+	name := names.getRootName(v.mount) + strings.TrimSuffix(path.Join("/", filePath[len(v.mount.Mountpoint):]), "/")
+	if name == names.family {
+		return name + "/"
+	}
+	return name
+}
+
+// findVisiblePath is the inverse of getPathName. isFound is false if none of the caller's mounts shows that path.
+func (v *volume) findVisiblePath(names tree, name string) (filePath string, isFound bool) {
+	for _, mount := range v.mounts {
+		pathInMount, isInside := strings.CutPrefix(name+"/", names.getRootName(mount)+"/")
+		filePath = path.Join(mount.Mountpoint, pathInMount)
+		if isInside && getDevice(mount) == getDevice(v.mount) && findMount(v.mounts, filePath) == mount {
+			return filePath, true
+		}
+	}
+	return "", false
+}
+
+var (
+	readBootID       = sync.OnceValues(procfs.ReadBootID)
+	isBootIDReplaced = sync.OnceValue(procfs.IsBootIDReplaced)
+)
+
+// getBootID returns the boot ID of the machine. A container that has its own must ask client, which may be nil.
+func getBootID(ctx context.Context, client *loftlock.Client) (string, error) {
+	if client != nil && isBootIDReplaced() {
+		status, err := client.GetNodeStatus(ctx)
+		if err != nil {
+			return "", err
+		}
+		if status.Process != nil && status.Process.BootID != "" {
+			return status.Process.BootID, nil
+		}
+	}
+	return readBootID()
+}
 
 // findVolume identifies the file system on device, which contains the resolved filePath.
-func findVolume(device uint64, filePath, lockspace string) (volume, error) {
-	bootID, err := getBootID()
-	local := volume{lockspace: lockspace, prefix: fmt.Sprintf("//%s-%d/", bootID, device)}
+func findVolume(device uint64, filePath, lockspace, bootID string) (found volume, err error) {
+	found = volume{lockspace: lockspace, prefix: fmt.Sprintf("//%s-%d/", bootID, device)}
+	mounts, err := mountinfo.GetMounts(nil)
 	if err != nil {
-		return local, err
+		return found, err
 	}
-	mount, err := findMount(device, filePath)
-	if mount == nil { // A btrfs subvolume, or a file of an overlay, has a device of its own.
-		return local, err
+	// A btrfs subvolume, or a file of an overlay, has a device that no mount has.
+	mountsOfDevice := slices.DeleteFunc(slices.Clone(mounts), func(mount *mountinfo.Info) bool { return getDevice(mount) != device })
+	mount := cmp.Or(findMount(mountsOfDevice, filePath), findMount(mounts, filePath))
+	if mount == nil { // A chroot hides the mount that contains it.
+		mount = &mountinfo.Info{Major: int(unix.Major(device)), Minor: int(unix.Minor(device)), Root: "/", Mountpoint: "/"}
+		mounts = append(mounts, mount)
 	}
-	root, pathInMount := mount.Root, strings.TrimPrefix(filePath, mount.Mountpoint)
-	shared := volume{lockspace: lockspace, isCached: true}
+	found.mount, found.mounts, found.isShared = mount, mounts, true
 	switch family, _, _ := strings.Cut(mount.FSType, "."); {
 	case mount.FSType == mountType:
-		shared, err = findMountVolume(mount.Mountpoint, lockspace)
-	case family == "nfs" || family == "nfs4":
-		_, export, _ := strings.Cut(mount.Source, ":/")
-		root = path.Join("/", export, root)
-		shared.prefix, err = readNFSPrefix(mount)
-		shared.isNFS3 = family == "nfs"
+		return found, found.identifyLoftlockMount()
+	case isNFS(mount):
+		found.prefix, err = readNFSPrefix(mount)
+		found.isNFS3, found.isCached = family == "nfs", true
 	case slices.Contains(clusterFileSystems, family):
 		var stat unix.Statfs_t
 		err = os.NewSyscallError("statfs", unix.Statfs(mount.Mountpoint, &stat))
-		shared.prefix = fmt.Sprintf("//%s-%x/", family, uint32(stat.Fsid.Val[0]))
-	case slices.Contains(proxyFileSystems, family):
-		shared.prefix = local.prefix
-		shared.sharedName = "//" + mount.FSType + path.Join("/path", mount.Source, root, pathInMount)
-		return shared, nil
+		found.prefix, found.isCached = fmt.Sprintf("//%s-%x/", family, uint32(stat.Fsid.Val[0])), true
 	default:
-		return local, nil
+		if found.isCached = slices.Contains(proxyFileSystems, family); found.isCached {
+			found.proxyName = "//" + mount.FSType + path.Join("/path", mount.Source, mount.Root, filePath[len(mount.Mountpoint):])
+		}
+		found.trees, found.isShared = []tree{{family: fmt.Sprintf("//%s-%d/path", bootID, getDevice(mount))}}, false
+		return found, nil
 	}
-	shared.sharedName = shared.prefix + "path" + path.Join(root, pathInMount)
-	shared.mountpoint, shared.mountpointName = mount.Mountpoint, shared.prefix+path.Join("path", root)
-	return shared, err
+	found.trees = []tree{{family: found.prefix + "path"}}
+	return found, err
 }
 
 func containsPath(mount *mountinfo.Info, filePath string) bool {
 	return strings.HasPrefix(filePath+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/")
 }
 
-// findMount returns the innermost mount of device that contains filePath, or nil.
-func findMount(device uint64, filePath string) (innermost *mountinfo.Info, err error) {
-	mounts, err := mountinfo.GetMounts(nil)
+// findMount returns the one of mounts that shows filePath, or nil.
+func findMount(mounts []*mountinfo.Info, filePath string) (innermost *mountinfo.Info) {
 	for _, mount := range mounts {
-		if containsPath(mount, filePath) && unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == device &&
-			(innermost == nil || len(mount.Mountpoint) >= len(innermost.Mountpoint)) {
+		if containsPath(mount, filePath) && (innermost == nil || len(mount.Mountpoint) >= len(innermost.Mountpoint)) {
 			innermost = mount
 		}
 	}
-	return innermost, err
+	return innermost
 }
 
 func readMountAttribute(mountpoint, attribute string) (string, error) {
@@ -122,19 +185,31 @@ func readMountAttribute(mountpoint, attribute string) (string, error) {
 	return string(buffer[:length]), nil
 }
 
-// findMountVolume uses the names that the Loftlock mount has for flock(2), unless lockspace asks for others.
-func findMountVolume(mountpoint, lockspace string) (volume, error) {
-	attribute, err := readMountAttribute(mountpoint, flockAttribute)
-	mountLockspace, _, _ := strings.Cut(attribute, "\x00")
-	if lockspace == "" || lockspace == resource.DefaultLockspace || lockspace == mountLockspace {
-		return volume{lockspace: mountLockspace, loftlockMountpoint: mountpoint}, err
+// identifyLoftlockMount selects the names that the mount has for flock(2), unless v.lockspace asks for others.
+func (v *volume) identifyLoftlockMount() error {
+	attribute, err := readMountAttribute(v.mount.Mountpoint, flockAttribute)
+	if err != nil {
+		return err
 	}
-	return volume{lockspace: lockspace, prefix: "//loftlock-" + mountLockspace + "/"}, err
+	mountLockspace, _, _ := strings.Cut(attribute, "\x00")
+	if v.lockspace == "" || v.lockspace == resource.DefaultLockspace || v.lockspace == mountLockspace {
+		v.lockspace, v.prefix, v.loftlockMountpoint = mountLockspace, "", v.mount.Mountpoint
+	} else {
+		v.prefix = "//loftlock-" + mountLockspace + "/"
+	}
+	v.trees = []tree{{family: v.prefix + "path"}}
+	sourcePath, err := readMountAttribute(v.mount.Mountpoint, sourceAttribute)
+	if err == nil {
+		v.trees = append(v.trees, tree{family: v.prefix + "source", base: sourcePath})
+	} else if !errors.Is(err, unix.ENODATA) { // A mount of 23c630f does not have the attribute.
+		return err
+	}
+	return nil
 }
 
 // readNFSPrefix names mount by the server's file system ID, since a server has many names and addresses.
 func readNFSPrefix(mount *mountinfo.Info) (string, error) {
-	if id, isFound := nfsclient.FindVolumeID(unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))); isFound {
+	if id, isFound := nfsclient.FindVolumeID(getDevice(mount)); isFound {
 		return fmt.Sprintf("//nfs-%x/", id), nil
 	}
 	return "", fmt.Errorf("the NFS file system at %q was mounted in another network namespace, which hides its ID",

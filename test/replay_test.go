@@ -19,6 +19,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -225,6 +226,9 @@ func TestRunSurvivesRestartsAndItsDescendantsKeepTheLock(t *testing.T) {
 	}
 	c.require(command.Process.Kill())
 	_ = command.Wait()
+	supervisorStat, err := procfs.ReadStat(supervisorPID)
+	c.require(err)
+	c.require(syscall.Kill(supervisorStat.ParentPID, syscall.SIGKILL)) // The watchdog would kill the descendants.
 	c.require(syscall.Kill(supervisorPID, syscall.SIGKILL))
 	next := c.enqueue(1, target, loftlock.EX)
 	next.requireWaiting(observationTime)

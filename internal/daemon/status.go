@@ -16,6 +16,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -69,6 +70,7 @@ func (d *Daemon) getState() string {
 // readProcessStatus leaves a figure zero if the kernel does not report it.
 func readProcessStatus(startTime time.Time) *wire.ProcessStatus {
 	status := &wire.ProcessStatus{PID: os.Getpid(), UptimeSeconds: time.Since(startTime).Seconds()}
+	status.BootID, _ = procfs.ReadBootID()
 	var usage unix.Rusage
 	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
 		status.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()

@@ -11,6 +11,7 @@ import time
 import types
 import weakref
 from collections.abc import Callable, Mapping
+from types import FrameType
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar, cast
 
 from ._client import connect_client, find_connection
@@ -267,20 +268,22 @@ class BaseLock(metaclass=_LockType):
             if self._holds.get(hold.owner) is hold:
                 del self._holds[hold.owner]
 
-    def _enter_block(self, async_owner: object, generator_id: int) -> Steps[None]:
+    def _enter_block(self, async_owner: object, generator_frame: FrameType | None) -> Steps[None]:
         yield from self._acquire(async_owner)
-        self._record_block(generator_id)
+        self._record_block(generator_frame)
 
-    def _record_block(self, generator_id: int) -> None:
-        if generator_id:
-            self._get_hold().generator_ids.append(generator_id)
+    def _record_block(self, generator_frame: FrameType | None) -> None:
+        if generator_frame:
+            hold = self._get_hold()
+            # A block that was left outside its generator, as through an ExitStack, is still listed.
+            hold.generator_frames[len(hold.entries) - 1 :] = [generator_frame]
 
     def _exit_block(self) -> Steps[None]:
         """Release the hold of the block, which in a generator may be another thread's or task's."""
-        task, generator_id = get_current_task(), find_generator_id()
-        for hold in (self._find_hold(task), *self._holds.values()) if generator_id else ():
-            if hold and generator_id in hold.generator_ids:
-                hold.generator_ids.remove(generator_id)
+        task, generator_frame = get_current_task(), find_generator_frame()
+        for hold in (self._find_hold(task), *self._holds.values()) if generator_frame else ():
+            if hold and generator_frame in hold.generator_frames:
+                hold.generator_frames.remove(generator_frame)
                 return self._release(hold.owner)
         return self._release(task)
 
@@ -303,7 +306,7 @@ class BaseLock(metaclass=_LockType):
             raise error
 
     async def __aenter__(self) -> Self:
-        await run_steps_async(self._enter_block(get_current_task(), find_generator_id()))
+        await run_steps_async(self._enter_block(get_current_task(), find_generator_frame()))
         return self
 
     async def __aexit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
@@ -331,12 +334,12 @@ class BaseLock(metaclass=_LockType):
         raise TypeError(f"{self!r} decorates only coroutine functions, not {function!r}")
 
 
-def find_generator_id() -> int:
-    """Return the identity of the innermost generator that the caller runs in, or 0."""
+def find_generator_frame() -> FrameType | None:
+    """Return the frame of the innermost generator that the caller runs in."""
     frame = inspect.currentframe()
     while frame and not frame.f_code.co_flags & _GENERATOR_FLAGS:
         frame = frame.f_back
-    return id(frame) if frame else 0
+    return frame
 
 
 def create_deferred_error(lock: BaseLock, function: object) -> TypeError:

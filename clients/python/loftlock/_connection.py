@@ -104,6 +104,7 @@ class Connection:
 
     def __init__(self, socket_path: str, timeout: float | None) -> None:
         self.node = 0
+        self.boot_id = b""  # of the daemon's machine, once a path lock has needed it
         self._version = 0
         self.lease_deadline = 0  # CLOCK_BOOTTIME in nanoseconds
         self.close_reason = ""  # empty while the connection is open

@@ -16,7 +16,7 @@ from ._errors import LoftlockError
 from ._hold import Hold
 from ._lock import AsyncLock, Lock
 from ._options import LockArguments, check_callback
-from ._path import Resolution, resolve_path
+from ._path import Resolution
 from ._resource import Kind, Mode, Name, clean_path
 from ._steps import Steps
 
@@ -87,11 +87,7 @@ class BaseFileLock(BaseLock):
         }
 
     def _resolve_name(self, hold: Hold, is_locked: bool) -> Steps[Resolution]:
-        options = self._options
-        call = functools.partial(resolve_path, self._path, options.encoded_lockspace, is_locked)
-        # The switch to an executor's thread takes longer than resolving a local path.
-        resolution: Resolution = call(not hold.is_async) or (yield options.create_call(call))
-        return resolution
+        return hold.resolve_file(self._path, is_locked)
 
     def _complete_acquisition(self, hold: Hold) -> Steps[None]:
         if self._on_acquired:

@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-import functools
 import math
 import time
 from collections.abc import Callable, Coroutine
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol, cast
 
 from . import _wire
 from ._clock import compute_deadline
-from ._coherence import flush_file, revalidate_caches
+from ._coherence import flush_file
 from ._connection import CANCEL_TIMEOUT, TRY_TIMEOUT, Connection, Request
 from ._directory import publish_entry
 from ._errors import LoftlockError, SuspendedError, Timeout
@@ -19,6 +18,9 @@ from ._interrupts import mutex
 from ._path import Resolution, ResourceName
 from ._resource import Kind, Mode
 from ._steps import Call, ReleaseCoroutine, Steps, Wait, run_steps, run_steps_async
+
+if TYPE_CHECKING:
+    from ._hold import Hold
 
 # A release that must write cached data looks at this interval for the end of a suspension.
 _LEASE_POLL_INTERVAL = 0.05
@@ -60,8 +62,13 @@ class Grant:
         self._primary = handles[resolution.primary_index]
         self._handles = handles
         self._update_sequence()
-        for body in self._early_notifications:
-            self._connection.callbacks.put((self._run_callback, body))
+        self._repeat_notifications()
+
+    def _repeat_notifications(self) -> None:
+        with mutex:
+            for body in self._early_notifications:
+                self._connection.callbacks.put((self._run_callback, body))
+            self._early_notifications.clear()
 
     def _update_sequence(self) -> None:
         # A release carries its node's Lamport clock, which has passed all these numbers, to the
@@ -145,9 +152,13 @@ class Grant:
         value, resolution = self._primary.value, self._resolution
         if not resolution.path:
             return value
-        # A writer that used another link to the file has changed only the common name.
-        common = self._handles[-1 if resolution.get_links() else resolution.find_path_index()]
-        return value if value == common.value else None
+        # A writer with another spelling has changed only the names that both have.
+        current_values = (value, resolution.hash_path())
+        for name, handle in zip(resolution.names, self._handles):
+            is_relevant = handle.value is not None or name in resolution.common_names
+            if is_relevant and handle.value not in current_values and not name.is_intention:
+                return None
+        return value
 
     @value.setter
     def value(self, value: bytes | None) -> None:
@@ -159,6 +170,8 @@ class Grant:
 
     def _set_value(self, value: bytes | None) -> Steps[None]:
         yield from ()
+        resolution = self._resolution
+        path_hash = resolution.hash_path() if resolution.path else None
         with mutex:
             self._check_held()
             if self._options.byte_range:
@@ -166,9 +179,10 @@ class Grant:
             if self.mode < Mode.PW:
                 raise ValueError(f"setting value needs mode PW or EX, not {self.mode.name}")
             self._has_value = True
-            for handle in self._handles:
+            for index, handle in enumerate(self._handles):
                 if handle.mode >= Mode.PW:
-                    handle.value, handle.is_value_modified = value, True
+                    stored = value if index < resolution.spelling_count else path_hash
+                    handle.value, handle.is_value_modified = stored, True
 
     def convert(
         self, mode: Mode | str, timeout: float | None = None, *, blocking: bool = True
@@ -205,9 +219,11 @@ class Grant:
             else:
                 yield from self._upgrade(mode, flags, deadline)
             self._conversion = None
+            self._repeat_notifications()
         except BaseException:  # An interrupt could cut a `finally` block short.
             if self._conversion is conversion:
                 self._conversion = None
+            self._repeat_notifications()
             raise
 
     def _list_targets(self, mode: Mode) -> list[tuple[Handle, Mode]]:
@@ -217,6 +233,11 @@ class Grant:
     def _downgrade(self, mode: Mode, deadline: float) -> Steps[None]:
         for handle in self._handles:
             yield from handle.wait_for_abandoned_conversion(deadline)
+            # A confirmation names only the mode, so that of an earlier value block looks the same.
+            earlier = self._connection.downgrades.get(handle.number)
+            is_same_mode = mode == handle.mode and handle.is_value_modified
+            if earlier and is_same_mode and not (yield Wait(self._connection, earlier, deadline)):
+                raise Timeout(self._name)
         with mutex:
             self._check_held()
             # The primary name goes first, so that `mode` never claims more than is held.
@@ -233,7 +254,7 @@ class Grant:
     def _upgrade(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
         previous, targets = self._list_targets(self.mode), self._list_targets(mode)
         try:
-            yield from self._strengthen_handles(targets, flags, deadline)
+            yield from self._strengthen_handles(mode, flags, deadline)
         except BaseException as error:
             confirmations = self._weaken_handles(previous)
             if isinstance(error, LoftlockError):
@@ -245,16 +266,15 @@ class Grant:
         for confirmation in self._weaken_handles(targets):
             yield Wait(self._connection, confirmation, deadline)
 
-    def _strengthen_handles(
-        self, targets: list[tuple[Handle, Mode]], flags: int, deadline: float
-    ) -> Steps[None]:
-        for handle, target in targets:
+    def _strengthen_handles(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
+        for handle, target in self._list_targets(mode):
             if not handle.mode.covers(target):
                 yield from handle.convert(target, flags, deadline)
-        resolution = self._resolution
-        if resolution.volume.is_cached:
-            call = functools.partial(revalidate_caches, resolution.directory, resolution.path)
-            yield self._options.create_call(call)
+        if self._resolution.path:
+            with mutex:
+                self._check_held()
+                hold = cast("Hold", self._connection.holds[self])
+            yield from hold.extend_grant(self, mode, bool(flags), deadline)
         self._update_sequence()
 
     def _weaken_handles(self, targets: list[tuple[Handle, Mode]]) -> list[Request]:
@@ -297,7 +317,10 @@ class Grant:
     def _run_callback(self, body: bytes) -> None:
         options = self._options
         with mutex:
-            if not self._handles:
+            is_blocking = bool(self._handles and body) and body[0] == _wire.EVENT_BLOCKING
+            is_compatible = is_blocking and not self.mode.conflicts_with(Mode(body[5]))
+            # During a conversion, another name can have the new mode before the primary one.
+            if not self._handles or (is_compatible and self._conversion):
                 self._early_notifications.append(body)
                 return
         if self._primary.is_released or self._is_loss_reported:
@@ -309,7 +332,7 @@ class Grant:
         elif body[0] == _wire.EVENT_RECLAIM:
             if options.on_reclaim:
                 options.on_reclaim(self)
-        elif options.on_blocking and self._primary.mode.conflicts_with(Mode(body[5])):
+        elif options.on_blocking and not is_compatible:
             options.on_blocking(self, Mode(body[5]))
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import functools
 import math
 import os
@@ -27,12 +28,13 @@ from ._errors import (
 )
 from ._grant import Grant
 from ._handle import LockRequest, wait_or_cancel
-from ._interrupts import mutex, reraise_interrupt
+from ._interrupts import mutex, reraise_interrupt, run_atomically
 from ._links import LinkSearch, add_links
 from ._options import LockOptions
-from ._path import Resolution, ResourceName
+from ._path import Resolution, ResourceName, resolve_path
 from ._resource import Mode
-from ._steps import Steps, Wait
+from ._steps import Call, Steps, Wait
+from ._volume import is_boot_id_replaced, read_boot_id
 
 if TYPE_CHECKING:
     import asyncio
@@ -64,7 +66,7 @@ class Hold:
         # What the wait blocks. It is not the owner if that has started a task to acquire.
         self._waiter = get_current_task() or self.thread
         self.entries: list[object] = []  # the task, or None, of each nested acquisition
-        self.generator_ids: list[int] = []  # of each `with` block that a generator has entered
+        self.generator_frames: list[object] = []  # one for each `with` block in a generator
         self.grants: list[Grant] = []  # in ascending order of kind
         self.is_exposed = False  # the program has the grants, so any thread may release them
         self.is_try = False
@@ -100,16 +102,14 @@ class Hold:
             while len(self.requests) < len(resolution.names):
                 for name in resolution.names[len(self.requests) :]:
                     yield from self._acquire_name(name)
-                if resolution.volume.is_cached:
-                    arguments = (resolution.directory, resolution.path)
-                    yield options.create_call(functools.partial(revalidate_caches, *arguments))
+                yield from self._revalidate_caches()
                 # The previous holder may have created or replaced the file.
                 if resolution.path:
                     resolution = yield from resolve(self, True)
                     yield from self._add_locked_links(resolution)
                     yield from self._adopt_resolution(resolution)
             if resolution.volume.is_nfs3:
-                yield options.create_call(functools.partial(record_change_time, resolution))
+                yield self._create_call(functools.partial(record_change_time, resolution))
         except LoftlockError:
             yield from self._release_names(0)
             raise
@@ -118,6 +118,80 @@ class Hold:
                 grant._activate([request.handles[index] for request in self.requests], resolution)
                 connection.holds[grant] = self
         resolution.pin = None  # The grants keep it.
+
+    def resolve_file(self, path: bytes, is_locked: bool) -> Steps[Resolution]:
+        """Return the names of the file at `path`."""
+        connection = self.connection
+        if not connection.boot_id and is_boot_id_replaced():
+            try:
+                timeout = max(self.deadline - time.monotonic(), CANCEL_TIMEOUT)
+                status = yield from request_admin(connection, {"command": "node"}, timeout)
+            except UnavailableError:
+                self._get_remaining_time()
+                raise
+            connection.boot_id = status.get("process", {}).get("boot_id", "").encode()
+        boot_id = connection.boot_id or read_boot_id()
+        lockspace = self.options.encoded_lockspace
+        call = functools.partial(resolve_path, path, lockspace, boot_id, is_locked)
+        may_block = not self.is_async and self.deadline == math.inf
+        # The switch to another thread takes longer than resolving a local path.
+        resolution: Resolution = call(may_block) or (yield self._create_call(call))
+        return resolution
+
+    def extend_grant(self, grant: Grant, mode: Mode, is_try: bool, deadline: float) -> Steps[None]:
+        """Lock in `mode` the names that the file of `grant` has gained since it was granted."""
+        options = dataclasses.replace(self.options, mode=mode, kind=grant.kind)
+        extension = Hold(self.name, options, self.owner, get_current_task() is not None)
+        extension.connection, extension.resolution = self.connection, grant._resolution
+        extension.grants, extension.is_try, extension.deadline = [grant], is_try, deadline
+        try:
+            yield from extension._acquire_new_names(grant)
+        except BaseException:
+            for request in extension.requests:
+                if not (request.handles and request.handles[0] in grant._handles):
+                    request.abandon()
+            raise
+
+    def _acquire_new_names(self, grant: Grant) -> Steps[None]:
+        previous = grant._resolution
+        names = list(previous.names)
+        while True:
+            yield from self._revalidate_caches()
+            resolution = self.resolution = yield from self.resolve_file(previous.path, True)
+            # A waiter for the same inode holds the name of its own link.
+            if resolution.names[-1] not in previous.names:
+                yield from self._add_locked_links(resolution)
+            held_names = {name[:2] for name in names}
+            if not (new_names := [name for name in resolution.names if name[:2] not in held_names]):
+                break
+            for name in new_names:
+                yield from self._acquire_name(name)
+            names += new_names
+        if self.requests:
+            resolution.names, resolution.primary_index = names, previous.primary_index
+            resolution.directory = previous.directory
+            resolution.spelling_count = previous.spelling_count
+            handles = grant._handles + [request.handles[0] for request in self.requests]
+            with mutex:
+                grant._check_held()
+                run_atomically(
+                    (setattr, grant, "_handles", handles),
+                    (setattr, grant, "_resolution", resolution),
+                    (setattr, grant, "_pin", (grant._pin, resolution.pin)),
+                )
+        resolution.pin = None
+
+    def _create_call(self, function: Callable[[], object]) -> Call:
+        """Return the step that calls the blocking `function`, or raises Timeout at the deadline."""
+        call = self.options.create_call(function)
+        call.timeout = max(self.deadline - time.monotonic(), CANCEL_TIMEOUT)
+        call.lock_name = self.name
+        return call
+
+    def _revalidate_caches(self) -> Steps[None]:
+        if (resolution := self.resolution).volume.is_cached:
+            arguments = (resolution.directory, resolution.path)
+            yield self._create_call(functools.partial(revalidate_caches, *arguments))
 
     def abandon(self) -> None:
         """Withdraw every request, and release every lock without waiting."""
@@ -131,7 +205,7 @@ class Hold:
             return
         if links != self._searched_links:
             search = LinkSearch(self.connection, resolution, self._get_remaining_time)
-            self._link_names = yield from search.find_locked_links(self.options)
+            self._link_names = yield from search.find_locked_links(self._create_call)
             self._searched_links = links
         add_links(resolution, self._link_names)
 
@@ -196,7 +270,7 @@ class Hold:
             elif isinstance(error, Timeout) and self.is_try and needs_barrier:
                 # The holder may be a closed file, which the kernel reports asynchronously.
                 path = self.resolution.path
-                yield self.options.create_call(functools.partial(_wait_for_closes, path))
+                yield self._create_call(functools.partial(_wait_for_closes, path))
                 needs_barrier = False
             else:
                 raise error

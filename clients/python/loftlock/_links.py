@@ -15,12 +15,12 @@ from collections.abc import Callable
 from typing import Any
 
 from ._client import request_admin
-from ._coherence import revalidate_path, translate_errors
+from ._coherence import MISSING_ERRORS, revalidate_path, translate_errors
 from ._connection import Connection, Request
 from ._errors import UnavailableError
-from ._options import LockOptions
 from ._path import Resolution, ResourceName
-from ._steps import Steps, Wait
+from ._steps import Call, Steps, Wait
+from ._volume import Tree
 
 _MAX_CLOCK_OFFSET = 24 * 3600  # how far the clock of a file server may be behind this machine's
 _MAX_LISTED_COUNT = 4096  # the daemon's limit
@@ -43,36 +43,36 @@ class LinkSearch:
         self._volume = resolution.volume
         self._get_remaining_time = get_remaining_time
 
-    def find_locked_links(self, options: LockOptions) -> Steps[list[bytes]]:
-        """Return the names of the file's hard links that have a holder."""
-        volume = self._volume
-        processes = {(0, 0)}
-        if not volume.mountpoint_name:
-            # Absolute paths are also the names of most other locks. The entry names show who has
-            # locks on this volume.
-            holders = yield from self._list_holders(volume.prefix + b"entry/", 0, 0)
-            processes = {(holder["node"], holder["pid"]) for holder in holders}
-        names: set[bytes] = set()
-        for node, pid in processes:
-            holders = yield from self._list_holders(volume.mountpoint_name + b"/", node, pid)
-            names.update(base64.b64decode(holder["name"]) for holder in holders)
-        call = options.create_call(lambda: list(filter(self._is_link, names)))
-        return (yield call) if names else []
+    def find_locked_links(
+        self, create_call: Callable[[Callable[[], object]], Call]
+    ) -> Steps[list[bytes]]:
+        """Return the names with a holder that are, or may be, those of the file's hard links."""
+        trees: dict[bytes, Tree] = {}  # by name
+        for tree in self._volume.trees:
+            holders = yield from self._list_holders(tree.family + b"/", 0)
+            trees.update((base64.b64decode(holder["name"]), tree) for holder in holders)
+        call = create_call(lambda: [name for name in trees if self._may_be_link(trees[name], name)])
+        return (yield call) if trees else []
 
-    def _is_link(self, name: bytes) -> bool:
-        path_in_mount = name[len(self._volume.mountpoint_name) :]
-        if path_in_mount.startswith(b"//") or b"\0" in name:
+    def _may_be_link(self, tree: Tree, name: bytes) -> bool:
+        """Return whether `name` is a hard link to the file, or a path that cannot be examined."""
+        if b"\0" in name:
             return False
-        path = self._volume.mountpoint + path_in_mount
+        if (path := self._volume.find_visible_path(tree, name)) is None:
+            return True
         if self._volume.is_cached:
             revalidate_path(os.path.dirname(path))
-        with translate_errors("examine", path, errno.ELOOP):
-            return os.path.samestat(os.lstat(path), self._file)
-        return False
+        with translate_errors("examine", path):
+            try:
+                return os.path.samestat(os.lstat(path), self._file)
+            except OSError as error:
+                if error.errno not in (*MISSING_ERRORS, errno.ELOOP):
+                    raise
+                return False
+        return True
 
-    def _list_holders(self, directory: bytes, node: int, pid: int) -> Steps[list[dict[str, Any]]]:
+    def _list_holders(self, directory: bytes, node: int) -> Steps[list[dict[str, Any]]]:
         lock_filter = {
-            "pid": pid,
             "lockspace": base64.b64encode(self._volume.lockspace or b"default").decode(),
             "directories": [base64.b64encode(directory).decode()],
             "limit": _MAX_LISTED_COUNT,
@@ -92,7 +92,7 @@ class LinkSearch:
         holders = []
         for member in (yield from self._send_query({"command": "status"}))["nodes"]:
             if member["state"] != "joining":
-                holders += yield from self._list_holders(directory, member["node"], pid)
+                holders += yield from self._list_holders(directory, member["node"])
         return holders
 
     def _send_query(self, command: dict[str, Any]) -> Steps[dict[str, Any]]:
@@ -110,14 +110,8 @@ class LinkSearch:
 
 
 def add_links(resolution: Resolution, links: list[bytes]) -> None:
-    """Insert each of `links` in byte order among the path names of its form."""
-    names, volume = resolution.names, resolution.volume
-    primary = names[resolution.primary_index]
-    if volume.mountpoint_name:
-        similar = [ResourceName(volume.lockspace, volume.shared_name)]
-    else:
-        similar = [name for name in names if name.name[:1] == b"/" and name.name[:2] != b"//"]
-    start = names.index(similar[0])
-    added = (ResourceName(volume.lockspace, link) for link in links)
-    names[start : start + len(similar)] = sorted({*similar, *added})
-    resolution.primary_index = names.index(primary)
+    """Insert `links` in byte order among the path names of `resolution`."""
+    names, path_names = resolution.names, resolution.path_names
+    start = names.index(path_names[0])
+    added = (ResourceName(resolution.volume.lockspace, link) for link in links)
+    names[start : start + len(path_names)] = sorted({*path_names, *added})

@@ -7,7 +7,7 @@ import inspect
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
-from ._base import BaseLock, create_deferred_error, find_generator_id
+from ._base import BaseLock, create_deferred_error, find_generator_frame
 from ._errors import LoftlockError, NotHeldError
 from ._hold import get_current_task
 from ._steps import ReleaseCoroutine, Steps, run_steps, run_steps_async
@@ -64,7 +64,7 @@ class Lock(BaseLock):
         run_steps(self._release(get_current_task(), force))
 
     def __enter__(self) -> Self:
-        self._run_acquisition(self._enter_block(None, find_generator_id()))
+        self._run_acquisition(self._enter_block(None, find_generator_frame()))
         return self
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:
@@ -133,7 +133,7 @@ class _Acquisition(Generic[_LockT]):
     def __enter__(self) -> _LockT:
         if not self.lock.lock_counter:
             raise NotHeldError(f"{self.lock!r} is not held by this thread or task")
-        self.lock._record_block(find_generator_id())
+        self.lock._record_block(find_generator_frame())
         return self.lock
 
     def __exit__(self, _: object, block_error: BaseException | None, *__: object) -> None:

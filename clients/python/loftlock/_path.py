@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import errno
-import fcntl
 import os
 import resource
 import stat
@@ -14,7 +13,7 @@ from ._coherence import MISSING_ERRORS
 from ._errors import StorageError
 from ._interrupts import reraise_interrupt, suppress_system_errors
 from ._resource import Mode, clean_path, encode_name
-from ._volume import Volume, find_volume, list_blocking_mountpoints
+from ._volume import Volume, find_volume, list_blocking_mountpoints, read_file
 
 _MAX_SYMLINK_COUNT = 40  # the kernel's limit
 _INTENTION_MODES = {Mode.PR: Mode.CR, Mode.PW: Mode.CW, Mode.EX: Mode.CW}
@@ -39,20 +38,26 @@ class Resolution:
     """What a lock's name refers to at one moment."""
 
     __slots__ = (
+        "common_names",
         "directory",
         "directory_change_time",
         "file",
         "names",
         "path",
+        "path_names",
         "pin",
         "primary_index",
+        "spelling_count",
         "volume",
     )
 
     def __init__(self, names: list[ResourceName], path: bytes = b"") -> None:
         self.names = names  # in locking order
         self.primary_index = 0  # of the name that has the value block
+        self.spelling_count = len(names)  # the number of names before those of `volume`
         self.path = path  # absolute, without symbolic links
+        self.path_names: list[ResourceName] = []  # the name of `path` in each tree of `volume`
+        self.common_names: list[ResourceName] = []  # a valid value block needs theirs
         self.directory = b""  # the nearest existing one above `path`
         self.directory_change_time: int | None = None  # see record_change_time
         self.volume = _NO_VOLUME
@@ -65,6 +70,12 @@ class Resolution:
         if file is None or file.st_nlink < 2 or stat.S_ISDIR(file.st_mode):
             return None
         return file.st_ino, file.st_nlink
+
+    def hash_path(self) -> bytes:
+        """Return the value block of the volume's names, which identifies the last writer's path."""
+        import hashlib
+
+        return hashlib.sha512(self.path).digest()
 
     def find_path_index(self) -> int:
         """Return the index in `names` of `path`."""
@@ -83,16 +94,20 @@ class _InodePin:
             if descriptor > resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2:
                 os.close(descriptor)
                 return
-            self._identity = os.fstat(descriptor)
+            self._identity = _read_descriptor_identity(descriptor)
             self._descriptor = descriptor
 
     def __del__(self) -> None:
         try:  # The program may have closed the descriptor, and reused its number.
-            is_path = fcntl.fcntl(self._descriptor, fcntl.F_GETFL) & os.O_PATH
-            if is_path and os.path.samestat(os.fstat(self._descriptor), self._identity):
+            if _read_descriptor_identity(self._descriptor) == self._identity:
                 os.close(self._descriptor)
-        except (OSError, ValueError, AttributeError):  # The last is for the interpreter's exit.
+        except (OSError, AttributeError, NameError, TypeError):  # also at the interpreter's exit
             pass
+
+
+def _read_descriptor_identity(descriptor: int) -> bytes:
+    """Return the flags, mount and inode of `descriptor`. Unlike fstat, this never blocks."""
+    return read_file(f"/proc/thread-self/fdinfo/{descriptor}")
 
 
 class _LookupWouldBlockError(Exception):
@@ -100,11 +115,11 @@ class _LookupWouldBlockError(Exception):
 
 
 def resolve_path(
-    path: bytes, lockspace: bytes, is_locked: bool, may_block: bool = True
+    path: bytes, lockspace: bytes, boot_id: bytes, is_locked: bool, may_block: bool = True
 ) -> Resolution | None:
     """Return the names of `path`, or None if it is not on a local disk and not `may_block`."""
     try:
-        return _resolve_names(path, lockspace, is_locked, may_block)
+        return _resolve_names(path, lockspace, boot_id, is_locked, may_block)
     except _LookupWouldBlockError:
         return None
     except OSError as error:
@@ -117,7 +132,9 @@ def resolve_path(
         raise StorageError(error.errno, message) from error
 
 
-def _resolve_names(path: bytes, lockspace: bytes, is_locked: bool, may_block: bool) -> Resolution:
+def _resolve_names(
+    path: bytes, lockspace: bytes, boot_id: bytes, is_locked: bool, may_block: bool
+) -> Resolution:
     prefixes, stats = _walk_path(
         path, frozenset() if may_block else list_blocking_mountpoints(int(time.monotonic()))
     )
@@ -130,29 +147,33 @@ def _resolve_names(path: bytes, lockspace: bytes, is_locked: bool, may_block: bo
         typed = ResourceName(lockspace, typed_name, is_relative and exists)
         names.insert(0 if is_relative or typed_name < resolved.name else 1, typed)
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
+    resolution.spelling_count, resolution.common_names = len(names), [resolved]
     if not stats:  # Only the root directory exists, and the path says everything.
         return resolution
     deepest = stats[-1]
-    volume = resolution.volume = find_volume(deepest.st_dev, resolved.name, lockspace)
+    volume = resolution.volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
     resolution.directory = prefixes[min(len(stats), parent_depth) - 1] if parent_depth else b"/"
-    if volume.shared_name:
-        names.append(ResourceName(volume.lockspace, encode_name(volume.shared_name)))
+    if volume.proxy_name:
+        names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
+    resolution.path_names = [
+        ResourceName(volume.lockspace, encode_name(volume.get_path_name(tree, resolved.name)))
+        for tree in volume.trees
+    ]
+    names += resolution.path_names
+    if volume.is_shared:  # The last writer of a local path may have been on another machine.
+        resolution.common_names += resolution.path_names
     if 0 < parent_depth <= len(stats) and stats[parent_depth - 1].st_dev == deepest.st_dev:
         entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
-        names.append(ResourceName(volume.lockspace, volume.prefix + entry))
-    elif not exists and not volume.mountpoint_name:
-        import hashlib
-
-        # Only an entry name lets find_locked_links find this lock.
-        entry = b"entry/0/" + hashlib.sha256(resolved.name).hexdigest().encode()
         names.append(ResourceName(volume.lockspace, volume.prefix + entry))
     if exists:
         resolution.file = deepest
         names.append(
             ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, deepest.st_ino))
         )
+        if resolution.get_links():
+            resolution.common_names.append(names[-1])
         # A waiter's pin would make NFS keep a file that the holder removes.
-        if is_locked or not volume.shared_name:
+        if is_locked:
             resolution.pin = _InodePin(resolved.name)
     return resolution
 

@@ -6,9 +6,12 @@ an interrupt or a cancellation it is closed, and cleans up without waiting.
 
 from __future__ import annotations
 
+import _thread
 import contextlib
 import math
+import queue
 import select
+import sys
 import threading
 import time
 import weakref
@@ -16,7 +19,8 @@ from collections.abc import Callable, Coroutine, Generator
 from typing import TYPE_CHECKING, Any, TypeVar, Union
 
 from ._connection import LEADER_TIMEOUT, Connection, Request, recover_connections
-from ._interrupts import check_not_nested, mutex
+from ._errors import Timeout
+from ._interrupts import check_not_nested, mutex, reraise_interrupt
 
 if TYPE_CHECKING:  # Importing asyncio would triple the time that importing this package takes.
     import asyncio
@@ -111,7 +115,7 @@ class Wait:
 class Call:
     """A step that calls `function`, which may block in the file system."""
 
-    __slots__ = ("executor", "function", "is_inline", "is_shielded")
+    __slots__ = ("executor", "function", "is_inline", "is_shielded", "lock_name", "timeout")
 
     def __init__(
         self,
@@ -125,18 +129,49 @@ class Call:
         self.executor = executor
         self.is_inline = is_inline
         self.is_shielded = is_shielded
+        # After `timeout` seconds the step raises Timeout for `lock_name`, and `function` continues.
+        self.timeout = math.inf
+        self.lock_name = ""
 
     def run(self) -> object:
         """Block the thread."""
-        return self.function()
+        if self.timeout >= threading.TIMEOUT_MAX or sys.is_finalizing():
+            return self.function()
+        outcomes: queue.SimpleQueue[tuple[object, Exception | None]] = queue.SimpleQueue()
+
+        def call_function() -> None:
+            try:
+                outcomes.put((self.function(), None))
+            except Exception as error:
+                outcomes.put((None, error))
+
+        try:  # Thread.start is not safe against an interrupt.
+            _thread.start_new_thread(call_function, ())
+        except RuntimeError as error:  # The interpreter exits, or has too many threads.
+            reraise_interrupt(error)
+            return self.function()
+        try:
+            result, failure = outcomes.get(timeout=self.timeout)
+        except queue.Empty:
+            raise Timeout(self.lock_name) from None
+        if failure:
+            raise failure
+        return result
 
     async def run_async(self, loop: asyncio.AbstractEventLoop) -> object:
         """Suspend the task."""
         import asyncio
 
         if self.is_inline:
-            return self.function()
+            return self.run()
         future = loop.run_in_executor(self.executor, self.function)
+        if self.timeout < math.inf:
+            try:
+                await asyncio.wait([future], timeout=self.timeout)
+            finally:
+                future.cancel()
+            if future.cancelled():
+                raise Timeout(self.lock_name)
         try:
             return await (asyncio.shield(future) if self.is_shielded else future)
         except asyncio.CancelledError:

@@ -6,6 +6,7 @@ import errno
 import functools
 import os
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from ._interrupts import reraise_interrupt, suppress_system_errors
@@ -15,15 +16,36 @@ from ._resource import clean_path
 _CLUSTER_FILE_SYSTEMS = (b"beegfs", b"ceph", b"gfs2", b"gpfs", b"lustre", b"ocfs2")
 # These may invent inode numbers, so only their source identifies a file on another mount.
 _PROXY_FILE_SYSTEMS = (b"9p", b"cifs", b"fuse", b"smb3", b"virtiofs")
+_NFS_FILE_SYSTEMS = (b"nfs", b"nfs4")
 # A lookup in these waits for no other process or machine.
 _DISK_FILE_SYSTEMS = (b"btrfs", b"ext4", b"overlay", b"tmpfs", b"xfs", b"zfs")
 # The NFS file systems that were mounted in this network namespace, and in that of init.
 _NFS_VOLUME_FILES = ("/proc/self/net/nfsfs/volumes", "/proc/1/net/nfsfs/volumes")
-_MOUNT_PATTERN = rb"(?m)^\d+ \d+ (\d+:\d+) ([^ ]+) ([^ ]+) .*? - ([^ ]+) ([^ ]*) "
+_MOUNT_PATTERN = rb"(?m)^\d+ \d+ (\d+):(\d+) ([^ ]+) ([^ ]+) .*? - ([^ ]+) ([^ ]*) "
 _FLOCK_ATTRIBUTE = "system.loftlock.flock"
+_SOURCE_ATTRIBUTE = "system.loftlock.source"
+_BOOT_ID_FILE = "/proc/sys/kernel/random/boot_id"
 
-# Block devices with a local file system. Other device numbers are reused after an unmount.
-_local_block_devices: set[int] = set()
+
+class _Mount(NamedTuple):
+    device: int
+    root: bytes
+    mountpoint: bytes
+    type: bytes
+    source: bytes
+
+
+class Tree(NamedTuple):
+    """A family of names that follow the directories of a file system."""
+
+    family: bytes  # precedes each name
+    base: bytes = b""  # the path within `family` of the root of the file system
+
+    def get_root_name(self, mount: _Mount) -> bytes:
+        """Return the name of the mount point of `mount`, without a final slash."""
+        export = mount.source.partition(b":/")[2] if mount.type in _NFS_FILE_SYSTEMS else b""
+        root = clean_path(b"/".join([b"", self.base, export, mount.root]))
+        return self.family + root.rstrip(b"/")
 
 
 class Volume(NamedTuple):
@@ -32,122 +54,141 @@ class Volume(NamedTuple):
     # These two are the same wherever the inode numbers mean the same files.
     lockspace: bytes
     prefix: bytes
-    shared_name: bytes = b""  # names the path without its mount point
+    mount: _Mount = _Mount(0, b"/", b"/", b"", b"")  # contains the path
+    mounts: tuple[_Mount, ...] = ()  # the caller's whole table
+    trees: tuple[Tree, ...] = ()  # name the path without its mount point, in byte order
+    proxy_name: bytes = b""  # names the path on a file system that may invent inode numbers
     is_cached: bool = False  # this machine's caches can be stale after another's write
     loftlock_mountpoint: bytes = b""  # set if the names are shared with flock(2) on that mount
-    # These two are empty unless `prefix` is the same on all machines.
-    mountpoint: bytes = b""
-    mountpoint_name: bytes = b""  # the `shared_name` of `mountpoint`, without a final slash
     is_nfs3: bool = False
+    is_shared: bool = True  # the names of `trees` are the same on all machines
+
+    def get_path_name(self, tree: Tree, path: bytes) -> bytes:
+        """Return the name of the resolved `path` in one of `trees`."""
+        path_in_mount = clean_path(b"/" + path[len(self.mount.mountpoint) :])
+        name = tree.get_root_name(self.mount) + path_in_mount.rstrip(b"/")
+        return name + b"/" if name == tree.family else name
+
+    def find_visible_path(self, tree: Tree, name: bytes) -> bytes | None:
+        """Invert `get_path_name`. Return None if none of `mounts` shows that path."""
+        for mount in self.mounts:
+            if mount.device == self.mount.device:
+                root_name = tree.get_root_name(mount)
+                path = clean_path(mount.mountpoint + b"/" + name[len(root_name) :])
+                if _contains_path(root_name, name) and _find_mount(self.mounts, path) is mount:
+                    return path
+        return None
 
 
-class _Mount(NamedTuple):
-    root: bytes
-    mountpoint: bytes
-    type: bytes
-    source: bytes
-
-
-def find_volume(device: int, path: bytes, lockspace: bytes) -> Volume:
+def find_volume(device: int, path: bytes, lockspace: bytes, boot_id: bytes) -> Volume:
     """Identify the file system on `device`, which contains the resolved `path`."""
-    local = Volume(lockspace, b"//%s-%d/" % (_read_boot_id(), device))
-    mount = None if device in _local_block_devices else _find_mount(device, path)
-    if mount is None:
-        return local
+    mounts = _read_mount_table()
+    # A btrfs subvolume, or a file of an overlay, has a device that no mount has.
+    mounts_of_device = [mount for mount in mounts if mount.device == device]
+    mount = _find_mount(mounts_of_device, path) or _find_mount(mounts, path)
+    if mount is None:  # A chroot hides the mount that contains it.
+        mount = _Mount(device, b"/", b"/", b"", b"")
+        mounts += (mount,)
+    volume = Volume(lockspace, b"//%s-%d/" % (boot_id, device), mount, mounts)
     family = mount.type.partition(b".")[0]
-    root, path_in_mount = mount.root, b"/" + path[len(mount.mountpoint) :]
     if mount.type == b"fuse.loftlock":
-        shared = _find_mount_volume(mount.mountpoint, lockspace)
-    elif family in (b"nfs", b"nfs4"):
-        prefix = b"//nfs-%x/" % _read_nfs_volume_id(device, mount.mountpoint)
-        shared = Volume(lockspace, prefix, is_cached=True, is_nfs3=family == b"nfs")
-        root = b"/" + mount.source.partition(b":/")[2] + root
+        return _identify_loftlock_mount(volume)
+    if family in _NFS_FILE_SYSTEMS:
+        prefix = b"//nfs-%x/" % _read_nfs_volume_id(mount.device, mount.mountpoint)
     elif family in _CLUSTER_FILE_SYSTEMS:
         prefix = b"//%s-%x/" % (family, os.statvfs(mount.mountpoint).f_fsid & 0xFFFFFFFF)
-        shared = Volume(lockspace, prefix, is_cached=True)
-    elif family in _PROXY_FILE_SYSTEMS:
-        name = b"//" + mount.type + clean_path(b"/path/" + mount.source + root + path_in_mount)
-        return Volume(lockspace, local.prefix, name, is_cached=True)
     else:
-        if os.major(device):
-            _local_block_devices.add(device)
-        return local
-    return shared._replace(
-        shared_name=shared.prefix + b"path" + clean_path(root + path_in_mount),
-        mountpoint=mount.mountpoint,
-        mountpoint_name=shared.prefix + clean_path(b"path/" + root),
-    )
+        tree = Tree(b"//%s-%d/path" % (boot_id, mount.device))
+        volume = volume._replace(trees=(tree,), is_shared=False)
+        if family not in _PROXY_FILE_SYSTEMS:
+            return volume
+        parts = [b"/path", mount.source, mount.root, path[len(mount.mountpoint) :]]
+        proxy_name = b"//" + mount.type + clean_path(b"/".join(parts))
+        return volume._replace(proxy_name=proxy_name, is_cached=True)
+    trees = (Tree(prefix + b"path"),)
+    return volume._replace(prefix=prefix, trees=trees, is_cached=True, is_nfs3=family == b"nfs")
 
 
-def _read_file(path: str) -> bytes:
+def read_file(path: str) -> bytes:
+    """Return the content of the file at `path`."""
     with open(path, "rb", buffering=0) as file:
         return file.read()
 
 
 @functools.cache
-def _read_boot_id() -> bytes:
-    return _read_file("/proc/sys/kernel/random/boot_id").strip()
+def read_boot_id() -> bytes:
+    """Return the ID of the present boot, as this mount namespace shows it."""
+    return read_file(_BOOT_ID_FILE).strip()
+
+
+@functools.cache
+def is_boot_id_replaced() -> bool:
+    """Return whether a file is mounted over the kernel's boot ID, as in some containers."""
+    return os.stat(_BOOT_ID_FILE).st_dev != os.stat(os.path.dirname(_BOOT_ID_FILE)).st_dev
 
 
 def _format_device(device: int) -> bytes:
     return b"%d:%d" % (os.major(device), os.minor(device))
 
 
-def _find_mount(device: int, path: bytes) -> _Mount | None:
-    """Return the innermost mount of `device` that contains `path`."""
+def _contains_path(directory: bytes, path: bytes) -> bool:
+    return (path + b"/").startswith(directory.rstrip(b"/") + b"/")
+
+
+def _find_mount(mounts: Iterable[_Mount], path: bytes) -> _Mount | None:
+    """Return the one of `mounts` that shows `path`."""
     innermost = None
-    for mount in read_mount_table().mounts_by_device.get(_format_device(device), ()):
-        is_above = (path + b"/").startswith(mount.mountpoint.rstrip(b"/") + b"/")
+    for mount in mounts:
+        is_above = _contains_path(mount.mountpoint, path)
         if is_above and (innermost is None or len(mount.mountpoint) >= len(innermost.mountpoint)):
             innermost = mount
     return innermost
 
 
-class MountTable(NamedTuple):
-    """The mounts of this process."""
-
-    mounts_by_device: dict[bytes, list[_Mount]]
-    blocking_mountpoints: frozenset[bytes]  # a lookup below them can take any time
-
-
-def read_mount_table() -> MountTable:
-    """Return the current mounts."""
-    return _parse_mount_table(_read_file("/proc/self/mountinfo"))
+def _read_mount_table() -> tuple[_Mount, ...]:
+    return _parse_mount_table(read_file("/proc/self/mountinfo"))
 
 
 @functools.lru_cache(maxsize=1)
 def list_blocking_mountpoints(second: int) -> frozenset[bytes]:
-    """Return the blocking mount points, read once per `second`. No lock name depends on them."""
-    return read_mount_table().blocking_mountpoints
+    """Return the mount points below which a lookup can take any time, read once per `second`."""
+    mounts = _read_mount_table()
+    return frozenset(mount.mountpoint for mount in mounts if mount.type not in _DISK_FILE_SYSTEMS)
 
 
 @functools.lru_cache(maxsize=1)
-def _parse_mount_table(text: bytes) -> MountTable:
-    mounts_by_device: dict[bytes, list[_Mount]] = {}
-    blocking_mountpoints = set()
-    for device, *fields in re.findall(_MOUNT_PATTERN, text):
-        mount = _Mount(*map(_unescape_field, fields))
-        mounts_by_device.setdefault(device, []).append(mount)
-        if mount.type not in _DISK_FILE_SYSTEMS:
-            blocking_mountpoints.add(mount.mountpoint)
-    return MountTable(mounts_by_device, frozenset(blocking_mountpoints))
+def _parse_mount_table(text: bytes) -> tuple[_Mount, ...]:
+    return tuple(
+        _Mount(os.makedev(int(major), int(minor)), *map(_unescape_field, fields))
+        for major, minor, *fields in re.findall(_MOUNT_PATTERN, text)
+    )
 
 
 def _unescape_field(field: bytes) -> bytes:
     return re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field)
 
 
-def _find_mount_volume(mountpoint: bytes, lockspace: bytes) -> Volume:
-    """Use the names that a Loftlock mount has for flock(2), unless `lockspace` asks for others."""
+def _identify_loftlock_mount(volume: Volume) -> Volume:
+    """Use the names that the mount has for flock(2), unless `volume.lockspace` asks for others."""
+    mountpoint = volume.mount.mountpoint
     try:
         mount_lockspace = os.getxattr(mountpoint, _FLOCK_ATTRIBUTE).partition(b"\0")[0]
     except OSError as error:
         reraise_interrupt(error)
         message = f"the mount does not report {_FLOCK_ATTRIBUTE} (restart it with this version)"
         raise OSError(error.errno, f"{message}: {error.strerror}", mountpoint) from None
-    if lockspace in (b"", b"default", mount_lockspace):
-        return Volume(mount_lockspace, b"", loftlock_mountpoint=mountpoint)
-    return Volume(lockspace, b"//loftlock-%s/" % mount_lockspace)
+    if volume.lockspace in (b"", b"default", mount_lockspace):
+        volume = volume._replace(lockspace=mount_lockspace, loftlock_mountpoint=mountpoint)
+        prefix = b""
+    else:
+        prefix = b"//loftlock-%s/" % mount_lockspace
+    trees = [Tree(prefix + b"path")]
+    try:
+        trees.append(Tree(prefix + b"source", os.getxattr(mountpoint, _SOURCE_ATTRIBUTE)))
+    except OSError as error:
+        if error.errno != errno.ENODATA:  # A mount of 23c630f does not have the attribute.
+            raise
+    return volume._replace(prefix=prefix, trees=tuple(trees))
 
 
 def _read_nfs_volume_id(device: int, mountpoint: bytes) -> int:
@@ -155,7 +196,7 @@ def _read_nfs_volume_id(device: int, mountpoint: bytes) -> int:
     pattern = rb"(?m)^\S+ +\S+ +\S+ +%s +([0-9a-f]+):([0-9a-f]+)" % _format_device(device)
     for volume_file in _NFS_VOLUME_FILES:
         with suppress_system_errors():
-            if match := re.search(pattern, _read_file(volume_file)):
+            if match := re.search(pattern, read_file(volume_file)):
                 return _fold_nfs_volume_id(int(match[1], 16), int(match[2], 16))
     message = "the NFS file system was mounted in another network namespace, which hides its ID"
     raise OSError(errno.ENODEV, message, mountpoint)

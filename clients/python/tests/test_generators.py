@@ -51,3 +51,16 @@ class GeneratorTest(ClusterTestCase):
         with contextlib.suppress(NotHeldError):
             rows.close()
         self.assertFalse(self.is_available())
+
+    def test_ended_generator_is_not_taken_for_one_of_other_thread(self):
+        lock = Lock(self.name, TIMEOUT, Mode.PR, client=self.first)
+
+        def call_in_generator(function, *arguments):
+            return tuple(function(*arguments) for _ in range(1))
+
+        self.executor.submit(call_in_generator, lock.__enter__).result(TIMEOUT)
+        for _ in range(100):  # A new frame usually has the address of the one that was freed last.
+            self.executor.submit(call_in_generator, lock.__enter__).result(TIMEOUT)
+            lock.acquire()
+            call_in_generator(lock.__exit__, None, None, None)
+            self.assertFalse(lock.is_locked)

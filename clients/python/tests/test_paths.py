@@ -1,7 +1,13 @@
+import asyncio
+import contextlib
 import fcntl
 import os
+import queue
+import signal
 import subprocess
+import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -9,11 +15,13 @@ from unittest import mock
 import loftlock
 from loftlock import FileLock, Lock, Mode, Timeout
 from loftlock._path import resolve_path
+from loftlock._volume import list_blocking_mountpoints, read_boot_id
 
-from .cluster import get_binary
-from .support import TIMEOUT, ClusterTestCase
+from .cluster import get_binary, is_stopped
+from .support import TIMEOUT, ClusterTestCase, wait_until
 
 CONFLICT_STATUS = 9
+PACKAGE_DIRECTORY = str(Path(loftlock.__file__).resolve().parent.parent)
 
 
 class PathTest(ClusterTestCase):
@@ -107,7 +115,7 @@ class PathTest(ClusterTestCase):
             os.symlink("b", "current")
             return resolution
 
-        with mock.patch("loftlock._filelock.resolve_path", resolve_and_retarget):
+        with mock.patch("loftlock._hold.resolve_path", resolve_and_retarget):
             FileLock("current/comp", TIMEOUT, client=self.first).acquire()
         self.assert_conflict("b/comp", True)
         self.assert_conflict("a/comp", False)
@@ -118,6 +126,20 @@ class PathTest(ClusterTestCase):
         ).acquire()
         with FileLock("b/hard", TIMEOUT, client=self.second) as lock:
             self.assertTrue(lock.is_locked)
+
+    def test_waiter_that_arrives_during_conversion_notifies_holder(self):
+        self.name = f"{self.root}/a/comp"
+        modes = queue.SimpleQueue()
+        options = {"mode": Mode.PR, "on_blocking": lambda _, mode: modes.put(mode)}
+        with FileLock(f"{self.root}/current/comp", client=self.first, **options) as lock:
+            with Lock(f"{self.root}/current/comp", mode=Mode.PR, client=self.second):
+                conversion = self.executor.submit(lock.grant.convert, Mode.EX, TIMEOUT)
+                wait_until(lambda: not self.is_available(mode=Mode.PR), "the first name is in EX")
+                self.executor.submit(Lock(self.name, TIMEOUT, Mode.PR, client=self.second).acquire)
+                self.wait_for_entries(1, 1)
+                time.sleep(0.1)
+            conversion.result(TIMEOUT)
+            self.assertEqual(modes.get(timeout=TIMEOUT), Mode.PR)
 
     def test_waiter_locks_file_that_holder_created(self):
         self.name = f"{self.root}/a/missing"
@@ -181,6 +203,80 @@ class PathTest(ClusterTestCase):
         with self.assertRaisesRegex(loftlock.StorageError, "symbolic links.*use Lock"):
             FileLock("loop/a", client=self.first).acquire()
 
+    def test_conversion_locks_file_that_was_created_after_grant(self):
+        with FileLock("a/missing", mode=Mode.NL, client=self.first) as lock:
+            self.publish_with_link("a/missing", "b/link")
+            inode_name = resolve_path(b"b/link", b"", read_boot_id(), False).names[-1].name
+            with Lock(inode_name, client=self.second):
+                self.assertRaises(Timeout, lock.grant.convert, Mode.EX, 0)
+                self.assertEqual(lock.grant.mode, Mode.NL)
+            self.assert_conflict("b/link", False)
+            lock.grant.convert(Mode.EX, TIMEOUT)
+            self.assertFalse(self.is_path_available(inode_name, Lock))
+            lock.grant.convert(Mode.NL, TIMEOUT)
+            self.assert_conflict("b/link", False)
+            lock.grant.convert(Mode.EX, TIMEOUT)
+        self.assert_conflict("b/link", False)
+
+    def assert_conflict_in_container(self, mount_arguments, path):
+        """Try `path` in a mount namespace that has one more mount."""
+        program = (
+            "import loftlock, sys\n"
+            "client = loftlock.Client(sys.argv[2])\n"
+            "try: loftlock.FileLock(sys.argv[1], 0, client=client).acquire()\n"
+            f"except loftlock.Timeout: sys.exit({CONFLICT_STATUS})"
+        )
+        script = f'mount {mount_arguments} && exec "$0" "$@"'
+        command = ["unshare", "-m", "sh", "-c", script, sys.executable, "-c", program]
+        environment = {**os.environ, "PYTHONPATH": PACKAGE_DIRECTORY}
+        status = subprocess.call([*command, path, self.cluster.get_socket_path(2)], env=environment)
+        self.assertEqual(status, CONFLICT_STATUS, mount_arguments)
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_caller_with_other_mounts_conflicts(self):
+        with FileLock("a/new/deep", client=self.first):
+            with self.subTest("bind mount"):
+                self.assert_conflict_in_container("--bind a b", "b/new/deep")
+            self.publish_with_link("a/new/deep", "b/link")
+            with self.subTest("hidden link"):
+                self.assert_conflict_in_container("-t tmpfs tmpfs a", "b/link")
+        Path("boot_id").write_text("11111111-2222-3333-4444-555555555555\n")
+        with FileLock("a/comp", client=self.first), self.subTest("boot ID"):
+            arguments = "--bind boot_id /proc/sys/kernel/random/boot_id"
+            self.assert_conflict_in_container(arguments, "b/hard")
+
+    @contextlib.contextmanager
+    def pause_process(self, process):
+        process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: is_stopped(process.pid), "the process has stopped")
+            yield
+        finally:
+            process.send_signal(signal.SIGCONT)
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    def test_timeout_applies_to_storage_that_does_not_answer(self):
+        mount = self.start_mount(1)
+        lock = FileLock(f"{self.root}/mount-1/first", 0.1, client=self.first)
+        async_lock = loftlock.AsyncFileLock(f"{self.root}/mount-1/second", 0.1, client=self.first)
+        loop = asyncio.new_event_loop()
+        self.addCleanup(loop.close)
+        list_blocking_mountpoints.cache_clear()
+        with self.pause_process(mount):
+            self.assertIsInstance(self.executor.submit(lock.acquire).exception(3), Timeout)
+            acquisition = self.executor.submit(loop.run_until_complete, async_lock.acquire())
+            self.assertIsInstance(acquisition.exception(3), Timeout)
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    def test_release_does_not_call_mount(self):
+        mount = self.start_mount(1)
+        self.start_mount(2)
+        lock = FileLock("mount-1/comp", client=self.first, thread_local=False)
+        lock.acquire()
+        os.utime("mount-2/comp")  # The first mount's kernel drops the file's attributes.
+        with self.pause_process(mount):
+            self.assertIsNone(self.executor.submit(lock.release).exception(3))
+
     def start_mount(self, node):
         mountpoint = f"{self.root}/mount-{node}"
         os.mkdir(mountpoint)
@@ -190,6 +286,7 @@ class PathTest(ClusterTestCase):
         self.addCleanup(process.communicate)
         self.addCleanup(process.terminate)
         self.assertTrue(process.stdout.readline().startswith("ready"))
+        return process
 
     @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
     def test_locks_on_mount_conflict_with_flock(self):

@@ -110,6 +110,24 @@ class ScriptedDaemonTest(ScriptedDaemonTestCase):
         self.send_event("BIB", 5, 42, loftlock.Mode.NL)
         conversion.result(TIMEOUT)
 
+    def test_confirmation_does_not_finish_later_conversion_to_same_mode(self):
+        lock = loftlock.Lock("/a", client=self.client, thread_local=False)
+        acquisition = self.executor.submit(lock.acquire)
+        self.grant_request()
+        acquisition.result(TIMEOUT)
+        lock.grant.value = b"first"
+        self.assertRaises(loftlock.Timeout, lock.grant.convert, "EX", 0.01)
+        lock.grant.value = b"second"
+        conversion = self.executor.submit(lock.grant.convert, "EX", TIMEOUT)
+        self.assertIn(b"first", self.read_request())
+        time.sleep(0.1)
+        self.send_event("BIB", 5, 42, loftlock.Mode.EX)
+        self.assertIn(b"second", self.read_request())
+        time.sleep(0.1)
+        self.assertFalse(conversion.done())
+        self.send_event("BIB", 5, 42, loftlock.Mode.EX)
+        conversion.result(TIMEOUT)
+
     def test_memory_refusal_is_retried_after_hint(self):
         acquisition, start = self.start_acquisition(), time.monotonic()
         self.refuse_request(50)

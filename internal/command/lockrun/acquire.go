@@ -90,10 +90,8 @@ func requestLock(ctx context.Context, client *loftlock.Client, options Options) 
 		}
 		return pathlock.Acquire(ctx, client, options.getFile(), options.Resource.Kind, options.Mode, lockOptions...)
 	}
-	if isSharedWithAncestor(ctx, client, options) {
-		if lock, err := request(loftlock.NoWait(), loftlock.IgnoreWaiters()); !errors.Is(err, loftlock.ErrWouldBlock) {
-			return lock, err
-		}
+	if lock, err := shareEnclosingLock(ctx, client, options, request); !errors.Is(err, loftlock.ErrWouldBlock) {
+		return lock, err
 	}
 	if options.Timeout == 0 {
 		return request(loftlock.NoWait())

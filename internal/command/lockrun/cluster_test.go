@@ -120,6 +120,7 @@ func TestStoppingDaemonKeepsLockOfDescendantsThatInheritedTheSocket(t *testing.T
 	supervisorPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("supervisor")))
 	requireSuccess(t, errors.Join(err, j.Process.Kill()))
 	j.expectExit(-1, "")
+	killWatchdog(t, supervisorPID)
 	requireSuccess(t, unix.Kill(supervisorPID, unix.SIGKILL))
 
 	requireSuccess(t, cluster.StopNode(1))

@@ -53,6 +53,19 @@ func newRunJob(t *testing.T, socketPath string, arguments ...string) *job {
 	return newJob(t, socketPath, clustertest.BuildBinary(t), append([]string{"run"}, arguments...)...)
 }
 
+// killWatchdog kills the parent of supervisorPID.
+func killWatchdog(t *testing.T, supervisorPID int) {
+	t.Helper()
+	stat, err := procfs.ReadStat(supervisorPID)
+	requireSuccess(t, err)
+	clustertest.WaitUntil(t, "the supervisor's parent is the watchdog", func() bool {
+		name, _ := os.ReadFile("/proc/" + strconv.Itoa(stat.ParentPID) + "/comm")
+		return string(name) == "run-watchdog\n"
+	})
+	requireSuccess(t, unix.Kill(stat.ParentPID, unix.SIGKILL))
+	clustertest.WaitUntil(t, "the watchdog has exited", func() bool { return getProcessState(stat.ParentPID) == "Z" })
+}
+
 func (j *job) start() *job {
 	j.t.Helper()
 	if err := j.Start(); err != nil {

@@ -97,16 +97,21 @@ func TestSignalInvalidatesValueBlockOfWriter(t *testing.T) {
 func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	for holderPID, expected := range map[int]wire.Flags{os.Getpid(): wire.FlagTry | wire.FlagIgnoreWaiters, -1: 0} {
+	for sequence, expected := range map[int]wire.Flags{77: wire.FlagTry | wire.FlagIgnoreWaiters, 7: 0} {
 		j := newRunJob(t, daemon.SocketPath, "-s", "/a", "true")
-		j.Env = append(j.Env, "LOFTLOCK_SEQUENCE=1")
+		j.Env = append(j.Env, "LOFTLOCK_ENCLOSING_SEQUENCES=1 77")
 		j.start()
 		session := daemon.AcceptWithLease(time.Hour)
-		dump := fmt.Appendf(nil, `{"granted": [{"node": %d, "pid": %d, "mode": "PR"}]}`, fakedaemon.Node, holderPID)
-		session.SendEvents(wire.Event{Type: wire.EventAdmin, ID: session.ExpectRequest(wire.RequestAdmin).ID, Payload: dump})
+		session.SendEvents(wire.Event{Type: wire.EventFailed, ID: session.ExpectRequest(wire.RequestLock).ID, Status: wire.StatusWouldBlock})
+		for _, dump := range [][]byte{
+			[]byte(`{"granted": [], "demoted_node": 2, "omitted_count": 1}`),
+			fmt.Appendf(nil, `{"granted": [{"node": %d, "pid": %d, "sequence": %d, "mode": "PR"}]}`, fakedaemon.Node, os.Getpid(), sequence),
+		} {
+			session.SendEvents(wire.Event{Type: wire.EventAdmin, ID: session.ExpectRequest(wire.RequestAdmin).ID, Payload: dump})
+		}
 		request := session.ExpectRequest(wire.RequestLock)
 		if request.Flags != expected {
-			t.Errorf("holder %d: request flags are %#x, expected %#x", holderPID, request.Flags, expected)
+			t.Errorf("holder with sequence %d: request flags are %#x, expected %#x", sequence, request.Flags, expected)
 		}
 		session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{}))
 		confirmUnlock(session)

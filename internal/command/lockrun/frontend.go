@@ -25,7 +25,7 @@ const (
 
 // runFrontend starts the supervisor and returns the exit code that it reports.
 func runFrontend() int {
-	control, supervisorPID, err := startSupervisor()
+	control, watchdogPID, err := startSupervisor()
 	if err != nil {
 		printMessage("cannot start the supervisor process: " + err.Error())
 		return ExitSystemError
@@ -34,11 +34,11 @@ func runFrontend() int {
 	go relaySignals(control, &wasInterrupted)
 	// Children from before exec, such as a shell's process substitutions, are not the command's.
 	tree := processtree.New()
-	tree.ExcludeChildren(supervisorPID)
+	tree.ExcludeChildren(watchdogPID)
 	for {
 		packet, isOpen := control.receivePacket()
 		if !isOpen {
-			packet = handleSupervisorExit(tree, supervisorPID)
+			packet = handleSupervisorExit(tree, waitForChild(watchdogPID, 0))
 		}
 		if packet.Message != "" {
 			printMessage(packet.Message)
@@ -47,7 +47,7 @@ func runFrontend() int {
 			continue
 		}
 		if packet.Type == packetExit {
-			waitForChild(supervisorPID)
+			waitForChild(watchdogPID, 0)
 		}
 		if packet.Signal == syscall.SIGINT && wasInterrupted.Load() {
 			// A shell ends a loop only if its child died of the SIGINT that both received.
@@ -69,14 +69,14 @@ func startProcess(path string, arguments []string, attributes *syscall.SysProcAt
 }
 
 // startSupervisor creates the socket that the supervisor connects. This process
-// keeps its descriptor, and with it the lock, until it exits.
+// keeps its descriptor, and with it the lock, until it exits. pid is the watchdog's.
 func startSupervisor() (control controlSocket, pid int, err error) {
 	socket, socketErr := syscall.Socket(syscall.AF_UNIX,
 		syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
 	pair, pairErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
 	queue, queueErr := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0)
 	err = errors.Join(os.NewSyscallError("socket", socketErr), os.NewSyscallError("socketpair", cmp.Or(pairErr, queueErr)),
-		processtree.BecomeSubreaper())
+		processtree.BecomeSubreaper(), processtree.CheckProcfs())
 	if err != nil {
 		return control, 0, err
 	}
@@ -84,7 +84,7 @@ func startSupervisor() (control controlSocket, pid int, err error) {
 	supervisorEnd, pairErr := makeInheritable(pair[1])
 	receiver, receiverErr := makeInheritable(queue[0])
 	sender, senderErr := makeInheritable(queue[1])
-	err = errors.Join(socketErr, pairErr, receiverErr, senderErr,
+	err = errors.Join(socketErr, pairErr, receiverErr, senderErr, os.Setenv(watchdogVariable, "1"),
 		os.Setenv(socketVariable, fmt.Sprint(socket, receiver, sender)), os.Setenv(supervisorVariable, strconv.Itoa(supervisorEnd)))
 	if err != nil {
 		return control, 0, err
@@ -102,9 +102,9 @@ func makeInheritable(descriptor int) (int, error) {
 	return duplicate, syscall.Close(descriptor)
 }
 
-func waitForChild(pid int) (status syscall.WaitStatus) {
+func waitForChild(pid, waitFlags int) (status syscall.WaitStatus) {
 	for {
-		if _, err := syscall.Wait4(pid, &status, 0, nil); !errors.Is(err, syscall.EINTR) {
+		if _, err := syscall.Wait4(pid, &status, waitFlags, nil); !errors.Is(err, syscall.EINTR) {
 			return status
 		}
 	}
@@ -112,8 +112,7 @@ func waitForChild(pid int) (status syscall.WaitStatus) {
 
 // handleSupervisorExit returns the outcome of a supervisor that has reported
 // none, after killing its descendants, which are now this process's.
-func handleSupervisorExit(tree *processtree.Tree, supervisorPID int) controlPacket {
-	status := waitForChild(supervisorPID)
+func handleSupervisorExit(tree *processtree.Tree, status syscall.WaitStatus) controlPacket {
 	tree.KillAll(func() bool {
 		for pid := 1; pid > 0; {
 			pid, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)

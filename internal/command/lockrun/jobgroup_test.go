@@ -1,10 +1,13 @@
 package lockrun_test
 
 import (
+	"errors"
+	"os"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,4 +63,29 @@ func TestFrontendDeathLeavesSuspendedCommandStopped(t *testing.T) {
 	}
 	_ = session.Connection.Close()
 	clustertest.WaitUntil(t, "the command is killed", func() bool { return getProcessState(pids[0]) == "Z" })
+}
+
+func TestCommandExitSparesStoppedProcessAfterShellExit(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	j := newJob(t, daemon.SocketPath, "bash", "-c", `set -m
+sh -c 'echo $$ > sibling; exec sleep 100' | "$LOFTLOCK" run /a -c "$0" &
+until [ -e pids ]; do sleep 0.01; done`, writerScript).start()
+	session, _ := grantLock(daemon)
+	j.expectExit(0, "")
+	j.waitForText("sibling", "\n")
+	siblingPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("sibling")))
+	requireSuccess(t, err)
+	sibling, err := os.FindProcess(siblingPID)
+	requireSuccess(t, errors.Join(err, sibling.Signal(unix.SIGSTOP)))
+	defer func() { _ = sibling.Kill() }()
+	clustertest.WaitUntil(t, "the sibling is stopped", func() bool { return getProcessState(siblingPID) == "T" })
+	session.ExpectSilence(time.Second)
+
+	j.createFile("finish")
+	confirmUnlock(session)
+	session.ExpectClose()
+	if state := getProcessState(siblingPID); state != "T" {
+		t.Fatalf("the sibling is in state %s, expected T", state)
+	}
 }

@@ -1,19 +1,21 @@
 // Package lockrun implements `loftlock run`: a command and its descendants run
 // only while a lock is valid.
 //
-// Two processes share one connection to the daemon:
+// Three processes share one connection to the daemon:
 //
-//	frontend      the process that the user started; relays signals and the exit status
-//	└ supervisor  connects, locks, and stops, continues or kills its descendants
-//	  └ command   in the frontend's process group, so that the terminal treats them as one job
+//	frontend        the process that the user started; relays signals and the exit status
+//	└ watchdog      outlives the frontend, in its own session; continues a stopped supervisor
+//	  └ supervisor  connects, locks, and stops, continues or kills its descendants
+//	    └ command   in the frontend's process group, so that the terminal treats them as one job
 //
-// Both are subreapers, so no descendant can leave the tree. The supervisor has
-// its own process group, so signals for the job do not reach it. If the frontend
-// dies, the supervisor continues. If the supervisor dies, the frontend's
-// descriptor keeps the lock until it has killed the descendants.
+// All are subreapers, so no descendant can leave the tree. The supervisor has
+// its own process group, so signals for the job do not reach it. If the frontend or
+// the watchdog dies, the supervisor continues. If the supervisor dies, the descriptor
+// of the nearest one keeps the lock until it has killed the descendants.
 package lockrun
 
 import (
+	"os"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -55,6 +57,12 @@ func Run(options Options) (exitCode int, err error) {
 	restoreIgnoredSignals()
 	if !isSupervisor() {
 		return runFrontend(), nil
+	}
+	if os.Getenv(watchdogVariable) != "" {
+		if err := runWatchdog(); err != nil {
+			return ExitUsage, err
+		}
+		return 0, nil
 	}
 	shared, control, err := takeDescriptors()
 	if err != nil {

@@ -2,40 +2,106 @@ package lockrun
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
-// isSharedWithAncestor reports whether an enclosing run holds the lock in a compatible mode that covers the
-// requested one. Every waiter ahead of this request then waits for that run, which waits for this one.
-func isSharedWithAncestor(ctx context.Context, client *loftlock.Client, options Options) bool {
-	if os.Getenv(sequenceVariable) == "" || options.Mode.ConflictsWith(options.Mode) {
-		return false
+const (
+	// enclosingVariable lists the sequence number of each name that an enclosing run holds.
+	enclosingVariable = "LOFTLOCK_ENCLOSING_SEQUENCES"
+	// queryInterval separates the queries for the holders of a name while the answer is incomplete.
+	queryInterval = 100 * time.Millisecond
+)
+
+// exportSequences adds lock to enclosingVariable.
+func exportSequences(lock heldLock) error {
+	sequences := []uint64{lock.Sequence()}
+	if pathLock, isPathLock := lock.(*pathlock.Lock); isPathLock {
+		sequences = pathLock.Sequences()
 	}
-	// After an error the dump is empty, and the lock request reports the cause.
-	var dump loftlock.LockDump
-	if options.IsExact {
-		dump, _ = client.GetLocks(ctx, options.Resource)
-	} else if resolution, err := pathlock.Resolve(ctx, options.getFile()); err == nil {
-		dump, _ = resolution.GetWholeFileLocks(ctx, client, options.Resource.Kind)
+	fields := strings.Fields(os.Getenv(enclosingVariable))
+	for _, sequence := range sequences {
+		fields = append(fields, strconv.FormatUint(sequence, 10))
 	}
-	return slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
-		isShared := holder.Mode.Covers(options.Mode) && !holder.Mode.ConflictsWith(options.Mode)
-		return isShared && holder.Node == client.Node() && isAncestor(int(holder.PID))
-	})
+	return os.Setenv(enclosingVariable, strings.Join(fields, " "))
 }
 
-func isAncestor(pid int) bool {
-	for ancestor := os.Getppid(); ancestor != 0; {
-		if ancestor == pid {
-			return true
-		}
-		stat, _ := procfs.ReadStat(ancestor) // After an error, ParentPID is zero.
-		ancestor = stat.ParentPID
+// shareEnclosingLock passes the waiters if an enclosing run holds the lock in a compatible mode that covers the requested
+// one, since they wait for that run, which waits for this one. Otherwise it returns ErrWouldBlock, unless the lock is free.
+func shareEnclosingLock(
+	ctx context.Context, client *loftlock.Client, options Options, request func(...loftlock.Option) (heldLock, error),
+) (heldLock, error) {
+	if os.Getenv(enclosingVariable) == "" || options.Mode.ConflictsWith(options.Mode) {
+		return nil, loftlock.ErrWouldBlock
 	}
-	return false
+	lock, err := request(loftlock.NoWait())
+	if !errors.Is(err, loftlock.ErrWouldBlock) {
+		return lock, err
+	}
+	targets, err := listResources(ctx, client, options)
+	if err != nil {
+		return nil, err
+	}
+	for index, target := range slices.Backward(targets) {
+		isShared, err := isSharedWithEnclosingRun(ctx, client, target, options.Mode)
+		if err != nil {
+			return nil, err
+		}
+		if !isShared {
+			continue
+		}
+		lock, err := request(loftlock.NoWait(), loftlock.IgnoreWaiters())
+		if errors.Is(err, loftlock.ErrWouldBlock) && index > 0 && index == len(targets)-1 {
+			// A waiter already holds a name that only this spelling has. The last name identifies the file.
+			return client.Lock(ctx, target, options.Mode, loftlock.NoWait(), loftlock.IgnoreWaiters())
+		}
+		return lock, err
+	}
+	return nil, loftlock.ErrWouldBlock
+}
+
+// listResources returns the resources of the lock in locking order.
+func listResources(ctx context.Context, client *loftlock.Client, options Options) (targets []loftlock.Resource, err error) {
+	if options.IsExact {
+		return []loftlock.Resource{options.Resource}, nil
+	}
+	resolution, err := pathlock.ResolveForClient(ctx, client, options.getFile())
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range resolution.Names {
+		if !name.IsIntention {
+			targets = append(targets, name.Resource(options.Resource.Kind))
+		}
+	}
+	return targets, nil
+}
+
+// isSharedWithEnclosingRun waits until the holders of target are known, which they are not while its master is silent.
+func isSharedWithEnclosingRun(
+	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode,
+) (bool, error) {
+	sequences := strings.Fields(os.Getenv(enclosingVariable))
+	for {
+		dump, err := client.GetLocks(ctx, target)
+		isShared := slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
+			return holder.Mode.Covers(mode) && !holder.Mode.ConflictsWith(mode) && holder.Node == client.Node() &&
+				slices.Contains(sequences, strconv.FormatUint(holder.Sequence, 10))
+		})
+		if isShared || dump.DemotedNode == 0 && !errors.Is(err, loftlock.ErrUnavailable) {
+			return isShared, err
+		}
+		select {
+		case <-time.After(queryInterval):
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
 }

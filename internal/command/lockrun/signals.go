@@ -14,6 +14,11 @@ import (
 // maxSignal is SIGRTMAX.
 const maxSignal = 64
 
+// commandSignals are passed on to the command.
+var commandSignals = []syscall.Signal{
+	syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2,
+}
+
 // restoreIgnoredSignals ignores the signals that the caller ignored, so that children inherit that.
 func restoreIgnoredSignals() {
 	for number := syscall.Signal(1); number <= maxSignal; number++ {
@@ -28,9 +33,7 @@ func restoreIgnoredSignals() {
 // A signal that the caller ignores, as under nohup, stays ignored for the command.
 func catchSignals() <-chan os.Signal {
 	signals := make(chan os.Signal, 16)
-	for _, number := range []syscall.Signal{
-		syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2,
-	} {
+	for _, number := range commandSignals {
 		if !signal.Ignored(number) {
 			signal.Notify(signals, number)
 		}

@@ -112,6 +112,7 @@ func TestFrontendKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testi
 	}
 	defer func() { _ = unix.Kill(unrelatedPID, unix.SIGKILL) }()
 
+	killWatchdog(t, getPeerPID(t, session))
 	_ = unix.Kill(getPeerPID(t, session), unix.SIGKILL)
 	session.ExpectClose()
 	requireGone(t, pids)
@@ -127,6 +128,7 @@ func TestInheritedSocketKeepsLockIfFrontendAndSupervisorAreKilled(t *testing.T) 
 	supervisorPID := getPeerPID(t, session)
 	_ = j.Process.Kill()
 	j.expectExit(-1, "")
+	killWatchdog(t, supervisorPID)
 	_ = unix.Kill(supervisorPID, unix.SIGKILL)
 	session.ExpectSilence(silenceDuration)
 	j.createFile("finish")

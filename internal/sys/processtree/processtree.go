@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -51,8 +53,20 @@ func (p process) sendSignal(number syscall.Signal) {
 	}
 	if stat, exists := readProcessStat(p.pid); exists && stat.process == p {
 		_ = handle.Signal(number)
+		if number == syscall.SIGSTOP {
+			stopThreads(p.pid)
+		}
 	}
 	_ = handle.Release()
+}
+
+// stopThreads stops each thread by itself. In a traced process a signal stops only one, until the tracer passes it on.
+func stopThreads(pid int) {
+	threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name())
+		_ = unix.Tgkill(pid, threadID, unix.SIGSTOP)
+	}
 }
 
 // Tree is the set of descendants of this process.
@@ -72,6 +86,16 @@ type Tree struct {
 // none can leave the tree. It must precede the start of the first one.
 func BecomeSubreaper() error {
 	return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+// CheckProcfs returns an error if /proc does not have the process IDs of the caller's PID namespace.
+func CheckProcfs() error {
+	status, err := os.ReadFile("/proc/self/status")
+	_, pids, _ := strings.Cut(string(status), "\nNSpid:")
+	if pids, _, _ = strings.Cut(pids, "\n"); len(strings.Fields(pids)) > 1 {
+		return errors.New("/proc belongs to another PID namespace, so the command could not be stopped: mount a new /proc")
+	}
+	return err
 }
 
 // New returns the tree of the calling process.

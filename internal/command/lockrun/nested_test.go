@@ -1,0 +1,44 @@
+package lockrun_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+func TestNestedSharedRunPassesWriter(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 2})
+	for name, testCase := range map[string]struct{ launcher, innerName string }{
+		"OtherSpelling": {"", "link"},
+		"PIDNamespace":  {"unshare --map-root-user --pid --fork --mount-proc", "target"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if output, err := exec.Command("sh", "-c", testCase.launcher+" true").CombinedOutput(); err != nil {
+				t.Skipf("cannot create a PID namespace: %v: %s", err, output)
+			}
+			directory := t.TempDir()
+			outerPath, innerPath := filepath.Join(directory, "target"), filepath.Join(directory, testCase.innerName)
+			requireSuccess(t, os.WriteFile(outerPath, nil, 0o644))
+			requireSuccess(t, os.Symlink("target", filepath.Join(directory, "link")))
+			const inner = `echo started; until [ -e continue ]; do sleep 0.01; done; "$LOFTLOCK" run -s -w 20 "$0" true`
+			outer := newJob(t, cluster.GetSocketPath(1), "sh", "-c", testCase.launcher+` "$LOFTLOCK" run -s "$0" sh -c "$1" "$2"`,
+				outerPath, inner, innerPath).start()
+			outer.waitForText("stdout", "started")
+			writer := newRunJob(t, cluster.GetSocketPath(2), innerPath, "true").start()
+			ctx, client := clustertest.NewContext(t), clustertest.Dial(t, cluster, 2)
+			clustertest.WaitUntil(t, "the writer waits", func() bool {
+				dump, _ := client.GetLocks(ctx, loftlock.Resource{Name: outerPath, Kind: loftlock.Write})
+				return len(dump.Waiting) == 1
+			})
+			outer.createFile("continue")
+			outer.expectExit(0, "")
+			writer.expectExit(0, "")
+		})
+	}
+}

@@ -1,0 +1,170 @@
+package pathlock_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
+)
+
+const conflictExitCode = 9
+
+// bindMount skips the test if the caller may not mount.
+func (f *fixture) bindMount(source, mountpoint string) {
+	f.Helper()
+	mountpoint = filepath.Join(f.root, mountpoint)
+	if err := unix.Mount(source, mountpoint, "", unix.MS_BIND, ""); err != nil {
+		f.Skipf("cannot bind-mount: %v", err)
+	}
+	f.Cleanup(func() { f.requireSuccess(unix.Unmount(mountpoint, unix.MNT_DETACH)) })
+}
+
+func testBindMountOfMissingDirectory(f *fixture) {
+	f.bindMount("a", "b")
+	f.holdPath("a/new/deep", loftlock.EX)
+	f.expectConflict("b/new/deep", true)
+	f.requireSuccess(os.Mkdir("a/new", 0o755), createFile("a/new/deep"))
+	f.expectConflict("b/new/deep", true)
+	f.expectConflict("b/new/other", false)
+}
+
+func testBindMountOfNewFile(f *fixture) {
+	f.holdPath("a/missing", loftlock.EX)
+	f.requireSuccess(createFile("a/missing"))
+	f.bindMount("a/missing", "b/comp")
+	f.expectConflict("b/comp", true)
+}
+
+func testValueOfOtherMountpoint(f *fixture) {
+	f.bindMount("a", "b")
+	f.holdPath("a/missing", loftlock.NL)
+	for version, path := range []string{"a/missing", "b/missing"} {
+		writer := f.holdPath(path, loftlock.EX)
+		f.requireSuccess(createFile(path), writer.SetValue(loftlock.Value{byte(version)}), writer.Unlock(f.ctx))
+		if value, isValid := f.readValue(f.root + "/a/missing"); isValid && value[0] != byte(version) || !isValid && version == 0 {
+			f.Errorf("after a write through %q, value %d has isValid = %v", path, value[0], isValid)
+		}
+	}
+}
+
+func testLinkToHiddenPath(f *fixture) {
+	f.holdPath("a/missing", loftlock.EX)
+	f.requireSuccess(createFile("a/missing"), os.Link("a/missing", "b/link"))
+	if err := unix.Mount("tmpfs", "a", "tmpfs", 0, ""); err != nil {
+		f.Skipf("cannot mount: %v", err)
+	}
+	defer func() { f.requireSuccess(unix.Unmount("a", unix.MNT_DETACH)) }()
+	f.expectConflict("b/link", true)
+}
+
+func testLinkToInaccessiblePath(f *fixture) {
+	f.holdPath("a/missing", loftlock.EX)
+	f.requireSuccess(createFile("a/missing"), os.Link("a/missing", "b/link"), os.Chmod("a", 0))
+	defer func() { f.requireSuccess(os.Chmod("a", 0o755)) }()
+	if os.Geteuid() != 0 {
+		f.expectConflict("b/link", true)
+		return
+	}
+	f.expectConflictInShell(`exec setpriv --bounding-set=-all "$0" run -n -E9 b/link true`)
+}
+
+func testOtherBootID(f *fixture) {
+	f.holdPath("a/comp", loftlock.EX)
+	f.requireSuccess(os.WriteFile("boot_id", []byte("11111111-2222-3333-4444-555555555555\n"), 0o644))
+	f.expectConflictInShell(`mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$0" run -n -E9 b/hard true`)
+}
+
+// expectConflictInShell runs script, in which $0 is the program, as root in a mount namespace of its own.
+func (f *fixture) expectConflictInShell(script string) {
+	f.Helper()
+	if os.Geteuid() != 0 {
+		f.Skip("needs root")
+	}
+	command := exec.CommandContext(f.ctx, "sh", "-c", script, f.binaryPath)
+	command.Env = append(os.Environ(), loftlock.SocketVariable+"="+f.socketPath)
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != conflictExitCode {
+		f.Errorf("%s: %v with output %q, expected a conflict", script, command.ProcessState, output)
+	}
+}
+
+func TestFileIsRenamedUnderLock(t *testing.T) {
+	knownissue.ExpectFailure(t, `try-lock of "b/renamed": error <nil>, expected a conflict`)
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	f.holdPath("a/missing", loftlock.EX)
+	f.requireSuccess(createFile("a/missing"), os.Rename("a/missing", "b/renamed"))
+	f.expectConflict("b/renamed", true)
+}
+
+func TestFileIsMovedToLockedPath(t *testing.T) {
+	knownissue.ExpectFailure(t, "two exclusive locks on one file are valid")
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	first := f.holdPath("b/comp", loftlock.EX)
+	second, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "a/missing"}, loftlock.Write, loftlock.EX)
+	f.requireSuccess(err)
+	defer func() { _ = second.Unlock(context.WithoutCancel(f.ctx)) }()
+	if os.Rename("b/comp", "a/missing") == nil && first.Valid() && second.Valid() {
+		t.Error("two exclusive locks on one file are valid")
+	}
+}
+
+func TestSymbolicLinkIsRetargetedUnderLock(t *testing.T) {
+	knownissue.ExpectFailure(t, `try-lock of "b/comp": error <nil>, expected a conflict`)
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	f.holdPath("current/comp", loftlock.EX)
+	f.requireSuccess(os.Remove("current"), os.Symlink("b", "current"))
+	f.expectConflict("b/comp", true)
+}
+
+func TestValueOfLocalPathComesFromOtherMachine(t *testing.T) {
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	path := f.root + "/b/comp"
+	f.holdPath(path, loftlock.NL)
+	writer := f.holdPath(path, loftlock.EX)
+	f.requireSuccess(writer.SetValue(loftlock.Value{1}), writer.Unlock(f.ctx))
+	// A writer on another machine shares only the absolute path.
+	remote, err := f.second.Lock(f.ctx, loftlock.Resource{Name: path, Kind: loftlock.Write}, loftlock.EX)
+	f.requireSuccess(err)
+	f.requireSuccess(remote.SetValue(loftlock.Value{2}), remote.Unlock(f.ctx))
+	if value, isValid := f.readValue(path); !isValid || value[0] != 2 {
+		t.Errorf("value %d has isValid = %v, expected a valid 2", value[0], isValid)
+	}
+}
+
+func TestWriterDiesOnOtherMountpointOfLocalDisk(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	knownissue.ExpectFailure(t, "value 1 is valid after its writer's death")
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 2})
+	f := newFixture(t, cluster)
+	f.bindMount("a", "b")
+	path := f.root + "/a/missing"
+	f.holdPath(path, loftlock.NL)
+	writer := f.holdPath(path, loftlock.EX)
+	f.requireSuccess(writer.SetValue(loftlock.Value{1}), writer.Unlock(f.ctx))
+	client := clustertest.Dial(t, cluster, 2)
+	_, err := pathlock.Acquire(f.ctx, client, loftlock.File{Path: "b/missing"}, loftlock.Write, loftlock.EX)
+	f.requireSuccess(err, client.Close())
+	if value, isValid := f.readValue(path); isValid {
+		t.Errorf("value %d is valid after its writer's death", value[0])
+	}
+}
+
+func (f *fixture) readValue(path string) (loftlock.Value, bool) {
+	f.Helper()
+	reader, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: path}, loftlock.Write, loftlock.PR, loftlock.WithValue())
+	f.requireSuccess(err)
+	defer func() { f.requireSuccess(reader.Unlock(f.ctx)) }()
+	return reader.Value()
+}
