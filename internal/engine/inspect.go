@@ -54,5 +54,8 @@ func (e *Engine) CountTakeovers() (groupCount, partialGrantCount uint64) {
 	return e.directory.TakeoverCount, e.master.Counters.PartialGrantCount
 }
 
+// CountMismatchedAnswers returns the number of answers that the node has ignored because they did not fit their request.
+func (e *Engine) CountMismatchedAnswers() uint64 { return e.requester.Counters.MismatchCount }
+
 // CountCombinedGrants returns the number of grants for which a master has seen only a carrier.
 func (e *Engine) CountCombinedGrants() uint64 { return e.requester.Counters.CombinedGrantCount }

@@ -57,11 +57,7 @@ func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 		return
 	}
 	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentNode == 0 {
-		if bound := d.claims[groupCell]; bound != nil && entry.state == entryMastered && d.IsReplaced(entry.master) {
-			bound.absentNode = entry.master
-		} else {
-			d.deleteClaim(groupCell) // the dead master may have served the claim's absent node
-		}
+		d.deleteClaim(groupCell) // only a takeover may rely on it
 		d.setState(groupCell, entryOrphaned)
 		d.orphans.Schedule(groupCell)
 	}

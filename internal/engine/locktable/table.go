@@ -69,6 +69,8 @@ type Table struct {
 	// pausedSearches has the resources with a paused search among ranges, by the cell of their rangeIndexRecord.
 	pausedSearches map[arena.Cell]*pausedSearches
 	searchWork     int
+	// ticketCursors has a waiter for each queue in which findTicket has made a long search.
+	ticketCursors map[arena.Cell]arena.Cell
 }
 
 // New returns an empty table. Its indexes use at most 2.6 bytes per cell of the arena's capacity.
@@ -89,6 +91,7 @@ func New(cells *arena.Arena, listener Listener) (*Table, error) {
 		return nil, err
 	}
 	t.pausedSearches, t.searchWork = make(map[arena.Cell]*pausedSearches), defaultSearchWork
+	t.DropTicketCursors()
 	return t, nil
 }
 

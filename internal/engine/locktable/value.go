@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -22,6 +23,21 @@ func (t *Table) SetValue(lock *Lock, value *resource.Value) {
 		t.storeValue(lock.file, lock.Kind, value)
 		t.updateValueReservation(lock.file, lock.Kind)
 	}
+}
+
+// PlaceholderOwner is no member. Its NL locks only keep a value block.
+const PlaceholderOwner view.MemberID = 0
+
+// ReplaceByPlaceholder gives the only lock of a resource with a value block to PlaceholderOwner,
+// in place of a Release that would end the value block. It reports false for any other lock.
+func (t *Table) ReplaceByPlaceholder(cell arena.Cell) bool {
+	lock := t.GetLock(cell)
+	if file := t.getFile(lock.file); !file.has(hasValue, lock.Kind) || file.locks[lock.Kind] != cell || t.GetNextLock(cell) != 0 {
+		return false
+	}
+	t.setHolder(cell, lock, Holder{Owner: PlaceholderOwner, ID: uint32(cell)})
+	t.Downgrade(cell, resource.NL)
+	return true
 }
 
 func (t *Table) storeValue(fileCell arena.Cell, kind resource.Kind, value *resource.Value) {

@@ -55,12 +55,13 @@ var answerOutcomes = [...]peer.Outcome{
 func (m *Master) acquire(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool,
 ) waitCondition {
-	if m.IsPurging() && (!m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File)) {
+	if m.IsPurging() && (!m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File) || !m.purgeBlockers(cell, owner, message)) {
 		return waitCondition{isPresent: true}
 	}
 	previousLength := m.Cells.Len()
 	var answer peer.Answer // a composite literal would be built and then copied
 	answer.LockAddress, answer.WasParked = getFirstAddress(message), wasParked
+	answer.SetMode(&message.Acquisition, message.Items[0].Mode)
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
 	case cause.lacksMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
@@ -148,6 +149,9 @@ func (m *Master) takeLocks(
 			break
 		}
 		lock := m.Table.GetLock(lockCell)
+		if index == 0 {
+			answer.SetMode(acquisition, lock.Mode)
+		}
 		switch acquisition.File.Index {
 		case resource.SealFileIndex:
 			network.Send(m.Network, owner, peer.Seal{LockAddress: answer.LockAddress, Filter: m.seals[cell]})

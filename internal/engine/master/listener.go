@@ -30,7 +30,7 @@ func (l *tableListener) HandleGrant(lock *locktable.Lock) {
 	m.sendValue(address.Reference, lock, network.Notice)
 	grant := peer.Granted{
 		LockAddress: address, Sequence: m.AdvanceClock(lock.Options.CountSequences()),
-		NeedsAcknowledgement: lock.NeedsAcknowledgement(),
+		NeedsAcknowledgement: lock.NeedsAcknowledgement(), HasMode: true, Mode: lock.Mode,
 	}
 	network.Send(m.Network, lock.Owner, grant)
 }

@@ -53,14 +53,15 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	located := peer.Located{
 		Reference: reference, Token: message.Token, Directory: directory, HasAcquisition: hasAcquisition,
 	}
+	m.dropParkedLookup(&message.LookupID, reference)
 	network.Send(m.Network, message.Requester, located)
 	if hasAcquisition && usesValues {
 		groupCopy.flags |= keepsValues // as the directory has noted
 	}
 	if hasAcquisition && message.Acquisition.ItemCount > 0 {
-		m.receiveAcquisition(cell, groupCopy, message.Requester, &peer.Acquire{
-			Reference: reference, Acquisition: message.Acquisition,
-		})
+		request := peer.Acquire{Reference: reference, Acquisition: message.Acquisition}
+		m.receiveAcquisition(cell, groupCopy, message.Requester, &request)
+		m.recordParkedLookup(&message.LookupID, getFirstAddress(&request))
 	}
 }
 

@@ -37,6 +37,14 @@ type parkedRequest struct {
 	message peer.Acquire
 	key     parkedKey
 	element *list.Element
+	// lookupToken is that of the lookup that has carried the request, or zero.
+	lookupToken uint32
+}
+
+// parkedLookup names one requester's lookups of one copy.
+type parkedLookup struct {
+	owner view.MemberID
+	peer.Reference
 }
 
 type parkedLock struct {
@@ -59,8 +67,9 @@ type parkedList struct {
 }
 
 type parkedState struct {
-	lists  map[parkedKey]*parkedList
-	byLock map[parkedLock]*parkedRequest
+	lists    map[parkedKey]*parkedList
+	byLock   map[parkedLock]*parkedRequest
+	byLookup map[parkedLookup]*parkedRequest
 	// waiting holds the lists to try again.
 	waiting          network.WaitQueue[parkedKey]
 	forSilentHolders []parkedKey
@@ -68,9 +77,10 @@ type parkedState struct {
 
 func newParkedState(links *network.Network) parkedState {
 	return parkedState{
-		lists:   make(map[parkedKey]*parkedList),
-		byLock:  make(map[parkedLock]*parkedRequest),
-		waiting: network.NewWaitQueue[parkedKey](links),
+		lists:    make(map[parkedKey]*parkedList),
+		byLock:   make(map[parkedLock]*parkedRequest),
+		byLookup: make(map[parkedLookup]*parkedRequest),
+		waiting:  network.NewWaitQueue[parkedKey](links),
 	}
 }
 
@@ -154,6 +164,7 @@ func (m *Master) refuseUnparked(key parkedKey, owner view.MemberID, message *pee
 		refusal := peer.Answer{
 			LockAddress: getFirstAddress(message), Outcome: peer.OutcomeRefused, Limit: peer.LimitParking,
 		}
+		refusal.SetMode(&message.Acquisition, message.Items[0].Mode)
 		m.sendAnswer(owner, &refusal)
 	}
 }
@@ -165,8 +176,27 @@ func (m *Master) dropParked(owner view.MemberID, address peer.LockAddress) {
 	}
 }
 
+// recordParkedLookup notes the lookup that has carried the request for address, if that request is parked.
+func (m *Master) recordParkedLookup(id *peer.LookupID, address peer.LockAddress) {
+	if request := m.parked.byLock[parkedLock{id.Requester, address}]; request != nil {
+		request.lookupToken, m.parked.byLookup[parkedLookup{id.Requester, address.Reference}] = id.Token, request
+	}
+}
+
+// dropParkedLookup forgets the request that an earlier lookup than id has carried. The requester has given up on that
+// lookup, and sends the request again after the answer to id. It must not get an answer for each of the two.
+func (m *Master) dropParkedLookup(id *peer.LookupID, reference peer.Reference) {
+	request := m.parked.byLookup[parkedLookup{id.Requester, reference}]
+	if request != nil && id.Token != peer.ProtectionToken && int32(id.Token-request.lookupToken) > 0 {
+		m.removeParked(request.getLock(0))
+	}
+}
+
 func (m *Master) removeParked(lock parkedLock) {
 	if request := m.parked.byLock[lock]; request != nil {
+		if key := (parkedLookup{request.owner, request.message.Reference}); m.parked.byLookup[key] == request {
+			delete(m.parked.byLookup, key)
+		}
 		m.parked.lists[request.key].Remove(request.element)
 		m.Cells.Reserve(-parkedCells)
 		if request.key.silentID != 0 {

@@ -15,7 +15,7 @@ import (
 // The absent node may hold PR on any resource, and anything on the slots of its claim. So the partial copy grants only
 // shared locks outside the claim, and applies releases. Its queues stand still, and all other requests are parked.
 // The rebuild ends as any other when the absent node answers or is fenced.
-// A user that has a successor is left out in the same way, and claims everything unless it is the absent node.
+// A user that has a successor is left out in the same way. No claim bounds its locks, so such a copy takes only replays.
 
 // IsPartial reports whether a copy is served although it lacks the locks of one node.
 func (m *Master) IsPartial(cell arena.Cell) bool {
@@ -58,7 +58,9 @@ func (m *Master) startPartialService(current *transition) {
 func (m *Master) endPartialService(current *transition) {
 	if state := current.rebuild; state.isPartial {
 		state.isPartial = false
-		m.partialCount--
+		if m.partialCount--; state.hasPlaceholders {
+			m.requirePurge()
+		}
 		m.wakeParked(&state.parked)
 	}
 }
@@ -69,9 +71,11 @@ func (m *Master) canServePartially(cell arena.Cell, state *rebuild, owner view.M
 	switch {
 	case request.File.Index == resource.SealFileIndex && slices.Contains(m.transitions[cell].owners, m.FindPredecessor(owner)):
 		return groupCopy.flags&isSealed != 0 || state.allowsReplaySeal()
+	case slices.ContainsFunc(state.awaited, m.IsReplaced):
+		return false // a replay may add any lock, and may make a seal that differs from the predecessor's
 	case groupCopy.flags&isSealed != 0:
 		if request.File.Index == resource.SealFileIndex || m.isRedirected(cell, groupCopy, request.File) {
-			return !slices.ContainsFunc(state.awaited, m.IsReplaced) // else the seal may be one of a replay
+			return true
 		}
 	case len(request.File.Leaf) > 0 && state.claim.Contains(resource.SealFileIndex, resource.Meta):
 		return false // the absent node may have the only seal

@@ -33,6 +33,8 @@ type rebuild struct {
 	claim      peer.Slots
 	isPartial  bool
 	parked     []parkedKey
+	// hasPlaceholders is set once the partial copy has kept a value block beyond the last lock that it knows.
+	hasPlaceholders bool
 }
 
 func (m *Master) handleAssign(directory view.MemberID, message peer.Assign) {

@@ -47,14 +47,18 @@ func (m *Master) prepareRequest(
 // findDelegateWait returns what an item waits for whose slot a delegate has not returned. A demoted delegate has
 // lost its service lease, and grants nothing more under this delegation. Only its present locks matter.
 func (m *Master) findDelegateWait(current *round, fileIndex uint16, item peer.Item) waitCondition {
-	mayGrant := func(other delegate) bool {
-		return other.held.Contains(fileIndex, item.Kind) && !m.Network.IsDemoted(other.member)
-	}
-	isSilent := len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)
+	isSilent := len(m.Network.Demoted) > 0 && !m.mayDelegateGrant(current, fileIndex, item.Kind)
 	if isSilent && resource.PR.Covers(item.Mode) {
 		return waitCondition{}
 	}
 	return current.getWaitCondition(isSilent)
+}
+
+// mayDelegateGrant reports whether a delegate that is not demoted has yet to return a slot.
+func (m *Master) mayDelegateGrant(current *round, fileIndex uint16, kind resource.Kind) bool {
+	return slices.ContainsFunc(current.delegates, func(other delegate) bool {
+		return other.held.Contains(fileIndex, kind) && !m.Network.IsDemoted(other.member)
+	})
 }
 
 func (r *round) getWaitCondition(isSilent bool) waitCondition {

@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -22,6 +23,8 @@ type adoption struct {
 	cell               arena.Cell
 	// rebuilt is the transition of a partial copy that lacks the predecessor's records, or nil.
 	rebuilt *transition
+	// isUndecided is set if the search for a waiter's position needs another step.
+	isUndecided bool
 }
 
 // allowsReplaySeal reports whether a full partial copy may be sealed for a successor, whose predecessor may have had the
@@ -41,6 +44,7 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 		current.rebuilt = m.transitions[cell]
 	}
 	answer := peer.Answer{LockAddress: peer.LockAddress{Reference: message.Reference, LockID: message.Acquisition.Items[0].LockID}}
+	answer.SetMode(&message.Acquisition, message.Acquisition.Items[0].Mode)
 	switch {
 	case m.IsInChild(cell, file), current.rebuilt != nil && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
 		answer.Outcome = peer.OutcomeRedirected
@@ -50,6 +54,7 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 		return
 	// The old copy of an absent node that still runs would release the predecessor's locks.
 	case partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning),
+		partial != nil && len(partial.awaited) == 0, // its waiters are being sorted
 		m.IsPurging() && !m.purgeFile(cell, file), !m.hasAdoptionMemory(&current):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
 	default:
@@ -76,7 +81,8 @@ func (m *Master) hasAdoptionMemory(current *adoption) bool {
 	}
 	for index := range int(current.Acquisition.ItemCount) {
 		request := current.buildRequest(index)
-		if m.Table.FindLock(current.cell, current.owner, request.ID) == 0 && m.findPreviousLock(current, index, request) == 0 {
+		lockCell := cmp.Or(m.Table.FindLock(current.cell, current.owner, request.ID), m.findPreviousLock(current, index, request))
+		if !m.hasRequest(lockCell, request) {
 			return false
 		}
 	}
@@ -86,28 +92,31 @@ func (m *Master) hasAdoptionMemory(current *adoption) bool {
 // adoptLocks adopts the items in order, up to the first that waits or that the predecessor did not have, and answers.
 func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
 	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
-	// A held lock keeps its sequence number. One for a new grant is not known before the delegates have been asked.
-	canGrant := current.Ticket == 0 || m.rounds[current.cell] == nil
-	locks := make([]arena.Cell, 0, resource.KindCount)
-	for index := range int(current.Acquisition.ItemCount) {
+	locks, grantedCount := make([]arena.Cell, 0, resource.KindCount), 0
+	for index, item := range current.Acquisition.Items[:current.Acquisition.ItemCount] {
 		lockCell := m.adoptLock(current, index)
 		if lockCell == 0 {
-			answer.Outcome = peer.OutcomeLost
 			break
 		}
-		lock := m.Table.GetLock(lockCell)
-		if locks = append(locks, lockCell); lock.IsWaiting() && current.Ticket != 0 {
-			if canGrant || index == 0 {
-				answer.Sequence = m.Table.DescribeLock(lockCell).Ticket
-			}
+		locks = append(locks, lockCell)
+		if lock := m.Table.GetLock(lockCell); lock.IsWaiting() && current.Ticket != 0 {
+			answer.Sequence = m.Table.DescribeLock(lockCell).Ticket
 			break
+		} else if !lock.Mode.Covers(item.Mode) {
+			break // the copy lacks this conversion, which the requester then sends as a new one
 		}
-		if canGrant {
-			m.grantAdopted(current, lock, answer)
-		}
+		grantedCount++
 	}
-	if current.Ticket != 0 {
+	switch {
+	case current.isUndecided || m.awaitsDelegates(current, grantedCount, answer):
+		answer.Outcome, answer.Limit, grantedCount = peer.OutcomeRefused, peer.LimitParking, 0
+	case current.Ticket != 0:
 		answer.Outcome = peer.OutcomeAdopted
+	case grantedCount < int(current.Acquisition.ItemCount):
+		answer.Outcome = peer.OutcomeLost
+	}
+	for _, lockCell := range locks[:grantedCount] {
+		m.grantAdopted(current, m.Table.GetLock(lockCell), answer)
 	}
 	m.sendAnswer(current.owner, answer)
 	for _, lockCell := range locks {
@@ -118,10 +127,30 @@ func (m *Master) adoptLocks(current *adoption, answer *peer.Answer) {
 	}
 }
 
+// awaitsDelegates reports whether the first grantedCount items of a waiting request cannot get their sequence numbers
+// before a running delegate has answered a recall. The requester then repeats the replay, and so keeps its ticket.
+func (m *Master) awaitsDelegates(current *adoption, grantedCount int, answer *peer.Answer) bool {
+	delegated, granted := m.rounds[current.cell], current.Acquisition
+	if delegated == nil || current.Ticket == 0 || granted.Range != nil {
+		return false // a held lock keeps its number
+	}
+	granted.ItemCount = uint8(grantedCount)
+	m.prepareRequest(current.cell, delegated, current.owner, &granted, answer)
+	for index, item := range granted.Items[:grantedCount] {
+		if answer.SharedSequences[index] == 0 && m.mayDelegateGrant(delegated, granted.File.Index, item.Kind) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Master) grantAdopted(current *adoption, lock *locktable.Lock, answer *peer.Answer) {
+	if answer.GrantedCount == 0 {
+		answer.SetMode(&current.Acquisition, lock.Mode)
+	}
 	m.sendValue(current.Reference, lock, network.Reply)
 	if current.Ticket != 0 {
-		answer.SharedSequences[answer.GrantedCount] = m.AdvanceClock(1)
+		answer.SharedSequences[answer.GrantedCount] = cmp.Or(answer.SharedSequences[answer.GrantedCount], m.AdvanceClock(1))
 		answer.NeedsAcknowledgement = answer.NeedsAcknowledgement || lock.NeedsAcknowledgement()
 	}
 	answer.GrantedCount++
@@ -136,27 +165,51 @@ func (m *Master) adoptLock(current *adoption, index int) arena.Cell {
 	} else if lockCell = m.findPreviousLock(current, index, request); lockCell != 0 {
 		m.Table.ChangeOwner(lockCell, request, current.Ticket != 0 || current.IsConverting)
 	}
-	wasWaiting := current.Ticket != 0 && request.Kind == current.WaitingKind
 	switch {
-	case wasWaiting && current.rebuilt != nil:
-		return m.restoreWaiter(current, lockCell, request)
+	case current.Ticket != 0 && request.Kind == current.WaitingKind && !m.hasRequest(lockCell, request):
+		return m.adoptWaiter(current, lockCell, request)
 	case lockCell != 0, current.Ticket != 0 && request.Kind > current.WaitingKind:
 		return lockCell
-	case wasWaiting && request.Range == nil && resource.PR.Covers(request.Mode): // it may have been combined
-		if lockCell = m.Table.EnqueueBesideTicket(request, current.Ticket, maxHolderCheckCount); lockCell != 0 {
-			return lockCell
-		}
-	}
-	switch {
 	case current.rebuilt != nil || m.mayBeUnregistered(current, request):
 	case !m.mayBeFromParent(current):
 		return 0
-	case wasWaiting: // the requests of such a file are all replays, and arrive in the order of their tickets
-		return m.Table.EnqueueWithTicket(request, current.Ticket)
 	default:
 		request.IgnoresWaiters = current.Ticket == 0
 	}
 	lockCell, _ = m.Table.Acquire(request)
+	return lockCell
+}
+
+// hasRequest reports whether lockCell, which may be zero, waits or has the mode of request.
+func (m *Master) hasRequest(lockCell arena.Cell, request *locktable.Request) bool {
+	return lockCell != 0 && (m.Table.GetLock(lockCell).IsWaiting() || m.Table.GetLock(lockCell).Mode.Covers(request.Mode))
+}
+
+// adoptWaiter restores a request with a ticket of which the copy has no record. It converts lockCell unless that is zero.
+// It returns the successor's lock, if any.
+func (m *Master) adoptWaiter(current *adoption, lockCell arena.Cell, request *locktable.Request) arena.Cell {
+	mayBeCombined := lockCell == 0 && current.Acquisition.ItemCount == 1 && request.Range == nil &&
+		request.Options&(peer.OptionOwner|peer.OptionValue) == 0 && resource.PR.Covers(request.Mode)
+	if m.IsPartial(current.cell) {
+		if current.rebuilt != nil || mayBeCombined || m.mayBeFromParent(current) {
+			return m.restoreWaiter(current, lockCell, request)
+		}
+		return lockCell
+	}
+	if mayBeCombined {
+		var isDecided bool
+		if lockCell, isDecided = m.Table.EnqueueBesideTicket(request, current.Ticket); lockCell != 0 || !isDecided {
+			current.isUndecided = !isDecided
+			return lockCell
+		}
+		if m.mayBeUnregistered(current, request) { // its carrier has been granted
+			lockCell, _ = m.Table.Acquire(request)
+			return lockCell
+		}
+	}
+	if m.mayBeFromParent(current) { // the requests of such a file are all replays, and arrive in the order of their tickets
+		return m.Table.EnqueueWithTicket(lockCell, request, current.Ticket)
+	}
 	return lockCell
 }
 
@@ -180,12 +233,9 @@ func (m *Master) findPreviousLock(current *adoption, index int, request *locktab
 
 // restoreWaiter gives a request its position in the suspended queue of a partial copy. lockCell may be zero.
 func (m *Master) restoreWaiter(current *adoption, lockCell arena.Cell, request *locktable.Request) arena.Cell {
-	if lockCell != 0 && (m.Table.GetLock(lockCell).IsWaiting() || m.Table.GetLock(lockCell).Mode.Covers(request.Mode)) {
-		return lockCell
-	}
 	lockCell, queue := m.Table.ImportWaiter(lockCell, request, current.Ticket)
-	current.rebuilt.addQueue(queue)
-	current.rebuilt.rebuild.waiters.Push(current.Ticket, lockCell)
+	m.transitions[current.cell].addQueue(queue)
+	m.findPartial(current.cell).waiters.Push(current.Ticket, lockCell)
 	return lockCell
 }
 

@@ -68,6 +68,10 @@ func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Ce
 	if fileIndex == resource.DelegationFileIndex {
 		m.removeDelegate(cell, groupCopy, m.Table.GetLock(lockCell))
 	}
+	if m.IsPartial(cell) && m.Table.ReplaceByPlaceholder(lockCell) { // a lock that the copy lacks may keep the value block
+		m.findPartial(cell).hasPlaceholders = true
+		return
+	}
 	m.Table.Release(lockCell)
 	m.deleteSealIfUnused(cell, groupCopy, fileIndex)
 }

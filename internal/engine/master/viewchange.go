@@ -36,10 +36,15 @@ func (m *Master) ContinuePurge() {
 	}
 }
 
+// isPurgeable reports whether a lock's node is dead, or the lock is the placeholder of a copy that is now complete.
+func (m *Master) isPurgeable(lock *locktable.Lock) bool {
+	return !m.IsAlive(lock.Owner) && (lock.Owner != locktable.PlaceholderOwner || !m.IsPartial(m.Table.GetGroup(lock)))
+}
+
 // purgeLock releases a lock if its node is dead. A copy that is not active gets another pass when it is activated.
 func (m *Master) purgeLock(lockCell arena.Cell) {
 	lock := m.Table.GetLock(lockCell)
-	if m.IsAlive(lock.Owner) {
+	if !m.isPurgeable(lock) {
 		return
 	}
 	cell := m.Table.GetGroup(lock)
@@ -58,7 +63,7 @@ func (m *Master) purgeFile(cell arena.Cell, file resource.File) bool {
 	for kind := range resource.Kind(resource.KindCount) {
 		for {
 			lockCell := m.Table.GetFirstLock(locktable.Address{Group: cell, File: file, Kind: kind})
-			if lockCell == 0 || m.IsAlive(m.Table.GetLock(lockCell).Owner) {
+			if lockCell == 0 || !m.isPurgeable(m.Table.GetLock(lockCell)) {
 				break
 			}
 			if m.purgeLock(lockCell); !m.Cells.HasWorkBudget() {
@@ -69,11 +74,38 @@ func (m *Master) purgeFile(cell arena.Cell, file resource.File) bool {
 	return true
 }
 
+// purgeBlockers releases all locks of dead nodes on the resources of a try-lock or a conversion, which could fail on
+// them. Their release may have been confirmed by a restart. It reports false if the work budget ends first.
+func (m *Master) purgeBlockers(cell arena.Cell, owner view.MemberID, request *peer.Acquire) bool {
+	if !request.IsTry && m.Table.FindLock(cell, owner, request.Items[0].LockID) == 0 {
+		return true
+	}
+	var dead []arena.Cell
+	for _, item := range request.Items[:request.ItemCount] {
+		lockCell := m.Table.GetFirstLock(locktable.Address{Group: cell, File: request.File, Kind: item.Kind})
+		for count := 0; lockCell != 0; count, lockCell = count+1, m.Table.GetNextLock(lockCell) {
+			if count >= smallGroupCells && !m.Cells.HasWorkBudget() {
+				return false
+			}
+			if m.isPurgeable(m.Table.GetLock(lockCell)) {
+				dead = append(dead, lockCell)
+			}
+		}
+	}
+	for _, lockCell := range dead {
+		if m.purgeLock(lockCell); !m.Cells.HasWorkBudget() {
+			return false
+		}
+	}
+	return true
+}
+
 // ApplyView follows the node's move from the view of previousEpoch. A member is
 // absent from a view only after it has been fenced, so its locks end here.
 func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 	if hasRemoved {
 		m.purge = purgeState{passCount: 1}
+		m.Table.DropTicketCursors()
 	}
 	m.RetrySilentWaits()
 	m.wakeAllRounds()

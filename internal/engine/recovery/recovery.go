@@ -9,6 +9,7 @@
 package recovery
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -89,11 +90,20 @@ func (r *Recovery) ApplyView(next *view.View) {
 		r.requester.StartRelocation()
 	}
 	r.master.ApplyView(previous.Epoch, hasRemoved)
-	if r.certificates = r.directory.ApplyView(previous); next.Epoch != previous.Epoch+1 {
-		r.certificates = nil
-	}
+	r.certificates = r.directory.ApplyView(previous)
+	r.dropInvalidCertificates(previous, hasRemoved)
 	r.resetBarrier()
 	r.startRound(0)
+}
+
+// dropInvalidCertificates keeps the certificates that name every group of their shard that no member will report.
+// A certificate lists only the groups that its sender mastered in the previous epoch. So that sender must be the
+// witnessed node, and all other masters must still be members.
+func (r *Recovery) dropInvalidCertificates(previous *view.View, hasRemoved bool) {
+	witnessed := r.GetWitnessedNode()
+	maps.DeleteFunc(r.certificates, func(index int, _ peer.GroupFilter) bool {
+		return r.View.Epoch != previous.Epoch+1 || hasRemoved || previous.Shards[index].Owner != witnessed
+	})
 }
 
 func (r *Recovery) startRound(firstStep uint32) {

@@ -65,10 +65,27 @@ func (r *Requester) loadAddressedChain(chain *requestChain, address *peer.LockAd
 		!r.sessions.byID[chain.binding.session].isClosing // else it is about to be withdrawn
 }
 
+// isAnsweredBy reports whether answer fits the locks that the request has yet to be granted. One
+// that does not is for an earlier request of the same lock ID, or would report a grant in a weaker mode.
+func (c *requestChain) isAnsweredBy(answer *peer.Answer) bool {
+	first := int(c.request.grantedCount)
+	end := first + int(answer.GrantedCount)
+	if end > resource.KindCount || end > first && c.detail.locks[end-1] == 0 {
+		return false
+	}
+	isComplete := end == resource.KindCount || c.detail.locks[end] == 0
+	return (isComplete == (answer.Outcome == peer.OutcomeGranted) || answer.Outcome == peer.OutcomeAdopted) &&
+		(!answer.HasMode || answer.Mode.Covers(c.request.modes[first]))
+}
+
 func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	var chain requestChain
 	if !r.loadAddressedChain(&chain, &message.LockAddress, requestInFlight) {
 		return // withdrawn; the master will get the withdrawal
+	}
+	if !chain.isAnsweredBy(message) {
+		r.Counters.MismatchCount++
+		return
 	}
 	cell, groupCell, request := chain.cell, chain.binding.group, chain.request
 	if r.replay.requests != nil && r.acceptReplayAnswer(groupCell, cell, message) {
@@ -150,6 +167,10 @@ func (r *Requester) acknowledge(master view.MemberID, address peer.LockAddress) 
 
 func (r *Requester) handleGranted(sender view.MemberID, message peer.Granted) {
 	if chain := new(requestChain); r.loadAddressedChain(chain, &message.LockAddress, requestQueued) {
+		if message.HasMode && !message.Mode.Covers(chain.request.modes[chain.request.grantedCount]) {
+			r.Counters.MismatchCount++
+			return
+		}
 		grant := peer.Answer{LockAddress: message.LockAddress, GrantedCount: 1, Sequence: message.Sequence}
 		grant.NeedsAcknowledgement = message.NeedsAcknowledgement
 		if !r.acceptGrants(sender, chain, &grant) {

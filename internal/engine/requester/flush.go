@@ -80,7 +80,7 @@ func (r *Requester) fillAcquisition(acquisition *peer.Acquisition, chain *reques
 	}
 	acquisition.File.Index, acquisition.Options = lock.getFileIndex(), lock.getOptions(binding)
 	acquisition.IsTry, acquisition.IgnoresWaiters = request.has(requestTry), request.has(requestIgnoresWaiters)
-	acquisition.AllowsDelegation = request.has(requestAllowsDelegation)
+	acquisition.AllowsDelegation, acquisition.ChecksMode = request.has(requestAllowsDelegation), true
 	if binding.session != internalSession {
 		acquisition.HeadroomBits = r.sessions.byID[binding.session].getHeadroomBits()
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// protectionToken matches no lookup of a location.
-	protectionToken = 0
+	protectionToken = peer.ProtectionToken
 	// protectionCost is the memory that a waiting lock is charged.
 	protectionCost = 96
 	// protectedCacheLength is the number of generations that can be known to need no lookup.
@@ -27,6 +27,7 @@ type protection struct {
 	// generation is that of the last lookup, or zero if another is due.
 	generation uint64
 	hasEnded   bool
+	lockCount  int
 }
 
 type protectionState struct {
@@ -46,12 +47,14 @@ func (r *Requester) requireProtection(lock *lockRecord) {
 		state.byGroup[groupCell] = new(protection)
 	}
 	state.byLock[lock] = state.byGroup[groupCell]
+	state.byLock[lock].lockCount++
 	*r.Memory.HeapBytes += protectionCost
 }
 
 // dropProtection precedes the deletion of a lock's copy of the value block.
 func (r *Requester) dropProtection(lock *lockRecord) {
 	if r.protections.byLock[lock] != nil {
+		r.protections.byLock[lock].lockCount--
 		delete(r.protections.byLock, lock)
 		*r.Memory.HeapBytes -= protectionCost
 	}
@@ -64,7 +67,8 @@ func (r *Requester) awaitsProtection(lock *lockRecord) bool {
 // requestProtection reports whether a group with a known master must wait, and sends the lookup if that is due.
 func (r *Requester) requestProtection(groupCell arena.Cell, location *locationRecord) bool {
 	current, hash := r.protections.byGroup[groupCell], r.Groups.Get(groupCell).Hash
-	if current == nil {
+	if current == nil || current.lockCount == 0 {
+		r.endProtection(groupCell)
 		return false
 	}
 	if directory := r.GetDirectory(hash); current.generation != location.generation.Load() && r.Network.HasCredit(directory, network.Urgent) {

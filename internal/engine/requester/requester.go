@@ -40,6 +40,8 @@ type Counters struct {
 	LocalGrantCount, RemoteGrantCount                     uint64
 	LookupCount, RefusedCount, DeadlockCount              uint64
 	DelegatedGrantCount, CombinedGrantCount, ReclaimCount uint64
+	// MismatchCount counts the answers that were ignored because they did not fit their request. A correct master sends none.
+	MismatchCount uint64
 	// HeldLocks counts the locks that clients hold, and ClientLocks also those that are requested or being released.
 	HeldLocks, ClientLocks int64
 }

@@ -27,6 +27,8 @@ type client struct {
 	// missesEvents is set once the daemon, which is about to exit, writes nothing more to the client.
 	missesEvents bool
 	replay       *clientReplay
+	// The client sends no replay before replayStartStep, unless the faults have ended.
+	replayStartStep int
 }
 
 func newClient(s *simulation, home *node) *client {

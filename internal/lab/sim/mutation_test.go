@@ -23,7 +23,7 @@ var mutations = []mutation{
 	{"frozen copy keeps its values", "master/frozen.go", "return groupCopy.State == Frozen &&", "return false &&"},
 	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
 	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
-	{"seal of a replay is private", "master/partial.go", "return !slices.ContainsFunc(state.awaited, m.IsReplaced)", "return true"},
+	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "locktable/adopt.go", "t.SetValue(lock, nil)", ""},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
@@ -117,16 +117,15 @@ var mutations = []mutation{
 	{"handover needs a certificate", "directory/shard.go", " && (absentNode == 0 || shard.isCertified)", ""},
 	{"own group waits for the witness", "directory/lookup.go", "if master == d.Self && ", "if false && "},
 	{"orphans wait for the absent node", "directory/orphan.go", " && shard.absentNode == 0", ""},
-	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !slices.ContainsFunc(current.delegates, mayGrant)", "mayGrant != nil"},
+	{"reader passes only demoted delegates", "master/recall.go", "len(m.Network.Demoted) > 0 && !m.mayDelegateGrant(current, fileIndex, item.Kind)", "true"},
 }
 
 // replayMutations can only be caught by a test with restarts.
 var replayMutations = []mutation{
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
 	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
-	{"predecessor claims everything", "master/partial.go", "state.claim = peer.AllSlots()", ""},
-	{"waiter keeps its ticket", "master/replay.go", "case wasWaiting && current.rebuilt != nil:", "case false:"},
-	{"combined waiter keeps its ticket", "master/replay.go", "case wasWaiting && request.Range == nil &&", "case false &&"},
+	{"waiter keeps its ticket", "master/replay.go", "if current.rebuilt != nil || mayBeCombined ||", "if mayBeCombined ||"},
+	{"combined waiter keeps its ticket", "master/replay.go", "if mayBeCombined {", "if false {"},
 	{"adopted range waiter is examined", "locktable/adopt.go", "t.getRangeIndex(lock).makePending(t.findClaim(cell))", ""},
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,17 +30,22 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 // The model checks each event too, including its sequence number.
 //
 //	start NODES [small] [fragments]       they select smallCapBytes and smallFragmentFileLimit
+//	start NODES acyclic                   the model does not search for deadlocks, which is slow in a long queue
 //	start NODES demotion                  allows: demote|promote NODE; pause|continue NODE
-//	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters
+//	lock CLIENT NAME MODE [OPTION...]     try, notify, value, reclaimable, owner, delegate, notify-try, ignore-waiters,
+//	                                      open=MODE or meta=MODE for further kinds, and new-view
+//	                                      to apply the last view in the same step
 //	range CLIENT NAME MODE FIRST-LAST [OPTION...]; conflicts CLIENT NAME MODE FIRST-LAST
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
 //	move|pin NAME NODE; unpin|dump NAME
 //	stall|resume FROM TO; reset FROM TO   reset loses the bytes in transit
-//	step FROM TO                          delivers one stalled frame
+//	step FROM TO [until-event]            delivers one stalled frame, or those up to a client's next event
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
 //	empty NODE
 //	exit|replace NODE; hold-replay|finish-replay SUCCESSOR
+//	hold-replay|finish-replay CLIENT      the client sends no replay in between
+//	stop NODE; shard NODE                 the next view also omits the node, or gives it the shard
 //	lag|catch-up NODE                     the node gets no view in between
 //	suspend|renew NODE; fence NODE; drain|cancel-drain NODE; join; wait DURATION
 //	batch COMMAND, COMMAND...             no delivery between the commands
@@ -131,6 +137,9 @@ func (i *interpreter) execute(words []string) {
 		if slices.Contains(words, "small") {
 			i.scenario.workload, i.scenario.capBytes = workloadMemoryConstrained, smallCapBytes
 		}
+		if slices.Contains(words, "acyclic") {
+			i.scenario.workload = workloadMixed
+		}
 		if slices.Contains(words, "fragments") {
 			i.scenario.fragmentFileLimit = smallFragmentFileLimit
 		}
@@ -146,8 +155,15 @@ func (i *interpreter) execute(words []string) {
 		}
 	case "fence":
 		i.removeNode(i.parseNode(words[1]))
+	case "stop":
+		i.stopNode(i.parseNode(words[1]))
+	case "shard":
+		owner := view.MemberID(requireValue(strconv.Atoi(words[1])))
+		i.editNextView = func(next *view.View) { next.Shards = []view.Shard{{Owner: owner, Epoch: next.Epoch}} }
 	case "stall", "resume", "reset", "step":
-		i.executeLinkCommand(words[0], i.parseNode(words[1]), i.parseNode(words[2]))
+		for isDue := true; isDue; isDue = slices.Contains(words, "until-event") && len(i.transcript) == 0 {
+			i.executeLinkCommand(words[0], i.parseNode(words[1]), i.parseNode(words[2]))
+		}
 	case "move", "pin", "unpin", "dump":
 		i.executeQuery(words)
 	default:
@@ -297,6 +313,7 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 	var (
 		flags   wire.Flags
 		owner   uint32
+		modes   = selectWrite(resource.NoMode)
 		options = releaseOptions{flags: wire.FlagAcknowledge}
 	)
 	for _, word := range words {
@@ -307,9 +324,15 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 		if text, isValue := strings.CutPrefix(word, "value="); isValue {
 			options.value = new(resource.Value)
 			copy(options.value[:], text)
-		} else if word == "unacknowledged" {
+		} else if kind, mode, isKind := strings.Cut(word, "="); isKind {
+			modes[requireValue(resource.ParseKind(kind))] = requireValue(resource.ParseMode(mode))
+		}
+		switch word {
+		case "unacknowledged":
 			options.flags = 0
-		} else if word == "owner" {
+		case "new-view":
+			i.setView(c.node, i.views[len(i.views)-1])
+		case "owner":
 			owner = 1
 		}
 	}
@@ -318,7 +341,8 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 	}
 	switch words[0] {
 	case "lock":
-		c.lock(words[2], selectWrite(requireValue(resource.ParseMode(words[3]))), flags, owner)
+		modes[resource.Write] = requireValue(resource.ParseMode(words[3]))
+		c.lock(words[2], modes, flags, owner)
 	case "range":
 		c.lockRange(words[2], parseRange(words[4]), requireValue(resource.ParseMode(words[3])), flags, owner)
 	case "conflicts":
@@ -332,6 +356,10 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 		c.unlock(findLock(), options)
 	case "cancel":
 		c.cancel(c.requests[0])
+	case "hold-replay":
+		c.replayStartStep = math.MaxInt
+	case "finish-replay":
+		c.replayStartStep = 0
 	case "disconnect":
 		c.reconnect()
 	default:

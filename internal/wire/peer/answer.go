@@ -22,6 +22,9 @@ const (
 	outcomeCount
 )
 
+// This constant overflows, and compilation fails, if an Outcome exceeds its three bits of an Answer.
+const _ = 8 - outcomeCount
+
 // Limit names the limit for which a request is refused.
 type Limit uint8
 
@@ -46,6 +49,9 @@ type Answer struct {
 	Sequence        uint64
 	SharedSequences [resource.KindCount]uint64
 	Outcome         Outcome
+	// With HasMode, Mode is the one that the first lock has if it is granted, and else the one that was requested for it.
+	HasMode bool
+	Mode    resource.Mode
 	// Limit and RetryMilliseconds belong to OutcomeRefused.
 	Limit                Limit
 	RetryMilliseconds    uint16
@@ -58,13 +64,20 @@ type Answer struct {
 // An Answer has these fields after its address. Those from answerSharedSequenceOffset on are left out if they are unused.
 const (
 	answerSequenceOffset       = addressLength
-	answerOutcomeOffset        = answerSequenceOffset + 8
-	answerFlagsOffset          = answerOutcomeOffset + 1 // with the number of granted items in the upper four bits
+	answerOutcomeOffset        = answerSequenceOffset + 8 // with HasMode in bit 3, and Mode above it
+	answerFlagsOffset          = answerOutcomeOffset + 1  // with the number of granted items in the upper four bits
 	answerSharedSequenceOffset = answerFlagsOffset + 1
 	answerLimitOffset          = answerSharedSequenceOffset + 8*resource.KindCount
 	answerRetryOffset          = answerLimitOffset + 1
 	longAnswerLength           = answerRetryOffset + 2
 )
+
+// SetMode sets Mode if request has asked for it.
+func (m *Answer) SetMode(request *Acquisition, mode resource.Mode) {
+	if request.ChecksMode {
+		m.HasMode, m.Mode = true, mode
+	}
+}
 
 // Len implements Frequent.
 func (m *Answer) Len() int {
@@ -80,7 +93,7 @@ func (m *Answer) Put(buffer []byte) {
 	body[answerFlagsOffset] = m.GrantedCount<<4 |
 		toBit(m.NeedsAcknowledgement) | toBit(m.OffersDelegation)<<1 | toBit(m.WasParked)<<2 |
 		toBit(len(body) == longAnswerLength)<<3
-	body[answerOutcomeOffset] = uint8(m.Outcome)
+	body[answerOutcomeOffset] = uint8(m.Outcome) | toBit(m.HasMode)<<3 | uint8(m.Mode)<<4
 	order.PutUint64(body[answerSequenceOffset:], m.Sequence)
 	m.putAddress(buffer, TypeAnswer)
 	if len(body) == longAnswerLength {
@@ -104,12 +117,13 @@ func (m *Answer) decode(body []byte) bool {
 	default:
 		return false
 	}
-	flags := body[answerFlagsOffset]
+	flags, outcome := body[answerFlagsOffset], body[answerOutcomeOffset]
 	m.getAddress((*[addressLength]byte)(body))
-	m.Sequence, m.Outcome = order.Uint64(body[answerSequenceOffset:]), Outcome(body[answerOutcomeOffset])
+	m.Sequence, m.Outcome = order.Uint64(body[answerSequenceOffset:]), Outcome(outcome&7)
+	m.HasMode, m.Mode = outcome&8 != 0, resource.Mode(outcome>>4)
 	m.NeedsAcknowledgement, m.OffersDelegation, m.WasParked = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	m.GrantedCount = flags >> 4
-	return m.Outcome < outcomeCount && m.Limit < limitCount && flags>>3&1 == toBit(len(body) == longAnswerLength)
+	return m.Mode.IsValid() && m.Limit < limitCount && flags>>3&1 == toBit(len(body) == longAnswerLength)
 }
 
 // Code implements Message.
@@ -127,6 +141,9 @@ type Granted struct {
 	LockAddress
 	Sequence             uint64
 	NeedsAcknowledgement bool
+	// With HasMode, Mode is the one that the lock now has.
+	HasMode bool
+	Mode    resource.Mode
 }
 
 // Code implements Message.
@@ -134,7 +151,10 @@ func (m Granted) Code(c *Coder) Granted {
 	c.begin(TypeGranted)
 	m.code(c)
 	code64(c, &m.Sequence)
-	codeFlags(c, &m.NeedsAcknowledgement)
+	flags := toBit(m.NeedsAcknowledgement) | toBit(m.HasMode)<<3 | uint8(m.Mode)<<4
+	code8(c, &flags)
+	m.NeedsAcknowledgement, m.HasMode, m.Mode = flags&1 != 0, flags&8 != 0, resource.Mode(flags>>4)
+	c.require(m.Mode.IsValid())
 	return m
 }
 

@@ -11,6 +11,9 @@ type LookupID struct {
 	Requester view.MemberID
 }
 
+// ProtectionToken is the Token of a lookup that only announces a value block, and locates nothing.
+const ProtectionToken = 0
+
 func (id *LookupID) code(c *Coder) {
 	code32(c, &id.Hash)
 	code32(c, &id.Token)

@@ -51,6 +51,8 @@ type Acquisition struct {
 	AllowsDelegation bool
 	// HasSeal says that the requester holds the seal lock of the fragment.
 	HasSeal bool
+	// ChecksMode asks for an Answer with HasMode, which a requester without it could not decode.
+	ChecksMode bool
 	// HeadroomBits is the bit length of the number of bytes that the request must leave free for smaller connections.
 	HeadroomBits uint8
 }
@@ -65,7 +67,7 @@ const (
 	acquisitionLeafLengthOffset
 	acquisitionOptionsOffset
 	acquisitionHeadroomOffset
-	acquisitionFlagsOffset // with the number of items in the upper four bits
+	acquisitionFlagsOffset // with the number of items in bits 4 and 5
 	acquisitionItemsOffset // a kind and a mode in each byte
 
 	acquisitionFixedLength = acquisitionItemsOffset + resource.KindCount
@@ -101,7 +103,7 @@ func (a *Acquisition) put(buffer []byte) {
 	order.PutUint16(fixed[acquisitionFileOffset:], a.File.Index)
 	fixed[acquisitionLeafLengthOffset] = uint8(len(a.File.Leaf))
 	fixed[acquisitionOptionsOffset], fixed[acquisitionHeadroomOffset] = uint8(a.Options), a.HeadroomBits
-	fixed[acquisitionFlagsOffset] = a.ItemCount<<4 |
+	fixed[acquisitionFlagsOffset] = toBit(a.ChecksMode)<<6 | a.ItemCount<<4 |
 		toBit(a.IsTry) | toBit(a.IgnoresWaiters)<<1 | toBit(a.AllowsDelegation)<<2 | toBit(a.HasSeal)<<3
 	items := fixed[acquisitionItemsOffset:]
 	items[0], items[1], items[2] = a.Items[0].pack(), a.Items[1].pack(), a.Items[2].pack()
@@ -128,7 +130,7 @@ func (a *Acquisition) get(data []byte) int {
 	a.File, a.Range = resource.File{Index: order.Uint16(data[acquisitionFileOffset:])}, nil
 	a.Options, a.HeadroomBits = LockOptions(data[acquisitionOptionsOffset]), data[acquisitionHeadroomOffset]
 	a.IsTry, a.IgnoresWaiters, a.AllowsDelegation, a.HasSeal = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-	a.ItemCount, a.Items = flags>>4&3, [resource.KindCount]Item{{LockID: order.Uint32(data)}}
+	a.ChecksMode, a.ItemCount, a.Items = flags&64 != 0, flags>>4&3, [resource.KindCount]Item{{LockID: order.Uint32(data)}}
 	leafOffset := acquisitionFixedLength + 4*int(max(a.ItemCount, 1)-1)
 	leafEnd := leafOffset + int(data[acquisitionLeafLengthOffset])
 	length := a.getLength() + leafEnd - leafOffset
