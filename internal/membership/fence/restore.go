@@ -62,6 +62,9 @@ func (d Device) unfenceAsMember(ctx context.Context, target Target, isMember fun
 
 // withdrawAccess removes a reservation key itself, because fence_scsi refuses the action "off" for its own machine.
 func (d Device) withdrawAccess(ctx context.Context, target Target) error {
+	if errors.Is(d.CheckStatus(ctx, target), errReportsOff) {
+		return nil
+	}
 	if d.Traits.ReservationProgram == "" {
 		_, err := d.runAction(ctx, actionOff, target)
 		return err
