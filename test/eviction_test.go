@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,8 +22,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 )
 
-// startJob runs a command under `run`, and returns the process IDs of `run`, of its supervisor and of the command's child.
-func (c *testCluster) startJob(node int, target loftlock.Resource, cloneFlags uintptr) (runPID, supervisorPID, childPID int) {
+// startJob runs a command under `run`, and returns the IDs of `run`'s own processes, parents first, and of the command's child.
+func (c *testCluster) startJob(node int, target loftlock.Resource, cloneFlags uintptr) (runPIDs []int, childPID int) {
 	c.t.Helper()
 	pidPath := filepath.Join(c.t.TempDir(), "pid")
 	command := exec.CommandContext(c.newContext(), clustertest.BuildBinary(c.t), "run", "--socket", c.GetSocketPath(node),
@@ -35,19 +36,28 @@ func (c *testCluster) startJob(node int, target loftlock.Resource, cloneFlags ui
 		childPID, _ = strconv.Atoi(strings.TrimSpace(string(content)))
 		return childPID != 0
 	})
-	child, err := os.FindProcess(childPID)
-	c.require(err)
-	c.t.Cleanup(func() { _ = child.Kill() })
-	return command.Process.Pid, int(c.getLocks(node, target).Granted[0].PID), childPID
+	for pid := int(c.getLocks(node, target).Granted[0].PID); pid != os.Getpid(); pid = registry.GetParentPID(pid) {
+		if pid <= 1 {
+			c.t.Fatal("the holder is no descendant of the test")
+		}
+		runPIDs = slices.Insert(runPIDs, 0, pid)
+	}
+	for _, pid := range append([]int{childPID}, runPIDs...) {
+		process, err := os.FindProcess(pid)
+		c.require(err)
+		c.t.Cleanup(func() { _ = process.Kill() })
+	}
+	return runPIDs, childPID
 }
 
 func TestClientThatDoesNotReplayIsKilledWithItsDescendants(t *testing.T) {
 	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
 	target, other := newResource("/held"), newResource("/neighbor")
-	runPID, supervisorPID, childPID := c.startJob(3, target, 0)
+	runPIDs, childPID := c.startJob(3, target, 0)
 	neighbor, next := c.lock(3, other, loftlock.EX), c.enqueue(1, target, loftlock.EX)
-	c.require(localcluster.PauseProcess(runPID))
-	c.require(localcluster.PauseProcess(supervisorPID))
+	for _, pid := range runPIDs {
+		c.require(localcluster.PauseProcess(pid))
+	}
 	c.require(c.TerminateNode(3))
 	c.require(c.StartNode(3))
 	if next.waitForGrant(); isProcessRunning(childPID) {
@@ -148,11 +158,11 @@ func TestRestartAwaitsADescendantWithTheConnection(t *testing.T) {
 			}
 			c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
 			target := newResource("/held")
-			runPID, supervisorPID, childPID := c.startJob(3, target, cloneFlags)
-			for _, pid := range []int{runPID, supervisorPID} {
+			runPIDs, childPID := c.startJob(3, target, cloneFlags)
+			for _, pid := range runPIDs {
 				c.require(localcluster.PauseProcess(pid))
 			}
-			for _, pid := range []int{supervisorPID, runPID} {
+			for _, pid := range slices.Backward(runPIDs) {
 				c.require(syscall.Kill(pid, syscall.SIGKILL))
 				c.waitUntil("the process has exited", func() bool { return !isProcessRunning(pid) })
 			}
