@@ -257,12 +257,12 @@ func (d *Daemon) listHolders() (pids []int32) {
 
 // disconnectSessions ends the sessions that hold nothing or whose process has
 // exited. The others learn that their locks are lost, and keep them.
-// mount_orphan.go ends the sessions of a mount.
+// A mount needs its sessions to write its dirty pages, and mount_orphan.go ends them.
 // A holder's connection that outlives its process stays open: a descendant has
 // inherited it, and only its close shows that the descendant has exited.
 func (d *Daemon) disconnectSessions() {
 	for client := range d.clients {
-		if !client.hasSession {
+		if !client.hasSession || client.mount != nil && client.mount.status.SupportsMustStop {
 			continue
 		}
 		if client.heldCount > 0 && (client.mount != nil || client.process.IsRunning()) {

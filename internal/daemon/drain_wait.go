@@ -3,28 +3,23 @@ package daemon
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 )
 
-const (
-	// minMountIdleTime is how long a mount must be unused before an operator's drain stops it. A program may have no
-	// open file between two frames.
-	minMountIdleTime = 5 * time.Second
-	// maxDrainWaitCount bounds the size of a node's status.
-	maxDrainWaitCount = 16
-)
+// maxDrainWaitCount bounds the size of a node's status.
+const maxDrainWaitCount = 16
 
 // directMounts tells the mounts the state of the drain, and reports whether one runs. They stop together and after all
-// other holders, since any running job may still need any of them.
+// other holders and waiters, since any running job may still need any of them.
 func (d *Daemon) directMounts() (isAnyRunning bool) {
 	directive := mountlink.Directive{IsDraining: d.drain.isDraining, MayStop: d.drain.isDraining}
 	if directive.IsDraining && d.drain.releaseDeadline == 0 {
-		directive.MinIdleTime = minMountIdleTime
+		directive.MinIdleTime = mountlink.MinIdleTime
 	}
+	directive.MustStop = d.drain.releaseDeadline != 0 && d.now >= d.drain.releaseDeadline
 	for client := range d.clients {
-		if client.isJobHolder() {
+		if client.isJobHolder() || client.mount == nil && client.hasLockState() {
 			directive.MayStop = false
 		}
 	}
@@ -88,7 +83,7 @@ func (m *mount) describeUse() string {
 	case m.status.OpenFileCount > 0:
 		return fmt.Sprintf("%s, which has open files of processes %v", subject, m.status.ProcessIDs)
 	case !m.status.IsIdle(m.directive.MinIdleTime):
-		return fmt.Sprintf("%s, which processes %v used in the last %v", subject, m.status.ProcessIDs, minMountIdleTime)
+		return fmt.Sprintf("%s, which processes %v used in the last %v", subject, m.status.ProcessIDs, mountlink.MinIdleTime)
 	}
 	return subject + ", which is idle and stops last"
 }

@@ -19,6 +19,8 @@ const maxAncestorCount = 64
 type jobCache struct {
 	pids       map[int32]bool
 	updateTime time.Duration
+	// areUnknown says that any process may use a mount.
+	areUnknown bool
 }
 
 // listAncestors returns the parent of process pid, that one's parent, and so on. It runs outside the loop.
@@ -37,7 +39,7 @@ func (d *Daemon) getJobPIDs() map[int32]bool {
 	if d.jobs.pids != nil && d.jobs.updateTime == d.now {
 		return d.jobs.pids
 	}
-	pids := make(map[int32]bool)
+	pids, areUnknown := make(map[int32]bool), false
 	for client := range d.clients {
 		if client.isJobHolder() && client.getDisplayPID() > 0 {
 			pids[client.getDisplayPID()] = true
@@ -47,13 +49,14 @@ func (d *Daemon) getJobPIDs() map[int32]bool {
 		pids[session.Process.PID] = session.Process.PID > 0
 	}
 	for m := range d.mounts {
-		if !m.hasEnded && !m.status.IsIdle(minMountIdleTime) {
-			for _, pid := range m.status.ProcessIDs {
+		if !m.hasEnded && (m.status.AreJobsUnknown || !m.status.IsIdle(mountlink.MinIdleTime)) {
+			areUnknown = areUnknown || m.status.AreJobsUnknown
+			for _, pid := range slices.Concat(m.status.ProcessIDs, m.status.JobPIDs) {
 				pids[pid] = pid > 0
 			}
 		}
 	}
-	d.jobs = jobCache{pids, d.now}
+	d.jobs = jobCache{pids, d.now, areUnknown}
 	return pids
 }
 
@@ -74,6 +77,9 @@ func (c *client) isRefusedByDrain() bool {
 		return false
 	}
 	pids := c.daemon.getJobPIDs()
+	if c.daemon.jobs.areUnknown {
+		return false
+	}
 	if c.registration != registered {
 		return len(pids) == 0
 	}

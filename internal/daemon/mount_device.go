@@ -16,10 +16,10 @@ import (
 // maxDeferredUnlockCount bounds the memory for a killed mount that does not exit. Beyond it, /proc shows the closes.
 const maxDeferredUnlockCount = 4096
 
-// mountDevice is the daemon's clone of a mount's FUSE device. Once the mount's process is killed or has exited, the
+// mountDevice is the daemon's descriptor of a mount's FUSE device. Once the mount's process is killed or has exited, the
 // daemon fails the requests and drops the cached pages, which mappings would otherwise show after other nodes write.
 type mountDevice struct {
-	// takeOver starts that. It is also called when the process is killed and cannot exit.
+	// takeOver is called when the process has exited. The end of the pipe shows earlier that it is killed.
 	takeOver func()
 	// pagesDropped and aborted are closed after DropPages, and after the connection or the use of the device has ended.
 	pagesDropped, aborted chan struct{}
@@ -66,8 +66,9 @@ func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice
 		release()
 	}
 	nodeTable, exitPipe := os.NewFile(uintptr(descriptors[1]), "node table"), os.NewFile(uintptr(descriptors[2]), "pipe")
+	exited, signalExit := context.WithCancel(context.Background())
 	device := &mountDevice{
-		takeOver: func() { _ = exitPipe.Close() }, release: release,
+		takeOver: func() { signalExit(); _ = exitPipe.Close() }, release: release,
 		pagesDropped: make(chan struct{}), aborted: make(chan struct{}),
 	}
 	context.AfterFunc(ctx, device.takeOver)
@@ -77,12 +78,12 @@ func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice
 		defer nodeTable.Close()
 		_, _ = exitPipe.Read(make([]byte, 1)) // Nothing is written.
 		// The descriptor becomes a file only now, because the runtime's poller would wake for each request of the mount.
-		device.serve(ctx, os.NewFile(uintptr(descriptors[0]), "FUSE device"), nodeTable)
+		device.serve(ctx, exited, os.NewFile(uintptr(descriptors[0]), "FUSE device"), nodeTable)
 	}()
 	return device, nil
 }
 
-func (d *mountDevice) serve(ctx context.Context, device, nodeTable *os.File) {
+func (d *mountDevice) serve(ctx, exited context.Context, device, nodeTable *os.File) {
 	if ctx.Err() != nil { // The daemon has stopped, and the mount may be running.
 		_ = device.Close()
 		close(d.pagesDropped)
@@ -91,6 +92,8 @@ func (d *mountDevice) serve(ctx context.Context, device, nodeTable *os.File) {
 	go func() {
 		_ = fusedev.DropPages(device, nodeTable) // It fails only if the mount has sent other descriptors.
 		close(d.pagesDropped)
+		<-exited.Done()
+		fusedev.ResendRequests(device) // A thread may have read one before it ended.
 		<-ctx.Done()
 		_ = device.SetReadDeadline(time.Now()) // Unlike Close, this lets the last reply be written.
 	}()

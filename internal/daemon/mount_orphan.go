@@ -11,7 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// An advisory lock lasts as long as its holder. When a mount process ends, the daemon's clone of the FUSE device keeps
+// An advisory lock lasts as long as its holder. When a mount process ends, the daemon's descriptor of the FUSE device keeps
 // the connection alive, so the kernel still reports each close and unlock. Only if the connection was aborted does
 // the daemon look for the holders' descriptors in /proc.
 

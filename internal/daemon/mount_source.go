@@ -77,7 +77,7 @@ func (m *mount) setSource(description *mountlink.Source, link *mountlink.Conn) e
 	m.source = mountSource{
 		Source: *description, changes: changes, descriptor: descriptor,
 		// The close of the last reference to a detached file system waits for that file system.
-		closeDescriptor: sync.OnceFunc(func() { go unix.Close(descriptor) }), //nolint:errcheck // Nothing was written.
+		closeDescriptor: sync.OnceFunc(func() { go func() { _ = unix.Close(descriptor) }() }),
 	}
 	m.daemon.goroutines.Go(m.monitorSource)
 	return nil

@@ -40,6 +40,8 @@ type advisoryRequest struct {
 	mode       loftlock.Mode // NoMode for an unlock
 	handleID   uint64
 	isBlocking bool
+	// restarted is nil unless the request follows an equal one that a signal has ended.
+	restarted *interruptedCall
 }
 
 func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
@@ -75,7 +77,10 @@ func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 
 // SetLkw implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	err := fs.setAdvisoryLock(fs.decodeAdvisoryRequest(cancel, in, true))
+	request := fs.decodeAdvisoryRequest(cancel, in, true)
+	request.restarted = fs.advisory.interrupted.takeCall(request)
+	err := fs.setAdvisoryLock(request)
+	fs.finishCall(request, errors.Is(err, unix.EINTR))
 	select {
 	case <-cancel:
 		if errors.Is(err, errRepeatRequest) { // The kernel would not interrupt the repetition.
@@ -161,17 +166,23 @@ func (fs *fileSystem) setAdvisoryLock(request advisoryRequest) error {
 	return toAdvisoryErrno(ctx, err)
 }
 
-// synchronizeSizeUntilDone follows a grant. If the source hangs, it continues in the background once ctx has ended.
-func (fs *fileSystem) synchronizeSizeUntilDone(ctx context.Context, request advisoryRequest) {
+// startWithReference runs operation in the background, with a reference to target.
+func (fs *fileSystem) startWithReference(target *node, operation func()) <-chan struct{} {
 	fs.mutex.Lock()
-	fs.addReference(request.node)
+	fs.addReference(target)
 	fs.mutex.Unlock()
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		defer fs.dropReference(request.node)
-		fs.synchronizeSizeAfterGrant(request.from, request.node)
+		defer fs.dropReference(target)
+		operation()
 	}()
+	return finished
+}
+
+// synchronizeSizeUntilDone follows a grant. If the source hangs, it continues in the background once ctx has ended.
+func (fs *fileSystem) synchronizeSizeUntilDone(ctx context.Context, request advisoryRequest) {
+	finished := fs.startWithReference(request.node, func() { fs.synchronizeSizeAfterGrant(request.from, request.node) })
 	select {
 	case <-finished:
 	case <-ctx.Done():
@@ -225,10 +236,18 @@ func (fs *fileSystem) acquireIgnoringWaiters(
 			return err
 		})
 		return lock, err
-	case request.conflictsWithAll():
+	case request.restarted != nil:
+		return fs.waitWithReservation(ctx, request, acquire)
+	}
+	return waitInQueue(ctx, request, acquire)
+}
+
+// waitInQueue serves a blocking request.
+func waitInQueue(ctx context.Context, request advisoryRequest, acquire acquireFunction) (*loftlock.Lock, error) {
+	if request.conflictsWithAll() {
 		return acquire(ctx)
 	}
-	if lock, err = acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
+	if lock, err := acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return lock, err
 	}
 	return waitForHolders(ctx, acquire)

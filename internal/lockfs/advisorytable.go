@@ -66,6 +66,8 @@ type advisoryTable struct {
 	files     map[*node]*advisoryFile
 	heldCount int
 	record    lockRecord
+	// interrupted has its own mutex.
+	interrupted interruptedCalls
 }
 
 func (t *advisoryTable) getHeldCount() int {

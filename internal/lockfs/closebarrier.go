@@ -16,20 +16,32 @@ import (
 
 // announceClose returns once the node is queued for the close lock of target, if handleID has an advisory lock.
 func (fs *fileSystem) announceClose(from caller, target *node, handleID uint64) {
-	var announced <-chan struct{}
-	fs.advisory.mutex.Lock()
-	if file := fs.advisory.files[target]; file != nil && file.hasHandle(handleID) {
-		if file.closeAnnounced == nil {
-			ctx, cancel := context.WithCancel(fs.lifetime)
-			file.cancelAnnouncement = cancel
-			file.closeAnnounced = fs.getCloseBarrier(target).hold(ctx, func() {
-				_ = fs.waitForReleases(ctx, target) // ctx ends only when no lock is left, or the mount stops.
-			}, nil)
-		}
-		announced = file.closeAnnounced
-	}
-	fs.advisory.mutex.Unlock()
+	announced := fs.startCloseAnnouncement(target, func(file *advisoryFile) bool { return file.hasHandle(handleID) })
 	_ = from.waitForChannel(fs.lifetime, announced) // The close succeeds in any case.
+}
+
+// startCloseAnnouncement returns nil if target has no advisory lock or request, or isNeeded is set and returns false.
+func (fs *fileSystem) startCloseAnnouncement(target *node, isNeeded func(*advisoryFile) bool) (announced <-chan struct{}) {
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	file := fs.advisory.files[target]
+	if file == nil || isNeeded != nil && !isNeeded(file) {
+		return nil
+	}
+	if file.closeAnnounced == nil {
+		ctx, cancel := context.WithCancel(fs.lifetime)
+		file.cancelAnnouncement = cancel
+		// ctx ends only when no lock is left, or the mount stops.
+		file.closeAnnounced = fs.getCloseBarrier(target).hold(ctx, func() {
+			// The kernel queues a RELEASE only after the reply to the last readahead of its open file.
+			_ = fs.waitForRequests(ctx, func(request fusedev.Summary) bool {
+				return request.Opcode == fusedev.OpcodeRead && request.NodeID == target.id
+			})
+			_ = fs.waitForReleases(ctx, target)
+			fs.withdrawIdleReservations(ctx, target)
+		}, nil)
+	}
+	return file.closeAnnounced
 }
 
 func (f *advisoryFile) hasHandle(handleID uint64) bool {

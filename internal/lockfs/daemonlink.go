@@ -197,12 +197,16 @@ func lockWithRetry(
 
 // listHolders has no effect on target.
 func (fs *fileSystem) listHolders(ctx context.Context, target loftlock.Resource) ([]loftlock.LockEntry, error) {
-	var dump loftlock.LockDump
-	err := fs.runQuery(ctx, func() (err error) {
+	dump, err := fs.queryLocks(ctx, target)
+	return dump.Granted, err
+}
+
+func (fs *fileSystem) queryLocks(ctx context.Context, target loftlock.Resource) (dump loftlock.LockDump, err error) {
+	err = fs.runQuery(ctx, func() (err error) {
 		dump, err = fs.client.GetLocks(ctx, target)
 		return err
 	})
-	return dump.Granted, err
+	return dump, err
 }
 
 // runQuery repeats query until the daemon can serve it.
@@ -229,14 +233,17 @@ type counters struct {
 	// lockWaitTime and lastUseTime are in nanoseconds, the latter of boot time.
 	lockWaitTime, lastUseTime atomic.Int64
 	lastThreadID              atomic.Uint32
+	jobs                      jobTracker
 }
 
 func (c *counters) countRequest(request fusedev.Request) {
 	c.requestCount.Add(1)
 	// The kernel's own requests have no thread, and monitoring calls statfs on an idle mount.
 	if threadID := request.GetCaller().Pid; threadID != 0 && request.GetOpcode() != fusedev.OpcodeStatFs {
-		c.lastUseTime.Store(int64(boottime.Now()))
-		c.lastThreadID.Store(threadID)
+		previousTime := time.Duration(c.lastUseTime.Swap(int64(boottime.Now())))
+		if previousID := c.lastThreadID.Swap(threadID); previousID != threadID {
+			c.jobs.addCall(previousID, previousTime)
+		}
 	}
 }
 
@@ -249,12 +256,32 @@ func (fs *fileSystem) reportStatus() {
 		if directive.IsDraining {
 			interval = drainStatusInterval
 		}
-		if directive.MayStop && status.IsIdle(directive.MinIdleTime) {
+		if directive.MustStop || directive.MayStop && status.IsIdle(directive.MinIdleTime) {
 			signalDrained()
 		}
 		select {
 		case directive = <-fs.daemon.directives:
+			// The locks may end soon: the daemon has exited, or it stops within its timeouts.
+			if directive.MinIdleTime == 0 {
+				fs.startWriteback()
+			}
 		case <-time.After(interval):
+		}
+	}
+}
+
+// startWriteback starts to write the stores through all mappings.
+func (fs *fileSystem) startWriteback() {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, target := range fs.nodesByID {
+		if target.writableCount > 0 && target.cache.hasPages {
+			go fs.gate.runTask(func() {
+				// A page that waited for its lock would block further stores, possibly by a client that must replay.
+				if fs.getLock(lockKey{target, writeSlot}).Mode() == loftlock.EX {
+					fs.writeDirtyPages(target, allPages)
+				}
+			})
 		}
 	}
 }
@@ -270,6 +297,13 @@ func (fs *fileSystem) getStatus(includeProcesses bool) mountlink.Status {
 		LockWaitCount:      fs.counters.lockWaitCount.Load(),
 		LockWaitTime:       time.Duration(fs.counters.lockWaitTime.Load()),
 		ConflictCount:      fs.counters.conflictCount.Load(),
+		AreJobsUnknown:     true,
+		SupportsMustStop:   true,
+	}
+	// The first request follows the assignment of mountDevice.
+	if fs.counters.jobs.expireJobs(includeProcesses); includeProcesses && status.RequestCount > 0 {
+		pids, isComplete := fs.counters.jobs.listJobPIDs(fs.mountDevice, fs.counters.lastThreadID.Load())
+		status.JobPIDs, status.AreJobsUnknown = pids, !isComplete && !status.IsIdle(mountlink.MinIdleTime)
 	}
 	if health := fs.monitor.health.Load(); health != nil {
 		status.Health = *health
@@ -286,14 +320,6 @@ func (fs *fileSystem) getStatus(includeProcesses bool) mountlink.Status {
 		}
 	}
 	fs.mutex.Unlock()
-	for _, threadID := range slices.Sorted(maps.Keys(threadIDs))[:min(len(threadIDs), mountlink.MaxReportedProcesses)] {
-		pid, isKnown := readThreadNumber(threadID, "status", "Tgid", 10)
-		if !isKnown {
-			pid = uint64(threadID)
-		}
-		status.ProcessIDs = append(status.ProcessIDs, int32(pid))
-	}
-	slices.Sort(status.ProcessIDs)
-	status.ProcessIDs = slices.Compact(status.ProcessIDs)
+	status.ProcessIDs = listProcessesOfThreads(slices.Sorted(maps.Keys(threadIDs))[:min(len(threadIDs), mountlink.MaxReportedProcesses)])
 	return status
 }

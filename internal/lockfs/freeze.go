@@ -80,6 +80,13 @@ func (fs *fileSystem) freezeMount() (*frozenMount, error) {
 	}
 }
 
+func (fs *fileSystem) swapMaxIdleCount(count int) (previous int) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	previous, fs.maxIdleCount = fs.maxIdleCount, count
+	return previous
+}
+
 // stopWork freezes the gate and the server.
 func (f *frozenMount) stopWork(timeout time.Duration) error {
 	fs := f.fs

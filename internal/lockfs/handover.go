@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"slices"
@@ -74,6 +75,8 @@ func (fs *fileSystem) handOverMount(successor handoverSocket) (err error) {
 	if err := errors.Join(err, successor.SetDeadline(time.Time{})); err != nil {
 		return fmt.Errorf("query the daemon: %w", err)
 	}
+	// An eviction can take 1 s, and a scan would start further ones between the attempts to freeze.
+	defer fs.swapMaxIdleCount(fs.swapMaxIdleCount(math.MaxInt))
 	frozen, err := fs.freezeMount()
 	if err != nil {
 		return err

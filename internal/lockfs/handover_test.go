@@ -13,18 +13,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // restartMount replaces the mount of node 3, through an interim process if usesSignal.
-func (f *fixture) restartMount(usesSignal bool) (warnings string) {
+func (f *fixture) restartMount(usesSignal bool, flags ...string) (warnings string) {
 	f.Helper()
 	previous := f.mounts[2]
 	if usesSignal {
 		f.check(previous.command.Process.Signal(syscall.SIGHUP))
 		clustertest.WaitUntil(f, "the process has exited", func() bool { return previous.command.Process.Signal(syscall.Signal(0)) != nil })
 	}
-	f.mounts[2] = f.startMount(3, previous.mountpoint)
+	f.mounts[2] = f.startMount(3, previous.mountpoint, flags...)
 	if code := f.waitForExit(previous); code != 0 {
 		f.Fatalf("the previous mount exited with status %d:\n%s", code, &previous.stderr)
 	}
@@ -193,27 +195,75 @@ func TestInterimProcessReplacesOnlyItsParent(t *testing.T) {
 	f.expectContent(f.mounts[0].getPath("file"), "content")
 }
 
+// startBlockedRequest makes a request on node 3 wait for an I/O lock, which delays a handover.
+func (f *fixture) startBlockedRequest() (finishRequest func() error) {
+	f.writeFile(f.source+"/blocked", "")
+	ctx, client, runLine := clustertest.NewContext(f), clustertest.Dial(f, f.cluster, 1), f.startInterpreter(f.mounts[2].mountpoint)
+	blocked := f.getResource(inodeFamily, "blocked", loftlock.Meta)
+	blocker, err := client.Lock(ctx, blocked, loftlock.PR)
+	f.check(err)
+	change := startOperation(func() error { return runLine(`os.chmod("blocked", 0o600)`) })
+	f.waitForWaiters(client, blocked, 1)
+	return func() error { return errors.Join(blocker.Unlock(ctx), <-change) }
+}
+
+// A handover that cannot finish makes the mount read requests without handling them.
+func TestCloseThatAKilledMountHasRead(t *testing.T) {
+	t.Parallel()
+	if !fusedev.CanResend() {
+		knownissue.AllowFailure(t, "the closed file is still locked")
+	}
+	f := newFixture(t, restartOptions)
+	runInHolder, contender := f.startInterpreter(f.mounts[2].mountpoint), f.openFile(f.mounts[0].getPath("lock"), os.O_CREATE)
+	// The close of the socket that contains the descriptor sends a RELEASE without a FLUSH.
+	f.check(runInHolder(`import socket; open_file("other"); fcntl.flock(open_file("lock"), fcntl.LOCK_EX); ` +
+		`ends = socket.socketpair(); socket.send_fds(ends[0], [b"x"], [files["lock"]]); os.close(files["lock"])`))
+	f.startBlockedRequest()
+	previous := dialPredecessor(&Options{Source: f.source, Mountpoint: f.mounts[2].mountpoint, MaxCachedFiles: 1})
+	defer previous.Close()
+	f.check(previous.sendMessage(handoverMessage{
+		Settings: &mountSettings{handoverVersion, f.source, DefaultLockspace, f.cluster.GetSocketPath(3), false},
+	}))
+	time.Sleep(maxAttemptTime)
+	f.check(runInHolder(`ends[1].close()`))
+	time.Sleep(50 * time.Millisecond)
+	f.check(f.cluster.PauseNode(3)) // The daemon reacts only after the exit.
+	f.killMount(f.mounts[2])
+	f.check(f.cluster.ResumeNode(3))
+	for startTime := time.Now(); tryLockFunctions["flock"](contender) != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(startTime) > 20*time.Second {
+			t.Fatal("the closed file is still locked")
+		}
+	}
+}
+
+func TestHandoverDuringEvictions(t *testing.T) {
+	t.Parallel()
+	flags := []string{"--max-cached-files", "10"}
+	f := newFixture(t, restartOptions, flags...)
+	f.runScript(`cd "` + f.source + `"; mkdir tree $(seq 20); cd tree; touch $(seq 300)`)
+	runInScanner, runInJob := f.startInterpreter(f.mounts[2].mountpoint), f.startInterpreter(f.mounts[2].mountpoint)
+	f.check(runInJob(`import itertools, time; logs = itertools.cycle([open(f"{index + 1}/log", "w") for index in range(20)])`))
+	defer f.startLoop(func() error { return runInScanner(`[entry.stat() for entry in os.scandir("tree")]`) })()
+	defer f.startLoop(func() error { return runInJob(`os.stat(next(logs).name); time.sleep(0.05)`) })()
+	for range 3 {
+		time.Sleep(2 * time.Second)
+		f.restartMount(false, flags...)
+	}
+}
+
 func TestDaemonRestartDuringHandover(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, restartOptions)
-	runInHolder, runInWriter := f.startInterpreter(f.mounts[2].mountpoint), f.startInterpreter(f.mounts[2].mountpoint)
+	runInHolder := f.startInterpreter(f.mounts[2].mountpoint)
 	f.check(runInHolder(`fcntl.flock(open_file("flock"), fcntl.LOCK_EX)`))
-	// A request that waits for this lock delays the handover.
-	f.writeFile(f.source+"/blocked", "")
-	ctx, client, blocked := clustertest.NewContext(t), clustertest.Dial(t, f.cluster, 1), f.getResource(inodeFamily, "blocked", loftlock.Meta)
-	blocker, err := client.Lock(ctx, blocked, loftlock.PR)
-	f.check(err)
-	change := startOperation(func() error { return runInWriter(`os.chmod("blocked", 0o600)`) })
-	clustertest.WaitUntil(t, "chmod waits", func() bool {
-		dump, err := client.GetLocks(ctx, blocked)
-		return err == nil && len(dump.Waiting) > 0
-	})
+	ctx, finishRequest := clustertest.NewContext(t), f.startBlockedRequest()
 	restart := startOperation(func() error {
 		time.Sleep(time.Second) // The successor connects meanwhile.
-		return errors.Join(f.cluster.KillNode(3), f.cluster.RestartNode(ctx, 3), blocker.Unlock(ctx))
+		return errors.Join(f.cluster.KillNode(3), f.cluster.RestartNode(ctx, 3), finishRequest())
 	})
 	f.restartMount(false)
-	f.check(errors.Join(f.waitForResult(restart), f.waitForResult(change), runInHolder(`os.write(files["flock"], b"x")`)))
+	f.check(errors.Join(f.waitForResult(restart), runInHolder(`os.write(files["flock"], b"x")`)))
 	// The record of the successor names the new daemon, which keeps the lock.
 	status, err := f.cluster.GetNodeStatus(ctx, 3)
 	f.check(err)

@@ -25,6 +25,7 @@ type mountState struct {
 	Device, Link, Listener, ChangeCounter descriptorIndex
 	SourceDevice                          uint64
 	FileSystemType                        string
+	PathInFileSystem                      string
 	Incarnation                           uint64
 	StaleDevice                           uint64
 	InitRequest                           fusedev.Request

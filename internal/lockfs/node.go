@@ -68,8 +68,6 @@ type node struct {
 	wasOpened                      bool
 	// wasUnlinked makes the last reference close descriptor.
 	wasUnlinked bool
-	// unheldName is a name of the node for which waitForNameHolders has found no holder.
-	unheldName cachedEntry
 
 	locks       [slotCount]atomic.Pointer[lockcache.Entry]
 	cache       kernelCache

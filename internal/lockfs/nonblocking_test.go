@@ -83,3 +83,16 @@ func TestQueryAndDowngradeWaitForARecovery(t *testing.T) {
 	f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3)))
 	f.check(errors.Join(f.waitForResult(results[0]), f.waitForResult(results[1])))
 }
+
+// It is not parallel, since the child of another test would keep the file open until its exec.
+func TestTryLockAfterCloseDuringReadahead(t *testing.T) {
+	f := newFixture(t, localcluster.Options{})
+	f.writeFile(f.source+"/lock", "content")
+	holder, contender := f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY), f.openFile(f.mounts[1].getPath("lock"), os.O_RDONLY)
+	f.check(setFlock(holder, unix.LOCK_SH))
+	writer, err := clustertest.Dial(t, f.cluster, 3).Lock(t.Context(), f.getResource(inodeFamily, "lock", loftlock.Write), loftlock.EX)
+	f.check(errors.Join(err, unix.Fadvise(int(holder.Fd()), 0, 0, unix.FADV_WILLNEED), holder.Close()))
+	result := startOperation(func() error { return tryLockFunctions["flock"](contender) })
+	f.expectPending("a try-lock", result)
+	f.check(errors.Join(writer.Unlock(t.Context()), f.waitForResult(result)))
+}

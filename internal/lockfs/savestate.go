@@ -28,6 +28,7 @@ func (f *frozenMount) saveTables() error {
 	state.Link, state.Device = f.addDescriptor(getDescriptor(link)), f.addDescriptor(int(fs.kernel))
 	state.ChangeCounter = f.addDescriptor(fs.monitor.counterDescriptor)
 	state.SourceDevice, state.FileSystemType = fs.source.device, fs.source.fileSystemType
+	state.PathInFileSystem = fs.source.pathInFileSystem
 	state.InitRequest, state.LastSessionID = fs.initRequest, fs.daemon.lastSessionID
 	s.saveAdvisoryLocks()
 

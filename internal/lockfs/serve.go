@@ -275,12 +275,12 @@ func (fs *fileSystem) setClient(client *loftlock.Client) {
 
 // withDeviceDescriptors calls send with the descriptors of a mountlink.Device.
 func (fs *fileSystem) withDeviceDescriptors(send func(descriptors ...int) error) error {
-	clone, err := fs.kernel.Clone()
+	shared, err := fs.kernel.ShareConnection()
 	if err != nil {
 		return err
 	}
-	defer closeDescriptor(int(clone))
-	return send(int(clone), int(fs.openNodes.File.Fd()), int(fs.exitPipe.Fd()))
+	defer closeDescriptor(int(shared))
+	return send(int(shared), int(fs.openNodes.File.Fd()), int(fs.exitPipe.Fd()))
 }
 
 func (fs *fileSystem) updateWatchdog(link *linkConnection) {
@@ -406,6 +406,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 	}
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}
+	fs.advisory.interrupted = interruptedCalls{byKey: map[callKey]*interruptedCall{}, reservations: map[*reservation]*node{}}
 	fs.handover.successors = make(chan handoverSocket)
 	return fs, nil
 }

@@ -3,9 +3,11 @@ package lockfs
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -35,6 +37,8 @@ type source struct {
 	isNFS      bool
 	// fileSystemType is as in /proc/mounts.
 	fileSystemType string
+	// pathInFileSystem starts at the root of the file system, or of the NFS server.
+	pathInFileSystem string
 }
 
 // openSource refuses a path whose file system cannot be made coherent, unless isAssumedCoherent.
@@ -53,17 +57,17 @@ func openSource(path string, isAssumedCoherent bool) (opened source, err error) 
 	if err := readStat(opened.descriptor, "", &stat); err != nil {
 		return opened, err
 	}
-	fileSystemType, options, err := readMountInfo(opened.descriptor)
+	mount, err := readMountInfo(opened.descriptor)
 	if err != nil {
 		return opened, err
 	}
 	opened.root, opened.device = readIdentity(opened.descriptor, "", &stat), unix.Mkdev(stat.Dev_major, stat.Dev_minor)
-	opened.isNFS = isNFSType(fileSystemType)
-	opened.fileSystemType = fileSystemType
+	opened.isNFS = isNFSType(mount.FSType)
+	opened.fileSystemType, opened.pathInFileSystem = mount.FSType, readPathInFileSystem(opened.descriptor, mount)
 	if isAssumedCoherent {
 		return opened, nil
 	}
-	return opened, checkCoherence(fileSystemType, options)
+	return opened, checkCoherence(mount.FSType, strings.Split(mount.VFSOptions, ","))
 }
 
 func isNFSType(fileSystemType string) bool {
@@ -88,20 +92,26 @@ func checkCoherence(fileSystemType string, options []string) error {
 	return nil
 }
 
-// readMountInfo returns the type and the superblock options of the file system of descriptor.
-func readMountInfo(descriptor int) (fileSystemType string, options []string, err error) {
-	mountID := readThreadField(uint32(os.Getpid()), fmt.Sprint("fdinfo/", descriptor), "mnt_id")
-	table, err := os.ReadFile("/proc/thread-self/mountinfo")
-	if err != nil {
-		return "", nil, err
+// readMountInfo returns the mount that contains descriptor.
+func readMountInfo(descriptor int) (*mountinfo.Info, error) {
+	mountID, isKnown := readThreadNumber(uint32(os.Getpid()), fmt.Sprint("fdinfo/", descriptor), "mnt_id", 10)
+	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (isSkipped, isLast bool) {
+		return !isKnown || uint64(mount.ID) != mountID, false
+	})
+	if len(mounts) == 0 { // A chroot hides the mount that contains it.
+		return &mountinfo.Info{FSType: "unknown", Root: "/", Mountpoint: "/"}, err
 	}
-	for line := range strings.Lines(string(table)) {
-		if _, description, _ := strings.Cut(line, " - "); len(mountID) == 1 && strings.HasPrefix(line, mountID[0]+" ") {
-			fields := strings.Fields(description)
-			return fields[0], strings.Split(fields[len(fields)-1], ","), nil
-		}
+	return mounts[0], err
+}
+
+// readPathInFileSystem returns source.pathInFileSystem for descriptor, which is in mount.
+func readPathInFileSystem(descriptor int, mount *mountinfo.Info) string {
+	export := ""
+	if isNFSType(mount.FSType) {
+		_, export, _ = strings.Cut(mount.Source, ":/")
 	}
-	return "unknown", nil, nil // A chroot hides the mount that contains it.
+	path, _ := os.Readlink(fmt.Sprint("/proc/thread-self/fd/", descriptor)) // The descriptor is open.
+	return filepath.Join("/", export, mount.Root, strings.TrimPrefix(path, mount.Mountpoint))
 }
 
 // reopenByHandle returns an O_PATH descriptor of target, or else failure. It needs CAP_DAC_READ_SEARCH.

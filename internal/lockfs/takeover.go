@@ -112,6 +112,14 @@ func (r *tableRestorer) restoreSource() error {
 	r.fs.source = source{
 		descriptor: r.getDescriptor(root.Descriptor), root: root.getIdentity(), device: r.state.SourceDevice,
 		isNFS: isNFSType(r.state.FileSystemType), fileSystemType: r.state.FileSystemType,
+		pathInFileSystem: r.state.PathInFileSystem,
+	}
+	if r.state.PathInFileSystem == "" { // The predecessor was built from 23c630f.
+		mount, err := readMountInfo(r.fs.source.descriptor)
+		if err != nil {
+			return err
+		}
+		r.fs.source.pathInFileSystem = readPathInFileSystem(r.fs.source.descriptor, mount)
 	}
 	var err error
 	r.fs.monitor.counterDescriptor = r.getDescriptor(r.state.ChangeCounter)

@@ -34,6 +34,11 @@ const (
 	MinHangTime = 3 * time.Second
 	// MaxReportedProcesses bounds Status.ProcessIDs.
 	MaxReportedProcesses = 32
+	// MaxJobCount bounds Status.JobPIDs, which must fit in a message.
+	MaxJobCount = 3000
+	// MinIdleTime is how long a mount must be unused before an operator's drain stops it. A program may have no
+	// open file between two frames.
+	MinIdleTime = 5 * time.Second
 
 	// maxMessageBytes holds a mountpoint of PATH_MAX bytes that all need an escape.
 	maxMessageBytes = 32 << 10
@@ -49,7 +54,7 @@ type Message struct {
 	Session *Session `json:"session,omitempty"`
 	// Source comes with the descriptor of a ChangeCounter and an O_PATH descriptor of the source.
 	Source *Source `json:"source,omitempty"`
-	// Device comes with a clone of the FUSE device, the file of a fusedev.NodeTable, and a pipe that ends when the
+	// Device comes with the result of fusedev.Device.ShareConnection, the file of a fusedev.NodeTable, and a pipe that ends when the
 	// mount is killed.
 	Device *Device `json:"device,omitempty"`
 	// HasSuccessor says that another process continues the link and the sessions. It comes with a socket whose peer is
@@ -130,6 +135,12 @@ type Status struct {
 	ActiveRequestCount int          `json:"active_request_count"`
 	// ProcessIDs has those that opened the files, or else the last caller. It is set only during a drain.
 	ProcessIDs []int32 `json:"process_ids,omitempty"`
+	// JobPIDs has the processes that have a file open or have made a request within MinIdleTime, unless AreJobsUnknown.
+	// That is set outside a drain, at its start, and for more than MaxJobCount.
+	JobPIDs        []int32 `json:"job_pids,omitempty"`
+	AreJobsUnknown bool    `json:"are_jobs_unknown,omitempty"`
+	// SupportsMustStop is false for a mount that was built from 23c630f.
+	SupportsMustStop bool `json:"supports_must_stop,omitempty"`
 	// IdleTime is the time since the last request.
 	IdleTime          time.Duration `json:"idle_time"`
 	CachedLockCount   int           `json:"cached_lock_count"`
@@ -145,6 +156,8 @@ type Directive struct {
 	IsDraining bool `json:"is_draining,omitempty"`
 	// MayStop makes the mount stop once it is idle.
 	MayStop bool `json:"may_stop,omitempty"`
+	// MustStop makes the mount write its dirty pages and stop, although it is in use.
+	MustStop bool `json:"must_stop,omitempty"`
 	// MinIdleTime is the time without a request after which a mount without open files is idle.
 	MinIdleTime time.Duration `json:"min_idle_time,omitempty"`
 	// IsSuccessorRecorded answers Message.HasSuccessor. The previous process reads no further directive.

@@ -88,7 +88,7 @@ func DropPages(device, table *os.File) error {
 // resendRequests queues the unanswered requests again, until done is closed. A killed server that cannot exit would keep
 // them, and so their pages locked. Before Linux 6.9 only an abort ends them.
 func (d Device) resendRequests(done <-chan struct{}) {
-	const notifyResend, interval = -7, 100 * time.Millisecond // A thread of the server may still read a request.
+	const interval = 100 * time.Millisecond // A thread of the server may still read a request.
 	for d.sendNotification(notifyResend) == nil {
 		select {
 		case <-done:

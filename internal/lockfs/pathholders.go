@@ -1,0 +1,247 @@
+package lockfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
+)
+
+// A path lock (docs/paths.md) that was granted before the file got to its path lacks the file's flock resource. So each
+// flock also looks for holders of the file's paths. No result is cached, since the rename of any ancestor outdates it.
+
+// The families of names that precede a path from the mount's root, and from the root of the source's file system.
+const (
+	pathFamily   = "path"
+	sourceFamily = "source"
+)
+
+const (
+	// pathAcquisitionTimeout is the time that a path lock has between the grant of a path and its request of the flock resource.
+	pathAcquisitionTimeout = 500 * time.Millisecond
+	pathPollInterval       = 5 * time.Millisecond
+	// pathRecheckInterval bounds one wait for a name, since the file can move meanwhile.
+	pathRecheckInterval = time.Second
+)
+
+// waitForNameHolders returns once no lock on a path of the file conflicts with request.
+func (fs *fileSystem) waitForNameHolders(ctx context.Context, request advisoryRequest) error {
+	for {
+		name, err := fs.findConflictingName(ctx, request)
+		switch {
+		case err != nil || name == "":
+			return err
+		case !request.isBlocking:
+			return loftlock.ErrWouldBlock
+		}
+		waitContext, cancel := context.WithTimeout(ctx, pathRecheckInterval)
+		err = fs.probeName(waitContext, name, request.mode, notifyDaemonOfBlocking)
+		hasExpired := waitContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err != nil && !hasExpired {
+			return err
+		}
+	}
+}
+
+// probeName locks name and releases it.
+func (fs *fileSystem) probeName(ctx context.Context, name string, mode loftlock.Mode, options ...loftlock.Option) error {
+	lock, err := fs.client.Lock(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name}, mode, options...)
+	if err != nil {
+		return err
+	}
+	return lock.Unlock(ctx)
+}
+
+// findConflictingName returns a name of a path lock that conflicts with request, or the empty string.
+func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryRequest) (string, error) {
+	var names []string
+	var err error
+	listed := fs.startWithReference(request.node, func() { names, err = fs.listPathNames(ctx, request.node) })
+	select {
+	case <-ctx.Done(): // The source may hang.
+		return "", ctx.Err()
+	case <-listed:
+	}
+	if err != nil {
+		return "", err
+	}
+	results := make([]error, len(names))
+	var checks sync.WaitGroup
+	for index, name := range names {
+		if len(name) <= loftlock.MaxNameLength {
+			checks.Go(func() { results[index] = fs.checkNameHolders(ctx, request, name) })
+		}
+	}
+	checks.Wait()
+	for index, err := range results {
+		if errors.Is(err, errIncompleteDump) { // Only a request can tell.
+			err = fs.probeName(ctx, names[index], request.mode, tryOptions...)
+		}
+		if errors.Is(err, loftlock.ErrWouldBlock) {
+			return names[index], nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
+}
+
+var errIncompleteDump = errors.New("the list of holders is incomplete")
+
+// checkNameHolders returns ErrWouldBlock if a holder of name conflicts with request. A process that holds or awaits the
+// flock resource too does not count: it may wait for the caller, and that resource orders the two.
+func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, name string) error {
+	for startTime := time.Now(); ; {
+		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
+		if err != nil {
+			return err
+		}
+		holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool { return !holder.Mode.ConflictsWith(request.mode) })
+		switch {
+		case len(holders) > 0:
+		case dump.DemotedNode != 0:
+			return errIncompleteDump
+		default:
+			return nil
+		}
+		flocks, err := fs.queryLocks(ctx, request.resource)
+		if err != nil {
+			return err
+		}
+		for _, entry := range slices.Concat(flocks.Granted, flocks.Waiting) {
+			if index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool {
+				return holder.Node == entry.Node && holder.PID == entry.PID && holder.Mode == entry.Mode
+			}); index >= 0 {
+				holders = slices.Delete(holders, index, index+1)
+			}
+		}
+		if len(holders) == 0 {
+			return nil
+		}
+		// Such a holder is about to wait, unless the file was moved while it was locked.
+		mayBeBlocked := slices.ContainsFunc(flocks.Granted,
+			func(flock loftlock.LockEntry) bool { return flock.Mode.ConflictsWith(holders[0].Mode) })
+		if !mayBeBlocked || time.Since(startTime) > pathAcquisitionTimeout {
+			return loftlock.ErrWouldBlock
+		}
+		if err := sleepContext(ctx, pathPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// listPathNames returns the names of which a path lock on target holds at least one.
+func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []string, err error) {
+	fs.mutex.Lock()
+	lastPath, entryName := target.buildPath(), fmt.Sprintf("entry/%d/%s", target.parent.inode, target.name)
+	fs.mutex.Unlock()
+	var stat unix.Statx_t
+	if fs.source.isNFS { // The pin makes the link count current.
+		pin, err := fs.waitForPin(ctx, claimMeta(target, loftlock.PR))
+		if err != nil {
+			return nil, err
+		}
+		pin.Unpin()
+	}
+	if err := unix.Statx(target.descriptor, "", unix.AT_EMPTY_PATH|fs.source.getStatFlags(), unix.STATX_BASIC_STATS, &stat); err != nil {
+		return nil, err
+	}
+	unknownLinkCount := int(stat.Nlink)
+	if fs.mayLeadTo(ctx, lastPath, target) {
+		names = []string{entryName, pathFamily + lastPath, path.Join(sourceFamily, fs.source.pathInFileSystem, lastPath)}
+		unknownLinkCount--
+	}
+	if unknownLinkCount <= 0 {
+		return names, ctx.Err()
+	}
+	links, err := fs.findLockedLinks(ctx, target, time.Unix(stat.Ctime.Sec, 0))
+	return append(names, links...), err
+}
+
+// getStatFlags keeps NFS from asking its server, which revalidateSource has done.
+func (s *source) getStatFlags() int {
+	if s.isNFS {
+		return unix.AT_STATX_DONT_SYNC
+	}
+	return 0
+}
+
+// buildPath returns the path from the mount's root by which the node was last found. The caller holds the mutex.
+func (n *node) buildPath() (result string) {
+	for ancestor := n; ancestor.parent != nil && len(result) < unix.PathMax; ancestor = ancestor.parent {
+		result = "/" + ancestor.name + result
+	}
+	return result
+}
+
+// findLockedLinks searches all path locks of the lockspace for those that may lead to target.
+func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
+	holders, err := linksearch.Search{Client: fs.client, ChangeTime: changeTime}.ListHolders(ctx,
+		loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{pathFamily, sourceFamily}})
+	if err != nil {
+		return nil, err
+	}
+	for _, holder := range holders {
+		relativePath, isVisible := strings.CutPrefix(holder.Name+"/", pathFamily+"/")
+		if !isVisible {
+			relativePath, isVisible = strings.CutPrefix(holder.Name+"/", path.Join(sourceFamily, fs.source.pathInFileSystem)+"/")
+		}
+		if !isVisible || fs.mayLeadTo(ctx, relativePath, target) {
+			names = append(names, holder.Name)
+		}
+	}
+	return names, ctx.Err()
+}
+
+// mayLeadTo returns false if pathInMount names no file, or another one than target.
+func (fs *fileSystem) mayLeadTo(ctx context.Context, pathInMount string, target *node) bool {
+	relativePath := path.Join(".", pathInMount)
+	if relativePath == "." || !filepath.IsLocal(relativePath) {
+		return false
+	}
+	inode, err := fs.lookUpInode(ctx, relativePath)
+	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno {
+		return !slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EXDEV, unix.EINVAL}, errno)
+	}
+	return err != nil || inode == target.inode
+}
+
+// lookUpInode returns the inode number of relativePath, which is clean and starts at the mount's root.
+func (fs *fileSystem) lookUpInode(ctx context.Context, relativePath string) (uint64, error) {
+	var stat unix.Statx_t
+	if !fs.source.isNFS { // The answer is current without a lock.
+		err := readStat(fs.source.descriptor, relativePath, &stat)
+		return stat.Ino, err
+	}
+	current, err := fs.referenceNode(fuse.FUSE_ROOT_ID)
+	for name := range strings.SplitSeq(relativePath, "/") {
+		if err != nil {
+			break
+		}
+		parent := current
+		var pin lockcache.Pin
+		if !parent.isDirectory() {
+			err = unix.ENOTDIR
+		} else if pin, err = fs.waitForPin(ctx, claimMeta(parent, loftlock.PR)); err == nil {
+			current, err = fs.findChild(parent, name, &stat)
+			pin.Unpin()
+		}
+		fs.dropReference(parent)
+	}
+	if err == nil {
+		fs.dropReference(current)
+	}
+	return stat.Ino, err
+}

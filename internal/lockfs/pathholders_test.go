@@ -1,0 +1,122 @@
+package lockfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/pathlock"
+)
+
+// lockPath takes an exclusive path lock on node 1.
+func (f *fixture) lockPath(name string) *pathlock.Lock {
+	f.Helper()
+	lock, err := pathlock.Acquire(clustertest.NewContext(f), clustertest.Dial(f, f.cluster, 1),
+		loftlock.File{Path: f.mounts[0].getPath(name)}, loftlock.Write, loftlock.EX)
+	f.check(err)
+	return lock
+}
+
+func TestFlockAfterMoveToLockedPath(t *testing.T) {
+	t.Parallel()
+	shared := newFixture(t, localcluster.Options{})
+	for name, change := range map[string]string{
+		"Directory": "mv staging published",
+		"File":      "mkdir published; mv staging/file published",
+		"Link":      "mkdir published; ln staging/file published",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := shared.forTest(t)
+			f.check(os.MkdirAll(f.mounts[0].getPath(name+"/staging"), 0o755))
+			file := f.openFile(f.mounts[1].getPath(name+"/staging/file"), os.O_CREATE)
+			f.check(errors.Join(setFlock(file, unix.LOCK_EX), setFlock(file, unix.LOCK_UN)))
+			lock := f.lockPath(name + "/published/file")
+			f.runScript(`cd "$1/` + name + `"; ` + change)
+			f.expectError("flock beside the path lock", setFlock(file, unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+			f.check(errors.Join(lock.Unlock(t.Context()), setFlock(file, unix.LOCK_EX|unix.LOCK_NB)))
+		})
+	}
+}
+
+func TestFlockBesidePathLocks(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
+		"MoveDuringWait": testMoveDuringFlockWait,
+		"WaitingLock":    testFlockPassesWaitingPathLock,
+		"Subdirectory":   testFlockOnMountOfSubdirectory,
+	})
+}
+
+func testMoveDuringFlockWait(f *fixture) {
+	files := f.openOnEachMount("draft")
+	f.check(setFlock(files[2], unix.LOCK_EX))
+	waiter := startOperation(func() error { return setFlock(files[1], unix.LOCK_EX) })
+	client, target := clustertest.Dial(f, f.cluster, 1), f.getResource(flockFamily, "draft", loftlock.Write)
+	f.waitForWaiters(client, target, 1)
+	lock := f.lockPath("final")
+	f.check(errors.Join(os.Rename(f.mounts[0].getPath("draft"), f.mounts[0].getPath("final")), setFlock(files[2], unix.LOCK_UN)))
+	clustertest.WaitUntil(f, "the waiter has given the flock up", func() bool {
+		f.expectPending("flock beside the path lock", waiter)
+		dump, err := client.GetLocks(f.Context(), target)
+		return err == nil && len(dump.Granted)+len(dump.Waiting) == 0
+	})
+	f.check(errors.Join(lock.Unlock(f.Context()), f.waitForResult(waiter)))
+}
+
+func testFlockPassesWaitingPathLock(f *fixture) {
+	files, client := f.openOnEachMount("shared"), clustertest.Dial(f, f.cluster, 1)
+	f.check(setFlock(files[2], unix.LOCK_SH))
+	waitForRun := f.startCommand("run", f.mounts[1].getPath("shared"), "--", "true")
+	f.waitForWaiters(client, f.getResource(flockFamily, "shared", loftlock.Write), 1)
+	f.expectError("a second shared flock", setFlock(files[0], unix.LOCK_SH|unix.LOCK_NB), nil)
+	f.check(errors.Join(setFlock(files[0], unix.LOCK_UN), setFlock(files[2], unix.LOCK_UN)))
+	_, err := waitForRun()
+	f.check(err)
+}
+
+func testFlockOnMountOfSubdirectory(f *fixture) {
+	f.check(os.Mkdir(f.mounts[0].getPath("show"), 0o755))
+	inner := f.withSource(filepath.Join(f.source, "show")).startMount(2, f.TempDir())
+	lock := f.lockPath("show/shot/frame")
+	f.runScript(`cd "$1/show"; mkdir shot; touch shot/frame other`)
+	expectResult := func(name string, expected error) {
+		f.expectError("flock of "+name, setFlock(f.openFile(inner.getPath(name), os.O_RDONLY), unix.LOCK_SH|unix.LOCK_NB), expected)
+		if output, err := f.runCommand("run", "-sn", inner.getPath(name), "--", "true"); (err == nil) != (expected == nil) {
+			f.Errorf("run on %s returned %v: %s", name, err, output)
+		}
+	}
+	expectResult("shot/frame", unix.EAGAIN)
+	f.runScript(`cd "$1/show"; ln shot/frame link; ln other other-link`)
+	expectResult("link", unix.EAGAIN)
+	expectResult("other-link", nil)
+	f.check(lock.Unlock(f.Context()))
+	expectResult("link", nil)
+}
+
+// A query for a group of a silent master lists no holder.
+func TestFlockBesidePathLockOfSilentMaster(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	client, ctx := clustertest.Dial(t, f.cluster, 3), clustertest.NewContext(t)
+	target := loftlock.Resource{Lockspace: DefaultLockspace, Name: "path/file"}
+	_, err := client.Lock(ctx, target, loftlock.EX)
+	f.check(errors.Join(err, client.MoveGroup(ctx, target, 3)))
+	file, observer := f.openFile(f.mounts[0].getPath("file"), os.O_CREATE), clustertest.Dial(t, f.cluster, 1)
+	flock := f.getResource(flockFamily, "file", loftlock.Write)
+	_, err = observer.Lock(ctx, flock, loftlock.NL)
+	f.check(errors.Join(err, observer.MoveGroup(ctx, flock, 1), f.cluster.PauseNode(3)))
+	defer func() { f.check(f.cluster.ResumeNode(3)) }()
+	clustertest.WaitUntil(t, "node 3 is demoted", func() bool {
+		dump, err := observer.GetLocks(ctx, target)
+		return err == nil && dump.DemotedNode == 3
+	})
+	if setFlock(file, unix.LOCK_EX|unix.LOCK_NB) == nil && !f.isLastNodeFenced() {
+		t.Error("flock was granted beside the path lock")
+	}
+}

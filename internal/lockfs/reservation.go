@@ -1,0 +1,212 @@
+package lockfs
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// A signal ends a blocking lock call, and its restart is a new request. Periodic signals would thus keep the call at the
+// end of the queue. So a restarted call also queues a reservation, which outlasts the following interruptions. If that is
+// granted between two calls, it is released at once.
+
+// callRestartTimeout is the longest time between an interruption and the call that counts as its restart.
+const callRestartTimeout = 250 * time.Millisecond
+
+// callKey is equal for a call and its restart.
+type callKey struct {
+	node  *node
+	owner advisoryOwner
+	bytes loftlock.Range
+	mode  loftlock.Mode
+}
+
+func (r advisoryRequest) getCallKey() callKey { return callKey{r.node, r.owner, r.bytes, r.mode} }
+
+// interruptedCall is what passes from an interrupted call to its restart.
+type interruptedCall struct {
+	expiry *time.Timer
+	// reservation is nil until a restarted call has to wait.
+	reservation *reservation
+}
+
+// interruptedCalls has the calls that may be restarted.
+type interruptedCalls struct {
+	mutex sync.Mutex
+	byKey map[callKey]*interruptedCall
+	// reservations includes those of the calls in progress.
+	reservations map[*reservation]*node
+}
+
+// takeCall returns nil unless request is a restart.
+func (c *interruptedCalls) takeCall(request advisoryRequest) *interruptedCall {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call := c.byKey[request.getCallKey()]
+	if call == nil || !call.expiry.Stop() {
+		return nil
+	}
+	delete(c.byKey, request.getCallKey())
+	return call
+}
+
+// finishCall precedes the reply to a blocking request.
+func (fs *fileSystem) finishCall(request advisoryRequest, isInterrupted bool) {
+	calls, key, call := &fs.advisory.interrupted, request.getCallKey(), &interruptedCall{}
+	if request.restarted != nil {
+		call.reservation = request.restarted.reservation
+	}
+	if !isInterrupted {
+		_ = request.from.waitForChannel(fs.lifetime, call.reservation.withdraw()) // The result of the call stands.
+		return
+	}
+	calls.mutex.Lock()
+	defer calls.mutex.Unlock()
+	calls.byKey[key] = call
+	call.expiry = time.AfterFunc(callRestartTimeout, func() {
+		call.reservation.withdraw()
+		calls.mutex.Lock()
+		defer calls.mutex.Unlock()
+		if calls.byKey[key] == call {
+			delete(calls.byKey, key)
+		}
+	})
+}
+
+// reservation is a request that keeps the queue position of a call.
+type reservation struct {
+	cancel context.CancelFunc
+	// ended is closed once the request is canceled, or its lock is released or in granted.
+	ended chan struct{}
+
+	mutex sync.Mutex
+	// wakeCall is nil while no call waits.
+	wakeCall func()
+	granted  *loftlock.Lock
+}
+
+// withdraw returns ended, or nil for a nil reservation.
+func (r *reservation) withdraw() <-chan struct{} {
+	if r == nil {
+		return nil
+	}
+	r.cancel()
+	return r.ended
+}
+
+func (r *reservation) isPending() bool {
+	if r == nil {
+		return false
+	}
+	select {
+	case <-r.ended:
+		return false
+	default:
+		return true
+	}
+}
+
+// exchangeCall sets wakeCall, and returns the lock that was granted to the previous call, or nil.
+func (r *reservation) exchangeCall(wakeCall func()) (granted *loftlock.Lock) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	granted, r.granted, r.wakeCall = r.granted, nil, wakeCall
+	return granted
+}
+
+// deliverLock returns false if no call waits.
+func (r *reservation) deliverLock(lock *loftlock.Lock) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.wakeCall != nil {
+		r.granted = lock
+		r.wakeCall()
+	}
+	return r.wakeCall != nil
+}
+
+// startReservation returns once a handover would wait for the reservation.
+func (fs *fileSystem) startReservation(request advisoryRequest, wakeCall func()) *reservation {
+	ctx, cancel := context.WithCancel(fs.gate.getWaitContext(fs.lifetime))
+	calls, reserved := &fs.advisory.interrupted, &reservation{cancel: cancel, ended: make(chan struct{}), wakeCall: wakeCall}
+	state, _ := fs.referenceAdvisoryLock(request) // The request has had the same result.
+	options := []loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}
+	if !request.owner.isFlock {
+		options = append(options, loftlock.WithRange(request.bytes, state.rangeOwnerID))
+	}
+	calls.mutex.Lock()
+	calls.reservations[reserved] = request.node
+	calls.mutex.Unlock()
+	// A try-lock that fails for the reservation then reaches withdrawIdleReservations.
+	announced, started := fs.startCloseAnnouncement(request.node, nil), make(chan struct{})
+	go fs.gate.runCounted(true, func() {
+		close(started)
+		defer close(reserved.ended)
+		defer cancel()
+		defer fs.dropAdvisoryLock(state)
+		if (caller{}).waitForChannel(ctx, announced) == nil {
+			lock, err := state.session.client.Lock(ctx, request.resource, request.mode, options...)
+			if err == nil && !reserved.deliverLock(lock) {
+				_ = lock.Unlock(fs.lifetime) // After any error the lock is released or lost.
+			}
+		}
+		calls.mutex.Lock()
+		defer calls.mutex.Unlock()
+		delete(calls.reservations, reserved)
+	})
+	<-started
+	return reserved
+}
+
+// withdrawIdleReservations ends the reservations on target for which no call waits.
+func (fs *fileSystem) withdrawIdleReservations(ctx context.Context, target *node) {
+	var ends []<-chan struct{}
+	calls := &fs.advisory.interrupted
+	calls.mutex.Lock()
+	for reserved, reservedNode := range calls.reservations {
+		reserved.mutex.Lock()
+		if reservedNode == target && reserved.wakeCall == nil {
+			ends = append(ends, reserved.withdraw())
+		}
+		reserved.mutex.Unlock()
+	}
+	calls.mutex.Unlock()
+	for _, ended := range ends {
+		_ = caller{}.waitForChannel(ctx, ended) // The caller sees the end of ctx.
+	}
+}
+
+// waitWithReservation is waitInQueue for a restarted call.
+func (fs *fileSystem) waitWithReservation(
+	ctx context.Context, request advisoryRequest, acquire acquireFunction,
+) (*loftlock.Lock, error) {
+	waitContext, wakeCall := context.WithCancel(ctx)
+	defer wakeCall()
+	call := request.restarted
+	if call.reservation.isPending() {
+		call.reservation.exchangeCall(wakeCall)
+	} else {
+		call.reservation = fs.startReservation(request, wakeCall)
+	}
+	lock, err := waitInQueue(waitContext, request, acquire)
+	reserved := call.reservation.exchangeCall(nil)
+	switch {
+	case reserved == nil:
+		return lock, err
+	case err != nil && request.owner.isFlock:
+		return reserved, nil
+	}
+	uninterrupted, stop := request.from.newContext(fs.lifetime, false)
+	defer stop()
+	if err != nil { // The ranges of one owner do not conflict, and no other owner has a conflicting one now.
+		lock, err = acquire(uninterrupted, tryOptions...)
+	}
+	_ = reserved.Unlock(uninterrupted) // After any error the lock is released or lost.
+	if errors.Is(err, loftlock.ErrWouldBlock) {
+		return waitInQueue(ctx, request, acquire)
+	}
+	return lock, err
+}
