@@ -40,6 +40,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			IsIdle:                      d.isIdle,
 			GetStallDuration:            d.getStallDuration,
 			ListStoppedIncarnations:     d.listStoppedIncarnations,
+			HasRebooted:                 d.registry.HasRebooted(),
 			ListReplaceableIncarnations: listReplaceable,
 			ListSurvivingClients:        d.registry.ListSurvivingClients,
 		},

@@ -28,8 +28,7 @@ func TestCrashLoopDoublesTheDelayOfAdmission(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
 		measureRejoin := func() time.Duration {
 			startTime := s.now
-			s.powerOff(s.getLastHost())
-			successor := s.startProcess(s.getLastHost())
+			successor := s.restartWithoutClients(s.getLastHost())
 			if !s.runUntil(10*time.Second, func() bool { return successor.view != nil }) {
 				s.requireWaitReason(successor.host, "times soon after joining")
 				s.pauseProcess(s.findCoordinator(), 3*time.Second) // The next coordinator continues the delay.
@@ -68,8 +67,7 @@ func TestJoinDoesNotWaitForGroupsThatNeedMemory(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
 		report := &s.hosts[3].process.report
 		report.RecoveringCount, report.UnmasteredCount = 7, 7
-		s.powerOff(s.getLastHost())
-		s.startProcess(s.getLastHost())
+		s.restartWithoutClients(s.getLastHost())
 		s.waitUntilHealthy(2 * time.Second)
 	})
 }

@@ -145,6 +145,36 @@ func NewRecoveredState(stored *store.State, config RecoverConfig, wallTime time.
 	return recovered, err
 }
 
+// repeatRecovery handles a message of a higher generation, and reports whether this node has moved above that one.
+// A recovery on an empty disk misses the epoch offset of an earlier one, so its generation can be lower. Without its
+// offset, a generation is the wall time of its recovery. Only a recovered state that has never served is replaced.
+func (m *Machine) repeatRecovery(message *Message) bool {
+	log, wallTime := m.idleLog, m.config.GetWallTime()
+	if log == nil || log.State == nil || log.GetLastIndex() != 1 || m.generation == 1 || message.provesCluster() {
+		return false
+	}
+	recoveryLimit := m.generation - m.epochOffset
+	if _, isUsable := getEpochLimit(wallTime, 0, recoveryLimit); !isUsable ||
+		recoveryLimit <= message.Generation-message.EpochOffset {
+		return false
+	}
+	recovered, err := NewRecoveredState(&store.State{
+		Node: m.config.Node, Generation: message.Generation, EpochOffset: message.EpochOffset, Epoch: m.member.savedEpoch,
+	}, RecoverConfig{
+		ClusterID: m.clusterID, Self: m.getPeer(), VoterCount: log.State.VoterCount,
+		GroupDigits: log.State.GroupDigits, ShardCount: len(log.State.Shards),
+	}, wallTime)
+	if err != nil {
+		return false
+	}
+	m.logger.Warn("raised the recovered epoch above that of an earlier recovery", "epoch", recovered.Epoch)
+	m.adoptGeneration(recovered.Generation, recovered.EpochOffset)
+	m.raiseSavedEpoch(recovered.Epoch)
+	m.idleLog, m.provenance = recovered.Log, recovered.Provenance
+	m.startCatchUp(recovered.Log.State.Voters[0], nil)
+	return true
+}
+
 // Recover restores service after the voters' state is lost for good. It makes
 // the stopped node in dataDirectory the only voter of a cluster without
 // members, and returns the epoch that all new views exceed. It fences nobody:

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,6 +39,11 @@ type catchUp struct {
 	// minTerm is M+2, computed from the reports of minTermSources.
 	minTerm        uint64
 	minTermSources map[uint64]uint64
+	// claim goes with minTerm. claimedTerms has the term of this daemon's last claim that each voter ID has stored.
+	claim        store.VoterClaim
+	claimedTerms map[uint64]uint64
+	// refusals is indexed by node.
+	refusals map[uint32]refusal
 
 	// currentTerms is the part of terms from disks that cannot be old.
 	currentTerms map[uint64]uint64
@@ -47,6 +53,8 @@ type catchUp struct {
 	// witnessedPosition is the latest that any node has reported.
 	witnessedPosition store.Position
 
+	// memberVersions has, by node, the version that each running member has reported.
+	memberVersions map[uint32]uint64
 	// diskCheck is set while the best log says that this node was the only voter.
 	diskCheck *diskCheck
 	// pendingAddresses have not answered pollEpochs, which waits for them until pollDeadline.
@@ -63,7 +71,7 @@ func (m *Machine) considerAppointment(v *replicated.Voter, contacts []replicated
 	switch {
 	case v == nil || m.replica != nil && v.ID <= m.replica.id || m.idleLog != nil && v.ID < m.idleLog.VoterID:
 	case m.hasRetired(v.ID):
-	case v.Incarnation == m.config.Incarnation:
+	case m.isNewAppointment(v):
 		m.startReplica(&store.Log{VoterID: v.ID})
 	case m.replica != nil:
 	case m.catchUp != nil:
@@ -71,6 +79,11 @@ func (m *Machine) considerAppointment(v *replicated.Voter, contacts []replicated
 	case m.canServeAs(v):
 		m.startCatchUp(*v, contacts)
 	}
+}
+
+// isNewAppointment reports whether v was appointed for this incarnation, and no daemon has caught up as v since.
+func (m *Machine) isNewAppointment(v *replicated.Voter) bool {
+	return v.Incarnation == m.config.Incarnation && findClaim(m.claims, v.ID) == nil
 }
 
 // canServeAs keeps a second daemon that was given the same node number by
@@ -113,6 +126,7 @@ func (m *Machine) startReplica(log *store.Log) {
 func (m *Machine) startCatchUp(self replicated.Voter, contacts []replicated.Voter) {
 	m.catchUp = &catchUp{
 		Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}, currentTerms: map[uint64]uint64{},
+		claimedTerms: map[uint64]uint64{}, refusals: map[uint32]refusal{}, memberVersions: map[uint32]uint64{},
 		trustTime: m.now + m.timing.renewal,
 	}
 	if m.idleLog != nil {
@@ -200,9 +214,10 @@ func (c *catchUp) meetsEveryQuorum(terms map[uint64]uint64, minTerm uint64, coun
 // disk that is empty, or is from an earlier appointment, does not count.
 func (c *catchUp) handleReport(from replicated.Peer, report *logReport) {
 	log := report.Log
-	if log == nil {
+	if delete(c.refusals, from.Node); log == nil {
 		return
 	}
+	c.noteClaimReport(report)
 	c.raiseSavedEpoch(report.SavedEpoch)
 	if report.IsCurrent {
 		c.currentTerms[log.VoterID] = log.Term
@@ -227,11 +242,11 @@ func (c *catchUp) advance() {
 	if replicated.FindVoter(voters, c.self.ID) == nil {
 		return // The best log so far precedes the appointment.
 	}
-	if c.self.Incarnation == c.config.Incarnation {
+	if c.isNewAppointment(&c.self) {
 		c.startReplica(&store.Log{VoterID: c.self.ID})
 		return
 	}
-	if c.findEpochWaitCondition() != "" {
+	if c.findEpochWaitCondition() != "" || c.findConflictWaitCondition() != "" {
 		return
 	}
 	countsSelf := c.canTrustOwnDisk()
@@ -243,14 +258,19 @@ func (c *catchUp) advance() {
 		c.maxTerm, c.resumption = max(c.maxTerm, c.diskCheck.query.Record.ReservedTerm), c.diskCheck.newResumption()
 		c.raiseSavedEpoch(c.diskCheck.query.Epoch)
 	}
-	if c.minTerm == 0 || !c.meetsEveryQuorum(c.minTermSources, 0, countsSelf) {
+	latest := findClaim(c.claims, c.self.ID)
+	if latest != nil && latest.Supersedes(c.claim) {
+		c.minTerm, c.maxTerm = 0, max(c.maxTerm, latest.Term)
+	}
+	if c.minTerm == 0 || c.claim.VoterID != c.self.ID || !c.meetsEveryQuorum(c.minTermSources, 0, countsSelf) {
 		if !c.meetsEveryQuorum(c.terms, 0, countsSelf) {
 			return
 		}
 		c.minTerm, c.minTermSources = c.maxTerm+2, maps.Clone(c.terms)
+		c.claim = c.newClaim()
 		c.queryNow()
 	}
-	if !c.meetsEveryQuorum(c.terms, c.minTerm, countsSelf) {
+	if !c.meetsEveryQuorum(c.claimedTerms, c.minTerm, countsSelf) {
 		return
 	}
 	if c.mayHaveLostViews() {
@@ -260,8 +280,13 @@ func (c *catchUp) advance() {
 		}
 		c.raiseSavedEpoch(epoch)
 	}
+	if c.findRestoreWaitCondition() != "" {
+		return
+	}
 	adopted := *c.best
 	adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
+	c.diskID = c.claim.DiskID
+	c.mergeClaims(c.claim)
 	c.startReplica(&adopted)
 }
 
@@ -288,7 +313,7 @@ func (c *catchUp) pollEpochs() bool {
 
 // canTrustOwnDisk reports whether this voter's disk counts like another voter's answer.
 func (c *catchUp) canTrustOwnDisk() bool {
-	return c.provenance >= store.ProvenanceClosed && c.hasOwnLog() && c.now >= c.trustTime &&
+	return c.provenance >= store.ProvenanceClosed && c.hasOwnLog() && !c.isDiskReplaced() && c.now >= c.trustTime &&
 		c.witnessedPosition.Compare(c.best.GetPosition()) <= 0
 }
 
@@ -296,6 +321,8 @@ func (c *catchUp) handleWitnessReport(message *Message) {
 	if reported := message.WitnessReport.Record.Position; reported.Compare(c.witnessedPosition) > 0 {
 		c.witnessedPosition = reported
 	}
+	delete(c.refusals, message.From.Node)
+	c.memberVersions[message.From.Node] = message.WitnessReport.MemberVersion
 	c.raiseSavedEpoch(message.WitnessReport.Epoch)
 	c.pendingAddresses = slices.DeleteFunc(c.pendingAddresses, func(address string) bool {
 		return address == message.WitnessReport.Address
@@ -308,7 +335,7 @@ func (c *catchUp) handleWitnessReport(message *Message) {
 
 // mayHaveLostViews reports whether some quorum has no disk that is known to be current.
 func (c *catchUp) mayHaveLostViews() bool {
-	isCurrent := c.provenance == store.ProvenanceCurrent && c.hasOwnLog()
+	isCurrent := c.provenance == store.ProvenanceCurrent && c.hasOwnLog() && !c.isDiskReplaced()
 	return c.diskCheck != nil && !isCurrent || !c.meetsEveryQuorum(c.currentTerms, 0, isCurrent)
 }
 
@@ -351,7 +378,7 @@ func (c *catchUp) runTimers() {
 				c.queryTime = min(c.queryTime, deadline)
 			}
 		}
-		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters()}
+		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters(), DiskID: c.claim.DiskID}
 		queried := []replicated.Peer{}
 		for _, v := range slices.Concat(query.Voters, c.contacts) {
 			if v.Node != c.config.Node && !slices.Contains(queried, v.Peer) {
@@ -384,7 +411,7 @@ func (c *catchUp) sendWitnessQueries() {
 }
 
 func (c *catchUp) describeWait() string {
-	if waitCondition := c.findEpochWaitCondition(); waitCondition != "" {
+	if waitCondition := cmp.Or(c.findConflictWaitCondition(), c.findEpochWaitCondition()); waitCondition != "" {
 		return waitCondition
 	}
 	if c.diskCheck != nil && !c.hasOwnLog() {
@@ -403,6 +430,13 @@ func (c *catchUp) describeWait() string {
 		if term, exists := c.terms[v.ID]; v.Node != c.config.Node && (!exists || term < c.minTerm) {
 			nodes = append(nodes, v.Node)
 		}
+	}
+	if waitCondition := c.findRestoreWaitCondition(); waitCondition != "" && len(nodes) == 0 {
+		return waitCondition
+	}
+	if c.isDiskReplaced() && c.provenance >= store.ProvenanceClosed {
+		return fmt.Sprintf("another data directory has voted as this node, "+
+			"so it waits for the stored state of the voters on nodes %v"+RecoveryHint, nodes)
 	}
 	if c.provenance >= store.ProvenanceClosed {
 		return fmt.Sprintf("this voter waits for a majority of the voters: start those on nodes %v"+RecoveryHint, nodes)
@@ -424,6 +458,11 @@ func (m *Machine) handleLogQuery(message *Message) {
 		m.replica.raiseTermForCatchUp(message)
 	} else if m.raiseIdleTerm(query.MinTerm) && m.catchUp != nil {
 		m.catchUp.considerLog(m.idleLog)
+	}
+	if query.MinTerm != 0 && (m.replica != nil && m.replica.getTerm() >= query.MinTerm || m.idleLog != nil) {
+		m.mergeClaims(store.VoterClaim{
+			VoterID: query.VoterID, Term: query.MinTerm, Incarnation: message.Incarnation, DiskID: query.DiskID,
+		})
 	}
 	m.logQueries[message.From.Node] = message
 }
@@ -459,9 +498,9 @@ func (r *replica) raiseTermForCatchUp(message *Message) {
 	needsAgent := func(member replicated.Record) bool {
 		return member.Node != node && member.Stage == replicated.StageDead && member.AgentTimeout != 0
 	}
-	if last.incarnation != message.Incarnation {
+	if last.incarnation != message.Incarnation && r.storage.State != nil && len(r.storage.State.Members) > 0 {
 		if r.hasLeaderBesides(message.LogQuery.VoterID) &&
-			(isRepeated || r.storage.State != nil && slices.ContainsFunc(r.storage.State.Members, needsAgent)) {
+			(isRepeated || slices.ContainsFunc(r.storage.State.Members, needsAgent)) {
 			return
 		}
 		r.catchUpElections[node] = catchUpElection{time: r.now, incarnation: message.Incarnation}
@@ -470,11 +509,12 @@ func (r *replica) raiseTermForCatchUp(message *Message) {
 }
 
 func (m *Machine) answerLogQueries() {
-	if len(m.logQueries) == 0 || !m.disk.isClean() {
+	if len(m.logQueries) == 0 || !m.disk.isClean() || m.catchUp != nil && m.catchUp.findConflictWaitCondition() != "" {
 		return
 	}
 	report := &logReport{
 		Log: m.exportLog(), IsCurrent: m.provenance == store.ProvenanceCurrent, SavedEpoch: m.member.savedEpoch,
+		Claims: m.listClaims(),
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
 		m.reply(m.logQueries[node], &Message{LogReport: report})

@@ -64,6 +64,8 @@ type Config struct {
 	// whose daemon and clients are certainly gone. They need no other fence.
 	// It is called for each join request.
 	ListStoppedIncarnations func() []uint64
+	// HasRebooted says that those incarnations ran under another boot ID.
+	HasRebooted bool
 	// ListReplaceableIncarnations returns the earlier incarnations of this node that have exited, and whose clients this
 	// one can all account for. If it is nil, this incarnation gets no time to restart: a refused connection is its death.
 	ListReplaceableIncarnations func() []uint64
@@ -71,6 +73,8 @@ type Config struct {
 	// from a record outside the data directory. incarnations has the newest one that served any of them,
 	// and its successors before the current one.
 	ListSurvivingClients func() (pids []int32, incarnations []uint64)
+	// IsConnected reports whether the given incarnation of the node at address has an open connection to this one.
+	IsConnected func(address string, incarnation uint64) bool
 	// IsIdle reports whether the node has applied the end of its lease, and no client holds a lock.
 	IsIdle func() bool
 	// GetWallTime returns the time that the epoch floor is computed from. The default is time.Now.
@@ -102,6 +106,9 @@ func (c Config) ApplyDefaults() Config {
 	}
 	if c.ListSurvivingClients == nil {
 		c.ListSurvivingClients = func() ([]int32, []uint64) { return nil, nil }
+	}
+	if c.IsConnected == nil {
+		c.IsConnected = func(string, uint64) bool { return false }
 	}
 	if c.IsIdle == nil {
 		c.IsIdle = func() bool { return false }

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -57,7 +56,9 @@ type coordinator struct {
 	recoveredEpoch uint32
 	// proofRequestTime is when joiners are next asked to prove their links.
 	proofRequestTime time.Duration
-	// hasSurvivor is set once a member from before this term has renewed, or a node has joined.
+	// hadLeaseAtStart is set if this node's lease from an earlier term ran at startTime.
+	hadLeaseAtStart bool
+	// hasSurvivor is set once a member from before this term has voted or renewed, or a node has joined.
 	hasSurvivor  bool
 	needsEpoch   bool
 	policyPaused bool
@@ -91,12 +92,22 @@ type session struct {
 	// leaveTime is when the member first asked to leave.
 	leaveTime time.Duration
 
+	// addressOwner is the later incarnation that a dial of the member's address has last reached, or zero.
+	// The member's agent waits until proofDeadline for that.
+	addressOwner  uint64
+	proofDeadline time.Duration
+	// isRefused is set if the member's address has refused a connection since the last renewal.
+	isRefused bool
+
 	redialTime    time.Duration // zero if no redial is due
 	redialBackoff backoff
 
 	// deathCause is set once the member's death is decided. It gets no lease from then on.
 	deathCause     string
 	unreachedNodes []uint32
+	// deathVersion is a version that has the death. hasDeathWitness is set once another member has stored it.
+	deathVersion    uint64
+	hasDeathWitness bool
 	fenceProgress
 	demotionProgress
 }
@@ -127,7 +138,11 @@ func (m *Machine) startCoordinator() {
 	current := c.getState()
 	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
 	c.createSessions(current.Members, current.Version)
+	c.hadLeaseAtStart = m.member.leaseDeadline > m.now
 	for _, member := range current.Members {
+		if v := replicated.FindVoterOfNode(current.Voters, member.Node); v != nil {
+			c.hasSurvivor = c.hasSurvivor || m.replica.senders[v.ID].incarnation == member.Incarnation
+		}
 		if member.Stage == replicated.StageDead { // A successor that has a restart proof needs time to present it.
 			c.sessions[member.ID].retryTime = c.now + c.timing.heartbeat
 		}
@@ -138,6 +153,7 @@ func (m *Machine) startCoordinator() {
 	}
 	c.restoreSuspicions(new(m.newSnapshotReport()))
 	c.applyResumption()
+	c.noteReportedFences(m.fencedIncarnations)
 	c.startAnnouncement()
 }
 
@@ -147,8 +163,9 @@ func (m *Machine) stopCoordinator() {
 	}
 	m.logger.Info("stopped being the coordinator", "term", m.coordinator.term)
 	m.coordinator = nil
-	m.output.CanceledJobs = slices.AppendSeq(m.output.CanceledJobs, maps.Keys(m.runningJobs))
-	slices.Sort(m.output.CanceledJobs)
+	for incarnation := range m.runningJobs {
+		m.inheritedJobs[incarnation] = true
+	}
 }
 
 func (c *coordinator) getState() *replicated.State { return c.replica.storage.State }
@@ -213,9 +230,10 @@ func (c *coordinator) handleRenewal(message *Message) {
 	c.announcement.noteAnswer(member.Address)
 	c.detector.RecordRenewal(c.now, r.ID, detector.Renewal{
 		HasLease: r.LeaseLeft > 0 || r.IsLeaving, IsStalled: r.IsStalled,
-		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable,
+		HeldLocks: r.Report.HeldLocks, Unreachable: r.Report.Unreachable, PauseDuration: r.PauseDuration,
 	})
 	s.noteRenewal(r, c.now)
+	c.noteReportedFences(r.FencedIncarnations)
 	c.handleServiceRequest(member, r.Service)
 	c.startSilenceChecks(r.Suspects...)
 	c.waiting = append(c.waiting, waitingRenewal{id: r.ID, renewal: r, receiptTime: c.now})
@@ -229,7 +247,7 @@ func (s *session) noteRenewal(r *renewal, now time.Duration) {
 	if !s.isLeaving() {
 		s.leaveTime = now
 	}
-	s.renewal, s.renewalTime = r, now
+	s.renewal, s.renewalTime, s.isRefused = r, now, false
 	s.redialTime, s.redialBackoff = 0, backoff{}
 }
 
@@ -267,6 +285,7 @@ func (c *coordinator) runTimers() {
 		c.redialMembers()
 		c.announceToSeeds()
 		c.queryWitnesses()
+		c.examinePredecessors()
 		c.startJobs()
 		c.proposeNextChange()
 	}

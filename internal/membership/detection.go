@@ -170,6 +170,7 @@ func (c *coordinator) redialMembers() {
 }
 
 func (c *coordinator) handleRefusal(address string) {
+	c.noteRefusedAddress(address)
 	if member := c.findMemberAt(address); member != nil && c.now >= c.getRestartDeadline(member) {
 		c.detector.RecordRefusal(member.ID)
 		c.planSoon(c.now)

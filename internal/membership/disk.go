@@ -38,7 +38,7 @@ func (m *Machine) startWrite() {
 	m.output.Write = &store.State{
 		ClusterID: m.clusterID, Node: m.config.Node, Generation: m.generation, EpochOffset: m.epochOffset,
 		Epoch: m.member.savedEpoch, Voters: m.member.voterHints, RetiredVersion: m.retiredVersion,
-		Witness: m.witness, Log: m.exportLog(), Provenance: m.provenance,
+		Witness: m.witness, Log: m.exportLog(), Provenance: m.provenance, Claims: m.claims, DiskID: m.diskID,
 	}
 }
 

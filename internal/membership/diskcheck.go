@@ -185,12 +185,22 @@ func (d *diskCheck) newResumption() resumption {
 	if d.provenance >= store.ProvenanceClosed {
 		return result // No removal was lost.
 	}
+	survivorCount := 0
 	for _, node := range slices.Sorted(maps.Keys(d.reports)) {
 		member, message := d.state.FindNode(node), d.reports[node]
-		if member != nil && member.Fence.Method == fence.MethodLease &&
-			(member.Incarnation != message.Incarnation || !message.WitnessReport.HasLease) {
+		if member == nil || member.Fence.Method != fence.MethodLease {
+			continue
+		}
+		isRunning := member.Incarnation == message.Incarnation
+		if isRunning && member.Stage == replicated.StageAlive && message.WitnessReport.MemberVersion != 0 {
+			survivorCount++
+		}
+		if !isRunning || !message.WitnessReport.HasLease {
 			result.expiredIncarnations = append(result.expiredIncarnations, member.Incarnation)
 		}
+	}
+	if survivorCount > 1 { // The first removal of one of them would have had a witness; see isDeathWitnessed.
+		result.expiredIncarnations = nil
 	}
 	return result
 }

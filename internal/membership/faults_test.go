@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("membership.seeds", 150, "number of seeds for TestRandomFaults and TestRandomFaultsFromOneVoter")
-	firstSeed = flag.Uint64("membership.first-seed", 1, "first seed for TestRandomFaults")
+	seedCount         = flag.Uint64("membership.seeds", 150, "number of seeds for TestRandomFaults and TestRandomFaultsFromOneVoter")
+	scenarioSeedCount = flag.Uint64("membership.scenario-seeds", 8, "number of seeds for each scripted scenario")
+	firstSeed         = flag.Uint64("membership.first-seed", 1, "first seed for TestRandomFaults")
 )
 
 // regressionSeeds have each exposed a bug.

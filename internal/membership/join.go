@@ -19,7 +19,10 @@ const joinDelayPerMember = time.Millisecond
 
 type pendingJoin struct {
 	*Message
-	receiptTime time.Duration
+	// The sender's first request arrived at firstReceiptTime.
+	receiptTime, firstReceiptTime time.Duration
+	// isVerified is set once a plan has been scheduled for the sender's succession.
+	isVerified bool
 	// probeResults is the joiner's proof of its links.
 	probeResults []detector.Result
 }
@@ -44,15 +47,14 @@ func (c *coordinator) handleJoin(message *Message) {
 		c.reply(message, &Message{Update: c.newUpdate(0)})
 		return
 	}
-	join := &pendingJoin{Message: message, receiptTime: c.now}
+	join := &pendingJoin{Message: message, receiptTime: c.now, firstReceiptTime: c.now}
 	if earlier := c.joins[node]; earlier != nil && earlier.Incarnation == message.Incarnation {
-		join.probeResults = earlier.probeResults
+		join.probeResults, join.firstReceiptTime = earlier.probeResults, earlier.firstReceiptTime
 	}
 	c.joins[node] = join
-	if c.maySucceed(member, join) {
-		c.planSoon(c.now)
-	} else if member != nil {
-		c.examinePredecessor(member, message)
+	if member != nil {
+		c.verifyAddress(member, join)
+		c.examinePredecessor(member, join)
 	}
 	c.joinTime = max(c.joinTime, c.startTime+c.timing.retry)
 	c.planSoon(c.joinTime)
@@ -63,28 +65,12 @@ func (c *coordinator) sendJoinReply(join *pendingJoin) {
 	current, node := c.getState(), join.From.Node
 	answer := &joinReply{Term: c.term, Reason: c.findJoinWaitCondition(current, node)}
 	if member := current.FindNode(node); member != nil {
-		answer.Predecessor = member.Incarnation
+		answer.Predecessor, answer.IsDuplicate = member.Incarnation, c.isDuplicate(member, join)
 	} else if departed := current.FindLastDeparture(node); departed.Cause != "" {
 		answer.RemovalEpoch = departed.Epoch
 	}
 	answer.IsSuccessionRefused = !c.maySucceed(current.FindNode(node), join)
 	c.reply(join.Message, &Message{JoinReply: answer})
-}
-
-// examinePredecessor draws conclusions about member from a join request with its node number.
-func (c *coordinator) examinePredecessor(member *replicated.Record, message *Message) {
-	const cause = "its node has restarted"
-	switch {
-	case slices.Contains(message.Join.Stopped, member.Incarnation) &&
-		(!member.HasPredecessor() || slices.Contains(message.Join.Stopped, member.Predecessor.Incarnation)):
-		c.sessions[member.ID].hasRestartProof = true
-		c.decideDeath(member, cause)
-	case message.Join.Predecessor == member.Incarnation && message.From.Address == member.Address:
-		c.decideDeath(member, cause)
-	default:
-		// The sender may be a second daemon with the same node number. It must not evict a live member.
-		c.scheduleRedial(member)
-	}
 }
 
 // findJoinWaitCondition returns why node cannot be added to s now, or "".
@@ -100,7 +86,7 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 		return fmt.Sprintf("the cluster has reached its limit of %d members", MaxMemberCount)
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
-	case c.isRecovering:
+	case c.isRecovering && !s.IsSuspended():
 		return "the members are rebuilding the locks of a failed node"
 	}
 	return cmp.Or(c.findCapWaitCondition(s, node), c.findRejoinWaitCondition(c.joins[node]), c.findWitnessWaitCondition(node))
@@ -114,9 +100,13 @@ func (c *coordinator) findCapWaitCondition(s *replicated.State, node uint32) str
 			smallestNode, smallestBytes = member.Node, member.CapBytes
 		}
 	}
-	if minBytes := placement.ComputeMinCap(len(s.Members) + 1); smallestBytes < minBytes {
+	memberCount := len(s.Members)
+	if s.FindNode(node) == nil { // A successor takes over the links of its predecessor.
+		memberCount++
+	}
+	if minBytes := placement.ComputeMinCap(memberCount); smallestBytes < minBytes {
 		return fmt.Sprintf("a cluster of %d members needs a memory_cap of at least %v, and node %d has %v",
-			len(s.Members)+1, bytesize.Size(minBytes), smallestNode, bytesize.Size(smallestBytes))
+			memberCount, bytesize.Size(minBytes), smallestNode, bytesize.Size(smallestBytes))
 	}
 	return ""
 }

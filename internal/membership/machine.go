@@ -68,6 +68,8 @@ type Machine struct {
 	output      Output
 	loopback    []*Message
 	disk        diskState
+	// runDeadline is the last Output.Deadline.
+	runDeadline time.Duration
 
 	// clusterID is empty until the node has met a cluster. clusterMismatch describes the last node with another.
 	clusterID, clusterMismatch string
@@ -87,6 +89,10 @@ type Machine struct {
 	idleLog        *store.Log
 	retiredVersion uint64
 	logQueries     map[uint32]*Message
+	// claims is immutable, and is on disk with diskID. voterDaemons is indexed by node. See voterclaims.go.
+	claims       []store.VoterClaim
+	diskID       uint64
+	voterDaemons map[uint32]voterDaemon
 
 	witness store.WitnessRecord
 	// witnessQueries are unanswered, by their sender and the address that it used. termLimits is indexed by node.
@@ -107,6 +113,10 @@ type Machine struct {
 	joinerDeadline time.Duration
 	// runningJobs has the node of each incarnation for which a FenceJob is unanswered.
 	runningJobs map[uint64]uint32
+	// inheritedJobs has those of an earlier term that are not canceled. See inheritedjobs.go.
+	inheritedJobs map[uint64]bool
+	// fencedIncarnations is immutable. It lists the dead members whose agents have succeeded on this node.
+	fencedIncarnations []uint64
 }
 
 // NewMachine returns the machine of a node whose disk holds stored, which is
@@ -124,18 +134,19 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 	}
 	m := &Machine{
 		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
-		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now,
+		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now, runDeadline: now,
 		clusterID: stored.ClusterID, provenance: stored.Provenance,
 		generation: stored.Generation, epochOffset: stored.EpochOffset,
 		idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
+		claims: stored.Claims, diskID: stored.DiskID, voterDaemons: map[uint32]voterDaemon{},
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
-		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{},
+		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{}, inheritedJobs: map[uint64]bool{},
 		witness: stored.Witness, witnessQueries: map[replicated.Peer]*Message{}, termLimits: map[uint32]termLimit{},
 		ownAddresses: map[string]bool{config.Address: true},
 		probing:      probing{prober: detector.NewProber(config.FailureTimeout)},
 	}
 	m.member = member{
-		Machine: m, savedEpoch: stored.Epoch, voterHints: stored.Voters,
+		Machine: m, startTime: now, savedEpoch: stored.Epoch, voterHints: stored.Voters,
 		redirects: redirectQueue{deadlines: map[uint32]time.Duration{}},
 	}
 	if stored.Provenance == store.ProvenanceCopied { // The copy may lack a death, or later clients.
@@ -155,14 +166,27 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 }
 
 // SetTime advances the machine's clock to now.
-func (m *Machine) SetTime(now time.Duration) { m.now = max(m.now, now) }
+func (m *Machine) SetTime(now time.Duration) {
+	if delay := now - m.runDeadline; delay > m.timing.maxLoopDelay && delay <= m.config.FailureTimeout/2 {
+		m.notePause(now, delay)
+	}
+	m.now, m.runDeadline = max(m.now, now), math.MaxInt64
+}
+
+// notePause records that the daemon has not run for duration, which is too short for a failure, until endTime.
+func (m *Machine) notePause(endTime, duration time.Duration) {
+	m.member.pauseDuration += endTime - m.now
+	if r := m.replica; r != nil && r.leaderTerm != 0 && endTime-duration > r.minQuorumDeadline {
+		r.minQuorumDeadline = endTime + m.timing.election
+	}
+}
 
 // Receive handles a message from another node.
 func (m *Machine) Receive(message *Message) {
 	if message.From.Node != m.config.Node || message.Incarnation != m.config.Incarnation {
 		m.dispatch(message)
-	} else if slices.Contains(m.config.Seeds, message.To.Address) { // It is another name of this node.
-		m.ownAddresses[message.To.Address] = true
+	} else if slices.Contains(m.config.Seeds, message.To.Address) || message.Probe != nil {
+		m.ownAddresses[message.To.Address] = true // It is another name of this node.
 	}
 }
 
@@ -217,23 +241,25 @@ func (m *Machine) Run() Output {
 			isActive = true
 		}
 	}
+	m.superviseInheritedJobs()
 	m.answerLogQueries()
 	m.answerWitnessQueries()
 	m.startWrite()
 	output := m.output
-	m.output = Output{}
+	m.output, m.runDeadline = Output{}, max(output.Deadline, m.now)
 	return output
 }
 
 func (m *Machine) dispatch(message *Message) {
 	if message.To.Node != 0 && message.To.Node != m.config.Node ||
-		message.ToIncarnation != 0 && message.ToIncarnation != m.config.Incarnation {
+		message.ToIncarnation != 0 && message.ToIncarnation != m.config.Incarnation &&
+			(message.Probe == nil || message.Probe.ID == addressProbeID || !m.member.isUnheardSuccessor(message.ToIncarnation)) {
 		return
 	}
 	if !m.acceptCluster(message) {
 		return
 	}
-	if message.Generation > m.generation {
+	if message.Generation > m.generation && !m.repeatRecovery(message) {
 		m.adoptGeneration(message.Generation, message.EpochOffset)
 	}
 	if message.From.Node != m.config.Node {
@@ -241,12 +267,18 @@ func (m *Machine) dispatch(message *Message) {
 		if message.Join != nil {
 			m.noteJoiner(message.From.Node)
 		}
+		if m.catchUp != nil && message.Generation == m.generation {
+			m.catchUp.noteMemberMessage(message)
+		}
 	}
 	switch {
 	case message.Generation < m.generation:
 		m.member.sendRedirect(message)
 	case message.Raft != nil:
 		m.handleRaftMessage(message)
+	case (message.LogQuery != nil || message.WitnessQuery != nil) && m.refuseSecondVoter(message):
+	case message.VoterConflict != nil:
+		m.handleVoterConflict(message)
 	case message.LogQuery != nil:
 		m.handleLogQuery(message)
 	case message.LogReport != nil:
@@ -259,6 +291,10 @@ func (m *Machine) dispatch(message *Message) {
 		m.handleWitnessReport(message)
 	case message.Probe != nil:
 		m.answerProbe(message)
+	case message.ProbeAnswer != nil && message.ProbeAnswer.ID == addressProbeID:
+		if m.coordinator != nil {
+			m.coordinator.handleAddressProof(message)
+		}
 	case message.ProbeAnswer != nil:
 		m.probing.prober.RecordAnswer(m.now, message.ProbeAnswer.ID)
 	case message.ProbeRequest != nil:
@@ -284,7 +320,7 @@ func (m *Machine) handleRaftMessage(message *Message) {
 		m.logger.Warn("dropped a malformed Raft message", "from_node", message.From.Node, "error", err)
 		return
 	}
-	if m.isSuperseded(message, decoded.GetTerm()) {
+	if m.isSuperseded(message, decoded.GetTerm()) || !m.acceptRaftSender(message, decoded.GetFrom()) {
 		return
 	}
 	m.voterRoutes[decoded.GetFrom()] = message.From
@@ -304,6 +340,8 @@ func (m *Machine) adoptGeneration(generation, epochOffset uint32) {
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
 	m.witness, m.resumption = store.WitnessRecord{}, resumption{}
 	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
+	m.claims, m.diskID = nil, 0
+	clear(m.voterDaemons)
 	clear(m.voterRoutes)
 	clear(m.termLimits)
 	clear(m.witnessQueries)

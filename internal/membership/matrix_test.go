@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -328,10 +327,8 @@ func (c *matrixCell) runFault(fault matrixFault) (fenceCount int) {
 	fenced = slices.DeleteFunc(fenced, func(node uint32) bool { return c.hosts[node-1] == c.second })
 	fenceCount = len(fenced)
 	fenced = slices.Compact(fenced)
-	// The second node causes recoveries and reported links, during which the longest harmless stalls add up.
-	isHarmless := fault.isHarmless && (c.second == nil || !strings.HasPrefix(fault.name, "stall-2.5s"))
 	isHealthy := func(node uint32) bool {
-		return isHarmless || c.hosts[node-1] != c.faulty && c.hosts[node-1] != c.otherEnd
+		return fault.isHarmless || c.hosts[node-1] != c.faulty && c.hosts[node-1] != c.otherEnd
 	}
 	if len(fenced) > 1 || slices.ContainsFunc(fenced, isHealthy) {
 		c.failf("nodes %v were fenced for a fault of node %d", fenced, c.faulty.node)

@@ -18,6 +18,9 @@ const maxUnreachableCount = 64
 // member is the role of every node: it joins, renews its lease and follows the state.
 type member struct {
 	*Machine
+	startTime time.Duration
+	// pauseDuration is the sum of the short pauses of the daemon.
+	pauseDuration time.Duration
 	// state is the latest committed state that a coordinator has sent, or nil.
 	state *replicated.State
 	// id is zero until the node has joined.
@@ -31,6 +34,8 @@ type member struct {
 
 	isDraining, isLeaving                    bool
 	isSuccessionRefused, releasesPredecessor bool
+	// isDuplicate is set once an incarnation that the data directory lists as an earlier one has run beside this one.
+	isDuplicate bool
 	// hasEnded is set once the incarnation is dead or has left.
 	hasEnded bool
 
@@ -129,7 +134,11 @@ func (m *member) newJoinRequest() *joinRequest {
 	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
 	pids, _ := m.config.ListSurvivingClients()
 	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
+	join.HasRebooted = m.config.HasRebooted
 	m.offerSuccession(join)
+	if m.isDuplicate {
+		join.Stopped = nil
+	}
 	for _, peer := range m.listVoterPeers() {
 		join.Lookups = append(join.Lookups, peer.Node)
 	}
@@ -146,9 +155,12 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 		IsDraining: m.isDraining, IsLeaving: m.isLeaving, ReleasesPredecessor: m.releasesPredecessor,
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
-		IsEstablished: m.now-m.joinedTime >= m.timing.heartbeat,
-		FencingNodes:  slices.Sorted(maps.Values(m.runningJobs)),
-		Service:       m.newServiceRequest(stallDuration), Suspects: m.listSuspects(),
+		HasUnsavedState:    !m.disk.isClean() && m.getDiskFault() == nil,
+		PauseDuration:      m.pauseDuration,
+		IsEstablished:      m.now-m.joinedTime >= m.timing.heartbeat,
+		FencingNodes:       slices.Sorted(maps.Values(m.runningJobs)),
+		FencedIncarnations: m.fencedIncarnations,
+		Service:            m.newServiceRequest(stallDuration), Suspects: m.listSuspects(),
 	}
 }
 
@@ -174,7 +186,8 @@ func (m *member) handleMessage(message *Message) {
 		if m.id == 0 { // else the reply is late
 			m.joinWait = message.JoinReply.Reason
 		}
-		if message.JoinReply.IsSuccessionRefused {
+		m.isDuplicate = m.isDuplicate || message.JoinReply.IsDuplicate
+		if message.JoinReply.IsSuccessionRefused || m.isDuplicate {
 			m.handleSuccessionRefusal()
 		}
 		if m.predecessor != message.JoinReply.Predecessor && message.JoinReply.Predecessor != 0 {
@@ -187,6 +200,9 @@ func (m *member) handleMessage(message *Message) {
 		}
 	case message.Update != nil:
 		m.noteContact(message.From, message.Update.Term)
+		if message.From == m.target {
+			m.noteVoterDaemon(message)
+		}
 		m.handleUpdate(message.Update, message.ToIncarnation != 0)
 	case message.Response != nil:
 		if m.CancelRequest(message.Response.ID) {

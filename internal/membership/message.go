@@ -27,10 +27,14 @@ type Message struct {
 	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.
 	To            replicated.Peer `json:"to"`
 	ToIncarnation uint64          `json:"to_incarnation,omitempty"`
+	// RequiresDial restricts the message to a connection that its sender has dialed.
+	RequiresDial bool `json:"-"`
 
 	Raft      *raftMessage `json:"raft,omitempty"`
 	LogQuery  *logQuery    `json:"log_query,omitempty"`
 	LogReport *logReport   `json:"log_report,omitempty"`
+
+	VoterConflict *voterConflict `json:"voter_conflict,omitempty"`
 
 	WitnessQuery  *witnessQuery  `json:"witness_query,omitempty"`
 	WitnessReport *witnessReport `json:"witness_report,omitempty"`
@@ -71,7 +75,8 @@ func (m *Message) Replaces(queued any) bool {
 		earlier.Update.Grant == nil
 	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil ||
 		m.Update != nil && isAnnouncement ||
-		m.Probe != nil && earlier.Probe != nil || m.ProbeRequest != nil && earlier.ProbeRequest != nil ||
+		m.Probe != nil && earlier.Probe != nil && m.ToIncarnation == earlier.ToIncarnation ||
+		m.ProbeRequest != nil && earlier.ProbeRequest != nil ||
 		m.ProbeReport != nil && earlier.ProbeReport != nil
 }
 
@@ -80,6 +85,8 @@ type raftMessage struct {
 	Data []byte `json:"data"`
 	// Appointee is the voter.Incarnation of the addressed voter, if the sender knows it.
 	Appointee uint64 `json:"appointee,omitempty"`
+	// Claims is nil only in the messages of a release without claims.
+	Claims []store.VoterClaim `json:"claims"`
 }
 
 // logQuery is sent by a restarted voter. The receiver raises its term to at
@@ -88,6 +95,8 @@ type logQuery struct {
 	VoterID uint64             `json:"voter_id"`
 	MinTerm uint64             `json:"min_term"`
 	Voters  []replicated.Voter `json:"voters"`
+	// DiskID is that of the claim which the receiver stores with MinTerm.
+	DiskID uint64 `json:"disk_id,omitempty"`
 }
 
 type logReport struct {
@@ -97,6 +106,8 @@ type logReport struct {
 	IsCurrent bool `json:"current,omitempty"`
 	// SavedEpoch includes the epochs that the sender has skipped.
 	SavedEpoch uint32 `json:"saved_epoch,omitempty"`
+	// Claims is nil only in the messages of a release without claims.
+	Claims []store.VoterClaim `json:"claims"`
 }
 
 // probeRequest is sent by the coordinator, and answered with a probeReport.
@@ -126,6 +137,8 @@ type joinRequest struct {
 	SavedEpoch uint32 `json:"saved_epoch"`
 	// Stopped is the result of Config.ListStoppedIncarnations.
 	Stopped []uint64 `json:"stopped,omitempty"`
+	// HasRebooted is Config.HasRebooted.
+	HasRebooted bool `json:"rebooted,omitempty"`
 	// IsReplaceable says that Config.ListReplaceableIncarnations is set, and Replaceable is its result.
 	IsReplaceable bool     `json:"is_replaceable,omitempty"`
 	Replaceable   []uint64 `json:"replaceable,omitempty"`
@@ -148,6 +161,8 @@ type joinReply struct {
 	RemovalEpoch        uint32 `json:"removal_epoch,omitempty"`
 	Reason              string `json:"reason"`
 	IsSuccessionRefused bool   `json:"succession_refused,omitempty"`
+	// IsDuplicate says that Predecessor has run beside the receiver, whose data directory is therefore a copy.
+	IsDuplicate bool `json:"duplicate,omitempty"`
 }
 
 type renewal struct {
@@ -169,10 +184,16 @@ type renewal struct {
 	IsStalled           bool `json:"stalled,omitempty"` // the event loop is behind
 	HasDiskFault        bool `json:"disk_fault,omitempty"`
 	ReleasesPredecessor bool `json:"releases_predecessor,omitempty"`
+	// PauseDuration is detector.Renewal.PauseDuration.
+	PauseDuration time.Duration `json:"pause_duration,omitempty"`
+	// HasUnsavedState says that a working disk is still storing Version.
+	HasUnsavedState bool `json:"unsaved,omitempty"`
 	// IsEstablished says that the member has run for a heartbeat interval since it joined.
 	IsEstablished bool `json:"established,omitempty"`
 	// FencingNodes lists the nodes against which the member still runs a program.
 	FencingNodes []uint32 `json:"fencing_nodes,omitempty"`
+	// FencedIncarnations lists the dead members whose agents have succeeded on the sender.
+	FencedIncarnations []uint64 `json:"fenced_incarnations,omitempty"`
 
 	Service  serviceRequest  `json:"service,omitzero"`
 	Suspects []view.MemberID `json:"suspects,omitempty"`

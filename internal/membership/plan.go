@@ -43,11 +43,15 @@ func (c *coordinator) proposeNextChange() {
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
+	mayChangeView := !c.mustAwaitEpoch()
+	if !mayChangeView {
+		c.deferPredecessorTimeouts()
+	}
+	c.planEndOfRestart(d)
 	c.monitorSuspendedMembers()
 	c.detectFailures()
 	c.updateRecovery()
 	c.demotionWaitCondition = c.findDemotionWaitCondition()
-	mayChangeView := !c.mustAwaitEpoch()
 	if mayChangeView {
 		c.planRemovals(d)
 		c.planDrains(d)
@@ -77,7 +81,7 @@ func (c *coordinator) proposeNextChange() {
 		}
 		next.Moves = d.listShardMoves()
 		recordEpoch(next, d.Version, d.Epoch)
-	} else if len(next.Members) == 0 && d.PolicyPaused == current.PolicyPaused &&
+	} else if len(next.Members) == 0 && d.PolicyPaused == current.PolicyPaused && d.RestartVersion == current.RestartVersion &&
 		slices.Equal(d.Voters, current.Voters) && slices.Equal(d.PreviousVoters, current.PreviousVoters) {
 		return
 	}

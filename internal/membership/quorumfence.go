@@ -2,7 +2,6 @@ package membership
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -35,7 +34,7 @@ func (c *coordinator) mayRunAgent(member *replicated.Record) bool {
 	}
 	successor := c.findNeededSuccessor(member)
 	if successor == 0 || successor == member.FencedSuccessor {
-		return true
+		return successor == 0 || !c.mayLoseAgentResult()
 	}
 	message := fmt.Sprintf("the fence of node %d's previous daemon stops the quorum, so its result was lost, and the "+
 		"data directory cannot show that its clients are gone: verify that they are, and run `loftlock fence ack %[1]d`",
@@ -58,11 +57,19 @@ func (c *coordinator) forgetSuccessorContact(member *replicated.Record) {
 // handOverOwnFence makes another voter the coordinator, which outlives the fence of this machine and can commit it.
 // It waits until no other agent's result would be lost.
 func (c *coordinator) handOverOwnFence() {
-	hasUncommittedFence := func(member replicated.Record) bool {
-		return member.Stage == replicated.StageDead && !c.sessions[member.ID].needsAgent()
-	}
-	if len(c.runningJobs) == 0 && !slices.ContainsFunc(c.getState().Members, hasUncommittedFence) &&
-		c.now >= c.replica.minElectionTime {
+	if !c.mayLoseAgentResult() && c.now >= c.replica.minElectionTime {
 		c.replica.transferLeadership(c.listVotersBesides(c.config.Node)[0].ID)
 	}
+}
+
+// mayLoseAgentResult reports whether the end of this term would lose the result of a program that has run, is running,
+// or is about to make its first attempt.
+func (c *coordinator) mayLoseAgentResult() bool {
+	isPending := func(member *replicated.Record) bool {
+		s := c.sessions[member.ID]
+		isDue := s.attemptCount == 0 && member.Node != c.config.Node && member.AgentTimeout != 0 &&
+			c.joins[member.Node] != nil && c.findNeededSuccessor(member) == 0
+		return member.Stage == replicated.StageDead && (!s.needsAgent() || isDue)
+	}
+	return len(c.runningJobs) > 0 || replicated.FindFirst(c.getState().Members, isPending) != nil
 }

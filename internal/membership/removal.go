@@ -42,6 +42,10 @@ func (p *fenceProgress) needsAgent() bool {
 // FinishJob reports the result of a job from Output.StartedJobs.
 func (m *Machine) FinishJob(job FenceJob, err error) {
 	delete(m.runningJobs, job.Target.Incarnation)
+	delete(m.inheritedJobs, job.Target.Incarnation)
+	if err == nil && !job.IsPostFence {
+		m.fencedIncarnations = append(slices.Clip(m.fencedIncarnations), job.Target.Incarnation)
+	}
 	c := m.coordinator
 	if c == nil {
 		m.member.sendNow() // The new coordinator waits to hear that the job has ended.
@@ -78,6 +82,16 @@ func (c *coordinator) decideDeath(member *replicated.Record, cause string) {
 func (c *coordinator) isFromBeforeRestart(member *replicated.Record) bool {
 	isRestart := member.JoinVersion < c.getState().RestartVersion || !c.hasSurvivor && c.member.id == 0
 	return isRestart && c.sessions[member.ID].renewal == nil
+}
+
+// planEndOfRestart clears RestartVersion once an older member has renewed, which shows that the cluster was not down.
+func (c *coordinator) planEndOfRestart(d *draft) {
+	isSurvivor := func(member *replicated.Record) bool {
+		return member.JoinVersion < d.RestartVersion && c.sessions[member.ID].renewal != nil
+	}
+	if replicated.FindFirst(d.Members, isSurvivor) != nil {
+		d.RestartVersion = 0
+	}
 }
 
 // getRestartDeadline returns the time until which member's silence is
@@ -119,7 +133,7 @@ func (c *coordinator) isFenced(member *replicated.Record) bool {
 	if c.now < expiryTime {
 		c.planSoon(expiryTime)
 	}
-	return c.now >= expiryTime
+	return c.isDeathWitnessed(member) && c.now >= expiryTime
 }
 
 // isJobReported reports whether a member says that it still runs a program against node.
@@ -181,11 +195,14 @@ func (c *coordinator) startJobs() {
 		if needsAgent && c.joins[member.Node] == nil {
 			startTime = max(startTime, c.getRestartDeadline(member))
 		}
+		if needsAgent && c.isJobReported(member.Node) {
+			startTime = max(startTime, c.startTime+c.config.FailureTimeout/2)
+		}
 		switch {
 		case !needsAgent && !needsPostFence || member.Incarnation == c.config.Incarnation:
 		case c.now < startTime:
 			c.planSoon(startTime)
-		case needsAgent && !c.mayRunAgent(member):
+		case needsAgent && (c.isVerifyingProof(member) || !c.mayRunAgent(member)):
 		default:
 			s.attemptCount++
 			c.runningJobs[member.Incarnation] = member.Node

@@ -36,6 +36,8 @@ type replica struct {
 	changeTimes changeTimes
 	// catchUpElections is indexed by node.
 	catchUpElections map[uint32]catchUpElection
+	// senders is indexed by voter ID.
+	senders map[uint64]raftSender
 
 	// ready waits for the disk write with the serial number readySerial.
 	ready       *raft.Ready
@@ -58,12 +60,14 @@ type replica struct {
 	heartbeatTime time.Duration
 	// quorumDeadline is the time at which a leader that no quorum has answered steps down.
 	quorumDeadline time.Duration
+	// minQuorumDeadline gives a leader that was paused the time for one more quorum check.
+	minQuorumDeadline time.Duration
 }
 
 func newReplica(m *Machine, stored *store.Log) *replica {
 	r := &replica{
 		Machine: m, id: stored.VoterID, storage: store.NewLogStorage(stored), changeTimes: newChangeTimes(),
-		catchUpElections: map[uint32]catchUpElection{},
+		catchUpElections: map[uint32]catchUpElection{}, senders: map[uint64]raftSender{},
 	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.storage, Applied: stored.Index, Logger: silentLogger,
@@ -148,7 +152,13 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	}
 	// Step fails only for a response from a voter that has been removed.
 	_ = r.node.Step(message)
+	r.senders[message.GetFrom()] = raftSender{incarnation: senderIncarnation, term: r.getTerm()}
 	r.updateRole()
+}
+
+func (r *replica) isCountingVotes() bool {
+	role := r.node.BasicStatus().RaftState
+	return role == raft.StateCandidate || role == raft.StateLeader
 }
 
 // hasLeaderBesides reports whether this replica leads, or has recently heard a leader other than voterID.
@@ -219,6 +229,7 @@ func (r *replica) updateRole() {
 }
 
 func (r *replica) runTimers() {
+	r.quorumDeadline = max(r.quorumDeadline, r.minQuorumDeadline)
 	if r.leaderTerm != 0 && r.now >= r.quorumDeadline && len(r.storage.State.Voters) == 1 {
 		r.quorumDeadline = r.now + r.timing.quorum // It was stalled, and no other node can lead.
 	}
@@ -395,7 +406,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	peer, appointee := r.findRoute(message.GetTo())
 	data, err := proto.Marshal(message)
 	requireSuccess(err)
-	r.send(&Message{To: peer, Raft: &raftMessage{Data: data, Appointee: appointee}})
+	r.send(&Message{To: peer, Raft: &raftMessage{Data: data, Appointee: appointee, Claims: r.listClaims()}})
 }
 
 func (r *replica) handleRefusal(address string) {

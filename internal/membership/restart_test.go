@@ -135,7 +135,7 @@ func TestTwoOfThreeVotersRestart(t *testing.T) {
 		s.powerOff(s.hosts[1])
 		s.runFor(time.Minute)
 		s.startStoppedHosts()
-		s.waitUntilHealthy(3 * time.Second)
+		s.waitUntilResumed(s.hosts[0])
 		if !s.isMember(survivor) {
 			s.failf("the surviving voter was removed")
 		}

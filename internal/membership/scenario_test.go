@@ -18,7 +18,7 @@ import (
 // runSeeds runs scenario on a serving cluster for each of a few seeds.
 func runSeeds(t *testing.T, options simOptions, scenario func(*simulator)) {
 	t.Helper()
-	for options.seed = range uint64(8) {
+	for options.seed = range *scenarioSeedCount {
 		s := startSimulator(t, options)
 		s.runFor(2*time.Second + s.drawDuration(time.Second))
 		scenario(s)
@@ -212,8 +212,7 @@ func TestRestartProofReplacesTheAgent(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3, hasPostFence: true}, func(s *simulator) {
 		for _, host := range s.hosts {
 			s.failingAgents[host.node] = true
-			s.powerOff(host)
-			s.startProcess(host)
+			s.restartWithoutClients(host)
 			s.waitUntilHealthy(3 * time.Second)
 		}
 	})

@@ -25,7 +25,12 @@ type search struct {
 // coordinator, if the presumed one is silent.
 func (m *member) sendToCoordinator(message Message) {
 	targets := []replicated.Peer{m.target}
-	if !m.hasCoordinator() {
+	switch {
+	case m.hasCoordinator():
+	case message.Join != nil && len(message.Join.Replaceable) > 0:
+		// A successor has no time to wait for a seed that is powered off.
+		targets = append(targets, m.listSearchTargets()...)
+	default:
 		targets = append(targets, m.selectSearchTargets()...)
 	}
 	for index, peer := range targets {

@@ -41,6 +41,7 @@ type simOptions struct {
 	allowsSuccession bool
 	// initialVoterCount defaults to voterCount, and shardCount to 64.
 	initialVoterCount, shardCount int
+	failureTimeout                time.Duration
 }
 
 // simulator runs Machines on simulated clocks, disks, fence agents and a simulated network.
@@ -354,7 +355,8 @@ func (s *simulator) newConfig(p *simProcess) Config {
 	if s.allowsSuccession {
 		config.ListReplaceableIncarnations = p.listReplaceableIncarnations
 	}
-	config.DisablesDemotion = s.disablesDemotion
+	config.HasRebooted = len(host.processes) > 0 && host.processes[len(host.processes)-1].hasRebooted
+	config.DisablesDemotion, config.FailureTimeout = s.disablesDemotion, s.failureTimeout
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
@@ -428,6 +430,13 @@ func (s *simulator) stopClients(host *simHost) {
 	for _, p := range host.processes {
 		p.hasClients = p == host.process
 	}
+}
+
+// restartWithoutClients replaces the daemon of host with one that has a restart proof from the same boot.
+func (s *simulator) restartWithoutClients(host *simHost) *simProcess {
+	s.killProcess(host)
+	s.stopClients(host)
+	return s.startProcess(host)
 }
 
 func (s *simulator) pauseProcess(host *simHost, duration time.Duration) {

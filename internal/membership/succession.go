@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
@@ -24,9 +25,14 @@ func (m *Machine) ReleasePredecessor() {
 // offerSuccession adds to join what a succession depends on.
 func (m *member) offerSuccession(join *joinRequest) {
 	join.IsReplaceable = m.config.ListReplaceableIncarnations != nil
-	if join.IsReplaceable && !m.isSuccessionRefused {
-		join.Replaceable = m.config.ListReplaceableIncarnations()
+	join.Replaceable = m.listReplaceableIncarnations()
+}
+
+func (m *member) listReplaceableIncarnations() []uint64 {
+	if m.config.ListReplaceableIncarnations == nil || m.isSuccessionRefused {
+		return nil
 	}
+	return m.config.ListReplaceableIncarnations()
 }
 
 // handleSuccessionRefusal makes a refusal final, since the node tells its clients that their locks are lost.
@@ -52,12 +58,29 @@ func (c *coordinator) countQuickRestarts(node uint32) int {
 	return 0
 }
 
-// maySucceed reports whether join can replace member, which may be nil.
+// maySucceed reports whether join can replace member, which may be nil, once it has taken that member's address.
 func (c *coordinator) maySucceed(member *replicated.Record, join *pendingJoin) bool {
 	current := c.getState()
 	return member != nil && slices.Contains(join.Join.Replaceable, member.Incarnation) &&
 		c.sessions[member.ID].deathCause == "" && isReplaceable(member) &&
 		len(current.Members) < MaxMemberCount && c.findCapWaitCondition(current, member.Node) == ""
+}
+
+// deferPredecessorTimeouts keeps the members whose successors wait only for an epoch from being declared dead.
+func (c *coordinator) deferPredecessorTimeouts() {
+	for node, join := range c.joins {
+		if member := c.getState().FindNode(node); !c.isExpired(join) && c.maySucceed(member, join) &&
+			c.hasTakenAddress(member, join) {
+			c.detector.RecordRenewal(c.now, member.ID, detector.Renewal{HasLease: true})
+		}
+	}
+}
+
+// isUnheardSuccessor reports whether this daemon could succeed incarnation, and has looked for a coordinator in vain.
+// It then answers that one's probes, which makes a coordinator that it cannot reach hand over.
+func (m *member) isUnheardSuccessor(incarnation uint64) bool {
+	return !m.hasContact && m.now >= m.startTime+m.timing.renewal &&
+		slices.Contains(m.listReplaceableIncarnations(), incarnation)
 }
 
 // planSuccessions does not wait as other joins do, because the clients' leases are running out.
@@ -82,7 +105,7 @@ func (c *coordinator) planSuccessions(d *draft) {
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		join, member := c.joins[node], d.FindNode(node)
 		if admissionCount == maxAdmissionCount || c.isExpired(join) || !c.maySucceed(member, join) ||
-			c.findWitnessWaitCondition(node) != "" {
+			!c.hasTakenAddress(member, join) || c.findWitnessWaitCondition(node) != "" {
 			continue
 		}
 		predecessor := replicated.Predecessor{

@@ -52,7 +52,8 @@ func (c *coordinator) hasFailed(v replicated.Voter) bool {
 		return false
 	}
 	contact := c.getVoterContact(v)
-	if c.now-contact.time >= c.config.FailureTimeout {
+	// A suspect waits for the detector's verdict, since the coordinator's own links may be at fault.
+	if c.now-contact.time >= c.config.FailureTimeout && (member == nil || !c.detector.IsSuspect(member.ID)) {
 		return true
 	}
 	if member == nil {

@@ -29,6 +29,8 @@ type witnessReport struct {
 	Epoch   uint32              `json:"epoch"`
 	// HasLease proves that the sender had not been fenced by the expiry of its lease.
 	HasLease bool `json:"has_lease,omitempty"`
+	// MemberVersion is the sender's version if it is a member that has neither asked to leave nor become idle.
+	MemberVersion uint64 `json:"member_version,omitempty"`
 }
 
 // termLimit rejects the messages of a node's other incarnations below a term.
@@ -66,12 +68,17 @@ func (m *Machine) answerWitnessQueries() {
 	if log := m.exportLog(); log != nil && log.State != nil {
 		record = record.Merge(store.WitnessRecord{Position: log.GetPosition()})
 	}
+	var memberVersion uint64
+	if m.HasJoined() && !m.member.hasEnded && m.member.mayAcceptLease() {
+		memberVersion = m.member.state.Version
+	}
 	comparePeers := func(a, b replicated.Peer) int {
 		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Address, b.Address))
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(m.witnessQueries), comparePeers) {
 		m.reply(m.witnessQueries[key], &Message{WitnessReport: &witnessReport{
 			Address: key.Address, Record: record, Epoch: m.member.savedEpoch, HasLease: m.member.leaseDeadline > m.now,
+			MemberVersion: memberVersion,
 		}})
 	}
 	clear(m.witnessQueries)
@@ -192,4 +199,23 @@ func (c *coordinator) findWitnessWaitCondition(node uint32) string {
 			c.config.Node, missingCount, witnesses)
 	}
 	return ""
+}
+
+// isDeathWitnessed reports whether the expiry of the dead member's lease may count as its fence. An only voter
+// first needs a third member to store the death, if there is one. diskCheck.newResumption relies on that.
+func (c *coordinator) isDeathWitnessed(dead *replicated.Record) bool {
+	current, s := c.getState(), c.sessions[dead.ID]
+	s.deathVersion = cmp.Or(s.deathVersion, current.Version)
+	isThirdMember := func(member *replicated.Record) bool { return member.Node != c.config.Node && member.ID != dead.ID }
+	if !c.isOnlyVoter() || dead.Node == c.config.Node || replicated.FindFirst(current.Members, isThirdMember) == nil {
+		return true
+	}
+	isWitness := func(member *replicated.Record) bool {
+		latest := c.sessions[member.ID].renewal
+		return isThirdMember(member) && member.Stage == replicated.StageAlive &&
+			latest != nil && latest.Version >= s.deathVersion && !latest.HasUnsavedState
+	}
+	// An incarnation that has lost its address cannot resume.
+	s.hasDeathWitness = s.hasDeathWitness || s.addressOwner != 0 || replicated.FindFirst(current.Members, isWitness) != nil
+	return s.hasDeathWitness
 }

@@ -53,6 +53,9 @@ type MessengerOptions struct {
 	// Address is the one at which peers reach this node.
 	Address     string
 	GetTimeouts func() MessengerTimeouts
+	// IdentifyPeer returns the nonzero ID of the process that has sent data, the first message on a connection.
+	// If it is nil, all peers that claim one address count as the same.
+	IdentifyPeer func(data []byte) uint64
 	// HandleMessage receives an encoded message, which is valid only during the call. An error closes the connection.
 	HandleMessage func(data []byte) error
 	// HandleDisconnect reports that the connection to address broke or could not be made.
@@ -85,6 +88,12 @@ type outbox struct {
 	address string
 	conn    *messengerConn
 	queue   []Message
+	// conns has all connections under the address, oldest first. dialedOutbox uses only those that this node has
+	// dialed. Both are set only in the outbox that Messenger.outboxes has.
+	conns        []*messengerConn
+	dialedOutbox *outbox
+	// isDirect is set for the outbox of a single connection, which never dials.
+	isDirect bool
 	// hasWriter and hasDialer are set while such a goroutine runs, and isUrgent from the first urgent message.
 	hasWriter, hasDialer, isUrgent bool
 	// isIdle is set if the outbox has had no use and no connection since the last search.
@@ -117,19 +126,18 @@ func (m *Messenger) sleep(duration time.Duration) bool {
 }
 
 // Send queues message for address. It never blocks.
-func (m *Messenger) Send(address string, message Message) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (m *Messenger) Send(address string, message Message) { m.SendToPeer(address, 0, message) }
+
+// enqueueMessage requires m.mutex.
+func (m *Messenger) enqueueMessage(box *outbox, message Message) {
 	if m.isClosing {
 		return
 	}
-	box := m.getOutbox(address)
-	box.isUrgent = box.isUrgent || message.IsUrgent()
 	box.queue = slices.DeleteFunc(box.queue, func(earlier Message) bool { return message.Replaces(earlier) })
 	box.queue = append(box.queue[max(0, len(box.queue)+1-maxQueuedMessageCount):], message)
 	if conn := box.conn; conn != nil && !conn.answerDeadline.IsZero() && time.Now().After(conn.answerDeadline) {
 		_ = conn.Close() // Its reader then ends.
-		box.conn = nil
+		detachConnection(conn)
 	}
 	m.scheduleOutbox(box)
 }
@@ -151,7 +159,7 @@ func (m *Messenger) scheduleOutbox(box *outbox) {
 	case box.conn != nil && !box.hasWriter:
 		box.hasWriter = true
 		m.writers.Go(func() { m.writeQueue(box) })
-	case box.conn == nil && !box.hasDialer:
+	case box.conn == nil && !box.hasDialer && !box.isDirect:
 		box.hasDialer = true
 		var delay time.Duration
 		if box.failureCount > 0 && !box.isUrgent {
@@ -175,7 +183,7 @@ func (m *Messenger) writeQueue(box *outbox) {
 	}
 	m.mutex.Unlock()
 
-	if conn != nil && writeFrames(conn.Conn, messages, timeouts.Dial) != nil {
+	if conn != nil && writeFrames(conn, messages, timeouts.Dial) != nil {
 		m.dropConnection(conn)
 	}
 	m.mutex.Lock()
@@ -184,7 +192,7 @@ func (m *Messenger) writeQueue(box *outbox) {
 	m.scheduleOutbox(box)
 }
 
-func writeFrames(conn *Conn, messages []Message, timeout time.Duration) error {
+func writeFrames(conn *messengerConn, messages []Message, timeout time.Duration) error {
 	buffer, _ := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
 	data := (*buffer)[:0]
@@ -196,6 +204,8 @@ func writeFrames(conn *Conn, messages []Message, timeout time.Duration) error {
 	if cap(data) <= maxPooledBufferLength {
 		*buffer = data
 	}
+	conn.writeMutex.Lock()
+	defer conn.writeMutex.Unlock()
 	_ = conn.SetWriteDeadline(time.Now().Add(timeout)) // If it fails, so does Write.
 	_, err := conn.Write(data)
 	return err
@@ -210,7 +220,7 @@ func (m *Messenger) dialOutbox(box *outbox, delay time.Duration) {
 		m.mutex.Unlock()
 		startTime := time.Now()
 		if conn, err := m.dial(box.address); err == nil {
-			m.attachConnection(box.address, conn)
+			m.attachConnection(box.address, &messengerConn{Conn: conn, isDialed: true})
 		} else {
 			m.handleDialFailure(box, last, startTime, err)
 		}
@@ -283,7 +293,7 @@ func (m *Messenger) removeIdleEntries() {
 		conn.isIdle, conn.outbox.isIdle = true, false
 	}
 	for address, box := range m.outboxes {
-		if box.isIdle && !box.hasWriter && !box.hasDialer {
+		if box.isIdle && !box.isSending() {
 			delete(m.outboxes, address)
 		}
 		box.isIdle = true
@@ -312,9 +322,13 @@ func (m *Messenger) isSending() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, box := range m.outboxes {
-		if box.hasWriter || box.hasDialer {
+		if box.isSending() {
 			return true
 		}
 	}
 	return false
+}
+
+func (box *outbox) isSending() bool {
+	return box.hasWriter || box.hasDialer || box.dialedOutbox != nil && box.dialedOutbox.isSending()
 }

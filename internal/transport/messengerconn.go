@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 )
@@ -25,7 +26,13 @@ var errInvalidFrame = errors.New("invalid frame")
 // messengerConn is a connection of a Messenger, whose mutex protects its fields.
 type messengerConn struct {
 	*Conn
-	outbox *outbox
+	// outbox is that of the peer's address. directOutbox has the messages for this connection alone, or is nil.
+	outbox, directOutbox *outbox
+	isDialed             bool
+	// peerID is the result of MessengerOptions.IdentifyPeer, and zero before the first message.
+	peerID uint64
+	// writeMutex keeps the frames of two outboxes apart. It is not protected by the Messenger's mutex.
+	writeMutex sync.Mutex
 	// answerDeadline is set by the first write after the last read, and is otherwise zero.
 	answerDeadline time.Time
 	// isIdle is set if the connection has carried nothing since the last search.
@@ -64,7 +71,7 @@ func (m *Messenger) HandleConnection(ctx context.Context, conn *Conn) {
 		_ = conn.Close()
 		return
 	}
-	m.attachConnection(address, conn)
+	m.attachConnection(address, &messengerConn{Conn: conn})
 }
 
 func (m *Messenger) logInvalidFrame(conn *Conn, err error) {
@@ -74,21 +81,25 @@ func (m *Messenger) logInvalidFrame(conn *Conn, err error) {
 	}
 }
 
-func (m *Messenger) attachConnection(address string, established *Conn) {
+func (m *Messenger) attachConnection(address string, conn *messengerConn) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.ctx.Err() != nil {
-		_ = established.Close()
+		_ = conn.Close()
 		return
 	}
 	box := m.getOutbox(address)
 	// The peer may still send on the previous connection, which ends when it is idle.
-	conn := &messengerConn{Conn: established, outbox: box}
-	m.conns[conn] = true
-	box.conn, box.dialError, box.failureCount = conn, nil, 0
+	conn.outbox, m.conns[conn] = box, true
+	box.conns, box.dialError, box.failureCount = append(box.conns, conn), nil, 0
+	box.updateRoute(conn)
 	m.scheduleOutbox(box)
+	if dialed := box.dialedOutbox; dialed != nil && conn.isDialed {
+		dialed.conn, dialed.dialError, dialed.failureCount = conn, nil, 0
+		m.scheduleOutbox(dialed)
+	}
 	m.readers.Go(func() {
-		m.logInvalidFrame(established, m.receiveMessages(conn))
+		m.logInvalidFrame(conn.Conn, m.receiveMessages(conn))
 		m.dropConnection(conn)
 	})
 }
@@ -108,9 +119,14 @@ func (m *Messenger) receiveMessages(conn *messengerConn) error {
 }
 
 func (m *Messenger) deliverMessage(conn *messengerConn, data []byte) error {
+	peerID := conn.peerID // Only this goroutine writes it.
+	if peerID == 0 && m.options.IdentifyPeer != nil {
+		peerID = m.options.IdentifyPeer(data)
+	}
 	m.mutex.Lock()
-	// Replies take the connection on which the peer was last heard.
-	conn.answerDeadline, conn.isIdle, conn.outbox.conn = time.Time{}, false, conn
+	conn.answerDeadline, conn.isIdle, conn.peerID = time.Time{}, false, peerID
+	conn.outbox.updateRoute(conn)
+	m.scheduleOutbox(conn.outbox)
 	isUrgent := conn.outbox.isUrgent
 	m.mutex.Unlock()
 	if !isUrgent {
@@ -125,9 +141,7 @@ func (m *Messenger) dropConnection(conn *messengerConn) {
 	m.mutex.Lock()
 	delete(m.conns, conn)
 	wasCurrent := conn.outbox.conn == conn
-	if wasCurrent {
-		conn.outbox.conn = nil
-	}
+	detachConnection(conn)
 	m.mutex.Unlock()
 	if wasCurrent {
 		m.options.HandleDisconnect(conn.outbox.address)

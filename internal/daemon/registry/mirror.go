@@ -76,3 +76,6 @@ func (r *Registry) ListSurvivingClients() (pids []int32, incarnations []uint64) 
 	successorCount := max(0, slices.Index(r.mirror.predecessors, newest))
 	return pids, append([]uint64{newest}, r.mirror.predecessors[:successorCount]...)
 }
+
+// HasRebooted reports whether the previous incarnation ran under another boot ID.
+func (r *Registry) HasRebooted() bool { return r.hasRebooted }

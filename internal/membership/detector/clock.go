@@ -18,6 +18,11 @@ type quorumClock struct {
 	timing timing
 	// The latest successful quorum check began at checkTime, when the clock read checkReading.
 	checkTime, checkReading time.Duration
+	// hasStopped is set once the clock has stood for quorumGap. One late answer completes all earlier checks,
+	// so their start times do not show that.
+	hasStopped bool
+	// The coordinator has run without a pause from resumeTime to runTime.
+	resumeTime, runTime time.Duration
 	// lateTimes has the checks of the last two failure timeouts before which the clock had stopped.
 	lateTimes []time.Duration
 }
@@ -28,14 +33,21 @@ func (c *quorumClock) getTime(now time.Duration) time.Duration {
 
 func (c *quorumClock) isRunning(now time.Duration) bool { return now-c.checkTime <= c.timing.quorumGap }
 
+func (c *quorumClock) detectStop(now time.Duration) {
+	if now-c.runTime > c.timing.quorumGap {
+		c.resumeTime = now
+	}
+	c.runTime, c.hasStopped = now, c.hasStopped || now-max(c.checkTime, c.resumeTime) > 2*c.timing.quorumGap
+}
+
 func (c *quorumClock) recordCheck(startTime time.Duration) {
 	c.lateTimes = slices.DeleteFunc(c.lateTimes, func(late time.Duration) bool {
 		return startTime-late > 2*c.timing.timeout
 	})
-	if !c.isRunning(startTime) {
+	if !c.isRunning(startTime) || c.hasStopped {
 		c.lateTimes = append(c.lateTimes, startTime)
 	}
-	c.checkTime, c.checkReading = startTime, c.getTime(startTime)
+	c.checkTime, c.checkReading, c.hasStopped = startTime, c.getTime(startTime), false
 }
 
 // Snapshot holds the counts of a Detector, from which that of a later term continues.

@@ -24,6 +24,8 @@ type Renewal struct {
 	// IsStalled is set if the member's event loop is behind, which its peers take for a broken link.
 	IsStalled bool
 	HeldLocks int64
+	// PauseDuration is the sum of the daemon's pauses of up to half its failure timeout. They are no outages.
+	PauseDuration time.Duration
 	// Unreachable lists the peers that acknowledge no lock traffic.
 	Unreachable []view.MemberID
 }
@@ -84,6 +86,8 @@ type memberState struct {
 	// isMissed is set while other voters reach the suspect and the coordinator does not. It was set at missTime.
 	isMissed bool
 	missTime time.Duration
+	// briefMissDeadline is two failure timeouts after the coordinator last lost a probe that another voter did not.
+	briefMissDeadline time.Duration
 	// formerCoordinator is the first node that has handed over because it missed the suspect, or zero.
 	formerCoordinator uint32
 	// isLateWithOthers is set if the suspect was part of a mass failure.
@@ -118,6 +122,8 @@ type Detector struct {
 	// congested until congestionDeadline. All three are readings of clock.
 	deathTimes                         []time.Duration
 	returnDeadline, congestionDeadline time.Duration
+	// excessTime is the last reading of clock at which the suspects exceeded the memory reserve.
+	excessTime time.Duration
 	// No Request is repeated before requestTime, and no handover before handoverTime.
 	requestTime, handoverTime time.Duration
 }
@@ -154,6 +160,7 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	if m == nil {
 		return
 	}
+	m.downtime = max(0, m.downtime-max(0, renewal.PauseDuration-m.renewal.PauseDuration))
 	m.renewal = renewal
 	if !renewal.HasLease {
 		return
@@ -211,6 +218,7 @@ func (d *Detector) RecordQuorum(startTime time.Duration) { d.clock.recordCheck(s
 // isRecovering is set while the members wait for the recovery of a dead one.
 func (d *Detector) Evaluate(now time.Duration, voters []Voter, isRecovering bool) Decision {
 	decision := Decision{Deadline: math.MaxInt64}
+	d.clock.detectStop(now)
 	elapsed := d.clock.getTime(now) - d.quorumTime
 	d.voters, d.isRecovering, d.quorumTime = voters, isRecovering, d.quorumTime+elapsed
 	maps.DeleteFunc(d.reports, func(_ uint32, r report) bool { return now-r.receiptTime > d.timing.suspicion })

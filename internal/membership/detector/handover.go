@@ -10,11 +10,21 @@ import (
 // maxLateCheckCount late quorum checks within two failure timeouts are tolerated, since an election has costs too.
 const maxLateCheckCount = 2
 
+// A coordinator loses packets if minBriefMissCount suspects, and one member in membersPerBriefMiss,
+// leave one of its probes unanswered while they answer another voter promptly.
+const (
+	minBriefMissCount   = 2
+	membersPerBriefMiss = 16
+)
+
 // updateMiss records whether the evidence on the suspect m points to the coordinator.
 func (d *Detector) updateMiss(m *memberState, results tally, exceedsReserve bool) {
 	own := d.reports[d.self].results[m.ID]
 	isSilent := own != nil && own.countSilentRounds() >= silentRoundCount
 	isReachedByHalf := 2*results.reachedCount >= results.reportCount-1
+	if own != nil && own.MissedRounds != 0 && results.steadyCount > 0 && m.hasShownLease {
+		m.briefMissDeadline = d.quorumTime + 2*d.timing.timeout
+	}
 	if !m.isMissed {
 		m.missTime = d.quorumTime
 	}
@@ -31,6 +41,23 @@ func (d *Detector) listMissedMembers() (missed []*memberState) {
 	return missed
 }
 
+// countBriefMisses returns the number of members besides excluded, which may be nil, that were recently missed.
+func (d *Detector) countBriefMisses(excluded *memberState) (count int) {
+	for _, m := range d.members {
+		if m != excluded && d.quorumTime < m.briefMissDeadline {
+			count++
+		}
+	}
+	return count
+}
+
+// isLosingPackets reports whether the coordinator has recently missed several members, and hears one of them again.
+func (d *Detector) isLosingPackets() bool {
+	hasReturned := func(m *memberState) bool { return d.quorumTime < m.briefMissDeadline && !d.isSuspect(m) }
+	return d.countBriefMisses(nil) >= max(minBriefMissCount, len(d.members)/membersPerBriefMiss) &&
+		slices.ContainsFunc(d.members, hasReturned)
+}
+
 func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Decision) {
 	missed := d.listMissedMembers()
 	isFirstCoordinator := func(m *memberState) bool { return m.formerCoordinator == 0 || m.formerCoordinator == d.self }
@@ -40,6 +67,8 @@ func (d *Detector) planHandover(now time.Duration, isLinkEnd bool, decision *Dec
 		return
 	case slices.ContainsFunc(missed, isFirstCoordinator), len(missed) > 0 && d.quorumTime > d.timing.timeout:
 		reason = "other voters reach members that it does not"
+	case d.isLosingPackets():
+		reason = "it loses messages of several members that other voters receive"
 	case isLinkEnd:
 		reason = "it is an end of a broken link"
 	case len(d.clock.lateTimes) > maxLateCheckCount && len(d.listCandidates()) > len(d.voters)/2:
@@ -70,6 +99,7 @@ func (d *Detector) suspectOwnLink(m *memberState) {
 	}
 	if ends := sortEnds(d.members[index].ID, m.ID); d.links[ends] == nil {
 		d.links[ends] = &linkState{LinkSuspicion: LinkSuspicion{Ends: ends}}
+		d.links[ends].MissCounts[slices.Index(ends[:], d.members[index].ID)] = d.countBriefMisses(m)
 	}
 }
 

@@ -83,7 +83,9 @@ func (d *Detector) isBroken(link *linkState, first, second linkEnd) bool {
 	// Further rounds may still show which end is faulty.
 	lowerCount := min(first.slowRoundCount, second.slowRoundCount)
 	isConclusive := max(first.slowRoundCount, second.slowRoundCount) >= 2*lowerCount+silentRoundCount
-	if link.ProbeAge >= d.timing.timeout/2 && isConclusive || link.ProbeAge >= d.timing.timeout*3/4 {
+	// Packet loss can stall one connection for that long, so without such evidence its lock traffic must be overdue too.
+	isOverdue := link.ReportAge >= d.timing.timeout/2 || link.ProbeAge >= d.timing.linkReport
+	if link.ProbeAge >= d.timing.timeout/2 && isConclusive || link.ProbeAge >= d.timing.timeout*3/4 && isOverdue {
 		return true
 	}
 	return link.ReportAge >= d.getReportTimeout() ||
@@ -115,7 +117,8 @@ func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHand
 // It counts only rounds in which both ends have probed a peer, so that a faulty peer adds about as much to either.
 // A peer that is not steady counts if one end reaches it, since the coordinator may be the cause of its suspicion.
 func (d *Detector) computeFailureScore(end, other linkEnd) (total int) {
-	scores := map[view.MemberID]int{}
+	scores, link := map[view.MemberID]int{}, d.links[sortEnds(end.ID, other.ID)]
+	total = min(link.MissCounts[slices.Index(link.Ends[:], end.ID)], 1) * maxPeerScore / 2
 	for id, result := range d.reports[end.Node].results {
 		control := d.reports[other.Node].results[id]
 		if control == nil || d.byID[id] == nil || !d.isSteady(id) && !result.isReached() && !control.isReached() {

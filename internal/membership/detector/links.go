@@ -30,6 +30,8 @@ type LinkSuspicion struct {
 	ProbeAge  time.Duration `json:"probe_age,omitempty"`
 	// IdleAge is the time since either of those was last the case.
 	IdleAge time.Duration `json:"idle_age,omitempty"`
+	// MissCounts has, for each of Ends, the number of further members that it had missed when it handed over.
+	MissCounts [2]int `json:"miss_counts,omitzero"`
 }
 
 type linkState struct {

@@ -89,7 +89,7 @@ func (d *Detector) ListObservers() (observers []uint32) {
 }
 
 // tally counts the observers of one suspect, other than its own node, by their results.
-type tally struct{ observerCount, reportCount, reachedCount, lossyCount, failedCount, refusedCount int }
+type tally struct{ observerCount, reportCount, reachedCount, steadyCount, lossyCount, failedCount, refusedCount int }
 
 func (t *tally) isMajority(count int) bool { return count > t.observerCount/2 }
 
@@ -110,6 +110,9 @@ func (d *Detector) countResults(m *memberState, observers []uint32) (t tally) {
 		if result.isReached() {
 			t.reachedCount++
 		}
+		if result.RoundCount > 0 && result.SlowRounds == 0 {
+			t.steadyCount++
+		}
 		if bits.OnesCount16(result.MissedRounds) >= minLossCount {
 			t.lossyCount++
 		}
@@ -124,6 +127,9 @@ func (d *Detector) evaluateSuspects(
 	now, elapsed time.Duration, suspects []*memberState, observers []uint32, decision *Decision,
 ) {
 	exceedsReserve := d.exceedsReserve(len(suspects))
+	if exceedsReserve {
+		d.excessTime = d.quorumTime
+	}
 	for _, m := range suspects {
 		results := d.countResults(m, observers)
 		isDown := 2*results.reachedCount < results.observerCount || results.isMajority(results.lossyCount)
@@ -169,7 +175,8 @@ func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve 
 	case hasSecondCoordinator && m.isMissed && (d.quorumTime >= m.FailureTimeout && !exceedsReserve ||
 		isAtBound && d.quorumTime >= m.FailureTimeout/2): // This coordinator must have had time to grant a lease.
 		return "it has had no lease under two coordinators"
-	case len(d.voters) == 1 && age >= 2*m.FailureTimeout && !exceedsReserve:
+	case len(d.voters) == 1 && min(age, d.quorumTime-d.excessTime) >= 2*m.FailureTimeout:
+		// An only voter has a quorum during its own outage, so the time with many suspects does not count.
 		return "it gets no lease from the only voter"
 	}
 	return ""

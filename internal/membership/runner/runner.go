@@ -109,6 +109,9 @@ func Start(config Options) (*Runner, error) {
 		r.config.Logger.Error("starting without the stored state; the node catches up from the voters", "error", err)
 		r.loadError, err = err, nil
 	}
+	r.config.IsConnected = func(address string, incarnation uint64) bool {
+		return r.messenger.IsConnected(address, incarnation)
+	}
 	if err == nil {
 		r.machine, err = membership.NewMachine(r.config.Config, stored, rand.Uint64(), config.Now())
 	}
@@ -130,6 +133,12 @@ func (r *Runner) HandleConnection(ctx context.Context, conn *transport.Conn) {
 func (r *Runner) newMessenger() *transport.Messenger {
 	return transport.NewMessenger(transport.MessengerOptions{
 		Transport: r.config.Transport, Address: r.config.Address, GetTimeouts: r.getTimeouts,
+		IdentifyPeer: func(data []byte) uint64 {
+			if message, err := membership.DecodeMessage(data); err == nil {
+				return message.Incarnation
+			}
+			return 0
+		},
 		HandleMessage: func(data []byte) error {
 			message, err := membership.DecodeMessage(data)
 			if err == nil {
@@ -348,7 +357,11 @@ func (r *Runner) step(input func(*membership.Machine)) {
 
 	r.clusterSize.Store(int64(r.machine.EstimateClusterSize()))
 	for _, message := range output.Messages {
-		r.messenger.Send(message.To.Address, message)
+		if message.RequiresDial {
+			r.messenger.SendByDial(message.To.Address, message)
+		} else {
+			r.messenger.SendToPeer(message.To.Address, message.ToIncarnation, message)
+		}
 	}
 	if stored := output.Write; stored != nil {
 		r.tasks.Go(func() {

@@ -359,3 +359,40 @@ func TestRunnerNamesAWrongKey(t *testing.T) {
 	c.stopNode(c.nodes[3])
 	c.waitUntilServing()
 }
+
+// The second daemon advertises the address of node 4, and listens at another.
+func TestDaemonWithCopiedConfigurationEvictsNobody(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	c.startAll()
+	original := c.nodes[3]
+	duplicate := &testNode{node: original.node, address: original.address, port: listenForTest(t, "127.0.0.1:0", testKey)}
+	c.configure = func(config *Options) { config.DataDirectory = t.TempDir() }
+	c.startNode(duplicate)
+	defer c.stopNode(duplicate)
+	renewedDeadline := original.leaseDeadline.Load() + int64(4*time.Second)
+	c.waitUntil("renewals of node 4 beside the second daemon", func() bool {
+		if original.isDead.Load() || duplicate.view.Load() != nil {
+			t.Fatal("the second daemon has evicted node 4")
+		}
+		return original.leaseDeadline.Load() > renewedDeadline &&
+			strings.Contains(duplicate.runner.GetLocalStatus().WaitReason, "belongs to the live member")
+	})
+}
+
+func TestDaemonAtAnotherPortSucceedsItsPredecessor(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	c.configure = func(config *Options) { config.ListReplaceableIncarnations = config.ListStoppedIncarnations }
+	c.startAll()
+	moved := c.nodes[3]
+	host, _, _ := strings.Cut(moved.address, ":")
+	port := listenForTest(t, host+":0", testKey)
+	c.stopNode(moved)
+	moved.port, moved.address = port, port.Addr().String()
+	c.startNode(moved)
+	c.waitUntil("a view", func() bool { return moved.view.Load() != nil })
+	if members := moved.view.Load().Members; len(members) != 5 {
+		t.Errorf("members = %+v, expected the four nodes and a predecessor", members)
+	}
+}

@@ -9,7 +9,7 @@
 //     demotions, and version 1 also no stopped voters and idle members
 //   - state: JSON, replaced as a whole: cluster ID, node number, generation, highest epoch, last known voters, and
 //     the optional witness record (latest term and version, reserved term). On a voter also the Raft ID, term, vote,
-//     commit index, applied state and later entries
+//     commit index, applied state and later entries, and the optional disk ID and claims of the voters' IDs
 //   - checksum: CRC-32C of state, big-endian
 //   - origin: optional. The inode and birth time of the file in which the database was created
 //

@@ -22,6 +22,9 @@ type State struct {
 	RetiredVersion uint64 `json:"retired_version,omitempty"`
 	// Witness lets an only voter check its disk against this one.
 	Witness WitnessRecord `json:"witness,omitzero"`
+	// Claims has the latest known claim of each voter ID. DiskID is that of the claim under which Log has served.
+	Claims []VoterClaim `json:"claims,omitempty"`
+	DiskID uint64       `json:"disk_id,omitempty"`
 	// Log is nil on a node that is not a voter and has not recently been one.
 	Log *Log `json:"log,omitempty"`
 

@@ -1,0 +1,81 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
+)
+
+// startSecondMachine starts a daemon with the number of original on a new host, whose disk holds stored.
+func (s *simulator) startSecondMachine(original *simHost, stored *store.State) *simProcess {
+	host := &simHost{node: original.node, address: fmt.Sprint("host-", len(s.hosts)+1), clockRate: 1}
+	s.hosts = append(s.hosts, host)
+	s.writeDisk(host, stored)
+	return s.startProcess(host)
+}
+
+func TestCloneNeitherEndsNorSucceedsItsOriginal(t *testing.T) {
+	for _, hasRebooted := range []bool{true, false} {
+		t.Run(fmt.Sprint("rebooted=", hasRebooted), func(t *testing.T) {
+			runSeeds(t, simOptions{nodeCount: 4, voterCount: 3, allowsSuccession: true}, func(s *simulator) {
+				original := s.getLastHost().process
+				config := &s.startSecondMachine(original.host, original.host.disk.state.Load()).machine.config
+				listOriginal := func() []uint64 { return []uint64{original.incarnation} }
+				if hasRebooted {
+					config.ListStoppedIncarnations = listOriginal
+				} else {
+					config.ListReplaceableIncarnations = listOriginal
+				}
+				s.pauseProcess(original.host, 2*time.Second)
+				if s.runFor(30 * time.Second); !s.isMember(original) || !s.hasLease(original) {
+					s.failf("the clone has replaced its original")
+				}
+			})
+		})
+	}
+}
+
+// The coordinator cannot tell this reboot from the start of a clone that takes over the IP address.
+func TestRebootProofCountsOnceTheLeaseHasExpired(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		for _, host := range s.hosts {
+			previous := host.process
+			s.failingAgents[host.node] = true
+			s.powerOff(host)
+			s.startProcess(host)
+			s.waitUntil(DefaultFailureTimeout+time.Second, "the release of the locks", func() bool { return previous.isReleased })
+			if s.hasLease(previous) {
+				s.failf("the locks of node %d were released before its lease had expired", host.node)
+			}
+			s.waitUntilHealthy(3 * time.Second)
+		}
+	})
+}
+
+// A second machine takes the number and the vote of a stopped voter. Then that voter returns, and a partition
+// gives each of the two one other voter. The invariants fail if both sides commit.
+func TestTwoMachinesDoNotVoteUnderOneID(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
+		original := s.hosts[0]
+		s.stopDaemon(original)
+		second := s.startSecondMachine(original, nil)
+		s.waitUntil(time.Minute, "the second machine's vote", func() bool { return second.machine.replica != nil })
+		s.runFor(time.Minute)
+		returned := s.startProcess(original)
+		s.runFor(s.drawDuration(2 * time.Second))
+		s.packets.getAction = func(from, to *simHost) filterAction {
+			if slices.Contains(s.hosts[:2], from) != slices.Contains(s.hosts[:2], to) {
+				return filterDrop
+			}
+			return filterAccept
+		}
+		s.runFor(time.Minute)
+		if returned.machine.member.hasCoordinator() && second.machine.member.hasCoordinator() {
+			s.failf("both sides of the partition have a coordinator")
+		}
+	})
+}
