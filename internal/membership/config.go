@@ -75,6 +75,8 @@ type Config struct {
 	ListSurvivingClients func() (pids []int32, incarnations []uint64)
 	// IsConnected reports whether the given incarnation of the node at address has an open connection to this one.
 	IsConnected func(address string, incarnation uint64) bool
+	// IsBlockedLocally reports whether this machine itself stops its packets to address.
+	IsBlockedLocally func(address string) bool
 	// IsIdle reports whether the node has applied the end of its lease, and no client holds a lock.
 	IsIdle func() bool
 	// GetWallTime returns the time that the epoch floor is computed from. The default is time.Now.
@@ -109,6 +111,9 @@ func (c Config) ApplyDefaults() Config {
 	}
 	if c.IsConnected == nil {
 		c.IsConnected = func(string, uint64) bool { return false }
+	}
+	if c.IsBlockedLocally == nil {
+		c.IsBlockedLocally = func(string) bool { return false }
 	}
 	if c.IsIdle == nil {
 		c.IsIdle = func() bool { return false }

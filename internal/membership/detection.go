@@ -55,6 +55,7 @@ func (m *Machine) newSnapshotReport() probeReport {
 func (m *Machine) sendProbes() {
 	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
 	for _, target := range targets {
+		m.probing.prober.SetBlockedLocally(target.ID, m.config.IsBlockedLocally(target.Address))
 		peer := replicated.Peer{Address: target.Address}
 		m.send(&Message{To: peer, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
 	}

@@ -30,6 +30,8 @@ const (
 // dial is one attempt to connect to a peer.
 type dial struct {
 	cancel context.CancelFunc
+	// segmentLength is the maximum segment size, or zero.
+	segmentLength int
 	// isDecided is set by whichever comes first: the dial's goroutine before the
 	// TLS handshake, or the loop, which thereby withdraws the dial.
 	isDecided atomic.Bool
@@ -40,6 +42,14 @@ func (p *peer) withdrawDial() {
 	if p.dial != nil && !p.dial.isDecided.Swap(true) {
 		p.dial.cancel()
 		p.dial = nil
+	}
+}
+
+// noteConnectionError gives the next dial small segments if err may come from a path that drops large packets.
+// That dial fails too after an outage, so the limit does not outlast one.
+func (p *peer) noteConnectionError(err error) {
+	if errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, context.DeadlineExceeded) {
+		p.segmentLength = safeSegmentLength
 	}
 }
 
@@ -103,8 +113,8 @@ func (m *Mesh) startDial(peer *peer) {
 		queue = m.repeatedDials
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &dial{cancel: cancel}
-	peer.dial = started
+	started := &dial{cancel: cancel, segmentLength: peer.segmentLength}
+	peer.dial, peer.segmentLength = started, 0
 	m.dials.Add(1)
 	queue.submitTask(ctx, func(ctx context.Context) {
 		defer m.dials.Done()
@@ -123,7 +133,7 @@ func (m *Mesh) dialMember(
 	transport := m.options.Transport
 	transport.usedBytes.Add(dialBytes)
 	defer transport.usedBytes.Add(-dialBytes)
-	socket, err := transport.connectSocket(ctx, address, timeout)
+	socket, err := transport.connectSocket(ctx, address, timeout, attempt.segmentLength)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +179,9 @@ func (m *Mesh) finishDial(peer *peer, finished *dial, detached *detachedConn, er
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) && m.options.ReportRefused != nil {
 		m.options.ReportRefused(peer.member)
+	}
+	if finished.isDecided.Load() {
+		peer.noteConnectionError(err)
 	}
 	if peer.failureCount == failureLogCount {
 		m.options.Logger.Warn("cannot connect to a member", "peer", peer.member.Node, "address", peer.member.Address,

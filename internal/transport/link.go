@@ -80,6 +80,7 @@ func (l *link) HandleWritable() { l.mesh.markReady(l.peer) }
 func (l *link) HandleClose(err error) {
 	l.mesh.options.Logger.Debug("lock connection closed", "peer", l.peer.member.Node, "error", err)
 	l.mesh.closeLink(l.peer)
+	l.peer.noteConnectionError(err)
 	if time.Since(l.startTime) >= minStableAge {
 		l.peer.failureCount = 0
 	}

@@ -80,6 +80,8 @@ type peer struct {
 	redialTimer *time.Timer
 	// failureCount counts failed dials and broken connections since the last stable one.
 	failureCount int
+	// segmentLength is the maximum segment size of the next dial, or zero.
+	segmentLength int
 	// connectingDeadline is zero until the first dial.
 	connectingDeadline time.Time
 	// hasFailed and hasConnected are never reset.

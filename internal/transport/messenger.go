@@ -235,7 +235,7 @@ func (m *Messenger) dialOutbox(box *outbox, delay time.Duration) {
 func (m *Messenger) dial(address string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, m.options.GetTimeouts().Dial)
 	defer cancel()
-	socket, err := m.options.Transport.connectSocket(ctx, address, connectTimeout)
+	socket, err := m.options.Transport.connectSocket(ctx, address, connectTimeout, safeSegmentLength)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,10 @@ const (
 	// connectTimeout ends an attempt before the kernel's SYN backoff grows, so
 	// that a healed network is noticed soon.
 	connectTimeout = 2 * time.Second
+
+	// safeSegmentLength is a maximum segment size whose packets fit the least MTU of IPv6, so that they pass a path
+	// that drops larger ones silently. Only lock connections use the interface's own, until one times out.
+	safeSegmentLength = 1200
 )
 
 // Options configures a Transport.
@@ -73,6 +77,11 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	// reachedPeers has the last two hosts that a dial has reached.
+	// blockTimes has, by address, when a dial was last blocked locally.
+	reachedPeers [2]atomic.Pointer[net.TCPAddr]
+	blockTimes   sync.Map
 
 	logMutex        sync.Mutex
 	lastRefusalTime time.Time
@@ -126,23 +135,33 @@ func (t *Transport) Close() {
 // Dial connects to channel of the node at address. The error wraps
 // syscall.ECONNREFUSED if nothing listens there.
 func (t *Transport) Dial(ctx context.Context, address string, channel Channel) (*Conn, error) {
-	socket, err := t.connectSocket(ctx, address, connectTimeout)
+	socket, err := t.connectSocket(ctx, address, connectTimeout, safeSegmentLength)
 	if err != nil {
 		return nil, err
 	}
 	return t.runClientHandshake(ctx, socket, channel, nil)
 }
 
-func (t *Transport) connectSocket(ctx context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
+// connectSocket limits the segments of both directions to segmentLength, unless that is zero.
+func (t *Transport) connectSocket(
+	ctx context.Context, address string, timeout time.Duration, segmentLength int,
+) (*net.TCPConn, error) {
 	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
 	if t.sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: t.sourceIP}
-		dialer.Control = func(_, _ string, conn syscall.RawConn) error {
-			// Without it, bind would reserve a port for every destination at once.
-			return setSocketOption(conn, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	}
+	dialer.Control = func(_, _ string, conn syscall.RawConn) error {
+		if segmentLength != 0 {
+			_ = setSocketOption(conn, unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentLength) // Most paths work without it.
 		}
+		if t.sourceIP == nil {
+			return nil
+		}
+		// Without it, bind would reserve a port for every destination at once.
+		return setSocketOption(conn, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", cmp.Or(t.options.AddressOverrides[address], address))
+	t.recordDial(address, socket, err)
 	tcpSocket, _ := socket.(*net.TCPConn)
 	return tcpSocket, err
 }

@@ -3,6 +3,8 @@ package faultmatrix
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -183,7 +185,7 @@ func newDiskFault(name string, diskFault faultydisk.Fault) fault {
 	}}
 }
 
-// acknowledgeFenceAfterRestart restarts a daemon while the fence agent fails. Its stopped client
+// acknowledgeFenceAfterRestart restarts a daemon while the fence agent fails. The loss of its client registry
 // keeps it from joining. The operator then powers the machine off and at once runs `fence ack`.
 func acknowledgeFenceAfterRestart(ctx context.Context, tr *trial) error {
 	const operatorDelay = 10 * time.Second
@@ -193,6 +195,11 @@ func acknowledgeFenceAfterRestart(ctx context.Context, tr *trial) error {
 	m.mutex.Lock()
 	m.client.sendSignal(syscall.SIGSTOP)
 	m.mutex.Unlock()
+	for _, path := range []string{filepath.Join(m.directory, "data", "clients"), m.getSocketPath() + ".clients"} {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
 	m.getDaemon().kill()
 	time.Sleep(operatorDelay)
 	tr.killMachine(m.number)

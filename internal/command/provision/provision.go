@@ -67,13 +67,13 @@ func Create(directory string, nodeSpecifiers []string, options Options) ([]Node,
 	if err := checkClusterShape(voterCount, options.GroupDigits); err != nil {
 		return nil, err
 	}
-	nodes, err := planNodes(directory, nodeSpecifiers, options.Template, nil)
+	nodes, err := planNodes(directory, nodeSpecifiers, options.Template, nil, 0)
 	if err != nil {
 		return nil, err
 	}
 
 	template := *options.Template
-	template.Seeds = nil
+	template.Node, template.Seeds = uint32(len(nodes)), nil
 	for _, node := range nodes[:min(len(nodes), maxSeedCount)] {
 		template.Seeds = append(template.Seeds, node.Config.Address)
 	}
@@ -130,8 +130,15 @@ func Add(directory string, nodeSpecifiers []string) ([]Node, error) {
 		}
 		existing = append(existing, settings)
 	}
-	nodes, err := planNodes(directory, nodeSpecifiers, template, existing)
+	lastNumber, err := findLastNumber(template, existing)
 	if err != nil {
+		return nil, err
+	}
+	nodes, err := planNodes(directory, nodeSpecifiers, template, existing, lastNumber)
+	if err != nil {
+		return nil, err
+	}
+	if err := recordLastNumber(filepath.Join(directory, TemplateFileName), lastNumber+uint32(len(nodes))); err != nil {
 		return nil, err
 	}
 	return nodes, writeNodes(nodes, key, membership.BootstrapConfig{})
@@ -149,14 +156,10 @@ func checkClusterShape(voterCount, groupDigits int) error {
 
 // planNodes numbers and checks the new nodes, and writes nothing.
 func planNodes(
-	directory string, specifiers []string, template *config.Config, existing []*config.Config,
+	directory string, specifiers []string, template *config.Config, existing []*config.Config, lastNumber uint32,
 ) (nodes []Node, err error) {
 	if len(specifiers) == 0 {
 		return nil, errors.New("no node is given: expected [NAME=]HOST[:PORT] for each")
-	}
-	var lastNumber uint32
-	for _, settings := range existing {
-		lastNumber = max(lastNumber, settings.Node)
 	}
 	for _, specifier := range specifiers {
 		lastNumber++

@@ -141,3 +141,24 @@ func TestClusterStartsFromItsFilesAndAfterRecover(t *testing.T) {
 		t.Errorf("epoch %d is below %d", epoch, options.MinEpoch)
 	}
 }
+
+func TestAddReusesNoNumberWithoutTheNodesDirectories(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	nodes, err := Create(directory, []string{"a", "b", "c", "d"}, Options{Template: newTemplate()})
+	checkError(t, err)
+	for _, expected := range []uint32{5, 6} {
+		for _, node := range nodes {
+			checkError(t, os.RemoveAll(node.Directory))
+		}
+		nodes, err = Add(directory, []string{fmt.Sprint("added", expected)})
+		checkError(t, err)
+		if actual := loadConfig(t, nodes[0]).Node; actual != expected {
+			t.Fatalf("node number = %d, expected %d", actual, expected)
+		}
+	}
+	// The template of an earlier release has no number.
+	checkError(t, newTemplate().WriteTemplate(filepath.Join(directory, TemplateFileName)))
+	if _, err := Add(directory, []string{"last"}); err == nil || !strings.Contains(err.Error(), "set `node` in") {
+		t.Errorf("Add = %v, expected an error that asks for the highest number", err)
+	}
+}

@@ -28,6 +28,8 @@ type testCluster struct {
 	isRecovering bool
 	// stalledNode says in its renewals that its event loop is behind.
 	stalledNode uint32
+	// firewallNode knows that it cuts its links itself.
+	firewallNode uint32
 
 	deathTimes    map[uint32]time.Duration
 	handoverCount int
@@ -73,6 +75,7 @@ func (c *testCluster) isConnected(first, second uint32) bool {
 func (c *testCluster) runNode(node uint32) {
 	targets, _ := c.probers[node].TakeDueTargets(c.now)
 	for _, target := range targets {
+		c.probers[node].SetBlockedLocally(target.ID, node == c.firewallNode && !c.isConnected(node, uint32(target.ID)))
 		if c.isConnected(node, uint32(target.ID)) && uint32(target.ID) != c.stalledNode {
 			c.probers[node].RecordAnswer(c.now, target.ID)
 		} else if c.isRefusing {
@@ -194,6 +197,10 @@ var ruleTests = []struct {
 		c.cutLinks(2, 9)
 		c.unreachable = map[uint32][]view.MemberID{9: {2}}
 	}, []uint32{9}, 4.5, 6, 0},
+	{"local firewall shows the faulty end", 5, func(c *testCluster) {
+		c.cutLinks(2, 9)
+		c.unreachable, c.firewallNode = map[uint32][]view.MemberID{9: {2}}, 2
+	}, []uint32{2}, 4.5, 6, 0},
 	{"unused link shows the faulty end", 5, func(c *testCluster) {
 		c.cutLinks(2, 8, 9)
 		c.unreachable = map[uint32][]view.MemberID{9: {2}}

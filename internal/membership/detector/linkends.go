@@ -119,6 +119,9 @@ func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHand
 func (d *Detector) computeFailureScore(end, other linkEnd) (total int) {
 	scores, link := map[view.MemberID]int{}, d.links[sortEnds(end.ID, other.ID)]
 	total = min(link.MissCounts[slices.Index(link.Ends[:], end.ID)], 1) * maxPeerScore / 2
+	if result := d.reports[end.Node].results[other.ID]; result != nil && result.IsBlockedLocally {
+		total += maxPeerScore
+	}
 	for id, result := range d.reports[end.Node].results {
 		control := d.reports[other.Node].results[id]
 		if control == nil || d.byID[id] == nil || !d.isSteady(id) && !result.isReached() && !control.isReached() {

@@ -36,6 +36,8 @@ type Result struct {
 	SlowRounds uint16 `json:"slow,omitempty"`
 	// IsRefused is set if the target's address refused a connection in this round or the last.
 	IsRefused bool `json:"refused,omitempty"`
+	// IsBlockedLocally is set if the prober's own machine stops its packets to the target.
+	IsBlockedLocally bool `json:"blocked_locally,omitempty"`
 }
 
 func (r *Result) addRound(missedBit, slowBit uint16) {
@@ -168,6 +170,11 @@ func (p *Prober) RecordRefusal(address string, dialTime time.Duration) (isNew bo
 		}
 	}
 	return isNew
+}
+
+// SetBlockedLocally sets Result.IsBlockedLocally for the present target with the given id.
+func (p *Prober) SetBlockedLocally(id view.MemberID, isBlocked bool) {
+	p.byID[id].result.IsBlockedLocally = isBlocked
 }
 
 // ListResults returns one result for each target.

@@ -1,9 +1,12 @@
 package fence
 
 import (
+	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -12,6 +15,8 @@ const (
 	// minEmbeddedSecretLength is the length from which a secret is also redacted inside a longer word.
 	// A shorter one occurs there by chance, and the rest of the word would reveal it.
 	minEmbeddedSecretLength = 8
+	// secretScriptTimeout bounds a script that is run to learn which secret to redact.
+	secretScriptTimeout = 2 * time.Second
 )
 
 var (
@@ -20,6 +25,8 @@ var (
 		`privlvl|type|user|username|.*[_-](file|path|timeout|wait))$`)
 	// logPrefixPattern matches the two formats in which the ClusterLabs library logs each message.
 	logPrefixPattern = regexp.MustCompile(`^([A-Z]+:root:|[\d-]{10} [\d:,]+ [A-Z]+: )`)
+	// errorLinePattern matches the first line of each error that the library logs.
+	errorLinePattern = regexp.MustCompile(`(?m)^(ERROR:root:|[\d-]{10} [\d:,]+ ERROR: ).*$`)
 	// boilerplatePattern matches the lines that name no cause, such as warnings about the keys for custom agents.
 	boilerplatePattern = regexp.MustCompile(`^$|^Please use '-h'|Ignoring unknown option '(node|incarnation)=|` +
 		`: DeprecationWarning: |^  (from \S+ )?import `)
@@ -45,13 +52,51 @@ func (d Device) isSecret(key, value string) bool {
 	return value != "" && !isReservationKey
 }
 
-// redactSecrets removes from output every parameter value that is not known to
-// be public. Agents in verbose mode print their parameters.
-func (d Device) redactSecrets(output string) string {
+// sanitizeOutput returns the part of an agent's output that an error may quote.
+func (d Device) sanitizeOutput(ctx context.Context, output string, target Target) string {
+	// A verbose agent logs its commands and its sessions with the device, which have secrets in any encoding.
+	if slices.ContainsFunc(strings.Split(output, "\n"), isDebugLine) {
+		output = strings.Join(errorLinePattern.FindAllString(output, -1), "\n")
+	}
+	var scriptSecrets []string
+	for key, value := range d.Parameters {
+		if output != "" && strings.HasSuffix(key, "script") && secretKeyPattern.MatchString(key) {
+			arguments := []string{shellPath, "-c", "exec 2>/dev/null; " + trimValue(value) + "\nexit 0"}
+			printed, err := runProgram(context.WithoutCancel(ctx), arguments, "", target, secretScriptTimeout)
+			if err != nil {
+				return fmt.Sprintf("[withheld, because %s has failed: %v]", key, err)
+			}
+			scriptSecrets = append(scriptSecrets, strings.Split(printed, "\n")...)
+		}
+	}
+	return d.redactSecrets(condenseOutput(output), scriptSecrets...)
+}
+
+func isDebugLine(line string) bool {
+	prefix := logPrefixPattern.FindString(line)
+	return strings.Contains(prefix, "DEBUG") || strings.Contains(prefix, "INFO")
+}
+
+// listQuotedForms returns secret as it is, and as a shell or Python prints it between quotes.
+func listQuotedForms(secret string) []string {
+	escaped := strings.ReplaceAll(secret, `\`, `\\`)
+	return []string{
+		secret, strings.ReplaceAll(secret, `'`, `'"'"'`), strings.ReplaceAll(secret, `'`, `'\''`),
+		escaped, strings.ReplaceAll(escaped, `'`, `\'`), strings.ReplaceAll(escaped, `"`, `\"`),
+	}
+}
+
+// redactSecrets removes scriptSecrets from output, and every parameter value that is not known to be public.
+func (d Device) redactSecrets(output string, scriptSecrets ...string) string {
 	var secrets []string
+	for _, secret := range scriptSecrets {
+		if secret = strings.TrimSpace(secret); secret != "" {
+			secrets = append(secrets, listQuotedForms(secret)...)
+		}
+	}
 	for key, value := range d.Parameters {
 		if value = trimValue(value); d.isSecret(key, value) {
-			secrets = append(secrets, value)
+			secrets = append(secrets, listQuotedForms(value)...)
 		}
 	}
 	// A secret that contains another one must match first.

@@ -131,7 +131,7 @@ func (d Device) runAction(ctx context.Context, action string, target Target) (ou
 	arguments := append([]string{d.Agent}, d.Arguments...)
 	output, err = runProgram(ctx, arguments, d.formatInput(action, target), target, d.getTimeout())
 	if err != nil {
-		return output, fmt.Errorf("%w%s", err, quoteOutput(d.redactSecrets(condenseOutput(output))))
+		return output, fmt.Errorf("%w%s", err, quoteOutput(d.sanitizeOutput(ctx, output, target)))
 	}
 	return output, nil
 }
