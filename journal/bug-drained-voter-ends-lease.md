@@ -6,9 +6,10 @@
 
 **Cause.** A drained node ended its lease before it asked to leave. The last voter has nobody to take its vote, so it stayed a member that owned shards and served nothing.
 
-**Fix.** A drained voter keeps its lease until it has lost its vote, the remaining voters suffice, or all other members are drained voters (`daemon/drain_voter.go`).
+**Fix.** A drained voter keeps its lease until the coordinator has taken its vote, or all other members are drained voters (`daemon/drain_voter.go`).
+A first version predicted the coordinator's decision, which a model-made test showed to be wrong beside a stopping voter and for simultaneous drains.
 SIGINT ends that wait, and the node then keeps its vote.
 
-**Cost.** In a drain of all nodes, the voters leave after the last job.
+**Cost.** In a drain of all nodes, the voters leave after the last job. A coordinator of the previous release takes a vote only if another node can replace it.
 
-**Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`.
+**Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`, `TestDrainBesideAStoppingVoterCanBeCanceled`.

@@ -8,5 +8,6 @@
 
 **Fix.** After failing for `failure_timeout`, the daemon ends the replay and refuses new requests until it succeeds. Releases and a further restart
 work.
+`status` shows it as suspended, and `serve --check` fails for a missing disk.
 
-**Tests.** `TestSuccessorThatCannotUnfenceReleasesAndRestarts`.
+**Tests.** `TestSuccessorThatCannotUnfenceReleasesAndRestarts`, `TestCheckDisksNamesAMissingOne`.

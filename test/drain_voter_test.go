@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,6 +43,21 @@ func TestDrainOfANeededVoterCanBeCanceled(t *testing.T) {
 	drained := startCall(func() error { return operator.Drain(c.newContext()) })
 	c.waitUntil("the node drains", func() bool { return c.getNodeStatus(2).State == loftlock.NodeDraining })
 	time.Sleep(2 * observationTime)
+	c.require(operator.CancelDrain(c.newContext()))
+	requireErrorIs(t, receive(t, drained), loftlock.ErrUnavailable)
+	c.lock(2, newResource("/after"), loftlock.EX)
+}
+
+func TestDrainBesideAStoppingVoterCanBeCanceled(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeSettings: map[int]map[string]any{3: {"drain_timeout": "1m"}}})
+	lock := c.lock(3, newResource("/job"), loftlock.EX)
+	c.require(syscall.Kill(c.GetPID(3), syscall.SIGINT))
+	c.waitForStatusText(2, "stopped: [3]")
+	operator := c.dial(2)
+	drained := startCall(func() error { return operator.Drain(c.newContext()) })
+	time.Sleep(2 * observationTime)
+	c.unlock(lock)
+	c.require(c.WaitForExit(c.newContext(), 3))
 	c.require(operator.CancelDrain(c.newContext()))
 	requireErrorIs(t, receive(t, drained), loftlock.ErrUnavailable)
 	c.lock(2, newResource("/after"), loftlock.EX)

@@ -1,9 +1,11 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -255,4 +257,38 @@ func TestSuccessorRegistersItsStorageKey(t *testing.T) {
 			c.requireRetained(lock, target, 1)
 		})
 	}
+}
+
+func TestDeviceThatReportsASuccessorAsOffFencesNothing(t *testing.T) {
+	agent, target := writeScript(t, strings.Replace(powerAgentScript, "*) exit 1", "*) exit 0", 1)), newResource("/held")
+	c := startClusterWithAgent(t, agent)
+	c.lock(4, target, loftlock.EX)
+	next := c.enqueue(1, target, loftlock.EX)
+	c.require(errors.Join(os.WriteFile(agent+".status", []byte("exit 2\n"), 0o600), c.KillNode(4), c.StartNode(4)))
+	c.waitUntil("the node drains", func() bool {
+		status, err := c.GetNodeStatus(c.newContext(), 4)
+		return err == nil && status.State == loftlock.NodeDraining
+	})
+	cancelError := c.dial(4).CancelDrain(c.newContext())
+	time.Sleep(observationTime)
+	c.require(c.KillNode(4))
+	c.waitUntil("the fence has run", func() bool { return len(next.result) > 0 || slices.ContainsFunc(c.getStatus(1).Fences, hasFailed) })
+	next.requireWaiting(0)
+	requireErrorIs(t, cancelError, loftlock.ErrUnavailable)
+	c.require(c.dial(1).AcknowledgeFence(c.newContext(), 4))
+	next.waitForGrant()
+}
+
+func TestRestartDoesNotCompleteAnOperatorsFence(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	c.require(c.SetFenceFault(4, localcluster.FenceFails))
+	operator := c.dial(1)
+	fenced := startCall(func() error { return operator.FenceNode(c.newContext(), 4, "") })
+	c.require(errors.Join(c.WaitForExit(c.newContext(), 4), c.StartNode(4)))
+	if time.Sleep(3 * observationTime); len(fenced) > 0 {
+		t.Fatalf("FenceNode returned %v although the device fails", <-fenced)
+	}
+	c.require(c.SetFenceFault(4, localcluster.FenceWorks))
+	c.require(receive(t, fenced))
+	c.waitUntilMembers(1, 2, 3, 4)
 }

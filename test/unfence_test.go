@@ -118,6 +118,8 @@ func TestSuccessorThatCannotUnfenceReleasesAndRestarts(t *testing.T) {
 	c.require(os.WriteFile(agent+".broken", nil, 0o600))
 	c.require(errors.Join(c.TerminateNode(4), c.StartNode(4)))
 	c.unlock(released)
+	c.waitForStatusText(1, "1 suspended")
+	c.waitForStatusText(1, "cannot be unfenced")
 	for _, caller := range []*loftlock.Client{client, c.dial(4)} {
 		_, err = caller.Lock(c.newContext(), newResource("/new"), loftlock.EX)
 		requireErrorIs(t, err, loftlock.ErrUnavailable)

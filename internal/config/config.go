@@ -4,6 +4,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -196,7 +197,11 @@ func parseConfig(content string) (*Config, error) {
 	}
 	config := Default()
 	metadata, err := toml.Decode(content, config)
-	if err != nil {
+	if syntax, isSyntax := errors.AsType[toml.ParseError](err); isSyntax && strings.HasPrefix(strings.ToLower(syntax.LastKey), "fence.device") {
+		// The parser's message quotes the text, which may be a password.
+		return nil, fmt.Errorf("line %d, column %d (last key %q): invalid TOML, such as a string without quotes or a repeated key",
+			syntax.Position.Line, syntax.Position.Col, syntax.LastKey)
+	} else if err != nil {
 		return nil, err
 	}
 	if unknown := metadata.Undecoded(); len(unknown) > 0 {

@@ -157,3 +157,10 @@ func TestKeyFile(t *testing.T) {
 		t.Errorf("ReadKey of a public file = %v", err)
 	}
 }
+
+func TestSyntaxErrorQuotesNoPassword(t *testing.T) {
+	_, err := loadText(t, t.TempDir(), nodeKeys+"[[fence.device]]\nparameters = { password = SECRET }\n")
+	if err == nil || strings.Contains(err.Error(), "SECRET") || !strings.Contains(err.Error(), "line 4") {
+		t.Fatalf("error = %v, expected the line without its value", err)
+	}
+}

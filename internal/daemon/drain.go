@@ -102,6 +102,8 @@ func (d *Daemon) handleDrainRequest(call adminCall, action string) {
 		call.fail(wire.StatusInvalid, errors.New("the node is not draining"))
 	case drain.releaseDeadline != 0:
 		call.fail(wire.StatusUnavailable, errStopping)
+	case drain.failure != nil:
+		call.fail(wire.StatusUnavailable, fmt.Errorf("the node must leave: %w", drain.failure))
 	case drain.isLeaving:
 		call.fail(wire.StatusUnavailable, errors.New("the node has ended its lease and is leaving"))
 	default:
@@ -112,10 +114,10 @@ func (d *Daemon) handleDrainRequest(call adminCall, action string) {
 // finishCancellation resumes the service, unless Shutdown was called meanwhile.
 func (d *Daemon) finishCancellation() {
 	canceled := d.drain
-	d.drain = drainState{releaseDeadline: canceled.releaseDeadline}
+	d.drain = drainState{releaseDeadline: canceled.releaseDeadline, failure: canceled.failure}
 	d.directMounts()
 	var err error
-	if canceled.releaseDeadline != 0 {
+	if canceled.releaseDeadline != 0 || canceled.failure != nil {
 		err = errStopping
 		d.startDrain()
 	}
@@ -190,11 +192,12 @@ func (d *Daemon) waitUntilDrained(keepsVote bool) error {
 		if failure != nil || drain.isLeaving {
 			return failure
 		}
-		if mayLeave = keepsVote || drain.awaitsVote && d.canGiveUpVote(); mayLeave || !drain.awaitsVote {
+		if mayLeave = keepsVote || drain.awaitsVote && !d.runner.GetLocalStatus().IsVoter; mayLeave || !drain.awaitsVote {
 			time.Sleep(drainPollInterval)
-		} else if keepsVote = drain.releaseDeadline != 0; keepsVote {
+		} else if keepsVote = drain.releaseDeadline != 0 || d.isClusterDrained(); keepsVote {
 			d.runner.Stop()
 		} else {
+			d.runner.OfferVote()
 			time.Sleep(votePollInterval)
 		}
 	}

@@ -56,7 +56,9 @@ type fencingState struct {
 	ownFenceCalls []adminCall
 }
 
-func (s *fencingState) mayHaveDirtyPages() bool { return s.hasPredecessor || len(s.replaceable) > 0 }
+func (s *fencingState) getBootHistory() fence.BootHistory {
+	return fence.BootHistory{MayHaveDirtyPages: s.hasPredecessor || len(s.replaceable) > 0, HasUnfenced: s.hasPredecessor}
+}
 
 // prepareFencing returns an error if the node could not be fenced or unfenced.
 func (d *Daemon) prepareFencing() (err error) {
@@ -80,7 +82,7 @@ func (d *Daemon) prepareFencing() (err error) {
 	if err := d.checkPredecessorStopped(); err != nil {
 		return fmt.Errorf("cannot unfence this node: %w", err)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.mayHaveDirtyPages())
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory())
 }
 
 func (d *Daemon) checkOwnPower() error {
@@ -91,6 +93,7 @@ func (d *Daemon) checkOwnPower() error {
 func (d *Daemon) checkPowerAfterStart() {
 	if err := d.checkOwnPower(); err != nil {
 		d.logger.Error("draining, because the node cannot be fenced", "error", err)
+		d.runner.DisableFence()
 		d.post(func() {
 			d.drain.failure = err
 			d.startDrain()
@@ -219,9 +222,9 @@ func (d *Daemon) unfenceAsMember(isSuccessor bool) error {
 		return err
 	}
 	if isSuccessor {
-		return fence.RestoreAccess(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.waitForRenewal)
+		return fence.RestoreAccess(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory(), d.waitForRenewal)
 	}
-	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.mayHaveDirtyPages())
+	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory())
 }
 
 func (d *Daemon) writeFenceMetrics(w metricWriter) {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -57,7 +58,7 @@ func (d *Daemon) requireOwnFence(reason string) {
 func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
 	if request.Node != d.config.Node {
 		call.client.hasRequestedFence = true
-		cause := fmt.Sprintf("an operator on node %d has requested its fence", d.config.Node)
+		cause := fmt.Sprintf("%s%d has requested its fence", membership.OperatorCausePrefix, d.config.Node)
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			incarnation, err := d.runner.FenceNode(ctx, request.Node, appendFenceReason(cause, request.Reason))
 			return wire.FenceTarget{Incarnation: incarnation}, err

@@ -43,6 +43,9 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err != nil {
 		return err
 	}
+	if err := prepared.CheckDisks(); err != nil {
+		return err
+	}
 	if err := fence.CheckOwnPower(ctx, prepared, settings.GetFenceTarget(), logger); err != nil {
 		return err
 	}

@@ -41,6 +41,9 @@ func (d *Daemon) GetNodeStatus() (wire.NodeStatus, error) {
 	}
 	err := d.runInline(func() {
 		status.State = d.getState()
+		if failure := cmp.Or(d.fencing.refusal, d.drain.failure); failure != nil {
+			status.Error = failure.Error()
+		}
 		status.Process.DrainWaits, status.Process.Mounts = d.describeDrainWaits(), d.listMounts()
 		status.Process.ReplayPIDs = d.listAwaitedPIDs()
 		status.Process.ClientCount, status.Process.PeerCount = len(d.clients), d.mesh.CountLinks()
@@ -61,7 +64,7 @@ func (d *Daemon) getState() string {
 		return wire.NodeReplaying
 	case d.drain.isDraining:
 		return wire.NodeDraining
-	case d.leaseDeadline <= d.now:
+	case d.leaseDeadline <= d.now || d.fencing.refusal != nil:
 		return wire.NodeSuspended
 	}
 	return wire.NodeActive

@@ -220,7 +220,7 @@ func (c *coordinator) handleRenewal(message *Message) {
 		return
 	}
 	needsEpoch := r.Report.NeedsEpoch && r.Report.Epoch == current.Epoch
-	if s.renewal == nil || needsEpoch || r.IsLeaving || r.IsDraining != member.Draining {
+	if s.renewal == nil || needsEpoch || r.IsLeaving || r.OffersVote || r.HasFalseFence || r.IsDraining != member.Draining {
 		c.planSoon(c.now + c.timing.retry)
 	}
 	if r.ReleasesPredecessor && member.HasPredecessor() || r.IsEstablished && member.QuickRestartCount > 0 {

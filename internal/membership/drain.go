@@ -8,8 +8,16 @@ func (m *Machine) Drain() {
 
 // CancelDrain undoes Drain. It has no effect after Leave.
 func (m *Machine) CancelDrain() {
-	m.member.isDraining = m.member.isLeaving
+	m.member.isDraining, m.member.offersVote = m.member.isLeaving, false
 	m.member.sendNow()
+}
+
+// OfferVote asks the coordinator to remove this drained member from the voters, even without a replacement.
+func (m *Machine) OfferVote() {
+	if !m.member.offersVote {
+		m.member.offersVote = true
+		m.member.sendNow()
+	}
 }
 
 // Leave ends the lease and asks for removal without a fence. The node must hold no lock.

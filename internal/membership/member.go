@@ -32,6 +32,9 @@ type member struct {
 	// The service lease ends at serviceDeadline. It is renewed without a gap until activityDeadline.
 	serviceDeadline, activityDeadline time.Duration
 
+	offersVote, hasFalseFence bool
+	// minLeaseDeadline is the deadline that RenewLease asks for.
+	minLeaseDeadline                         time.Duration
 	isDraining, isLeaving                    bool
 	isSuccessionRefused, releasesPredecessor bool
 	// isDuplicate is set once an incarnation that the data directory lists as an earlier one has run beside this one.
@@ -150,13 +153,14 @@ func (m *member) newRenewal(stallDuration time.Duration) *renewal {
 	report.Epoch = cmp.Or(report.Epoch, m.state.Epoch) // A node without an engine has nothing to recover.
 	report.Unreachable = report.Unreachable[:min(len(report.Unreachable), maxUnreachableCount)]
 	return &renewal{
-		ID: m.id, SendTime: m.now, LeaseLeft: max(0, m.leaseDeadline-m.now),
+		ID: m.id, SendTime: m.now, LeaseLeft: m.getReportedLease(),
 		Term: m.targetTerm, Version: m.state.Version, Report: report, CapBytes: m.config.CapBytes,
 		IsDraining: m.isDraining, IsLeaving: m.isLeaving, ReleasesPredecessor: m.releasesPredecessor,
 		KeepsVote: m.shutdown.keepsVote, IsIdle: m.isIdle(), HasLostVote: m.hasLostVote,
 		IsStalled: stallDuration > m.timing.renewal, HasDiskFault: m.getDiskFault() != nil,
-		HasUnsavedState:    !m.disk.isClean() && m.getDiskFault() == nil,
-		PauseDuration:      m.pauseDuration,
+		HasUnsavedState: !m.disk.isClean() && m.getDiskFault() == nil,
+		PauseDuration:   m.pauseDuration,
+		OffersVote:      m.offersVote, HasFalseFence: m.hasFalseFence,
 		IsEstablished:      m.now-m.joinedTime >= m.timing.heartbeat,
 		FencingNodes:       slices.Sorted(maps.Values(m.runningJobs)),
 		FencedIncarnations: m.fencedIncarnations,

@@ -188,6 +188,10 @@ type renewal struct {
 	PauseDuration time.Duration `json:"pause_duration,omitempty"`
 	// HasUnsavedState says that a working disk is still storing Version.
 	HasUnsavedState bool `json:"unsaved,omitempty"`
+	// OffersVote says that a drained voter waits only for the loss of its vote.
+	OffersVote bool `json:"offers_vote,omitempty"`
+	// HasFalseFence says that the member's devices would confirm a fence while it runs.
+	HasFalseFence bool `json:"false_fence,omitempty"`
 	// IsEstablished says that the member has run for a heartbeat interval since it joined.
 	IsEstablished bool `json:"established,omitempty"`
 	// FencingNodes lists the nodes against which the member still runs a program.

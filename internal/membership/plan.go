@@ -43,6 +43,7 @@ func (c *coordinator) proposeNextChange() {
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
+	c.planDisabledFences(d)
 	mayChangeView := !c.mustAwaitEpoch()
 	if !mayChangeView {
 		c.deferPredecessorTimeouts()

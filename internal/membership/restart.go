@@ -1,9 +1,48 @@
 package membership
 
-import "time"
+import (
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+)
 
 // RenewLease sends a renewal at once. The time that the node has for a restart counts from its last one.
-func (m *Machine) RenewLease() { m.member.sendNow() }
+func (m *Machine) RenewLease() {
+	m.member.minLeaseDeadline = m.now + m.timing.lease
+	m.member.sendNow()
+}
+
+// getReportedLease understates the remaining lease after RenewLease, because the coordinator renews a short one at once.
+func (m *member) getReportedLease() time.Duration {
+	remaining := max(0, m.leaseDeadline-m.now)
+	if m.leaseDeadline < m.minLeaseDeadline {
+		return min(remaining, m.timing.renewal)
+	}
+	return remaining
+}
+
+// DisableFence makes every fence of this incarnation fail, because its devices would confirm one while it runs.
+func (m *Machine) DisableFence() {
+	m.member.hasFalseFence = true
+	m.member.sendNow()
+}
+
+const failingAgent = "false"
+
+func (c *coordinator) planDisabledFences(d *draft) {
+	for index := range d.Members {
+		member := &d.Members[index]
+		if r := c.sessions[member.ID].renewal; r != nil && r.HasFalseFence && !isFenceDisabled(member.Fence) {
+			disabled := *member.Fence
+			disabled.Devices = []fence.Device{{Name: "disabled", Agent: failingAgent}}
+			member.Fence = &disabled
+		}
+	}
+}
+
+func isFenceDisabled(config *fence.Config) bool {
+	return len(config.Devices) == 1 && config.Devices[0].Agent == failingAgent
+}
 
 // IsReplaceable reports whether this incarnation could have a successor, in the latest state that it knows.
 func (m *Machine) IsReplaceable() bool {

@@ -3,6 +3,7 @@ package membership
 import (
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -112,7 +113,13 @@ func (c *coordinator) examinePredecessor(member *replicated.Record, join *pendin
 	}
 }
 
+// OperatorCausePrefix starts the cause of a fence that tests the member's devices, and so takes no restart proof.
+const OperatorCausePrefix = "an operator on node "
+
 func hasRestartProof(member *replicated.Record, join *pendingJoin) bool {
+	if strings.HasPrefix(member.Cause, OperatorCausePrefix) && len(member.Fence.Devices) > 0 {
+		return false
+	}
 	return slices.Contains(join.Join.Stopped, member.Incarnation) &&
 		(!member.HasPredecessor() || slices.Contains(join.Join.Stopped, member.Predecessor.Incarnation))
 }

@@ -123,11 +123,17 @@ func (c *coordinator) planVoters(d *draft) {
 // mustShrinkFor reports whether the draining voter v, which has no replacement,
 // has waited long enough for the other members to leave together with it.
 func (c *coordinator) mustShrinkFor(d *draft, v replicated.Voter) bool {
+	s := c.sessions[d.FindNode(v.Node).ID]
+	if s.renewal != nil && s.renewal.OffersVote && slices.ContainsFunc(d.Voters, func(other replicated.Voter) bool {
+		member := d.FindNode(other.Node)
+		return member != nil && !member.Draining
+	}) {
+		return true
+	}
 	delay := c.config.FailureTimeout / 2
 	if slices.ContainsFunc(d.Members, func(member replicated.Record) bool { return !member.Draining }) {
 		delay = c.timing.heartbeat
 	}
-	s := c.sessions[d.FindNode(v.Node).ID]
 	if s.isLeaving() && c.now < s.leaveTime+delay {
 		c.planSoon(s.leaveTime + delay)
 		return false

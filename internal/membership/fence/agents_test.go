@@ -154,7 +154,7 @@ func TestCustomAgentRunsOnlyToFence(t *testing.T) {
 	config := requirePrepared(t, Device{Agent: agent})
 	err := errors.Join(
 		CheckOwnPower(t.Context(), config, testTarget, slog.Default()),
-		Unfence(t.Context(), config, testTarget, true),
+		Unfence(t.Context(), config, testTarget, BootHistory{MayHaveDirtyPages: true}),
 		config.Devices[0].CheckStatus(t.Context(), testTarget))
 	if _, statError := os.Stat(filepath.Join(filepath.Dir(agent), "fenced")); err != nil || statError == nil {
 		t.Errorf("error = %v and the agent has run = %v, expected neither", err, statError == nil)

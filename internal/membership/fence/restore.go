@@ -13,13 +13,13 @@ const confirmationInterval = 200 * time.Millisecond
 
 var errMayBeFenced = errors.New("the coordinator has not renewed the lease, so the node may have been fenced")
 
-// RestoreAccess is Unfence for a machine whose processes hold locks. It skips a device that reports access.
+// RestoreAccess is Unfence for a machine whose processes hold locks.
 //
 // It must not undo a fence. isMember reports true only if the node had not been declared dead at the time of its call, and
 // reports false well before that can happen. It must hold before, during and after each action, which is otherwise killed and undone.
-func RestoreAccess(ctx context.Context, config Config, target Target, isMember func() bool) error {
+func RestoreAccess(ctx context.Context, config Config, target Target, history BootHistory, isMember func() bool) error {
 	for _, device := range config.listStorageDevices() {
-		if device.hasAccess(ctx, target) {
+		if history.HasUnfenced && device.hasAccess(ctx, target) {
 			continue
 		}
 		if !isMember() {
@@ -42,7 +42,7 @@ func (d Device) unfenceAsMember(ctx context.Context, target Target, isMember fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- Unfence(ctx, Config{Devices: []Device{d}}, target, false) }()
+	go func() { result <- Unfence(ctx, Config{Devices: []Device{d}}, target, BootHistory{}) }()
 	for {
 		select {
 		case err := <-result:
@@ -53,8 +53,7 @@ func (d Device) unfenceAsMember(ctx context.Context, target Target, isMember fun
 		case <-time.After(confirmationInterval):
 			if !isMember() {
 				cancel()
-				<-result
-				return errMayBeFenced
+				return errors.Join(errMayBeFenced, <-result)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func TestRestoreAccessUndoesNoFence(t *testing.T) {
 		config := Config{Devices: []Device{{Agent: agent, Timeout: time.Minute, Traits: Traits{NeedsUnfencing: true}}}}
 		ctx, stopDaemon := context.WithCancel(t.Context())
 		callCount := 0
-		err := RestoreAccess(ctx, config, Target{Node: 1}, func() bool {
+		err := RestoreAccess(ctx, config, Target{Node: 1}, BootHistory{HasUnfenced: true}, func() bool {
 			if log, _ := os.ReadFile(agent + ".log"); callCount > 0 && len(log) == 0 {
 				return true // The action is slow.
 			}
@@ -59,7 +59,7 @@ func TestRestoreAccessRegistersAnAddedDisk(t *testing.T) {
 	first, added := filepath.Join(t.TempDir(), "disk"), filepath.Join(t.TempDir(), "disk")
 	config := newReservingDevice(t, `echo 1 >"$disk"`, first, added)
 	err := errors.Join(os.WriteFile(first, []byte("1"), 0o600),
-		RestoreAccess(t.Context(), config, Target{Node: 1}, func() bool { return true }))
+		RestoreAccess(t.Context(), config, Target{Node: 1}, BootHistory{HasUnfenced: true}, func() bool { return true }))
 	if _, statError := os.Stat(added); err != nil || statError != nil {
 		t.Fatal("the added disk has no key:", err, statError)
 	}
@@ -70,8 +70,25 @@ func TestRestoreAccessEndsASlowActionWithTheMembership(t *testing.T) {
 	config := newReservingDevice(t, `echo 1 >"$disk"; sleep 100`, disk)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	err := RestoreAccess(ctx, config, Target{Node: 1}, func() bool { _, err := os.Stat(disk); return err != nil })
+	err := RestoreAccess(ctx, config, Target{Node: 1}, BootHistory{HasUnfenced: true}, func() bool { _, err := os.Stat(disk); return err != nil })
 	if key, _ := os.ReadFile(disk); len(key) > 0 || ctx.Err() != nil || !errors.Is(err, errMayBeFenced) {
 		t.Fatalf("the disk has the key %q after error %v, with context error %v", key, err, ctx.Err())
 	}
+}
+
+func TestFirstUnfencingOfABootRunsTheAgent(t *testing.T) {
+	agent := writeScript(t, `if grep -qx action=on; then echo >>"$0.log"; fi`)
+	t.Setenv("PATH", filepath.Dir(agent)+":"+os.Getenv("PATH"))
+	config := Config{Devices: []Device{{Agent: agent, Timeout: time.Minute, Traits: Traits{NeedsUnfencing: true, StatusAction: actionStatus}}}}
+	history := BootHistory{MayHaveDirtyPages: true}
+	err := errors.Join(os.Symlink("/bin/true", filepath.Join(filepath.Dir(agent), "sync")),
+		Unfence(t.Context(), config, Target{Node: 1}, history),
+		RestoreAccess(t.Context(), config, Target{Node: 1}, history, func() bool { return true }))
+	if log, _ := os.ReadFile(agent + ".log"); err != nil || len(log) != 2 {
+		t.Fatalf("the action ran %d times with error %v, expected 2", len(log), err)
+	}
+}
+
+func TestCheckDisksNamesAMissingOne(t *testing.T) {
+	checkErrorText(t, newReservingDevice(t, "true", "/dev/null", "/dev/missing").CheckDisks(), "/dev/missing")
 }

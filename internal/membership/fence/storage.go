@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -38,17 +39,33 @@ func (c Config) listStorageDevices() (devices []Device) {
 	return devices
 }
 
+// BootHistory says what earlier daemons have done since the machine's boot.
+type BootHistory struct {
+	// MayHaveDirtyPages says that a client may have run. Its buffered writes are then flushed while a
+	// fence still rejects them, since they would overwrite those of the next holder.
+	MayHaveDirtyPages bool
+	// HasUnfenced says that the agents have stored the machine's own key in /run, which they need to fence others.
+	HasUnfenced bool
+}
+
+// CheckDisks returns an error if this machine lacks a disk of a storage agent.
+func (c Config) CheckDisks() error {
+	for _, device := range c.listStorageDevices() {
+		if _, err := os.Stat(device.Parameters["devices"]); err != nil && device.Traits.ReservationProgram != "" {
+			return fmt.Errorf("fence device %q: %w", device, err)
+		}
+	}
+	return nil
+}
+
 // Unfence gives this machine, which must be target, access to the storage of each storage agent.
 // The caller must know that no process here still acts on a lock of an earlier incarnation.
-//
-// mayHaveDirtyPages says that such a process has run since the boot. Its buffered writes are then
-// flushed while a fence still rejects them, since they would overwrite those of the next holder.
-func Unfence(ctx context.Context, config Config, target Target, mayHaveDirtyPages bool) error {
+func Unfence(ctx context.Context, config Config, target Target, history BootHistory) error {
 	for _, device := range config.listStorageDevices() {
-		if mayHaveDirtyPages {
-			if device.hasAccess(ctx, target) { // The action could undo a fence that follows the check.
-				continue
-			}
+		if history.HasUnfenced && device.hasAccess(ctx, target) { // The action could undo a fence that follows the check.
+			continue
+		}
+		if history.MayHaveDirtyPages {
 			if output, err := runProgram(ctx, []string{"sync"}, "", target, device.getTimeout()); err != nil {
 				return fmt.Errorf("sync before unfencing device %q: %w%s", device, err, quoteOutput(output))
 			}

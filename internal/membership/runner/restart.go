@@ -38,3 +38,9 @@ func (r *Runner) RepairStorage() error {
 	}
 	return nil
 }
+
+// DisableFence makes every fence of this incarnation fail.
+func (r *Runner) DisableFence() { r.step((*membership.Machine).DisableFence) }
+
+// OfferVote asks for the removal of this drained member from the voters.
+func (r *Runner) OfferVote() { r.step((*membership.Machine).OfferVote) }
