@@ -249,7 +249,7 @@ func (d *Daemon) dumpRanges(call adminCall, request *wire.AdminRequest) {
 }
 
 func (d *Daemon) startDumps() {
-	for d.runningDumpCount < maxRunningDumpCount && len(d.queuedDumps) > 0 {
+	for len(d.queuedDumps) > 0 && d.runningDumpCount < min(maxRunningDumpCount+d.engine.CountStalledDumps(), maxQueuedDumpCount) {
 		call, request := d.queuedDumps[0].call, d.queuedDumps[0].request
 		d.queuedDumps = slices.Delete(d.queuedDumps, 0, 1)
 		d.runningDumpCount++

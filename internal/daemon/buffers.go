@@ -1,5 +1,7 @@
 package daemon
 
+import "time"
+
 // This file bounds the memory that other processes can make the daemon hold outside
 // the engine, and charges it to the cap. journal/buffer-limit.md has the reasons.
 
@@ -51,7 +53,8 @@ type bufferAccount struct {
 	// chargedBytes is what the engine was last told.
 	chargedBytes int64
 	// checkedBytes is the lowest charge since the last check for an overflow.
-	checkedBytes int64
+	checkedBytes  int64
+	nextHeapCheck time.Duration
 }
 
 // clientCharges is the memory of requests and events that the daemon keeps for a client.
@@ -85,6 +88,9 @@ func (c *client) updateCharges() {
 // chargeBuffers tells the engine how much of the cap the daemon uses.
 func (d *Daemon) chargeBuffers() {
 	buffers := &d.buffers
+	if d.now >= buffers.nextHeapCheck {
+		d.checkHeap()
+	}
 	totalBytes := d.loop.GetBufferBytes() + buffers.deferredBytes + buffers.adminBytes + buffers.lockBytes +
 		int64(len(d.clients))*clientBytes + d.mesh.GetMemoryBytes()
 	// A few handshakes and scrapes can run under any cap. What they take above their share is part of an idle daemon.

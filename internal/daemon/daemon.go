@@ -364,6 +364,7 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 		if d.replay.phase == replayAwaitingEngine {
 			d.releasePredecessor()
 		}
+		d.startDumps()
 		d.mesh.SendOutput()
 		d.reportSuspects()
 	}

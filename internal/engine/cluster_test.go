@@ -30,6 +30,8 @@ type testCluster struct {
 	removed []*Engine
 	// ignoresCap leaves the check of the peaks to the test.
 	ignoresCap bool
+	// maxTotalWork, unless it is zero, bounds countWork.
+	maxTotalWork int
 }
 
 func newTestCluster(t *testing.T, nodeCount int, capBytes int64, policy placement.Options) *testCluster {
@@ -84,6 +86,9 @@ func (c *testCluster) exchange() []wire.Event {
 		for _, sender := range c.engines {
 			if sender == c.stalled || slices.Contains(c.removed, sender) {
 				continue
+			}
+			if c.maxTotalWork != 0 && c.countWork() > c.maxTotalWork {
+				c.t.Fatalf("the nodes accessed more than %d records", c.maxTotalWork)
 			}
 			sender.SetTime(c.now)
 			c.checkStep(sender, func() { isBusy = sender.Run() <= c.now || isBusy })

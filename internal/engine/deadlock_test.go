@@ -80,3 +80,24 @@ func TestDeadlockOfLongRing(t *testing.T) {
 	}
 	c.expectOneVictim()
 }
+
+// Each search has width^layerCount paths.
+func TestDeadlockOfLayersWithSharedHolders(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	const width, layerCount, nodeCount, maxWork = 6, 60, 5, 200_000_000
+	c := newTestCluster(t, nodeCount, 64<<20, firstNodeMasters)
+	formatName := func(layer int) string { return fmt.Sprintf("%d/x", layer%layerCount) }
+	for index := range width * layerCount {
+		c.lockAs(index%nodeCount, index, 1+index, formatName(index/width), resource.PR)
+	}
+	c.expectEvents(wire.EventGranted, width*layerCount)
+	for index := width*layerCount - 1; index >= 0; index-- {
+		c.lockAs(index%nodeCount, index, 1+index, formatName(index/width+1), resource.EX)
+		c.exchange()
+	}
+	c.maxTotalWork = c.countWork() + maxWork
+	if events := c.advanceTime(1500 * time.Millisecond); len(events) == 0 || events[0].Status != wire.StatusDeadlock {
+		t.Fatalf("the events are %s, expected a deadlock", formatEvents(events))
+	}
+}

@@ -157,6 +157,15 @@ func (e *Engine) SetCapBytes(capBytes int64) error {
 	return nil
 }
 
+// CountStalledDumps returns the number of calls of DumpLocks and DumpRanges that wait for another node and use no memory.
+func (e *Engine) CountStalledDumps() int { return e.queries.CountStalledDumps() }
+
+// SetResidentHeapBytes has new locks refused while a Go heap of that size does not fit beside the records.
+func (e *Engine) SetResidentHeapBytes(bytes int64) { e.node.Memory.ResidentHeapBytes = bytes }
+
+// CountHeapBytes returns the part of the lock memory that is on the Go heap.
+func (e *Engine) CountHeapBytes() int64 { return e.node.Memory.CountHeapBytes() }
+
 // SetExternalBytes charges the caller's own buffers to the cap.
 func (e *Engine) SetExternalBytes(bytes int64) { e.node.Memory.ExternalBytes = bytes }
 

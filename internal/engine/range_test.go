@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -140,4 +141,30 @@ func TestTryLockPassesAQueueThatTakesManyStepsToSearch(t *testing.T) {
 		})
 		c.expectEvent(expected)
 	}
+}
+
+// checkStep bounds the work of the master for each frame of releases.
+func TestReleasesOfOverlappingRangesTakeBoundedSteps(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	const heldCount, waiterCount = 20_000, 2000
+	c := newTestCluster(t, 3, 256<<20, firstNodeMasters)
+	random := rand.New(rand.NewPCG(1, 1))
+	lockRandomRange := func(nodeIndex, id int, mode resource.Mode, maxLength uint64) {
+		start := random.Uint64N(heldCount)
+		c.send(nodeIndex, wire.Request{
+			Type: wire.RequestLock, ID: uint32(id), Name: []byte("name"), Modes: selectWrite(mode),
+			Range: &resource.Range{Start: start, Last: start + random.Uint64N(maxLength), Owner: 1 + random.Uint32N(1000)},
+		})
+		c.exchange()
+	}
+	for id := range heldCount {
+		lockRandomRange(1, id, resource.PR, 100)
+	}
+	for id := range 2 * waiterCount {
+		lockRandomRange(2-id/waiterCount, id, resource.EX, heldCount)
+	}
+	c.engines[1].CloseSession(1)
+	c.engines[2].CloseSession(1)
+	c.expectNoRecords()
 }

@@ -159,3 +159,66 @@ func TestIdleDelegatesDoNotFillTheirMaster(t *testing.T) {
 	c.lock(0, 1, []byte("unrelated"), resource.EX, 0)
 	c.expectEvent(wire.EventGranted)
 }
+
+func TestConversionsLeaveTheReserveFree(t *testing.T) {
+	const nodeCount = 4
+	c := newShardedTestCluster(t, nodeCount, nodeCount, 4<<20, placement.Options{})
+	handles := c.fillEvenly(nodeCount)
+	for index, handle := range handles {
+		c.send(index%nodeCount, wire.Request{Type: wire.RequestConvert, ID: 1, Handle: handle, Mode: resource.EX})
+		c.exchange()
+	}
+	for _, e := range c.engines {
+		if e.CountRecordBytes() > e.node.Memory.Admission {
+			t.Errorf("node %d uses %d bytes, above its admission watermark %d", e.node.Self, e.CountRecordBytes(), e.node.Memory.Admission)
+		}
+	}
+	c.expectRecoveryFromLargestMaster()
+}
+
+// fillEvenly has the first clientCount nodes take PR on frames in turn until one is refused, and returns the handles.
+func (c *testCluster) fillEvenly(clientCount int) (handles []uint32) {
+	for isRepeated := false; ; {
+		nodeIndex, frame := len(handles)%clientCount, len(handles)/clientCount
+		c.lock(nodeIndex, 1, fmt.Appendf(nil, "/shot/%d/a.%06d", nodeIndex, frame), resource.PR, 0)
+		switch event := c.exchange()[0]; {
+		case event.Type == wire.EventGranted:
+			handles, isRepeated = append(handles, event.Grants[0].Handle), false
+		case isRepeated:
+			return handles
+		default:
+			c.runFor(10 * time.Second)
+			isRepeated = true
+		}
+	}
+}
+
+func TestDeathDuringDrainLeavesNoGroupUnmastered(t *testing.T) {
+	const nodeCount = 4
+	for _, drainsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(drainsFirst), func(t *testing.T) {
+			c := newShardedTestCluster(t, nodeCount, 2, 4<<20, placement.Options{})
+			if !drainsFirst {
+				c.fillEvenly(2)
+			}
+			c.view.Epoch++
+			c.view.Members = slices.Clone(c.view.Members)
+			c.view.Members[2].Draining = true
+			c.applyView()
+			if drainsFirst {
+				c.fillEvenly(2)
+			}
+			c.runFor(time.Minute)
+			c.removeNode(3)
+			c.runFor(5 * time.Second)
+			for _, e := range c.engines[:3] {
+				if count := e.GetLoadReport().RecoveringCount; count != 0 {
+					t.Errorf("node %d has %d groups without a master", e.node.Self, count)
+				}
+			}
+			if cellCount := c.engines[2].node.Memory.MasteredCells; drainsFirst && cellCount != 0 {
+				t.Errorf("the draining node masters %d cells, expected the others' reserve to hold them", cellCount)
+			}
+		})
+	}
+}

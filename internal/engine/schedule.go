@@ -109,6 +109,7 @@ func (e *Engine) runHousekeeping() {
 		e.requester.RepeatProtections()
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
+	host.UpdateShardAcceptance()
 	host.Memory.RecentRefusals *= refusalDecay
 	host.Cells.Trim(trimmedBlockCount)
 	e.nextHousekeepingAt = host.Now + node.HousekeepingInterval

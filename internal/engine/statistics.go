@@ -22,6 +22,7 @@ func (e *Engine) GetLoadReport() view.LoadReport {
 		UnmasteredCount:   int64(e.directory.CountUnmastered()),
 		NeedsEpoch:        host.NeedsEpoch(),
 		Epoch:             host.View.Epoch,
+		DeclinesShards:    host.Memory.ShardlessCells != 0,
 	}
 	for _, count := range e.master.Counters.MigrationCounts {
 		report.MigrationCount += int64(count)

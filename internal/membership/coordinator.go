@@ -74,6 +74,8 @@ type coordinator struct {
 	// number of changes that a delta has, which is zero for the whole state.
 	changes []*replicated.Change
 	deltas  map[uint64]*sharedDelta
+	// shardless lists the members whose shards this coordinator has moved away for memory.
+	shardless []view.MemberID
 }
 
 // session is what the coordinator knows about one member.

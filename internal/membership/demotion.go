@@ -178,8 +178,11 @@ func (c *coordinator) findDemotionWaitCondition() string {
 // assignShards returns the shard table of the draft's view, which has the epoch d.Epoch.
 func (d *draft) assignShards() []view.Shard {
 	members, previous := make([]view.Member, len(d.Members)), slices.Clone(d.Shards)
+	isUnsuitable := func(member *replicated.Record) bool {
+		return member.IsUnstable() || slices.Contains(d.shardless, member.ID)
+	}
 	hasStableOwner := replicated.FindFirst(d.Members, func(member *replicated.Record) bool {
-		return member.Stage == replicated.StageAlive && !member.Draining && !member.IsDemoted() && !member.IsUnstable()
+		return member.Stage == replicated.StageAlive && !member.Draining && !member.IsDemoted() && !isUnsuitable(member)
 	}) != nil
 	var dead []view.MemberID
 	var demotedID view.MemberID
@@ -189,7 +192,7 @@ func (d *draft) assignShards() []view.Shard {
 			dead = append(dead, member.ID)
 		}
 		members[index] = member.Member
-		members[index].Draining = member.Draining || member.IsUnstable() && hasStableOwner
+		members[index].Draining = member.Draining || isUnsuitable(member) && hasStableOwner
 		if member.HasPredecessor() && member.JoinVersion == d.Version {
 			inheritShards(previous, &member.Predecessor.Member, d.Epoch)
 		}

@@ -13,6 +13,8 @@ type draft struct {
 	replicated.State
 	// departed lists the members that the draft removes.
 	departed []replicated.Departure
+	// shardless lists the members that decline shards.
+	shardless []view.MemberID
 	// minEpoch is above every epoch that the draft's joiners have saved, or that the disk may have lost.
 	minEpoch uint32
 }
@@ -39,7 +41,7 @@ func (d *draft) changesMembers(current *replicated.State) bool {
 
 func (c *coordinator) proposeNextChange() {
 	current := c.getState()
-	d := &draft{State: *current, minEpoch: c.member.savedEpoch + 1}
+	d := &draft{State: *current, minEpoch: c.member.savedEpoch + 1, shardless: c.listShardlessMembers()}
 	d.Version++
 	d.Members, d.Voters, d.PolicyPaused = slices.Clone(current.Members), slices.Clone(current.Voters), c.policyPaused
 
@@ -64,6 +66,7 @@ func (c *coordinator) proposeNextChange() {
 		if !c.needsEpoch && !d.changesMembers(current) {
 			c.planDemotion(d)
 		}
+		c.planShardlessMembers(d)
 	}
 	c.planShutdown(d)
 	c.planVoters(d)

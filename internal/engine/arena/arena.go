@@ -73,6 +73,8 @@ type Arena struct {
 	capacity, maxCapacity int
 	liveCount             int
 	reservedCount         int
+	// heapCount is the part of reservedCount that stands for memory on the Go heap.
+	heapCount int
 	// recentHead lists up to maxRecentCount freed cells of low blocks, which are reused
 	// while they are in the processor's cache. Their blocks still count them as live.
 	recentHead  Cell
@@ -131,6 +133,18 @@ func (a *Arena) Reserve(cellCount int) {
 		panic("arena: more reserved cells were returned than reserved")
 	}
 }
+
+// ReserveHeap is Reserve for state on the Go heap, which cannot reuse the memory of freed cells.
+func (a *Arena) ReserveHeap(cellCount int) {
+	a.heapCount += cellCount
+	a.Reserve(cellCount)
+}
+
+// CountHeapReserved returns the cells of ReserveHeap.
+func (a *Arena) CountHeapReserved() int { return a.heapCount }
+
+// CountResident returns the number of allocated cells, and of freed ones that Trim has not returned.
+func (a *Arena) CountResident() int { return a.touchedCount }
 
 // CountReserved returns the part of Len that is reserved.
 func (a *Arena) CountReserved() int { return a.reservedCount }

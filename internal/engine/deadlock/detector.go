@@ -35,8 +35,6 @@ type wait struct {
 	timer  *list.Element
 	// previous and next link the waits of the owner. An ended wait keeps next, for a probe that has paused at it.
 	previous, next *wait
-	// recentSearches keeps a search from passing the request along more than one path.
-	recentSearches [4]uint64
 }
 
 // owner is an owner with a waiting request.
@@ -61,6 +59,9 @@ type Detector struct {
 	// probes holds the probes that wait for credit or for a later step. chargedCount are charged to the cap.
 	probes       network.WaitQueue[probe]
 	chargedCount int
+	// visits keeps a search from passing a request along more than one path. It is a direct-mapped table of hashes
+	// of both, which exists from the first visit until no request waits.
+	visits []uint32
 }
 
 // New returns the deadlock search of the roles of host, and registers it with them.
@@ -115,6 +116,10 @@ func (d *Detector) EndWait(request arena.Cell) {
 	}
 	if ended.owner.waits == nil {
 		delete(d.owners, ended.owner.key)
+	}
+	if len(d.waits) == 0 {
+		*d.Memory.HeapBytes -= len(d.visits) * visitCost
+		d.visits = nil
 	}
 }
 

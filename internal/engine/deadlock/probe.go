@@ -2,7 +2,6 @@ package deadlock
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -18,6 +17,10 @@ const (
 	probeCost        = 192
 	capPerProbeBytes = 200
 	minProbeLimit    = 32
+	// Detector.visits has visitsPerProbe entries for each probe that may wait, so that it outlasts all running probes.
+	visitsPerProbe = 32
+	maxVisitCount  = 1 << 19
+	visitCost      = 4
 	// ageMargin is the factor by which the edges must be older than the search, whatever the clocks' rates.
 	ageMargin = 2
 )
@@ -172,7 +175,7 @@ func (d *Detector) visitWait(current *wait, search peer.Search) {
 		if search.MinAge > ageMargin*(d.Now-search.StartedAt)+d.getMinAge() {
 			d.requester.FailDeadlocked(arena.Cell(current.id.Request))
 		}
-	case current.id != search.Checkpoint && current.admitSearch(&search):
+	case current.id != search.Checkpoint && d.recordVisit(current, &search):
 		// The checkpoint ends a path that has entered a cycle of others, as in Brent's algorithm.
 		search.HopCount++
 		if bits.OnesCount32(search.HopCount) == 1 {
@@ -182,14 +185,21 @@ func (d *Detector) visitWait(current *wait, search peer.Search) {
 	}
 }
 
-// admitSearch reports whether search reaches the request for the first time, as far as it remembers.
-func (w *wait) admitSearch(search *peer.Search) bool {
-	initiator := search.Initiator
-	id := uint64(arena.HashPair(uint32(initiator.Member), initiator.Request))<<32 ^ uint64(search.StartedAt)
-	if slices.Contains(w.recentSearches[:], id) {
-		return false
+// recordVisit reports whether search reaches the request for the first time, as far as the node remembers.
+func (d *Detector) recordVisit(current *wait, search *peer.Search) bool {
+	if d.visits == nil {
+		d.visits = make([]uint32, min(d.getProbeLimit()*visitsPerProbe, maxVisitCount))
+		*d.Memory.HeapBytes += len(d.visits) * visitCost
 	}
-	copy(w.recentSearches[1:], w.recentSearches[:])
-	w.recentSearches[0] = id
-	return true
+	var hash uint64
+	for _, field := range [...]uint64{
+		uint64(search.Initiator.Member)<<32 | uint64(search.Initiator.Request), uint64(search.StartedAt), uint64(current.id.Request), 0,
+	} {
+		high, low := bits.Mul64(hash^field, 0x9e3779b97f4a7c15)
+		hash = high ^ low
+	}
+	slot, fingerprint := &d.visits[hash>>32%uint64(len(d.visits))], uint32(hash)|1
+	isFirst := *slot != fingerprint
+	*slot = fingerprint
+	return isFirst
 }

@@ -135,7 +135,11 @@ func (d *Directory) chooseTarget(entry *entryRecord, users peer.MemberList) view
 	for index := range holders {
 		holders[index] = users.Get(index)
 	}
-	return d.Placement.ChooseRebuildTarget(holders, store.ToBytes(int(entry.cellCount)), int(entry.attemptCount), d.Now)
+	bytes := store.ToBytes(int(entry.cellCount))
+	if target := d.Placement.ChooseRebuildTarget(holders, bytes, int(entry.attemptCount), d.Now); target != 0 {
+		return target
+	}
+	return d.Loads.FindDrainingTarget(bytes, d.Now)
 }
 
 // leaveUnmastered gives up on a group until the next scan, after which it is measured again.

@@ -77,6 +77,9 @@ func (d *Directory) isServed(entry *entryRecord) bool {
 func (d *Directory) createGroupForLookup(lookup *peer.Lookup) {
 	var master view.MemberID
 	switch {
+	case !d.Memory.CanAllocate(store.CountGroupCells(len(lookup.Key)), d.Memory.Rebuild):
+		d.sendRetry(lookup.LookupID, peer.RetryNoMemory)
+		return
 	case lookup.DeclineCount >= placement.MaxCreateAttempts:
 	case lookup.DeclineCount > 0:
 		master = d.Loads.ChooseTarget(placement.GoalFreeMemory, 0, 0, d.Now)

@@ -100,7 +100,7 @@ func (t *Table) createRange(lockCell arena.Cell, lock *Lock, bytes *resource.Ran
 	stored.mode, stored.member, stored.session, stored.owner = resource.NL, lock.Owner, bytes.Session, bytes.Owner
 	stored.start.Store(bytes.Start)
 	stored.last.Store(bytes.Last)
-	t.cells.Reserve(lockMarkCells)
+	t.cells.ReserveHeap(lockMarkCells)
 	t.getRangeIndex(lock).addLock(cell, lock)
 }
 
@@ -108,7 +108,7 @@ func (t *Table) createRange(lockCell arena.Cell, lock *Lock, bytes *resource.Ran
 func (t *Table) deleteRange(lockCell arena.Cell, lock *Lock) {
 	x, cell := t.getRangeIndex(lock), t.attachments.Find(lockCell, tagRange, 0)
 	x.removeLock(cell)
-	t.cells.Reserve(-lockMarkCells)
+	t.cells.ReserveHeap(-lockMarkCells)
 	t.cells.Free(t.getRangeRecord(cell).extent)
 	t.attachments.Detach(cell)
 	if t.getFile(lock.file).locks[lock.Kind] == 0 {
@@ -145,7 +145,7 @@ func (x rangeIndex) addLock(cell arena.Cell, lock *Lock) {
 		wait := x.getRangeWait(record.wait)
 		wait.record, wait.ticket, wait.pendingNode = cell, waiter.ticket, x.createNode(cell)
 		x.getNode(node).tickets = x.cells.Allocate(tagTicketSummary)
-		x.cells.Reserve(waiterMarkCells)
+		x.cells.ReserveHeap(waiterMarkCells)
 	}
 	x.getExtent(record.extent).mode = mode
 	added := x.loadClaim(cell)
@@ -175,7 +175,7 @@ func (x rangeIndex) removeLock(cell arena.Cell) {
 		x.cells.Free(x.detachWaiter(removed).pendingNode)
 		x.cells.Free(x.getNode(node).tickets)
 		x.cells.Free(record.wait)
-		x.cells.Reserve(-waiterMarkCells)
+		x.cells.ReserveHeap(-waiterMarkCells)
 	}
 	x.pausedSearches[x.cell].forgetNode(node)
 	x.cells.Free(node)

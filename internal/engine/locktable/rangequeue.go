@@ -104,7 +104,7 @@ func (t *Table) grantRanges(q queue) bool {
 			return true
 		}
 		switch {
-		case !t.checkBudget(q, count):
+		case !t.checkBudget(q, count+int(q.flags&queueIsScheduled)): // A scheduled queue makes progress without this call.
 			return false
 		case q.flags&queueRepeatsPass != 0 && !x.isFullPass:
 			q.waiterCursor, q.flags, x.isFullPass = q.waiters, q.flags&^queueRepeatsPass, true

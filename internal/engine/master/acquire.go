@@ -136,7 +136,7 @@ func (m *Master) takeLocks(
 	request.Owner, request.Options, request.Range = owner, acquisition.Options, acquisition.Range
 	request.IsTry, request.IgnoresWaiters = acquisition.IsTry, acquisition.IgnoresWaiters
 	request.MayCreate = answer.Limit == peer.LimitNone
-	request.MayConvert = request.MayCreate || m.Memory.CanAllocate(locktable.ConversionCells, m.Memory.Rebuild)
+	request.MayConvert = request.MayCreate || m.Memory.CanAllocate(locktable.ConversionCells, m.Memory.Admission)
 	var locks [resource.KindCount]arena.Cell
 	for index, item := range acquisition.Items[:acquisition.ItemCount] {
 		request.Kind, request.ID, request.Mode = item.Kind, item.LockID, item.Mode

@@ -147,14 +147,14 @@ func (m *Master) findOrAddDelegate(
 	if !groupCopy.HasDelegates() {
 		groupCopy.flags |= hasRound
 		m.rounds[cell] = &round{recallPeriodStart: m.Now - recallPeriod - 1}
-		m.Cells.Reserve(roundCells)
+		m.Cells.ReserveHeap(roundCells)
 	}
 	current := m.rounds[cell]
 	index := current.findDelegate(member, lockID)
 	if index < 0 {
 		index = len(current.delegates)
 		current.delegates = append(current.delegates, delegate{member: member, lockID: lockID})
-		m.Cells.Reserve(delegateCells)
+		m.Cells.ReserveHeap(delegateCells)
 	}
 	return current, &current.delegates[index]
 }
@@ -180,7 +180,7 @@ func (m *Master) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *locktabl
 	current := m.rounds[cell]
 	index := current.findDelegate(lock.Owner, lock.ID)
 	current.delegates = slices.Delete(current.delegates, index, index+1)
-	m.Cells.Reserve(-delegateCells)
+	m.Cells.ReserveHeap(-delegateCells)
 	m.updateHeldSlots(current)
 	if len(current.delegates) == 0 {
 		m.deleteRound(cell, groupCopy)
@@ -190,7 +190,7 @@ func (m *Master) removeDelegate(cell arena.Cell, groupCopy *Copy, lock *locktabl
 func (m *Master) deleteRound(cell arena.Cell, groupCopy *Copy) {
 	if current := m.findRound(cell, groupCopy); current != nil {
 		m.wakeParked(&current.parked)
-		m.Cells.Reserve(-roundCells - delegateCells*len(current.delegates))
+		m.Cells.ReserveHeap(-roundCells - delegateCells*len(current.delegates))
 		delete(m.rounds, cell)
 		groupCopy.flags &^= hasRound
 	}

@@ -105,7 +105,7 @@ func (m *Master) park(key parkedKey, owner view.MemberID, message *peer.Acquire,
 		m.refuseUnparked(key, owner, message)
 		return
 	}
-	m.Cells.Reserve(parkedCells)
+	m.Cells.ReserveHeap(parkedCells)
 	m.Network.Acknowledge(owner)
 	request := &parkedRequest{owner: owner, message: *message, key: key}
 	request.message.File.Leaf = slices.Clone(message.File.Leaf)
@@ -122,7 +122,7 @@ func (m *Master) appendParked(request *parkedRequest, cause waitCondition) {
 	}
 	if m.parked.lists[key] == nil {
 		m.parked.lists[key] = new(parkedList)
-		m.Cells.Reserve(parkedListCells)
+		m.Cells.ReserveHeap(parkedListCells)
 		m.awaitCondition(key, cause)
 	}
 	request.key, request.element = key, m.parked.lists[key].PushBack(request)
@@ -198,7 +198,7 @@ func (m *Master) removeParked(lock parkedLock) {
 			delete(m.parked.byLookup, key)
 		}
 		m.parked.lists[request.key].Remove(request.element)
-		m.Cells.Reserve(-parkedCells)
+		m.Cells.ReserveHeap(-parkedCells)
 		if request.key.silentID != 0 {
 			m.deleteParkedList(request.key)
 		}
@@ -262,5 +262,5 @@ func (m *Master) resumeParkedList(key parkedKey) {
 
 func (m *Master) deleteParkedList(key parkedKey) {
 	delete(m.parked.lists, key)
-	m.Cells.Reserve(-parkedListCells)
+	m.Cells.ReserveHeap(-parkedListCells)
 }

@@ -81,7 +81,7 @@ func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Fil
 	}
 	m.seals[cell] = slices.Clone(filter)
 	groupCopy.flags |= isSealed
-	m.Cells.Reserve(sealCells)
+	m.Cells.ReserveHeap(sealCells)
 }
 
 // deleteSealIfUnused follows each change of the locks of the file with the given index.
@@ -104,6 +104,6 @@ func (m *Master) deleteSeal(cell arena.Cell, groupCopy *Copy) {
 	if groupCopy.flags&isSealed != 0 {
 		delete(m.seals, cell)
 		groupCopy.flags &^= isSealed
-		m.Cells.Reserve(-sealCells)
+		m.Cells.ReserveHeap(-sealCells)
 	}
 }

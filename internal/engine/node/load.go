@@ -63,6 +63,20 @@ func (n *Node) GetLoadMetrics() placement.LoadMetrics {
 // GetMeanUsedBytes returns the usage of an average node with this node's cap.
 func (n *Node) GetMeanUsedBytes() int64 { return int64(n.Loads.GetMeanUsage() * float64(n.CapBytes)) }
 
+// UpdateShardAcceptance has the node decline shards once its clients' locks and its directory entries, which no
+// migration moves, pass the shed watermark. Otherwise it would refuse the new groups of all other nodes.
+func (n *Node) UpdateShardAcceptance() {
+	memory := &n.Memory
+	fixedBytes := memory.GetUsedBytes() - store.ToBytes(memory.MasteredCells)
+	switch {
+	case memory.RequesterCells < memory.ShardlessCells:
+		memory.ShardlessCells = 0
+	case memory.ShardlessCells == 0 && fixedBytes > max(memory.Shed, n.GetMeanUsedBytes()) &&
+		store.ToBytes(memory.RequesterCells) > memory.Shed/2:
+		memory.ShardlessCells = memory.RequesterCells * 3 / 4
+	}
+}
+
 // Describe returns the node as package placement sees it.
 func (n *Node) Describe() placement.Node {
 	return placement.Node{

@@ -216,6 +216,16 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 	return silent
 }
 
+// FindDrainingTarget returns a draining member that may take an orphan for which no other has room, or zero.
+func (l *Loads) FindDrainingTarget(bytes int64, now time.Duration) view.MemberID {
+	for index := range l.nodes {
+		if node := &l.nodes[index]; node.member.Draining && !node.member.IsDemoted() && node.mayAccept(bytes, now) {
+			return node.member.ID
+		}
+	}
+	return 0
+}
+
 // EachCandidate yields the members that ChooseTarget draws from, with their last reports.
 func (l *Loads) EachCandidate(
 	bytes int64, excluded view.MemberID, now time.Duration,

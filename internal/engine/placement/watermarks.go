@@ -28,11 +28,15 @@ type Watermarks struct {
 func ComputeRecordLimit(capBytes int64) int64 { return scale(capBytes, 0.94) }
 
 // ComputeWatermarks returns the thresholds of a node with capBytes among members.
-// The reserves above Admission together hold the state of the largest nodes that may fail.
+// The reserves above Admission together hold the state of the largest nodes that may fail. A member that leaves has none.
 func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
-	caps := make([]int64, len(members))
-	for index, member := range members {
-		caps[index] = member.CapBytes
+	isLeaving := func(member view.Member) bool { return member.Draining || member.Successor != 0 }
+	areAllLeaving := !slices.ContainsFunc(members, func(member view.Member) bool { return !isLeaving(member) })
+	var caps []int64
+	for _, member := range members {
+		if areAllLeaving || !isLeaving(member) {
+			caps = append(caps, member.CapBytes)
+		}
 	}
 	slices.Sort(caps)
 	failureCount := min(max(len(caps)/4, 1), 2, len(caps)-1)

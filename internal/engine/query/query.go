@@ -68,6 +68,17 @@ func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory
 	return s
 }
 
+// CountStalledDumps returns the number of dumps that have waited for stallTime without receiving an entry.
+func (s *Service) CountStalledDumps() (count int) {
+	const stallTime = 100 * time.Millisecond
+	for _, pending := range s.queries {
+		if pending.message.Action == peer.ActionDump && len(pending.dump.entries) == 0 && pending.deadline-s.Now < queryTimeout-stallTime {
+			count++
+		}
+	}
+	return count
+}
+
 // HasQueries reports whether the node waits for the answer to a query.
 func (s *Service) HasQueries() bool { return len(s.queries) > 0 }
 

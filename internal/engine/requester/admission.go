@@ -66,7 +66,8 @@ func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 	memory := &r.Memory
 	headroom := memory.GetHeadroom(r.sessions.byID[id].getHeadroomBits())
 	switch {
-	case store.ToBytes(memory.RequesterCells+cellCount) > memory.Requester-headroom:
+	case store.ToBytes(memory.RequesterCells+cellCount) > memory.Requester-headroom,
+		memory.IsFragmentedAt(memory.Requester - headroom):
 		return peer.LimitRequester
 	case !memory.CanAllocate(cellCount, memory.Admission-headroom):
 		return peer.LimitAdmission
@@ -127,4 +128,10 @@ var limitDescriptions = [...]string{
 	peer.LimitDirectory: "node %d has no memory under its memory_cap for the directory entry",
 	peer.LimitParking:   "node %d has no memory under its memory_cap for a request that must wait for other nodes",
 	peer.LimitCluster:   "node %d has found no node with memory under its memory_cap to master the resource",
+}
+
+// reserveHeapCells is reserveCells for state on the Go heap.
+func (r *Requester) reserveHeapCells(cellCount int) {
+	r.Memory.RequesterCells += cellCount
+	r.Cells.ReserveHeap(cellCount)
 }

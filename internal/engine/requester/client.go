@@ -130,8 +130,9 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 	if err := errors.Join(err, r.checkRequestID(id, request)); err != nil {
 		return err
 	}
+	limitBytes := r.Memory.Admission
 	if request.Replay != nil {
-		err = r.checkReplay(request, 0)
+		limitBytes, err = r.Memory.Rebuild, r.checkReplay(request, 0)
 	}
 	switch {
 	case err != nil:
@@ -145,7 +146,7 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 	case lock.getMode().Covers(request.Mode):
 		r.rejectRequest(id, request, fmt.Errorf("%v to %v is a downgrade, not a conversion",
 			lock.getMode(), request.Mode))
-	case !r.Memory.CanAllocate(countRequestCells(r.getBinding(lock.parent).hasOwner), r.Memory.Rebuild):
+	case !r.Memory.CanAllocate(countRequestCells(r.getBinding(lock.parent).hasOwner), limitBytes):
 		r.reportFailure(id, request.ID, r.recordRefusal(peer.LimitAdmission, r.Self, 0))
 		if request.Replay != nil {
 			r.markDirty(arena.Cell(request.Handle), lock) // the master has kept the conversion

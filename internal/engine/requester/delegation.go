@@ -68,7 +68,7 @@ func (r *Requester) requestDelegation(groupCell arena.Cell, client *session) {
 		return
 	}
 	request := newInternalRequest(r.AllocateToken(), resource.DelegationFileIndex)
-	r.reserveCells(delegationCells)
+	r.reserveHeapCells(delegationCells)
 	fileLimit := cmp.Or(r.GetIndexLimit(r.Groups.Get(groupCell)), peer.MaxSealLength/resource.FilterBytesPerLeaf)
 	r.delegations[groupCell] = &delegation{
 		lock: r.startRequest(groupCell, &request), epoch: r.View.Epoch, fileLimit: int32(fileLimit),

@@ -40,7 +40,7 @@ func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, rea
 	if lock.getFileIndex() == resource.DelegationFileIndex {
 		r.countDelegatedLocks(r.delegations[groupCell], -r.delegations[groupCell].lockCount)
 		delete(r.delegations, groupCell)
-		r.reserveCells(-delegationCells)
+		r.reserveHeapCells(-delegationCells)
 		r.listAsIdle(groupCell) // it may have kept a seal
 		return
 	}
@@ -48,5 +48,5 @@ func (r *Requester) dropInternalLock(groupCell arena.Cell, lock *lockRecord, rea
 		r.refusedSeals[groupCell] = true
 	}
 	delete(r.seals, groupCell)
-	r.reserveCells(-sealCells)
+	r.reserveHeapCells(-sealCells)
 }

@@ -71,7 +71,7 @@ func (r *Requester) createRequest(bindingCell arena.Cell, id uint32, flags reque
 	binding := r.getBinding(bindingCell)
 	if binding.hasOwner {
 		request.flags |= requestHasOwner
-		r.reserveCells(WaitCells)
+		r.reserveHeapCells(WaitCells)
 	}
 	r.sessions.byID[binding.session].requestCount++
 	r.requests.Insert(hashRequest(binding.session, id), detailCell)
@@ -140,7 +140,7 @@ func (r *Requester) freeRequest(chain *requestChain) {
 		r.unlistRequest(chain.location, chain.cell)
 	}
 	if chain.request.has(requestHasOwner) {
-		r.reserveCells(-WaitCells)
+		r.reserveHeapCells(-WaitCells)
 	}
 	for _, lockCell := range chain.detail.getLocks() {
 		lock := r.getLock(lockCell)

@@ -55,7 +55,7 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 			r.failRequest(cell, r.recordRefusal(limit, r.Self, 0))
 			return
 		}
-		r.reserveCells(sealCells)
+		r.reserveHeapCells(sealCells)
 		r.seals[groupCell] = &seal{lock: r.startRequest(groupCell, &request)}
 	}
 	r.getRequest(cell).flags |= requestAwaitsSeal

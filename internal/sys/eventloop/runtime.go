@@ -23,6 +23,7 @@ const (
 // the environment takes precedence.
 func DedicateProcess(heapSlackBytes int64) {
 	runtime.GOMAXPROCS(processorCount)
+	isDedicated.Store(true)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(idleGCPercent)
 		busyHeapSlackBytes.Store(min(heapSlackBytes, MaxHeapSlackBytes))
