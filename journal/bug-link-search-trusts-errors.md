@@ -6,8 +6,9 @@
 
 **Cause.** `lstat` of the locked path failed with `EACCES`, which counted as "not a link". So did a path that none of the caller's mounts shows.
 
-**Fix.** A locked path that cannot be examined counts as a link, so the caller also takes its name.
+**Fix.** A locked path that cannot be examined counts as a link, so the caller also takes its name. A model-made test of the first version found that a job then waited for ever for its own enclosing `run`, and for
+every unrelated job. So this applies only to a lock that is older than the file's change time, within 10 s, and is not an enclosing one. The wait ends with an error after 10 s.
 
-**Cost.** A lock on a file with several links waits for unrelated locks of that file system whose paths its caller cannot examine.
+**Cost.** A lock on a recently linked file can be refused because of an unrelated, older lock whose path its caller cannot examine.
 
-**Tests.** `testLinkToInaccessiblePath` and `testLinkToHiddenPath` in pathlock, and Python's `test_caller_with_other_mounts_conflicts`.
+**Tests.** `TestUnrelatedHiddenPathCausesNoDeadlock`, `testLinkToInaccessiblePath` and `testLinkToHiddenPath` in pathlock, and Python's `test_caller_with_other_mounts_conflicts`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made review of `run`.
 
-**Symptom.** Under `lease` fencing a descendant writes after its lease: if the frontend, the watchdog and the supervisor are all killed, if the last two are both stopped, or if it has become another user.
+**Symptom.** Under `lease` fencing a descendant writes after its lease: if the frontend, the watchdog and the supervisor are all killed, if the last two are both stopped, if it has become another user, or if `hidepid` hides both it and its parent.
 One that someone continues during a suspension runs for up to 50 ms. A fence agent ends all of these.
 
 **Cause.** The lease is enforced by signals from processes of the same user.

@@ -25,6 +25,7 @@ func TestCacheAgainstCluster(t *testing.T) {
 		"ConcurrentPinsExcludeAndStayCoherent": testConcurrentPins,
 		"ReaderUnderRetainedEXAdmitsReaders":   testReaderUnderRetainedEX,
 		"FailedTryLockRevokesIdleLock":         testFailedTryLock,
+		"CanceledPinWithdrawsItsRequest":       testCanceledPin,
 		"EvictionSkipsPinnedLocks":             testEviction,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -228,4 +229,25 @@ func BenchmarkHit(b *testing.B) {
 			client.Suspended()
 		}
 	})
+}
+
+func testCanceledPin(t *testing.T, target loftlock.Resource, clients clusterClients) {
+	ctx := clustertest.NewContext(t)
+	if _, err := clients[1].Lock(ctx, target, loftlock.PR); err != nil {
+		t.Fatal(err)
+	}
+	cache := lockcache.New(clients[0], lockcache.Config{})
+	writerContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { _, _ = cache.Pin(writerContext, target, loftlock.EX) }()
+	clustertest.WaitUntil(t, "the writer waits", func() bool {
+		dump, _ := clients[2].GetLocks(ctx, target)
+		return len(dump.Waiting) == 1
+	})
+	time.AfterFunc(100*time.Millisecond, cancel)
+	pin, err := cache.Pin(ctx, target, loftlock.PR)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pin.Unpin()
 }

@@ -44,6 +44,7 @@ type Entry struct {
 	mutex        sync.Mutex
 	lock         *loftlock.Lock // nil before stateHeld; constant while there is a pin
 	request      loftlock.Request
+	requestMode  loftlock.Mode // what request adds to the lock
 	waiters      []*waiter
 	element      *list.Element // in Cache.active
 	state        entryState
@@ -156,7 +157,7 @@ func (e *Entry) sendRequest(mode loftlock.Mode, option loftlock.Option) {
 		e.failWaiters(err)
 		return
 	}
-	e.state, e.request, e.reason = stateRequested, request, 0
+	e.state, e.request, e.requestMode, e.reason = stateRequested, request, mode, 0
 }
 
 func (e *Entry) finishRequest(result loftlock.Result, isPrefetch bool) {
@@ -190,7 +191,7 @@ func (e *Entry) sendConversion(mode loftlock.Mode) {
 		e.failWaiters(err)
 		return
 	}
-	e.request, e.isConverting = request, true
+	e.request, e.requestMode, e.isConverting = request, e.waiters[0].mode, true
 }
 
 func (e *Entry) finishConversion(result loftlock.Result) {

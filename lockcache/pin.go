@@ -271,7 +271,7 @@ func (e *Entry) cancelWaiter(queued *waiter, err error) {
 	}
 	queued.err = err
 	e.waiters = slices.Delete(e.waiters, index, index+1)
-	if len(e.waiters) == 0 {
+	if !slices.ContainsFunc(e.waiters, func(other *waiter) bool { return other.mode.Covers(e.requestMode) }) {
 		e.request.Cancel()
 	}
 	e.advanceState()

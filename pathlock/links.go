@@ -21,12 +21,16 @@ import (
 // hasOtherLinks reports whether the file has a path that does not resolve to Path.
 func (r *Resolution) hasOtherLinks() bool { return r.file.linkCount > 1 }
 
-// findLockedLinks returns the names with a holder of kind that are, or may be, those of the file's hard links.
+// lockedLinks maps the name of each hard link to true, and that of each path that may be one to false.
+type lockedLinks map[string]bool
+
+// findLockedLinks returns the file's hard links that have a holder of kind.
 func (r *Resolution) findLockedLinks(
 	ctx context.Context, search linksearch.Search, kind loftlock.Kind,
-) (links []string, err error) {
+) (lockedLinks, error) {
+	links := lockedLinks{}
 	if !r.hasOtherLinks() {
-		return nil, nil
+		return links, nil
 	}
 	search.ChangeTime = r.file.changeTime
 	for _, names := range r.volume.trees {
@@ -38,12 +42,12 @@ func (r *Resolution) findLockedLinks(
 		}
 		err = callStorage(ctx, func() error {
 			for _, holder := range holders {
-				mayBeLink, err := r.mayBeLink(names, holder.Name)
+				isLink, isKnown, err := r.checkLink(names, holder.Name)
 				if err != nil {
 					return err
 				}
-				if mayBeLink {
-					links = append(links, holder.Name)
+				if isLink || !isKnown && search.MayHaveLinked(holder) {
+					links[holder.Name] = isKnown
 				}
 			}
 			return nil
@@ -55,37 +59,37 @@ func (r *Resolution) findLockedLinks(
 	return links, nil
 }
 
-// mayBeLink reports whether name is that of a hard link to the file, or of a path that the caller cannot examine.
-func (r *Resolution) mayBeLink(names tree, name string) (bool, error) {
+// checkLink reports whether name is that of a hard link to the file. isKnown is false if the caller cannot examine its path.
+func (r *Resolution) checkLink(names tree, name string) (isLink, isKnown bool, err error) {
 	otherPath, isVisible := r.volume.findVisiblePath(names, name)
 	if !isVisible {
-		return true, nil
+		return false, false, nil
 	}
 	if r.volume.isCached {
 		if err := Revalidate(path.Dir(otherPath)); err != nil {
-			return false, err
+			return false, false, err
 		}
 	}
 	var stat unix.Stat_t
 	switch err := retryOnInterrupt(func() error { return unix.Lstat(otherPath, &stat) }); {
 	case err == nil:
-		return stat.Dev == r.file.device && stat.Ino == r.file.number, nil
+		return stat.Dev == r.file.device && stat.Ino == r.file.number, true, nil
 	case isMissing(err), errors.Is(err, unix.ELOOP), errors.Is(err, unix.EINVAL):
-		return false, nil
+		return false, true, nil
 	case isUnreachable(err):
-		return true, nil
+		return false, false, nil
 	default:
-		return false, fmt.Errorf("lstat %q: %w", otherPath, err)
+		return false, false, fmt.Errorf("lstat %q: %w", otherPath, err)
 	}
 }
 
 // withLinks returns r with the names of findLockedLinks, in byte order among its own pathNames.
-func (r *Resolution) withLinks(links []string) *Resolution {
+func (r *Resolution) withLinks(links lockedLinks) *Resolution {
 	if len(links) == 0 {
 		return r
 	}
 	pathNames := slices.Clone(r.pathNames)
-	for _, link := range links {
+	for link := range links {
 		pathNames = append(pathNames, Name{Lockspace: r.volume.lockspace, Name: link})
 	}
 	slices.SortFunc(pathNames, func(first, second Name) int { return cmp.Compare(first.Name, second.Name) })

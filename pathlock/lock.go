@@ -2,12 +2,12 @@ package pathlock
 
 import (
 	"context"
-	"crypto/sha512"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -61,7 +61,7 @@ func Acquire(
 func (l *Lock) acquireNames(
 	ctx context.Context, file loftlock.File, kind loftlock.Kind, mode loftlock.Mode, options []loftlock.Option,
 ) error {
-	var links []string
+	var links lockedLinks
 	for searched := (inode{}); ; {
 		resolution, err := ResolveForClient(ctx, l.client, file)
 		if err == nil && (resolution.file.number != searched.number || resolution.file.linkCount != searched.linkCount) {
@@ -76,7 +76,11 @@ func (l *Lock) acquireNames(
 			return err
 		}
 		for _, name := range resolution.Names[len(l.locks):] {
-			granted, err := l.requestName(ctx, name.Resource(kind), name.SelectMode(mode), options)
+			request := l.requestName
+			if isKnown, isLink := links[name.Name]; isLink && !isKnown {
+				request = l.requestPossibleLink
+			}
+			granted, err := request(ctx, name.Resource(kind), name.SelectMode(mode), options)
 			if err != nil {
 				return fmt.Errorf("name %q: %w", name.Name, err)
 			}
@@ -100,6 +104,22 @@ func (l *Lock) requestName(
 		return nil, err
 	}
 	return l.client.Lock(ctx, target, mode, options...)
+}
+
+// possibleLinkTimeout bounds the wait for a holder that may have nothing to do with the file, and may wait for the caller.
+const possibleLinkTimeout = 10 * time.Second
+
+func (l *Lock) requestPossibleLink(
+	ctx context.Context, target loftlock.Resource, mode loftlock.Mode, options []loftlock.Option,
+) (*loftlock.Lock, error) {
+	limited, cancel := context.WithTimeout(ctx, possibleLinkTimeout)
+	defer cancel()
+	granted, err := l.requestName(limited, target, mode, options)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w: this locked path may be a hard link to the file, and the caller cannot examine it",
+			loftlock.ErrUnavailable)
+	}
+	return granted, err
 }
 
 // waitForCloses reads barrierAttribute of the file, unless that is missing.
@@ -180,17 +200,12 @@ func (l *Lock) Value() (value loftlock.Value, isValid bool) {
 	// A writer with another spelling has changed only the names that both have.
 	for index, name := range r.Names {
 		other, isOtherValid := l.locks[index].Value()
-		// The last writer of a local path may have been on another machine.
-		isRequired := name == r.resolvedName || r.hasOtherLinks() && name == r.inodeName ||
-			r.volume.isShared && slices.Contains(r.pathNames, name)
-		isOutdated := isOtherValid && other != value && other != r.hashPath() && !name.IsIntention
+		isRequired := name == r.resolvedName || r.hasOtherLinks() && name == r.inodeName || slices.Contains(r.pathNames, name)
+		isOutdated := isOtherValid && other != value && !name.IsIntention
 		isValid = isValid && !isOutdated && (isOtherValid || !isRequired)
 	}
 	return value, isValid
 }
-
-// hashPath returns the value block of the volume's names, which identifies the path of the last writer.
-func (r *Resolution) hashPath() loftlock.Value { return sha512.Sum512([]byte(r.Path)) }
 
 // SetValue sets the value block that Unlock stores. The lock must be held in PW or EX.
 func (l *Lock) SetValue(value loftlock.Value) error {
@@ -200,15 +215,12 @@ func (l *Lock) SetValue(value loftlock.Value) error {
 // InvalidateValue makes Unlock mark the value block invalid. The lock must be held in PW or EX.
 func (l *Lock) InvalidateValue() error { return l.modifyValues((*loftlock.Lock).InvalidateValue) }
 
-func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) (err error) {
-	r := l.resolution
+func (l *Lock) modifyValues(modify func(*loftlock.Lock) error) error {
 	for index, lock := range l.locks {
-		if index >= r.spellingCount {
-			err = lock.SetValue(r.hashPath())
-		} else if !r.Names[index].IsIntention {
-			err = modify(lock)
+		if l.resolution.Names[index].IsIntention {
+			continue
 		}
-		if err != nil {
+		if err := modify(lock); err != nil {
 			return err
 		}
 	}

@@ -126,26 +126,7 @@ func TestSymbolicLinkIsRetargetedUnderLock(t *testing.T) {
 	f.expectConflict("b/comp", true)
 }
 
-func TestValueOfLocalPathComesFromOtherMachine(t *testing.T) {
-	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
-	path := f.root + "/b/comp"
-	f.holdPath(path, loftlock.NL)
-	writer := f.holdPath(path, loftlock.EX)
-	f.requireSuccess(writer.SetValue(loftlock.Value{1}), writer.Unlock(f.ctx))
-	// A writer on another machine shares only the absolute path.
-	remote, err := f.second.Lock(f.ctx, loftlock.Resource{Name: path, Kind: loftlock.Write}, loftlock.EX)
-	f.requireSuccess(err)
-	f.requireSuccess(remote.SetValue(loftlock.Value{2}), remote.Unlock(f.ctx))
-	if value, isValid := f.readValue(path); !isValid || value[0] != 2 {
-		t.Errorf("value %d has isValid = %v, expected a valid 2", value[0], isValid)
-	}
-}
-
 func TestWriterDiesOnOtherMountpointOfLocalDisk(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("needs root")
-	}
-	knownissue.ExpectFailure(t, "value 1 is valid after its writer's death")
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 2})
 	f := newFixture(t, cluster)
 	f.bindMount("a", "b")
@@ -167,4 +148,13 @@ func (f *fixture) readValue(path string) (loftlock.Value, bool) {
 	f.requireSuccess(err)
 	defer func() { f.requireSuccess(reader.Unlock(f.ctx)) }()
 	return reader.Value()
+}
+
+func TestUnrelatedHiddenPathCausesNoDeadlock(t *testing.T) {
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	f.requireSuccess(os.Link("b/comp", "b/link"))
+	// The inner run's command reports that it has started.
+	f.expectConflictInShell(`exec "$0" run a/job sh -c 'mount -t tmpfs tmpfs a && "$0" run -w5 b/link -c "exit 9"' "$0"`)
+	f.holdPath("a/job", loftlock.EX)
+	f.expectConflictInShell(`mount -t tmpfs tmpfs a && "$0" run -w20 b/link true 2>&1 | grep -q "cannot examine" && exit 9`)
 }

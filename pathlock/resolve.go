@@ -75,8 +75,6 @@ type Resolution struct {
 	file inode
 	// resolvedName has Path, and inodeName is zero unless exists.
 	resolvedName, inodeName Name
-	// spellingCount is the number of Names before those of volume.
-	spellingCount int
 	// pathNames has the name of Path in each tree of volume.
 	pathNames []Name
 	// fcntlName is the resource of the file's fcntl locks on a Loftlock mount. It is set if the file exists.
@@ -226,7 +224,7 @@ func (r *Resolution) addPathNames(lockspace, typedName string) {
 		slices.Reverse(r.Names)
 	}
 	r.Names = slices.Compact(r.Names)
-	r.spellingCount, r.PrimaryIndex = len(r.Names), slices.Index(r.Names, typed)
+	r.PrimaryIndex = slices.Index(r.Names, typed)
 	if typed.IsIntention {
 		r.PrimaryIndex = slices.Index(r.Names, resolved)
 	}

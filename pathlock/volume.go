@@ -53,8 +53,6 @@ type volume struct {
 	mount  *mountinfo.Info
 	mounts []*mountinfo.Info
 	isNFS3 bool
-	// isShared is true if the names of trees are the same on all machines.
-	isShared bool
 	// isCached is true if this machine's caches can be stale after another's write.
 	isCached bool
 	// loftlockMountpoint is set if the names are shared with flock(2) on that mount.
@@ -136,7 +134,7 @@ func findVolume(device uint64, filePath, lockspace, bootID string) (found volume
 		mount = &mountinfo.Info{Major: int(unix.Major(device)), Minor: int(unix.Minor(device)), Root: "/", Mountpoint: "/"}
 		mounts = append(mounts, mount)
 	}
-	found.mount, found.mounts, found.isShared = mount, mounts, true
+	found.mount, found.mounts = mount, mounts
 	switch family, _, _ := strings.Cut(mount.FSType, "."); {
 	case mount.FSType == mountType:
 		return found, found.identifyLoftlockMount()
@@ -151,7 +149,7 @@ func findVolume(device uint64, filePath, lockspace, bootID string) (found volume
 		if found.isCached = slices.Contains(proxyFileSystems, family); found.isCached {
 			found.proxyName = "//" + mount.FSType + path.Join("/path", mount.Source, mount.Root, filePath[len(mount.Mountpoint):])
 		}
-		found.trees, found.isShared = []tree{{family: fmt.Sprintf("//%s-%d/path", bootID, getDevice(mount))}}, false
+		found.trees = []tree{{family: fmt.Sprintf("//%s-%d/path", bootID, getDevice(mount))}}
 		return found, nil
 	}
 	found.trees = []tree{{family: found.prefix + "path"}}

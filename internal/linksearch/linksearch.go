@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -15,6 +18,8 @@ import (
 const (
 	// maxClockOffset is how far the clock of a file server may be behind this machine's.
 	maxClockOffset = 24 * time.Hour
+	// usualClockOffset is what MayHaveLinked assumes instead.
+	usualClockOffset = 10 * time.Second
 	// maxListedCount is the highest value of loftlock.LockFilter.Limit.
 	maxListedCount = 4096
 	retryInterval  = 100 * time.Millisecond
@@ -50,6 +55,20 @@ func (s Search) ListHolders(ctx context.Context, filter loftlock.LockFilter) ([]
 			loftlock.ErrUnavailable, filter.Node)
 	}
 	return s.listHoldersByNode(ctx, filter)
+}
+
+// MayHaveLinked reports whether a holder whose path cannot be examined must be taken for one of the file's links.
+func (s Search) MayHaveLinked(holder loftlock.ListedLock) bool {
+	return time.Duration(holder.AgeSeconds)*time.Second >= time.Since(s.ChangeTime)-usualClockOffset &&
+		!IsEnclosingSequence(holder.Sequence)
+}
+
+// EnclosingVariable lists the sequence number of each name that an enclosing `loftlock run` holds.
+const EnclosingVariable = "LOFTLOCK_ENCLOSING_SEQUENCES"
+
+// IsEnclosingSequence reports whether EnclosingVariable lists sequence.
+func IsEnclosingSequence(sequence uint64) bool {
+	return slices.Contains(strings.Fields(os.Getenv(EnclosingVariable)), strconv.FormatUint(sequence, 10))
 }
 
 func (s Search) listLocks(ctx context.Context, filter loftlock.LockFilter) (loftlock.LockListing, error) {

@@ -203,7 +203,8 @@ def _hold_connect_mutex(deadline: float) -> Iterator[None]:
     """Exclude the other threads that connect, or raise ConnectionClosedError at `deadline`."""
     held = _connect_mutex
     try:
-        if not held.acquire(timeout=-1 if deadline == math.inf else _limit_timeout(None, deadline)):
+        timeout = _limit_timeout(None, deadline)
+        if not held.acquire(timeout=timeout if timeout < threading.TIMEOUT_MAX else -1):
             raise ConnectionClosedError("another thread is still connecting to the daemon")
         yield
     finally:

@@ -17,7 +17,15 @@ from ._handle import Handle, discard_handles, wait_or_cancel
 from ._interrupts import mutex
 from ._path import Resolution, ResourceName
 from ._resource import Kind, Mode
-from ._steps import Call, ReleaseCoroutine, Steps, Wait, run_steps, run_steps_async
+from ._steps import (
+    Call,
+    ReleaseCoroutine,
+    Steps,
+    UncancelableWait,
+    Wait,
+    run_steps,
+    run_steps_async,
+)
 
 if TYPE_CHECKING:
     from ._hold import Hold
@@ -153,10 +161,9 @@ class Grant:
         if not resolution.path:
             return value
         # A writer with another spelling has changed only the names that both have.
-        current_values = (value, resolution.hash_path())
         for name, handle in zip(resolution.names, self._handles):
             is_relevant = handle.value is not None or name in resolution.common_names
-            if is_relevant and handle.value not in current_values and not name.is_intention:
+            if is_relevant and handle.value != value and not name.is_intention:
                 return None
         return value
 
@@ -170,8 +177,6 @@ class Grant:
 
     def _set_value(self, value: bytes | None) -> Steps[None]:
         yield from ()
-        resolution = self._resolution
-        path_hash = resolution.hash_path() if resolution.path else None
         with mutex:
             self._check_held()
             if self._options.byte_range:
@@ -179,10 +184,9 @@ class Grant:
             if self.mode < Mode.PW:
                 raise ValueError(f"setting value needs mode PW or EX, not {self.mode.name}")
             self._has_value = True
-            for index, handle in enumerate(self._handles):
+            for handle in self._handles:
                 if handle.mode >= Mode.PW:
-                    stored = value if index < resolution.spelling_count else path_hash
-                    handle.value, handle.is_value_modified = stored, True
+                    handle.value, handle.is_value_modified = value, True
 
     def convert(
         self, mode: Mode | str, timeout: float | None = None, *, blocking: bool = True
@@ -264,7 +268,7 @@ class Grant:
             raise
         # Between PR and CW, each name keeps the old mode until all have the new one.
         for confirmation in self._weaken_handles(targets):
-            yield Wait(self._connection, confirmation, deadline)
+            yield UncancelableWait(self._connection, confirmation, deadline)
 
     def _strengthen_handles(self, mode: Mode, flags: int, deadline: float) -> Steps[None]:
         for handle, target in self._list_targets(mode):

@@ -42,6 +42,8 @@ if TYPE_CHECKING:
 # A waiting request looks for a holder that cannot release at intervals that double up to this.
 _MAX_CHECK_INTERVAL = 1.0
 _MIN_CHECK_INTERVAL = 0.001
+# It bounds the wait for a holder that may be unrelated to the file, and may wait for the caller.
+_POSSIBLE_LINK_TIMEOUT = 10.0
 # A mount answers it once every earlier close(2) of its file on any node has released its lock.
 _BARRIER_ATTRIBUTE = "system.loftlock.barrier"
 
@@ -75,7 +77,7 @@ class Hold:
         self.cancel_check: Callable[[], bool] | None = None
         self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
         self._searched_links: tuple[int, int] | None = None  # see Resolution.get_links
-        self._link_names: list[bytes] = []
+        self._link_names: dict[bytes, bool] = {}
         self.connection: Connection
         self.resolution: Resolution
 
@@ -101,7 +103,7 @@ class Hold:
         try:
             while len(self.requests) < len(resolution.names):
                 for name in resolution.names[len(self.requests) :]:
-                    yield from self._acquire_name(name)
+                    yield from self._acquire_name_or_link(name)
                 yield from self._revalidate_caches()
                 # The previous holder may have created or replaced the file.
                 if resolution.path:
@@ -165,12 +167,11 @@ class Hold:
             if not (new_names := [name for name in resolution.names if name[:2] not in held_names]):
                 break
             for name in new_names:
-                yield from self._acquire_name(name)
+                yield from self._acquire_name_or_link(name)
             names += new_names
         if self.requests:
             resolution.names, resolution.primary_index = names, previous.primary_index
             resolution.directory = previous.directory
-            resolution.spelling_count = previous.spelling_count
             handles = grant._handles + [request.handles[0] for request in self.requests]
             with mutex:
                 grant._check_held()
@@ -240,6 +241,22 @@ class Hold:
         deadline = time.monotonic() + CANCEL_TIMEOUT
         for confirmation in filter(None, confirmations):
             yield Wait(self.connection, confirmation, deadline)
+
+    def _acquire_name_or_link(self, name: ResourceName) -> Steps[None]:
+        deadline = self.deadline
+        if self._link_names.get(name.name) is False:
+            self.deadline = min(deadline, time.monotonic() + _POSSIBLE_LINK_TIMEOUT)
+        try:
+            yield from self._acquire_name(name)
+        except Timeout:
+            if 0 < self.deadline < deadline:
+                message = (
+                    f"the locked path {os.fsdecode(name.name)!r} may be a hard link to the file"
+                )
+                raise UnavailableError(f"{message}, and the caller cannot examine it") from None
+            raise
+        if self.deadline:  # Otherwise cancel_check has ended the wait.
+            self.deadline = deadline
 
     def _acquire_name(self, name: ResourceName) -> Steps[None]:
         connection = self.connection

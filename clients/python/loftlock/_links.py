@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import base64
 import errno
+import functools
 import math
 import os
 import time
@@ -23,6 +24,7 @@ from ._steps import Call, Steps, Wait
 from ._volume import Tree
 
 _MAX_CLOCK_OFFSET = 24 * 3600  # how far the clock of a file server may be behind this machine's
+_USUAL_CLOCK_OFFSET = 10  # the same, for a holder whose path cannot be examined
 _MAX_LISTED_COUNT = 4096  # the daemon's limit
 _RETRY_INTERVAL = 0.1
 
@@ -45,21 +47,29 @@ class LinkSearch:
 
     def find_locked_links(
         self, create_call: Callable[[Callable[[], object]], Call]
-    ) -> Steps[list[bytes]]:
-        """Return the names with a holder that are, or may be, those of the file's hard links."""
-        trees: dict[bytes, Tree] = {}  # by name
+    ) -> Steps[dict[bytes, bool]]:
+        """Map the name of each locked hard link to True, and each that may be one to False."""
+        links = {}
+        min_age = time.time() - self._file.st_ctime - _USUAL_CLOCK_OFFSET
+        enclosing_sequences = os.environ.get("LOFTLOCK_ENCLOSING_SEQUENCES", "").split()
         for tree in self._volume.trees:
             holders = yield from self._list_holders(tree.family + b"/", 0)
-            trees.update((base64.b64decode(holder["name"]), tree) for holder in holders)
-        call = create_call(lambda: [name for name in trees if self._may_be_link(trees[name], name)])
-        return (yield call) if trees else []
+            names = [base64.b64decode(holder["name"]) for holder in holders]
+            checks = map(functools.partial(self._check_link, tree), names)
+            results = (yield create_call(functools.partial(list, checks))) if names else []
+            for holder, name, is_link in zip(holders, names, results):
+                is_old = holder["age_nanoseconds"] / 1e9 >= min_age
+                is_enclosing = str(holder.get("sequence")) in enclosing_sequences
+                if is_link or (is_link is None and is_old and not is_enclosing):
+                    links[name] = bool(is_link)
+        return links
 
-    def _may_be_link(self, tree: Tree, name: bytes) -> bool:
-        """Return whether `name` is a hard link to the file, or a path that cannot be examined."""
+    def _check_link(self, tree: Tree, name: bytes) -> bool | None:
+        """Return whether `name` is a hard link to the file, or None if it cannot be examined."""
         if b"\0" in name:
             return False
         if (path := self._volume.find_visible_path(tree, name)) is None:
-            return True
+            return None
         if self._volume.is_cached:
             revalidate_path(os.path.dirname(path))
         with translate_errors("examine", path):
@@ -69,7 +79,7 @@ class LinkSearch:
                 if error.errno not in (*MISSING_ERRORS, errno.ELOOP):
                     raise
                 return False
-        return True
+        return None
 
     def _list_holders(self, directory: bytes, node: int) -> Steps[list[dict[str, Any]]]:
         lock_filter = {
@@ -109,7 +119,7 @@ class LinkSearch:
             yield Wait(self._connection, Request(), time.monotonic() + _RETRY_INTERVAL)
 
 
-def add_links(resolution: Resolution, links: list[bytes]) -> None:
+def add_links(resolution: Resolution, links: dict[bytes, bool]) -> None:
     """Insert `links` in byte order among the path names of `resolution`."""
     names, path_names = resolution.names, resolution.path_names
     start = names.index(path_names[0])

@@ -47,14 +47,12 @@ class Resolution:
         "path_names",
         "pin",
         "primary_index",
-        "spelling_count",
         "volume",
     )
 
     def __init__(self, names: list[ResourceName], path: bytes = b"") -> None:
         self.names = names  # in locking order
         self.primary_index = 0  # of the name that has the value block
-        self.spelling_count = len(names)  # the number of names before those of `volume`
         self.path = path  # absolute, without symbolic links
         self.path_names: list[ResourceName] = []  # the name of `path` in each tree of `volume`
         self.common_names: list[ResourceName] = []  # a valid value block needs theirs
@@ -70,12 +68,6 @@ class Resolution:
         if file is None or file.st_nlink < 2 or stat.S_ISDIR(file.st_mode):
             return None
         return file.st_ino, file.st_nlink
-
-    def hash_path(self) -> bytes:
-        """Return the value block of the volume's names, which identifies the last writer's path."""
-        import hashlib
-
-        return hashlib.sha512(self.path).digest()
 
     def find_path_index(self) -> int:
         """Return the index in `names` of `path`."""
@@ -147,7 +139,7 @@ def _resolve_names(
         typed = ResourceName(lockspace, typed_name, is_relative and exists)
         names.insert(0 if is_relative or typed_name < resolved.name else 1, typed)
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
-    resolution.spelling_count, resolution.common_names = len(names), [resolved]
+    resolution.common_names = [resolved]
     if not stats:  # Only the root directory exists, and the path says everything.
         return resolution
     deepest = stats[-1]
@@ -160,8 +152,7 @@ def _resolve_names(
         for tree in volume.trees
     ]
     names += resolution.path_names
-    if volume.is_shared:  # The last writer of a local path may have been on another machine.
-        resolution.common_names += resolution.path_names
+    resolution.common_names += resolution.path_names
     if 0 < parent_depth <= len(stats) and stats[parent_depth - 1].st_dev == deepest.st_dev:
         entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
         names.append(ResourceName(volume.lockspace, volume.prefix + entry))

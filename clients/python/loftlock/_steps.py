@@ -18,7 +18,7 @@ import weakref
 from collections.abc import Callable, Coroutine, Generator
 from typing import TYPE_CHECKING, Any, TypeVar, Union
 
-from ._connection import LEADER_TIMEOUT, Connection, Request, recover_connections
+from ._connection import CANCEL_TIMEOUT, LEADER_TIMEOUT, Connection, Request, recover_connections
 from ._errors import Timeout
 from ._interrupts import check_not_nested, mutex, reraise_interrupt
 
@@ -110,6 +110,17 @@ class Wait:
             if timer:
                 timer.cancel()
         return request.is_done
+
+
+class UncancelableWait(Wait):
+    """A Wait that blocks an event loop instead, for at most CANCEL_TIMEOUT."""
+
+    __slots__ = ()
+
+    async def run_async(self, loop: asyncio.AbstractEventLoop) -> bool:
+        """Block the thread, so that no cancellation arrives."""
+        self.deadline = min(self.deadline, time.monotonic() + CANCEL_TIMEOUT)
+        return self.run()
 
 
 class Call:

@@ -61,7 +61,6 @@ class Volume(NamedTuple):
     is_cached: bool = False  # this machine's caches can be stale after another's write
     loftlock_mountpoint: bytes = b""  # set if the names are shared with flock(2) on that mount
     is_nfs3: bool = False
-    is_shared: bool = True  # the names of `trees` are the same on all machines
 
     def get_path_name(self, tree: Tree, path: bytes) -> bytes:
         """Return the name of the resolved `path` in one of `trees`."""
@@ -99,7 +98,7 @@ def find_volume(device: int, path: bytes, lockspace: bytes, boot_id: bytes) -> V
         prefix = b"//%s-%x/" % (family, os.statvfs(mount.mountpoint).f_fsid & 0xFFFFFFFF)
     else:
         tree = Tree(b"//%s-%d/path" % (boot_id, mount.device))
-        volume = volume._replace(trees=(tree,), is_shared=False)
+        volume = volume._replace(trees=(tree,))
         if family not in _PROXY_FILE_SYSTEMS:
             return volume
         parts = [b"/path", mount.source, mount.root, path[len(mount.mountpoint) :]]

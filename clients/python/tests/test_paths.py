@@ -108,6 +108,21 @@ class PathTest(ClusterTestCase):
                 lock.grant.convert(Mode.PR, TIMEOUT)
                 self.assertTrue(self.is_available(mode=Mode.PR))
 
+    def test_canceled_conversion_from_pr_to_cw_keeps_mode(self):
+        async def cancel_conversions():
+            for step_count in list(range(100)) * 5:
+                with Lock(self.name, TIMEOUT, Mode.PR, client=self.first) as lock:
+                    conversion = asyncio.ensure_future(lock.grant.convert_async(Mode.CW))
+                    for _ in range(step_count):
+                        await asyncio.sleep(0)
+                    conversion.cancel()
+                    await asyncio.wait([conversion])
+                    self.assertEqual(
+                        lock.grant.mode, Mode.PR if conversion.cancelled() else Mode.CW
+                    )
+
+        asyncio.run(cancel_conversions())
+
     def test_link_is_retargeted_between_resolution_and_grant(self):
         def resolve_and_retarget(*arguments):
             resolution = resolve_path(*arguments)

@@ -119,7 +119,7 @@ func connectClient(ctx context.Context, options Options, shared sharedConnection
 	ctx, cancel := limitContext(ctx, options, max(options.Timeout, minGreetingTimeout))
 	defer cancel()
 	socketPath := loftlock.ResolveSocketPath(options.SocketPath)
-	connection, err := connectDuplicate(ctx, shared.socket, socketPath)
+	connection, err := connectThroughRestart(ctx, shared.socket, socketPath)
 	if err != nil {
 		return nil, &failure{ExitNoDaemon, err}
 	}

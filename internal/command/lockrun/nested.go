@@ -3,6 +3,7 @@ package lockrun
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -10,27 +11,24 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
-const (
-	// enclosingVariable lists the sequence number of each name that an enclosing run holds.
-	enclosingVariable = "LOFTLOCK_ENCLOSING_SEQUENCES"
-	// queryInterval separates the queries for the holders of a name while the answer is incomplete.
-	queryInterval = 100 * time.Millisecond
-)
+// queryInterval separates the queries for the holders of a name while the answer is incomplete.
+const queryInterval = 100 * time.Millisecond
 
-// exportSequences adds lock to enclosingVariable.
+// exportSequences adds lock to linksearch.EnclosingVariable.
 func exportSequences(lock heldLock) error {
 	sequences := []uint64{lock.Sequence()}
 	if pathLock, isPathLock := lock.(*pathlock.Lock); isPathLock {
 		sequences = pathLock.Sequences()
 	}
-	fields := strings.Fields(os.Getenv(enclosingVariable))
+	fields := strings.Fields(os.Getenv(linksearch.EnclosingVariable))
 	for _, sequence := range sequences {
 		fields = append(fields, strconv.FormatUint(sequence, 10))
 	}
-	return os.Setenv(enclosingVariable, strings.Join(fields, " "))
+	return os.Setenv(linksearch.EnclosingVariable, strings.Join(fields, " "))
 }
 
 // shareEnclosingLock passes the waiters if an enclosing run holds the lock in a compatible mode that covers the requested
@@ -38,7 +36,7 @@ func exportSequences(lock heldLock) error {
 func shareEnclosingLock(
 	ctx context.Context, client *loftlock.Client, options Options, request func(...loftlock.Option) (heldLock, error),
 ) (heldLock, error) {
-	if os.Getenv(enclosingVariable) == "" || options.Mode.ConflictsWith(options.Mode) {
+	if os.Getenv(linksearch.EnclosingVariable) == "" || options.Mode.ConflictsWith(options.Mode) {
 		return nil, loftlock.ErrWouldBlock
 	}
 	lock, err := request(loftlock.NoWait())
@@ -88,12 +86,11 @@ func listResources(ctx context.Context, client *loftlock.Client, options Options
 func isSharedWithEnclosingRun(
 	ctx context.Context, client *loftlock.Client, target loftlock.Resource, mode loftlock.Mode,
 ) (bool, error) {
-	sequences := strings.Fields(os.Getenv(enclosingVariable))
 	for {
 		dump, err := client.GetLocks(ctx, target)
 		isShared := slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 			return holder.Mode.Covers(mode) && !holder.Mode.ConflictsWith(mode) && holder.Node == client.Node() &&
-				slices.Contains(sequences, strconv.FormatUint(holder.Sequence, 10))
+				linksearch.IsEnclosingSequence(holder.Sequence)
 		})
 		if isShared || dump.DemotedNode == 0 && !errors.Is(err, loftlock.ErrUnavailable) {
 			return isShared, err
@@ -102,6 +99,17 @@ func isSharedWithEnclosingRun(
 		case <-time.After(queryInterval):
 		case <-ctx.Done():
 			return false, ctx.Err()
+		}
+	}
+}
+
+// connectThroughRestart repeats a refused connection inside another run, whose job must survive a restart of the daemon.
+func connectThroughRestart(ctx context.Context, socket int, socketPath string) (net.Conn, error) {
+	const restartTimeout = 10 * time.Second
+	for deadline := time.Now().Add(restartTimeout); ; time.Sleep(queryInterval) {
+		connection, err := connectDuplicate(ctx, socket, socketPath)
+		if err == nil || ctx.Err() != nil || os.Getenv(linksearch.EnclosingVariable) == "" || time.Now().After(deadline) {
+			return connection, err
 		}
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -40,5 +42,33 @@ func TestNestedSharedRunPassesWriter(t *testing.T) {
 			outer.expectExit(0, "")
 			writer.expectExit(0, "")
 		})
+	}
+}
+
+func TestNestedRunStartsDuringRestart(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, FailureTimeout: 30 * time.Second})
+	j := newRunJob(t, cluster.GetSocketPath(1), "outer", "-c",
+		`echo started; until [ -e continue ]; do sleep 0.01; done; "$LOFTLOCK" run inner true`).start()
+	j.waitForText("stdout", "started")
+	requireSuccess(t, cluster.KillNode(1))
+	j.createFile("continue")
+	time.Sleep(silenceDuration)
+	requireSuccess(t, cluster.StartNode(1))
+	j.expectExit(0, "")
+}
+
+func TestDeadlockAmongRunsIsDetected(t *testing.T) {
+	knownissue.ExpectFailure(t, "both jobs still wait")
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1, Settings: map[string]any{"deadlock_timeout": "1s"}})
+	const script = `touch "$0/$1"; until [ -e "$0/$2" ]; do sleep 0.01; done; "$LOFTLOCK" run -w 10 --exact "$2" true`
+	directory := t.TempDir()
+	first := newRunJob(t, cluster.GetSocketPath(1), "--exact", "a", "sh", "-c", script, directory, "a", "b").start()
+	second := newRunJob(t, cluster.GetSocketPath(1), "--exact", "b", "sh", "-c", script, directory, "b", "a").start()
+	select {
+	case <-first.exited:
+	case <-second.exited:
+	case <-time.After(5 * time.Second):
+		t.Error("both jobs still wait after five times deadlock_timeout")
 	}
 }

@@ -1,12 +1,14 @@
 package lockrun_test
 
 import (
+	"os"
 	"os/exec"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/command/lockrun"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
@@ -84,6 +86,26 @@ func TestTracedThreadsStop(t *testing.T) {
 	if j.waitForText("stdout", "ptrace"); j.readFile("stdout") == "ptrace denied\n" {
 		t.Skip("cannot trace a child")
 	}
+	j.waitForWrites()
+	expireLease(session)
+	j.expectNoWrites()
+	requireSuccess(t, session.Connection.Close())
+	j.expectExit(lockrun.ExitLockLost, "lock lost")
+}
+
+func TestHiddenCommandStops(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	// A process that has executed a file without read permission is hidden even from its own user.
+	const script = `mount -t proc -o hidepid=2,gid=1 proc /proc && install -m 111 /bin/sh hidden-sh &&
+exec setpriv --bounding-set=-all "$LOFTLOCK" run /a ./hidden-sh -c "$0"`
+	j := newJob(t, daemon.SocketPath, "unshare", "--mount", "sh", "-c", script,
+		`loop='while [ ! -e finish ] && echo x >> writes; do sleep 0.01; done'; sh -c "$loop" & eval "$loop"`).start()
+	defer j.createFile("finish")
+	session, _ := grantLock(daemon)
 	j.waitForWrites()
 	expireLease(session)
 	j.expectNoWrites()

@@ -35,14 +35,16 @@ type processStat struct {
 	process
 	parentPID int
 	isStopped bool
+	// isHidden is true if /proc does not show the process, although it can be signaled. Only pid is then set.
+	isHidden bool
 }
 
 func readProcessStat(pid int) (stat processStat, exists bool) {
 	read, err := procfs.ReadStat(pid)
 	if err != nil {
-		return stat, false
+		return processStat{process: process{pid: pid}, isHidden: true}, syscall.Kill(pid, 0) == nil
 	}
-	return processStat{process{pid, read.StartTicks}, read.ParentPID, read.State == 'T'}, true
+	return processStat{process: process{pid, read.StartTicks}, parentPID: read.ParentPID, isStopped: read.State == 'T'}, true
 }
 
 // sendSignal does nothing if the process is gone.
@@ -76,7 +78,9 @@ type Tree struct {
 	// Otherwise each pass reads the parent of every process into scannedChildren.
 	hasChildLists   bool
 	scannedChildren map[int][]int
-	excluded        []process
+	// hiddenPIDs lists the processes of this pass whose children only a scan can find.
+	hiddenPIDs []int
+	excluded   []process
 	// stopped lists the processes that StopAll has stopped, parents first.
 	stopped   []process
 	isStopped map[process]bool
@@ -116,7 +120,7 @@ func (t *Tree) ExcludeChildren(keptPID int) {
 }
 
 func (t *Tree) listChildren(parentPID int) (pids []int) {
-	if t.hasChildLists {
+	if t.hasChildLists && !slices.Contains(t.hiddenPIDs, parentPID) {
 		pids = procfs.ReadChildren(parentPID)
 	} else {
 		if parentPID == t.rootPID {
@@ -135,16 +139,20 @@ func (t *Tree) listChildren(parentPID int) (pids []int) {
 // visitAll calls visit for each descendant before it lists that one's children.
 // isComplete is false if a listed process had exited or been reparented.
 func (t *Tree) visitAll(visit func(processStat)) (isComplete bool) {
-	isComplete = true
+	isComplete, t.hiddenPIDs = true, nil
 	for parents := []int{t.rootPID}; len(parents) > 0; parents = parents[1:] {
 		for _, pid := range t.listChildren(parents[0]) {
 			stat, exists := readProcessStat(pid)
-			if !exists || stat.parentPID != parents[0] {
+			if !exists || !stat.isHidden && stat.parentPID != parents[0] {
 				// A process of another user that /proc hides would be listed forever.
 				isComplete = isComplete && !exists && errors.Is(syscall.Kill(pid, 0), syscall.EPERM)
 				continue
 			}
 			visit(stat)
+			if stat.isHidden {
+				t.scannedChildren, _ = procfs.ScanChildren()
+				t.hiddenPIDs = append(t.hiddenPIDs, pid)
+			}
 			parents = append(parents, pid)
 		}
 	}
