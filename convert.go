@@ -13,7 +13,7 @@ import (
 //
 // A down-conversion, to a mode that the held mode covers, takes effect at once
 // and stores a modified value block. Convert returns once a TryLock on any node
-// would see it; if ctx ends first, it still takes place.
+// would see it; if ctx ends first, it still takes place, unless the error wraps [ErrConversionPending].
 //
 // Any other conversion may wait, and is granted with a new sequence number. After
 // an error the lock keeps its mode, unless [DemoteOnDeadlock] has made that NL.
@@ -32,7 +32,7 @@ func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error 
 		if !errors.Is(err, ErrConversionPending) {
 			return err
 		}
-		if err := l.getPrimary().waitForAbandonedConversion(ctx); err != nil {
+		if err := l.getPrimary().waitForAbandonedConversion(ctx, mode); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,8 @@ func (l *Lock) sendConversion(mode Mode, options []Option, target completion) (R
 
 // waitForAbandonedConversion waits for the answer to a conversion whose caller
 // has already returned. It returns ErrConversionPending if that caller still waits.
-func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
+// If ctx ends first, a down-conversion to mode takes effect, and is sent after that answer.
+func (l *Lock) waitForAbandonedConversion(ctx context.Context, mode Mode) error {
 	c := l.client
 	c.mutex.Lock()
 	for _, entry := range c.requests.entries {
@@ -99,8 +100,14 @@ func (l *Lock) waitForAbandonedConversion(ctx context.Context) error {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if pending.findEntry() != nil {
-			entry.target = completion{}
+		if pending.findEntry() == nil {
+			return nil
+		}
+		entry.target = completion{}
+		if l.Mode().Covers(mode) && !l.hasState(stateValueModified) { // A replay in mode could not store the value block.
+			l.weakenMode(mode)
+			entry.needsDowngrade = true
+			return ctx.Err()
 		}
 		return errors.Join(ErrConversionPending, ctx.Err())
 	}
@@ -122,15 +129,19 @@ func (c *Client) newConversion(entry *request, handle uint32) wire.Request {
 	}
 }
 
-// appendDowngrade weakens the lock and encodes the request, whose confirmation
-// goes to target. The caller holds the mutex.
-func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
+func (l *Lock) weakenMode(mode Mode) {
 	if paused := l.client.paused; paused != nil {
 		paused.preserveMode(l)
 	}
+	l.updateState(stateModeMask, lockState(mode))
+}
+
+// appendDowngrade weakens the lock and encodes the request, whose confirmation
+// goes to target. The caller holds the mutex.
+func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.toProtocol()}
 	l.attachValue(&message)
-	l.updateState(stateModeMask, lockState(mode))
+	l.weakenMode(mode)
 	// EventDowngraded names only the mode, so it could not be told from the confirmation of an earlier value block.
 	isAmbiguous := false
 	for entry := l.client.downgrades[message.Handle]; entry != nil; entry = entry.next {
@@ -194,6 +205,9 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 	}
 	lock.updateState(stateConverting, 0)
 	if !lock.hasState(stateReleased) {
+		if entry.needsDowngrade {
+			lock.appendDowngrade(lock.Mode(), completion{})
+		}
 		c.requestDeferredConfirmations(lock.getHandle())
 	}
 	return result, true

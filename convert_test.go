@@ -3,6 +3,7 @@ package loftlock_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
@@ -200,4 +201,19 @@ func TestCanceledDemotingConversionReportsNoDeadlock(t *testing.T) {
 	f.SendEvents(wire.Event{Type: wire.EventFailed, ID: request.ID, Status: wire.StatusDeadlock})
 	requireError(t, receiveValue(t, converted), context.Canceled)
 	requireEqual(t, "mode", lock.Mode(), loftlock.PR)
+}
+
+func TestDowngradeBehindAbandonedConversionTakesEffect(t *testing.T) {
+	f := newFixture(t)
+	lock := f.holdLock(loftlock.PR)
+	for _, mode := range []loftlock.Mode{loftlock.EX, loftlock.NL} {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		requireError(t, lock.Convert(ctx, mode), context.DeadlineExceeded)
+		cancel()
+	}
+	requireEqual(t, "mode", lock.Mode(), loftlock.NL)
+	conversion := f.ExpectRequest(wire.RequestConvert)
+	f.ExpectRequest(wire.RequestCancel)
+	f.SendEvents(wire.Event{Type: wire.EventFailed, ID: conversion.ID, Status: wire.StatusCanceled})
+	requireEqual(t, "sent mode", f.ExpectRequest(wire.RequestDowngrade).Mode, resource.NL)
 }

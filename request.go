@@ -95,6 +95,8 @@ type request struct {
 	isAbandoned bool
 	// isGranted marks a RequestDowngrade that completes a conversion, which has therefore succeeded.
 	isGranted bool
+	// needsDowngrade marks an abandoned RequestConvert whose lock has been weakened without telling the daemon.
+	needsDowngrade bool
 	// isDeferred marks a RequestDowngrade that asks for its confirmation only after that of an earlier one.
 	isDeferred bool
 	modes      FileModes // of RequestLock

@@ -143,6 +143,8 @@ type LoadReport struct {
 	// sequence counter is half used in Epoch.
 	NeedsEpoch bool   `json:"needs_epoch,omitempty"`
 	Epoch      uint32 `json:"epoch"`
+	// DeclinesShards asks the coordinator to give the node no shards, because its clients need its memory.
+	DeclinesShards bool `json:"declines_shards,omitempty"`
 	// Unreachable lists the member IDs, which are not node numbers, that have acknowledged nothing for the
 	// failure timeout although the node has had data for them.
 	Unreachable []uint16 `json:"unreachable,omitempty"`

@@ -195,6 +195,7 @@ class Grant:
 
         A down-conversion takes effect at once, even if its confirmation raises Timeout, and keeps
         the sequence number. Any other conversion gets a new one, or raises and keeps the mode.
+        A changed value block first waits for the answer to a conversion that has timed out.
         """
         run_steps(self._convert(Mode.parse(mode), timeout, blocking))
 
@@ -236,7 +237,8 @@ class Grant:
 
     def _downgrade(self, mode: Mode, deadline: float) -> Steps[None]:
         for handle in self._handles:
-            yield from handle.wait_for_abandoned_conversion(deadline)
+            if handle.is_value_modified:  # A replay in `mode` could not store the value block.
+                yield from handle.wait_for_abandoned_conversion(deadline)
             # A confirmation names only the mode, so that of an earlier value block looks the same.
             earlier = self._connection.downgrades.get(handle.number)
             is_same_mode = mode == handle.mode and handle.is_value_modified

@@ -96,6 +96,14 @@ class Handle:
         """Queue Downgrade, and return the request for its confirmation."""
         downgrades = self.connection.downgrades
         request = downgrades.get(self.number) or Request()
+        if (last := self.conversion) and last.is_abandoned and not last.is_done:
+            run_atomically(  # The daemon accepts no Downgrade before it has answered.
+                (setattr, self, "mode", mode),
+                (setattr, request, "weakest_mode", mode),
+                (downgrades.setdefault, self.number, request),
+                (last.wakers.append, self._repeat_downgrade),
+            )
+            return request
         flags, value = self._get_value_change()
         frame = _wire.encode_downgrade(self.number, flags | _wire.FLAG_ACKNOWLEDGE, mode, value)
         run_atomically(
@@ -106,6 +114,10 @@ class Handle:
             (self.connection.output.extend, frame),
         )
         return request
+
+    def _repeat_downgrade(self) -> None:
+        if not (self.is_released or self.connection.close_reason):
+            self.append_downgrade(self.mode)
 
     def _get_value_change(self) -> tuple[int, bytes]:
         """Return the flags and the value for Unlock or Downgrade."""
@@ -223,6 +235,8 @@ class _Conversion(Request):
         mark_applied = (setattr, self, "is_applied", True)
         if self.is_abandoned:
             frame = _wire.encode_downgrade(handle.number, 0, handle.mode, b"")
+            if handle._repeat_downgrade in self.wakers:  # That one has the value block.
+                frame = b""
             run_atomically(mark_applied, (handle.connection.output.extend, frame))
             return
         _, sequence, value, handle.path = _wire.decode_grants(body)[0]

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -22,6 +23,11 @@ from .support import TIMEOUT, ClusterTestCase, wait_until
 
 CONFLICT_STATUS = 9
 PACKAGE_DIRECTORY = str(Path(loftlock.__file__).resolve().parent.parent)
+
+
+def is_any_path_being_resolved():
+    stacks = map(traceback.extract_stack, sys._current_frames().values())
+    return any(frame.name == "resolve_path" for stack in stacks for frame in stack)
 
 
 class PathTest(ClusterTestCase):
@@ -281,6 +287,7 @@ class PathTest(ClusterTestCase):
             self.assertIsInstance(self.executor.submit(lock.acquire).exception(3), Timeout)
             acquisition = self.executor.submit(loop.run_until_complete, async_lock.acquire())
             self.assertIsInstance(acquisition.exception(3), Timeout)
+        wait_until(lambda: not is_any_path_being_resolved(), "no call keeps the mount busy")
 
     @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
     def test_release_does_not_call_mount(self):

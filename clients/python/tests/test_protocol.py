@@ -11,6 +11,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import loftlock
+from loftlock._wire import FLAG_ACKNOWLEDGE, encode_cancel, encode_downgrade
 
 from .support import TIMEOUT, wait_until
 
@@ -127,6 +128,20 @@ class ScriptedDaemonTest(ScriptedDaemonTestCase):
         self.assertFalse(conversion.done())
         self.send_event("BIB", 5, 42, loftlock.Mode.EX)
         conversion.result(TIMEOUT)
+
+    def test_down_conversion_behind_abandoned_conversion_takes_effect(self):
+        lock = loftlock.Lock("/a", mode="PR", client=self.client, thread_local=False)
+        acquisition = self.executor.submit(lock.acquire)
+        self.grant_request()
+        acquisition.result(TIMEOUT)
+        for mode in ("EX", "NL"):
+            self.assertRaises(loftlock.Timeout, lock.grant.convert, mode, 0.01)
+        self.assertEqual(lock.grant.mode, loftlock.Mode.NL)
+        self.refuse_request(50)
+        while (request := self.read_request()) == encode_cancel(2)[4:]:
+            pass
+        expected = encode_downgrade(42, FLAG_ACKNOWLEDGE, loftlock.Mode.NL, b"")
+        self.assertEqual(request, expected[4:])
 
     def test_memory_refusal_is_retried_after_hint(self):
         acquisition, start = self.start_acquisition(), time.monotonic()

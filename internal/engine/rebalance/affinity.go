@@ -62,7 +62,18 @@ func (r *Rebalancer) RecordAccess(cell arena.Cell, groupCopy *master.Copy, user 
 	usage.Age(r.Now)
 	usage.RecordVisit(r.forecast, user, isRemote, r.GetElapsed(groupCopy.UsedAt))
 	if isRemote && r.Placement.RepaysMove(usage, groupCopy.CellCount) && r.isRemastering() &&
-		r.master.CountDelegates(cell) <= maxDelegateCount && r.canMigrate(cell, groupCopy) {
+		r.master.CountDelegates(cell) <= maxDelegateCount && r.canMigrate(cell, groupCopy) && r.hasAffinityBudget() {
+		r.affinityBudget.Spend(1)
 		r.offerGroup(cell, user, placement.TriggerAffinity, int64(usage.GetRunState()))
 	}
+}
+
+// hasAffinityBudget keeps the whole cluster to maxRate moves a second, since a few thousand starve the lock traffic.
+func (r *Rebalancer) hasAffinityBudget() bool {
+	const maxRate, burstSeconds, minBurst, minMemberCount = 1000, 5, 16, 8
+	if len(r.View.Members) < minMemberCount { // One job is then much of the traffic, and its moves are for its own benefit.
+		return true
+	}
+	rate := maxRate / float64(len(r.View.Members))
+	return r.affinityBudget.Refill(r.Now, rate, max(burstSeconds*rate, minBurst)) >= 1
 }

@@ -33,12 +33,13 @@ type Rebalancer struct {
 	// IsPaused stops automatic migrations. Draining and operators' moves continue.
 	IsPaused bool
 
-	viewChangedAt time.Duration
-	forecast      *placement.Forecast
-	visits        [1 << slotBits]visit
-	hotGroups     hotGroupTable
-	shedding      sheddingState
-	sweep         sweepState
+	viewChangedAt  time.Duration
+	forecast       *placement.Forecast
+	visits         [1 << slotBits]visit
+	affinityBudget placement.Budget
+	hotGroups      hotGroupTable
+	shedding       sheddingState
+	sweep          sweepState
 }
 
 // New returns the policy of the master of host, and registers it there.

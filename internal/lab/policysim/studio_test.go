@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/experiment"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/workload"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
@@ -142,6 +143,28 @@ func TestHeavyMasterLevelsQuickly(t *testing.T) {
 				c.requireMigrationBound(t)
 			}
 		})
+	}
+}
+
+func TestFlatNamesCauseNoMigrationStorm(t *testing.T) {
+	skipUnderRaceDetector(t)
+	t.Parallel()
+	c := startLoadedCluster(t, newSetup(workload.Studio, workload.Flat, 40, 10_000))
+	c.runFor(10 * time.Second)
+	if highest, _ := c.getMigrationRates(); highest == 0 || highest > 1500 {
+		t.Errorf("up to %.0f migrations a second, expected 1 to 1,500", highest)
+	}
+}
+
+func TestOneDirectoryIsMasteredEvenly(t *testing.T) {
+	skipUnderRaceDetector(t)
+	knownissue.ExpectFailure(t, "times the mean")
+	s := newSetup(workload.Studio, workload.OneDirectory, 64, 5000)
+	s.Rate /= 10
+	c := startLoadedCluster(t, s)
+	c.runFor(30 * time.Second)
+	if mastery := c.getHighestMastery(); mastery > levelMastery {
+		t.Errorf("one node masters %.2f times the mean", mastery)
 	}
 }
 

@@ -1,0 +1,13 @@
+# Flat names caused thousands of migrations a second
+
+**Found by** a model-made simulation of the policy.
+
+**Symptom.** With names that share no group, 96 simulated nodes made 4,900 migrations a second in their first 10 s.
+
+**Cause.** Nothing limited the moves for affinity while the forecast had too few samples.
+
+**Fix.** Each node may start its share of 1,000 such moves a second, and save up those of 5 s. Below eight nodes there is no limit: it kept a shot of 5,000 flat names from following its only user.
+
+**Cost.** Workloads with very small groups become local more slowly.
+
+**Tests.** `TestFlatNamesCauseNoMigrationStorm`.
