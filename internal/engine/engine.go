@@ -171,6 +171,7 @@ func (e *Engine) SetExternalBytes(bytes int64) { e.node.Memory.ExternalBytes = b
 
 // SetClusterLoad records the coordinator's summary of the load reports.
 func (e *Engine) SetClusterLoad(load view.ClusterLoad) {
+	e.node.SetClusterLoad(load)
 	e.node.Placement.ReceiveSummary(load, e.node.Now)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -221,4 +222,68 @@ func TestDeathDuringDrainLeavesNoGroupUnmastered(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEmptyNodeAdmitsNothingWhileOthersUseTheReserve(t *testing.T) {
+	c := newShardedTestCluster(t, 4, 1, 4<<20, placement.Options{})
+	for _, isReserveUsed := range []bool{true, false} {
+		for _, e := range c.engines[1:] {
+			if e.SetExternalBytes(e.node.Memory.Admission); isReserveUsed {
+				e.SetExternalBytes(e.node.Memory.Admission * 4 / 3)
+			}
+		}
+		c.runFor(time.Second)
+		c.lock(0, 1, []byte("name"), resource.PR, 0)
+		if event := c.exchange()[0]; (event.Status == wire.StatusMemoryLimit) != isReserveUsed {
+			t.Errorf("isReserveUsed is %v, and the answer is %+v", isReserveUsed, event)
+		}
+	}
+}
+
+// growLargeGroup locks ranges of one name on the first nodes until its master refuses them.
+func (c *testCluster) growLargeGroup(masterIndex int) (standby *Engine) {
+	c.lockRange(0, 0, resource.Range{})
+	c.exchange()
+	c.move("name", masterIndex)
+	for id := uint32(1); ; id++ {
+		request := wire.Request{Type: wire.RequestLock, ID: id, Name: []byte("name"), Modes: selectWrite(resource.EX)}
+		request.Range = &resource.Range{Start: uint64(id), Last: uint64(id)}
+		if c.send(int(id%3), request); c.exchange()[0].Type != wire.EventGranted {
+			break
+		}
+	}
+	return slices.MaxFunc(slices.Delete(slices.Clone(c.engines), masterIndex, masterIndex+1),
+		func(first, second *Engine) int {
+			return first.node.Cells.CountReserved() - second.node.Cells.CountReserved()
+		})
+}
+
+func TestStallOfOtherNodeKeepsStandby(t *testing.T) {
+	const capBytes = 8 << 20
+	c := newShardedTestCluster(t, 5, 1, capBytes, placement.Options{Disabled: true})
+	for _, e := range c.engines {
+		e.SetExternalBytes(capBytes / 4)
+	}
+	standby := c.growLargeGroup(3)
+	reservedCount := standby.node.Cells.CountReserved()
+	for _, c.stalled = range c.engines[:3] {
+		c.runFor(5 * time.Second)
+		c.resume()
+		c.runFor(time.Second)
+	}
+	if count := standby.node.Cells.CountReserved(); count < reservedCount || count == 0 {
+		t.Errorf("the standby's reservation went from %d to %d cells", reservedCount, count)
+	}
+}
+
+func TestLargeGroupSurvivesDeathsOfStandbyAndMaster(t *testing.T) {
+	knownissue.ExpectFailure(t, "groups without a master")
+	c := newShardedTestCluster(t, 16, 1, 8<<20, placement.Options{Disabled: true})
+	standby := c.growLargeGroup(3)
+	for _, e := range c.engines {
+		e.SetExternalBytes(e.node.Memory.Admission - e.node.Memory.GetUsedBytes())
+	}
+	c.removeNode(int(standby.node.Self) - 1)
+	c.runFor(5 * time.Second)
+	c.expectRecoveryFromLargestMaster()
 }

@@ -71,6 +71,8 @@ func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 		return peer.LimitRequester
 	case !memory.CanAllocate(cellCount, memory.Admission-headroom):
 		return peer.LimitAdmission
+	case memory.IsClusterFull:
+		return peer.LimitCluster
 	}
 	return peer.LimitNone
 }

@@ -102,6 +102,9 @@ func (s *Groups) continueSearch(current *group) {
 
 func (s *Groups) requestReservation(current *group) {
 	cellCount := current.cellCount + current.cellCount/cellsPerGrowthCell
+	if current.declineCount >= placement.MaxCreateAttempts && current.standby == 0 {
+		cellCount = current.cellCount
+	}
 	current.candidate, current.askedAt = current.standby, s.Now
 	if current.standby == 0 || current.declineCount > 0 {
 		current.candidate = s.Loads.ChooseTarget(placement.GoalFreeMemory, store.ToBytes(cellCount), s.Self, s.Now)
@@ -140,7 +143,15 @@ func (s *Groups) RunHousekeeping() {
 	for _, current := range s.groups {
 		member := s.View.FindMember(current.standby)
 		isLost := current.standby != 0 && (member == nil || member.Draining)
-		if isLost || current.candidate != 0 && s.Now-current.askedAt > answerTimeout {
+		isSilent := current.candidate != 0 && s.Now-current.askedAt > answerTimeout
+		if isSilent && !isLost && current.standby != 0 { // Its reservation may be the only one that fits.
+			if current.candidate != current.standby {
+				s.cancelReservation(current, current.candidate)
+				s.Loads.MarkFullFor(current.candidate, store.ToBytes(current.cellCount+current.cellCount/cellsPerGrowthCell), s.Now, orphanTimeout)
+			}
+			current.candidate = 0
+			current.declineCount++
+		} else if isLost || isSilent {
 			s.cancelReservation(current, current.standby)
 			s.cancelReservation(current, current.candidate)
 			// A new token makes a late answer void.
