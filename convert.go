@@ -140,6 +140,9 @@ func (l *Lock) weakenMode(mode Mode) {
 // goes to target. The caller holds the mutex.
 func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
 	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.toProtocol()}
+	if l.hasState(stateValueModified) && !target.isSet() {
+		l.updateState(0, stateValueUnconfirmed)
+	}
 	l.attachValue(&message)
 	l.weakenMode(mode)
 	// EventDowngraded names only the mode, so it could not be told from the confirmation of an earlier value block.

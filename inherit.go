@@ -42,7 +42,7 @@ func InheritSession(session *FrozenSession, socket net.Conn, resumption Resumpti
 	err = c.reader.handleWelcome(&wire.Event{
 		Version: wire.ReplayVersion, Node: session.Node, Token: session.Token, LeaseDeadline: int64(boottime.Now() + time.Hour),
 	})
-	c.session.mayBeRegistered = true
+	c.session.mayBeRegistered, c.session.isInherited = true, true
 	return inheritance, err
 }
 

@@ -33,6 +33,8 @@ type sessionState struct {
 	lastLeaseDeadline time.Duration
 	// mayBeRegistered says that the next daemon may wait for this session.
 	mayBeRegistered bool
+	// isInherited says that another process has used the session, whose requests may be unconfirmed.
+	isInherited bool
 }
 
 // pausedState is what was unfinished when the client was paused. The client's mutex guards it.
@@ -44,6 +46,8 @@ type pausedState struct {
 	queued, repeated, finished []*request
 	// converting holds the locks of the conversions in queued.
 	converting map[*Lock]bool
+	// downgrading holds the locks with an unconfirmed down-conversion.
+	downgrading map[*Lock]bool
 	// needsReplay is false if a new session would do as well as the old one.
 	needsReplay bool
 }
@@ -152,6 +156,10 @@ func (c *Client) pauseSession() *pausedState {
 		}
 	}
 	paused.needsReplay = heldRecordCount > 0 || len(paused.queued) > 0 || len(c.releases) > 0
+	paused.downgrading = map[*Lock]bool{}
+	for _, entry := range c.downgrades {
+		paused.downgrading[entry.lock] = true
+	}
 	clear(c.releases)
 	clear(c.downgrades)
 	c.paused = paused

@@ -79,10 +79,8 @@ and 6% in the map of replays. At the masters, the cache misses of `FindLock` are
 
 ## Left
 
-- Level 1 of `TestExploreRestart` fails: a waiter loses its ticket if a successor exits after the replay, but before the client has read an event with the new handle.
-- Each partial copy costs 768 bytes, so a full cluster of small groups may not finish a replay. The node is then fenced.
-- A request for several kinds in a delegated group can still lose its ticket if its master fails before the replay has ended.
-- A conversion whose file the replay moves to a child gets a new ticket. Only clients of the same node can be waiting for that file.
+- `TestExploreRestart` leaves out the exit of a successor whose clients have not read `Resumed`. That is an [open bug](bug-second-exit-during-replay.md) with a test of its own.
+- The files `bug-*.md` have the later fixes and what else is open.
 
 ## 96 nodes in turn
 

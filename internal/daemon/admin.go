@@ -27,6 +27,7 @@ const (
 	answerUsagePercent = 93
 	// adminCallBytes is the memory of a call without its request: mostly the stack of its goroutine.
 	adminCallBytes = 8 << 10
+	localCallBytes = 2 * adminCallBytes
 	// adminWaitTimeout bounds the time for which a call that lacks memory delays its client's later requests.
 	// The running calls may be waiting for a silent node.
 	adminWaitTimeout = 100 * time.Millisecond
@@ -48,17 +49,24 @@ type adminCall struct {
 }
 
 // canStartAdminCall keeps half of the node's limit for clients that have no call running.
-func (c *client) canStartAdminCall() bool {
+// A query that waits for no other node may exceed the limit by localCallBytes.
+func (c *client) canStartAdminCall(frame *wire.Request) bool {
 	buffers := &c.daemon.buffers
+	limitBytes := buffers.limits.adminBytes
 	if c.adminCallCount > 0 {
-		return buffers.adminBytes < buffers.limits.adminBytes/2
+		limitBytes /= 2
 	}
-	return buffers.adminBytes < buffers.limits.adminBytes
+	return buffers.adminBytes < limitBytes || buffers.adminBytes < limitBytes+localCallBytes && isLocalQuery(frame)
+}
+
+func isLocalQuery(frame *wire.Request) bool {
+	var request wire.AdminRequest
+	return json.Unmarshal(frame.Payload, &request) == nil && (request.Command == wire.AdminNode || request.Command == wire.AdminLocation)
 }
 
 // mustDelayAdminCall reports false if the client's next admin request can start, or is to be refused.
-func (c *client) mustDelayAdminCall() bool {
-	if c.canStartAdminCall() || c.hasHungUp() {
+func (c *client) mustDelayAdminCall(frame *wire.Request) bool {
+	if c.canStartAdminCall(frame) || c.hasHungUp() {
 		c.adminWaitDeadline = 0
 	} else if c.adminWaitDeadline == 0 {
 		c.adminWaitDeadline = c.daemon.now + adminWaitTimeout
@@ -140,7 +148,7 @@ func (d *Daemon) computeAnswer(compute func(ctx context.Context) (any, error), f
 }
 
 func (c *client) handleAdminRequest(frame *wire.Request) {
-	if !c.canStartAdminCall() {
+	if !c.canStartAdminCall(frame) {
 		c.failRequest(frame.ID, wire.StatusUnavailable, errors.New("unanswered admin requests fill the daemon's buffers: try again"))
 		return
 	}

@@ -69,7 +69,7 @@ func (d *Daemon) decodeRequests(data []byte, maxCount int) ([]wire.Request, erro
 func (c *client) canHandle(request *wire.Request) bool {
 	switch request.Type {
 	case wire.RequestAdmin:
-		return !c.mustDelayAdminCall()
+		return !c.mustDelayAdminCall(request)
 	case wire.RequestLock:
 		if !c.mustDeferLock() || c.canDeferRequest() || c.hasHungUp() {
 			return true

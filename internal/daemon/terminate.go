@@ -50,12 +50,17 @@ func (d *Daemon) runTermination() {
 	d.post(d.terminate)
 }
 
-// prepareRestart gives the next daemon its whole failure_timeout, and keeps quick restarts from counting as a crash loop.
+// prepareRestart saves the value blocks, gives the next daemon its whole failure_timeout, and
+// keeps quick restarts from counting as a crash loop.
 func (d *Daemon) prepareRestart() {
 	select {
 	case <-d.startFileRepair():
 	case <-time.After(d.config.DrainTimeout): // The disk is stalled.
 	}
+	d.pollUntil(d.config.DrainTimeout, func() (isDone bool) {
+		_ = d.runInline(func() { isDone = d.engine.PollHandover() }) // A stopped daemon ends the poll.
+		return isDone
+	})
 	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, d.runner.IsReplaceable)
 	d.waitForRenewal()
 }

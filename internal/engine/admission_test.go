@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -170,5 +171,30 @@ func TestAssetThatEveryNodeHoldsIsAdmitted(t *testing.T) {
 	if len(events) != nodeCount*fileCount || len(failures) != 0 {
 		t.Errorf("%d requests got %d answers with the failures %s",
 			nodeCount*fileCount, len(events), formatEvents(failures))
+	}
+}
+
+func TestFullNodeTakesValuesWhileTheirMasterIsSilent(t *testing.T) { storeValuesOnFullNode(t, 400) }
+
+// journal/bug-values-stall-connection.md
+func TestFullNodeTakesValuesBeyondItsReserve(t *testing.T) {
+	knownissue.ExpectFailure(t, "must wait for the master")
+	storeValuesOnFullNode(t, 4000)
+}
+
+// storeValuesOnFullNode requires that no unlock holds back the later requests of its connection.
+func storeValuesOnFullNode(t *testing.T, valueCount int) {
+	t.Helper()
+	c := newTestCluster(t, 2, 2<<20, firstNodeMasters)
+	handles := c.fill(1, "/shot/frame.%05d")
+	full := c.engines[1]
+	full.SetExternalBytes(full.node.Memory.Admission - full.node.Memory.GetUsedBytes())
+	c.stalled = c.engines[0]
+	for index, handle := range handles[:valueCount] {
+		request := wire.Request{Type: wire.RequestUnlock, Handle: handle, Value: &resource.Value{1}}
+		if !full.CanHandle(&request) {
+			t.Fatalf("unlock %d must wait for the master", index)
+		}
+		c.send(1, request)
 	}
 }

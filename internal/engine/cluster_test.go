@@ -51,21 +51,25 @@ func newShardedTestCluster(t *testing.T, nodeCount, shardCount int, capBytes int
 		c.view.Members = append(c.view.Members, view.Member{ID: view.MemberID(node), Node: uint32(node), CapBytes: capBytes})
 	}
 	for _, member := range c.view.Members {
-		firstView := c.view
-		added, err := New(Config{Self: member.ID, AllowsDemotion: true, CapBytes: capBytes, FailureTimeout: 6 * time.Second, DeadlockTimeout: time.Second, Policy: policy}, &firstView, c, c.now)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(added.Close)
-		added.SetLease(1000 * time.Hour)
-		added.SetServiceLease(1000 * time.Hour)
-		if _, err := added.OpenSession(0, ""); err != nil {
-			t.Fatal(err)
-		}
-		c.engines = append(c.engines, added)
+		c.startEngine(member, policy)
 	}
 	c.exchange()
 	return c
+}
+
+func (c *testCluster) startEngine(member view.Member, policy placement.Options) {
+	firstView := c.view
+	added, err := New(Config{Self: member.ID, AllowsDemotion: true, CapBytes: member.CapBytes, FailureTimeout: 6 * time.Second, DeadlockTimeout: time.Second, Policy: policy}, &firstView, c, c.now)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(added.Close)
+	added.SetLease(1000 * time.Hour)
+	added.SetServiceLease(1000 * time.Hour)
+	if _, err := added.OpenSession(0, ""); err != nil {
+		c.t.Fatal(err)
+	}
+	c.engines = append(c.engines, added)
 }
 
 // firstNodeMasters keeps every group on the directory node.

@@ -178,6 +178,10 @@ func (e *Engine) SetClusterLoad(load view.ClusterLoad) {
 // SetPolicyPaused stops or resumes automatic migrations. Draining and operators' moves continue.
 func (e *Engine) SetPolicyPaused(isPaused bool) { e.rebalancer.IsPaused = isPaused }
 
+// PollHandover precedes a planned restart, and is repeated until it reports true. It moves the groups with value blocks
+// or seals to other nodes.
+func (e *Engine) PollHandover() bool { return e.rebalancer.PollHandover() }
+
 // IsDrained reports whether the node is draining, its clients have no lock and every release
 // is confirmed, and it has no group left to hand over.
 func (e *Engine) IsDrained() bool {

@@ -122,6 +122,9 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.CanResumeTransfers()) {
 		m.ResumeTransfers()
 	}
+	if turns.takeTurn(m.CanFinishCompact()) {
+		m.FinishCompact()
+	}
 	if turns.takeTurn(e.recovery.CanContinue()) {
 		e.recovery.Continue()
 	}
@@ -136,5 +139,8 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	}
 	if turns.takeTurn(e.rebalancer.CanSweep()) {
 		e.rebalancer.Sweep()
+	}
+	if turns.takeTurn(e.rebalancer.CanHandOver()) {
+		e.rebalancer.HandOver()
 	}
 }

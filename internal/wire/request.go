@@ -62,6 +62,7 @@ const (
 	FlagIgnoreWaiters                     // with FlagTry, only granted locks can make the request fail
 	flagRange                             // the frame has a range; Request.Flags never has this flag
 	flagReplay                            // the same for a replay
+	flagValuesConfirmed                   // stands for Replay.AreValuesConfirmed
 )
 
 // Replay is what a client knows of a lock or request of the node's previous daemon.
@@ -71,6 +72,8 @@ type Replay struct {
 	Kind   resource.Kind
 	// IsConverting says that the replay of a conversion with a ticket will follow that of this one held lock.
 	IsConverting bool
+	// AreValuesConfirmed says that the previous daemon has confirmed each change of a value block by these held locks.
+	AreValuesConfirmed bool
 	// Handles holds the previous daemon's handles by kind, and Sequences the sequence numbers of held locks.
 	Handles   [resource.KindCount]uint32
 	Sequences [resource.KindCount]uint64
@@ -109,7 +112,9 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 		flags |= flagRange
 	}
 	if r.Replay != nil {
-		flags |= flagReplay
+		if flags |= flagReplay; r.Replay.AreValuesConfirmed {
+			flags |= flagValuesConfirmed
+		}
 	}
 	if buffer = appendFlags(buffer, flags); r.Range != nil {
 		buffer = AppendRange(buffer, r.Range)
@@ -122,11 +127,12 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 
 func (r *Request) readOptions(reader *Reader, spareReplay *Replay) {
 	flags := reader.readFlags()
-	if r.Flags = flags &^ (flagRange | flagReplay); flags&flagRange != 0 {
+	if r.Flags = flags &^ (flagRange | flagReplay | flagValuesConfirmed); flags&flagRange != 0 {
 		r.Range = reader.ReadRange()
 	}
 	if flags&flagReplay != 0 {
 		r.Replay = reader.readReplay(spareReplay)
+		r.Replay.AreValuesConfirmed = flags&flagValuesConfirmed != 0
 	}
 }
 

@@ -23,6 +23,7 @@ _KINDS = range(3)
 # Offsets in a request frame, which starts with its length.
 _TYPE_OFFSET = 4
 _ID_OFFSET = 5
+_FLAG_VALUES_CONFIRMED = 0x1000
 _FLAGS_OFFSET = 13  # in Lock and Convert
 _HANDLE_OFFSETS = {_wire.REQUEST_CONVERT: 9, _wire.REQUEST_DOWNGRADE: 5, _wire.REQUEST_UNLOCK: 5}
 
@@ -36,6 +37,7 @@ class HeldLock(NamedTuple):
     handle: Handle
     mode: int  # A later down-conversion may need it to store a value block.
     is_converting: bool  # whether it has a conversion with a ticket
+    is_downgrading: bool  # whether it has an unconfirmed down-conversion
 
     def encode_replay(self, request_id: int) -> bytearray:
         """Encode the Lock request that takes over the lock."""
@@ -48,7 +50,8 @@ class HeldLock(NamedTuple):
         )
         block = _encode_block(0, 0, self.is_converting, numbers, sequences)
         target = bytes(_list_by_kind(kind, self.mode, _wire.NO_MODE)) + target[len(_KINDS) :]
-        frame = _join_frame(handle.frame, flags & _LASTING_FLAGS, byte_range + block + target)
+        flags = flags & _LASTING_FLAGS | (0 if self.is_downgrading else _FLAG_VALUES_CONFIRMED)
+        frame = _join_frame(handle.frame, flags, byte_range + block + target)
         _wire.UINT32.pack_into(frame, _ID_OFFSET, request_id)
         return frame
 
@@ -73,7 +76,10 @@ class Snapshot:
                 self._repeated_requests.append(request)
         self.locks: list[HeldLock] = []
         for handle in handles:
-            lock = HeldLock(handle, handle.mode, handle.conversion in self._queued_requests)
+            is_converting = handle.conversion in self._queued_requests
+            lock = HeldLock(
+                handle, handle.mode, is_converting, handle.number in connection.downgrades
+            )
             self.locks.append(lock)
             if handle.conversion and lock.is_converting:
                 self._queued_requests[handle.conversion] = lock

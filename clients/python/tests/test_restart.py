@@ -30,6 +30,16 @@ class RestartTest(ClusterTestCase):
         self.stop_daemon(signal_number)
         self.cluster.start_node(1)
 
+    def test_value_block_outlasts_restart_of_its_writer(self) -> None:
+        self.acquire_grant(self.second, mode=Mode.NL)
+        writer = self.acquire_grant(self.first)
+        writer.value = b"kept"
+        writer.convert(Mode.PW)
+        self.restart_daemon(signal.SIGTERM)
+        writer.release()
+        reader = self.acquire_grant(self.second, mode=Mode.PR, read_value=True)
+        self.assertEqual(reader.value, b"kept".ljust(64, b"\0"))
+
     def test_held_locks_survive_while_program_makes_no_call(self):
         directory = tempfile.TemporaryDirectory()
         self.addCleanup(directory.cleanup)

@@ -79,13 +79,16 @@ func (d *Directory) listUsers(groupCell arena.Cell) peer.MemberList {
 }
 
 func (d *Directory) handleForget(sender view.MemberID, message peer.Forget) {
-	_, entry := d.findEntry(message.Reference, entryMastered)
-	if entry == nil {
-		return
-	}
-	for slot := range d.eachSlot(entry) {
-		if *slot == sender {
-			*slot = 0
+	for cell := d.Groups.GetFirst(message.Hash); cell != 0; cell = d.Groups.GetNext(cell) {
+		entry := d.findEntryByCell(cell)
+		if entry == nil || entry.state != entryMastered || d.Groups.Get(cell).Hash != message.Hash ||
+			message.Generation != peer.AnyGeneration && message.Generation != entry.generation.Load() {
+			continue
+		}
+		for slot := range d.eachSlot(entry) {
+			if *slot == sender {
+				*slot = 0
+			}
 		}
 	}
 }

@@ -20,10 +20,9 @@ func (t *Table) IsOnResource(cell arena.Cell, request *Request) bool {
 }
 
 // ChangeOwner gives a lock to the holder of request. Without keepsState it also withdraws its conversion and weakens it
-// to the request's mode. A writer's value block is invalidated, since a change of it may have been lost.
+// to the request's mode.
 func (t *Table) ChangeOwner(cell arena.Cell, request *Request, keepsState bool) {
 	lock := t.GetLock(cell)
-	t.SetValue(lock, nil)
 	t.setHolder(cell, lock, request.Holder)
 	if request.Range != nil {
 		t.deleteRange(cell, lock)

@@ -77,8 +77,7 @@ func (t *Table) grantWaiter(q queue, waiterCell arena.Cell) bool {
 	t.dequeue(q, waiterCell)
 	t.setMode(waiter.Parent, lock, waiter.getMode())
 	if waiter.getState() != ticketAcknowledged {
-		lock.state = lockUnacknowledged
-		q.unacknowledgedGrantCount++
+		t.setUnacknowledged(q, waiter.Parent)
 	}
 	t.listener.HandleGrant(lock)
 	return true
@@ -101,7 +100,7 @@ func (t *Table) sendTickets(q queue) {
 		q.firstUnacknowledged = t.getNextWaiter(q, q.firstUnacknowledged)
 	}
 	cell := q.firstUnacknowledged
-	if cell == 0 || q.unacknowledgedGrantCount != 0 {
+	if cell == 0 || q.unacknowledgedGrantCount != 0 && !q.file.hasRanges() {
 		return
 	}
 	firstOwner := t.GetLock(t.getWaiter(cell).Parent).Owner
@@ -123,7 +122,8 @@ func (t *Table) sendTickets(q queue) {
 		if state == ticketSent {
 			continue
 		}
-		if state == ticketImported || unsafeModes.ConflictsWith(mode) || !t.checkCredit(q, lock.Owner) {
+		if state == ticketImported || unsafeModes.ConflictsWith(mode) || !t.checkCredit(q, lock.Owner) ||
+			q.unacknowledgedGrantCount != 0 && t.mayConflictWithUnacknowledged(waiter.Parent) {
 			return
 		}
 		waiter.setState(ticketSent)

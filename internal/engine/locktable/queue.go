@@ -107,6 +107,15 @@ func (t *Table) leaveQueue(cell arena.Cell, lock *Lock) {
 	t.clearUnacknowledged(lock)
 }
 
+func (t *Table) setUnacknowledged(q queue, cell arena.Cell) {
+	lock := t.GetLock(cell)
+	lock.state = lockUnacknowledged
+	if q.unacknowledgedGrantCount++; q.file.hasRanges() {
+		holder := t.findClaim(cell)
+		t.getRangeIndex(lock).getTree(byRange, &holder).refresh(&holder)
+	}
+}
+
 func (t *Table) clearUnacknowledged(lock *Lock) {
 	if lock.state == lockUnacknowledged {
 		lock.state = lockGranted

@@ -33,6 +33,29 @@ func (t *Table) decideRange(fileCell arena.Cell, request *Request) Outcome {
 	return Undecided
 }
 
+// mayConflictWithUnacknowledged reports whether a waiter for a range may conflict with a grant that would not survive
+// this master's death. Grants of other ranges can follow each other without end, and must not delay its ticket.
+func (t *Table) mayConflictWithUnacknowledged(waiter arena.Cell) bool {
+	x := t.getRangeIndex(t.GetLock(waiter)).withWorkLimit(t.searchWork)
+	return !x.scanConflicts(new(scan), holderClass, t.findClaim(waiter),
+		func(_ arena.Cell, node *treeNode) bool { return node.notifications&mayBeUnacknowledged == 0 },
+		func(holder claim) bool {
+			x.getTree(byRange, &holder).refresh(&holder)
+			return !t.GetLock(holder.lock).NeedsAcknowledgement()
+		})
+}
+
+// HasRangeBlocker reports whether a holder that matches conflicts with a request for a range, as far as one search finds.
+func (t *Table) HasRangeBlocker(request *Request, matches func(*Lock) bool) (isFound bool) {
+	if x, hasLocks := t.findRangeIndex(t.findFile(request.Group, request.File), request.Kind); hasLocks {
+		x.withWorkLimit(t.searchWork).scanConflicts(new(scan), holderClass, request.getClaim(), nil, func(holder claim) bool {
+			isFound = matches(t.GetLock(holder.lock))
+			return !isFound
+		})
+	}
+	return isFound
+}
+
 // notifyRangesOfFailedTry is NotifyFailedTry for a range.
 func (t *Table) notifyRangesOfFailedTry(request *Request) {
 	x, _ := t.findRangeIndex(t.findFile(request.Group, request.File), request.Kind)

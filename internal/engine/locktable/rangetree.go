@@ -30,13 +30,20 @@ type ticketSummary struct {
 // notificationSet holds the blocking notifications that a holder has asked for and may still be sent.
 type notificationSet uint8
 
-const notifiesTry notificationSet = 1 << 7
+const (
+	notifiesTry notificationSet = 1 << 7
+	// mayBeUnacknowledged marks a holder in the state lockUnacknowledged. It stays until a search visits the holder.
+	mayBeUnacknowledged notificationSet = 1 << 6
+)
 
 func getNotificationBit(mode resource.Mode) notificationSet { return 1 << mode }
 
 func (l *Lock) getDueNotifications() (due notificationSet) {
 	if l.Options&peer.OptionNotifyTry != 0 {
 		due = notifiesTry
+	}
+	if l.NeedsAcknowledgement() {
+		due |= mayBeUnacknowledged
 	}
 	for _, mode := range rangeModes {
 		if l.Options&peer.OptionNotify != 0 && !l.notifiedModes.Contains(mode) {

@@ -121,8 +121,7 @@ func (t *Table) Import(group arena.Cell, entry *peer.Entry) (cell, suspended are
 	case entry.IsWaiting():
 		t.enqueue(cell, entry.RequestedMode, entry.Ticket, ticketAcknowledged)
 	case entry.IsUnacknowledged:
-		t.GetLock(cell).state = lockUnacknowledged
-		t.getQueue(fileCell, entry.Kind).unacknowledgedGrantCount++
+		t.setUnacknowledged(t.getQueue(fileCell, entry.Kind), cell)
 	}
 	if entry.Value != nil {
 		t.storeValue(fileCell, entry.Kind, entry.Value)

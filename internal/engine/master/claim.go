@@ -115,7 +115,9 @@ func (m *Master) awaitClaim(cell arena.Cell, current *claim) waitCondition {
 
 // protectValues follows a value block that has reached a copy without a request that could wait for the claim.
 func (m *Master) protectValues(cell arena.Cell) {
-	if m.AllowsDemotion && m.GetCopy(cell).flags&keepsValues == 0 {
+	if groupCopy := m.GetCopy(cell); !m.AllowsDemotion {
+		groupCopy.flags |= keepsValues
+	} else if groupCopy.flags&keepsValues == 0 {
 		m.claimValues(cell)
 	}
 }

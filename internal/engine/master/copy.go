@@ -48,13 +48,19 @@ const (
 	isListedAsIdle
 	isSealed
 	hasRound
-	keepsValues // the directory has ruled a takeover out
+	keepsValues // the copy may have value blocks, and no takeover is possible
 	// The bits from writeScoreUnit up count down the requests that can be delegated, after one that cannot.
 	writeScoreUnit
 )
 
 // IsPinned reports whether an operator has pinned the group.
 func (c *Copy) IsPinned() bool { return c.flags&isPinned != 0 }
+
+// HasUniqueState reports whether a copy may have a value block or a seal, which a replay does not restore.
+func (m *Master) HasUniqueState(cell arena.Cell) bool {
+	groupCopy, pending := m.GetCopy(cell), m.claims.byCopy[cell]
+	return groupCopy.CellCount > 0 && (groupCopy.flags&(keepsValues|isSealed) != 0 || pending != nil && pending.requestsValues)
+}
 
 // GetCopy returns the record of a copy.
 func (m *Master) GetCopy(cell arena.Cell) *Copy { return arena.Get[Copy](m.Cells, cell, store.TagCopy) }
@@ -137,6 +143,10 @@ func (m *Master) detachCopy(cell arena.Cell) {
 	}
 	groupCopy.State = discarded
 	m.retrySilentWaitsOf(m.GetReference(groupCopy))
+	if partial := m.findPartial(cell); partial != nil {
+		m.wakeParked(&partial.parked)
+		m.expandCopy(cell)
+	}
 	m.endTransition(cell, MigrationAborted)
 	m.deleteSeal(cell, groupCopy)
 	m.deleteRound(cell, groupCopy)

@@ -55,6 +55,8 @@ type Master struct {
 	Counters Counters
 	// Policy may be nil.
 	Policy Policy
+	// IsHandingOver is set once the daemon is about to restart. The node then accepts no migration.
+	IsHandingOver bool
 
 	idle   node.IdleCache
 	unused container.Queue[unusedCopy]
@@ -68,6 +70,7 @@ type Master struct {
 	claims       claimTable
 	superseded   supersededState
 	partialCount int
+	compact      compactState
 	largeGroups  *standby.Groups
 	reservations *standby.Reservations
 
@@ -100,6 +103,7 @@ func New(host *node.Node) (*Master, error) {
 	}
 	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
 	m.superseded = supersededState{doubtfulEpochs: make(map[int]uint32), abandoned: make(map[int]peer.GroupFilter)}
+	m.compact.predecessors = make(map[arena.Cell]view.MemberID)
 	table, err := locktable.New(host.Cells, (*tableListener)(m))
 	if err != nil {
 		return nil, err

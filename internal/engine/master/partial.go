@@ -26,6 +26,9 @@ func (m *Master) findPartial(cell arena.Cell) *rebuild {
 	if current := m.transitions[cell]; current != nil && current.rebuild != nil && current.rebuild.isPartial {
 		return current.rebuild
 	}
+	if set := m.compact.findSet(m.compact.predecessors[cell]); set != nil {
+		return &set.shared
+	}
 	return nil
 }
 
@@ -53,6 +56,7 @@ func (m *Master) startPartialService(current *transition) {
 	m.GetCopy(current.cell).State = Active
 	m.announceRebuild(current, func(owner view.MemberID) bool { return owner != current.rebuild.absentNode })
 	network.Send(m.Network, current.peer, peer.AssignResult{Reference: m.GetReference(m.GetCopy(current.cell))})
+	m.compactCopy(current)
 }
 
 func (m *Master) endPartialService(current *transition) {
@@ -67,9 +71,12 @@ func (m *Master) endPartialService(current *transition) {
 
 // canServePartially reports whether a request's outcome is independent of what the absent node has.
 func (m *Master) canServePartially(cell arena.Cell, state *rebuild, owner view.MemberID, request *peer.Acquisition) bool {
-	groupCopy := m.GetCopy(cell)
+	groupCopy, users := m.GetCopy(cell), state.awaited
+	if current := m.transitions[cell]; current != nil {
+		users = current.owners
+	}
 	switch {
-	case request.File.Index == resource.SealFileIndex && slices.Contains(m.transitions[cell].owners, m.FindPredecessor(owner)):
+	case request.File.Index == resource.SealFileIndex && slices.Contains(users, m.FindPredecessor(owner)):
 		return groupCopy.flags&isSealed != 0 || state.allowsReplaySeal()
 	case slices.ContainsFunc(state.awaited, m.IsReplaced):
 		return false // a replay may add any lock, and may make a seal that differs from the predecessor's

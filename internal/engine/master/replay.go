@@ -21,8 +21,8 @@ type adoption struct {
 	*peer.Replay
 	owner, predecessor view.MemberID
 	cell               arena.Cell
-	// rebuilt is the transition of a partial copy that lacks the predecessor's records, or nil.
-	rebuilt *transition
+	// isRebuilt is set for a partial copy that lacks the predecessor's records.
+	isRebuilt bool
 	// isUndecided is set if the search for a waiter's position needs another step.
 	isUndecided bool
 }
@@ -40,16 +40,14 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 	}
 	current := adoption{Replay: &message, owner: sender, predecessor: m.FindPredecessor(sender), cell: cell}
 	partial, file := m.findPartial(cell), message.Acquisition.File
-	if partial != nil && slices.Contains(partial.awaited, current.predecessor) {
-		current.rebuilt = m.transitions[cell]
-	}
+	current.isRebuilt = partial != nil && slices.Contains(partial.awaited, current.predecessor)
 	answer := peer.Answer{LockAddress: peer.LockAddress{Reference: message.Reference, LockID: message.Acquisition.Items[0].LockID}}
 	answer.SetMode(&message.Acquisition, message.Acquisition.Items[0].Mode)
 	switch {
-	case m.IsInChild(cell, file), current.rebuilt != nil && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
+	case m.IsInChild(cell, file), current.isRebuilt && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
 		answer.Outcome = peer.OutcomeRedirected
-	case current.rebuilt != nil && !m.hasAdoptionMemory(&current):
-		m.stopImport(current.rebuilt)
+	case current.isRebuilt && !m.hasAdoptionMemory(&current):
+		m.stopImport(m.expandCopy(cell))
 		network.Send(m.Network, sender, peer.NotMaster{Reference: message.Reference})
 		return
 	// The old copy of an absent node that still runs would release the predecessor's locks.
@@ -74,6 +72,15 @@ func (a *adoption) buildRequest(index int) *locktable.Request {
 	}
 }
 
+// mayHaveLostStore reports whether a client may have stored a value block that the predecessor has not passed on.
+// A waiting request has stored none, unless it has failed unnoticed and its ID has become that of another client's lock.
+func (a *adoption) mayHaveLostStore() bool {
+	if a.Ticket != 0 {
+		return a.Acquisition.ItemCount > 1 || a.Acquisition.Options&peer.OptionOwner != 0
+	}
+	return !a.AreValuesConfirmed && !a.IsConverting // a conversion is sent only after its lock's updates are confirmed
+}
+
 // hasAdoptionMemory always holds for held locks that only change their owner.
 func (m *Master) hasAdoptionMemory(current *adoption) bool {
 	if m.Memory.CanAllocate(countAcquisitionCells(&current.Acquisition), m.Memory.Rebuild) {
@@ -86,7 +93,7 @@ func (m *Master) hasAdoptionMemory(current *adoption) bool {
 			return false
 		}
 	}
-	return current.rebuilt == nil
+	return !current.isRebuilt
 }
 
 // adoptLocks adopts the items in order, up to the first that waits or that the predecessor did not have, and answers.
@@ -163,6 +170,9 @@ func (m *Master) adoptLock(current *adoption, index int) arena.Cell {
 	if lockCell != 0 {
 		m.Table.RepeatNotifications(lockCell)
 	} else if lockCell = m.findPreviousLock(current, index, request); lockCell != 0 {
+		if current.mayHaveLostStore() {
+			m.Table.SetValue(m.Table.GetLock(lockCell), nil)
+		}
 		m.Table.ChangeOwner(lockCell, request, current.Ticket != 0 || current.IsConverting)
 	}
 	switch {
@@ -170,7 +180,7 @@ func (m *Master) adoptLock(current *adoption, index int) arena.Cell {
 		return m.adoptWaiter(current, lockCell, request)
 	case lockCell != 0, current.Ticket != 0 && request.Kind > current.WaitingKind:
 		return lockCell
-	case current.rebuilt != nil || m.mayBeUnregistered(current, request):
+	case current.isRebuilt || m.mayBeUnregistered(current, request):
 	case !m.mayBeFromParent(current):
 		return 0
 	default:
@@ -191,7 +201,7 @@ func (m *Master) adoptWaiter(current *adoption, lockCell arena.Cell, request *lo
 	mayBeCombined := lockCell == 0 && current.Acquisition.ItemCount == 1 && request.Range == nil &&
 		request.Options&(peer.OptionOwner|peer.OptionValue) == 0 && resource.PR.Covers(request.Mode)
 	if m.IsPartial(current.cell) {
-		if current.rebuilt != nil || mayBeCombined || m.mayBeFromParent(current) {
+		if current.isRebuilt || mayBeCombined || m.mayBeFromParent(current) {
 			return m.restoreWaiter(current, lockCell, request)
 		}
 		return lockCell
@@ -234,7 +244,7 @@ func (m *Master) findPreviousLock(current *adoption, index int, request *locktab
 // restoreWaiter gives a request its position in the suspended queue of a partial copy. lockCell may be zero.
 func (m *Master) restoreWaiter(current *adoption, lockCell arena.Cell, request *locktable.Request) arena.Cell {
 	lockCell, queue := m.Table.ImportWaiter(lockCell, request, current.Ticket)
-	m.transitions[current.cell].addQueue(queue)
+	m.expandCopy(current.cell).addQueue(queue)
 	m.findPartial(current.cell).waiters.Push(current.Ticket, lockCell)
 	return lockCell
 }

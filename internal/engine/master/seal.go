@@ -34,7 +34,16 @@ func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
 		limit = min(limit, minFragmentFiles)
 	}
 	return int(groupCopy.CellCount) >= limit && m.Table.CountNamedFiles(cell) >= limit &&
-		resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))) < resource.MaxFragmentDepth
+		resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))) < resource.MaxFragmentDepth &&
+		!m.hasOnlyDemotedDelegates(cell, groupCopy)
+}
+
+// hasOnlyDemotedDelegates reports whether a seal would have to wait for a fence. The fragment then grows instead.
+func (m *Master) hasOnlyDemotedDelegates(cell arena.Cell, groupCopy *Copy) bool {
+	current := m.findRound(cell, groupCopy)
+	return current != nil && !slices.ContainsFunc(current.delegates, func(listed delegate) bool {
+		return !m.Network.IsDemoted(listed.member) || m.IsReplaced(listed.member)
+	})
 }
 
 // IsInChild reports whether the locks of a file are in a child of the fragment.

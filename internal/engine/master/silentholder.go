@@ -16,8 +16,12 @@ import (
 const maxHolderCheckCount = 2048
 
 func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (isBlocked bool) {
-	if request.IsTry && len(m.Network.Replaced) == 0 || request.Range != nil || !m.canAdmit(request, parkedCells+parkedListCells) {
+	if request.IsTry && len(m.Network.Replaced) == 0 || !m.canAdmit(request, parkedCells+parkedListCells) {
 		return false
+	}
+	isSilent := func(holder *locktable.Lock) bool {
+		// A try-lock waits only for a lock whose release may have been lost with its daemon.
+		return holder.Owner != owner && m.Network.IsSilent(holder.Owner) && (!request.IsTry || m.IsReplaced(holder.Owner))
 	}
 	for _, item := range request.Items[:request.ItemCount] {
 		if known := m.Table.FindLock(cell, owner, item.LockID); known != 0 {
@@ -25,14 +29,18 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 				return false // the request is a repetition
 			}
 		}
-		lockCell := m.Table.GetFirstLock(locktable.Address{Group: cell, File: request.File, Kind: item.Kind})
+		address := locktable.Address{Group: cell, File: request.File, Kind: item.Kind}
+		if request.Range != nil {
+			requester := locktable.Holder{Owner: owner, Range: request.Range}
+			return m.Table.HasRangeBlocker(&locktable.Request{Address: address, Holder: requester, Mode: item.Mode}, isSilent)
+		}
+		lockCell := m.Table.GetFirstLock(address)
 		for count := 0; lockCell != 0 && count < maxHolderCheckCount && !isBlocked; count++ {
 			holder := m.Table.GetLock(lockCell)
 			if !holder.Mode.ConflictsWith(item.Mode) {
 				break
 			}
-			// A try-lock waits only for a lock whose release may have been lost with its daemon.
-			isBlocked = holder.Owner != owner && m.Network.IsSilent(holder.Owner) && (!request.IsTry || m.IsReplaced(holder.Owner))
+			isBlocked = isSilent(holder)
 			lockCell = m.Table.GetNextLock(lockCell)
 		}
 	}

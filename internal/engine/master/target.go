@@ -18,7 +18,8 @@ func (m *Master) handleOffer(sender view.MemberID, message peer.Offer) {
 	case m.Groups.Check(m.Groups.Find(message.Hash, message.Key)).Copy != 0:
 		// The copy of an earlier migration is about to be discarded.
 		network.Send(m.Network, sender, peer.MigrationEnd{MigrationID: message.MigrationID})
-	case m.Network.IsDemoted(sender), !m.Placement.AcceptsMigration(m.Describe(), trigger, store.ToBytes(cellCount), message.Metric),
+	case m.IsHandingOver, m.FindPredecessor(m.Self) != 0, // a successor's free memory is that of the locks that are yet to be replayed
+		m.Network.IsDemoted(sender), !m.Placement.AcceptsMigration(m.Describe(), trigger, store.ToBytes(cellCount), message.Metric),
 		!m.Memory.CanAllocate(cellCount+announcementCells+store.CountHeapCells(transitionCost), m.Memory.Records):
 		network.Send(m.Network, sender, peer.Reject{MigrationID: message.MigrationID})
 	default:

@@ -59,11 +59,11 @@ func (t *transition) addQueue(queue arena.Cell) {
 
 // IsStable reports whether a copy is active and has not been offered to another node.
 func (m *Master) IsStable(cell arena.Cell) bool {
-	return m.GetCopy(cell).State == Active && m.transitions[cell] == nil
+	return m.GetCopy(cell).State == Active && m.transitions[cell] == nil && !m.IsPartial(cell)
 }
 
 // HasTransitions reports whether any copy is being moved or rebuilt.
-func (m *Master) HasTransitions() bool { return len(m.transitions) > 0 }
+func (m *Master) HasTransitions() bool { return len(m.transitions)+m.partialCount > 0 }
 
 // listTransitions returns the transitions in a deterministic order.
 func (m *Master) listTransitions() []*transition {
@@ -203,6 +203,16 @@ func (m *Master) chargeImport(current *transition, groupCopy *Copy, previousLeng
 	m.chargeCopy(current.cell, groupCopy, previousLength)
 }
 
+// finishImport protects the value blocks that a copy has received, and has its locks of dead nodes purged.
+func (m *Master) finishImport(current *transition) {
+	if current.hasValues {
+		m.protectValues(current.cell)
+	}
+	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
+		m.requirePurge()
+	}
+}
+
 // activate puts a complete copy into service. The caller has announced generation to its owners.
 func (m *Master) activate(current *transition, generation uint64) {
 	groupCopy, previousLength := m.GetCopy(current.cell), m.Cells.Len()
@@ -215,17 +225,12 @@ func (m *Master) activate(current *transition, generation uint64) {
 		m.deleteClaim(current.cell) // as the directory has done
 	}
 	groupCopy.generation.Store(generation)
-	if current.hasValues {
-		m.protectValues(current.cell)
-	}
+	m.finishImport(current)
 	m.deleteSealIfUnused(current.cell, groupCopy, resource.SealFileIndex)
 	m.chargeCopy(current.cell, groupCopy, previousLength)
 	if aborted := m.findRound(current.cell, groupCopy); aborted != nil {
 		aborted.delegated = peer.Slots{} // the announcement ends the delegations
 		m.wakeParked(&aborted.parked)
-	}
-	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
-		m.requirePurge()
 	}
 	for current.queues.Len() > 0 {
 		if queue := current.queues.Pop(); m.Cells.HasWorkBudget() {

@@ -109,6 +109,7 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 	}
 	m.RetrySilentWaits()
 	m.wakeAllRounds()
+	m.updateCompactSets()
 	for _, current := range m.listTransitions() {
 		groupCopy := m.GetCopy(current.cell)
 		hasShardMoved := m.GetShard(m.Groups.Get(groupCopy.Group).Hash).Epoch > previousEpoch

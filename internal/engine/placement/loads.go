@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -24,8 +25,10 @@ func ToLoadMetrics(report view.LoadReport) LoadMetrics {
 }
 
 type nodeLoad struct {
-	member   view.Member
-	reported LoadMetrics
+	member view.Member
+	// isReplaying marks a successor, whose free memory is that of the locks that are yet to be replayed.
+	isReplaying bool
+	reported    LoadMetrics
 	// sentBytes have been sent to the node since its report.
 	sentBytes  int64
 	reportedAt time.Duration
@@ -58,9 +61,14 @@ func (l *Loads) SetMembers(members []view.Member) {
 		if known := l.find(member.ID); known != nil {
 			nodes[index] = *known
 		}
-		nodes[index].member = member
+		nodes[index].member, nodes[index].isReplaying = member, false
 	}
 	l.nodes = nodes
+	for _, member := range members {
+		if successor := l.find(member.Successor); successor != nil {
+			successor.isReplaying = true
+		}
+	}
 }
 
 func (l *Loads) find(id view.MemberID) *nodeLoad {
@@ -167,7 +175,7 @@ func (l *Loads) estimateScore(node *nodeLoad, goal Goal, now time.Duration) floa
 
 // ChooseTarget returns the better of two random members that may take a group
 // of the given size, or zero if there is none. It never returns excluded, and
-// returns a draining member only if all members drain and excluded is zero. It likewise avoids silent members.
+// returns a draining member only if all members drain and excluded is zero. It likewise avoids silent and replaying members.
 func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now time.Duration) view.MemberID {
 	const candidateCount = 2
 	var best *nodeLoad
@@ -184,7 +192,7 @@ func (l *Loads) ChooseTarget(goal Goal, bytes int64, excluded view.MemberID, now
 }
 
 func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Duration) *nodeLoad {
-	var silent, draining *nodeLoad
+	var replaying, silent, draining *nodeLoad
 	areAllDraining := true
 	// A scan alone would favor the node that follows a run of full ones.
 	const randomProbeCount = 8
@@ -203,6 +211,8 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 			draining = node
 		case node.member.IsDemoted() || slices.Contains(l.Suspects, node.member.ID):
 			silent = node
+		case node.isReplaying:
+			replaying = node
 		default:
 			return node
 		}
@@ -213,7 +223,7 @@ func (l *Loads) drawCandidate(bytes int64, excluded view.MemberID, now time.Dura
 	case areAllDraining:
 		return draining
 	}
-	return silent
+	return cmp.Or(replaying, silent)
 }
 
 // FindDrainingTarget returns a draining member that may take an orphan for which no other has room, or zero.

@@ -30,6 +30,7 @@ type dumpEntry struct {
 	requestedMode resource.Mode
 	state         peer.LockState
 	memberIndex   uint8
+	isCarrier     bool
 }
 
 // entryReference names an entry of the dump of the query with token.
@@ -52,6 +53,7 @@ func (s *Service) handleQueryEntry(_ view.MemberID, message peer.QueryEntry) {
 		owner:         member.ID,
 		lockID:        message.LockID,
 		requestedMode: message.RequestedMode,
+		isCarrier:     message.IsCarrier,
 	})
 }
 
@@ -68,6 +70,7 @@ func (s *Service) addEntry(result *dump, entry dumpEntry) bool {
 
 // describeMembers adds an entry for each further lock that the entry of a carrier stands for.
 func (s *Service) describeMembers(pending *query, carrier dumpEntry, memberCount uint8) {
+	carrier.isCarrier = false
 	for carrier.memberIndex = 1; carrier.memberIndex < memberCount; carrier.memberIndex++ {
 		if index := len(pending.dump.entries); s.addEntry(&pending.dump, carrier) {
 			pending.dump.undescribedCount++
@@ -107,6 +110,14 @@ func (s *Service) handleDescription(_ view.MemberID, message peer.Description) {
 		s.describeMembers(pending, described, message.MemberCount)
 	}
 	entry := &pending.dump.entries[message.EntryIndex]
+	isListed := func(other dumpEntry) bool {
+		return other.owner == entry.owner && other.lockID == message.GetRegisteredID()
+	}
+	if message.GetRegisteredID() != 0 && !slices.ContainsFunc(pending.dump.entries, isListed) {
+		entry.lockID, entry.memberIndex, entry.isCarrier = message.GetRegisteredID(), 0, false
+		s.descriptions.Add(entry.owner, network.Bulk, entryReference{message.Token, message.EntryIndex})
+		return
+	}
 	entry.state, entry.PID, entry.Command = message.State, int32(message.PID), string(message.Command)
 	entry.Sequence, entry.AgeSeconds = message.Sequence, int64(message.AgeSeconds)
 	pending.dump.undescribedCount--
@@ -119,6 +130,9 @@ func (d *dump) buildResult() wire.LockDump {
 	result := d.LockDump
 	result.Granted, result.Waiting = []wire.LockEntry{}, []wire.LockEntry{}
 	for _, entry := range d.entries {
+		if entry.isCarrier && entry.state == peer.LockUndescribed {
+			result.OmittedCount++ // only its silent node knows the number of its members
+		}
 		// A range that is gone may have been replaced by its pieces, so its bytes may have been locked throughout.
 		if entry.state == peer.LockGone && (entry.Range == nil || entry.requestedMode != resource.NoMode) {
 			continue

@@ -102,6 +102,8 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	pending, absentNode := s.findQuery(message.Token), s.View.FindMember(message.AbsentNode)
 	switch {
 	case pending == nil:
+	case pending.message.Action == peer.ActionDump && pending.epoch != s.View.Epoch:
+		// Continue repeats the dump. It lacks the locks of a predecessor that has left since.
 	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && absentNode != nil:
 		pending.dump.MasterNode, pending.dump.DemotedNode, pending.dump.OmittedCount = absentNode.Node, absentNode.Node, 1
 		s.finishQuery(pending, nil)
@@ -114,7 +116,7 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	case message.Result == peer.QueryUnmastered:
 		s.finishQuery(pending, errors.New("the group has locks, but no node has the memory to master it"))
 	case message.Result == peer.QueryDeclined:
-		s.finishQuery(pending, errors.New("the target node declined the group: it is draining or has no memory for it"))
+		s.finishQuery(pending, errors.New("the target node declined the group: it is draining, restarting or has no memory for it"))
 	case message.Result == peer.QueryNoMaster && pending.message.Action == peer.ActionPin:
 		s.finishQuery(pending, errors.New("the group has no master: name a node to pin it to"))
 	case message.Result == peer.QueryNoMaster || pending.message.Action != peer.ActionDump:

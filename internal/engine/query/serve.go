@@ -107,7 +107,7 @@ func (s *Service) sendDump(group arena.Cell, message *peer.Query) {
 			entry.Ticket = 0
 		}
 		network.Send(s.Network, id.Origin, peer.QueryEntry{
-			Token: id.Token, Owner: entry.Owner, LockID: entry.LockID,
+			Token: id.Token, Owner: entry.Owner, LockID: entry.LockID, IsCarrier: entry.Options&peer.OptionCombined != 0,
 			Mode: entry.Mode, RequestedMode: entry.RequestedMode, Ticket: entry.Ticket, Range: entry.Range,
 		})
 	}

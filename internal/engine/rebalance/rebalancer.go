@@ -1,7 +1,7 @@
 // Package rebalance decides which of a master's groups move, and starts their migrations. affinity.go moves a
 // group to the node that uses it, and hotgroups.go one away from an overloaded master. shedding.go moves groups in
 // bulk, which sweep.go finds and rank.go orders. Package placement holds the thresholds.
-// No promise depends on any of this.
+// No promise depends on any of this, except that handover.go keeps value blocks through a planned restart.
 package rebalance
 
 import (
@@ -40,6 +40,7 @@ type Rebalancer struct {
 	hotGroups      hotGroupTable
 	shedding       sheddingState
 	sweep          sweepState
+	handover       handoverState
 }
 
 // New returns the policy of the master of host, and registers it there.

@@ -45,7 +45,7 @@ func (l *lockRequest) countCells() int {
 func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) bool {
 	cellCount := request.countCells() + store.CountGroupCells(len(key)+resource.MaxFragmentDepth)
 	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone &&
-		(request.replay == nil || !r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Rebuild)) {
+		(request.replay == nil || !r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Records)) {
 		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
 		return false
 	}

@@ -213,13 +213,22 @@ func (r *Requester) recordTicket(lockCell arena.Cell, ticket uint64) {
 	}
 	if binding := r.getBinding(detail.binding); lock.isCarrier(binding) {
 		r.visitMembers(lockCell, func(member arena.Cell, _ *lockRecord) { r.recordTicket(member, ticket) })
-	} else if request.has(requestReportsQueued) {
-		r.event = wire.Event{Type: wire.EventQueued, ID: detail.id, Kind: lock.getKind(), Ticket: ticket}
-		for _, requested := range detail.getLocks() {
-			r.event.Grants[r.getLock(requested).getKind()].Handle = uint32(requested)
-		}
-		r.deliver(binding.session)
+	} else {
+		r.reportTicket(request, lock.getKind(), ticket)
 	}
+}
+
+// reportTicket also gives the client the handles that a replay of the request needs.
+func (r *Requester) reportTicket(request *requestRecord, kind resource.Kind, ticket uint64) {
+	if !request.has(requestReportsQueued) {
+		return
+	}
+	detail := r.getDetail(request.detail)
+	r.event = wire.Event{Type: wire.EventQueued, ID: detail.id, Kind: kind, Ticket: ticket}
+	for _, requested := range detail.getLocks() {
+		r.event.Grants[r.getLock(requested).getKind()].Handle = uint32(requested)
+	}
+	r.deliver(r.getBinding(detail.binding).session)
 }
 
 // clearTicket records that the request's first ungranted lock no longer waits.

@@ -24,7 +24,7 @@ const twinSearchLength = 4
 
 // memberRecord is attached to a carrier and to each of its members. They form a ring.
 type memberRecord struct {
-	arena.AttachmentHeader // Data[0] counts the members that have joined a carrier
+	arena.AttachmentHeader // Data[0] counts the members that have joined a carrier, or that did before a member
 	// head is the record of the carrier.
 	head  arena.Cell
 	links arena.Links
@@ -49,13 +49,15 @@ func (s rings) create(carrier arena.Cell) {
 	s.get(cell).head, s.get(cell).links = cell, arena.Links{Next: cell, Previous: cell}
 }
 
+func (s rings) getJoinCount(lock arena.Cell) uint8 { return s.get(s.find(lock)).Data[0] }
+
 func (s rings) isFull(carrier arena.Cell) bool {
-	return s.get(s.find(carrier)).Data[0] == peer.MaxCombinedCount
+	return s.getJoinCount(carrier) == peer.MaxCombinedCount
 }
 
 func (s rings) add(carrier, member arena.Cell) {
 	head, cell := s.find(carrier), s.attachments.Attach(member, store.TagMember, 0)
-	s.get(cell).head = head
+	s.get(cell).head, s.get(cell).Data[0] = head, s.get(head).Data[0]
 	s.get(head).Data[0]++
 	memberList.InsertBefore(s.cells, head, cell)
 }
@@ -267,6 +269,7 @@ func (r *Requester) confirmMembers(carrier arena.Cell) {
 // leaveCarrier follows the registration of a member.
 func (r *Requester) leaveCarrier(cell arena.Cell, lock *lockRecord) {
 	carrier := r.rings.getCarrier(cell)
+	r.recordFormerMember(carrier, cell, lock)
 	r.detachMember(cell, lock)
 	r.updateCarrier(carrier)
 }

@@ -2,38 +2,11 @@ package requester
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
-
-// DescribeLock returns what only this node knows of the lock that a dump lists.
-func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
-	lock := r.findLock(message.LockID)
-	if lock == nil || lock.has(lockReleasing) || r.Groups.Get(r.getLockBinding(lock).group).Hash != message.Hash ||
-		lock.getFileIndex() != message.FileIndex || lock.getKind() != message.Kind {
-		return peer.LockDetails{State: peer.LockGone}
-	}
-	var members []arena.Cell
-	if lock.isCarrier(r.getLockBinding(lock)) {
-		members = slices.Collect(r.rings.eachMember(arena.Cell(message.LockID)))
-		if int(message.MemberIndex) >= len(members) {
-			return peer.LockDetails{State: peer.LockGone}
-		}
-		lock = r.getLock(members[message.MemberIndex])
-	}
-	client := r.sessions.byID[r.getLockBinding(lock).session]
-	details := peer.LockDetails{State: peer.LockWaiting, MemberCount: uint8(len(members)), PID: uint32(client.pid)}
-	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
-	if lock.getMode().IsValid() {
-		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
-		details.AgeSeconds = r.getAgeSeconds(lock)
-	}
-	return details
-}
 
 // FindRequestOfLock returns the unanswered request, not withdrawn, that has been sent for a lock.
 func (r *Requester) FindRequestOfLock(lockID uint32) (id SessionID, requestID uint32, isFound bool) {

@@ -103,10 +103,12 @@ func (r *Requester) evictLocation(groupCell arena.Cell, isForced bool) {
 	default:
 		// If the directory does not get this, a recovery only waits for one more node.
 		reference := getReference(r.Groups.Get(groupCell), location)
-		directory := r.GetDirectory(reference.Hash)
-		if location.has(isVerified) && r.Network.HasCredit(directory, network.Bulk) {
+		directory, isListed := r.GetDirectory(reference.Hash), location.has(isVerified)
+		if r.deleteLocation(groupCell); !r.hasLocationWithHash(reference.Hash) {
+			reference.Generation = peer.AnyGeneration
+		}
+		if isListed && r.Network.HasCredit(directory, network.Bulk) {
 			network.Send(r.Network, directory, peer.Forget{Reference: reference})
 		}
-		r.deleteLocation(groupCell)
 	}
 }

@@ -96,7 +96,7 @@ func (r *Requester) sendReplay(master view.MemberID, class network.Class, reques
 	}
 	sent := peer.Replay{
 		Reference: message.Reference, Acquisition: message.Acquisition,
-		Ticket: replay.Ticket, WaitingKind: replay.Kind, IsConverting: replay.IsConverting,
+		Ticket: replay.Ticket, WaitingKind: replay.Kind, IsConverting: replay.IsConverting, AreValuesConfirmed: replay.AreValuesConfirmed,
 	}
 	for index, item := range message.Items[:message.ItemCount] {
 		sent.PreviousIDs[index] = replay.Handles[item.Kind]
@@ -121,6 +121,8 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 		}
 		if answer.Sequence == replay.Ticket {
 			r.recordTicket(locks[request.grantedCount], replay.Ticket)
+		} else if r.getLock(locks[request.grantedCount]).getKind() > replay.Kind {
+			r.reportTicket(request, replay.Kind, replay.Ticket) // the next restart must find the granted kinds
 		}
 		r.unlistRequest(r.getLocation(groupCell), cell)
 		r.submitRequest(groupCell, cell)

@@ -53,15 +53,16 @@ type Requester struct {
 	// Waits, if not nil, is told of the waiting requests that have an owner.
 	Waits WaitObserver
 
-	output      Output
-	requests    *arena.Index
-	attachments arena.Attachments
-	rings       rings
-	ranges      rangeStore
-	sessions    sessionTable
-	reclaim     reclaimState
-	idle        node.IdleCache
-	seals       map[arena.Cell]*seal // by group
+	output        Output
+	requests      *arena.Index
+	attachments   arena.Attachments
+	rings         rings
+	formerMembers formerMemberLog
+	ranges        rangeStore
+	sessions      sessionTable
+	reclaim       reclaimState
+	idle          node.IdleCache
+	seals         map[arena.Cell]*seal // by group
 	// refusedSeals holds the groups whose seal lock has been refused since the last housekeeping.
 	refusedSeals map[arena.Cell]bool
 

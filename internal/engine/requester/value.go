@@ -17,6 +17,9 @@ import (
 // spareValueCount is the number of values that may be in flight even on a full node.
 const spareValueCount = 16
 
+// reservePerValueBytes gives the share of the memory reserve that further ones may take.
+const reservePerValueBytes = 4
+
 const _ = uint(node.SpareCells - spareValueCount*locktable.ValueCells)
 
 // CanHandle reports whether HandleRequest may be called for request now. If not,
@@ -30,7 +33,7 @@ func (r *Requester) CanHandle(request *wire.Request) bool {
 	}
 	lock := r.findLock(request.Handle)
 	return lock == nil || lock.has(lockReadsValue|lockHasValue) ||
-		r.Memory.CanAllocate(locktable.ValueCells, r.Memory.Admission)
+		r.Memory.CanAllocate(locktable.ValueCells, r.Memory.Admission+(r.Memory.Rebuild-r.Memory.Admission)/reservePerValueBytes)
 }
 
 // storeValueCopy replaces the lock's copy of the value block, or deletes it if value is nil.

@@ -58,7 +58,7 @@ func (c *client) String() string { return fmt.Sprintf("client %d/%d", c.node.mem
 func (c *client) send(message wire.Request) {
 	c.acknowledgeConversions()
 	if c.simulation.trace != nil {
-		c.simulation.tracef("%v sends type=%d id=%d handle=%d flags=%#x mode=%v modes=%v name=%.30s",
+		c.simulation.tracef("%v sends type=%d id=%d handle=%d flags=%#x mode=%v modes=%v name=%.130s",
 			c, message.Type, message.ID, message.Handle, message.Flags, message.Mode, message.Modes, message.Name)
 	}
 	if !c.node.hasExited {
@@ -95,7 +95,9 @@ func (c *client) startRequest(pending *request) *request {
 }
 
 func (c *client) cancel(pending *request) {
-	pending.isCanceled = true
+	if pending.isCanceled = true; c.node.hasExited {
+		c.simulation.model.recordExit(c.node)
+	}
 	c.send(wire.Request{Type: wire.RequestCancel, ID: pending.id})
 }
 
@@ -146,6 +148,7 @@ func (c *client) weaken(lock *heldLock, message wire.Request, options releaseOpt
 	}
 	if options.value != nil || options.flags&wire.FlagInvalidate != 0 {
 		c.simulation.model.storeValue(lock.key, options.value)
+		lock.hasUnconfirmedValue = true
 	}
 	c.simulation.model.recordWeakening(lock, lock.mode)
 	c.send(message)
@@ -200,6 +203,9 @@ func (c *client) receive(event *wire.Event) {
 			s.failf("%v got a confirmation for handle %d that it did not ask for", c, event.Handle)
 		}
 		c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(handle uint32) bool { return handle == event.Handle })
+		for _, lock := range c.locks {
+			lock.hasUnconfirmedValue = lock.hasUnconfirmedValue && lock.handle != event.Handle
+		}
 	default:
 		index := slices.IndexFunc(c.locks, func(lock *heldLock) bool { return lock.handle == event.Handle })
 		if index < 0 {

@@ -11,6 +11,7 @@ import (
 
 // remnant is a mode that a client no longer holds or asks for.
 type remnant struct {
+	home      *node
 	mode      resource.Mode
 	byteRange *ownedRange
 	mayExist  func() bool
@@ -46,7 +47,10 @@ func (m *model) addRemnant(key resourceKey, left remnant) {
 // recordWeakening notes that a master may have the lock in mode until it confirms the downgrade or release.
 func (m *model) recordWeakening(lock *heldLock, mode resource.Mode) {
 	home := lock.client.node
-	m.addRemnant(lock.key, remnant{mode, lock.byteRange, func() bool {
+	if home.hasExited && mode.CanWriteValue() {
+		m.getResource(lock.key).excuseValue(home)
+	}
+	m.addRemnant(lock.key, remnant{home, mode, lock.byteRange, func() bool {
 		return m.mayOutliveFence(home) || slices.Contains(m.simulation.nodes, home) &&
 			(home.engine.IsUnconfirmed(lock.handle) || slices.Contains(lock.client.joinedLocks, lock))
 	}})
@@ -59,7 +63,7 @@ func (m *model) recordAbandonment(failed *client) {
 		return m.mayOutliveFence(home) || slices.Contains(m.simulation.nodes, home) && home.engine.IsSessionEnding(session)
 	}
 	for _, lock := range failed.locks {
-		m.addRemnant(lock.key, remnant{lock.mode, lock.byteRange, mayExist})
+		m.addRemnant(lock.key, remnant{home, lock.mode, lock.byteRange, mayExist})
 	}
 	for _, pending := range failed.requests {
 		m.recordWithdrawal(pending, mayExist)
@@ -68,7 +72,7 @@ func (m *model) recordAbandonment(failed *client) {
 
 func (m *model) recordWithdrawal(withdrawn *request, mayExist func() bool) {
 	m.eachResource(withdrawn, func(kind resource.Kind, _ *resourceState) {
-		m.addRemnant(withdrawn.getKey(kind), remnant{withdrawn.getQueuedMode(kind), withdrawn.byteRange, mayExist})
+		m.addRemnant(withdrawn.getKey(kind), remnant{withdrawn.client.node, withdrawn.getQueuedMode(kind), withdrawn.byteRange, mayExist})
 	})
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -31,6 +32,8 @@ type resourceState struct {
 	value *resource.Value
 	// isValueKept is cleared by each event that may end the value.
 	isValueKept bool
+	// exited holds the daemons whose end may lose the value, until the others have recovered from it.
+	exited []*node
 }
 
 type heldLock struct {
@@ -47,6 +50,8 @@ type heldLock struct {
 	owner      uint32
 	// previousHandle is that of the daemon's predecessor.
 	previousHandle uint32
+	// hasUnconfirmedValue is set from a downgrade that changes the value block until a confirmation.
+	hasUnconfirmedValue bool
 }
 
 type request struct {
@@ -83,8 +88,6 @@ type request struct {
 type model struct {
 	simulation *simulation
 	resources  map[resourceKey]*resourceState
-	// isAfterExit is set from a daemon's end until the others have recovered from it.
-	isAfterExit bool
 }
 
 func newModel(s *simulation) model {
@@ -139,21 +142,57 @@ func (m *model) removeLock(lock *heldLock) {
 	}
 }
 
-// storeValue records a value block. Only the end of the resource's last lock or of a daemon may lose it.
+// storeValue records a value block. Only the end of the resource's last lock, or recordExit, may lose it.
 func (m *model) storeValue(key resourceKey, value *resource.Value) {
 	state := m.getResource(key)
-	m.isAfterExit = m.isAfterExit && slices.ContainsFunc(m.simulation.nodes, func(member *node) bool {
-		return member.hasExited || m.simulation.isRecovering(member)
-	})
-	state.value, state.isValueKept = value, len(state.holders) > 0 && m.simulation.hosted == nil && !m.isAfterExit
+	state.exited = slices.DeleteFunc(state.exited, func(exited *node) bool { return !m.mayOutliveFence(exited) })
+	state.value, state.isValueKept = value, len(state.holders) > 0 && m.simulation.hosted == nil && len(state.exited) == 0
 }
 
-// recordExit excuses the loss of the value blocks that a daemon may have had.
-func (m *model) recordExit() {
-	m.isAfterExit = true
-	for _, state := range m.resources {
-		state.isValueKept = false
+// recordExit excuses the loss of the value blocks in the directories of which a daemon masters a fragment, in its other
+// groups, and of those that it may have been about to change.
+func (m *model) recordExit(exited *node) {
+	if exited.engine == nil {
+		return
 	}
+	groups := exited.engine.ListGroupCopies()
+	for _, member := range m.simulation.nodes { // the daemon may be the target of their migrations
+		if member.engine != nil && member.engine.HasMovingGroups() {
+			groups = append(groups, slices.DeleteFunc(member.engine.ListGroupCopies(), func(group master.CopyDescription) bool { return group.IsActive })...)
+		}
+	}
+	for key, state := range m.resources {
+		rootKey, _ := resource.AppendGroupKey(nil, nil, []byte(key.name), resource.DefaultGroupDigits)
+		if state.mayHaveUnknownWriter(exited, !slices.Contains(m.simulation.nodes, exited), key.kind) ||
+			slices.ContainsFunc(groups, func(group master.CopyDescription) bool { return getRootKey(group.Key) == string(rootKey) }) {
+			state.excuseValue(exited)
+		}
+	}
+}
+
+func (s *resourceState) excuseValue(exited *node) {
+	s.isValueKept, s.exited = false, append(s.exited, exited)
+}
+
+func getRootKey(key string) string {
+	root := []byte(key)
+	for resource.GetShape(root) == resource.Fragment && resource.GetDepth(root) > 0 {
+		root = resource.GetParentKey(root)
+	}
+	return string(root)
+}
+
+// mayHaveUnknownWriter reports whether a master may have a PW or EX lock of home, of which no replay can say that it has stored nothing.
+func (s *resourceState) mayHaveUnknownWriter(home *node, isFenced bool, kind resource.Kind) bool {
+	return slices.ContainsFunc(s.remnants, func(left remnant) bool {
+		return left.home == home && left.mode.CanWriteValue() && (isFenced || left.mayExist())
+	}) || slices.ContainsFunc(s.holders, func(holder *heldLock) bool {
+		return holder.client.node == home && holder.hasUnconfirmedValue
+	}) || slices.ContainsFunc(s.requests, func(pending *request) bool {
+		isPlainWaiter := pending.position.Ticket != 0 && !pending.isCanceled && !pending.client.missesEvents &&
+			pending.owner == 0 && pending.modes == selectKind(kind, pending.modes[kind])
+		return pending.client.node == home && pending.getQueuedMode(kind).CanWriteValue() && !isPlainWaiter
+	})
 }
 
 func (s *simulation) isRecovering(member *node) bool {
@@ -170,10 +209,15 @@ func (m *model) removeClient(failed *client) {
 	}
 	for _, pending := range failed.requests {
 		m.removeRequest(pending)
-		if m.simulation.scenario.workload == workloadMixedDeadlock && pending.tickets[resource.Write] != 0 {
-			state := m.getResource(pending.getKey(resource.Write))
-			state.abandoned = append(state.abandoned, pending)
-		}
+		m.recordAbandonedWaiter(*pending)
+	}
+}
+
+// recordAbandonedWaiter notes a request as it is, which can be part of a cycle for as long as a master has its ticket.
+func (m *model) recordAbandonedWaiter(pending request) {
+	if m.simulation.scenario.workload == workloadMixedDeadlock && pending.tickets[resource.Write] != 0 {
+		state := m.getResource(pending.getKey(resource.Write))
+		state.abandoned = append(state.abandoned, &pending)
 	}
 }
 
@@ -188,9 +232,9 @@ func (m *model) recordTicket(queued *request, kind resource.Kind, ticket uint64)
 }
 
 // recordQueueOrder notes the queue positions that only a failing master knows.
-func (m *model) recordQueueOrder(master *node) {
-	for _, group := range master.engine.ListGroupCopies() {
-		if master.mayBeSuperseded(group) && m.simulation.hasLaterCopy(group) {
+func (m *model) recordQueueOrder(failing *node) {
+	for _, group := range failing.engine.ListGroupCopies() {
+		if failing.mayBeSuperseded(group) && m.simulation.hasLaterCopy(group) {
 			continue // the lock IDs of its waiters may have been reused
 		}
 		var lastTicket uint64

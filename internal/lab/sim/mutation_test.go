@@ -25,7 +25,7 @@ var mutations = []mutation{
 	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
-	{"adoption invalidates a writer's value", "locktable/adopt.go", "t.SetValue(lock, nil)", ""},
+	{"adoption invalidates a writer's value", "master/replay.go", "if current.mayHaveLostStore() {", "if false {"},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
 	{"superseding at collection", "requester/collect.go", "if !r.supersede(started.group, started.Generation) {", "if false {"},
 	{"key request of a user that follows another generation", "requester/collect.go", "location == nil && r.hasLocationWithHash(started.Hash)", "false"},
@@ -124,9 +124,16 @@ var mutations = []mutation{
 var replayMutations = []mutation{
 	{"predecessor counts as a user", "directory/users.go", "range predecessors {", "range predecessors[:0] {"},
 	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
-	{"waiter keeps its ticket", "master/replay.go", "if current.rebuilt != nil || mayBeCombined ||", "if mayBeCombined ||"},
+	{"waiter keeps its ticket", "master/replay.go", "if current.isRebuilt || mayBeCombined ||", "if mayBeCombined ||"},
 	{"combined waiter keeps its ticket", "master/replay.go", "if mayBeCombined {", "if false {"},
 	{"adopted range waiter is examined", "locktable/adopt.go", "t.getRangeIndex(lock).makePending(t.findClaim(cell))", ""},
+}
+
+// overlapMutations are caught by TestSeedsWithOverlappingFaults, some only in more seeds than CI runs, and by a script.
+var overlapMutations = []mutation{
+	{"certificate is of the witnessed node", "recovery/recovery.go", "previous.Shards[index].Owner != witnessed", "witnessed == 0"},
+	{"adopted lock has the requested mode", "master/replay.go", "!lock.Mode.Covers(item.Mode) {", "!item.Mode.IsValid() {"},
+	{"later lookup drops a parked request", "master/lookup.go", "m.dropParkedLookup(&message.LookupID, reference)", ""},
 }
 
 // valueMutations are caught by TestSeedsWithValues.
@@ -153,14 +160,17 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, valueMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, valueMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
 			candidates := detectors
-			if slices.Contains(replayMutations, tested) {
+			switch {
+			case slices.Contains(replayMutations, tested):
 				candidates = []string{"TestExploreRestart", "TestSeedsWithRestarts"}
-			} else if slices.Contains(valueMutations, tested) {
+			case slices.Contains(overlapMutations, tested):
+				candidates = []string{"TestScripts", "TestSeedsWithOverlappingFaults"}
+			case slices.Contains(valueMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
 			}
 			for _, detector := range candidates {

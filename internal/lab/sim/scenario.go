@@ -89,6 +89,12 @@ type scenario struct {
 	// The clients of the first passiveNodeCount nodes take no lock, so those nodes master groups without using them.
 	passiveNodeCount int
 	policy           placement.Options
+	// With appliesViewsInOrder a node seldom skips a view. With combinesViewChanges the views of a restart make other changes too.
+	appliesViewsInOrder, combinesViewChanges bool
+	// A client starts its replay within maxReplayDelaySteps.
+	maxReplayDelaySteps int
+	// valuePermille of the steps of RunWithOverlappingFaults may use value blocks.
+	valuePermille int
 	// maxTimeStep bounds one advance of the clock.
 	maxTimeStep time.Duration
 	weights     [actionCount]int

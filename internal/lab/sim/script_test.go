@@ -43,8 +43,9 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	step FROM TO [until-event]            delivers one stalled frame, or those up to a client's next event
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
 //	empty NODE
-//	exit|replace NODE; hold-replay|finish-replay SUCCESSOR
+//	hand-over|exit|replace NODE; hold-replay|finish-replay SUCCESSOR
 //	hold-replay|finish-replay CLIENT      the client sends no replay in between
+//	invent CLIENT NAME MODE               the client will replay a lock that it was never granted
 //	stop NODE; shard NODE                 the next view also omits the node, or gives it the shard
 //	lag|catch-up NODE                     the node gets no view in between
 //	suspend|renew NODE; fence NODE; drain|cancel-drain NODE; join; wait DURATION
@@ -284,6 +285,8 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		i.demote(target)
 	case "promote":
 		i.promote(target)
+	case "hand-over":
+		target.engine.PollHandover()
 	case "exit":
 		i.exitDaemon(target)
 	case "replace":
@@ -354,6 +357,9 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 		c.downgrade(findLock(), requireValue(resource.ParseMode(words[3])), options)
 	case "unlock":
 		c.unlock(findLock(), options)
+	case "invent":
+		key := resourceKey{name: words[2], kind: resource.Write}
+		c.locks = append(c.locks, &heldLock{client: c, key: key, mode: requireValue(resource.ParseMode(words[3])), sequence: 1})
 	case "cancel":
 		c.cancel(c.requests[0])
 	case "hold-replay":

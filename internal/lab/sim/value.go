@@ -11,23 +11,44 @@ import (
 // RunWithValues reads and writes value blocks while their groups and shards move and no daemon ends, so that none may be lost.
 // A value block seldom outlives its writer in the other runs. Here the first client of each node keeps NL locks.
 func RunWithValues(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, func(s *simulation) { s.runWithValues(s.changeDemotion) })
+}
+
+// RunWithValuesAndRestarts is RunWithValues with restarts, which may lose only the value blocks that model.recordExit names.
+func RunWithValuesAndRestarts(seed uint64, trace io.Writer) (Result, error) {
 	return simulate(seed, trace, func(s *simulation) {
-		s.drawValueScenario()
-		s.join(s.scenario.nodeCount)
-		period, readPercent := drawElement(s.random, 30, 150), drawElement(s.random, 10, 60)
-		for range s.scenario.stepCount {
-			if s.takeStep(actionCount); s.random.IntN(period) == 0 {
+		s.hasRestarts = true
+		s.runWithValues(func() {
+			if slices.ContainsFunc(s.nodes, awaitsSuccessor) || s.random.IntN(4) == 0 {
+				s.advanceRestart()
+			} else if s.random.IntN(4) == 0 {
 				s.changeDemotion()
 			}
-			if target := pick(s.random, s.nodes, s.isRunning); target != nil && s.random.IntN(4) == 0 {
-				s.enter(target)
-				drawElement(s.random, target.clients...).useValue(readPercent)
-				s.runEngine(target)
-			}
-		}
-		s.scenario.weights[actionClient] = s.scenario.weights[actionDeliver]
-		s.checkLiveness()
+		})
 	})
+}
+
+// runWithValues calls injectFault at random steps.
+func (s *simulation) runWithValues(injectFault func()) {
+	s.drawValueScenario()
+	s.join(s.scenario.nodeCount)
+	period, readPercent := drawElement(s.random, 30, 150), drawElement(s.random, 10, 60)
+	for range s.scenario.stepCount {
+		if s.takeStep(actionCount); s.random.IntN(period) == 0 {
+			injectFault()
+		}
+		if target := pick(s.random, s.nodes, s.canTakeRequests); target != nil && s.random.IntN(4) == 0 {
+			s.useValue(target, readPercent)
+		}
+	}
+	s.scenario.weights[actionClient] = s.scenario.weights[actionDeliver]
+	s.checkLiveness()
+}
+
+func (s *simulation) useValue(target *node, readPercent int) {
+	s.enter(target)
+	drawElement(s.random, target.clients...).useValue(readPercent)
+	s.runEngine(target)
 }
 
 func (s *simulation) drawValueScenario() {
@@ -50,7 +71,7 @@ func (s *simulation) drawValueScenario() {
 func (c *client) useValue(readPercent int) {
 	s, name := c.simulation, c.simulation.drawName()
 	switch {
-	case len(c.requests) > 0:
+	case len(c.requests) > 0, len(c.locks) > 0 && c.locks[0].byteRange != nil:
 	case c == c.node.clients[0]:
 		if !slices.ContainsFunc(c.locks, func(lock *heldLock) bool { return lock.key.name == name }) {
 			c.lock(name, selectWrite(resource.NL), 0, 0)

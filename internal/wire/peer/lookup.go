@@ -183,6 +183,9 @@ func (m Remove) Code(c *Coder) Remove {
 // Forget tells the directory that the sender has no record of the group any more.
 type Forget struct{ Reference }
 
+// AnyGeneration in a Forget stands for all groups with its hash. A node without a lock is not told of a new generation.
+const AnyGeneration = 0
+
 // Code implements Message.
 func (m Forget) Code(c *Coder) Forget {
 	c.begin(TypeForget)

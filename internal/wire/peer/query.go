@@ -86,6 +86,7 @@ type QueryEntry struct {
 	RequestedMode resource.Mode
 	Ticket        uint64
 	Range         *resource.Range
+	IsCarrier     bool
 }
 
 // Code implements Message.
@@ -98,7 +99,7 @@ func (m QueryEntry) Code(c *Coder) QueryEntry {
 	code8(c, &m.RequestedMode)
 	code64(c, &m.Ticket)
 	hasRange := m.Range != nil
-	codeFlags(c, &hasRange)
+	codeFlags(c, &hasRange, &m.IsCarrier)
 	codeRange(c, &m.Range, hasRange)
 	return m
 }
@@ -148,7 +149,7 @@ type Describe struct {
 	Hash, Token, EntryIndex, LockID uint32
 	FileIndex                       uint16
 	Kind                            resource.Kind
-	// MemberIndex selects one of the locks that a carrier stands for.
+	// MemberIndex selects one of the locks that have joined a carrier, in that order.
 	MemberIndex uint8
 }
 
@@ -185,8 +186,17 @@ type LockDetails struct {
 	Command    []byte
 	Sequence   uint64
 	AgeSeconds uint32
-	// MemberCount is the number of locks that a carrier stands for, or zero.
+	// MemberCount is the number of locks that have joined a carrier, or zero.
 	MemberCount uint8
+}
+
+// GetRegisteredID returns the ID under which a member that has left its carrier is known to the master, or zero.
+// With LockGone, PID holds that.
+func (d *LockDetails) GetRegisteredID() uint32 {
+	if d.State != LockGone {
+		return 0
+	}
+	return d.PID
 }
 
 // Description answers a Describe.

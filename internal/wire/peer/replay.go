@@ -11,6 +11,8 @@ type Replay struct {
 	WaitingKind resource.Kind
 	// IsConverting keeps the conversion of the one held lock, whether it waits or has been granted.
 	IsConverting bool
+	// AreValuesConfirmed is that of wire.Replay.
+	AreValuesConfirmed bool
 	Reference
 	Acquisition Acquisition
 }
@@ -25,6 +27,6 @@ func (m Replay) Code(c *Coder) Replay {
 	}
 	code64(c, &m.Ticket)
 	codeEnum(c, &m.WaitingKind, resource.KindCount)
-	codeFlags(c, &m.IsConverting)
+	codeFlags(c, &m.IsConverting, &m.AreValuesConfirmed)
 	return m
 }

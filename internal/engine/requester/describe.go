@@ -1,0 +1,73 @@
+package requester
+
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// formerMember is a lock that has left its carrier by a registration. A dump may have listed the carrier before that.
+type formerMember struct {
+	carrier, lock, binding arena.Cell
+	index                  uint8
+}
+
+// formerMemberLog holds the latest of them.
+type formerMemberLog struct {
+	entries   [256]formerMember
+	nextIndex uint8
+}
+
+func (r *Requester) recordFormerMember(carrier, cell arena.Cell, lock *lockRecord) {
+	log := &r.formerMembers
+	log.entries[log.nextIndex] = formerMember{carrier, cell, r.getBindingCell(lock), r.rings.getJoinCount(cell)}
+	log.nextIndex++
+}
+
+// findDescribedLock returns the lock in cell, which may be any number, if it is on the resource of message, or nil.
+func (r *Requester) findDescribedLock(cell arena.Cell, message *peer.Describe) *lockRecord {
+	lock := r.findLock(uint32(cell))
+	if lock == nil || lock.has(lockReleasing) || r.Groups.Get(r.getLockBinding(lock).group).Hash != message.Hash ||
+		lock.getFileIndex() != message.FileIndex || lock.getKind() != message.Kind {
+		return nil
+	}
+	return lock
+}
+
+// DescribeLock returns what only this node knows of the lock that a dump lists.
+func (r *Requester) DescribeLock(message *peer.Describe) peer.LockDetails {
+	cell, details := arena.Cell(message.LockID), peer.LockDetails{State: peer.LockGone}
+	switch lock := r.findDescribedLock(cell, message); {
+	case lock == nil:
+	case !lock.isCarrier(r.getLockBinding(lock)):
+		return r.describeClientLock(lock)
+	default:
+		for member := range r.rings.eachMember(cell) {
+			if r.rings.getJoinCount(member) == message.MemberIndex {
+				details = r.describeClientLock(r.getLock(member))
+			}
+		}
+		details.MemberCount = r.rings.getJoinCount(cell)
+	}
+	for _, former := range &r.formerMembers.entries {
+		if former.carrier != cell || details.State != peer.LockGone {
+			continue
+		}
+		if lock := r.findDescribedLock(former.lock, message); lock != nil && lock.isHeld() && r.getBindingCell(lock) == former.binding {
+			if details.MemberCount = max(details.MemberCount, former.index+1); former.index == message.MemberIndex {
+				details.PID = uint32(former.lock) // see GetRegisteredID
+			}
+		}
+	}
+	return details
+}
+
+func (r *Requester) describeClientLock(lock *lockRecord) peer.LockDetails {
+	client := r.sessions.byID[r.getLockBinding(lock).session]
+	details := peer.LockDetails{State: peer.LockWaiting, PID: uint32(client.pid)}
+	details.Command = []byte(client.command[:min(len(client.command), peer.MaxCommandLength)])
+	if lock.getMode().IsValid() {
+		details.State, details.Sequence = peer.LockGranted, lock.sequence.Load()
+		details.AgeSeconds = r.getAgeSeconds(lock)
+	}
+	return details
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+// startDump requires a dump that reports no omission to list, for each node, as many locks as its clients hold throughout.
+func (s *simulation) startDump(origin *node, name string) {
+	state := s.model.getResource(resourceKey{name: name, kind: resource.Write})
+	firstHolders := slices.Clone(state.holders)
+	s.queryCounts[origin]++
+	s.tracef("node %d dumps %s", origin.member.ID, name)
+	origin.engine.DumpLocks(nil, []byte(name), resource.Write, func(dump wire.LockDump, err error) {
+		if s.queryCounts[origin]--; err != nil || dump.OmittedCount > 0 {
+			return
+		}
+		listedCounts := make(map[uint32]int)
+		for _, entry := range dump.Granted {
+			listedCounts[entry.Node]++
+		}
+		for _, holder := range firstHolders {
+			if !slices.Contains(state.holders, holder) {
+				continue
+			}
+			number := holder.client.node.member.Node
+			if listedCounts[number]--; listedCounts[number] < 0 {
+				s.failf("dump: node %d omits a lock of %v on %s: %+v", origin.member.ID, holder.client, name, dump)
+			}
+		}
+	})
+}

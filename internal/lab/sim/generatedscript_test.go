@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// The model requires each ticket to last, and the grants to follow the tickets.
+func TestRestartKeepsCombinedWaitersInLongQueue(t *testing.T) {
+	const writerCount, burstCount, burstLength = 2100, 3, 40
+	script := "start 3 demotion acyclic\nmove f 1\nwait 500ms\nlock 3a f PR\n" +
+		"batch " + strings.Repeat("lock 2a f EX, ", writerCount-1) + "lock 2a f EX\n" +
+		strings.Repeat("batch "+strings.Repeat("lock 3b f PR, ", burstLength)+"lock 3b f PR\nlock 2b f EX\n", burstCount) +
+		"exit 3\nreplace 3\nwait 100ms\nunlock 4a f\ndisconnect 2a\n"
+	transcript, err := runScript(script)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, afterRestart, _ := strings.Cut(transcript, "replace 3\n")
+	queuedCount, grantCount := strings.Count(afterRestart, "4b queued"), strings.Count(afterRestart, "4b granted")
+	if queuedCount != burstCount*(burstLength+1) || grantCount != burstLength+1 {
+		t.Errorf("after the restart %d readers got a ticket and %d a grant, expected %d and %d",
+			queuedCount, grantCount, burstCount*(burstLength+1), burstLength+1)
+	}
+}
+
+// requireLastEvent runs a script, whose transcript must end with the expected event.
+func requireLastEvent(t *testing.T, script, expected string) {
+	t.Helper()
+	transcript, err := runScript(script)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.HasSuffix(transcript, "    "+expected+"\n") {
+		t.Errorf("the last event is not %q:\n%s", expected, transcript[max(len(transcript)-300, 0):])
+	}
+}
+
+// Directory entries may fill a successor up to the rebuild limit before its clients replay.
+func TestReplayAboveRebuildLimit(t *testing.T) {
+	requireLastEvent(t, "start 3 small demotion\nmove f 3\nlock 2a f EX\nlock 2b f EX\nbatch exit 2, hold-replay 2a\nreplace 2\n"+
+		"fill 4 rebuild\nfinish-replay 4a\n", "4b queued")
+}
+
+func TestSuccessorAcceptsNoMigrationDuringItsReplay(t *testing.T) {
+	requireLastEvent(t, "start 3 demotion\nlock 3a f EX\nbatch exit 2, hold-replay 2a\nreplace 2\nmove f 2\n",
+		"move failed: the target node declined the group: it is draining, restarting or has no memory for it")
+}
+
+func TestPlannedRestartsKeepDirectorySplit(t *testing.T) {
+	requireSplitAfterTwoRestarts(t, "hand-over 3\n"+strings.Repeat("hand-over 2\n", 8))
+}
+
+// requireSplitAfterTwoRestarts restarts the master of a sealed fragment together with the only other node that has the seal.
+// The fragment must then stay where it is when its child moves.
+func requireSplitAfterTwoRestarts(t *testing.T, preparation string) {
+	t.Helper()
+	requireLastEvent(t, "start 4 demotion fragments\nmove /t/a 2\nlock 2a /t/a EX\nlock 2a /t/b EX\nlock 3a /t/c EX\n"+preparation+
+		"batch exit 2, exit 3, hold-replay 3a, replace 2, replace 3, hold-replay 5\nwait 1s\nfinish-replay 6a\nfinish-replay 5\nwait 1s\n"+
+		"pin /t/a 4\nwait 1s\nmove /t/c 3\nwait 1s\ndump /t/a\n", "master=4 pinned=true granted=[2:EX] waiting=[] error=<nil>")
+}
