@@ -101,7 +101,7 @@ func (m *Master) prepareGroup(
 	current := m.findRound(cell, groupCopy)
 	switch {
 	case acquisition.File.Index == resource.SealFileIndex:
-		return m.prepareSeal(cell, groupCopy, acquisition, answer)
+		return m.prepareSeal(cell, groupCopy, owner, acquisition, answer)
 	case acquisition.File.Index == resource.DelegationFileIndex:
 		if !m.canDelegate(cell, groupCopy, acquisition) && m.Table.FindLock(cell, owner, answer.LockID) == 0 {
 			answer.Outcome = peer.OutcomeWouldBlock
@@ -130,7 +130,7 @@ func (m *Master) isWaiting(cell arena.Cell, owner view.MemberID, lockID uint32) 
 func (m *Master) takeLocks(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) waitCondition {
-	answer.Limit = m.findExceededLimit(cell, groupCopy, acquisition)
+	answer.Limit = m.findExceededLimit(cell, groupCopy, owner, acquisition)
 	var request locktable.Request
 	request.Group, request.File = cell, acquisition.File
 	request.Owner, request.Options, request.Range = owner, acquisition.Options, acquisition.Range

@@ -4,6 +4,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/locktable"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -30,15 +31,23 @@ func countAcquisitionCells(acquisition *peer.Acquisition) int {
 }
 
 // canAdmit reports whether a request may take cellCount more cells.
-func (m *Master) canAdmit(acquisition *peer.Acquisition, cellCount int) bool {
-	return m.Memory.CanAllocate(cellCount, m.Memory.Admission-m.Memory.GetHeadroom(acquisition.HeadroomBits))
+func (m *Master) canAdmit(owner view.MemberID, acquisition *peer.Acquisition, cellCount int) bool {
+	return m.Memory.CanAllocate(cellCount, m.getAdmissionLimit(owner, acquisition))
+}
+
+// getAdmissionLimit lets a successor use the reserve. It asks only for the seals and groups that its replay needs.
+func (m *Master) getAdmissionLimit(owner view.MemberID, acquisition *peer.Acquisition) int64 {
+	if len(m.Network.Replaced) > 0 && m.FindPredecessor(owner) != 0 {
+		return m.Memory.Rebuild
+	}
+	return m.Memory.Admission - m.Memory.GetHeadroom(acquisition.HeadroomBits)
 }
 
 // findExceededLimit returns the limit for which an acquisition may create no lock.
-func (m *Master) findExceededLimit(cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition) peer.Limit {
+func (m *Master) findExceededLimit(cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition) peer.Limit {
 	groupBytes := store.ToBytes(int(groupCopy.CellCount))
 	switch {
-	case !m.canAdmit(acquisition, countAcquisitionCells(acquisition)):
+	case !m.canAdmit(owner, acquisition, countAcquisitionCells(acquisition)):
 		return peer.LimitAdmission
 	case groupBytes < m.Memory.Group || acquisition.File.IsInternal():
 		return peer.LimitNone

@@ -20,7 +20,7 @@ func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 	limitBytes := self.GetShedLevel()
 	if message.DeclineCount >= placement.MaxCreateAttempts/2 {
 		// The others are no emptier.
-		limitBytes = m.Memory.Admission - m.Memory.GetHeadroom(message.Acquisition.HeadroomBits)
+		limitBytes = m.getAdmissionLimit(message.Requester, &message.Acquisition)
 	}
 	cellCount := store.CountGroupCells(len(message.Key)) + countAcquisitionCells(&message.Acquisition)
 	if !m.Memory.CanAllocate(cellCount, limitBytes) {

@@ -133,7 +133,7 @@ func (m *Master) canPark(owner view.MemberID, message *peer.Acquire) bool {
 	if cell, _ := m.FindActiveCopy(message.Reference); m.Table.FindLock(cell, owner, message.Items[0].LockID) != 0 {
 		return m.Memory.CanAllocate(parkedCells+parkedListCells, m.Memory.Rebuild)
 	}
-	return m.canAdmit(&message.Acquisition, parkedCells+parkedListCells)
+	return m.canAdmit(owner, &message.Acquisition, parkedCells+parkedListCells)
 }
 
 func (m *Master) awaitCondition(key parkedKey, cause waitCondition) {
@@ -229,7 +229,7 @@ func (m *Master) answerFirstParked(requests *parkedList) (cause waitCondition) {
 	}
 	if !cause.isPresent {
 		m.dropParked(request.owner, getFirstAddress(&request.message))
-	} else if cause.isSilent && request.key.silentID == 0 && m.canAdmit(&request.message.Acquisition, parkedListCells) {
+	} else if cause.isSilent && request.key.silentID == 0 && m.canAdmit(request.owner, &request.message.Acquisition, parkedListCells) {
 		requests.Remove(request.element)
 		m.appendParked(request, cause)
 		return waitCondition{}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -61,13 +62,13 @@ func (m *Master) isRedirected(cell arena.Cell, groupCopy *Copy, file resource.Fi
 
 // prepareSeal seals a fragment for the first request for its seal lock, if it can.
 func (m *Master) prepareSeal(
-	cell arena.Cell, groupCopy *Copy, acquisition *peer.Acquisition, answer *peer.Answer,
+	cell arena.Cell, groupCopy *Copy, owner view.MemberID, acquisition *peer.Acquisition, answer *peer.Answer,
 ) waitCondition {
 	switch current := m.findRound(cell, groupCopy); {
 	case groupCopy.flags&isSealed != 0:
 	case !m.isFull(cell, groupCopy):
 		answer.Outcome = peer.OutcomeWouldBlock
-	case !m.canAdmit(acquisition, sealCells+countAcquisitionCells(acquisition)):
+	case !m.canAdmit(owner, acquisition, sealCells+countAcquisitionCells(acquisition)):
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitAdmission
 	case current != nil: // the delegates may hold files that the master does not know
 		return m.awaitRoundEnd(cell, current)

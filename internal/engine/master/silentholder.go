@@ -16,7 +16,7 @@ import (
 const maxHolderCheckCount = 2048
 
 func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, request *peer.Acquisition) (isBlocked bool) {
-	if request.IsTry && len(m.Network.Replaced) == 0 || !m.canAdmit(request, parkedCells+parkedListCells) {
+	if request.IsTry && len(m.Network.Replaced) == 0 || !m.canAdmit(owner, request, parkedCells+parkedListCells) {
 		return false
 	}
 	isSilent := func(holder *locktable.Lock) bool {

@@ -45,7 +45,7 @@ func (l *lockRequest) countCells() int {
 func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) bool {
 	cellCount := request.countCells() + store.CountGroupCells(len(key)+resource.MaxFragmentDepth)
 	if limit := r.checkAdmission(request.owner.Session, cellCount); limit != peer.LimitNone &&
-		(request.replay == nil || !r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Records)) {
+		(request.replay == nil || !r.canAdmitReplay(cellCount)) {
 		r.reportFailure(request.owner.Session, request.id, r.recordRefusal(limit, r.Self, 0))
 		return false
 	}
@@ -59,6 +59,11 @@ func (r *Requester) admitRequest(hash uint32, key []byte, request *lockRequest) 
 		r.startRequest(groupCell, request)
 	}
 	return true
+}
+
+// canAdmitReplay allows more than any other record gets, so that none of those can take a replay's last memory.
+func (r *Requester) canAdmitReplay(cellCount int) bool {
+	return r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Records)
 }
 
 // checkAdmission returns the limit that cellCount more cells of a session would exceed.

@@ -51,7 +51,8 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 	}
 	if r.seals[groupCell] == nil {
 		request := newInternalRequest(r.AllocateToken(), resource.SealFileIndex)
-		if limit := r.checkAdmission(id, sealCells+request.countCells()); limit != peer.LimitNone {
+		cellCount := sealCells + request.countCells()
+		if limit := r.checkAdmission(id, cellCount); limit != peer.LimitNone && (!r.isReplay(r.getRequest(cell)) || !r.canAdmitReplay(cellCount)) {
 			r.failRequest(cell, r.recordRefusal(limit, r.Self, 0))
 			return
 		}

@@ -111,6 +111,7 @@ func (c *client) downgrade(lock *heldLock, mode resource.Mode, options releaseOp
 
 func (c *client) convert(lock *heldLock, mode resource.Mode, flags wire.Flags) {
 	modes := selectKind(lock.key.kind, mode)
+	lock.hasConvertedFromNL = lock.hasConvertedFromNL || lock.mode == resource.NL
 	lock.conversion = c.startRequest(&request{name: lock.key.name, modes: modes, flags: flags, converted: lock})
 	c.sendRequest(lock.conversion, nil)
 }

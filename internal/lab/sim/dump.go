@@ -22,7 +22,7 @@ func (s *simulation) startDump(origin *node, name string) {
 			listedCounts[entry.Node]++
 		}
 		for _, holder := range firstHolders {
-			if !slices.Contains(state.holders, holder) {
+			if !slices.Contains(state.holders, holder) || holder.hasConvertedFromNL {
 				continue
 			}
 			number := holder.client.node.member.Node

@@ -42,6 +42,11 @@ func TestReplayAboveRebuildLimit(t *testing.T) {
 		"fill 4 rebuild\nfinish-replay 4a\n", "4b queued")
 }
 
+func TestReplayGetsItsSealAboveAdmissionLimit(t *testing.T) {
+	requireLastEvent(t, "start 2 small demotion fragments\nlock 2a /t/a EX\nlock 2a /t/b EX\nlock 2a /t/c EX\nlock 2b /t/c EX\n"+
+		"batch exit 2, hold-replay 2a\nreplace 2\nfill 1 admission\nfill 3 admission\nfinish-replay 3a\n", "3b queued")
+}
+
 func TestSuccessorAcceptsNoMigrationDuringItsReplay(t *testing.T) {
 	requireLastEvent(t, "start 3 demotion\nlock 3a f EX\nbatch exit 2, hold-replay 2a\nreplace 2\nmove f 2\n",
 		"move failed: the target node declined the group: it is draining, restarting or has no memory for it")

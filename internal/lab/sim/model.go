@@ -52,6 +52,8 @@ type heldLock struct {
 	previousHandle uint32
 	// hasUnconfirmedValue is set from a downgrade that changes the value block until a confirmation.
 	hasUnconfirmedValue bool
+	// hasConvertedFromNL marks a lock that only its node may be able to tell from a new request.
+	hasConvertedFromNL bool
 }
 
 type request struct {
