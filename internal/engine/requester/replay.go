@@ -112,7 +112,7 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 	switch locks := r.getDetail(request.detail).getLocks(); {
 	case !isFound:
 		return false
-	case answer.Outcome == peer.OutcomeRefused, answer.Outcome == peer.OutcomeRedirected && r.isSealParked(groupCell, request):
+	case answer.Outcome == peer.OutcomeRefused:
 		r.postponeRequest(groupCell, cell)
 	case answer.Outcome == peer.OutcomeAdopted:
 		r.deleteReplay(cell)
@@ -133,11 +133,6 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 		return false
 	}
 	return true
-}
-
-// isSealParked reports whether a request has overtaken the one for the seal lock, as only a replay does.
-func (r *Requester) isSealParked(groupCell arena.Cell, request *requestRecord) bool {
-	return request.has(requestAwaitsSeal) && r.seals[groupCell] != nil && r.findGrantedSeal(groupCell) == nil
 }
 
 // FinishReplay says that the clients have sent their last replay.

@@ -45,6 +45,10 @@ func (r *Requester) redirectRequest(groupCell, cell arena.Cell) {
 		r.moveToChild(groupCell, cell)
 		return
 	}
+	if r.getRequest(cell).has(requestAwaitsSeal) && r.seals[groupCell] != nil {
+		r.postponeRequest(groupCell, cell) // it has overtaken the request for the seal lock, which the master has parked
+		return
+	}
 	if r.getRequest(cell).has(requestAwaitsSeal) && r.refusedSeals[groupCell] {
 		r.failRequest(cell, r.recordRefusal(peer.LimitAdmission, r.getLocation(groupCell).master, 0))
 		return
