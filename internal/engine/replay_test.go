@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -50,5 +51,28 @@ func TestReplayOfManySmallGroupsFitsUnderCap(t *testing.T) {
 			Type: wire.RequestLock, ID: 1, Name: formatName(index), Modes: selectWrite(resource.PR), Replay: &replays[index],
 		})
 		c.expectEvent(wire.EventGranted)
+	}
+}
+
+func TestReplayOfCombinedLocksKeepsGroupNearItsSize(t *testing.T) {
+	const lockCount = 10_000
+	c := newTestCluster(t, 3, 8<<20, firstNodeMasters)
+	name := []byte("shared")
+	for id := range lockCount {
+		c.lock(1, id, name, resource.PR, 0)
+	}
+	grants, master := c.expectEvents(wire.EventGranted, lockCount), &c.engines[0].node.Memory
+	previousCells := master.MasteredCells
+
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(time.Second)
+	for _, event := range grants {
+		var replay wire.Replay
+		replay.Handles[resource.Write], replay.Sequences[resource.Write] = event.Grants[0].Handle, event.Grants[0].Sequence
+		c.send(successorIndex, wire.Request{Type: wire.RequestLock, ID: event.ID, Name: name, Modes: selectWrite(resource.PR), Replay: &replay})
+	}
+	c.expectEvents(wire.EventGranted, lockCount)
+	if addedBytes, shareBytes := store.ToBytes(master.MasteredCells-previousCells), master.Group/2/3; addedBytes > shareBytes {
+		t.Errorf("the replay added %d bytes to the group, expected at most %d", addedBytes, shareBytes)
 	}
 }

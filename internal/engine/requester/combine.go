@@ -132,7 +132,7 @@ func (r *Requester) combineRequest(groupCell arena.Cell, request *lockRequest) b
 		return false
 	}
 	twin := r.findTwin(group, location, request)
-	if twin == 0 || r.Memory.IsUnderPressure() { // the admission has not counted a carrier
+	if twin == 0 || r.memberCount >= r.computeMemberLimit() || r.Memory.IsUnderPressure() { // the admission has not counted a carrier
 		return false
 	}
 	if location.state == locationKnown && !location.has(isBlocked) {
@@ -150,8 +150,14 @@ func (r *Requester) combineRequest(groupCell arena.Cell, request *lockRequest) b
 	member.state = requestCombined
 	r.getLock(member.locks[0]).flags |= lockCombined
 	r.rings.add(twin, member.locks[0])
+	r.memberCount++
 	r.Memory.RequesterCells++
 	return true
+}
+
+// computeMemberLimit bounds the members, since a replay makes each a lock at its master, which has admitted only the carrier.
+func (r *Requester) computeMemberLimit() int {
+	return max(r.countUnknownLockCapacity()/len(r.View.Members), peer.MaxCombinedCount)
 }
 
 func (r *Requester) createCarrier(groupCell arena.Cell, request lockRequest) arena.Cell {
@@ -209,6 +215,7 @@ func (r *Requester) dissolveCarrier(groupCell, carrier arena.Cell) {
 
 func (r *Requester) detachMember(cell arena.Cell, lock *lockRecord) {
 	r.rings.remove(cell)
+	r.memberCount--
 	r.Memory.RequesterCells--
 	lock.flags &^= lockCombined | lockRegistering
 }

@@ -142,9 +142,12 @@ func (r *Requester) countDelegatedLocks(held *delegation, change int) {
 	held.reservedCells = cellCount
 }
 
+// countUnknownLockCapacity returns the number of locks that a group can take beyond those that its master has admitted.
+func (r *Requester) countUnknownLockCapacity() int { return int(r.Memory.Group / 2 / store.CellCost) }
+
 // computeLockLimit returns the node's share of the unregistered locks that the group's master can take.
 func (r *Requester) computeLockLimit(groupCell arena.Cell, file resource.File) int {
-	limit := int(r.Memory.Group / 2 / store.CellCost)
+	limit := r.countUnknownLockCapacity()
 	if len(file.Leaf) > 0 && r.findGrantedSeal(groupCell) == nil {
 		limit = min(limit, maxFragmentLocks)
 	}

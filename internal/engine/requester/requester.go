@@ -88,6 +88,8 @@ type Requester struct {
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
 	reclaimableCount     int
+	// memberCount counts the locks with lockCombined.
+	memberCount int
 	// releasesLazily is set during a release for which nobody can be waiting.
 	releasesLazily bool
 
