@@ -196,6 +196,9 @@ func (d *draft) assignShards() []view.Shard {
 		if member.HasPredecessor() && member.JoinVersion == d.Version {
 			inheritShards(previous, &member.Predecessor.Member, d.Epoch)
 		}
+		if member.HasPredecessor() && !slices.ContainsFunc(previous, func(shard view.Shard) bool { return shard.Owner == member.ID }) {
+			members[index].Draining = true // its replay may need all of its memory
+		}
 		switch d.Epoch {
 		case member.DemotedEpoch:
 			demotedID = member.ID
