@@ -8,6 +8,6 @@
 
 **Fix.** The mount reports its source's path within the file system as `system.loftlock.source`. Path locks and `flock` also use the name that starts there.
 
-**Cost.** On the mount of a subdirectory, `flock` of a file with several links waits for each path lock outside that directory.
+**Cost.** If the subdirectory is on NFS or a bind mount, `flock` of a file with several links waits for each path lock outside that directory.
 
 **Tests.** `TestFlockBesidePathLocks/Subdirectory`.

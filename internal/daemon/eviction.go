@@ -39,9 +39,12 @@ func (d *Daemon) startEviction(sessions []*inheritedSession) {
 		"pids", pids, "failure_timeout", d.config.FailureTimeout, "kills_processes", needsKill)
 	d.goroutines.Go(func() {
 		var err error
-		if needsKill {
+		switch {
+		case needsKill && records[0].IsMount:
+			err = d.killMountUsers(records[0].Process)
+		case needsKill:
 			err = d.killClients(records)
-		} else {
+		default:
 			err = d.waitForLeaseExpiry(renewalTime)
 		}
 		d.post(func() {

@@ -84,6 +84,7 @@ type mountSession struct {
 func (d *Daemon) listenForMounts() error {
 	d.mounts = map[*mount]struct{}{}
 	d.inheritedDevices.load(d.config.Socket.Path)
+	d.registry.CanEvictMount = d.canEvictMount
 	return d.listenOnSocket(d.config.Socket.Path+mountlink.SocketSuffix, func(descriptor int) {
 		if err := d.acceptMount(descriptor); err != nil {
 			d.logger.Warn("cannot accept a mount", "error", err)

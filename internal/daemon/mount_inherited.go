@@ -21,9 +21,13 @@ const deviceRecordSuffix = ".mount-devices"
 
 type recordedDevice struct {
 	Number uint64 `json:"number"`
-	// UserID has mounted the device.
+	// PID serves the device, as UserID.
+	PID    int32  `json:"pid"`
 	UserID uint32 `json:"user_id"`
 }
+
+// isHidden is true if the daemon may not inspect the processes that use the device.
+func (r recordedDevice) isHidden() bool { return os.Geteuid() != 0 && int(r.UserID) != os.Geteuid() }
 
 // inheritedDevices are the mounted file systems of earlier daemons.
 type inheritedDevices struct {
@@ -53,7 +57,7 @@ func (d *Daemon) recordDevices() error {
 		devices = slices.Clone(d.inheritedDevices.devices)
 	}
 	for m := range d.mounts {
-		if device := (recordedDevice{m.Number, m.userID}); m.device != nil && !slices.Contains(devices, device) {
+		if device := (recordedDevice{m.Number, m.pid, m.userID}); m.device != nil && !slices.Contains(devices, device) {
 			devices = append(devices, device)
 		}
 	}
@@ -77,9 +81,7 @@ func (d *Daemon) recordDevices() error {
 func (d *Daemon) areInheritedDevicesUnused() bool {
 	inherited := &d.inheritedDevices
 	inherited.searchOnce.Do(func() {
-		// Only root can inspect the processes of other users.
-		isHidden := func(device recordedDevice) bool { return os.Geteuid() != 0 && int(device.UserID) != os.Geteuid() }
-		if inherited.loadError != nil || slices.ContainsFunc(inherited.devices, isHidden) {
+		if inherited.loadError != nil || slices.ContainsFunc(inherited.devices, recordedDevice.isHidden) {
 			d.logger.Warn("cannot tell who uses the previous daemon's mounts, so its locks stay until it is fenced",
 				"error", inherited.loadError)
 			return

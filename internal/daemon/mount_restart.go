@@ -1,16 +1,22 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // The exit of a mount does not show that its locks are unused: their holders, the kernel's caches and its changes
 // remain. Only a daemon that has the mount's descriptors and holders can follow those. If the mount exits while no
-// daemon has them, the node is fenced (journal/mount-daemon-restart.md).
+// daemon has them, its users are evicted like a client, or else the node is fenced (journal/mount-daemon-restart.md).
 
 // exitedMountDelayFactor times failure_timeout lets the cluster declare the previous daemon dead and fence it.
 const exitedMountDelayFactor = 2
@@ -29,13 +35,68 @@ func (d *Daemon) recordNetworkSource() error {
 
 // checkExitedMounts returns errChangesMayArrive unless the changes of earlier incarnations' exited mounts have ended.
 func (d *Daemon) checkExitedMounts() error {
-	if !d.registry.HasExitedMount() {
-		return nil
+	if d.registry.HasExitedMount() && d.mayHaveNetworkSource() {
+		return errChangesMayArrive
 	}
-	if _, err := os.Stat(d.config.Socket.Path + networkSourceSuffix); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	return nil
+}
+
+func (d *Daemon) mayHaveNetworkSource() bool {
+	_, err := os.Stat(d.config.Socket.Path + networkSourceSuffix)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// listInheritedDevices returns the devices that process pid has served for an earlier daemon.
+func (d *Daemon) listInheritedDevices(pid int32) []recordedDevice {
+	return slices.DeleteFunc(slices.Clone(d.inheritedDevices.devices), func(device recordedDevice) bool { return device.PID != pid })
+}
+
+// canEvictMount implements registry.Registry.CanEvictMount.
+func (d *Daemon) canEvictMount(process registry.Process) bool {
+	devices := d.listInheritedDevices(process.PID)
+	return len(devices) == 1 && !devices[0].isHidden() && !d.mayHaveNetworkSource()
+}
+
+// handleExitedMount evicts the awaited sessions of process, unless one of them has begun its replay.
+func (d *Daemon) handleExitedMount(process registry.Process) {
+	sessions := slices.DeleteFunc(slices.Clone(d.replay.sessions), func(session *inheritedSession) bool { return session.Process != process })
+	if d.canEvictMount(process) && !slices.ContainsFunc(sessions, func(session *inheritedSession) bool { return session.client != nil }) {
+		d.startEviction(sessions)
+		return
 	}
-	return errChangesMayArrive
+	d.failReplay(fmt.Sprintf("process %d, a mount, has exited before it replayed its locks", process.PID))
+}
+
+// killMountUsers kills the processes that have a file of the exited mount open or mapped, and their descendants.
+func (d *Daemon) killMountUsers(mount registry.Process) error {
+	finished := make(chan error, 1)
+	ctx, cancel := context.WithTimeout(d.ctx, d.config.FailureTimeout+mountlink.MaxCacheTimeout)
+	defer cancel()
+	go func() { // Not in d.goroutines: a search of /proc can block on an unrelated file system.
+		time.Sleep(mountlink.MaxCacheTimeout + mountlink.CacheTimeoutMargin) // Until then the kernel answers from its caches.
+		for ; ctx.Err() == nil; time.Sleep(replayPollInterval) {
+			pids, err := fusedev.ListUsersOfAbortedDevice(d.listInheritedDevices(mount.PID)[0].Number)
+			if err != nil || ctx.Err() != nil { // A process may have exited during the search.
+				continue
+			}
+			var users []registry.Session
+			for _, pid := range pids {
+				if process, _ := registry.IdentifyProcess(pid); process.PID == pid {
+					users = append(users, registry.Session{Process: process})
+				}
+			}
+			if err := d.killClients(users); err != nil || len(pids) == 0 {
+				finished <- err
+				return
+			}
+		}
+	}()
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("search for the users of the mount: %w", ctx.Err())
+	}
 }
 
 // listStoppedIncarnations implements membership.Config.ListStoppedIncarnations. After the exit of a mount it delays the

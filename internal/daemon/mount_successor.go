@@ -33,6 +33,7 @@ func (m *mount) setSuccessor(link *mountlink.Conn) error {
 	}
 	m.device.release()
 	m.device, m.pid = device, peer.Pid
+	_ = d.recordDevices() // With the previous PID, the next daemon needs a fence in place of an eviction.
 	successor := registry.NewPeer(peer.Uid)
 	for _, session := range m.sessions {
 		session.pid, session.peer = peer.Pid, successor

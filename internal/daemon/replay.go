@@ -175,8 +175,8 @@ func (d *Daemon) superviseReplay() {
 func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*inheritedSession) {
 	for _, session := range exited {
 		if session.IsMount {
-			if session.isAwaited() {
-				d.failReplay(fmt.Sprintf("process %d, a mount, has exited before it replayed its locks", session.Process.PID))
+			if session.isAwaited() && !session.isEvicted {
+				d.handleExitedMount(session.Process)
 			}
 			continue
 		}

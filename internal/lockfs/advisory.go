@@ -32,6 +32,7 @@ var notifyDaemonOfBlocking = loftlock.OnBlocking(func(*loftlock.Lock, loftlock.M
 // advisoryRequest is a decoded fuse.LkIn.
 type advisoryRequest struct {
 	from       caller
+	user       fuse.Caller
 	pid        int32
 	node       *node
 	owner      advisoryOwner
@@ -48,7 +49,7 @@ func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkI
 	request := advisoryRequest{
 		from: newCaller(cancel, &in.InHeader), pid: int32(in.Lk.Pid), node: fs.getHandle(in.Fh).node,
 		owner: advisoryOwner{id: in.Owner}, bytes: loftlock.Range{Start: in.Lk.Start, Last: in.Lk.End},
-		handleID: in.Fh, isBlocking: isBlocking,
+		handleID: in.Fh, isBlocking: isBlocking, user: in.Caller,
 	}
 	family := fcntlFamily
 	if in.LkFlags&fuse.LK_FLOCK != 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -184,6 +187,7 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, restartOptions)
+			f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "") // No eviction can then replace the fence.
 			f.startHolder(f.mounts[2].getPath("lock"))
 			contender := f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)
 			restart(f)
@@ -203,10 +207,44 @@ func TestHolderOutlivesMountAndDaemon(t *testing.T) {
 	runInContender := f.startInterpreter(f.mounts[0].mountpoint)
 	f.check(errors.Join(runInContender(`open_file("lock")`), f.cluster.SetFenceFault(3, localcluster.FenceFails), f.cluster.KillNode(3)))
 	f.killMount(f.mounts[2])
+	clustertest.WaitUntil(t, "node 3 is dead, and can have no successor", func() bool {
+		status, err := f.cluster.GetClusterStatus(t.Context(), 1)
+		return err == nil && slices.ContainsFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return node.State == loftlock.NodeDead })
+	})
 	f.check(f.cluster.StartNode(3))
 	contender := startOperation(func() error { return runInContender(`fcntl.flock(files["lock"], fcntl.LOCK_EX)`) })
 	time.Sleep(3 * failureTimeout)
 	f.expectPending("flock beside the running holder", contender)
 	stopHolder()
 	f.check(f.waitForResult(contender))
+}
+
+func TestMountKilledWithoutDaemonKeepsOtherLocks(t *testing.T) {
+	t.Parallel()
+	testMountKilledWithoutDaemon(newFixture(t, restartOptions))
+}
+
+func TestMountOfNetworkSourceKilledWithoutDaemon(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "another client has lost its lock")
+	f := newFixture(t, restartOptions)
+	f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "")
+	testMountKilledWithoutDaemon(f)
+}
+
+func testMountKilledWithoutDaemon(f *fixture) {
+	ctx, client := clustertest.NewContext(f), clustertest.Dial(f, f.cluster, 3)
+	lock, err := client.Lock(ctx, loftlock.Resource{Name: "shot"}, loftlock.EX)
+	pid, _ := f.startHolder(f.mounts[2].getPath("lock"))
+	holder, _ := registry.IdentifyProcess(int32(pid))
+	f.check(errors.Join(err, f.cluster.TerminateNode(3)))
+	f.killMount(f.mounts[2])
+	f.check(f.cluster.StartNode(3))
+	if _, err := client.Lock(ctx, loftlock.Resource{Name: "frame"}, loftlock.EX); err != nil || !lock.Valid() {
+		f.Fatalf("another client has lost its lock: %v", err)
+	}
+	if holder.IsRunning() || f.isLastNodeFenced() {
+		f.Error("the holder of the flock still runs, or node 3 was fenced")
+	}
+	f.check(tryLockFunctions["flock"](f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)))
 }

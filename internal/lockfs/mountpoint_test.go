@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
@@ -46,8 +47,21 @@ func testFailedRemount(f *fixture) {
 
 func testRemountBesideWriter(f *fixture) {
 	if os.Geteuid() != 0 {
-		f.Skip("fusermount3 cannot mount on a stale mount")
+		f.Skip("see TestUnprivilegedRemountBesideWriter")
 	}
+	remountBesideWriter(f)
+}
+
+func TestUnprivilegedRemountBesideWriter(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() == 0 {
+		t.Skip("root does not use fusermount3")
+	}
+	knownissue.AllowFailure(t, "the directory below the mount has entries")
+	remountBesideWriter(newFixture(t, localcluster.Options{}))
+}
+
+func remountBesideWriter(f *fixture) {
 	mount := f.startMount(1, f.TempDir())
 	var isFinished atomic.Bool
 	path := mount.getPath("directory")

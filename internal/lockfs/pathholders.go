@@ -68,7 +68,17 @@ func (fs *fileSystem) probeName(ctx context.Context, name string, mode loftlock.
 func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryRequest) (string, error) {
 	var names []string
 	var err error
-	listed := fs.startWithReference(request.node, func() { names, err = fs.listPathNames(ctx, request.node) })
+	listNames := func() (err error) {
+		names, err = fs.listPathNames(ctx, request.node)
+		return err
+	}
+	listed := fs.startWithReference(request.node, func() {
+		if fs.source.isNFS {
+			err = fs.runAsCaller(request.user, listNames)
+		} else {
+			err = listNames()
+		}
+	})
 	select {
 	case <-ctx.Done(): // The source may hang.
 		return "", ctx.Err()
@@ -194,11 +204,11 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 		return nil, err
 	}
 	for _, holder := range holders {
-		relativePath, isVisible := strings.CutPrefix(holder.Name+"/", pathFamily+"/")
-		if !isVisible {
-			relativePath, isVisible = strings.CutPrefix(holder.Name+"/", path.Join(sourceFamily, fs.source.pathInFileSystem)+"/")
+		relativePath, isInMount := strings.CutPrefix(holder.Name, pathFamily+"/")
+		if !isInMount {
+			relativePath, _ = filepath.Rel(fs.source.pathInFileSystem, holder.Name[len(sourceFamily):]) // Both are absolute.
 		}
-		if !isVisible || fs.mayLeadTo(ctx, relativePath, target) {
+		if fs.mayLeadTo(ctx, relativePath, target) {
 			names = append(names, holder.Name)
 		}
 	}
@@ -208,14 +218,29 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 // mayLeadTo returns false if pathInMount names no file, or another one than target.
 func (fs *fileSystem) mayLeadTo(ctx context.Context, pathInMount string, target *node) bool {
 	relativePath := path.Join(".", pathInMount)
-	if relativePath == "." || !filepath.IsLocal(relativePath) {
+	if relativePath == "." {
 		return false
+	}
+	if !fs.source.canReach(relativePath) {
+		return true
 	}
 	inode, err := fs.lookUpInode(ctx, relativePath)
 	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno {
 		return !slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EXDEV, unix.EINVAL}, errno)
 	}
 	return err != nil || inode == target.inode
+}
+
+// canReach is false if the leading ".." of relativePath leave the source's file system or, on NFS, the mount's locks.
+func (s *source) canReach(relativePath string) bool {
+	var root, ancestor unix.Statx_t
+	for prefix := "../"; strings.HasPrefix(relativePath+"/", prefix); prefix += "../" {
+		if s.isNFS || unix.Statx(s.descriptor, ".", 0, unix.STATX_MNT_ID, &root) != nil ||
+			unix.Statx(s.descriptor, prefix, 0, unix.STATX_MNT_ID, &ancestor) != nil || ancestor.Mnt_id != root.Mnt_id {
+			return false
+		}
+	}
+	return true
 }
 
 // lookUpInode returns the inode number of relativePath, which is clean and starts at the mount's root.

@@ -97,6 +97,11 @@ func testFlockOnMountOfSubdirectory(f *fixture) {
 	expectResult("other-link", nil)
 	f.check(lock.Unlock(f.Context()))
 	expectResult("link", nil)
+	f.lockPath("outside")
+	f.runScript(`ln "$1/show/link" "$1/outside"`)
+	for name, expected := range map[string]error{"link": unix.EAGAIN, "other-link": nil} {
+		f.expectError("flock of "+name, setFlock(f.openFile(inner.getPath(name), os.O_RDONLY), unix.LOCK_SH|unix.LOCK_NB), expected)
+	}
 }
 
 // A query for a group of a silent master lists no holder.

@@ -90,6 +90,7 @@ func (s *ProcessSet) WaitUntilFrozen(ctx context.Context) error {
 			if err := errors.Join(s.sendSignal(pid, unix.SIGSTOP), ctx.Err()); err != nil {
 				return fmt.Errorf("stop process %d: %w", pid, err)
 			}
+			procfs.StopThreads(pid)
 			time.Sleep(freezePollInterval)
 		}
 	}

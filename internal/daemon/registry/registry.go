@@ -56,6 +56,9 @@ type header struct {
 // Registry is the open registry of a running daemon. Add and Remove must not
 // be called concurrently.
 type Registry struct {
+	// CanEvictMount, if set, reports whether a successor can end the use of the locks of a mount that has exited.
+	CanEvictMount func(Process) bool
+
 	file         *os.File
 	headerLength int
 	// slots has the content of the file, and written its Inode and newest WriteTime.

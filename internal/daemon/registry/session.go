@@ -63,7 +63,10 @@ func (r *Registry) ListInheritedSessions() []Session {
 // and ListInheritedSessions has each of their sessions that may hold a lock. It leaves out one with a revoked session
 // whose process runs, for which a successor would wait in vain. It is safe for concurrent use.
 func (r *Registry) ListReplaceableIncarnations() []uint64 {
-	if r.hasRebooted || r.HasExitedMount() {
+	needsFence := func(session Session) bool {
+		return session.isExitedMount() && (r.CanEvictMount == nil || !r.CanEvictMount(session.Process))
+	}
+	if r.hasRebooted || slices.ContainsFunc(r.ListInheritedSessions(), needsFence) {
 		return nil
 	}
 	replaceable := r.predecessors

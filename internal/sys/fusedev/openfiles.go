@@ -22,6 +22,8 @@ type openFileScan struct {
 	// matchCount is the number of descriptors and mappings found, which belong to userPIDs.
 	matchCount int
 	userPIDs   []int32
+	// matchPath is a link in /proc to one of the files.
+	matchPath string
 	// isIncomplete says that any file may be open.
 	isIncomplete bool
 }
@@ -36,6 +38,16 @@ func FindOpenFiles(device uint64, suspectedPIDs []int32) (isOpen func(inode uint
 func ListUsers(device uint64) (pids []int32, isComplete bool) {
 	scan := scanProcesses(device, nil)
 	return scan.userPIDs, !scan.isIncomplete
+}
+
+// ListUsersOfAbortedDevice is ListUsers for a FUSE connection that has ended. It fails if the list may be incomplete, or
+// another file system may have the device number.
+func ListUsersOfAbortedDevice(device uint64) ([]int32, error) {
+	scan := scanProcesses(device, nil)
+	if scan.isIncomplete || scan.matchCount > 0 && !errors.Is(unix.Statfs(scan.matchPath, new(unix.Statfs_t)), unix.ENOTCONN) {
+		return nil, fmt.Errorf("cannot identify the processes that use device %d", device)
+	}
+	return scan.userPIDs, nil
 }
 
 func scanProcesses(device uint64, suspectedPIDs []int32) *openFileScan {
@@ -71,8 +83,8 @@ func FindProcessFiles(device uint64, pid int) (isOpen func(inode uint64) bool) {
 	return scan.isOpen
 }
 
-func (s *openFileScan) addInode(inode uint64) {
-	s.inodes[inode] = struct{}{}
+func (s *openFileScan) addInode(inode uint64, path string) {
+	s.inodes[inode], s.matchPath = struct{}{}, path
 	s.matchCount++
 }
 
@@ -112,7 +124,7 @@ func (s *openFileScan) addThread(directory string) error {
 		var stat unix.Statx_t
 		err := unix.Statx(unix.AT_FDCWD, directory+"fd/"+descriptor.Name(), unix.AT_STATX_DONT_SYNC, 0, &stat)
 		if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == s.device {
-			s.addInode(stat.Ino)
+			s.addInode(stat.Ino, directory+"fd/"+descriptor.Name())
 			// FUSE shows other users only the device.
 			s.isIncomplete = s.isIncomplete || stat.Mask&unix.STATX_INO == 0
 		}
@@ -122,7 +134,8 @@ func (s *openFileScan) addThread(directory string) error {
 	for line := range strings.Lines(string(mappings)) {
 		if fields := strings.Fields(line); len(fields) > 4 && fields[3] == deviceField {
 			inode, _ := strconv.ParseUint(fields[4], 10, 64) // The kernel has written it.
-			s.addInode(inode)
+			start, end, _ := strings.Cut(fields[0], "-")
+			s.addInode(inode, directory+"../../map_files/"+strings.TrimLeft(start, "0")+"-"+strings.TrimLeft(end, "0"))
 		}
 	}
 	return err

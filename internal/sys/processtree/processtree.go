@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -56,19 +55,10 @@ func (p process) sendSignal(number syscall.Signal) {
 	if stat, exists := readProcessStat(p.pid); exists && stat.process == p {
 		_ = handle.Signal(number)
 		if number == syscall.SIGSTOP {
-			stopThreads(p.pid)
+			procfs.StopThreads(p.pid)
 		}
 	}
 	_ = handle.Release()
-}
-
-// stopThreads stops each thread by itself. In a traced process a signal stops only one, until the tracer passes it on.
-func stopThreads(pid int) {
-	threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
-	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name())
-		_ = unix.Tgkill(pid, threadID, unix.SIGSTOP)
-	}
 }
 
 // Tree is the set of descendants of this process.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 )
@@ -49,6 +50,15 @@ func ReadThreadStats(pid int) (stats []Stat) {
 		}
 	}
 	return stats
+}
+
+// StopThreads sends SIGSTOP to each thread of process pid. A signal for the process stops none while the thread that
+// gets it waits for a file system, and only one until a tracer passes it on.
+func StopThreads(pid int) {
+	for _, directory := range listThreadDirectories(pid) {
+		threadID, _ := strconv.Atoi(filepath.Base(directory)) // The kernel has written it.
+		_ = syscall.Tgkill(pid, threadID, syscall.SIGSTOP)    // It fails if the thread is gone.
+	}
 }
 
 // HasChildLists reports whether the kernel has the files that ReadChildren reads.

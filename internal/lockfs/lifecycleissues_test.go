@@ -1,0 +1,144 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// journal/bug-mount-open-issues.md explains the expected failures of this file.
+
+func TestFlockOnDirectoryExcludesOtherNodes(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a second flock returned <nil>")
+	f := newFixture(t, localcluster.Options{})
+	f.check(tryLockFunctions["flock"](f.openFile(f.mounts[0].mountpoint, os.O_RDONLY)))
+	f.expectError("a second flock", tryLockFunctions["flock"](f.openFile(f.mounts[1].mountpoint, os.O_RDONLY)), unix.EAGAIN)
+}
+
+func TestOpenFileSurvivesCrashOfMount(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "transport endpoint is not connected")
+	f := newFixture(t, localcluster.Options{})
+	file := f.openFile(f.mounts[0].getPath("file"), os.O_CREATE|os.O_RDWR)
+	f.killMount(f.mounts[0])
+	f.startMount(1, f.mounts[0].mountpoint)
+	f.check(file.Sync())
+}
+
+func TestHandoverKeepsOrderOfWaiters(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the first waiter is on node 2")
+	f := newFixture(t, restartOptions)
+	files, client := f.openOnEachMount("lock"), clustertest.Dial(t, f.cluster, 1)
+	target := f.getResource(flockFamily, "lock", loftlock.Write)
+	f.check(setFlock(files[0], unix.LOCK_EX))
+	var results []<-chan error
+	for index, file := range []*os.File{files[2], files[1]} {
+		results = append(results, startOperation(func() error { return errors.Join(setFlock(file, unix.LOCK_EX), setFlock(file, unix.LOCK_UN)) }))
+		f.waitForWaiters(client, target, index+1)
+	}
+	f.restartMount(false)
+	f.waitForWaiters(client, target, 2)
+	dump, err := f.getLocks(client, target)
+	f.check(errors.Join(err, setFlock(files[0], unix.LOCK_UN), f.waitForResult(results[0]), f.waitForResult(results[1])))
+	if node := dump.Waiting[0].Node; node != 3 {
+		t.Errorf("the first waiter is on node %d: expected 3", node)
+	}
+}
+
+// Linux detects no deadlock among OFD locks, since another thread may release one.
+func TestCycleOfOFDLocksIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	knownissue.AllowFailure(t, unix.EDEADLK.Error())
+	f := newFixture(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "200ms"}})
+	files := f.openOnEachMount("lock")
+	f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), setRange(files[1], unix.F_OFD_SETLK, unix.F_WRLCK, 1, 1)))
+	first := startOperation(func() error { return setRange(files[0], unix.F_OFD_SETLKW, unix.F_WRLCK, 1, 1) })
+	second := startOperation(func() error { return setRange(files[1], unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 1) })
+	time.Sleep(3 * time.Second)
+	f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_UNLCK, 0, 1), setRange(files[1], unix.F_OFD_SETLK, unix.F_UNLCK, 1, 1),
+		f.waitForResult(first), f.waitForResult(second)))
+}
+
+// Each storageLink has its own file handles, like a client of an NFS server.
+func TestServerAndClientNeedOneLockspace(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the second lockspace was accepted")
+	f, _ := newLinkedFixture(t, "")
+	f.runScript(fmt.Sprintf(`cd %q; mkdir mount; mkfifo output; %q mount --socket %q --lockspace other %q mount >output 2>&1 &
+		read -r line <output; kill $! || :; wait
+		case $line in ready*) echo "the second lockspace was accepted"; exit 1; esac`,
+		t.TempDir(), f.cluster.GetBinary(), f.cluster.GetSocketPath(1), f.source))
+}
+
+func TestSingleHungCallBlocksNoOtherNode(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "another node still waits")
+	f, links := newLinkedFixture(t, "lease")
+	defer f.startHungRename(links[2])()
+	select {
+	case err := <-f.startSecondRename():
+		f.check(err)
+	case <-time.After(30 * time.Second):
+		t.Error("another node still waits after 30 s")
+	}
+}
+
+// restartDuringPageFault has a Python client on node 3 read a mapping, and so keep its interpreter's lock, while no
+// daemon runs. dropPage must first remove that page from the node's cache.
+func restartDuringPageFault(f *fixture, dropPage func(runLine func(string) error) error) (clientErr error) {
+	packagePath, err := filepath.Abs("../../clients/python")
+	f.writeFile(f.mounts[0].getPath("file"), "content")
+	runLine := f.startInterpreter("/")
+	f.check(errors.Join(err,
+		runLine(fmt.Sprintf(`sys.dont_write_bytecode = True; sys.path.insert(0, %q); os.environ["LOFTLOCK_SOCKET"] = %q`,
+			packagePath, f.cluster.GetSocketPath(3))),
+		runLine(`import loftlock, mmap; lock = loftlock.Lock("shot"); lock.acquire()`),
+		runLine(fmt.Sprintf(`descriptor = os.open(%q, os.O_RDONLY); page = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)`,
+			f.mounts[2].getPath("file"))),
+		dropPage(runLine), f.cluster.TerminateNode(3)))
+	load := startOperation(func() error { return runLine(`assert page[0]`) })
+	time.Sleep(200 * time.Millisecond)
+	f.check(f.cluster.RestartNode(clustertest.NewContext(f), 3))
+	return errors.Join(f.waitForResult(load), runLine(`lock.release()`))
+}
+
+func TestClientReplaysAfterPageFaultUnderCachedLock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	f.check(restartDuringPageFault(f, func(runLine func(string) error) error {
+		return runLine(`os.pread(descriptor, 1, 0); os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)`)
+	}))
+}
+
+func restartDuringBlockedPageFault(f *fixture) (clientErr error) {
+	return restartDuringPageFault(f, func(func(string) error) error { return f.newScript(`printf C 1<>"$1/file"`).Run() })
+}
+
+func TestClientThatWaitsForTheMountFencesNobody(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	if _ = restartDuringBlockedPageFault(f); f.isLastNodeFenced() {
+		t.Error("node 3 was fenced")
+	}
+	f.expectContent(f.mounts[2].getPath("file"), "Content")
+}
+
+func TestClientThatWaitsForTheMountKeepsItsLocks(t *testing.T) {
+	t.Parallel()
+	knownissue.AllowFailure(t, "the client has lost its lock")
+	if err := restartDuringBlockedPageFault(newFixture(t, localcluster.Options{})); err != nil {
+		t.Errorf("the client has lost its lock: %v", err)
+	}
+}
