@@ -12,7 +12,10 @@ waited for a shared `flock` blocked further shared ones.
 name in the source, and searches all path locks if that name is outdated or not the only one. It checks again after a wait, and asks with a
 try-lock if an answer is incomplete. A holder of a path that also holds or awaits the file's `flock` resource does not count.
 
-**Cost.** Each `flock` makes three concurrent queries, and three more after a wait. That of a file with several links, or with an outdated name, lists the
+A model-made review found two mistakes in the first version. That resource could belong to another path lock of the same process, so such a holder
+now causes a check after the grant. And each renamed file needed the search, so the mount first tries the path that its kernel has for the source's file.
+
+**Cost.** Each `flock` makes three concurrent queries, and three more after a wait. That of a file with several links, or that another machine has renamed since its last lookup, lists the
 path locks of all nodes, and so waits for a silent one. Before, only the first `flock` of a file did.
 
 **Tests.** `TestFlockAfterMoveToLockedPath`, `TestFlockBesidePathLocks`, `TestFlockBesidePathLockOfSilentMaster`. The code for NFS was not run.

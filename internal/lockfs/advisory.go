@@ -3,6 +3,7 @@ package lockfs
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -43,6 +44,8 @@ type advisoryRequest struct {
 	isBlocking bool
 	// restarted is nil unless the request follows an equal one that a signal has ended.
 	restarted *interruptedCall
+	// needsPathCheck is set if a path lock may conflict with a flock although the check before its grant has passed.
+	needsPathCheck *atomic.Bool
 }
 
 func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
@@ -230,6 +233,12 @@ type acquireFunction func(ctx context.Context, options ...loftlock.Option) (*lof
 func (fs *fileSystem) acquireIgnoringWaiters(
 	ctx context.Context, request advisoryRequest, acquire acquireFunction,
 ) (lock *loftlock.Lock, err error) {
+	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) {
+		if request.restarted != nil {
+			return fs.waitWithReservation(ctx, request, acquire)
+		}
+		return acquire(ctx)
+	}
 	switch {
 	case !request.isBlocking:
 		err = fs.tryTwice(ctx, request.node, func() (err error) {
@@ -237,31 +246,25 @@ func (fs *fileSystem) acquireIgnoringWaiters(
 			return err
 		})
 		return lock, err
-	case request.restarted != nil:
-		return fs.waitWithReservation(ctx, request, acquire)
+	case request.conflictsWithAll():
+		return waitInQueue(ctx)
 	}
-	return waitInQueue(ctx, request, acquire)
-}
-
-// waitInQueue serves a blocking request.
-func waitInQueue(ctx context.Context, request advisoryRequest, acquire acquireFunction) (*loftlock.Lock, error) {
-	if request.conflictsWithAll() {
-		return acquire(ctx)
-	}
-	if lock, err := acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
+	if lock, err = acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return lock, err
 	}
-	return waitForHolders(ctx, acquire)
+	return waitForHolders(ctx, acquire, waitInQueue)
 }
 
 // waitForHolders waits in the queue, and passes it if no holder conflicts. That can become true during the wait, when
 // a waiter ahead may be waiting for a holder that waits for this caller.
-func waitForHolders(ctx context.Context, acquire acquireFunction) (*loftlock.Lock, error) {
+func waitForHolders(
+	ctx context.Context, acquire acquireFunction, waitInQueue func(context.Context) (*loftlock.Lock, error),
+) (*loftlock.Lock, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	queued := make(chan loftlock.Result, 1)
 	go func() {
-		lock, err := acquire(ctx)
+		lock, err := waitInQueue(ctx)
 		queued <- loftlock.Result{Lock: lock, Err: err}
 	}()
 	for {

@@ -51,55 +51,74 @@ func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, 
 	fs.advisory.mutex.Lock()
 	held := state.lock
 	fs.advisory.mutex.Unlock()
-	// The next signal may end a restarted call before a query is answered, so that call checks only after the grant.
-	isChecked := held == nil && request.restarted == nil || held != nil && !held.Mode().Covers(request.mode)
-	if isChecked {
+	request.needsPathCheck = new(atomic.Bool)
+	switch {
+	case held != nil && held.Mode().Covers(request.mode):
+	case request.restarted != nil: // The next signal may come before the answer to a query.
+		request.needsPathCheck.Store(true)
+	default:
 		if err := fs.waitForNameHolders(ctx, request); err != nil {
 			return err
 		}
 	}
-	if held != nil {
-		if err := fs.convertFlock(ctx, request, state, held); !errors.Is(err, loftlock.ErrReleased) {
+	for ; ; held = nil {
+		err := loftlock.ErrReleased
+		if held != nil {
+			err = fs.convertFlock(ctx, request, state, held)
+		}
+		if errors.Is(err, loftlock.ErrReleased) {
+			err = fs.requestFlock(ctx, request, state)
+		}
+		if err == nil && request.needsPathCheck.Load() {
+			err = fs.confirmFlock(request)
+		}
+		if !errors.Is(err, errPathLocked) {
 			return err
 		}
-	}
-	for ; ; isChecked = true {
-		lock, err := fs.requestFlock(ctx, request, state.session.client, isChecked)
-		if err == nil {
-			return fs.recordFlock(state, lock)
-		}
-		if errors.Is(err, errPathLocked) {
-			err = fs.waitForNameHolders(ctx, request)
-		}
-		if err != nil {
+		if err := fs.waitForNameHolders(ctx, request); err != nil {
 			return err
 		}
 	}
 }
 
-var errPathLocked = errors.New("the file has moved to a locked path")
-
-// requestFlock looks for path locks after the grant, unless the caller has done so and the request has not waited.
-func (fs *fileSystem) requestFlock(
-	ctx context.Context, request advisoryRequest, client *loftlock.Client, isChecked bool,
-) (*loftlock.Lock, error) {
-	var hasWaited atomic.Bool
-	onQueued := loftlock.OnQueued(func(loftlock.QueuePosition) { hasWaited.Store(true) })
-	lock, err := fs.acquireIgnoringWaiters(ctx, request, func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
+func (fs *fileSystem) requestFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	onQueued := loftlock.OnQueued(func(loftlock.QueuePosition) { request.needsPathCheck.Store(true) })
+	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
 		options = append([]loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications(), onQueued}, options...)
-		return client.Lock(ctx, request.resource, request.mode, options...)
-	})
-	if err != nil || isChecked && !hasWaited.Load() {
-		return lock, err
+		lock, err := state.session.client.Lock(ctx, request.resource, request.mode, options...)
+		return lock, request.recordAttempt(err)
 	}
+	lock, err := fs.acquireIgnoringWaiters(ctx, request, acquire)
+	if err != nil {
+		return err
+	}
+	return fs.recordFlock(state, lock)
+}
+
+// recordAttempt returns err. After a failure, the file can move to a locked path before the next attempt.
+func (r advisoryRequest) recordAttempt(err error) error {
+	if err != nil {
+		r.needsPathCheck.Store(true)
+	}
+	return err
+}
+
+var errPathLocked = errors.New("a path lock conflicts with the flock")
+
+// confirmFlock follows the grant of request. After an error it has released the lock.
+func (fs *fileSystem) confirmFlock(request advisoryRequest) error {
 	uninterrupted, stop := request.from.newContext(fs.lifetime, false)
 	defer stop()
+	if !request.isBlocking {
+		uninterrupted, stop = fs.newAdvisoryContext(request)
+		defer stop()
+	}
 	name, err := fs.findConflictingName(uninterrupted, request)
 	if err == nil && name == "" {
-		return lock, nil
+		return nil
 	}
-	_ = lock.Unlock(uninterrupted) // After any error the lock is released or lost.
-	return nil, cmp.Or(err, errPathLocked)
+	fs.releaseOwnerLock(request.from, request.node, request.owner)
+	return cmp.Or(err, errPathLocked)
 }
 
 // convertFlock converts held, or returns ErrReleased.
@@ -109,7 +128,7 @@ func (fs *fileSystem) convertFlock(
 	if held.Mode().Covers(request.mode) {
 		return convertDown(ctx, held, request.mode)
 	}
-	err := fs.tryTwice(ctx, request.node, func() error { return held.Convert(ctx, request.mode, tryOptions...) })
+	err := fs.tryTwice(ctx, request.node, func() error { return request.recordAttempt(held.Convert(ctx, request.mode, tryOptions...)) })
 	if !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}

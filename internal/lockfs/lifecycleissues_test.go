@@ -45,7 +45,7 @@ func TestHandoverKeepsOrderOfWaiters(t *testing.T) {
 	f.check(setFlock(files[0], unix.LOCK_EX))
 	var results []<-chan error
 	for index, file := range []*os.File{files[2], files[1]} {
-		results = append(results, startOperation(func() error { return errors.Join(setFlock(file, unix.LOCK_EX), setFlock(file, unix.LOCK_UN)) }))
+		results = append(results, startWithoutSignals(func() error { return errors.Join(setFlock(file, unix.LOCK_EX), setFlock(file, unix.LOCK_UN)) }))
 		f.waitForWaiters(client, target, index+1)
 	}
 	f.restartMount(false)

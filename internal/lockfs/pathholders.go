@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -138,6 +139,7 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 			}
 		}
 		if len(holders) == 0 {
+			request.needsPathCheck.Store(true) // The flock resource may belong to another lock of that process.
 			return nil
 		}
 		// Such a holder is about to wait, unless the file was moved while it was locked.
@@ -169,8 +171,13 @@ func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []
 		return nil, err
 	}
 	unknownLinkCount := int(stat.Nlink)
-	if fs.mayLeadTo(ctx, lastPath, target) {
-		names = []string{entryName, pathFamily + lastPath, path.Join(sourceFamily, fs.source.pathInFileSystem, lastPath)}
+	if isLink, isKnown := fs.examinePath(ctx, lastPath, target); isLink || !isKnown {
+		names = []string{entryName}
+	} else {
+		lastPath = fs.findCurrentPath(ctx, target)
+	}
+	if lastPath != "" {
+		names = append(names, pathFamily+lastPath, path.Join(sourceFamily, fs.source.pathInFileSystem, lastPath))
 		unknownLinkCount--
 	}
 	if unknownLinkCount <= 0 {
@@ -196,39 +203,48 @@ func (n *node) buildPath() (result string) {
 	return result
 }
 
+// findCurrentPath returns the path of target from the mount's root as this machine's kernel knows it, if that is still
+// valid. Otherwise it returns the empty string.
+func (fs *fileSystem) findCurrentPath(ctx context.Context, target *node) string {
+	root, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fs.source.descriptor)) // examinePath rejects a wrong result.
+	current, _ := os.Readlink(target.getPath())
+	current = path.Join("/", strings.TrimPrefix(current, root))
+	if isLink, _ := fs.examinePath(ctx, current, target); !isLink {
+		return ""
+	}
+	return current
+}
+
 // findLockedLinks searches all path locks of the lockspace for those that may lead to target.
 func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
-	holders, err := linksearch.Search{Client: fs.client, ChangeTime: changeTime}.ListHolders(ctx,
-		loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{pathFamily, sourceFamily}})
-	if err != nil {
-		return nil, err
-	}
-	for _, holder := range holders {
-		relativePath, isInMount := strings.CutPrefix(holder.Name, pathFamily+"/")
-		if !isInMount {
-			relativePath, _ = filepath.Rel(fs.source.pathInFileSystem, holder.Name[len(sourceFamily):]) // Both are absolute.
+	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime}
+	for family, mountRoot := range map[string]string{pathFamily: "/", sourceFamily: fs.source.pathInFileSystem} {
+		holders, err := search.ListHolders(ctx,
+			loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{family}})
+		if err != nil {
+			return nil, err
 		}
-		if fs.mayLeadTo(ctx, relativePath, target) {
-			names = append(names, holder.Name)
+		for _, holder := range holders {
+			relativePath, _ := filepath.Rel(mountRoot, holder.Name[len(family):]) // Both are absolute.
+			if isLink, isKnown := fs.examinePath(ctx, relativePath, target); isLink || !isKnown && search.MayHaveLinked(holder) {
+				names = append(names, holder.Name)
+			}
 		}
 	}
 	return names, ctx.Err()
 }
 
-// mayLeadTo returns false if pathInMount names no file, or another one than target.
-func (fs *fileSystem) mayLeadTo(ctx context.Context, pathInMount string, target *node) bool {
+// examinePath reports whether pathInMount leads to target.
+func (fs *fileSystem) examinePath(ctx context.Context, pathInMount string, target *node) (isLink, isKnown bool) {
 	relativePath := path.Join(".", pathInMount)
-	if relativePath == "." {
-		return false
-	}
-	if !fs.source.canReach(relativePath) {
-		return true
+	if relativePath == "." || !fs.source.canReach(relativePath) {
+		return false, relativePath == "."
 	}
 	inode, err := fs.lookUpInode(ctx, relativePath)
 	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno {
-		return !slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EXDEV, unix.EINVAL}, errno)
+		return false, slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EXDEV, unix.EINVAL}, errno)
 	}
-	return err != nil || inode == target.inode
+	return err == nil && inode == target.inode, err == nil
 }
 
 // canReach is false if the leading ".." of relativePath leave the source's file system or, on NFS, the mount's locks.

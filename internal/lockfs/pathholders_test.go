@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -48,6 +49,8 @@ func TestFlockBesidePathLocks(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"MoveDuringWait": testMoveDuringFlockWait,
+		"TwoLocks":       testFlockBesideTwoPathLocksOfOneProcess,
+		"RenamedFile":    testFlockOfRenamedFileNeedsNoSearch,
 		"WaitingLock":    testFlockPassesWaitingPathLock,
 		"Subdirectory":   testFlockOnMountOfSubdirectory,
 	})
@@ -78,6 +81,35 @@ func testFlockPassesWaitingPathLock(f *fixture) {
 	f.check(errors.Join(setFlock(files[0], unix.LOCK_UN), setFlock(files[2], unix.LOCK_UN)))
 	_, err := waitForRun()
 	f.check(err)
+}
+
+func testFlockBesideTwoPathLocksOfOneProcess(f *fixture) {
+	file, client := f.openFile(f.mounts[1].getPath("temporary"), os.O_CREATE), clustertest.Dial(f, f.cluster, 1)
+	result, temporary := f.lockPath("result"), f.lockPath("temporary")
+	// This lock keeps the try-lock between its two attempts.
+	barrier := f.getResource(closeFamily, "temporary", loftlock.Write)
+	delay, err := client.Lock(f.Context(), barrier, loftlock.PR)
+	f.check(errors.Join(err, os.Rename(f.mounts[0].getPath("temporary"), f.mounts[0].getPath("result"))))
+	flock := startOperation(func() error { return tryLockFunctions["flock"](file) })
+	clustertest.WaitUntil(f, "the first attempt has failed", func() bool {
+		dump, err := client.GetLocks(f.Context(), barrier)
+		return err == nil && len(dump.Waiting) > 0 || len(flock) > 0
+	})
+	if f.check(errors.Join(temporary.Unlock(f.Context()), delay.Unlock(f.Context()))); f.waitForResult(flock) == nil {
+		f.Error("flock was granted beside the path lock")
+	}
+	f.check(result.Unlock(f.Context()))
+}
+
+func testFlockOfRenamedFileNeedsNoSearch(f *fixture) {
+	client := clustertest.Dial(f, f.cluster, 1)
+	for index := range 4100 { // A search fails above 4,096.
+		lock, err := client.Lock(f.Context(), loftlock.Resource{Lockspace: DefaultLockspace, Name: fmt.Sprint("path/frame", index)}, loftlock.EX)
+		f.check(err)
+		defer func() { f.check(lock.Unlock(f.Context())) }()
+	}
+	file := f.openFile(f.mounts[1].getPath("log"), os.O_CREATE)
+	f.check(errors.Join(os.Rename(f.mounts[0].getPath("log"), f.mounts[0].getPath("log.1")), setFlock(file, unix.LOCK_EX)))
 }
 
 func testFlockOnMountOfSubdirectory(f *fixture) {

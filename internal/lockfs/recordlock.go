@@ -17,12 +17,16 @@ import (
 // wholeFile is the range that the kernel sends for a start and a length of zero.
 var wholeFile = loftlock.Range{Last: math.MaxInt64}
 
+func (o advisoryOwner) getDeadlockOption() loftlock.Option {
+	return loftlock.WithOwner(uint32(o.id ^ o.id>>32))
+}
+
 func (fs *fileSystem) newRangeOwner(request advisoryRequest, state *advisoryLock) *loftlock.RangeOwner {
 	return state.session.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{
 		ID: state.rangeOwnerID,
 		Options: []loftlock.Option{
 			notifyDaemonOfBlocking, loftlock.InlineNotifications(),
-			loftlock.WithOwner(uint32(state.owner.id ^ state.owner.id>>32)),
+			state.owner.getDeadlockOption(),
 		},
 		OnChange: func(added, removed []loftlock.HeldRange) { fs.recordRangeChange(state, added, removed) },
 	})

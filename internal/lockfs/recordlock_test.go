@@ -43,7 +43,7 @@ func (f *fixture) expectHolder(file *os.File, start int64, expected unix.Flock_t
 // enqueueWriter returns the result of a write lock on file, once that is the only waiter of name.
 func (f *fixture) enqueueWriter(file *os.File, name string, start, length int64) <-chan error {
 	f.Helper()
-	result := startOperation(func() error { return setRange(file, unix.F_SETLKW, unix.F_WRLCK, start, length) })
+	result := startWithoutSignals(func() error { return setRange(file, unix.F_SETLKW, unix.F_WRLCK, start, length) })
 	f.waitForWaiters(clustertest.Dial(f, f.cluster, 1), f.getResource(fcntlFamily, name, loftlock.Write), 1)
 	return result
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A signal ends a blocking lock call, and its restart is a new request. Periodic signals would thus keep the call at the
-// end of the queue. So a restarted call also queues a reservation, which outlasts the following interruptions. If that is
+// end of the queue. So a restarted call waits through a reservation, which outlasts the following interruptions. If that is
 // granted between two calls, it is released at once.
 
 // callRestartTimeout is the longest time between an interruption and the call that counts as its restart.
@@ -79,13 +79,12 @@ func (fs *fileSystem) finishCall(request advisoryRequest, isInterrupted bool) {
 // reservation is a request that keeps the queue position of a call.
 type reservation struct {
 	cancel context.CancelFunc
-	// ended is closed once the request is canceled, or its lock is released or in granted.
+	// ended is closed once the request is answered, and its lock is released or in result.
 	ended chan struct{}
 
-	mutex sync.Mutex
-	// wakeCall is nil while no call waits.
-	wakeCall func()
-	granted  *loftlock.Lock
+	mutex   sync.Mutex
+	hasCall bool
+	result  loftlock.Result
 }
 
 // withdraw returns ended, or nil for a nil reservation.
@@ -97,45 +96,38 @@ func (r *reservation) withdraw() <-chan struct{} {
 	return r.ended
 }
 
-func (r *reservation) isPending() bool {
-	if r == nil {
-		return false
-	}
-	select {
-	case <-r.ended:
-		return false
-	default:
-		return true
-	}
-}
-
-// exchangeCall sets wakeCall, and returns the lock that was granted to the previous call, or nil.
-func (r *reservation) exchangeCall(wakeCall func()) (granted *loftlock.Lock) {
+func (r *reservation) attachCall() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	granted, r.granted, r.wakeCall = r.granted, nil, wakeCall
-	return granted
+	r.hasCall = true
 }
 
-// deliverLock returns false if no call waits.
-func (r *reservation) deliverLock(lock *loftlock.Lock) bool {
+// detachCall returns the result, which is zero unless it has arrived while the call was attached.
+func (r *reservation) detachCall() (result loftlock.Result) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.wakeCall != nil {
-		r.granted = lock
-		r.wakeCall()
+	result, r.result, r.hasCall = r.result, loftlock.Result{}, false
+	return result
+}
+
+// deliverResult returns false if no call waits.
+func (r *reservation) deliverResult(result loftlock.Result) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.hasCall {
+		r.result = result
 	}
-	return r.wakeCall != nil
+	return r.hasCall
 }
 
 // startReservation returns once a handover would wait for the reservation.
-func (fs *fileSystem) startReservation(request advisoryRequest, wakeCall func()) *reservation {
+func (fs *fileSystem) startReservation(request advisoryRequest) *reservation {
 	ctx, cancel := context.WithCancel(fs.gate.getWaitContext(fs.lifetime))
-	calls, reserved := &fs.advisory.interrupted, &reservation{cancel: cancel, ended: make(chan struct{}), wakeCall: wakeCall}
+	calls, reserved := &fs.advisory.interrupted, &reservation{cancel: cancel, ended: make(chan struct{}), hasCall: true}
 	state, _ := fs.referenceAdvisoryLock(request) // The request has had the same result.
 	options := []loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}
 	if !request.owner.isFlock {
-		options = append(options, loftlock.WithRange(request.bytes, state.rangeOwnerID))
+		options = append(options, loftlock.WithRange(request.bytes, state.rangeOwnerID), request.owner.getDeadlockOption())
 	}
 	calls.mutex.Lock()
 	calls.reservations[reserved] = request.node
@@ -149,7 +141,7 @@ func (fs *fileSystem) startReservation(request advisoryRequest, wakeCall func())
 		defer fs.dropAdvisoryLock(state)
 		if (caller{}).waitForChannel(ctx, announced) == nil {
 			lock, err := state.session.client.Lock(ctx, request.resource, request.mode, options...)
-			if err == nil && !reserved.deliverLock(lock) {
+			if !reserved.deliverResult(loftlock.Result{Lock: lock, Err: err}) && err == nil {
 				_ = lock.Unlock(fs.lifetime) // After any error the lock is released or lost.
 			}
 		}
@@ -168,7 +160,7 @@ func (fs *fileSystem) withdrawIdleReservations(ctx context.Context, target *node
 	calls.mutex.Lock()
 	for reserved, reservedNode := range calls.reservations {
 		reserved.mutex.Lock()
-		if reservedNode == target && reserved.wakeCall == nil {
+		if reservedNode == target && !reserved.hasCall {
 			ends = append(ends, reserved.withdraw())
 		}
 		reserved.mutex.Unlock()
@@ -179,34 +171,31 @@ func (fs *fileSystem) withdrawIdleReservations(ctx context.Context, target *node
 	}
 }
 
-// waitWithReservation is waitInQueue for a restarted call.
+// waitWithReservation replaces acquire without options for a restarted call.
 func (fs *fileSystem) waitWithReservation(
 	ctx context.Context, request advisoryRequest, acquire acquireFunction,
 ) (*loftlock.Lock, error) {
-	waitContext, wakeCall := context.WithCancel(ctx)
-	defer wakeCall()
-	call := request.restarted
-	if call.reservation.isPending() {
-		call.reservation.exchangeCall(wakeCall)
-	} else {
-		call.reservation = fs.startReservation(request, wakeCall)
+	for call := request.restarted; ; call.reservation = nil {
+		if call.reservation == nil {
+			call.reservation = fs.startReservation(request)
+		}
+		call.reservation.attachCall()
+		waitErr := caller{}.waitForChannel(ctx, call.reservation.ended)
+		switch result := call.reservation.detachCall(); {
+		case result.Lock != nil && request.owner.isFlock:
+			return result.Lock, nil
+		case result.Lock != nil:
+			// The ranges of one owner do not conflict, and no other owner has a conflicting one now.
+			uninterrupted, stop := request.from.newContext(fs.lifetime, false)
+			lock, err := acquire(uninterrupted, tryOptions...)
+			_ = result.Lock.Unlock(uninterrupted) // After any error the lock is released or lost.
+			if stop(); !errors.Is(err, loftlock.ErrWouldBlock) {
+				return lock, err
+			}
+		case result.Err != nil && !errors.Is(result.Err, context.Canceled):
+			return nil, result.Err
+		case waitErr != nil:
+			return nil, waitErr
+		}
 	}
-	lock, err := waitInQueue(waitContext, request, acquire)
-	reserved := call.reservation.exchangeCall(nil)
-	switch {
-	case reserved == nil:
-		return lock, err
-	case err != nil && request.owner.isFlock:
-		return reserved, nil
-	}
-	uninterrupted, stop := request.from.newContext(fs.lifetime, false)
-	defer stop()
-	if err != nil { // The ranges of one owner do not conflict, and no other owner has a conflicting one now.
-		lock, err = acquire(uninterrupted, tryOptions...)
-	}
-	_ = reserved.Unlock(uninterrupted) // After any error the lock is released or lost.
-	if errors.Is(err, loftlock.ErrWouldBlock) {
-		return waitInQueue(ctx, request, acquire)
-	}
-	return lock, err
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -51,4 +53,41 @@ func TestAbandonedRestartedCallBlocksNobody(t *testing.T) {
 		}
 		f.check(errors.Join(setFlock(holder, unix.LOCK_UN), setFlock(contender, unix.LOCK_EX|unix.LOCK_NB), setFlock(contender, unix.LOCK_UN)))
 	}
+}
+
+func TestPeriodicSignalsHideNoDeadlock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "500ms"}})
+	var interpreters []func(string) error
+	for index, mount := range f.mounts[:2] {
+		interpreters = append(interpreters, f.startInterpreter(mount.mountpoint))
+		f.check(interpreters[index](fmt.Sprintf(`import signal; fcntl.lockf(open_file("lock"), fcntl.LOCK_EX, 1, %d); `+
+			`remaining = [0] * 300; signal.signal(signal.SIGALRM, lambda *_: remaining.pop())`, index)))
+	}
+	var results []<-chan error
+	for index, runLine := range interpreters {
+		results = append(results, startOperation(func() error {
+			return errors.Join(
+				runLine(fmt.Sprintf(`signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1); fcntl.lockf(files["lock"], fcntl.LOCK_EX, 1, %d)`, 1-index)),
+				runLine(`signal.alarm(0); os.close(files["lock"])`))
+		}))
+	}
+	if err := errors.Join(f.waitForResult(results[0]), f.waitForResult(results[1])); !strings.Contains(fmt.Sprint(err), "deadlock") {
+		t.Errorf("the calls returned %v: expected EDEADLK", err)
+	}
+}
+
+// startWithoutSignals is startOperation for a lock call whose queue position matters. A signal, such as the SIGCHLD of a
+// parallel test, would restart it.
+func startWithoutSignals(operation func() error) <-chan error {
+	return startOperation(func() error {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		var all, previous unix.Sigset_t
+		all.Val[0] = ^all.Val[0]
+		if err := unix.PthreadSigmask(unix.SIG_BLOCK, &all, &previous); err != nil {
+			return err
+		}
+		return errors.Join(operation(), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil))
+	})
 }
