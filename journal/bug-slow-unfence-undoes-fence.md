@@ -9,7 +9,8 @@ for its own key.
 
 **Fix.** The daemon confirms its membership throughout the action. At the first failure, after a third of `failure_timeout`, it kills the action and
 removes the key itself.
+The agent's watchdog kills it if the daemon itself stalls for that long.
 
 **Cost.** A command that the kernel has already sent can still arrive after the removal. No host can withdraw it.
 
-**Tests.** `TestRestoreAccessEndsASlowActionWithTheMembership`.
+**Tests.** `TestRestoreAccessEndsASlowActionWithTheMembership`, `TestUnfencingEndsWhileItsDaemonIsStopped`.

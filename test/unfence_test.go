@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
@@ -128,4 +129,19 @@ func TestSuccessorThatCannotUnfenceReleasesAndRestarts(t *testing.T) {
 	_, err = client.Lock(c.newContext(), newResource("/new"), loftlock.EX)
 	c.require(err)
 	c.requireRetained(lock, target, 1)
+}
+
+func TestUnfencingEndsWhileItsDaemonIsStopped(t *testing.T) {
+	agent := writeScript(t, strings.Replace(storageAgentScript, `on) `,
+		`on) while [ -e "$0.slow" ]; do touch "$0.started"; sleep 0.1; done; `, 1))
+	c, target := startClusterWithAgent(t, agent), newResource("/held")
+	c.lock(4, target, loftlock.EX)
+	c.require(errors.Join(os.WriteFile(agent+".slow", nil, 0o600), c.TerminateNode(4), c.StartNode(4)))
+	c.waitUntil("the action runs", func() bool { _, err := os.Stat(agent + ".started"); return err == nil })
+	c.require(c.PauseNode(4))
+	c.lock(1, target, loftlock.EX)
+	c.require(os.Remove(agent + ".slow"))
+	time.Sleep(observationTime)
+	_, err := os.Stat(filepath.Join(filepath.Dir(agent), "node-4"))
+	requireErrorIs(t, err, os.ErrNotExist)
 }

@@ -92,7 +92,7 @@ func (d *Daemon) killClients(sessions []registry.Session) error {
 	if err := errors.Join(err, victims.AddDescendants(ctx), victims.KillAll(ctx)); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(sessions, registry.Session.IsRunning) {
+	if slices.ContainsFunc(sessions, func(session registry.Session) bool { return session.Socket.IsOpen() }) {
 		return errors.New("an unknown process has a client's connection")
 	}
 	return nil

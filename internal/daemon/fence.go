@@ -222,7 +222,8 @@ func (d *Daemon) unfenceAsMember(isSuccessor bool) error {
 		return err
 	}
 	if isSuccessor {
-		return fence.RestoreAccess(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory(), d.waitForRenewal)
+		ctx := fence.WithStallTimeout(d.ctx, d.config.FailureTimeout/renewalTimeoutDivisor)
+		return fence.RestoreAccess(ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory(), d.waitForRenewal)
 	}
 	return fence.Unfence(d.ctx, d.fencing.config, d.config.GetFenceTarget(), d.fencing.getBootHistory())
 }

@@ -67,12 +67,11 @@ func (r *Registry) ListSurvivingClients() (pids []int32, incarnations []uint64) 
 	if len(running) == 0 {
 		return nil, nil
 	}
-	for _, record := range running {
-		for _, process := range record.listProcesses() {
-			pids = append(subtractSlice(pids, []int32{process.PID}), process.PID)
-		}
+	slices.Reverse(running) // Each process is listed at its newest record.
+	newest := running[0].Incarnation
+	for _, process := range slices.Backward(selectRunning(running)) {
+		pids = append(pids, process.PID)
 	}
-	newest := running[len(running)-1].Incarnation
 	successorCount := max(0, slices.Index(r.mirror.predecessors, newest))
 	return pids, append([]uint64{newest}, r.mirror.predecessors[:successorCount]...)
 }

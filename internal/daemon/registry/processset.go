@@ -18,6 +18,7 @@ const (
 	// uninterruptibleTimeout bounds the wait for a thread in uninterruptible
 	// sleep. It may be in the middle of a fork, which ends soon, or it may wait
 	// for a frozen child of vfork or a frozen FUSE server, which never ends.
+	// A thread in a frozen cgroup also sleeps although SIGSTOP is pending.
 	uninterruptibleTimeout = 500 * time.Millisecond
 )
 
@@ -29,8 +30,14 @@ func GetParentPID(pid int) int {
 
 func hasRunningThread(pid int, countsUninterruptible bool) bool {
 	return slices.ContainsFunc(procfs.ReadThreadStats(pid), func(thread procfs.Stat) bool {
-		return thread.State == 'R' || thread.State == 'S' || thread.State == 'D' && countsUninterruptible
+		return thread.State == 'R' || (thread.State == 'S' || thread.State == 'D') && countsUninterruptible
 	})
+}
+
+// hasOnlyZombieThreads holds for a killed process whose tracer has not reaped its threads. Its pidfd reports no exit.
+func hasOnlyZombieThreads(pid int) bool {
+	threads := procfs.ReadThreadStats(pid)
+	return len(threads) > 0 && !slices.ContainsFunc(threads, func(thread procfs.Stat) bool { return thread.State != 'Z' })
 }
 
 // ProcessSet collects frozen processes. Each is held by a pidfd, so a signal
@@ -149,7 +156,7 @@ func (s *ProcessSet) waitForExit(ctx context.Context, pid int) error {
 	for {
 		request := []unix.PollFd{{Fd: int32(s.descriptors[pid]), Events: unix.POLLIN}}
 		readyCount, err := unix.Poll(request, int(exitPollInterval.Milliseconds()))
-		if readyCount > 0 {
+		if readyCount > 0 || hasOnlyZombieThreads(pid) {
 			return nil
 		}
 		if err == nil || errors.Is(err, unix.EINTR) {

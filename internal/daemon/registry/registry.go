@@ -287,18 +287,25 @@ func Read(dataDirectory string) (Snapshot, error) {
 	}, nil
 }
 
-// selectRunning returns each running process of records once.
+// selectRunning returns each running process of records once. For one that has exited, it returns those with its connection.
 func selectRunning(records []Session) (running []Process) {
-	isListed := make(map[Process]bool)
-	for _, record := range selectRunningRecords(records) {
-		for _, process := range record.listProcesses() {
-			if !isListed[process] {
-				running = append(running, process)
-			}
-			isListed[process] = true
+	var orphaned []Session
+	for _, record := range records {
+		if record.Process.IsRunning() {
+			running = append(running, record.Process)
+		} else if record.Socket.IsOpen() {
+			orphaned = append(orphaned, record)
 		}
 	}
-	return running
+	users := ListSocketUsers(orphaned...)
+	if len(users) == 0 && slices.ContainsFunc(orphaned, Session.IsRunning) {
+		users = []Process{{PID: UnknownPID}}
+	}
+	isListed := make(map[Process]bool)
+	return slices.DeleteFunc(append(running, users...), func(process Process) (isRepeated bool) {
+		isRepeated, isListed[process] = isListed[process], true
+		return isRepeated
+	})
 }
 
 // selectRunningRecords returns the records of which IsRunning holds.

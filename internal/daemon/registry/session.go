@@ -20,17 +20,6 @@ type Session struct {
 // IsRunning reports whether the session's process may still run, or another one has its connection.
 func (s Session) IsRunning() bool { return s.Process.IsRunning() || s.Socket.IsOpen() }
 
-// listProcesses returns the process of a session that IsRunning or, after its exit, those with its connection.
-func (s Session) listProcesses() []Process {
-	if s.Process.IsRunning() {
-		return []Process{s.Process}
-	}
-	if users := ListSocketUsers(s); len(users) > 0 || !s.Socket.IsOpen() {
-		return users
-	}
-	return []Process{{PID: UnknownPID}}
-}
-
 // mountFlag is Session.IsMount in the stored half of a token.
 const mountFlag = 1 << 31
 

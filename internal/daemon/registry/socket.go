@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"runtime"
 	"slices"
-	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +16,6 @@ import (
 // close. A later one asks the kernel whether the client's socket still exists; see sock_diag(7).
 
 const (
-	ownNamespacePath = "/proc/thread-self/ns/net"
 	// These are UDIAG_SHOW_PEER, UNIX_DIAG_PEER and INET_DIAG_NOCOOKIE.
 	showPeerFlag      = 4
 	peerAttributeType = 2
@@ -60,27 +58,32 @@ type socketReply struct {
 
 // SocketFinder identifies the peers of accepted sockets. The zero value is ready for use.
 type SocketFinder struct {
-	// peers has the result of the last dump, by the inode of each one's peer.
+	// peers has the results of the dumps, by the inode of each one's peer.
 	peers map[uint32]Socket
+	// queryCounts has the number of queries since the last dump, by namespace.
+	queryCounts map[uint32]int
 }
 
 // FindPeer returns the peer of the socket with acceptedInode, which process pid has connected. The result is unknown
 // without the kernel's unix_diag, and in another network namespace without CAP_SYS_ADMIN.
 //
-// The kernel searches all sockets for each query, so one dump serves the next calls if pendingCount of them will follow.
+// The kernel searches all sockets of a namespace for each query. While pendingCount further calls wait, a namespace is
+// dumped each time that its queries have cost as much.
 func (f *SocketFinder) FindPeer(acceptedInode uint32, pid int32, pendingCount int) Socket {
 	peer := f.peers[acceptedInode]
-	for _, path := range []string{ownNamespacePath, getNamespacePath(int(pid))} {
-		if peer.Inode == 0 && pendingCount >= minDumpCount {
-			f.peers = dumpPeers(path)
-			peer = f.peers[acceptedInode]
-		}
-		if peer.Inode == 0 {
-			peer = queryPeer(path, acceptedInode)
-		}
+	if pendingCount == 0 || f.peers == nil {
+		f.peers, f.queryCounts = map[uint32]Socket{}, map[uint32]int{}
 	}
-	if pendingCount == 0 {
-		f.peers = nil
+	for _, path := range []string{getNamespacePath(int(pid)), ownNamespacePath} {
+		if peer.Inode != 0 {
+			break
+		}
+		peer = queryPeer(path, acceptedInode)
+		namespace := readInode(path)
+		if f.queryCounts[namespace]++; min(f.queryCounts[namespace], pendingCount) >= minDumpCount {
+			f.queryCounts[namespace] = 0
+			maps.Copy(f.peers, dumpPeers(path))
+		}
 	}
 	return peer
 }
@@ -111,14 +114,9 @@ func (s Socket) IsOpen() bool {
 	if s.Inode == 0 {
 		return false
 	}
-	path := ownNamespacePath
-	if readInode(path) != s.Namespace {
-		pids := listPIDs()
-		index := slices.IndexFunc(pids, func(pid int) bool { return readInode(getNamespacePath(pid)) == s.Namespace })
-		if index < 0 {
-			return false
-		}
-		path = getNamespacePath(pids[index])
+	path := namespacePaths.findPath(s.Namespace)
+	if path == "" {
+		return false
 	}
 	found, err := querySockets(path, s.Inode)
 	if err != nil {
@@ -150,25 +148,6 @@ func ListSocketUsers(sessions ...Session) (users []Process) {
 		}
 	}
 	return users
-}
-
-func listPIDs() (pids []int) {
-	entries, _ := os.ReadDir("/proc") // Open has read it.
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			pids = append(pids, pid)
-		}
-	}
-	return pids
-}
-
-func getNamespacePath(pid int) string { return fmt.Sprintf("/proc/%d/ns/net", pid) }
-
-// readInode returns zero if path does not exist or is hidden.
-func readInode(path string) uint32 {
-	var stat unix.Stat_t
-	_ = unix.Stat(path, &stat)
-	return uint32(stat.Ino)
 }
 
 var errNoSocket = errors.New("the network namespace has no such socket")
@@ -220,42 +199,4 @@ func decodeSocketReply(message *syscall.NetlinkMessage) (reply socketReply, err 
 		reply.PeerInode = 0
 	}
 	return reply, err
-}
-
-// openNetlinkSocket returns a sock_diag socket of the network namespace at namespacePath.
-func openNetlinkSocket(namespacePath string) (descriptor int, err error) {
-	createSocket := func() (int, error) {
-		return unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
-	}
-	if readInode(namespacePath) == readInode(ownNamespacePath) {
-		return createSocket()
-	}
-	own, err := os.Open(ownNamespacePath)
-	if err != nil {
-		return 0, err
-	}
-	defer own.Close()
-	other, err := os.Open(namespacePath)
-	if err != nil {
-		return 0, err
-	}
-	defer other.Close()
-	enterNamespace := func(namespace *os.File) error { return unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET) }
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		// The thread must be able to return, because its exit would send Pdeathsig to the fence agents that it has started.
-		if err = enterNamespace(own); err != nil {
-			return
-		}
-		runtime.LockOSThread()
-		if err = enterNamespace(other); err == nil {
-			descriptor, err = createSocket()
-		}
-		if enterNamespace(own) == nil {
-			runtime.UnlockOSThread()
-		}
-	}()
-	<-finished
-	return descriptor, err
 }

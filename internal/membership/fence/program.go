@@ -54,7 +54,7 @@ func runProgram(
 	// The kernel sends Pdeathsig when the thread that started the program exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	err := runWithWatchdog(command)
+	err := runWithWatchdog(ctx, command)
 	switch {
 	case command.ProcessState != nil && command.ProcessState.Success():
 		err = nil
