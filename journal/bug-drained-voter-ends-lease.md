@@ -10,6 +10,7 @@
 A first version predicted the coordinator's decision, which a model-made test showed to be wrong beside a stopping voter and for simultaneous drains.
 SIGINT ends that wait, and the node then keeps its vote.
 
-**Cost.** In a drain of all nodes, the voters leave after the last job. A coordinator of the previous release takes a vote only if another node can replace it.
+**Cost.** In a drain of all nodes, the voters leave after the last job. A coordinator of 23c630f ignores the offer of a vote, as a model-made test of a mixed cluster showed.
+So after twice `failure_timeout` the voter asks to leave anyway, if all other voters are active. That was checked only with both programs, outside the test suite.
 
 **Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`, `TestDrainBesideAStoppingVoterCanBeCanceled`.

@@ -183,6 +183,7 @@ func (d *Daemon) waitUntilDrained(keepsVote bool) error {
 	} else {
 		d.runner.Drain()
 	}
+	var offerTime time.Time
 	for mayLeave := keepsVote; ; {
 		var failure error
 		var drain drainState
@@ -192,11 +193,12 @@ func (d *Daemon) waitUntilDrained(keepsVote bool) error {
 		if failure != nil || drain.isLeaving {
 			return failure
 		}
-		if mayLeave = keepsVote || drain.awaitsVote && !d.runner.GetLocalStatus().IsVoter; mayLeave || !drain.awaitsVote {
+		if mayLeave = keepsVote || drain.awaitsVote && d.canLeaveVoters(offerTime); mayLeave || !drain.awaitsVote {
 			time.Sleep(drainPollInterval)
 		} else if keepsVote = drain.releaseDeadline != 0 || d.isClusterDrained(); keepsVote {
 			d.runner.Stop()
 		} else {
+			offerTime = cmp.Or(offerTime, time.Now())
 			d.runner.OfferVote()
 			time.Sleep(votePollInterval)
 		}
