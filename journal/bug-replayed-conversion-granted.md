@@ -9,4 +9,4 @@
 **Fix.** An adopted lock counts as granted only if its mode covers the request. In a child the conversion is queued with its old ticket; elsewhere it is repeated as a new one.
 The requester also checks the mode of each grant: see [bug-request-answered-twice.md](bug-request-answered-twice.md).
 
-**Tests.** The simulator's script `restart_conversion_in_child`.
+**Tests.** The simulator's scripts `restart_conversion_in_child` and `restart_conversion_of_deadlock_victim`.

@@ -45,6 +45,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	empty NODE
 //	hand-over|exit|replace NODE; hold-replay|finish-replay SUCCESSOR
 //	hold-replay|finish-replay CLIENT      the client sends no replay in between
+//	miss-events CLIENT                    the client reads nothing more from its daemon
 //	invent CLIENT NAME MODE               the client will replay a lock that it was never granted
 //	stop NODE; shard NODE                 the next view also omits the node, or gives it the shard
 //	lag|catch-up NODE                     the node gets no view in between
@@ -357,6 +358,8 @@ func (i *interpreter) executeClientCommand(c *client, words []string) {
 		c.downgrade(findLock(), requireValue(resource.ParseMode(words[3])), options)
 	case "unlock":
 		c.unlock(findLock(), options)
+	case "miss-events":
+		c.missesEvents = true
 	case "invent":
 		key := resourceKey{name: words[2], kind: resource.Write}
 		c.locks = append(c.locks, &heldLock{client: c, key: key, mode: requireValue(resource.ParseMode(words[3])), sequence: 1})
