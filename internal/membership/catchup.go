@@ -454,6 +454,12 @@ func (m *Machine) handleLogQuery(message *Message) {
 	}
 	m.voterRoutes[query.VoterID] = message.From
 	m.considerAppointment(replicated.FindVoterOfNode(query.Voters, m.config.Node), query.Voters)
+	if c := m.coordinator; c != nil {
+		if contact, exists := c.voterContacts[query.VoterID]; exists && contact.incarnation != message.Incarnation {
+			contact.isCatchingUp = true
+			c.voterContacts[query.VoterID] = contact
+		}
+	}
 	if m.replica != nil {
 		m.replica.raiseTermForCatchUp(message)
 	} else if m.raiseIdleTerm(query.MinTerm) && m.catchUp != nil {

@@ -13,8 +13,8 @@
 // is listed with its value at 1,000 nodes.
 //
 //   - A starting node waits a random time: Up to 4 s with an empty disk, otherwise 1 s
-//   - It asks one seed at a time, which sends joiners on as the coordinator completes their handshakes: 16 for each
-//     seed
+//   - Unless it may be a successor, it asks one seed at a time, which sends joiners on as the coordinator completes
+//     their handshakes: 16 for each seed
 //   - Admissions share views, and wait until nine tenths of the members have absorbed the last: 256 nodes for each
 //     view, at least 2 s apart
 //   - Other changes are spaced after a burst of six: 1 s

@@ -176,6 +176,12 @@ func (m *Machine) SetTime(now time.Duration) {
 // notePause records that the daemon has not run for duration, which is too short for a failure, until endTime.
 func (m *Machine) notePause(endTime, duration time.Duration) {
 	m.member.pauseDuration += endTime - m.now
+	if c := m.coordinator; c != nil {
+		for id, contact := range c.voterContacts {
+			contact.time += duration // They were not asked meanwhile.
+			c.voterContacts[id] = contact
+		}
+	}
 	if r := m.replica; r != nil && r.leaderTerm != 0 && endTime-duration > r.minQuorumDeadline {
 		r.minQuorumDeadline = endTime + m.timing.election
 	}

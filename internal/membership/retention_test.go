@@ -150,18 +150,21 @@ func TestOnlyVoterNeedsAWitnessToReleaseALeaseMember(t *testing.T) {
 }
 
 func TestRecoveryOnEmptyDiskExceedsAnEarlierOffset(t *testing.T) {
-	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
-		for _, minEpoch := range []uint32{500_000_000, 0} {
-			s.runFor(2 * epochPeriod)
-			recovered, err := NewRecoveredState(nil, RecoverConfig{
-				ClusterID: testClusterID, Self: replicated.Peer{Node: 1, Address: s.hosts[0].address}, VoterCount: 1,
-				GroupDigits: 2, ShardCount: 64, MinEpoch: minEpoch,
-			}, s.getWallTime())
-			s.requireSuccess(err)
-			s.restoreAllDisks(slices.Concat([]*store.State{recovered}, s.copyDisks()[1:]), store.ProvenanceUnknown)
-			s.waitUntilHealthy(15 * time.Second)
-		}
-	})
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, (*simulator).recoverTwiceOnEmptyDisk)
+}
+
+// recoverTwiceOnEmptyDisk gives only the first recovery an epoch ahead of the clock.
+func (s *simulator) recoverTwiceOnEmptyDisk() {
+	for _, minEpoch := range []uint32{500_000_000, 0} {
+		s.runFor(2 * epochPeriod)
+		recovered, err := NewRecoveredState(nil, RecoverConfig{
+			ClusterID: testClusterID, Self: replicated.Peer{Node: 1, Address: s.hosts[0].address}, VoterCount: 1,
+			GroupDigits: 2, ShardCount: 64, MinEpoch: minEpoch,
+		}, s.getWallTime())
+		s.requireSuccess(err)
+		s.restoreAllDisks(slices.Concat([]*store.State{recovered}, s.copyDisks()[1:]), store.ProvenanceUnknown)
+		s.waitUntilHealthy(15 * time.Second)
+	}
 }
 
 func TestRunningMemberExposesSeveralOldDisks(t *testing.T) {

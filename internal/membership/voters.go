@@ -14,6 +14,8 @@ import (
 type voterContact struct {
 	time        time.Duration
 	incarnation uint64
+	// isCatchingUp is set if the voter has restarted since.
+	isCatchingUp bool
 }
 
 func (c *coordinator) noteVoterResponse(voterID, incarnation uint64) {
@@ -29,7 +31,7 @@ func (c *coordinator) getVoterContact(v replicated.Voter) voterContact {
 
 func (c *coordinator) isResponsive(v replicated.Voter) bool {
 	contact := c.getVoterContact(v)
-	return contact.incarnation != 0 && c.now-contact.time <= 2*c.timing.heartbeat
+	return contact.incarnation != 0 && !contact.isCatchingUp && c.now-contact.time <= 2*c.timing.heartbeat
 }
 
 // listVotersBesides returns the voters other than node that answer, and are not about to exit or to be fenced.

@@ -2,49 +2,80 @@ package transport
 
 import (
 	"errors"
+	"maps"
 	"net"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
 
-// TCP retransmits a packet that this machine's own firewall has dropped, as if the network had lost it. The sender
-// of a datagram gets an error instead, which shows the faulty end of a single broken link.
+// This file looks for a local cause of a failed dial, which shows the faulty end of a single broken link:
+//
+//   - TCP retransmits a packet that the machine's own firewall has dropped, but the sender of a datagram gets an error.
+//   - A machine whose connection tracking table is full keeps its connections, and can make no new one to any peer.
 
-// blockEvidenceDuration outlasts the interval between two failed dials of one address.
-const blockEvidenceDuration = 2 * firstConnectTimeout
+const (
+	// blockEvidenceDuration outlasts the interval between two failed dials of one address.
+	blockEvidenceDuration = 2 * firstConnectTimeout
+	maxControlPeerCount   = 3
+)
 
-// IsBlockedLocally reports whether this machine's firewall or routes stop its packets to address, and not to all peers.
+// dialHistory is what a Transport knows about the causes of its failed dials.
+type dialHistory struct {
+	mutex sync.Mutex
+	// controlPeers is immutable. It has the last hosts that a dial has reached, newest first.
+	controlPeers []*net.TCPAddr
+	// blockTimes has, by address, when a datagram was last blocked.
+	blockTimes map[string]time.Time
+	// The last test of controlPeers began at testTime. One last reached none of them at isolationTime.
+	testTime, isolationTime time.Time
+}
+
+// IsBlockedLocally reports whether this machine is the cause of its failed dials of address.
 func (t *Transport) IsBlockedLocally(address string) bool {
-	value, _ := t.blockTimes.Load(address)
-	blockTime, isBlocked := value.(time.Time)
-	return isBlocked && time.Since(blockTime) < blockEvidenceDuration
+	h := &t.dialHistory
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return min(time.Since(h.blockTimes[address]), time.Since(h.isolationTime)) < blockEvidenceDuration
 }
 
-// recordDial examines the result of a dial of address.
-func (t *Transport) recordDial(address string, socket net.Conn, err error) {
-	var failure *net.OpError
-	if err == nil {
-		peer, _ := socket.RemoteAddr().(*net.TCPAddr)
-		if previous := t.reachedPeers[0].Swap(peer); previous != nil && !previous.IP.Equal(peer.IP) {
-			t.reachedPeers[1].Store(previous)
-		}
-		t.blockTimes.Delete(address)
-	} else if errors.As(err, &failure) && !errors.Is(err, syscall.ECONNREFUSED) {
-		peer, _ := failure.Addr.(*net.TCPAddr)
-		if peer != nil && !t.canSendDatagram(peer) && t.permitsDatagrams(peer) {
-			t.blockTimes.Store(address, time.Now())
-		}
-	}
+// listOtherPeers requires h.mutex.
+func (h *dialHistory) listOtherPeers(excluded *net.TCPAddr) []*net.TCPAddr {
+	return slices.DeleteFunc(slices.Clone(h.controlPeers), func(peer *net.TCPAddr) bool { return peer.IP.Equal(excluded.IP) })
 }
 
-// permitsDatagrams reports whether a peer other than blocked can be sent one. A firewall may permit only TCP.
-func (t *Transport) permitsDatagrams(blocked *net.TCPAddr) bool {
-	for index := range t.reachedPeers {
-		if peer := t.reachedPeers[index].Load(); peer != nil && !peer.IP.Equal(blocked.IP) && t.canSendDatagram(peer) {
-			return true
-		}
+func (h *dialHistory) recordSuccess(address string, socket net.Conn) {
+	peer, _ := socket.RemoteAddr().(*net.TCPAddr)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	peers := slices.Insert(h.listOtherPeers(peer), 0, peer)
+	h.controlPeers, h.isolationTime = peers[:min(len(peers), maxControlPeerCount)], time.Time{}
+	delete(h.blockTimes, address)
+}
+
+func (t *Transport) examineDialFailure(address string, err error) {
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	if !isNetworkError || errors.Is(err, syscall.ECONNREFUSED) {
+		return
 	}
-	return false
+	peer, _ := failure.Addr.(*net.TCPAddr)
+	if peer == nil {
+		return
+	}
+	h := &t.dialHistory
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.controlPeers = h.listOtherPeers(peer)
+	maps.DeleteFunc(h.blockTimes, func(_ string, blockTime time.Time) bool { return time.Since(blockTime) > blockEvidenceDuration })
+	// A firewall that permits only TCP blocks the datagrams to all peers.
+	if !t.canSendDatagram(peer) && slices.ContainsFunc(h.controlPeers, t.canSendDatagram) {
+		h.blockTimes[address] = time.Now()
+	}
+	if failure.Timeout() && len(h.controlPeers) > 0 && time.Since(h.testTime) > firstConnectTimeout {
+		h.testTime = time.Now()
+		go t.testControlPeers(h.controlPeers) // It ends with t.ctx.
+	}
 }
 
 // canSendDatagram sends an empty datagram to the port of peer, where nothing reads it.
@@ -56,4 +87,21 @@ func (t *Transport) canSendDatagram(peer *net.TCPAddr) bool {
 	defer socket.Close()
 	_, err = socket.Write(nil)
 	return err == nil
+}
+
+// testControlPeers records whether a new connection to each of peers times out.
+func (t *Transport) testControlPeers(peers []*net.TCPAddr) {
+	dialer := net.Dialer{Timeout: connectTimeout / maxControlPeerCount, LocalAddr: &net.TCPAddr{IP: t.sourceIP}}
+	for _, peer := range peers {
+		socket, err := dialer.DialContext(t.ctx, "tcp", peer.String())
+		if err == nil {
+			_ = socket.Close()
+		}
+		if failure, isNetworkError := errors.AsType[net.Error](err); !isNetworkError || !failure.Timeout() {
+			return
+		}
+	}
+	t.dialHistory.mutex.Lock()
+	defer t.dialHistory.mutex.Unlock()
+	t.dialHistory.isolationTime = time.Now()
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -78,10 +79,7 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	// reachedPeers has the last two hosts that a dial has reached.
-	// blockTimes has, by address, when a dial was last blocked locally.
-	reachedPeers [2]atomic.Pointer[net.TCPAddr]
-	blockTimes   sync.Map
+	dialHistory dialHistory
 
 	logMutex        sync.Mutex
 	lastRefusalTime time.Time
@@ -98,7 +96,7 @@ func Listen(options Options) (*Transport, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	transport := &Transport{
-		options: options, tlsConfig: tlsConfig,
+		options: options, tlsConfig: tlsConfig, dialHistory: dialHistory{blockTimes: map[string]time.Time{}},
 		membershipHandshakes:   newHandshakeScheduler(membershipLimits),
 		lockAndAdminHandshakes: newHandshakeScheduler(lockAndAdminLimits),
 	}
@@ -161,7 +159,11 @@ func (t *Transport) connectSocket(
 		return setSocketOption(conn, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", cmp.Or(t.options.AddressOverrides[address], address))
-	t.recordDial(address, socket, err)
+	if err == nil {
+		t.dialHistory.recordSuccess(address, socket)
+	} else if !errors.Is(err, context.Canceled) {
+		t.examineDialFailure(address, err)
+	}
 	tcpSocket, _ := socket.(*net.TCPConn)
 	return tcpSocket, err
 }

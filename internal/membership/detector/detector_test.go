@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -240,5 +241,16 @@ func TestRules(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestFourLinksWithoutLockTrafficAreJudgedInTime(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected four deaths")
+	// Of the promised 30 s, the reports take 7 s and a fence by lease takes 6 s.
+	const verdictLimit = 17 * time.Second
+	c := newTestCluster(12, 3)
+	c.unreachable = map[uint32][]view.MemberID{5: {6}, 7: {8}, 9: {10}, 11: {12}}
+	if c.runFor(verdictLimit); len(c.deathTimes) != 4 {
+		t.Errorf("deaths %v after %v, expected four deaths", c.deathTimes, verdictLimit)
 	}
 }

@@ -8,13 +8,15 @@
 //  2. A member is a suspect once it has shown no lease for T/4, or its address refuses a connection. The other voters
 //     then probe it. It is dead if a majority of them is refused, or if a majority has had no answer for T/2 and it
 //     has shown no lease for T. While others wait for it, shorter outages in quick succession add up to that T.
-//     A refusal too needs that T if the member can have a successor.
+//     The member's own pauses of up to T/2 do not. A refusal too needs that T if the member can have a successor.
 //  3. A coordinator hands over if other voters reach a suspect that it does not, if its quorum checks are repeatedly
-//     late, or if it is an end of a broken link. A suspect that then has no lease for another T is dead.
+//     late, if it loses probes of several members, or if it is an end of a broken link.
+//     A suspect that then has no lease for another T is dead.
 //  4. With more suspects than the memory reserve covers, a refusal is not enough, one voter that reaches a suspect
 //     overrules the majority, and a coordinator without a second observer waits. Members that are late in large
 //     numbers are not declared dead while others of them return. No suspicion that a majority confirms outlasts 4 T.
 //  5. When a member reports that a peer acknowledges no lock traffic, both probe each other and further peers. The
 //     link is broken if those probes fail across it for T/2, if only one end loses probes to most peers, or if the
-//     report lasts for 5/4 T (13/4 T under congestion). The end with more failures is dead.
+//     report lasts for 5/4 T (13/4 T under congestion). The end with more failures is dead. A local cause
+//     of its failed dials counts as one.
 package detector

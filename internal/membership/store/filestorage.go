@@ -59,6 +59,8 @@ type File struct {
 	mutex sync.Mutex
 	// savedData is the encoded state of the last Save, or nil if that failed.
 	savedData []byte
+	// bootRecordPath goes with savedData.
+	bootRecordPath string
 	// database is nil before the first Save, and after a failed one.
 	database  *bbolt.DB
 	isDamaged bool
@@ -168,6 +170,9 @@ func (s *File) readDatabase() (stored *State, err error) {
 		if stored, err = codec.DecodeJSON[State](data); err == nil {
 			checksum := computeChecksum(data)
 			stored.Provenance = readProvenance(s.path, checksum, bucket.Get(originKey))
+			if stored.Provenance == ProvenanceCurrent {
+				stored.Provenance = checkBootRecord(getBootRecordPath(s.path, stored), s.path)
+			}
 			s.version = stateVersion{checksum, stored.Provenance}
 		}
 		return err
@@ -191,7 +196,7 @@ func checkFormat(format []byte) error {
 func (s *File) Save(stored *State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.savedData = codec.EncodeJSON(stored)
+	s.savedData, s.bootRecordPath = codec.EncodeJSON(stored), getBootRecordPath(s.path, stored)
 	err := s.saveData(s.savedData, stored.Provenance)
 	if err != nil {
 		s.savedData = nil
@@ -227,7 +232,8 @@ func (s *File) saveData(data []byte, provenance Provenance) error {
 	}
 	s.version = next
 	if written, err := newStamp(s.path, next.checksum); err == nil {
-		written.Provenance = provenance
+		writeBootRecord(s.bootRecordPath, written.File)
+		written.Provenance, written.HasBootRecord = provenance, true
 		s.stamp = &written
 		_ = written.write(s.path) // The state is durable without it.
 	}

@@ -54,6 +54,8 @@ type stamp struct {
 	BootID     string       `json:"boot_id"`
 	Provenance Provenance   `json:"provenance"`
 	IsClosed   bool         `json:"closed"`
+	// HasBootRecord is false in the stamp of an earlier release.
+	HasBootRecord bool `json:"boot_record,omitempty"`
 	// Pending is set while the database is being written.
 	Pending *pendingWrite `json:"pending,omitempty"`
 }

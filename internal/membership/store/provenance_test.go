@@ -119,6 +119,30 @@ func TestRenamedDirectoryIsNotCurrent(t *testing.T) {
 	}
 }
 
+// The file that is created after the rename hides it, so the directory looks as after a mount.
+func TestOldDirectoryWithIntactStampIsNotCurrent(t *testing.T) {
+	for hasRecord, expected := range map[bool]Provenance{true: ProvenanceCopied, false: ProvenanceClosed} {
+		directory := filepath.Join(t.TempDir(), "data")
+		var c provenanceCase
+		for epoch, script := range []string{"mv data old", "mv data new; mv old data; touch data/created"} {
+			storage, err := OpenFile(directory)
+			c = provenanceCase{t, storage}
+			c.requireNoError(err)
+			c.saveState(uint32(epoch+1), ProvenanceCurrent)
+			c.requireNoError(storage.Close())
+			c.runShell(script)
+			if _, err := os.Lstat(storage.bootRecordPath); err != nil || !hasRecord {
+				_, expected = os.Remove(storage.bootRecordPath), ProvenanceClosed
+			}
+		}
+		c.requireNoError(DetectRename(directory))
+		stored, err := c.storage.Load()
+		if c.requireNoError(err); stored.Provenance != expected {
+			t.Errorf("provenance = %d, expected %d", stored.Provenance, expected)
+		}
+	}
+}
+
 // saveUntilKilled prints one byte after its first Save.
 func saveUntilKilled(t *testing.T, directory string) {
 	storage, err := OpenFile(directory)

@@ -1,0 +1,137 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
+)
+
+func TestPowerLossOfOnlyVoterKeepsItsOnlyLeaseMember(t *testing.T) {
+	knownissue.ExpectFailure(t, "has removed node 2")
+	requireMembersAfterPowerLossOfOnlyVoter(t, 2)
+}
+
+// forkPattern matches the failures of the invariants after the loss of committed changes.
+const forkPattern = "has two states|both lead term|is not above|after it was fenced|published epoch"
+
+func (s *simulator) requireReleaseInTime(p *simProcess) {
+	s.waitUntil(promisedResumptionLimit, "the release of the locks", func() bool { return p.isReleased })
+}
+
+func (s *simulator) requireLeaseInTime(host *simHost) {
+	s.runFor(DefaultFailureTimeout)
+	s.waitUntil(promisedResumptionLimit, "a lease", func() bool { return s.hasLease(host.process) })
+}
+
+// knownIssues has the open bugs that journal/bug-undetectable-restores.md and bug-waits-for-safety.md explain.
+var knownIssues = map[string]struct {
+	options  simOptions
+	pattern  string
+	scenario func(*simulator)
+}{
+	"old disks without an informed node": {simOptions{nodeCount: 4, voterCount: 3, method: fence.MethodLease}, forkPattern, func(s *simulator) {
+		s.restoreVotersAfterARemoval()
+		clear(s.cuts)
+		s.runFor(time.Minute)
+	}},
+	"snapshot of a stopped voter": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {
+		s.stopDaemon(s.hosts[0])
+		snapshot := s.hosts[0].disk.state.Load()
+		s.startStoppedHosts()
+		s.waitUntilHealthy(3 * time.Second)
+		s.stopDaemon(s.hosts[1])
+		s.raiseEpoch(s.hosts[2].process)
+		s.powerOffAll()
+		s.writeDisk(s.hosts[0], snapshot)
+		s.hosts[0].maxProvenance = store.ProvenanceClosed
+		s.startProcess(s.hosts[0])
+		s.startProcess(s.hosts[1])
+		s.runFor(time.Minute)
+	}},
+	"image of a one-node cluster": {simOptions{nodeCount: 3, voterCount: 3, initialVoterCount: 1}, "resumed", func(s *simulator) {
+		s.isolateHosts(s.hosts[0])
+		s.restartOnRestoredDisk(s.hosts[0], s.hosts[0].diskHistory[0])
+		s.hosts[0].process.machine.config.Seeds = nil
+		s.runFor(time.Minute)
+	}},
+	"all disks and clocks restored": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {
+		disks := s.copyDisks()
+		for _, s.wallOffset = range []time.Duration{day, 0} {
+			s.restoreAllDisks(disks, store.ProvenanceUnknown)
+			s.waitUntilHealthy(15 * time.Second)
+		}
+	}},
+	"all records of an epoch offset lost": {simOptions{nodeCount: 1, voterCount: 1}, forkPattern, func(s *simulator) {
+		s.recoverTwiceOnEmptyDisk()
+	}},
+	"no post-fence command for a forgotten daemon": {simOptions{nodeCount: 1, voterCount: 1, hasPostFence: true}, "post_fence_command", func(s *simulator) {
+		forgotten := s.hosts[0].process
+		s.restartOnRestoredDisk(s.hosts[0], s.hosts[0].diskHistory[0])
+		s.waitUntil(time.Minute, "post_fence_command", func() bool { return forgotten.isPostFenceDone })
+	}},
+	"inbound filter toward one peer": {simOptions{nodeCount: 5, voterCount: 3}, `dead nodes = \[5\]`, func(s *simulator) {
+		s.startLockService()
+		s.packets.getAction = func(from, to *simHost) filterAction {
+			if from.node == 5 && to.node == 4 {
+				return filterDrop
+			}
+			return filterAccept
+		}
+		s.runFor(promisedResumptionLimit)
+		s.requireDeadNodes(4)
+	}},
+	"failing fence device": {simOptions{nodeCount: 4, voterCount: 3}, "the release of the locks", func(s *simulator) {
+		dead := s.getLastHost().process
+		s.failingAgents[4] = true
+		s.powerOff(dead.host)
+		s.requireReleaseInTime(dead)
+	}},
+	"failure of the only voter": {simOptions{nodeCount: 2, voterCount: 1}, ": a lease", func(s *simulator) {
+		s.powerOff(s.hosts[0])
+		s.requireLeaseInTime(s.hosts[1])
+	}},
+	"only a majority returns from a power loss": {simOptions{nodeCount: 3, voterCount: 3}, ": a lease", func(s *simulator) {
+		s.powerOffAll()
+		s.startProcess(s.hosts[0])
+		s.startProcess(s.hosts[1])
+		s.requireLeaseInTime(s.hosts[0])
+	}},
+	"most disks fail after a demotion": {simOptions{nodeCount: 4, voterCount: 3}, "a lease expired", func(s *simulator) {
+		s.pauseProcess(s.getLastHost(), 3*time.Second)
+		s.waitUntil(3*time.Second, "a demotion", func() bool { return s.checks.latest.FindNode(4).IsDemoted() })
+		s.hosts[0].isDiskFull, s.hosts[1].isDiskFull = true, true
+		s.requireUnbrokenLeases(time.Minute)
+	}},
+	"silent voter delays a fenced node": {simOptions{nodeCount: 3, voterCount: 3}, ": a lease", func(s *simulator) {
+		s.agentTimeout = fence.DefaultAgentTimeout
+		fenced := s.startSecondMachine(&simHost{node: 4}, nil)
+		s.waitUntilHealthy(5 * time.Second)
+		s.powerOff(fenced.host)
+		s.measureRemoval(fenced)
+		silent := s.findCoordinator()
+		s.failingAgents[silent.node] = true
+		s.powerOff(silent)
+		s.waitUntil(time.Minute, "a death", func() bool { return s.checks.latest.FindNode(silent.node).Stage == replicated.StageDead })
+		s.startProcess(fenced.host)
+		s.requireLeaseInTime(fenced.host)
+	}},
+	"overload beyond the failure timeout": {simOptions{nodeCount: 4, voterCount: 3}, `dead nodes = \[4\]`, func(s *simulator) {
+		s.pauseProcess(s.getLastHost(), DefaultFailureTimeout+time.Second)
+		s.runFor(promisedResumptionLimit)
+		s.requireDeadNodes()
+	}},
+}
+
+func TestKnownIssues(t *testing.T) {
+	for name, issue := range knownIssues {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownissue.ExpectFailure(t, issue.pattern)
+			runSeeds(t, issue.options, issue.scenario)
+		})
+	}
+}
