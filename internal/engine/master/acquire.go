@@ -55,8 +55,12 @@ var answerOutcomes = [...]peer.Outcome{
 func (m *Master) acquire(
 	cell arena.Cell, groupCopy *Copy, owner view.MemberID, message *peer.Acquire, wasParked bool,
 ) waitCondition {
-	if m.IsPurging() && (!m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File) || !m.purgeBlockers(cell, owner, message)) {
+	switch {
+	case !m.IsPurging():
+	case !m.purgeFile(cell, delegationFile) || !m.purgeFile(cell, message.File):
 		return waitCondition{isPresent: true}
+	case !m.purgeBlockers(cell, owner, message):
+		return waitCondition{isPresent: true, list: &m.parked.forPurge}
 	}
 	previousLength := m.Cells.Len()
 	var answer peer.Answer // a composite literal would be built and then copied

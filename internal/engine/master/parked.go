@@ -73,6 +73,8 @@ type parkedState struct {
 	// waiting holds the lists to try again.
 	waiting          network.WaitQueue[parkedKey]
 	forSilentHolders []parkedKey
+	// forPurge is woken by the end of a pass over the locks of dead nodes.
+	forPurge []parkedKey
 }
 
 func newParkedState(links *network.Network) parkedState {

@@ -33,6 +33,7 @@ func (m *Master) ContinuePurge() {
 	m.purge.cursor = m.Cells.Scan(m.purge.cursor, locktable.TagLock, m.purgeLock)
 	if m.purge.cursor == 0 {
 		m.purge.passCount--
+		m.wakeParked(&m.parked.forPurge)
 	}
 }
 
