@@ -14,6 +14,8 @@ try-lock if an answer is incomplete. A holder of a path that also holds or await
 
 A model-made review found two mistakes in the first version. That resource could belong to another path lock of the same process, so such a holder
 now causes a check after the grant. And each renamed file needed the search, so the mount first tries the path that its kernel has for the source's file.
+A second review found that the check after the grant took the caller's own `flock` for that of a path lock in its process, and that a symbolic
+link made an outdated name pass for a valid one. The mount now leaves out its own locks, and follows no link.
 
 **Cost.** Each `flock` makes three concurrent queries, and three more after a wait. That of a file with several links, or that another machine has renamed since its last lookup, lists the
 path locks of all nodes, and so waits for a silent one. Before, only the first `flock` of a file did.

@@ -33,3 +33,6 @@ either. It was never observed, and has no test, which would need a server that d
 accepts an old ticket. Linux promises no order among these waiters. `TestHandoverKeepsOrderOfWaiters`.
 
 **A cycle of OFD locks gives `EDEADLK`.** `struct fuse_lk_in` does not tell them from POSIX locks, whose deadlocks must be found. `TestCycleOfOFDLocksIsNoDeadlock`.
+
+**`locks --directory` misses a mount's locks,** and says so. They are named by inode, so the command would have to read the whole tree, and would wait
+for the locks that it is to explain. `TestListingOfDirectoryHasFlocks`.

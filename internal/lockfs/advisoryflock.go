@@ -82,6 +82,9 @@ func (fs *fileSystem) changeFlock(ctx context.Context, request advisoryRequest, 
 }
 
 func (fs *fileSystem) requestFlock(ctx context.Context, request advisoryRequest, state *advisoryLock) error {
+	fs.advisory.mutex.Lock()
+	state.requestedMode = request.mode
+	fs.advisory.mutex.Unlock()
 	onQueued := loftlock.OnQueued(func(loftlock.QueuePosition) { request.needsPathCheck.Store(true) })
 	acquire := func(ctx context.Context, options ...loftlock.Option) (*loftlock.Lock, error) {
 		options = append([]loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications(), onQueued}, options...)

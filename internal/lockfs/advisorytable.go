@@ -40,6 +40,8 @@ type advisoryLock struct {
 	usesWALIndex bool
 	lock         *loftlock.Lock       // the flock lock, if one is held
 	ranges       *loftlock.RangeOwner // set once, by the first fcntl request
+	// requestedMode is that of the last flock request, until its release.
+	requestedMode loftlock.Mode
 	// handleID is the open file whose RELEASE ends the locks: that of the last granted request.
 	handleID uint64
 	// linkErr is set if the daemon could not be told of a range.
@@ -190,7 +192,7 @@ func (fs *fileSystem) takeFlock(state *advisoryLock) *loftlock.Lock {
 	lock := state.lock
 	if lock != nil {
 		fs.sendForget(state, lock)
-		state.lock, state.heldCount = nil, 0
+		state.lock, state.heldCount, state.requestedMode = nil, 0, loftlock.NoMode
 		fs.advisory.heldCount--
 	}
 	return lock

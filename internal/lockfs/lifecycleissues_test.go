@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,17 @@ func TestCycleOfOFDLocksIsNoDeadlock(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_UNLCK, 0, 1), setRange(files[1], unix.F_OFD_SETLK, unix.F_UNLCK, 1, 1),
 		f.waitForResult(first), f.waitForResult(second)))
+}
+
+func TestListingOfDirectoryHasFlocks(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the listing lacks the holder")
+	f := newFixture(t, localcluster.Options{})
+	pid, _ := f.startHolder(f.mounts[0].getPath("lock"))
+	output, err := f.runCommand("locks", "--json", "--directory", f.mounts[1].mountpoint)
+	if f.check(err); !strings.Contains(output, fmt.Sprint(pid)) {
+		t.Errorf("the listing lacks the holder %d: %s", pid, output)
+	}
 }
 
 // Each storageLink has its own file handles, like a client of an NFS server.

@@ -131,7 +131,12 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 		if err != nil {
 			return err
 		}
+		own := fs.listOwnFlocks(request.node)
 		for _, entry := range slices.Concat(flocks.Granted, flocks.Waiting) {
+			if index := slices.Index(own, loftlock.LockEntry{Node: entry.Node, PID: entry.PID, Mode: entry.Mode}); index >= 0 {
+				own = slices.Delete(own, index, index+1)
+				continue
+			}
 			if index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool {
 				return holder.Node == entry.Node && holder.PID == entry.PID && holder.Mode == entry.Mode
 			}); index >= 0 {
@@ -152,6 +157,21 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 			return err
 		}
 	}
+}
+
+// listOwnFlocks returns the node, process and mode of each flock that this mount holds or requests on target.
+func (fs *fileSystem) listOwnFlocks(target *node) (entries []loftlock.LockEntry) {
+	ownNode := fs.client.Node()
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	for _, state := range fs.advisory.files[target].locks {
+		entry := loftlock.LockEntry{Node: ownNode, PID: state.session.PID, Mode: state.requestedMode}
+		if state.lock != nil {
+			entry.Mode = state.lock.Mode()
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 // listPathNames returns the names of which a path lock on target holds at least one.
@@ -263,7 +283,11 @@ func (s *source) canReach(relativePath string) bool {
 func (fs *fileSystem) lookUpInode(ctx context.Context, relativePath string) (uint64, error) {
 	var stat unix.Statx_t
 	if !fs.source.isNFS { // The answer is current without a lock.
-		err := readStat(fs.source.descriptor, relativePath, &stat)
+		descriptor, err := unix.Openat2(fs.source.descriptor, relativePath, &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_NO_SYMLINKS})
+		if err == nil {
+			err = readStat(descriptor, "", &stat)
+			closeDescriptor(descriptor)
+		}
 		return stat.Ino, err
 	}
 	current, err := fs.referenceNode(fuse.FUSE_ROOT_ID)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -28,9 +29,10 @@ func TestFlockAfterMoveToLockedPath(t *testing.T) {
 	t.Parallel()
 	shared := newFixture(t, localcluster.Options{})
 	for name, change := range map[string]string{
-		"Directory": "mv staging published",
-		"File":      "mkdir published; mv staging/file published",
-		"Link":      "mkdir published; ln staging/file published",
+		"Directory":    "mv staging published",
+		"File":         "mkdir published; mv staging/file published",
+		"SymbolicLink": "mkdir published; mv staging/file published; rmdir staging; ln -s published staging",
+		"Link":         "mkdir published; ln staging/file published",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := shared.forTest(t)
@@ -51,6 +53,7 @@ func TestFlockBesidePathLocks(t *testing.T) {
 		"MoveDuringWait": testMoveDuringFlockWait,
 		"TwoLocks":       testFlockBesideTwoPathLocksOfOneProcess,
 		"RenamedFile":    testFlockOfRenamedFileNeedsNoSearch,
+		"RestartedCall":  testRestartedFlockBesideOwnPathLock,
 		"WaitingLock":    testFlockPassesWaitingPathLock,
 		"Subdirectory":   testFlockOnMountOfSubdirectory,
 	})
@@ -110,6 +113,27 @@ func testFlockOfRenamedFileNeedsNoSearch(f *fixture) {
 	}
 	file := f.openFile(f.mounts[1].getPath("log"), os.O_CREATE)
 	f.check(errors.Join(os.Rename(f.mounts[0].getPath("log"), f.mounts[0].getPath("log.1")), setFlock(file, unix.LOCK_EX)))
+}
+
+func testRestartedFlockBesideOwnPathLock(f *fixture) {
+	lock, threadIDs := f.lockPath("created"), make(chan int)
+	file := f.openFile(f.mounts[0].getPath("created"), os.O_CREATE)
+	waiter := startOperation(func() error {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadIDs <- unix.Gettid()
+		for {
+			if err := setFlock(file, unix.LOCK_EX); !errors.Is(err, unix.EINTR) {
+				return err
+			}
+		}
+	})
+	threadID := <-threadIDs
+	for range 8 {
+		f.check(unix.Tgkill(os.Getpid(), threadID, unix.SIGURG))
+		f.expectPending("flock beside the path lock", waiter)
+	}
+	f.check(errors.Join(lock.Unlock(f.Context()), f.waitForResult(waiter)))
 }
 
 func testFlockOnMountOfSubdirectory(f *fixture) {
