@@ -184,18 +184,43 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 			_ = other.command.Process.Signal(syscall.SIGCONT) // The fence may have killed it.
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+"WithNetworkSource", func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, restartOptions)
 			f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "") // No eviction can then replace the fence.
-			f.startHolder(f.mounts[2].getPath("lock"))
-			contender := f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)
-			restart(f)
-			f.check(f.waitForResult(startOperation(func() error { return setFlock(contender, unix.LOCK_EX) })))
-			if !f.isLastNodeFenced() {
+			if f.takeLockAfterRestart(restart); !f.isLastNodeFenced() {
+				t.Error("the lock was released without a fence")
+			}
+		})
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, restartOptions)
+			if isHolderRunning := f.takeLockAfterRestart(restart); isHolderRunning && !f.isLastNodeFenced() {
 				t.Error("the lock of a running holder was released without a fence")
 			}
 		})
+	}
+}
+
+// takeLockAfterRestart starts a holder on node 3, calls restart, and waits for the holder's lock on node 1.
+func (f *fixture) takeLockAfterRestart(restart func(*fixture)) (isHolderRunning bool) {
+	pid, _ := f.startHolder(f.mounts[2].getPath("lock"))
+	holder, _ := registry.IdentifyProcess(int32(pid))
+	contender := f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)
+	restart(f)
+	f.check(f.waitForResult(startOperation(func() error { return setFlock(contender, unix.LOCK_EX) })))
+	return holder.IsRunning()
+}
+
+func TestMountAndDaemonKilledWhileFenceFails(t *testing.T) {
+	t.Parallel()
+	isHolderRunning := newFixture(t, restartOptions).takeLockAfterRestart(func(f *fixture) {
+		f.check(errors.Join(f.cluster.SetFenceFault(3, localcluster.FenceFails), f.cluster.KillNode(3)))
+		f.killMount(f.mounts[2])
+		f.check(f.cluster.StartNode(3))
+	})
+	if isHolderRunning {
+		t.Error("the lock of a running holder was released without a fence")
 	}
 }
 
