@@ -138,6 +138,9 @@ func (c *client) deliverEvent(event *wire.Event) {
 	if event.Type == wire.EventReleased {
 		c.releasingCount--
 	}
+	if c.resumption.session != nil && event.Type == wire.EventFailed && event.Status == wire.StatusMemoryLimit {
+		c.resumption.session.refusalTime = c.daemon.now
+	}
 	if c.trackAnswer(event) {
 		if event.Type == wire.EventQueued {
 			event.Version = c.version

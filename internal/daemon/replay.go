@@ -66,6 +66,8 @@ type inheritedSession struct {
 	// progressTime is when the replay was last seen to advance, with heldCount locks.
 	progressTime time.Duration
 	heldCount    int
+	// refusalTime is when a replay was last refused for memory, or zero.
+	refusalTime time.Duration
 }
 
 // isActive reports whether the daemon has joined as a successor, and serves only replays.
@@ -196,7 +198,7 @@ func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*in
 		if c := session.client; c != nil && c.heldCount > session.heldCount {
 			session.heldCount, session.progressTime, d.replay.progressTime = c.heldCount, d.now, d.now
 		}
-		if !d.isReady || session.progressTime == 0 || session.isWaitingForCluster() {
+		if !d.isReady || session.progressTime == 0 || session.isWaitingForCluster() || d.isWaitingForMemory(session) {
 			session.progressTime = d.now
 		}
 		switch {
@@ -210,6 +212,7 @@ func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*in
 		}
 	}
 	if len(overdue) > 0 {
+		d.replay.progressTime = d.now
 		d.startEviction(overdue)
 	}
 	return awaited
@@ -221,6 +224,16 @@ func (s *inheritedSession) isWaitingForCluster() bool {
 	return c != nil && !c.isDisconnected && (c.pending.count > c.resumption.ticketCount || c.resumption.phase == resumptionRequested)
 }
 
+// isWaitingForMemory ends one failure_timeout before the replay would fail, so that the client is evicted instead.
+func (d *Daemon) isWaitingForMemory(s *inheritedSession) bool {
+	timeout := d.config.FailureTimeout
+	return s.refusalTime != 0 && d.now-s.refusalTime < timeout && d.getReplayStallTime() < (stalledReplayTimeoutFactor-1)*timeout
+}
+
+func (d *Daemon) getReplayStallTime() time.Duration {
+	return d.now - max(d.replay.progressTime, d.replay.startTime)
+}
+
 // checkReplayProgress does not count the time without a lease or with another node silent, which must not get this one
 // fenced. A silent node need not be demoted, and may delay the replay by way of a third.
 func (d *Daemon) checkReplayProgress() {
@@ -229,7 +242,7 @@ func (d *Daemon) checkReplayProgress() {
 	if d.leaseDeadline <= d.now || len(d.engine.GetSuspects()) > 0 || slices.ContainsFunc(d.view.Members, isDemoted) {
 		state.progressTime = d.now
 	}
-	stallTime := d.now - max(state.progressTime, state.startTime)
+	stallTime := d.getReplayStallTime()
 	if timeout := stalledReplayTimeoutFactor * d.config.FailureTimeout; stallTime >= timeout {
 		d.failReplay(fmt.Sprintf("the replay of the previous daemon's locks has made no progress for %v", timeout))
 	} else if stallTime >= d.config.FailureTimeout {

@@ -22,12 +22,12 @@ func TestRestoreAccessUndoesNoFence(t *testing.T) {
 		}
 		config := Config{Devices: []Device{{Agent: agent, Timeout: time.Minute, Traits: Traits{NeedsUnfencing: true}}}}
 		ctx, stopDaemon := context.WithCancel(t.Context())
-		callCount := 0
+		// The confirmations before the action and after it are counted. Those during it get the answer of the first.
+		isAsked := map[int]bool{}
 		err := RestoreAccess(ctx, config, Target{Node: 1}, BootHistory{HasUnfenced: true}, func() bool {
-			if log, _ := os.ReadFile(agent + ".log"); callCount > 0 && len(log) == 0 {
-				return true // The action is slow.
-			}
-			if callCount++; callCount > confirmationCount && confirmationCount < 2 {
+			log, _ := os.ReadFile(agent + ".log")
+			actionCount := len(strings.Fields(string(log)))
+			if isAsked[actionCount] = true; actionCount >= confirmationCount {
 				stopDaemon()
 			}
 			return ctx.Err() == nil
@@ -35,7 +35,7 @@ func TestRestoreAccessUndoesNoFence(t *testing.T) {
 		stopDaemon()
 		log, _ := os.ReadFile(agent + ".log") // It is missing without an action.
 		if actions := strings.Join(strings.Fields(string(log)), " "); actions != expectedActions ||
-			errors.Is(err, errMayBeFenced) != (confirmationCount < 2) {
+			errors.Is(err, errMayBeFenced) != (confirmationCount < 2) || len(isAsked) != min(confirmationCount+1, 2) {
 			t.Errorf("with %d confirmations: actions %q and error %v, expected actions %q", confirmationCount, actions, err, expectedActions)
 		}
 	}
@@ -91,4 +91,16 @@ func TestFirstUnfencingOfABootRunsTheAgent(t *testing.T) {
 
 func TestCheckDisksNamesAMissingOne(t *testing.T) {
 	checkErrorText(t, newReservingDevice(t, "true", "/dev/null", "/dev/missing").CheckDisks(), "/dev/missing")
+}
+
+func TestRestoreAccessWithdrawsNoMissingKey(t *testing.T) {
+	disk := filepath.Join(t.TempDir(), "disk")
+	config := newReservingDevice(t, `touch "$disk.started"; sleep 100`, disk)
+	err := RestoreAccess(t.Context(), config, Target{Node: 1}, BootHistory{}, func() bool {
+		_, err := os.Stat(disk + ".started")
+		return err != nil
+	})
+	if _, statError := os.Stat(disk); statError == nil || !errors.Is(err, errMayBeFenced) {
+		t.Fatalf("the disk got a command: %t; error = %v", statError == nil, err)
+	}
 }

@@ -1,0 +1,32 @@
+package daemon
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
+	"github.com/lofthouse-pictures/loftlock/internal/wire"
+)
+
+func TestRefusedReplayHasTheTimeoutOfTheCluster(t *testing.T) {
+	loop, err := eventloop.New()
+	checkError(t, err)
+	defer loop.Close()
+	d := &Daemon{config: config.Default(), logger: slog.New(slog.DiscardHandler), loop: loop, ctx: t.Context()}
+	d.isStopped = true // The result of the eviction is dropped.
+	defer d.goroutines.Wait()
+	session := &inheritedSession{Session: registry.Session{Process: registry.Process{PID: registry.UnknownPID}}}
+	c := &client{daemon: d, isOutputClosed: true, resumption: resumption{session: session, phase: resumptionReplaying}}
+	session.client, d.replay.sessions, d.isReady = c, []*inheritedSession{session}, true
+	for ; !session.isEvicted && d.now < time.Minute; d.checkAwaitedSessions(nil) {
+		d.now += time.Second
+		c.pending.addRequest(&wire.Request{}, pendingRequest{arrivalTime: d.now})
+		c.deliverEvent(&wire.Event{Type: wire.EventFailed, Status: wire.StatusMemoryLimit})
+	}
+	if timeout := d.config.FailureTimeout; d.now <= 2*timeout || d.now > stalledReplayTimeoutFactor*timeout {
+		t.Fatalf("the client was evicted after %v, expected just before the replay fails", d.now)
+	}
+}
