@@ -118,7 +118,7 @@ func TestQueriesForSilentMasterDelayNoOtherQuery(t *testing.T) {
 	c.lock(coordinator, healthy, loftlock.EX)
 	ctx, client := c.newContext(), c.dial(coordinator)
 	for range 8 {
-		go func() { _, _ = client.GetRangeLocks(ctx, silent) }()
+		go func(ctx context.Context) { _, _ = client.GetRangeLocks(ctx, silent) }(ctx)
 	}
 	time.Sleep(observationTime)
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
