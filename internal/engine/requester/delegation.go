@@ -270,6 +270,7 @@ func (r *Requester) handleRegistrationRefused(sender view.MemberID, message peer
 // RetryRefused has the registrations and requests repeated for which a master had no memory.
 func (r *Requester) RetryRefused() {
 	clear(r.refusedSeals)
+	clear(r.postponedGroups)
 	for r.refusedGroups.Len() > 0 {
 		groupCell := r.refusedGroups.Pop()
 		location := r.findLocationByCell(groupCell)

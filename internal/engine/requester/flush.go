@@ -113,7 +113,7 @@ func (r *Requester) CanResumeGroups() bool { return r.blocked.CanResume() }
 // ResumeGroups flushes blocked groups while the work budget lasts. A stale entry only causes a needless flush.
 func (r *Requester) ResumeGroups() {
 	r.blocked.Resume(func(groupCell arena.Cell) {
-		if location := r.findLocationByCell(groupCell); location != nil && location.has(isBlocked) {
+		if location := r.findLocationByCell(groupCell); location != nil && location.has(isBlocked) && !r.postponedGroups[groupCell] {
 			location.flags &^= isBlocked
 			r.flushGroup(groupCell)
 		}

@@ -120,6 +120,7 @@ func (r *Requester) resubmitRequest(groupCell, cell arena.Cell) {
 // it, but lacks the memory to wait for its delegates before it gives the grant a number.
 func (r *Requester) postponeRequest(groupCell, cell arena.Cell) {
 	r.getLocation(groupCell).flags |= isBlocked
+	r.postponedGroups[groupCell] = true
 	r.refusedGroups.Push(groupCell)
 	r.unlistRequest(r.getLocation(groupCell), cell)
 	r.submitRequest(groupCell, cell)

@@ -65,6 +65,8 @@ type Requester struct {
 	seals         map[arena.Cell]*seal // by group
 	// refusedSeals holds the groups whose seal lock has been refused since the last housekeeping.
 	refusedSeals map[arena.Cell]bool
+	// postponedGroups holds the groups that stay blocked until the next housekeeping.
+	postponedGroups map[arena.Cell]bool
 
 	delegations map[arena.Cell]*delegation // by group
 	// dueDelegations holds the groups that may have slots to return, and refusedGroups those with refused
@@ -104,20 +106,21 @@ type Requester struct {
 // New returns the requester of host, and registers its message handlers there.
 func New(host *node.Node, output Output) (*Requester, error) {
 	r := &Requester{
-		Node:           host,
-		output:         output,
-		idle:           host.NewIdleCache(),
-		refusedSeals:   make(map[arena.Cell]bool),
-		seals:          make(map[arena.Cell]*seal),
-		delegations:    make(map[arena.Cell]*delegation),
-		dueDelegations: container.NewQueue[arena.Cell](host.Memory.HeapBytes),
-		refusedGroups:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
-		replay:         replayState{deferred: container.NewHeap[arena.Cell](host.Memory.HeapBytes)},
-		passes:         make(map[arena.Cell]*pass),
-		blocked:        network.NewWaitQueue[arena.Cell](host.Network),
-		collections:    network.NewWaitQueue[*collection](host.Network),
-		expedited:      network.NewWaitQueue[*collection](host.Network),
-		inquiries:      newInquiryState(host),
+		Node:            host,
+		output:          output,
+		idle:            host.NewIdleCache(),
+		postponedGroups: make(map[arena.Cell]bool),
+		refusedSeals:    make(map[arena.Cell]bool),
+		seals:           make(map[arena.Cell]*seal),
+		delegations:     make(map[arena.Cell]*delegation),
+		dueDelegations:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
+		refusedGroups:   container.NewQueue[arena.Cell](host.Memory.HeapBytes),
+		replay:          replayState{deferred: container.NewHeap[arena.Cell](host.Memory.HeapBytes)},
+		passes:          make(map[arena.Cell]*pass),
+		blocked:         network.NewWaitQueue[arena.Cell](host.Network),
+		collections:     network.NewWaitQueue[*collection](host.Network),
+		expedited:       network.NewWaitQueue[*collection](host.Network),
+		inquiries:       newInquiryState(host),
 	}
 	r.collections.FinishesLists, r.collectionsByReference = true, make(map[peer.Reference]*collection)
 	r.protections.byGroup, r.protections.byLock = make(map[arena.Cell]*protection), make(map[*lockRecord]*protection)

@@ -64,3 +64,9 @@ func requireSplitAfterTwoRestarts(t *testing.T, preparation string) {
 		"batch exit 2, exit 3, hold-replay 3a, replace 2, replace 3, hold-replay 5\nwait 1s\nfinish-replay 6a\nfinish-replay 5\nwait 1s\n"+
 		"pin /t/a 4\nwait 1s\nmove /t/c 3\nwait 1s\ndump /t/a\n", "master=4 pinned=true granted=[2:EX] waiting=[] error=<nil>")
 }
+
+// The master refuses the replays until the delegate has answered. They are too many for one flush.
+func TestPostponedReplaysLeaveTheNodeIdle(t *testing.T) {
+	requireLastEvent(t, "start 4 demotion acyclic\nmove f.00 3\nlock 1a f.00 EX\n"+strings.Repeat("lock 2a f.00 EX meta=PR\n", 1500)+
+		"lock 4a f.01 PR delegate\nlock 4b f.01 PR delegate\nexit 2\nbatch stall 4 3, replace 2\nlock 1b g EX\n", "1b granted g EX")
+}
