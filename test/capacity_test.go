@@ -121,8 +121,8 @@ func TestQueriesForSilentMasterDelayNoOtherQuery(t *testing.T) {
 		go func(ctx context.Context) { _, _ = client.GetRangeLocks(ctx, silent) }(ctx)
 	}
 	time.Sleep(observationTime)
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	limited, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	_, err := client.GetRangeLocks(ctx, healthy)
+	_, err := client.GetRangeLocks(limited, healthy)
 	c.require(err)
 }
