@@ -51,7 +51,7 @@ type advisoryRequest struct {
 func (fs *fileSystem) decodeAdvisoryRequest(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) advisoryRequest {
 	request := advisoryRequest{
 		from: newCaller(cancel, &in.InHeader), pid: int32(in.Lk.Pid), node: fs.getHandle(in.Fh).node,
-		owner: advisoryOwner{id: in.Owner}, bytes: loftlock.Range{Start: in.Lk.Start, Last: in.Lk.End},
+		owner: advisoryOwner{id: in.Owner}, bytes: fs.resolveLockRange(in),
 		handleID: in.Fh, isBlocking: isBlocking, user: in.Caller,
 	}
 	family := fcntlFamily

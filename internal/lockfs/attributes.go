@@ -62,8 +62,10 @@ func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *f
 	if isOpen && !isLocked && (bounds.isExactly(bounds.minimum) || fs.hasPageRequest(target)) {
 		out.Size = bounds.getExpectedSize()
 	}
+	if reported := (permissions{out.Mode, out.Owner}); reported != bounds.permissions {
+		bounds.permissions, bounds.mayHaveOldPermissions = reported, bounds.isReported
+	}
 	bounds.addCandidate(out.Size)
-	bounds.permissions = permissions{out.Mode, out.Owner}
 	return nil
 }
 
@@ -96,10 +98,12 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	from := newCaller(cancel, &in.InHeader)
 	fs.calls.prepareRestart(from)
 	return fs.withNode(in.NodeId, func(target *node) error {
+		defer fs.waitForUnlink(from, target)
 		if isAnswered, err := fs.answerOwnRequest(from, target, &out.Attr); isAnswered {
 			return err
 		}
 		target.size.observeRequest(from)
+		defer target.size.history.observeRequest(from)
 		if in.NodeId == fuse.FUSE_ROOT_ID { // It has no lookup.
 			if err := from.waitForChannel(fs.lifetime, fs.moves.watchDirectory(target, in.Caller)); err != nil {
 				return err
@@ -113,6 +117,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		}
 		err := fs.withSizeLocks(from, target, func() error {
 			timeout, err := fs.reportAttributes(target, true, &out.Attr)
+			if in.NodeId == target.id {
+				fs.synchronizePermissions(from, target)
+			}
 			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
 			if fs.isRenameThroughAlias(&in.InHeader, target) {
 				out.Mode, timeout = out.Mode|writeBits, 0
@@ -136,6 +143,9 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		size, isTruncation := in.GetSize()
 		if !isTruncation {
 			return fs.setMetadata(from, target, call, in, &out.Attr)
+		}
+		if in.Valid&fuse.FATTR_FH != 0 && target.isWriteRollback(from, size) {
+			return unix.EINTR // The kernel ignores it.
 		}
 		return fs.truncateFile(from, target, call, size, func() error {
 			if err := fs.changeAttributes(target, in); err != nil {

@@ -16,8 +16,8 @@ type barrier struct {
 
 // hold keeps a request granted or queued, from the close of the returned channel until ctx ends. It calls onPass
 // before it lets a node pass. If onLoss is set, the barrier gives way to a lack of memory and to a drain: it calls
-// onLoss, which must end ctx.
-func (b barrier) hold(ctx context.Context, onPass, onLoss func()) (isQueued <-chan struct{}) {
+// onLoss, which must end ctx unless the lock is still held.
+func (b barrier) hold(ctx context.Context, onPass func(), onLoss func(isHeld bool)) (isQueued <-chan struct{}) {
 	queued := make(chan struct{})
 	signalQueued := sync.OnceFunc(func() { close(queued) })
 	lockCtx, release := context.WithCancel(ctx)
@@ -38,8 +38,8 @@ func (b barrier) hold(ctx context.Context, onPass, onLoss func()) (isQueued <-ch
 		if onLoss == nil {
 			lock, err = lockWithRetry(ctx, b.client, b.resource, loftlock.PR, options...)
 		} else if lock, err = b.client.Lock(ctx, b.resource, loftlock.PR,
-			append(options, loftlock.OnReclaim(func(*loftlock.Lock) { go onLoss() }))...); err != nil {
-			onLoss()
+			append(options, loftlock.OnReclaim(func(*loftlock.Lock) { go onLoss(true) }))...); err != nil {
+			onLoss(false)
 		}
 		if err == nil {
 			context.AfterFunc(lockCtx, func() { _ = lock.UnlockAsync() }) // It fails only if the lock is lost.

@@ -55,6 +55,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		if err = fs.reportEntry(c.entryName, c.child, false, &out.EntryOut); err != nil {
 			fs.releaseHandle(out.Fh)
 		}
+		fs.waitForUnlink(c.from, c.child)
 		return err
 	})
 }
@@ -96,6 +97,7 @@ func (c *creation) findOrCreateFile() error {
 		return err
 	})
 	if c.isNew = err == nil; c.isNew {
+		fs.discardOvertakenAttributes(c.parent)
 		err = fs.publishDirectoryChange(c.parent)
 	}
 	if err == nil || errors.Is(err, unix.EEXIST) && in.Flags&unix.O_EXCL == 0 {

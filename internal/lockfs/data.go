@@ -40,6 +40,7 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 	if isDirect {
 		openFlags |= fuse.FOPEN_DIRECT_IO
 	}
+	defer fs.forgetReplacedSizes(target)
 	if err := fs.lockAndSynchronizeSize(from, required); !isSizeDeferred(err) {
 		return openFlags, err
 	}
@@ -62,6 +63,12 @@ func (fs *fileSystem) closeData(opened *handle) {
 	}
 	if opened.node.cache.readWriteCount == 0 && fs.mappableNodes[opened.node.inode] == opened.node {
 		delete(fs.mappableNodes, opened.node.inode)
+	}
+	if opened.node.writableCount == 0 {
+		opened.node.abandonedWrite = nil // Its thread ID may be reused.
+	}
+	if opened.node.handleCount == 0 && opened.node.removalTimer != nil {
+		fs.watchRemoval(opened.node)
 	}
 	if opened.node.handleCount == 0 {
 		opened.node.sizeBarrier.endSubscription()
@@ -100,7 +107,8 @@ func (fs *fileSystem) readIntoBuffer(from caller, opened *handle, buffer []byte,
 	if err != nil {
 		return 0, err
 	}
-	return length, fs.storeReadData(from, buffer[:length], offset)
+	opened.node.size.history.observeRequest(from)
+	return length, fs.storeReadData(from, opened.node, buffer[:length], offset)
 }
 
 // Write implements fuse.RawFileSystem.
@@ -141,6 +149,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	target, offset := opened.node, in.Offset
 	target.size.beginChange()
 	request := fs.beginWrite(from, target, in)
+	defer func() { target.recordWriteResult(from, err) }()
 	pin, err := fs.pinForWrite(from, target, request)
 	if err != nil {
 		fs.endWrite(target, request)
@@ -152,10 +161,16 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	if err != nil {
 		return 0, err
 	}
-	// The offset of an append is the kernel's size at the start of the call, when another node may have had the lock.
 	request.isAppend = in.Flags&unix.O_APPEND != 0
 	if offset != previousSize && (request.isAppend || target.size.exactGrant.Load() != pin.Sequence()) {
-		request.isAppend = isAppendCall(in)
+		var isKnown bool
+		if request.isAppend, isKnown = fs.isAppendCall(target, in); !isKnown && !request.isAppend && request.mayBeAtSize {
+			err = fs.checkPossibleAppend(opened, in, previousSize)
+		}
+	}
+	if err != nil {
+		_ = fs.synchronizeSize(from, target) // A repetition of the call needs that, and reports a failure of the source.
+		return 0, err
 	}
 	flags := getSyncFlags(in.Flags)
 	if request.isAppend {
@@ -206,6 +221,9 @@ func getSyncFlags(openFlags uint32) int {
 
 // pinForWrite pins the write lock of target in EX, and makes request its last write.
 func (fs *fileSystem) pinForWrite(from caller, target *node, request *writeRequest) (lockcache.Pin, error) {
+	if request.isInterrupted {
+		return lockcache.Pin{}, unix.EINTR // The call returns the length of its earlier requests.
+	}
 	if request.isContinuation {
 		return fs.pinForWriteback(from, target)
 	}

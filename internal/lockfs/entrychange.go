@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
@@ -44,6 +45,7 @@ type entryChange struct {
 	children []*node
 	// applied is set once the change has outdated a cached entry.
 	applied *ownChange
+	unlink  *ownUnlink
 }
 
 // Unlink implements fuse.RawFileSystem.
@@ -111,6 +113,9 @@ func (c *entryChange) run(entries ...entry) error {
 	err := c.runWithLocks(c.apply)
 	if c.applied != nil {
 		defer c.applied.markHandled()
+	}
+	if c.unlink != nil {
+		defer close(c.unlink.handled)
 	}
 	if errors.Is(err, errRestart) {
 		for _, next := range entries {
@@ -301,6 +306,7 @@ func (c *entryChange) apply() error {
 			fs.entries.invalidateEntries(next.child) // The kernel updates only the entries of the alias.
 		}
 	}
+	c.recordUnlink()
 	var err error
 	if victim := c.getVictim(); victim != nil && fs.source.isNFS {
 		err = fs.hidden.removeFile(c.header.Caller, c.getLast().entryName, victim, c.isRename(), change)
@@ -321,15 +327,30 @@ func (c *entryChange) apply() error {
 		fs.moves.stopWatch(victim)
 	}
 	for _, next := range c.entries {
-		if next.parentID != next.parent.id {
-			fs.invalidateInode(next.parent, attributesOnly, 0)
-		}
-		if next.child != nil && !c.isUpdatedByKernel(next) {
-			fs.invalidateInode(next.child, attributesOnly, 0)
+		fs.discardOvertakenAttributes(next.parent)
+		if next.child != nil {
+			fs.discardOvertakenAttributes(next.child)
 		}
 		err = errors.Join(err, fs.publishDirectoryChange(next.parent))
 	}
 	return err
+}
+
+// recordUnlink precedes the change of the source.
+func (c *entryChange) recordUnlink() {
+	victim := c.getVictim()
+	if victim == nil || victim.isDirectory() {
+		return
+	}
+	var stat unix.Statx_t
+	if readStat(victim.descriptor, "", &stat) == nil && stat.Nlink > 1 {
+		request := fusedev.Summary{Opcode: fusedev.Opcode(c.header.Opcode), NodeID: c.header.NodeId, ThreadID: c.from.threadID}
+		c.unlink = &ownUnlink{threadCall{request: request}, make(chan struct{})}
+		victim.lastUnlink.Store(c.unlink)
+	}
+	c.fs.mutex.Lock()
+	defer c.fs.mutex.Unlock()
+	c.fs.watchRemoval(victim)
 }
 
 func (c *entryChange) recordOwnChange() {

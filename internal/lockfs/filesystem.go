@@ -55,6 +55,8 @@ type fileSystem struct {
 	exitPipe *os.File
 	// canMapDirectFiles is set on Linux 6.6 and later.
 	canMapDirectFiles atomic.Bool
+	// accountsWriteCalls is set on Linux 6.9 and later, where each write adds its length to write_bytes of its thread.
+	accountsWriteCalls atomic.Bool
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
 	mountpoint  string
@@ -96,6 +98,7 @@ func (fs *fileSystem) handleRequest(request fusedev.Request, buffer []byte) (rep
 	if request.GetOpcode() == fusedev.OpcodeInit {
 		fs.initRequest = slices.Clone(request)
 		fs.canMapDirectFiles.Store(request.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
+		fs.accountsWriteCalls.Store(request.GetCapabilities()&fuse.CAP_HAS_RESEND != 0)
 		fs.entries.canExpire.Store(request.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0)
 	}
 	fs.counters.countRequest(request)

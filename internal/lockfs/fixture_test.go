@@ -31,8 +31,8 @@ type fixture struct {
 	cluster *localcluster.Cluster
 	source  string
 	mounts  []*mountProcess // mounts[0] is on node 1
-	// commandPrefix runs the mounts that start later.
-	commandPrefix []string
+	// commandPrefix runs the mounts that start later, and scriptPrefix the scripts.
+	commandPrefix, scriptPrefix []string
 }
 
 // mountProcess is a running `loftlock mount`.
@@ -88,7 +88,7 @@ func newFixture(t testing.TB, options localcluster.Options, mountFlags ...string
 
 // forTest returns the fixture for a subtest.
 func (f *fixture) forTest(t testing.TB) *fixture {
-	return &fixture{TB: t, cluster: f.cluster, source: f.source, mounts: f.mounts}
+	return &fixture{TB: t, cluster: f.cluster, source: f.source, mounts: f.mounts, scriptPrefix: f.scriptPrefix}
 }
 
 // runSubtests runs each test with the shared mounts.
@@ -241,11 +241,11 @@ func (f *fixture) newScript(script string, programs ...string) *exec.Cmd {
 			f.Skip(err)
 		}
 	}
-	arguments := []string{"-euc", script, "sh"}
+	arguments := slices.Concat(f.scriptPrefix, []string{"sh", "-euc", script, "sh"})
 	for _, mount := range f.mounts {
 		arguments = append(arguments, mount.mountpoint)
 	}
-	command := exec.CommandContext(clustertest.NewContext(f), "sh", arguments...)
+	command := exec.CommandContext(clustertest.NewContext(f), arguments[0], arguments[1:]...)
 	command.WaitDelay = time.Second
 	return command
 }

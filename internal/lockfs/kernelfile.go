@@ -85,3 +85,11 @@ func readCachedStat(directory int, name string, stat *unix.Statx_t) error {
 	const flags = unix.AT_EMPTY_PATH | unix.AT_SYMLINK_NOFOLLOW | unix.AT_STATX_DONT_SYNC
 	return unix.Statx(directory, name, flags, unix.STATX_BASIC_STATS, stat)
 }
+
+// readMountInode returns the inode number of the file at path, if that is on this mount. It sends no request for a
+// link in /proc.
+func (fs *fileSystem) readMountInode(path string) (inode uint64, isOnMount bool) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &stat)
+	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.mountDevice
+}

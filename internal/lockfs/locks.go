@@ -229,6 +229,9 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 		fs.counters.conflictCount.Add(1)
 		fs.mutex.Lock()
 		key.node.cache.recordConflict(key.slot)
+		if key.slot == nameSlot || key.slot == metaSlot {
+			fs.watchRemoval(key.node)
+		}
 		fs.mutex.Unlock()
 	}
 	switch key.slot {

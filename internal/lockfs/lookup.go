@@ -114,6 +114,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
 	err = fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)
+	fs.waitForUnlink(l.from, child)
 	if err == nil && isCacheable {
 		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
 	}

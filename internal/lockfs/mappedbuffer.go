@@ -34,16 +34,19 @@ func (fs *fileSystem) markMappable(target *node) {
 	}
 }
 
-// storeReadData writes data, which from has read at offset, to the files whose mappings are its buffers. The caller has
-// no pin.
-func (fs *fileSystem) storeReadData(from caller, data []byte, offset int64) error {
+// storeReadData writes data, which from has read at offset in input, to the files whose mappings are its buffers. The
+// caller has no pin.
+func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offset int64) error {
 	fs.mutex.Lock()
 	mayBeMapped := len(fs.mappableNodes) > 0
 	fs.mutex.Unlock()
 	if !mayBeMapped || len(data) == 0 {
 		return nil
 	}
-	parts := findReadBuffers(from.threadID, byteRange{offset, offset + int64(len(data))})
+	var parts []bufferPart
+	for _, read := range fs.listTransfers(from.threadID, input, false) {
+		parts = append(parts, read.findBuffers(from.threadID, byteRange{offset, offset + int64(len(data))})...)
+	}
 	if !slices.ContainsFunc(parts, func(part bufferPart) bool { return !isAnonymousMemory(from.threadID, part.addresses) }) {
 		return nil
 	}
@@ -116,11 +119,7 @@ func (fs *fileSystem) storeData(from caller, inode uint64, data []byte, offset i
 		}
 		target.size.mutex.Lock() // It excludes a local truncation.
 		defer target.size.mutex.Unlock()
-		size, err := readSize(descriptor)
-		if err != nil {
-			return err
-		}
-		return writeFull(descriptor, data[:max(min(int64(len(data)), int64(size)-offset), 0)], offset)
+		return writeStores(descriptor, data, offset)
 	})
 }
 

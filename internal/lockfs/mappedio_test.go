@@ -16,18 +16,19 @@ import (
 // runMappedIOCheck runs a function of testdata/mapped_io.py.
 func (f *fixture) runMappedIOCheck(name string) {
 	f.Helper()
-	f.runScript(fmt.Sprintf(`python3 testdata/mapped_io.py %s %q "$@"`, name, f.source), "python3")
+	f.runScript(fmt.Sprintf(`python3 -B testdata/mapped_io.py %s %q "$@"`, name, f.source), "python3")
+}
+
+func runMappedIOChecks(t *testing.T, f *fixture, names ...string) {
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) { f.forTest(t).runMappedIOCheck(name) })
+	}
 }
 
 func TestMappingBesideOtherIO(t *testing.T) {
 	t.Parallel()
-	tests := map[string]func(*fixture){}
-	for _, name := range []string{
-		"read_beside_stat", "read_beside_mmap", "store_beside_copy", "fsync_on_other_node", "time_after_store",
-	} {
-		tests[name] = func(f *fixture) { f.runMappedIOCheck(name) }
-	}
-	runSubtests(t, newFixture(t, localcluster.Options{}), tests)
+	runMappedIOChecks(t, newFixture(t, localcluster.Options{}),
+		"read_beside_stat", "read_beside_mmap", "store_beside_copy", "fsync_on_other_node", "time_after_store")
 }
 
 // newFixtureOnFileSystem is newFixture with a new file system as the source. The first mount writes its warnings to

@@ -33,6 +33,8 @@ type moveTracker struct {
 	mountpoint string
 	// ownLookups has the *ownLookup of each thread that is in lookUpPath.
 	ownLookups sync.Map
+	// lostWatches is nil unless a goroutine checks it. fileSystem.mutex guards it.
+	lostWatches map[*node]lostWatch
 }
 
 // getPath returns the last known path of target below ancestor, or below the root if that is nil.
@@ -74,13 +76,8 @@ func (t *moveTracker) startWatch(target *node, user credentials) (isWatched <-ch
 	if target.location.watch == nil {
 		ctx, cancel := context.WithCancel(t.fs.lifetime)
 		target.location.watch, watch.stop = watch, cancel
-		watch.isQueued = t.getBarrier(target).hold(ctx, func() { t.followDirectory(ctx, target) }, func() {
-			t.fs.mutex.Lock()
-			defer t.fs.mutex.Unlock()
-			if target.location.watch == watch {
-				target.location.stopWatch() // The next lookup starts another.
-			}
-		})
+		watch.isQueued = t.getBarrier(target).hold(ctx, func() { t.followDirectory(ctx, target) },
+			func(isHeld bool) { t.handleWatchLoss(target, watch, isHeld) })
 	}
 	return target.location.watch.isQueued
 }

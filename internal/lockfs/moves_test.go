@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -116,4 +117,35 @@ func TestNewOwnerChangesOpenDirectory(t *testing.T) {
 		f.check(os.Chown(paths[0], int(otherUser.Uid), -1))
 		f.check(otherUser.run(func() error { return opened.Chmod(0o711) }))
 	}
+}
+
+func TestRenameAfterCopyUp(t *testing.T) {
+	t.Parallel()
+	lower := t.TempDir()
+	if err := os.Mkdir(lower+"/shot", 0o755); err != nil {
+		t.Fatal(err)
+	}
+	f, _ := newFixtureOnFileSystem(t, "overlay", fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", lower, t.TempDir(), t.TempDir()))
+	f.runScript(`cd "$1/shot"; touch frame; sleep 1.2; mv frame "$PWD/final"`)
+}
+
+func TestWorkingDirectoryFollowsRenameAfterReclaim(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{MemoryCap: 1 << 20})
+	f.check(errors.Join(os.MkdirAll(f.source+"/review/shot", 0o755), os.Mkdir(f.source+"/unused", 0o755)))
+	runLine := f.startInterpreter(f.mounts[1].getPath("review/shot"))
+	f.getStat(f.mounts[1].getPath("unused"))
+	client, unused := clustertest.Dial(t, f.cluster, 1), f.getResource(locationFamily, "unused", loftlock.Open)
+	fileCount := 0
+	clustertest.WaitUntil(t, "the watch of the unused directory is reclaimed", func() bool {
+		for range 100 {
+			fileCount++
+			f.writeFile(filepath.Join(f.source, fmt.Sprint(fileCount)), "")
+			f.expectContent(f.mounts[1].getPath(fmt.Sprint(fileCount)), "")
+		}
+		dump, err := client.GetLocks(t.Context(), unused)
+		return err == nil && len(dump.Granted) == 0
+	})
+	f.check(os.Rename(f.mounts[0].getPath("review/shot"), f.mounts[0].getPath("final")))
+	f.check(runLine(`assert os.getcwd().endswith("/final"), os.getcwd()`))
 }

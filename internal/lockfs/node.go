@@ -68,6 +68,12 @@ type node struct {
 	wasOpened                      bool
 	// wasUnlinked makes the last reference close descriptor.
 	wasUnlinked bool
+	// removalTimer runs checkRemoval after an event at removalTime. isPruned says that it has found the file removed, and
+	// has asked the kernel to forget it.
+	removalTimer *time.Timer
+	removalTime  time.Time
+	isPruned     bool
+	lastUnlink   atomic.Pointer[ownUnlink]
 
 	locks       [slotCount]atomic.Pointer[lockcache.Entry]
 	cache       kernelCache
@@ -78,6 +84,10 @@ type node struct {
 	sizeBarrier sizeBarrier
 	// lastWrite is set while a write has a pin, and then if its system call may have further requests.
 	lastWrite *writeRequest
+	// abandonedWrite was lastWrite when a revocation stopped waiting for its call.
+	abandonedWrite *writeRequest
+	// failedWrite is set if the last write has failed.
+	failedWrite atomic.Pointer[threadCall]
 }
 
 func (n *node) isRegular() bool   { return n.fileType == unix.S_IFREG }
@@ -120,6 +130,9 @@ func (fs *fileSystem) findChild(parent *node, name string, stat *unix.Statx_t) (
 	predecessor := fs.findPredecessor(found)
 	fs.mutex.Lock()
 	child := fs.nodesByInode[stat.Ino]
+	if child != nil && child.descriptor != noDescriptor && fs.source.fileSystemType == "overlay" {
+		found = child.identity // A copy-up changes the birth time, and the descriptor keeps the number from being reused.
+	}
 	if child == nil || child.identity != found || child == predecessor {
 		child = fs.addNode(found)
 	}
@@ -347,8 +360,7 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 }
 
 // closeIdleDescriptors closes the descriptors of the files that became idle
-// between start and end. Directories keep theirs, so that a working directory
-// survives a rename on another node.
+// between start and end.
 func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
 	var descriptors []int
 	fs.mutex.Lock()
@@ -358,7 +370,7 @@ func (fs *fileSystem) closeIdleDescriptors(start, end time.Time) {
 		if target.idleSince.Before(start) {
 			break
 		}
-		if target.idleSince.Before(end) && !target.isDirectory() {
+		if target.idleSince.Before(end) && !target.keepsDescriptor() {
 			descriptors = append(descriptors, fs.takeDescriptor(target))
 		}
 	}

@@ -70,3 +70,34 @@ func (c *ownChange) waitForKernel(from caller, target *node) error {
 	c.isProcessed.Store(true)
 	return nil
 }
+
+// ownUnlink removes one of several names of a file. After its reply the kernel subtracts 1 from its link count, even if
+// another reply has already given it the new count.
+type ownUnlink struct {
+	threadCall
+	// handled is closed just before the reply.
+	handled chan struct{}
+}
+
+// waitForUnlink separates reading the attributes of target from the reply to from.
+func (fs *fileSystem) waitForUnlink(from caller, target *node) {
+	last := target.lastUnlink.Load()
+	if last == nil {
+		return
+	}
+	if from.threadID == 0 || from.threadID != last.request.ThreadID {
+		<-last.handled
+		fs.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return target.lastUnlink.Load() != last })
+	}
+	target.lastUnlink.CompareAndSwap(last, nil)
+}
+
+// discardOvertakenAttributes precedes the reply to a change of target. For most changes the kernel only marks its
+// attributes invalid, and would then cache those of an earlier reply that is still in transit.
+func (fs *fileSystem) discardOvertakenAttributes(target *node) {
+	if target.isDirectory() { // A series of changes would also discard each reply of synchronizePermissions.
+		target.size.mutex.Lock()
+		defer target.size.mutex.Unlock()
+	}
+	fs.invalidateInode(target, attributesOnly, 0)
+}

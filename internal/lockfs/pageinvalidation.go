@@ -22,6 +22,8 @@ const (
 	lockedPagePollCount = 5
 	// blockedChangeTimeout bounds waitForBlockedChange, whose thread may be in a later call that waits for the lock.
 	blockedChangeTimeout = 250 * time.Millisecond
+	// maxBlockedInvalidationCount bounds the threads of dropLaterPages.
+	maxBlockedInvalidationCount = 1024
 )
 
 var (
@@ -258,4 +260,12 @@ func (fs *fileSystem) dropPagesOnSuspension() error {
 		}
 	}()
 	return nil
+}
+
+// dropLaterPages precedes a writeback that ends at offset. During a suspension that waits, and blocks the invalidation
+// of the pages after it, so another thread drops those.
+func (fs *fileSystem) dropLaterPages(target *node, offset int64) {
+	if fs.client.Suspended() && fs.blockingCallCount.Load() < maxBlockedInvalidationCount && offset%pageBytes == 0 {
+		go fs.dropPages(target, byteRange{offset, allPages.end}, nil)
+	}
 }

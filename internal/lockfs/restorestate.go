@@ -110,6 +110,8 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 
 func (s *savedSize) restore(size *kernelSize) {
 	size.minimum, size.maximum, size.isReported = s.Minimum, s.Maximum, s.IsReported
+	size.history.addSize(s.Minimum)
+	size.history.addSize(s.Maximum)
 	size.permissions = permissions{s.Mode, s.Owner}
 	if saved := s.LastReply; saved != nil {
 		reply := &sizeReply{

@@ -35,8 +35,10 @@ type kernelSize struct {
 	mutex            sync.Mutex
 	minimum, maximum uint64
 	isReported       bool
-	// permissions are those of the last reply.
-	permissions permissions
+	// permissions are those of the last reply. mayHaveOldPermissions says that the kernel may have discarded each reply
+	// with them.
+	permissions           permissions
+	mayHaveOldPermissions bool
 	// lastReply is the last reply whose size the kernel applies even if it has been overtaken.
 	lastReply atomic.Pointer[sizeReply]
 	// lastShortRead has got the zeros past the end of the file, and compares them with the size afterwards.
@@ -50,6 +52,7 @@ type kernelSize struct {
 	exactGrant atomic.Uint64
 	// descriptorHint is the path in /proc under which openProcessFile last found the file.
 	descriptorHint string
+	history        sizeHistory
 }
 
 // permissions are the attributes that the kernel's permission check uses.
@@ -76,6 +79,11 @@ type sizeReply struct {
 // isExactly needs the mutex.
 func (k *kernelSize) isExactly(size uint64) bool { return k.minimum == size && k.maximum == size }
 
+// hasPermissions needs the mutex.
+func (k *kernelSize) hasPermissions(stat *unix.Statx_t) bool {
+	return !k.mayHaveOldPermissions && k.permissions == getPermissions(stat)
+}
+
 // getExpectedSize returns the size that the kernel has unless a reply without locks has lowered it. It needs the mutex.
 func (k *kernelSize) getExpectedSize() uint64 {
 	if reply := k.lastReply.Load(); reply != nil && reply.isLatest {
@@ -86,6 +94,7 @@ func (k *kernelSize) getExpectedSize() uint64 {
 
 // addCandidate needs the mutex.
 func (k *kernelSize) addCandidate(size uint64) {
+	k.history.addSize(size)
 	if !k.isReported {
 		k.minimum, k.isReported = size, true
 	}
@@ -111,6 +120,7 @@ func (k *kernelSize) observeRequest(from caller) {
 
 // recordReply precedes a reply that sets the kernel's size. It needs the mutex.
 func (k *kernelSize) recordReply(call threadCall, size uint64) {
+	k.history.deleteRecords(func(record sizeRecord) bool { return record.size != size }) // No write is in progress.
 	k.addCandidate(size)
 	k.lastReply.Store(&sizeReply{threadCall: call, size: size, isLatest: true})
 }
@@ -127,6 +137,10 @@ func (k *kernelSize) recordExtension(call threadCall, end, size uint64) (isExact
 	defer k.mutex.Unlock()
 	k.applyLastReply()
 	k.maximum = max(k.maximum, end)
+	if k.history.hasRecord(func(record sizeRecord) bool { return record.size < end && !record.isReplaced() }) {
+		k.history.addSize(end)
+	}
+	k.history.deleteRecords(func(record sizeRecord) bool { return record.size < end || record.isReplaced() })
 	k.lastReply.Store(&sizeReply{threadCall: call, size: end, isExtension: true})
 	return max(k.minimum, end) == size && k.maximum == size
 }
@@ -235,6 +249,8 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 	defer func() {
 		if isSizeDeferred(err) {
 			fs.repeatSynchronization(target)
+		} else if bounds.isExactly(bounds.minimum) {
+			bounds.history.confirmSize(bounds.minimum)
 		}
 	}()
 	var stat unix.Statx_t
@@ -243,7 +259,7 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		return err
 	}
 	if err := fs.waitForLastReply(from, target, stat.Size); err != nil ||
-		bounds.isExactly(stat.Size) && getPermissions(&stat) == bounds.permissions {
+		bounds.isExactly(stat.Size) && bounds.hasPermissions(&stat) {
 		return err
 	}
 	if stat.Size > bounds.refreshedSize.Load() && !fs.endOutdatedRefreshes(target) {
@@ -253,7 +269,7 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 	if stat.Size == bounds.maximum && stat.Size > bounds.minimum {
 		fs.raiseKernelSize(from, target, stat.Size)
 		// The kernel now discards the replies in transit, one of which may be for a permission check.
-		if getPermissions(&stat) == bounds.permissions {
+		if bounds.hasPermissions(&stat) {
 			return nil
 		}
 	}

@@ -135,6 +135,7 @@ func (fs *fileSystem) receiveSize(from caller, target *node) {
 // synchronizeSizeAfterGrant covers a previous holder of an advisory lock that has died before publishSize.
 func (fs *fileSystem) synchronizeSizeAfterGrant(from caller, target *node) {
 	fs.receiveSize(from, target)
+	fs.forgetReplacedSizes(target)
 }
 
 // repeatSynchronization follows a synchronization that has failed because of a local call, which needs the write lock.

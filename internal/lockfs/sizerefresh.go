@@ -32,7 +32,7 @@ type sizeRefresh struct {
 	hasEnded bool
 }
 
-// raiseKernelSize gives the kernel size, which is the upper bound of its size. It needs the size's mutex.
+// raiseKernelSize makes the kernel's size at least size. It needs the size's mutex.
 func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 	defer func() { target.size.minimum = size }()
 	// The notification sets the size and then locks the last page, which a pending read may have locked.
@@ -74,6 +74,12 @@ func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.Statx_t) error {
 	descriptor := fs.openKernelFile(from, target)
 	if descriptor == noDescriptor {
+		// The file is only mapped. A short read lowers the size, and a writeback would omit the stores past it.
+		if target.size.minimum < expected.Size {
+			fs.invalidateInode(target, attributesOnly, 0)
+			fs.raiseKernelSize(from, target, expected.Size)
+		}
+		target.size.mayHaveOldPermissions = false // Another search would fail too.
 		return nil
 	}
 	fs.invalidateInode(target, attributesOnly, 0) // The kernel now discards the replies in transit.
@@ -99,6 +105,7 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 		}
 		if cached.Size == expected.Size && getPermissions(&cached) == getPermissions(expected) {
 			bounds.minimum, bounds.maximum, bounds.permissions = cached.Size, cached.Size, getPermissions(expected)
+			bounds.mayHaveOldPermissions = false
 			return nil
 		}
 		if startedCount == finishedCount.Load() || time.Since(lastStartTime) > refreshRepeatInterval {
@@ -122,6 +129,21 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 		}
 	}
 	return errSizeChanging
+}
+
+// synchronizePermissions precedes the reply to a GETATTR, under its locks. If the kernel discards that reply, it checks
+// the caller's permission with the attributes that it has.
+func (fs *fileSystem) synchronizePermissions(from caller, target *node) {
+	target.size.mutex.Lock()
+	defer target.size.mutex.Unlock()
+	// After a failure the next request tries again.
+	switch stat := new(unix.Statx_t); {
+	case !target.size.mayHaveOldPermissions:
+	case target.isRegular():
+		_ = fs.synchronizeSizeLocked(from, target)
+	case readStat(target.descriptor, "", stat) == nil:
+		_ = fs.setKernelSize(from, target, stat)
+	}
 }
 
 // refreshKernelSize makes the kernel request the attributes of descriptor, which is on this mount.

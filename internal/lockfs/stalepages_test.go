@@ -49,3 +49,25 @@ func (f *fixture) isResident(page []byte) bool {
 	}
 	return state&1 != 0
 }
+
+// The writeback of each dirty page waits for the end of the suspension.
+func TestSuspendedMountDropsPagesAfterDirtyOnes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, 6*pageBytes), 0o644))
+	file := f.openFile(f.mounts[0].getPath("file"), os.O_RDONLY)
+	lastPage, err := unix.Mmap(int(file.Fd()), 5*pageBytes, 1, unix.PROT_READ, unix.MAP_SHARED)
+	f.check(errors.Join(err, file.Close())) // Each child would close it, and so write the pages back.
+	defer unix.Munmap(lastPage)             //nolint:errcheck // The mapping exists.
+	f.check(f.startInterpreter(f.mounts[0].mountpoint)(
+		`import mmap; pages = mmap.mmap(os.open("file", os.O_RDWR), 0); pages[0] = pages[3 * mmap.PAGESIZE] = 1; pages[-1]`))
+	if !f.isResident(lastPage) {
+		t.Fatal("the page is not cached after a load")
+	}
+	f.check(errors.Join(f.cluster.PauseNode(2), f.cluster.PauseNode(3)))
+	defer func() {
+		f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3)))
+		f.getStat(f.mounts[1].getPath("file")) // It waits for the writeback.
+	}()
+	clustertest.WaitUntil(t, "the page is dropped", func() bool { return !f.isResident(lastPage) })
+}

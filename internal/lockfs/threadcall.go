@@ -134,7 +134,8 @@ func readCallArguments(threadID uint32) (number int, arguments [6]uint64, isKnow
 // parseCallArguments decodes the content of /proc/PID/syscall.
 func parseCallArguments(content string) (number int, arguments [6]uint64, isKnown bool) {
 	fields := strings.Fields(content)
-	if len(fields) <= len(arguments) {
+	// A worker of io_uring has no program counter, and the other registers of the call that has created it.
+	if len(fields) <= len(arguments) || fields[len(fields)-1] == "0x0" {
 		return 0, arguments, false
 	}
 	for index := range arguments {

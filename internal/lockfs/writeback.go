@@ -27,7 +27,8 @@ func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, 
 			fs.recordWritebackError(opened.node, err)
 		}
 	}()
-	pin, err := fs.pinForWriteback(from, opened.node)
+	fs.dropLaterPages(opened.node, int64(in.Offset)+int64(len(data)))
+	pin, err := fs.pinForWriteback(caller{}, opened.node) // The stores need not be those of from.
 	if err != nil {
 		return 0, err
 	}
@@ -35,10 +36,20 @@ func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, 
 	if err := fs.waitUntilActive(from); err != nil { // A pin during a revocation does not wait for that.
 		return 0, err
 	}
-	if err := writeFull(opened.descriptor, data, int64(in.Offset)); err != nil {
+	defer fs.discardOvertakenAttributes(opened.node)
+	if err := writeStores(opened.descriptor, data, int64(in.Offset)); err != nil {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+// writeStores writes data at offset as stores to a mapping do, which never extend the file.
+func writeStores(descriptor int, data []byte, offset int64) error {
+	size, err := readSize(descriptor)
+	if err != nil {
+		return err
+	}
+	return writeFull(descriptor, data[:max(min(int64(len(data)), int64(size)-offset), 0)], offset)
 }
 
 // recordWritebackError fails each later close of the handles through which target may be mapped. The kernel gives err

@@ -1,7 +1,7 @@
 package lockfs
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -37,6 +37,12 @@ type writeRequest struct {
 	accountedBytes uint64
 	// isContinuation says that the previous request belongs to the same call, and mayContinue that the next one may.
 	isContinuation, mayContinue bool
+	// isInterrupted replaces isContinuation if a revocation has stopped waiting for the call.
+	isInterrupted bool
+	// mayBeAtSize says that the offset may be the kernel's size at the start of the call.
+	mayBeAtSize bool
+	// endOffset is the offset of the call's next request.
+	endOffset uint64
 	// isCached says that the kernel has copied the data into its page cache.
 	isCached          bool
 	isAppend, isLarge bool
@@ -51,24 +57,43 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 		isCached:   in.WriteFlags&fuse.WRITE_LOCKOWNER == 0, isLarge: in.Size >= minLargeWriteBytes,
 	}
 	request.mayContinue = request.isLarge || from.threadID != 0 && (request.isCached || in.Size >= minSplitBytes)
+	request.endOffset = in.Offset + uint64(in.Size)
+	request.mayBeAtSize = target.size.history.hasRecord(func(record sizeRecord) bool {
+		return record.size == in.Offset && record.mayBeUsedBy(from)
+	})
 	fs.mutex.Lock()
-	previous := target.lastWrite
+	previous := cmp.Or(target.lastWrite, target.abandonedWrite)
 	fs.mutex.Unlock()
+	var counters ioCounters
 	isSameThread := previous != nil && previous.request == request.request
 	if isSameThread || request.mayContinue {
-		counters := readIOCounters(from.threadID)
+		counters = readIOCounters(from.threadID)
 		request.counter, request.count = "syscw", counters.getCount("syscw")
 		request.accountedBytes = counters.getCount("write_bytes")
 	}
+	mayBeSameCall := isSameThread && request.count == previous.count &&
+		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
+	isSameCall := mayBeSameCall && in.Offset == previous.endOffset && counters != "" && fs.isCallCounted(from.threadID)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	request.isContinuation = isSameThread && target.lastWrite == previous && request.count == previous.count &&
-		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
+	request.isContinuation = mayBeSameCall && target.lastWrite == previous
+	request.isInterrupted = isSameCall && !request.isContinuation
+	target.abandonedWrite = nil
 	target.lastWrite = nil
 	if request.isContinuation {
 		target.lastWrite = request
 	}
 	return request
+}
+
+// isCallCounted reports whether the thread's I/O counters tell its current write from its previous one.
+func (fs *fileSystem) isCallCounted(threadID uint32) bool {
+	return fs.accountsWriteCalls.Load() || isSynchronousWrite(readCallArguments(threadID))
+}
+
+func isSynchronousWrite(number int, _ [6]uint64, isKnown bool) bool {
+	call, _ := findTransferCall(number)
+	return isKnown && call.isWrite && !call.isCopy
 }
 
 // endWrite precedes the end of the request's pin.
@@ -81,24 +106,28 @@ func (fs *fileSystem) endWrite(target *node, request *writeRequest) {
 	}
 }
 
-// isAppendCall reports whether the call that has sent in appends. The request has only the flags of the open file.
-func isAppendCall(in *fuse.WriteIn) bool {
-	const flagsIndex = 5
-	number, arguments, isKnown := readCallArguments(in.Pid)
-	if flags := arguments[flagsIndex] & (unix.RWF_APPEND | unix.RWF_NOAPPEND); isKnown &&
-		number == unix.SYS_PWRITEV2 && flags != 0 {
-		return flags == unix.RWF_APPEND
-	}
-	return in.Flags&unix.O_APPEND != 0
-}
-
 // mayBeWriting reports whether a blocked thread may be in a call that must be atomic. sendfile, for example, is not.
 func mayBeWriting(threadID uint32) bool {
 	number, _, isKnown := parseCallArguments(readThreadFile(threadID, "syscall"))
-	return threadID != 0 && !isKnown || isKnown && slices.Contains([]int{
-		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_IO_SUBMIT,
-		unix.SYS_IO_URING_ENTER,
-	}, number)
+	if !isKnown {
+		return threadID != 0
+	}
+	call, _ := findTransferCall(number)
+	return call.isWrite && !call.isCopy || call.isBatch || number == unix.SYS_IO_URING_ENTER
+}
+
+// waitForNextRequest returns once call has ended, isReplaced reports true, or nextRequestTimeout has passed.
+func (fs *fileSystem) waitForNextRequest(call threadCall, isReplaced func() bool) {
+	threadID, deadline := call.request.ThreadID, time.Now().Add(nextRequestTimeout)
+	if !fs.waitForCall(call, blockedCallTimeout, isReplaced) && mayBeWriting(threadID) {
+		fs.waitForCall(call, nextRequestTimeout, isReplaced)
+	}
+	// A thread also sleeps interruptibly in a fault on its buffer, if that is a mapping on a FUSE file system.
+	for !isReplaced() && time.Now().Before(deadline) && readIOCounters(threadID).getCount(call.counter) == call.count &&
+		isSynchronousWrite(parseCallArguments(readThreadFile(threadID, "syscall"))) {
+		time.Sleep(callPollInterval)
+		fs.waitForCall(call, time.Until(deadline), isReplaced)
+	}
 }
 
 // waitForWriteCall returns once no write to target is in or between its requests, during the revocation of its write
@@ -132,13 +161,11 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 				current, _ := getLastWrite()
 				return current != request
 			}
-			if !fs.waitForCall(request.threadCall, blockedCallTimeout, isReplaced) && mayBeWriting(request.request.ThreadID) {
-				fs.waitForCall(request.threadCall, nextRequestTimeout, isReplaced)
-			}
+			fs.waitForNextRequest(request.threadCall, isReplaced)
 		}
 		fs.mutex.Lock()
 		if target.lastWrite == request {
-			target.lastWrite = nil
+			target.lastWrite, target.abandonedWrite = nil, request
 		}
 		fs.mutex.Unlock()
 	}
@@ -150,4 +177,29 @@ func (fs *fileSystem) waitForCachedWrite(target *node) {
 	_ = fs.waitForRequests(fs.lifetime, func(request fusedev.Summary) bool {
 		return request.NodeID == target.id && request.Opcode == fusedev.OpcodeWrite && !request.IsWriteback
 	})
+}
+
+// recordWriteResult precedes the reply to a write of from.
+func (n *node) recordWriteResult(from caller, err error) {
+	var failed *threadCall
+	if err != nil {
+		failed = new(newThreadCall(from, fusedev.OpcodeWrite, n))
+		failed.counter, failed.count = "syscw", readIOCounters(from.threadID).getCount("syscw")
+	}
+	n.failedWrite.Store(failed)
+}
+
+// isWriteRollback reports whether the kernel itself requests the truncation to size. It does so, with its own size, when
+// an extending write through AIO or io_uring has failed. That would remove what other nodes have appended.
+func (n *node) isWriteRollback(from caller, size uint64) bool {
+	failed := n.failedWrite.Swap(nil)
+	if failed == nil || failed.request.ThreadID != from.threadID ||
+		readIOCounters(from.threadID).getCount(failed.counter) != failed.count {
+		return false
+	}
+	if number, _, isKnown := readCallArguments(from.threadID); isKnown {
+		call, _ := findTransferCall(number)
+		return call.isBatch || number == unix.SYS_IO_URING_ENTER
+	}
+	return n.size.history.hasRecord(func(record sizeRecord) bool { return record.size == size })
 }

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 
@@ -78,8 +79,34 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 
 // ListXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, names []byte) (uint32, fuse.Status) {
-	return fs.readExtendedAttributes(cancel, header,
-		func(target *node) (int, error) { return unix.Listxattr(target.getPath(), names) })
+	return fs.readExtendedAttributes(cancel, header, func(target *node) (int, error) {
+		length, err := unix.Listxattr(target.getPath(), nil)
+		if err != nil || length == 0 {
+			return 0, err
+		}
+		all := make([]byte, maxNameListBytes)
+		if length, err = unix.Listxattr(target.getPath(), all); err != nil {
+			return 0, err
+		}
+		visible := removeTrustedNames(header.Caller, all[:length])
+		if copy(names, visible) < len(visible) && len(names) > 0 {
+			return 0, unix.ERANGE
+		}
+		return len(visible), nil
+	})
+}
+
+// maxNameListBytes is XATTR_LIST_MAX.
+const maxNameListBytes = 64 << 10
+
+// removeTrustedNames does for from what the source does for a process without CAP_SYS_ADMIN.
+func removeTrustedNames(from fuse.Caller, names []byte) (visible []byte) {
+	for name := range bytes.SplitAfterSeq(names, []byte{0}) {
+		if !bytes.HasPrefix(name, []byte("trusted.")) || hasCapability(from, unix.CAP_SYS_ADMIN, 0) {
+			visible = append(visible, name...)
+		}
+	}
+	return visible
 }
 
 // SetXAttr implements fuse.RawFileSystem.

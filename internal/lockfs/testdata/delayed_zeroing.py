@@ -90,7 +90,7 @@ else:
 statuses = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in process_ids]
 actual = (statuses, os.pread(second, 6, 0))
 expected = [([0, 0], b"oo" if change == "two_truncations" else b"sooonn")]
-if change == "remote_truncation":
+if change == "remote_truncation" and "REJECT_SIGBUS" not in os.environ:
     expected.append(([0, -signal.SIGBUS], b"oooonn"))
 if actual not in expected:
     sys.exit(f"the exit statuses and content are {actual}: expected one of {expected}")

@@ -12,8 +12,10 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+import asynchronous_io
 
 PAGE_BYTES = mmap.PAGESIZE
 libc = ctypes.CDLL(None, use_errno=True)
@@ -53,15 +55,18 @@ def repeat_in_child(operation: Callable[[], object]) -> Iterator[None]:
         expect_equal("the child's status", os.waitpid(process_id, 0)[1], 0)
 
 
-def read_into_mapping(input_descriptor: int, content: bytes) -> None:
+def read_into_mapping(
+    input_descriptor: int, content: bytes, *calls: Callable[[memoryview], int]
+) -> None:
     """Each call reads all of content to another unaligned position of a mapping."""
     size, half = len(content), len(content) // 2
-    calls: list[Callable[[memoryview], int]] = [
+    calls = calls or (
         lambda view: libc.read(input_descriptor, get_array(view), size),
         lambda view: libc.pread(input_descriptor, get_array(view), size, 0),
         lambda view: os.readv(input_descriptor, [view[:half], view[half:]]),
         lambda view: os.preadv(input_descriptor, [view[:half], view[half:]], 0),
-    ]
+        lambda view: asynchronous_io.run_aio(False, input_descriptor, view, 0, 0),
+    )
     for index, call in enumerate(calls * 2):
         start = PAGE_BYTES + index * 512
         descriptor = create_file(start + size)
@@ -99,6 +104,35 @@ def check_read_beside_mmap() -> None:
     libc.mmap.restype = ctypes.c_void_p
     with repeat_in_child(map_file):
         read_into_mapping(open_input(content), content)
+
+
+def check_io_uring_read() -> None:
+    content = os.urandom(4 << 20)
+    descriptor = open_input(content)
+
+    def read_input(view: memoryview) -> int:
+        return asynchronous_io.run_io_uring(False, descriptor, view, 0, 0)
+
+    os.close(create_file(0))
+    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
+        read_into_mapping(descriptor, content, read_input, read_input)
+
+
+def check_io_uring_appends() -> None:
+    """The kernel truncates the file to its own size after each refused append."""
+    record_count = 300
+    os.close(create_file(0))
+    process_id = os.fork()
+    descriptor = os.open(path if process_id else other_path, os.O_WRONLY)
+    record, written_count = memoryview(bytearray(b"record")), 0
+    while written_count < record_count:
+        with suppress(BlockingIOError):
+            asynchronous_io.run_io_uring(True, descriptor, record, 0, os.RWF_APPEND)
+            written_count += 1
+    if process_id == 0:
+        os._exit(0)
+    expect_equal("the child's status", os.waitpid(process_id, 0)[1], 0)
+    expect_equal("the size", source_path.stat().st_size, 2 * record_count * len(record))
 
 
 def check_local_direct_read() -> None:
@@ -143,6 +177,57 @@ def check_time_after_store() -> None:
             page[0] += 1
             os.utime(changed, (1000, 1000))
         expect_equal("the modification time", other_path.stat().st_mtime, 1000)
+
+
+def map_without_descriptor(size: int) -> memoryview:
+    descriptor = create_file(size)
+    libc.mmap.restype = ctypes.c_void_p
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    address = libc.mmap(None, size, protection, mmap.MAP_SHARED, descriptor, 0)
+    os.close(descriptor)
+    return memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+
+
+def check_store_after_regrowth() -> None:
+    pages = map_without_descriptor(3 * PAGE_BYTES)
+    os.truncate(other_path, 1)
+    expect_equal("the first byte", pages[0], 0)
+    for size in (4, PAGE_BYTES + 4):
+        os.truncate(other_path, size)
+        pages[size - 2 : size] = b"ab"
+        expect_equal("the end of the file", other_path.read_bytes()[-2:], b"ab")
+
+
+def check_store_after_truncation() -> None:
+    pages = map_without_descriptor(3 * PAGE_BYTES)
+    for size in (2 * PAGE_BYTES, PAGE_BYTES + 1, 1):
+        os.truncate(other_path, size)
+        pages[size - 1] = 1
+        expect_equal("the end", other_path.read_bytes()[size - 1 :], b"\1")
+
+
+def check_store_past_end() -> None:
+    pages = map_without_descriptor(300 * PAGE_BYTES)
+    os.truncate(other_path, 1)
+    for offset in (299 * PAGE_BYTES, PAGE_BYTES):
+        if (process_id := os.fork()) == 0:
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            pages[offset] = 1
+            os._exit(0)
+        status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+        expect_equal("the exit status", status, -signal.SIGBUS)
+
+
+def check_shared_semaphore() -> None:
+    semaphore = get_array(memoryview(mmap.mmap(create_file(PAGE_BYTES), 0)))
+    libc.sem_init(semaphore, 1, 0)
+    if (process_id := os.fork()) == 0:
+        deadline = (ctypes.c_long * 2)(int(time.time()) + 3, 0)
+        os._exit(libc.sem_timedwait(semaphore, deadline) != 0)
+    time.sleep(1)
+    libc.sem_post(get_array(memoryview(mmap.mmap(os.open(other_path, os.O_RDWR), 0))))
+    if os.waitpid(process_id, 0)[1] != 0:
+        sys.exit("the waiter was not woken")
 
 
 def get_free_bytes() -> int:

@@ -1,0 +1,211 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// Each subtest requires the result of a local file system. journal/bug-mount-kernel-limits.md has the causes.
+func TestKernelLimit(t *testing.T) {
+	t.Parallel()
+	for name, issue := range map[string]struct {
+		mark    func(*testing.T, string)
+		pattern string
+		run     func(*fixture)
+	}{
+		"LocalDirectReadIntoMapping": {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
+		"IOUringReadIntoMapping":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadIntoMapping},
+		"Syncfs":                     {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
+		"IOUringAppendOverZeros":     {knownissue.ExpectFailure, "the content is", testIOUringAppendOverZeros},
+		"IOUringNoAppend":            {knownissue.ExpectFailure, "oldnew", testIOUringNoAppend},
+		"OffsetAfterAppend":          {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
+		"FaultBesideTruncation":      {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
+		"PagesOfFrozenNode":          {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},
+		"Futex":                      {knownissue.AllowFailure, "was not woken", testFutex},
+		"ExchangeKeepsMounts":        {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
+		"NoReplaceError":             {knownissue.ExpectFailure, "returned file exists", testNoReplaceError},
+		"EarlyCachedWrite":           {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
+		"ChmodOfFIFO":                {knownissue.ExpectFailure, "operation not permitted", testChmodOfFIFO},
+		"Inotify":                    {knownissue.ExpectFailure, "has no event", testInotify},
+		"DescriptorPath":             {knownissue.ExpectFailure, "the descriptor's path", testDescriptorPath},
+	} {
+		t.Run(name, func(t *testing.T) {
+			issue.mark(t, issue.pattern)
+			issue.run(newPublicFixture(t))
+		})
+	}
+}
+
+func testLocalDirectReadIntoMapping(f *fixture) {
+	f.writeFile(f.source+"/probe", "")
+	if err := openAndClose(f.source+"/probe", unix.O_DIRECT); err != nil {
+		f.Skipf("the source has no direct I/O: %v", err)
+	}
+	f.runMappedIOCheck("local_direct_read")
+}
+
+func testIOUringReadIntoMapping(f *fixture) {
+	f.skipWithoutIOUring()
+	f.runMappedIOCheck("io_uring_read")
+}
+
+func testSyncfs(f *fixture) {
+	f.writeFile(f.mounts[0].getPath("file"), "content")
+	sourceFile := f.openFile(f.source+"/file", os.O_RDONLY)
+	var before, after unix.Cachestat_t
+	if err := unix.Cachestat(uint(sourceFile.Fd()), &unix.CachestatRange{}, &before, 0); err != nil || before.Dirty == 0 {
+		f.Skipf("the source reports no dirty page: %v", err)
+	}
+	f.check(unix.Syncfs(int(f.openFile(f.mounts[0].mountpoint, os.O_RDONLY).Fd())))
+	if f.check(unix.Cachestat(uint(sourceFile.Fd()), &unix.CachestatRange{}, &after, 0)); after.Dirty > 0 {
+		f.Errorf("the source has %d dirty pages after syncfs", after.Dirty)
+	}
+}
+
+func testIOUringAppendOverZeros(f *fixture) {
+	const zeros = "\x00\x00\x00\x00"
+	content, err := f.writeBesideAppend(zeros, 0, f.newAsynchronousWriter("io_uring", 0, unix.RWF_APPEND))
+	if err == nil && content != "old"+zeros+"new" {
+		f.Errorf("the content is %q", content)
+	}
+}
+
+func testIOUringNoAppend(f *fixture) {
+	path := f.mounts[0].getPath("file")
+	f.writeFile(path, "old")
+	if err := f.newAsynchronousWriter("io_uring", 0, unix.RWF_NOAPPEND)(f.openFile(path, os.O_WRONLY|os.O_APPEND)); err != nil {
+		f.Skipf("RWF_NOAPPEND needs Linux 6.9: %v", err)
+	}
+	f.expectContent(path, "new")
+}
+
+func testOffsetAfterAppend(f *fixture) {
+	var offset int64
+	content, err := f.writeBesideAppend("other", os.O_APPEND, func(file *os.File) (err error) {
+		if _, err = file.WriteString("new"); err == nil {
+			offset, err = file.Seek(0, io.SeekCurrent)
+		}
+		return err
+	})
+	if f.check(err); offset != int64(len(content)) {
+		f.Errorf("the offset is %d: expected %d", offset, len(content))
+	}
+}
+
+func testFaultBesideTruncation(f *fixture) {
+	f.runScript(fmt.Sprintf(`REJECT_SIGBUS=1 python3 testdata/delayed_zeroing.py remote_truncation %q "$@"`, f.source), "python3")
+}
+
+func testPagesOfFrozenNode(f *fixture) {
+	f.writeFile(f.mounts[0].getPath("file"), "old")
+	runLine, mount := f.startInterpreter("/"), f.mounts[2]
+	f.check(runLine(fmt.Sprintf(`import mmap; page = mmap.mmap(os.open(%q, os.O_RDONLY), 0, prot=mmap.PROT_READ); page[0]`, mount.getPath("file"))))
+	f.check(errors.Join(localcluster.PauseProcess(mount.command.Process.Pid), f.cluster.PauseNode(3)))
+	defer func() {
+		_ = unix.Unmount(mount.mountpoint, unix.MNT_FORCE) // It aborts the connection, although the mount is busy.
+		f.killMount(mount)
+	}()
+	f.writeFile(f.mounts[0].getPath("file"), "new")
+	if runLine(`assert page[0] == ord("o")`) == nil {
+		f.Error("the mapping has loaded the old byte")
+	}
+}
+
+func testFutex(f *fixture) {
+	f.runMappedIOCheck("shared_semaphore")
+}
+
+func testExchangeKeepsMounts(f *fixture) {
+	paths := f.createTree("a/below/", "b/below/")
+	for _, name := range []string{"a/below", "b/below"} {
+		f.check(unix.Mount("tmpfs", paths[0]+name, "tmpfs", 0, ""))
+	}
+	f.check(unix.Renameat2(unix.AT_FDCWD, paths[1]+"a", unix.AT_FDCWD, paths[1]+"b", unix.RENAME_EXCHANGE))
+	for _, name := range []string{"a/below", "b/below"} {
+		if unix.Unmount(paths[0]+name, unix.MNT_DETACH) != nil {
+			f.Errorf("the mount on %s is detached", name)
+		}
+	}
+}
+
+// The old name is removed and the new one created while the lookup of the new one waits for its directory.
+func testNoReplaceError(f *fixture) {
+	oldPath, newPath := f.makeDirectory("a", "file")[0]+"/file", f.makeDirectory("b")[0]+"/file"
+	ctx, client, target := clustertest.NewContext(f), clustertest.Dial(f, f.cluster, 3), f.getResource(inodeFamily, "b", loftlock.Meta)
+	f.cachePath(f.mounts[0], oldPath)
+	lock, err := client.Lock(ctx, target, loftlock.EX)
+	f.check(err)
+	result := startOperation(func() error {
+		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	})
+	f.waitForWaiters(client, target, 1) // The permission check of the directory waits.
+	previous := lock
+	nextGrant := startOperation(func() (err error) {
+		lock, err = client.Lock(ctx, target, loftlock.EX)
+		return err
+	})
+	f.waitForWaiters(client, target, 2)
+	f.check(errors.Join(previous.Unlock(ctx), f.waitForResult(nextGrant)))
+	f.waitForWaiters(client, target, 1)
+	f.check(errors.Join(os.Rename(f.source+"/a/file", f.source+"/b/file"), lock.Unlock(ctx)))
+	f.expectError("the rename", f.waitForResult(result), unix.ENOENT)
+}
+
+func testEarlyCachedWrite(f *fixture) {
+	var system unix.Utsname
+	var major, minor int
+	f.check(unix.Uname(&system))
+	if _, err := fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor); err != nil || major*100+minor >= 606 {
+		f.Skip("the test needs Linux before 6.6")
+	}
+	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, pageBytes), 0o644))
+	file := f.openFile(f.mounts[0].getPath("file"), os.O_RDWR)
+	page, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	f.check(err)
+	unlock := f.lockData("file")
+	result := startOperation(func() error { return writeFull(int(file.Fd()), make([]byte, pageBytes), 0) })
+	f.waitForWaiters(clustertest.Dial(f, f.cluster, 3), f.getResource(inodeFamily, "file", loftlock.Write), 1)
+	if f.isResident(page) {
+		f.Error("the written page is readable before its lock is granted")
+	}
+	unlock()
+	f.check(errors.Join(f.waitForResult(result), unix.Munmap(page)))
+}
+
+func testChmodOfFIFO(f *fixture) {
+	f.check(unix.Mkfifo(f.mounts[0].getPath("fifo"), 0o644))
+	fifo := f.openFile(f.mounts[0].getPath("fifo"), os.O_RDWR)
+	f.check(os.Chown(f.mounts[1].getPath("fifo"), int(otherUser.Uid), -1))
+	f.check(otherUser.run(func() error { return fifo.Chmod(0o600) }))
+}
+
+func testInotify(f *fixture) {
+	descriptor, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	f.check(err)
+	defer closeDescriptor(descriptor)
+	_, err = unix.InotifyAddWatch(descriptor, f.mounts[0].mountpoint, unix.IN_CREATE)
+	f.check(err)
+	f.writeFile(f.mounts[1].getPath("file"), "")
+	if _, err := unix.Read(descriptor, make([]byte, unix.PathMax)); err != nil {
+		f.Errorf("the watch has no event: %v", err)
+	}
+}
+
+func testDescriptorPath(f *fixture) {
+	file := f.openFile(f.mounts[0].getPath("old"), os.O_CREATE)
+	f.check(os.Rename(f.mounts[1].getPath("old"), f.mounts[1].getPath("new")))
+	if path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd())); filepath.Base(path) != "new" {
+		f.Errorf("the descriptor's path is %q, with error %v", path, err)
+	}
+}

@@ -1,0 +1,102 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+)
+
+// repeatRace runs round for raceDuration.
+func repeatRace(round func(index int)) {
+	const raceDuration = 1500 * time.Millisecond
+	for index, start := 0, time.Now(); time.Since(start) < raceDuration; index++ {
+		round(index)
+	}
+}
+
+// expectCurrentAttributes runs change on name while other threads of the node request its attributes.
+func (f *fixture) expectCurrentAttributes(name string, change func(path string, index int) error) {
+	path := f.mounts[0].getPath(name)
+	f.check(os.Mkdir(path, 0o755))
+	for range 3 {
+		f.repeatInBackground(func() error {
+			return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		})
+	}
+	repeatRace(func(index int) {
+		f.check(change(path, index))
+		actual, expected := f.getStat(path), f.getStat(filepath.Join(f.source, name))
+		if actual.Nlink != expected.Nlink || actual.Ctim != expected.Ctim {
+			f.Fatalf("round %d: the attributes are %+v: expected %+v", index, actual, expected)
+		}
+	})
+}
+
+func TestOwnChangeOvertakesReply(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
+		"Mkdir": func(f *fixture) {
+			f.expectCurrentAttributes("mkdir", func(path string, index int) error {
+				if index%2 == 1 {
+					return unix.Rmdir(path + "/child")
+				}
+				return unix.Mkdir(path+"/child", 0o755)
+			})
+		},
+		"SetXAttr": func(f *fixture) {
+			if err := unix.Setxattr(f.source, "user.index", nil, 0); err != nil {
+				f.Skipf("the source has no extended attributes: %v", err)
+			}
+			f.expectCurrentAttributes("xattr", func(path string, index int) error {
+				return unix.Setxattr(path, "user.index", fmt.Append(nil, index), 0)
+			})
+		},
+		"Unlink": func(f *fixture) {
+			file := f.openFile(f.mounts[0].getPath("linked"), os.O_CREATE|os.O_RDWR)
+			for range 3 {
+				f.repeatInBackground(func() error { return readCurrentStat(int(file.Fd()), new(unix.Statx_t)) })
+			}
+			repeatRace(func(int) {
+				f.check(errors.Join(os.Link(file.Name(), file.Name()+".link"), os.Remove(file.Name()+".link")))
+			})
+		},
+	})
+}
+
+// expectCurrentPermissions changes the mode of name on node 2, and has otherUser check it on node 1.
+func (f *fixture) expectCurrentPermissions(name string) {
+	repeatRace(func(index int) {
+		f.check(os.Chmod(f.mounts[1].getPath(name), [...]os.FileMode{0o755, 0o700}[index%2]))
+		err := otherUser.run(func() error {
+			return unix.Faccessat2(unix.AT_FDCWD, f.mounts[0].getPath(name), unix.R_OK, unix.AT_EACCESS)
+		})
+		f.expectError(fmt.Sprint("access in round ", index), err, [...]error{nil, unix.EACCES}[index%2])
+	})
+}
+
+func TestPermissionCheckBesideChanges(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*fixture){}
+	for _, index := range []int{0, 2} {
+		tests[fmt.Sprint("WriteOnNode", index+1)] = func(f *fixture) {
+			name := fmt.Sprint("file-", index)
+			file := f.openFile(f.mounts[index].getPath(name), os.O_CREATE|os.O_WRONLY)
+			f.repeatInBackground(func() error { return writeFull(int(file.Fd()), []byte{1}, 0) })
+			f.expectCurrentPermissions(name)
+		}
+		tests[fmt.Sprint("MkdirOnNode", index+1)] = func(f *fixture) {
+			name := fmt.Sprint("directory-", index)
+			child := f.makeDirectory(name)[index] + "/child"
+			f.repeatInBackground(func() error { return errors.Join(os.Mkdir(child, 0o755), os.Remove(child)) })
+			f.expectCurrentPermissions(name)
+		}
+	}
+	runSubtests(t, newPublicFixture(t), tests)
+}

@@ -1,0 +1,60 @@
+package lockfs
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The descriptor of a removed file keeps its space allocated. But a program may still use the file without a handle,
+// as a FIFO or through O_PATH. So the mount asks the kernel to forget the file, and keeps the descriptor until then.
+
+const (
+	minRemovalCheckInterval, maxRemovalCheckInterval = time.Millisecond, time.Second
+	// removedDescriptorTimeout lets a call finish that has looked the file up, if the kernel cannot be asked.
+	removedDescriptorTimeout = 250 * time.Millisecond
+)
+
+// watchRemoval follows an event that may remove the last name of target, or its last handle. It needs the mutex.
+func (fs *fileSystem) watchRemoval(target *node) {
+	if fs.source.isNFS || target.isDirectory() || target.descriptor == noDescriptor {
+		return // NFS has hiddenFiles.
+	}
+	if target.removalTime = time.Now(); target.removalTimer == nil {
+		target.removalTimer = time.AfterFunc(minRemovalCheckInterval, func() { fs.gate.runTask(func() { fs.checkRemoval(target) }) })
+	}
+	target.removalTimer.Reset(minRemovalCheckInterval)
+}
+
+// checkRemoval repeats itself at growing intervals for descriptorTimeout, or until a removed file is forgotten.
+func (fs *fileSystem) checkRemoval(target *node) {
+	fs.mutex.Lock()
+	descriptor, err := unix.FcntlInt(uintptr(target.descriptor), unix.F_DUPFD_CLOEXEC, 0) // A reference would count as a use.
+	fs.mutex.Unlock()
+	if err != nil {
+		return
+	}
+	defer closeDescriptor(descriptor)
+	var stat unix.Statx_t
+	isRemoved := readStat(descriptor, "", &stat) == nil && stat.Nlink == 0
+	if isRemoved {
+		fs.runBlockingCall(func() { err = fs.kernel.PruneInode(target.id) })
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target.isPruned = isRemoved && err == nil
+	if isRemoved && target.referenceCount == 0 && !target.keepsDescriptor() && time.Since(target.idleSince) > removedDescriptorTimeout {
+		closeDescriptor(fs.takeDescriptor(target)) // It does not block, since the duplicate is open.
+	}
+	if elapsed := time.Since(target.removalTime); (isRemoved || elapsed < descriptorTimeout) && fs.lifetime.Err() == nil {
+		target.removalTimer.Reset(min(elapsed, maxRemovalCheckInterval))
+	}
+}
+
+// keepsDescriptor reports whether descriptorTimeout does not apply. It needs fileSystem.mutex.
+//
+// A working directory must survive a rename on another node. The kernel opens a FIFO without a request, and it has no
+// space to free.
+func (n *node) keepsDescriptor() bool {
+	return n.isPruned || n.isDirectory() || n.fileType == unix.S_IFIFO
+}

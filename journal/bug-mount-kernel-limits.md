@@ -1,0 +1,22 @@
+# The mount's wrong results that stay
+
+Model-made tests and readings found these. Each has a subtest of `TestKernelLimit`, which is expected to fail. I read `fuse_direct_io`, `fuse_direct_IO` and
+`fuse_sync_fs` for this file; the other functions are as cited in [mount-data.md](mount-data.md), [mount-names.md](mount-names.md) and [mount-permissions.md](mount-permissions.md).
+
+| Subtest | Result | Why there is neither the right result nor a better error |
+|---|---|---|
+| `Syncfs` | `syncfs` succeeds without flushing a source other than NFS | `fuse_sync_fs` returns 0 without a request, except for virtiofs and `fuseblk`. Protocol 7.47 adds `FUSE_HAS_SYNCFS`, which Linux 7.3 does not offer. Two fixes are possible, and **not built**: an `fsync` in every change, and a `fuseblk` mount on a loop device, which needs root and a recent kernel and changes the mount's type |
+| `LocalDirectReadIntoMapping` | An `O_DIRECT` read from another file system into a shared mapping is lost if the pages are invalidated meanwhile | `invalidate_inode_pages2_range` removes pinned pages. Neither the pin nor the transfer causes a request |
+| `IOUringReadIntoMapping` | The same for a direct read from the mount through io_uring, or by a caller that may not be traced | The request does not name its buffer. Failing every such read of a process with a writable mapping would break SQLite's WAL mode |
+| `OffsetAfterAppend` | The file offset is wrong after an append beside another node's resize. The data is right | `fuse_direct_io` adds the reply's length to the old size, and no reply restarts a call. An error **is** possible, but each simultaneous append to a shared log would fail, and most programs would lose that record |
+| `FaultBesideTruncation` | `SIGBUS` or `EIO` within the file | It is the error before any harm: `truncate_inode_partial_folio` would zero the new data |
+| `PagesOfFrozenNode` | A mapping shows old data while the mount and its daemon are both frozen or dead | A load needs no kernel, and neither process can send the notification. A fence that powers the node off ends it |
+| `Futex` | A waiter on another node is not woken | The kernel tells the file system of neither the wait nor the wake-up |
+| `ExchangeKeepsMounts` | `getcwd` and `..` are old during another node's rename, and mounts below can be detached | `getcwd` sends no request. `d_splice_alias` moves one directory and never exchanges two |
+| `NoReplaceError` | `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`. Through io_uring, two renames of a file with several links can both succeed, which has no test | `do_renameat2` and `vfs_rename` decide after two lookups, without a request |
+| `EarlyCachedWrite` | Before Linux 6.6, a read sees a write of its own node before that has the lock | A shared mapping needs the page cache there, and `fuse_perform_write` fills it first. The test has **never run**, since it skips on 7.3 |
+| `ChmodOfFIFO` | A false `EPERM` after another node's `chown`; likewise a false denial by an NFS 4 ACL | It is an error before any harm. `setattr_prepare` sends no request, and the mount does not know that the file is open |
+| `Inotify`, `DescriptorPath` | They miss other nodes' changes | No notification creates such an event or moves a file's entry, and neither call sends a request that could fail |
+
+**One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
+`TestFileData/MappingAndSystemCalls` stays strict.
