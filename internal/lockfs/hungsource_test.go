@@ -27,6 +27,8 @@ type storageLink struct {
 	// renameGate delays renames while it is locked, and queryGate lookups, stat and statfs.
 	renameGate, queryGate sync.RWMutex
 	badRange              atomic.Pointer[byteRange]
+	// writeGate delays the replies to writes.
+	writeGate sync.RWMutex
 }
 
 func passGate(gate *sync.RWMutex) {

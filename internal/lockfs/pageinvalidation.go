@@ -212,13 +212,13 @@ func (fs *fileSystem) releaseData(target *node) {
 }
 
 // findBlockedChange returns the last reply if its call may wait for a pending read, or may yet zero a page that is read
-// later. It needs fileSystem.mutex.
+// later or wait for it. It needs fileSystem.mutex.
 func (n *node) findBlockedChange() *sizeReply {
 	reply := n.size.lastReply.Load()
 	if reply == nil || reply.isApplied.Load() {
 		return nil
 	}
-	if len(n.cache.pageRequests) > 0 || reply.zeroesPages() && n.handleCount > 0 {
+	if len(n.cache.pageRequests) > 0 || (reply.zeroesPages() || reply.isExtension && reply.request.ThreadID != 0) && n.handleCount > 0 {
 		return reply
 	}
 	return nil

@@ -17,6 +17,8 @@ const (
 	// maxRefreshCount bounds the refreshes of one synchronization. The kernel discards all of them during a local
 	// truncation or allocation, which may be waiting for the caller.
 	maxRefreshCount = 16
+	// maxBlockedRefreshCount bounds those that wait, perhaps for the caller's reply. Each takes a thread.
+	maxBlockedRefreshCount = 250
 	// refreshRepeatInterval follows a refresh that is blocked, since the reply to an append may have undone it.
 	refreshRepeatInterval = 20 * time.Millisecond
 	// refreshPollInterval separates the checks of the kernel's size while a refresh runs.
@@ -98,7 +100,7 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 		}()
 	}()
 	var lastStartTime time.Time
-	for startedCount := int64(0); finishedCount.Load() <= maxRefreshCount; {
+	for startedCount, isRaised := int64(0), false; finishedCount.Load() <= maxRefreshCount && startedCount <= maxBlockedRefreshCount; {
 		var cached unix.Statx_t
 		if err := readCachedStat(descriptor, "", &cached); err != nil {
 			return err
@@ -107,6 +109,11 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 			bounds.minimum, bounds.maximum, bounds.permissions = cached.Size, cached.Size, getPermissions(expected)
 			bounds.mayHaveOldPermissions = false
 			return nil
+		}
+		if cached.Size < expected.Size && !isRaised { // Linux 7.3 lets no reply do that while it finishes an extending write.
+			fs.raiseKernelSize(from, target, expected.Size)
+			isRaised = true
+			continue
 		}
 		if startedCount == finishedCount.Load() || time.Since(lastStartTime) > refreshRepeatInterval {
 			startedCount++

@@ -64,13 +64,9 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	fs.mutex.Lock()
 	previous := cmp.Or(target.lastWrite, target.abandonedWrite)
 	fs.mutex.Unlock()
-	var counters ioCounters
-	isSameThread := previous != nil && previous.request == request.request
-	if isSameThread || request.mayContinue {
-		counters = readIOCounters(from.threadID)
-		request.counter, request.count = "syscw", counters.getCount("syscw")
-		request.accountedBytes = counters.getCount("write_bytes")
-	}
+	counters, isSameThread := readIOCounters(from.threadID), previous != nil && previous.request == request.request
+	request.counter, request.count = "syscw", counters.getCount("syscw")
+	request.accountedBytes = counters.getCount("write_bytes")
 	mayBeSameCall := isSameThread && request.count == previous.count &&
 		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
 	isSameCall := mayBeSameCall && in.Offset == previous.endOffset && counters != "" && fs.isCallCounted(from.threadID)
