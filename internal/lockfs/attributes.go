@@ -115,23 +115,41 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		if precedesRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; precedesRead && !fs.canMapDirectFiles.Load() {
 			defer fs.waitForCachedWrite(target)
 		}
-		err := fs.withSizeLocks(from, target, func() error {
-			timeout, err := fs.reportAttributes(target, true, &out.Attr)
-			if in.NodeId == target.id {
-				fs.synchronizePermissions(from, target)
+		err := fs.fillAttributeReply(from, target, in, out)
+		// The kernel discards every reply during a local truncation, which may be waiting for the pins.
+		for deadline := time.Now().Add(blockedReadTimeout); errors.Is(err, errOldPermissions); {
+			if fs.hasChangeRequest(target) && target.isRegular() {
+				deadline = time.Now().Add(blockedReadTimeout)
 			}
-			out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
-			if fs.isRenameThroughAlias(&in.InHeader, target) {
-				out.Mode, timeout = out.Mode|writeBits, 0
+			if time.Now().After(deadline) || from.isKilled() {
+				return nil
 			}
-			out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
-			return err
-		}, claimAttributes(target)...)
+			time.Sleep(sizeRetryInterval)
+			err = fs.fillAttributeReply(from, target, in, out)
+		}
 		if isCheckOfRemovedDirectory(in.Pid, target, err) {
 			out.Attr, err = fuse.Attr{Ino: target.inode, Mode: unix.S_IFDIR | unix.S_IRWXU, Owner: in.Owner}, nil
 		}
 		return err
 	})
+}
+
+// errOldPermissions says that a reply is complete, but that the kernel may not apply its mode and owner.
+var errOldPermissions = errors.New("the kernel may have old permissions")
+
+func (fs *fileSystem) fillAttributeReply(from caller, target *node, in *fuse.GetAttrIn, out *fuse.AttrOut) error {
+	return fs.withSizeLocks(from, target, func() error {
+		timeout, err := fs.reportAttributes(target, true, &out.Attr)
+		out.Nlink = fs.hidden.countVisibleLinks(target, out.Nlink)
+		if fs.isRenameThroughAlias(&in.InHeader, target) {
+			out.Mode, timeout = out.Mode|writeBits, 0
+		}
+		out.SetTimeout(target.limitAttributeTimeout(in.NodeId, timeout))
+		if err == nil && in.NodeId == target.id && isSizeDeferred(fs.synchronizePermissions(from, target)) {
+			return errOldPermissions
+		}
+		return err
+	}, claimAttributes(target)...)
 }
 
 // SetAttr implements fuse.RawFileSystem. The kernel implements O_TRUNC with it.

@@ -140,17 +140,20 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 
 // synchronizePermissions precedes the reply to a GETATTR, under its locks. If the kernel discards that reply, it checks
 // the caller's permission with the attributes that it has.
-func (fs *fileSystem) synchronizePermissions(from caller, target *node) {
+func (fs *fileSystem) synchronizePermissions(from caller, target *node) error {
 	target.size.mutex.Lock()
 	defer target.size.mutex.Unlock()
-	// After a failure the next request tries again.
-	switch stat := new(unix.Statx_t); {
-	case !target.size.mayHaveOldPermissions:
-	case target.isRegular():
-		_ = fs.synchronizeSizeLocked(from, target)
-	case readStat(target.descriptor, "", stat) == nil:
-		_ = fs.setKernelSize(from, target, stat)
+	if !target.size.mayHaveOldPermissions {
+		return nil
 	}
+	if target.isRegular() {
+		return fs.synchronizeSizeLocked(from, target)
+	}
+	var stat unix.Statx_t
+	if err := readStat(target.descriptor, "", &stat); err != nil {
+		return err
+	}
+	return fs.setKernelSize(from, target, &stat)
 }
 
 // refreshKernelSize makes the kernel request the attributes of descriptor, which is on this mount.
