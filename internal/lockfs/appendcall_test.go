@@ -161,3 +161,27 @@ func TestStalledWriteEndsShort(t *testing.T) {
 	}
 	f.check(runLine(`assert length == len(head), length`))
 }
+
+// The append's reply raises the kernel's size past the end of the file, after the append has waited for the read's page.
+func TestReadBesideAppendAfterTruncation(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	client, record := clustertest.Dial(t, f.cluster, 3), strings.Repeat("n", 300)
+	for round := range 5 {
+		name := fmt.Sprint(round)
+		f.writeFile(f.mounts[0].getPath(name), strings.Repeat("o", 1000))
+		reader, appender := f.openFile(f.mounts[0].getPath(name), os.O_RDONLY), f.openFile(f.mounts[0].getPath(name), os.O_WRONLY|os.O_APPEND)
+		output, unlock := f.openFile(filepath.Join(t.TempDir(), name), os.O_CREATE|os.O_WRONLY), f.lockData(name)
+		write := startOperation(func() error { return writeFull(int(appender.Fd()), []byte(record), 0) })
+		f.waitForWaiters(client, f.getResource(inodeFamily, name, loftlock.Write), 1)
+		read := startOperation(func() error {
+			_, err := unix.Sendfile(int(output.Fd()), int(reader.Fd()), nil, 1)
+			return err
+		})
+		f.expectPending("the read", read)
+		f.check(os.Truncate(filepath.Join(f.source, name), 1))
+		unlock()
+		f.check(errors.Join(f.waitForResult(write), f.waitForResult(read)))
+		f.expectContent(output.Name(), "o")
+	}
+}

@@ -181,6 +181,9 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	if request.isCached {
 		cached = byteRange{int64(in.Offset), int64(in.Offset) + int64(len(data))}
 	} else {
+		if target.size.mayExceed(previousSize) { // A read would otherwise start a refresh that the write outdates.
+			_ = fs.synchronizeSize(from, target) // The write reports a failure of the source.
+		}
 		fs.waitForRefreshes(target)
 	}
 	err = fs.withoutPages(target, changed, cached, func() (err error) {
@@ -252,6 +255,9 @@ type dataChange struct {
 func (fs *fileSystem) finishChange(target *node, pin lockcache.Pin, change dataChange) error {
 	if target.cache.hasOutdatedMode.Swap(false) {
 		fs.invalidateInode(target, attributesOnly, 0)
+	}
+	if change.kernelEnd > change.size && !change.isCached {
+		fs.finishPageReads(target)
 	}
 	var exactGrant uint64
 	isExact := target.size.recordExtension(change.call, change.kernelEnd, change.size)

@@ -247,3 +247,17 @@ func (fs *fileSystem) forcePageRequests(target *node) (isForced bool) {
 	}
 	return true
 }
+
+// finishPageReads precedes the reply to a write that makes the kernel's size too large. That call would wait for the
+// pages of the pending reads, and those for its end. The caller has pinned the write lock in EX.
+func (fs *fileSystem) finishPageReads(target *node) {
+	for start := time.Now(); time.Since(start) < blockedChangeTimeout; time.Sleep(callPollInterval) {
+		fs.waitForShortRead(target)
+		fs.mutex.Lock()
+		isForced := fs.forcePageRequests(target)
+		fs.mutex.Unlock()
+		if !isForced || fs.countDataRequests(target) == 1 && target.size.lastShortRead.Load() == nil {
+			return
+		}
+	}
+}

@@ -79,6 +79,12 @@ type sizeReply struct {
 // isExactly needs the mutex.
 func (k *kernelSize) isExactly(size uint64) bool { return k.minimum == size && k.maximum == size }
 
+func (k *kernelSize) mayExceed(size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.maximum > size
+}
+
 // hasPermissions needs the mutex.
 func (k *kernelSize) hasPermissions(stat *unix.Statx_t) bool {
 	return !k.mayHaveOldPermissions && k.permissions == getPermissions(stat)

@@ -194,6 +194,8 @@ func (fs *fileSystem) endOutdatedRefreshes(target *node) (haveEnded bool) {
 	for deadline := time.Now().Add(blockedCallTimeout); target.size.refreshCount.Load() > 0; time.Sleep(refreshPollInterval) {
 		switch {
 		case time.Now().Before(deadline):
+		case fs.hasRunnableRefresh(target):
+			deadline = time.Now().Add(blockedCallTimeout)
 		case fs.failPageReads(target, target.size.getRefreshedTail()):
 			deadline = time.Now().Add(blockedCallTimeout)
 		case fs.countDataRequests(target) > 0:
@@ -201,6 +203,19 @@ func (fs *fileSystem) endOutdatedRefreshes(target *node) (haveEnded bool) {
 		}
 	}
 	return true
+}
+
+// hasRunnableRefresh reports whether a refresh of target waits only for a processor.
+func (fs *fileSystem) hasRunnableRefresh(target *node) bool {
+	for key, value := range fs.ownThreads.Range {
+		threadID, _ := key.(uint32)
+		if refresh, _ := value.(*sizeRefresh); refresh != nil && refresh.target == target {
+			if state, _ := readThreadActivity(threadID); state == "R" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getRefreshedTail returns the bytes that an unfinished refresh zeroes.
