@@ -15,7 +15,10 @@ removes a page from its file even if it is pinned.
 | No direct reads | A descriptor that can append needs them | No |
 | Find the buffer in `/proc`, and write the data to the mapped file before the reply | Needs the call's arguments | Yes |
 
-**Cost.** While any file of the mount is open read-write and has had pages, each direct read also reads `syscall`, `fdinfo` and `pagemap` of its
+A model-made review found the same loss for a mapping on another Loftlock mount. The reading mount now stores that data through `/proc/PID/mem`, and loads it again to check it.
+[Two cases remain](bug-mount-kernel-limits.md).
+
+**Cost.** While the machine has another Loftlock mount, or any file of the mount is open read-write and has had pages, each direct read also reads `syscall`, `fdinfo` and `pagemap` of its
 caller. If its buffer is not anonymous memory, it reads `maps` too. A read into a mapping writes through to the source.
 
-**Test.** `TestMappingBesideOtherIO/read_beside_stat` and `read_beside_mmap`.
+**Test.** `TestMappingBesideOtherIO/read_beside_stat`, `read_beside_mmap` and `read_from_other_mount`.

@@ -60,6 +60,7 @@ type fileSystem struct {
 	// mountDevice is st_dev of the files on the mount.
 	mountDevice uint64
 	mountpoint  string
+	otherMounts otherMounts
 	// blockingCallCount is the number of threads that wait for the kernel, which may itself wait for this process.
 	blockingCallCount atomic.Int64
 	// ownThreads has the IDs of the threads that are in runOwnRequests.

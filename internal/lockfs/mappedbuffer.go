@@ -16,11 +16,11 @@ import (
 // shared mapping on this mount, any invalidation in between detaches them from their file, and the data is lost. The
 // kernel also invalidates by itself, as for each mmap. So the mount writes the data to the mapped file before the reply.
 
-// fileMapping is a writable shared mapping of a file on this mount.
+// fileMapping is a writable shared mapping of a file.
 type fileMapping struct {
-	addresses byteRange
-	offset    int64
-	inode     uint64
+	addresses     byteRange
+	offset        int64
+	device, inode uint64
 }
 
 // markMappable notes that the kernel has pages of target, which a handle may permit to map for writing. It needs the
@@ -40,7 +40,8 @@ func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offse
 	fs.mutex.Lock()
 	mayBeMapped := len(fs.mappableNodes) > 0
 	fs.mutex.Unlock()
-	if !mayBeMapped || len(data) == 0 {
+	otherDevices := fs.otherMounts.listDevices(fs.mountDevice)
+	if !mayBeMapped && len(otherDevices) == 0 || len(data) == 0 {
 		return nil
 	}
 	var parts []bufferPart
@@ -50,14 +51,20 @@ func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offse
 	if !slices.ContainsFunc(parts, func(part bufferPart) bool { return !isAnonymousMemory(from.threadID, part.addresses) }) {
 		return nil
 	}
-	for _, mapping := range fs.listWritableMappings(from.threadID) {
+	for _, mapping := range listWritableMappings(from.threadID) {
 		for _, part := range parts {
 			stored := part.addresses.intersect(mapping.addresses)
 			if stored.start >= stored.end {
 				continue
 			}
 			storedData := data[part.dataIndex+stored.start-part.addresses.start:][:stored.end-stored.start]
-			if err := fs.storeData(from, mapping.inode, storedData, mapping.offset+stored.start-mapping.addresses.start); err != nil {
+			var err error
+			if mapping.device == fs.mountDevice {
+				err = fs.storeData(from, mapping.inode, storedData, mapping.offset+stored.start-mapping.addresses.start)
+			} else if slices.Contains(otherDevices, mapping.device) {
+				err = storeInCaller(from.threadID, stored.start, storedData)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -81,16 +88,18 @@ func isAnonymousMemory(threadID uint32, addresses byteRange) bool {
 	return true
 }
 
-func (fs *fileSystem) listWritableMappings(threadID uint32) (mappings []fileMapping) {
-	device := fmt.Sprintf("%02x:%02x", unix.Major(fs.mountDevice), unix.Minor(fs.mountDevice))
+func listWritableMappings(threadID uint32) (mappings []fileMapping) {
 	for line := range strings.Lines(readThreadFile(threadID, "maps")) {
 		fields := strings.Fields(line)
-		if len(fields) < 5 || fields[3] != device || fields[1][1] != 'w' || fields[1][3] != 's' {
+		if len(fields) < 5 || fields[1][1] != 'w' || fields[1][3] != 's' {
 			continue
 		}
 		// The kernel has written these numbers.
 		var mapping fileMapping
 		_, _ = fmt.Sscanf(fields[0], "%x-%x", &mapping.addresses.start, &mapping.addresses.end)
+		var major, minor uint32
+		_, _ = fmt.Sscanf(fields[3], "%x:%x", &major, &minor)
+		mapping.device = unix.Mkdev(major, minor)
 		mapping.offset, _ = strconv.ParseInt(fields[2], 16, 64)
 		mapping.inode, _ = strconv.ParseUint(fields[4], 10, 64)
 		mappings = append(mappings, mapping)

@@ -28,7 +28,7 @@ func runMappedIOChecks(t *testing.T, f *fixture, names ...string) {
 func TestMappingBesideOtherIO(t *testing.T) {
 	t.Parallel()
 	runMappedIOChecks(t, newFixture(t, localcluster.Options{}),
-		"read_beside_stat", "read_beside_mmap", "store_beside_copy", "fsync_on_other_node", "time_after_store")
+		"read_beside_stat", "read_beside_mmap", "read_from_other_mount", "store_beside_copy", "fsync_on_other_node", "time_after_store")
 }
 
 // newFixtureOnFileSystem is newFixture with a new file system as the source. The first mount writes its warnings to
@@ -51,7 +51,7 @@ func newFixtureOnFileSystem(t *testing.T, fileSystemType, options string) (f *fi
 
 func TestMappingOnFullSource(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"load_of_large_hole", "store_to_full_source", "source_fills_after_store"} {
+	for _, name := range []string{"load_of_large_hole", "access_without_allocation", "store_to_full_source", "source_fills_after_store"} {
 		t.Run(name, func(t *testing.T) {
 			f, logPath := newFixtureOnFileSystem(t, "tmpfs", "size=2m")
 			f.runMappedIOCheck(name)

@@ -71,7 +71,7 @@ func (fs *fileSystem) readPinnedPages(from caller, opened *handle, buffer []byte
 	target := opened.node
 	length, err := opened.readAt(buffer, offset)
 	if err == nil {
-		err = fs.checkSpaceForStores(opened, buffer[:length], isRepeated)
+		err = fs.checkSpaceForStores(from, opened, buffer[:length], offset, isRepeated)
 	}
 	if err != nil {
 		return 0, err

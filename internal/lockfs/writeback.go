@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -78,9 +79,9 @@ func (fs *fileSystem) writeRemotePages(from caller, target *node) error {
 	return fs.withLocks(from, func() error { return nil }, claimData(target, loftlock.PR))
 }
 
-// checkSpaceForStores precedes the reply that gives the kernel pages, which opened has read. It returns ENOSPC, and so
+// checkSpaceForStores precedes the reply that gives the kernel pages, which opened has read at offset. It returns ENOSPC, and so
 // causes SIGBUS, if they are holes that the source has no space to fill. The caller has pinned the write lock.
-func (fs *fileSystem) checkSpaceForStores(opened *handle, pages []byte, isRepeated bool) (err error) {
+func (fs *fileSystem) checkSpaceForStores(from caller, opened *handle, pages []byte, offset int64, isRepeated bool) (err error) {
 	target := opened.node
 	fs.mutex.Lock()
 	mayBeStored := target.cache.readWriteCount > 0
@@ -94,18 +95,41 @@ func (fs *fileSystem) checkSpaceForStores(opened *handle, pages []byte, isRepeat
 		return nil
 	}
 	freeBytes, holeBytes := int64(usage.Bavail)*usage.Frsize, target.cache.holeBytes.Add(addedBytes)
-	switch {
-	case holeBytes <= freeBytes || opened.accessMode != unix.O_RDWR:
+	switch read := (byteRange{offset, offset + int64(len(pages))}); {
+	case holeBytes <= freeBytes || opened.accessMode != unix.O_RDWR || !fs.mayStore(from, target, read):
 		return nil
 	case holeBytes > addedBytes && !isRepeated:
 		// The revocation allocates the pages that have had a store, and drops those that have only been read.
 		fs.getLock(lockKey{target, writeSlot}).Release()
 		err = errSpaceUnknown
+	case isAllocated(opened.descriptor, read) || unix.Fallocate(opened.descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, int64(len(pages))) == nil:
 	default:
 		err = unix.ENOSPC
 	}
 	target.cache.holeBytes.Add(-addedBytes)
 	return err
+}
+
+// mayStore reports whether from has a writable shared mapping of any of pages in target.
+func (fs *fileSystem) mayStore(from caller, target *node, pages byteRange) bool {
+	return slices.ContainsFunc(listWritableMappings(from.threadID), func(mapping fileMapping) bool {
+		return mapping.device == fs.mountDevice && mapping.inode == target.inode &&
+			pages.overlaps(byteRange{mapping.offset, mapping.offset + mapping.addresses.end - mapping.addresses.start})
+	})
+}
+
+// isAllocated reports whether one extent covers requested. On a full XFS, fallocate fails even then.
+func isAllocated(descriptor int, requested byteRange) bool {
+	const mapExtentsCommand = 0xC020660B // FS_IOC_FIEMAP
+	request := struct {
+		start, length                int64
+		_, _, maxExtentCount, _      uint32
+		extentStart, _, extentLength int64
+		_                            [4]uint64
+	}{start: requested.start, length: requested.end - requested.start, maxExtentCount: 1}
+	//nolint:gosec // Package unix has no function for this call.
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), mapExtentsCommand, uintptr(unsafe.Pointer(&request)))
+	return errno == 0 && request.extentStart <= requested.start && request.extentStart+request.extentLength >= requested.end
 }
 
 // countHoleBytes returns an upper bound of the bytes in pages for which the source has not allocated space in target.

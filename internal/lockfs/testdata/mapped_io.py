@@ -20,7 +20,9 @@ import asynchronous_io
 PAGE_BYTES = mmap.PAGESIZE
 libc = ctypes.CDLL(None, use_errno=True)
 check_name = sys.argv[1]
-source_path, path, other_path, _ = (Path(name, check_name) for name in sys.argv[2:])
+source_path, path, other_path, third_path = (
+    Path(name, check_name) for name in sys.argv[2:]
+)
 
 
 def expect_equal(subject: str, actual: object, expected: object) -> None:
@@ -104,6 +106,14 @@ def check_read_beside_mmap() -> None:
     libc.mmap.restype = ctypes.c_void_p
     with repeat_in_child(map_file):
         read_into_mapping(open_input(content), content)
+
+
+def check_read_from_other_mount() -> None:
+    content, input_path = os.urandom(1 << 20), third_path.with_suffix(".input")
+    input_path.write_bytes(content)
+    os.close(create_file(0))
+    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
+        read_into_mapping(os.open(input_path, os.O_RDWR), content)
 
 
 def check_io_uring_read() -> None:
@@ -253,6 +263,19 @@ def check_load_of_large_hole() -> None:
     with mmap.mmap(create_file(size), size) as pages:
         expect_equal("the number of zeros", pages[:].count(0), size)
     expect_equal("the allocated blocks", source_path.stat().st_blocks, 0)
+
+
+def check_access_without_allocation() -> None:
+    descriptor = create_file(64 * PAGE_BYTES)
+    os.posix_fallocate(descriptor, 0, PAGE_BYTES)
+    source_path.with_suffix(".filler").write_bytes(bytes(get_free_bytes()))
+    with mmap.mmap(descriptor, PAGE_BYTES) as page:
+        page[0] = 1
+        page.flush()
+    with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as pages:
+        expect_equal("the last byte", pages[-1], 0)
+    length = os.sendfile(os.memfd_create("copy"), descriptor, PAGE_BYTES, 1)
+    expect_equal("the copied length", length, 1)
 
 
 def check_source_fills_after_store() -> None:
