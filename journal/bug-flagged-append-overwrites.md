@@ -12,8 +12,10 @@ second. A write at an outdated one fails with `EAGAIN`, unless it only fills zer
 a read or `stat` of the same thread that reaches the mount, show that a later overwrite is intended. I expected io_uring to repeat the write itself, but
 `io_rw_should_reissue` refuses that in a worker. A program that repeated it kept 4,000 of 4,000 records in three runs, after [one more fix](bug-failed-write-truncates.md).
 
-**Cost.** Such a caller also gets `EAGAIN` for a plain write at the old end that races with another node's change of the size.
+A model-made review showed that the second also failed ordered writes of any untraceable program. It now applies only to io_uring, and other requests must have been queued before the kernel got the new size.
 
-**What remains.** An append of such a caller still replaces appended zeros, or any data if its thread stalls for 1 s before its request. `RWF_NOAPPEND` is ignored there.
+**Cost.** Such a caller also gets `EAGAIN` for a plain write at the old end that races with another node's change of the size, or through io_uring follows it within that second.
+
+**What remains.** An append of such a caller still replaces appended zeros, or any data if its thread stalls before its request: through io_uring for 1 s, otherwise while the kernel gets the new size. `RWF_NOAPPEND` is ignored there.
 
 **Test.** `TestWriteBesideAppend`; `TestKernelLimit/IOUringAppendOverZeros` and `IOUringNoAppend` for what remains.

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 // kernel's size at the start of the call, when another node may have had the lock.
 
 const (
-	// replacedSizeTimeout bounds the time from the start of a write to its request.
+	// replacedSizeTimeout bounds the time from the start of a write to its request. It applies only to io_uring, since
+	// all programs of a user's mount may be untraceable, and would get errors without a race.
 	replacedSizeTimeout = time.Second
 	maxSizeRecordCount  = 256
 	// errPossibleAppend fails a write that may be an append at an outdated offset.
@@ -30,6 +32,8 @@ type sizeRecord struct {
 	size uint64
 	// replacedTime is zero while the kernel may have size.
 	replacedTime time.Time
+	// hadRequest says that a change was unanswered at that time.
+	hadRequest bool
 	// laterThreadIDs have sent another request since then.
 	laterThreadIDs []uint32
 }
@@ -45,12 +49,14 @@ func (h *sizeHistory) addSize(size uint64) {
 }
 
 // confirmSize notes that the kernel has size.
-func (h *sizeHistory) confirmSize(size uint64) {
+func (h *sizeHistory) confirmSize(size uint64, hasRequest func() bool) {
+	isOutdated := func(record sizeRecord) bool { return record.size != size && !record.isReplaced() }
+	hadRequest := h.hasRecord(isOutdated) && hasRequest()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index, record := range h.records {
-		if record.size != size && !record.isReplaced() {
-			h.records[index].replacedTime = time.Now()
+		if isOutdated(record) {
+			h.records[index].replacedTime, h.records[index].hadRequest = time.Now(), hadRequest
 		}
 	}
 }
@@ -81,6 +87,14 @@ func (h *sizeHistory) hasRecord(isSelected func(sizeRecord) bool) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.ContainsFunc(h.records, isSelected)
+}
+
+// mayBeAtSize reports whether a write of from, whose request has just arrived, may have taken offset from the kernel's size.
+func (h *sizeHistory) mayBeAtSize(from caller, offset uint64) bool {
+	return h.hasRecord(func(record sizeRecord) bool {
+		return record.size == offset && record.mayBeUsedBy(from) &&
+			(!record.isReplaced() || record.hadRequest || strings.HasPrefix(readThreadFile(from.threadID, "comm"), "iou-"))
+	})
 }
 
 // forgetReplacedSizes follows an open or the grant of an advisory lock, after which a program may knowingly overwrite

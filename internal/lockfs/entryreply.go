@@ -89,7 +89,7 @@ func (c *entryCache) watchReceiver(pending *pendingEntry) {
 	_, startUserTicks, startSystemTicks := readThreadTimes(threadID)
 	for busyTime := time.Now(); !pending.isProcessed() && fs.lifetime.Err() == nil; time.Sleep(receiverPollInterval) {
 		// The thread waits for the reply itself, or may wait for a page.
-		isWaiting := len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == pending.request })) > 0
+		isWaiting := fs.hasRequest(pending.request)
 		hasDataRequests := fs.countDataRequests(pending.child) > 0
 		fs.mutex.Lock()
 		hasPages := pending.child.cache.hasPages

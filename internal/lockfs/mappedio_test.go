@@ -28,7 +28,8 @@ func runMappedIOChecks(t *testing.T, f *fixture, names ...string) {
 func TestMappingBesideOtherIO(t *testing.T) {
 	t.Parallel()
 	runMappedIOChecks(t, newFixture(t, localcluster.Options{}),
-		"read_beside_stat", "read_beside_mmap", "read_from_other_mount", "store_beside_copy", "fsync_on_other_node", "time_after_store")
+		"read_beside_stat", "read_beside_mmap", "read_from_other_mount", "store_beside_copy", "fsync_on_other_node", "time_after_store",
+		"load_beside_chmod")
 }
 
 // newFixtureOnFileSystem is newFixture with a new file system as the source. The first mount writes its warnings to

@@ -43,8 +43,8 @@ type kernelSize struct {
 	lastReply atomic.Pointer[sizeReply]
 	// lastShortRead has got the zeros past the end of the file, and compares them with the size afterwards.
 	lastShortRead atomic.Pointer[threadCall]
-	// refreshCount is the number of unfinished calls of refreshKernelSize. Each zeroes the cached data past
-	// refreshedSize.
+	// refreshCount is the number of unfinished calls of refreshKernelSize that change the size. Each zeroes the cached
+	// data past refreshedSize.
 	refreshCount     atomic.Int64
 	refreshedSize    atomic.Uint64
 	isRetryScheduled atomic.Bool
@@ -168,6 +168,11 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 		if reply.size == size || reply.isExtension && reply.size < size {
 			return nil
 		}
+		if reply.request.Opcode == fusedev.OpcodeSetAttr { // Its handler may lack a processor for longer than the next wait.
+			for start := time.Now(); fs.hasRequest(reply.request) && !reply.isApplied.Load() && time.Since(start) < blockedReadTimeout; {
+				time.Sleep(callPollInterval)
+			}
+		}
 		// A write drops its pages before it sets the size, and so may wait for a read.
 		if !fs.waitForCall(reply.threadCall, blockedCallTimeout, reply.isApplied.Load) && reply.counter != "" &&
 			time.Since(reply.startTime) < nextRequestTimeout {
@@ -256,7 +261,7 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		if isSizeDeferred(err) {
 			fs.repeatSynchronization(target)
 		} else if bounds.isExactly(bounds.minimum) {
-			bounds.history.confirmSize(bounds.minimum)
+			bounds.history.confirmSize(bounds.minimum, func() bool { return fs.hasChangeRequest(target) })
 		}
 	}()
 	var stat unix.Statx_t

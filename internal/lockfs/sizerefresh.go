@@ -118,11 +118,15 @@ func (fs *fileSystem) setKernelSize(from caller, target *node, expected *unix.St
 		if startedCount == finishedCount.Load() || time.Since(lastStartTime) > refreshRepeatInterval {
 			startedCount++
 			lastStartTime = time.Now()
-			bounds.refreshedSize.Store(refresh.size)
-			bounds.refreshCount.Add(1)
+			var zeroingCount int64 // A refresh of only the permissions zeroes nothing.
+			if cached.Size != expected.Size {
+				bounds.refreshedSize.Store(refresh.size)
+				zeroingCount = 1
+			}
+			bounds.refreshCount.Add(zeroingCount)
 			refreshes.Go(func() {
 				fs.refreshKernelSize(descriptor, refresh)
-				bounds.refreshCount.Add(-1)
+				bounds.refreshCount.Add(-zeroingCount)
 				finishedCount.Add(1)
 				select {
 				case finished <- struct{}{}:

@@ -114,9 +114,12 @@ func (c threadCall) waitForEnd(timeout time.Duration, hasRequest, isAbandoned fu
 
 // waitForCall is threadCall.waitForEnd for a call on this mount.
 func (fs *fileSystem) waitForCall(call threadCall, timeout time.Duration, isAbandoned func() bool) (hasEnded bool) {
-	return call.waitForEnd(timeout, func() bool {
-		return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == call.request })) > 0
-	}, isAbandoned)
+	return call.waitForEnd(timeout, func() bool { return fs.hasRequest(call.request) }, isAbandoned)
+}
+
+// hasRequest reports whether a request like expected is unanswered.
+func (fs *fileSystem) hasRequest(expected fusedev.Summary) bool {
+	return len(fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == expected })) > 0
 }
 
 // readCallArguments returns the system call in which the thread waits for a reply. It needs the permission of

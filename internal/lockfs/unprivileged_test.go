@@ -39,3 +39,8 @@ func TestUnprivilegedMountResizesMappedFile(t *testing.T) {
 	t.Parallel()
 	runMappedIOChecks(t, newUnprivilegedFixture(t), "store_after_regrowth", "store_after_truncation", "store_past_end")
 }
+
+func TestUntraceableCallerOverwritesFinishedAppend(t *testing.T) {
+	t.Parallel()
+	newUnprivilegedFixture(t).runMappedIOCheck("untraceable_overwrite")
+}

@@ -58,9 +58,7 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	}
 	request.mayContinue = request.isLarge || from.threadID != 0 && (request.isCached || in.Size >= minSplitBytes)
 	request.endOffset = in.Offset + uint64(in.Size)
-	request.mayBeAtSize = target.size.history.hasRecord(func(record sizeRecord) bool {
-		return record.size == in.Offset && record.mayBeUsedBy(from)
-	})
+	request.mayBeAtSize = target.size.history.mayBeAtSize(from, in.Offset)
 	fs.mutex.Lock()
 	previous := cmp.Or(target.lastWrite, target.abandonedWrite)
 	fs.mutex.Unlock()

@@ -240,6 +240,35 @@ def check_shared_semaphore() -> None:
         sys.exit("the waiter was not woken")
 
 
+def check_untraceable_overwrite() -> None:
+    set_dumpable_option = 4
+    libc.prctl(set_dumpable_option, 0, 0, 0, 0)
+    updater, appender = create_file(0), os.open(other_path, os.O_WRONLY | os.O_APPEND)
+    for index in range(5):
+        os.write(appender, b"o")
+        os.pwrite(updater, b"n", index)
+    expect_equal("the content", other_path.read_bytes(), b"nnnnn")
+
+
+def check_load_beside_chmod() -> None:
+    """Nothing truncates the file, so no load may get SIGBUS."""
+    create_file(1)
+    paths, deadline = (path, other_path, third_path), time.monotonic() + 4
+    for index in range(9):
+        if os.fork() != 0:
+            continue
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        log = os.open(paths[index % 3], os.O_RDWR | os.O_APPEND)
+        reader = os.open(paths[index // 3], os.O_RDONLY)
+        while time.monotonic() < deadline:
+            os.write(log, b"x" * 2100)
+            with mmap.mmap(reader, 0, prot=mmap.PROT_READ) as pages:
+                expect_equal("the last byte", pages[-1:], b"x")
+            os.fchmod(log, 0o600 + time.monotonic_ns() % 8)
+        os._exit(0)
+    expect_equal("the exit statuses", [os.wait()[1] for _ in range(9)], [0] * 9)
+
+
 def get_free_bytes() -> int:
     usage = os.statvfs(source_path.parent)
     return usage.f_bavail * usage.f_frsize
