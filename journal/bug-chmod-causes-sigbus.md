@@ -4,6 +4,9 @@
 
 **Cause.** The mount's own `stat` that gave the kernel a new mode counted as one that zeroes the pages past its size. Once the file had grown, reads were failed to protect the new data.
 
-**Fix.** Only a refresh that changes the size counts. The mount also waits longer for its own reply to a `chmod`, whose old size would undo a newer one.
+**Fix.** Only a refresh that changes the size counts.
+
+Under load the same program then stalled for 5 s, and once missed its own record. A trace showed that a revocation took the reply to a `chmod` as applied while its thread still waited for a
+processor. That reply's old size then undid a newer one. The mount now waits until the reply is sent and the thread has run. Only that load showed it, so it has no test of its own.
 
 **Test.** `TestMappingBesideOtherIO/load_beside_chmod`.

@@ -235,9 +235,11 @@ func (fs *fileSystem) waitForBlockedChange(target *node) {
 		return
 	}
 	fs.waitForCall(reply.threadCall, blockedChangeTimeout, func() bool {
+		// Only a thread that waits for a page has set its size. A runnable one would undo the next holder's.
+		state, _ := readThreadActivity(reply.request.ThreadID)
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
-		return reply.isApplied.Load() || !fs.forcePageRequests(target)
+		return reply.isApplied.Load() || !fs.forcePageRequests(target) && state == "D"
 	})
 	reply.isApplied.Store(true)
 }
