@@ -119,10 +119,15 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 		if r.acceptGrants(r.getLocation(groupCell).master, r.loadChain(new(requestChain), cell), answer) {
 			break
 		}
-		if answer.Sequence == replay.Ticket {
+		switch kind := r.getLock(locks[request.grantedCount]).getKind(); {
+		case answer.Sequence == replay.Ticket:
 			r.recordTicket(locks[request.grantedCount], replay.Ticket)
-		} else if r.getLock(locks[request.grantedCount]).getKind() > replay.Kind {
+		case kind > replay.Kind:
 			r.reportTicket(request, replay.Kind, replay.Ticket) // the next restart must find the granted kinds
+		// The predecessor has withdrawn the request. A master without HasMode may only have left out a ticket of several kinds.
+		case request.has(requestHasOwner) && (answer.HasMode || len(locks) == 1):
+			r.FailDeadlocked(cell)
+			return true
 		}
 		r.unlistRequest(r.getLocation(groupCell), cell)
 		r.submitRequest(groupCell, cell)
