@@ -6,6 +6,7 @@
 
 **Cause.** The search for bind mounts skipped each mount on the mountpoint's path, in every namespace.
 
-**Fix.** It skips only the mounts to which the unmount propagates.
+**Fix.** It skips only the mounts to which the unmount propagates, and those of processes with its own root directory. Without the second rule, any
+`unshare --mount` on the machine delayed the unmount by 10 s.
 
 **Tests.** `TestTerminationKeepsMountOfOtherNamespace`.

@@ -38,16 +38,15 @@ func (fs *fileSystem) isOwnFileSystem(mount *mountinfo.Info) bool {
 }
 
 // hasBindMounts reports whether any process has a mount of the file system that would remain after an unmount of the
-// mountpoint. An unmount propagates to the peers and slaves of the parent mount.
+// mountpoint. An unmount propagates to the peers and slaves of the parent mount. A mere copy of this namespace, which
+// has the same root directory, does not count.
 func (fs *fileSystem) hasBindMounts() bool {
 	ownTable := readMountTable("/proc/self")
-	var ownIDs []int
 	var receiverTags []string
 	for _, mount := range ownTable {
 		if !fs.isOwnFileSystem(mount) || mount.Mountpoint != fs.mountpoint {
 			continue
 		}
-		ownIDs = append(ownIDs, mount.ID)
 		for _, tag := range ownTable.listParentTags(mount) {
 			if group, isShared := strings.CutPrefix(tag, "shared:"); isShared {
 				receiverTags = append(receiverTags, tag, "master:"+group)
@@ -55,6 +54,8 @@ func (fs *fileSystem) hasBindMounts() bool {
 		}
 	}
 	isReceiverTag := func(tag string) bool { return slices.Contains(receiverTags, tag) }
+	var ownRoot unix.Stat_t
+	_ = unix.Stat("/", &ownRoot)                    // After a failure each root directory differs.
 	directories, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
 	isSearched := map[string]bool{}
 	for _, directory := range directories {
@@ -66,9 +67,10 @@ func (fs *fileSystem) hasBindMounts() bool {
 		}
 		table := readMountTable(directory)
 		isSearched[namespace] = len(table) > 0
+		isCopy := root.Ino == ownRoot.Ino && unix.Mkdev(root.Dev_major, root.Dev_minor) == ownRoot.Dev
 		for _, mount := range table {
-			if fs.isOwnFileSystem(mount) && !slices.Contains(ownIDs, mount.ID) &&
-				(mount.Mountpoint != fs.mountpoint || !slices.ContainsFunc(table.listParentTags(mount), isReceiverTag)) {
+			if fs.isOwnFileSystem(mount) &&
+				(mount.Mountpoint != fs.mountpoint || !isCopy && !slices.ContainsFunc(table.listParentTags(mount), isReceiverTag)) {
 				return true
 			}
 		}

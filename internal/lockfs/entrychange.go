@@ -316,6 +316,7 @@ func (c *entryChange) apply() error {
 	if err != nil {
 		return err
 	}
+	fs.retainLockedInode(c.getVictim())
 	c.recordOwnChange()
 	if c.isRename() {
 		c.recordMove(c.entries[0], c.entries[1])

@@ -177,6 +177,12 @@ func TestTerminationKeepsMountOfOtherNamespace(t *testing.T) {
 	f.writeFile(previous.getPath("file"), "content")
 	runInContainer := f.startInterpreter("/")
 	f.check(runInContainer(fmt.Sprintf(`import ctypes; assert ctypes.CDLL(None).unshare(%d) == 0`, unix.CLONE_NEWNS)))
+	// A copy of the namespace delays no unmount.
+	f.check(f.mounts[1].command.Process.Signal(syscall.SIGTERM))
+	clustertest.WaitUntil(f, "the process has exited", func() bool { return f.mounts[1].command.Process.Signal(syscall.Signal(0)) != nil })
+	f.expectError("access after the exit", unix.Access(f.mounts[1].getPath("file"), unix.F_OK), unix.ENOENT)
+	f.check(runInContainer(fmt.Sprintf(`root, path = b%q, b%q; os.makedirs(root + path); `+
+		`assert ctypes.CDLL(None).mount(path, root + path, None, %d, None) == 0; os.chroot(root)`, t.TempDir(), previous.mountpoint, unix.MS_BIND)))
 	f.check(previous.command.Process.Signal(syscall.SIGTERM))
 	clustertest.WaitUntil(f, "the process has exited", func() bool { return previous.command.Process.Signal(syscall.Signal(0)) != nil })
 	f.restartMount(false)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -180,4 +181,22 @@ func TestFlockBesidePathLockOfSilentMaster(t *testing.T) {
 	if setFlock(file, unix.LOCK_EX|unix.LOCK_NB) == nil && !f.isLastNodeFenced() {
 		t.Error("flock was granted beside the path lock")
 	}
+}
+
+func TestPathLockKeepsRemovedInodeAllocated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.writeFile(f.mounts[0].getPath("version"), "")
+	lock := f.lockPath("version")
+	time.Sleep(2 * descriptorTimeout)
+	f.check(os.Remove(f.mounts[1].getPath("version")))
+	time.Sleep(2 * descriptorTimeout)
+	isAllocated := func() bool {
+		return f.hasRemovedFileOpen(f.mounts[0], "version") || f.hasRemovedFileOpen(f.mounts[1], "version")
+	}
+	if !isAllocated() {
+		t.Error("the inode number of the locked file is free")
+	}
+	f.check(lock.Unlock(t.Context()))
+	clustertest.WaitUntil(t, "the inode is free", func() bool { return !isAllocated() })
 }

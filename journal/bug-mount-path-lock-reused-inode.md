@@ -1,0 +1,16 @@
+# A path lock on a mount also locked the next file with its inode number
+
+**Found by** a model-made test of the mount.
+
+**Symptom.** A job replaced its file under `run`, and created another 3.5 s later. `flock -n` of that one failed on another node.
+
+**Cause.** The lock's `O_PATH` descriptor kept only the mount's inode, so ext4 reused the number of the source's.
+
+**Fix.** The mount that removes a file's last name keeps a descriptor of it while its `flock` resource has a holder. A file handle in the resource's name
+would have kept old and new mounts from excluding each other.
+
+The false conflict remains on NFS, where a descriptor keeps no inode, beyond 256 such files, and after that mount is replaced.
+
+**Cost.** One query in the background for each removed file, whose space is freed after the answer.
+
+**Tests.** `TestPathLockKeepsRemovedInodeAllocated`.
