@@ -11,7 +11,7 @@ import (
 )
 
 // A daemon that exits before it has handled a Close leaves the session in its registry. The next one then waits for a
-// replay while this process runs, and has the node fenced without one. So the client awaits a confirmation in the background.
+// replay while this process runs, and evicts it without one. So the client awaits a confirmation in the background.
 
 // retainSocket returns a duplicate of the socket if the session's end must be confirmed. The caller holds the mutex.
 func (c *Client) retainSocket() *net.UnixConn {

@@ -462,7 +462,7 @@ class Connection:
         self.flush_output()
 
     def _end_session(self) -> None:
-        """Ensure that no daemon waits for a closed client's replay, which would end in a fence."""
+        """Ensure that no daemon waits for a closed client's replay, and then evicts it."""
         if self._resumption:  # It has failed, and the program may still use the replayed locks.
             while self._resumption.is_accepted and not self._is_closed:
                 time.sleep(_RECHECK_INTERVAL)
