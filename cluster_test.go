@@ -211,3 +211,23 @@ func testRandomCancellationsLeaveNoEntries(t *testing.T, target loftlock.Resourc
 	})
 	requireLock(t, clients[0], target, loftlock.EX)
 }
+
+func TestDowngradeBehindAbandonedConversionSurvivesRestart(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, FailureTimeout: 30 * time.Second})
+	ctx, target := clustertest.NewContext(t), loftlock.Resource{Name: "name"}
+	lock, err := clustertest.Dial(t, cluster, 1).Lock(ctx, target, loftlock.PR)
+	requireError(t, err, nil)
+	for _, step := range []struct {
+		fail func(int) error
+		mode loftlock.Mode
+	}{{cluster.PauseNode, loftlock.EX}, {cluster.KillNode, loftlock.NL}} {
+		requireError(t, step.fail(1), nil)
+		limited, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		requireError(t, lock.Convert(limited, step.mode), context.DeadlineExceeded)
+		cancel()
+	}
+	requireError(t, cluster.StartNode(1), nil)
+	_, err = clustertest.Dial(t, cluster, 2).Lock(ctx, target, loftlock.EX)
+	requireError(t, err, nil)
+	requireEqual(t, "Valid", lock.Valid(), true)
+}

@@ -206,6 +206,13 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 	default:
 		result.Err = decodeFailure(event)
 	}
+	c.endConversion(entry)
+	return result, true
+}
+
+// endConversion sends the down-conversions that have waited for the answer to entry.
+func (c *Client) endConversion(entry *request) {
+	lock := entry.lock
 	lock.updateState(stateConverting, 0)
 	if !lock.hasState(stateReleased) {
 		if entry.needsDowngrade {
@@ -213,7 +220,6 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		}
 		c.requestDeferredConfirmations(lock.getHandle())
 	}
-	return result, true
 }
 
 // endPreviousMode follows the grant of a conversion between PR and CW, for which the daemon holds PW. It turns entry

@@ -47,6 +47,8 @@ type ListedLock struct {
 	Kind      Kind   `json:"kind"`
 	IsWaiting bool   `json:"waiting"`
 	LockEntry
+	// WasReplayed is true if an earlier daemon granted the lock. AgeSeconds then counts from the restart.
+	WasReplayed bool `json:"replayed,omitempty"`
 }
 
 // MarshalJSON adds the field name_base64 for a name that is not UTF-8, which a JSON string cannot hold.
@@ -110,7 +112,7 @@ func (f *LockFilter) toProtocol() (*wire.LockFilter, error) {
 }
 
 func convertListedLock(lock *wire.ListedLock) ListedLock {
-	converted := ListedLock{Lockspace: string(lock.Lockspace), Name: string(lock.Name), IsWaiting: lock.IsWaiting}
+	converted := ListedLock{Lockspace: string(lock.Lockspace), Name: string(lock.Name), IsWaiting: lock.IsWaiting, WasReplayed: lock.WasReplayed}
 	converted.Kind, _ = ParseKind(lock.Kind.String()) // Decoding has checked it.
 	converted.LockEntry = LockEntry{
 		Node: lock.Node, Host: lock.Host, PID: lock.PID, Command: lock.Command, Mode: decodeMode(lock.Mode),

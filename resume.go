@@ -205,7 +205,7 @@ func (r *eventReader) continueSession(next *replayer) {
 	}
 	for _, entry := range paused.finished {
 		if entry.requestType == wire.RequestConvert {
-			entry.lock.updateState(stateConverting, 0)
+			c.endConversion(entry)
 		}
 		r.finishRequest(entry, Result{Err: getReplayOutcome(entry)})
 	}

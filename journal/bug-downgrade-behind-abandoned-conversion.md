@@ -6,6 +6,6 @@
 
 **Cause.** Both clients first waited for the answer to the abandoned conversion, and gave up before they had recorded the new mode.
 
-**Fix.** The mode changes at once, and the request is sent after that answer. With a changed value block the call still fails and keeps its mode, since a replay in the weaker mode would lose the block.
+**Fix.** The mode changes at once, and the request is sent after that answer, or after a replay. With a changed value block the call still fails and keeps its mode, since a replay in the weaker mode would lose the block.
 
-**Tests.** `TestDowngradeBehindAbandonedConversionTakesEffect`, and Python's `test_down_conversion_behind_abandoned_conversion_takes_effect`.
+**Tests.** `TestDowngradeBehindAbandonedConversionTakesEffect`, `TestDowngradeBehindAbandonedConversionSurvivesRestart`, and Python's `test_down_conversion_behind_abandoned_conversion_takes_effect`.

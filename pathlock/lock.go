@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -178,13 +179,14 @@ func (l *Lock) releaseLocks(ctx context.Context, locks []*loftlock.Lock) (err er
 func (l *Lock) Sequence() uint64 {
 	// A release carries its node's Lamport clock, which has passed all these
 	// numbers, to the master of each name. So the next grant of any name is higher.
-	return slices.Max(l.Sequences())
+	return slices.Max(slices.Collect(maps.Values(l.Sequences())))
 }
 
 // Sequences returns the sequence number of each name's grant, as listings show them.
-func (l *Lock) Sequences() (sequences []uint64) {
-	for _, lock := range l.locks {
-		sequences = append(sequences, lock.Sequence())
+func (l *Lock) Sequences() map[Name]uint64 {
+	sequences := map[Name]uint64{}
+	for index, lock := range l.locks {
+		sequences[l.resolution.Names[index]] = lock.Sequence()
 	}
 	return sequences
 }

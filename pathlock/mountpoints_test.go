@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -156,5 +157,23 @@ func TestUnrelatedHiddenPathCausesNoDeadlock(t *testing.T) {
 	// The inner run's command reports that it has started.
 	f.expectConflictInShell(`exec "$0" run a/job sh -c 'mount -t tmpfs tmpfs a && "$0" run -w5 b/link -c "exit 9"' "$0"`)
 	f.holdPath("a/job", loftlock.EX)
+	f.requireSuccess(os.Link("b/comp", "b/later"))
 	f.expectConflictInShell(`mount -t tmpfs tmpfs a && "$0" run -w20 b/link true 2>&1 | grep -q "cannot examine" && exit 9`)
+}
+
+func TestLinkToHiddenPathAfterRestart(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
+	f := newFixture(t, cluster)
+	f.holdPath("a/missing", loftlock.EX)
+	f.requireSuccess(createFile("a/missing"), os.Link("a/missing", "b/link"))
+	time.Sleep(12 * time.Second) // The search allows 10 s between the clocks.
+	for node := 1; node <= 2; node++ {
+		f.requireSuccess(cluster.KillNode(node), cluster.StartNode(node))
+		_, err := clustertest.Dial(t, cluster, node).Lock(f.ctx, loftlock.Resource{Name: "barrier"}, loftlock.NL)
+		f.requireSuccess(err)
+	}
+	f.expectConflictInShell(`mount -t tmpfs tmpfs a && exec "$0" run -n -E9 b/link true`)
 }

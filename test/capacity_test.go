@@ -80,6 +80,9 @@ func TestResidentMemoryStaysBelowCapInAnyOrder(t *testing.T) {
 }
 
 func TestFullNodeGivesUpItsShards(t *testing.T) {
+	if clustertest.IsRaceEnabled() {
+		t.Skip("under the race detector, its daemons would starve those of other tests")
+	}
 	const nodeCount, capBytes, fullNode = 24, 16 << 20, 24
 	c := startCluster(t, localcluster.Options{NodeCount: nodeCount, MemoryCap: capBytes})
 	c.waitUntil("the node's own locks fill it", func() bool {

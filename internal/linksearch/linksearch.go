@@ -6,9 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -43,7 +43,7 @@ func (s Search) ListHolders(ctx context.Context, filter loftlock.LockFilter) ([]
 	}
 	minAge := time.Since(s.ChangeTime) - maxClockOffset
 	isYoungHolder := func(lock loftlock.ListedLock) bool {
-		return !lock.IsWaiting && time.Duration(lock.AgeSeconds)*time.Second < minAge
+		return !lock.IsWaiting && !lock.WasReplayed && time.Duration(lock.AgeSeconds)*time.Second < minAge
 	}
 	// A listing omits its youngest holders.
 	if listing.OmittedCount == 0 || s.MayBeIncomplete || slices.ContainsFunc(listing.Locks, isYoungHolder) {
@@ -59,16 +59,21 @@ func (s Search) ListHolders(ctx context.Context, filter loftlock.LockFilter) ([]
 
 // MayHaveLinked reports whether a holder whose path cannot be examined must be taken for one of the file's links.
 func (s Search) MayHaveLinked(holder loftlock.ListedLock) bool {
-	return time.Duration(holder.AgeSeconds)*time.Second >= time.Since(s.ChangeTime)-usualClockOffset &&
-		!IsEnclosingSequence(holder.Sequence)
+	isOld := time.Duration(holder.AgeSeconds)*time.Second >= time.Since(s.ChangeTime)-usualClockOffset
+	return (isOld || holder.WasReplayed) && !IsEnclosingGrant(holder.Name, holder.Sequence)
 }
 
-// EnclosingVariable lists the sequence number of each name that an enclosing `loftlock run` holds.
-const EnclosingVariable = "LOFTLOCK_ENCLOSING_SEQUENCES"
+// EnclosingVariable lists the result of FormatGrant for each name that an enclosing `loftlock run` holds.
+const EnclosingVariable = "LOFTLOCK_ENCLOSING_GRANTS"
 
-// IsEnclosingSequence reports whether EnclosingVariable lists sequence.
-func IsEnclosingSequence(sequence uint64) bool {
-	return slices.Contains(strings.Fields(os.Getenv(EnclosingVariable)), strconv.FormatUint(sequence, 10))
+// FormatGrant identifies a grant. Those of different names can have the same sequence number.
+func FormatGrant(name string, sequence uint64) string {
+	return fmt.Sprintf("%x:%d", crc32.ChecksumIEEE([]byte(name)), sequence)
+}
+
+// IsEnclosingGrant reports whether EnclosingVariable lists a grant.
+func IsEnclosingGrant(name string, sequence uint64) bool {
+	return slices.Contains(strings.Fields(os.Getenv(EnclosingVariable)), FormatGrant(name, sequence))
 }
 
 func (s Search) listLocks(ctx context.Context, filter loftlock.LockFilter) (loftlock.LockListing, error) {

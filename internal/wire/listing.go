@@ -73,6 +73,8 @@ type ListedLock struct {
 	Sequence  uint64          `json:"sequence,omitempty"`
 	Ticket    uint64          `json:"ticket,omitempty"`
 	Age       time.Duration   `json:"age_nanoseconds"`
+	// WasReplayed is true if an earlier daemon granted the lock. Age then counts from its replay.
+	WasReplayed bool `json:"replayed,omitempty"`
 }
 
 // SilentNode is a member whose locks are missing from a listing.

@@ -12,6 +12,7 @@ import functools
 import math
 import os
 import time
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -51,15 +52,15 @@ class LinkSearch:
         """Map the name of each locked hard link to True, and each that may be one to False."""
         links = {}
         min_age = time.time() - self._file.st_ctime - _USUAL_CLOCK_OFFSET
-        enclosing_sequences = os.environ.get("LOFTLOCK_ENCLOSING_SEQUENCES", "").split()
+        enclosing_grants = os.environ.get("LOFTLOCK_ENCLOSING_GRANTS", "").split()
         for tree in self._volume.trees:
             holders = yield from self._list_holders(tree.family + b"/", 0)
             names = [base64.b64decode(holder["name"]) for holder in holders]
             checks = map(functools.partial(self._check_link, tree), names)
             results = (yield create_call(functools.partial(list, checks))) if names else []
             for holder, name, is_link in zip(holders, names, results):
-                is_old = holder["age_nanoseconds"] / 1e9 >= min_age
-                is_enclosing = str(holder.get("sequence")) in enclosing_sequences
+                is_old = _may_be_older(holder, min_age)
+                is_enclosing = f"{zlib.crc32(name):x}:{holder.get('sequence')}" in enclosing_grants
                 if is_link or (is_link is None and is_old and not is_enclosing):
                     links[name] = bool(is_link)
         return links
@@ -92,7 +93,7 @@ class LinkSearch:
         )
         holders = [lock for lock in listing["locks"] or () if not lock.get("waiting")]
         min_age = time.time() - self._file.st_ctime - _MAX_CLOCK_OFFSET
-        old_holders = [lock for lock in holders if lock["age_nanoseconds"] / 1e9 >= min_age]
+        old_holders = [lock for lock in holders if _may_be_older(lock, min_age)]
         # A listing omits its youngest holders.
         if not listing["omitted_count"] or len(old_holders) < len(holders):
             return old_holders
@@ -117,6 +118,10 @@ class LinkSearch:
             except UnavailableError:
                 self._get_remaining_time()
             yield Wait(self._connection, Request(), time.monotonic() + _RETRY_INTERVAL)
+
+
+def _may_be_older(holder: dict[str, Any], age: float) -> bool:
+    return bool(holder.get("replayed") or holder["age_nanoseconds"] / 1e9 >= age)
 
 
 def add_links(resolution: Resolution, links: dict[bytes, bool]) -> None:

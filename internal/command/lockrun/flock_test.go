@@ -9,6 +9,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -99,7 +100,7 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 	daemon := fakedaemon.Listen(t)
 	for sequence, expected := range map[int]wire.Flags{77: wire.FlagTry | wire.FlagIgnoreWaiters, 7: 0} {
 		j := newRunJob(t, daemon.SocketPath, "-s", "/a", "true")
-		j.Env = append(j.Env, "LOFTLOCK_ENCLOSING_SEQUENCES=1 77")
+		j.Env = append(j.Env, linksearch.EnclosingVariable+"="+linksearch.FormatGrant("/b", 7)+" "+linksearch.FormatGrant("/a", 77))
 		j.start()
 		session := daemon.AcceptWithLease(time.Hour)
 		session.SendEvents(wire.Event{Type: wire.EventFailed, ID: session.ExpectRequest(wire.RequestLock).ID, Status: wire.StatusWouldBlock})

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,15 +17,15 @@ import (
 // queryInterval separates the queries for the holders of a name while the answer is incomplete.
 const queryInterval = 100 * time.Millisecond
 
-// exportSequences adds lock to linksearch.EnclosingVariable.
-func exportSequences(lock heldLock) error {
-	sequences := []uint64{lock.Sequence()}
+// exportGrants adds lock, which was requested for name, to linksearch.EnclosingVariable.
+func exportGrants(name string, lock heldLock) error {
+	sequences := map[pathlock.Name]uint64{{Name: name}: lock.Sequence()}
 	if pathLock, isPathLock := lock.(*pathlock.Lock); isPathLock {
 		sequences = pathLock.Sequences()
 	}
 	fields := strings.Fields(os.Getenv(linksearch.EnclosingVariable))
-	for _, sequence := range sequences {
-		fields = append(fields, strconv.FormatUint(sequence, 10))
+	for held, sequence := range sequences {
+		fields = append(fields, linksearch.FormatGrant(held.Name, sequence))
 	}
 	return os.Setenv(linksearch.EnclosingVariable, strings.Join(fields, " "))
 }
@@ -90,7 +89,7 @@ func isSharedWithEnclosingRun(
 		dump, err := client.GetLocks(ctx, target)
 		isShared := slices.ContainsFunc(dump.Granted, func(holder loftlock.LockEntry) bool {
 			return holder.Mode.Covers(mode) && !holder.Mode.ConflictsWith(mode) && holder.Node == client.Node() &&
-				linksearch.IsEnclosingSequence(holder.Sequence)
+				linksearch.IsEnclosingGrant(target.Name, holder.Sequence)
 		})
 		if isShared || dump.DemotedNode == 0 && !errors.Is(err, loftlock.ErrUnavailable) {
 			return isShared, err

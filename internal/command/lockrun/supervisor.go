@@ -161,7 +161,7 @@ func (s *supervisor) superviseCommand(arguments []string) *controlPacket {
 		return newFailureOutcome(failure{ExitExecFailure, err})
 	}
 	alarm, err := boottime.NewAlarm()
-	err = errors.Join(err, processtree.BecomeSubreaper(), exportSequences(s.lock),
+	err = errors.Join(err, processtree.BecomeSubreaper(), exportGrants(s.options.Resource.Name, s.lock),
 		os.Setenv(sequenceVariable, strconv.FormatUint(s.lock.Sequence(), 10)))
 	if err != nil {
 		return newFailureOutcome(failure{ExitSystemError, err})

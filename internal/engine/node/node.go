@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -54,7 +55,8 @@ const SpareCells = 128
 // Node is one incarnation of one node.
 type Node struct {
 	Config
-	View *view.View
+	View       *view.View
+	firstEpoch uint32
 	// IsDraining is the node's own flag in View.
 	IsDraining bool
 	Random     *rand.Rand
@@ -128,6 +130,7 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 			next.Epoch, n.View.Epoch, n.Self))
 	}
 	n.View, n.IsDraining, n.ServiceEpoch = next, self.Draining, computeServiceEpoch(self)
+	n.firstEpoch = cmp.Or(n.firstEpoch, next.Epoch)
 	// Every number of a dead master has an earlier epoch than those from here on.
 	n.Network.Clock = uint64(next.Epoch) << view.CounterBits
 	n.SetCapBytes(n.CapBytes)
@@ -140,6 +143,9 @@ func (n *Node) SetCapBytes(capBytes int64) {
 	n.Memory.Watermarks = placement.ComputeWatermarks(capBytes, n.View.Members)
 	n.Cells.Grow(n.computeCapacity())
 }
+
+// IsBeforeStart reports whether sequence was issued before the node's first view.
+func (n *Node) IsBeforeStart(sequence uint64) bool { return GetEpoch(sequence) < n.firstEpoch }
 
 // IsAlive reports whether id is a member of the view.
 func (n *Node) IsAlive(id view.MemberID) bool { return n.Network.IsMember(id) }

@@ -60,7 +60,8 @@ func (s *listingStep) visitLock(cell arena.Cell) {
 	if lock.getMode().IsValid() && !filter.IsWaitingOnly {
 		age := time.Duration(s.getAgeSeconds(lock)) * time.Second
 		if s.collector.CountLock(false, age) {
-			s.addEntry(cell, &wire.ListedLock{Mode: lock.getMode(), Sequence: lock.sequence.Load(), Age: age})
+			sequence := lock.sequence.Load()
+			s.addEntry(cell, &wire.ListedLock{Mode: lock.getMode(), Sequence: sequence, Age: age, WasReplayed: s.IsBeforeStart(sequence)})
 		}
 	}
 	if lock.has(lockHasRequest) {
