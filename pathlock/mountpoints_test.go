@@ -172,6 +172,7 @@ func TestLinkToHiddenPathAfterRestart(t *testing.T) {
 	time.Sleep(12 * time.Second) // The search allows 10 s between the clocks.
 	for node := 1; node <= 2; node++ {
 		f.requireSuccess(cluster.KillNode(node), cluster.StartNode(node))
+		clustertest.WaitUntil(t, "the daemon answers", func() bool { _, err := cluster.GetNodeStatus(f.ctx, node); return err == nil })
 		_, err := clustertest.Dial(t, cluster, node).Lock(f.ctx, loftlock.Resource{Name: "barrier"}, loftlock.NL)
 		f.requireSuccess(err)
 	}
