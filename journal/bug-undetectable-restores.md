@@ -19,6 +19,7 @@
 | Several old disks, and no node that has seen more answers | The voters lost power at the time of the snapshots |
 | A block-level snapshot of a stopped voter, and only a lagging voter answers | That voter has been off since the snapshot |
 | The image of a one-node cluster, with its configuration | The cluster has never grown |
+| A clone of an only voter with its own address, while the original is cut off | The voter has moved |
 | The disks and clocks of all nodes that answer | No time has passed |
 | Every record of an epoch offset is lost | There was no `--min-epoch` |
 

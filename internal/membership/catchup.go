@@ -43,7 +43,8 @@ type catchUp struct {
 	claim        store.VoterClaim
 	claimedTerms map[uint64]uint64
 	// refusals is indexed by node.
-	refusals map[uint32]refusal
+	refusals          map[uint32]refusal
+	duplicateDeadline time.Duration
 
 	// currentTerms is the part of terms from disks that cannot be old.
 	currentTerms map[uint64]uint64

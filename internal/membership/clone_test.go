@@ -18,6 +18,13 @@ func (s *simulator) startSecondMachine(original *simHost, stored *store.State) *
 	return s.startProcess(host)
 }
 
+// holdMessagesOf cuts host off, and no other host with its node number.
+func (s *simulator) holdMessagesOf(host *simHost) {
+	s.holdMessage = func(message *Message) bool {
+		return message.From.Address == host.address || message.To.Address == host.address
+	}
+}
+
 func TestCloneNeitherEndsNorSucceedsItsOriginal(t *testing.T) {
 	for _, hasRebooted := range []bool{true, false} {
 		t.Run(fmt.Sprint("rebooted=", hasRebooted), func(t *testing.T) {
@@ -77,5 +84,60 @@ func TestTwoMachinesDoNotVoteUnderOneID(t *testing.T) {
 		if returned.machine.member.hasCoordinator() && second.machine.member.hasCoordinator() {
 			s.failf("both sides of the partition have a coordinator")
 		}
+	})
+}
+
+// No dial reaches a clone that advertises the address of its original.
+func TestOnlyVoterDoesNotResumeAtAnotherMachinesAddress(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
+		s.holdMessage = func(message *Message) bool { return message.RequiresDial }
+		s.powerOff(s.hosts[0])
+		s.startProcess(s.hosts[0])
+		s.requireNoCoordinator()
+		s.requireWaitReason(s.hosts[0], "no connection to its address host-1 has reached it")
+		s.holdMessage = func(message *Message) bool { return message.RequiresDial && message.From.Node == 1 }
+		s.waitUntilHealthy(DefaultFailureTimeout)
+	})
+}
+
+func TestCloneOfOnlyVoterDoesNotResumeDuringAnOutage(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1, method: fence.MethodLease}, func(s *simulator) {
+		original, isReachable := s.hosts[0], true
+		for _, host := range s.hosts {
+			host.process.machine.config.IsConnected = func(string, uint64) bool { return isReachable }
+		}
+		clone := s.startSecondMachine(original, original.disk.state.Load())
+		clone.machine.config.Seeds = clone.machine.config.Seeds[1:]
+		s.runFor(9 * time.Second)
+		isReachable = false
+		s.holdMessagesOf(original)
+		if s.runUntil(time.Minute, func() bool { return clone.machine.replica != nil }) {
+			s.failf("the clone serves as a voter")
+		}
+	})
+}
+
+func TestOtherVotersVerifyASuccessorsAddress(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3, allowsSuccession: true}, func(s *simulator) {
+		coordinator := s.findCoordinator()
+		s.holdMessage = func(message *Message) bool { return message.RequiresDial && message.From.Node == coordinator.node }
+		s.requireAdoption(s.restartWithClients(s.getLastHost()), 2*time.Second)
+	})
+}
+
+// A release without claims rewrites the disk without its ID.
+func TestDiskOfEarlierReleaseCountsAsItsVotersOwn(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 3}, func(s *simulator) {
+		s.powerOffAll()
+		s.startStoppedHosts()
+		s.waitUntilHealthy(15 * time.Second)
+		for _, host := range s.hosts {
+			s.stopDaemon(host)
+		}
+		rewritten := *s.hosts[0].disk.state.Load()
+		rewritten.Claims, rewritten.DiskID = nil, 0
+		s.saveState(s.hosts[0], &rewritten)
+		first, second := s.startProcess(s.hosts[0]), s.startProcess(s.hosts[1])
+		s.waitUntil(promisedResumptionLimit, "two leases", func() bool { return s.hasLease(first) && s.hasLease(second) })
 	})
 }

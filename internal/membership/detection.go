@@ -64,6 +64,9 @@ func (m *Machine) sendProbes() {
 
 // answerProbe answers only while the event loop makes progress.
 func (m *Machine) answerProbe(message *Message) {
+	if message.Probe.ID == addressProbeID && message.To.Address == m.config.Address {
+		m.isAddressVerified = true
+	}
 	if m.config.GetStallDuration() <= m.timing.renewal {
 		m.reply(message, &Message{ProbeAnswer: message.Probe})
 	}

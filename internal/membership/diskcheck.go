@@ -97,10 +97,14 @@ func (d *diskCheck) sendQueries() {
 	members, witnesses := d.listMissing()
 	query := d.query
 	for _, peer := range members {
-		d.sendToNode(peer, Message{WitnessQuery: &query})
+		d.sendToNode(peer, Message{WitnessQuery: &query, NeedsAddressCheck: d.mayBeClone()})
+	}
+	if d.mayBeClone() {
+		d.checkOwnAddress()
+		witnesses = d.listWitnesses()
 	}
 	for _, address := range witnesses {
-		d.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: &query})
+		d.send(&Message{To: replicated.Peer{Address: address}, WitnessQuery: &query, NeedsAddressCheck: d.mayBeClone()})
 	}
 }
 

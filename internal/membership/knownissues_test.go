@@ -58,6 +58,13 @@ var knownIssues = map[string]struct {
 		s.hosts[0].process.machine.config.Seeds = nil
 		s.runFor(time.Minute)
 	}},
+	"clone of an isolated only voter": {simOptions{nodeCount: 3, voterCount: 1, method: fence.MethodLease}, "while its lease is valid|" + forkPattern, func(s *simulator) {
+		original := s.hosts[0]
+		s.holdMessagesOf(original)
+		config := &s.startSecondMachine(original, original.disk.state.Load()).machine.config
+		config.Seeds = config.Seeds[1:]
+		s.runFor(time.Minute)
+	}},
 	"all disks and clocks restored": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {
 		disks := s.copyDisks()
 		for _, s.wallOffset = range []time.Duration{day, 0} {

@@ -100,6 +100,8 @@ type Machine struct {
 	termLimits     map[uint32]termLimit
 	// ownAddresses has the advertised address and the seeds that have led to this node.
 	ownAddresses map[string]bool
+	// isAddressVerified is set by an address check. hasOriginalDisk says that the disk at the start was no copy.
+	isAddressVerified, hasOriginalDisk bool
 	// witnessedVersion is the latest version whose loss from this voter's disk would be detected.
 	witnessedVersion uint64
 	resumption       resumption
@@ -136,7 +138,8 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		config: config, timing: newTiming(config.FailureTimeout), logger: config.Logger,
 		random: rand.New(rand.NewPCG(seed, config.Incarnation)), now: now, runDeadline: now,
 		clusterID: stored.ClusterID, provenance: stored.Provenance,
-		generation: stored.Generation, epochOffset: stored.EpochOffset,
+		hasOriginalDisk: stored.Provenance >= store.ProvenanceClosed,
+		generation:      stored.Generation, epochOffset: stored.EpochOffset,
 		idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		claims: stored.Claims, diskID: stored.DiskID, voterDaemons: map[uint32]voterDaemon{},
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
@@ -189,7 +192,7 @@ func (m *Machine) notePause(endTime, duration time.Duration) {
 
 // Receive handles a message from another node.
 func (m *Machine) Receive(message *Message) {
-	if message.From.Node != m.config.Node || message.Incarnation != m.config.Incarnation {
+	if message.From.Node != m.config.Node || message.Incarnation != m.config.Incarnation || message.AddressCheck != nil {
 		m.dispatch(message)
 	} else if slices.Contains(m.config.Seeds, message.To.Address) || message.Probe != nil {
 		m.ownAddresses[message.To.Address] = true // It is another name of this node.
@@ -277,7 +280,12 @@ func (m *Machine) dispatch(message *Message) {
 			m.catchUp.noteMemberMessage(message)
 		}
 	}
+	if message.NeedsAddressCheck {
+		m.sendAddressCheck(message)
+	}
 	switch {
+	case message.AddressCheck != nil:
+		m.handleAddressCheck()
 	case message.Generation < m.generation:
 		m.member.sendRedirect(message)
 	case message.Raft != nil:
@@ -362,9 +370,9 @@ func (m *Machine) getPeer() replicated.Peer {
 func (m *Machine) send(message *Message) {
 	message.ClusterID, message.EpochOffset = m.clusterID, m.epochOffset
 	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
-	switch message.To.Address {
-	case "":
-	case m.config.Address:
+	switch {
+	case message.To.Address == "":
+	case message.To.Address == m.config.Address && !message.RequiresDial:
 		m.loopback = append(m.loopback, message)
 	default:
 		m.output.Messages = append(m.output.Messages, message)

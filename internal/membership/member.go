@@ -121,7 +121,10 @@ func (m *member) runTimers() {
 		if m.id == 0 {
 			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.EstimateClusterSize())
 			m.sendTime = m.now + m.sendBackoff.takeDelay(firstDelay, m.timing.renewal)
-			m.sendToCoordinator(Message{Join: m.newJoinRequest()})
+			m.sendToCoordinator(Message{Join: m.newJoinRequest(), NeedsAddressCheck: m.needsAddressCheck()})
+			if m.needsAddressCheck() {
+				m.checkOwnAddress()
+			}
 		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
 			m.sendToCoordinator(Message{Renewal: m.newRenewal(stallDuration)})
 		}
@@ -137,7 +140,7 @@ func (m *member) newJoinRequest() *joinRequest {
 	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
 	pids, _ := m.config.ListSurvivingClients()
 	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
-	join.HasRebooted = m.config.HasRebooted
+	join.HasRebooted, join.IsAddressVerified = m.config.HasRebooted, m.isAddressVerified
 	m.offerSuccession(join)
 	if m.isDuplicate {
 		join.Stopped = nil

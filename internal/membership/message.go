@@ -29,11 +29,14 @@ type Message struct {
 	ToIncarnation uint64          `json:"to_incarnation,omitempty"`
 	// RequiresDial restricts the message to a connection that its sender has dialed.
 	RequiresDial bool `json:"-"`
+	// NeedsAddressCheck asks the receiver for an AddressCheck, besides any other answer.
+	NeedsAddressCheck bool `json:"needs_address_check,omitempty"`
 
 	Raft      *raftMessage `json:"raft,omitempty"`
 	LogQuery  *logQuery    `json:"log_query,omitempty"`
 	LogReport *logReport   `json:"log_report,omitempty"`
 
+	AddressCheck  *struct{}      `json:"address_check,omitempty"`
 	VoterConflict *voterConflict `json:"voter_conflict,omitempty"`
 
 	WitnessQuery  *witnessQuery  `json:"witness_query,omitempty"`
@@ -75,6 +78,7 @@ func (m *Message) Replaces(queued any) bool {
 		earlier.Update.Grant == nil
 	return m.Join != nil && earlier.Join != nil || m.Renewal != nil && earlier.Renewal != nil ||
 		m.Update != nil && isAnnouncement ||
+		m.AddressCheck != nil && earlier.AddressCheck != nil && m.ToIncarnation == earlier.ToIncarnation ||
 		m.Probe != nil && earlier.Probe != nil && m.ToIncarnation == earlier.ToIncarnation ||
 		m.ProbeRequest != nil && earlier.ProbeRequest != nil ||
 		m.ProbeReport != nil && earlier.ProbeReport != nil
@@ -137,6 +141,8 @@ type joinRequest struct {
 	SavedEpoch uint32 `json:"saved_epoch"`
 	// Stopped is the result of Config.ListStoppedIncarnations.
 	Stopped []uint64 `json:"stopped,omitempty"`
+	// IsAddressVerified says that a dial of the sender's address has reached it.
+	IsAddressVerified bool `json:"address_verified,omitempty"`
 	// HasRebooted is Config.HasRebooted.
 	HasRebooted bool `json:"rebooted,omitempty"`
 	// IsReplaceable says that Config.ListReplaceableIncarnations is set, and Replaceable is its result.

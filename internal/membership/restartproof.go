@@ -19,8 +19,8 @@ const addressProbeID = 0
 // at another port of its host, or after a restart of the whole cluster.
 func (c *coordinator) hasTakenAddress(member *replicated.Record, join *pendingJoin) bool {
 	s := c.sessions[member.ID]
-	isListener := join.Incarnation == s.addressOwner ||
-		join.Incarnation == c.config.Incarnation && c.ownAddresses[member.Address]
+	isListener := join.Incarnation == s.addressOwner || join.Join.IsAddressVerified && join.From.Address == member.Address ||
+		join.Incarnation == c.config.Incarnation && c.ownAddresses[member.Address] && !c.mayBeClone()
 	hasChangedPort := s.isRefused && join.From.Address != member.Address &&
 		getHost(join.From.Address) == getHost(member.Address)
 	return (isListener || hasChangedPort || c.hasChangedAddress(member, join)) &&

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,8 +142,11 @@ func TestOnlyVoterNeedsAWitnessToReleaseALeaseMember(t *testing.T) {
 		s.isolateHosts(isolated.host)
 		s.runFor(4 * time.Second)
 		s.holdChanges(s.hosts[1])
-		if s.runFor(4 * time.Second); !slices.Contains(s.listDeadNodes(), 3) || isolated.isReleased {
+		if s.runFor(DefaultFailureTimeout); !slices.Contains(s.listDeadNodes(), 3) || isolated.isReleased {
 			s.failf("expected node 3 to be dead and to keep its locks")
+		}
+		if pending := s.hosts[0].process.machine.GetStatus().Fences; !strings.Contains(pending[0].LastError, "fence ack 3") {
+			s.failf("the pending fences are %+v, expected one that names the acknowledgement", pending)
 		}
 		s.holdMessage = nil
 		s.waitUntil(3*time.Second, "the release of the locks", func() bool { return isolated.isReleased })

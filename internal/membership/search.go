@@ -26,8 +26,8 @@ type search struct {
 func (m *member) sendToCoordinator(message Message) {
 	targets := []replicated.Peer{m.target}
 	switch {
-	case m.hasCoordinator():
-	case message.Join != nil && len(message.Join.Replaceable) > 0:
+	case m.hasCoordinator() && !message.NeedsAddressCheck:
+	case message.Join != nil && len(message.Join.Replaceable) > 0 || message.NeedsAddressCheck:
 		// A successor has no time to wait for a seed that is powered off.
 		targets = append(targets, m.listSearchTargets()...)
 	default:

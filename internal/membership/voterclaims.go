@@ -24,12 +24,15 @@ type voterConflict struct {
 	// Address is that of the other daemon, if that is connected to the sender.
 	Address string             `json:"address,omitempty"`
 	Claims  []store.VoterClaim `json:"claims,omitempty"`
+	// IsRunning says that the sender has just heard the other daemon.
+	IsRunning bool `json:"running,omitempty"`
 }
 
 // voterDaemon is the daemon that has last acted as the voter of a node.
 type voterDaemon struct {
 	address     string
 	incarnation uint64
+	time        time.Duration
 }
 
 // raftSender is the daemon whose messages a replica has last accepted for a voter ID, and the term of the last of them.
@@ -91,7 +94,9 @@ func (m *Machine) acceptRaftSender(message *Message, voterID uint64) bool {
 }
 
 func (m *Machine) noteVoterDaemon(message *Message) {
-	m.voterDaemons[message.From.Node] = voterDaemon{address: message.From.Address, incarnation: message.Incarnation}
+	m.voterDaemons[message.From.Node] = voterDaemon{
+		address: message.From.Address, incarnation: message.Incarnation, time: m.now,
+	}
 }
 
 // refuseSecondVoter refuses the query of a catch-up if another daemon of that node is connected as a voter.
@@ -102,7 +107,8 @@ func (m *Machine) refuseSecondVoter(query *Message) (isRefused bool) {
 		return false
 	}
 	m.send(&Message{To: replicated.Peer{Address: other.address}, ToIncarnation: other.incarnation, Ping: &probe{}})
-	m.reply(query, &Message{VoterConflict: &voterConflict{Address: other.address}})
+	conflict := &voterConflict{Address: other.address, IsRunning: m.now-other.time < 2*m.timing.renewal}
+	m.reply(query, &Message{VoterConflict: conflict})
 	return true
 }
 
@@ -116,6 +122,19 @@ func (m *Machine) handleVoterConflict(message *Message) {
 	m.mergeClaims(message.VoterConflict.Claims...)
 	if address := message.VoterConflict.Address; address != "" && m.catchUp != nil {
 		m.catchUp.refusals[message.From.Node] = refusal{address: address, time: m.now}
+		if message.VoterConflict.IsRunning {
+			m.catchUp.noteRunningVoter()
+		}
+	}
+}
+
+// noteRunningVoter marks this daemon as a duplicate once another has voted beside it for a failure timeout.
+func (c *catchUp) noteRunningVoter() {
+	if c.duplicateDeadline == 0 {
+		c.duplicateDeadline = c.now + c.config.FailureTimeout
+	} else if c.now >= c.duplicateDeadline {
+		c.member.isDuplicate = true
+		c.member.handleSuccessionRefusal()
 	}
 }
 
@@ -128,7 +147,7 @@ func (c *catchUp) findConflictWaitCondition() string {
 		}
 	}
 	if latest.address == "" {
-		return ""
+		return c.findCloneWaitCondition()
 	}
 	return fmt.Sprintf("another daemon with node number %d votes at %s", c.config.Node, latest.address)
 }
@@ -136,7 +155,11 @@ func (c *catchUp) findConflictWaitCondition() string {
 // isDiskReplaced reports whether another disk has served as this voter since this node's did.
 func (c *catchUp) isDiskReplaced() bool {
 	claim := findClaim(c.claims, c.self.ID)
-	return claim != nil && claim.DiskID != c.diskID
+	if claim == nil || claim.DiskID == c.diskID {
+		return false
+	}
+	// A release without claims drops the ID. An entry from after the claim shows that this disk has served since.
+	return c.diskID != 0 || !c.hasOwnLog() || c.idleLog.State == nil || c.idleLog.GetPosition().Term < claim.Term
 }
 
 // newClaim returns the claim for the term minTerm. A disk that cannot be shown to be the last one gets a new ID.

@@ -217,5 +217,12 @@ func (c *coordinator) isDeathWitnessed(dead *replicated.Record) bool {
 	}
 	// An incarnation that has lost its address cannot resume.
 	s.hasDeathWitness = s.hasDeathWitness || s.addressOwner != 0 || replicated.FindFirst(current.Members, isWitness) != nil
+	if s.hasDeathWitness {
+		s.lastError = ""
+	} else if s.lastError == "" && c.now > s.grantTime+dead.FailureTimeout*3/2 {
+		s.lastError = fmt.Sprintf("the only voter waits for another member to store the death of node %d: "+
+			"if that node is off, run `loftlock fence ack %[1]d`", dead.Node)
+		c.logger.Warn("a dead member's locks stay for now", "dead_node", dead.Node, "reason", s.lastError)
+	}
 	return s.hasDeathWitness
 }
