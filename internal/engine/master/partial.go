@@ -38,7 +38,7 @@ func (m *Master) GetAbsentUser(cell arena.Cell) view.MemberID {
 	switch {
 	case partial == nil:
 		return 0
-	case partial.absentNode == 0 && len(partial.awaited) > 0:
+	case !m.IsAlive(partial.absentNode) && len(partial.awaited) > 0:
 		return partial.awaited[0]
 	}
 	return partial.absentNode

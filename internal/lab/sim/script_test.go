@@ -38,7 +38,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	range CLIENT NAME MODE FIRST-LAST [OPTION...]; conflicts CLIENT NAME MODE FIRST-LAST
 //	convert|downgrade CLIENT NAME MODE    downgrade and unlock take value=TEXT
 //	unlock CLIENT NAME; cancel CLIENT; disconnect CLIENT
-//	move|pin NAME NODE; unpin|dump NAME
+//	move|pin NAME NODE; unpin NAME; dump NAME [omissions]
 //	stall|resume FROM TO; reset FROM TO   reset loses the bytes in transit
 //	step FROM TO [until-event]            delivers one stalled frame, or those up to a client's next event
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
@@ -237,7 +237,11 @@ func (i *interpreter) executeQuery(words []string) {
 	operator, name := i.nodes[0], []byte(words[1])
 	i.enter(operator)
 	if words[0] == "dump" {
-		operator.engine.DumpLocks(nil, name, resource.Write, i.printDump)
+		operator.engine.DumpLocks(nil, name, resource.Write, func(dump wire.LockDump, err error) {
+			if i.printDump(dump, err); slices.Contains(words, "omissions") {
+				i.printf("omitted=%d silent=%d", dump.OmittedCount, dump.DemotedNode)
+			}
+		})
 	} else {
 		destination, _ := strconv.Atoi(words[len(words)-1]) // zero for unpin
 		operator.engine.Remaster(words[0], nil, name, uint32(destination), func(err error) {
