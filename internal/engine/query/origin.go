@@ -100,12 +100,15 @@ func (s *Service) findQuery(token uint32) *query {
 
 func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	pending, absentNode := s.findQuery(message.Token), s.View.FindMember(message.AbsentNode)
+	if pending != nil && absentNode != nil {
+		pending.absentNode = absentNode.Node
+	}
 	switch {
 	case pending == nil:
 	case pending.message.Action == peer.ActionDump && pending.epoch != s.View.Epoch:
 		// Continue repeats the dump. It lacks the locks of a predecessor that has left since.
 	case message.Result == peer.QueryDemoted && pending.message.Action == peer.ActionDump && pending.message.Range == nil && absentNode != nil:
-		pending.dump.MasterNode, pending.dump.DemotedNode, pending.dump.OmittedCount = absentNode.Node, absentNode.Node, 1
+		pending.dump.MasterNode = absentNode.Node
 		s.finishQuery(pending, nil)
 	case message.Result == peer.QueryRetry, message.Result == peer.QueryDemoted:
 		pending.resendAt = s.Now + retryDelay<<min(pending.retryCount/retriesPerDoubling, maxDoublingCount)
@@ -124,10 +127,6 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 	default:
 		pending.dump.MasterNode, pending.dump.Pinned = s.View.FindMember(sender).Node, message.IsPinned
 		pending.dump.OmittedCount += int(message.OmittedCount)
-		if absentNode != nil {
-			pending.dump.DemotedNode = absentNode.Node
-			pending.dump.OmittedCount++
-		}
 		s.describeEntries(pending)
 	}
 }
@@ -135,6 +134,9 @@ func (s *Service) handleQueryEnd(sender view.MemberID, message peer.QueryEnd) {
 func (s *Service) finishQuery(finished *query, err error) {
 	s.queries = slices.DeleteFunc(s.queries, func(pending *query) bool { return pending == finished })
 	result := finished.dump.buildResult()
+	if result.DemotedNode = finished.absentNode; result.DemotedNode != 0 {
+		result.OmittedCount++
+	}
 	s.clearDump(&finished.dump)
 	finished.finish(result, err)
 }

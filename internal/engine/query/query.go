@@ -34,6 +34,8 @@ type query struct {
 	rootKeyLength int
 	epoch         uint32
 	retryCount    int
+	// absentNode is zero, or the number of a node whose locks a redirecting fragment has lacked.
+	absentNode uint32
 	// resendAt is zero while the query waits for an answer.
 	deadline, resendAt time.Duration
 	finish             func(wire.LockDump, error)
@@ -108,7 +110,7 @@ func (s *Service) Continue() {
 			s.finishQuery(pending, fmt.Errorf("the group's master did not answer within %v", queryTimeout))
 		case pending.dump.isDescribing:
 		case pending.epoch != s.View.Epoch || pending.resendAt != 0 && s.Now >= pending.resendAt:
-			pending.message.Key = pending.message.Key[:pending.rootKeyLength]
+			pending.message.Key, pending.absentNode = pending.message.Key[:pending.rootKeyLength], 0
 			s.sendQuery(pending)
 		}
 	}

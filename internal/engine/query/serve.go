@@ -43,7 +43,8 @@ func (s *Service) handleQueryMaster(_ view.MemberID, message peer.QueryMaster) {
 		message.Range != nil && s.master.IsPartial(cell):
 		s.endQuery(id, peer.QueryRetry)
 	case s.master.IsInChild(cell, message.File):
-		s.endQuery(id, peer.QueryRedirected)
+		// A replay may yet move the absent user's locks into the child.
+		network.Send(s.Network, id.Origin, peer.QueryEnd{Token: id.Token, Result: peer.QueryRedirected, AbsentNode: s.master.GetAbsentUser(cell)})
 	case action == peer.ActionDump:
 		s.sendDump(cell, &message.Query)
 	case target != 0 && !s.IsAlive(target):

@@ -158,7 +158,18 @@ func (r *Requester) SubmitReplays() {
 		r.Cells.AddWork(1)
 		cell := r.replay.deferred.Pop()
 		if _, isFound := r.replay.requests[cell]; isFound && r.getRequest(cell).state == requestDeferred {
-			r.submitRequest(r.getBinding(r.getDetail(r.getRequest(cell).detail).binding).group, cell)
+			r.submitDeferred(r.loadChain(new(requestChain), cell))
 		}
+	}
+}
+
+// submitDeferred applies a seal that the node has got since it stored the replay. After a redirection, a waiter would
+// reach the child behind later ones.
+func (r *Requester) submitDeferred(chain *requestChain) {
+	groupCell, lock := chain.binding.group, r.getLock(chain.detail.locks[0])
+	if held := r.findGrantedSeal(groupCell); held != nil && !held.filter.Contains(r.getFile(chain.group, lock).Leaf) {
+		r.moveToChild(groupCell, chain.cell)
+	} else {
+		r.submitRequest(groupCell, chain.cell)
 	}
 }

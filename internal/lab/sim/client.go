@@ -181,6 +181,12 @@ func (c *client) receive(event *wire.Event) {
 	if c.missesEvents && event.Type == wire.EventFailed {
 		clear(c.findRequest(event.ID).tickets[:]) // its replay is a new request
 	}
+	if c.missesEvents && event.Type == wire.EventQueued {
+		queued := *c.findRequest(event.ID)
+		queued.tickets[event.Kind] = event.Ticket
+		s.model.recordAbandonedWaiter(queued)
+		s.model.markMixedCycles()
+	}
 	if c.missesEvents || c.receiveReplayAnswer(event) {
 		return
 	}
