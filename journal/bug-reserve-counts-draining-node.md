@@ -6,8 +6,8 @@
 
 **Cause.** The watermarks counted its cap, but it was never offered a dead node's group. A restarting node was counted twice.
 
-**Fix.** The watermarks leave out draining members and predecessors. For the locks that were admitted before the drain, a draining node is the last candidate of a rebuild.
+**Fix.** A draining node is the last candidate of a rebuild, and the watermarks leave out predecessors. Leaving out draining members too was undone: a model-made test found that at 45% of the caps it refused the jobs that the drain waited for.
 
-**Cost.** During a drain, the cluster admits only what it will admit after it.
+**Cost.** Such a drain cannot finish until the others have room.
 
 **Tests.** `TestDeathDuringDrainLeavesNoGroupUnmastered`.

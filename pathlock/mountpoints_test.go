@@ -178,3 +178,18 @@ func TestLinkToHiddenPathAfterRestart(t *testing.T) {
 	}
 	f.expectConflictInShell(`mount -t tmpfs tmpfs a && exec "$0" run -n -E9 b/link true`)
 }
+
+func TestValueIsInvalidAfterWriterOnOtherMachine(t *testing.T) {
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	path := f.root + "/b/comp"
+	f.holdPath(path, loftlock.NL)
+	writer := f.holdPath(path, loftlock.EX)
+	f.requireSuccess(writer.SetValue(loftlock.Value{1}), writer.Unlock(f.ctx))
+	// A writer on another machine shares only the absolute path.
+	remote, err := f.second.Lock(f.ctx, loftlock.Resource{Name: path, Kind: loftlock.Write}, loftlock.EX)
+	f.requireSuccess(err)
+	f.requireSuccess(remote.SetValue(loftlock.Value{2}), remote.Unlock(f.ctx))
+	if value, isValid := f.readValue(path); isValid {
+		t.Errorf("value %d is valid, although the names disagree", value[0])
+	}
+}

@@ -205,7 +205,10 @@ func TestDeathDuringDrainLeavesNoGroupUnmastered(t *testing.T) {
 			c.view.Epoch++
 			c.view.Members = slices.Clone(c.view.Members)
 			c.view.Members[2].Draining = true
-			c.applyView()
+			admissionBytes := c.engines[0].node.Memory.Admission
+			if c.applyView(); c.engines[0].node.Memory.Admission < admissionBytes {
+				t.Error("the drain has lowered the admission watermark, which refuses the jobs that it waits for")
+			}
 			if drainsFirst {
 				c.fillEvenly(2)
 			}
@@ -216,9 +219,6 @@ func TestDeathDuringDrainLeavesNoGroupUnmastered(t *testing.T) {
 				if count := e.GetLoadReport().RecoveringCount; count != 0 {
 					t.Errorf("node %d has %d groups without a master", e.node.Self, count)
 				}
-			}
-			if cellCount := c.engines[2].node.Memory.MasteredCells; drainsFirst && cellCount != 0 {
-				t.Errorf("the draining node masters %d cells, expected the others' reserve to hold them", cellCount)
 			}
 		})
 	}

@@ -28,13 +28,11 @@ type Watermarks struct {
 func ComputeRecordLimit(capBytes int64) int64 { return scale(capBytes, 0.94) }
 
 // ComputeWatermarks returns the thresholds of a node with capBytes among members.
-// The reserves above Admission together hold the state of the largest nodes that may fail. A member that leaves has none.
+// The reserves above Admission together hold the state of the largest nodes that may fail. A predecessor has none.
 func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
-	isLeaving := func(member view.Member) bool { return member.Draining || member.Successor != 0 }
-	areAllLeaving := !slices.ContainsFunc(members, func(member view.Member) bool { return !isLeaving(member) })
 	var caps []int64
 	for _, member := range members {
-		if areAllLeaving || !isLeaving(member) {
+		if member.Successor == 0 {
 			caps = append(caps, member.CapBytes)
 		}
 	}
