@@ -97,3 +97,4 @@ and six grants read it as invalid. The cause is not confirmed. The frozen copy t
 
 `go test ./test/soak -run Soak -duration 17m -fault-seed 2` on a011384 had no exclusion violation any more, but **failed on retention**. The coordinator was restarted on an old disk, so its mount lost its locks, as it must.
 Its worker outlived that fault and went on using the dead mount, and 208,755 records then counted against a healthy node. It is not settled whether the fence should have ended that worker, or the test should mount again.
+With the test mounting again, the same command passed on 8abe854, with 98 faults.
