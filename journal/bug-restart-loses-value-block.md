@@ -7,7 +7,8 @@ So did those in the children of a large directory, if the node had its first fra
 
 **Cause.** A value block has one copy, at its master. A master also invalidated the block of each writer that it adopted, since a store could have ended with the old daemon.
 
-**Fix.** Before a planned exit, the daemon migrates the groups that have value blocks or a seal (`rebalance/handover.go`). The Go and Python clients flag a replay whose stores were all
+**Fix.** Before a planned exit, the daemon migrates the groups that have value blocks or a seal (`rebalance/handover.go`). It keeps trying while a member is silent; the first version gave up
+then, which a model-made review found (`TestHandoverOutlastsSilentDirectory`). The Go and Python clients flag a replay whose stores were all
 confirmed, and the master keeps that block, as it does for a waiter. With `demotion = false` a group with a value block is now marked too, which also keeps it when a shard moves during its migration.
 The simulator's model used to excuse every value block at any exit; it now excuses only the cases below.
 

@@ -23,6 +23,8 @@ func (r *Rebalancer) PollHandover() bool {
 	r.master.IsHandingOver = true
 	switch state := &r.handover; {
 	case state.isScanning, state.hasFound && r.master.Counters.OutgoingCount > 0:
+	case state.hasFound && r.Network.HasSilentMembers(): // a group may wait for that node's return or demotion
+		*state = handoverState{isScanning: true, passCount: state.passCount}
 	case state.passCount == 0, state.hasFound && state.passCount < maxHandoverPassCount:
 		*state = handoverState{isScanning: true, passCount: state.passCount + 1}
 	default:

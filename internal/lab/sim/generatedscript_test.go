@@ -70,3 +70,10 @@ func TestPostponedReplaysLeaveTheNodeIdle(t *testing.T) {
 	requireLastEvent(t, "start 4 demotion acyclic\nmove f.00 3\nlock 1a f.00 EX\n"+strings.Repeat("lock 2a f.00 EX meta=PR\n", 1500)+
 		"lock 4a f.01 PR delegate\nlock 4b f.01 PR delegate\nexit 2\nbatch stall 4 3, replace 2\nlock 1b g EX\n", "1b granted g EX")
 }
+
+func TestHandoverOutlastsSilentDirectory(t *testing.T) {
+	polls := strings.Repeat("hand-over 2\n", 10)
+	requireLastEvent(t, "start 4 demotion\nmove f 2\nlock 3a f NL\nlock 3b f EX value\nunlock 3b f value=new\n"+
+		"pause 1\nhand-over 2\nwait 2s\n"+polls+"continue 1\nwait 1s\n"+polls+"exit 2\nreplace 2\nwait 1s\nlock 3b f PR value\n",
+		"3b granted f PR value=new")
+}
