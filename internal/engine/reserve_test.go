@@ -26,7 +26,9 @@ func (c *testCluster) runFor(duration time.Duration) {
 		for _, member := range c.view.Members {
 			report := c.engines[member.ID-1].GetLoadReport()
 			load.MemberCount++
-			load.CapBytes += member.CapBytes
+			if !member.Draining {
+				load.CapBytes += member.CapBytes
+			}
 			load.UsedBytes += report.UsedBytes
 			load.MasteredBytes += report.MasteredBytes
 		}
@@ -286,4 +288,19 @@ func TestLargeGroupSurvivesDeathsOfStandbyAndMaster(t *testing.T) {
 	c.removeNode(int(standby.node.Self) - 1)
 	c.runFor(5 * time.Second)
 	c.expectRecoveryFromLargestMaster()
+}
+
+func TestDrainingNodeOfHalfFullClusterAdmitsLocks(t *testing.T) {
+	const capBytes = 4 << 20
+	c := newShardedTestCluster(t, 3, 1, capBytes, placement.Options{})
+	c.view.Epoch++
+	c.view.Members = slices.Clone(c.view.Members)
+	c.view.Members[2].Draining = true
+	c.applyView()
+	for _, e := range c.engines {
+		e.SetExternalBytes(capBytes * 45 / 100)
+	}
+	c.runFor(time.Second)
+	c.lock(2, 1, []byte("name"), resource.PR, 0)
+	c.expectEvent(wire.EventGranted)
 }

@@ -202,7 +202,7 @@ class ScriptedRestartTest(ScriptedDaemonTestCase):
         request = self.read_request()
         self.assertGreaterEqual(time.monotonic() - start, 0.05)
         block = struct.pack("<QBBIQIQIQ", 0, 0, 0, 0, 0, 42, 7, 0, 0)
-        self.assertEqual(request[9:], b"\x80\x10" + block + bytes([7, 5, 7, 0]) + b"/a")
+        self.assertEqual(request[9:], b"\x80\x30" + block + bytes([7, 5, 7, 0]) + b"/a")
         grant.release(confirm=False)
         self.send_event("B4sBBIQB", 2, request[1:5], 0, 1, 43, 7, 0)
         self.finish_replay()

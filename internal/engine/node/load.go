@@ -69,6 +69,11 @@ func (n *Node) GetMeanUsedBytes() int64 { return int64(n.Loads.GetMeanUsage() * 
 func (n *Node) SetClusterLoad(load view.ClusterLoad) {
 	const margin = 0.01
 	usedBytes, capBytes := load.UsedBytes-n.Memory.GetUsedBytes(), load.CapBytes-n.CapBytes
+	for index := range n.View.Members {
+		if member := &n.View.Members[index]; member.Draining { // load has its usage, but not its cap.
+			capBytes += member.CapBytes
+		}
+	}
 	n.Memory.IsClusterFull = capBytes > 0 &&
 		float64(usedBytes)/float64(capBytes) > float64(n.Memory.Admission)/float64(n.CapBytes)+margin
 }
