@@ -212,15 +212,12 @@ func toAdvisoryErrno(ctx context.Context, err error) error {
 	return unix.ENOLCK
 }
 
-// tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open, or of a mount
-// that does not say within tryTimeout whether it is.
+// tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open.
 func (fs *fileSystem) tryTwice(ctx context.Context, target *node, attempt func() error) error {
 	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err := fs.waitForClosedFiles(ctx, target); isTryTimeout(ctx, err) {
-		return loftlock.ErrWouldBlock
-	} else if err != nil {
+	if err := fs.waitForClosedFiles(ctx, target); err != nil {
 		return err
 	}
 	return attempt()

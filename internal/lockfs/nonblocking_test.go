@@ -46,7 +46,7 @@ func TestTryLockOfAFrozenMountsFile(t *testing.T) {
 	duplicate, err := unix.FcntlInt(files[0].Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	f.check(errors.Join(err, tryLockFunctions["flock"](files[0]), tryLockFunctions["ofd"](files[0]), unix.Close(duplicate)))
 	f.check(localcluster.PauseProcess(f.mounts[0].command.Process.Pid))
-	f.expectTryLockResults(files[1], unix.EAGAIN)
+	f.expectTryLockResults(files[1], unix.ENOLCK) // Only that mount knows whether the close was the last.
 	// The daemon would have killed the mount before a try-lock that waits for it had returned.
 	f.check(f.mounts[0].command.Process.Signal(syscall.SIGCONT))
 	f.writeFile(f.mounts[0].getPath("lock"), "")
@@ -95,4 +95,23 @@ func TestTryLockAfterCloseDuringReadahead(t *testing.T) {
 	result := startOperation(func() error { return tryLockFunctions["flock"](contender) })
 	f.expectPending("a try-lock", result)
 	f.check(errors.Join(writer.Unlock(t.Context()), f.waitForResult(result)))
+}
+
+// The mount is frozen between the FLUSH and the RELEASE, which the close of a socket with the descriptor causes.
+func TestClosedFileOfAFrozenMountIsNoConflict(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	runInHolder, contender := f.startInterpreter(f.mounts[0].mountpoint), f.openFile(f.mounts[1].getPath("ofd"), os.O_CREATE|os.O_RDWR)
+	f.check(errors.Join(
+		runInHolder(`fcntl.fcntl(open_file("ofd"), fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))`),
+		runInHolder(`import socket; ends = socket.socketpair(); socket.send_fds(ends[0], [b"x"], [files["ofd"]]); os.close(files["ofd"])`),
+		localcluster.PauseProcess(f.mounts[0].command.Process.Pid), runInHolder(`ends[1].close()`)))
+	holder := unix.Flock_t{Type: unix.F_RDLCK}
+	query := startOperation(func() error { return unix.FcntlFlock(contender.Fd(), unix.F_GETLK, &holder) })
+	tryErr := tryLockFunctions["posix"](contender)
+	time.Sleep(tryTimeout / 4)
+	f.check(errors.Join(f.mounts[0].command.Process.Signal(syscall.SIGCONT), f.waitForResult(query)))
+	if holder.Type != unix.F_UNLCK || !errors.Is(tryErr, unix.ENOLCK) {
+		t.Errorf("F_GETLK returned %+v and F_SETLK %v: expected no holder and ENOLCK", holder, tryErr)
+	}
 }

@@ -117,11 +117,9 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	if request.mode == loftlock.NoMode { // F_OFD_GETLK with F_UNLCK, which Linux before 6.6 also refuses
 		return fuse.EINVAL
 	}
-	ctx, stop := fs.newAdvisoryContext(request)
+	// The query waits for a recovery. Programs do not repeat it, and SQLite reports its failure as an I/O error.
+	ctx, stop := request.from.newContext(fs.lifetime, false)
 	defer stop()
-	// The query itself waits for a recovery. Programs do not repeat it, and SQLite reports its failure as an I/O error.
-	queryContext, stopQuery := request.from.newContext(fs.lifetime, false)
-	defer stopQuery()
 	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
 	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {
 		defer fs.dropAdvisoryLock(state)
@@ -129,8 +127,8 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	}
 	var holder *loftlock.LockEntry
 	err := fs.tryTwice(ctx, request.node, func() error {
-		return fs.runQuery(queryContext, func() (err error) {
-			if holder, err = owner.FindConflict(queryContext, request.bytes, request.mode); holder != nil {
+		return fs.runQuery(ctx, func() (err error) {
+			if holder, err = owner.FindConflict(ctx, request.bytes, request.mode); holder != nil {
 				return loftlock.ErrWouldBlock
 			}
 			return err
