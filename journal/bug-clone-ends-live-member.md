@@ -12,4 +12,4 @@ A model-made review broke the first version twice. A coordinator that could not 
 
 **Cost.** A restart takes one more handshake. A reboot that takes less than `failure_timeout` waits for the rest. A node that changes its IP address without a stop or a drain is fenced, unless the whole cluster restarts.
 
-**Tests.** `TestCloneNeitherEndsNorSucceedsItsOriginal`, `TestRebootProofCountsOnceTheLeaseHasExpired`, `TestOtherVotersVerifyASuccessorsAddress`, `TestOnlyVoterDoesNotResumeAtAnotherMachinesAddress`, `TestCloneOfOnlyVoterDoesNotResumeDuringAnOutage`, `TestDaemonWithCopiedConfigurationEvictsNobody`. Three tests of admission simulated a reboot that takes no time. They now restart the daemon, with the same limits.
+**Tests.** `TestCloneNeitherEndsNorSucceedsItsOriginal`, `TestRebootProofCountsOnceTheLeaseHasExpired`, `TestOtherVotersVerifyASuccessorsAddress`, `TestOnlyVoterDoesNotResumeAtAnotherMachinesAddress`, `TestCloneOfOnlyVoterDoesNotResumeDuringAnOutage`, `TestDaemonWithCopiedConfigurationEvictsNobody`. `TestKnownIssues/clone_that_takes_over_the_IP_address` is expected to fail. Three tests of admission simulated a reboot that takes no time. They now restart the daemon, with the same limits.

@@ -27,7 +27,7 @@ func (s *simulator) requireLeaseInTime(host *simHost) {
 	s.waitUntil(promisedResumptionLimit, "a lease", func() bool { return s.hasLease(host.process) })
 }
 
-// knownIssues has the open bugs that journal/bug-undetectable-restores.md and bug-waits-for-safety.md explain.
+// knownIssues has the open bugs of membership. The files journal/bug-*.md that name this test explain them.
 var knownIssues = map[string]struct {
 	options  simOptions
 	pattern  string
@@ -63,6 +63,14 @@ var knownIssues = map[string]struct {
 		s.holdMessagesOf(original)
 		config := &s.startSecondMachine(original, original.disk.state.Load()).machine.config
 		config.Seeds = config.Seeds[1:]
+		s.runFor(time.Minute)
+	}},
+	"clone that takes over the IP address": {simOptions{nodeCount: 4, voterCount: 3}, "while its clients run", func(s *simulator) {
+		original := s.getLastHost().process
+		s.powerOff(original.host)
+		original.hasClients = true // It only looks powered off.
+		config := &s.startProcess(original.host).machine.config
+		config.ListStoppedIncarnations = func() []uint64 { return []uint64{original.incarnation} }
 		s.runFor(time.Minute)
 	}},
 	"all disks and clocks restored": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {
