@@ -105,6 +105,8 @@ type call struct {
 	Value                 byte
 	LockType              int16
 	IsBlocking, IsFromEnd bool
+	// UsesRead makes a mapped store a pread into the mapping.
+	UsesRead bool
 	// Delay precedes the call in a concurrent phase.
 	Delay  time.Duration
 	Result result
@@ -114,7 +116,7 @@ type call struct {
 	isRequired bool
 	// isIndeterminate means that a killed mount failed the call, which may have stopped after any step.
 	isIndeterminate bool
-	// hasNoEffect means that it was also started after the mount had exited.
+	// hasNoEffect means that it was also started after the mount had exited, or that the source has refused it.
 	hasNoEffect bool
 }
 
@@ -181,6 +183,8 @@ func (c *call) formatArguments() string {
 		return fmt.Sprintf("fd%d, fd%d", c.Slot, c.NewSlot)
 	case c.isOneOf([]callKind{callFork, callChildExit, callGetcwd}):
 		return ""
+	case c.UsesRead:
+		return fmt.Sprintf("fd%d, offset=%d, value=%d, by pread", c.Slot, c.Offset, c.Value)
 	case c.isOneOf(writeKinds) || c.Kind == callMappedStore:
 		return fmt.Sprintf("fd%d, offset=%d, count=%d, value=%d", c.Slot, c.Offset, c.Count, c.Value)
 	case c.isOneOf(readKinds) || c.isOneOf([]callKind{callMappedLoad, callAllocate, callPunchHole}):

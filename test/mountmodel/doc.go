@@ -13,10 +13,12 @@
 // On NFS the model also allows the placeholders, ESTALE and EACCES that NFS itself gives. The type exemptions has the
 // only other results that it allows a mount and not a local directory.
 //
-// A fault is a hang of one mount's calls to its source, SIGKILL to a mount, both, or signals to the workers.
-// A call that a killed mount fails may have stopped after any step. A call that succeeds must still be right.
+// A fault is a hang of one mount's calls to its source, SIGKILL to a mount, both, signals to the workers, an idle
+// period, a source that fails calls, a pause, restart or kill of a daemon, or the replacement of a mount. A call that
+// a killed mount fails may have stopped after any step, and one that the source fails must have no effect.
+// A call that succeeds must still be right.
 //
 // Not covered: extended attributes, ACLs, groups, the sticky and set-ID bits, io_uring, deadlock detection,
-// path locks, faults of the daemons, lost NFS packets, and advisory locks or dirty pages of a killed mount.
+// path locks, fenced daemons, failed writebacks, lost NFS packets, and advisory locks or dirty pages of a killed mount.
 // Timestamps need only agree among the nodes.
 package mountmodel

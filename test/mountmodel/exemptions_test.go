@@ -6,12 +6,12 @@ import (
 )
 
 // maxFollowDelay is how long an old path may outlast a move that has competed with another node's change of entries.
-const maxFollowDelay = 250 * time.Millisecond
+const maxFollowDelay = 10 * time.Millisecond
 
 // exemptions are the wrong results that the model allows a call on a mount. Each is listed in docs/guarantees.md
 // under "Wrong results that Linux forces". None applies to a history without concurrent calls.
 type exemptions struct {
-	// canUseOldSize applies to the file offset after an append, and to a lock's range from SEEK_END.
+	// canUseOldSize applies to the file offset after an append.
 	canUseOldSize bool
 	// canUseOldPath applies to getcwd and "..", in a directory for which isMovedByOtherNode holds.
 	canUseOldPath bool
@@ -68,12 +68,12 @@ func mayUseOldSize(history []call, c *call) bool {
 
 func findExemptions(history []call, c *call, supported features) exemptions {
 	found := exemptions{
-		canUseOldSize: (c.IsFromEnd || c.Result.IsAppend) && mayUseOldSize(selectCallsOnFile(history, c), c),
+		canUseOldSize: c.Result.IsAppend && mayUseOldSize(selectCallsOnFile(history, c), c),
 		canUseOldPath: true, followedTime: c.Result.End,
 	}
 	if slices.ContainsFunc(history, func(other call) bool {
 		return other.getNode() != c.getNode() && other.Result.Start <= c.Result.End && other.Result.End >= c.Result.Start &&
-			(other.Kind == callRename || (other.Kind == callRmdir || other.Kind == callUnlink) && other.canHaveEffect())
+			other.isOneOf([]callKind{callRename, callRmdir, callUnlink}) && other.canHaveEffect()
 	}) {
 		found.followedTime += maxFollowDelay
 	}

@@ -136,7 +136,7 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 	}
 }
 
-var sampleWorkloadNames = []string{"data", "copies", "open-files", "critical-sections"}
+var sampleWorkloadNames = []string{"data", "copies", "open-files", "critical-sections", "mapped-io"}
 
 // runWorkloads runs each workload that isSelected accepts as a subtest.
 func runWorkloads(t *testing.T, r *runner, supported features, kind faultKind, seedCount uint64,
@@ -145,7 +145,7 @@ func runWorkloads(t *testing.T, r *runner, supported features, kind faultKind, s
 		seedCount = *seedCountFlag
 	}
 	// Each hang or kill takes over a second, so the default is a sample.
-	isSample := *seedCountFlag == 0 && kind != noFault && kind != signalWorkers
+	isSample := *seedCountFlag == 0 && kind != noFault && kind != signalWorkers && kind != failSource
 	for _, w := range workloads {
 		if !isSelected(&w) || r.isInRound || isSample && !slices.Contains(sampleWorkloadNames, w.name) {
 			continue
@@ -159,7 +159,7 @@ func runWorkloads(t *testing.T, r *runner, supported features, kind faultKind, s
 func selectAll(*workload) bool { return true }
 
 func runOnMounts(t *testing.T, kind faultKind, seedCount uint64, isSelected func(*workload) bool) {
-	mounts := startMounts(t, hangDurations[kind] != 0)
+	mounts := startMounts(t, kind)
 	r := startRunner(t, mounts.mountpoints, mounts)
 	supported := probeFeatures(t, mounts.sources[0])
 	supported.isMount = true
@@ -202,6 +202,19 @@ func TestKilledHungMount(t *testing.T) {
 func TestSignals(t *testing.T) {
 	t.Parallel()
 	runOnMounts(t, signalWorkers, 1, selectAll)
+}
+
+func TestSurvivedFault(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []faultKind{idlePeriod, failSource, pauseDaemon, restartDaemon, killDaemon, replaceMount} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			runOnMounts(t, kind, 1, func(w *workload) bool {
+				// The model lacks the timeout of a try-lock whose master is silent.
+				return !kind.stopsDaemon() || !slices.ContainsFunc(setLockKinds, w.hasKind)
+			})
+		})
+	}
 }
 
 func TestFencedSource(t *testing.T) {

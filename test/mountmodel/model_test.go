@@ -28,8 +28,6 @@ type inode struct {
 	entries [len(entryNames)]uint8
 	target  byte
 	content content
-	// pastSizes has a bit for each size that the file has had.
-	pastSizes uint64
 	// pastParents has a bit for each parent that a directory has had. moveEndTimes has, for each node, the latest
 	// followedTime of a call that has renamed or removed it.
 	pastParents  uint64

@@ -49,7 +49,6 @@ func (x *execution) changeContent(file outcome, change func(*content) outcome) o
 	}
 	return x.updateState(func() outcome {
 		node := &x.inodes[file]
-		node.pastSizes |= 1 << node.content.size
 		node.writer, node.content, node.newContent = 0, node.newContent, content{}
 		return 0
 	})

@@ -101,7 +101,7 @@ func (x *execution) runLockCall(file outcome) outcome {
 // chooseSize returns a size that SEEK_END can stand for in a lock's range.
 func (x *execution) chooseSize(node *inode) outcome {
 	x.lastChoice = maxBlockCount
-	if node.canHaveSize(x.choice) || x.canUseOldSize && node.pastSizes>>x.choice&1 != 0 {
+	if node.canHaveSize(x.choice) {
 		return outcome(x.choice)
 	}
 	return impossible

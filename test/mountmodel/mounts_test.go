@@ -2,6 +2,7 @@ package mountmodel
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,6 +33,15 @@ const (
 	killHungMount faultKind = "kill-hung"
 	// signalWorkers interrupts every worker's calls with a signal whose handler has SA_RESTART.
 	signalWorkers faultKind = "signals"
+	// idlePeriod stops the workers until the mounts' cached entries, or also their descriptors, have expired.
+	idlePeriod faultKind = "idle"
+	// failSource fails every third call of a mount to its source: a read with EIO, and a change with ENOSPC.
+	failSource faultKind = "failing-source"
+	// These must cost only time.
+	pauseDaemon   faultKind = "pause-daemon"
+	restartDaemon faultKind = "restart-daemon"
+	killDaemon    faultKind = "kill-daemon"
+	replaceMount  faultKind = "handover"
 )
 
 // resumptionTimeout is the promised limit on a wait for one failed node.
@@ -39,6 +49,13 @@ const resumptionTimeout = 30 * time.Second
 
 var hangDurations = map[faultKind]time.Duration{
 	shortHang: 1500 * time.Millisecond, longHang: 45 * time.Second, killHungMount: 45 * time.Second,
+}
+
+// pauseDuration outlasts the mount's timeouts of one second.
+const pauseDuration = 1200 * time.Millisecond
+
+func (k faultKind) stopsDaemon() bool {
+	return k == pauseDaemon || k == restartDaemon || k == killDaemon
 }
 
 func (k faultKind) canEndMount() bool { return k == killMount || k == killHungMount || k == longHang }
@@ -106,12 +123,15 @@ func skipWithoutFUSE(t *testing.T) {
 	}
 }
 
-func startMounts(t *testing.T, hasGates bool) *mountSet {
+func startMounts(t *testing.T, kind faultKind) *mountSet {
 	t.Helper()
 	skipWithoutFUSE(t)
-	set := &mountSet{t: t, sources: getSources(t), hasGates: hasGates}
-	set.cluster = clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Binary: *binaryFlag,
-		IsOtherVersion: *binaryFlag != ""})
+	set := &mountSet{t: t, sources: getSources(t), hasGates: hangDurations[kind] != 0 || kind == failSource}
+	options := localcluster.Options{NodeCount: nodeCount, Binary: *binaryFlag, IsOtherVersion: *binaryFlag != ""}
+	if kind.stopsDaemon() {
+		options.FailureTimeout = 15 * time.Second
+	}
+	set.cluster = clustertest.Start(t, options)
 	for node := range nodeCount {
 		set.mountpoints[node] = createPublicDirectory(t)
 		t.Cleanup(func() { set.stopMount(node) })
@@ -176,8 +196,23 @@ func (s *mountSet) injectFault(t *testing.T, f fault) time.Duration {
 	if f.kind == killHungMount {
 		time.Sleep(50 * time.Millisecond)
 	}
-	if f.kind == killMount || f.kind == killHungMount {
+	switch f.kind {
+	case killMount, killHungMount:
 		requireNoError(t, mount.command.Process.Kill())
+	case failSource:
+		mount.gate.isFailing.Store(true)
+	case pauseDaemon:
+		requireNoError(t, s.cluster.PauseNode(f.node+1))
+		time.Sleep(pauseDuration)
+		requireNoError(t, s.cluster.ResumeNode(f.node+1))
+	case restartDaemon:
+		requireNoError(t, errors.Join(s.cluster.TerminateNode(f.node+1), s.cluster.RestartNode(clustertest.NewContext(t), f.node+1)))
+	case killDaemon:
+		requireNoError(t, errors.Join(s.cluster.KillNode(f.node+1), s.cluster.RestartNode(clustertest.NewContext(t), f.node+1)))
+	case replaceMount:
+		s.startMount(t, f.node)
+		clustertest.WaitUntil(t, "the previous mount has exited", mount.hasExited)
+	default:
 	}
 	return faultTime
 }
@@ -195,6 +230,13 @@ func (s *mountSet) recoverFromFault(t *testing.T, f fault, faultTime time.Durati
 	for _, c := range history {
 		if duration := c.getDuration(); !isAffected(c) && duration > resumptionTimeout {
 			t.Errorf("%s on a healthy node took %v: expected at most %v", c.Kind, duration, resumptionTimeout)
+		}
+	}
+	if mount.gate.isFailing.Swap(false) {
+		for index, c := range history {
+			if isAffected(c) && slices.Contains([]syscall.Errno{unix.EIO, unix.ENOSPC, errBusError}, c.Result.Errno) {
+				history[index].isIndeterminate, history[index].hasNoEffect = true, true
+			}
 		}
 	}
 	if !f.kind.canEndMount() || f.kind == longHang && !slices.ContainsFunc(history, isDisconnected) {

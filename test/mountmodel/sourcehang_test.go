@@ -2,8 +2,10 @@ package mountmodel
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -48,7 +50,28 @@ func execWithFilter(arguments []string) error {
 // sourceGate delays the calls of one mount to its source, as a lost path to the storage does.
 type sourceGate struct {
 	// openTime is the monotonic time until which calls wait.
-	openTime atomic.Int64
+	openTime  atomic.Int64
+	isFailing atomic.Bool
+	callCount int
+}
+
+// selectFailure returns the error of a system call of the mount with the first argument descriptor, or zero.
+func (g *sourceGate) selectFailure(mountPID int, number, descriptor uint32) unix.Errno {
+	// The model has no lost writeback, and a failed probe would count as a hang.
+	if !g.isFailing.Load() || number == unix.SYS_PWRITE64 || number == unix.SYS_FSTATFS {
+		return 0
+	}
+	errno := unix.ENOSPC
+	if number == unix.SYS_PREAD64 {
+		if path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", mountPID, descriptor)); strings.HasPrefix(path, "/proc/") {
+			return 0
+		}
+		errno = unix.EIO
+	}
+	if g.callCount++; g.callCount%3 != 0 {
+		return 0
+	}
+	return errno
 }
 
 func receiveListener(socket int) (int, error) {
@@ -99,6 +122,10 @@ func (g *sourceGate) serveListener(listener, mountPID int) {
 			time.Sleep(time.Millisecond)
 		}
 		// The third word has the fields error and flags, in little-endian order. The call fails if the mount was killed.
-		control(unix.SECCOMP_IOCTL_NOTIF_SEND, &[10]uint64{notification[0], 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE << 32})
+		response := [10]uint64{notification[0], 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE << 32}
+		if errno := g.selectFailure(mountPID, uint32(notification[2]), uint32(notification[4])); errno != 0 && isMountThread {
+			response[2] = uint64(-uint32(errno))
+		}
+		control(unix.SECCOMP_IOCTL_NOTIF_SEND, &response)
 	}
 }

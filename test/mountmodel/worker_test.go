@@ -398,12 +398,28 @@ func (w *worker) accessMapping(c *call) (err error) {
 			err = errBusError
 		}
 	}()
+	if c.UsesRead {
+		return w.readValue(block, c.Value)
+	}
 	if c.Kind == callMappedStore {
 		block[0] = c.Value
 	} else {
 		c.Result.Blocks = []byte{block[0]}
 	}
 	return nil
+}
+
+// readValue fills the one byte of buffer with value, from the private file.
+func (w *worker) readValue(buffer []byte, value byte) error {
+	source, err := w.openPrivateFile()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(source)
+	if _, err = unix.Pwrite(source, []byte{value}, 0); err == nil {
+		_, err = unix.Pread(source, buffer, 0)
+	}
+	return err
 }
 
 func (w *worker) readAttributes(c *call) (err error) {

@@ -78,6 +78,9 @@ var workloads = []workload{
 	{name: "locks-from-end",
 		kinds: slices.Concat(getLockKinds, []callKind{callOpen, callSetLock, callSetOFDLock, callPwrite, callFtruncate})},
 	{name: "critical-sections", kinds: []callKind{callPread, callPwrite, callFstat}, hasCriticalSections: true},
+	{name: "mapped-io", blockSizes: smallBlockSizes, kinds: slices.Concat(basicDataKinds, slices.Repeat([]callKind{callMappedStore}, 5),
+		[]callKind{callMappedLoad, callMappedLoad, callCopyIn, callCopyOut, callSendfile, callRWFAppend, callStat, callFsync, callClose})},
+	{name: "busy-permissions", kinds: []callKind{callOpen, callOpen, callOpen, callChmod, callFchmod, callPwrite, callPwrite}},
 }
 
 func (w *workload) hasKind(kind callKind) bool { return slices.Contains(w.kinds, kind) }
@@ -112,12 +115,16 @@ func generateProgram(w *workload, supported features, kind faultKind, seed uint6
 	g := generator{workload: w, program: program{features: supported}, random: random,
 		appendBudget: maxBlockCount - maxOffset - maxCount}
 	g.blockSize, g.isConcurrent = 1, seed%2 == 1 || kind != noFault
-	// The model has no write that a killed mount has performed in part, so such rounds keep one-byte blocks.
-	if len(w.blockSizes) > 0 && !kind.canEndMount() {
+	// The model has no write that a killed mount or a failing source has performed in part, so such rounds keep
+	// one-byte blocks.
+	if len(w.blockSizes) > 0 && !kind.canEndMount() && kind != failSource {
 		g.blockSize = pickOne(random, w.blockSizes...)
 	}
 	if g.isConcurrent {
 		g.maxDelay = pickOne(random, 0, 0, 200*time.Microsecond, 2*time.Millisecond)
+	}
+	if kind == replaceMount { // The calls must outlast the start of the next process.
+		g.maxDelay = 10 * time.Millisecond
 	}
 	g.fault = fault{kind: kind, node: random.IntN(nodeCount), delay: time.Duration(random.Int64N(int64(4 * time.Millisecond)))}
 	g.addSetup()
@@ -130,9 +137,23 @@ func generateProgram(w *workload, supported features, kind faultKind, seed uint6
 			g.addCall(c)
 		}
 	}
+	if kind == idlePeriod {
+		g.addIdlePeriod()
+	}
 	g.phase = finalPhase
 	g.addFinalReads()
 	return g.program
+}
+
+// addIdlePeriod delays each process's first call in the second half of the body.
+func (g *generator) addIdlePeriod() {
+	duration := pickOne(g.random, 990*time.Millisecond, pauseDuration, 3200*time.Millisecond)
+	var isDelayed [processCount]bool
+	for index := len(g.calls) - bodyCallCount/2; index < len(g.calls); index++ {
+		if c := &g.calls[index]; !isDelayed[c.Process] {
+			c.Delay, isDelayed[c.Process] = duration, true
+		}
+	}
 }
 
 func (g *generator) addCall(c call) {
@@ -207,6 +228,7 @@ func (g *generator) newCall(kind callKind, process int) call {
 		c.Count = 1
 	case callMappedStore:
 		c.Offset, c.Count = g.random.IntN(maxCount), 1
+		c.UsesRead = g.hasKind(callCopyIn) && g.random.IntN(2) == 0
 	case callFtruncate:
 		if g.hasKind(callMappedStore) {
 			c.Offset = max(c.Offset, maxCount) // The effect of a store beyond the end is unspecified.
@@ -231,8 +253,7 @@ func (g *generator) newCall(kind callKind, process int) call {
 		path := g.pickPath()
 		c.Path = path[:len(path)-1] + "."
 	case callFlock, callSetLock, callSetOFDLock, callGetLock, callGetOFDLock:
-		// With canUseOldSize, each concurrent lock from the end would multiply the search by the number of sizes.
-		canBeFromEnd := g.hasKind(callFtruncate) && (!g.isConcurrent || c.isOneOf(getLockKinds))
+		canBeFromEnd := g.hasKind(callFtruncate)
 		c.Count, c.IsFromEnd = g.random.IntN(maxCount), canBeFromEnd && g.random.IntN(2) == 0
 		c.LockType = pickOne[int16](g.random, unix.F_RDLCK, unix.F_WRLCK)
 		if c.isOneOf(setLockKinds) && !g.hasCriticalSections && g.random.IntN(3) == 0 {
