@@ -18,5 +18,8 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 | `ChmodOfFIFO` | A false `EPERM` after another node's `chown`; likewise a false denial by an NFS 4 ACL | It is an error before any harm. `setattr_prepare` sends no request, and the mount does not know that the file is open |
 | `Inotify`, `DescriptorPath` | They miss other nodes' changes | No notification creates such an event or moves a file's entry, and neither call sends a request that could fail |
 
+**Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh, which a mount by root now
+uses, did: in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1.
+
 **One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
 `TestFileData/MappingAndSystemCalls` stays strict.

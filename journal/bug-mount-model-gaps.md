@@ -5,10 +5,11 @@
 **Symptom.** It missed each loss through a mapping and the replaced file after an idle period. It let a move be followed 250 ms late, even beside a failed rename.
 
 **Fix.** It now has idle periods, a source that gives `EIO` and `ENOSPC`, pauses, restarts and kills of a daemon, and replacements of a mount. Two workloads add mappings
-beside other I/O, and `chmod` beside writes. A move may be followed 10 ms late, and only beside a successful change; 570 seeds passed with no delay at all.
+beside other I/O, and `chmod` beside writes. A move may be followed 10 ms late, and only beside a successful change; 400 seeds passed with no delay at all.
 Locks from `SEEK_END` have no exemption, and are also set in concurrent rounds.
 
 It then found [a hang](bug-size-refresh-never-ends.md), [a failed read](bug-read-fails-beside-append.md) and [an old mode](bug-permission-check-uses-old-mode.md).
-With three cores shared among about ten test clusters, 4 of 500 rounds of `copies` still got the [`EIO` beside a truncation](bug-mount-kernel-limits.md), which the model does not exempt.
+On overloaded cores, 1 of 1,000 rounds of `copies` still gets the [`EIO` beside a truncation](bug-mount-kernel-limits.md), which the model does not exempt.
+So the new faults run the three workloads that read pages beside truncations only with `-seed-count`.
 
 **Test.** `TestSurvivedFault`, and the workloads `mapped-io` and `busy-permissions`.

@@ -45,6 +45,7 @@ func (f *fixture) startBlockedLookup(name string) (finishLookup func()) {
 	_, inputErr = fmt.Fprintln(input)
 	_, outputErr = fmt.Fscan(output, &faultID)
 	f.check(errors.Join(inputErr, outputErr))
+	f.waitForWaiters(clustertest.Dial(f, f.cluster, 3), f.getResource(inodeFamily, name, loftlock.Write), 1)
 	f.waitUntilBlocked(faultID)
 	_, err = fmt.Fprintln(input)
 	f.check(err)

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -162,8 +163,23 @@ func (fs *fileSystem) synchronizePermissions(from caller, target *node) error {
 
 // refreshKernelSize makes the kernel request the attributes of descriptor, which is on this mount.
 func (fs *fileSystem) refreshKernelSize(descriptor int, refresh *sizeRefresh) {
-	// The caller checks the effect.
-	fs.runOwnRequests(refresh, func() { _ = readCurrentStat(descriptor, new(unix.Statx_t)) })
+	fs.runOwnRequests(refresh, func() {
+		// A read that locks its page before this thread does may have to fail.
+		defer raiseThreadPriority()()
+		_ = readCurrentStat(descriptor, new(unix.Statx_t)) // The caller checks the effect.
+	})
+}
+
+// raiseThreadPriority lets the calling thread, which is locked, preempt programs, if the process may do that.
+func raiseThreadPriority() (restore func()) {
+	previous, err := unix.SchedGetAttr(0, 0)
+	raised := unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}
+	if err != nil || os.Geteuid() != 0 || unix.SchedSetAttr(0, &raised, 0) != nil {
+		return func() {}
+	}
+	// Without CAP_SYS_NICE, the flag cannot be cleared.
+	previous.Flags |= raised.Flags
+	return func() { _ = unix.SchedSetAttr(0, previous, 0) } // Any thread may return to its earlier policy.
 }
 
 // runOwnRequests runs call, whose requests to this mount take no lock. refresh is nil if they are for the root.

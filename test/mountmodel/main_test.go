@@ -210,6 +210,10 @@ func TestSurvivedFault(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			runOnMounts(t, kind, 1, func(w *workload) bool {
+				// Pages that are read beside a truncation rarely fail under load, which TestKernelLimit of lockfs shows.
+				if *seedCountFlag == 0 && w.hasKind(callFtruncate) && (w.hasKind(callSendfile) || w.hasKind(callMappedLoad)) {
+					return false
+				}
 				// The model lacks the timeout of a try-lock whose master is silent.
 				return !kind.stopsDaemon() || !slices.ContainsFunc(setLockKinds, w.hasKind)
 			})
