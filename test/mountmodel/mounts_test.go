@@ -209,6 +209,7 @@ func (s *mountSet) injectFault(t *testing.T, f fault) time.Duration {
 		requireNoError(t, errors.Join(s.cluster.TerminateNode(f.node+1), s.cluster.RestartNode(clustertest.NewContext(t), f.node+1)))
 	case killDaemon:
 		requireNoError(t, errors.Join(s.cluster.KillNode(f.node+1), s.cluster.RestartNode(clustertest.NewContext(t), f.node+1)))
+		time.Sleep(pauseDuration) // An earlier next kill would count as a crash loop.
 	case replaceMount:
 		s.startMount(t, f.node)
 		clustertest.WaitUntil(t, "the previous mount has exited", mount.hasExited)
