@@ -16,7 +16,11 @@ const bulkBatchSize = 1000
 
 // formatBulkResource returns a name without digits, which is a group of its own, in a directory of 500 names.
 func formatBulkResource(owner, index int) string {
-	digits := "/BULK/" + strconv.Itoa(owner) + "/" + strconv.Itoa(index/500) + "/" + strconv.Itoa(index)
+	return replaceDigits("/BULK/" + strconv.Itoa(owner) + "/" + strconv.Itoa(index/500) + "/" + strconv.Itoa(index))
+}
+
+// replaceDigits replaces each digit with a letter, so that a name has no frame number.
+func replaceDigits(digits string) string {
 	return strings.Map(func(character rune) rune {
 		if character >= '0' && character <= '9' {
 			return character - '0' + 'a'

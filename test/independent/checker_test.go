@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -56,6 +57,8 @@ func selectValue[T any](isViolating bool, violating, correct T) T {
 	}
 	return correct
 }
+
+var restartFaultEvent = event{Type: eventFault, Time: 1, Detail: "restart", KeepsLocks: true}
 
 // checkerCases each write two records that differ in one fact: a correct one, and one that violates only check.
 var checkerCases = []struct {
@@ -125,6 +128,53 @@ var checkerCases = []struct {
 	}},
 	{"retention", "fence after a harmless fault", false, func(s *script, isViolating bool) {
 		s.addEvents(event{Type: eventFault, Time: 10, Harmless: isViolating}, event{Type: eventFence, Time: 20})
+	}},
+	{"restart-fence", "fence", true, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventFault, Time: 10, Detail: "fault", KeepsLocks: isViolating}, event{Type: eventFence, Time: 20})
+	}},
+	{"restart-fence", "exit status after SIGTERM", true, func(s *script, isViolating bool) {
+		s.addEvents(restartFaultEvent, event{Type: eventExit, Time: 20, Error: causeRestart, Count: selectValue(isViolating, 1, 0)})
+	}},
+	{"restart-session", "ended session", true, func(s *script, isViolating bool) {
+		s.addEvents(restartFaultEvent, event{Type: eventExit, Time: 5, Error: causeRestart}, event{Type: eventFault, Time: 20},
+			event{Type: eventLost, Time: selectValue[int64](isViolating, 10, 30)})
+	}},
+	{"restart-session", "failed release", true, func(s *script, isViolating bool) {
+		s.addEvents(restartFaultEvent)
+		s.addLock("a", "EX", 1, 10, 15)
+		*s = slices.DeleteFunc(*s, func(entry event) bool { return isViolating && entry.Type == eventReleased })
+	}},
+	{"restart-session", "refusal on a node that is not drained", true, func(s *script, isViolating bool) {
+		s.addEvents(restartFaultEvent, event{Type: eventExit, Time: 20, Error: causeDrain, Node: selectValue(isViolating, 2, 1)})
+		s.addCall("a", "EX", 5, event{Node: 1})
+		s.addFailure("a", errorUnavailable, 10)
+	}},
+	{"restart-session", "error on the mount", true, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{Interface: "mount", Try: true})
+		s.addEvents(restartFaultEvent,
+			event{Type: eventFail, ID: "a", Time: 10, Error: errorUnavailable, Detail: selectValue(isViolating, syscall.EIO, syscall.ENOLCK).Error()})
+	}},
+	{"restart-number", "new ticket", true, func(s *script, isViolating bool) {
+		s.addWaiter("a", "EX", 3, 5, event{})
+		s.addEvents(restartFaultEvent, event{Type: eventQueued, ID: "a", Time: 20, Ticket: selectValue[uint64](isViolating, 4, 3)})
+	}},
+	{"restart-number", "new sequence number", true, func(s *script, isViolating bool) {
+		s.addLock("a", "EX", 3, 10, 15)
+		s.addEvents(restartFaultEvent, event{Type: eventRelease, ID: "a", Time: 15, Sequence: selectValue[uint64](isViolating, 4, 3)})
+	}},
+	{"restart-value", "restart of a node other than the master", true, func(s *script, isViolating bool) {
+		s.addCall("a", "EX", 5, event{Node: 1, WithValue: true})
+		s.addHold("a", 1, 10, 15, 0, 1)
+		s.addEvents(restartFaultEvent, event{Type: eventExit, Time: 20, Error: causeRestart, Node: selectValue(isViolating, 1, 2)})
+		s.addCall("b", "PR", 25, event{WithValue: true, Retained: true, Master: 2})
+		s.addHold("b", 2, 30, 35, 0, 0)
+	}},
+	{"append", "missing line", true, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventAppend, Client: "a", Time: 10}, event{Type: eventRead, Start: selectValue[int64](isViolating, 15, 5), Time: 20})
+	}},
+	{"append", "repeated line", true, func(s *script, isViolating bool) {
+		s.addEvents(event{Type: eventAppend, Client: "a", Time: 10},
+			event{Type: eventRead, Start: 15, Time: 20, LineCounts: map[string]int{"a": selectValue(isViolating, 3, 2)}})
 	}},
 	{"order", "tickets", false, func(s *script, isViolating bool) {
 		s.addWaiter("a", "EX", selectValue[uint64](isViolating, 3, 1), 5, event{})

@@ -35,6 +35,12 @@ var checks = map[string]func(*history, reportFunc){
 	"blocking":     checkBlockingNotifications,
 	"reclaim":      checkReclaimNotifications,
 	"membership":   checkMembershipEvents,
+	"append":       checkAppends,
+
+	"restart-fence":   checkRestartFences,
+	"restart-session": checkRestartSessions,
+	"restart-number":  checkRestartNumbers,
+	"restart-value":   checkRetainedValues,
 }
 
 // runChecks returns the violations by the name of the check.

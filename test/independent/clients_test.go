@@ -31,10 +31,12 @@ type clientSettings struct {
 	// DelayFactor multiplies the delays between operations, so that the short form fits two cores.
 	DelayFactor int
 	HasChurn    bool
+	HasRestarts bool
 	// IsEmbedded is set if the client runs in the process of its embedded node.
 	IsEmbedded    bool
 	BulkNameCount int
 	Resources     []string // for client.py
+	Staging       *staging // for the interfaces "early" and "late"
 }
 
 // clientProcess is the harness's side of a client. For an in-process client, process has no command, and exits when the client ends.
@@ -107,7 +109,7 @@ func (c *cluster) startClient(m *machine, clientInterface string) *clientProcess
 		Name: fmt.Sprintf("n%dc%d", m.number, c.clientCount), Interface: clientInterface,
 		Binary: *binaryPath, Socket: m.getSocketPath(), Directory: c.recorder.Load().directory,
 		Node: m.number, NodeCount: c.nodeCount, Daemon: daemonID, Seed: *seed + uint64(c.clientCount), HasChurn: c.isSoak,
-		IsEmbedded: m.isEmbedded && clientInterface == "go", BulkNameCount: c.bulkNameCount,
+		IsEmbedded: m.isEmbedded && clientInterface == "go", BulkNameCount: c.bulkNameCount, HasRestarts: c.hasRestarts, Staging: c.staging,
 		DelayFactor: c.getDelayFactor(), Resources: slices.Concat(hotResources, commonResources, sparseResources[:2]),
 	}
 	if settings.Seed%3 != 0 {

@@ -21,6 +21,12 @@ import (
 // recoveryTimeout bounds each wait for all nodes to be active or for answers after a fault has ended.
 const recoveryTimeout = 90 * time.Second
 
+// The values of machine.stopCause that a restart fault permits.
+const (
+	causeRestart = "restarted"
+	causeDrain   = "drained"
+)
+
 // machine is one node's daemon and clients. The fence agent is its power switch.
 type machine struct {
 	number     int
@@ -79,6 +85,12 @@ type setup struct {
 	hasOnlyGoClients bool
 	// linkDelay is the argument of drawLinkDelays for the whole scenario.
 	linkDelay time.Duration
+	// minimumLinkDelay is the least mean delay that drawLinkDelays gives a link.
+	minimumLinkDelay time.Duration
+	// hasRestarts is set for a scenario of restartFaults. Its mounts also hold advisory locks throughout, and append to a file.
+	hasRestarts bool
+	// storesByUnlock is staging.StoresByUnlock.
+	storesByUnlock bool
 }
 
 type cluster struct {
@@ -91,6 +103,7 @@ type cluster struct {
 	network        *network
 	machines       []*machine
 	clientCount    int
+	staging        *staging // set while staged clients are started
 	recorder       atomic.Pointer[recorder]
 	isFenceFailing atomic.Bool // the agent and post_fence_command fail
 	isAgentFailing atomic.Bool // only the agent fails

@@ -1,5 +1,6 @@
 // Package independent is a black-box test of the promises in docs/guarantees.md. A language model wrote it from the
-// promises and the user documentation, and its checks without reading the implementation or its other tests.
+// promises and the user documentation, and its checks without reading the implementation or its other tests. Only the
+// workload of the restarts also draws on the reports of earlier bugs.
 //
 // It uses only the loftlock executable, the Go and Python clients and package embedded, and has its own supervisor,
 // proxies, fence agent, recorder and checker. Each check has a test that gives it a correct record and a violating
@@ -90,9 +91,36 @@
 //   - Kills, pauses and partitions at once, during recovery: overlapping-faults
 //   - Memory: memory-pressure, kill-under-pressure
 //
+// # Restarts that keep the locks
+//
+// The faults above accept that a daemon's exit ends its clients' locks. The scenario restarts does not. Each direction of
+// its links has a mean delay of 1 to 10 ms, and its cap is 32 MiB. Its short form has six of these faults, with a
+// failure_timeout of 12 s. Each name takes the suffix -sigterm or -sigkill:
+//
+//   - restart, restart-coordinator, restart-two, restart-all, rolling-restart, restart-long-queue
+//   - With a late daemon, or clients that are stopped for a part of failure_timeout: late-start, late-replay,
+//     overlapping-restarts
+//   - With a stall or a link outage of that node: restart-after-stalls, restart-in-stall, restart-in-outage
+//   - With another node's fault: restart-beside-stall, restart-beside-drain, restart-beside-outage
+//
+// Before each, staged clients take about 2,000 locks on a restarting node: in groups that it masters, in frame sequences
+// that others read, and in a large directory with waiting conversions. They also build queues, and hold byte ranges and
+// value blocks. During the fault they release some, and other nodes request and convert the rest at fixed times. Each
+// mount holds a flock, an fcntl and an OFD lock throughout, writes under them, and appends to one file without a lock.
+//
+// All checks above apply, and these:
+//
+//   - restart-fence: No fence runs. Only the signaled daemons exit, after SIGTERM with status 0.
+//   - restart-session: No client or mount loses a lock, no release fails, and calls wait. Only a new run, a request on
+//     a draining node and a try-lock on the mount may be refused.
+//   - restart-number: No ticket changes, and no sequence number of a Go client's held lock.
+//   - restart-value: A value block stays valid if only the restarting node's NL lock retains it, unless it was stored
+//     before its master's exit.
+//   - append: A read on the mount has each line whose append had returned on any node, and none twice.
+//
 // # The long form and the soak
 //
-// The long form adds eight scenarios, and runs one for every two cores at a time. Select one as in -long -run
+// The long form adds nine scenarios, and runs one for every two cores at a time. Select one as in -long -run
 // Promises/large. The faults of each are in parentheses.
 //
 //   - large: A cap of 40 MiB, and 100,000 held names that are a group each. After each fault, every other node tries
@@ -111,6 +139,7 @@
 //     pauses, partitions and restarts)
 //   - slow-network: Each direction of each link has its own mean delay of up to 10 ms, with exponential jitter (19 of
 //     the faults above. In the other scenarios, slow-links is such a delay of up to 60 ms)
+//   - restarts-without-delay: Lease fencing, and no delay (All restarts that keep the locks)
 //
 // The soak repeats checked rounds of eight faults, while clients also lock names that are never used again. Four
 // daemons run throughout, and it prints their resident memory every 30 s. It fails if the median of the last quarter
@@ -127,6 +156,7 @@
 //   - the local fence agent against an embedded node, or such a node's resident memory;
 //   - deadlock cycles of more than four owners, or through conversions and owners at once;
 //   - notifications, owners or canceled conversions from Python;
+//   - a second exit during a replay, a client that never replays, or a restart on a full cluster;
 //   - WatchSuspension, pinned groups, or which groups the remastering policy moves;
-//   - file operations on the mount other than open, whole-file locks, read, write and close.
+//   - file operations on the mount other than open, whole-file locks, read, write, append and close.
 package independent

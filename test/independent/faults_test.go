@@ -227,7 +227,9 @@ func (c *cluster) overlapFaults() {
 
 // drawLinkDelays gives each direction of each link a mean delay of up to maximumDelay.
 func (c *cluster) drawLinkDelays(maximumDelay time.Duration) map[link]time.Duration {
-	return drawForLinks(c.nodeCount, func() time.Duration { return drawDuration(c.random, maximumDelay) })
+	return drawForLinks(c.nodeCount, func() time.Duration {
+		return c.minimumLinkDelay + drawDuration(c.random, maximumDelay-c.minimumLinkDelay)
+	})
 }
 
 func pauseDaemon(m *machine, duration time.Duration) {
@@ -266,7 +268,7 @@ func (c *cluster) replaceDiskWithoutVoter(t targets, isOld bool) {
 }
 
 func (c *cluster) drainNode(m *machine) {
-	daemon := m.signalDaemon(0, "drained")
+	daemon := m.signalDaemon(0, causeDrain)
 	command := m.buildCommand("drain", "--timeout", recoveryTimeout.String())
 	var output []byte
 	result := make(chan error, 1)

@@ -89,31 +89,46 @@ func (w *worker) queryFileLock(random *rand.Rand, name string, lockType fileLock
 func (w *worker) useCounterFile(random *rand.Rand, name string, lockType fileLockType, isTry bool) {
 	mode := drawElement(random, fileLockModes)
 	call := w.recordCall(event{Resource: "mount:" + name, Mode: mode, Try: isTry, Detail: lockType.name})
-	file, err := w.openCounterFile(name)
-	if err != nil {
-		w.recordFileFailure(call, err)
+	file, counter := w.lockCounterFile(call, name, lockType)
+	if file == nil {
 		return
 	}
 	defer file.Close()
-	var counter uint64
-	if err = lockType.setLock(file, mode, isTry); err == nil {
+	sleepRandomly(random, 20*time.Millisecond)
+	if err := w.accessCounter(call, file, counter); err != nil && w.HasRestarts {
+		w.recordLoss(err)
+	}
+	w.releaseFileLock(call, file, lockType, random.IntN(2) == 0)
+}
+
+// lockCounterFile opens and locks a file, increments its counter in EX, and records the answer. After an error, file is nil.
+func (w *worker) lockCounterFile(call event, name string, lockType fileLockType) (file *os.File, counter uint64) {
+	file, err := w.openCounterFile(name)
+	if err != nil {
+		w.recordFileFailure(call, err)
+		return nil, 0
+	}
+	if err = lockType.setLock(file, call.Mode, call.Try); err == nil {
 		counter, err = readCounter(file)
 	}
-	if err == nil && mode == "EX" {
+	if err == nil && call.Mode == "EX" {
 		counter++
 		err = writeCounter(file, counter)
 	}
 	if err != nil {
 		w.recordFileFailure(call, err)
-		return
+		file.Close()
+		return nil, 0
 	}
 	// With the counter as the sequence number, checkSequence finds a lost update.
 	w.recordEvent(event{Type: eventGrant, ID: call.ID, Sequence: counter})
-	sleepRandomly(random, 20*time.Millisecond)
+	return file, counter
+}
 
-	// Only an access that the mount accepts shows that the lock was still held.
+// accessCounter records a use. Only an access that the mount accepts shows that the lock was still held.
+func (w *worker) accessCounter(call event, file *os.File, counter uint64) (err error) {
 	useTime := readClock()
-	if mode == "EX" {
+	if call.Mode == "EX" {
 		err = writeCounter(file, counter)
 	} else {
 		_, err = readCounter(file)
@@ -121,7 +136,7 @@ func (w *worker) useCounterFile(random *rand.Rand, name string, lockType fileLoc
 	if err == nil {
 		w.recordEvent(event{Type: eventUse, Time: useTime, ID: call.ID, Valid: true})
 	}
-	w.releaseFileLock(call, file, lockType, random.IntN(2) == 0)
+	return err
 }
 
 func (w *worker) releaseFileLock(call event, file *os.File, lockType fileLockType, isReleasedByClose bool) {

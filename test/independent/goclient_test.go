@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,8 +19,10 @@ type heldLock struct {
 	call event
 }
 
-// parseResource reads NAME[#KIND][@LOCKSPACE]. The default kind is write.
+// parseResource reads NAME[#KIND][@LOCKSPACE][$OFFSET]. The default kind is write.
+// With an offset, buildOptions locks only that byte, which the checks treat as a resource of its own.
 func parseResource(text string) loftlock.Resource {
+	text, _, _ = strings.Cut(text, "$")
 	text, lockspace, _ := strings.Cut(text, "@")
 	name, kindName, _ := strings.Cut(text, "#")
 	kinds := map[string]loftlock.Kind{"": loftlock.Write, "meta": loftlock.Meta, "open": loftlock.Open}
@@ -66,7 +69,12 @@ func createContext(call *event, timeout time.Duration) (context.Context, context
 func (w *worker) buildOptions(call event) []loftlock.Option {
 	options := []loftlock.Option{loftlock.OnQueued(func(position loftlock.QueuePosition) {
 		w.recordEvent(event{Type: eventQueued, ID: call.ID, Ticket: position.Ticket})
+		w.ticketCount.Add(1)
 	})}
+	_, offsetText, _ := strings.Cut(call.Resource, "$")
+	if offset, err := strconv.ParseUint(offsetText, 10, 64); err == nil {
+		options = append(options, loftlock.WithRange(loftlock.Range{Start: offset, Last: offset}, 1))
+	}
 	if call.Try {
 		options = append(options, loftlock.NoWait())
 	}
@@ -179,6 +187,10 @@ func (w *worker) acquireWithNotifications(call event, timeout time.Duration, onN
 }
 
 func (w *worker) useLock(held *heldLock) {
+	if w.Staging != nil { // It has too many resources for a shared file each.
+		w.recordEvent(event{Type: eventUse, Time: readClock(), ID: held.call.ID, Valid: held.lock.Valid()})
+		return
+	}
 	w.recordUse(held.call.ID, held.call.Resource, held.lock.Valid)
 }
 
@@ -186,7 +198,7 @@ func (w *worker) useLock(held *heldLock) {
 // Every sixteenth writer invalidates it instead.
 func (w *worker) prepareRelease(held *heldLock) {
 	w.useLock(held)
-	release := event{Type: eventRelease, ID: held.call.ID}
+	release := event{Type: eventRelease, ID: held.call.ID, Sequence: held.lock.Sequence()}
 	switch {
 	case !held.call.WithValue || !isWriteMode(held.call.Mode):
 	case held.lock.Sequence()%16 == 0:

@@ -45,6 +45,8 @@ type request struct {
 	lastUseTime, lastValidTime     int64
 	releaseTime, releasedTime      int64
 	storedValue                    uint64
+	firstTicket, releaseSequence   uint64
+	failureDetail                  string
 	parent                         *request
 	isConverted, wasDemoted        bool
 	notifications                  []event // eventBlocking and eventReclaim
@@ -127,7 +129,10 @@ func (h *history) addEvent(entry event) {
 	case eventCall:
 		r.event = entry
 	case eventQueued:
-		r.Ticket, r.queueTime = entry.Ticket, entry.Time
+		if entry.Ticket != r.Ticket { // A replay may report the same ticket again.
+			r.Ticket, r.queueTime = entry.Ticket, entry.Time
+		}
+		r.firstTicket = cmp.Or(r.firstTicket, entry.Ticket)
 	case eventGrant:
 		r.Sequence, r.Value, r.grantTime = entry.Sequence, entry.Value, entry.Time
 		r.wasDemoted = entry.Demote
@@ -135,6 +140,7 @@ func (h *history) addEvent(entry event) {
 		r.notifications = append(r.notifications, entry)
 	case eventFail:
 		r.Error, r.RetryAfter, r.failTime = entry.Error, entry.RetryAfter, entry.Time
+		r.failureDetail = entry.Detail
 	case eventUse:
 		r.lastUseTime = entry.Time
 		if entry.Valid {
@@ -142,6 +148,7 @@ func (h *history) addEvent(entry event) {
 		}
 	case eventRelease:
 		r.storedValue, r.Invalidate, r.releaseTime = entry.Value, entry.Invalidate, entry.Time
+		r.releaseSequence = entry.Sequence
 	case eventReleased:
 		r.releasedTime = entry.Time
 	case eventWrite:

@@ -46,6 +46,9 @@ func (w *worker) startMountLoops() (unmount func(), err error) {
 	}
 	if _, err := bufio.NewReader(output).ReadString('\n'); err == nil {
 		w.startFileLockLoops()
+		if w.HasRestarts {
+			w.startMountRestartLoops()
+		}
 	}
 	exited := make(chan struct{})
 	go func() {

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	baseNodeCount         = 5
 	defaultFailureTimeout = 6 * time.Second
 	shortFailureTimeout   = 2 * time.Second
+	// restartFailureTimeout is that of the short form's restarts, in which an overloaded machine must get no node fenced.
+	restartFailureTimeout = 12 * time.Second
 	// A node without clients may keep buffers of its cap divided by idleMemoryDivisor, and no records.
 	idleMemoryDivisor = 32
 )
@@ -26,6 +30,10 @@ const (
 var (
 	agentSetup = setup{fenceMethod: "agent", agentAction: actionPowerOff, nodeCount: baseNodeCount, voterCount: 3, memoryCap: "2MiB"}
 	leaseSetup = setup{fenceMethod: "lease", nodeCount: baseNodeCount, voterCount: 3, memoryCap: "2MiB"}
+
+	restartSetup = changeSetup(agentSetup, func(s *setup) {
+		s.hasRestarts, s.memoryCap, s.minimumLinkDelay, s.linkDelay = true, "32MiB", time.Millisecond, 10*time.Millisecond
+	})
 )
 
 // changeSetup returns a copy of base to which change has been applied.
@@ -61,11 +69,14 @@ var scenarios = []struct {
 	{"slow-network", changeSetup(agentSetup, func(s *setup) { s.linkDelay = 10 * time.Millisecond }), nil,
 		selectFaults("migrate,kill-daemon,kill-coordinator,kill-two,kill-clients,pause-daemon,pause-near-timeout,stall-coordinator,isolate,block-inbound," +
 			"partial-partition,reset-connections,restart-quickly,old-disk,restart-cluster,drain,terminate-without-holders,kill-under-pressure,overlapping-faults")},
+	{"restarts", restartSetup, selectFaults("restart-sigterm,late-replay-sigkill,overlapping-restarts-sigterm,restart-beside-stall-sigkill," +
+		"restart-beside-drain-sigterm,restart-beside-outage-sigkill"), restartFaults},
+	{"restarts-without-delay", changeSetup(leaseSetup, func(s *setup) { s.hasRestarts, s.memoryCap = true, "32MiB" }), nil, restartFaults},
 }
 
 // selectFaults returns the faults with the comma-separated names, in that order.
 func selectFaults(names string) (selected []fault) {
-	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults, fiveVoterFaults, embeddedFaults)
+	allFaults := slices.Concat(faults, largeFaults, onlyVoterFaults, fiveVoterFaults, embeddedFaults, restartFaults)
 	for name := range strings.SplitSeq(names, ",") {
 		index := slices.IndexFunc(allFaults, func(f fault) bool { return f.name == name })
 		if index < 0 {
@@ -94,6 +105,9 @@ func TestPromises(t *testing.T) {
 			t.Cleanup(func() { <-semaphore })
 			c := &cluster{setup: scenario.setup, t: t, random: rand.New(rand.NewPCG(*seed, uint64(index))), failureTimeout: shortFailureTimeout}
 			schedule := shuffleFaults(c.random, slices.Clone(scenario.shortFaults))
+			if c.hasRestarts {
+				c.failureTimeout = restartFailureTimeout
+			}
 			if *isLong {
 				c.failureTimeout, schedule = defaultFailureTimeout, shuffleFaults(c.random, slices.Clone(scenario.longFaults))
 			}
@@ -107,6 +121,16 @@ func TestPromises(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestUnlockAfterCrashOfMasterKeepsValue shows an open bug: such an unlock is confirmed, but its value block reads as invalid.
+func TestUnlockAfterCrashOfMasterKeepsValue(t *testing.T) {
+	knownissue.AllowFailure(t, "violations of restart-value")
+	c := &cluster{setup: restartSetup, t: t, random: rand.New(rand.NewPCG(*seed, 0)), failureTimeout: restartFailureTimeout}
+	c.storesByUnlock, c.hasOnlyGoClients = true, true
+	t.Cleanup(func() { c.requireNoError(os.RemoveAll(c.directory)) })
+	c.start()
+	c.runRound(selectFaults("restart-sigkill"))
 }
 
 // TestSoak runs checked rounds on one cluster, in which only the last node is ever restarted.
@@ -175,7 +199,7 @@ func (c *cluster) runRound(schedule []fault) {
 		sleepRandomly(c.random, time.Second)
 		chosen, startTime := c.chooseTargets(status), readClock()
 		// A shorter failure_timeout leaves an overloaded machine too little margin.
-		c.recordEvent(event{Type: eventFault, Detail: next.name, Harmless: next.isHarmless && c.failureTimeout == defaultFailureTimeout})
+		c.recordEvent(event{Type: eventFault, Detail: next.name, KeepsLocks: next.keepsLocks(), Harmless: next.isHarmless && c.failureTimeout == defaultFailureTimeout})
 		c.t.Logf("%s at %d, %s: %v", next.name, startTime, time.Now().Format("15:04:05.000"), chosen)
 		next.inject(c, chosen)
 		status = c.restoreCluster()
@@ -213,11 +237,11 @@ func (c *cluster) recordLeakedEntries() {
 }
 
 // requireIdleMemory waits until the daemons have dropped their unused groups, which takes about 30 s,
-// and about 4 minutes for those of the bulk clients.
+// and about 4 minutes for those of the bulk and staged clients.
 func (c *cluster) requireIdleMemory() {
 	var nodes []nodeStatus
 	timeout := recoveryTimeout
-	if c.bulkNameCount > 0 {
+	if c.bulkNameCount > 0 || c.hasRestarts {
 		timeout = 6 * time.Minute
 	}
 	if !waitUntil(timeout, time.Second, func() bool {
@@ -247,7 +271,7 @@ func (c *cluster) checkRecord() {
 		c.t.Errorf("-seed %d: %d violations of %s:\n%s", *seed, len(violations), name, strings.Join(violations[:min(5, len(violations))], "\n"))
 	}
 	counts := map[string]int{
-		"shared-file writes": len(h.writes), "dumps": len(h.events[eventDump]),
+		"shared-file writes": len(h.writes), "dumps": len(h.events[eventDump]), "appends": len(h.events[eventAppend]), "reads": len(h.events[eventRead]),
 		"membership events": len(h.events[eventMember]), "nodes under pressure": len(h.events[eventPressure]),
 	}
 	for _, r := range h.requests {
@@ -256,6 +280,7 @@ func (c *cluster) checkRecord() {
 			"valid values": r.Value != 0, "conversions": r.parent != nil, "owner victims": r.Error == errorDeadlock && r.parent == nil,
 			"ring victims": r.Error == errorDeadlock && strings.HasPrefix(r.Resource, "/ring"), "demotions": r.wasDemoted,
 			r.Detail + " " + r.Mode: r.Interface == "mount" && r.grantTime != 0,
+			"retained values":       r.Retained && r.Value != 0,
 			"embedded grants":       r.Embedded && r.grantTime != 0, "python conversions": r.parent != nil && r.Interface == "python",
 		} {
 			if isCounted {
@@ -290,12 +315,23 @@ func (c *cluster) checkRecord() {
 		takeoverDelays = append(takeoverDelays, time.Duration(findTakeoverTime(h, failure)-failure.Start).Round(100*time.Millisecond))
 	}
 	c.t.Logf("checked %d requests: %v; resumption after %v", len(h.requests), counts, takeoverDelays)
+	c.requireInput(h, counts)
+}
+
+// requireInput fails if counts lacks a kind of event that a check needs in this scenario.
+func (c *cluster) requireInput(h *history, counts map[string]int) {
 	expectedNames := []string{"tickets", "valid values", "conversions", "dumps", errorWouldBlock, errorCanceled, "blocking notifications"}
 	if *isLong && *faultNames == "" {
 		expectedNames = append(expectedNames, "demotions", "ring victims", "membership events", "delegated grants")
 	}
 	if slices.Contains(c.listInterfaces(), "mount") && *faultNames == "" {
 		expectedNames = append(expectedNames, "flock PR", "flock EX", "fcntl PR", "fcntl EX", "ofd PR", "ofd EX")
+	}
+	if c.hasRestarts && *faultNames == "" {
+		expectedNames = append(expectedNames, "early grants", "late grants", "blocked probes", "retained values")
+		if slices.Contains(c.listInterfaces(), "mount") {
+			expectedNames = append(expectedNames, "appends", "reads")
+		}
 	}
 	if c.hasEmbeddedNodes {
 		expectedNames = append(expectedNames, "embedded grants")

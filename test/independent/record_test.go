@@ -30,6 +30,8 @@ const (
 	eventReclaim    = "reclaim"    // after a notification that asks for that lock
 	eventMember     = "member"     // after WatchMembership has reported the change Detail in epoch Count
 	eventWrite      = "write"      // one line of a shared file; Count is its line number
+	eventAppend     = "append"     // after Client has appended a line to the file on the mount
+	eventRead       = "read"       // from Start to Time, Client read that file and found LineCounts
 )
 
 // The event types that the harness records.
@@ -63,7 +65,7 @@ type event struct {
 	Client    string `json:",omitempty"`
 	Node      int    `json:",omitempty"`
 	Daemon    int    `json:",omitempty"` // process ID of the client's daemon, or of the one that has exited
-	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk", "burst" or "pressure"
+	Interface string `json:",omitempty"` // "go", "python", "run", "mount", "bulk", "burst", "pressure", "early" or "late"
 	Embedded  bool   `json:",omitempty"` // the client runs in its node's process
 
 	ID          string `json:",omitempty"` // identifies a request, and then the mode that it holds
@@ -80,6 +82,8 @@ type event struct {
 	Delegable   bool   `json:",omitempty"` // the request has AllowDelegation and a mode to which that applies
 	Holding     string `json:",omitempty"` // the resource that the request's owner holds meanwhile
 	WithValue   bool   `json:",omitempty"`
+	Retained    bool   `json:",omitempty"` // an NL lock has been held since before the value block was stored
+	Master      int    `json:",omitempty"` // the node to which the group has been pinned since then
 
 	Ticket     uint64 `json:",omitempty"`
 	Sequence   uint64 `json:",omitempty"`
@@ -91,9 +95,12 @@ type event struct {
 	Count         int    `json:",omitempty"`
 	Detail        string `json:",omitempty"`
 	Harmless      bool   `json:",omitempty"` // the fault must revoke no lock
+	KeepsLocks    bool   `json:",omitempty"` // the fault is one of restartFaults
 	PeakBytes     int64  `json:",omitempty"`
 	CapBytes      int64  `json:",omitempty"`
 	ResidentBytes int64  `json:",omitempty"`
+
+	LineCounts map[string]int `json:",omitempty"` // by the client that appended the lines
 }
 
 func readClock() int64 {

@@ -35,6 +35,12 @@ type worker struct {
 	notifiedMutex sync.RWMutex
 	// reclaimableCount is the number of held locks that wait for a reclaim notification.
 	reclaimableCount atomic.Int64
+	ticketCount      atomic.Int64
+
+	// runNextStage is set in a staged client. It closes each of stageStarts, among them contentionStart, when that stage starts.
+	runNextStage    func()
+	stageStarts     []chan struct{}
+	contentionStart chan struct{}
 }
 
 func runClientRole(arguments []string) error {
@@ -64,13 +70,14 @@ func runWorker(settings []byte, input io.Reader, output io.Writer, connect func(
 			return err
 		}
 		defer unmount()
-	case "go", "bulk", "burst", "pressure":
+	case "go", "bulk", "burst", "pressure", "early", "late":
 		if !w.connectToNode(connect) {
 			return nil
 		}
 		defer w.client.Close()
 		map[string]func(){
 			"go": w.startGoLoops, "bulk": w.startBulkLoops, "burst": w.startBurstLoop, "pressure": w.startPressureLoop,
+			"early": w.prepareStages, "late": w.prepareStages,
 		}[w.Interface]()
 	}
 	go w.serveAudits(input, output)
@@ -120,6 +127,11 @@ func (w *worker) serveAudits(input io.Reader, output io.Writer) {
 		}
 		if w.Interface == "bulk" {
 			w.probeAllLocks()
+		}
+		if w.runNextStage != nil {
+			w.group.Add(1)
+			w.runNextStage()
+			w.group.Done()
 		}
 		fmt.Fprintln(output, "answered")
 	}

@@ -215,9 +215,13 @@ func (w *worker) useAsset(random *rand.Rand) {
 	}
 }
 
+func (w *worker) drawOtherNode(random *rand.Rand) int {
+	return 1 + (w.Node+random.IntN(w.NodeCount-1))%w.NodeCount
+}
+
 // probeResidentLock tries another node's resident lock, and so gets it as soon as it is wrongly released.
 func (w *worker) probeResidentLock(random *rand.Rand) {
-	node := 1 + (w.Node+random.IntN(w.NodeCount-1))%w.NodeCount
+	node := w.drawOtherNode(random)
 	resource := formatResidentResource(drawElement(random, listResidentInterfaces()), node)
 	if held := w.acquireLock(event{Resource: resource, Mode: "EX", Try: true}, 0); held != nil {
 		w.releaseLock(held)
