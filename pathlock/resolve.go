@@ -87,14 +87,6 @@ type Resolution struct {
 // IsOnMount reports whether the path is on a Loftlock mount, and has names in the mount's lockspace.
 func (r *Resolution) IsOnMount() bool { return r.volume.loftlockMountpoint != "" }
 
-// PathInVolume returns Path from the root of its file system, or on NFS from the root of the server.
-func (r *Resolution) PathInVolume() string {
-	if r.volume.mount == nil {
-		return r.Path
-	}
-	return r.volume.getPathName(tree{}, r.Path)
-}
-
 // Resolve returns the names of file, which need not exist. It locks nothing.
 func Resolve(ctx context.Context, file loftlock.File) (*Resolution, error) {
 	return resolveFile(ctx, nil, file, nil)
