@@ -12,4 +12,4 @@ A `password` parameter is still stored on the voters' disks, with mode 0600. Any
 
 **Cost.** A failed attempt runs the script once more.
 
-**Tests.** `TestScriptedAndQuotedSecretsAreRedacted`.
+**Tests.** `TestScriptedAndQuotedSecretsAreRedacted`. `TestKnownIssues/fence_password_on_the_disks` is expected to fail.

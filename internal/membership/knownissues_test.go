@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
@@ -133,6 +135,20 @@ var knownIssues = map[string]struct {
 		s.waitUntil(time.Minute, "a death", func() bool { return s.checks.latest.FindNode(silent.node).Stage == replicated.StageDead })
 		s.startProcess(fenced.host)
 		s.requireLeaseInTime(fenced.host)
+	}},
+	"recurring stalls": {simOptions{nodeCount: 4, voterCount: 3}, "the longest later wait", func(s *simulator) {
+		service := s.startLockService()
+		service.isFaulty[s.getLastHost()], service.staysOff[s.getLastHost()] = true, true
+		s.repeatAction(4200*time.Millisecond, time.Minute, func() { s.pauseProcess(s.getLastHost(), 4*time.Second) })
+		s.runFor(promisedResumptionLimit)
+		service.maxWait = 0
+		s.runFor(promisedResumptionLimit)
+		s.requireBetween("the longest later wait", service.maxWait, 0, DefaultFailureTimeout/2)
+	}},
+	"fence password on the disks": {simOptions{nodeCount: 3, voterCount: 3}, "has the fence password", func(s *simulator) {
+		if bytes.Contains(codec.EncodeJSON(s.hosts[0].disk.state.Load()), []byte(testSecret)) {
+			s.failf("the disk of node 1 has the fence password")
+		}
 	}},
 	"overload beyond the failure timeout": {simOptions{nodeCount: 4, voterCount: 3}, `dead nodes = \[4\]`, func(s *simulator) {
 		s.pauseProcess(s.getLastHost(), DefaultFailureTimeout+time.Second)
