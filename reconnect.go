@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
@@ -12,9 +13,13 @@ import (
 )
 
 const (
-	// reconnectInterval separates the attempts to reach the next daemon, and connectTimeout bounds the connect of each.
-	reconnectInterval = 20 * time.Millisecond
-	connectTimeout    = time.Second
+	// These bound the delay between two attempts to reach the next daemon.
+	minReconnectDelay = 20 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// reconnectDelayPerClient limits the rate of all attempts of a process.
+	reconnectDelayPerClient = 5 * time.Millisecond
+	// connectTimeout bounds the connect of each attempt.
+	connectTimeout = time.Second
 	// The client tries for restartTimeoutPercent of its remaining lease. It must report a loss before 111% of a
 	// whole lease, when another node may get the locks under lease fencing.
 	restartTimeoutPercent = 105
@@ -22,6 +27,9 @@ const (
 
 // errDaemonReport starts the error for an EventFatal.
 var errDaemonReport = errors.New("the daemon reported")
+
+// reconnectingCount is the number of this process's clients that wait for a daemon.
+var reconnectingCount atomic.Int64
 
 // replayer speaks to the next daemon while the client is paused.
 type replayer struct {
@@ -63,11 +71,13 @@ func (p *replayer) reconnectAndReplay() error {
 // longer than its lease. The locks are suspended from the end of the lease until a daemon accepts the session.
 func (p *replayer) reconnectSession(session *sessionState) error {
 	timeout := (session.lastLeaseDeadline - boottime.Now()) / 100 * restartTimeoutPercent
-	for deadline := boottime.Now() + timeout; ; time.Sleep(reconnectInterval) {
+	reconnectingCount.Add(1)
+	defer reconnectingCount.Add(-1)
+	for startTime := boottime.Now(); ; time.Sleep(computeReconnectDelay(boottime.Now()-startTime, timeout)) {
 		if !session.mayBeRegistered && p.client.Err() != nil {
 			return ErrClosed
 		}
-		isLastAttempt, previousToken := boottime.Now() >= deadline, p.token
+		isLastAttempt, previousToken := boottime.Now()-startTime >= timeout, p.token
 		isRefused, err := p.openSession(session)
 		if err == nil {
 			return nil
@@ -79,11 +89,18 @@ func (p *replayer) reconnectSession(session *sessionState) error {
 		case isRefused:
 			session.mayBeRegistered = false
 		case p.token != previousToken: // A daemon has answered, and has exited in its turn.
-			deadline = boottime.Now() + timeout
+			startTime = boottime.Now()
 		case isLastAttempt:
 			return fmt.Errorf("the daemon has exited or closed it, and did not return in time: %w", err)
 		}
 	}
+}
+
+// computeReconnectDelay grows with elapsedTime, so that thousands of clients leave the next daemon the CPU time to start.
+// It is at most a fifth of timeout, because that daemon evicts a late client, and the last attempt is at timeout.
+func computeReconnectDelay(elapsedTime, timeout time.Duration) time.Duration {
+	delay := elapsedTime/2 + time.Duration(reconnectingCount.Load())*reconnectDelayPerClient
+	return max(min(delay, timeout/5, timeout-elapsedTime, maxReconnectDelay), minReconnectDelay)
 }
 
 // openSession connects, and resumes session if it may be registered. isRefused says that another attempt would fail too.

@@ -1,13 +1,17 @@
 package loftlock_test
 
 import (
+	"context"
+	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -77,5 +81,32 @@ func TestLossIsReportedBeforeALeaseFenceEnds(t *testing.T) {
 	<-lock.Lost()
 	if delay := time.Since(renewalTime); delay >= failureTimeout {
 		t.Fatalf("the loss was reported after %v, expected less than %v", delay, failureTimeout)
+	}
+}
+
+func TestDelayBetweenReconnectionAttemptsGrows(t *testing.T) {
+	t.Parallel()
+	f := &restartFixture{fixture: fixture{t: t}, daemon: fakedaemon.Listen(t)}
+	connection, err := unixsocket.Dial(t.Context(), f.daemon.SocketPath)
+	requireError(t, err, nil)
+	var attemptCount atomic.Int64
+	resumption := loftlock.Resumption{Reconnect: func(context.Context) (net.Conn, error) {
+		attemptCount.Add(1)
+		return nil, os.ErrNotExist
+	}}
+	dialed := startCall(func() (err error) {
+		f.client, err = loftlock.NewResumingClient(t.Context(), connection, resumption)
+		return err
+	})
+	f.acceptClient(firstToken)
+	f.SetLease(time.Hour)
+	requireError(t, receiveValue(t, dialed), nil)
+	defer f.client.Close()
+	lock := f.holdLock(loftlock.EX)
+	f.SetLease(3 * time.Second)
+	requireError(t, f.Connection.Close(), nil)
+	receiveValue(t, lock.Lost())
+	if count := attemptCount.Load(); count == 0 || count > 20 {
+		t.Fatalf("the client made %d attempts in 3 s, expected 1 to 20", count)
 	}
 }

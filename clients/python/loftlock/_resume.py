@@ -22,7 +22,8 @@ from ._socket import BufferedSocket
 if TYPE_CHECKING:
     from ._connection import Connection
 
-_RECONNECT_INTERVAL = 0.02  # in seconds
+_MIN_RECONNECT_DELAY = 0.02  # in seconds
+_MAX_RECONNECT_DELAY = 1.0
 # The client tries for this multiple of its remaining lease. It must report a loss before 1.11 times
 # a whole lease, when another node may get the locks under lease fencing.
 _RESTART_TIMEOUT_FACTOR = 1.05
@@ -94,9 +95,9 @@ class Resumption:
         # The first attempt is made even without a lease, since this thread may have had to wait
         # for the global interpreter lock. The locks are suspended until the daemon accepts it.
         timeout = (self._session.lease_deadline - read_boot_time()) * _RESTART_TIMEOUT_FACTOR
-        deadline = read_boot_time() + timeout
+        start_time = read_boot_time()
         while self._needs_resume or not self._connection.close_reason:
-            is_last_attempt = read_boot_time() >= deadline
+            is_last_attempt = read_boot_time() - start_time >= timeout
             try:
                 return self._open_session()
             except _CONNECTION_ERRORS as error:
@@ -109,10 +110,10 @@ class Resumption:
                     self._needs_resume = False
                     continue
                 if self._welcome:  # A daemon has answered, and has exited in its turn.
-                    deadline = read_boot_time() + timeout
+                    start_time = read_boot_time()
                 elif is_last_attempt:
                     raise _create_error("did not return in time", error) from error
-                time.sleep(_RECONNECT_INTERVAL)
+                time.sleep(_compute_reconnect_delay(read_boot_time() - start_time, timeout))
         raise ConnectionClosedError(self._connection.close_reason)
 
     def _open_session(self) -> BufferedSocket:
@@ -193,6 +194,16 @@ class Resumption:
             raise _wire.ProtocolError(str(error))
         self._unsent_ids.append(request_id)
         self._retry_time = time.monotonic() + error.retry_after
+
+
+def _compute_reconnect_delay(elapsed_time: float, timeout: float) -> float:
+    """Return the seconds until the next attempt. Both arguments are in nanoseconds.
+
+    The delay grows, so that thousands of clients leave the next daemon the CPU time to start.
+    It is at most a fifth of timeout, because that daemon evicts a late client.
+    """
+    delay = min(elapsed_time / 2, timeout / 5, timeout - elapsed_time) / 1e9
+    return max(min(delay, _MAX_RECONNECT_DELAY), _MIN_RECONNECT_DELAY)
 
 
 def _create_socket() -> BufferedSocket:

@@ -5,8 +5,9 @@ import resource
 import signal
 import subprocess
 import time
+from unittest import mock
 
-from loftlock import Lock
+from loftlock import Lock, _resume
 
 from .cluster import Cluster, get_binary
 from .support import ClusterTestCase, wait_until
@@ -29,6 +30,15 @@ class ReconnectTest(ClusterTestCase):
         wait_until(lambda: loss_times, "the lock is lost")
         self.assertGreater(loss_times[0] - lease_deadline, remaining_time / 25)
         self.assertLess(loss_times[0] - lease_deadline, remaining_time / 4)
+
+    def test_delay_between_attempts_grows(self) -> None:
+        losses = []
+        lock = Lock("held", client=self.first, on_lost=losses.append)
+        lock.acquire()
+        with mock.patch.object(_resume, "_create_socket", wraps=_resume._create_socket) as create:
+            os.kill(self.cluster.get_pid(1), signal.SIGKILL)
+            wait_until(lambda: losses, "the lock is lost")
+        self.assertIn(create.call_count, range(1, 40))
 
     def test_client_without_a_free_descriptor_reconnects(self):
         lock = Lock("held", client=self.first)
