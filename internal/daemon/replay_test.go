@@ -30,3 +30,20 @@ func TestRefusedReplayHasTheTimeoutOfTheCluster(t *testing.T) {
 		t.Fatalf("the client was evicted after %v, expected just before the replay fails", d.now)
 	}
 }
+
+func TestUnansweredReplaysOfHeldLocksAreLimitedByTheCap(t *testing.T) {
+	node := new(Daemon)
+	node.capBytes.Store(16 << 20)
+	replayer := &client{daemon: node, connection: new(eventloop.Connection)}
+	replayer.hasSession, replayer.pipeliningEndTime, replayer.resumption.phase = true, activityTimeout, resumptionReplaying
+	for unansweredCount, expected := range map[int]int{0: 256, 200: 56, 256: 0} {
+		replayer.pending.count = unansweredCount
+		if allowance := replayer.getLockAllowance(replayLimits.windowCount); allowance != expected {
+			t.Errorf("with %d unanswered replays the allowance is %d, expected %d", unansweredCount, allowance, expected)
+		}
+	}
+	replayer.pending.count, replayer.resumption.ticketCount = 1000, 1000
+	if replayer.getLockAllowance(replayLimits.windowCount) == 0 {
+		t.Error("the allowance is 0 for requests with a ticket, which are answered only after the last one")
+	}
+}

@@ -13,6 +13,9 @@ const (
 	// A request counts as in flight for at most two periods, so that those which
 	// wait for a stalled master do not stop the ones for other masters.
 	inFlightPeriod = 5 * time.Millisecond
+	// The engine has at most one unanswered replay of a client's held locks for each capBytesPerReplay bytes of the cap,
+	// so that they leave the memory reserve to their groups.
+	capBytesPerReplay = 64 << 10
 )
 
 // inFlightCounter counts the requests of the present and the previous inFlightPeriod.
@@ -62,7 +65,12 @@ func (c *client) getLockAllowance(windowCount int) int {
 	}
 	s, period := &c.daemon.scheduler, getPeriod(c.daemon.now)
 	ownCount, shareCount := c.inFlight.getCount(period), windowCount/(s.queue.Len()+1)
-	return max(min(shareCount-ownCount, windowCount-s.inFlight.getCount(period)), minWindowCount-ownCount, 0)
+	allowance := max(min(shareCount-ownCount, windowCount-s.inFlight.getCount(period)), minWindowCount-ownCount, 0)
+	if c.resumption.phase == resumptionReplaying && c.resumption.ticketCount == 0 {
+		unansweredCount := c.pending.count - c.deferred.count
+		return min(allowance, max(int(c.daemon.capBytes.Load()/capBytesPerReplay)-unansweredCount, 0))
+	}
+	return allowance
 }
 
 // addInFlight records that the engine gets request.

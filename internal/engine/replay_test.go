@@ -21,8 +21,8 @@ func (c *testCluster) replaceNode(nodeIndex int) int {
 	c.view.Members = append(slices.Clone(c.view.Members), successor)
 	c.view.Members[nodeIndex].Successor, c.view.Members[nodeIndex].DemotedEpoch = successor.ID, c.view.Epoch
 	c.removed = append(c.removed, c.engines[nodeIndex])
-	for index, e := range c.engines {
-		if next := c.view; index != nodeIndex {
+	for _, e := range c.engines {
+		if next := c.view; !slices.Contains(c.removed, e) {
 			e.ApplyView(&next)
 		}
 	}
@@ -75,4 +75,97 @@ func TestReplayOfCombinedLocksKeepsGroupNearItsSize(t *testing.T) {
 	if addedBytes, shareBytes := store.ToBytes(master.MasteredCells-previousCells), master.Group/2/3; addedBytes > shareBytes {
 		t.Errorf("the replay added %d bytes to the group, expected at most %d", addedBytes, shareBytes)
 	}
+}
+
+// recordedRequests holds the replays of one session's held locks and of its requests with a ticket.
+type recordedRequests struct{ held, queued []wire.Request }
+
+// lockAndRecord reports false if the request is refused.
+func (c *testCluster) lockAndRecord(nodeIndex int, name string, mode resource.Mode, recorded *recordedRequests) bool {
+	request := wire.Request{
+		Type: wire.RequestLock, ID: uint32(len(recorded.held) + len(recorded.queued)), Name: []byte(name),
+		Modes: selectWrite(mode), Flags: wire.FlagReportQueued,
+	}
+	c.send(nodeIndex, request)
+	request.Replay = &wire.Replay{Kind: resource.Write}
+	switch event := c.exchange()[0]; event.Type {
+	case wire.EventGranted:
+		request.Replay.Handles[resource.Write], request.Replay.Sequences[resource.Write] = event.Grants[0].Handle, event.Grants[0].Sequence
+		recorded.held = append(recorded.held, request)
+	case wire.EventQueued:
+		request.Replay.Handles[resource.Write], request.Replay.Ticket = event.Grants[resource.Write].Handle, event.Ticket
+		recorded.queued = append(recorded.queued, request)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *testCluster) replayRecorded(successorIndex int, recorded *recordedRequests) {
+	c.t.Helper()
+	for _, request := range recorded.held {
+		c.send(successorIndex, request)
+		c.expectEvent(wire.EventGranted)
+	}
+	for _, request := range recorded.queued {
+		c.send(successorIndex, request)
+	}
+	c.engines[successorIndex].FinishReplay()
+	c.expectEvents(wire.EventQueued, len(recorded.queued))
+}
+
+func TestReplayOfSmallGroupsWithWaitersFitsUnderCap(t *testing.T) {
+	c := newTestCluster(t, 2, 2<<20, placement.Options{Disabled: true})
+	var recorded recordedRequests
+	for index := range 1100 {
+		name := fmt.Sprintf("/%d/f", index)
+		if c.move(name, 1); !c.lockAndRecord(1, name, resource.PR, &recorded) || !c.lockAndRecord(1, name, resource.EX, &recorded) {
+			t.Fatalf("a request for %q was refused", name)
+		}
+	}
+	other := &c.engines[0].node.Memory
+	c.engines[0].SetExternalBytes(other.Rebuild - other.GetUsedBytes())
+	usedBytes := c.engines[1].node.Memory.GetUsedBytes()
+
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(3 * time.Second)
+	c.replayRecorded(successorIndex, &recorded)
+	if peakBytes := c.engines[successorIndex].node.Memory.PeakBytes; peakBytes > usedBytes*3/2 {
+		t.Errorf("the replay of %d bytes took %d bytes, expected at most half as much again", usedBytes, peakBytes)
+	}
+}
+
+func TestSmallGroupsOfTwoPredecessorsFitUnderCap(t *testing.T) {
+	c := newTestCluster(t, 3, 2<<20, placement.Options{Disabled: true})
+	var recorded [2]recordedRequests
+	for index := range 3600 {
+		name := fmt.Sprintf("/%d/f", index)
+		c.move(name, 1+index%2)
+		if !c.lockAndRecord(1, name, resource.PR, &recorded[0]) || !c.lockAndRecord(2, name, resource.PR, &recorded[1]) {
+			t.Fatalf("a request for %q was refused", name)
+		}
+	}
+	other := &c.engines[0].node.Memory
+	c.engines[0].SetExternalBytes(other.Admission - other.GetUsedBytes())
+
+	successorIndexes := []int{c.replaceNode(1), c.replaceNode(2)}
+	c.advanceTime(3 * time.Second)
+	for index, successorIndex := range successorIndexes {
+		c.replayRecorded(successorIndex, &recorded[index])
+	}
+}
+
+func TestNodeThatIsFullOfWaitersReplaysThem(t *testing.T) {
+	c := newTestCluster(t, 8, 2<<20, placement.Options{Disabled: true})
+	var recorded recordedRequests
+	for index, isAdmitted := 0, true; isAdmitted; index++ {
+		name := fmt.Sprintf("/%d/f", index/20)
+		if index%20 == 0 {
+			c.move(name, 2+index/20%6)
+		}
+		isAdmitted = c.lockAndRecord(1, name, resource.EX, &recorded)
+	}
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(time.Second)
+	c.replayRecorded(successorIndex, &recorded)
 }

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"slices"
+
 	"cmp"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
@@ -95,6 +97,10 @@ func (m *Master) prepareGroup(
 ) (cause waitCondition) {
 	if m.IsPartial(cell) {
 		if partial := m.findPartial(cell); !m.canServePartially(cell, partial, owner, acquisition) {
+			// A restart has every waiter repeated, and parking takes several times the memory of the waiter.
+			if !slices.ContainsFunc(partial.awaited, m.MayBeRunning) && m.isWaiting(cell, owner, answer.LockID) {
+				return waitCondition{} // the lock table answers that it still waits
+			}
 			return waitCondition{isPresent: true, isSilent: true, list: &partial.parked}
 		}
 		m.Counters.PartialGrantCount++

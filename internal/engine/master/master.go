@@ -103,7 +103,6 @@ func New(host *node.Node) (*Master, error) {
 	}
 	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
 	m.superseded = supersededState{doubtfulEpochs: make(map[int]uint32), abandoned: make(map[int]peer.GroupFilter)}
-	m.compact.predecessors = make(map[arena.Cell]view.MemberID)
 	table, err := locktable.New(host.Cells, (*tableListener)(m))
 	if err != nil {
 		return nil, err

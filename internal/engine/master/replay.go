@@ -244,8 +244,7 @@ func (m *Master) findPreviousLock(current *adoption, index int, request *locktab
 // restoreWaiter gives a request its position in the suspended queue of a partial copy. lockCell may be zero.
 func (m *Master) restoreWaiter(current *adoption, lockCell arena.Cell, request *locktable.Request) arena.Cell {
 	lockCell, queue := m.Table.ImportWaiter(lockCell, request, current.Ticket)
-	m.expandCopy(current.cell).addQueue(queue)
-	m.findPartial(current.cell).waiters.Push(current.Ticket, lockCell)
+	m.addRestoredWaiter(current.cell, lockCell, queue, current.Ticket)
 	return lockCell
 }
 

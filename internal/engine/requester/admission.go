@@ -66,6 +66,13 @@ func (r *Requester) canAdmitReplay(cellCount int) bool {
 	return r.Memory.CanAllocate(cellCount+store.CountHeapCells(replayCost), r.Memory.Records)
 }
 
+// countReplayReserveBytes returns the memory below the admission watermark that a successor would need to replay the
+// unanswered requests, all of which it defers at once. They first use the memory reserve, apart from the size of a large group.
+func (r *Requester) countReplayReserveBytes() int64 {
+	availableBytes := max(r.Memory.Rebuild-r.Memory.Admission-r.Memory.Group, 0)
+	return max(int64(r.requests.Len())*(replayCost+deferredReplayCost)-availableBytes, 0)
+}
+
 // checkAdmission returns the limit that cellCount more cells of a session would exceed.
 func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 	memory := &r.Memory
@@ -74,7 +81,7 @@ func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 	case store.ToBytes(memory.RequesterCells+cellCount) > memory.Requester-headroom,
 		memory.IsFragmentedAt(memory.Requester - headroom):
 		return peer.LimitRequester
-	case !memory.CanAllocate(cellCount, memory.Admission-headroom):
+	case !memory.CanAllocate(cellCount, memory.Admission-headroom-r.countReplayReserveBytes()):
 		return peer.LimitAdmission
 	case memory.IsClusterFull:
 		return peer.LimitCluster

@@ -15,8 +15,12 @@ import (
 // A replay finds its master as any request does, but is sent as a peer.Replay. One of a request with a ticket is deferred
 // until all held locks are adopted, which it might otherwise be granted against. It then continues as an ordinary request.
 
-// replayCost is the memory that a replay is charged until it is adopted.
-const replayCost = 112
+const (
+	// replayCost is the memory that a replay is charged until it is adopted.
+	replayCost = 112
+	// deferredReplayCost is that of an item of replayState.deferred, with its share of the unused capacity.
+	deferredReplayCost = 20
+)
 
 type replayState struct {
 	requests map[arena.Cell]wire.Replay
