@@ -13,4 +13,4 @@ SIGINT ends that wait, and the node then keeps its vote.
 **Cost.** In a drain of all nodes, the voters leave after the last job. A coordinator of 23c630f ignores the offer of a vote, as a model-made test of a mixed cluster showed.
 So after twice `failure_timeout` the voter asks to leave anyway, if all other voters are active. That was checked only with both programs, outside the test suite.
 
-**Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`, `TestDrainBesideAStoppingVoterCanBeCanceled`.
+**Tests.** `TestDrainOfAllNodesServesTheLastJob`, `TestDrainOfANeededVoterCanBeCanceled`, `TestDrainedVoterAsksToLeaveIfItsOfferIsIgnored`, `TestDrainBesideAStoppingVoterCanBeCanceled`.

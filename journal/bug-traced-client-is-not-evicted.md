@@ -10,4 +10,4 @@
 
 **Cost.** The freezer of cgroup v1 also delays SIGKILL, so the node is then still fenced.
 
-**Tests.** `TestKillDoesNotWaitForATracer`. The case of the cgroup needs root and cgroup v2, and was checked only with real processes.
+**Tests.** `TestKillDoesNotWaitForATracer`, `TestKillDoesNotWaitForAFrozenCgroup`. The case of the cgroup needs root and cgroup v2, and was checked only with real processes.

@@ -134,7 +134,7 @@ func (d *Daemon) runDrain(isShutdown bool) error {
 	if err := d.waitForReplay(d.checkDrainBeforeReplay); err != nil {
 		return err
 	}
-	if err := d.waitUntilDrained(isShutdown); err != nil {
+	if err := d.waitUntilDrained(isShutdown, d.runner.OfferVote); err != nil {
 		return err
 	}
 	timeout := leaveTimeout + time.Duration(len(d.runner.GetLocalStatus().Nodes))*leaveTimePerMember
@@ -177,7 +177,7 @@ func (d *Daemon) checkDrainBeforeReplay() error {
 }
 
 // waitUntilDrained runs outside the loop, and returns nil once the node is leaving.
-func (d *Daemon) waitUntilDrained(keepsVote bool) error {
+func (d *Daemon) waitUntilDrained(keepsVote bool, offerVote func()) error {
 	if keepsVote {
 		d.runner.Stop()
 	} else {
@@ -199,7 +199,7 @@ func (d *Daemon) waitUntilDrained(keepsVote bool) error {
 			d.runner.Stop()
 		} else {
 			offerTime = cmp.Or(offerTime, time.Now())
-			d.runner.OfferVote()
+			offerVote()
 			time.Sleep(votePollInterval)
 		}
 	}
