@@ -8,7 +8,20 @@
 
 **What is fixed.** A planned exit no longer has this effect: SIGTERM, SIGINT and a drain [wait for the replay](bug-stop-before-join.md), and quick planned restarts are no crash loop.
 
-**What is not.** These designs were examined, and none was built:
+**What was tried.** A prototype in the engine and the simulator let a node have two predecessors, and half of the simulated successors exited during their replay.
+The clients replay the first daemon's handles again. A master that lacks such a handle searches the resource for a lock of the second daemon.
+The rules for seals, delegations and partial copies treat both predecessors as one.
+
+| Version | Result |
+|---|---|
+| Match by mode, range and ticket; an exit at any time before `Resumed` | 34 of 900 seeds lost a held lock. In the traced one the first daemon had already been removed, so the clients' handles were those of no member |
+| The same, with exits only before that removal | 11 of 1,500 seeds with overlapping faults broke the order of tickets. In a traced one, two conversions of one node got each other's position: the replay of a held lock has no ticket to tell them apart |
+| Masters also keep the first ID of each converting lock | 3 of 3,000 such seeds broke the order, for causes that were not found. In 2 more a step exceeded its bound on work, probably in the search |
+
+So it was dropped: it would replace a loss of which the clients are told by a wrong order of which nobody is. It still lacked the membership's stored format,
+a check that all members understand it, and a second replay in the daemon, both clients and the mount.
+
+**The designs** and their other obstacles:
 
 | Design | Obstacle |
 |---|---|
