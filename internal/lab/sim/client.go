@@ -111,7 +111,6 @@ func (c *client) downgrade(lock *heldLock, mode resource.Mode, options releaseOp
 
 func (c *client) convert(lock *heldLock, mode resource.Mode, flags wire.Flags) {
 	modes := selectKind(lock.key.kind, mode)
-	lock.hasConvertedFromNL = lock.hasConvertedFromNL || lock.mode == resource.NL
 	lock.conversion = c.startRequest(&request{name: lock.key.name, modes: modes, flags: flags, converted: lock})
 	c.sendRequest(lock.conversion, nil)
 }
@@ -234,7 +233,9 @@ func (c *client) takeRequest(id uint32) *request {
 	answered := c.findRequest(id)
 	c.requests = slices.DeleteFunc(c.requests, func(pending *request) bool { return pending == answered })
 	if answered.converted != nil {
-		answered.converted.conversion = nil
+		if answered.converted.conversion = nil; answered.converted.mode == resource.NL {
+			answered.converted.nullConversionStep = c.simulation.step
+		}
 	}
 	c.simulation.model.removeRequest(answered)
 	return answered

@@ -10,7 +10,7 @@ import (
 // startDump requires a dump that reports no omission to list, for each node, as many locks as its clients hold throughout.
 func (s *simulation) startDump(origin *node, name string) {
 	state := s.model.getResource(resourceKey{name: name, kind: resource.Write})
-	firstHolders := slices.Clone(state.holders)
+	firstHolders, firstStep := slices.Clone(state.holders), s.step
 	s.queryCounts[origin]++
 	s.tracef("node %d dumps %s", origin.member.ID, name)
 	origin.engine.DumpLocks(nil, []byte(name), resource.Write, func(dump wire.LockDump, err error) {
@@ -22,7 +22,7 @@ func (s *simulation) startDump(origin *node, name string) {
 			listedCounts[entry.Node]++
 		}
 		for _, holder := range firstHolders {
-			if !slices.Contains(state.holders, holder) || holder.hasConvertedFromNL {
+			if !slices.Contains(state.holders, holder) || holder.mayLookLikeRequest(firstStep) {
 				continue
 			}
 			number := holder.client.node.member.Node
@@ -31,4 +31,10 @@ func (s *simulation) startDump(origin *node, name string) {
 			}
 		}
 	})
+}
+
+// mayLookLikeRequest reports whether a lock has awaited a conversion from NL since firstStep.
+// Only its node, which may be silent, can tell that from a new request.
+func (l *heldLock) mayLookLikeRequest(firstStep int) bool {
+	return l.mode == resource.NL && l.conversion != nil || l.nullConversionStep >= firstStep || l.nullConversionStep != 0 && l.handle == 0
 }

@@ -52,8 +52,8 @@ type heldLock struct {
 	previousHandle uint32
 	// hasUnconfirmedValue is set from a downgrade that changes the value block until a confirmation.
 	hasUnconfirmedValue bool
-	// hasConvertedFromNL marks a lock that only its node may be able to tell from a new request.
-	hasConvertedFromNL bool
+	// nullConversionStep is the last step in which a master may have had an answered conversion from NL, or zero.
+	nullConversionStep int
 }
 
 type request struct {
