@@ -77,3 +77,10 @@ func TestHandoverOutlastsSilentDirectory(t *testing.T) {
 		"pause 1\nhand-over 2\nwait 2s\n"+polls+"continue 1\nwait 1s\n"+polls+"exit 2\nreplace 2\nwait 1s\nlock 3b f PR value\n",
 		"3b granted f PR value=new")
 }
+
+// Node 2's records for a rebuild arrive after its successor has replayed them. The long queue keeps the copy from being compact.
+func TestLateRecordsOfPredecessorAreIgnored(t *testing.T) {
+	requireLastEvent(t, "start 4 demotion acyclic\nmove f 3\nmove g 4\nlock 2a f EX\nlock 2b g EX\n"+strings.Repeat("lock 1a f EX\n", 300)+
+		"pause 2\nfence 3\nwait 1s\nbatch stall 2 1, continue 2\nwait 1s\nexit 2\nbatch replace 2, stall 5 4\nwait 1s\n"+
+		"resume 2 1\nresume 5 4\nwait 1s\nunlock 5a f\n", "1a granted f EX\n    5a released")
+}

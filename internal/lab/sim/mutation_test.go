@@ -24,7 +24,7 @@ var mutations = []mutation{
 	{"members get distinct numbers", "requester/combine.go", "sequence++", "sequence += 0"},
 	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
-	{"predecessor claims everything", "master/partial.go", "state.claim = peer.AllSlots()", ""},
+	{"predecessor claims everything", "master/compact.go", "claim: peer.AllSlots()", "claim: peer.Slots{}"},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "master/replay.go", "if current.mayHaveLostStore() {", "if false {"},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
@@ -128,6 +128,7 @@ var replayMutations = []mutation{
 	{"group without an entry may have locks", "directory/shard.go", " || len(s.predecessors) > 0 && !s.isCertified", ""},
 	{"waiter keeps its ticket", "master/replay.go", "if current.isRebuilt || mayBeCombined ||", "if mayBeCombined ||"},
 	{"combined waiter keeps its ticket", "master/replay.go", "if mayBeCombined {", "if false {"},
+	{"compact copy sorts its waiters", "master/compact.go", "state.predecessors[waiter.copyCell] == id", "false"},
 	{"adopted range waiter is examined", "locktable/adopt.go", "t.getRangeIndex(lock).makePending(t.findClaim(cell))", ""},
 }
 
@@ -151,7 +152,7 @@ var valueMutations = []mutation{
 const sizeDetector = "size"
 
 // detectors lists the tests that may catch a mutation, in the order of trial.
-var detectors = []string{"TestScripts", "TestSeeds", sizeDetector, "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover", "TestExploreCombining"}
+var detectors = []string{"TestScripts", "TestLateRecordsOfPredecessorAreIgnored", "TestSeeds", sizeDetector, "TestSeedsWithDemotion", "TestInjectAtEveryStep", "TestExplore", "TestExploreSealing", "TestExploreTakeover", "TestExploreCombining"}
 
 var violationPattern = regexp.MustCompile(`(seed \d+, step \d+|final states): .{0,90}|\S+ \(.*\n.*transcript differs`)
 
