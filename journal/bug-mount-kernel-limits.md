@@ -13,10 +13,12 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 | `PagesOfFrozenNode` | A mapping shows old data while the mount and its daemon are both frozen or dead | A load needs no kernel, and neither process can send the notification. A fence that powers the node off ends it |
 | `Futex` | A waiter on another node is not woken | The kernel tells the file system of neither the wait nor the wake-up |
 | `ExchangeKeepsMounts` | `getcwd` and `..` are old during another node's rename, and mounts below can be detached | `getcwd` sends no request. `d_splice_alias` moves one directory and never exchanges two |
-| `NoReplaceError` | `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`. Through io_uring, two renames of a file with several links can both succeed, which has no test | `do_renameat2` and `vfs_rename` decide after two lookups, without a request |
+| `NoReplaceError` | `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`. Through io_uring, two renames of a file with several links can both succeed | `do_renameat2` and `vfs_rename` decide after two lookups, without a request |
 | `EarlyCachedWrite` | Before Linux 6.6, a read sees a write of its own node before that has the lock | A shared mapping needs the page cache there, and `fuse_perform_write` fills it first. The test has **never run**, since it skips on 7.3 |
 | `ChmodOfFIFO` | A false `EPERM` after another node's `chown`; likewise a false denial by an NFS 4 ACL | It is an error before any harm. `setattr_prepare` sends no request, and the mount does not know that the file is open |
 | `Inotify`, `DescriptorPath` | They miss other nodes' changes | No notification creates such an event or moves a file's entry, and neither call sends a request that could fail |
+
+`PagesAfterManyDirtyOnes` and the subtests of `TestUntraceableCallerLimit` show those two renames, and what remains after the other fixes. The NFS 4 ACL has no such test, since it needs a server.
 
 **Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh, which a mount by root now
 uses, did: in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1.

@@ -145,19 +145,22 @@ func TestLockFromEndDuringResize(t *testing.T) {
 func TestStalledWriteEndsShort(t *testing.T) {
 	t.Parallel()
 	f := newPublicFixture(t)
-	runLine := f.startInterpreter(f.mounts[0].mountpoint)
+	checkStalledWrite(f, f.startInterpreter(f.mounts[0].mountpoint))
+}
+
+func checkStalledWrite(f *fixture, runLine func(string) error) {
 	f.writeFile(f.mounts[0].getPath("input"), strings.Repeat("a", 4096))
 	f.check(runLine(`import mmap; head = mmap.mmap(-1, 1 << 20); head[:] = b"a" * len(head); ` +
 		`tail = mmap.mmap(os.open("input", os.O_RDONLY), 0, prot=mmap.PROT_READ); output = os.open("output", os.O_CREAT | os.O_WRONLY)`))
 	other, unlock := f.openFile(f.mounts[1].getPath("output"), os.O_RDWR), f.lockData("input")
 	result := startOperation(func() error { return runLine(`length = os.writev(output, [head, tail])`) })
-	clustertest.WaitUntil(t, "the first part is written", func() bool { return f.getStat(filepath.Join(f.source, "output")).Size == 1<<20 })
+	clustertest.WaitUntil(f, "the first part is written", func() bool { return f.getStat(filepath.Join(f.source, "output")).Size == 1<<20 })
 	_, err := other.WriteAt([]byte("bb"), 1<<20-1)
 	unlock()
 	f.check(errors.Join(err, f.waitForResult(result)))
 	actual := make([]byte, 2)
 	if _, err := other.ReadAt(actual, 1<<20-1); err != nil || string(actual) != "bb" {
-		t.Errorf("the other node's write has become %q, with error %v", actual, err)
+		f.Errorf("the other node's write has become %q, with error %v", actual, err)
 	}
 	f.check(runLine(`assert length == len(head), length`))
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,9 +33,10 @@ func TestKernelLimit(t *testing.T) {
 		"OffsetAfterAppend":          {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
 		"FaultBesideTruncation":      {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
 		"PagesOfFrozenNode":          {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},
+		"PagesAfterManyDirtyOnes":    {knownissue.AllowFailure, "is still readable", testPagesAfterManyDirtyOnes},
 		"Futex":                      {knownissue.AllowFailure, "was not woken", testFutex},
 		"ExchangeKeepsMounts":        {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
-		"NoReplaceError":             {knownissue.ExpectFailure, "returned file exists", testNoReplaceError},
+		"NoReplaceError":             {knownissue.AllowFailure, "returned file exists", testNoReplaceError},
 		"EarlyCachedWrite":           {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
 		"ChmodOfFIFO":                {knownissue.ExpectFailure, "operation not permitted", testChmodOfFIFO},
 		"Inotify":                    {knownissue.ExpectFailure, "has no event", testInotify},
@@ -122,6 +124,14 @@ func testPagesOfFrozenNode(f *fixture) {
 	}
 }
 
+func testPagesAfterManyDirtyOnes(f *fixture) {
+	firstPage, lastPage := f.suspendWithDirtyPages(2 * maxBlockedInvalidationCount)
+	clustertest.WaitUntil(f, "the node is suspended", func() bool { return !f.isResident(firstPage) })
+	if time.Sleep(time.Second); f.isResident(lastPage) {
+		f.Error("the last page is still readable")
+	}
+}
+
 func testFutex(f *fixture) {
 	f.runMappedIOCheck("shared_semaphore")
 }
@@ -139,16 +149,21 @@ func testExchangeKeepsMounts(f *fixture) {
 	}
 }
 
-// The old name is removed and the new one created while the lookup of the new one waits for its directory.
 func testNoReplaceError(f *fixture) {
+	f.expectError("the rename", f.renameBesideRename(func(oldPath, newPath string) error {
+		f.cachePath(f.mounts[0], oldPath) // After a lookup of both names the mount restarts the call.
+		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	}), unix.ENOENT)
+}
+
+// renameBesideRename runs rename on a file with two links. Another node makes the same change between its two lookups.
+func (f *fixture) renameBesideRename(rename func(oldPath, newPath string) error) error {
 	oldPath, newPath := f.makeDirectory("a", "file")[0]+"/file", f.makeDirectory("b")[0]+"/file"
+	f.check(os.Link(f.source+"/a/file", f.source+"/link"))
 	ctx, client, target := clustertest.NewContext(f), clustertest.Dial(f, f.cluster, 3), f.getResource(inodeFamily, "b", loftlock.Meta)
-	f.cachePath(f.mounts[0], oldPath)
 	lock, err := client.Lock(ctx, target, loftlock.EX)
 	f.check(err)
-	result := startOperation(func() error {
-		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
-	})
+	result := startOperation(func() error { return rename(oldPath, newPath) })
 	f.waitForWaiters(client, target, 1) // The permission check of the directory waits.
 	previous := lock
 	nextGrant := startOperation(func() (err error) {
@@ -159,7 +174,7 @@ func testNoReplaceError(f *fixture) {
 	f.check(errors.Join(previous.Unlock(ctx), f.waitForResult(nextGrant)))
 	f.waitForWaiters(client, target, 1)
 	f.check(errors.Join(os.Rename(f.source+"/a/file", f.source+"/b/file"), lock.Unlock(ctx)))
-	f.expectError("the rename", f.waitForResult(result), unix.ENOENT)
+	return f.waitForResult(result)
 }
 
 func testEarlyCachedWrite(f *fixture) {

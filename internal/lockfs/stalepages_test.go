@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"unsafe"
@@ -54,20 +55,27 @@ func (f *fixture) isResident(page []byte) bool {
 func TestSuspendedMountDropsPagesAfterDirtyOnes(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
-	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, 6*pageBytes), 0o644))
+	_, lastPage := f.suspendWithDirtyPages(3)
+	clustertest.WaitUntil(t, "the page is dropped", func() bool { return !f.isResident(lastPage) })
+}
+
+// suspendWithDirtyPages returns the clean pages before and after the dirty ones. Node 1 is suspended soon after.
+func (f *fixture) suspendWithDirtyPages(dirtyCount int64) (firstPage, lastPage []byte) {
+	size := (dirtyCount + 2) * pageBytes
+	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, size), 0o644))
 	file := f.openFile(f.mounts[0].getPath("file"), os.O_RDONLY)
-	lastPage, err := unix.Mmap(int(file.Fd()), 5*pageBytes, 1, unix.PROT_READ, unix.MAP_SHARED)
+	pages, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
 	f.check(errors.Join(err, file.Close())) // Each child would close it, and so write the pages back.
-	defer unix.Munmap(lastPage)             //nolint:errcheck // The mapping exists.
-	f.check(f.startInterpreter(f.mounts[0].mountpoint)(
-		`import mmap; pages = mmap.mmap(os.open("file", os.O_RDWR), 0); pages[0] = pages[3 * mmap.PAGESIZE] = 1; pages[-1]`))
-	if !f.isResident(lastPage) {
-		t.Fatal("the page is not cached after a load")
+	f.Cleanup(func() { f.check(unix.Munmap(pages)) })
+	f.check(f.startInterpreter(f.mounts[0].mountpoint)(fmt.Sprintf(`import mmap; pages = mmap.mmap(os.open("file", os.O_RDWR), 0); `+
+		`pages[:]; pages[%d:-%[1]d:%[1]d] = b"x" * %d`, pageBytes, dirtyCount)))
+	if lastPage = pages[size-pageBytes:]; !f.isResident(lastPage) {
+		f.Fatal("the page is not cached after a load")
 	}
 	f.check(errors.Join(f.cluster.PauseNode(2), f.cluster.PauseNode(3)))
-	defer func() {
+	f.Cleanup(func() {
 		f.check(errors.Join(f.cluster.ResumeNode(2), f.cluster.ResumeNode(3)))
 		f.getStat(f.mounts[1].getPath("file")) // It waits for the writeback.
-	}()
-	clustertest.WaitUntil(t, "the page is dropped", func() bool { return !f.isResident(lastPage) })
+	})
+	return pages, lastPage
 }

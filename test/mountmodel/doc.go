@@ -11,7 +11,8 @@
 // TestCheckerRejectsWrongResults and TestCheckerDecidesConcurrentHistories that it rejects wrong results.
 //
 // On NFS the model also allows the placeholders, ESTALE and EACCES that NFS itself gives. The type exemptions has the
-// only other results that it allows a mount and not a local directory.
+// only other results that it allows a mount and not a local directory. A read that fails beside another node's
+// truncation is a known issue, which one round of a workload may show, and one more in 200.
 //
 // A fault is a hang of one mount's calls to its source, SIGKILL to a mount, both, signals to the workers, an idle
 // period, a source that fails calls, a pause, restart or kill of a daemon, or the replacement of a mount. A call that

@@ -77,6 +77,7 @@ type statistics struct {
 	callCount, successCount, overlapCount, indeterminateCount, undecidedCount int
 	slowestCall                                                               call
 	slowestSeed                                                               uint64
+	failedReadRoundCount                                                      int
 	violationCounts                                                           map[string]int
 }
 
@@ -118,6 +119,11 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 		history := r.runProgram(t, p)
 		totals.addHistory(history, seed)
 		failedCall, isDecided := checkHistory(history, &p)
+		if failedCall != nil && supported.isMount && markFailedPageReads(history) {
+			t.Logf("known issue in seed %d: a read beside another node's truncation has failed", seed)
+			totals.failedReadRoundCount++
+			failedCall, isDecided = checkHistory(history, &p)
+		}
 		if !isDecided {
 			totals.undecidedCount++
 		}
@@ -130,6 +136,9 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 			t.Errorf("seed %d, blocks of %d bytes: no local file system gives this result of %s:\n%s",
 				seed, p.blockSize, failedCall.Kind, formatHistory(smallest.history, smallest.failedCall))
 		}
+	}
+	if limit := 1 + int(seedCount)/200; totals.failedReadRoundCount > limit {
+		t.Errorf("reads beside a truncation failed in %d rounds: expected at most %d", totals.failedReadRoundCount, limit)
 	}
 	if limit := int(seedCount+8) / 10; totals.undecidedCount > limit {
 		t.Errorf("the search has not decided %d rounds: expected at most %d", totals.undecidedCount, limit)
@@ -210,10 +219,6 @@ func TestSurvivedFault(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			runOnMounts(t, kind, 1, func(w *workload) bool {
-				// Pages that are read beside a truncation rarely fail under load, which TestKernelLimit of lockfs shows.
-				if *seedCountFlag == 0 && w.hasKind(callFtruncate) && (w.hasKind(callSendfile) || w.hasKind(callMappedLoad)) {
-					return false
-				}
 				// The model lacks the timeout of a try-lock whose master is silent.
 				return !kind.stopsDaemon() || !slices.ContainsFunc(setLockKinds, w.hasKind)
 			})
