@@ -25,6 +25,7 @@ var mutations = []mutation{
 	{"witness reports for a predecessor", "recovery/report.go", "r.GetWitnessedNode()", "r.GetAbsentNode()"},
 	{"copy without a predecessor takes only replays", "master/partial.go", "case slices.ContainsFunc(state.awaited, m.IsReplaced):", "case false:"},
 	{"predecessor claims everything", "master/compact.go", "claim: peer.AllSlots()", "claim: peer.Slots{}"},
+	{"predecessor voids the claim of a takeover", "master/partial.go", "state.claim = peer.AllSlots()", ""},
 	{"replay waits for a running absent node", "master/replay.go", "partial != nil && slices.ContainsFunc(partial.awaited, m.MayBeRunning)", "false"},
 	{"adoption invalidates a writer's value", "master/replay.go", "if current.mayHaveLostStore() {", "if false {"},
 	{"generation check", "requester/answer.go", " && getReference(group, location) == reference", ""},
