@@ -20,8 +20,8 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 
 `PagesAfterManyDirtyOnes` and the subtests of `TestUntraceableCallerLimit` show those two renames, and what remains after the other fixes. The NFS 4 ACL has no such test, since it needs a server.
 
-**Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh, which a mount by root now
-uses, did: in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1.
+**Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh did:
+in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1. It was [replaced by nice -20](bug-refresh-stalls-processor.md).
 
 **One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
 `TestFileData/MappingAndSystemCalls` stays strict.

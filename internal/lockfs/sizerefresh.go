@@ -173,7 +173,9 @@ func (fs *fileSystem) refreshKernelSize(descriptor int, refresh *sizeRefresh) {
 // raiseThreadPriority lets the calling thread, which is locked, preempt programs, if the process may do that.
 func raiseThreadPriority() (restore func()) {
 	previous, err := unix.SchedGetAttr(0, 0)
-	raised := unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}
+	// A real-time policy would keep the thread spinning in the Go runtime for one that it has preempted.
+	const highestNice, shortestSliceNanoseconds = -20, 100_000
+	raised := unix.SchedAttr{Nice: highestNice, Runtime: shortestSliceNanoseconds, Flags: unix.SCHED_FLAG_RESET_ON_FORK}
 	if err != nil || os.Geteuid() != 0 || unix.SchedSetAttr(0, &raised, 0) != nil {
 		return func() {}
 	}
