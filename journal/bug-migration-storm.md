@@ -11,3 +11,5 @@
 **Cost.** Workloads with very small groups become local more slowly.
 
 **Tests.** `TestFlatNamesCauseNoMigrationStorm`.
+
+**Open.** With binary names and stale reports, one seed ends at 7 migrations a second on six nodes, where the test allows 6. No fix was tried. `TestBinaryNamesSettleWithStaleReports` is expected to fail.

@@ -127,6 +127,18 @@ func TestAlternatingUsersWithStaleReports(t *testing.T) {
 	}
 }
 
+func TestBinaryNamesSettleWithStaleReports(t *testing.T) {
+	skipUnderRaceDetector(t)
+	knownissue.ExpectFailure(t, "migrations a second remain")
+	s := newSetup(workload.StaleReports, workload.Binary, 6, 30_000)
+	s.Seed = 11
+	c := startLoadedCluster(t, s)
+	c.runFor(80 * time.Second)
+	if _, last := c.getMigrationRates(); last > float64(s.NodeCount) {
+		t.Errorf("%.1f migrations a second remain, expected at most %d", last, s.NodeCount)
+	}
+}
+
 func TestHeavyMasterLevelsQuickly(t *testing.T) {
 	skipUnderRaceDetector(t)
 	for _, names := range []workload.Shape{workload.Frames, workload.Opaque, workload.Flat} {
