@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
@@ -69,8 +68,6 @@ type advisoryTable struct {
 	files     map[*node]*advisoryFile
 	heldCount int
 	record    lockRecord
-	// retainedInodeCount is the number of descriptors that retainLockedInode has open.
-	retainedInodeCount atomic.Int32
 	// interrupted has its own mutex.
 	interrupted interruptedCalls
 }

@@ -86,6 +86,8 @@ type fileSystem struct {
 	mappableNodes map[uint64]*node
 	openNodes     *fusedev.NodeTable
 	lastID        uint64 // of a node or a handle
+	// retainedInodes maps each descriptor of retainLockedInode to the flock resource of its file.
+	retainedInodes map[int]loftlock.Resource
 }
 
 func (fs *fileSystem) String() string { return "loftlock" }

@@ -37,11 +37,12 @@ type mountState struct {
 	Nodes                 []savedNode
 	LastSessionID, LastID uint64
 	// Aliases maps the ID of each alias to that of its node.
-	Aliases       map[uint64]uint64
-	Handles       []savedHandle
-	AdvisoryLocks []savedAdvisoryLock
-	Calls         []savedCall
-	HiddenFiles   []savedHiddenFile
+	Aliases        map[uint64]uint64
+	Handles        []savedHandle
+	AdvisoryLocks  []savedAdvisoryLock
+	Calls          []savedCall
+	HiddenFiles    []savedHiddenFile
+	RetainedInodes map[descriptorIndex]loftlock.Resource
 }
 
 type savedSession struct {

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,8 @@ import (
 const (
 	// maxRetainedInodeCount bounds the descriptors of retainLockedInode.
 	maxRetainedInodeCount = 256
+	// removalQueryTimeout bounds the delay of a removal by a silent master.
+	removalQueryTimeout = 100 * time.Millisecond
 	// The intervals between the queries for the end of a removed file's locks.
 	minRetentionInterval, maxRetentionInterval = 10 * time.Millisecond, time.Second
 )
@@ -21,22 +24,50 @@ const (
 func (fs *fileSystem) retainLockedInode(victim *node) {
 	var stat unix.Statx_t
 	if victim == nil || fs.source.isNFS || readStat(victim.descriptor, "", &stat) != nil || stat.Nlink > 0 ||
-		fs.advisory.retainedInodeCount.Load() >= maxRetainedInodeCount {
+		fs.countRetainedInodes() >= maxRetainedInodeCount {
 		return
 	}
-	descriptor, err := unix.FcntlInt(uintptr(victim.descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	fs.advisory.retainedInodeCount.Add(1)
+	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.
+	target := fs.getResource(flockFamily, victim, loftlock.Write)
+	ctx, cancel := context.WithTimeout(fs.lifetime, removalQueryTimeout)
+	defer cancel()
+	isUnlocked := make(chan bool, 1)
 	go func() {
-		defer fs.advisory.retainedInodeCount.Add(-1)
-		defer closeDescriptor(descriptor)
-		for interval := minRetentionInterval; ; interval = min(2*interval, maxRetentionInterval) {
-			holders, _ := fs.listHolders(fs.lifetime, fs.getResource(flockFamily, victim, loftlock.Write)) // It fails if the mount stops.
-			if len(holders) == 0 || sleepContext(fs.lifetime, interval) != nil {
-				return
+		holders, err := fs.listHolders(ctx, target)
+		isUnlocked <- err == nil && len(holders) == 0
+	}()
+	select {
+	case result := <-isUnlocked:
+		if result {
+			return
+		}
+	case <-ctx.Done():
+	}
+	if descriptor, err := unix.FcntlInt(uintptr(victim.descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+		fs.closeAfterUnlock(descriptor, target)
+	}
+}
+
+func (fs *fileSystem) countRetainedInodes() int {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return len(fs.retainedInodes)
+}
+
+// closeAfterUnlock keeps descriptor in retainedInodes until target has no holder.
+func (fs *fileSystem) closeAfterUnlock(descriptor int, target loftlock.Resource) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.retainedInodes[descriptor] = target
+	go func() {
+		for interval := minRetentionInterval; sleepContext(fs.lifetime, interval) == nil; interval = min(2*interval, maxRetentionInterval) {
+			if holders, _ := fs.listHolders(fs.lifetime, target); len(holders) == 0 { // It fails if the mount stops.
+				break
 			}
 		}
+		fs.mutex.Lock()
+		delete(fs.retainedInodes, descriptor)
+		fs.mutex.Unlock()
+		closeDescriptor(descriptor)
 	}()
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/lofthouse-pictures/loftlock"
 )
 
 // tableSaver fills the mountState of a frozen mount.
@@ -46,6 +48,10 @@ func (f *frozenMount) saveTables() error {
 		state.Handles = append(state.Handles, savedHandle{
 			id, opened.node.id, f.addDescriptor(opened.descriptor), opened.accessMode, opened.threadID, opened.copiedTime,
 		})
+	}
+	state.RetainedInodes = map[descriptorIndex]loftlock.Resource{}
+	for descriptor, target := range fs.retainedInodes {
+		state.RetainedInodes[f.addDescriptor(descriptor)] = target
 	}
 	for key, value := range fs.hidden.pending.Range {
 		name, _ := key.(entryName)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -361,6 +362,8 @@ func openFileSystem(lifetime context.Context, options *Options) (fs *fileSystem,
 		}
 		root := fs.addNode(fs.source.root) // The first ID is fuse.FUSE_ROOT_ID.
 		root.descriptor, root.referenceCount, root.lookupCount = fs.source.descriptor, 1, 1
+		// A file handle has only the ID, so one from an earlier mount must match no node of this one.
+		fs.lastID += rand.Uint64N(aliasFlag / 2)
 		return nil
 	}
 	if err := open(); !errors.Is(err, unix.ENOTCONN) || !isStaleMount(options.Mountpoint) {
@@ -403,6 +406,7 @@ func newFileSystem(lifetime context.Context, options Options) (*fileSystem, erro
 		nodesByID:          map[uint64]*node{},
 		nodesByInode:       map[uint64]*node{},
 		handles:            map[uint64]*handle{},
+		retainedInodes:     map[int]loftlock.Resource{},
 	}
 	fs.entries.fs, fs.hidden.fs, fs.moves.fs, fs.moves.mountpoint = fs, fs, fs, options.Mountpoint
 	fs.handover.settings = mountSettings{handoverVersion, options.Source, fs.lockspace, socketPath, options.AllowOther}

@@ -196,6 +196,9 @@ func (r *tableRestorer) startServing() {
 		fs.daemon.dropSession(restored)
 	}
 	r.dropReferences()
+	for index, target := range r.state.RetainedInodes {
+		fs.closeAfterUnlock(r.getDescriptor(index), target)
+	}
 	fs.gate.open()
 	for _, saved := range r.state.Nodes {
 		if saved.Size.Minimum != saved.Size.Maximum { // The predecessor may have scheduled this.

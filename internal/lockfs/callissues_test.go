@@ -1,0 +1,122 @@
+package lockfs
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+)
+
+// A local file system answers the calls of this file differently. journal/bug-mount-open-issues.md has the reasons.
+
+func TestTryLockOfFreeFileOutlastsStalledDaemon(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, unix.ENOLCK.Error())
+	f := newFixture(t, localcluster.Options{FailureTimeout: time.Minute})
+	file := f.openFile(f.mounts[2].getPath("lock"), os.O_CREATE|os.O_RDWR)
+	f.check(f.cluster.PauseNode(3))
+	result := startOperation(func() error { return setRecordLock(file, unix.F_SETLK, unix.F_WRLCK) })
+	time.Sleep(3 * tryTimeout)
+	f.check(errors.Join(f.cluster.ResumeNode(3), f.waitForResult(result)))
+}
+
+func TestDeadlockIsReportedBeforeDeadlockTimeout(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the request that closes the cycle still waits")
+	f := newFixture(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "1m"}})
+	files := f.openOnEachMount("lock")
+	f.check(errors.Join(setRange(files[0], unix.F_SETLK, unix.F_WRLCK, 0, 1), setRange(files[1], unix.F_SETLK, unix.F_WRLCK, 1, 1)))
+	first := f.enqueueWriter(files[0], "lock", 1, 1)
+	second := startWithoutSignals(func() error { return setRange(files[1], unix.F_SETLKW, unix.F_WRLCK, 0, 1) })
+	select {
+	case err := <-second:
+		f.expectError("the request that closes the cycle", err, unix.EDEADLK)
+	case <-time.After(2 * time.Second):
+		t.Error("the request that closes the cycle still waits after 2 s")
+	}
+	f.check(errors.Join(setRange(files[1], unix.F_SETLK, unix.F_UNLCK, 1, 1), f.waitForResult(first), files[0].Close()))
+}
+
+func TestGetLkReportsPIDOfRemoteHolder(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, `returned \{Type:1 .*Pid:0 `)
+	f := newFixture(t, localcluster.Options{})
+	files := f.openOnEachMount("lock")
+	f.check(setRecordLock(files[0], unix.F_SETLK, unix.F_WRLCK))
+	f.expectHolder(files[1], 0, unix.Flock_t{Type: unix.F_WRLCK, Pid: int32(os.Getpid())})
+}
+
+// openByHandleAfterRemount opens a file by a handle from the previous mount, once the new one has created other files.
+func openByHandleAfterRemount(f *fixture) error {
+	mount := f.mounts[0]
+	f.writeFile(mount.getPath("file"), "")
+	fileHandle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, mount.getPath("file"), 0)
+	f.check(err)
+	openByHandle := func() error {
+		descriptor, err := unix.OpenByHandleAt(int(f.openFile(mount.mountpoint, os.O_RDONLY).Fd()), fileHandle, unix.O_RDONLY|unix.O_CLOEXEC)
+		if err != nil {
+			return err
+		}
+		var stat unix.Stat_t
+		f.check(errors.Join(unix.Fstat(descriptor, &stat), unix.Close(descriptor)))
+		if expected := f.getStat(mount.getPath("file")).Ino; stat.Ino != expected {
+			f.Fatalf("the handle of inode %d has opened inode %d", expected, stat.Ino)
+		}
+		return nil
+	}
+	if err = openByHandle(); errors.Is(err, unix.EPERM) {
+		f.Skip("open_by_handle_at needs CAP_DAC_READ_SEARCH")
+	}
+	f.check(err)
+	f.killMount(mount)
+	f.startMount(1, mount.mountpoint)
+	f.runScript(`cd "$1"; touch first second third`)
+	return openByHandle()
+}
+
+func TestOldFileHandleOpensNoOtherFile(t *testing.T) {
+	t.Parallel()
+	if err := openByHandleAfterRemount(newFixture(t, localcluster.Options{})); err != nil && !errors.Is(err, unix.ESTALE) {
+		t.Error(err)
+	}
+}
+
+func TestFileHandleSurvivesRemount(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "after the remount returned "+unix.ESTALE.Error())
+	f := newFixture(t, localcluster.Options{})
+	f.expectError("open_by_handle_at after the remount", openByHandleAfterRemount(f), nil)
+}
+
+// The kernel cannot move the directory's entry during a rename between any two directories of that mount.
+func TestLookupOfMovedDirectoryBelowOtherMount(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "stat returned "+unix.ESTALE.Error())
+	if os.Geteuid() != 0 {
+		t.Skip("a mount of tmpfs needs root")
+	}
+	f, links := newLinkedFixture(t, "")
+	f.runScript(`cd "$3"; mkdir -p top/a/old top/b first second; touch first/file`)
+	top := f.mounts[2].getPath("top")
+	f.openFile(top+"/a/old", unix.O_DIRECTORY)
+	parent := f.openFile(top+"/b", unix.O_DIRECTORY)
+	f.check(unix.Mount("tmpfs", top, "tmpfs", 0, ""))
+	t.Cleanup(func() { f.check(unix.Unmount(top, unix.MNT_DETACH)) })
+	f.runScript(`mv "$1/top/a/old" "$1/top/b/new"`)
+	openGate := f.closeGate(&links[2].renameGate)
+	rename := startOperation(f.newScript(`mv "$3/first/file" "$3/second/file"`).Run)
+	f.waitForStatusText(`"change_count": 1`, "--json")
+	defer time.AfterFunc(5*time.Second, openGate).Stop() // A correct lookup may wait for the rename.
+	var err error
+	for start := time.Now(); err == nil && time.Since(start) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
+		err = unix.Fstatat(int(parent.Fd()), "new", new(unix.Stat_t), 0)
+	}
+	openGate()
+	f.check(f.waitForResult(rename))
+	f.expectError("stat", err, nil)
+}

@@ -1,0 +1,79 @@
+package lockfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// removeLockedFile creates name, locks its inode as a path lock does, and removes it on node 3.
+func (f *fixture) removeLockedFile(client *loftlock.Client, name string) *loftlock.Lock {
+	f.Helper()
+	f.writeFile(f.mounts[2].getPath(name), "")
+	lock, err := client.Lock(f.Context(), f.getResource(flockFamily, name, loftlock.Write), loftlock.EX)
+	f.check(errors.Join(err, os.Remove(f.mounts[2].getPath(name))))
+	return lock
+}
+
+func (f *fixture) expectRetainedInode(name string) {
+	f.Helper()
+	time.Sleep(2 * descriptorTimeout)
+	if !f.hasRemovedFileOpen(f.mounts[2], name) {
+		f.Fatalf("the inode number of the locked file %q is free", name)
+	}
+}
+
+func TestHandoverKeepsRemovedInodeAllocated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	lock := f.removeLockedFile(clustertest.Dial(t, f.cluster, 1), "version")
+	time.Sleep(2 * descriptorTimeout)
+	f.restartMount(false)
+	f.expectRetainedInode("version")
+	f.check(lock.Unlock(t.Context()))
+	clustertest.WaitUntil(t, "the inode is free", func() bool { return !f.hasRemovedFileOpen(f.mounts[2], "version") })
+}
+
+func TestManyRemovedInodesStayAllocated(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, `the inode number of the locked file "last" is free`)
+	f := newFixture(t, localcluster.Options{})
+	client := clustertest.Dial(t, f.cluster, 1)
+	for index := range maxRetainedInodeCount {
+		f.removeLockedFile(client, fmt.Sprint(index))
+	}
+	f.removeLockedFile(client, "last")
+	for range 5 { // A loaded mount can close its other descriptor late.
+		f.expectRetainedInode("last")
+	}
+}
+
+func TestRemovalOfUnlockedFileKeepsNoDescriptor(t *testing.T) {
+	t.Parallel()
+	f := &fixture{TB: t, cluster: clustertest.Start(t, localcluster.Options{NodeCount: 1}), source: t.TempDir()}
+	fs := &fileSystem{
+		lifetime: t.Context(), client: clustertest.Dial(t, f.cluster, 1), daemon: newDaemonLink(""),
+		retainedInodes: map[int]loftlock.Resource{},
+	}
+	self := &mountProcess{command: &exec.Cmd{Process: &os.Process{Pid: os.Getpid()}}}
+	for index := range 50 {
+		name := fmt.Sprint(index)
+		file := f.openFile(filepath.Join(f.source, name), os.O_CREATE)
+		f.check(os.Remove(file.Name()))
+		start := time.Now()
+		fs.retainLockedInode(&node{descriptor: int(file.Fd())})
+		isAnswered := time.Since(start) < removalQueryTimeout
+		if f.check(file.Close()); isAnswered && f.hasRemovedFileOpen(self, name) {
+			t.Fatalf("file %d is still allocated after its removal", index)
+		}
+	}
+}
