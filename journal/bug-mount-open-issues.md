@@ -1,7 +1,7 @@
 # Open bugs of the mount's locks and restarts
 
-**Found by** model-made reviews of the journal, and a model-made test of restarts. Each named test is marked as expected to fail. No fix was built for these;
-each paragraph gives the reason.
+**Found by** model-made reviews of the journal, and a model-made test of restarts. Each named test is marked as expected to fail. Each paragraph says
+why the bug is open. A fix was built only for the order of waiters.
 
 **A client that waits for the mount cannot replay.** A page fault in Python keeps the interpreter's lock. If the page needs a new I/O lock, it waits for
 the end of the replay, which waits for that client. The client is evicted after `failure_timeout`, and the others keep their locks. The lock
@@ -27,12 +27,31 @@ times are also equal in a snapshot, which needs its own lockspace, so only a wri
 reason, a mount of a network source that exits without a daemon needs the node's fence, and a failing fence device delays the release.
 
 **An NFS server can run a killed mount's request late.** The client cannot withdraw a request that the server has queued, and a fence of the client cannot
-either. It was never observed, and has no test, which would need a server that delays one request.
+either. It was never observed, and has no test, which would need the kernel's NFS client and a server that delays one request. A FUSE source
+is no substitute: the daemon does not run `nfsclient.WaitForRequests` for it.
 
 **A replacement sends its waiters to the end of the queue.** A session can be passed on only without an unanswered request, and only a daemon's replay
-accepts an old ticket. Linux promises no order among these waiters. `TestHandoverKeepsOrderOfWaiters`.
+accepts an old ticket. A prototype left the queued requests in the frozen session, and attached each to the successor's equal request. It passed the test.
+But a lock was then granted to the frozen mount, even for a call whose timeout had passed, and another node's try-lock got `EAGAIN` while no program held it.
+That wrong answer is worse than the order, which Linux does not promise. A complete fix must also keep a close announcement for each waiter across the
+handover, and withhold the requests from an older successor, which would end the session at their answers. `TestHandoverKeepsOrderOfWaiters`.
 
 **A cycle of OFD locks gives `EDEADLK`.** `struct fuse_lk_in` does not tell them from POSIX locks, whose deadlocks must be found. `TestCycleOfOFDLocksIsNoDeadlock`.
 
 **`locks --directory` misses a mount's locks,** and says so. They are named by inode, so the command would have to read the whole tree, and would wait
 for the locks that it is to explain. `TestListingOfDirectoryHasFlocks`.
+
+**A try-lock fails with `ENOLCK` after 2 s without an answer.** A grant could give two holders, `EAGAIN` could name a holder that does not exist, and a longer
+wait would block a call that must not block. `TestTryLockOfFreeFileOutlastsStalledDaemon`.
+
+**`EDEADLK` comes only after `deadlock_timeout`.** A cycle can span masters, so an immediate answer needs a search of the cluster for each request that waits.
+`TestDeadlockIsReportedBeforeDeadlockTimeout`.
+
+**`F_GETLK` gives PID 0 for a holder on another node.** A PID of another machine would name an unrelated local process, which the caller may then
+signal. `TestGetLkReportsPIDOfRemoteHolder`.
+
+**A file handle fails with `ESTALE` after a remount.** It has only a node ID and a generation, which cannot hold the source's handle, and the table of IDs ends with the
+mount. `TestFileHandleSurvivesRemount`.
+
+**A lookup of a moved directory below another mount can fail with `ESTALE`.** The mount cannot reach the covered path, so a program's lookup must move the kernel's
+entry. The kernel refuses that during a rename between two directories, and the mount does not see the failure. `TestLookupOfMovedDirectoryBelowOtherMount`.

@@ -9,8 +9,10 @@
 **Fix.** The mount that removes a file's last name keeps a descriptor of it while its `flock` resource has a holder. A file handle in the resource's name
 would have kept old and new mounts from excluding each other.
 
-The false conflict remains on NFS, where a descriptor keeps no inode, beyond 256 such files, and after that mount is replaced.
+A replacement inherits these descriptors. The false conflict remains on NFS, where a descriptor keeps no inode, after that mount has crashed or stopped,
+and beyond 256 such files. Without a bound, they would use up the descriptors for open files.
 
-**Cost.** One query in the background for each removed file, whose space is freed after the answer.
+**Cost.** [One query](bug-mount-removal-frees-space-late.md) for each removed file.
 
-**Tests.** `TestPathLockKeepsRemovedInodeAllocated`.
+**Tests.** `TestPathLockKeepsRemovedInodeAllocated` and `TestHandoverKeepsRemovedInodeAllocated`. `TestManyRemovedInodesStayAllocated` and
+`TestCrashOfMountKeepsRemovedInodeAllocated` are expected to fail.

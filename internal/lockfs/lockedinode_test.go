@@ -77,3 +77,13 @@ func TestRemovalOfUnlockedFileKeepsNoDescriptor(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashOfMountKeepsRemovedInodeAllocated(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, `the inode number of the locked file "version" is free`)
+	f := newFixture(t, localcluster.Options{})
+	f.removeLockedFile(clustertest.Dial(t, f.cluster, 1), "version")
+	f.killMount(f.mounts[2])
+	f.mounts[2] = f.startMount(3, f.mounts[2].mountpoint)
+	f.expectRetainedInode("version")
+}
