@@ -6,7 +6,7 @@
 
 **Cause.** Admission looked only at the node's own memory.
 
-**Fix.** A node refuses its clients while the other nodes are on average above the admission watermark.
+**Fix.** A node that has joined refuses its clients until the others are on average below the admission watermark. The first version did so at any time, and `TestCapRefusesNewLocksAndKeepsOldOnes` then got a refusal from a stale summary.
 
 **Cost.** The clients of such a node wait until the groups have moved.
 

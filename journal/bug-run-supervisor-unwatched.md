@@ -6,7 +6,7 @@
 
 **Cause.** Only the frontend watched the supervisor, only for its death, and only until the command's exit.
 
-**Fix.** A third process, the watchdog, is the supervisor's parent for its whole life. It continues a stopped supervisor. After its death, it keeps the lock until it has killed the descendants. What remains is in bug-run-descendants-unstoppable.md.
+**Fix.** A third process, the watchdog, is the supervisor's parent for its whole life. It continues a stopped supervisor. After its death, it keeps the lock until it has killed the descendants. A local fence can then no longer freeze the supervisor, which reported 137 for its command; SIGKILL without a lease now counts as a lost lock. What remains is in bug-run-descendants-unstoppable.md.
 
 **Cost.** One more process for each `run`.
 

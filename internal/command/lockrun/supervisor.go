@@ -253,6 +253,10 @@ func (s *supervisor) handleChildEvent(event childEvent) {
 		return
 	}
 	s.outcome, s.commandPID = event.outcome, 0
+	if s.outcome.Signal == unix.SIGKILL && s.client.Suspended() { // A local fence kills the command before this process.
+		s.outcome = newFailureOutcome(failure{ExitLockLost,
+			fmt.Errorf("%w: the command was killed after the node's lease had expired", loftlock.ErrLockLost)})
+	}
 	if !s.isEmpty { // As with flock(1), the frontend exits and the descendants keep the lock.
 		releaseInheritedDescriptors(s.shared)
 		s.outcome.Type = packetDetach

@@ -3,6 +3,8 @@ package lockrun_test
 import (
 	"os"
 	"os/exec"
+	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +32,16 @@ func TestWatchdogReportsKilledSupervisor(t *testing.T) {
 	session.ExpectClose()
 	requireGone(t, pids)
 	j.expectExit(lockrun.ExitLockLost, "the supervisor process was killed")
+}
+
+func TestCommandThatIsKilledWithoutLeaseHasLostLock(t *testing.T) {
+	j, session := startScript(t, "echo $$; exec sleep 100")
+	j.waitForText("stdout", "\n")
+	pid, err := strconv.Atoi(strings.TrimSpace(j.readFile("stdout")))
+	requireSuccess(t, err)
+	expireLease(session)
+	requireSuccess(t, unix.Kill(pid, unix.SIGKILL))
+	j.expectExit(lockrun.ExitLockLost, "lock lost")
 }
 
 func TestStoppedSupervisorStillEnforcesLease(t *testing.T) {

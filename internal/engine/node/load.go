@@ -64,10 +64,14 @@ func (n *Node) GetLoadMetrics() placement.LoadMetrics {
 // GetMeanUsedBytes returns the usage of an average node with this node's cap.
 func (n *Node) GetMeanUsedBytes() int64 { return int64(n.Loads.GetMeanUsage() * float64(n.CapBytes)) }
 
-// SetClusterLoad records the coordinator's summary. While the other nodes use the memory reserve, as after a
-// death, this node's free memory is for their groups.
+// SetClusterLoad records the coordinator's summary. A node that joins while the others use the memory
+// reserve, as after a death, keeps its free memory for their groups. Later, a stale summary refuses nothing.
 func (n *Node) SetClusterLoad(load view.ClusterLoad) {
 	const margin = 0.01
+	if n.hasClusterLoad && !n.Memory.IsClusterFull {
+		return
+	}
+	n.hasClusterLoad = true
 	usedBytes, capBytes := load.UsedBytes-n.Memory.GetUsedBytes(), load.CapBytes-n.CapBytes
 	for index := range n.View.Members {
 		if member := &n.View.Members[index]; member.Draining { // load has its usage, but not its cap.

@@ -55,8 +55,9 @@ const SpareCells = 128
 // Node is one incarnation of one node.
 type Node struct {
 	Config
-	View       *view.View
-	firstEpoch uint32
+	View           *view.View
+	hasClusterLoad bool
+	firstEpoch     uint32
 	// IsDraining is the node's own flag in View.
 	IsDraining bool
 	Random     *rand.Rand

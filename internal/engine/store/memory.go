@@ -32,7 +32,7 @@ type Memory struct {
 	PeakBytes                     int64
 	// ShardlessCells is zero, or the value of RequesterCells down to which the node declines directory shards.
 	ShardlessCells int
-	// IsClusterFull is set while the other nodes are on average above their admission watermarks.
+	// IsClusterFull is set from the node's start for as long as the others are on average above their admission watermarks.
 	IsClusterFull bool
 	// RecentRefusals decays in each housekeeping.
 	RecentRefusals float64
