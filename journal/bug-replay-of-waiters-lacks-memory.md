@@ -23,3 +23,7 @@ with which one long queue got its neighbors refused (`TestFullQueueLeavesItsNeig
 
 **Tests.** `TestReplayOfSmallGroupsWithWaitersFitsUnderCap`, `TestSmallGroupsOfTwoPredecessorsFitUnderCap`, `TestNodeThatIsFullOfWaitersReplaysThem`,
 `TestUnansweredReplaysOfHeldLocksAreLimitedByTheCap`.
+
+**Open.** A successor that is at its record limit still fails the replay of a waiter, with a retry hint. Held locks stay. That happened in one of two runs in which
+all 7 nodes of a cluster that already refused locks restarted at once: 1,409 waiters failed, on a node that ended at 81% of its cap, probably with more groups than before.
+No fix was tried. Waiting for memory would stall the replay, and so risk the held locks. `TestWaiterOutlastsItsReplayOnAFullSuccessor` is expected to fail.

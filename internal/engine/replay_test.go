@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -168,4 +169,21 @@ func TestNodeThatIsFullOfWaitersReplaysThem(t *testing.T) {
 	successorIndex := c.replaceNode(1)
 	c.advanceTime(time.Second)
 	c.replayRecorded(successorIndex, &recorded)
+}
+
+// The external bytes stand for the groups of other restarted nodes, which can fill a successor before it gets its waiters.
+func TestWaiterOutlastsItsReplayOnAFullSuccessor(t *testing.T) {
+	knownissue.ExpectFailure(t, "node 2 is at the admission watermark")
+	c := newTestCluster(t, 2, 2<<20, firstNodeMasters)
+	var recorded recordedRequests
+	c.lockAndRecord(0, "name", resource.EX, new(recordedRequests))
+	c.lockAndRecord(1, "name", resource.EX, &recorded)
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(time.Second)
+	successor := c.engines[successorIndex]
+	successor.SetExternalBytes(successor.node.Memory.Records - successor.node.Memory.GetUsedBytes())
+	c.send(successorIndex, recorded.queued[0])
+	successor.SetExternalBytes(0)
+	successor.FinishReplay()
+	c.expectEvent(wire.EventQueued)
 }
