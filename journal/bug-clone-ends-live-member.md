@@ -8,7 +8,7 @@
 
 **Fix.** Evidence counts only if the member has no connection left and a dial of its address shows that the joiner is on its machine (`restartproof.go`). While two daemons claim one address, only the dialed one gets its messages. A reboot counts only after the lease has expired, because a clone with the same IP address takes the connections away. After that, no packet tells such a clone from the rebooted machine: the original is suspended, but no agent runs.
 
-A model-made review broke the first version twice. A coordinator that could not dial fenced each node that restarted, so any node's dial now counts (`addresscheck.go`). A clone of an only voter verified itself during the original's outage. It now waits until a dial of its address reaches it, and for good once it has seen the original run.
+A model-made review broke the first version twice. A coordinator that could not dial fenced each node that restarted, so any node's dial now counts (`addresscheck.go`). A clone of an only voter verified itself during the original's outage. It now waits until a dial of its address reaches it, and for good once it has seen the original run. A daemon's own dial counted at first, until a clone resolved its host name to loopback.
 
 **Cost.** A restart takes one more handshake. A reboot that takes less than `failure_timeout` waits for the rest. A node that changes its IP address without a stop or a drain is fenced, unless the whole cluster restarts.
 

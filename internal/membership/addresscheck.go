@@ -4,15 +4,11 @@ import "fmt"
 
 // A daemon with a copy of another machine's configuration advertises an address that is not its own. It learns that
 // the address is its own from an address check, which arrives only on a connection that its sender has dialed.
-// Any node may send one, since the coordinator may be unable to dial, and a NAT may keep a daemon from reaching itself.
+// Any other node may send one, since the coordinator may be unable to dial. The daemon's own dial would prove nothing:
+// a machine commonly resolves its host name to itself.
 
 func (m *Machine) sendAddressCheck(request *Message) {
 	m.reply(request, &Message{AddressCheck: &struct{}{}, RequiresDial: true})
-}
-
-// checkOwnAddress sends an address check to this daemon itself.
-func (m *Machine) checkOwnAddress() {
-	m.sendAddressCheck(&Message{From: m.getPeer(), Incarnation: m.config.Incarnation})
 }
 
 func (m *Machine) handleAddressCheck() {
@@ -46,9 +42,19 @@ func (c *catchUp) findCloneWaitCondition() string {
 	case c.diskCheck == nil || !c.hasOwnLog():
 	case c.member.isDuplicate:
 		return fmt.Sprintf("the only voter has run beside this daemon, so this data directory is a copy%s", RecoveryHint)
-	case c.mayBeClone() && len(c.diskCheck.reports) > 0:
+	case c.mayBeClone() && c.diskCheck.hasAddressChecker():
 		return fmt.Sprintf("this node is the only voter, and no connection to its address %s has reached it",
 			c.config.Address)
 	}
 	return ""
+}
+
+// hasAddressChecker reports whether a node that has answered sends address checks, which an earlier release does not.
+func (d *diskCheck) hasAddressChecker() bool {
+	for _, message := range d.reports {
+		if message.WitnessReport.SendsAddressChecks {
+			return true
+		}
+	}
+	return false
 }

@@ -87,10 +87,10 @@ func TestTwoMachinesDoNotVoteUnderOneID(t *testing.T) {
 	})
 }
 
-// No dial reaches a clone that advertises the address of its original.
+// Only its own dial reaches a clone that advertises the host name of its original.
 func TestOnlyVoterDoesNotResumeAtAnotherMachinesAddress(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
-		s.holdMessage = func(message *Message) bool { return message.RequiresDial }
+		s.holdMessage = func(message *Message) bool { return message.RequiresDial && message.From.Node != 1 }
 		s.powerOff(s.hosts[0])
 		s.startProcess(s.hosts[0])
 		s.requireNoCoordinator()

@@ -100,7 +100,6 @@ func (d *diskCheck) sendQueries() {
 		d.sendToNode(peer, Message{WitnessQuery: &query, NeedsAddressCheck: d.mayBeClone()})
 	}
 	if d.mayBeClone() {
-		d.checkOwnAddress()
 		witnesses = d.listWitnesses()
 	}
 	for _, address := range witnesses {

@@ -192,7 +192,7 @@ func (m *Machine) notePause(endTime, duration time.Duration) {
 
 // Receive handles a message from another node.
 func (m *Machine) Receive(message *Message) {
-	if message.From.Node != m.config.Node || message.Incarnation != m.config.Incarnation || message.AddressCheck != nil {
+	if message.From.Node != m.config.Node || message.Incarnation != m.config.Incarnation {
 		m.dispatch(message)
 	} else if slices.Contains(m.config.Seeds, message.To.Address) || message.Probe != nil {
 		m.ownAddresses[message.To.Address] = true // It is another name of this node.
@@ -371,8 +371,8 @@ func (m *Machine) send(message *Message) {
 	message.ClusterID, message.EpochOffset = m.clusterID, m.epochOffset
 	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
 	switch {
-	case message.To.Address == "":
-	case message.To.Address == m.config.Address && !message.RequiresDial:
+	case message.To.Address == "" || message.To.Address == m.config.Address && message.RequiresDial:
+	case message.To.Address == m.config.Address:
 		m.loopback = append(m.loopback, message)
 	default:
 		m.output.Messages = append(m.output.Messages, message)

@@ -122,9 +122,6 @@ func (m *member) runTimers() {
 			firstDelay := m.timing.retry + scaleInterval(m.timing.renewal, m.EstimateClusterSize())
 			m.sendTime = m.now + m.sendBackoff.takeDelay(firstDelay, m.timing.renewal)
 			m.sendToCoordinator(Message{Join: m.newJoinRequest(), NeedsAddressCheck: m.needsAddressCheck()})
-			if m.needsAddressCheck() {
-				m.checkOwnAddress()
-			}
 		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
 			m.sendToCoordinator(Message{Renewal: m.newRenewal(stallDuration)})
 		}

@@ -20,7 +20,7 @@ const addressProbeID = 0
 func (c *coordinator) hasTakenAddress(member *replicated.Record, join *pendingJoin) bool {
 	s := c.sessions[member.ID]
 	isListener := join.Incarnation == s.addressOwner || join.Join.IsAddressVerified && join.From.Address == member.Address ||
-		join.Incarnation == c.config.Incarnation && c.ownAddresses[member.Address] && !c.mayBeClone()
+		join.Incarnation == c.config.Incarnation && c.ownAddresses[member.Address] && (!c.mayBeClone() || c.isOnlyVoter())
 	hasChangedPort := s.isRefused && join.From.Address != member.Address &&
 		getHost(join.From.Address) == getHost(member.Address)
 	return (isListener || hasChangedPort || c.hasChangedAddress(member, join)) &&

@@ -29,6 +29,8 @@ type witnessReport struct {
 	Epoch   uint32              `json:"epoch"`
 	// HasLease proves that the sender had not been fenced by the expiry of its lease.
 	HasLease bool `json:"has_lease,omitempty"`
+	// SendsAddressChecks is false in the report of an earlier release.
+	SendsAddressChecks bool `json:"address_checks,omitempty"`
 	// MemberVersion is the sender's version if it is a member that has neither asked to leave nor become idle.
 	MemberVersion uint64 `json:"member_version,omitempty"`
 }
@@ -78,7 +80,7 @@ func (m *Machine) answerWitnessQueries() {
 	for _, key := range slices.SortedFunc(maps.Keys(m.witnessQueries), comparePeers) {
 		m.reply(m.witnessQueries[key], &Message{WitnessReport: &witnessReport{
 			Address: key.Address, Record: record, Epoch: m.member.savedEpoch, HasLease: m.member.leaseDeadline > m.now,
-			MemberVersion: memberVersion,
+			MemberVersion: memberVersion, SendsAddressChecks: true,
 		}})
 	}
 	clear(m.witnessQueries)
