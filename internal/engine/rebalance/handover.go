@@ -23,7 +23,7 @@ func (r *Rebalancer) PollHandover() bool {
 	r.master.IsHandingOver = true
 	switch state := &r.handover; {
 	case state.isScanning, state.hasFound && r.master.Counters.OutgoingCount > 0:
-	case state.hasFound && r.Network.HasSilentMembers(): // a group may wait for that node's return or demotion
+	case state.hasFound && r.hasOneSilentMember(): // a group may wait for that node's return or demotion
 		*state = handoverState{isScanning: true, passCount: state.passCount}
 	case state.passCount == 0, state.hasFound && state.passCount < maxHandoverPassCount:
 		*state = handoverState{isScanning: true, passCount: state.passCount + 1}
@@ -31,6 +31,17 @@ func (r *Rebalancer) PollHandover() bool {
 		return true
 	}
 	return false
+}
+
+// hasOneSilentMember is false if no demotion can end the silence, as when all daemons exit together. Their clients cannot wait.
+func (r *Rebalancer) hasOneSilentMember() bool {
+	silentCount := 0
+	for index := range r.View.Members {
+		if r.Network.IsSilent(r.View.Members[index].ID) {
+			silentCount++
+		}
+	}
+	return silentCount == 1 && len(r.View.Members) > 2
 }
 
 // CanHandOver reports whether HandOver has work.
