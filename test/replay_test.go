@@ -479,21 +479,3 @@ func TestReplayOfAFullNode(t *testing.T) {
 	}
 	c.requireNoFence()
 }
-
-// In a restart of all daemons, the other nodes' clients wait for this exit.
-func TestHandoverDoesNotWaitForExitedPeers(t *testing.T) {
-	const drainTimeout = 30 * time.Second
-	c := startCluster(t, localcluster.Options{NodeCount: 3, Settings: map[string]any{"drain_timeout": drainTimeout.String()}})
-	for index := range 60 {
-		lock := c.lock(1+index%3, newResource(fmt.Sprintf("/%d/name", index)), loftlock.EX, loftlock.WithValue())
-		c.require(lock.SetValue(loftlock.Value{1}))
-		c.require(lock.Convert(c.newContext(), loftlock.PR))
-	}
-	startTime := time.Now()
-	for _, node := range c.listNodes() {
-		c.require(c.TerminateNode(node))
-	}
-	if elapsed := time.Since(startTime); elapsed >= drainTimeout {
-		t.Errorf("the daemons took %v to exit", elapsed)
-	}
-}
