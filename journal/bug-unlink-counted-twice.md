@@ -10,4 +10,4 @@
 
 **Cost.** The first such reply after a removal reads `/proc`, and can wait for 30 ms of the remover's CPU time.
 
-**Test.** `TestOwnChangeOvertakesReply/Unlink`.
+**Test.** `TestUnlinkOvertakesReply`.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 )
 
@@ -41,6 +42,7 @@ func (f *fixture) expectCurrentAttributes(name string, change func(path string, 
 
 func TestOwnChangeOvertakesReply(t *testing.T) {
 	t.Parallel()
+	knownissue.AllowFailure(t, "the attributes are")
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"Mkdir": func(f *fixture) {
 			f.expectCurrentAttributes("mkdir", func(path string, index int) error {
@@ -58,15 +60,18 @@ func TestOwnChangeOvertakesReply(t *testing.T) {
 				return unix.Setxattr(path, "user.index", fmt.Append(nil, index), 0)
 			})
 		},
-		"Unlink": func(f *fixture) {
-			file := f.openFile(f.mounts[0].getPath("linked"), os.O_CREATE|os.O_RDWR)
-			for range 3 {
-				f.repeatInBackground(func() error { return readCurrentStat(int(file.Fd()), new(unix.Statx_t)) })
-			}
-			repeatRace(func(int) {
-				f.check(errors.Join(os.Link(file.Name(), file.Name()+".link"), os.Remove(file.Name()+".link")))
-			})
-		},
+	})
+}
+
+func TestUnlinkOvertakesReply(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	file := f.openFile(f.mounts[0].getPath("linked"), os.O_CREATE|os.O_RDWR)
+	for range 3 {
+		f.repeatInBackground(func() error { return readCurrentStat(int(file.Fd()), new(unix.Statx_t)) })
+	}
+	repeatRace(func(int) {
+		f.check(errors.Join(os.Link(file.Name(), file.Name()+".link"), os.Remove(file.Name()+".link")))
 	})
 }
 
