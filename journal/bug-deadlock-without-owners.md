@@ -6,7 +6,7 @@
 
 **Cause.** The search follows the waits of each holder's owner, which belongs to one connection. A nested `run` has another connection than its enclosing one.
 
-**What was considered.** An owner that spans connections needs a change of the client protocol. It would also be wrong for `run`: a job's command may have started the inner run in the background, or have its own timeout, so a reported deadlock
-could be false. flock(1) detects none either. No fix was built.
+**What was tried.** A prototype gave all nested `run` commands of a job one owner, across connections. It found the deadlock, but failed jobs that had none: two commands that one job starts in parallel on the same lock, and two jobs with
+parallel commands on two locks. Each got "lock request would deadlock" after `deadlock_timeout`. A job is a tree of threads of control, and an owner is one. That wrong answer is worse than the wait, which flock(1) has too, so it was not kept.
 
 **Tests.** `TestDeadlockAmongRunsIsDetected` is expected to fail.

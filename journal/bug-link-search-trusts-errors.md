@@ -12,4 +12,4 @@ A second test got past both conditions: a replay restarts a lock's age, and gran
 
 **Cost.** A lock on a recently linked file can be refused because of an unrelated, older lock whose path its caller cannot examine. After that holder's daemon has restarted, this applies to any file with several links.
 
-**Tests.** `TestLinkToHiddenPathAfterRestart`, `TestUnrelatedHiddenPathCausesNoDeadlock`, `testLinkToInaccessiblePath` and `testLinkToHiddenPath` in pathlock, and Python's `test_caller_with_other_mounts_conflicts`.
+**Tests.** `TestLinkToHiddenPathAfterRestart`, `TestUnrelatedHiddenPathCausesNoDeadlock`, `testLinkToInaccessiblePath` and `testLinkToHiddenPath` in pathlock, and Python's `test_caller_with_other_mounts_conflicts` and `test_wait_for_path_that_cannot_be_examined_is_bounded`.

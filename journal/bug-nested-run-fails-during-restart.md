@@ -8,4 +8,4 @@
 
 **Fix.** Inside another `run`, it is repeated for 10 s.
 
-**Tests.** `TestNestedRunStartsDuringRestart`.
+**Tests.** `TestNestedRunStartsDuringRestart`, which fails with a single attempt.

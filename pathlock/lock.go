@@ -65,7 +65,7 @@ func (l *Lock) acquireNames(
 	var links lockedLinks
 	for searched := (inode{}); ; {
 		resolution, err := ResolveForClient(ctx, l.client, file)
-		if err == nil && (resolution.file.number != searched.number || resolution.file.linkCount != searched.linkCount) {
+		if err == nil && resolution.file != searched { // A renamed link changes only the change time.
 			searched = resolution.file
 			links, err = resolution.findLockedLinks(ctx, linksearch.Search{Client: l.client}, kind)
 		}

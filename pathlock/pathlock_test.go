@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,6 +35,7 @@ func TestPathLocks(t *testing.T) {
 		"ChangesWhenHeld":             testChangesWhenHeld,
 		"ChangesInWait":               testChangesInWait,
 		"NewHardLink":                 testNewHardLink,
+		"LinkIsMovedDuringWait":       testLinkIsMovedDuringWait,
 		"ValueOfOtherLink":            testValueOfOtherLink,
 		"BindMount":                   testBindMount,
 		"BindMountOfMissingDirectory": testBindMountOfMissingDirectory,
@@ -188,6 +190,32 @@ func testNewHardLink(f *fixture) {
 		f.expectConflict("b/link", false)
 		f.requireSuccess(os.Remove("b/link"), os.Remove("b/unrelated"))
 	}
+}
+
+func testLinkIsMovedDuringWait(f *fixture) {
+	source, destination := f.holdPath("a/comp", loftlock.EX), f.holdPath("a/missing", loftlock.EX)
+	result := make(chan error, 1)
+	go func() {
+		_, err := pathlock.Acquire(f.ctx, f.second, loftlock.File{Path: "b/hard"}, loftlock.Write, loftlock.EX)
+		result <- err
+	}()
+	waitForWaiter := func(path string) {
+		resolution, err := pathlock.Resolve(f.ctx, loftlock.File{Path: path})
+		f.requireSuccess(err)
+		clustertest.WaitUntil(f.T, "the request waits for "+path, func() bool {
+			if len(result) > 0 {
+				f.Fatalf("the request for b/hard returned %v while %s is locked", <-result, path)
+			}
+			dump, err := resolution.GetLocks(f.ctx, f.first, loftlock.Write)
+			f.requireSuccess(err)
+			return len(dump.Waiting) == 1
+		})
+	}
+	waitForWaiter("a/comp")
+	time.Sleep(20 * time.Millisecond) // The change time advances in ticks of up to 10 ms.
+	f.requireSuccess(os.Rename("a/comp", "a/missing"), source.Unlock(f.ctx))
+	waitForWaiter("a/missing")
+	f.requireSuccess(destination.Unlock(f.ctx), <-result)
 }
 
 func testValueOfOtherLink(f *fixture) {

@@ -76,7 +76,7 @@ class Hold:
         self.poll_interval = options.poll_interval
         self.cancel_check: Callable[[], bool] | None = None
         self.requests: list[LockRequest] = []  # one for each name, or for the leading ones
-        self._searched_links: tuple[int, int] | None = None  # see Resolution.get_links
+        self._searched_links: tuple[int, int, int] | None = None  # see Resolution.get_links
         self._link_names: dict[bytes, bool] = {}
         self.connection: Connection
         self.resolution: Resolution

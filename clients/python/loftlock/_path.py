@@ -62,12 +62,12 @@ class Resolution:
         self.pin: _InodePin | None = None
         self.file: os.stat_result | None = None
 
-    def get_links(self) -> tuple[int, int] | None:
-        """Return the inode number and the link count, if the file has several hard links."""
+    def get_links(self) -> tuple[int, int, int] | None:
+        """Return the inode number, link count and change time of a file with several hard links."""
         file = self.file
         if file is None or file.st_nlink < 2 or stat.S_ISDIR(file.st_mode):
             return None
-        return file.st_ino, file.st_nlink
+        return file.st_ino, file.st_nlink, file.st_ctime_ns
 
     def find_path_index(self) -> int:
         """Return the index in `names` of `path`."""

@@ -179,6 +179,28 @@ class PathTest(ClusterTestCase):
             self.assert_conflict("b/link", False)
             os.remove("b/link")
 
+    def test_link_is_moved_to_locked_path_during_wait(self):
+        resolution = resolve_path(b"a/comp", b"", read_boot_id(), False, True)
+        self.name = os.fsdecode(resolution.path_names[0].name)
+        with FileLock("a/missing", client=self.first):
+            with FileLock("a/comp", client=self.first):
+                lock = FileLock("b/hard", TIMEOUT, client=self.second)
+                waiter = self.executor.submit(lock.acquire)
+                self.wait_for_entries(1, 1)
+                time.sleep(0.02)  # The change time advances in ticks of up to 10 ms.
+                os.rename("a/comp", "a/missing")
+            time.sleep(0.5)
+            self.assertFalse(waiter.done())
+        waiter.result(TIMEOUT)
+
+    def test_wait_for_path_that_cannot_be_examined_is_bounded(self):
+        hide_paths = mock.patch("loftlock._links.LinkSearch._check_link", return_value=None)
+        shorten_timeout = mock.patch("loftlock._hold._POSSIBLE_LINK_TIMEOUT", 0.2)
+        with FileLock("a/job", client=self.first), hide_paths, shorten_timeout:
+            os.link("b/comp", "b/link")
+            with self.assertRaisesRegex(loftlock.UnavailableError, "cannot examine"):
+                FileLock("b/link", TIMEOUT, client=self.second).acquire()
+
     def publish_with_link(self, path, link_path):
         os.makedirs(os.path.dirname(path), exist_ok=True)
         Path(f"{path}.tmp").touch()
