@@ -19,9 +19,6 @@ if `lstat` of the mountpoint does, and after a crash no process can answer that 
 **Open files do not survive a crash of the mount.** They fail with `ENOTCONN`. The tables that lead from the kernel's nodes to the source, and the descriptors of
 removed files, end with the process. `TestOpenFileSurvivesCrashOfMount`.
 
-**Two lockspaces on one file system are not always refused.** A server's own disk and its NFS clients have no common identity. Inode numbers and
-times are also equal in a snapshot, which needs its own lockspace, so only a write to the source could tell the two apart. `TestServerAndClientNeedOneLockspace`.
-
 **A single hung call blocks other nodes without a bound.** Its lock cannot be released while the call may take effect. Fencing by the call's age was
 [rejected](mount-hung-source.md), since a server's grace period would power off each holder in turn. `TestSingleHungCallBlocksNoOtherNode`. For the same
 reason, a mount of a network source that exits without a daemon needs the node's fence, and a failing fence device delays the release.

@@ -63,22 +63,29 @@ func newLinkedFixture(t *testing.T, fenceMethod string) (f *fixture, links []*st
 	options := localcluster.Options{NodeCount: nodeCount, FenceMethod: fenceMethod}
 	f, source := &fixture{TB: t, cluster: clustertest.Start(t, options)}, t.TempDir()
 	for number := 1; number <= nodeCount; number++ {
-		root, err := gofusefs.NewLoopbackRoot(source)
-		f.check(err)
-		link, linkPath := &storageLink{RawFileSystem: gofusefs.NewNodeFS(root, &gofusefs.Options{})}, t.TempDir()
-		// go-fuse's own mount would let the child processes inherit the device.
-		device, err := fusedev.Mount(linkPath, fusedev.MountOptions{Source: source, Subtype: "link"})
-		f.check(err)
-		f.check(syscall.SetNonblock(int(device), false))
-		server, err := fuse.NewServer(link, fmt.Sprint("/dev/fd/", device), nil)
-		f.check(err)
-		go server.Serve()
-		t.Cleanup(func() { f.check(fusedev.Detach(linkPath)) })
+		link, linkPath := f.mountStorageLink(source)
 		f.source, links = linkPath, append(links, link)
 		f.mounts = append(f.mounts, f.startMount(number, t.TempDir(), "--assume-coherent"))
 	}
 	f.source = source
 	return f, links
+}
+
+func (f *fixture) mountStorageLink(source string) (link *storageLink, linkPath string) {
+	f.Helper()
+	root, err := gofusefs.NewLoopbackRoot(source)
+	f.check(err)
+	options := &gofusefs.Options{RootStableAttr: &gofusefs.StableAttr{Ino: f.getStat(source).Ino}} // The default is zero.
+	link, linkPath = &storageLink{RawFileSystem: gofusefs.NewNodeFS(root, options)}, f.TempDir()
+	// go-fuse's own mount would let the child processes inherit the device.
+	device, err := fusedev.Mount(linkPath, fusedev.MountOptions{Source: source, Subtype: "link"})
+	f.check(err)
+	f.check(syscall.SetNonblock(int(device), false))
+	server, err := fuse.NewServer(link, fmt.Sprint("/dev/fd/", device), nil)
+	f.check(err)
+	go server.Serve()
+	f.Cleanup(func() { f.check(fusedev.Detach(linkPath)) })
+	return link, linkPath
 }
 
 func (f *fixture) closeGate(gate *sync.RWMutex) (openGate func()) {

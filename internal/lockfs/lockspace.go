@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -59,7 +60,7 @@ func (fs *fileSystem) claimLockspace(ctx context.Context) error {
 			time.Sleep(mismatchPollInterval)
 		}
 	}
-	return nil
+	return fs.newSourceComparison().compareSources(ctx)
 }
 
 func (fs *fileSystem) declareLockspace(ctx context.Context) (checked []declaration, err error) {
@@ -68,14 +69,36 @@ func (fs *fileSystem) declareLockspace(ctx context.Context) (checked []declarati
 		return nil, err
 	}
 	for _, declared := range held {
-		general, specific := declared.getResources()
-		for _, target := range []loftlock.Resource{specific, general} {
-			if _, err := lockWithRetry(ctx, fs.client, target, loftlock.CR); err != nil {
-				return nil, fmt.Errorf("register the lockspace: %w", err)
-			}
+		if _, err := fs.holdDeclaration(ctx, declared); err != nil {
+			return nil, err
 		}
 	}
 	return checked, nil
+}
+
+func (fs *fileSystem) holdDeclaration(ctx context.Context, declared declaration) (locks []*loftlock.Lock, err error) {
+	general, specific := declared.getResources()
+	for _, target := range []loftlock.Resource{specific, general} {
+		lock, err := lockWithRetry(ctx, fs.client, target, loftlock.CR)
+		if err != nil {
+			return nil, fmt.Errorf("register the lockspace: %w", err)
+		}
+		locks = append(locks, lock)
+	}
+	return locks, nil
+}
+
+func newLockspaceDeclaration(name, lockspace string) declaration {
+	return declaration{name, lockspace, fmt.Sprintf("serves the same files in a lockspace other than %q, "+
+		"so their locks would not conflict: use the same --lockspace on every node", lockspace)}
+}
+
+// getDeclarationNames returns the names for the directory with key, which is depth levels above the source.
+func getDeclarationNames(depth int, key string) (held string, checked []string) {
+	if depth == 0 {
+		return "source/" + key, []string{"source/" + key, "ancestor/" + key}
+	}
+	return "ancestor/" + key, []string{"source/" + key}
 }
 
 func (s *source) listDeclarations(lockspace string) (held, checked []declaration, err error) {
@@ -83,20 +106,18 @@ func (s *source) listDeclarations(lockspace string) (held, checked []declaration
 	if err != nil {
 		return nil, nil, err
 	}
-	declareLockspace := func(name string) declaration {
-		return declaration{name, lockspace, fmt.Sprintf("serves the same files in a lockspace other than %q, "+
-			"so their locks would not conflict: use the same --lockspace on every node", lockspace)}
+	for depth, key := range keys {
+		heldName, checkedNames := getDeclarationNames(depth, key)
+		held = append(held, newLockspaceDeclaration(heldName, lockspace))
+		for _, name := range checkedNames {
+			checked = append(checked, newLockspaceDeclaration(name, lockspace))
+		}
 	}
-	held = []declaration{declareLockspace("source/" + keys[0])}
 	if scope, volumeID := s.identifyVolume(); scope != "" {
-		held = append(held, declaration{fmt.Sprintf("volume/%s/%x", scope, lockspace), volumeID,
+		volume := declaration{fmt.Sprintf("volume/%s/%x", scope, lockspace), volumeID,
 			fmt.Sprintf("serves another file system in the lockspace %q, so the locks of unrelated files would "+
-				"conflict: give each file system its own --lockspace", lockspace)})
-	}
-	checked = append(slices.Clone(held), declareLockspace("ancestor/"+keys[0]))
-	for _, key := range keys[1:] {
-		held = append(held, declareLockspace("ancestor/"+key))
-		checked = append(checked, declareLockspace("source/"+key))
+				"conflict: give each file system its own --lockspace", lockspace)}
+		held, checked = append(held, volume), append(checked, volume)
 	}
 	return held, checked, nil
 }
@@ -115,6 +136,13 @@ func (s *source) identifyVolume() (scope, volumeID string) {
 	return strings.TrimSpace(string(bootID)), fmt.Sprint(s.fileSystemType, usage.Fsid.Val)
 }
 
+// mismatchError describes a mount that declares another value.
+type mismatchError string
+
+func (e mismatchError) Error() string { return string(e) }
+
+func isMismatch(err error) bool { return errors.As(err, new(mismatchError)) }
+
 func (fs *fileSystem) checkDeclaration(ctx context.Context, declared declaration) error {
 	general, specific := declared.getResources()
 	allHolders, generalErr := fs.listHolders(ctx, general)
@@ -129,7 +157,7 @@ func (fs *fileSystem) checkDeclaration(ctx context.Context, declared declaration
 	for _, holder := range allHolders {
 		matchCounts[holder.Node]--
 		if matchCounts[holder.Node] < 0 {
-			return fmt.Errorf("a mount on node %d %s", holder.Node, declared.mismatch)
+			return mismatchError(fmt.Sprintf("a mount on node %d %s", holder.Node, declared.mismatch))
 		}
 	}
 	return nil
@@ -145,12 +173,20 @@ func (s *source) listDirectoryKeys() (keys []string, err error) {
 			return nil, err
 		}
 	}
-	for directory, path := s.root, ".."; ; path += "/.." {
+	for _, directory := range s.iterateDirectories {
 		keys = append(keys, fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, usage.Fsid, directory))))
+	}
+	return keys, nil
+}
+
+// iterateDirectories yields the source and then its ancestors on the same file system, each with its path from descriptor.
+func (s *source) iterateDirectories(yield func(path string, directory identity) bool) {
+	for path, directory := "", s.root; yield(path, directory); {
 		var stat unix.Statx_t
+		path = filepath.Join(path, "..")
 		isReadable := readStat(s.descriptor, path, &stat) == nil
 		if !isReadable || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != s.device || stat.Ino == directory.inode {
-			return keys, nil
+			return
 		}
 		directory = readIdentity(s.descriptor, path, &stat)
 	}

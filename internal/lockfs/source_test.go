@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 // withSource returns a fixture whose new mounts serve source.
@@ -102,4 +104,36 @@ func TestCheckCoherence(t *testing.T) {
 			t.Errorf("%q returned %v: expected %q", description, err, expected)
 		}
 	}
+}
+
+// Each storageLink has its own file handles, like a client of an NFS server.
+func TestServerAndClientNeedOneLockspace(t *testing.T) {
+	t.Parallel()
+	f, _ := newLinkedFixture(t, "")
+	child, sibling := filepath.Join(f.source, "shot"), t.TempDir()
+	f.check(os.Mkdir(child, 0o755))
+	for index, source := range []string{f.source, child} {
+		f.writeFile(f.mounts[0].getPath(fmt.Sprint(index)), "") // The clients must publish a new change time.
+		f.expectRefusal("serves the same files in a lockspace other than", "--lockspace", "other", source)
+	}
+	f.withSource(sibling).startMount(1, t.TempDir(), "--lockspace", "other")
+	f.startMount(1, t.TempDir())
+}
+
+func TestHungSourceDoesNotBlockMountOfAnother(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "")
+	defer f.closeGate(&links[2].queryGate)()
+	f.withSource(t.TempDir()).startMount(1, t.TempDir(), "--lockspace", "other")
+}
+
+func TestReplacedMountRefusesOtherLockspace(t *testing.T) {
+	t.Parallel()
+	skipWithoutFUSE(t)
+	f := &fixture{TB: t, cluster: clustertest.Start(t, localcluster.Options{NodeCount: nodeCount}), source: t.TempDir()}
+	previous := f.startMount(1, t.TempDir())
+	f.startMount(1, previous.mountpoint)
+	f.waitForExit(previous)
+	_, linkPath := f.mountStorageLink(f.source)
+	f.expectRefusal("serves the same files in a lockspace other than", "--assume-coherent", "--lockspace", "other", linkPath)
 }

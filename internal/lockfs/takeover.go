@@ -23,6 +23,8 @@ type predecessor struct {
 	descriptors      []int
 	// inheritances are those of the sessions.
 	inheritances []*loftlock.Inheritance
+	// isComparable is false if the process lacks the locks of sourceComparison.registerMount, as one of 23c630f does.
+	isComparable bool
 }
 
 // dialPredecessor returns nil unless a process serves the mountpoint. It then resolves options.
@@ -158,6 +160,7 @@ func (r *tableRestorer) restoreSessions() error {
 	}
 	fs.setClient(r.inheritances[0].Client)
 	_, err = fs.declareLockspace(fs.lifetime)
+	r.isComparable = fs.newSourceComparison().registerMount(fs.lifetime) == nil
 	return errors.Join(err, fs.startSourceMonitor())
 }
 
@@ -200,6 +203,9 @@ func (r *tableRestorer) startServing() {
 		fs.closeAfterUnlock(r.getDescriptor(index), target)
 	}
 	fs.gate.open()
+	if !r.isComparable {
+		go fs.gate.runTask(func() { _ = fs.newSourceComparison().registerMount(fs.lifetime) }) // It fails if the mount stops.
+	}
 	for _, saved := range r.state.Nodes {
 		if saved.Size.Minimum != saved.Size.Maximum { // The predecessor may have scheduled this.
 			fs.repeatSynchronization(r.nodes[saved.ID])

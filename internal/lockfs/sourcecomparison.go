@@ -1,0 +1,202 @@
+package lockfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
+)
+
+// The declarations of lockspace.go name a directory by its file handle, which differs between an NFS server's disk and its
+// clients, and between versions of NFS. The inode number and the change time are equal, but the latter changes. So a
+// starting mount passes a barrier, at which each mount declares its lockspace for the current state of its directories
+// (journal/bug-mount-two-lockspaces.md).
+
+const (
+	// comparisonTimeout exceeds the removal of a dead node and the kill of a frozen mount.
+	comparisonTimeout = 30 * time.Second
+	// publicationTimeout bounds the delay of a starting mount by another mount's source.
+	publicationTimeout = 2 * time.Second
+)
+
+var errDirectoryChanged = errors.New("the source or one of its ancestors has changed during each attempt")
+
+// sourceComparison compares the source with those of the mounts that have another format of file handles.
+type sourceComparison struct {
+	fs           *fileSystem
+	handleFormat string
+
+	// mutex guards published, and orders the publications.
+	mutex sync.Mutex
+	// published has the locks of each declaration of a directory's state.
+	published map[declaration][]*loftlock.Lock
+}
+
+// newSourceComparison returns nil for a source on another mount, which takes the locks of its own lockspace.
+func (fs *fileSystem) newSourceComparison() *sourceComparison {
+	format := fs.source.fileSystemType
+	switch {
+	case format == "fuse."+fs.String():
+		return nil
+	case fs.source.isNFS:
+		format += readNFSVersion(fs.source.descriptor)
+	case !slices.Contains(coherentTypes, format):
+		format = fmt.Sprint(fs.client.Node(), ":", fs.source.device)
+	}
+	return &sourceComparison{fs: fs, handleFormat: format, published: map[declaration][]*loftlock.Lock{}}
+}
+
+// readNFSVersion returns the mount option with the version, or an empty string.
+func readNFSVersion(descriptor int) string {
+	if mount, err := readMountInfo(descriptor); err == nil {
+		for option := range strings.SplitSeq(mount.VFSOptions, ",") {
+			if strings.HasPrefix(option, "vers=") {
+				return option
+			}
+		}
+	}
+	return ""
+}
+
+func (c *sourceComparison) getBarrier() barrier {
+	return barrier{c.fs.client, loftlock.Resource{Lockspace: registryLockspace, Name: "comparison"}, &c.fs.gate}
+}
+
+// allMountsName is declared by each mount.
+const allMountsName = "mounts"
+
+func (c *sourceComparison) listDeclarations(name string) []declaration {
+	return []declaration{
+		{"format/" + name, c.handleFormat, "has another format of file handles"},
+		newLockspaceDeclaration("lockspace/"+name, c.fs.lockspace),
+	}
+}
+
+// checkName returns a mismatchError if name is declared with another format and with another lockspace. If all formats are
+// equal, the file handles have decided, and they tell a snapshot from its origin.
+func (c *sourceComparison) checkName(ctx context.Context, name string) (err error) {
+	for _, declared := range c.listDeclarations(name) {
+		if err = c.fs.checkDeclaration(ctx, declared); !isMismatch(err) {
+			break
+		}
+	}
+	return err
+}
+
+// registerMount makes this mount answer the comparisons of those that start later.
+func (c *sourceComparison) registerMount(ctx context.Context) error {
+	if c == nil {
+		return nil
+	}
+	for _, declared := range c.listDeclarations(allMountsName) {
+		if _, err := c.fs.holdDeclaration(ctx, declared); err != nil {
+			return err
+		}
+	}
+	return caller{}.waitForChannel(ctx, c.getBarrier().hold(c.fs.lifetime, c.publishStates, nil))
+}
+
+// publishStates replaces the published declarations, unless the source does not answer within publicationTimeout.
+func (c *sourceComparison) publishStates() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if health := c.fs.monitor.health.Load(); health != nil && health.HangTime >= publicationTimeout {
+		return
+	}
+	result := make(chan []string, 1)
+	go func() { result <- c.fs.source.listDirectoryStates() }()
+	var current []declaration
+	select {
+	case states := <-result:
+		for depth, state := range states {
+			name, _ := getDeclarationNames(depth, state)
+			current = append(current, c.listDeclarations(name)...)
+		}
+	case <-time.After(publicationTimeout):
+		return
+	}
+	for declared, locks := range c.published {
+		if !slices.Contains(current, declared) {
+			for _, lock := range slices.Backward(locks) {
+				_ = lock.UnlockAsync() // It fails only if the lock is lost.
+			}
+			delete(c.published, declared)
+		}
+	}
+	for _, declared := range current {
+		if c.published[declared] == nil {
+			c.published[declared], _ = c.fs.holdDeclaration(c.fs.lifetime, declared) // It fails if the mount stops.
+		}
+	}
+}
+
+// listDirectoryStates returns the inode number and the change time of the source, and then of each of its ancestors.
+func (s *source) listDirectoryStates() (states []string) {
+	for path, directory := range s.iterateDirectories {
+		var stat unix.Statx_t
+		if unix.Statx(s.descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, &stat) != nil {
+			break
+		}
+		states = append(states, fmt.Sprintf("%d-%d.%09d", directory.inode, stat.Ctime.Sec, stat.Ctime.Nsec))
+	}
+	return states
+}
+
+// compareSources fails if a mount with another lockspace and another format of file handles serves some of the same files.
+func (c *sourceComparison) compareSources(ctx context.Context) error {
+	if err := c.registerMount(ctx); c == nil || err != nil {
+		return err
+	}
+	if err := c.checkName(ctx, allMountsName); !isMismatch(err) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	results := slices.Repeat([]error{errDirectoryChanged}, len(c.fs.source.listDirectoryStates()))
+	for deadline := time.Now().Add(mismatchTimeout); ; {
+		isFinal := time.Now().After(deadline)
+		err := c.compareStates(ctx, results)
+		if index := slices.IndexFunc(results, isMismatch); index >= 0 && isFinal {
+			return fmt.Errorf("%w; if one source is a snapshot of the other, touch the directory that is the upper source", results[index])
+		}
+		if err == nil && cmp.Or(results...) == nil {
+			return nil
+		}
+		if err != nil || sleepContext(ctx, mismatchPollInterval) != nil {
+			return fmt.Errorf("compare it with the other mounts' sources within %v: %w", comparisonTimeout, cmp.Or(err, cmp.Or(results...)))
+		}
+	}
+}
+
+// compareStates sets the element of results of each directory that does not change during the call.
+func (c *sourceComparison) compareStates(ctx context.Context, results []error) error {
+	states := c.fs.source.listDirectoryStates()
+	if err := c.getBarrier().pass(ctx); err != nil {
+		return fmt.Errorf("a mount does not answer: %w", err)
+	}
+	mismatches := make([]error, len(states))
+	for depth, state := range states {
+		_, names := getDeclarationNames(depth, state)
+		for _, name := range names {
+			if err := c.checkName(ctx, name); isMismatch(err) {
+				mismatches[depth] = err
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	for depth, state := range c.fs.source.listDirectoryStates() {
+		if depth < min(len(states), len(results)) && state == states[depth] {
+			results[depth] = mismatches[depth]
+		}
+	}
+	return nil
+}
