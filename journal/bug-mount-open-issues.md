@@ -33,11 +33,6 @@ But a lock was then granted to the frozen mount, even for a call whose timeout h
 That wrong answer is worse than the order, which Linux does not promise. A complete fix must also keep a close announcement for each waiter across the
 handover, and withhold the requests from an older successor, which would end the session at their answers. `TestHandoverKeepsOrderOfWaiters`.
 
-**A cycle of OFD locks gives `EDEADLK`.** `struct fuse_lk_in` does not tell them from POSIX locks, whose deadlocks must be found. `TestCycleOfOFDLocksIsNoDeadlock`.
-
-**`locks --directory` misses a mount's locks,** and says so. They are named by inode, so the command would have to read the whole tree, and would wait
-for the locks that it is to explain. `TestListingOfDirectoryHasFlocks`.
-
 **A try-lock fails with `ENOLCK` after 2 s without an answer.** A grant could give two holders, `EAGAIN` could name a holder that does not exist, and a longer
 wait would block a call that must not block. `TestTryLockOfFreeFileOutlastsStalledDaemon`.
 

@@ -9,10 +9,12 @@
 **Fix.** The mount that removes a file's last name keeps a descriptor of it while its `flock` resource has a holder. A file handle in the resource's name
 would have kept old and new mounts from excluding each other.
 
-A replacement inherits these descriptors. The false conflict remains on NFS, where a descriptor keeps no inode, after that mount has crashed or stopped,
-and beyond 256 such files. Without a bound, they would use up the descriptors for open files.
+A replacement inherits these descriptors. A bound of 256 brought the false conflict back, and is removed: they count against `RLIMIT_NOFILE` like open files, at which limit the removal
+itself fails. Their queries share a rate of 250 a second.
+
+The false conflict remains on NFS, where a descriptor keeps no inode, and after that mount has crashed or stopped. The daemon could keep the descriptors, but the source could then not be unmounted after its mount.
 
 **Cost.** [One query](bug-mount-removal-frees-space-late.md) for each removed file.
 
-**Tests.** `TestPathLockKeepsRemovedInodeAllocated` and `TestHandoverKeepsRemovedInodeAllocated`. `TestManyRemovedInodesStayAllocated` and
-`TestCrashOfMountKeepsRemovedInodeAllocated` are expected to fail.
+**Tests.** `TestPathLockKeepsRemovedInodeAllocated`, `TestHandoverKeepsRemovedInodeAllocated` and `TestManyRemovedInodesStayAllocated`.
+`TestCrashOfMountKeepsRemovedInodeAllocated` is expected to fail.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/command/report"
+	"github.com/lofthouse-pictures/loftlock/internal/lockfs"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -22,6 +23,8 @@ type listingFlags struct {
 	command         *cobra.Command
 	node, directory string
 	filter          loftlock.LockFilter
+	// mountDirectory is the resolved directory, if that is on a mount.
+	mountDirectory string
 }
 
 func addListingFlags(command *cobra.Command) *listingFlags {
@@ -63,8 +66,7 @@ func (f *listingFlags) resolveDirectory(ctx context.Context) (directories []stri
 		return nil, errors.New(err.Error() + "; to list names that are not files, use --exact")
 	}
 	if resolution.IsOnMount() {
-		f.command.PrintErrln("loftlock: a mount names its locks by inode, so --directory lists only those that were " +
-			"taken by path; use `locks FILE` for the others")
+		f.mountDirectory = resolution.Path
 	}
 	for _, name := range resolution.Names {
 		directories = append(directories, name.Name)
@@ -98,15 +100,45 @@ func (f *listingFlags) completeFilter(
 	return err
 }
 
+// addAdvisoryLocks merges the advisory locks below f.mountDirectory into listing.
+func (f *listingFlags) addAdvisoryLocks(ctx context.Context, client *loftlock.Client, listing *loftlock.LockListing) error {
+	added, err := lockfs.ListAdvisoryLocks(ctx, client, f.filter, f.mountDirectory)
+	locks := append(listing.Locks, added.Locks...) //nolint:gocritic // A part of it replaces listing.Locks.
+	slices.SortStableFunc(locks, func(first, second loftlock.ListedLock) int {
+		switch {
+		case first.IsWaiting == second.IsWaiting:
+			return cmp.Compare(second.AgeSeconds, first.AgeSeconds)
+		case first.IsWaiting:
+			return -1
+		}
+		return 1
+	})
+	listing.Locks = locks[:min(len(locks), f.filter.Limit)]
+	listing.OmittedCount += len(locks) - len(listing.Locks)
+	for _, silent := range added.SilentNodes {
+		if !slices.ContainsFunc(listing.SilentNodes, func(other loftlock.SilentNode) bool { return other.Node == silent.Node }) {
+			listing.SilentNodes = append(listing.SilentNodes, silent)
+		}
+	}
+	return err
+}
+
 // printListing prints what the nodes have answered, and then fails if one has not.
 func (f *listingFlags) printListing(ctx context.Context, client *loftlock.Client, isJSON bool) error {
 	listing, err := client.ListLocks(ctx, f.filter)
+	var searchErr error
+	if err == nil && f.mountDirectory != "" {
+		searchErr = f.addAdvisoryLocks(ctx, client, &listing)
+	}
 	switch {
 	case err != nil:
 	case isJSON:
 		err = writeIndentedJSON(f.command.OutOrStdout(), listing)
 	default:
 		_, err = io.WriteString(f.command.OutOrStdout(), report.FormatListing(listing))
+	}
+	if searchErr != nil { // It is not wrapped, because a timeout here is not the daemon's.
+		err = errors.Join(err, errors.New("advisory locks of the mount may be missing: "+report.Escape(searchErr.Error())))
 	}
 	for _, silent := range listing.SilentNodes {
 		err = errors.Join(err, fmt.Errorf("the locks of node %d (%s) are missing: %s",

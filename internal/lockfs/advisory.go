@@ -42,6 +42,8 @@ type advisoryRequest struct {
 	mode       loftlock.Mode // NoMode for an unlock
 	handleID   uint64
 	isBlocking bool
+	// isOFDHolder is the result of fileSystem.isOFDHolder, once the request has to wait.
+	isOFDHolder bool
 	// restarted is nil unless the request follows an equal one that a signal has ended.
 	restarted *interruptedCall
 	// needsPathCheck is set if a path lock may conflict with a flock although the check before its grant has passed.
@@ -230,12 +232,7 @@ type acquireFunction func(ctx context.Context, options ...loftlock.Option) (*lof
 func (fs *fileSystem) acquireIgnoringWaiters(
 	ctx context.Context, request advisoryRequest, acquire acquireFunction,
 ) (lock *loftlock.Lock, err error) {
-	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) {
-		if request.restarted != nil {
-			return fs.waitWithReservation(ctx, request, acquire)
-		}
-		return acquire(ctx)
-	}
+	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) { return fs.waitInQueue(ctx, request, acquire) }
 	switch {
 	case !request.isBlocking:
 		err = fs.tryTwice(ctx, request.node, func() (err error) {
@@ -250,6 +247,19 @@ func (fs *fileSystem) acquireIgnoringWaiters(
 		return lock, err
 	}
 	return waitForHolders(ctx, acquire, waitInQueue)
+}
+
+// waitInQueue is acquire without options, for a request that may be restarted or exempt from the deadlock search.
+func (fs *fileSystem) waitInQueue(ctx context.Context, request advisoryRequest, acquire acquireFunction) (*loftlock.Lock, error) {
+	request.isOFDHolder = fs.isOFDHolder(request)
+	if request.restarted == nil {
+		if !request.isOFDHolder {
+			return acquire(ctx)
+		}
+		request.restarted = &interruptedCall{}
+		defer fs.finishCall(request, false)
+	}
+	return fs.waitWithReservation(ctx, request, acquire)
 }
 
 // waitForHolders waits in the queue, and passes it if no holder conflicts. That can become true during the wait, when

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -55,31 +54,6 @@ func TestHandoverKeepsOrderOfWaiters(t *testing.T) {
 	f.check(errors.Join(err, setFlock(files[0], unix.LOCK_UN), f.waitForResult(results[0]), f.waitForResult(results[1])))
 	if node := dump.Waiting[0].Node; node != 3 {
 		t.Errorf("the first waiter is on node %d: expected 3", node)
-	}
-}
-
-// Linux detects no deadlock among OFD locks, since another thread may release one.
-func TestCycleOfOFDLocksIsNoDeadlock(t *testing.T) {
-	t.Parallel()
-	knownissue.AllowFailure(t, unix.EDEADLK.Error())
-	f := newFixture(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "200ms"}})
-	files := f.openOnEachMount("lock")
-	f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), setRange(files[1], unix.F_OFD_SETLK, unix.F_WRLCK, 1, 1)))
-	first := startOperation(func() error { return setRange(files[0], unix.F_OFD_SETLKW, unix.F_WRLCK, 1, 1) })
-	second := startOperation(func() error { return setRange(files[1], unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 1) })
-	time.Sleep(3 * time.Second)
-	f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_UNLCK, 0, 1), setRange(files[1], unix.F_OFD_SETLK, unix.F_UNLCK, 1, 1),
-		f.waitForResult(first), f.waitForResult(second)))
-}
-
-func TestListingOfDirectoryHasFlocks(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the listing lacks the holder")
-	f := newFixture(t, localcluster.Options{})
-	pid, _ := f.startHolder(f.mounts[0].getPath("lock"))
-	output, err := f.runCommand("locks", "--json", "--directory", f.mounts[1].mountpoint)
-	if f.check(err); !strings.Contains(output, fmt.Sprint(pid)) {
-		t.Errorf("the listing lacks the holder %d: %s", pid, output)
 	}
 }
 

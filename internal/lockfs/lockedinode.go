@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// maxRetainedInodeCount bounds the descriptors of retainLockedInode.
-	maxRetainedInodeCount = 256
 	// removalQueryTimeout bounds the delay of a removal by a silent master.
 	removalQueryTimeout = 100 * time.Millisecond
 	// The intervals between the queries for the end of a removed file's locks.
 	minRetentionInterval, maxRetentionInterval = 10 * time.Millisecond, time.Second
+	// retentionQueryInterval for each retained inode replaces maxRetentionInterval if that is longer.
+	retentionQueryInterval = 4 * time.Millisecond
 )
 
 // retainLockedInode follows the removal of a name of victim, which may be nil. If that was the last, it keeps the inode
@@ -23,8 +23,7 @@ const (
 // file that gets the number.
 func (fs *fileSystem) retainLockedInode(victim *node) {
 	var stat unix.Statx_t
-	if victim == nil || fs.source.isNFS || readStat(victim.descriptor, "", &stat) != nil || stat.Nlink > 0 ||
-		fs.countRetainedInodes() >= maxRetainedInodeCount {
+	if victim == nil || fs.source.isNFS || readStat(victim.descriptor, "", &stat) != nil || stat.Nlink > 0 {
 		return
 	}
 	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.
@@ -60,10 +59,11 @@ func (fs *fileSystem) closeAfterUnlock(descriptor int, target loftlock.Resource)
 	defer fs.mutex.Unlock()
 	fs.retainedInodes[descriptor] = target
 	go func() {
-		for interval := minRetentionInterval; sleepContext(fs.lifetime, interval) == nil; interval = min(2*interval, maxRetentionInterval) {
+		for interval := minRetentionInterval; sleepContext(fs.lifetime, interval) == nil; {
 			if holders, _ := fs.listHolders(fs.lifetime, target); len(holders) == 0 { // It fails if the mount stops.
 				break
 			}
+			interval = min(2*interval, max(maxRetentionInterval, time.Duration(fs.countRetainedInodes())*retentionQueryInterval))
 		}
 		fs.mutex.Lock()
 		delete(fs.retainedInodes, descriptor)

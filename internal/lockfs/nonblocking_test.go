@@ -115,3 +115,18 @@ func TestClosedFileOfAFrozenMountIsNoConflict(t *testing.T) {
 		t.Errorf("F_GETLK returned %+v and F_SETLK %v: expected no holder and ENOLCK", holder, tryErr)
 	}
 }
+
+// The daemon kills the frozen mount, and keeps its lock.
+func TestGetLkBesideFrozenMountReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	runInHolder, contender := f.startInterpreter(f.mounts[0].mountpoint), f.openFile(f.mounts[1].getPath("ofd"), os.O_CREATE|os.O_RDWR)
+	f.check(errors.Join(
+		runInHolder(`fcntl.fcntl(open_file("ofd"), fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))`),
+		runInHolder(`os.close(os.dup(files["ofd"]))`), localcluster.PauseProcess(f.mounts[0].command.Process.Pid)))
+	holder := unix.Flock_t{Type: unix.F_RDLCK}
+	f.check(f.waitForResult(startOperation(func() error { return unix.FcntlFlock(contender.Fd(), unix.F_GETLK, &holder) })))
+	if f.waitForExit(f.mounts[0]); holder.Type != unix.F_WRLCK {
+		t.Errorf("F_GETLK returned %+v: expected the lock of the open file", holder)
+	}
+}

@@ -89,12 +89,26 @@ func (fs *fileSystem) acquireRecordLock(ctx context.Context, request advisoryReq
 	return errors.Join(err, state.linkErr)
 }
 
+// isOFDHolder reports whether request is known to be an F_OFD_SETLKW whose open file holds a range. Linux finds no deadlock
+// through such a request. FUSE does not tell it from F_SETLKW, so the command is read from the caller.
+func (fs *fileSystem) isOFDHolder(request advisoryRequest) bool {
+	if isHolder, _ := fs.advisory.findHolder(request.node, request.owner); !isHolder || request.owner.isFlock {
+		return false
+	}
+	number, arguments, isKnown := readCallArguments(request.from.threadID)
+	return isKnown && number == unix.SYS_FCNTL && uint32(arguments[1]) == unix.F_OFD_SETLKW
+}
+
 // waitForUpgrade locks the whole file in EX for an owner that holds a range. Two owners that wait for that deadlock.
 // The first takes the file's upgrade lock, so that the second fails at once and not after the deadlock timeout.
 func (fs *fileSystem) waitForUpgrade(
 	ctx context.Context, request advisoryRequest, state *advisoryLock, acquire acquireFunction,
 ) error {
 	if _, err := acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
+		return err
+	}
+	if fs.isOFDHolder(request) {
+		_, err := fs.waitInQueue(ctx, request, acquire)
 		return err
 	}
 	// As a range lock, it does not conflict with that of another thread of the owner.

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -145,4 +148,46 @@ func testGrantAfterClose(f *fixture) {
 	contender := startOperation(func() error { return setRange(files[2], unix.F_SETLKW, unix.F_WRLCK, 0, 1) })
 	f.expectPending("a conflicting lock", contender)
 	f.check(errors.Join(files[1].Close(), f.waitForResult(contender)))
+}
+
+// Linux detects no deadlock through an OFD lock, since another thread may release it.
+func TestCycleOfOFDLocksIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "200ms"}})
+	if os.Geteuid() != 0 {
+		t.Skip("the mount must be allowed to trace the test")
+	}
+	// A length of zero requests the whole file.
+	waitInCycle := func(secondCommand int, length int64, start func(func() error) <-chan error) func(*fixture) {
+		return func(f *fixture) {
+			name := filepath.Base(f.Name())
+			files := f.openOnEachMount(name)
+			f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), setRange(files[1], secondCommand, unix.F_WRLCK, 1, 1)))
+			first := start(func() error {
+				return errors.Join(setRange(files[0], unix.F_OFD_SETLKW, unix.F_WRLCK, length, length), setRange(files[0], unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0))
+			})
+			f.waitForWaiters(clustertest.Dial(f, f.cluster, 1), f.getResource(fcntlFamily, name, loftlock.Write), 1)
+			second := start(func() error {
+				return errors.Join(setRange(files[1], secondCommand, unix.F_WRLCK, 0, length), setRange(files[1], secondCommand, unix.F_UNLCK, 0, 0))
+			})
+			time.Sleep(2 * time.Second)
+			f.check(errors.Join(setRange(files[0], unix.F_OFD_SETLK, unix.F_UNLCK, 0, 1), f.waitForResult(second), f.waitForResult(first)))
+		}
+	}
+	startWithSignal := func(operation func() error) <-chan error {
+		return startOperation(func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threadID := unix.Gettid()
+			defer time.AfterFunc(100*time.Millisecond, func() { _ = unix.Tgkill(os.Getpid(), threadID, unix.SIGURG) }).Stop()
+			return operation()
+		})
+	}
+	runSubtests(t, f, map[string]func(*fixture){
+		"Ranges":         waitInCycle(unix.F_OFD_SETLKW, 1, startWithoutSignals),
+		"WholeFile":      waitInCycle(unix.F_OFD_SETLKW, 0, startWithoutSignals),
+		"Restarted":      waitInCycle(unix.F_OFD_SETLKW, 1, startWithSignal),
+		"POSIXRange":     waitInCycle(unix.F_SETLKW, 1, startWithoutSignals),
+		"POSIXWholeFile": waitInCycle(unix.F_SETLKW, 0, startWithoutSignals),
+	})
 }

@@ -127,7 +127,10 @@ func (fs *fileSystem) startReservation(request advisoryRequest) *reservation {
 	state, _ := fs.referenceAdvisoryLock(request) // The request has had the same result.
 	options := []loftlock.Option{notifyDaemonOfBlocking, loftlock.InlineNotifications()}
 	if !request.owner.isFlock {
-		options = append(options, loftlock.WithRange(request.bytes, state.rangeOwnerID), request.owner.getDeadlockOption())
+		options = append(options, loftlock.WithRange(request.bytes, state.rangeOwnerID))
+		if !request.isOFDHolder {
+			options = append(options, request.owner.getDeadlockOption())
+		}
 	}
 	calls.mutex.Lock()
 	calls.reservations[reserved] = request.node
