@@ -88,12 +88,11 @@ func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryR
 	if err != nil {
 		return "", err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return len(name) > loftlock.MaxNameLength })
 	results := make([]error, len(names))
 	var checks sync.WaitGroup
 	for index, name := range names {
-		if len(name) <= loftlock.MaxNameLength {
-			checks.Go(func() { results[index] = fs.checkNameHolders(ctx, request, name) })
-		}
+		checks.Go(func() { results[index] = fs.checkNameHolders(ctx, request, name, names) })
 	}
 	checks.Wait()
 	for index, err := range results {
@@ -112,8 +111,9 @@ func (fs *fileSystem) findConflictingName(ctx context.Context, request advisoryR
 var errIncompleteDump = errors.New("the list of holders is incomplete")
 
 // checkNameHolders returns ErrWouldBlock if a holder of name conflicts with request. A process that holds or awaits the
-// flock resource too does not count: it may wait for the caller, and that resource orders the two.
-func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, name string) error {
+// flock resource too does not count: it may wait for the caller, and that resource orders the two. Nor does one that
+// waits for another of the file's names, and then has to wait for another owner's flock.
+func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequest, name string, names []string) error {
 	for startTime := time.Now(); ; {
 		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
 		if err != nil {
@@ -137,10 +137,11 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 				own = slices.Delete(own, index, index+1)
 				continue
 			}
-			if index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool {
-				return holder.Node == entry.Node && holder.PID == entry.PID && holder.Mode == entry.Mode
-			}); index >= 0 {
-				holders = slices.Delete(holders, index, index+1)
+			holders = removeMatchingHolder(holders, entry)
+		}
+		if len(holders) > 0 && request.mode == loftlock.PR && fs.hasOtherSharedFlock(request, flocks.Granted) {
+			if holders, err = fs.removeWaitingHolders(ctx, holders, name, names); err != nil {
+				return err
 			}
 		}
 		if len(holders) == 0 {
@@ -157,6 +158,43 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 			return err
 		}
 	}
+}
+
+// removeMatchingHolder removes one holder with the process and mode of entry, if there is one.
+func removeMatchingHolder(holders []loftlock.LockEntry, entry loftlock.LockEntry) []loftlock.LockEntry {
+	index := slices.IndexFunc(holders, func(holder loftlock.LockEntry) bool {
+		return holder.Node == entry.Node && holder.PID == entry.PID && holder.Mode == entry.Mode
+	})
+	if index < 0 {
+		return holders
+	}
+	return slices.Delete(holders, index, index+1)
+}
+
+// hasOtherSharedFlock reports whether granted has a shared lock of another owner than that of request.
+func (fs *fileSystem) hasOtherSharedFlock(request advisoryRequest, granted []loftlock.LockEntry) bool {
+	isHolder, _ := fs.advisory.findHolder(request.node, request.owner)
+	shared := slices.DeleteFunc(slices.Clone(granted), func(flock loftlock.LockEntry) bool { return flock.Mode != loftlock.PR })
+	return len(shared) > 1 || len(shared) == 1 && !isHolder
+}
+
+// removeWaitingHolders removes the holders of heldName that wait for another of names.
+func (fs *fileSystem) removeWaitingHolders(
+	ctx context.Context, holders []loftlock.LockEntry, heldName string, names []string,
+) ([]loftlock.LockEntry, error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if name == heldName {
+			continue
+		}
+		dump, err := fs.queryLocks(ctx, loftlock.Resource{Lockspace: fs.lockspace, Name: name})
+		if err != nil {
+			return nil, err
+		}
+		for _, waiter := range dump.Waiting {
+			holders = removeMatchingHolder(holders, waiter)
+		}
+	}
+	return holders, nil
 }
 
 // listOwnFlocks returns the node, process and mode of each flock that this mount holds or requests on target.

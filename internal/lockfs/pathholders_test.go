@@ -56,6 +56,7 @@ func TestFlockBesidePathLocks(t *testing.T) {
 		"RenamedFile":    testFlockOfRenamedFileNeedsNoSearch,
 		"RestartedCall":  testRestartedFlockBesideOwnPathLock,
 		"WaitingLock":    testFlockPassesWaitingPathLock,
+		"WaitingLinks":   testFlockPassesWaitersOnTwoLinks,
 		"Subdirectory":   testFlockOnMountOfSubdirectory,
 	})
 }
@@ -85,6 +86,24 @@ func testFlockPassesWaitingPathLock(f *fixture) {
 	f.check(errors.Join(setFlock(files[0], unix.LOCK_UN), setFlock(files[2], unix.LOCK_UN)))
 	_, err := waitForRun()
 	f.check(err)
+}
+
+func testFlockPassesWaitersOnTwoLinks(f *fixture) {
+	files, client := f.openOnEachMount("link-a"), clustertest.Dial(f, f.cluster, 1)
+	f.check(errors.Join(os.Link(f.mounts[0].getPath("link-a"), f.mounts[0].getPath("link-b")), setFlock(files[2], unix.LOCK_SH)))
+	waitForFirst := f.startCommand("run", f.mounts[1].getPath("link-b"), "--", "true")
+	f.waitForWaiters(client, f.getResource(flockFamily, "link-a", loftlock.Write), 1)
+	waitForSecond := f.startCommand("run", f.mounts[1].getPath("link-a"), "--", "true")
+	clustertest.WaitUntil(f, "both path locks wait", func() bool {
+		listing, err := client.ListLocks(f.Context(), loftlock.LockFilter{WaitingOnly: true})
+		return err == nil && len(listing.Locks) == 2
+	})
+	tryErr := setFlock(files[0], unix.LOCK_SH|unix.LOCK_NB)
+	f.check(errors.Join(setFlock(files[0], unix.LOCK_UN), setFlock(files[2], unix.LOCK_UN)))
+	_, firstErr := waitForFirst()
+	_, secondErr := waitForSecond()
+	f.check(errors.Join(firstErr, secondErr))
+	f.expectError("a second shared flock", tryErr, nil)
 }
 
 func testFlockBesideTwoPathLocksOfOneProcess(f *fixture) {
