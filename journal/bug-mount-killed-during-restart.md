@@ -10,9 +10,8 @@
 a file of the dead mount open or mapped, with its descendants. It first checks that one such file gives `ENOTCONN`, since device numbers are reused.
 Under `lease` fencing it waits for the lease instead.
 
-The fence remains once the machine has had a network source, because no process knows whether a change is in transit. It also remains if the
-mount had begun its replay.
+See also [a network source](bug-mount-idle-network-source-fenced.md) and [a kill during the replay](bug-mount-killed-during-replay.md).
 
 **Cost.** Those processes are killed, as the fence would have done.
 
-**Tests.** `TestMountKilledWithoutDaemonKeepsOtherLocks`. `TestMountOfNetworkSourceKilledWithoutDaemon` is expected to fail.
+**Tests.** `TestMountKilledWithoutDaemonKeepsOtherLocks`.

@@ -8,24 +8,32 @@ the end of the replay, which waits for that client. The client is evicted after 
 cannot be granted earlier in general: if the old daemon mastered it, only the replays show that it is free. Failing the read would raise
 `SIGBUS`. Pages under a cached lock are served. `TestClientThatWaitsForTheMountKeepsItsLocks`.
 
-**`flock` on a directory is local.** `fuse_dir_operations` (fs/fuse/dir.c) has no `flock`, so the kernel grants the lock without a request, and the
-mount can neither take a cluster lock nor fail the call. Its only means would be to hold a local lock on each open directory itself. A try-lock would
-then always fail, and the mount would not learn of it. `TestFlockOnDirectoryExcludesOtherNodes`.
+**`flock` on a directory is local.** `fuse_dir_operations` (fs/fuse/dir.c) has no `flock`. The system call (fs/locks.c) checks the descriptor's mode, calls `security_file_lock`, and
+then `locks_lock_file_wait`. None sends a request, so only a security module or a conflicting local lock can stop the grant. Neither was built:
 
-**A user's remount uncovers the mountpoint for a moment.** Only `fusermount3` can mount for that user. Its `check_perm` (util/fusermount.c) fails
-if `lstat` of the mountpoint does, and after a crash no process can answer that call. The stale mount must therefore go first.
+| Option | Why not |
+|---|---|
+| A BPF program on `security_file_lock` that returns `ENOLCK` | It is the only exact refusal. But it runs in every `flock` of the machine, needs root and `lsm=bpf`, and must declare a GPL-compatible license |
+| The mount holds a local lock on each open directory, except on one node | A try-lock leaves no trace, so that node must be chosen at each `opendir`. Listings of one directory would pass an exclusive lock between all nodes, and wait for dead ones. A try-lock would still fail without a holder whenever another node has opened the directory later |
+
+`TestFlockOnDirectoryExcludesOtherNodes`.
+
+**A user's remount uncovers the mountpoint for a moment.** Only `fusermount3` can mount for that user, and it fails if `lstat` of the mountpoint does. It drops only its file system IDs, while
+`fuse_permissible_uidgid` requires the user's effective ID. So neither a second FUSE mount below nor a process that answers for the stale one can help: with `fusermount3`'s IDs, `lstat` gave `EACCES` even on
+a running mount. Refusing the remount would only move the unmount to the user, with a longer gap, and would fail test/guest/nfs-faults.sh, which requires it.
 `TestUnprivilegedRemountBesideWriter`, which runs only without root.
 
 **Open files do not survive a crash of the mount.** They fail with `ENOTCONN`. The tables that lead from the kernel's nodes to the source, and the descriptors of
-removed files, end with the process. `TestOpenFileSurvivesCrashOfMount`.
+removed files, end with the process. A fix is possible and **not built**: the state of a handover is consistent only in a frozen mount, so each request would have to log its changes.
+Saving only the mapped stores would need the daemon to keep a descriptor of each mapped file, across its own restarts, and to write to the source. `TestOpenFileSurvivesCrashOfMount`.
 
 **A single hung call blocks other nodes without a bound.** Its lock cannot be released while the call may take effect. Fencing by the call's age was
 [rejected](mount-hung-source.md), since a server's grace period would power off each holder in turn. `TestSingleHungCallBlocksNoOtherNode`. For the same
-reason, a mount of a network source that exits without a daemon needs the node's fence, and a failing fence device delays the release.
+reason, a mount of a network source that is killed during a change while no daemon runs needs the node's fence, and a failing fence device delays the release.
 
 **An NFS server can run a killed mount's request late.** The client cannot withdraw a request that the server has queued, and a fence of the client cannot
-either. It was never observed, and has no test, which would need the kernel's NFS client and a server that delays one request. A FUSE source
-is no substitute: the daemon does not run `nfsclient.WaitForRequests` for it.
+either. It was never observed. `TestLateRequestOfKilledMountReplacesNothing` shows it with a FUSE source that answers a killed caller and runs the rename later. That test
+does not run `nfsclient.WaitForRequests`, whose probes such a server would answer.
 
 **A replacement sends its waiters to the end of the queue.** A session can be passed on only without an unanswered request, and only a daemon's replay
 accepts an old ticket. A prototype left the queued requests in the frozen session, and attached each to the successor's equal request. It passed the test.
@@ -39,8 +47,8 @@ wait would block a call that must not block. `TestTryLockOfFreeFileOutlastsStall
 **`EDEADLK` comes only after `deadlock_timeout`.** A cycle can span masters, so an immediate answer needs a search of the cluster for each request that waits.
 `TestDeadlockIsReportedBeforeDeadlockTimeout`.
 
-**`F_GETLK` gives PID 0 for a holder on another node.** A PID of another machine would name an unrelated local process, which the caller may then
-signal. `TestGetLkReportsPIDOfRemoteHolder`.
+**`F_GETLK` gives PID 0 for a holder on another node.** `convert_fuse_file_lock` (fs/fuse/file.c) looks the number up with `find_pid_ns`, so a PID of another machine becomes 0 or names an
+unrelated local process, which the caller may then signal. `TestGetLkReportsPIDOfRemoteHolder`.
 
 **A file handle fails with `ESTALE` after a remount.** It has only a node ID and a generation, which cannot hold the source's handle, and the table of IDs ends with the
 mount. `TestFileHandleSurvivesRemount`.

@@ -37,4 +37,4 @@ A try-lock fails with `ENOLCK` after 2 s, which a restart can exceed. That timeo
 A `close` of a locked file also waits, and `exec` closes inherited files. So the tests hold their locks in other processes than
 the one that starts the daemon.
 
-A mount that exits before its replay is now [evicted](bug-mount-killed-during-restart.md) where that is safe.
+A mount that exits before its replay is now [evicted](bug-mount-killed-during-restart.md) where that is safe, and [a later exit](bug-mount-killed-during-replay.md) needs no fence either.

@@ -244,7 +244,7 @@ func (d *Daemon) openResources() (err error) {
 	if err := d.registry.OpenMirror(d.config.Socket.Path, d.markStateAsCopy); err != nil {
 		return err
 	}
-	if err := d.checkExitedMounts(); err != nil {
+	if err := d.checkExitedMounts(); err != nil && len(d.registry.ListReplaceableIncarnations()) == 0 {
 		d.logger.Warn("the previous daemon's locks stay until it is fenced", "error", err)
 	}
 	d.loadInheritedSessions()

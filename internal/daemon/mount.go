@@ -47,6 +47,8 @@ type mount struct {
 	userID     uint32
 	isOperator bool
 	source     mountSource
+	// changeRecord is that of process pid, or zero.
+	changeRecord mountlink.ChangeRecord
 	mountlink.Device
 	// device is nil until the file system is mounted.
 	device *mountDevice
@@ -72,8 +74,8 @@ type mountSession struct {
 	*mount
 	id         uint64
 	displayPID int32
-	// pendingIDs and handles are recorded only for advisory sessions.
-	pendingIDs, handles map[uint32]struct{}
+	// pendingIDs and handles are recorded only for advisory sessions. Each has the inode of its file, or zero for a conversion.
+	pendingIDs, handles map[uint32]uint64
 	// blockingHandles are the locks that have conflicted with another request. Each has the time at which one first
 	// waited for it, or zero if only try-locks have failed.
 	blockingHandles map[uint32]time.Duration
@@ -191,10 +193,11 @@ func (m *mount) handleMessage(message *mountlink.Message, link *mountlink.Conn) 
 		if m.device, err = receiveMountDevice(m.daemon.ctx, link); err != nil {
 			return err
 		}
-		return m.daemon.recordDevices()
+		return m.setChangeRecord(message.ChangeRecord)
 	case message.HasSuccessor && m.device != nil:
 		return m.setSuccessor(link)
 	case message.NeedsDirective:
+		_ = m.setChangeRecord(message.ChangeRecord) // Without it, the next daemon may need a fence in place of an eviction.
 		m.repeatDirective()
 	case message.Retain != nil:
 		lock := message.Retain.Lock
@@ -234,7 +237,7 @@ func (m *mount) addSession(session *mountlink.Session, link *mountlink.Conn) err
 		accepted.isOperator = m.isOperator
 		accepted.mount = &mountSession{
 			mount: m, id: session.ID, displayPID: session.PID,
-			pendingIDs: map[uint32]struct{}{}, handles: map[uint32]struct{}{}, blockingHandles: map[uint32]time.Duration{},
+			pendingIDs: map[uint32]uint64{}, handles: map[uint32]uint64{}, blockingHandles: map[uint32]time.Duration{},
 		}
 		m.sessions[session.ID] = accepted
 	}
@@ -307,7 +310,7 @@ func (s *mountSession) trackRequest(request *wire.Request) {
 		delete(s.handles, request.Handle)
 		delete(s.blockingHandles, request.Handle)
 	case s.id != mountlink.IOSession && (request.Type == wire.RequestLock || request.Type == wire.RequestConvert):
-		s.pendingIDs[request.ID] = struct{}{}
+		s.pendingIDs[request.ID] = mountlink.ParseInode(string(request.Name))
 	}
 }
 
@@ -320,10 +323,10 @@ func (s *mountSession) trackEvent(event *wire.Event) {
 			s.blockingHandles[event.Handle] = 0
 		}
 	case s.id != mountlink.IOSession && (event.Type == wire.EventGranted || event.Type == wire.EventFailed):
-		delete(s.pendingIDs, event.ID)
 		for _, grant := range event.Grants[:event.GrantCount] {
-			s.handles[grant.Handle] = struct{}{}
+			s.handles[grant.Handle] = cmp.Or(s.handles[grant.Handle], s.pendingIDs[event.ID])
 		}
+		delete(s.pendingIDs, event.ID)
 		if s.hasEnded && event.GrantCount > 0 {
 			s.daemon.post(s.releaseUnclaimedLocks)
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
@@ -22,8 +23,9 @@ const deviceRecordSuffix = ".mount-devices"
 type recordedDevice struct {
 	Number uint64 `json:"number"`
 	// PID serves the device, as UserID.
-	PID    int32  `json:"pid"`
-	UserID uint32 `json:"user_id"`
+	PID          int32                  `json:"pid"`
+	UserID       uint32                 `json:"user_id"`
+	ChangeRecord mountlink.ChangeRecord `json:"change_record,omitzero"`
 }
 
 // isHidden is true if the daemon may not inspect the processes that use the device.
@@ -50,6 +52,14 @@ func (i *inheritedDevices) load(socketPath string) {
 	}
 }
 
+// setChangeRecord calls recordDevices. It ignores the record of another user, for whom the daemon must open no path.
+func (m *mount) setChangeRecord(record mountlink.ChangeRecord) error {
+	if m.userID == 0 || int(m.userID) == os.Geteuid() {
+		m.changeRecord = record
+	}
+	return m.daemon.recordDevices()
+}
+
 // recordDevices must precede the first advisory lock of a mount.
 func (d *Daemon) recordDevices() error {
 	var devices []recordedDevice
@@ -57,7 +67,8 @@ func (d *Daemon) recordDevices() error {
 		devices = slices.Clone(d.inheritedDevices.devices)
 	}
 	for m := range d.mounts {
-		if device := (recordedDevice{m.Number, m.pid, m.userID}); m.device != nil && !slices.Contains(devices, device) {
+		if device := (recordedDevice{m.Number, m.pid, m.userID, m.changeRecord}); m.device != nil && !slices.Contains(devices, device) {
+			devices = slices.DeleteFunc(devices, func(other recordedDevice) bool { return other.Number == m.Number && other.PID == m.pid })
 			devices = append(devices, device)
 		}
 	}

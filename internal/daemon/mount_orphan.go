@@ -31,7 +31,7 @@ func (m *mount) checkEnd() {
 	d := m.daemon
 	m.hasEnded = true
 	m.adoptChanges()
-	m.fenceUnknownHolders()
+	m.startWatchingUnknownHolders()
 	d.endedMountCounters.AddCounters(&m.status)
 	for _, session := range m.sessions {
 		for id := range session.mount.pendingIDs {
@@ -131,7 +131,7 @@ func (w *holderWatcher) handleUnlock(unlock fusedev.Unlock) {
 	if len(w.byNodeID[unlock.NodeID]) == 0 {
 		delete(w.byNodeID, unlock.NodeID)
 	}
-	if len(w.byNodeID) == 0 {
+	if len(w.byNodeID) == 0 && m.device != nil {
 		m.device.release()
 	}
 }

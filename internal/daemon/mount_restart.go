@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -54,13 +55,13 @@ func (d *Daemon) listInheritedDevices(pid int32) []recordedDevice {
 // canEvictMount implements registry.Registry.CanEvictMount.
 func (d *Daemon) canEvictMount(process registry.Process) bool {
 	devices := d.listInheritedDevices(process.PID)
-	return len(devices) == 1 && !devices[0].isHidden() && !d.mayHaveNetworkSource()
+	return len(devices) == 1 && !devices[0].isHidden() && (!d.mayHaveNetworkSource() || devices[0].ChangeRecord.ShowsNoChange())
 }
 
-// handleExitedMount evicts the awaited sessions of process, unless one of them has begun its replay.
+// handleExitedMount evicts the sessions of process, of which at least one has not ended its replay.
 func (d *Daemon) handleExitedMount(process registry.Process) {
 	sessions := slices.DeleteFunc(slices.Clone(d.replay.sessions), func(session *inheritedSession) bool { return session.Process != process })
-	if d.canEvictMount(process) && !slices.ContainsFunc(sessions, func(session *inheritedSession) bool { return session.client != nil }) {
+	if d.canEvictMount(process) {
 		d.startEviction(sessions)
 		return
 	}
@@ -111,13 +112,45 @@ func (d *Daemon) listStoppedIncarnations() []uint64 {
 	return stopped
 }
 
-// fenceUnknownHolders requests the node's fence if the mount has ended before naming the holders of its replayed locks.
-func (m *mount) fenceUnknownHolders() {
-	for _, session := range m.sessions {
-		if session.isUsedByMount() {
-			m.daemon.requireOwnFence(fmt.Sprintf("the mount on %q has exited before it named the holders of its "+
-				"replayed locks", m.Mountpoint))
-			return
+// startWatchingUnknownHolders follows the end of the mount. Each lock whose holder it has not named after a complete replay
+// stays until no process has the file open. A session with an incomplete replay is evicted instead.
+func (m *mount) startWatchingUnknownHolders() {
+	d := m.daemon
+	if !slices.ContainsFunc(slices.Collect(maps.Values(m.sessions)), (*client).isUsedByMount) {
+		return
+	}
+	go func() { // Not in d.goroutines: a search of /proc can block on an unrelated file system.
+		watcher := &holderWatcher{mount: m, byNodeID: map[uint64][]mountlink.Holder{}}
+		// No lock can be released during the replay.
+		if d.waitForReplay(func() error { return nil }) == nil && d.runInline(watcher.addUnknownHolders) == nil {
+			watcher.scanOpenFiles(d.ctx)
 		}
+	}()
+}
+
+func (w *holderWatcher) addUnknownHolders() {
+	m := w.mount
+	for id, session := range m.sessions {
+		for handle, inode := range session.mount.handles {
+			holder := mountlink.Holder{Lock: mountlink.LockID{Session: id, Handle: handle}, Inode: inode}
+			if _, isKnown := m.holders[holder.Lock]; session.mount.lacksHolders && !isKnown {
+				m.holders[holder.Lock], w.byNodeID[inode] = holder, append(w.byNodeID[inode], holder)
+			}
+		}
+		session.mount.lacksHolders = false
+	}
+	if w.pids = m.listHolderPIDs(); len(w.byNodeID) > 0 {
+		m.daemon.logger.Warn("a mount has ended during a restart; its advisory locks stay until no process has their files open",
+			"mountpoint", m.Mountpoint, "pids", w.pids)
+	}
+	m.releaseUnclaimedLocks()
+}
+
+// closeEvictedSession releases the locks of c, whose users are gone.
+func (s *mountSession) closeEvictedSession(c *client) {
+	s.lacksHolders = false
+	if s.hasEnded {
+		c.close()
+		s.releaseUnclaimedLocks()
 	}
 }

@@ -32,7 +32,7 @@ func (m *mount) setSuccessor(link *mountlink.Conn) error {
 		return err
 	}
 	m.device.release()
-	m.device, m.pid = device, peer.Pid
+	m.device, m.pid, m.changeRecord = device, peer.Pid, mountlink.ChangeRecord{}
 	_ = d.recordDevices() // With the previous PID, the next daemon needs a fence in place of an eviction.
 	successor := registry.NewPeer(peer.Uid)
 	for _, session := range m.sessions {

@@ -88,6 +88,9 @@ func (s *inheritedSession) isAwaited() bool {
 
 func (s *inheritedSession) markExited() {
 	if s.hasExited = true; s.client != nil && (s.isEvicted || s.client.resumption.phase != resumptionEnded) {
+		if s.client.mount != nil {
+			s.client.mount.closeEvictedSession(s.client)
+		}
 		s.client.close()
 	}
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -157,16 +156,6 @@ func TestDaemonRestartKeepsAdvisoryLocks(t *testing.T) {
 
 func TestMountKilledDuringDaemonRestart(t *testing.T) {
 	t.Parallel()
-	// killDuringReplay stops process pid, for which the replay then waits.
-	killDuringReplay := func(f *fixture, pid int) {
-		f.Cleanup(func() { _ = f.mounts[2].command.Process.Kill() }) // It fails unless the test has failed.
-		f.check(errors.Join(localcluster.PauseProcess(pid), f.cluster.KillNode(3), f.cluster.StartNode(3)))
-		clustertest.WaitUntil(f, "the replay waits only for the stopped process", func() bool {
-			status, err := f.cluster.GetNodeStatus(f.Context(), 3)
-			return err == nil && status.Process != nil && len(status.Process.ReplayPIDs) == 1
-		})
-		f.killMount(f.mounts[2])
-	}
 	for name, restart := range map[string]func(*fixture){
 		"WithoutDaemon": func(f *fixture) {
 			f.check(f.cluster.KillNode(3))
@@ -174,20 +163,12 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 			f.check(f.cluster.StartNode(3))
 		},
 		"BeforeItsReplay": func(f *fixture) { killDuringReplay(f, f.mounts[2].command.Process.Pid) },
-		"AfterItsReplay": func(f *fixture) {
-			other := f.startMount(3, f.TempDir())
-			f.Cleanup(func() {
-				_ = other.command.Process.Kill() // It fails unless the test has failed.
-				f.waitForExit(other)
-			})
-			killDuringReplay(f, other.command.Process.Pid)
-			_ = other.command.Process.Signal(syscall.SIGCONT) // The fence may have killed it.
-		},
 	} {
 		t.Run(name+"WithNetworkSource", func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, restartOptions)
-			f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "") // No eviction can then replace the fence.
+			f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "")
+			f.startBlockedRequest() // No eviction can then replace the fence.
 			if f.takeLockAfterRestart(restart); !f.isLastNodeFenced() {
 				t.Error("the lock was released without a fence")
 			}
@@ -200,6 +181,17 @@ func TestMountKilledDuringDaemonRestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// killDuringReplay stops process pid, for which the replay then waits.
+func killDuringReplay(f *fixture, pid int) {
+	f.Cleanup(func() { _ = f.mounts[2].command.Process.Kill() }) // It fails unless the test has failed.
+	f.check(errors.Join(localcluster.PauseProcess(pid), f.cluster.KillNode(3), f.cluster.StartNode(3)))
+	clustertest.WaitUntil(f, "the replay waits only for the stopped process", func() bool {
+		status, err := f.cluster.GetNodeStatus(f.Context(), 3)
+		return err == nil && status.Process != nil && len(status.Process.ReplayPIDs) == 1
+	})
+	f.killMount(f.mounts[2])
 }
 
 // takeLockAfterRestart starts a holder on node 3, calls restart, and waits for the holder's lock on node 1.
@@ -251,10 +243,62 @@ func TestMountKilledWithoutDaemonKeepsOtherLocks(t *testing.T) {
 
 func TestMountOfNetworkSourceKilledWithoutDaemon(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "another client has lost its lock")
+	for name, prepare := range map[string]func(*fixture){
+		"FirstProcess": func(*fixture) {}, "Successor": func(f *fixture) { f.restartMount(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, restartOptions)
+			f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "")
+			prepare(f)
+			testMountKilledWithoutDaemon(f)
+		})
+	}
+}
+
+// The mount names the holders of its locks only when the replays of all clients have ended.
+func TestMountKilledAfterItsReplayKeepsAllLocks(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, restartOptions)
-	f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "")
-	testMountKilledWithoutDaemon(f)
+	other, runInHolder := f.startMount(3, t.TempDir()), f.startInterpreter(f.mounts[2].mountpoint)
+	f.check(runInHolder(`fcntl.flock(open_file("first"), fcntl.LOCK_EX); fcntl.flock(open_file("second"), fcntl.LOCK_EX)`))
+	killDuringReplay(f, other.command.Process.Pid)
+	_ = other.command.Process.Signal(syscall.SIGCONT) // A fence would have killed it.
+	startContender := func(name string) <-chan error {
+		file := f.openFile(f.mounts[0].getPath(name), os.O_RDONLY)
+		return startOperation(func() error { return setFlock(file, unix.LOCK_EX) })
+	}
+	first, second := startContender("first"), startContender("second")
+	f.writeFile(other.getPath("frame"), "") // It waits for the I/O locks of the killed mount.
+	f.expectPending("flock of an open file", first)
+	f.check(errors.Join(runInHolder(`os.closerange(files["first"], files["first"] + 1)`), f.waitForResult(first)))
+	time.Sleep(time.Second)
+	f.expectPending("flock of the other open file", second)
+	f.check(errors.Join(runInHolder(`os.closerange(files["second"], files["second"] + 1)`), f.waitForResult(second)))
+	if f.isLastNodeFenced() {
+		t.Error("node 3 was fenced")
+	}
+}
+
+// The replay waits for node 2, which masters some of the mount's locks.
+func TestMountKilledDuringItsReplayIsEvicted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	f.runScript(`cd "$2"; touch $(seq 100); cd "$3"; cat $(seq 100)`)
+	isHolderRunning := f.takeLockAfterRestart(func(f *fixture) {
+		f.check(errors.Join(f.cluster.KillNode(3), f.cluster.PauseNode(2), f.cluster.StartNode(3)))
+		clustertest.WaitUntil(f, "the mount has begun its replay", func() bool {
+			status, err := f.cluster.GetNodeStatus(f.Context(), 3)
+			return err == nil && status.Process != nil && len(status.Process.ReplayPIDs) == 1 && len(status.Process.Mounts) == 1
+		})
+		time.Sleep(500 * time.Millisecond)
+		f.killMount(f.mounts[2])
+		f.check(f.cluster.ResumeNode(2))
+	})
+	if isHolderRunning || f.isLastNodeFenced() {
+		t.Fatal("the holder of the flock still runs, or node 3 was fenced")
+	}
+	f.runScript(`cd "$1"; rm $(seq 100)`)
 }
 
 func testMountKilledWithoutDaemon(f *fixture) {

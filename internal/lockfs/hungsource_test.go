@@ -29,6 +29,8 @@ type storageLink struct {
 	badRange              atomic.Pointer[byteRange]
 	// writeGate delays the replies to writes.
 	writeGate sync.RWMutex
+	// lateRenames, if set, gets the result of each rename that has continued after the death of its caller, as on NFS.
+	lateRenames atomic.Pointer[chan fuse.Status]
 }
 
 func passGate(gate *sync.RWMutex) {
@@ -37,6 +39,19 @@ func passGate(gate *sync.RWMutex) {
 }
 
 func (l *storageLink) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if results := l.lateRenames.Load(); results != nil {
+		if in.Flags != 0 { // NFS has none.
+			return fuse.EINVAL
+		}
+		for !newCaller(cancel, &in.InHeader).isKilled() {
+			time.Sleep(signalPollInterval)
+		}
+		go func(in fuse.RenameIn) {
+			passGate(&l.renameGate)
+			*results <- l.RawFileSystem.Rename(nil, &in, oldName, newName)
+		}(*in)
+		return fuse.EINTR
+	}
 	passGate(&l.renameGate)
 	return l.RawFileSystem.Rename(cancel, in, oldName, newName)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -68,6 +69,23 @@ func TestSingleHungCallBlocksNoOtherNode(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("another node still waits after 30 s")
 	}
+}
+
+func TestLateRequestOfKilledMountReplacesNothing(t *testing.T) {
+	t.Parallel()
+	knownissue.AllowFailure(t, `has content "first"`)
+	f, links := newLinkedFixture(t, "")
+	results := make(chan fuse.Status, 1)
+	links[2].lateRenames.Store(&results)
+	finishRename := f.startHungRename(links[2])
+	f.killMount(f.mounts[2])
+	f.check(f.waitForResult(f.startSecondRename()))
+	finishRename()
+	select {
+	case <-results:
+	case <-time.After(10 * time.Second): // The mount was killed before it sent the request.
+	}
+	f.expectContent(filepath.Join(f.source, "latest"), "second")
 }
 
 // restartDuringPageFault has a Python client on node 3 read a mapping, and so keep its interpreter's lock, while no

@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func ListAdvisoryLocks(
 	}
 	isMissing := map[uint64]bool{}
 	for _, lock := range listing.Locks {
-		isMissing[parseLockedInode(lock)] = true
+		isMissing[mountlink.ParseInode(lock.Name)] = true
 	}
 	for pending := []string{directory}; len(pending) > 0 && len(isMissing) > 0; pending = pending[1:] {
 		path := pending[0]
@@ -62,13 +62,8 @@ func ListAdvisoryLocks(
 			}
 		}
 	}
-	listing.Locks = slices.DeleteFunc(listing.Locks, func(lock loftlock.ListedLock) bool { return isMissing[parseLockedInode(lock)] })
+	listing.Locks = slices.DeleteFunc(listing.Locks, func(lock loftlock.ListedLock) bool { return isMissing[mountlink.ParseInode(lock.Name)] })
 	return listing, err
-}
-
-func parseLockedInode(lock loftlock.ListedLock) uint64 {
-	inode, _ := strconv.ParseUint(filepath.Base(lock.Name), 10, 64) // No file has the number zero.
-	return inode
 }
 
 func ignoreMissingDirectory(err error) error {

@@ -12,11 +12,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
 )
@@ -42,6 +44,9 @@ type lockRecord struct {
 	file        *os.File
 	inodeCount  int
 	freeIndexes []int
+	// negatedChangeCount is at changes, in the slot of an inode. A reader that takes it for one finds no such file.
+	negatedChangeCount *atomic.Int64
+	changes            mountlink.ChangeRecord
 }
 
 func (r *lockRecord) writeNumber(index int, number uint64) error {
@@ -97,7 +102,15 @@ func (fs *fileSystem) openLockRecords(incarnation uint64) (err error) {
 	}
 	// The lock shows that the mount runs, as it does after a lazy unmount while files are open.
 	return errors.Join(unix.Flock(int(fs.advisory.record.file.Fd()), unix.LOCK_EX),
-		fs.advisory.record.writeNumber(incarnationIndex, incarnation))
+		fs.advisory.record.writeNumber(incarnationIndex, incarnation), fs.advisory.record.addChangeCount())
+}
+
+func (r *lockRecord) addChangeCount() error {
+	index, err := r.addInode(0)
+	if err == nil {
+		r.changes, r.negatedChangeCount, err = mountlink.MapChangeRecord(r.file, int64(index)*recordNumberBytes)
+	}
+	return err
 }
 
 func (fs *fileSystem) queryIncarnation(ctx context.Context) (uint64, error) {

@@ -298,7 +298,9 @@ func (fs *fileSystem) createServer() (err error) {
 	if err := fs.advisory.record.writeNumber(deviceIndex, fs.mountDevice); err != nil {
 		return err
 	}
-	device := mountlink.Message{Device: &mountlink.Device{Mountpoint: fs.mountpoint, Number: fs.mountDevice}}
+	device := mountlink.Message{
+		Device: &mountlink.Device{Mountpoint: fs.mountpoint, Number: fs.mountDevice}, ChangeRecord: fs.advisory.record.changes,
+	}
 	err = fs.daemon.addDescriber(func(link *linkConnection) error {
 		fs.updateWatchdog(link)
 		return fs.withDeviceDescriptors(func(descriptors ...int) error { return link.Send(device, descriptors...) })

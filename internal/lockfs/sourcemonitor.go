@@ -96,6 +96,8 @@ func (fs *fileSystem) handleCountedRequest(request fusedev.Request, buffer []byt
 			return request.EncodeFailure(unix.EIO)
 		}
 		defer fs.monitor.changes.End()
+		fs.advisory.record.negatedChangeCount.Add(-1)
+		defer fs.advisory.record.negatedChangeCount.Add(1)
 	}
 	return fs.handleRequest(request, buffer)
 }

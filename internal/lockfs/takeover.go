@@ -213,5 +213,5 @@ func (r *tableRestorer) startServing() {
 	}
 	fs.daemon.requestIncarnationUpdate() // The daemon may have restarted since the predecessor's query.
 	go fs.daemon.receiveDirectives(link)
-	_ = link.Send(mountlink.Message{NeedsDirective: true}) // It fails if that daemon has exited.
+	_ = link.Send(mountlink.Message{NeedsDirective: true, ChangeRecord: fs.advisory.record.changes}) // It fails if that daemon has exited.
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -48,7 +49,7 @@ const (
 	maxQueuedDescriptors = 4 * maxMessageDescriptors
 )
 
-// Message goes from a mount to its daemon. Exactly one field is set.
+// Message goes from a mount to its daemon. Exactly one field is set, apart from ChangeRecord.
 type Message struct {
 	// Session comes with a socket, which the daemon serves as a client connection.
 	Session *Session `json:"session,omitempty"`
@@ -62,6 +63,8 @@ type Message struct {
 	HasSuccessor bool `json:"has_successor,omitempty"`
 	// NeedsDirective is sent by the successor when it begins to read the link.
 	NeedsDirective bool `json:"needs_directive,omitempty"`
+	// ChangeRecord accompanies Device and NeedsDirective, unless the mount was built from 23c630f.
+	ChangeRecord ChangeRecord `json:"change_record,omitzero"`
 	// Retain is sent before the application learns of a grant, and Forget before the lock is released.
 	Retain *Holder `json:"retain,omitempty"`
 	Forget *LockID `json:"forget,omitempty"`
@@ -126,6 +129,12 @@ type Holder struct {
 	Lock  LockID            `json:"lock"`
 	Owner fusedev.LockOwner `json:"owner"`
 	Inode uint64            `json:"inode"`
+}
+
+// ParseInode returns the inode number in name, which is that of a mount's resource, or else zero.
+func ParseInode(name string) uint64 {
+	inode, _ := strconv.ParseUint(filepath.Base(name), 10, 64) // No file has the number zero.
+	return inode
 }
 
 // Status is the heartbeat of a mount.
