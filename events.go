@@ -194,6 +194,7 @@ func (r *eventReader) handleWelcome(event *wire.Event) error {
 	if r.client.session.Reconnect != nil && event.Token != 0 {
 		r.client.session.token, r.client.requiredFlags = event.Token, wire.FlagReportQueued
 	}
+	r.client.session.timeoutMilliseconds = event.RetryMilliseconds
 	r.client.supportsRanges = event.Version > 1
 	r.isWelcomed, r.client.node = true, event.Node
 	r.client.compareClocks(event.Clock)

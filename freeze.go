@@ -15,7 +15,7 @@ var errSessionBusy = errors.New("the daemon has not answered a request")
 // FrozenSession is the state of a [Client], which another process can continue with [InheritSession]. Its fields are
 // exported only for encoding/gob. The daemon permits this only for a mount, which names its successor.
 type FrozenSession struct {
-	Node                       uint32
+	Node, TimeoutMilliseconds  uint32
 	Token                      uint64
 	LeaseDeadline, ClockOffset time.Duration
 	// Input is the start of an event.
@@ -73,7 +73,8 @@ func (c *Client) Freeze() (*FrozenSession, *net.UnixConn, error) {
 	c.output.isWriting = true
 	return &FrozenSession{
 		Node: c.node, Token: c.session.token, LeaseDeadline: time.Duration(c.leaseDeadline.Load()),
-		ClockOffset: c.clockOffset, Input: slices.Clone(c.reader.buffer[:c.reader.bufferLength]), Locks: c.listFrozenLocks(),
+		TimeoutMilliseconds: c.session.timeoutMilliseconds,
+		ClockOffset:         c.clockOffset, Input: slices.Clone(c.reader.buffer[:c.reader.bufferLength]), Locks: c.listFrozenLocks(),
 	}, socket, nil
 }
 

@@ -41,6 +41,7 @@ func InheritSession(session *FrozenSession, socket net.Conn, resumption Resumpti
 	// No renewal is read before Commit, and an expired lease would delay the grants.
 	err = c.reader.handleWelcome(&wire.Event{
 		Version: wire.ReplayVersion, Node: session.Node, Token: session.Token, LeaseDeadline: int64(boottime.Now() + time.Hour),
+		RetryMilliseconds: session.TimeoutMilliseconds,
 	})
 	c.session.mayBeRegistered, c.session.isInherited = true, true
 	return inheritance, err

@@ -20,9 +20,10 @@ const (
 	reconnectDelayPerClient = 5 * time.Millisecond
 	// connectTimeout bounds the connect of each attempt.
 	connectTimeout = time.Second
-	// The client tries for restartTimeoutPercent of its remaining lease. It must report a loss before 111% of a
-	// whole lease, when another node may get the locks under lease fencing.
+	// The client tries for restartTimeoutPercent of failure_timeout, but at most for overduePercent of it beyond its
+	// lease. It must report a loss before 47% beyond, when another node may get the locks under lease fencing.
 	restartTimeoutPercent = 105
+	overduePercent        = 40
 )
 
 // errDaemonReport starts the error for an EventFatal.
@@ -37,7 +38,9 @@ type replayer struct {
 	paused *pausedState
 
 	connection *unixsocket.DirectConn
-	token      uint64
+	// token and timeoutMilliseconds are those of the last EventWelcome.
+	token               uint64
+	timeoutMilliseconds uint32
 	// isResuming says that the daemon has accepted the old session.
 	isResuming bool
 	// input is the part of buffer that is read and not decoded yet.
@@ -70,7 +73,7 @@ func (p *replayer) reconnectAndReplay() error {
 // reconnectSession makes at least one attempt: the next daemon may be waiting although this process was stopped for
 // longer than its lease. The locks are suspended from the end of the lease until a daemon accepts the session.
 func (p *replayer) reconnectSession(session *sessionState) error {
-	timeout := (session.lastLeaseDeadline - boottime.Now()) / 100 * restartTimeoutPercent
+	timeout := session.computeRestartTimeout()
 	reconnectingCount.Add(1)
 	defer reconnectingCount.Add(-1)
 	for startTime := boottime.Now(); ; time.Sleep(computeReconnectDelay(boottime.Now()-startTime, timeout)) {
@@ -94,6 +97,16 @@ func (p *replayer) reconnectSession(session *sessionState) error {
 			return fmt.Errorf("the daemon has exited or closed it, and did not return in time: %w", err)
 		}
 	}
+}
+
+// computeRestartTimeout returns the time for which the client waits for the next daemon.
+func (s *sessionState) computeRestartTimeout() time.Duration {
+	remainingLease := s.lastLeaseDeadline - boottime.Now()
+	failureTimeout := time.Duration(s.timeoutMilliseconds) * time.Millisecond
+	if failureTimeout == 0 { // The lease fence of such a daemon ends at 111% of a whole lease.
+		return remainingLease / 100 * restartTimeoutPercent
+	}
+	return min(failureTimeout/100*restartTimeoutPercent, remainingLease+failureTimeout/100*overduePercent)
 }
 
 // computeReconnectDelay grows with elapsedTime, so that thousands of clients leave the next daemon the CPU time to start.
@@ -125,7 +138,7 @@ func (p *replayer) openSession(session *sessionState) (isRefused bool, err error
 		return true, fmt.Errorf("the daemon of node %d answered with token %d: expected node %d and a nonzero token",
 			welcome.Node, welcome.Token, c.node)
 	}
-	p.token = welcome.Token
+	p.token, p.timeoutMilliseconds = welcome.Token, welcome.RetryMilliseconds
 	c.mutex.Lock()
 	c.helloClock = helloClock
 	c.compareClocks(welcome.Clock)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -81,6 +82,30 @@ func TestLossIsReportedBeforeALeaseFenceEnds(t *testing.T) {
 	<-lock.Lost()
 	if delay := time.Since(renewalTime); delay >= failureTimeout {
 		t.Fatalf("the loss was reported after %v, expected less than %v", delay, failureTimeout)
+	}
+}
+
+func TestClientWaitsForFailureTimeoutButNotForALeaseFence(t *testing.T) {
+	t.Parallel()
+	const failureTimeout = 10 * time.Second
+	for _, renewalAge := range []time.Duration{0, failureTimeout / 4, failureTimeout / 2} {
+		t.Run(renewalAge.String(), func(t *testing.T) {
+			f := newRestartFixture(t)
+			lock := f.holdLock(loftlock.EX)
+			f.failureTimeout = failureTimeout
+			f.restartDaemon()
+			f.acceptResumption()
+			f.adoptLock(resource.EX)
+			f.finishReplay()
+			f.SetLease(failureTimeout/10*9 - renewalAge)
+			exitTime, fenceDelay := time.Now(), detector.GetMaxRestartAge(failureTimeout)-renewalAge
+			requireError(t, os.Remove(f.daemon.SocketPath), nil)
+			requireError(t, f.Connection.Close(), nil)
+			<-lock.Lost()
+			if delay := time.Since(exitTime); delay >= fenceDelay || delay < failureTimeout && renewalAge <= failureTimeout/4 {
+				t.Fatalf("the loss was reported after %v, and the fence ends after %v", delay, fenceDelay)
+			}
+		})
 	}
 }
 

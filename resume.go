@@ -31,6 +31,8 @@ type sessionState struct {
 	token uint64
 	// lastLeaseDeadline is Client.leaseDeadline, but outlasts Close.
 	lastLeaseDeadline time.Duration
+	// timeoutMilliseconds is the daemon's failure_timeout, or zero before protocol version 4.
+	timeoutMilliseconds uint32
 	// mayBeRegistered says that the next daemon may wait for this session.
 	mayBeRegistered bool
 	// isInherited says that another process has used the session, whose requests may be unconfirmed.
@@ -177,6 +179,7 @@ func (p *pausedState) preserveMode(lock *Lock) {
 func (r *eventReader) continueSession(next *replayer) {
 	c, paused := r.client, next.paused
 	c.paused, c.session.token, c.session.mayBeRegistered = nil, next.token, c.records.usedCount > 0 || next.isResuming
+	c.session.timeoutMilliseconds = next.timeoutMilliseconds
 	// The grants that the previous daemon sent during a suspension are requested or replayed again.
 	r.deferred, r.isSuspended = nil, c.Suspended()
 	calls := c.output.pending

@@ -19,7 +19,9 @@ const (
 // restartFixture is a client whose scripted daemon restarts.
 type restartFixture struct {
 	fixture
-	daemon *fakedaemon.Daemon
+	// failureTimeout is zero for a daemon that does not report it.
+	failureTimeout time.Duration
+	daemon         *fakedaemon.Daemon
 }
 
 func newRestartFixture(t *testing.T) *restartFixture {
@@ -42,7 +44,11 @@ func (f *restartFixture) acceptClient(token uint64) {
 	f.t.Helper()
 	f.Session = f.daemon.Accept()
 	f.ExpectRequest(wire.RequestHello)
-	f.SendEvents(wire.Event{Type: wire.EventWelcome, Version: wire.ReplayVersion, Node: fakedaemon.Node, Token: token})
+	welcome := wire.Event{Type: wire.EventWelcome, Version: wire.ReplayVersion, Node: fakedaemon.Node, Token: token}
+	if f.failureTimeout != 0 {
+		welcome.Version, welcome.RetryMilliseconds = wire.MaxClientVersion, uint32(f.failureTimeout.Milliseconds())
+	}
+	f.SendEvents(welcome)
 }
 
 // restartDaemon returns once the client is paused and has asked to resume.

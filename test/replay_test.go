@@ -25,14 +25,20 @@ import (
 	"github.com/lofthouse-pictures/loftlock/pathlock"
 )
 
-// restartDaemon replaces the daemon of node, after SIGKILL or SIGTERM.
-func (c *testCluster) restartDaemon(node int, isKilled bool) {
+// stopDaemon ends the daemon of node with SIGKILL or SIGTERM.
+func (c *testCluster) stopDaemon(node int, isKilled bool) {
 	c.t.Helper()
 	if isKilled {
 		c.require(c.KillNode(node))
 	} else {
 		c.require(c.TerminateNode(node))
 	}
+}
+
+// restartDaemon replaces the daemon of node, after SIGKILL or SIGTERM.
+func (c *testCluster) restartDaemon(node int, isKilled bool) {
+	c.t.Helper()
+	c.stopDaemon(node, isKilled)
 	c.require(c.RestartNode(c.newContext(), node))
 }
 
@@ -255,6 +261,22 @@ func TestDaemonThatDoesNotReturnIsFencedAfterItsClientsStop(t *testing.T) {
 	}
 	receive(t, lock.Lost())
 	c.waitUntilMembers(1, 2)
+}
+
+func TestDaemonHasItsWholeFailureTimeoutToRestart(t *testing.T) {
+	t.Parallel()
+	for _, isKilled := range []bool{false, true} {
+		t.Run(fmt.Sprint("killed=", isKilled), func(t *testing.T) {
+			const failureTimeout = 16 * time.Second // A tenth of it suffices for a start on a loaded machine.
+			c := startCluster(t, localcluster.Options{FailureTimeout: failureTimeout, FenceMethod: "lease"})
+			target := newResource("/held")
+			lock := c.lock(3, target, loftlock.EX)
+			c.stopDaemon(3, isKilled)
+			time.Sleep(failureTimeout * 96 / 100)
+			c.require(c.RestartNode(c.newContext(), 3))
+			c.requireRetained(lock, target, 1)
+		})
+	}
 }
 
 // restartUnderStoppedHolder returns while the new daemon of node 3 waits for the holder.

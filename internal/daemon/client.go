@@ -112,7 +112,7 @@ func (c *client) handleHello(request *wire.Request) {
 		}
 		c.sendEvent(&wire.Event{
 			Type: wire.EventWelcome, Version: version, Node: c.daemon.config.Node, LeaseDeadline: int64(c.daemon.leaseDeadline),
-			Clock: boottime.TakeSample(), Token: c.token,
+			Clock: boottime.TakeSample(), Token: c.token, RetryMilliseconds: uint32(c.daemon.config.FailureTimeout.Milliseconds()),
 		})
 	}
 }

@@ -176,7 +176,7 @@ func (c *coordinator) redialMembers() {
 func (c *coordinator) handleRefusal(address string) {
 	c.noteRefusedAddress(address)
 	if member := c.findMemberAt(address); member != nil && c.now >= c.getRestartDeadline(member) {
-		c.detector.RecordRefusal(member.ID)
+		c.detector.RecordRefusal(c.now, member.ID)
 		c.planSoon(c.now)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
@@ -129,7 +130,11 @@ func (c *coordinator) isFenced(member *replicated.Record) bool {
 	if member.Stage != replicated.StageDead || member.Fence.Method != fence.MethodLease {
 		return false
 	}
-	expiryTime := s.grantTime + max(member.FailureTimeout, member.Predecessor.FailureTimeout)
+	timeout := max(member.FailureTimeout, member.Predecessor.FailureTimeout)
+	if member.IsReplaceable { // Its clients report the loss only after they have waited for a restart.
+		timeout = detector.GetMaxRestartAge(timeout)
+	}
+	expiryTime := s.grantTime + timeout
 	if c.now < expiryTime {
 		c.planSoon(expiryTime)
 	}

@@ -147,10 +147,33 @@ func TestSuccessorNeitherDrainsNorTimesOutDuringReplay(t *testing.T) {
 	})
 }
 
+func TestFailureTimeoutOfARestartCountsFromTheExit(t *testing.T) {
+	for _, size := range [][2]int{{2, 1}, {5, 3}} {
+		runSeeds(t, simOptions{nodeCount: size[0], voterCount: size[1], allowsSuccession: true}, func(s *simulator) {
+			for index := range 10 {
+				s.runFor(time.Minute + time.Duration(index)*100*time.Millisecond)
+				s.restartDaemon(s.hosts[index%len(s.hosts)], DefaultFailureTimeout)
+				s.waitUntilHealthy(5 * time.Second)
+				s.requireDeadNodes()
+			}
+		})
+	}
+}
+
+func TestLeaseFenceOutlastsTheClientsWaitForARestart(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3, allowsSuccession: true, method: fence.MethodLease}, func(s *simulator) {
+		s.replayDuration = time.Minute // The successor is then dead as soon as it exits.
+		last := s.restartDaemon(s.getLastHost(), 0)
+		s.runFor(10 * time.Second)
+		s.killProcess(last.host)
+		s.requireBetween("the removal", s.measureRemoval(last), DefaultFailureTimeout*9/8, 9*time.Second)
+	})
+}
+
 func TestDaemonThatRestartsTooLateIsFenced(t *testing.T) {
 	runSeeds(t, successionOptions, func(s *simulator) {
 		s.failingAgents[5] = true
-		late := s.restartDaemon(s.getLastHost(), DefaultFailureTimeout+100*time.Millisecond)
+		late := s.restartDaemon(s.getLastHost(), DefaultFailureTimeout*9/8+100*time.Millisecond)
 		s.requireDeadNodes(5)
 		if s.runFor(time.Second); !late.isSuccessionRefused || late.view != nil {
 			s.failf("the daemon has joined, or has not learned that it is no successor")

@@ -12,7 +12,8 @@ type EventType uint8
 
 // The event types, each with the Event fields that it carries.
 const (
-	// EventWelcome (Version, Node, LeaseDeadline, Clock, Token) answers RequestHello.
+	// EventWelcome (Version, Node, LeaseDeadline, Clock, Token, RetryMilliseconds) answers RequestHello.
+	// RetryMilliseconds is failure_timeout, the time that the next daemon has to start.
 	EventWelcome EventType = iota + 1
 	// EventGranted (ID, Path, Grants) has one Grant per requested kind, in kind order.
 	EventGranted
@@ -126,6 +127,9 @@ func (e *Event) Append(buffer []byte) []byte {
 		if e.Version >= ReplayVersion {
 			buffer = appendUint64(buffer, e.Token)
 		}
+		if e.Version >= timeoutVersion {
+			buffer = appendUint32(buffer, e.RetryMilliseconds)
+		}
 	case EventGranted:
 		buffer = append(appendUint32(buffer, e.ID), byte(e.Path), e.GrantCount)
 		for _, grant := range e.Grants[:e.GrantCount] {
@@ -168,6 +172,9 @@ func (e *Event) Decode(body []byte) error {
 		}
 		if e.Version >= ReplayVersion {
 			e.Token = reader.ReadUint64()
+		}
+		if e.Version >= timeoutVersion {
+			e.RetryMilliseconds = reader.ReadUint32()
 		}
 	case EventGranted:
 		e.ID, e.Path, e.GrantCount = reader.ReadUint32(), Path(reader.ReadUint8()), reader.ReadUint8()

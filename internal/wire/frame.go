@@ -8,12 +8,14 @@ import (
 // The client protocol versions that this release speaks.
 const (
 	MinClientVersion = 1
-	MaxClientVersion = 3
+	MaxClientVersion = 4
 
 	// clockVersion is the first version whose EventWelcome has a Clock.
 	clockVersion = 2
 	// ReplayVersion is the first version whose sessions can outlast their daemon.
 	ReplayVersion = 3
+	// timeoutVersion is the first version whose EventWelcome has the daemon's failure_timeout.
+	timeoutVersion = 4
 )
 
 // The limits of a client frame.

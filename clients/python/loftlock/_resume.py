@@ -24,9 +24,10 @@ if TYPE_CHECKING:
 
 _MIN_RECONNECT_DELAY = 0.02  # in seconds
 _MAX_RECONNECT_DELAY = 1.0
-# The client tries for this multiple of its remaining lease. It must report a loss before 1.11 times
-# a whole lease, when another node may get the locks under lease fencing.
+# The client tries for the first multiple of failure_timeout, but at most for the second beyond its
+# lease. It must report a loss before 0.47, when another node may get the locks under lease fencing.
 _RESTART_TIMEOUT_FACTOR = 1.05
+_OVERDUE_FACTOR = 0.4
 _POLL_TIMEOUT = 1.0  # in seconds; bounds the delay of noticing a closed descriptor
 _MAX_UNANSWERED_COUNT = 2048  # of the replays of held locks
 _CONNECTION_ERRORS = (OSError, EOFError, _wire.ProtocolError)
@@ -40,16 +41,24 @@ class Session:
         self.token = 0  # zero if the session ends with its daemon
         self.lease_deadline = 0  # like that of Connection, but it outlasts `close`
         self._clock_offset = 0  # this process's boot time minus the daemon's
+        self._failure_timeout = 0  # as in Welcome
 
     def apply_welcome(self, welcome: _wire.Welcome, clocks: ClockComparison) -> None:
         """Take the token and the clock of `welcome`. `clocks` was created before the Hello."""
-        self.token = welcome.token
+        self.token, self._failure_timeout = welcome.token, welcome.failure_timeout
         if welcome.clock:
             self._clock_offset = clocks.compute_offset(*welcome.clock)
 
     def set_lease(self, daemon_deadline: int) -> None:
         """Convert `daemon_deadline` to this process's clock."""
         self.lease_deadline = daemon_deadline and daemon_deadline + self._clock_offset
+
+    def compute_restart_timeout(self) -> float:
+        """Return the nanoseconds for which the client waits for the next daemon."""
+        remaining_lease, timeout = self.lease_deadline - read_boot_time(), self._failure_timeout
+        if not timeout:  # The lease fence of such a daemon ends at 1.11 times a whole lease.
+            return remaining_lease * _RESTART_TIMEOUT_FACTOR
+        return min(timeout * _RESTART_TIMEOUT_FACTOR, remaining_lease + timeout * _OVERDUE_FACTOR)
 
 
 class Resumption:
@@ -94,7 +103,7 @@ class Resumption:
     def _reconnect_socket(self) -> BufferedSocket:
         # The first attempt is made even without a lease, since this thread may have had to wait
         # for the global interpreter lock. The locks are suspended until the daemon accepts it.
-        timeout = (self._session.lease_deadline - read_boot_time()) * _RESTART_TIMEOUT_FACTOR
+        timeout = self._session.compute_restart_timeout()
         start_time = read_boot_time()
         while self._needs_resume or not self._connection.close_reason:
             is_last_attempt = read_boot_time() - start_time >= timeout

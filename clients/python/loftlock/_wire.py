@@ -16,10 +16,11 @@ from ._errors import (
 )
 from ._resource import Kind, Mode
 
-VERSIONS = (1, 2, 3)
+VERSIONS = (1, 2, 3, 4)
 CLOCK_VERSION = 2  # the first whose Welcome has the daemon's clock
 RANGE_VERSION = 2  # the first with byte ranges
 REPLAY_VERSION = 3  # the first whose sessions outlast their daemon
+TIMEOUT_VERSION = 4  # the first whose Welcome has the daemon's failure_timeout
 VALUE_SIZE = 64
 NO_MODE = 7
 MAX_ID = 0xFFFFFFFF
@@ -103,6 +104,7 @@ class Welcome(NamedTuple):
     lease_deadline: int
     clock: tuple[int, ...]  # empty before CLOCK_VERSION
     token: int  # zero if the session ends with its daemon
+    failure_timeout: int  # in nanoseconds; zero before TIMEOUT_VERSION
 
 
 def encode_target(modes: dict[Kind, Mode], lockspace: bytes, name: bytes) -> bytes:
@@ -185,7 +187,9 @@ def decode_welcome(body: bytes) -> Welcome:
     offset = 1 + _WELCOME.size
     clock = _CLOCK.unpack_from(body, offset) if version >= CLOCK_VERSION else ()
     token = _TOKEN.unpack_from(body, offset + _CLOCK.size)[0] if version >= REPLAY_VERSION else 0
-    return Welcome(version, node, lease_deadline, clock, token)
+    offset += _CLOCK.size + _TOKEN.size
+    milliseconds = UINT32.unpack_from(body, offset)[0] if version >= TIMEOUT_VERSION else 0
+    return Welcome(version, node, lease_deadline, clock, token, milliseconds * 1_000_000)
 
 
 def decode_fatal(body: bytes) -> ProtocolError:

@@ -12,6 +12,8 @@ from loftlock import Lock, _resume
 from .cluster import Cluster, get_binary
 from .support import ClusterTestCase, wait_until
 
+FAILURE_TIMEOUT = 6  # the default, in seconds
+
 
 class ReconnectTest(ClusterTestCase):
     def get_cluster(self):
@@ -23,13 +25,14 @@ class ReconnectTest(ClusterTestCase):
         loss_times = []
         lock = Lock("held", client=self.first, on_lost=lambda _: loss_times.append(read_clock()))
         lock.acquire()
+        exit_time = read_clock()
         os.kill(self.cluster.get_pid(1), signal.SIGKILL)
         wait_until(lambda: self.first._connection._resumption, "the client has taken its snapshot")
         lease_deadline = self.first._connection._resumption._session.lease_deadline
-        remaining_time = lease_deadline - read_clock()
         wait_until(lambda: loss_times, "the lock is lost")
-        self.assertGreater(loss_times[0] - lease_deadline, remaining_time / 25)
-        self.assertLess(loss_times[0] - lease_deadline, remaining_time / 4)
+        self.assertGreater(loss_times[0] - exit_time, FAILURE_TIMEOUT * 1e9)
+        # A lease fence ends at 1.375 times the timeout after the renewal, and the lease at 0.9.
+        self.assertLess(loss_times[0] - lease_deadline, FAILURE_TIMEOUT * 0.475e9)
 
     def test_delay_between_attempts_grows(self) -> None:
         losses = []

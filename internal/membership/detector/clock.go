@@ -62,6 +62,8 @@ type MemberSuspicion struct {
 	Age time.Duration `json:"age"`
 	// Downtime is the sum of its recent suspicions.
 	Downtime time.Duration `json:"downtime,omitempty"`
+	// RestartAge is the Age at which the time for its daemon's restart ends, or zero.
+	RestartAge time.Duration `json:"restart_age,omitempty"`
 	// FormerCoordinator is the node that has handed over because it missed the member, or zero.
 	FormerCoordinator uint32 `json:"former_coordinator,omitempty"`
 }
@@ -85,7 +87,7 @@ func (d *Detector) newSnapshot() (snapshot Snapshot) {
 	for _, m := range d.members {
 		if d.hasCount(m) {
 			snapshot.Members = append(snapshot.Members, MemberSuspicion{
-				ID: m.ID, Age: d.getAge(m), Downtime: m.downtime, FormerCoordinator: m.formerCoordinator,
+				ID: m.ID, Age: d.getAge(m), Downtime: m.downtime, RestartAge: m.restartAge, FormerCoordinator: m.formerCoordinator,
 			})
 		}
 	}
@@ -109,6 +111,7 @@ func (d *Detector) Restore(now time.Duration, snapshot Snapshot, snapshotAge tim
 		if !m.hasShownLease {
 			m.leaseTime = min(m.leaseTime, snapshotTime-suspicion.Age)
 			m.restoredAge = max(m.restoredAge, d.clock.getTime(now)-snapshotTime+suspicion.Age)
+			m.restartAge = max(m.restartAge, suspicion.RestartAge)
 			m.formerCoordinator = cmp.Or(m.formerCoordinator, suspicion.FormerCoordinator)
 		}
 	}

@@ -79,6 +79,8 @@ type memberState struct {
 	downtime time.Duration
 	// isRefused is set if the member's address has refused a connection since leaseTime.
 	isRefused bool
+	// restartAge is the age at which the time for a restart ends, or zero if no term has seen such a refusal.
+	restartAge time.Duration
 	// isReplaceable gives the member's daemon its failure timeout to restart.
 	isReplaceable bool
 	// steadyTime ends the period in which a failed probe of the member says nothing about the prober.
@@ -168,7 +170,7 @@ func (d *Detector) RecordRenewal(now time.Duration, id view.MemberID, renewal Re
 	if m.isLateWithOthers {
 		d.returnDeadline = quorumTime + d.timing.timeout/2
 	}
-	m.leaseTime, m.restoredAge, m.hasShownLease = quorumTime, 0, true
+	m.leaseTime, m.restoredAge, m.restartAge, m.hasShownLease = quorumTime, 0, 0, true
 	m.isRefused, m.isMissed, m.isLateWithOthers, m.formerCoordinator = false, false, false, 0
 }
 
@@ -189,9 +191,11 @@ func (d *Detector) ResetSuspicion(now time.Duration, id view.MemberID) {
 }
 
 // RecordRefusal makes a suspect of a member whose address has refused the coordinator's connection.
-func (d *Detector) RecordRefusal(id view.MemberID) {
+func (d *Detector) RecordRefusal(now time.Duration, id view.MemberID) {
 	if m := d.byID[id]; m != nil && !m.isRefused {
 		m.isRefused, d.requestTime = true, 0
+		intervals := newTiming(m.FailureTimeout)
+		m.restartAge = cmp.Or(m.restartAge, min(d.clock.getTime(now)-m.leaseTime, intervals.suspicion)+intervals.restart)
 	}
 }
 

@@ -87,7 +87,7 @@ func (c *testCluster) runNode(node uint32) {
 		renewal := Renewal{HasLease: true, IsStalled: node == c.stalledNode, Unreachable: c.unreachable[node]}
 		c.detector.RecordRenewal(c.now, view.MemberID(node), renewal)
 	} else if c.isRefusing {
-		c.detector.RecordRefusal(view.MemberID(node))
+		c.detector.RecordRefusal(c.now, view.MemberID(node))
 	}
 }
 

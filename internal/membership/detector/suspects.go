@@ -25,6 +25,14 @@ const causeIntermittent = "it repeatedly stops answering while other members wai
 // getAge returns for how long m has shown no lease.
 func (d *Detector) getAge(m *memberState) time.Duration { return d.quorumTime - m.leaseTime }
 
+// getMaxAge returns the age from which m can be declared dead. The time for a restart counts from the daemon's exit.
+func (m *memberState) getMaxAge() time.Duration {
+	if !m.isReplaceable {
+		return m.FailureTimeout
+	}
+	return max(m.FailureTimeout, m.restartAge)
+}
+
 func (d *Detector) isSuspect(m *memberState) bool {
 	return m.isRefused || d.getAge(m) >= newTiming(m.FailureTimeout).suspicion
 }
@@ -39,7 +47,7 @@ func (d *Detector) IsSuspect(id view.MemberID) bool {
 // and has not been declared dead.
 func (d *Detector) IsOverdue(id view.MemberID) bool {
 	m := d.byID[id]
-	return m != nil && d.getAge(m) >= m.FailureTimeout
+	return m != nil && d.getAge(m) >= m.getMaxAge()
 }
 
 func (d *Detector) isMassFailure(failureCount int) bool {
@@ -145,7 +153,7 @@ func (d *Detector) evaluateSuspects(
 			continue
 		}
 		d.updateMiss(m, results, exceedsReserve)
-		if remaining := m.FailureTimeout - d.getAge(m); remaining > 0 {
+		if remaining := m.getMaxAge() - d.getAge(m); remaining > 0 {
 			decision.Deadline = min(decision.Deadline, now+remaining)
 		}
 	}
@@ -160,13 +168,13 @@ func (d *Detector) findDeathCause(m *memberState, results tally, exceedsReserve 
 	isVetoed := own != nil && own.isReached() || needsUnanimity && results.reachedCount > 0
 	hasSecondCoordinator := m.formerCoordinator != 0 && m.formerCoordinator != d.self
 	switch {
-	case results.isMajority(results.refusedCount) && !isAlone && !exceedsReserve && (!m.isReplaceable || age >= m.FailureTimeout):
+	case results.isMajority(results.refusedCount) && !isAlone && !exceedsReserve && (!m.isReplaceable || age >= m.getMaxAge()):
 		return "its address refuses connections"
 	case isAlone && exceedsReserve:
 		return ""
 	case m.downtime >= m.FailureTimeout && results.isMajority(results.lossyCount) && d.isDelayingOthers(m):
 		return causeIntermittent
-	case age < m.FailureTimeout:
+	case age < m.getMaxAge():
 		return ""
 	case m.isLateWithOthers && d.quorumTime < d.returnDeadline && !isAtBound:
 		return ""

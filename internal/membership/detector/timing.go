@@ -24,6 +24,8 @@ type timing struct {
 	quorumGap time.Duration
 	// suspicion (1.5 s) is one and a half renewal intervals. It is also the age at which a report expires.
 	suspicion time.Duration
+	// restart (6.75 s) is the failure timeout, in which an exited daemon may start again, and the time for its join.
+	restart time.Duration
 	// maxSuspicion (24 s) bounds every extension of a member's deadline.
 	maxSuspicion time.Duration
 	// linkReport (7.5 s) and congestedLinkReport (19.5 s) are how long a link that carries probes may stay reported.
@@ -37,8 +39,15 @@ func newTiming(timeout time.Duration) timing {
 		firstRenewal:        timeout / 300,
 		quorumGap:           timeout / 6,
 		suspicion:           timeout / 4,
+		restart:             timeout * 9 / 8,
 		maxSuspicion:        4 * timeout,
 		linkReport:          timeout * 5 / 4,
 		congestedLinkReport: timeout * 13 / 4,
 	}
+}
+
+// GetMaxRestartAge returns the longest time after a renewal for which a restart is awaited, by the daemon's clients too.
+func GetMaxRestartAge(failureTimeout time.Duration) time.Duration {
+	intervals := newTiming(failureTimeout)
+	return intervals.suspicion + intervals.restart
 }
