@@ -279,6 +279,24 @@ func TestDaemonHasItsWholeFailureTimeoutToRestart(t *testing.T) {
 	}
 }
 
+func TestDaemonsThatAreStoppedInTurnKeepTheirLocks(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 8})
+	var locks []*loftlock.Lock
+	for _, node := range c.listNodes() {
+		locks = append(locks, c.lock(node, newResource(fmt.Sprint("/held/", node)), loftlock.EX))
+	}
+	for _, node := range c.listNodes() {
+		c.require(c.TerminateNode(node))
+	}
+	for _, node := range c.listNodes() {
+		c.require(c.StartNode(node))
+	}
+	for _, lock := range locks {
+		c.unlock(lock)
+	}
+	c.requireNoFence()
+}
+
 // restartUnderStoppedHolder returns while the new daemon of node 3 waits for the holder.
 func restartUnderStoppedHolder(t *testing.T, target loftlock.Resource) (*testCluster, *holderProcess, *waiter, *loftlock.Lock) {
 	c := startCluster(t, localcluster.Options{})

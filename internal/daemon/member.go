@@ -127,9 +127,14 @@ const renewalTimeoutDivisor = 3
 // waitForRenewal runs outside the loop. It reports whether the coordinator has granted a lease that was requested
 // after the call, which shows that the node had not been declared dead by then.
 func (d *Daemon) waitForRenewal() (isRenewed bool) {
+	return d.renewLease(d.config.FailureTimeout / renewalTimeoutDivisor)
+}
+
+// renewLease is waitForRenewal with a timeout.
+func (d *Daemon) renewLease(timeout time.Duration) (isRenewed bool) {
 	minDeadline := boottime.Now() + d.runner.GetLeaseDuration()
 	d.runner.RenewLease()
-	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, func() bool {
+	d.pollUntil(timeout, func() bool {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		isRenewed = d.leaseDeadline >= minDeadline

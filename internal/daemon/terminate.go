@@ -7,7 +7,12 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-const pollInterval = 5 * time.Millisecond
+const (
+	pollInterval = 5 * time.Millisecond
+	// The renewal before an exit may take failure_timeout divided by lastRenewalTimeoutDivisor. Without a quorum it fails,
+	// while the daemons that have exited earlier are running out of time.
+	lastRenewalTimeoutDivisor = 60
+)
 
 // Terminate stops the daemon for a restart, and returns at once. Use Wait.
 //
@@ -50,7 +55,7 @@ func (d *Daemon) runTermination() {
 	d.post(d.terminate)
 }
 
-// prepareRestart saves the value blocks, gives the next daemon its whole failure_timeout, and
+// prepareRestart saves the value blocks, gives the clients a whole lease, and
 // keeps quick restarts from counting as a crash loop.
 func (d *Daemon) prepareRestart() {
 	select {
@@ -62,7 +67,7 @@ func (d *Daemon) prepareRestart() {
 		return isDone
 	})
 	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, d.runner.IsReplaceable)
-	d.waitForRenewal()
+	d.renewLease(d.config.FailureTimeout / lastRenewalTimeoutDivisor)
 }
 
 // pollUntil runs outside the loop until isDone holds, timeout has passed or the daemon stops.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
@@ -34,7 +35,11 @@ func (c *matrixCell) requestFence(isOwnRequest bool) {
 		m.Submit(Request{Kind: RequestFence, Node: c.faulty.node, Cause: "its storage hangs"})
 		sent = Message{Generation: m.generation, From: m.getPeer(), Incarnation: sender.incarnation, Request: m.member.requests[0]}
 	})
-	c.waitUntil(time.Second+c.getFenceDuration(), "the release of the locks", func() bool { return target.isReleased })
+	fenceDuration := c.getFenceDuration()
+	if c.method == fence.MethodLease {
+		fenceDuration = detector.GetMaxRestartAge(fenceDuration)
+	}
+	c.waitUntil(time.Second+fenceDuration, "the release of the locks", func() bool { return target.isReleased })
 	if !strings.Contains(fmt.Sprint(target.death), "its storage hangs") {
 		c.failf("the daemon ended with %v, expected the request's cause", target.death)
 	}
