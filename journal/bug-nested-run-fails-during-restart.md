@@ -6,6 +6,6 @@
 
 **Cause.** The first connection was tried once.
 
-**Fix.** Inside another `run`, it is repeated for 10 s.
+**Fix.** Inside another `run`, it is repeated for 10 s. A model-made test of the clients found that a restart between the connection and its greeting still failed, so the greeting is repeated too.
 
-**Tests.** `TestNestedRunStartsDuringRestart`, which fails with a single attempt.
+**Tests.** `TestNestedRunStartsDuringRestart` and `TestNestedRunRepeatsGreeting`, which fail with a single attempt.

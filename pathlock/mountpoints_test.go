@@ -85,6 +85,24 @@ func testOtherBootID(f *fixture) {
 	f.expectConflictInShell(`mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$0" run -n -E9 b/hard true`)
 }
 
+func testChroot(f *fixture) {
+	f.holdPath("a/new/deep", loftlock.EX)
+	const prepare = `for path in /proc /usr /lib /lib64 "${0%/*}" "${LOFTLOCK_SOCKET%/*}"; do
+		[ ! -e "$path" ] || { mkdir -p ".$path" && mount --rbind "$path" ".$path"; } || exit
+	done; `
+	const run = `chroot . "$0" run -n -E9 /a/new/deep /usr/bin/true`
+	f.expectConflictInShell(prepare + run + ` 2>&1 | grep -q "not a mount point" && exit 9`)
+	f.expectConflictInShell(`mount --bind . . && cd "$PWD" || exit; ` + prepare + run)
+}
+
+func testRootOfOtherNamespace(f *fixture) {
+	f.holdPath("a/comp", loftlock.EX)
+	f.expectConflict("/proc/self/cwd/a/comp", true)
+	f.expectConflict("/proc/self/root"+f.root+"/a/comp", true)
+	f.expectConflictInShell(`mount -t tmpfs tmpfs a && "$0" run -n "/proc/$PPID/root$PWD/a/comp" true 2>&1 |
+		grep -q "another mount namespace" && exit 9`)
+}
+
 // expectConflictInShell runs script, in which $0 is the program, as root in a mount namespace of its own.
 func (f *fixture) expectConflictInShell(script string) {
 	f.Helper()

@@ -44,6 +44,8 @@ func TestPathLocks(t *testing.T) {
 		"LinkToHiddenPath":            testLinkToHiddenPath,
 		"LinkToInaccessiblePath":      testLinkToInaccessiblePath,
 		"OtherBootID":                 testOtherBootID,
+		"Chroot":                      testChroot,
+		"RootOfOtherNamespace":        testRootOfOtherNamespace,
 		"Unresolved":                  testUnresolved,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })

@@ -175,12 +175,15 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 		directory: joinComponents(components[:min(len(inodes), parentDepth)]),
 	}
 	r.addPathNames(file.Lockspace, typedName)
-	if len(inodes) == 0 { // Only the root directory exists, and the path says everything.
-		return r, nil
+	deepest, err := getDeepestInode(inodes)
+	if err != nil {
+		return nil, err
 	}
-	deepest := inodes[len(inodes)-1]
 	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
+	}
+	if len(inodes) == 0 && !r.volume.isCached && r.volume.mount.FSType != mountType {
+		return r, nil // Only a local root directory exists, and the path says everything.
 	}
 	if r.volume.proxyName != "" {
 		r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.proxyName})
@@ -241,6 +244,18 @@ func newInode(stat *unix.Stat_t, device uint64) inode {
 	return result
 }
 
+// getDeepestInode returns the last of inodes, or else the root directory.
+func getDeepestInode(inodes []inode) (inode, error) {
+	if len(inodes) > 0 {
+		return inodes[len(inodes)-1], nil
+	}
+	var stat unix.Stat_t
+	if err := retryOnInterrupt(func() error { return unix.Stat("/", &stat) }); err != nil {
+		return inode{}, fmt.Errorf("stat /: %w", err)
+	}
+	return newInode(&stat, 0), nil
+}
+
 // findSourcePath returns filePath and zero, or its path in the source of one of mounts and that mount's device.
 func findSourcePath(filePath string, mounts []*mountinfo.Info) (sourcePath string, device uint64) {
 	for _, mount := range slices.Backward(mounts) {
@@ -298,6 +313,9 @@ func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (components []s
 			target = component // The link was removed or replaced, so look it up again.
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("readlink %q: %w", prefix, errors.Unwrap(err))
+		}
+		if err := checkProcLink(prefix, target); err != nil {
+			return nil, nil, err
 		}
 		components, filePath = components[:len(components)-1], target+"/"+filePath
 		if path.IsAbs(target) {

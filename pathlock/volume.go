@@ -131,8 +131,7 @@ func findVolume(device uint64, filePath, lockspace, bootID string) (found volume
 	mountsOfDevice := slices.DeleteFunc(slices.Clone(mounts), func(mount *mountinfo.Info) bool { return getDevice(mount) != device })
 	mount := cmp.Or(findMount(mountsOfDevice, filePath), findMount(mounts, filePath))
 	if mount == nil { // A chroot hides the mount that contains it.
-		mount = &mountinfo.Info{Major: int(unix.Major(device)), Minor: int(unix.Minor(device)), Root: "/", Mountpoint: "/"}
-		mounts = append(mounts, mount)
+		return found, errors.New("the root of this chroot is not a mount point (bind-mount it on itself first)")
 	}
 	found.mount, found.mounts = mount, mounts
 	switch family, _, _ := strings.Cut(mount.FSType, "."); {

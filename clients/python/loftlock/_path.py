@@ -140,11 +140,13 @@ def _resolve_names(
         names.insert(0 if is_relative or typed_name < resolved.name else 1, typed)
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
     resolution.common_names = [resolved]
-    if not stats:  # Only the root directory exists, and the path says everything.
-        return resolution
-    deepest = stats[-1]
-    volume = resolution.volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
-    resolution.directory = prefixes[min(len(stats), parent_depth) - 1] if parent_depth else b"/"
+    deepest = stats[-1] if stats else os.stat(b"/")
+    volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
+    if not stats and not volume.is_cached and volume.mount.type != b"fuse.loftlock":
+        return resolution  # Only a local root directory exists, and the path says everything.
+    directory_depth = min(len(stats), parent_depth)
+    resolution.volume = volume
+    resolution.directory = prefixes[directory_depth - 1] if directory_depth > 0 else b"/"
     if volume.proxy_name:
         names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
     resolution.path_names = [
@@ -208,8 +210,27 @@ def _walk_path(
         symlink_count += 1
         if symlink_count > _MAX_SYMLINK_COUNT:
             raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), prefix)
+        if b"/proc/" in prefix and target.startswith(b"/"):
+            _check_proc_link(prefix, target)
         prefixes.pop()
         pending += target.split(b"/")[::-1]
         if target.startswith(b"/"):
             prefixes, stats = [], []
     return prefixes, stats
+
+
+def _check_proc_link(link: bytes, target: bytes) -> None:
+    """Raise OSError if `link` does not lead to `target`, its text."""
+    if _read_path_identity(link) not in (b"", _read_path_identity(target)):
+        message = "it leads to a removed file or into another mount namespace"
+        raise OSError(errno.EXDEV, f"{message}, and not to {os.fsdecode(target)!r}", link)
+
+
+def _read_path_identity(path: bytes) -> bytes:
+    with suppress_system_errors():
+        descriptor = os.open(path, os.O_PATH)
+        try:
+            return _read_descriptor_identity(descriptor)
+        finally:
+            os.close(descriptor)
+    return b""

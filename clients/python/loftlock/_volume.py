@@ -86,8 +86,8 @@ def find_volume(device: int, path: bytes, lockspace: bytes, boot_id: bytes) -> V
     mounts_of_device = [mount for mount in mounts if mount.device == device]
     mount = _find_mount(mounts_of_device, path) or _find_mount(mounts, path)
     if mount is None:  # A chroot hides the mount that contains it.
-        mount = _Mount(device, b"/", b"/", b"", b"")
-        mounts += (mount,)
+        message = "the root of this chroot is not a mount point (bind-mount it on itself first)"
+        raise OSError(errno.ENODEV, message, b"/")
     volume = Volume(lockspace, b"//%s-%d/" % (boot_id, device), mount, mounts)
     family = mount.type.partition(b".")[0]
     if mount.type == b"fuse.loftlock":

@@ -288,6 +288,36 @@ class PathTest(ClusterTestCase):
             arguments = "--bind boot_id /proc/sys/kernel/random/boot_id"
             self.assert_conflict_in_container(arguments, "b/hard")
 
+    def try_lock_in_namespace(self, setup, path):
+        """Return the error of a try-lock that follows the statement `setup`."""
+        program = (
+            "import loftlock, os, sys\n"
+            "client = loftlock.Client(sys.argv[2])\n"
+            "with loftlock.FileLock('mount-2/unrelated', 0, client=client): pass\n"
+            f"{setup}\n"
+            "try: loftlock.FileLock(sys.argv[1], 0, client=client).acquire()\n"
+            "except loftlock.LoftlockError as error: print(error)"
+        )
+        command = ["unshare", "-m", sys.executable, "-c", program]
+        command += [path, self.cluster.get_socket_path(2)]
+        environment = {**os.environ, "PYTHONPATH": PACKAGE_DIRECTORY}
+        return subprocess.check_output(command, env=environment, text=True)
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    def test_caller_with_other_root_conflicts_or_is_refused(self):
+        self.start_mount(1)
+        self.start_mount(2)
+        os.makedirs("mount-1/root/proc")
+        chroot = "os.system('{}mount -R /proc mount-2/root/proc'); os.chroot('mount-2/root')"
+        other_root = f"/proc/{os.getpid()}/root{self.root}"
+        for setup, path, expected in (
+            (chroot.format(""), "/scene", "not a mount point"),
+            (chroot.format("mount -B mount-2/root mount-2/root; "), "/scene", "would block"),
+            ("os.system('umount mount-2')", f"{other_root}/mount-2/root/scene", "namespace"),
+        ):
+            with self.subTest(expected), FileLock("mount-1/root/scene", client=self.first):
+                self.assertIn(expected, self.try_lock_in_namespace(setup, path))
+
     @contextlib.contextmanager
     def pause_process(self, process):
         process.send_signal(signal.SIGSTOP)

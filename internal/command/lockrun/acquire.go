@@ -119,20 +119,16 @@ func connectClient(ctx context.Context, options Options, shared sharedConnection
 	ctx, cancel := limitContext(ctx, options, max(options.Timeout, minGreetingTimeout))
 	defer cancel()
 	socketPath := loftlock.ResolveSocketPath(options.SocketPath)
-	connection, err := connectThroughRestart(ctx, shared.socket, socketPath)
-	if err != nil {
-		return nil, &failure{ExitNoDaemon, err}
-	}
 	later := &reconnector{sharedConnection: shared, socketPath: socketPath}
 	if absolutePath, err := filepath.Abs(socketPath); err == nil { // The supervisor may leave the working directory.
 		later.socketPath = absolutePath
 	}
-	client, err := loftlock.NewResumingClient(ctx, connection, loftlock.Resumption{Reconnect: later.reconnect})
+	client, err := connectThroughRestart(ctx, later, socketPath)
 	switch {
 	case err == nil:
 		return client, nil
-	case ctx.Err() != nil:
-		return nil, &failure{options.ConflictExitCode, fmt.Errorf("socket %q: %w", socketPath, err)}
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return nil, &failure{options.ConflictExitCode, err}
 	}
-	return nil, &failure{ExitNoDaemon, fmt.Errorf("socket %q: %w", socketPath, err)}
+	return nil, &failure{ExitNoDaemon, err}
 }

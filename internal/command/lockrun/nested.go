@@ -3,7 +3,7 @@ package lockrun
 import (
 	"context"
 	"errors"
-	"net"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -102,13 +102,21 @@ func isSharedWithEnclosingRun(
 	}
 }
 
-// connectThroughRestart repeats a refused connection inside another run, whose job must survive a restart of the daemon.
-func connectThroughRestart(ctx context.Context, socket int, socketPath string) (net.Conn, error) {
+// connectThroughRestart repeats a failed connection or greeting inside another run, whose job must survive a restart
+// of the daemon.
+func connectThroughRestart(ctx context.Context, later *reconnector, socketPath string) (client *loftlock.Client, err error) {
 	const restartTimeout = 10 * time.Second
-	for deadline := time.Now().Add(restartTimeout); ; time.Sleep(queryInterval) {
-		connection, err := connectDuplicate(ctx, socket, socketPath)
-		if err == nil || ctx.Err() != nil || os.Getenv(linksearch.EnclosingVariable) == "" || time.Now().After(deadline) {
-			return connection, err
+	connection, err := connectDuplicate(ctx, later.socket, socketPath)
+	for deadline := time.Now().Add(restartTimeout); ; connection, err = later.reconnect(ctx) {
+		if err == nil {
+			if client, err = loftlock.NewResumingClient(ctx, connection, loftlock.Resumption{Reconnect: later.reconnect}); err == nil {
+				return client, nil
+			}
+			err = fmt.Errorf("socket %q: %w", socketPath, err)
 		}
+		if ctx.Err() != nil || os.Getenv(linksearch.EnclosingVariable) == "" || time.Now().After(deadline) {
+			return nil, err
+		}
+		time.Sleep(queryInterval)
 	}
 }

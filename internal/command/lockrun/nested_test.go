@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/fakedaemon"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 )
 
 func TestNestedSharedRunPassesWriter(t *testing.T) {
@@ -55,6 +57,16 @@ func TestNestedRunStartsDuringRestart(t *testing.T) {
 	j.createFile("continue")
 	time.Sleep(silenceDuration)
 	requireSuccess(t, cluster.StartNode(1))
+	j.expectExit(0, "")
+}
+
+func TestNestedRunRepeatsGreeting(t *testing.T) {
+	t.Parallel()
+	daemon := fakedaemon.Listen(t)
+	j := newJob(t, daemon.SocketPath, "sh", "-c", linksearch.EnclosingVariable+`=1:1 "$LOFTLOCK" run /name true`).start()
+	requireSuccess(t, daemon.Accept().Connection.Close())
+	session, _ := grantLock(daemon)
+	confirmUnlock(session)
 	j.expectExit(0, "")
 }
 

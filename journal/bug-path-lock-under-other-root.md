@@ -1,0 +1,13 @@
+# A path lock from a chroot, or through `/proc/PID/root`, conflicted with nobody
+
+**Found by** a model-made test of the clients. A model-made review of it found the third case.
+
+**Symptom.** A second EX lock was granted on a file on shared storage: from a chroot whose root is not a mount point, through `/proc/PID/root` of a container, and for a missing file directly below a root that is on shared storage.
+
+**Cause.** mountinfo omits the mount that contains such a chroot, and the clients took it for a local disk. They followed the text of a link in `/proc`, which is `/`. A path of which only `/` exists got no names of its volume.
+
+**Fix.** The Go and Python clients refuse the first two with an error. They compare the mount and inode of a link in `/proc` with those of its text. Only a local root directory omits the names of the volume.
+
+**Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. Every path lock reads mountinfo.
+
+**Tests.** `testChroot` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.
