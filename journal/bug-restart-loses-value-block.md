@@ -15,7 +15,7 @@ The simulator's model used to excuse every value block at any exit; it now excus
 **Open.** The block still reads as invalid, never as outdated, in these cases:
 
 - Its master, or that of its directory's first fragment, crashes, or finds no node to take the group. Only a second copy of each store would help, which is another design.
-  That includes an unlock that the crashed master left unanswered, since it may have applied that and a later store.
+  That includes an unlock that the crashed master [may have received](bug-unsent-store-is-dropped.md), since it may have applied that and a later store.
 - An unlock or down-conversion from PW or EX was unanswered. The client cannot repeat the store, since the first may have been applied and overwritten.
 - A request for PW or EX was unanswered and had no ticket, an owner or several kinds. Its record cannot be told from that of a lost unlock.
 - The client is of an earlier release, or is a mount that has inherited its session.

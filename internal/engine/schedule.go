@@ -107,6 +107,7 @@ func (e *Engine) runHousekeeping() {
 		e.requester.RetryRefused()
 		e.requester.RepeatInquiries()
 		e.requester.RepeatProtections()
+		e.requester.TrimUnsentStores()
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.UpdateShardAcceptance()

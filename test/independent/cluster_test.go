@@ -91,6 +91,8 @@ type setup struct {
 	hasRestarts bool
 	// storesByUnlock is staging.StoresByUnlock.
 	storesByUnlock bool
+	// contentionDelay is the time from the exit of the restarted daemons to the contention stage.
+	contentionDelay time.Duration
 }
 
 type cluster struct {

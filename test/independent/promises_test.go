@@ -123,11 +123,19 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-// TestUnlockAfterCrashOfMasterKeepsValue shows an open bug: such an unlock is confirmed, but its value block reads as invalid.
-func TestUnlockAfterCrashOfMasterKeepsValue(t *testing.T) {
+// TestUnlockDuringCrashOfMasterKeepsValue shows an open bug: an unlock that is written to its master's connection before
+// that connection's end is noticed is confirmed, but its value block reads as invalid.
+func TestUnlockDuringCrashOfMasterKeepsValue(t *testing.T) {
 	knownissue.AllowFailure(t, "violations of restart-value")
+	storeByUnlockAfterCrash(t, 0)
+}
+
+func TestUnlockAfterCrashOfMasterKeepsValue(t *testing.T) { storeByUnlockAfterCrash(t, 2*time.Second) }
+
+func storeByUnlockAfterCrash(t *testing.T, delay time.Duration) {
+	t.Helper()
 	c := &cluster{setup: restartSetup, t: t, random: rand.New(rand.NewPCG(*seed, 0)), failureTimeout: restartFailureTimeout}
-	c.storesByUnlock, c.hasOnlyGoClients = true, true
+	c.storesByUnlock, c.hasOnlyGoClients, c.contentionDelay = true, true, delay
 	t.Cleanup(func() { c.requireNoError(os.RemoveAll(c.directory)) })
 	c.start()
 	c.runRound(selectFaults("restart-sigkill"))

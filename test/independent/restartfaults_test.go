@@ -176,6 +176,7 @@ func (r *restartRun) stopDaemons(machines ...*machine) {
 			r.t.Errorf("node %d runs %v after signal %d", m.number, recoveryTimeout, r.signal)
 		}
 	}
+	time.Sleep(r.contentionDelay)
 	r.startContention()
 }
 

@@ -90,6 +90,7 @@ type Link struct {
 	firstOffset        uint64
 	sealedOffset       uint64
 	messageEndOffset   uint64 // the end of the last message; acknowledgement-only frames may follow
+	readLimitOffset    uint64 // Read has returned no byte from this offset on
 	acknowledgedOffset uint64
 	openFrame          []byte // the frame that Extend adds to, in the spare capacity of the last chunk, or nil
 	// The next byte for the connection is chunks[readChunk][readIndex].
@@ -134,6 +135,9 @@ func (l *Link) GetAcknowledgedOffset() uint64 { return l.acknowledgedOffset }
 
 // GetMessageEndOffset returns the stream offset after the last message.
 func (l *Link) GetMessageEndOffset() uint64 { return l.messageEndOffset }
+
+// IsUnsent reports whether no connection has carried the message that ends at offset.
+func (l *Link) IsUnsent(offset uint64) bool { return offset > l.readLimitOffset }
 
 // CountUnadvertised returns the number of processed bytes that the peer has not
 // been told of, or zero if they hold no message.
@@ -206,6 +210,7 @@ func (l *Link) Read(buffer []byte) int {
 		l.advertisedOffset, l.hasNewMessages = l.processedOffset, false
 	}
 	l.sealFrame()
+	l.readLimitOffset = l.sealedOffset
 	length := 0
 	if l.needsPreamble {
 		if len(l.chunks) == 0 {

@@ -158,6 +158,17 @@ func (n *Network) ReadOutput(id view.MemberID, buffer []byte) int {
 	return 0
 }
 
+// GetMessageEndOffset returns the position after the last message in the link to a peer, which must be in the view.
+func (n *Network) GetMessageEndOffset(id view.MemberID) uint64 {
+	return n.findPeer(id).link.GetMessageEndOffset()
+}
+
+// IsUnsent reports whether id is a peer, and no connection to it has carried the message that ends at offset.
+func (n *Network) IsUnsent(id view.MemberID, offset uint64) bool {
+	receiver := n.findPeer(id)
+	return receiver != nil && receiver.link.IsUnsent(offset)
+}
+
 // HasOutput reports whether a peer has messages that it has not acknowledged.
 func (n *Network) HasOutput(id view.MemberID) bool {
 	receiver := n.findPeer(id)

@@ -74,6 +74,7 @@ func New(host *node.Node, r *requester.Requester, m *master.Master, d *directory
 func (r *Recovery) ApplyView(next *view.View) {
 	previous, previousServiceEpoch := r.View, r.ServiceEpoch
 	r.master.PrepareView(next)
+	r.requester.PrepareView(next)
 	hasRemoved := r.SetView(next)
 	r.Loads.SetMembers(next.Members)
 	if r.ServiceEpoch != previousServiceEpoch && !r.Network.IsDemoted(r.Self) {

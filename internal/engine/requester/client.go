@@ -233,7 +233,10 @@ func (r *Requester) applyClientFlags(cell arena.Cell, lock *lockRecord, flags wi
 	}
 	if lock.getMode().CanWriteValue() {
 		r.storeValueCopy(cell, lock, value)
-		if lock.flags |= lockChangedValue; value != nil && !lock.has(lockReadsValue) {
+		if lock.flags |= lockChangedValue; value == nil {
+			return
+		}
+		if r.addUnsentStore(lock); !lock.has(lockReadsValue) {
 			r.requireProtection(lock)
 		}
 	}

@@ -163,7 +163,7 @@ func (r *Requester) sendEntries(job *collection) {
 // isDurable reports whether a lock has a grant or a ticket. Any other lock is asked for again, behind all of those.
 func (r *Requester) isDurable(lock *lockRecord) bool {
 	if lock.has(lockReleasing|lockCombined) || lock.getMode() != resource.NoMode {
-		return !lock.has(lockReleasing|lockCombined) || r.awaitsProtection(lock)
+		return !lock.has(lockReleasing|lockCombined) || r.hasUnsentStore(lock)
 	}
 	request := r.findPendingRequest(lock)
 	return request != nil && request.ticket.Load() != 0
@@ -178,7 +178,7 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 	}
 	if entry.Mode == resource.NoMode {
 		entry.Mode = resource.NL
-	} else if r.awaitsProtection(lock) {
+	} else if r.hasUnsentStore(lock) {
 		entry.Mode = entry.Mode.Join(resource.PW)
 	}
 	if request := r.findPendingRequest(lock); request != nil && request.ticket.Load() != 0 {

@@ -121,6 +121,7 @@ func (r *Requester) visitInPass(kind locationFlags, groupCell, cell arena.Cell, 
 // group: no master has a copy of it, and a rebuild starts from these records.
 func (r *Requester) refuseUnticketed(groupCell, cell arena.Cell, lock *lockRecord) {
 	hasNoCopy := r.getLocation(groupCell).has(isUnmastered)
+	r.deleteUnsentStore(lock) // a release must free the memory that the group or its shard lacks
 	if lock.has(lockHasRequest) {
 		if request := r.getRequest(lock.parent); request.ticket.Load() == 0 && request.state != requestDeferred &&
 			!r.isReplay(request) {

@@ -79,6 +79,9 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 			LockAddress: address, ValueChange: change, Mode: lock.getMode(),
 		})
 	}
+	if change.IsChanged {
+		r.recordStoreMessage(location, lock)
+	}
 }
 
 func (r *Requester) handleUpdated(_ view.MemberID, message peer.Updated) {
@@ -131,6 +134,7 @@ func (r *Requester) confirmUpdate(cell arena.Cell, lock *lockRecord) {
 		r.clearDelegated(lock) // the group is unmastered
 	}
 	lock.flags &^= lockUnconfirmed | lockConfirm | lockChangedValue
+	r.deleteUnsentStore(lock)
 	if !lock.has(lockReadsValue) {
 		r.storeValueCopy(cell, lock, nil)
 	}

@@ -86,6 +86,7 @@ type Requester struct {
 	relocation             relocationState
 	replay                 replayState
 	protections            protectionState
+	unsentStores           unsentStores
 
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int

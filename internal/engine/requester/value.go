@@ -42,6 +42,7 @@ func (r *Requester) storeValueCopy(cell arena.Cell, lock *lockRecord, value *res
 		r.attachments.DeleteBlob(cell, store.TagValueCopy, 0)
 		r.countValueCopy(lock, -1)
 		r.dropProtection(lock)
+		r.deleteUnsentStore(lock)
 		lock.flags &^= lockHasValue
 	}
 	if value != nil {

@@ -146,7 +146,10 @@ var valueMutations = []mutation{
 	{"result of a former directory is ignored", "master/target.go", " || message.ShardEpoch != m.GetShard(message.Hash).Epoch", ""},
 	{"failed commit keeps a frozen value", "master/target.go", ", !isCommitted && m.canOutlastDirectory(current) && current.outgoing.mayBeActivated", ""},
 	{"unread value waits for protection", "requester/client.go", "r.requireProtection(lock)", ""},
-	{"unprotected value is collected", "requester/collect.go", " || r.awaitsProtection(lock)", ""},
+	{"unprotected value is collected", "requester/collect.go", " || r.hasUnsentStore(lock)", ""},
+	{"unsent store is collected", "recovery/recovery.go", "r.requester.PrepareView(next)", ""},
+	{"sent store is not collected", "link/link.go", "return offset > l.readLimitOffset", "return true"},
+	{"store is unsent only in its generation", "requester/unsentstore.go", " || location.generation.Load() != position.generation", ""},
 }
 
 // sizeDetector stands for isCaughtAtSize.

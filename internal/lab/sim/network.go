@@ -22,7 +22,7 @@ func (s *simulation) knowsPeer(observer, other *node) bool {
 func (s *simulation) sendOutput(sender *node, receiver view.MemberID) {
 	for _, pair := range s.connections {
 		direction := slices.Index(pair.ends[:], sender)
-		if direction < 0 || pair.ends[1-direction].member.ID != receiver || !pair.isOpen {
+		if direction < 0 || pair.ends[1-direction].member.ID != receiver || !pair.isOpen || pair.ends[1-direction].hasClosedSockets {
 			continue
 		}
 		var buffer [700]byte

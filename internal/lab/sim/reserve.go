@@ -15,8 +15,9 @@ import (
 // resumptionTimeout is the promised bound on the recovery from one failure.
 const resumptionTimeout = 30 * time.Second
 
-// RunSingleDeath fills a cluster under tight caps until it refuses locks, with sequences, fragments, delegation and
-// queues. It then removes one node, and requires every group to have a master again.
+// RunSingleDeath fills a cluster under tight caps until it refuses locks, with sequences, fragments, delegation,
+// queues and conversions, and may start a drain before, during or after that. It then removes one node, and
+// requires every group to have a master again.
 func RunSingleDeath(seed uint64) (Result, error) {
 	return simulate(seed, nil, func(s *simulation) {
 		nodeCount := 3 + s.random.IntN(8)
@@ -24,9 +25,13 @@ func RunSingleDeath(seed uint64) (Result, error) {
 		s.scenario.workload, s.scenario.shardCount = workloadPressure, 64
 		s.scenario.capBytes = max(2*engine.MinCapBytes, placement.ComputeMinCap(nodeCount))
 		s.join(nodeCount)
-		s.fillDirectories()
-		for range drawElement(s.random, 0, 45) {
-			s.runFor(time.Second)
+		phases := []func(){s.fillDirectories, s.convertHeldLocks, s.waitForShedding}
+		drainedPhase := s.random.IntN(2 * len(phases))
+		for index, runPhase := range phases {
+			if s.step = 0; index == drainedPhase { // maxScriptedStepCount applies to each phase
+				s.injectNodeFault(actionDrain, drawElement(s.random, s.nodes...))
+			}
+			runPhase()
 		}
 		s.removeNode(drawElement(s.random, s.nodes...))
 		for deadline := s.now + resumptionTimeout; slices.ContainsFunc(s.nodes, s.isRecovering); s.runFor(time.Second / 4) {
@@ -62,5 +67,29 @@ func (s *simulation) fillDirectories() {
 			s.runEngine(c.node)
 			s.runFor(time.Millisecond)
 		}
+	}
+}
+
+// convertHeldLocks asks for EX on none, some or all of the shared locks.
+func (s *simulation) convertHeldLocks() {
+	const batchLength = 50
+	percent := drawElement(s.random, 0, 10, 100)
+	for _, c := range s.listClients() {
+		for batch := range slices.Chunk(slices.Clone(c.locks), batchLength) {
+			s.enter(c.node)
+			for _, lock := range batch {
+				if lock.mode == resource.PR && s.random.IntN(100) < percent {
+					c.convert(lock, resource.EX, 0)
+				}
+			}
+			s.runEngine(c.node)
+			s.runFor(time.Millisecond)
+		}
+	}
+}
+
+func (s *simulation) waitForShedding() {
+	for range drawElement(s.random, 0, 45) {
+		s.runFor(time.Second)
 	}
 }

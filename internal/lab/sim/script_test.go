@@ -44,6 +44,7 @@ var mustRewrite = flag.Bool("rewrite", false, "replace the transcripts in testda
 //	fill NODE [admission|rebuild]         other buffers take the memory up to a watermark
 //	empty NODE
 //	hand-over|exit|replace NODE; hold-replay|finish-replay SUCCESSOR
+//	exit NODE closed                      the peers see the end of their connections at once
 //	hold-replay|finish-replay CLIENT      the client sends no replay in between
 //	miss-events CLIENT                    the client reads nothing more from its daemon
 //	invent CLIENT NAME MODE               the client will replay a lock that it was never granted
@@ -294,6 +295,7 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		target.engine.PollHandover()
 	case "exit":
 		i.exitDaemon(target)
+		target.hasClosedSockets = slices.Contains(words, "closed")
 	case "replace":
 		i.startSuccessor(target)
 	case "hold-replay", "finish-replay":
