@@ -30,7 +30,7 @@ func runMatrixSeeds(t *testing.T, secondFaults [2]string, seeds []uint64, prepar
 // Each of these seeds has fenced a healthy node or missed a limit.
 func TestMatrixRegressionSeeds(t *testing.T) {
 	runMatrixSeeds(t, [2]string{"alone", "death"}, []uint64{
-		901941, 927941, 927959, 940966, 941981, 953976, 992993, 993017, 994003, 994010, 1058060,
+		901941, 927941, 927959, 935936, 940966, 941981, 944964, 953976, 992993, 993017, 994003, 994010, 1058060,
 	}, func(*testing.T) {})
 	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{
 		6007, 6009, 296297, 297298, 491493, 504505, 565567, 604608, 751752, 864867, 933937, 967970,

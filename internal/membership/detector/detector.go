@@ -75,7 +75,7 @@ type memberState struct {
 	restoredAge  time.Duration
 	isInSnapshot bool
 	// downtime rises while the member is a suspect that most observers miss. It falls at a quarter of that rate
-	// while the member is no suspect.
+	// while the member is no suspect and no recovery waits.
 	downtime time.Duration
 	// isRefused is set if the member's address has refused a connection since leaseTime.
 	isRefused bool

@@ -95,7 +95,11 @@ func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {
 	if result != nil && result.isReached() {
 		link.ProbeAge = 0
 	} else if result != nil { // The current round is not in the result yet.
-		link.ProbeAge = min(link.ProbeAge+elapsed, time.Duration(result.countSilentRounds()+1)*d.timing.round)
+		maxAge := time.Duration(result.countSilentRounds()+1) * d.timing.round
+		if result.countSilentRounds() == int(result.RoundCount) { // Probes that have begun anew refute no earlier ones.
+			maxAge = max(maxAge, link.ProbeAge)
+		}
+		link.ProbeAge = min(link.ProbeAge+elapsed, maxAge)
 	}
 	link.IdleAge += elapsed
 	if link.isFailing() {

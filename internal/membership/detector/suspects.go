@@ -70,7 +70,7 @@ func (d *Detector) updateSuspects(elapsed time.Duration) (suspects []*memberStat
 	for _, m := range d.members {
 		if d.isSuspect(m) {
 			suspects = append(suspects, m)
-		} else {
+		} else if !d.isRecovering {
 			m.downtime = max(0, m.downtime-elapsed/4)
 		}
 		if d.isSuspect(m) || m.renewal.IsStalled {
