@@ -1,6 +1,10 @@
 package membership
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+)
 
 // A daemon with a copy of another machine's configuration advertises an address that is not its own. It learns that
 // the address is its own from an address check, which arrives only on a connection that its sender has dialed.
@@ -45,8 +49,38 @@ func (c *catchUp) findCloneWaitCondition() string {
 	case c.mayBeClone() && c.diskCheck.hasAddressChecker():
 		return fmt.Sprintf("this node is the only voter, and no connection to its address %s has reached it",
 			c.config.Address)
+	case c.diskCheck.findRemotePredecessor() != nil:
+		return fmt.Sprintf("this node is the only voter, and its last daemon may still run on another machine at %s: "+
+			"if that machine is off, run `loftlock fence ack %d` on this one", c.diskCheck.findRemotePredecessor().Address, c.config.Node)
 	}
 	return ""
+}
+
+// findRemotePredecessor returns this only voter's last member if that may still run on another machine, or nil.
+// Its silence proves nothing, since it needs no other node for its lease.
+func (d *diskCheck) findRemotePredecessor() *replicated.Record {
+	member := d.state.FindNode(d.config.Node)
+	if member == nil || member.IsIdle || member.Incarnation == d.acknowledgedPredecessor || len(d.listWitnesses()) == 0 {
+		return nil
+	}
+	if d.memberHost.IsOtherMachine(d.config.Host) || !d.hasOriginalDisk && getHost(member.Address) != getHost(d.config.Address) {
+		return member
+	}
+	return nil
+}
+
+// acknowledgeMove reports whether request confirms the fence of the result of findRemotePredecessor, and records that.
+func (m *Machine) acknowledgeMove(request *Request) bool {
+	if request.Kind != RequestFenceAck || request.Node != m.config.Node || m.catchUp == nil || m.catchUp.diskCheck == nil {
+		return false
+	}
+	member := m.catchUp.diskCheck.findRemotePredecessor()
+	if member != nil {
+		m.logger.Warn("an operator has confirmed that this node's previous machine is off", "address", member.Address)
+		m.acknowledgedPredecessor = member.Incarnation
+		m.catchUp.queryNow()
+	}
+	return member != nil
 }
 
 // hasAddressChecker reports whether a node that has answered sends address checks, which an earlier release does not.

@@ -42,12 +42,14 @@ type catchUp struct {
 	// claim goes with minTerm. claimedTerms has the term of this daemon's last claim that each voter ID has stored.
 	claim        store.VoterClaim
 	claimedTerms map[uint64]uint64
+	// claimSerial is the disk write that claim waits for before it is sent, or zero.
+	claimSerial uint64
 	// refusals is indexed by node.
 	refusals          map[uint32]refusal
 	duplicateDeadline time.Duration
 
-	// currentTerms is the part of terms from disks that cannot be old.
-	currentTerms map[uint64]uint64
+	// currentTerms is the part of terms from disks that cannot be old, and originalTerms from those that are no known copies.
+	currentTerms, originalTerms map[uint64]uint64
 
 	// trustTime is when this voter's own disk begins to count, if its provenance allows that.
 	trustTime time.Duration
@@ -128,7 +130,7 @@ func (m *Machine) startCatchUp(self replicated.Voter, contacts []replicated.Vote
 	m.catchUp = &catchUp{
 		Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}, currentTerms: map[uint64]uint64{},
 		claimedTerms: map[uint64]uint64{}, refusals: map[uint32]refusal{}, memberVersions: map[uint32]uint64{},
-		trustTime: m.now + m.timing.renewal,
+		originalTerms: map[uint64]uint64{}, trustTime: m.now + m.timing.renewal,
 	}
 	if m.idleLog != nil {
 		m.catchUp.considerLog(m.idleLog)
@@ -223,6 +225,12 @@ func (c *catchUp) handleReport(from replicated.Peer, report *logReport) {
 	if report.IsCurrent {
 		c.currentTerms[log.VoterID] = log.Term
 	}
+	if !report.IsCopy {
+		c.originalTerms[log.VoterID] = log.Term
+	}
+	if report.HasSteadyLease {
+		c.peerServiceDeadline = c.now + c.timing.lease
+	}
 	c.voterRoutes[log.VoterID] = from
 	c.terms[log.VoterID] = max(c.terms[log.VoterID], log.Term)
 	c.considerLog(log)
@@ -253,7 +261,8 @@ func (c *catchUp) advance() {
 	countsSelf := c.canTrustOwnDisk()
 	if c.diskCheck != nil {
 		c.diskCheck.advance()
-		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf || c.diskCheck.findClientWaitCondition() != "" {
+		if !c.hasOwnLog() || !c.diskCheck.hasPassed() && !countsSelf || c.diskCheck.findClientWaitCondition() != "" ||
+			!c.diskCheck.runLostPostFence() {
 			return
 		}
 		c.maxTerm, c.resumption = max(c.maxTerm, c.diskCheck.query.Record.ReservedTerm), c.diskCheck.newResumption()
@@ -268,8 +277,7 @@ func (c *catchUp) advance() {
 			return
 		}
 		c.minTerm, c.minTermSources = c.maxTerm+2, maps.Clone(c.terms)
-		c.claim = c.newClaim()
-		c.queryNow()
+		c.startClaim()
 	}
 	if !c.meetsEveryQuorum(c.claimedTerms, c.minTerm, countsSelf) {
 		return
@@ -286,7 +294,10 @@ func (c *catchUp) advance() {
 	}
 	adopted := *c.best
 	adopted.VoterID, adopted.Term, adopted.Vote = c.self.ID, max(c.maxTerm, c.minTerm), 0
-	c.diskID = c.claim.DiskID
+	c.diskID, c.claimedTerm = c.claim.DiskID, c.claim.Term
+	if c.hasSeveralCopies() {
+		c.raiseRestoredEpoch(c.headers[len(c.headers)-1].Epoch)
+	}
 	c.mergeClaims(c.claim)
 	c.startReplica(&adopted)
 }
@@ -369,6 +380,10 @@ func (c *catchUp) runTimers() {
 	if c.diskCheck != nil {
 		c.diskCheck.sendStoredReservation()
 	}
+	if c.claimSerial != 0 && c.disk.durableSerial >= c.claimSerial {
+		c.claimSerial = 0
+		c.queryNow()
+	}
 	if c.now >= c.queryTime {
 		if c.advance(); c.catchUp != c {
 			return
@@ -379,7 +394,10 @@ func (c *catchUp) runTimers() {
 				c.queryTime = min(c.queryTime, deadline)
 			}
 		}
-		query := &logQuery{VoterID: c.self.ID, MinTerm: c.minTerm, Voters: c.listVoters(), DiskID: c.claim.DiskID}
+		query := &logQuery{VoterID: c.self.ID, Voters: c.listVoters()}
+		if c.claimSerial == 0 {
+			query.MinTerm, query.DiskID = c.minTerm, c.claim.DiskID
+		}
 		queried := []replicated.Peer{}
 		for _, v := range slices.Concat(query.Voters, c.contacts) {
 			if v.Node != c.config.Node && !slices.Contains(queried, v.Peer) {
@@ -421,6 +439,9 @@ func (c *catchUp) describeWait() string {
 	if c.diskCheck != nil {
 		if waitCondition := c.diskCheck.findClientWaitCondition(); waitCondition != "" {
 			return waitCondition
+		}
+		if progress := &c.lostPostFence; progress.incarnation != 0 || progress.lastError != nil {
+			return progress.describeWait()
 		}
 		if !c.diskCheck.hasPassed() {
 			return c.diskCheck.describeWait()
@@ -521,7 +542,7 @@ func (m *Machine) answerLogQueries() {
 	}
 	report := &logReport{
 		Log: m.exportLog(), IsCurrent: m.provenance == store.ProvenanceCurrent, SavedEpoch: m.member.savedEpoch,
-		Claims: m.listClaims(),
+		Claims: m.listClaims(), IsCopy: m.provenance == store.ProvenanceCopied, HasSteadyLease: m.member.hasSteadyLease(),
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
 		m.reply(m.logQueries[node], &Message{LogReport: report})

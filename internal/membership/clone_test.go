@@ -109,7 +109,7 @@ func TestCloneOfOnlyVoterDoesNotResumeDuringAnOutage(t *testing.T) {
 		clone := s.startSecondMachine(original, original.disk.state.Load())
 		clone.machine.config.Seeds = clone.machine.config.Seeds[1:]
 		s.runFor(9 * time.Second)
-		isReachable = false
+		isReachable, clone.machine.acknowledgedPredecessor = false, original.process.incarnation
 		s.holdMessagesOf(original)
 		if s.runUntil(time.Minute, func() bool { return clone.machine.replica != nil }) {
 			s.failf("the clone serves as a voter")
@@ -140,4 +140,82 @@ func TestDiskOfEarlierReleaseCountsAsItsVotersOwn(t *testing.T) {
 		first, second := s.startProcess(s.hosts[0]), s.startProcess(s.hosts[1])
 		s.waitUntil(promisedResumptionLimit, "two leases", func() bool { return s.hasLease(first) && s.hasLease(second) })
 	})
+}
+
+// takeOverAddress starts a clone at the address of host, whose daemon from then on only looks powered off.
+func (s *simulator) takeOverAddress(host *simHost, original *simProcess) *simProcess {
+	s.powerOff(host)
+	original.hasClients = true
+	clone := s.startProcess(host)
+	clone.machine.config.ListStoppedIncarnations = func() []uint64 { return []uint64{original.incarnation} }
+	return clone
+}
+
+func TestCloneThatTakesOverTheAddressGetsItsOriginalFenced(t *testing.T) {
+	for _, restartsClone := range []bool{false, true} {
+		runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+			original := s.hosts[s.seed%4].process
+			clone := s.takeOverAddress(original.host, original)
+			if restartsClone { // The client registry then no longer shows a reboot.
+				s.runFor(time.Second)
+				s.killProcess(original.host)
+				s.startProcess(original.host).machine.config.ListStoppedIncarnations = clone.machine.config.ListStoppedIncarnations
+			}
+			s.requireReleaseInTime(original)
+		})
+	}
+}
+
+func TestCloneOnOtherHardwareHasNoRebootProof(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		runSeeds(t, simOptions{nodeCount: 4, voterCount: voterCount}, func(s *simulator) {
+			original := s.hosts[0].process
+			s.failingAgents[1], original.host.productUUID = true, "clone"
+			s.takeOverAddress(original.host, original)
+			if s.runFor(time.Minute); original.isReleased || voterCount == 1 && s.findCoordinator() != nil {
+				s.failf("the clone has replaced its original")
+			}
+			s.acknowledgeOwnFence(original)
+			s.waitUntilHealthy(promisedResumptionLimit)
+		})
+	}
+}
+
+// acknowledgeOwnFence confirms the fence of previous through the present daemon of its host.
+func (s *simulator) acknowledgeOwnFence(previous *simProcess) {
+	previous.isAcknowledged = true
+	if response := s.submitRequest(previous.host.process, Request{Kind: RequestFenceAck, Node: previous.host.node}); response.Error != "" {
+		s.failf("fence ack: %s", response.Error)
+	}
+}
+
+func TestCloneOfIsolatedOnlyVoterWaits(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 1, method: fence.MethodLease}, func(s *simulator) {
+		original := s.hosts[0]
+		s.holdMessagesOf(original)
+		clone := s.startSecondMachine(original, original.disk.state.Load())
+		clone.machine.config.Seeds = clone.machine.config.Seeds[1:]
+		s.runFor(time.Minute)
+		s.requireWaitReason(clone.host, "fence ack 1")
+	})
+}
+
+func TestMovedOnlyVoterResumesAfterAStopOrAnAcknowledgement(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		runSeeds(t, simOptions{nodeCount: 3, voterCount: 1}, func(s *simulator) {
+			only, previous, member := s.hosts[0], s.hosts[0].process, s.hosts[1].process
+			if s.failingAgents[1] = true; isStopped {
+				s.stopDaemon(only)
+			}
+			s.powerOff(only)
+			only.address, only.maxProvenance = "host-1-new", store.ProvenanceCopied
+			if s.startProcess(only); !isStopped {
+				s.requireNoCoordinator()
+				s.acknowledgeOwnFence(previous)
+			}
+			if s.waitUntilHealthy(maxEpochWait); !s.isMember(member) {
+				s.failf("node 2 was removed")
+			}
+		})
+	}
 }

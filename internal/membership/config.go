@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -61,11 +62,13 @@ type Config struct {
 	// and has made no progress. It returns zero for an idle loop.
 	GetStallDuration func() time.Duration
 	// ListStoppedIncarnations returns the earlier incarnations of this node
-	// whose daemon and clients are certainly gone. They need no other fence.
+	// whose daemon and clients are certainly gone, newest first. They need no other fence.
 	// It is called for each join request.
 	ListStoppedIncarnations func() []uint64
 	// HasRebooted says that those incarnations ran under another boot ID.
 	HasRebooted bool
+	// Host describes this machine.
+	Host store.Host
 	// ListReplaceableIncarnations returns the earlier incarnations of this node that have exited, and whose clients this
 	// one can all account for. If it is nil, this incarnation gets no time to restart: a refused connection is its death.
 	ListReplaceableIncarnations func() []uint64

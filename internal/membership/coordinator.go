@@ -58,6 +58,8 @@ type coordinator struct {
 	proofRequestTime time.Duration
 	// hadLeaseAtStart is set if this node's lease from an earlier term ran at startTime.
 	hadLeaseAtStart bool
+	// wasInService is set if no outage of the cluster has shortly preceded startTime.
+	wasInService bool
 	// hasSurvivor is set once a member from before this term has voted or renewed, or a node has joined.
 	hasSurvivor  bool
 	needsEpoch   bool
@@ -141,6 +143,7 @@ func (m *Machine) startCoordinator() {
 	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
 	c.createSessions(current.Members, current.Version)
 	c.hadLeaseAtStart = m.member.leaseDeadline > m.now
+	c.wasInService = m.member.hasSteadyLease() || m.now < m.peerServiceDeadline
 	for _, member := range current.Members {
 		if v := replicated.FindVoterOfNode(current.Voters, member.Node); v != nil {
 			c.hasSurvivor = c.hasSurvivor || m.replica.senders[v.ID].incarnation == member.Incarnation
@@ -155,6 +158,7 @@ func (m *Machine) startCoordinator() {
 	}
 	c.restoreSuspicions(new(m.newSnapshotReport()))
 	c.applyResumption()
+	c.repeatLostRemovals()
 	c.noteReportedFences(m.fencedIncarnations)
 	c.startAnnouncement()
 }

@@ -269,8 +269,7 @@ func TestUnstableMemberOwnsNoShardsForAMinute(t *testing.T) {
 			s.requireSameMembers(4 * time.Second)
 		}
 		s.requireDemotionCount(6)
-		s.powerOff(restarted)
-		s.startProcess(restarted)
+		s.restartWithoutClients(restarted)
 		if s.runUntil(55*time.Second, func() bool { return len(s.listShardsOf(unstable)) > 0 }) {
 			s.failf("the member has shards within a minute of its last demotion")
 		}

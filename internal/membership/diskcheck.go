@@ -11,8 +11,12 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
-// resumeTermMargin exceeds the terms that an only voter can have started without any node hearing of them.
-const resumeTermMargin = 1 << 10
+const (
+	// resumeTermMargin exceeds the terms that an only voter can have started without any node hearing of them.
+	resumeTermMargin = 1 << 10
+	// restoreTermMargin also exceeds the reservations that only a lost disk had, and in which the voter served alone.
+	restoreTermMargin = resumeTermMargin << 10
+)
 
 // diskCheck is the part of a catch-up that decides whether an only voter may resume from its log:
 //
@@ -132,6 +136,9 @@ func (d *diskCheck) advance() {
 			return
 		}
 	}
+	if !d.hasOriginalDisk {
+		term += restoreTermMargin
+	}
 	d.query = witnessQuery{
 		Record: store.WitnessRecord{Position: d.position, ReservedTerm: term + resumeTermMargin}, Epoch: epoch,
 	}
@@ -227,8 +234,11 @@ func (d *diskCheck) describeWait() string {
 // applyResumption decides the deaths that the check before this coordinator's term has made necessary.
 func (c *coordinator) applyResumption() {
 	for index := range c.getState().Members {
-		if member := &c.getState().Members[index]; slices.Contains(c.resumption.expiredIncarnations,
-			member.Incarnation) {
+		member := &c.getState().Members[index]
+		if member.Incarnation == c.acknowledgedPredecessor {
+			c.decideDeath(member, "an operator has confirmed its fence")
+			c.sessions[member.ID].isAcknowledged = true
+		} else if slices.Contains(c.resumption.expiredIncarnations, member.Incarnation) {
 			c.decideDeath(member, "its lease expired while the only voter was down")
 		}
 	}

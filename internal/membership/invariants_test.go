@@ -119,7 +119,11 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 	}
 	c.checkServiceLease(p, output)
 	for _, job := range output.StartedJobs {
-		c.checkJob(job)
+		if p.machine.lostPostFence.incarnation != job.Target.Incarnation {
+			c.checkJob(job)
+		} else if slices.ContainsFunc(p.host.processes, func(earlier *simProcess) bool { return !earlier.isReleased && c.canUseLocks(earlier) }) {
+			c.failf("node %d runs post_fence_command while its clients can use their locks", p.host.node)
+		}
 	}
 	for _, message := range output.Messages {
 		if u := message.Update; u != nil && (u.State != nil || len(u.Changes) > 0) && c.nodeCount < 20 && bytes.Contains(codec.EncodeJSON(u), []byte(testSecret)) {

@@ -41,17 +41,7 @@ var knownIssues = map[string]struct {
 		s.runFor(time.Minute)
 	}},
 	"snapshot of a stopped voter": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {
-		s.stopDaemon(s.hosts[0])
-		snapshot := s.hosts[0].disk.state.Load()
-		s.startStoppedHosts()
-		s.waitUntilHealthy(3 * time.Second)
-		s.stopDaemon(s.hosts[1])
-		s.raiseEpoch(s.hosts[2].process)
-		s.powerOffAll()
-		s.writeDisk(s.hosts[0], snapshot)
-		s.hosts[0].maxProvenance = store.ProvenanceClosed
-		s.startProcess(s.hosts[0])
-		s.startProcess(s.hosts[1])
+		s.restoreSnapshotOfStoppedVoter(false)
 		s.runFor(time.Minute)
 	}},
 	"image of a one-node cluster": {simOptions{nodeCount: 3, voterCount: 3, initialVoterCount: 1}, "resumed", func(s *simulator) {
@@ -60,19 +50,9 @@ var knownIssues = map[string]struct {
 		s.hosts[0].process.machine.config.Seeds = nil
 		s.runFor(time.Minute)
 	}},
-	"clone of an isolated only voter": {simOptions{nodeCount: 3, voterCount: 1, method: fence.MethodLease}, "while its lease is valid|" + forkPattern, func(s *simulator) {
-		original := s.hosts[0]
-		s.holdMessagesOf(original)
-		config := &s.startSecondMachine(original, original.disk.state.Load()).machine.config
-		config.Seeds = config.Seeds[1:]
-		s.runFor(time.Minute)
-	}},
-	"clone that takes over the IP address": {simOptions{nodeCount: 4, voterCount: 3}, "while its clients run", func(s *simulator) {
-		original := s.getLastHost().process
-		s.powerOff(original.host)
-		original.hasClients = true // It only looks powered off.
-		config := &s.startProcess(original.host).machine.config
-		config.ListStoppedIncarnations = func() []uint64 { return []uint64{original.incarnation} }
+	"clone with the same hardware IDs and IP address": {simOptions{nodeCount: 4, voterCount: 3}, "while its clients run", func(s *simulator) {
+		s.failingAgents[4] = true
+		s.takeOverAddress(s.getLastHost(), s.getLastHost().process)
 		s.runFor(time.Minute)
 	}},
 	"all disks and clocks restored": {simOptions{nodeCount: 3, voterCount: 3}, forkPattern, func(s *simulator) {
@@ -84,11 +64,6 @@ var knownIssues = map[string]struct {
 	}},
 	"all records of an epoch offset lost": {simOptions{nodeCount: 1, voterCount: 1}, forkPattern, func(s *simulator) {
 		s.recoverTwiceOnEmptyDisk()
-	}},
-	"no post-fence command for a forgotten daemon": {simOptions{nodeCount: 1, voterCount: 1, hasPostFence: true}, "post_fence_command", func(s *simulator) {
-		forgotten := s.hosts[0].process
-		s.restartOnRestoredDisk(s.hosts[0], s.hosts[0].diskHistory[0])
-		s.waitUntil(time.Minute, "post_fence_command", func() bool { return forgotten.isPostFenceDone })
 	}},
 	"inbound filter toward one peer": {simOptions{nodeCount: 5, voterCount: 3}, `dead nodes = \[5\]`, func(s *simulator) {
 		s.startLockService()

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -89,10 +90,10 @@ type Machine struct {
 	idleLog        *store.Log
 	retiredVersion uint64
 	logQueries     map[uint32]*Message
-	// claims is immutable, and is on disk with diskID. voterDaemons is indexed by node. See voterclaims.go.
-	claims       []store.VoterClaim
-	diskID       uint64
-	voterDaemons map[uint32]voterDaemon
+	// claims is immutable, and is on disk with diskID and claimedTerm. voterDaemons is indexed by node. See voterclaims.go.
+	claims              []store.VoterClaim
+	diskID, claimedTerm uint64
+	voterDaemons        map[uint32]voterDaemon
 
 	witness store.WitnessRecord
 	// witnessQueries are unanswered, by their sender and the address that it used. termLimits is indexed by node.
@@ -105,6 +106,14 @@ type Machine struct {
 	// witnessedVersion is the latest version whose loss from this voter's disk would be detected.
 	witnessedVersion uint64
 	resumption       resumption
+	lostPostFence    lostPostFence
+	// restoredEpoch is store.State.RestoredEpoch, and memberHost is store.State.Host.
+	restoredEpoch uint32
+	memberHost    store.Host
+	// acknowledgedPredecessor is the incarnation whose fence an operator has confirmed to this only voter, or zero.
+	acknowledgedPredecessor uint64
+	// Until peerServiceDeadline, another voter's report shows that the cluster was in steady service at this start.
+	peerServiceDeadline time.Duration
 
 	// addresses and voterRoutes hold the latest addresses heard for nodes and
 	// voter IDs. They supersede the stored ones, which a restart can outdate.
@@ -142,6 +151,7 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		generation:      stored.Generation, epochOffset: stored.EpochOffset,
 		idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		claims: stored.Claims, diskID: stored.DiskID, voterDaemons: map[uint32]voterDaemon{},
+		restoredEpoch: stored.RestoredEpoch, memberHost: stored.Host,
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{}, inheritedJobs: map[uint64]bool{},
 		witness: stored.Witness, witnessQueries: map[replicated.Peer]*Message{}, termLimits: map[uint32]termLimit{},
@@ -161,6 +171,9 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 			spread *= 4
 		}
 		m.member.sendTime = now + m.drawDuration(scaleInterval(spread, m.EstimateClusterSize()))
+	}
+	if stored.Log != nil { // An earlier release stores no ClaimedTerm.
+		m.claimedTerm = cmp.Or(stored.ClaimedTerm, stored.Log.Term)
 	}
 	if stored.Log != nil && !m.hasRetired(stored.Log.VoterID) {
 		m.startCatchUp(replicated.Voter{Peer: m.getPeer(), ID: stored.Log.VoterID}, nil)
@@ -280,6 +293,9 @@ func (m *Machine) dispatch(message *Message) {
 			m.catchUp.noteMemberMessage(message)
 		}
 	}
+	if message.Generation == m.generation {
+		m.raiseRestoredEpoch(message.RestoredEpoch)
+	}
 	if message.NeedsAddressCheck {
 		m.sendAddressCheck(message)
 	}
@@ -354,7 +370,7 @@ func (m *Machine) adoptGeneration(generation, epochOffset uint32) {
 	m.generation, m.replica, m.catchUp, m.idleLog, m.retiredVersion = generation, nil, nil, nil, 0
 	m.witness, m.resumption = store.WitnessRecord{}, resumption{}
 	m.probing = probing{prober: detector.NewProber(m.config.FailureTimeout)}
-	m.claims, m.diskID = nil, 0
+	m.claims, m.diskID, m.claimedTerm, m.restoredEpoch = nil, 0, 0, 0
 	clear(m.voterDaemons)
 	clear(m.voterRoutes)
 	clear(m.termLimits)
@@ -368,7 +384,7 @@ func (m *Machine) getPeer() replicated.Peer {
 }
 
 func (m *Machine) send(message *Message) {
-	message.ClusterID, message.EpochOffset = m.clusterID, m.epochOffset
+	message.ClusterID, message.EpochOffset, message.RestoredEpoch = m.clusterID, m.epochOffset, m.restoredEpoch
 	message.Generation, message.From, message.Incarnation = m.generation, m.getPeer(), m.config.Incarnation
 	switch {
 	case message.To.Address == "" || message.To.Address == m.config.Address && message.RequiresDial:

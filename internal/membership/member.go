@@ -29,6 +29,8 @@ type member struct {
 	view          *view.View
 	leaseDeadline time.Duration
 	policyPaused  bool
+	// Until outageDeadline, machines may still return from an outage that has ended this node's lease.
+	outageDeadline time.Duration
 	// The service lease ends at serviceDeadline. It is renewed without a gap until activityDeadline.
 	serviceDeadline, activityDeadline time.Duration
 
@@ -80,6 +82,10 @@ func (m *Machine) SetCapBytes(capBytes int64) {
 func (m *Machine) Submit(request Request) (id uint64) {
 	m.member.lastRequestID++
 	request.ID, request.Incarnation = m.member.lastRequestID, 0
+	if m.acknowledgeMove(&request) {
+		m.output.Responses = append(m.output.Responses, Response{ID: request.ID, Incarnation: m.acknowledgedPredecessor})
+		return request.ID
+	}
 	if known := m.member.state; known != nil {
 		target := known.FindNode(request.Node)
 		if target != nil && (request.Kind == RequestFence || target.Stage != replicated.StageAlive) {
@@ -137,9 +143,9 @@ func (m *member) newJoinRequest() *joinRequest {
 	join.SavedEpoch, join.Predecessor, join.Stopped = m.savedEpoch, m.predecessor, m.config.ListStoppedIncarnations()
 	pids, _ := m.config.ListSurvivingClients()
 	join.RemovalEpoch, join.HasSurvivingClients = m.removalEpoch, len(pids) > 0
-	join.HasRebooted, join.IsAddressVerified = m.config.HasRebooted, m.isAddressVerified
+	join.HasRebooted, join.IsAddressVerified = m.config.HasRebooted || m.memberHost.IsOtherBoot(m.config.Host), m.isAddressVerified
 	m.offerSuccession(join)
-	if m.isDuplicate {
+	if m.isDuplicate || m.memberHost.IsOtherMachine(m.config.Host) {
 		join.Stopped = nil
 	}
 	for _, peer := range m.listVoterPeers() {
@@ -275,6 +281,9 @@ func (m *member) handleUpdate(u *update, isAddressed bool) {
 				// The member is a suspect until it shows that it has kept running with the new lease.
 				m.sendTime = min(m.sendTime, m.now+m.timing.heartbeat/2)
 			}
+			if m.leaseDeadline <= m.now && (m.leaseDeadline != 0 || m.config.HasRebooted) {
+				m.outageDeadline = m.now + m.config.RestartTimeout
+			}
 			m.setLease(deadline)
 		}
 	}
@@ -293,6 +302,9 @@ func (m *member) alignRenewal() {
 		m.sendTime = aligned
 	}
 }
+
+// hasSteadyLease reports whether this node has a lease, and has not recently been suspended or rebooted.
+func (m *member) hasSteadyLease() bool { return m.now < m.leaseDeadline && m.now >= m.outageDeadline }
 
 func (m *member) setLease(deadline time.Duration) {
 	m.leaseDeadline, m.output.Lease = deadline, &deadline
@@ -342,8 +354,9 @@ func (m *member) publishState(id view.MemberID) {
 		m.sendNow()
 		if m.provenance == store.ProvenanceCopied { // Whatever the copy lacks is from before this incarnation.
 			m.provenance = store.ProvenanceUnknown
-			m.disk.requestWrite()
 		}
+		m.memberHost = m.config.Host
+		m.disk.requestWrite()
 		m.logger.Info("joined the cluster", "epoch", m.state.Epoch, "member_id", id)
 	}
 	if m.policyPaused != m.state.PolicyPaused {

@@ -24,6 +24,8 @@ type Message struct {
 	EpochOffset uint32          `json:"epoch_offset,omitempty"`
 	From        replicated.Peer `json:"from"`
 	Incarnation uint64          `json:"incarnation"`
+	// RestoredEpoch is the sender's store.State.RestoredEpoch.
+	RestoredEpoch uint32 `json:"restored_epoch,omitempty"`
 	// To.Address routes the message. A nonzero To.Node or ToIncarnation must match the receiver.
 	To            replicated.Peer `json:"to"`
 	ToIncarnation uint64          `json:"to_incarnation,omitempty"`
@@ -108,6 +110,10 @@ type logReport struct {
 	Log *store.Log `json:"log"`
 	// IsCurrent says that the sender's disk cannot be an old one.
 	IsCurrent bool `json:"current,omitempty"`
+	// IsCopy says that it is known not to be the one that the sender last wrote.
+	IsCopy bool `json:"copy,omitempty"`
+	// HasSteadyLease is the result of the sender's hasSteadyLease.
+	HasSteadyLease bool `json:"steady_lease,omitempty"`
 	// SavedEpoch includes the epochs that the sender has skipped.
 	SavedEpoch uint32 `json:"saved_epoch,omitempty"`
 	// Claims is nil only in the messages of a release without claims.
@@ -143,7 +149,7 @@ type joinRequest struct {
 	Stopped []uint64 `json:"stopped,omitempty"`
 	// IsAddressVerified says that a dial of the sender's address has reached it.
 	IsAddressVerified bool `json:"address_verified,omitempty"`
-	// HasRebooted is Config.HasRebooted.
+	// HasRebooted says that the node's last member ran under another boot ID.
 	HasRebooted bool `json:"rebooted,omitempty"`
 	// IsReplaceable says that Config.ListReplaceableIncarnations is set, and Replaceable is its result.
 	IsReplaceable bool     `json:"is_replaceable,omitempty"`

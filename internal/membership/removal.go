@@ -47,6 +47,9 @@ func (m *Machine) FinishJob(job FenceJob, err error) {
 	if err == nil && !job.IsPostFence {
 		m.fencedIncarnations = append(slices.Clip(m.fencedIncarnations), job.Target.Incarnation)
 	}
+	if job.Target.Incarnation == m.lostPostFence.incarnation {
+		m.finishLostPostFence(err)
+	}
 	c := m.coordinator
 	if c == nil {
 		m.member.sendNow() // The new coordinator waits to hear that the job has ended.

@@ -45,7 +45,17 @@ func (c *coordinator) hasChangedAddress(member *replicated.Record, join *pending
 // A clone with the member's IP address takes its connections away, as a rebooted machine does.
 func (c *coordinator) mayRunBesideClone(member *replicated.Record, join *pendingJoin) bool {
 	s := c.sessions[member.ID]
-	return join.Join.HasRebooted && (s.renewal != nil || c.hadLeaseAtStart) && c.now < s.grantTime+member.FailureTimeout
+	return join.Join.HasRebooted && (s.renewal != nil || c.hadLeaseAtStart || c.wasInService) &&
+		c.now < s.grantTime+member.FailureTimeout
+}
+
+// needsAgentAttempt reports whether the agent of member must run once before the reboot that join claims counts.
+// That stops the original of such a clone. A cluster in service runs the agent after any slower reboot too.
+func (c *coordinator) needsAgentAttempt(member *replicated.Record, join *pendingJoin) bool {
+	s := c.sessions[member.ID]
+	hasRun := s.attemptCount > 0 || member.FencedSuccessor != 0 && member.FencedSuccessor != join.Incarnation
+	return join.Join.HasRebooted && len(member.Fence.Devices) > 0 && !hasRun &&
+		(s.renewal != nil || c.wasInService && !c.isFromBeforeRestart(member))
 }
 
 // verifyAddress tests the member's connection, and has the member's address dialed.
@@ -54,7 +64,7 @@ func (c *coordinator) verifyAddress(member *replicated.Record, join *pendingJoin
 		return
 	}
 	c.scheduleRedial(member)
-	if s := c.sessions[member.ID]; s.proofDeadline == 0 && hasRestartProof(member, join) {
+	if s := c.sessions[member.ID]; s.proofDeadline == 0 && c.hasRestartProof(member, join) {
 		s.proofDeadline = c.now + c.timing.lease
 	}
 	c.send(&Message{
@@ -102,7 +112,7 @@ func (c *coordinator) examinePredecessor(member *replicated.Record, join *pendin
 			c.planSoon(c.now)
 		}
 	case c.mayRunBesideClone(member, join):
-	case hasRestartProof(member, join) && hasTakenAddress:
+	case c.hasRestartProof(member, join) && hasTakenAddress:
 		if s := c.sessions[member.ID]; !s.hasRestartProof {
 			s.hasRestartProof = true
 			c.planSoon(max(c.now, c.startTime+c.timing.retry))
@@ -116,8 +126,8 @@ func (c *coordinator) examinePredecessor(member *replicated.Record, join *pendin
 // OperatorCausePrefix starts the cause of a fence that tests the member's devices, and so takes no restart proof.
 const OperatorCausePrefix = "an operator on node "
 
-func hasRestartProof(member *replicated.Record, join *pendingJoin) bool {
-	if strings.HasPrefix(member.Cause, OperatorCausePrefix) && len(member.Fence.Devices) > 0 {
+func (c *coordinator) hasRestartProof(member *replicated.Record, join *pendingJoin) bool {
+	if strings.HasPrefix(member.Cause, OperatorCausePrefix) && len(member.Fence.Devices) > 0 || c.needsAgentAttempt(member, join) {
 		return false
 	}
 	return slices.Contains(join.Join.Stopped, member.Incarnation) &&
@@ -127,7 +137,7 @@ func hasRestartProof(member *replicated.Record, join *pendingJoin) bool {
 // isVerifyingProof reports whether the agent of member waits for the verification of a new joiner's restart proof.
 func (c *coordinator) isVerifyingProof(member *replicated.Record) bool {
 	join := c.joins[member.Node]
-	return join != nil && hasRestartProof(member, join) &&
+	return join != nil && c.hasRestartProof(member, join) &&
 		(c.now < c.sessions[member.ID].proofDeadline || c.mayRunBesideClone(member, join))
 }
 

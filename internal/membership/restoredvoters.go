@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
 // A catch-up tolerates one old disk. This file has the evidence of other nodes that several disks are old.
@@ -32,4 +35,29 @@ func (c *catchUp) findRestoreWaitCondition() string {
 		}
 	}
 	return ""
+}
+
+// hasSeveralCopies reports whether some quorum of several voters may consist of copied or empty disks, this one among them.
+func (c *catchUp) hasSeveralCopies() bool {
+	isCopy := c.provenance == store.ProvenanceCopied || !c.hasOwnLog()
+	return c.diskCheck == nil && isCopy && !c.meetsEveryQuorum(c.originalTerms, 0, false)
+}
+
+// raiseRestoredEpoch stores epoch. Every message carries it, so that no leader is elected without it.
+func (m *Machine) raiseRestoredEpoch(epoch uint32) {
+	if epoch > m.restoredEpoch {
+		m.restoredEpoch = epoch
+		m.disk.requestWrite()
+	}
+}
+
+// repeatLostRemovals ends the members whose locks a change that the copied disks lack may have released.
+// An agent would have stopped such a member, but the expiry of its lease leaves no trace.
+func (c *coordinator) repeatLostRemovals() {
+	for index := range c.getState().Members {
+		member := &c.getState().Members[index]
+		if c.restoredEpoch != 0 && member.JoinEpoch <= c.restoredEpoch && member.Fence.Method == fence.MethodLease && !member.IsIdle {
+			c.decideDeath(member, "several voters have started on copied disks, which may lack its removal")
+		}
+	}
 }

@@ -86,6 +86,9 @@ type simHost struct {
 	process   *simProcess
 	// processes lists every incarnation so far.
 	processes []*simProcess
+	// productUUID is empty on the original hardware.
+	productUUID string
+	bootCount   int
 
 	disk           memoryStorage
 	diskHistory    []*store.State
@@ -343,7 +346,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 			return s.now - p.stallTime
 		},
 		ListStoppedIncarnations: func() (stopped []uint64) {
-			for _, earlier := range host.processes {
+			for _, earlier := range slices.Backward(host.processes) {
 				if earlier != p && !earlier.hasClients && !earlier.isUnregistered {
 					stopped = append(stopped, earlier.incarnation)
 				}
@@ -356,6 +359,7 @@ func (s *simulator) newConfig(p *simProcess) Config {
 		config.ListReplaceableIncarnations = p.listReplaceableIncarnations
 	}
 	config.HasRebooted = len(host.processes) > 0 && host.processes[len(host.processes)-1].hasRebooted
+	config.Host = store.Host{BootID: fmt.Sprint(host.bootCount), ProductUUID: cmp.Or(host.productUUID, "original")}
 	config.DisablesDemotion, config.FailureTimeout = s.disablesDemotion, s.failureTimeout
 	for _, seed := range s.hosts[:min(len(s.hosts), simSeedCount)] {
 		config.Seeds = append(config.Seeds, seed.address)
@@ -415,6 +419,7 @@ func (s *simulator) killProcess(host *simHost) {
 // powerOff stops the daemon and all clients silently.
 func (s *simulator) powerOff(host *simHost) {
 	host.isOff = true
+	host.bootCount++
 	for _, p := range host.processes {
 		p.hasRebooted = true
 	}

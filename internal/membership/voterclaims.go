@@ -15,7 +15,7 @@ import (
 //  1. The voters that raise their term for a catch-up also store its claim of the ID. They meet every quorum.
 //  2. Each Raft message has the claims that its sender knows. A message from a daemon whose claim is superseded
 //     is dropped, and a candidate or leader that has counted one ends its term.
-//  3. A disk does not count as its voter's own once another disk has claimed the ID.
+//  3. A disk does not count as its voter's own once another disk, or a later state of this one, has claimed the ID.
 //
 // A further rule keeps the vote with the daemon that has it: no node helps a catch-up while that daemon is connected.
 
@@ -155,20 +155,23 @@ func (c *catchUp) findConflictWaitCondition() string {
 // isDiskReplaced reports whether another disk has served as this voter since this node's did.
 func (c *catchUp) isDiskReplaced() bool {
 	claim := findClaim(c.claims, c.self.ID)
-	if claim == nil || claim.DiskID == c.diskID {
+	if claim == nil || claim.DiskID == c.diskID && claim.Term <= c.claimedTerm {
 		return false
 	}
 	// A release without claims drops the ID. An entry from after the claim shows that this disk has served since.
 	return c.diskID != 0 || !c.hasOwnLog() || c.idleLog.State == nil || c.idleLog.GetPosition().Term < claim.Term
 }
 
-// newClaim returns the claim for the term minTerm. A disk that cannot be shown to be the last one gets a new ID.
-func (c *catchUp) newClaim() store.VoterClaim {
-	claim := store.VoterClaim{VoterID: c.self.ID, Term: c.minTerm, Incarnation: c.config.Incarnation, DiskID: c.diskID}
+// startClaim makes the claim for the term minTerm. A disk that cannot be shown to be the last one gets a new ID.
+// Any other stores the term first, so that a claim with a higher one exposes a snapshot.
+func (c *catchUp) startClaim() {
+	c.claim = store.VoterClaim{VoterID: c.self.ID, Term: c.minTerm, Incarnation: c.config.Incarnation, DiskID: c.diskID}
 	if c.provenance < store.ProvenanceClosed || !c.hasOwnLog() || c.isDiskReplaced() {
-		claim.DiskID = c.config.Incarnation
+		c.claim.DiskID, c.claimSerial = c.config.Incarnation, 0
+		c.queryNow()
+	} else {
+		c.claimedTerm, c.claimSerial = c.minTerm, c.disk.requestWrite()
 	}
-	return claim
 }
 
 // noteClaimReport records which of this daemon's claims the voter with report has stored.

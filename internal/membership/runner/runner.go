@@ -109,6 +109,7 @@ func Start(config Options) (*Runner, error) {
 		r.config.Logger.Error("starting without the stored state; the node catches up from the voters", "error", err)
 		r.loadError, err = err, nil
 	}
+	r.config.Host = store.IdentifyHost("/sys")
 	r.config.IsBlockedLocally = r.config.Transport.IsBlockedLocally
 	r.config.IsConnected = func(address string, incarnation uint64) bool {
 		return r.messenger.IsConnected(address, incarnation)

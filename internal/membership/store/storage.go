@@ -25,6 +25,12 @@ type State struct {
 	// Claims has the latest known claim of each voter ID. DiskID is that of the claim under which Log has served.
 	Claims []VoterClaim `json:"claims,omitempty"`
 	DiskID uint64       `json:"disk_id,omitempty"`
+	// ClaimedTerm is the term of the last claim that a daemon has made with DiskID. It is stored before that is sent.
+	ClaimedTerm uint64 `json:"claimed_term,omitempty"`
+	// RestoredEpoch is the last epoch of the log with which several voters have last resumed on copied disks.
+	RestoredEpoch uint32 `json:"restored_epoch,omitempty"`
+	// Host is that of the last daemon that has joined.
+	Host Host `json:"host,omitzero"`
 	// Log is nil on a node that is not a voter and has not recently been one.
 	Log *Log `json:"log,omitempty"`
 
