@@ -1,12 +1,10 @@
 package membership
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
@@ -119,11 +117,6 @@ var knownIssues = map[string]struct {
 		service.maxWait = 0
 		s.runFor(promisedResumptionLimit)
 		s.requireBetween("the longest later wait", service.maxWait, 0, DefaultFailureTimeout/2)
-	}},
-	"fence password on the disks": {simOptions{nodeCount: 3, voterCount: 3}, "has the fence password", func(s *simulator) {
-		if bytes.Contains(codec.EncodeJSON(s.hosts[0].disk.state.Load()), []byte(testSecret)) {
-			s.failf("the disk of node 1 has the fence password")
-		}
 	}},
 	"overload beyond the failure timeout": {simOptions{nodeCount: 4, voterCount: 3}, `dead nodes = \[4\]`, func(s *simulator) {
 		s.pauseProcess(s.getLastHost(), DefaultFailureTimeout+time.Second)

@@ -59,6 +59,8 @@ type Device struct {
 	Arguments []string `json:"arguments,omitempty"`
 	// Parameters are written to the agent's standard input.
 	Parameters map[string]string `json:"parameters,omitempty"`
+	// SealedParameters has the encrypted credentials of a device on a voter's disk.
+	SealedParameters []byte `json:"sealed_parameters,omitempty"`
 	// Action is "off" (the default) or "reboot".
 	Action  string        `json:"action,omitempty"`
 	Timeout time.Duration `json:"timeout,omitempty"`

@@ -128,6 +128,9 @@ func (d Device) fenceTarget(ctx context.Context, target Target) (mayBeSuspended 
 
 // runAction runs the agent once. The output may hold secrets, and the error holds none.
 func (d Device) runAction(ctx context.Context, action string, target Target) (output string, err error) {
+	if d.SealedParameters != nil {
+		return "", errSealed
+	}
 	arguments := append([]string{d.Agent}, d.Arguments...)
 	output, err = runProgram(ctx, arguments, d.formatInput(action, target), target, d.getTimeout())
 	if err != nil {

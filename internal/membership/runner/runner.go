@@ -39,6 +39,8 @@ type Options struct {
 	// DataDirectory holds the file FileName. It is not used if Storage is set.
 	DataDirectory string
 	Storage       store.Storage
+	// ClusterKey protects the fence credentials in that file.
+	ClusterKey []byte
 	// Now is a monotonic clock that counts suspend time. The default is boottime.Now.
 	Now func() time.Duration
 	// Transport must pass the connections of transport.ChannelMembership to HandleConnection.
@@ -98,6 +100,7 @@ func Start(config Options) (*Runner, error) {
 		if err != nil {
 			return nil, err
 		}
+		storage.SetClusterKey(config.ClusterKey)
 		config.Storage = storage
 	}
 	r := &Runner{

@@ -9,7 +9,9 @@
 //     demotions, and version 1 also no stopped voters and idle members
 //   - state: JSON, replaced as a whole: cluster ID, node number, generation, highest epoch, last known voters, and
 //     the optional witness record (latest term and version, reserved term). On a voter also the Raft ID, term, vote,
-//     commit index, applied state and later entries, and the optional disk ID and claims of the voters' IDs
+//     commit index, applied state and later entries, and the optional disk ID, claimed term and claims of the
+//     voters' IDs. The restored epoch and the host are optional too. The credentials of a fence device are in its
+//     sealed_parameters: JSON under AES-256-GCM, with a key that HKDF derives from the cluster key
 //   - checksum: CRC-32C of state, big-endian
 //   - origin: optional. The inode and birth time of the file in which the database was created
 //

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
 const (
@@ -68,6 +70,8 @@ type File struct {
 	stamp *stamp
 	// version is that of the last state that was loaded or saved.
 	version stateVersion
+	// credentialCipher is nil without SetClusterKey.
+	credentialCipher cipher.AEAD
 }
 
 // OpenFile creates dataDirectory if necessary, and locks it.
@@ -126,7 +130,7 @@ func (s *File) Load() (*State, error) {
 	})
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
-		return stored, nil
+		return s.convertDevices(stored, fence.Device.UnsealCredentials), nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		err = errInUse
 	case indicatesDamage(err):
@@ -196,6 +200,7 @@ func checkFormat(format []byte) error {
 func (s *File) Save(stored *State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	stored = s.convertDevices(stored, fence.Device.SealCredentials)
 	s.savedData, s.bootRecordPath = codec.EncodeJSON(stored), getBootRecordPath(s.path, stored)
 	err := s.saveData(s.savedData, stored.Provenance)
 	if err != nil {

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
+)
+
+// SetClusterKey has Save encrypt the members' fence credentials, and Load decrypt them. It must precede both.
+// Without it they pass through as they are.
+func (s *File) SetClusterKey(clusterKey []byte) {
+	const keyLength = 32
+	key, err := hkdf.Key(sha256.New, clusterKey, nil, "loftlock fence credentials", keyLength)
+	requireSuccess(err)
+	block, err := aes.NewCipher(key)
+	requireSuccess(err)
+	s.credentialCipher, err = cipher.NewGCMWithRandomNonce(block)
+	requireSuccess(err)
+}
+
+// convertDevices returns stored with the result of convert for each device in its log.
+func (s *File) convertDevices(stored *State, convert func(fence.Device, cipher.AEAD) (fence.Device, bool)) *State {
+	if s.credentialCipher == nil || stored == nil || stored.Log == nil || stored.Log.State == nil {
+		return stored
+	}
+	convertRecords := func(records []replicated.Record) (hasChanged bool) {
+		for index := range records {
+			if records[index].Fence == nil {
+				continue
+			}
+			config := *records[index].Fence
+			config.Devices = nil
+			for _, device := range records[index].Fence.Devices {
+				converted, isConverted := convert(device, s.credentialCipher)
+				config.Devices, hasChanged = append(config.Devices, converted), hasChanged || isConverted
+			}
+			records[index].Fence = &config
+		}
+		return hasChanged
+	}
+	result, log, applied := *stored, *stored.Log, *stored.Log.State
+	result.Log, log.State = &log, &applied
+	applied.Members, log.Entries = slices.Clone(applied.Members), slices.Clone(log.Entries)
+	convertRecords(applied.Members)
+	for index, entry := range log.Entries {
+		change, confChange, err := entry.Decode()
+		requireSuccess(err) // The log was validated when it was decoded.
+		if change == nil || !convertRecords(change.Members) {
+			continue
+		}
+		data := codec.EncodeJSON(change)
+		if confChange != nil {
+			confChange.Context = data
+			data, err = proto.Marshal(confChange)
+			requireSuccess(err)
+		}
+		log.Entries[index].Data = data
+	}
+	return &result
+}
