@@ -14,6 +14,9 @@ const (
 	lastRenewalTimeoutDivisor = 60
 )
 
+// lastHandoverTimeoutDivisor gives the part of the last lease that the value blocks stored during its renewal may take.
+const lastHandoverTimeoutDivisor = 30
+
 // Terminate stops the daemon for a restart, and returns at once. Use Wait.
 //
 // If clients that can resume hold or await locks, the daemon exits without leaving the cluster, after up to drain_timeout
@@ -49,10 +52,13 @@ func (d *Daemon) runTermination() {
 		})
 		return isDone
 	})
-	if mayLeaveLocks {
-		d.prepareRestart()
+	if !mayLeaveLocks {
+		d.post(d.terminate)
+		return
 	}
-	d.post(d.terminate)
+	d.prepareRestart()
+	deadline := time.Now().Add(d.config.FailureTimeout / lastHandoverTimeoutDivisor)
+	d.post(func() { d.terminateAfterHandover(deadline) })
 }
 
 // prepareRestart saves the value blocks, gives the clients a whole lease, and
@@ -68,6 +74,15 @@ func (d *Daemon) prepareRestart() {
 	})
 	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, d.runner.IsReplaceable)
 	d.renewLease(d.config.FailureTimeout / lastRenewalTimeoutDivisor)
+}
+
+// terminateAfterHandover terminates in the step in which the handover has ended, so that no value block is stored in between.
+func (d *Daemon) terminateAfterHandover(deadline time.Time) {
+	if d.engine.PollHandover() || time.Now().After(deadline) {
+		d.terminate()
+		return
+	}
+	time.AfterFunc(pollInterval, func() { d.post(func() { d.terminateAfterHandover(deadline) }) })
 }
 
 // pollUntil runs outside the loop until isDone holds, timeout has passed or the daemon stops.

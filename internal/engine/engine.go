@@ -120,7 +120,7 @@ func (e *Engine) SetLease(deadline time.Duration) {
 		e.node.LeasedSince = e.node.Now
 		e.node.Network.RetryInput()
 	}
-	e.node.LeaseDeadline = deadline
+	e.node.LeaseDeadline, e.node.LeaseRenewedAt = deadline, e.node.Now
 }
 
 // SetServiceLease tells the engine that no later view demotes it before deadline. The

@@ -22,20 +22,24 @@ import (
 // runFor advances the time, with the coordinator's summaries of the load.
 func (c *testCluster) runFor(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.advanceTime(node.HousekeepingInterval) {
-		var load view.ClusterLoad
-		for _, member := range c.view.Members {
-			report := c.engines[member.ID-1].GetLoadReport()
-			load.MemberCount++
-			if !member.Draining {
-				load.CapBytes += member.CapBytes
-			}
-			load.UsedBytes += report.UsedBytes
-			load.MasteredBytes += report.MasteredBytes
-		}
+		load := c.sumLoad()
 		for _, member := range c.view.Members {
 			c.engines[member.ID-1].SetClusterLoad(load)
 		}
 	}
+}
+
+func (c *testCluster) sumLoad() (load view.ClusterLoad) {
+	for _, member := range c.view.Members {
+		report := c.engines[member.ID-1].GetLoadReport()
+		load.MemberCount++
+		if !member.Draining {
+			load.CapBytes += member.CapBytes
+		}
+		load.UsedBytes += report.UsedBytes
+		load.MasteredBytes += report.MasteredBytes
+	}
+	return load
 }
 
 // lockFiles asks for the same locks on fileCount names, one at a time, and returns the number of refusals.
@@ -228,18 +232,72 @@ func TestDeathDuringDrainLeavesNoGroupUnmastered(t *testing.T) {
 
 func TestEmptyNodeAdmitsNothingWhileOthersUseTheReserve(t *testing.T) {
 	c := newShardedTestCluster(t, 4, 1, 4<<20, placement.Options{})
-	for index, isReserveUsed := range []bool{true, false, true} {
+	for _, isReserveUsed := range []bool{true, false, true} {
 		for _, e := range c.engines[1:] {
 			if e.SetExternalBytes(e.node.Memory.Admission); isReserveUsed {
-				e.SetExternalBytes(e.node.Memory.Admission * 4 / 3)
+				e.SetExternalBytes(e.node.Memory.Rebuild)
 			}
 		}
 		c.runFor(time.Second)
 		c.lock(0, 1, []byte("name"), resource.PR, 0)
-		if event := c.exchange()[0]; (event.Status == wire.StatusMemoryLimit) != (index == 0) {
+		if event := c.exchange()[0]; (event.Status == wire.StatusMemoryLimit) != isReserveUsed {
 			t.Errorf("isReserveUsed is %v, and the answer is %+v", isReserveUsed, event)
 		}
 	}
+}
+
+func TestStaleSummaryRefusesNothingAfterARelease(t *testing.T) {
+	c := newShardedTestCluster(t, 3, 1, 4<<20, placement.Options{})
+	for _, e := range c.engines {
+		e.SetExternalBytes(e.node.Memory.Admission)
+	}
+	c.runFor(time.Second)
+	staleLoad := c.sumLoad()
+	c.engines[0].SetExternalBytes(0)
+	if c.engines[0].SetClusterLoad(staleLoad); c.engines[0].node.Memory.ClusterExcessBytes != 0 {
+		t.Errorf("the node leaves %d bytes free, expected 0", c.engines[0].node.Memory.ClusterExcessBytes)
+	}
+}
+
+// The node's clients lock before any summary shows where its groups have gone.
+func TestNodeThatHasLostItsGroupsLeavesTheReserveFree(t *testing.T) {
+	const nodeCount, nodeIndex = 5, 4
+	for name, loseGroups := range map[string]func(c *testCluster) int{
+		"restart": func(c *testCluster) int {
+			staleLoad := c.sumLoad()
+			staleLoad.CapBytes += c.view.Members[nodeIndex].CapBytes
+			successorIndex := c.replaceNode(nodeIndex)
+			c.engines[successorIndex].SetClusterLoad(staleLoad)
+			c.advanceTime(time.Second)
+			c.removeNode(nodeIndex)
+			return successorIndex
+		},
+		"canceled drain": func(c *testCluster) int {
+			c.setDraining(nodeIndex, true)
+			c.advanceTime(5 * time.Second)
+			c.setDraining(nodeIndex, false)
+			return nodeIndex
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newShardedTestCluster(t, nodeCount, 4, 4<<20, placement.Options{})
+			c.fillEvenly(nodeCount - 1)
+			c.fill(loseGroups(c), "/late/a.%06d")
+			load, memory := c.sumLoad(), &c.engines[0].node.Memory
+			if limitBytes := nodeCount * (memory.Admission + memory.CapBytes/50); load.UsedBytes > limitBytes {
+				t.Errorf("the cluster uses %d bytes, expected at most %d", load.UsedBytes, limitBytes)
+			}
+			c.runFor(15 * time.Second)
+			c.expectRecoveryFromLargestMaster()
+		})
+	}
+}
+
+func (c *testCluster) setDraining(nodeIndex int, isDraining bool) {
+	c.view.Epoch++
+	c.view.Members = slices.Clone(c.view.Members)
+	c.view.Members[nodeIndex].Draining = isDraining
+	c.applyView()
 }
 
 // growLargeGroup locks ranges of one name on the first nodes until its master refuses them.
@@ -293,10 +351,7 @@ func TestLargeGroupSurvivesDeathsOfStandbyAndMaster(t *testing.T) {
 func TestDrainingNodeOfHalfFullClusterAdmitsLocks(t *testing.T) {
 	const capBytes = 4 << 20
 	c := newShardedTestCluster(t, 3, 1, capBytes, placement.Options{})
-	c.view.Epoch++
-	c.view.Members = slices.Clone(c.view.Members)
-	c.view.Members[2].Draining = true
-	c.applyView()
+	c.setDraining(2, true)
 	for _, e := range c.engines {
 		e.SetExternalBytes(capBytes * 45 / 100)
 	}

@@ -116,16 +116,21 @@ func (m *Master) awaitClaim(cell arena.Cell, current *claim) waitCondition {
 // protectValues follows a value block that has reached a copy without a request that could wait for the claim.
 func (m *Master) protectValues(cell arena.Cell) {
 	if groupCopy := m.GetCopy(cell); !m.AllowsDemotion {
-		groupCopy.flags |= keepsValues
+		m.markValues(groupCopy)
 	} else if groupCopy.flags&keepsValues == 0 {
 		m.claimValues(cell)
 	}
 }
 
+func (m *Master) markValues(groupCopy *Copy) {
+	m.HasNewValues = m.HasNewValues || groupCopy.flags&keepsValues == 0
+	groupCopy.flags |= keepsValues
+}
+
 func (m *Master) claimValues(cell arena.Cell) *claim {
 	current := m.findOrAddClaim(cell)
 	if !current.requestsValues {
-		current.requested, current.requestsValues = peer.AllSlots(), true
+		current.requested, current.requestsValues, m.HasNewValues = peer.AllSlots(), true, true
 		m.claims.awaited.Push(cell)
 		m.requestClaim(cell, current, network.Immediate)
 	}

@@ -23,7 +23,9 @@ func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 		limitBytes = m.getAdmissionLimit(message.Requester, &message.Acquisition)
 	}
 	cellCount := store.CountGroupCells(len(message.Key)) + countAcquisitionCells(&message.Acquisition)
-	if !m.Memory.CanAllocate(cellCount, limitBytes) {
+	// The last attempt is accepted, since all nodes may be about to restart.
+	wouldLoseValues := m.IsHandingOver && message.Acquisition.Options&peer.OptionValue != 0 && message.DeclineCount < placement.MaxCreateAttempts-1
+	if wouldLoseValues || !m.Memory.CanAllocate(cellCount, limitBytes) {
 		network.Send(m.Network, directory, peer.Decline(message))
 		return
 	}
@@ -56,7 +58,7 @@ func (m *Master) handleForward(directory view.MemberID, message peer.Forward) {
 	m.dropParkedLookup(&message.LookupID, reference)
 	network.Send(m.Network, message.Requester, located)
 	if hasAcquisition && usesValues {
-		groupCopy.flags |= keepsValues // as the directory has noted
+		m.markValues(groupCopy) // as the directory has noted
 	}
 	if hasAcquisition && message.Acquisition.ItemCount > 0 {
 		request := peer.Acquire{Reference: reference, Acquisition: message.Acquisition}

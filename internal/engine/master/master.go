@@ -55,8 +55,11 @@ type Master struct {
 	Counters Counters
 	// Policy may be nil.
 	Policy Policy
-	// IsHandingOver is set once the daemon is about to restart. The node then accepts no migration.
+	// IsHandingOver is set once the daemon is about to restart. The node then accepts no migration, and
+	// declines new groups with value blocks.
 	IsHandingOver bool
+	// HasNewValues is set when a group may have got its first value block. The handover clears it.
+	HasNewValues bool
 
 	idle   node.IdleCache
 	unused container.Queue[unusedCopy]

@@ -140,6 +140,7 @@ func (n *Network) SetMembers(members []view.Member) (hasRemoved bool) {
 		current := n.findOrAddMember(listed.ID)
 		current.setLimit(placement.ComputeLinkBytes(min(ownCap, listed.CapBytes), len(members)))
 		n.members = append(n.members, current)
+		current.startSilence()
 		if current.isDemoted = listed.IsDemoted(); current.isDemoted {
 			n.Demoted = append(n.Demoted, listed.ID)
 		}

@@ -19,6 +19,8 @@ type suspicion struct {
 	checkedOffset         uint64
 	silentCheckCount      int
 	isDemoted, isReplaced bool
+	// silentSince is when the peer last became a suspect or demoted, having been neither.
+	silentSince time.Duration
 	// frameEpoch and frameAt describe the peer's last frame.
 	frameEpoch uint32
 	frameAt    time.Duration
@@ -48,6 +50,7 @@ func (n *Network) CheckSilence() (hasChanged bool) {
 			checked.checkedOffset, checked.silentCheckCount = offset, 0
 		}
 		if offset < max(checked.lastRequestOffset, checked.requestedOffset) {
+			checked.startSilence()
 			checked.silentCheckCount++
 			n.scheduleSilenceCheck()
 		}
@@ -86,7 +89,26 @@ func (n *Network) HasSilentMembers() bool { return len(n.Suspects)+len(n.Demoted
 // IsSilent reports whether id is a peer that is demoted or a suspect.
 func (n *Network) IsSilent(id view.MemberID) bool {
 	found := n.findPeer(id)
-	return found != nil && (found.isDemoted || found.silentCheckCount >= suspectCheckCount)
+	return found != nil && found.isSilent()
+}
+
+func (m *member) isSilent() bool { return m.isDemoted || m.silentCheckCount >= suspectCheckCount }
+
+// startSilence precedes each change that may make the member silent.
+func (m *member) startSilence() {
+	if !m.isSilent() {
+		m.silentSince = *m.network.now
+	}
+}
+
+// GetLongestSilence returns the longest time for which IsSilent has held for a peer without a successor.
+func (n *Network) GetLongestSilence() (duration time.Duration) {
+	for _, checked := range n.members {
+		if checked.link != nil && checked.isSilent() && !checked.isReplaced {
+			duration = max(duration, *n.now-checked.silentSince)
+		}
+	}
+	return duration
 }
 
 // HasReceivedUpTo reports whether the node has processed all that a member sent it before the given epoch.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // Rate is a counter with its growth per second, smoothed over about a second.
@@ -63,24 +62,6 @@ func (n *Node) GetLoadMetrics() placement.LoadMetrics {
 
 // GetMeanUsedBytes returns the usage of an average node with this node's cap.
 func (n *Node) GetMeanUsedBytes() int64 { return int64(n.Loads.GetMeanUsage() * float64(n.CapBytes)) }
-
-// SetClusterLoad records the coordinator's summary. A node that joins while the others use the memory
-// reserve, as after a death, keeps its free memory for their groups. Later, a stale summary refuses nothing.
-func (n *Node) SetClusterLoad(load view.ClusterLoad) {
-	const margin = 0.01
-	if n.hasClusterLoad && !n.Memory.IsClusterFull {
-		return
-	}
-	n.hasClusterLoad = true
-	usedBytes, capBytes := load.UsedBytes-n.Memory.GetUsedBytes(), load.CapBytes-n.CapBytes
-	for index := range n.View.Members {
-		if member := &n.View.Members[index]; member.Draining { // load has its usage, but not its cap.
-			capBytes += member.CapBytes
-		}
-	}
-	n.Memory.IsClusterFull = capBytes > 0 &&
-		float64(usedBytes)/float64(capBytes) > float64(n.Memory.Admission)/float64(n.CapBytes)+margin
-}
 
 // UpdateShardAcceptance has the node decline shards once its clients' locks and its directory entries, which no
 // migration moves, pass the shed watermark. Otherwise it would refuse the new groups of all other nodes.

@@ -55,16 +55,16 @@ const SpareCells = 128
 // Node is one incarnation of one node.
 type Node struct {
 	Config
-	View           *view.View
-	hasClusterLoad bool
-	firstEpoch     uint32
+	View       *view.View
+	reserve    reserveState
+	firstEpoch uint32
 	// IsDraining is the node's own flag in View.
 	IsDraining bool
 	Random     *rand.Rand
 
 	Now, StartedAt time.Duration
-	// LeaseDeadline ends the lease that has been unbroken since LeasedSince.
-	LeaseDeadline, LeasedSince time.Duration
+	// LeaseDeadline ends the lease that has been unbroken since LeasedSince, and was last extended at LeaseRenewedAt.
+	LeaseDeadline, LeasedSince, LeaseRenewedAt time.Duration
 	// No view demotes the node before ServiceLeaseDeadline.
 	ServiceLeaseDeadline time.Duration
 	// The node has not been demoted since ServiceEpoch, which is above every epoch while it is demoted.
@@ -135,7 +135,9 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 	// Every number of a dead master has an earlier epoch than those from here on.
 	n.Network.Clock = uint64(next.Epoch) << view.CounterBits
 	n.SetCapBytes(n.CapBytes)
-	return n.Network.SetMembers(next.Members)
+	hasRemoved = n.Network.SetMembers(next.Members)
+	n.updateForecast()
+	return hasRemoved
 }
 
 // SetCapBytes sets the cap and the watermarks.

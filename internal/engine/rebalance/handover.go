@@ -1,47 +1,61 @@
 package rebalance
 
 import (
+	"time"
+
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 )
 
 // Before a planned restart, the node moves the groups away of which a rebuild would not restore everything.
 
-// maxHandoverPassCount ends a handover whose groups no node takes, or whose node keeps getting new ones.
-const maxHandoverPassCount = 8
+const (
+	// maxHandoverPassCount ends a handover whose groups no node takes, or whose node keeps getting new ones.
+	maxHandoverPassCount = 8
+	// A handover waits for a silent member for FailureTimeout / silenceTimeoutDivisor from the start of that silence.
+	silenceTimeoutDivisor = 3
+	// After that it gives its migrations stallTimeout, since one whose directory has exited does not end.
+	stallTimeout = 400 * time.Millisecond
+)
 
 type handoverState struct {
 	scan       store.Scan
 	isScanning bool
 	passCount  int
-	// hasFound is set if the last pass has found such a group.
-	hasFound bool
+	scannedAt  time.Duration
+	// hasFound is set if the last pass has found such a group, and hasSkipped if it could not offer one.
+	hasFound, hasSkipped bool
 }
 
 // PollHandover starts the next pass of the handover if that is due, and reports whether the handover has ended.
+// It continues if another group gets its first value block.
 func (r *Rebalancer) PollHandover() bool {
-	r.master.IsHandingOver = true
-	switch state := &r.handover; {
+	state := &r.handover
+	switch r.master.IsHandingOver = true; {
 	case state.isScanning, state.hasFound && r.master.Counters.OutgoingCount > 0:
-	case state.hasFound && r.hasOneSilentMember(): // a group may wait for that node's return or demotion
-		*state = handoverState{isScanning: true, passCount: state.passCount}
-	case state.passCount == 0, state.hasFound && state.passCount < maxHandoverPassCount:
-		*state = handoverState{isScanning: true, passCount: state.passCount + 1}
+		if r.Now-state.scannedAt < stallTimeout {
+			return false
+		}
+		for index := range r.View.Members { // so that no further pass offers a group to a silent member
+			r.Network.Probe(r.View.Members[index].ID)
+		}
+		return r.Network.HasSilentMembers() && !r.canAwaitSilentMembers()
+	case state.hasSkipped && r.canAwaitSilentMembers():
+	case state.passCount == 0, (state.hasFound || r.master.HasNewValues) && state.passCount < maxHandoverPassCount:
+		state.passCount++
 	default:
 		return true
 	}
+	*state, r.master.HasNewValues = handoverState{isScanning: true, passCount: state.passCount, scannedAt: r.Now}, false
 	return false
 }
 
-// hasOneSilentMember is false if no demotion can end the silence, as when all daemons exit together. Their clients cannot wait.
-func (r *Rebalancer) hasOneSilentMember() bool {
-	silentCount := 0
-	for index := range r.View.Members {
-		if r.Network.IsSilent(r.View.Members[index].ID) {
-			silentCount++
-		}
-	}
-	return silentCount == 1 && len(r.View.Members) > 2
+// canAwaitSilentMembers reports whether a group may wait for a member's return or demotion. That member may have exited
+// and be started only after this node's exit, so the wait ends well before its fence. If it was the coordinator, the
+// node's last lease shows for how long it has been silent.
+func (r *Rebalancer) canAwaitSilentMembers() bool {
+	return r.Network.HasSilentMembers() && r.Network.GetLongestSilence() < r.FailureTimeout/silenceTimeoutDivisor &&
+		r.Now-r.LeaseRenewedAt < r.FailureTimeout/2
 }
 
 // CanHandOver reports whether HandOver has work.
@@ -56,11 +70,11 @@ func (r *Rebalancer) HandOver() {
 			if cell == 0 || !r.master.HasUniqueState(cell) {
 				continue
 			}
-			if state.hasFound = true; r.master.IsStable(cell) {
-				bytes := r.master.CountBytes(r.master.GetCopy(cell))
+			bytes := r.master.CountBytes(r.master.GetCopy(cell))
+			isOffered := r.master.IsStable(cell) &&
 				r.offerGroup(cell, r.Placement.ChooseShedTarget(placement.GoalFreeMemory, bytes, r.Self, r.Now), placement.TriggerDrain, 0)
-			}
+			state.hasFound, state.hasSkipped = true, state.hasSkipped || !isOffered
 		}
-		state.isScanning = !isLast
+		state.isScanning, state.scannedAt = !isLast, r.Now
 	}
 }

@@ -83,7 +83,7 @@ func (r *Requester) checkAdmission(id SessionID, cellCount int) peer.Limit {
 		return peer.LimitRequester
 	case !memory.CanAllocate(cellCount, memory.Admission-headroom-r.countReplayReserveBytes()):
 		return peer.LimitAdmission
-	case memory.IsClusterFull:
+	case memory.ClusterExcessBytes > 0 && !memory.CanAllocate(cellCount, memory.Admission-headroom-memory.ClusterExcessBytes):
 		return peer.LimitCluster
 	}
 	return peer.LimitNone

@@ -29,11 +29,11 @@ type Memory struct {
 	IncomingCells int
 	// RequesterCells and MasteredCells each count the keys of their groups.
 	RequesterCells, MasteredCells int
-	PeakBytes                     int64
+	PeakBytes, recentPeakBytes    int64
 	// ShardlessCells is zero, or the value of RequesterCells down to which the node declines directory shards.
 	ShardlessCells int
-	// IsClusterFull is set from the node's start for as long as the others are on average above their admission watermarks.
-	IsClusterFull bool
+	// ClusterExcessBytes is the amount by which the other nodes together exceed their admission watermarks.
+	ClusterExcessBytes int64
 	// RecentRefusals decays in each housekeeping.
 	RecentRefusals float64
 }
@@ -82,4 +82,14 @@ func (m *Memory) GetHeadroom(bitCount uint8) int64 {
 func (m *Memory) IsUnderPressure() bool { return m.GetUsedBytes() > m.Shed }
 
 // RecordPeak updates PeakBytes.
-func (m *Memory) RecordPeak() { m.PeakBytes = max(m.PeakBytes, m.GetUsedBytes()) }
+func (m *Memory) RecordPeak() {
+	if usedBytes := m.GetUsedBytes(); usedBytes > m.recentPeakBytes {
+		m.PeakBytes, m.recentPeakBytes = max(m.PeakBytes, usedBytes), usedBytes
+	}
+}
+
+// TakeRecentPeak returns the highest usage since the last call.
+func (m *Memory) TakeRecentPeak() (bytes int64) {
+	bytes, m.recentPeakBytes = max(m.recentPeakBytes, m.GetUsedBytes()), 0
+	return bytes
+}
