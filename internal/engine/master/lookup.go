@@ -24,8 +24,8 @@ func (m *Master) handleCreate(directory view.MemberID, message peer.Create) {
 	}
 	cellCount := store.CountGroupCells(len(message.Key)) + countAcquisitionCells(&message.Acquisition)
 	// The last attempt is accepted, since all nodes may be about to restart.
-	wouldLoseValues := m.IsHandingOver && message.Acquisition.Options&peer.OptionValue != 0 && message.DeclineCount < placement.MaxCreateAttempts-1
-	if wouldLoseValues || !m.Memory.CanAllocate(cellCount, limitBytes) {
+	isAboutToExit := m.IsHandingOver && message.DeclineCount < placement.MaxCreateAttempts-1
+	if isAboutToExit || !m.Memory.CanAllocate(cellCount, limitBytes) {
 		network.Send(m.Network, directory, peer.Decline(message))
 		return
 	}

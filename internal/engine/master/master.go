@@ -56,7 +56,7 @@ type Master struct {
 	// Policy may be nil.
 	Policy Policy
 	// IsHandingOver is set once the daemon is about to restart. The node then accepts no migration, and
-	// declines new groups with value blocks.
+	// declines new groups.
 	IsHandingOver bool
 	// HasNewValues is set when a group may have got its first value block. The handover clears it.
 	HasNewValues bool
