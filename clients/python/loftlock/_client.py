@@ -22,7 +22,10 @@ from ._steps import Steps, Wait, run_steps
 
 SOCKET_VARIABLE = "LOFTLOCK_SOCKET"
 DEFAULT_SOCKET_PATH = "/run/loftlock/loftlock.sock"
+ENCLOSING_VARIABLE = "LOFTLOCK_ENCLOSING_GRANTS"  # set by `loftlock run`
 _DEFAULT_TIMEOUT = 30.0
+_RESTART_TIMEOUT = 10.0
+_RETRY_INTERVAL = 0.1
 
 
 class Client:
@@ -45,14 +48,15 @@ class Client:
             self._socket_path = os.path.join(os.getcwd(), self._socket_path)
         self._timeout = timeout
         self._is_closed = False
-        self._connection = Connection(self._socket_path, timeout)
+        connect = _connect_through_restart if os.environ.get(ENCLOSING_VARIABLE) else Connection
+        self._connection = connect(self._socket_path, timeout)
 
     def _get_connection(self, deadline: float = math.inf) -> Connection:
         if self._connection.is_inherited and not self._is_closed:
             with _hold_connect_mutex(deadline):
                 if self._connection.is_inherited:
                     timeout = _limit_timeout(self._timeout, deadline)
-                    self._connection = Connection(self._socket_path, timeout)
+                    self._connection = _connect_through_restart(self._socket_path, timeout)
         return self._connection
 
     def __enter__(self) -> Client:
@@ -116,6 +120,19 @@ class Client:
 
     def _call_admin(self, command: dict[str, str], timeout: float | None) -> dict[str, Any]:
         return run_steps(request_admin(self._get_connection(), command, timeout))
+
+
+def _connect_through_restart(socket_path: str, timeout: float | None) -> Connection:
+    """Connect a process of a running job, which must survive a restart of the daemon."""
+    deadline = compute_deadline(timeout)
+    retry_deadline = min(deadline, time.monotonic() + _RESTART_TIMEOUT)
+    while True:
+        try:
+            return Connection(socket_path, _limit_timeout(None, deadline))
+        except ConnectionClosedError:
+            if time.monotonic() >= retry_deadline:
+                raise
+        time.sleep(_RETRY_INTERVAL)
 
 
 def create_locks_command(lockspace: bytes, name: bytes, kind: Kind) -> dict[str, str]:

@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Callable
 from typing import Any
 
-from ._client import request_admin
+from ._client import ENCLOSING_VARIABLE, request_admin
 from ._coherence import MISSING_ERRORS, revalidate_path, translate_errors
 from ._connection import Connection, Request
 from ._errors import UnavailableError
@@ -52,7 +52,7 @@ class LinkSearch:
         """Map the name of each locked hard link to True, and each that may be one to False."""
         links = {}
         min_age = time.time() - self._file.st_ctime - _USUAL_CLOCK_OFFSET
-        enclosing_grants = os.environ.get("LOFTLOCK_ENCLOSING_GRANTS", "").split()
+        enclosing_grants = os.environ.get(ENCLOSING_VARIABLE, "").split()
         for tree in self._volume.trees:
             holders = yield from self._list_holders(tree.family + b"/", 0)
             names = [base64.b64decode(holder["name"]) for holder in holders]

@@ -40,6 +40,18 @@ class RestartTest(ClusterTestCase):
         reader = self.acquire_grant(self.second, mode=Mode.PR, read_value=True)
         self.assertEqual(reader.value, b"kept".ljust(64, b"\0"))
 
+    def test_forked_child_waits_for_restart(self):
+        self.acquire_grant(self.first)
+        self.stop_daemon()
+        lock = Lock("child", client=self.first)
+        child = multiprocessing.get_context("fork").Process(target=lock.acquire)
+        child.start()
+        self.addCleanup(child.kill)
+        child.join(0.3)
+        self.cluster.start_node(1)
+        child.join(TIMEOUT)
+        self.assertEqual(child.exitcode, 0)
+
     def test_held_locks_survive_while_program_makes_no_call(self):
         directory = tempfile.TemporaryDirectory()
         self.addCleanup(directory.cleanup)
