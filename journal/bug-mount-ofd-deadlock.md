@@ -10,4 +10,4 @@
 
 **Cost.** One read of `/proc` for such a wait, and two more round trips after an OFD lock's.
 
-**Tests.** `TestCycleOfOFDLocksIsNoDeadlock`.
+**Tests.** `TestCycleOfOFDLocksIsNoDeadlock`. `TestUntraceableOFDCycleIsNoDeadlock` is expected to fail.

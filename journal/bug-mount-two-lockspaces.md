@@ -11,7 +11,7 @@ file handles, a starting mount passes a barrier. At it, each mount declares its 
 counts for each directory that has not changed meanwhile. A marker file would tell a snapshot from its origin, but cannot be written on a read-only or squashed export.
 
 **Cost.** Five more locks for each mount, and four for each compared directory. In such a mixed cluster, a start waits for a frozen mount or a dead node, and fails after 30 s. A snapshot
-that is mounted beside its origin is refused until one of the two directories has changed; the error says so. A mount of 23c630f, or one whose source hangs at that moment, is not compared.
+that is mounted beside its origin is refused until one of the two directories has changed; the error says so. A mount of 23c630f, or one whose source hangs at that moment, is not compared: a refusal would let the outage of one server prevent the mounts of all others.
 
 **Tests.** `TestServerAndClientNeedOneLockspace`, `TestReplacedMountRefusesOtherLockspace` and `TestHungSourceDoesNotBlockMountOfAnother`. A FUSE loopback stands for the NFS client, and now reports its root's inode
-number, as NFS does. No NFS server was run.
+number, as NFS does. No NFS server was run. `TestMountWithHungSourceRefusesOtherLockspace` is expected to fail.

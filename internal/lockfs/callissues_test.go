@@ -2,14 +2,17 @@ package lockfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 // A local file system answers the calls of this file differently. journal/bug-mount-open-issues.md has the reasons.
@@ -119,4 +122,18 @@ func TestLookupOfMovedDirectoryBelowOtherMount(t *testing.T) {
 	openGate()
 	f.check(f.waitForResult(rename))
 	f.expectError("stat", err, nil)
+}
+
+func TestUntraceableOFDCycleIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	knownissue.AllowFailure(t, "Resource deadlock avoided")
+	f := newUnprivilegedFixture(t)
+	runLine := f.startInterpreter(f.mounts[0].mountpoint)
+	f.check(errors.Join(
+		runLine(fmt.Sprintf(`import ctypes, threading; ctypes.CDLL(None).prctl(%d, 0, 0, 0, 0)`, unix.PR_SET_DUMPABLE)),
+		runLine(`set_lock = lambda file, mode: fcntl.fcntl(file, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", mode, 0, 0, 0, 0))`),
+		runLine(`first, second = open_file("lock"), open_file("lock"); set_lock(first, fcntl.F_RDLCK); set_lock(second, fcntl.F_RDLCK)`),
+		runLine(`threading.Thread(target=set_lock, args=(first, fcntl.F_WRLCK), daemon=True).start()`)))
+	f.waitForWaiters(clustertest.Dial(t, f.cluster, 1), f.getResource(fcntlFamily, "lock", loftlock.Write), 1)
+	f.check(runLine(`threading.Timer(5, set_lock, (first, fcntl.F_UNLCK)).start(); set_lock(second, fcntl.F_WRLCK)`))
 }
