@@ -233,24 +233,32 @@ func (fs *fileSystem) acquireIgnoringWaiters(
 	ctx context.Context, request advisoryRequest, acquire acquireFunction,
 ) (lock *loftlock.Lock, err error) {
 	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) { return fs.waitInQueue(ctx, request, acquire) }
-	switch {
-	case !request.isBlocking:
+	if !request.isBlocking {
 		err = fs.tryTwice(ctx, request.node, func() (err error) {
 			lock, err = acquire(ctx, tryOptions...)
 			return err
 		})
 		return lock, err
-	case request.conflictsWithAll():
+	}
+	if request.conflictsWithAll() && request.restarted != nil {
 		return waitInQueue(ctx)
 	}
 	if lock, err = acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return lock, err
+	}
+	if request.conflictsWithAll() {
+		return waitInQueue(ctx)
 	}
 	return waitForHolders(ctx, acquire, waitInQueue)
 }
 
 // waitInQueue is acquire without options, for a request that may be restarted or exempt from the deadlock search.
 func (fs *fileSystem) waitInQueue(ctx context.Context, request advisoryRequest, acquire acquireFunction) (*loftlock.Lock, error) {
+	announced, endWait := fs.announceWait(request.node)
+	defer endWait()
+	if err := (caller{}).waitForChannel(ctx, announced); err != nil {
+		return nil, err
+	}
 	request.isOFDHolder = fs.isOFDHolder(request)
 	if request.restarted == nil {
 		if !request.isOFDHolder {

@@ -59,6 +59,10 @@ type advisoryFile struct {
 	// closeAnnounced and cancelAnnouncement are nil before announceClose.
 	closeAnnounced     <-chan struct{}
 	cancelAnnouncement context.CancelFunc
+	// waitAnnounced and cancelWaitAnnouncement are valid while waiterCount is positive.
+	waiterCount            int
+	waitAnnounced          <-chan struct{}
+	cancelWaitAnnouncement context.CancelFunc
 }
 
 // advisoryTable holds the files that have advisory locks or requests.

@@ -44,6 +44,25 @@ func (fs *fileSystem) startCloseAnnouncement(target *node, isNeeded func(*adviso
 	return file.closeAnnounced
 }
 
+// announceWait holds the wait barrier of target, which has a request, until endWait. A request that is canceled while no daemon
+// runs can still be granted. The barrier's release is then delayed too, so a try-lock waits instead of reporting that grant.
+func (fs *fileSystem) announceWait(target *node) (announced <-chan struct{}, endWait func()) {
+	fs.advisory.mutex.Lock()
+	defer fs.advisory.mutex.Unlock()
+	file := fs.advisory.files[target]
+	if file.waiterCount++; file.waiterCount == 1 {
+		ctx, cancel := context.WithCancel(fs.lifetime)
+		file.waitAnnounced, file.cancelWaitAnnouncement = fs.getWaitBarrier(target).hold(ctx, func() {}, nil), cancel
+	}
+	return file.waitAnnounced, func() {
+		fs.advisory.mutex.Lock()
+		defer fs.advisory.mutex.Unlock()
+		if file.waiterCount--; file.waiterCount == 0 {
+			file.cancelWaitAnnouncement()
+		}
+	}
+}
+
 func (f *advisoryFile) hasHandle(handleID uint64) bool {
 	for _, state := range f.locks {
 		if state.handleID == handleID {
@@ -57,8 +76,18 @@ func (fs *fileSystem) getCloseBarrier(target *node) barrier {
 	return barrier{fs.client, fs.getResource(closeFamily, target, loftlock.Write), &fs.gate}
 }
 
-// waitForClosedFiles returns once each close of target that has returned on any node has released its locks.
+// waitFamily is separate from closeFamily, since a close must not wait for the waiter's node as the master.
+const waitFamily = "wait"
+
+func (fs *fileSystem) getWaitBarrier(target *node) barrier {
+	return barrier{fs.client, fs.getResource(waitFamily, target, loftlock.Write), &fs.gate}
+}
+
+// waitForClosedFiles returns once each close of target and each interrupted wait that has returned on any node has released its locks.
 func (fs *fileSystem) waitForClosedFiles(ctx context.Context, target *node) error {
+	if err := fs.getWaitBarrier(target).pass(ctx); err != nil {
+		return err
+	}
 	return fs.getCloseBarrier(target).pass(ctx)
 }
 

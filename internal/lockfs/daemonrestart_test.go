@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -316,4 +317,23 @@ func testMountKilledWithoutDaemon(f *fixture) {
 		f.Error("the holder of the flock still runs, or node 3 was fenced")
 	}
 	f.check(tryLockFunctions["flock"](f.openFile(f.mounts[0].getPath("lock"), os.O_RDONLY)))
+}
+
+// The master grants the lock to the previous daemon, which the mount's cancellation has not reached.
+func TestWaiterKilledDuringDaemonRestartIsNoConflict(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	runInHolder, runInContender := f.startInterpreter(f.mounts[0].mountpoint), f.startInterpreter(f.mounts[1].mountpoint)
+	f.check(runInHolder(`fcntl.flock(open_file("lock"), fcntl.LOCK_EX)`))
+	waiter := f.newScript(`exec flock "$3/lock" true`, "flock")
+	f.check(errors.Join(runInHolder(`os.close(os.dup(files["lock"]))`), runInContender(`open_file("lock")`), waiter.Start()))
+	f.waitForWaiters(clustertest.Dial(t, f.cluster, 1), f.getResource(flockFamily, "lock", loftlock.Write), 1)
+	f.check(errors.Join(f.cluster.TerminateNode(3), waiter.Process.Kill()))
+	_ = waiter.Wait() // It reports the signal.
+	f.check(runInHolder(`fcntl.flock(files["lock"], fcntl.LOCK_UN)`))
+	err := runInContender(`fcntl.flock(files["lock"], fcntl.LOCK_EX | fcntl.LOCK_NB)`)
+	if err != nil && !strings.Contains(err.Error(), "No locks available") {
+		t.Errorf("the try-lock of the free file failed: %v", err)
+	}
+	f.check(errors.Join(f.cluster.RestartNode(clustertest.NewContext(t), 3), runInContender(`fcntl.flock(files["lock"], fcntl.LOCK_EX)`)))
 }

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/linksearch"
 	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
@@ -28,6 +30,13 @@ const (
 	pathFamily   = "path"
 	sourceFamily = "source"
 )
+
+// entryFamily precedes the inode number of a directory and a name in it, and so outlasts the renames of the directory.
+const entryFamily = "entry"
+
+func formatEntryName(parentInode uint64, name string) string {
+	return fmt.Sprintf("%s/%d/%s", entryFamily, parentInode, name)
+}
 
 const (
 	// pathAcquisitionTimeout is the time that a path lock has between the grant of a path and its request of the flock resource.
@@ -215,7 +224,7 @@ func (fs *fileSystem) listOwnFlocks(target *node) (entries []loftlock.LockEntry)
 // listPathNames returns the names of which a path lock on target holds at least one.
 func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []string, err error) {
 	fs.mutex.Lock()
-	lastPath, entryName := target.buildPath(), fmt.Sprintf("entry/%d/%s", target.parent.inode, target.name)
+	lastPath, entryName := target.buildPath(), formatEntryName(target.parent.inode, target.name)
 	fs.mutex.Unlock()
 	var stat unix.Statx_t
 	if fs.source.isNFS { // The pin makes the link count current.
@@ -232,7 +241,10 @@ func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []
 	if isLink, isKnown := fs.examinePath(ctx, lastPath, target); isLink || !isKnown {
 		names = []string{entryName}
 	} else {
-		lastPath = fs.findCurrentPath(ctx, target)
+		var parentInode uint64
+		if lastPath, parentInode = fs.findCurrentPath(ctx, target); lastPath != "" {
+			names = []string{formatEntryName(parentInode, path.Base(lastPath))}
+		}
 	}
 	if lastPath != "" {
 		names = append(names, pathFamily+lastPath, path.Join(sourceFamily, fs.source.pathInFileSystem, lastPath))
@@ -261,24 +273,59 @@ func (n *node) buildPath() (result string) {
 	return result
 }
 
-// findCurrentPath returns the path of target from the mount's root as this machine's kernel knows it, if that is still
-// valid. Otherwise it returns the empty string.
-func (fs *fileSystem) findCurrentPath(ctx context.Context, target *node) string {
+// findCurrentPath returns the path of target from the mount's root as this machine's kernel knows it, and the inode number of its
+// directory, if that path is still valid. Otherwise it returns the empty string.
+func (fs *fileSystem) findCurrentPath(ctx context.Context, target *node) (current string, parentInode uint64) {
 	root, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fs.source.descriptor)) // examinePath rejects a wrong result.
-	current, _ := os.Readlink(target.getPath())
-	current = path.Join("/", strings.TrimPrefix(current, root))
-	if isLink, _ := fs.examinePath(ctx, current, target); !isLink {
-		return ""
+	for previous := ""; ctx.Err() == nil; previous = current {
+		current, _ = os.Readlink(target.getPath())
+		if current = path.Join("/", strings.TrimPrefix(current, root)); current == previous {
+			break
+		}
+		parentInode, err := fs.source.root.inode, error(nil)
+		if directory := path.Dir(current); directory != "/" {
+			parentInode, err = fs.lookUpInode(ctx, directory[1:])
+		}
+		if isLink, _ := fs.examinePath(ctx, current, target); isLink && err == nil {
+			return current, parentInode
+		}
 	}
-	return current
+	return "", 0
+}
+
+// isEntryOf reports whether entryName, a name of entryFamily, leads to target through a directory that the mount knows.
+func (fs *fileSystem) isEntryOf(ctx context.Context, entryName string, target *node) bool {
+	fs.mutex.Lock()
+	parent, name := fs.nodesByInode[mountlink.ParseInode(path.Dir(entryName))], path.Base(entryName)
+	isLastKnown := parent == target.parent && name == target.name
+	fs.mutex.Unlock()
+	if parent == nil || !parent.isDirectory() {
+		return false
+	}
+	if fs.referenceWithDescriptor(parent, 0) != nil { // Only root can tell a removed directory from a moved one.
+		return isLastKnown && fs.owner.Uid != 0
+	}
+	defer fs.dropReference(parent)
+	if fs.source.isNFS {
+		pin, err := fs.waitForPin(ctx, claimMeta(parent, loftlock.PR))
+		if err != nil {
+			return false // The directory is removed, or ctx has ended.
+		}
+		defer pin.Unpin()
+	}
+	var stat unix.Statx_t
+	err := readStat(parent.descriptor, name, &stat)
+	return err == nil && stat.Ino == target.inode || isLastKnown && errors.Is(err, unix.EACCES)
 }
 
 // findLockedLinks searches all path locks of the lockspace for those that may lead to target.
 func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeTime time.Time) (names []string, err error) {
 	search := linksearch.Search{Client: fs.client, ChangeTime: changeTime}
+	listHolders := func(family string) ([]loftlock.ListedLock, error) {
+		return search.ListHolders(ctx, loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{family}})
+	}
 	for family, mountRoot := range map[string]string{pathFamily: "/", sourceFamily: fs.source.pathInFileSystem} {
-		holders, err := search.ListHolders(ctx,
-			loftlock.LockFilter{Lockspace: fs.lockspace, Kind: new(loftlock.Write), Directories: []string{family}})
+		holders, err := listHolders(family)
 		if err != nil {
 			return nil, err
 		}
@@ -289,7 +336,13 @@ func (fs *fileSystem) findLockedLinks(ctx context.Context, target *node, changeT
 			}
 		}
 	}
-	return names, ctx.Err()
+	holders, err := listHolders(entryFamily)
+	for _, holder := range holders {
+		if fs.isEntryOf(ctx, holder.Name, target) {
+			names = append(names, holder.Name)
+		}
+	}
+	return names, cmp.Or(err, ctx.Err())
 }
 
 // examinePath reports whether pathInMount leads to target.

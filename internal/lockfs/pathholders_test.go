@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/pathlock"
@@ -51,13 +52,15 @@ func TestFlockAfterMoveToLockedPath(t *testing.T) {
 func TestFlockBesidePathLocks(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
-		"MoveDuringWait": testMoveDuringFlockWait,
-		"TwoLocks":       testFlockBesideTwoPathLocksOfOneProcess,
-		"RenamedFile":    testFlockOfRenamedFileNeedsNoSearch,
-		"RestartedCall":  testRestartedFlockBesideOwnPathLock,
-		"WaitingLock":    testFlockPassesWaitingPathLock,
-		"WaitingLinks":   testFlockPassesWaitersOnTwoLinks,
-		"Subdirectory":   testFlockOnMountOfSubdirectory,
+		"MoveDuringWait":        testMoveDuringFlockWait,
+		"TwoLocks":              testFlockBesideTwoPathLocksOfOneProcess,
+		"RenamedFile":           testFlockOfRenamedFileNeedsNoSearch,
+		"RestartedCall":         testRestartedFlockBesideOwnPathLock,
+		"WaitingLock":           testFlockPassesWaitingPathLock,
+		"WaitingLinks":          testFlockPassesWaitersOnTwoLinks,
+		"DuringDirectoryRename": testFlockDuringDirectoryRename,
+		"AfterDirectoryRename":  testFlockAfterMoveAndDirectoryRename,
+		"Subdirectory":          testFlockOnMountOfSubdirectory,
 	})
 }
 
@@ -104,6 +107,35 @@ func testFlockPassesWaitersOnTwoLinks(f *fixture) {
 	_, secondErr := waitForSecond()
 	f.check(errors.Join(firstErr, secondErr))
 	f.expectError("a second shared flock", tryErr, nil)
+}
+
+func testFlockDuringDirectoryRename(f *fixture) {
+	f.check(os.Mkdir(f.mounts[0].getPath("take0"), 0o755))
+	lock := f.lockPath("take0/frame")
+	file := f.openFile(f.mounts[1].getPath("take0/frame"), os.O_CREATE)
+	for index := range 30 {
+		rename := startOperation(func() error {
+			return os.Rename(f.mounts[0].getPath(fmt.Sprint("take", index)), f.mounts[0].getPath(fmt.Sprint("take", index+1)))
+		})
+		for range 5 {
+			f.expectError("flock beside the path lock", tryLockFunctions["flock"](file), unix.EAGAIN)
+		}
+		f.check(f.waitForResult(rename))
+	}
+	f.check(lock.Unlock(f.Context()))
+}
+
+func testFlockAfterMoveAndDirectoryRename(f *fixture) {
+	for _, command := range []string{"mv", "ln"} {
+		f.check(os.Mkdir(f.mounts[1].getPath(command), 0o755))
+		lock := f.lockPath(command + "/frame")
+		file := f.openFile(f.mounts[1].getPath(command+".frame"), os.O_CREATE)
+		f.runScript(fmt.Sprintf(`cd "$1"; %s %[1]s.frame %[1]s/frame; mv %[1]s %[1]s.renamed`, command))
+		if err := tryLockFunctions["flock"](file); !errors.Is(err, unix.EAGAIN) {
+			f.Errorf("flock after %s returned %v: expected EAGAIN", command, err)
+		}
+		f.check(lock.Unlock(f.Context()))
+	}
 }
 
 func testFlockBesideTwoPathLocksOfOneProcess(f *fixture) {
@@ -218,4 +250,15 @@ func TestPathLockKeepsRemovedInodeAllocated(t *testing.T) {
 	}
 	f.check(lock.Unlock(t.Context()))
 	clustertest.WaitUntil(t, "the inode is free", func() bool { return !isAllocated() })
+}
+
+func TestFlockOfLinkInUnknownRenamedDirectory(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "flock beside the path lock returned <nil>")
+	f := newFixture(t, localcluster.Options{})
+	f.check(os.Mkdir(f.mounts[0].getPath("old"), 0o755))
+	lock, file := f.lockPath("old/frame"), f.openFile(f.mounts[1].getPath("frame"), os.O_CREATE)
+	f.runScript(`cd "$1"; ln frame old; mv old new`)
+	f.expectError("flock beside the path lock", tryLockFunctions["flock"](file), unix.EAGAIN)
+	f.check(lock.Unlock(t.Context()))
 }

@@ -121,7 +121,8 @@ func (fs *fileSystem) waitForUpgrade(
 		return err
 	}
 	defer upgrade.Unlock(ctx) //nolint:errcheck // After any error the lock is released or lost.
-	_, err = acquire(ctx)
+	request.restarted = nil   // A reservation would outlast the upgrade lock.
+	_, err = fs.waitInQueue(ctx, request, acquire)
 	return err
 }
 
