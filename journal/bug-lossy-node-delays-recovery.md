@@ -6,7 +6,7 @@
 
 **Cause.** A lossy coordinator stayed in office, because one late answer completes all earlier quorum checks and so hid their delays. It could also take a healthy voter's vote, after which the quorum needed its own links. A stalling one took its own pauses for the other voters' silence. Each handover restarted the agent.
 
-**Fix.** A coordinator hands over if its clock stops repeatedly, or if it loses probes of several members that another voter reaches. A suspect keeps its vote until the verdict, a coordinator's own pause counts against nobody, and agents outlive elections. An agent that stops the quorum waits until the other results are committed.
+**Fix.** A coordinator hands over if its clock stops repeatedly, or if it loses probes of several members that another voter reaches. A suspect keeps its vote until the verdict, a coordinator's own pause counts against nobody, and agents outlive elections. An agent that stops the quorum waits until the other results are committed. A member's outages no longer decay while a recovery waits, and a prober that begins anew after a handover no longer resets the age of a broken link.
 
 **Still open.** A recovery needs every member, so it crosses the lossy node's links, and may wait for that node's fence too. With 4 seeds of every cell, 7 of 2,760 cells missed their limit, with waits of up to 30.4 s. With 40 seeds of the cells with heavy loss or flapping and a death, 6 missed it. Before these changes it was 9 with up to 49.9 s, one of which fenced a healthy node, and 11. Fencing a lossy node at its first slow answers would also fence overloaded ones.
 

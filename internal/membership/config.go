@@ -80,6 +80,8 @@ type Config struct {
 	IsConnected func(address string, incarnation uint64) bool
 	// IsBlockedLocally reports whether this machine itself stops its packets to address.
 	IsBlockedLocally func(address string) bool
+	// ExamineHandshakes reports whether this machine drops its answers to the dials of address, or they are lost later.
+	ExamineHandshakes func(address string) (isUnsent, isUnanswered bool)
 	// IsIdle reports whether the node has applied the end of its lease, and no client holds a lock.
 	IsIdle func() bool
 	// GetWallTime returns the time that the epoch floor is computed from. The default is time.Now.
@@ -117,6 +119,9 @@ func (c Config) ApplyDefaults() Config {
 	}
 	if c.IsBlockedLocally == nil {
 		c.IsBlockedLocally = func(string) bool { return false }
+	}
+	if c.ExamineHandshakes == nil {
+		c.ExamineHandshakes = func(string) (bool, bool) { return false, false }
 	}
 	if c.IsIdle == nil {
 		c.IsIdle = func() bool { return false }

@@ -109,6 +109,8 @@ type session struct {
 	// deathCause is set once the member's death is decided. It gets no lease from then on.
 	deathCause     string
 	unreachedNodes []uint32
+	// hasDiedInThisTerm is set once this coordinator has proposed the death.
+	hasDiedInThisTerm bool
 	// deathVersion is a version that has the death. hasDeathWitness is set once another member has stored it.
 	deathVersion    uint64
 	hasDeathWitness bool

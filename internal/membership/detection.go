@@ -56,6 +56,7 @@ func (m *Machine) sendProbes() {
 	targets, deadline := m.probing.prober.TakeDueTargets(m.now)
 	for _, target := range targets {
 		m.probing.prober.SetBlockedLocally(target.ID, m.config.IsBlockedLocally(target.Address))
+		m.probing.prober.ExamineSilence(target.ID, m.config.ExamineHandshakes)
 		peer := replicated.Peer{Address: target.Address}
 		m.send(&Message{To: peer, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
@@ -63,10 +62,10 @@ var knownIssues = map[string]struct {
 	"all records of an epoch offset lost": {simOptions{nodeCount: 1, voterCount: 1}, forkPattern, func(s *simulator) {
 		s.recoverTwiceOnEmptyDisk()
 	}},
-	"inbound filter toward one peer": {simOptions{nodeCount: 5, voterCount: 3}, `dead nodes = \[5\]`, func(s *simulator) {
+	"switch that blocks one link": {simOptions{nodeCount: 5, voterCount: 3}, `dead nodes = \[5\]`, func(s *simulator) {
 		s.startLockService()
 		s.packets.getAction = func(from, to *simHost) filterAction {
-			if from.node == 5 && to.node == 4 {
+			if from.node+to.node == 4+5 { // The rule is on the port of node 4.
 				return filterDrop
 			}
 			return filterAccept
@@ -96,18 +95,8 @@ var knownIssues = map[string]struct {
 		s.hosts[0].isDiskFull, s.hosts[1].isDiskFull = true, true
 		s.requireUnbrokenLeases(time.Minute)
 	}},
-	"silent voter delays a fenced node": {simOptions{nodeCount: 3, voterCount: 3}, ": a lease", func(s *simulator) {
-		s.agentTimeout = fence.DefaultAgentTimeout
-		fenced := s.startSecondMachine(&simHost{node: 4}, nil)
-		s.waitUntilHealthy(5 * time.Second)
-		s.powerOff(fenced.host)
-		s.measureRemoval(fenced)
-		silent := s.findCoordinator()
-		s.failingAgents[silent.node] = true
-		s.powerOff(silent)
-		s.waitUntil(time.Minute, "a death", func() bool { return s.checks.latest.FindNode(silent.node).Stage == replicated.StageDead })
-		s.startProcess(fenced.host)
-		s.requireLeaseInTime(fenced.host)
+	"silent voter delays a fenced node": {simOptions{nodeCount: 4, voterCount: 3}, ": a lease", func(s *simulator) {
+		s.rejoinBesideSilentCoordinator(true)
 	}},
 	"recurring stalls": {simOptions{nodeCount: 4, voterCount: 3}, "the longest later wait", func(s *simulator) {
 		service := s.startLockService()

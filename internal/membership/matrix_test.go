@@ -106,6 +106,9 @@ func listNetworkFaults() (faults []matrixFault) {
 				fault := matrixFault{name: fmt.Sprint(actionName, "-", direction, "-", subset), limit: linkResumptionLimit}
 				fault.inject = func(c *matrixCell) {
 					c.setFilter(filterAction(action), direction, c.selectPeers(subset), faultDuration, faultDuration)
+					if direction == "in" && filterAction(action) != filterReset && c.secondFault != "lossy" {
+						c.otherEnd = nil // A half-open connection shows the faulty end.
+					}
 				}
 				if subset == "all" {
 					fault.limit, fault.isFatal = resumptionLimit, true

@@ -169,7 +169,7 @@ func (c *coordinator) planRemovals(d *draft) {
 		isFenced := c.isFenced(&member)
 		if member.Stage == replicated.StageAlive {
 			member.Stage, member.Cause = replicated.StageDead, s.deathCause
-			member.History = c.newFailureHistory(&member)
+			member.History, s.hasDiedInThisTerm = c.newFailureHistory(&member), true
 			if !isFenced {
 				member.AgentTimeout = member.Fence.GetAgentTimeout()
 			}
@@ -181,6 +181,9 @@ func (c *coordinator) planRemovals(d *draft) {
 		}
 		needsPostFence := len(c.getFenceConfig(&member).PostFenceCommand) > 0
 		if isFenced && (!needsPostFence || s.isPostFenceDone && !c.isJobReported(member.Node)) {
+			if s.hasDiedInThisTerm { // No other coordinator can have started an agent, and this one's has ended.
+				member.AgentTimeout = 0
+			}
 			d.removeMember(member)
 		} else {
 			*d.FindMember(member.ID) = member

@@ -199,3 +199,41 @@ func TestSlowFenceOutlastsRecurringElections(t *testing.T) {
 		s.waitUntil(resumptionLimit+s.minJobDuration, "the release of the locks", func() bool { return dead.isReleased })
 	})
 }
+
+func TestInboundFilterCostsItsOwnNode(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		faulty := s.hosts[s.seed%4]
+		s.startLockService()
+		s.packets.getAction = func(from, to *simHost) filterAction {
+			if from == s.getLastHost() && to == faulty {
+				return filterDrop
+			}
+			return filterAccept
+		}
+		s.runFor(promisedResumptionLimit)
+		s.requireDeadNodes(faulty.node)
+	})
+}
+
+func TestFinishedAgentOfSilentCoordinatorDelaysNoJoin(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) { s.rejoinBesideSilentCoordinator(false) })
+}
+
+// rejoinBesideSilentCoordinator starts a fenced node while the coordinator that ran its agent is silent and unfenced.
+func (s *simulator) rejoinBesideSilentCoordinator(isAgentInterrupted bool) {
+	s.agentTimeout, s.minJobDuration = fence.DefaultAgentTimeout, time.Second
+	fenced := s.restartWithoutClients(s.getLastHost())
+	s.waitUntilHealthy(5 * time.Second)
+	silent := s.findCoordinator()
+	s.powerOff(fenced.host)
+	s.waitUntil(time.Minute, "an agent", func() bool { return silent.process.jobs[fenced.incarnation] != nil })
+	if !isAgentInterrupted {
+		s.measureRemoval(fenced)
+	}
+	s.failingAgents[silent.node] = true
+	s.powerOff(silent)
+	s.waitUntil(time.Minute, "a death", func() bool { return s.checks.latest.FindNode(silent.node).Stage == replicated.StageDead })
+	s.measureRemoval(fenced)
+	s.startProcess(fenced.host)
+	s.requireLeaseInTime(fenced.host)
+}

@@ -353,6 +353,14 @@ func (s *simulator) newConfig(p *simProcess) Config {
 			}
 			return stopped
 		},
+		ExamineHandshakes: func(address string) (isUnsent, isUnanswered bool) {
+			peer := s.findHost(address)
+			if peer == nil || peer.process == nil {
+				return false, false
+			}
+			action := s.packets.filterPacket(host, peer)
+			return false, s.packets.filterPacket(peer, host) == filterAccept && (action == filterDrop || action == filterReject)
+		},
 		ListSurvivingClients: p.listSurvivingClients,
 	}
 	if s.allowsSuccession {

@@ -79,7 +79,8 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	dialHistory dialHistory
+	dialHistory  dialHistory
+	halfOpenScan halfOpenScan
 
 	logMutex        sync.Mutex
 	lastRefusalTime time.Time

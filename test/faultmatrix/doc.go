@@ -29,7 +29,8 @@
 // contends for two resources in random modes, and asks for a free resource five times a second. A cell passes if:
 //
 //   - No node but the faulty ones and the dead ones is fenced or exits. For a single broken link, either end may be,
-//     but not both. stall-brief and none may not even cost the faulty node.
+//     but not both, unless it has an inbound drop or a reject in one direction.
+//     stall-brief and none may not even cost the faulty node.
 //   - Healthy nodes get each free lock, and a dead node's lock, within 15 s plus one fence (0.5 s for the agent, 6 s
 //     for lease). The limit is 20 s plus one fence if only some links or packets are affected, and 30 s if several
 //     nodes die. A contended lock has 30 s. The fault lasts 10 s longer than the limit.

@@ -158,6 +158,11 @@ func listNetworkFaults() (faults []fault) {
 	return faults
 }
 
+// leavesHalfOpenConnection reports whether such a connection shows the faulty end of a link with f.
+func (f filter) leavesHalfOpenConnection() bool {
+	return f.action == dropAction && f.direction == inbound || f.action == rejectAction && f.direction != bothDirections
+}
+
 func (f filter) newFault(nameSuffix string, cycle dutyCycle) fault {
 	isComplete := f.peers.name == allPeers.name &&
 		slices.Contains([]filterAction{dropAction, rejectAction, resetAction}, f.action)
@@ -172,7 +177,7 @@ func (f filter) newFault(nameSuffix string, cycle dutyCycle) fault {
 				slices.Clone(f.peers.selectNodes(tr)),
 				func(node int) bool { return node == faultyNode },
 			)
-			if len(peers) == 1 {
+			if len(peers) == 1 && !f.leavesHalfOpenConnection() {
 				tr.expected.linkPeer = peers[0]
 			}
 			tr.t.Logf("the filter applies toward nodes %v", peers)

@@ -18,5 +18,5 @@
 //  5. When a member reports that a peer acknowledges no lock traffic, both probe each other and further peers. The
 //     link is broken if those probes fail across it for T/2, if only one end loses probes to most peers, or if the
 //     report lasts for 5/4 T (13/4 T under congestion). The end with more failures is dead. A local cause
-//     of its failed dials counts as one.
+//     of its failed dials counts as one. In a tie, half-open connections show the end with a firewall rule.
 package detector

@@ -155,8 +155,20 @@ func isCommonOutage(first, second *Result) bool {
 		first.SlowRounds>>firstCount == 0 && second.SlowRounds>>secondCount == 0
 }
 
+// countFirewallSigns counts the ends whose half-open connections point to a firewall rule on end.
+func (d *Detector) countFirewallSigns(end, other linkEnd) (count int) {
+	if result := d.reports[end.Node].results[other.ID]; result != nil && result.IsAnswerUnsent {
+		count++
+	}
+	if result := d.reports[other.Node].results[end.ID]; result != nil && result.IsAnswerLost {
+		count++
+	}
+	return count
+}
+
 // compareEnds is positive if first should be removed rather than second.
-// Without a difference in failures, it spares the coordinator, a voter, and the holder of more locks.
+// Without a difference in failures or signs of a firewall,
+// it spares the coordinator, a voter, and the holder of more locks.
 func (d *Detector) compareEnds(first, second linkEnd) int {
 	getRank := func(end linkEnd) int {
 		switch {
@@ -169,6 +181,7 @@ func (d *Detector) compareEnds(first, second linkEnd) int {
 	}
 	return cmp.Or(
 		cmp.Compare(d.computeFailureScore(first, second), d.computeFailureScore(second, first)),
+		cmp.Compare(d.countFirewallSigns(first, second), d.countFirewallSigns(second, first)),
 		cmp.Compare(getRank(second), getRank(first)),
 		cmp.Compare(second.renewal.HeldLocks, first.renewal.HeldLocks),
 		cmp.Compare(first.ID, second.ID))

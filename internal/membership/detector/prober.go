@@ -38,6 +38,9 @@ type Result struct {
 	IsRefused bool `json:"refused,omitempty"`
 	// IsBlockedLocally is set if the prober's own machine stops its packets to the target.
 	IsBlockedLocally bool `json:"blocked_locally,omitempty"`
+	// IsAnswerUnsent and IsAnswerLost say what happens to the prober's answers to the target's dials.
+	IsAnswerUnsent bool `json:"answer_unsent,omitempty"`
+	IsAnswerLost   bool `json:"answer_lost,omitempty"`
 }
 
 func (r *Result) addRound(missedBit, slowBit uint16) {
@@ -175,6 +178,18 @@ func (p *Prober) RecordRefusal(address string, dialTime time.Duration) (isNew bo
 // SetBlockedLocally sets Result.IsBlockedLocally for the present target with the given id.
 func (p *Prober) SetBlockedLocally(id view.MemberID, isBlocked bool) {
 	p.byID[id].result.IsBlockedLocally = isBlocked
+}
+
+// ExamineSilence sets Result.IsAnswerUnsent and Result.IsAnswerLost for the present target with the given id.
+// It calls examineHandshakes only if that target has missed the last round. The evidence lasts until its next answer.
+func (p *Prober) ExamineSilence(id view.MemberID, examineHandshakes func(address string) (isUnsent, isLost bool)) {
+	entry := p.byID[id]
+	result := &entry.result
+	if result.countSilentRounds() == 0 {
+		result.IsAnswerUnsent, result.IsAnswerLost = false, false
+	} else if isUnsent, isLost := examineHandshakes(entry.target.Address); isLost || isUnsent && !result.IsAnswerLost {
+		result.IsAnswerUnsent, result.IsAnswerLost = isUnsent, isLost
+	}
 }
 
 // ListResults returns one result for each target.

@@ -114,6 +114,7 @@ func Start(config Options) (*Runner, error) {
 	}
 	r.config.Host = store.IdentifyHost("/sys")
 	r.config.IsBlockedLocally = r.config.Transport.IsBlockedLocally
+	r.config.ExamineHandshakes = r.config.Transport.ExamineHandshakes
 	r.config.IsConnected = func(address string, incarnation uint64) bool {
 		return r.messenger.IsConnected(address, incarnation)
 	}
