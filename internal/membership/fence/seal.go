@@ -32,6 +32,7 @@ func (d Device) SealCredentials(aead cipher.AEAD) (sealed Device, hasChanged boo
 		}
 	}
 	if len(credentials) > 0 {
+		//nolint:gosec // aead generates the nonce.
 		d.Parameters, d.SealedParameters = others, aead.Seal(nil, nil, codec.EncodeJSON(credentials), nil)
 	}
 	return d, len(credentials) > 0
