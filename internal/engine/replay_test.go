@@ -187,3 +187,42 @@ func TestWaiterOutlastsItsReplayOnAFullSuccessor(t *testing.T) {
 	successor.FinishReplay()
 	c.expectEvent(wire.EventQueued)
 }
+
+// Only the waiters' file does not fit into the rebuilt fragment. Its seal arrives while they are being submitted.
+func TestSealAmidReplayedWaitersKeepsTheirTickets(t *testing.T) {
+	c := newTestCluster(t, 2, 64<<20, placement.Options{Disabled: true})
+	c.engines[0].node.FragmentFileLimit = 2
+	c.move("/t/a", 1)
+	var recorded recordedRequests
+	c.lockAndRecord(1, "/t/c", resource.EX, new(recordedRequests))
+	for _, name := range append(slices.Repeat([]string{"/t/c"}, 20_000), "/t/a", "/t/b") {
+		c.lockAndRecord(1, name, resource.EX, &recorded)
+	}
+	successorIndex := c.replaceNode(1)
+	c.advanceTime(time.Second)
+	for _, request := range slices.Concat(recorded.held, recorded.queued) {
+		c.send(successorIndex, request)
+	}
+	c.expectEvents(wire.EventGranted, len(recorded.held))
+
+	successor, master := c.engines[successorIndex], c.engines[0]
+	for successor.FinishReplay(); successor.requester.CanSubmitReplays(); {
+		successor.Run()
+		c.transfer(successor, master)
+		master.Run()
+		length := master.ReadOutput(successor.node.Self, c.buffer[:]) // a part of the answers
+		if err := successor.Receive(master.node.Self, c.buffer[:length]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.transfer(master, successor)
+	keptCount := 0
+	for _, event := range c.advanceTime(time.Second) {
+		if event.Type == wire.EventQueued && event.Ticket == recorded.queued[event.ID].Replay.Ticket {
+			keptCount++
+		}
+	}
+	if keptCount != len(recorded.queued) {
+		t.Errorf("%d of %d waiters have kept their tickets", keptCount, len(recorded.queued))
+	}
+}

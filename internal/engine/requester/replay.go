@@ -7,6 +7,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -24,8 +25,13 @@ const (
 
 type replayState struct {
 	requests map[arena.Cell]wire.Replay
-	// deferred holds requests by ticket. Their cells may have been freed or reused.
-	deferred container.Heap[arena.Cell]
+	// deferred holds requests by the kind that they wait for, and by ticket. Their cells may have been freed or reused.
+	deferred [resource.KindCount]container.Heap[arena.Cell]
+	// deferredCount is the number of requests in requestDeferred.
+	deferredCount int
+	// hasNewSeal is set from the arrival of a seal until each submitted replay is adopted or, after a redirection, deferred again.
+	// No other is submitted meanwhile, since it would reach a child ahead of those.
+	hasNewSeal bool
 	// hasEnded is set once the clients have sent their last replay.
 	hasEnded bool
 }
@@ -61,12 +67,13 @@ func (r *Requester) startReplay(groupCell, cell arena.Cell, replay *wire.Replay)
 	}
 	state.requests[cell] = *replay
 	*r.Memory.HeapBytes += replayCost
-	if replay.Ticket == 0 || state.hasEnded {
+	if replay.Ticket == 0 || state.hasEnded && !state.hasNewSeal {
 		r.submitRequest(groupCell, cell)
 		return
 	}
 	r.getRequest(cell).state = requestDeferred
-	state.deferred.Push(replay.Ticket, cell)
+	state.deferred[replay.Kind].Push(replay.Ticket, cell)
+	state.deferredCount++
 }
 
 // findReplay returns the replay of a request that has not been adopted.
@@ -85,10 +92,15 @@ func (r *Requester) isReplay(request *requestRecord) bool {
 func (r *Requester) deleteReplay(cell arena.Cell) {
 	if _, isFound := r.replay.requests[cell]; isFound {
 		delete(r.replay.requests, cell)
-		*r.Memory.HeapBytes -= replayCost
+		if *r.Memory.HeapBytes -= replayCost; r.getRequest(cell).state == requestDeferred {
+			r.replay.deferredCount--
+		}
 	}
 	if r.IsReplayFinished() {
 		r.replay.requests = nil
+		for kind := range r.replay.deferred {
+			r.replay.deferred[kind].Clear()
+		}
 	}
 }
 
@@ -154,15 +166,23 @@ func (r *Requester) FinishReplay() {
 func (r *Requester) IsReplayFinished() bool { return r.replay.hasEnded && len(r.replay.requests) == 0 }
 
 // CanSubmitReplays reports whether SubmitReplays has work.
-func (r *Requester) CanSubmitReplays() bool { return r.replay.hasEnded && r.replay.deferred.Len() > 0 }
+func (r *Requester) CanSubmitReplays() bool {
+	state := &r.replay
+	return state.deferredCount > 0 && state.hasEnded && (!state.hasNewSeal || len(state.requests) == state.deferredCount)
+}
 
-// SubmitReplays submits the deferred replays while the work budget lasts.
+// SubmitReplays submits the deferred replays while the work budget lasts. A request holds the kinds before the one that it
+// waits for. So the last kind comes first, or a child without records would grant those kinds to their waiters.
 func (r *Requester) SubmitReplays() {
-	for r.CanSubmitReplays() && r.Cells.HasWorkBudget() {
-		r.Cells.AddWork(1)
-		cell := r.replay.deferred.Pop()
-		if _, isFound := r.replay.requests[cell]; isFound && r.getRequest(cell).state == requestDeferred {
-			r.submitDeferred(r.loadChain(new(requestChain), cell))
+	state := &r.replay
+	state.hasNewSeal = false
+	for kind := len(state.deferred) - 1; kind >= 0; kind-- {
+		for state.deferred[kind].Len() > 0 && r.Cells.HasWorkBudget() {
+			r.Cells.AddWork(1)
+			ticket, cell := state.deferred[kind].GetLowestKey(), state.deferred[kind].Pop()
+			if replay, isFound := state.requests[cell]; isFound && replay.Ticket == ticket && r.getRequest(cell).state == requestDeferred {
+				r.submitDeferred(r.loadChain(new(requestChain), cell))
+			}
 		}
 	}
 }
@@ -174,6 +194,7 @@ func (r *Requester) submitDeferred(chain *requestChain) {
 	if held := r.findGrantedSeal(groupCell); held != nil && !held.filter.Contains(r.getFile(chain.group, lock).Leaf) {
 		r.moveToChild(groupCell, chain.cell)
 	} else {
+		r.replay.deferredCount--
 		r.submitRequest(groupCell, chain.cell)
 	}
 }

@@ -116,7 +116,6 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		delegations:     make(map[arena.Cell]*delegation),
 		dueDelegations:  container.NewQueue[arena.Cell](host.Memory.HeapBytes),
 		refusedGroups:   container.NewQueue[arena.Cell](host.Memory.HeapBytes),
-		replay:          replayState{deferred: container.NewHeap[arena.Cell](host.Memory.HeapBytes)},
 		passes:          make(map[arena.Cell]*pass),
 		blocked:         network.NewWaitQueue[arena.Cell](host.Network),
 		collections:     network.NewWaitQueue[*collection](host.Network),
@@ -128,6 +127,9 @@ func New(host *node.Node, output Output) (*Requester, error) {
 	r.sessions.byID = []*session{internalSession: {}}
 	r.sessions.closing = container.NewQueue[SessionID](host.Memory.HeapBytes)
 	r.inGroup.getNext, r.inSession.getNext = r.getNextInGroup, r.getNextInSession
+	for kind := range r.replay.deferred {
+		r.replay.deferred[kind] = container.NewHeap[arena.Cell](host.Memory.HeapBytes)
+	}
 	for level := range r.backoffs.levels {
 		r.backoffs.levels[level] = container.NewQueue[backoff](host.Memory.HeapBytes)
 	}

@@ -103,7 +103,7 @@ func (r *Requester) moveToChild(groupCell, cell arena.Cell) {
 
 func (r *Requester) handleSeal(_ view.MemberID, message peer.Seal) {
 	if cell, groupCell := r.findAddressedRequest(message.LockAddress, requestInFlight); cell != 0 {
-		r.seals[groupCell].filter = slices.Clone(message.Filter)
+		r.seals[groupCell].filter, r.replay.hasNewSeal = slices.Clone(message.Filter), true
 	}
 }
 
