@@ -22,4 +22,4 @@ Waiting without a limit would block the node's other clients, and every group th
 copy each lock to memory that outlasts it; [replay.md](replay.md) has that option's cost.
 
 **Tests.** `TestClientThatDoesNotReplayIsKilledWithItsDescendants`, `TestClientThatCannotReplayLosesOnlyItsLease`,
-`TestReplayAwaitsOnlyClientsWithLocks`. `TestClientThatIsStoppedDuringARestartKeepsItsLock` is expected to fail.
+`TestReplayAwaitsOnlyClientsWithLocks`. A stopped client [now keeps its locks](bug-stopped-client-is-evicted.md).

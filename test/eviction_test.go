@@ -59,6 +59,7 @@ func TestClientThatDoesNotReplayIsKilledWithItsDescendants(t *testing.T) {
 		c.require(localcluster.PauseProcess(pid))
 	}
 	c.require(c.TerminateNode(3))
+	c.removeSavedLocks(3)
 	c.require(c.StartNode(3))
 	if next.waitForGrant(); isProcessRunning(childPID) {
 		t.Fatal("the holder's descendant runs at the next grant")
@@ -85,7 +86,9 @@ func TestClientThatCannotReplayLosesOnlyItsLease(t *testing.T) {
 			holder.waitForGrant()
 			holder.pause()
 
-			c.restartDaemon(3, isKilled)
+			c.stopDaemon(3, isKilled)
+			c.removeSavedLocks(3)
+			c.require(c.RestartNode(c.newContext(), 3))
 			c.lock(1, newResource("/stopped"), loftlock.EX)
 			if holder.sendSignal(syscall.SIGCONT); holder.isLockValid() || !holder.isRunning() {
 				t.Fatal("the stopped holder has a valid lock, or was killed")
@@ -132,22 +135,9 @@ func TestReplayAwaitsOnlyClientsWithLocks(t *testing.T) {
 	c.requireNoFence()
 }
 
-func requireSocketDiagnostics(t *testing.T) {
-	t.Helper()
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	requireNoError(t, err)
-	defer unix.Close(pair[0])
-	defer unix.Close(pair[1])
-	var stat unix.Stat_t
-	requireNoError(t, unix.Fstat(pair[0], &stat))
-	if !new(registry.SocketFinder).FindPeer(uint32(stat.Ino), int32(os.Getpid()), 0).IsOpen() {
-		t.Skip("the test needs the kernel's unix_diag")
-	}
-}
-
 func TestRestartAwaitsADescendantWithTheConnection(t *testing.T) {
 	t.Parallel()
-	requireSocketDiagnostics(t)
+	clustertest.RequireSocketDiagnostics(t)
 	for _, variant := range []string{"SIGTERM", "SIGKILL", "network namespace"} {
 		t.Run(variant, func(t *testing.T) {
 			var cloneFlags uintptr
@@ -187,16 +177,4 @@ func TestCrashDuringAReplayKeepsLocks(t *testing.T) {
 	holder.sendSignal(syscall.SIGCONT)
 	c.require(c.StartNode(3))
 	c.unlock(neighbor)
-}
-
-func TestClientThatIsStoppedDuringARestartKeepsItsLock(t *testing.T) {
-	knownissue.ExpectFailure(t, "the stopped holder has lost its lock")
-	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
-	holder := c.startHolder(3, newResource("/held"))
-	holder.waitForGrant()
-	holder.pause()
-	c.restartDaemon(3, false)
-	if _, err := c.dial(1).TryLock(c.newContext(), newResource("/held"), loftlock.EX); err == nil || !holder.isRunning() {
-		t.Fatal("the stopped holder has lost its lock")
-	}
 }

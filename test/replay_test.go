@@ -305,6 +305,7 @@ func restartUnderStoppedHolder(t *testing.T, target loftlock.Resource) (*testClu
 	neighbor, next := c.lock(3, newResource("/neighbor"), loftlock.EX), c.enqueue(1, target, loftlock.EX)
 	holder.pause()
 	c.require(c.KillNode(3))
+	c.removeSavedLocks(3)
 	c.require(c.StartNode(3))
 	c.waitUntilReplaying(3, holder.command.Process.Pid)
 	return c, holder, next, neighbor

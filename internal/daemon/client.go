@@ -30,6 +30,8 @@ type client struct {
 	hasReservation bool
 	// mount is nil unless the client belongs to a mount.
 	mount *mountSession
+	// proxy is nil unless the client is one, and then also its receiver.
+	proxy *proxy
 
 	version           uint16
 	hasHello          bool
@@ -38,11 +40,14 @@ type client struct {
 	// hasRequestedFence says that the client takes a member's removal for the release of its locks.
 	hasRequestedFence bool
 	// isDisconnected says that no more is read or sent. The session may outlive that.
-	isDisconnected bool
-	isOutputClosed bool
-	hasPeerClosed  bool
-	isClosed       bool
-	adminCallCount int
+	isDisconnected  bool
+	isOutputClosed  bool
+	hasPeerClosed   bool
+	isClosed        bool
+	hasClaimedProxy bool
+	// unreadLeaseCount counts up to stalledLeaseCount.
+	unreadLeaseCount uint8
+	adminCallCount   int
 	// adminWaitDeadline is zero unless the last admin request lacked memory.
 	adminWaitDeadline time.Duration
 
@@ -173,6 +178,9 @@ func (c *client) failRequest(id uint32, status wire.Status, reason error) {
 func (c *client) disconnect(reason error) {
 	if reason != nil {
 		c.sendEvent(&wire.Event{Type: wire.EventFatal, Payload: []byte(reason.Error())})
+	}
+	if c.discardSavedLocks(); c.proxy != nil {
+		c.proxy.refuseClaims(reason)
 	}
 	c.isDisconnected = true
 	c.deferred, c.notifications = frameQueue{}, nil

@@ -81,6 +81,8 @@ type Daemon struct {
 	loadReport atomic.Pointer[view.LoadReport]
 	// pendingLeaseCount is the number of lease deadlines that the loop has yet to apply.
 	pendingLeaseCount atomic.Int32
+	// pendingSaveCount is the number of calls of startSave whose file is not written yet.
+	pendingSaveCount atomic.Int32
 
 	mutex sync.Mutex
 	loopState
@@ -110,6 +112,7 @@ type loopState struct {
 	viewBarriers    []*viewBarrier
 	jobs            jobCache
 	mountState
+	proxyState
 
 	clients map[*client]struct{}
 	// sessions is indexed by engine.SessionID.
@@ -327,6 +330,7 @@ func (d *Daemon) runLoop() {
 		d.mutex.Unlock()
 		d.busySince.Store(0)
 	}
+	d.saveAllClients()
 	// Clients hear first, since the other steps may wait for a disk.
 	d.mutex.Lock()
 	d.disconnectClients()
@@ -352,8 +356,11 @@ func (d *Daemon) setEngineTime(now time.Duration) {
 func (d *Daemon) runEngine() (deadline time.Duration) {
 	deadline = eventloop.NoDeadline
 	d.scheduler.serveQueue()
+	d.closeFailedClients()
 	if d.engine != nil {
-		d.closeFailedClients()
+		if len(d.readyProxies) > 0 {
+			d.advanceProxies()
+		}
 		if len(d.viewBarriers) > 0 {
 			d.finishViewBarriers()
 		}
@@ -371,7 +378,7 @@ func (d *Daemon) runEngine() (deadline time.Duration) {
 	d.loop.Flush()
 	d.markIdleSessions()
 	deadline = min(deadline, d.scheduler.getDeadline(d.now))
-	if len(d.failedClients) > 0 {
+	if len(d.failedClients)+len(d.readyProxies) > 0 {
 		deadline = 0
 	}
 	if d.engine != nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 )
 
-// Only a client knows its locks after a restart, so the replay can end without it only once it cannot use them. An eviction
+// The replay can end without the locks of a client that has no proxy only once that client cannot use them. An eviction
 // does to one client what the node's fence would do to all: under lease fencing its lease expires, and otherwise its
 // processes are killed. The node is fenced only if that fails.
 
@@ -28,7 +28,11 @@ func (d *Daemon) startEviction(sessions []*inheritedSession) {
 		session.isEvicted, session.Token = true, 0
 		records, pids = append(records, session.Session), append(pids, session.Process.PID)
 		if session.client != nil {
-			renewalTime = d.now
+			if p := session.client.proxy; p != nil {
+				renewalTime = max(renewalTime, p.renewalTime)
+			} else {
+				renewalTime = d.now
+			}
 			session.client.disconnect(errEvicted)
 		}
 	}

@@ -138,6 +138,7 @@ func (c *client) cancelRequest(request *wire.Request) {
 }
 
 func (c *client) submitRequest(request *wire.Request) {
+	c.discardSavedLocks()
 	c.trackRequest(request)
 	if request.Type == wire.RequestLock || request.Type == wire.RequestConvert {
 		request.Flags |= wire.FlagReportQueued // A request that waits for a holder is no longer in flight.
@@ -153,6 +154,7 @@ func (c *client) trackAnswer(event *wire.Event) (isRequested bool) {
 	if event.Type != wire.EventGranted && event.Type != wire.EventFailed && event.Type != wire.EventQueued {
 		return true
 	}
+	c.discardSavedLocks()
 	request, isPending := c.pending.findRequest(event.ID)
 	if !isPending {
 		panic(fmt.Sprintf("session %d: event type %d for unknown request %d", c.session, event.Type, event.ID))

@@ -186,6 +186,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	if !isExtended {
 		return
 	}
+	d.saveStalledClients()
 	for client := range d.clients {
 		client.sendLease()
 		client.compactRequests()

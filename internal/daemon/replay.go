@@ -13,7 +13,7 @@ import (
 )
 
 // A daemon that joins as the successor of the node's previous one serves only replays, until each session in the
-// registry of that predecessor has ended its replay, has exited or is evicted. It then has the predecessor removed,
+// registry of that predecessor has been replayed, has exited or is evicted. It then has the predecessor removed,
 // which releases the other locks. resume.go has the part of each client.
 
 const (
@@ -60,6 +60,9 @@ type inheritedSession struct {
 	registry.Session
 	// client is the connection that resumes the session, or nil.
 	client *client
+	// saved is what the predecessor has saved, until proxy takes it. Both may be nil.
+	saved *registry.SavedSession
+	proxy *proxy
 	// hasExited says that no process can use the session's locks any more.
 	hasExited bool
 	isEvicted bool
@@ -97,9 +100,17 @@ func (s *inheritedSession) markExited() {
 
 func (d *Daemon) loadInheritedSessions() {
 	d.replay.reservations.countByPID = map[int32]int{}
+	saved := d.registry.TakeSavedSessions()
 	for _, session := range d.registry.ListInheritedSessions() {
 		d.replay.reservations.addCount(max(session.Process.PID, 0), 1)
-		d.replay.sessions = append(d.replay.sessions, &inheritedSession{Session: session})
+		inherited := &inheritedSession{Session: session}
+		if session.Socket.Inode != 0 { // Only the socket's close shows that the client has given up.
+			inherited.saved = saved[session.Token]
+		}
+		if inherited.saved != nil && inherited.saved.ClientToken != session.Token {
+			d.addProxy(inherited)
+		}
+		d.replay.sessions = append(d.replay.sessions, inherited)
 	}
 }
 
@@ -135,6 +146,11 @@ func (d *Daemon) applyViewToReplay() {
 // refuseResumptions tells the waiting clients that their locks are lost. Their exit may be the proof that the join needs.
 func (d *Daemon) refuseResumptions() {
 	d.replay.isRefused, d.replay.reservations = true, connectionReservations{}
+	for _, p := range d.proxies {
+		if p.client == nil {
+			p.refuseClaims(errNotSuccessor)
+		}
+	}
 	for _, session := range d.replay.sessions {
 		session.Token = 0
 		if c := session.client; c != nil && c.resumption.phase == resumptionRequested {
@@ -203,6 +219,12 @@ func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*in
 		}
 		if !d.isReady || session.progressTime == 0 || session.isWaitingForCluster() || d.isWaitingForMemory(session) {
 			session.progressTime = d.now
+		}
+		if session.saved != nil && session.client == nil && d.now-session.progressTime >= d.config.FailureTimeout {
+			d.addProxy(session)
+		}
+		if session.proxy != nil && session.proxy.client == nil {
+			session.proxy.startReplay()
 		}
 		switch {
 		case d.now-session.progressTime < d.config.FailureTimeout:
@@ -311,6 +333,7 @@ func (d *Daemon) finishReplay() {
 	d.updateRegistryQueue(func(queue *registryQueue) {
 		queue.removals = append(queue.removals, func() error { return d.registry.RemoveInherited(finished.predecessor) })
 	})
+	d.needsSave = true                // That removes the predecessor's file.
 	if d.drain.releaseDeadline != 0 { // No client could release a lock during the replay.
 		d.drain.releaseDeadline, d.drain.progressTime = d.now+d.config.DrainTimeout, d.now
 	}

@@ -23,6 +23,8 @@ const (
 // resumption is a client's state from RequestResume to EventResumed.
 type resumption struct {
 	session *inheritedSession
+	// proxy has the session's locks, or is nil if the client replays them to the engine.
+	proxy *proxy
 	// ticketCount is the number of replayed requests that wait for a holder.
 	ticketCount int
 	phase       resumptionPhase
@@ -34,7 +36,11 @@ func (c *client) handleResumptionRequest(request *wire.Request) {
 	case request.Type == wire.RequestResume && c.token != 0 && !c.needsSession:
 		c.requestResumption(request.Token)
 	case state.phase == resumptionReplaying && request.Type == wire.RequestEndReplay:
-		state.phase = resumptionEnded
+		if state.phase = resumptionEnded; state.proxy != nil {
+			state.proxy.markReady()
+		}
+	case state.phase == resumptionReplaying && request.Replay != nil && state.proxy != nil:
+		state.proxy.handleClaim(request)
 	case state.phase == resumptionReplaying && request.Replay != nil:
 		if request.Replay.Ticket != 0 {
 			state.ticketCount++
@@ -46,6 +52,9 @@ func (c *client) handleResumptionRequest(request *wire.Request) {
 }
 
 func (c *client) requestResumption(token uint64) {
+	if c.startClaim(token) {
+		return
+	}
 	sessions := c.daemon.replay.sessions
 	index := slices.IndexFunc(sessions, func(session *inheritedSession) bool {
 		return token != 0 && session.Token == token && session.client == nil && !session.hasExited &&
@@ -62,6 +71,9 @@ func (c *client) requestResumption(token uint64) {
 
 // mayOpenSession makes new clients wait for the end of the replay, or for the next daemon.
 func (c *client) mayOpenSession() bool {
+	if c.resumption.proxy != nil {
+		return c.resumption.proxy.isEstablished() && c.daemon.terminationTime == 0
+	}
 	return !c.daemon.replay.isActive() && !c.willReconnect() || c.resumption.phase == resumptionRequested
 }
 
@@ -94,6 +106,9 @@ func (c *client) refuseSession(status wire.Status, reason error) {
 // postponeClose reports whether the client's locks must outlast its connection for now. close is then called again.
 func (c *client) postponeClose() bool {
 	switch state := &c.resumption; {
+	case state.proxy != nil:
+		state.proxy.claim, state.proxy.renewalTime = nil, c.daemon.now
+		*state = resumption{}
 	case state.phase == resumptionRequested:
 		state.session.client, *state = nil, resumption{}
 	case state.phase == resumptionReplaying && !state.session.hasExited: // The process may still use them.

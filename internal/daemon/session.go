@@ -51,6 +51,10 @@ func (c *client) openSession() {
 		c.register()
 		return
 	}
+	if c.resumption.proxy != nil {
+		c.acceptResumption()
+		return
+	}
 	if d.fencing.refusal != nil && c.resumption.phase == resumptionNone {
 		c.refuseSession(wire.StatusUnavailable, d.fencing.refusal)
 		return
@@ -87,7 +91,7 @@ func (c *client) addRecord(pendingCount int) {
 		_, command = registry.IdentifyProcess(displayPID)
 	}
 	ancestors := listAncestors(c.pid)
-	record := registry.Session{Process: process, Token: c.token, IsMount: c.mount != nil}
+	record := registry.Session{Process: process, Socket: c.socket, Token: c.token, IsMount: c.mount != nil}
 	if !record.IsMount && c.acceptedInode != 0 {
 		record.Socket = d.registryQueue.sockets.FindPeer(c.acceptedInode, c.pid, pendingCount)
 	}

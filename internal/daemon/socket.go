@@ -66,7 +66,7 @@ func (d *Daemon) attachClient(descriptor int) *client {
 		return nil
 	}
 	d.clients[accepted] = struct{}{}
-	if err := d.checkConnectionCount(accepted); err != nil {
+	if err := d.checkConnectionCount(accepted); err != nil && !d.exemptProxyOwner(accepted) {
 		accepted.closeWithError(err)
 		return nil
 	}

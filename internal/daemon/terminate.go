@@ -48,7 +48,9 @@ func (d *Daemon) runTermination() {
 	d.pollUntil(d.config.DrainTimeout, func() (isDone bool) {
 		_ = d.runInline(func() { // A stopped daemon ends the poll.
 			mayLeaveLocks = d.mayLeaveLocks()
-			isDone = !mayLeaveLocks || !d.hasClient((*client).wouldLoseLocks)
+			isDone = !mayLeaveLocks || !d.hasClient(func(c *client) bool {
+				return c.wouldLoseLocks() || c.resumption.phase > resumptionRequested // It is claiming a proxy.
+			})
 		})
 		return isDone
 	})

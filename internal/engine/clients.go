@@ -77,3 +77,8 @@ func (e *Engine) FinishReplay() { e.requester.FinishReplay() }
 
 // IsReplayFinished reports whether the predecessor can leave the view.
 func (e *Engine) IsReplayFinished() bool { return e.requester.IsReplayFinished() }
+
+// AppendReplays appends the replay of a session's locks and requests to frames, unless that exceeds maxLength.
+func (e *Engine) AppendReplays(frames []byte, id SessionID, maxLength int) (result []byte, isComplete bool) {
+	return e.requester.AppendReplays(frames, id, maxLength)
+}

@@ -143,7 +143,7 @@ func TestClientThatWaitsForTheMountFencesNobody(t *testing.T) {
 
 func TestClientThatWaitsForTheMountKeepsItsLocks(t *testing.T) {
 	t.Parallel()
-	knownissue.AllowFailure(t, "the client has lost its lock")
+	clustertest.RequireSocketDiagnostics(t)
 	if err := restartDuringBlockedPageFault(newFixture(t, localcluster.Options{})); err != nil {
 		t.Errorf("the client has lost its lock: %v", err)
 	}

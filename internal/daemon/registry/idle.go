@@ -36,6 +36,13 @@ func (f IdleFlag) Set() {
 	}
 }
 
+// SetStamp records that the SavedSession with stamp is current.
+func (f IdleFlag) SetStamp(stamp uint64) {
+	if f.word != nil {
+		f.word.Store(stamp)
+	}
+}
+
 // Clear must precede the session's next request.
 func (f IdleFlag) Clear() {
 	if f.word != nil && f.word.Load() != 0 {
@@ -48,13 +55,18 @@ type idleFile struct {
 	mapping []byte
 }
 
-// removeIdleSessions drops from each of histories the sessions of incarnations that the file at path lists as idle.
-func removeIdleSessions(path string, incarnations []uint64, histories ...*history) {
+// readFlagValues returns the tokens and stamps in the file at path.
+func readFlagValues(path string) map[uint64]bool {
 	content, _ := os.ReadFile(path) // Without it, every session may have locks.
-	isIdle := map[uint64]bool{}
+	hasValue := map[uint64]bool{}
 	for ; len(content) >= idleFlagLength; content = content[idleFlagLength:] {
-		isIdle[binary.NativeEndian.Uint64(content)] = true
+		hasValue[binary.NativeEndian.Uint64(content)] = true
 	}
+	return hasValue
+}
+
+// removeIdleSessions drops from each of histories the sessions of incarnations whose token is in isIdle.
+func removeIdleSessions(isIdle map[uint64]bool, incarnations []uint64, histories ...*history) {
 	for _, h := range histories {
 		h.inherited = slices.DeleteFunc(h.inherited, func(session Session) bool {
 			return session.Token != 0 && isIdle[session.Token] && slices.Contains(incarnations, session.Incarnation)

@@ -25,7 +25,9 @@ func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) err
 		}
 	}
 	inheritedCount := len(r.inherited)
-	removeIdleSessions(socketPath+idleSuffix, mirrored.predecessors, &r.history, &mirrored)
+	flagValues := readFlagValues(socketPath + idleSuffix)
+	r.saved = readSavedSessions(socketPath+savedSuffix, flagValues)
+	removeIdleSessions(flagValues, mirrored.predecessors, &r.history, &mirrored)
 	if hasRemoval := len(r.inherited) < inheritedCount; r.mergeHistory(mirrored) || hasRemoval {
 		if err := r.createFile(); err != nil {
 			return err

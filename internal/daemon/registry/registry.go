@@ -67,6 +67,7 @@ type Registry struct {
 	freeSlots []int
 	mirror    *Registry
 	idle      *idleFile
+	saved     map[uint64]*SavedSession
 
 	path        string
 	host        host

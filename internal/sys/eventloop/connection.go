@@ -108,6 +108,12 @@ func (c *Connection) HasSendCapacity() bool {
 	return !c.IsBlocked() && isWritable(c.descriptor)
 }
 
+// HasUnreadOutput reports whether the other side of a Unix socket has yet to read some of what was sent.
+func (c *Connection) HasUnreadOutput() bool {
+	length, err := unix.IoctlGetInt(c.descriptor, unix.SIOCOUTQ)
+	return err == nil && length > 0
+}
+
 // GetOutputLength returns the number of bytes that wait to be sent.
 func (c *Connection) GetOutputLength() int { return c.output.length }
 
