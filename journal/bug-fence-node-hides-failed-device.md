@@ -7,9 +7,9 @@ passed.
 
 **Cause.** The new daemon's proof that no client runs ended the fence.
 
-**Fix.** A fence that an operator on another node has requested takes no such proof under `agent` fencing. The cause of death marks it, so that holds
-after an election too.
+**Fix.** A fence that an operator has requested takes no such proof under `agent` fencing. The cause of death marks it, so that holds
+after an election too. The first fix missed the command on the target itself, as a later model-made test found.
 
 **Cost.** With a broken device, that node needs `fence ack` even after a reboot.
 
-**Tests.** `TestRestartDoesNotCompleteAnOperatorsFence`.
+**Tests.** `TestRestartDoesNotCompleteAnOperatorsFence`, `TestRestartDoesNotCompleteTheFenceOfTheOperatorsOwnNode`.

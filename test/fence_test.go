@@ -97,6 +97,16 @@ func TestFenceNodeFromAnotherNodeAndFromItself(t *testing.T) {
 	}
 }
 
+func TestRestartDoesNotCompleteTheFenceOfTheOperatorsOwnNode(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	c.require(c.SetFenceFault(4, localcluster.FenceFails))
+	requireCommand(t, "fence", "node", "4", "--socket", c.GetSocketPath(4))
+	c.require(c.WaitForExit(t.Context(), 4))
+	c.require(c.StartNode(4))
+	const attemptCount = 4
+	c.waitForFence(1, 4, func(fence loftlock.FenceStatus) bool { return fence.AttemptCount >= attemptCount })
+}
+
 func TestDebianAgentsAreTriedInOrder(t *testing.T) {
 	agent, err := exec.LookPath("fence_dummy")
 	if err != nil {

@@ -32,8 +32,13 @@ func appendFenceReason(cause, reason string) string {
 // The daemon stops once the death is committed. If the coordinator refuses, or does not answer
 // within coordinatorTimeout, the loop calls handleFailure.
 func (d *Daemon) requestOwnFence(reason string, handleFailure func(error)) {
-	cause := appendFenceReason("it has requested its own fence", reason)
-	d.logger.Error("requesting this node's fence", "reason", reason)
+	d.submitOwnFence("it has requested its own fence", reason, handleFailure)
+}
+
+// submitOwnFence is requestOwnFence with the start of the cause of death.
+func (d *Daemon) submitOwnFence(cause, reason string, handleFailure func(error)) {
+	cause = appendFenceReason(cause, reason)
+	d.logger.Error("requesting this node's fence", "reason", cause)
 	submitRequest := func(ctx context.Context) (any, error) {
 		incarnation, err := d.runner.FenceNode(ctx, d.config.Node, cause)
 		if err == nil && incarnation != d.incarnation {
@@ -56,9 +61,9 @@ func (d *Daemon) requireOwnFence(reason string) {
 }
 
 func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
+	cause := fmt.Sprintf("%s%d has requested its fence", membership.OperatorCausePrefix, d.config.Node)
 	if request.Node != d.config.Node {
 		call.client.hasRequestedFence = true
-		cause := fmt.Sprintf("%s%d has requested its fence", membership.OperatorCausePrefix, d.config.Node)
 		call.finishAsync(func(ctx context.Context) (any, error) {
 			incarnation, err := d.runner.FenceNode(ctx, request.Node, appendFenceReason(cause, request.Reason))
 			return wire.FenceTarget{Incarnation: incarnation}, err
@@ -67,7 +72,7 @@ func (d *Daemon) fenceNode(call adminCall, request *wire.AdminRequest) {
 	}
 	calls := &d.fencing.ownFenceCalls
 	*calls = append(*calls, call)
-	d.requestOwnFence(appendFenceReason("operator command", request.Reason), func(err error) {
+	d.submitOwnFence(cause, request.Reason, func(err error) {
 		if index := slices.Index(*calls, call); index >= 0 {
 			*calls = slices.Delete(*calls, index, index+1)
 			call.finishEmpty(err)

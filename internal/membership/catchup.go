@@ -222,6 +222,7 @@ func (c *catchUp) handleReport(from replicated.Peer, report *logReport) {
 	}
 	c.noteClaimReport(report)
 	c.raiseSavedEpoch(report.SavedEpoch)
+	c.peerEpochFloor = max(c.peerEpochFloor, report.EpochFloor)
 	if report.IsCurrent {
 		c.currentTerms[log.VoterID] = log.Term
 	}
@@ -336,6 +337,7 @@ func (c *catchUp) handleWitnessReport(message *Message) {
 	delete(c.refusals, message.From.Node)
 	c.memberVersions[message.From.Node] = message.WitnessReport.MemberVersion
 	c.raiseSavedEpoch(message.WitnessReport.Epoch)
+	c.peerEpochFloor = max(c.peerEpochFloor, message.WitnessReport.EpochFloor)
 	c.pendingAddresses = slices.DeleteFunc(c.pendingAddresses, func(address string) bool {
 		return address == message.WitnessReport.Address
 	})
@@ -540,9 +542,11 @@ func (m *Machine) answerLogQueries() {
 	if len(m.logQueries) == 0 || !m.disk.isClean() || m.catchUp != nil && m.catchUp.findConflictWaitCondition() != "" {
 		return
 	}
+	floor, _ := getEpochFloor(m.config.GetWallTime())
 	report := &logReport{
 		Log: m.exportLog(), IsCurrent: m.provenance == store.ProvenanceCurrent, SavedEpoch: m.member.savedEpoch,
 		Claims: m.listClaims(), IsCopy: m.provenance == store.ProvenanceCopied, HasSteadyLease: m.member.hasSteadyLease(),
+		EpochFloor: floor,
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.logQueries)) {
 		m.reply(m.logQueries[node], &Message{LogReport: report})

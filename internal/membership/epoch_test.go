@@ -155,3 +155,21 @@ func TestSeedExposesTheSnapshotOfAStoppedVoter(t *testing.T) {
 		s.requireNoCoordinator()
 	})
 }
+
+// restartWithFastClock restarts the daemons while the clock of node 1 is ahead, and then requires service after a power loss.
+func (s *simulator) restartWithFastClock() {
+	for _, host := range s.hosts {
+		s.restartWithoutClients(host)
+	}
+	s.hosts[0].process.machine.config.GetWallTime = func() time.Time { return s.getWallTime().Add(30 * day) }
+	s.waitUntilHealthy(3 * time.Second)
+	s.powerOffAll()
+	s.startStoppedHosts()
+	s.requireLeaseInTime(s.hosts[0])
+}
+
+func TestOneFastClockDoesNotRaiseTheEpoch(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		runSeeds(t, simOptions{nodeCount: 3, voterCount: voterCount}, (*simulator).restartWithFastClock)
+	}
+}

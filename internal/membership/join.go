@@ -179,6 +179,9 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 		if !isPlausible {
 			c.logger.Warn("the wall clock is implausible and does not raise the epoch", "wall_time", wallTime)
 		}
+		if d.Epoch != 0 && len(c.listWitnesses()) > 0 { // An epoch from one fast clock would block later skips.
+			floor = min(floor, c.peerEpochFloor)
+		}
 		d.minEpoch, d.RestartVersion = max(d.minEpoch, floor+1), d.Version
 	}
 	d.minEpoch = max(d.minEpoch, join.Join.SavedEpoch+1)

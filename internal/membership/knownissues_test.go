@@ -73,6 +73,7 @@ var knownIssues = map[string]struct {
 		s.runFor(promisedResumptionLimit)
 		s.requireDeadNodes(4)
 	}},
+	"fast clock of a one-node cluster": {simOptions{nodeCount: 1, voterCount: 1}, ": a lease", (*simulator).restartWithFastClock},
 	"failing fence device": {simOptions{nodeCount: 4, voterCount: 3}, "the release of the locks", func(s *simulator) {
 		dead := s.getLastHost().process
 		s.failingAgents[4] = true

@@ -105,13 +105,17 @@ type Machine struct {
 	isAddressVerified, hasOriginalDisk bool
 	// witnessedVersion is the latest version whose loss from this voter's disk would be detected.
 	witnessedVersion uint64
-	resumption       resumption
-	lostPostFence    lostPostFence
+	// witnessedSuccessors has, by node, the last incarnation that has succeeded a witnessed member.
+	witnessedSuccessors map[uint32]uint64
+	resumption          resumption
+	lostPostFence       lostPostFence
 	// restoredEpoch is store.State.RestoredEpoch, and memberHost is store.State.Host.
 	restoredEpoch uint32
 	memberHost    store.Host
 	// acknowledgedPredecessor is the incarnation whose fence an operator has confirmed to this only voter, or zero.
 	acknowledgedPredecessor uint64
+	// peerEpochFloor is the highest epoch floor in the reports to this node's catch-up.
+	peerEpochFloor uint32
 	// Until peerServiceDeadline, another voter's report shows that the cluster was in steady service at this start.
 	peerServiceDeadline time.Duration
 
@@ -151,7 +155,7 @@ func NewMachine(config Config, stored *store.State, seed uint64, now time.Durati
 		generation:      stored.Generation, epochOffset: stored.EpochOffset,
 		idleLog: stored.Log, retiredVersion: stored.RetiredVersion,
 		claims: stored.Claims, diskID: stored.DiskID, voterDaemons: map[uint32]voterDaemon{},
-		restoredEpoch: stored.RestoredEpoch, memberHost: stored.Host,
+		restoredEpoch: stored.RestoredEpoch, memberHost: stored.Host, witnessedSuccessors: map[uint32]uint64{},
 		logQueries: map[uint32]*Message{}, addresses: map[uint32]string{},
 		voterRoutes: map[uint64]replicated.Peer{}, runningJobs: map[uint64]uint32{}, inheritedJobs: map[uint64]bool{},
 		witness: stored.Witness, witnessQueries: map[replicated.Peer]*Message{}, termLimits: map[uint32]termLimit{},

@@ -114,6 +114,8 @@ type logReport struct {
 	IsCopy bool `json:"copy,omitempty"`
 	// HasSteadyLease is the result of the sender's hasSteadyLease.
 	HasSteadyLease bool `json:"steady_lease,omitempty"`
+	// EpochFloor is that of the sender's wall clock.
+	EpochFloor uint32 `json:"epoch_floor,omitempty"`
 	// SavedEpoch includes the epochs that the sender has skipped.
 	SavedEpoch uint32 `json:"saved_epoch,omitempty"`
 	// Claims is nil only in the messages of a release without claims.

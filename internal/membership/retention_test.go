@@ -237,3 +237,19 @@ func (s *simulator) rejoinBesideSilentCoordinator(isAgentInterrupted bool) {
 	s.startProcess(fenced.host)
 	s.requireLeaseInTime(fenced.host)
 }
+
+func TestSuccessionNeedsNoWitness(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 1, allowsSuccession: true}, func(s *simulator) {
+		s.stopDaemon(s.hosts[1])
+		s.stopDaemon(s.hosts[2])
+		oldDisk := s.hosts[0].disk.state.Load()
+		for range 2 {
+			s.requireAdoption(s.restartWithClients(s.getLastHost()), time.Second)
+			s.requireUnbrokenLeases(2 * DefaultFailureTimeout)
+		}
+		s.restartOnRestoredDisk(s.hosts[0], oldDisk)
+		s.startStoppedHosts()
+		s.requireNoCoordinator()
+		s.requireWaitReason(s.hosts[0], "older than what node 4 has seen")
+	})
+}

@@ -105,8 +105,11 @@ func (c *coordinator) planSuccessions(d *draft) {
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		join, member := c.joins[node], d.FindNode(node)
 		if admissionCount == maxAdmissionCount || c.isExpired(join) || !c.maySucceed(member, join) ||
-			!c.hasTakenAddress(member, join) || c.findWitnessWaitCondition(node) != "" {
+			!c.hasTakenAddress(member, join) || !c.coversSuccessor(member) && c.findWitnessWaitCondition(node) != "" {
 			continue
+		}
+		if c.coversSuccessor(member) {
+			c.witnessedSuccessors[node] = join.Incarnation
 		}
 		predecessor := replicated.Predecessor{
 			Member: member.Member, JoinEpoch: member.JoinEpoch, FailureTimeout: member.FailureTimeout,

@@ -27,6 +27,8 @@ type witnessReport struct {
 	Address string              `json:"address"`
 	Record  store.WitnessRecord `json:"record"`
 	Epoch   uint32              `json:"epoch"`
+	// EpochFloor is that of the sender's wall clock.
+	EpochFloor uint32 `json:"epoch_floor,omitempty"`
 	// HasLease proves that the sender had not been fenced by the expiry of its lease.
 	HasLease bool `json:"has_lease,omitempty"`
 	// SendsAddressChecks is false in the report of an earlier release.
@@ -70,6 +72,7 @@ func (m *Machine) answerWitnessQueries() {
 	if log := m.exportLog(); log != nil && log.State != nil {
 		record = record.Merge(store.WitnessRecord{Position: log.GetPosition()})
 	}
+	floor, _ := getEpochFloor(m.config.GetWallTime())
 	var memberVersion uint64
 	if m.HasJoined() && !m.member.hasEnded && m.member.mayAcceptLease() {
 		memberVersion = m.member.state.Version
@@ -80,7 +83,7 @@ func (m *Machine) answerWitnessQueries() {
 	for _, key := range slices.SortedFunc(maps.Keys(m.witnessQueries), comparePeers) {
 		m.reply(m.witnessQueries[key], &Message{WitnessReport: &witnessReport{
 			Address: key.Address, Record: record, Epoch: m.member.savedEpoch, HasLease: m.member.leaseDeadline > m.now,
-			MemberVersion: memberVersion, SendsAddressChecks: true,
+			MemberVersion: memberVersion, SendsAddressChecks: true, EpochFloor: floor,
 		}})
 	}
 	clear(m.witnessQueries)
@@ -116,8 +119,14 @@ func (c *coordinator) isOnlyVoter() bool { return len(c.getState().Voters) == 1 
 
 // isWitnessed reports whether member may learn of its admission.
 func (c *coordinator) isWitnessed(member *replicated.Record) bool {
-	return member.JoinVersion <= c.witnessedVersion ||
+	return member.JoinVersion <= c.witnessedVersion || c.witnessedSuccessors[member.Node] == member.Incarnation ||
 		c.isOnlyVoter() && (len(c.listWitnesses()) == 0 || c.canServeAlone(member.Node))
+}
+
+// coversSuccessor reports whether the successor of member needs no witness. A disk without that admission has
+// member, whose node diskCheck asks and whose fence stops both, or lacks one that is witnessed.
+func (c *coordinator) coversSuccessor(member *replicated.Record) bool {
+	return member.Node != c.config.Node && c.isWitnessed(member)
 }
 
 // canServeAlone reports whether node is this one, and has resumed without its witnesses.

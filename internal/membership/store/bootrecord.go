@@ -27,19 +27,20 @@ func writeBootRecord(recordPath string, written fileIdentity) {
 	_ = os.Symlink(fmt.Sprint(written), recordPath)
 }
 
-// checkBootRecord returns the highest provenance that the record at recordPath permits for the database at path.
-func checkBootRecord(recordPath, path string) Provenance {
+// checkBootRecord lowers provenance to what the record at recordPath permits for the database at path.
+func checkBootRecord(recordPath, path string, provenance Provenance) Provenance {
 	recorded, _ := readStamp(path)
-	if !recorded.HasBootRecord {
-		return ProvenanceCurrent
-	}
 	var stat unix.Stat_t
 	content, err := os.Readlink(recordPath)
+	hasRecord := err == nil && unix.Lstat(recordPath, &stat) == nil && int(stat.Uid) == os.Geteuid()
 	switch {
-	case err != nil || unix.Lstat(recordPath, &stat) != nil || int(stat.Uid) != os.Geteuid():
+	case recorded.Pending != nil && (!hasRecord || content != fmt.Sprint(recorded.Pending.Marker)):
+		return min(provenance, ProvenanceUnknown) // A kill between the stamp and the record leaves the same.
+	case recorded.Pending != nil || !recorded.HasBootRecord || provenance != ProvenanceCurrent:
+	case !hasRecord:
 		return ProvenanceClosed
 	case content != fmt.Sprint(recorded.File):
 		return ProvenanceCopied
 	}
-	return ProvenanceCurrent
+	return provenance
 }

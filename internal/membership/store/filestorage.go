@@ -174,9 +174,7 @@ func (s *File) readDatabase() (stored *State, err error) {
 		if stored, err = codec.DecodeJSON[State](data); err == nil {
 			checksum := computeChecksum(data)
 			stored.Provenance = readProvenance(s.path, checksum, bucket.Get(originKey))
-			if stored.Provenance == ProvenanceCurrent {
-				stored.Provenance = checkBootRecord(getBootRecordPath(s.path, stored), s.path)
-			}
+			stored.Provenance = checkBootRecord(getBootRecordPath(s.path, stored), s.path, stored.Provenance)
 			s.version = stateVersion{checksum, stored.Provenance}
 		}
 		return err
@@ -225,7 +223,7 @@ func (s *File) saveData(data []byte, provenance Provenance) error {
 	}
 	s.stamp = nil
 	next := stateVersion{computeChecksum(data), provenance}
-	_ = announceWrite(s.path, s.version, next) // Its failure only lowers the provenance.
+	_ = announceWrite(s.path, s.bootRecordPath, s.version, next) // Its failure only lowers the provenance.
 	err := callGuarded(func() error {
 		if s.database == nil {
 			return s.replaceDatabase(data)

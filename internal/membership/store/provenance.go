@@ -106,7 +106,7 @@ type stateVersion struct {
 }
 
 // announceWrite stamps the database at path as being written from previous to next.
-func announceWrite(path string, previous, next stateVersion) error {
+func announceWrite(path, bootRecordPath string, previous, next stateVersion) error {
 	// An existing marker stays unchanged, since the present stamp may still refer to it.
 	if _, err := os.Stat(path + markerSuffix); err != nil {
 		if err := os.WriteFile(path+markerSuffix, []byte(FileName+" is being written\n"), 0o600); err != nil {
@@ -119,7 +119,11 @@ func announceWrite(path string, previous, next stateVersion) error {
 	}
 	announcement.Pending = &pendingWrite{Marker: announcement.File, Provenance: next.provenance}
 	announcement.File, announcement.Provenance = fileIdentity{StateChecksum: previous.checksum}, previous.provenance
-	return announcement.write(path)
+	if err := announcement.write(path); err != nil {
+		return err
+	}
+	writeBootRecord(bootRecordPath, announcement.Pending.Marker)
+	return nil
 }
 
 // readProvenance compares the database at path with its stamp, and with origin, which the database has recorded
@@ -140,7 +144,7 @@ func readProvenance(path string, stateChecksum uint32, origin []byte) Provenance
 	case recorded.File == actual.File && recorded.IsClosed:
 		return min(recorded.Provenance, ProvenanceClosed)
 	case isSameBoot && recorded.Pending != nil:
-		return min(recorded.classifyInterruptedWrite(path, stateChecksum), ProvenanceUnknown)
+		return recorded.classifyInterruptedWrite(path, stateChecksum)
 	case isSameBoot || recorded.IsClosed || recorded.File != actual.File && isInThisBoot(actual.File.ChangeTime):
 		return ProvenanceCopied
 	}

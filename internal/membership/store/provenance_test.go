@@ -39,7 +39,7 @@ func (c provenanceCase) saveState(epoch uint32, provenance Provenance) {
 
 func (c provenanceCase) interruptWrite(isCommitted bool) {
 	data := codec.EncodeJSON(&State{ClusterID: "test", Node: 1, Generation: 1, Epoch: 9})
-	c.requireNoError(announceWrite(c.storage.path, c.storage.version, stateVersion{computeChecksum(data), ProvenanceCurrent}))
+	c.requireNoError(announceWrite(c.storage.path, c.storage.bootRecordPath, c.storage.version, stateVersion{computeChecksum(data), ProvenanceCurrent}))
 	if isCommitted {
 		c.requireNoError(writeDatabase(c.storage.database, data))
 	}
@@ -52,8 +52,8 @@ func TestEveryCopyIsDetected(t *testing.T) {
 		expected Provenance
 	}{
 		"kill":                   {func(provenanceCase) {}, ProvenanceCurrent},
-		"kill before the commit": {func(c provenanceCase) { c.interruptWrite(false) }, ProvenanceUnknown},
-		"kill after the commit":  {func(c provenanceCase) { c.interruptWrite(true) }, ProvenanceUnknown},
+		"kill before the commit": {func(c provenanceCase) { c.interruptWrite(false) }, ProvenanceCurrent},
+		"kill after the commit":  {func(c provenanceCase) { c.interruptWrite(true) }, ProvenanceCurrent},
 		"power loss":             {func(c provenanceCase) { c.runShell(reboot) }, ProvenanceUnknown},
 		"kill before a copy's catch-up is stored": {func(c provenanceCase) {
 			c.saveState(3, ProvenanceCopied)
@@ -181,5 +181,24 @@ func TestKillDuringSaveIsNotARestore(t *testing.T) {
 		if stored.Provenance == ProvenanceCopied {
 			t.Errorf("trial %d: the database of a killed writer counts as a copy", trial)
 		}
+	}
+}
+
+func TestOldDirectoryWithInterruptedWriteIsNotCurrent(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	var c provenanceCase
+	for _, script := range []string{"mv data old", "mv data new; mv old data"} {
+		storage, err := OpenFile(directory)
+		c = provenanceCase{t, storage}
+		c.requireNoError(err)
+		c.saveState(1, ProvenanceCurrent)
+		c.interruptWrite(true)
+		storage.stamp = nil // Close must not replace the stamp.
+		c.requireNoError(storage.Close())
+		c.runShell(script)
+	}
+	stored, err := c.storage.Load()
+	if c.requireNoError(err); stored.Provenance > ProvenanceUnknown {
+		t.Errorf("provenance = %d, expected at most %d", stored.Provenance, ProvenanceUnknown)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -23,10 +24,12 @@ func DetectRename(dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	if !hasRenamedComponent(absolute, recorded.File.ChangeTime) && !hasRenamedComponent(resolved, recorded.File.ChangeTime) {
+	pending := cmp.Or(recorded.Pending, &pendingWrite{})
+	writeTime := max(recorded.File.ChangeTime, pending.Marker.ChangeTime)
+	if !hasRenamedComponent(absolute, writeTime) && !hasRenamedComponent(resolved, writeTime) {
 		return nil
 	}
-	recorded.Provenance = ProvenanceUnknown
+	recorded.Provenance, pending.Provenance = ProvenanceUnknown, min(pending.Provenance, ProvenanceUnknown)
 	return recorded.write(path)
 }
 
