@@ -40,6 +40,8 @@ type advisoryLock struct {
 	usesWALIndex bool
 	lock         *loftlock.Lock       // the flock lock, if one is held
 	ranges       *loftlock.RangeOwner // set once, by the first fcntl request
+	// upgrades has the upgrade lock of each call in waitForUpgrade.
+	upgrades []*loftlock.Lock
 	// requestedMode is that of the last flock request, until its release.
 	requestedMode loftlock.Mode
 	// handleID is the open file whose RELEASE ends the locks: that of the last granted request.
@@ -262,7 +264,7 @@ func (fs *fileSystem) releaseAdvisoryLocks(from caller, target *node, isSelected
 		if state.owner.isFlock {
 			_ = fs.takeFlock(state).Unlock(ctx)
 		} else {
-			_ = state.ranges.Unlock(ctx, wholeFile)
+			_ = fs.unlockRange(ctx, state, wholeFile)
 		}
 		cancel()
 		fs.dropAdvisoryLock(state)

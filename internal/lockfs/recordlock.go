@@ -65,7 +65,7 @@ func (fs *fileSystem) setRecordLock(ctx context.Context, request advisoryRequest
 	fs.advisory.mutex.Unlock()
 	switch {
 	case request.mode == loftlock.NoMode:
-		return state.ranges.Unlock(ctx, request.bytes)
+		return fs.unlockRange(ctx, state, request.bytes)
 	case fs.isLMDBOpenRequest(request):
 		return fs.joinLMDBUsers(ctx, request, state)
 	case fs.isWALIndexRequest(request):
@@ -107,9 +107,12 @@ func (fs *fileSystem) waitForUpgrade(
 	if _, err := acquire(ctx, tryOptions...); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if fs.isOFDHolder(request) {
+	waitForGrant := func() error {
 		_, err := fs.waitInQueue(ctx, request, acquire)
 		return err
+	}
+	if fs.isOFDHolder(request) {
+		return waitForGrant()
 	}
 	// As a range lock, it does not conflict with that of another thread of the owner.
 	upgrade, err := state.session.client.TryLock(ctx, fs.getResource(upgradeFamily, request.node, loftlock.Write),
@@ -121,9 +124,40 @@ func (fs *fileSystem) waitForUpgrade(
 		return err
 	}
 	defer upgrade.Unlock(ctx) //nolint:errcheck // After any error the lock is released or lost.
-	request.restarted = nil   // A reservation would outlast the upgrade lock.
-	_, err = fs.waitInQueue(ctx, request, acquire)
-	return err
+	defer fs.registerUpgrade(ctx, state, upgrade)()
+	request.restarted = nil // A reservation would outlast the upgrade lock.
+	return waitForGrant()
+}
+
+// registerUpgrade makes the end of the owner's last range release upgrade, until unregister.
+func (fs *fileSystem) registerUpgrade(ctx context.Context, state *advisoryLock, upgrade *loftlock.Lock) (unregister func()) {
+	fs.advisory.mutex.Lock()
+	state.upgrades = append(state.upgrades, upgrade)
+	fs.advisory.mutex.Unlock()
+	fs.releaseObsoleteUpgrades(ctx, state)
+	return func() {
+		fs.advisory.mutex.Lock()
+		defer fs.advisory.mutex.Unlock()
+		state.upgrades = slices.DeleteFunc(state.upgrades, func(other *loftlock.Lock) bool { return other == upgrade })
+	}
+}
+
+// releaseObsoleteUpgrades releases the upgrade locks of an owner that has no range, and so blocks no other upgrade.
+func (fs *fileSystem) releaseObsoleteUpgrades(ctx context.Context, state *advisoryLock) {
+	var obsolete []*loftlock.Lock
+	fs.advisory.mutex.Lock()
+	if state.heldCount == 0 {
+		obsolete, state.upgrades = state.upgrades, nil
+	}
+	fs.advisory.mutex.Unlock()
+	for _, upgrade := range obsolete {
+		_ = upgrade.Unlock(ctx) // After any error the lock is released or lost.
+	}
+}
+
+func (fs *fileSystem) unlockRange(ctx context.Context, state *advisoryLock, bytes loftlock.Range) error {
+	defer fs.releaseObsoleteUpgrades(ctx, state)
+	return state.ranges.Unlock(ctx, bytes)
 }
 
 // GetLk implements fuse.RawFileSystem. It reports the process ID only of a holder on this node.

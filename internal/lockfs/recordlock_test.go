@@ -191,3 +191,20 @@ func TestCycleOfOFDLocksIsNoDeadlock(t *testing.T) {
 		"POSIXWholeFile": waitInCycle(unix.F_SETLKW, 0, startWithoutSignals),
 	})
 }
+
+// The first waiter's other thread unlocks, at once or in two parts.
+func TestUpgradeBehindWaiterWithoutRangesIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	for name, start := range map[string]int64{"whole": 0, "parts": 1} {
+		files := f.openOnEachMount(name)
+		for _, file := range files {
+			f.check(setRecordLock(file, unix.F_SETLK, unix.F_RDLCK))
+		}
+		first := f.enqueueWriter(files[0], name, 0, 0)
+		f.check(errors.Join(setRange(files[0], unix.F_SETLK, unix.F_UNLCK, start, 0), setRange(files[0], unix.F_SETLK, unix.F_UNLCK, 0, 1)))
+		second := startWithoutSignals(func() error { return setRecordLock(files[1], unix.F_SETLKW, unix.F_WRLCK) })
+		time.Sleep(500 * time.Millisecond)
+		f.check(errors.Join(files[2].Close(), f.waitForResult(second), files[1].Close(), f.waitForResult(first)))
+	}
+}
