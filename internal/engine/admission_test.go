@@ -39,6 +39,7 @@ func TestAdmittedWritersKeepTheirValues(t *testing.T) {
 		for _, e := range c.engines {
 			e.SetExternalBytes(-1 << 20) // lets the readers in
 		}
+		c.exchange()
 		for index := range handles {
 			c.lock(2, 1, formatName(index), resource.PR, wire.FlagValue)
 			grant := c.expectEvent(wire.EventGranted).Grants[0]

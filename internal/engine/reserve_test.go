@@ -246,6 +246,37 @@ func TestEmptyNodeAdmitsNothingWhileOthersUseTheReserve(t *testing.T) {
 	}
 }
 
+// A stalled user delays the rebuilds, so no node has an excess yet.
+func TestSuccessorLeavesRoomForGroupsThatAwaitTheirRebuild(t *testing.T) {
+	const nodeCount, nodeIndex = 5, 4
+	c := newShardedTestCluster(t, nodeCount, 4, 4<<20, placement.Options{})
+	c.fillEvenly(nodeCount - 1)
+	firstLoad := c.sumLoad()
+	firstLoad.CapBytes += c.view.Members[nodeIndex].CapBytes
+	c.stalled = c.engines[0]
+	successorIndex := c.replaceNode(nodeIndex)
+	c.engines[successorIndex].SetClusterLoad(firstLoad)
+	c.removeNode(nodeIndex)
+	memory := &c.engines[successorIndex].node.Memory
+	if c.advanceTime(time.Second / 2); memory.CanAllocate(0, memory.Admission*9/10-memory.ClusterExcessBytes) {
+		t.Errorf("the successor leaves only %d bytes free below its admission watermark %d", memory.ClusterExcessBytes, memory.Admission)
+	}
+}
+
+func TestConversionsLeaveTheExcessOfOthersFree(t *testing.T) {
+	c := newShardedTestCluster(t, 4, 1, 4<<20, placement.Options{})
+	c.lock(0, 1, []byte("name"), resource.PR, 0)
+	handle := c.expectEvent(wire.EventGranted).Grants[0].Handle
+	for _, e := range c.engines[1:] {
+		e.SetExternalBytes(e.node.Memory.Rebuild)
+	}
+	c.exchange()
+	c.send(0, wire.Request{Type: wire.RequestConvert, ID: 1, Handle: handle, Mode: resource.EX})
+	if event := c.exchange()[0]; event.Status != wire.StatusMemoryLimit {
+		t.Errorf("the answer is %+v, expected a refusal", event)
+	}
+}
+
 func TestStaleSummaryRefusesNothingAfterARelease(t *testing.T) {
 	c := newShardedTestCluster(t, 3, 1, 4<<20, placement.Options{})
 	for _, e := range c.engines {

@@ -55,6 +55,7 @@ func (e *Engine) Run() time.Duration {
 	} else if e.queries.CanContinue() {
 		e.queries.Continue() // a suspended node's queries still time out
 	}
+	host.CheckExcess()
 	host.Memory.RecordPeak()
 	host.Network.FlushBatches(isBusy)
 	switch {
@@ -111,6 +112,7 @@ func (e *Engine) runHousekeeping() {
 		e.requester.ScheduleReclaim(!e.hasExcessIdleState())
 	}
 	host.UpdateShardAcceptance()
+	host.UpdateReserve(e.recovery.CountRecovering() > 0)
 	host.Memory.RecentRefusals *= refusalDecay
 	host.Cells.Trim(trimmedBlockCount)
 	e.nextHousekeepingAt = host.Now + node.HousekeepingInterval

@@ -136,7 +136,7 @@ func (n *Node) SetView(next *view.View) (hasRemoved bool) {
 	n.Network.Clock = uint64(next.Epoch) << view.CounterBits
 	n.SetCapBytes(n.CapBytes)
 	hasRemoved = n.Network.SetMembers(next.Members)
-	n.updateForecast()
+	n.resetReserve()
 	return hasRemoved
 }
 

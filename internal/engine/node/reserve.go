@@ -1,89 +1,149 @@
 package node
 
 import (
+	"maps"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
-// A rebuild, a drain or a handover takes nodes above their admission watermarks. The memory reserve is then whole only
-// if the emptier nodes leave that excess free below their own, until the groups have moved to them.
+// A rebuild, a drain or a handover takes nodes above their admission watermarks. Each such node announces its excess at
+// once, and a node's clients must leave the sum of the others' excesses free below its own watermark. So a new lock
+// never takes the cluster above the sum of the watermarks, however many nodes admit locks together.
 
 const (
-	// excessMargin is the share of the other nodes' caps by which they may exceed the admission watermark without effect.
-	excessMargin = 0.01
-	// reportDelay is the time from the end of the node's replay or drain until the summaries include the groups that it has lost.
-	reportDelay = 10 * time.Second
+	// capPerMargin gives the excess that has no effect, and capPerStep the change in it that is announced.
+	capPerMargin, capPerStep = 100, 200
+	// An excess is announced again after announcementInterval. It expires after excessTimeout, since an earlier release does not announce its end.
+	announcementInterval = time.Second
+	excessTimeout        = 3 * announcementInterval
+	// A new node expects groups for rebuildDelay after its own directory's last rebuild, since other directories may
+	// take longer, and for at most maxRebuildTime after its replay.
+	rebuildDelay   = time.Second
+	maxRebuildTime = 10 * time.Second
 )
 
+type excess struct {
+	bytes      int64
+	reportedAt time.Duration
+}
+
 type reserveState struct {
-	// usedFraction is the share of their caps that the other nodes use in the last summary.
-	usedFraction float64
-	// usedBytes is the node's own usage at that summary, and peakBytes its peak since the one before.
-	usedBytes, peakBytes int64
-	// awaitsFirstSummary is set for a successor, whose first summary gives the start of its forecast.
-	awaitsFirstSummary bool
-	// isLosingGroups is set while the node drains or has a predecessor.
-	isLosingGroups bool
-	// Until forecastUntil, the other nodes are taken to use at least lostBytes more than startFraction of their caps.
-	startFraction float64
-	lostBytes     int64
-	forecastUntil time.Duration
+	excesses map[view.MemberID]excess
+	// admissionByCap caches the admission watermarks of the view.
+	admissionByCap map[int64]int64
+	// announced is the node's own last announcement.
+	announced excess
+	start     startState
+}
+
+// startState covers the time in which the groups of the node's earlier daemon may not be rebuilt yet, and so are in
+// no excess. The node leaves as much memory free for them as would make it as full as the others were.
+type startState struct {
+	isReplaying, hasSummary, hasEnded bool
+	// expectedBytes is the node's cap, times the others' usage in its first summary.
+	expectedBytes int64
+	// fixedBytes is the node's usage apart from its groups at replayedAt, the end of its replay.
+	fixedBytes               int64
+	replayedAt, recoveringAt time.Duration
+}
+
+func computeExcess(usedBytes, admissionBytes, capBytes int64) int64 {
+	return max(usedBytes-admissionBytes-capBytes/capPerMargin, 0)
+}
+
+// SetPeerUsage records the usage that a peer has just reported on its link.
+func (n *Node) SetPeerUsage(id view.MemberID, usedBytes int64) {
+	state, member := &n.reserve, n.View.FindMember(id)
+	if member == nil {
+		return
+	}
+	if _, isCached := state.admissionByCap[member.CapBytes]; !isCached {
+		state.admissionByCap[member.CapBytes] = placement.ComputeWatermarks(member.CapBytes, n.View.Members).Admission
+	}
+	if bytes := computeExcess(usedBytes, state.admissionByCap[member.CapBytes], member.CapBytes); bytes > 0 || state.excesses[id].bytes > 0 {
+		state.excesses[id] = excess{bytes, n.Now}
+		n.updateClusterExcess()
+	}
 }
 
 // SetClusterLoad records the coordinator's summary.
 func (n *Node) SetClusterLoad(load view.ClusterLoad) {
-	state, memory := &n.reserve, &n.Memory
-	// The summary has the node's own usage at an unknown time. In doubt it neither starts an excess nor ends one.
-	usedBytes, peakBytes := memory.GetUsedBytes(), memory.TakeRecentPeak()
-	ownBytes := max(peakBytes, state.peakBytes)
-	if memory.ClusterExcessBytes > 0 {
-		ownBytes = min(usedBytes, state.usedBytes)
+	if start, otherCapBytes := &n.reserve.start, load.CapBytes-n.CapBytes; !start.hasSummary && otherCapBytes > 0 {
+		usedFraction := float64(load.UsedBytes-n.Memory.GetUsedBytes()) / float64(otherCapBytes)
+		start.expectedBytes, start.hasSummary = int64(usedFraction*float64(n.CapBytes)), true
+		n.updateClusterExcess()
 	}
-	state.usedBytes, state.peakBytes = usedBytes, peakBytes
-	capBytes := load.CapBytes - n.CapBytes
-	for index := range n.View.Members {
-		if member := &n.View.Members[index]; member.Draining { // load has its usage, but not its cap.
-			capBytes += member.CapBytes
-		}
-	}
-	if state.usedFraction = 0; capBytes > 0 {
-		state.usedFraction = float64(load.UsedBytes-ownBytes) / float64(capBytes)
-		if state.awaitsFirstSummary {
-			state.startFraction, state.awaitsFirstSummary = state.usedFraction, false
-			state.lostBytes += int64(state.usedFraction * float64(n.CapBytes)) // a full cluster is evenly full
-		}
-	}
-	n.updateClusterExcess()
 }
 
-// updateForecast follows each view.
-func (n *Node) updateForecast() {
-	state, usedBytes := &n.reserve, n.Memory.GetUsedBytes()
-	wasLosingGroups, isSuccessor := state.isLosingGroups, n.FindPredecessor(n.Self) != 0
-	switch state.isLosingGroups = n.IsDraining || isSuccessor; {
-	case state.isLosingGroups == wasLosingGroups:
-	case wasLosingGroups:
-		state.lostBytes, state.forecastUntil = state.lostBytes-usedBytes, n.Now+reportDelay
-	case isSuccessor:
-		state.awaitsFirstSummary = true
-	default:
-		state.startFraction, state.lostBytes, state.forecastUntil = state.usedFraction, usedBytes, 0
+// resetReserve follows each view, which may have other watermarks and new members.
+func (n *Node) resetReserve() {
+	state := &n.reserve
+	if state.excesses == nil {
+		state.excesses = make(map[view.MemberID]excess)
+		state.start = startState{isReplaying: n.FindPredecessor(n.Self) != 0, replayedAt: n.Now, recoveringAt: n.Now, hasEnded: n.View.Epoch == 1}
 	}
+	state.admissionByCap = make(map[int64]int64)
+	state.announced.reportedAt = n.Now - announcementInterval
+}
+
+// CheckExcess follows each step, and announces an excess that has grown or ended.
+func (n *Node) CheckExcess() {
+	isAbove, announcedBytes := n.Memory.GetUsedBytes() > n.Memory.Admission, n.reserve.announced.bytes
+	if isAbove && n.computeOwnExcess() > announcedBytes+n.CapBytes/capPerStep || !isAbove && announcedBytes > 0 && n.computeOwnExcess() == 0 {
+		n.announceExcess()
+	}
+}
+
+// computeOwnExcess leaves out the links' buffers, so that no announcement causes another.
+func (n *Node) computeOwnExcess() int64 {
+	return computeExcess(n.GetLoadMetrics().UsedBytes-int64(*n.Memory.HeapBytes), n.Memory.Admission, n.CapBytes)
+}
+
+func (n *Node) announceExcess() {
+	if n.reserve.start.isReplaying { // The messages' buffers could take the replay's last memory.
+		return
+	}
+	n.reserve.announced = excess{n.computeOwnExcess(), n.Now}
+	load := (*networkHost)(n).GetLoad()
+	for index := range n.View.Members {
+		if id := n.View.Members[index].ID; id != n.Self && n.Network.HasCredit(id, network.Reply) {
+			network.Send(n.Network, id, load)
+		}
+	}
+}
+
+// UpdateReserve is part of the housekeeping. isRecovering says that the node's directory has groups to rebuild.
+func (n *Node) UpdateReserve(isRecovering bool) {
+	state, start := &n.reserve, &n.reserve.start
+	bytes, last := n.computeOwnExcess(), state.announced
+	if bytes == 0 && last.bytes > 0 || bytes < last.bytes-n.CapBytes/capPerStep || bytes > 0 && n.Now-last.reportedAt >= announcementInterval {
+		n.announceExcess()
+	}
+	if start.isReplaying {
+		start.isReplaying = n.FindPredecessor(n.Self) != 0
+		start.fixedBytes, start.replayedAt = n.Memory.GetUsedBytes()-store.ToBytes(n.Memory.MasteredCells), n.Now
+	}
+	if isRecovering {
+		start.recoveringAt = n.Now
+	}
+	start.hasEnded = start.hasEnded || n.Now-max(start.recoveringAt, start.replayedAt) > rebuildDelay || n.Now-start.replayedAt > maxRebuildTime
 	n.updateClusterExcess()
 }
 
 func (n *Node) updateClusterExcess() {
-	var otherCapBytes float64
-	for index := range n.View.Members {
-		if member := &n.View.Members[index]; member.ID != n.Self && member.Successor == 0 {
-			otherCapBytes += float64(member.CapBytes)
-		}
+	state, totalBytes := &n.reserve, int64(0)
+	maps.DeleteFunc(state.excesses, func(id view.MemberID, last excess) bool {
+		return last.bytes == 0 || n.Now-last.reportedAt > excessTimeout && !n.Network.IsSilent(id)
+	})
+	for _, last := range state.excesses {
+		totalBytes += last.bytes
 	}
-	state, limitFraction := &n.reserve, float64(n.Memory.Admission)/float64(n.CapBytes)+excessMargin
-	excessBytes := int64((state.usedFraction - limitFraction) * otherCapBytes)
-	if n.Now < state.forecastUntil {
-		excessBytes = max(excessBytes, int64((state.startFraction-limitFraction)*otherCapBytes)+state.lostBytes)
+	if start := &state.start; !start.hasEnded {
+		totalBytes = max(totalBytes, start.expectedBytes-start.fixedBytes-store.ToBytes(n.Memory.MasteredCells))
 	}
-	n.Memory.ClusterExcessBytes = max(excessBytes, 0)
+	n.Memory.ClusterExcessBytes = totalBytes
 }

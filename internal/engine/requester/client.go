@@ -130,7 +130,7 @@ func (r *Requester) handleConvertRequest(id SessionID, request *wire.Request) er
 	if err := errors.Join(err, r.checkRequestID(id, request)); err != nil {
 		return err
 	}
-	limitBytes := r.Memory.Admission
+	limitBytes := r.Memory.Admission - r.Memory.ClusterExcessBytes
 	if request.Replay != nil {
 		limitBytes, err = r.Memory.Rebuild, r.checkReplay(request, 0)
 	}

@@ -29,10 +29,10 @@ type Memory struct {
 	IncomingCells int
 	// RequesterCells and MasteredCells each count the keys of their groups.
 	RequesterCells, MasteredCells int
-	PeakBytes, recentPeakBytes    int64
+	PeakBytes                     int64
 	// ShardlessCells is zero, or the value of RequesterCells down to which the node declines directory shards.
 	ShardlessCells int
-	// ClusterExcessBytes is the amount by which the other nodes together exceed their admission watermarks.
+	// ClusterExcessBytes is the sum of the amounts by which other nodes exceed their admission watermarks.
 	ClusterExcessBytes int64
 	// RecentRefusals decays in each housekeeping.
 	RecentRefusals float64
@@ -82,14 +82,4 @@ func (m *Memory) GetHeadroom(bitCount uint8) int64 {
 func (m *Memory) IsUnderPressure() bool { return m.GetUsedBytes() > m.Shed }
 
 // RecordPeak updates PeakBytes.
-func (m *Memory) RecordPeak() {
-	if usedBytes := m.GetUsedBytes(); usedBytes > m.recentPeakBytes {
-		m.PeakBytes, m.recentPeakBytes = max(m.PeakBytes, usedBytes), usedBytes
-	}
-}
-
-// TakeRecentPeak returns the highest usage since the last call.
-func (m *Memory) TakeRecentPeak() (bytes int64) {
-	bytes, m.recentPeakBytes = max(m.recentPeakBytes, m.GetUsedBytes()), 0
-	return bytes
-}
+func (m *Memory) RecordPeak() { m.PeakBytes = max(m.PeakBytes, m.GetUsedBytes()) }

@@ -163,10 +163,13 @@ func (m *model) recordExit(exited *node) {
 			groups = append(groups, slices.DeleteFunc(member.engine.ListGroupCopies(), func(group master.CopyDescription) bool { return group.IsActive })...)
 		}
 	}
+	rootKeys := make(map[string]bool)
+	for _, group := range groups {
+		rootKeys[getRootKey(group.Key)] = true
+	}
 	for key, state := range m.resources {
 		rootKey, _ := resource.AppendGroupKey(nil, nil, []byte(key.name), resource.DefaultGroupDigits)
-		if state.mayHaveUnknownWriter(exited, !slices.Contains(m.simulation.nodes, exited), key.kind) ||
-			slices.ContainsFunc(groups, func(group master.CopyDescription) bool { return getRootKey(group.Key) == string(rootKey) }) {
+		if state.mayHaveUnknownWriter(exited, !slices.Contains(m.simulation.nodes, exited), key.kind) || rootKeys[string(rootKey)] {
 			state.excuseValue(exited)
 		}
 	}

@@ -167,7 +167,7 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, valueMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, reserveMutations, valueMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
@@ -177,6 +177,8 @@ func TestMutations(t *testing.T) {
 				candidates = []string{"TestExploreRestart", "TestSeedsWithRestarts"}
 			case slices.Contains(overlapMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithOverlappingFaults"}
+			case slices.Contains(reserveMutations, tested):
+				candidates = []string{"TestDeathAfterRefillLeavesEveryGroupMastered"}
 			case slices.Contains(valueMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
 			}

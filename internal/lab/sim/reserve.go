@@ -20,11 +20,7 @@ const resumptionTimeout = 30 * time.Second
 // requires every group to have a master again.
 func RunSingleDeath(seed uint64) (Result, error) {
 	return simulate(seed, nil, func(s *simulation) {
-		nodeCount := 3 + s.random.IntN(8)
-		s.scenario, s.isScripted = newSmallScenario(), true
-		s.scenario.workload, s.scenario.shardCount = workloadPressure, 64
-		s.scenario.capBytes = max(2*engine.MinCapBytes, placement.ComputeMinCap(nodeCount))
-		s.join(nodeCount)
+		s.join(s.setTightScenario(2 * engine.MinCapBytes))
 		phases := []func(){s.fillDirectories, s.convertHeldLocks, s.waitForShedding}
 		drainedPhase := s.random.IntN(2 * len(phases))
 		for index, runPhase := range phases {
@@ -33,17 +29,42 @@ func RunSingleDeath(seed uint64) (Result, error) {
 			}
 			runPhase()
 		}
-		s.removeNode(drawElement(s.random, s.nodes...))
-		for deadline := s.now + resumptionTimeout; slices.ContainsFunc(s.nodes, s.isRecovering); s.runFor(time.Second / 4) {
-			if s.now > deadline {
-				s.failf("resumption: a group has no master %v after one death: %s", resumptionTimeout, s.describeUnfinished())
-			}
-		}
+		s.checkRecoveryFrom(drawElement(s.random, s.nodes...))
 	})
 }
 
+func (s *simulation) setTightScenario(minCapBytes int64) (nodeCount int) {
+	nodeCount = 3 + s.random.IntN(8)
+	s.scenario, s.isScripted = newSmallScenario(), true
+	s.scenario.workload, s.scenario.shardCount = workloadPressure, 64
+	s.scenario.capBytes = max(minCapBytes, placement.ComputeMinCap(nodeCount))
+	return nodeCount
+}
+
+// checkRecoveryFrom removes target, and requires every group to have a master again.
+func (s *simulation) checkRecoveryFrom(target *node) {
+	s.removeNode(target)
+	for deadline := s.now + resumptionTimeout; slices.ContainsFunc(s.nodes, s.isRecovering); s.runFor(time.Second / 4) {
+		if s.now > deadline {
+			s.failf("resumption: a group has no master %v after the death of node %d: %s", resumptionTimeout, target.member.ID, s.describeUsage())
+		}
+	}
+}
+
+func (s *simulation) describeUsage() string {
+	var text strings.Builder
+	for _, member := range s.nodes {
+		usage := member.engine.GetStatistics()
+		fmt.Fprintf(&text, "\nnode %d: %d KiB used, %d mastered, admission at %d, cap %d, %d groups unmastered", member.member.ID,
+			usage.UsedBytes>>10, usage.MasteredBytes>>10, usage.AdmissionBytes>>10, usage.CapBytes>>10, usage.UnmasteredCount)
+	}
+	return text.String()
+}
+
 func (s *simulation) runFor(duration time.Duration) {
-	s.advanceTime(duration)
+	if s.advanceTime(duration); s.loadReports != nil {
+		s.exchangeLoadReports()
+	}
 	s.settle()
 }
 

@@ -62,6 +62,8 @@ const (
 // scenario holds the parameters of a run. Each seed draws its own, and turns
 // some actions off, so that the runs together cover very different schedules.
 type scenario struct {
+	hasEqualCaps bool
+
 	workload     workload
 	nodeCount    int
 	shardCount   int

@@ -111,7 +111,7 @@ func (a *LockAddress) code(c *Coder) {
 	code32(c, &a.LockID)
 }
 
-// Load reports the sender's load. It travels with other traffic.
+// Load reports the sender's load. It travels with other traffic, or alone while the sender uses its memory reserve.
 type Load struct {
 	UsedKiB, MasteredKiB uint32
 	// MasterRate is the number of operations that the sender serves in a second.
