@@ -6,8 +6,6 @@ import (
 	"errors"
 	"maps"
 	"regexp"
-
-	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 )
 
 var (
@@ -32,8 +30,9 @@ func (d Device) SealCredentials(aead cipher.AEAD) (sealed Device, hasChanged boo
 		}
 	}
 	if len(credentials) > 0 {
+		data, _ := json.Marshal(credentials) // A map of strings has no invalid value.
 		//nolint:gosec // aead generates the nonce.
-		d.Parameters, d.SealedParameters = others, aead.Seal(nil, nil, codec.EncodeJSON(credentials), nil)
+		d.Parameters, d.SealedParameters = others, aead.Seal(nil, nil, data, nil)
 	}
 	return d, len(credentials) > 0
 }
