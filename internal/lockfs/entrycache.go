@@ -182,8 +182,6 @@ func (c *entryCache) invalidateEntries(target *node) {
 	hasEntries, entries, replies := target.names.hasEntries(), target.names.entries, slices.Clone(target.names.replies)
 	target.names.entries, target.names.cancelWait = nil, cancel
 	isConflict := target.cache.hasRecentConflict(nameSlot)
-	// The change may still fail, and a dropped entry appears as deleted to its users.
-	isExpiry := c.canExpire.Load() && (target.isDirectory() || target.handleCount > 0)
 	fs.mutex.Unlock()
 	if !hasEntries {
 		return
@@ -191,7 +189,8 @@ func (c *entryCache) invalidateEntries(target *node) {
 	if isConflict && c.canInvalidate(target) {
 		go func() {
 			notify := fs.kernel.InvalidateEntry
-			if isExpiry && c.prepareExpiry(ctx, target, replies) {
+			// The name may stay. A dropped entry appears as deleted to its users, and loses the mounts on it.
+			if c.canExpire.Load() && c.prepareExpiry(ctx, target, replies) {
 				notify = fs.kernel.ExpireEntry
 			}
 			c.runWithDirectoryLocks(func() {

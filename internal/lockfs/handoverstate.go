@@ -78,6 +78,7 @@ type savedNode struct {
 	ConflictDeadlines [slotCount]time.Duration
 	HasAttributes     [writeSlot + 1]bool
 	HasPages          bool
+	HoleBytes         int64
 	RecentReads       [][2]int64
 	Entries           []savedName
 	EntryTimeout      time.Duration
@@ -124,6 +125,7 @@ type savedHandle struct {
 	Descriptor           descriptorIndex
 	AccessMode, ThreadID uint32
 	CopiedTime           *unix.StatxTimestamp
+	WritebackStatus      fuse.Status
 }
 
 type savedAdvisoryLock struct {

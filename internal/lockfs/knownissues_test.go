@@ -177,11 +177,23 @@ func (f *fixture) renameBesideRename(rename func(oldPath, newPath string) error)
 	return f.waitForResult(result)
 }
 
-func testEarlyCachedWrite(f *fixture) {
+func (f *fixture) isLinuxBefore(major, minor int) bool {
 	var system unix.Utsname
-	var major, minor int
+	var actualMajor, actualMinor int
 	f.check(unix.Uname(&system))
-	if _, err := fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor); err != nil || major*100+minor >= 606 {
+	_, err := fmt.Sscanf(string(system.Release[:]), "%d.%d", &actualMajor, &actualMinor)
+	f.check(err)
+	return actualMajor*100+actualMinor < major*100+minor
+}
+
+func (f *fixture) skipBeforeLinux(major, minor int) {
+	if f.isLinuxBefore(major, minor) {
+		f.Skipf("the test needs Linux %d.%d", major, minor)
+	}
+}
+
+func testEarlyCachedWrite(f *fixture) {
+	if !f.isLinuxBefore(6, 6) {
 		f.Skip("the test needs Linux before 6.6")
 	}
 	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, pageBytes), 0o644))

@@ -229,10 +229,10 @@ func (fs *fileSystem) handleRevocation(entry *lockcache.Entry, reason lockcache.
 		fs.counters.conflictCount.Add(1)
 		fs.mutex.Lock()
 		key.node.cache.recordConflict(key.slot)
-		if key.slot == nameSlot || key.slot == metaSlot {
-			fs.watchRemoval(key.node)
-		}
 		fs.mutex.Unlock()
+		if key.slot == nameSlot || key.slot == metaSlot {
+			fs.prepareRemoteRemoval(key.node)
+		}
 	}
 	switch key.slot {
 	case nameSlot:

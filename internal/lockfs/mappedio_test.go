@@ -64,3 +64,16 @@ func TestMappingOnFullSource(t *testing.T) {
 		})
 	}
 }
+
+func TestHandoverKeepsWritebackError(t *testing.T) {
+	t.Parallel()
+	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
+	runLine := f.startInterpreter(f.mounts[2].mountpoint)
+	f.check(runLine(`import mmap; file = os.open("file", os.O_CREAT | os.O_RDWR); os.ftruncate(file, 1); page = mmap.mmap(file, 1); page[0] = 1`))
+	f.expectError("filling the source", os.WriteFile(f.source+"/filler", make([]byte, 2<<20), 0o644), unix.ENOSPC)
+	f.check(runLine(`page.close()`)) // It closes a duplicate of file, which consumes the kernel's error.
+	f.restartMount(false)
+	if err := runLine(`os.close(file)`); err == nil || !strings.Contains(err.Error(), "No space left") {
+		t.Errorf("close returned %v: expected ENOSPC", err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -148,4 +149,21 @@ func TestWorkingDirectoryFollowsRenameAfterReclaim(t *testing.T) {
 	})
 	f.check(os.Rename(f.mounts[0].getPath("review/shot"), f.mounts[0].getPath("final")))
 	f.check(runLine(`assert os.getcwd().endswith("/final"), os.getcwd()`))
+}
+
+func TestRemoteChownKeepsMountOnFile(t *testing.T) {
+	t.Parallel()
+	f := newPublicFixture(t)
+	f.skipBeforeLinux(6, 2)
+	path, privatePath := f.mounts[0].getPath("file"), t.TempDir()+"/private"
+	f.writeFile(f.source+"/file", "shared")
+	f.writeFile(privatePath, "private")
+	f.check(unix.Mount(privatePath, path, "", unix.MS_BIND, ""))
+	defer unix.Unmount(path, unix.MNT_DETACH) //nolint:errcheck // It fails if the mount is detached.
+	for range 20 {                            // A lookup is cacheable only once the name lock is granted.
+		f.expectContent(path, "private")
+		time.Sleep(lookupLockTimeout)
+	}
+	f.check(os.Chown(f.mounts[1].getPath("file"), -1, int(otherUser.Gid)))
+	f.expectContent(path, "private")
 }

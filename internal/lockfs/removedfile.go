@@ -13,7 +13,35 @@ const (
 	minRemovalCheckInterval, maxRemovalCheckInterval = time.Millisecond, time.Second
 	// removedDescriptorTimeout lets a call finish that has looked the file up, if the kernel cannot be asked.
 	removedDescriptorTimeout = 250 * time.Millisecond
+	// reopenTimeout bounds the delay of a revocation by a source that hangs.
+	reopenTimeout = time.Second
 )
+
+// prepareRemoteRemoval precedes the release of a lock under which another node may remove target. It reopens the
+// descriptor of an idle file, without which the source would free the inode.
+func (fs *fileSystem) prepareRemoteRemoval(target *node) {
+	fs.mutex.Lock()
+	fs.watchRemoval(target)
+	isKnown := target.lookupCount > 0
+	fs.mutex.Unlock()
+	if !isKnown || fs.source.isNFS || target.isDirectory() {
+		return
+	}
+	finished := make(chan struct{})
+	go fs.gate.runCounted(true, func() {
+		defer close(finished)
+		if fs.referenceWithDescriptor(target, 0) == nil {
+			defer fs.dropReference(target)
+			fs.mutex.Lock()
+			defer fs.mutex.Unlock()
+			fs.watchRemoval(target)
+		}
+	})
+	select {
+	case <-finished:
+	case <-time.After(reopenTimeout):
+	}
+}
 
 // watchRemoval follows an event that may remove the last name of target, or its last handle. It needs the mutex.
 func (fs *fileSystem) watchRemoval(target *node) {

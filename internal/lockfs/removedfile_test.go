@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -49,4 +50,39 @@ func TestRemovedFile(t *testing.T) {
 			}
 		},
 	})
+}
+
+// replacePathOnlyFile replaces a file that node 3 holds with O_PATH, between the two steps, and requires that it stays usable.
+func (f *fixture) replacePathOnlyFile(before, after func()) {
+	f.writeFile(f.mounts[2].getPath("file"), "old")
+	f.writeFile(f.mounts[0].getPath("next"), "new")
+	f.skipBeforeLinux(6, 18)
+	held := f.openFile(f.mounts[2].getPath("file"), unix.O_PATH)
+	before()
+	f.check(os.Rename(f.mounts[0].getPath("next"), f.mounts[0].getPath("file")))
+	after()
+	time.Sleep(2 * descriptorTimeout)
+	f.expectContent(fmt.Sprint("/proc/self/fd/", held.Fd()), "old")
+}
+
+func TestIdlePathOnlyFileSurvivesRemoval(t *testing.T) {
+	t.Parallel()
+	newFixture(t, localcluster.Options{}).replacePathOnlyFile(func() { time.Sleep(2 * descriptorTimeout) }, func() {})
+}
+
+func TestRemovedPathOnlyFileSurvivesHandover(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, restartOptions)
+	f.replacePathOnlyFile(func() {}, func() { f.restartMount(false) })
+}
+
+// The change of the owner revokes all locks of the file, so node 3 does not learn of the removal.
+func TestPathOnlyFileWithoutLocksSurvivesRemoval(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, unix.ESTALE.Error())
+	f := newFixture(t, localcluster.Options{})
+	f.replacePathOnlyFile(func() {
+		f.check(os.Chown(f.mounts[0].getPath("file"), os.Geteuid(), -1))
+		time.Sleep(3 * descriptorTimeout)
+	}, func() {})
 }

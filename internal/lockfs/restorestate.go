@@ -71,7 +71,11 @@ func (r *tableRestorer) restoreTables() error {
 // dropReferences follows the commit, since it can evict nodes. The root keeps its reference.
 func (r *tableRestorer) dropReferences() {
 	for index := 1; index < len(r.state.Nodes); index++ {
-		r.fs.dropReference(r.nodes[r.state.Nodes[index].ID])
+		target := r.nodes[r.state.Nodes[index].ID]
+		r.fs.mutex.Lock()
+		r.fs.watchRemoval(target)
+		r.fs.mutex.Unlock()
+		r.fs.dropReference(target)
 	}
 }
 
@@ -92,6 +96,7 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 	target.location.entry, target.location.isUncertain = cachedEntry{saved.Entry.ParentID, saved.Entry.Name}, saved.IsUncertain
 	cache := &target.cache
 	cache.conflictDeadlines, cache.hasAttributes, cache.hasPages = saved.ConflictDeadlines, saved.HasAttributes, saved.HasPages
+	cache.holeBytes.Store(saved.HoleBytes)
 	for _, read := range saved.RecentReads {
 		cache.recentReads = append(cache.recentReads, byteRange{read[0], read[1]})
 	}
@@ -168,7 +173,7 @@ func (r *tableRestorer) restoreHandle(saved savedHandle) error {
 	fs, target := r.fs, r.nodes[saved.NodeID]
 	opened := &handle{
 		node: target, descriptor: r.getDescriptor(saved.Descriptor), accessMode: saved.AccessMode, threadID: saved.ThreadID,
-		copiedTime: saved.CopiedTime,
+		copiedTime: saved.CopiedTime, writebackStatus: saved.WritebackStatus,
 	}
 	fs.insertHandle(saved.ID, opened)
 	if target.isDirectory() {

@@ -47,6 +47,7 @@ func (f *frozenMount) saveTables() error {
 	for id, opened := range fs.handles {
 		state.Handles = append(state.Handles, savedHandle{
 			id, opened.node.id, f.addDescriptor(opened.descriptor), opened.accessMode, opened.threadID, opened.copiedTime,
+			opened.writebackStatus,
 		})
 	}
 	state.RetainedInodes = map[descriptorIndex]loftlock.Resource{}
@@ -106,7 +107,7 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 		IsUncertain:       target.location.isUncertain || target.location.pendingMove != nil,
 		Entry:             savedName{target.location.entry.parentID, target.location.entry.name},
 		ConflictDeadlines: target.cache.conflictDeadlines, HasAttributes: target.cache.hasAttributes,
-		HasPages: target.cache.hasPages, Size: saveSize(target),
+		HasPages: target.cache.hasPages, HoleBytes: target.cache.holeBytes.Load(), Size: saveSize(target),
 	}
 	for index := range target.locks {
 		if entry := target.locks[index].Load(); entry != nil {
