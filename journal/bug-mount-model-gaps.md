@@ -10,6 +10,6 @@ Locks from `SEEK_END` have no exemption, and are also set in concurrent rounds.
 
 It then found [a hang](bug-size-refresh-never-ends.md), [a failed read](bug-read-fails-beside-append.md) and [an old mode](bug-permission-check-uses-old-mode.md).
 On overloaded cores, 1 of 1,000 rounds of `copies` still gets the [`EIO` beside a truncation](bug-mount-kernel-limits.md).
-The test now logs that as a known issue, which is **weaker** than before. It fails if a workload has more than one such round, plus one in 200.
+The test exempted such rounds for a time, and now fails on each again.
 
 **Test.** `TestSurvivedFault`, and the workloads `mapped-io` and `busy-permissions`.

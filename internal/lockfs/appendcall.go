@@ -2,7 +2,6 @@ package lockfs
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -93,7 +92,7 @@ func (h *sizeHistory) hasRecord(isSelected func(sizeRecord) bool) bool {
 func (h *sizeHistory) mayBeAtSize(from caller, offset uint64) bool {
 	return h.hasRecord(func(record sizeRecord) bool {
 		return record.size == offset && record.mayBeUsedBy(from) &&
-			(!record.isReplaced() || record.hadRequest || strings.HasPrefix(readThreadFile(from.threadID, "comm"), "iou-"))
+			(!record.isReplaced() || record.hadRequest || isRingWorker(from.threadID))
 	})
 }
 
@@ -110,9 +109,9 @@ func (fs *fileSystem) forgetReplacedSizes(target *node) {
 func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, isKnown bool) {
 	hasOpenFlag, hasAppend, hasPositionalWrite := in.Flags&unix.O_APPEND != 0, false, false
 	for _, write := range fs.listTransfers(in.Pid, target, true) {
-		if write.flags&unix.RWF_APPEND != 0 || hasOpenFlag && write.flags&unix.RWF_NOAPPEND == 0 {
+		if write.isAppend(in) {
 			hasAppend = true
-		} else if !write.isBatch || len(write.findBuffers(in.Pid, byteRange{int64(in.Offset), int64(in.Offset) + 1})) > 0 {
+		} else if !write.isBatch || write.includesOffset(in) {
 			hasPositionalWrite = true
 		}
 	}
@@ -120,6 +119,38 @@ func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, is
 		return hasOpenFlag, false
 	}
 	return hasAppend, true
+}
+
+// checkUnknownWrite fails a write of an unknown call to opened, which now has size, if the call's flags may differ from
+// those of the open file.
+func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, request *writeRequest, size uint64) error {
+	var writes []transfer
+	isRing := isRingCaller(in.Pid)
+	if isRing {
+		writes = fs.listRingTransfers(in.Pid, listWritableMappings(in.Pid), opened.node, true, int64(in.Offset))
+	}
+	hasAppend := slices.ContainsFunc(writes, func(write transfer) bool { return write.isAppend(in) })
+	hasPositionalWrite := slices.ContainsFunc(writes, func(write transfer) bool { return !write.isAppend(in) && write.includesOffset(in) })
+	switch {
+	case request.isAppend && hasPositionalWrite:
+		return unix.EOPNOTSUPP // as for RWF_NOAPPEND before Linux 6.9
+	case request.isAppend:
+		return nil
+	case hasAppend && !hasPositionalWrite, request.mayBeAtSize && (hasAppend || isRing && !hasPositionalWrite):
+		return errPossibleAppend
+	case request.mayBeAtSize:
+		return fs.checkPossibleAppend(opened, in, size)
+	}
+	return nil
+}
+
+// isAppend reports whether the transfer appends, if it is on the open file of in.
+func (t transfer) isAppend(in *fuse.WriteIn) bool {
+	return t.flags&unix.RWF_APPEND != 0 || in.Flags&unix.O_APPEND != 0 && t.flags&unix.RWF_NOAPPEND == 0
+}
+
+func (t transfer) includesOffset(in *fuse.WriteIn) bool {
+	return len(t.findBuffers(in.Pid, byteRange{int64(in.Offset), int64(in.Offset) + 1})) > 0
 }
 
 // checkPossibleAppend is for a write of an unknown call at an earlier size of opened, which now has size. It permits

@@ -68,10 +68,28 @@ func (f *fixture) newWriter(arguments ...string) func(*os.File) error {
 
 func (f *fixture) newAsynchronousWriter(method string, offset, flags int) func(*os.File) error {
 	f.Helper()
-	if f.newScript("", "python3"); method == "io_uring" {
+	if f.newScript("", "python3"); method != "aio" {
 		f.skipWithoutIOUring()
 	}
 	return f.newWriter("python3", "testdata/asynchronous_io.py", method, fmt.Sprint(offset), fmt.Sprint(flags))
+}
+
+func (f *fixture) skipWithoutReadableRings() {
+	f.skipWithoutIOUring()
+	f.skipBeforeLinux(6, 10)
+}
+
+// writeWithoutAppend requires that a write with RWF_NOAPPEND is at its offset, or is refused.
+func (f *fixture) writeWithoutAppend(method string) {
+	f.skipWithoutReadableRings()
+	path, expected := f.mounts[0].getPath(method), "new"
+	f.writeFile(path, "old")
+	err := f.newAsynchronousWriter(method, 0, unix.RWF_NOAPPEND)(f.openFile(path, os.O_WRONLY|os.O_APPEND))
+	if err != nil && strings.Contains(err.Error(), "Operation not supported") {
+		expected, err = "old", nil
+	}
+	f.check(err)
+	f.expectContent(path, expected)
 }
 
 func TestWriteBesideAppend(t *testing.T) {
@@ -81,21 +99,26 @@ func TestWriteBesideAppend(t *testing.T) {
 			f.Errorf("the content is %q, and the write's error %v: expected %q", content, err, expected)
 		}
 	}
+	expectAppendOrError := func(f *fixture, added string) {
+		content, err := f.writeBesideAppend(added, 0, f.newAsynchronousWriter("io_uring", 0, unix.RWF_APPEND))
+		isRefused := err != nil && strings.Contains(err.Error(), "BlockingIOError") && content == "old"+added
+		if !isRefused && (err != nil || content != "old"+added+"new") {
+			f.Errorf("the content is %q, and the write's error %v: expected an append or EAGAIN", content, err)
+		}
+	}
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"AIOAppend": func(f *fixture) {
 			expectResult(f, "other", "oldothernew", f.newAsynchronousWriter("aio", 0, unix.RWF_APPEND))
 		},
 		"AIOOverwrite": func(f *fixture) { expectResult(f, "other", "oldnewer", f.newAsynchronousWriter("aio", 3, 0)) },
 		"IOUringFillsHole": func(f *fixture) {
+			f.skipWithoutReadableRings()
 			expectResult(f, "\x00\x00\x00other", "oldnewother", f.newAsynchronousWriter("io_uring", 3, 0))
 		},
-		"IOUringAppend": func(f *fixture) {
-			content, err := f.writeBesideAppend("other", 0, f.newAsynchronousWriter("io_uring", 0, unix.RWF_APPEND))
-			isRefused := err != nil && strings.Contains(err.Error(), "BlockingIOError") && content == "oldother"
-			if !isRefused && (err != nil || content != "oldothernew") {
-				f.Errorf("the content is %q, and the write's error %v: expected an append or EAGAIN", content, err)
-			}
-		},
+		"IOUringAppend":                   func(f *fixture) { expectAppendOrError(f, "other") },
+		"IOUringAppendOverZeros":          func(f *fixture) { expectAppendOrError(f, "\x00\x00\x00\x00") },
+		"IOUringNoAppend":                 func(f *fixture) { f.writeWithoutAppend("io_uring") },
+		"IOUringNoAppendToRegisteredFile": func(f *fixture) { f.writeWithoutAppend("io_uring_fixed") },
 		"32BitAppend": func(f *fixture) {
 			if runtime.GOARCH != "amd64" {
 				f.Skip("the test needs x86-64")

@@ -164,8 +164,8 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	request.isAppend = in.Flags&unix.O_APPEND != 0
 	if offset != previousSize && (request.isAppend || target.size.exactGrant.Load() != pin.Sequence()) {
 		var isKnown bool
-		if request.isAppend, isKnown = fs.isAppendCall(target, in); !isKnown && !request.isAppend && request.mayBeAtSize {
-			err = fs.checkPossibleAppend(opened, in, previousSize)
+		if request.isAppend, isKnown = fs.isAppendCall(target, in); !isKnown {
+			err = fs.checkUnknownWrite(opened, in, request, previousSize)
 		}
 	}
 	if err != nil {

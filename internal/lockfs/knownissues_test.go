@@ -25,22 +25,22 @@ func TestKernelLimit(t *testing.T) {
 		pattern string
 		run     func(*fixture)
 	}{
-		"LocalDirectReadIntoMapping": {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
-		"IOUringReadIntoMapping":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadIntoMapping},
-		"Syncfs":                     {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
-		"IOUringAppendOverZeros":     {knownissue.ExpectFailure, "the content is", testIOUringAppendOverZeros},
-		"IOUringNoAppend":            {knownissue.ExpectFailure, "oldnew", testIOUringNoAppend},
-		"OffsetAfterAppend":          {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
-		"FaultBesideTruncation":      {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
-		"PagesOfFrozenNode":          {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},
-		"PagesAfterManyDirtyOnes":    {knownissue.AllowFailure, "is still readable", testPagesAfterManyDirtyOnes},
-		"Futex":                      {knownissue.AllowFailure, "was not woken", testFutex},
-		"ExchangeKeepsMounts":        {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
-		"NoReplaceError":             {knownissue.AllowFailure, "returned file exists", testNoReplaceError},
-		"EarlyCachedWrite":           {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
-		"ChmodOfFIFO":                {knownissue.ExpectFailure, "operation not permitted", testChmodOfFIFO},
-		"Inotify":                    {knownissue.ExpectFailure, "has no event", testInotify},
-		"DescriptorPath":             {knownissue.ExpectFailure, "the descriptor's path", testDescriptorPath},
+		"LocalDirectReadIntoMapping":  {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
+		"IOUringReadWithoutEntry":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadWithoutEntry},
+		"Syncfs":                      {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
+		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased") }},
+		"LoadBesideUnmapping":         {knownissue.AllowFailure, "the load after the write", func(f *fixture) { f.runMappedIOCheck("load_beside_unmapping") }},
+		"OffsetAfterAppend":           {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
+		"FaultBesideTruncation":       {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
+		"PagesOfFrozenNode":           {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},
+		"PagesAfterManyDirtyOnes":     {knownissue.AllowFailure, "is still readable", testPagesAfterManyDirtyOnes},
+		"Futex":                       {knownissue.AllowFailure, "was not woken", testFutex},
+		"ExchangeKeepsMounts":         {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
+		"NoReplaceError":              {knownissue.ExpectFailure, "returned file exists", testNoReplaceError},
+		"EarlyCachedWrite":            {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
+		"ChmodOfFIFO":                 {knownissue.ExpectFailure, "operation not permitted", testChmodOfFIFO},
+		"Inotify":                     {knownissue.ExpectFailure, "has no event", testInotify},
+		"DescriptorPath":              {knownissue.ExpectFailure, "the descriptor's path", testDescriptorPath},
 	} {
 		t.Run(name, func(t *testing.T) {
 			issue.mark(t, issue.pattern)
@@ -57,9 +57,9 @@ func testLocalDirectReadIntoMapping(f *fixture) {
 	f.runMappedIOCheck("local_direct_read")
 }
 
-func testIOUringReadIntoMapping(f *fixture) {
+func testIOUringReadWithoutEntry(f *fixture) {
 	f.skipWithoutIOUring()
-	f.runMappedIOCheck("io_uring_read")
+	f.runMappedIOCheck("io_uring_erased_read")
 }
 
 func testSyncfs(f *fixture) {
@@ -73,23 +73,6 @@ func testSyncfs(f *fixture) {
 	if f.check(unix.Cachestat(uint(sourceFile.Fd()), &unix.CachestatRange{}, &after, 0)); after.Dirty > 0 {
 		f.Errorf("the source has %d dirty pages after syncfs", after.Dirty)
 	}
-}
-
-func testIOUringAppendOverZeros(f *fixture) {
-	const zeros = "\x00\x00\x00\x00"
-	content, err := f.writeBesideAppend(zeros, 0, f.newAsynchronousWriter("io_uring", 0, unix.RWF_APPEND))
-	if err == nil && content != "old"+zeros+"new" {
-		f.Errorf("the content is %q", content)
-	}
-}
-
-func testIOUringNoAppend(f *fixture) {
-	path := f.mounts[0].getPath("file")
-	f.writeFile(path, "old")
-	if err := f.newAsynchronousWriter("io_uring", 0, unix.RWF_NOAPPEND)(f.openFile(path, os.O_WRONLY|os.O_APPEND)); err != nil {
-		f.Skipf("RWF_NOAPPEND needs Linux 6.9: %v", err)
-	}
-	f.expectContent(path, "new")
 }
 
 func testOffsetAfterAppend(f *fixture) {
@@ -125,7 +108,7 @@ func testPagesOfFrozenNode(f *fixture) {
 }
 
 func testPagesAfterManyDirtyOnes(f *fixture) {
-	firstPage, lastPage := f.suspendWithDirtyPages(2 * maxBlockedInvalidationCount)
+	firstPage, lastPage := f.suspendWithDirtyPages(2*maxBlockedInvalidationCount+2, 1, 1)
 	clustertest.WaitUntil(f, "the node is suspended", func() bool { return !f.isResident(firstPage) })
 	if time.Sleep(time.Second); f.isResident(lastPage) {
 		f.Error("the last page is still readable")
@@ -149,11 +132,15 @@ func testExchangeKeepsMounts(f *fixture) {
 	}
 }
 
+// The entry of the old name can expire before the rename, which then has the right result. Hence the rounds.
 func testNoReplaceError(f *fixture) {
-	f.expectError("the rename", f.renameBesideRename(func(oldPath, newPath string) error {
-		f.cachePath(f.mounts[0], oldPath) // After a lookup of both names the mount restarts the call.
-		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
-	}), unix.ENOENT)
+	for range 10 {
+		f.expectError("the rename", f.renameBesideRename(func(oldPath, newPath string) error {
+			f.cachePath(f.mounts[0], oldPath) // After a lookup of both names the mount restarts the call.
+			return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+		}), unix.ENOENT)
+		f.runScript(`cd "$1"; rm -r a b link`)
+	}
 }
 
 // renameBesideRename runs rename on a file with two links. Another node makes the same change between its two lookups.

@@ -21,6 +21,8 @@ type fileMapping struct {
 	addresses     byteRange
 	offset        int64
 	device, inode uint64
+	// isRing is set for the queues of io_uring.
+	isRing bool
 }
 
 // markMappable notes that the kernel has pages of target, which a handle may permit to map for writing. It needs the
@@ -44,9 +46,13 @@ func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offse
 	if !mayBeMapped && len(otherDevices) == 0 || len(data) == 0 {
 		return nil
 	}
+	reads, requested := fs.listTransfers(from.threadID, input, false), byteRange{offset, offset + int64(len(data))}
+	if len(reads) == 0 && isRingCaller(from.threadID) {
+		return fs.checkRingRead(from.threadID, input, requested, append(slices.Clip(otherDevices), fs.mountDevice))
+	}
 	var parts []bufferPart
-	for _, read := range fs.listTransfers(from.threadID, input, false) {
-		parts = append(parts, read.findBuffers(from.threadID, byteRange{offset, offset + int64(len(data))})...)
+	for _, read := range reads {
+		parts = append(parts, read.findBuffers(from.threadID, requested)...)
 	}
 	if !slices.ContainsFunc(parts, func(part bufferPart) bool { return !isAnonymousMemory(from.threadID, part.addresses) }) {
 		return nil
@@ -67,6 +73,26 @@ func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offse
 			if err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// checkRingRead fails a read of requested through io_uring if its buffer may be a mapping of a file on devices. The entry may
+// be a finished one, so a store to its buffer could overwrite newer data.
+func (fs *fileSystem) checkRingRead(threadID uint32, input *node, requested byteRange, devices []uint64) error {
+	mappings := listWritableMappings(threadID)
+	isMapped := func(part bufferPart) bool {
+		return slices.ContainsFunc(mappings, func(mapping fileMapping) bool {
+			return slices.Contains(devices, mapping.device) && mapping.addresses.overlaps(part.addresses)
+		})
+	}
+	if !isMapped(bufferPart{addresses: allPages}) {
+		return nil
+	}
+	for _, read := range fs.listRingTransfers(threadID, mappings, input, false, requested.start) {
+		if slices.ContainsFunc(read.findBuffers(threadID, requested), isMapped) {
+			return unix.EFAULT
 		}
 	}
 	return nil
@@ -95,7 +121,7 @@ func listWritableMappings(threadID uint32) (mappings []fileMapping) {
 			continue
 		}
 		// The kernel has written these numbers.
-		var mapping fileMapping
+		mapping := fileMapping{isRing: fields[len(fields)-1] == "anon_inode:[io_uring]"}
 		_, _ = fmt.Sscanf(fields[0], "%x-%x", &mapping.addresses.start, &mapping.addresses.end)
 		var major, minor uint32
 		_, _ = fmt.Sscanf(fields[3], "%x:%x", &major, &minor)

@@ -77,3 +77,10 @@ func TestHandoverKeepsWritebackError(t *testing.T) {
 		t.Errorf("close returned %v: expected ENOSPC", err)
 	}
 }
+
+func TestIOUringReadIntoMapping(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.skipWithoutReadableRings()
+	runMappedIOChecks(t, f, "io_uring_read", "io_uring_fixed_read")
+}

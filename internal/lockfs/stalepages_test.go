@@ -54,21 +54,25 @@ func (f *fixture) isResident(page []byte) bool {
 // The writeback of each dirty page waits for the end of the suspension.
 func TestSuspendedMountDropsPagesAfterDirtyOnes(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, localcluster.Options{})
-	_, lastPage := f.suspendWithDirtyPages(3)
-	clustertest.WaitUntil(t, "the page is dropped", func() bool { return !f.isResident(lastPage) })
+	for name, stride := range map[string]int{"Adjacent": 1, "Separate": 3} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, localcluster.Options{})
+			_, lastPage := f.suspendWithDirtyPages(6, 0, stride)
+			clustertest.WaitUntil(t, "the page is dropped", func() bool { return !f.isResident(lastPage) })
+		})
+	}
 }
 
-// suspendWithDirtyPages returns the clean pages before and after the dirty ones. Node 1 is suspended soon after.
-func (f *fixture) suspendWithDirtyPages(dirtyCount int64) (firstPage, lastPage []byte) {
-	size := (dirtyCount + 2) * pageBytes
+// suspendWithDirtyPages stores to every stride-th page from firstDirtyIndex, except the last. Node 1 is suspended soon after.
+func (f *fixture) suspendWithDirtyPages(pageCount int64, firstDirtyIndex, stride int) (firstPage, lastPage []byte) {
+	size := pageCount * pageBytes
 	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, size), 0o644))
 	file := f.openFile(f.mounts[0].getPath("file"), os.O_RDONLY)
 	pages, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
 	f.check(errors.Join(err, file.Close())) // Each child would close it, and so write the pages back.
 	f.Cleanup(func() { f.check(unix.Munmap(pages)) })
 	f.check(f.startInterpreter(f.mounts[0].mountpoint)(fmt.Sprintf(`import mmap; pages = mmap.mmap(os.open("file", os.O_RDWR), 0); `+
-		`pages[:]; pages[%d:-%[1]d:%[1]d] = b"x" * %d`, pageBytes, dirtyCount)))
+		`pages[:]; dirty = slice(%[2]d * %[1]d, -%[1]d, %[3]d * %[1]d); pages[dirty] = b"x" * len(pages[dirty])`, pageBytes, firstDirtyIndex, stride)))
 	if lastPage = pages[size-pageBytes:]; !f.isResident(lastPage) {
 		f.Fatal("the page is not cached after a load")
 	}

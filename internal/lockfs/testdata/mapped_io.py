@@ -116,16 +116,35 @@ def check_read_from_other_mount() -> None:
         read_into_mapping(os.open(input_path, os.O_RDWR), content)
 
 
-def check_io_uring_read() -> None:
+def read_through_ring(run_call: Callable[..., int]) -> None:
     content = os.urandom(4 << 20)
     descriptor = open_input(content)
 
     def read_input(view: memoryview) -> int:
-        return asynchronous_io.run_io_uring(False, descriptor, view, 0, 0)
+        try:
+            return run_call(False, descriptor, view, 0, 0)
+        except OSError as error:
+            expect_equal("the error", error.errno, errno.EFAULT)
+        buffer = memoryview(bytearray(len(view)))
+        length = run_call(False, descriptor, buffer, 0, 0)
+        view[:] = buffer
+        return length
 
     os.close(create_file(0))
     with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
         read_into_mapping(descriptor, content, read_input, read_input)
+
+
+def check_io_uring_read() -> None:
+    read_through_ring(asynchronous_io.run_io_uring)
+
+
+def check_io_uring_fixed_read() -> None:
+    read_through_ring(asynchronous_io.run_io_uring_fixed)
+
+
+def check_io_uring_erased_read() -> None:
+    read_through_ring(asynchronous_io.run_io_uring_erased)
 
 
 def check_io_uring_appends() -> None:
@@ -267,6 +286,32 @@ def check_load_beside_chmod() -> None:
             os.fchmod(log, 0o600 + time.monotonic_ns() % 8)
         os._exit(0)
     expect_equal("the exit statuses", [os.wait()[1] for _ in range(9)], [0] * 9)
+
+
+def check_load_beside_unmapping() -> None:
+    """Each mmap unmaps all pages of the file, and flushes the TLB only at the end."""
+    descriptor = create_file(32 << 20)
+    pages, requested = mmap.mmap(descriptor, 0), mmap.mmap(-1, 1)
+
+    def map_on_request() -> None:
+        if requested[0] == 1:
+            requested[0] = 2
+            mmap.mmap(descriptor, 1).close()
+            requested[0] = 0
+
+    deadline, index = time.monotonic() + 5, 0
+    with repeat_in_child(map_on_request):
+        while time.monotonic() < deadline:
+            index += 1
+            pages[::-PAGE_BYTES]
+            requested[0] = 1
+            while requested[0] == 1:
+                pages[0]
+            os.pwrite(descriptor, b"%8d" % index, 0)
+            expect_equal("the load after the write", pages[:8], b"%8d" % index)
+            while requested[0]:
+                time.sleep(0.001)
+            os.fstat(descriptor)
 
 
 def get_free_bytes() -> int:
