@@ -11,8 +11,7 @@ At 23c630f it joined, and was fenced for a late replay.
 That alone made the restart take 4.8 s, but 4,000 connections still failed. So the Go client adds 5 ms for each waiting client of its process.
 Two runs with 2,000 connections then took 3.4 and 3.6 s, and two with 4,000 took 8 and 16 s, without a fence.
 
-**Open.** With 4,096 connections and three daemons on one core that other programs also saturated, a restart still got the node fenced in most runs, with or without this fix.
-On two cores 4 of 4 runs passed.
+With 4,096 connections on one core, a restart still got the node fenced, for [another cause](bug-join-examines-every-session.md).
 
 **Cost.** A restart takes up to half of the daemon's absence longer, and up to 1 s with hundreds of connections in one process.
 

@@ -176,7 +176,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	if d.engine == nil || d.drain.isLeaving {
 		return
 	}
-	if d.isReady && d.leaseDeadline <= d.now && deadline > d.now {
+	if d.isReady && d.leaseDeadline != 0 && d.leaseDeadline <= d.now && deadline > d.now {
 		d.logger.Warn("resumed after a suspension", "duration", d.now-d.leaseDeadline)
 	}
 	isExtended := deadline > d.leaseDeadline

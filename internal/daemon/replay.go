@@ -19,6 +19,9 @@ import (
 const (
 	// replayPollInterval separates the checks for the exit of an awaited process.
 	replayPollInterval = 20 * time.Millisecond
+	// A check of thousands of processes adds checkPauseFactor times its duration, which leaves the CPU to their replays.
+	checkPauseFactor = 4
+	maxCheckPause    = 500 * time.Millisecond
 	// A replay fails after waiting for the cluster for stalledReplayTimeoutFactor times failure_timeout, as it can for
 	// a master without memory. That is longer than another node's death and recovery take.
 	stalledReplayTimeoutFactor = 3
@@ -172,6 +175,7 @@ func (d *Daemon) listAwaitedPIDs() (pids []int32) {
 // superviseReplay runs outside the loop until the masters have adopted all locks, or the replay has failed.
 func (d *Daemon) superviseReplay() {
 	var exited []*inheritedSession
+	var checkDuration time.Duration
 	for isRunning := true; isRunning; {
 		var awaited []*inheritedSession
 		err := d.runInline(func() {
@@ -185,10 +189,12 @@ func (d *Daemon) superviseReplay() {
 		if err != nil {
 			return
 		}
-		time.Sleep(replayPollInterval)
+		time.Sleep(replayPollInterval + min(checkPauseFactor*checkDuration, maxCheckPause))
+		startTime := time.Now()
 		exited = slices.DeleteFunc(awaited, func(session *inheritedSession) bool {
 			return session.Process.IsRunning() || session.Socket.IsOpen()
 		})
+		checkDuration = time.Since(startTime)
 	}
 }
 

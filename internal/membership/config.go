@@ -72,7 +72,7 @@ type Config struct {
 	// ListReplaceableIncarnations returns the earlier incarnations of this node that have exited, and whose clients this
 	// one can all account for. If it is nil, this incarnation gets no time to restart: a refused connection is its death.
 	ListReplaceableIncarnations func() []uint64
-	// ListSurvivingClients returns the PIDs of the running clients of this node's earlier incarnations,
+	// ListSurvivingClients returns the PIDs of the newest running clients of this node's earlier incarnations,
 	// from a record outside the data directory. incarnations has the newest one that served any of them,
 	// and its successors before the current one.
 	ListSurvivingClients func() (pids []int32, incarnations []uint64)

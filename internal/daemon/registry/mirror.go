@@ -10,6 +10,9 @@ import (
 // mirrorSuffix turns the path of the client socket into that of the mirror.
 const mirrorSuffix = ".clients"
 
+// maxSurvivorCount bounds the reads of /proc for each join request.
+const maxSurvivorCount = 16
+
 // OpenMirror starts the mirror beside socketPath, on which the caller must listen, and adds to the registry what
 // a restore has made it forget. It must precede Add. If the data directory has not seen the mirror's last
 // incarnation, it first calls handleRestore.
@@ -61,15 +64,19 @@ func RemoveMirror(socketPath string) error {
 	return nil
 }
 
-// ListSurvivingClients returns the PIDs of the mirror's running clients of earlier incarnations.
-// incarnations has the newest one that served any of them, and its successors before the current one.
+// ListSurvivingClients returns the PIDs of the mirror's running clients of earlier incarnations, for the newest
+// maxSurvivorCount sessions. incarnations has the newest one that served any of them, and its successors before the current one.
 // It must follow OpenMirror, and is safe for concurrent use.
 func (r *Registry) ListSurvivingClients() (pids []int32, incarnations []uint64) {
-	running := selectRunningRecords(r.mirror.ListInheritedSessions())
+	var running []Session
+	for _, session := range slices.Backward(r.mirror.ListInheritedSessions()) { // Each process is listed at its newest record.
+		if len(running) < maxSurvivorCount && session.IsRunning() {
+			running = append(running, session)
+		}
+	}
 	if len(running) == 0 {
 		return nil, nil
 	}
-	slices.Reverse(running) // Each process is listed at its newest record.
 	newest := running[0].Incarnation
 	for _, process := range slices.Backward(selectRunning(running)) {
 		pids = append(pids, process.PID)

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -45,4 +46,29 @@ func TestMirrorOutlivesTheDataDirectory(t *testing.T) {
 	requireNoError(RemoveMirror(socketPath))
 	requireNoError(RemoveMirror(socketPath))
 	checkSurvivors(startIncarnation(50), nil)
+}
+
+// Each join request makes these calls, while membership answers no message.
+func TestJoinRequestDoesNotExamineEverySession(t *testing.T) {
+	const sessionCount = 4096
+	directory, socketPath := t.TempDir(), filepath.Join(t.TempDir(), "socket")
+	process, _ := startProcess(t)
+	first := openRegistry(t, directory, 10)
+	err := first.OpenMirror(socketPath, nil)
+	for index := 0; index < sessionCount && err == nil; index++ {
+		_, err = first.Add(process, first.NewToken())
+	}
+	second := openRegistry(t, directory, 20)
+	if err := cmp.Or(err, second.OpenMirror(socketPath, nil)); err != nil {
+		t.Fatal(err)
+	}
+	allocationCount := testing.AllocsPerRun(1, func() {
+		if pids, _ := second.ListSurvivingClients(); len(pids) != 1 || second.ListStoppedIncarnations() != nil ||
+			len(second.ListReplaceableIncarnations()) != 1 {
+			t.Fatal("the registry has missed the client")
+		}
+	})
+	if allocationCount >= sessionCount { // Each read of /proc allocates.
+		t.Fatalf("the calls made %v allocations for %d sessions", allocationCount, sessionCount)
+	}
 }

@@ -229,7 +229,7 @@ func (r *Registry) writeRecord(slot int, session Session) error {
 // clients are certainly gone. It returns none while an inherited client runs.
 // It is safe for concurrent use.
 func (r *Registry) ListStoppedIncarnations() []uint64 {
-	if len(r.ListInheritedClients()) > 0 {
+	if slices.ContainsFunc(r.ListInheritedSessions(), Session.IsRunning) {
 		return nil
 	}
 	return r.predecessors
@@ -307,9 +307,4 @@ func selectRunning(records []Session) (running []Process) {
 		isRepeated, isListed[process] = isListed[process], true
 		return isRepeated
 	})
-}
-
-// selectRunningRecords returns the records of which IsRunning holds.
-func selectRunningRecords(records []Session) []Session {
-	return slices.DeleteFunc(slices.Clone(records), func(record Session) bool { return !record.IsRunning() })
 }
