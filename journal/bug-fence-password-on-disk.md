@@ -8,6 +8,6 @@
 
 **Fix.** The storage encrypts the credentials with a key from `cluster.key`, in the applied state and in the log's entries. A holder of that key can ask a voter for its log anyway. Messages stay as they were, so a coordinator of an earlier release still fences during an upgrade. Encrypting the whole state was rejected, because the data directories must open after a change of the key.
 
-**Cost.** After such a change, the fence of a daemon from before it fails with an error that asks for `fence ack`. Earlier backups still have the password.
+**Cost.** After such a change, the fence of a daemon from before it fails with an error that asks for `fence ack`. A database with encrypted credentials has format 4, because a model-made review showed that an earlier release dropped them silently. Earlier backups still have the password.
 
 **Tests.** `TestVotersStoreNoFencePassword`.

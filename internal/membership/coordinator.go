@@ -54,6 +54,8 @@ type coordinator struct {
 	// isRecovering holds joins and drains back; see updateRecovery. The recovery of recoveredEpoch has finished.
 	isRecovering   bool
 	recoveredEpoch uint32
+	// needsSpareVoter is that of the detector's last decision.
+	needsSpareVoter bool
 	// proofRequestTime is when joiners are next asked to prove their links.
 	proofRequestTime time.Duration
 	// hadLeaseAtStart is set if this node's lease from an earlier term ran at startTime.
@@ -145,6 +147,9 @@ func (m *Machine) startCoordinator() {
 	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
 	c.createSessions(current.Members, current.Version)
 	c.hadLeaseAtStart = m.member.leaseDeadline > m.now
+	if len(current.Members) > 0 && c.hasLostQuorum() {
+		m.member.outageDeadline, m.peerServiceDeadline = m.now+m.config.RestartTimeout, 0
+	}
 	c.wasInService = m.member.hasSteadyLease() || m.now < m.peerServiceDeadline
 	for _, member := range current.Members {
 		if v := replicated.FindVoterOfNode(current.Voters, member.Node); v != nil {

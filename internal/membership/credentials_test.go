@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/bbolt"
+
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
@@ -45,6 +47,15 @@ func TestVotersStoreNoFencePassword(t *testing.T) {
 			t.Fatalf("loaded %s, expected %s", actual, expected)
 		}
 	}
+	database, err := bbolt.Open(filepath.Join(directory, store.FileName), 0, &bbolt.Options{ReadOnly: true})
+	requireNoError(t, err)
+	defer database.Close()
+	requireNoError(t, database.View(func(transaction *bbolt.Tx) error {
+		if format := transaction.Bucket([]byte("membership")).Get([]byte("format")); string(format) != "4" {
+			t.Errorf("format = %q, expected 4, which a release that would drop the password refuses", format)
+		}
+		return nil
+	}))
 	err = fence.RunAgents(t.Context(), *sealed.Log.State.Members[0].Fence, fence.Target{})
 	if err == nil || !strings.Contains(err.Error(), "another cluster key") {
 		t.Errorf("a fence after a change of the key has the result %v, expected an error that names it", err)

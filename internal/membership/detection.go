@@ -112,6 +112,7 @@ func (c *coordinator) detectFailures() {
 		voters[index] = detector.Voter{Node: v.Node, CanLead: c.isResponsive(v) && c.canAffordElection()}
 	}
 	decision := c.detector.Evaluate(c.now, voters, c.isRecovering)
+	c.needsSpareVoter = decision.NeedsSpareVoter
 	for _, death := range decision.Deaths {
 		c.decideDeath(current.FindMember(death.ID), death.Cause)
 		c.sessions[death.ID].unreachedNodes = death.UnreachedNodes

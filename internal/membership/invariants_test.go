@@ -119,7 +119,7 @@ func (c *invariantChecker) checkStep(p *simProcess, output *Output) {
 	}
 	c.checkServiceLease(p, output)
 	for _, job := range output.StartedJobs {
-		if p.machine.lostPostFence.incarnation != job.Target.Incarnation {
+		if !job.IsPostFence || p.machine.lostPostFence.incarnation != job.Target.Incarnation {
 			c.checkJob(job)
 		} else if slices.ContainsFunc(p.host.processes, func(earlier *simProcess) bool { return !earlier.isReleased && c.canUseLocks(earlier) }) {
 			c.failf("node %d runs post_fence_command while its clients can use their locks", p.host.node)

@@ -29,7 +29,7 @@ type member struct {
 	view          *view.View
 	leaseDeadline time.Duration
 	policyPaused  bool
-	// Until outageDeadline, machines may still return from an outage that has ended this node's lease.
+	// Until outageDeadline, machines may still return from an outage that has ended the quorum or this node's lease.
 	outageDeadline time.Duration
 	// The service lease ends at serviceDeadline. It is renewed without a gap until activityDeadline.
 	serviceDeadline, activityDeadline time.Duration

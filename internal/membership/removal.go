@@ -168,7 +168,7 @@ func (c *coordinator) planRemovals(d *draft) {
 		}
 		isFenced := c.isFenced(&member)
 		if member.Stage == replicated.StageAlive {
-			member.Stage, member.Cause = replicated.StageDead, s.deathCause
+			member.Stage, member.Cause = replicated.StageDead, c.selectDeathCause(&member)
 			member.History, s.hasDiedInThisTerm = c.newFailureHistory(&member), true
 			if !isFenced {
 				member.AgentTimeout = member.Fence.GetAgentTimeout()

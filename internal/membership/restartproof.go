@@ -50,12 +50,41 @@ func (c *coordinator) mayRunBesideClone(member *replicated.Record, join *pending
 }
 
 // needsAgentAttempt reports whether the agent of member must run once before the reboot that join claims counts.
-// That stops the original of such a clone. A cluster in service runs the agent after any slower reboot too.
+// That stops the original of such a clone. A cluster that stays in service without the member's node runs the agent
+// after any slower reboot too.
 func (c *coordinator) needsAgentAttempt(member *replicated.Record, join *pendingJoin) bool {
 	s := c.sessions[member.ID]
-	hasRun := s.attemptCount > 0 || member.FencedSuccessor != 0 && member.FencedSuccessor != join.Incarnation
-	return join.Join.HasRebooted && len(member.Fence.Devices) > 0 && !hasRun &&
-		(s.renewal != nil || c.wasInService && !c.isFromBeforeRestart(member))
+	mayHaveRun := s.attemptCount > 0 || member.Stage != replicated.StageAlive && !s.hasDiedInThisTerm && member.Cause != causeQuickReboot
+	return join.Join.HasRebooted && len(member.Fence.Devices) > 0 && !mayHaveRun &&
+		(s.renewal != nil || c.wasInService && !c.isFromBeforeRestart(member)) &&
+		(replicated.FindVoterOfNode(c.getState().Voters, member.Node) == nil || c.hasQuorumWithout(member.Node))
+}
+
+// causeQuickReboot tells a later coordinator that the joiner came before any agent.
+const causeQuickReboot = "its node has rebooted within its lease, or a clone has taken its address"
+
+// selectDeathCause returns the cause with which the death of member is committed.
+func (c *coordinator) selectDeathCause(member *replicated.Record) string {
+	cause, join := c.sessions[member.ID].deathCause, c.joins[member.Node]
+	if join != nil && c.needsAgentAttempt(member, join) && !strings.HasPrefix(cause, OperatorCausePrefix) {
+		return causeQuickReboot
+	}
+	return cause
+}
+
+// hasLostQuorum reports whether so many voters have stopped or restarted that the others are no quorum.
+func (c *coordinator) hasLostQuorum() bool {
+	current, remainingCount := c.getState(), 0
+	for _, v := range current.Voters {
+		incarnation := c.replica.senders[v.ID].incarnation
+		if v.ID == c.replica.id {
+			incarnation = c.config.Incarnation
+		}
+		if member := current.FindNode(v.Node); member != nil && (incarnation == 0 || incarnation == member.Incarnation) {
+			remainingCount++
+		}
+	}
+	return remainingCount < replicated.GetQuorumSize(len(current.Voters))
 }
 
 // verifyAddress tests the member's connection, and has the member's address dialed.

@@ -202,17 +202,24 @@ func TestSlowFenceOutlastsRecurringElections(t *testing.T) {
 
 func TestInboundFilterCostsItsOwnNode(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
-		faulty := s.hosts[s.seed%4]
-		s.startLockService()
-		s.packets.getAction = func(from, to *simHost) filterAction {
-			if from == s.getLastHost() && to == faulty {
-				return filterDrop
-			}
-			return filterAccept
-		}
-		s.runFor(promisedResumptionLimit)
-		s.requireDeadNodes(faulty.node)
+		s.requireFenceAfterInboundFilter(s.hosts[s.seed%4])
 	})
+}
+
+// requireFenceAfterInboundFilter has faulty drop the packets of the last host.
+func (s *simulator) requireFenceAfterInboundFilter(faulty *simHost) {
+	service := s.startLockService()
+	for _, host := range s.hosts {
+		service.staysOff[host] = host.process == nil
+	}
+	s.packets.getAction = func(from, to *simHost) filterAction {
+		if from == s.getLastHost() && to == faulty {
+			return filterDrop
+		}
+		return filterAccept
+	}
+	s.runFor(promisedResumptionLimit)
+	s.requireDeadNodes(faulty.node)
 }
 
 func TestFinishedAgentOfSilentCoordinatorDelaysNoJoin(t *testing.T) {
@@ -251,5 +258,31 @@ func TestSuccessionNeedsNoWitness(t *testing.T) {
 		s.startStoppedHosts()
 		s.requireNoCoordinator()
 		s.requireWaitReason(s.hosts[0], "older than what node 4 has seen")
+	})
+}
+
+func TestQuickRebootOfNeededVotersFencesNobody(t *testing.T) {
+	for downtime := time.Duration(0); downtime < DefaultFailureTimeout; downtime += 700 * time.Millisecond {
+		for _, nodeCount := range []int{3, 5} {
+			runSeeds(t, simOptions{nodeCount: nodeCount, voterCount: 3}, func(s *simulator) {
+				first, second := s.hosts[s.seed%3], s.hosts[(s.seed+1)%3]
+				s.powerOff(first)
+				s.powerOff(second)
+				s.runFor(downtime)
+				s.startProcess(first)
+				s.runFor(s.drawDuration(2 * time.Second))
+				s.startProcess(second)
+				if s.runFor(20 * time.Second); first.isOff || second.isOff || !s.isHealthy() {
+					s.failf("a rebooted voter was powered off, or the cluster is not healthy")
+				}
+			})
+		}
+	}
+}
+
+func TestStoppedVoterDoesNotPostponeTheVerdictOnALink(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		s.stopDaemon(s.hosts[2])
+		s.requireFenceAfterInboundFilter(s.hosts[s.seed%2])
 	})
 }

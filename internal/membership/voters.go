@@ -88,9 +88,10 @@ func (c *coordinator) planVoters(d *draft) {
 		return
 	}
 
+	needsSubstitute := c.needsSpareVoter && len(d.Voters) >= d.VoterCount && len(c.listCandidates(d, false)) > 0
 	// A failure never leaves one voter, whose disk nothing could check.
 	for _, v := range d.Voters {
-		if len(d.Voters) > 2 && c.hasFailed(v) || v.IsStopped && c.isRemovalRequested(v.Node) {
+		if len(d.Voters) > 2 && c.hasFailed(v) || v.IsStopped && (needsSubstitute || c.isRemovalRequested(v.Node)) {
 			if c.removeVoter(d, v); len(d.PreviousVoters) > 0 {
 				return
 			}

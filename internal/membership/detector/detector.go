@@ -60,6 +60,8 @@ type Decision struct {
 	// Successor is the voter to which the coordinator must hand over for HandoverReason, or zero.
 	Successor      uint32
 	HandoverReason string
+	// NeedsSpareVoter says that the faulty end of a broken link stays, because the quorum needs it.
+	NeedsSpareVoter bool
 	// Deadline is the time at which Evaluate must be called again, if no quorum check comes first.
 	Deadline time.Duration
 }

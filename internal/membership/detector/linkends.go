@@ -193,6 +193,7 @@ func (d *Detector) removeEnd(faulty, other linkEnd, decision *Decision) {
 		// One of several voters waits until the group is whole again. An only voter cannot be replaced.
 		failureCount := max(len(d.listFailedPeers(faulty.memberState)), 1+len(faulty.lossyPeers))
 		if len(d.voters) > 1 || d.exceedsReserve(failureCount) {
+			decision.NeedsSpareVoter = true
 			return
 		}
 		faulty, other = other, faulty

@@ -31,6 +31,8 @@ const (
 	// formatVersion is the version of the stored format that this release writes. It
 	// also reads version 1, which has a subset of the fields.
 	formatVersion = 3
+	// sealedFormatVersion replaces it if the state has sealed parameters, which an earlier release would drop.
+	sealedFormatVersion = 4
 	// maxFormatLength bounds the digits of a format version. A longer value is damage.
 	maxFormatLength = 4
 
@@ -61,8 +63,9 @@ type File struct {
 	mutex sync.Mutex
 	// savedData is the encoded state of the last Save, or nil if that failed.
 	savedData []byte
-	// bootRecordPath goes with savedData.
+	// bootRecordPath and savedFormat go with savedData.
 	bootRecordPath string
+	savedFormat    int
 	// database is nil before the first Save, and after a failed one.
 	database  *bbolt.DB
 	isDamaged bool
@@ -187,9 +190,9 @@ func checkFormat(format []byte) error {
 	if err != nil || version < 1 || len(format) > maxFormatLength {
 		return errors.New("it has no valid format version")
 	}
-	if version > formatVersion {
+	if version > sealedFormatVersion {
 		return fmt.Errorf("%w: it has format version %q, and this release reads 1 to %d",
-			errLaterFormat, format, formatVersion)
+			errLaterFormat, format, sealedFormatVersion)
 	}
 	return nil
 }
@@ -198,7 +201,14 @@ func checkFormat(format []byte) error {
 func (s *File) Save(stored *State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stored = s.convertDevices(stored, fence.Device.SealCredentials)
+	s.savedFormat = formatVersion
+	stored = s.convertDevices(stored, func(device fence.Device, aead cipher.AEAD) (fence.Device, bool) {
+		sealed, hasChanged := device.SealCredentials(aead)
+		if sealed.SealedParameters != nil {
+			s.savedFormat = sealedFormatVersion
+		}
+		return sealed, hasChanged
+	})
 	s.savedData, s.bootRecordPath = codec.EncodeJSON(stored), getBootRecordPath(s.path, stored)
 	err := s.saveData(s.savedData, stored.Provenance)
 	if err != nil {
@@ -228,7 +238,7 @@ func (s *File) saveData(data []byte, provenance Provenance) error {
 		if s.database == nil {
 			return s.replaceDatabase(data)
 		}
-		return writeDatabase(s.database, data)
+		return writeDatabase(s.database, data, s.savedFormat)
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
@@ -272,7 +282,7 @@ func (s *File) replaceDatabase(data []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := writeDatabase(s.database, data); err != nil {
+	if err := writeDatabase(s.database, data, s.savedFormat); err != nil {
 		return err
 	}
 	if s.isDamaged {
@@ -285,7 +295,7 @@ func (s *File) replaceDatabase(data []byte) (err error) {
 	return errors.Join(s.directory.Sync(), syncPath(filepath.Join(s.directory.Name(), "..")))
 }
 
-func writeDatabase(database *bbolt.DB, data []byte) error {
+func writeDatabase(database *bbolt.DB, data []byte, format int) error {
 	return database.Update(func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
 		if err != nil {
@@ -295,7 +305,7 @@ func writeDatabase(database *bbolt.DB, data []byte) error {
 			err = bucket.Put(originKey, describeOrigin(database.Path()))
 		}
 		return errors.Join(err,
-			bucket.Put(formatKey, []byte(strconv.Itoa(formatVersion))),
+			bucket.Put(formatKey, []byte(strconv.Itoa(format))),
 			bucket.Put(stateKey, data),
 			bucket.Put(checksumKey, encodeChecksum(data)))
 	})

@@ -132,10 +132,10 @@ func updateBucket(t *testing.T, directory string, update func(*bbolt.Bucket) err
 }
 
 func TestLoadRejectsUnreadableState(t *testing.T) {
-	for expected, key := range map[string][]byte{`format version "4"`: formatKey, "checksum does not match": stateKey} {
+	for expected, key := range map[string][]byte{`format version "5"`: formatKey, "checksum does not match": stateKey} {
 		directory := t.TempDir()
 		saveVoterState(t, directory)
-		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("4")) })
+		updateBucket(t, directory, func(bucket *bbolt.Bucket) error { return bucket.Put(key, []byte("5")) })
 		_, err := loadDirectory(t, directory)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)
