@@ -12,4 +12,12 @@
 file in a child that the other has yet to replay. A design that held such requests back needed every child's master to refuse waiters that it has no record of, which a daemon of
 the previous release would not do. It would have put exclusion at risk, and was not built.
 
+A model-made test then repeated it with a planned restart of all five nodes at 36% of their caps. Three more designs were examined on paper, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| Seal only a copy that would not fit otherwise, so that smaller directories keep the present path | The filter has room for 1,024 files. Made later, it contains every name |
+| Seal if all nodes have restarted, since every child is then a partial copy | The view does not show whether a child was rebuilt before the last exit, and so awaits fewer predecessors |
+| Write the seals to the run directory before a planned exit | It needs a file format, and a check against the files that a successor without the seal has replayed. It is the most promising |
+
 **Tests.** `TestPlannedRestartsKeepDirectorySplit`. `TestTwoCrashesKeepDirectorySplit` is expected to fail.

@@ -48,6 +48,7 @@ func (e *Engine) Run() time.Duration {
 	if host.Network.CanCheckSilence() && host.Network.CheckSilence() {
 		host.Loads.Suspects = host.Network.Suspects
 		e.master.RetrySilentWaits()
+		e.requester.ResumeHeldBackGroups()
 	}
 	isBusy := false
 	if host.CanServe() {

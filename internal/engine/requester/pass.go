@@ -28,7 +28,7 @@ type pass struct {
 // or awaits a protection.
 func (r *Requester) runPasses(groupCell arena.Cell, location *locationRecord) bool {
 	for location.has(needsReset|needsRefusal) || location.has(needsUpdates) && location.state == locationKnown {
-		if !location.has(needsReset|needsRefusal) && r.requestProtection(groupCell, location) {
+		if !location.has(needsReset|needsRefusal) && (r.requestProtection(groupCell, location) || r.awaitsSuspect(groupCell, location)) {
 			return false
 		}
 		kind, cell, isRepeated := r.takePass(groupCell)

@@ -40,7 +40,7 @@ func (r *Requester) markDirty(cell arena.Cell, lock *lockRecord) {
 	location := r.getLocationOf(group)
 	switch {
 	case !r.isFollowing(location) || location.has(needsReset) || !r.Network.HasCredit(location.master, network.Urgent),
-		r.awaitsProtection(lock):
+		lock.has(lockChangedValue) && r.holdBackStore(groupCell, location, lock), r.awaitsProtection(lock):
 		r.requireUpdates(groupCell, location)
 		r.flushGroup(groupCell)
 	case !lock.has(lockUpdating):

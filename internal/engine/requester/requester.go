@@ -67,6 +67,8 @@ type Requester struct {
 	refusedSeals map[arena.Cell]bool
 	// postponedGroups holds the groups that stay blocked until the next housekeeping.
 	postponedGroups map[arena.Cell]bool
+	// heldBackGroups holds the groups with a store for a suspect. Their cells may have been freed or reused.
+	heldBackGroups map[arena.Cell]bool
 
 	delegations map[arena.Cell]*delegation // by group
 	// dueDelegations holds the groups that may have slots to return, and refusedGroups those with refused
@@ -111,6 +113,7 @@ func New(host *node.Node, output Output) (*Requester, error) {
 		output:          output,
 		idle:            host.NewIdleCache(),
 		postponedGroups: make(map[arena.Cell]bool),
+		heldBackGroups:  make(map[arena.Cell]bool),
 		refusedSeals:    make(map[arena.Cell]bool),
 		seals:           make(map[arena.Cell]*seal),
 		delegations:     make(map[arena.Cell]*delegation),

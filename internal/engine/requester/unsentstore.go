@@ -1,17 +1,25 @@
 package requester
 
 import (
+	"maps"
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // A downgrade or release that no master has received leaves its lock in PW or EX there, so no other writer can have
 // followed it. A rebuild therefore collects that lock as a writer's, with the value block that it has stored.
-// A store that may have reached a master may have been overwritten, and is not collected.
+// A store that may have reached a master may have been overwritten, and is not collected. The connection to a machine
+// without power stays open, so a store is held back while its master is a suspect. Its group sends no request meanwhile.
 
 const (
 	// unsentStoreCost is the memory that an entry of unsentStores is charged.
 	unsentStoreCost = 64
+	// heldBackGroupCost is that of an entry of Requester.heldBackGroups.
+	heldBackGroupCost = 16
 	// maxUnsentStoreCount bounds the work of PrepareView.
 	maxUnsentStoreCount = 1 << 16
 )
@@ -70,6 +78,37 @@ func (r *Requester) PrepareView(next *view.View) {
 		if master := next.FindMember(location.master); (master == nil || master.Successor != 0) &&
 			r.Network.IsUnsent(location.master, position.offset) {
 			r.unsentStores[lock] = storePosition{}
+		}
+	}
+}
+
+// holdBackStore reports whether a dirty lock has an unsent store for a suspect, and then makes its group wait.
+func (r *Requester) holdBackStore(groupCell arena.Cell, location *locationRecord, lock *lockRecord) bool {
+	if position, isFound := r.unsentStores[lock]; !isFound || position.generation != 0 || !slices.Contains(r.Network.Suspects, location.master) {
+		return false
+	}
+	if !r.heldBackGroups[groupCell] {
+		r.heldBackGroups[groupCell] = true
+		*r.Memory.HeapBytes += heldBackGroupCost
+	}
+	return true
+}
+
+// awaitsSuspect reports whether holdBackStore keeps a group with a known master from sending.
+func (r *Requester) awaitsSuspect(groupCell arena.Cell, location *locationRecord) bool {
+	return r.heldBackGroups[groupCell] && slices.Contains(r.Network.Suspects, location.master)
+}
+
+// ResumeHeldBackGroups follows each change of the suspects.
+func (r *Requester) ResumeHeldBackGroups() {
+	for _, groupCell := range slices.Sorted(maps.Keys(r.heldBackGroups)) {
+		location := r.findLocationByCell(groupCell)
+		if location != nil && location.state == locationKnown && r.awaitsSuspect(groupCell, location) {
+			continue
+		}
+		delete(r.heldBackGroups, groupCell)
+		if *r.Memory.HeapBytes -= heldBackGroupCost; location != nil && !location.has(isBlocked) {
+			r.blockGroup(groupCell, 0, network.Urgent)
 		}
 	}
 }

@@ -69,8 +69,9 @@ type request struct {
 	owner          uint32
 	// position is what the last Queued event has said.
 	position wire.Replay
-	// mayPass is set once the owner of byteRange may have had another lock on the resource, which may block waiters.
-	mayPass bool
+	// ownerRanges holds the other locks and requests that the owner of byteRange has had since this one was sent, and
+	// concurrentRanges the requests of other owners.
+	ownerRanges, concurrentRanges []modeRange
 	// sequenceFloors holds each resource's highest sequence number when the request was sent.
 	sequenceFloors [resource.KindCount]uint64
 	tickets        [resource.KindCount]uint64
@@ -123,8 +124,8 @@ func (m *model) addRequest(added *request) {
 				added.predecessors[kind] = append(added.predecessors[kind], earlier)
 			}
 		}
-		state.markPassingRequests(added)
 		state.markConflicts(added, kind)
+		state.recordConcurrentRanges(added, kind)
 		state.requests = append(state.requests, added)
 	})
 	m.markCycle(added)
@@ -325,7 +326,7 @@ func (m *model) checkOrder(granted *request, state *resourceState, kind resource
 	for _, waiting := range state.requests {
 		if waiting.isCanceled || !waiting.modes[kind].ConflictsWith(granted.modes[kind]) ||
 			waiting.mayBeFailing(kind) ||
-			!waiting.byteRange.meets(granted.byteRange) || granted.mayPass {
+			!waiting.byteRange.meets(granted.byteRange) || granted.mayPass(waiting) {
 			continue
 		}
 		ticket := granted.tickets[kind]

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -24,15 +25,51 @@ func (r *ownedRange) meets(other *ownedRange) bool {
 	return r == nil || max(r.Start, other.Start) <= min(r.Last, other.Last) && !r.hasOwnerOf(other)
 }
 
-func (s *resourceState) markPassingRequests(added *request) {
-	for _, holder := range s.holders {
-		added.mayPass = added.mayPass || added.byteRange.hasOwnerOf(holder.byteRange)
+// recordConcurrentRanges notes what mayPass needs. A master may still have the remnants.
+func (s *resourceState) recordConcurrentRanges(added *request, kind resource.Kind) {
+	if added.byteRange == nil {
+		return
 	}
-	for _, pending := range s.requests {
-		if added.byteRange.hasOwnerOf(pending.byteRange) {
-			added.mayPass, pending.mayPass = true, true
+	for _, holder := range s.holders {
+		if added.byteRange.hasOwnerOf(holder.byteRange) {
+			added.addConcurrentRange(holder.mode, holder.byteRange)
 		}
 	}
+	for _, left := range s.remnants {
+		added.addConcurrentRange(left.mode, left.byteRange)
+	}
+	for _, pending := range s.requests {
+		added.addConcurrentRange(pending.modes[kind], pending.byteRange)
+		pending.addConcurrentRange(added.modes[kind], added.byteRange)
+	}
+}
+
+func (r *request) addConcurrentRange(mode resource.Mode, byteRange *ownedRange) {
+	if r.byteRange.hasOwnerOf(byteRange) {
+		r.ownerRanges = append(r.ownerRanges, modeRange{mode, byteRange})
+	} else {
+		r.concurrentRanges = append(r.concurrentRanges, modeRange{mode, byteRange})
+	}
+}
+
+type modeRange struct {
+	mode      resource.Mode
+	byteRange *ownedRange
+}
+
+// mayPass reports whether the range owner of a request may have blocked waiting, directly or behind other requests.
+func (r *request) mayPass(waiting *request) bool {
+	blocked, others := slices.Clone(r.ownerRanges), slices.Clone(r.concurrentRanges)
+	for index := 0; index < len(blocked); index++ {
+		others = slices.DeleteFunc(others, func(other modeRange) bool {
+			isBlocked := blocked[index].mode.ConflictsWith(other.mode) && blocked[index].byteRange.meets(other.byteRange)
+			if isBlocked {
+				blocked = append(blocked, other)
+			}
+			return isBlocked
+		})
+	}
+	return slices.ContainsFunc(blocked, func(listed modeRange) bool { return listed.byteRange == waiting.byteRange })
 }
 
 func (s *simulation) drawRange() resource.Range {
