@@ -68,6 +68,11 @@ cycle model excuses fewer victims, and an idle node may access no record at all.
 
 The model excuses a range request from the order check whenever its owner has another lock on the resource, which is wider than
 the rule. That weakens no earlier check, but only `ranges.txt` tests which waiters such a request may pass.
+It has since been narrowed to the waiters that the owner may block, directly or behind others. An engine whose requests pass every waiter once
+their owner blocks one fails seed 680 of `TestSeeds`, and passed 2,000 seeds of the wider check.
+
+Two other suspected weakenings were none. The searches' earlier order check covered only the first waiter, which starts with a ticket and is still covered.
+And the seeds promote every running node before they check liveness because lookups may wait for a demoted master; `TestSeedsWithMembership` leaves that to the real protocol.
 
 ## Later changes
 
