@@ -14,5 +14,6 @@ The connection to a machine without power stays open, so a store is also held ba
 machine without power that this node does not suspect yet. `TestUnlockDuringCrashOfMasterKeepsValue`, which unlocks at once over links of 1 to 10 ms, failed in two of three runs.
 
 **Cost.** 64 bytes for each unconfirmed store. A node above its admission watermark notes none, and no node more than 65,536. A group with a store for a suspect resumes up to 0.1 s after that master.
+The check adds about 40 instructions to a remote lock and unlock. With the earlier fixes of the engine, that is 19,326 against the 18,745 that were recorded, so the costs were recorded again.
 
 **Tests.** `TestUnlockAfterCrashOfMasterKeepsValue`, and the scripts `unsent_store`, `unsent_store_for_suspect` and `unsent_store_after_move` with three mutations.
