@@ -6,8 +6,8 @@
 
 **Cause.** The cancellation could not reach the master, which granted the lock to the previous daemon.
 
-**Fix.** A mount holds a barrier of the file while it has a waiter, and a failed try-lock passes it before its second attempt. Its release cannot reach the master either, so the try-lock waits for the restart, or fails with `ENOLCK` after 2 s. Delaying the waiter's exit instead would block a replay that waits for that process. Using the close barrier made the waiter's node its master, and a holder's `close` then waited for the restart.
+**Fix.** A mount holds a barrier of the file while it has a waiter, and a failed try-lock passes it before its second attempt if a holder's daemon is silent. A model-made review showed that passing it always got a waiter's frozen mount killed. A query of the barrier instead of a pass ended too early in 1 of 4 runs. The barrier's release cannot reach the master either, so the try-lock waits for the restart, or fails with `ENOLCK` after 2 s. Delaying the waiter's exit instead would block a replay that waits for that process. Using the close barrier made the waiter's node its master, and a holder's `close` then waited for the restart.
 
-**Cost.** Up to two more round trips before a request is queued, and one more for a try-lock that fails. While a waiter's node is silent, a try-lock of a held file gives `ENOLCK` instead of `EAGAIN`, and `F_GETLK` waits.
+**Cost.** Up to two more round trips before a request is queued, and a query for a try-lock that fails.
 
-**Tests.** `TestWaiterKilledDuringDaemonRestartIsNoConflict`.
+**Tests.** `TestWaiterKilledDuringDaemonRestartIsNoConflict` and `TestTryLockIgnoresFrozenMountOfWaiter`.

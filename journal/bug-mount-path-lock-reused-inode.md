@@ -9,12 +9,12 @@
 **Fix.** The mount that removes a file's last name keeps a descriptor of it while its `flock` resource has a holder. A file handle in the resource's name
 would have kept old and new mounts from excluding each other.
 
-A replacement inherits these descriptors. A bound of 256 brought the false conflict back, and is removed: they count against `RLIMIT_NOFILE` like open files, at which limit the removal
-itself fails. Their queries share a rate of 250 a second.
+A replacement inherits these descriptors. Their bound, beyond which the false conflict returns, has risen from 256 to a quarter of `RLIMIT_NOFILE`, at most 32,768. A model-made review showed that
+without one the whole mount fails with `EMFILE`. Their queries share a rate of 250 a second.
 
 The false conflict remains on NFS, where a descriptor keeps no inode, and after that mount has crashed or stopped. The daemon could keep the descriptors, but the source could then not be unmounted after its mount.
 
 **Cost.** [One query](bug-mount-removal-frees-space-late.md) for each removed file.
 
 **Tests.** `TestPathLockKeepsRemovedInodeAllocated`, `TestHandoverKeepsRemovedInodeAllocated` and `TestManyRemovedInodesStayAllocated`.
-`TestCrashOfMountKeepsRemovedInodeAllocated` is expected to fail.
+`TestCrashOfMountKeepsRemovedInodeAllocated` and `TestRemovedInodesBeyondDescriptorShareStayAllocated` are expected to fail.

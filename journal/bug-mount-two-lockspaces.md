@@ -10,7 +10,7 @@
 file handles, a starting mount passes a barrier. At it, each mount declares its lockspace for the current state of its source and of that directory's ancestors. The result
 counts for each directory that has not changed meanwhile. A marker file would tell a snapshot from its origin, but cannot be written on a read-only or squashed export.
 
-**Cost.** Five more locks for each mount, and four for each compared directory. In such a mixed cluster, a start waits for a frozen mount or a dead node, and fails after 30 s. A snapshot
+**Cost.** Five more locks for each mount, and twelve for each compared directory. In such a mixed cluster, a start waits for a frozen mount or a dead node, and fails after 30 s. A snapshot
 that is mounted beside its origin is refused until one of the two directories has changed; the error says so. A mount of 23c630f, or one whose source hangs at that moment, is not compared: a refusal would let the outage of one server prevent the mounts of all others.
 
 **Tests.** `TestServerAndClientNeedOneLockspace`, `TestReplacedMountRefusesOtherLockspace` and `TestHungSourceDoesNotBlockMountOfAnother`. A FUSE loopback stands for the NFS client, and now reports its root's inode

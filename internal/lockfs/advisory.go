@@ -215,11 +215,11 @@ func toAdvisoryErrno(ctx context.Context, err error) error {
 }
 
 // tryTwice returns ErrWouldBlock only if attempt conflicts with the lock of a file that is still open.
-func (fs *fileSystem) tryTwice(ctx context.Context, target *node, attempt func() error) error {
+func (fs *fileSystem) tryTwice(ctx context.Context, request advisoryRequest, attempt func() error) error {
 	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err := fs.waitForClosedFiles(ctx, target); err != nil {
+	if err := fs.waitForClosedFiles(ctx, request.node, request.resource); err != nil {
 		return err
 	}
 	return attempt()
@@ -234,7 +234,7 @@ func (fs *fileSystem) acquireIgnoringWaiters(
 ) (lock *loftlock.Lock, err error) {
 	waitInQueue := func(ctx context.Context) (*loftlock.Lock, error) { return fs.waitInQueue(ctx, request, acquire) }
 	if !request.isBlocking {
-		err = fs.tryTwice(ctx, request.node, func() (err error) {
+		err = fs.tryTwice(ctx, request, func() (err error) {
 			lock, err = acquire(ctx, tryOptions...)
 			return err
 		})
@@ -302,7 +302,7 @@ func waitForHolders(
 func (fs *fileSystem) passCloseBarrier(from caller, target *node) error {
 	ctx, cancel := fs.newAdvisoryContext(advisoryRequest{from: from, mode: loftlock.EX})
 	defer cancel()
-	if err := fs.waitForClosedFiles(ctx, target); !isTryTimeout(ctx, err) {
+	if err := fs.waitForClosedFiles(ctx, target, fs.getResource(flockFamily, target, loftlock.Write)); !isTryTimeout(ctx, err) {
 		return err
 	}
 	return nil

@@ -131,7 +131,7 @@ func (fs *fileSystem) convertFlock(
 	if held.Mode().Covers(request.mode) {
 		return convertDown(ctx, held, request.mode)
 	}
-	err := fs.tryTwice(ctx, request.node, func() error { return request.recordAttempt(held.Convert(ctx, request.mode, tryOptions...)) })
+	err := fs.tryTwice(ctx, request, func() error { return request.recordAttempt(held.Convert(ctx, request.mode, tryOptions...)) })
 	if !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -84,8 +85,23 @@ func (fs *fileSystem) getWaitBarrier(target *node) barrier {
 }
 
 // waitForClosedFiles returns once each close of target and each interrupted wait that has returned on any node has released its locks.
-func (fs *fileSystem) waitForClosedFiles(ctx context.Context, target *node) error {
-	if err := fs.getWaitBarrier(target).pass(ctx); err != nil {
+// locked is the file's flock or fcntl resource.
+func (fs *fileSystem) waitForClosedFiles(ctx context.Context, target *node, locked loftlock.Resource) error {
+	getLocks := fs.client.GetLocks
+	if locked.Name == fs.getResource(fcntlFamily, target, loftlock.Write).Name {
+		getLocks = fs.client.GetRangeLocks
+	}
+	var dump loftlock.LockDump
+	err := fs.runQuery(ctx, func() (err error) {
+		dump, err = getLocks(ctx, locked)
+		return err
+	})
+	// Only the grant to a silent daemon needs the wait barrier, whose pass would get a frozen mount killed.
+	isSilent := func(holder loftlock.LockEntry) bool { return holder.Sequence == 0 }
+	if err == nil && (dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, isSilent)) {
+		err = fs.getWaitBarrier(target).pass(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	return fs.getCloseBarrier(target).pass(ctx)

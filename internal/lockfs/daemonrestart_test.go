@@ -263,6 +263,8 @@ func TestMountKilledAfterItsReplayKeepsAllLocks(t *testing.T) {
 	f := newFixture(t, restartOptions)
 	other, runInHolder := f.startMount(3, t.TempDir()), f.startInterpreter(f.mounts[2].mountpoint)
 	f.check(runInHolder(`fcntl.flock(open_file("first"), fcntl.LOCK_EX); fcntl.flock(open_file("second"), fcntl.LOCK_EX)`))
+	f.writeFile(f.cluster.GetSocketPath(3)+".network-source", "")
+	f.startBlockedRequest() // The daemon has the mount's own description of its source, by which this change ends with the process.
 	killDuringReplay(f, other.command.Process.Pid)
 	_ = other.command.Process.Signal(syscall.SIGCONT) // A fence would have killed it.
 	startContender := func(name string) <-chan error {

@@ -41,7 +41,7 @@ func (fs *fileSystem) joinLMDBUsers(ctx context.Context, request advisoryRequest
 	var magic [4]byte
 	_, err := fs.readDirectly(request.from, fs.getHandle(request.handleID), magic[:], 0)
 	if err == nil && binary.NativeEndian.Uint32(magic[:]) == lmdbMagicNumber {
-		err = fs.tryTwice(ctx, request.node, func() error {
+		err = fs.tryTwice(ctx, request, func() error {
 			return fs.runQuery(ctx, func() error { return fs.checkLMDBUsers(ctx, request.resource) })
 		})
 	}

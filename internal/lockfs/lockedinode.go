@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// minRetainedInodeLimit is the lowest limit of the descriptors of retainLockedInode.
+	minRetainedInodeLimit = 256
 	// removalQueryTimeout bounds the delay of a removal by a silent master.
 	removalQueryTimeout = 100 * time.Millisecond
 	// The intervals between the queries for the end of a removed file's locks.
@@ -23,7 +25,8 @@ const (
 // file that gets the number.
 func (fs *fileSystem) retainLockedInode(victim *node) {
 	var stat unix.Statx_t
-	if victim == nil || fs.source.isNFS || readStat(victim.descriptor, "", &stat) != nil || stat.Nlink > 0 {
+	if victim == nil || fs.source.isNFS || readStat(victim.descriptor, "", &stat) != nil || stat.Nlink > 0 ||
+		fs.countRetainedInodes() >= max(minRetainedInodeLimit, fs.maxDescriptorCount/2) {
 		return
 	}
 	// A descriptor that outlasts the request would keep the space of an unlocked file from the caller's next write.

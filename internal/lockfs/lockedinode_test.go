@@ -45,8 +45,20 @@ func TestHandoverKeepsRemovedInodeAllocated(t *testing.T) {
 
 func TestManyRemovedInodesStayAllocated(t *testing.T) {
 	t.Parallel()
+	removeManyLockedFiles(newFixture(t, localcluster.Options{}))
+}
+
+func TestRemovedInodesBeyondDescriptorShareStayAllocated(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, `the inode number of the locked file "last" is free`)
 	f := newFixture(t, localcluster.Options{})
-	client := clustertest.Dial(t, f.cluster, 1)
+	f.commandPrefix = []string{"sh", "-c", `ulimit -n 1024; exec "$@"`, "sh"}
+	f.mounts[2] = f.startMount(3, t.TempDir())
+	removeManyLockedFiles(f)
+}
+
+func removeManyLockedFiles(f *fixture) {
+	client := clustertest.Dial(f, f.cluster, 1)
 	for index := range 256 {
 		f.removeLockedFile(client, fmt.Sprint(index))
 	}

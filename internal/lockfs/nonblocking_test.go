@@ -130,3 +130,18 @@ func TestGetLkBesideFrozenMountReturns(t *testing.T) {
 		t.Errorf("F_GETLK returned %+v: expected the lock of the open file", holder)
 	}
 }
+
+func TestTryLockIgnoresFrozenMountOfWaiter(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	_, stopHolder := f.startHolder(f.mounts[0].getPath("lock"))
+	waiter := startOperation(f.newScript(`exec flock "$3/lock" true`, "flock").Run)
+	f.waitForWaiters(clustertest.Dial(t, f.cluster, 1), f.getResource(flockFamily, "lock", loftlock.Write), 1)
+	contender := f.openFile(f.mounts[1].getPath("lock"), os.O_RDONLY)
+	f.check(localcluster.PauseProcess(f.mounts[2].command.Process.Pid))
+	tryErr := tryLockFunctions["flock"](contender)
+	f.check(f.mounts[2].command.Process.Signal(syscall.SIGCONT))
+	stopHolder()
+	f.check(f.waitForResult(waiter))
+	f.expectError("the try-lock", tryErr, unix.EAGAIN)
+}

@@ -175,7 +175,7 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 		owner = state.ranges
 	}
 	var holder *loftlock.LockEntry
-	err := fs.tryTwice(ctx, request.node, func() error {
+	err := fs.tryTwice(ctx, request, func() error {
 		return fs.runQuery(ctx, func() (err error) {
 			if holder, err = owner.FindConflict(ctx, request.bytes, request.mode); holder != nil {
 				return loftlock.ErrWouldBlock

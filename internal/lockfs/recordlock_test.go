@@ -154,9 +154,7 @@ func testGrantAfterClose(f *fixture) {
 func TestCycleOfOFDLocksIsNoDeadlock(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{Settings: map[string]any{"deadlock_timeout": "200ms"}})
-	if os.Geteuid() != 0 {
-		t.Skip("the mount must be allowed to trace the test")
-	}
+	_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(os.Getpid()), 0, 0, 0) // It admits the mounts, and fails without Yama.
 	// A length of zero requests the whole file.
 	waitInCycle := func(secondCommand int, length int64, start func(func() error) <-chan error) func(*fixture) {
 		return func(f *fixture) {

@@ -137,3 +137,13 @@ func TestReplacedMountRefusesOtherLockspace(t *testing.T) {
 	_, linkPath := f.mountStorageLink(f.source)
 	f.expectRefusal("serves the same files in a lockspace other than", "--assume-coherent", "--lockspace", "other", linkPath)
 }
+
+func TestBusySourceIsMountedBesideOtherFormat(t *testing.T) {
+	t.Parallel()
+	f, _ := newLinkedFixture(t, "")
+	busy := f.withSource(t.TempDir())
+	for range 3 {
+		f.repeatInBackground(func() error { return os.Chmod(busy.source, os.FileMode(f.getStat(busy.source).Mode)) })
+	}
+	busy.startMount(1, t.TempDir(), "--lockspace", "other")
+}

@@ -27,7 +27,7 @@ const (
 	publicationTimeout = 2 * time.Second
 )
 
-var errDirectoryChanged = errors.New("the source or one of its ancestors has changed during each attempt")
+var errDirectoryChanged = errors.New("a mount in another lockspace has a directory with the same inode number, and both keep changing")
 
 // sourceComparison compares the source with those of the mounts that have another format of file handles.
 type sourceComparison struct {
@@ -111,14 +111,16 @@ func (c *sourceComparison) publishStates() {
 	if health := c.fs.monitor.health.Load(); health != nil && health.HangTime >= publicationTimeout {
 		return
 	}
-	result := make(chan []string, 1)
+	result := make(chan []directoryState, 1)
 	go func() { result <- c.fs.source.listDirectoryStates() }()
 	var current []declaration
 	select {
 	case states := <-result:
 		for depth, state := range states {
-			name, _ := getDeclarationNames(depth, state)
-			current = append(current, c.listDeclarations(name)...)
+			for _, key := range state {
+				name, _ := getDeclarationNames(depth, key)
+				current = append(current, c.listDeclarations(name)...)
+			}
 		}
 	case <-time.After(publicationTimeout):
 		return
@@ -138,14 +140,19 @@ func (c *sourceComparison) publishStates() {
 	}
 }
 
-// listDirectoryStates returns the inode number and the change time of the source, and then of each of its ancestors.
-func (s *source) listDirectoryStates() (states []string) {
+// directoryState has a directory's inode number: alone, with the second of its change time, and with its whole change time. A
+// difference in any of them tells two directories apart, and the first ones last while the directory is busy.
+type directoryState [3]string
+
+// listDirectoryStates returns the state of the source, and then of each of its ancestors.
+func (s *source) listDirectoryStates() (states []directoryState) {
 	for path, directory := range s.iterateDirectories {
 		var stat unix.Statx_t
 		if unix.Statx(s.descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, &stat) != nil {
 			break
 		}
-		states = append(states, fmt.Sprintf("%d-%d.%09d", directory.inode, stat.Ctime.Sec, stat.Ctime.Nsec))
+		second := fmt.Sprintf("%d-%d", directory.inode, stat.Ctime.Sec)
+		states = append(states, directoryState{fmt.Sprint(directory.inode), second, fmt.Sprintf("%s.%09d", second, stat.Ctime.Nsec)})
 	}
 	return states
 }
@@ -176,26 +183,37 @@ func (c *sourceComparison) compareSources(ctx context.Context) error {
 	}
 }
 
-// compareStates sets the element of results of each directory that does not change during the call.
+// compareStates sets the element of results of each directory whose deciding key does not change during the call.
 func (c *sourceComparison) compareStates(ctx context.Context, results []error) error {
 	states := c.fs.source.listDirectoryStates()
 	if err := c.getBarrier().pass(ctx); err != nil {
 		return fmt.Errorf("a mount does not answer: %w", err)
 	}
-	mismatches := make([]error, len(states))
+	keyIndexes, mismatches := make([]int, len(states)), make([]error, len(states))
 	for depth, state := range states {
-		_, names := getDeclarationNames(depth, state)
-		for _, name := range names {
-			if err := c.checkName(ctx, name); isMismatch(err) {
-				mismatches[depth] = err
-			} else if err != nil {
-				return err
+		for index, key := range state {
+			keyIndexes[depth], mismatches[depth] = index, c.checkKey(ctx, depth, key)
+			if mismatches[depth] == nil {
+				break
+			} else if !isMismatch(mismatches[depth]) {
+				return mismatches[depth]
 			}
 		}
 	}
 	for depth, state := range c.fs.source.listDirectoryStates() {
-		if depth < min(len(states), len(results)) && state == states[depth] {
+		if depth < min(len(states), len(results)) && state[keyIndexes[depth]] == states[depth][keyIndexes[depth]] {
 			results[depth] = mismatches[depth]
+		}
+	}
+	return nil
+}
+
+// checkKey is checkName for an element of the state of the directory that is depth levels above the source.
+func (c *sourceComparison) checkKey(ctx context.Context, depth int, key string) error {
+	_, names := getDeclarationNames(depth, key)
+	for _, name := range names {
+		if err := c.checkName(ctx, name); err != nil {
+			return err
 		}
 	}
 	return nil
