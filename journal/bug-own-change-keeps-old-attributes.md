@@ -12,4 +12,4 @@
 
 **Test.** `TestOwnChangeOvertakesReply/Mkdir` and `SetXAttr`.
 
-**Open.** `Mkdir` later failed once in four runs of the whole suite under the race detector, with the link count and times from before the `mkdir`. The cause is unknown and no fix has been tried, so the test is marked with `AllowFailure`.
+A later failure of `Mkdir` had [another cause](bug-stat-beside-kernel-update.md).

@@ -103,6 +103,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return err
 		}
 		target.size.observeRequest(from)
+		target.cache.readers.observeRequest(from)
 		defer target.size.history.observeRequest(from)
 		if in.NodeId == fuse.FUSE_ROOT_ID { // It has no lookup.
 			if err := from.waitForChannel(fs.lifetime, fs.moves.watchDirectory(target, in.Caller)); err != nil {

@@ -29,6 +29,7 @@ type kernelCache struct {
 	hasOutdatedMode atomic.Bool
 	// conflictDeadlines is the boot time until which each lock counts as contended.
 	conflictDeadlines [slotCount]time.Duration
+	readers           attributeReaders
 
 	hasPages      bool
 	lastPageRead  time.Time

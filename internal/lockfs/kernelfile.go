@@ -15,14 +15,18 @@ const fuseHandleType = 0x81
 // which can wait for other locks. It needs the size's mutex.
 func (fs *fileSystem) openKernelFile(from caller, target *node) int {
 	if fs.owner.Uid == 0 {
-		opened := make(chan int)
-		// The calling thread may have the credentials of from.
-		go fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) })
-		if descriptor := fs.keepIfTarget(<-opened, target); descriptor != noDescriptor {
+		if descriptor := fs.openKernelFileAsRoot(target); descriptor != noDescriptor {
 			return descriptor
 		}
 	}
 	return fs.openProcessFile(from, target)
+}
+
+func (fs *fileSystem) openKernelFileAsRoot(target *node) int {
+	opened := make(chan int)
+	// The calling thread may have the credentials of a program.
+	go fs.runOwnRequests(nil, func() { opened <- fs.openByNodeID(target) })
+	return fs.keepIfTarget(<-opened, target)
 }
 
 // openByNodeID needs CAP_DAC_READ_SEARCH. It selects the mount through the thread's working directory, since a

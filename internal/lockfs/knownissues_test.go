@@ -30,6 +30,7 @@ func TestKernelLimit(t *testing.T) {
 		"Syncfs":                      {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
 		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased") }},
 		"LoadBesideUnmapping":         {knownissue.AllowFailure, "the load after the write", func(f *fixture) { f.runMappedIOCheck("load_beside_unmapping") }},
+		"StatBesideUpdateOfFile":      {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
 		"OffsetAfterAppend":           {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
 		"FaultBesideTruncation":       {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
 		"PagesOfFrozenNode":           {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},

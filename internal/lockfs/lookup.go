@@ -111,6 +111,7 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	if fs.source.isNFS && fs.moves.isOwnThread(l.from.threadID) {
 		_ = readCurrentStat(child.descriptor, &stat) // The owner may be new. reportEntry reports a failure.
 	}
+	child.cache.readers.observeRequest(l.from)
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
 	err = fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)

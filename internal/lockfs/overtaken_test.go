@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -42,7 +43,9 @@ func (f *fixture) expectCurrentAttributes(name string, change func(path string, 
 
 func TestOwnChangeOvertakesReply(t *testing.T) {
 	t.Parallel()
-	knownissue.AllowFailure(t, "the attributes are")
+	if os.Geteuid() != 0 { // Only root can run refreshSharedDirectory.
+		knownissue.AllowFailure(t, "the attributes are")
+	}
 	runSubtests(t, newFixture(t, localcluster.Options{}), map[string]func(*fixture){
 		"Mkdir": func(f *fixture) {
 			f.expectCurrentAttributes("mkdir", func(path string, index int) error {
@@ -61,6 +64,43 @@ func TestOwnChangeOvertakesReply(t *testing.T) {
 			})
 		},
 	})
+}
+
+// expectCurrentChangeTime calls stat at varying delays after a change of name, to meet the kernel's update for another thread.
+func (f *fixture) expectCurrentChangeTime(name string) {
+	if err := unix.Setxattr(f.source, "user.index", nil, 0); err != nil {
+		f.Skipf("the source has no extended attributes: %v", err)
+	}
+	descriptor := int(f.openFile(f.mounts[0].getPath(name), os.O_RDONLY).Fd())
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f.check(readCurrentStat(descriptor, new(unix.Statx_t)))
+	f.repeatInBackground(func() error { return readCurrentStat(descriptor, new(unix.Statx_t)) })
+	for range 4 {
+		repeatRace(func(index int) {
+			f.check(unix.Fsetxattr(descriptor, "user.index", fmt.Append(nil, index), 0))
+			for start := time.Now(); time.Since(start) < time.Duration(index%300*100); {
+				continue
+			}
+			var actual unix.Stat_t
+			f.check(unix.Fstat(descriptor, &actual))
+			if expected := f.getStat(filepath.Join(f.source, name)); actual.Ctim != expected.Ctim {
+				f.Fatalf("round %d: the change time is %v: expected %v", index, actual.Ctim, expected.Ctim)
+			}
+		})
+	}
+}
+
+func TestStatBesideUpdateOfDirectory(t *testing.T) {
+	t.Parallel()
+	f := newPublicFixture(t)
+	f.makeDirectory("directory")
+	f.expectCurrentChangeTime("directory")
+}
+
+func testStatBesideUpdateOfFile(f *fixture) {
+	f.writeFile(f.source+"/file", "")
+	f.expectCurrentChangeTime("file")
 }
 
 func TestUnlinkOvertakesReply(t *testing.T) {

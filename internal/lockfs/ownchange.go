@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
@@ -98,6 +100,40 @@ func (fs *fileSystem) discardOvertakenAttributes(target *node) {
 	if target.isDirectory() { // A series of changes would also discard each reply of synchronizePermissions.
 		target.size.mutex.Lock()
 		defer target.size.mutex.Unlock()
+		defer fs.refreshSharedDirectory(target)
 	}
 	fs.invalidateInode(target, attributesOnly, 0)
+}
+
+// attributeReaders tells whether several threads request the attributes of a node.
+type attributeReaders struct {
+	lastThreadID atomic.Uint32
+	isShared     atomic.Bool
+}
+
+func (r *attributeReaders) observeRequest(from caller) {
+	if previousID := r.lastThreadID.Swap(from.threadID); previousID != 0 && previousID != from.threadID {
+		r.isShared.Store(true)
+	}
+}
+
+// refreshSharedDirectory gives the kernel the attributes of directory after their invalidation. The kernel marks
+// attributes valid before it stores them, so a stat beside the reply to another thread would get the previous ones.
+// It needs the size's mutex.
+func (fs *fileSystem) refreshSharedDirectory(directory *node) {
+	if fs.owner.Uid != 0 || !directory.cache.readers.isShared.Load() {
+		return
+	}
+	fs.runBlockingCall(func() {
+		size, err := readSize(directory.descriptor)
+		if err != nil || fs.lifetime.Err() != nil { // A server that has stopped would never answer.
+			return
+		}
+		if descriptor := fs.openKernelFileAsRoot(directory); descriptor != noDescriptor {
+			defer closeDescriptor(descriptor)
+			fs.runOwnRequests(&sizeRefresh{target: directory, size: size}, func() {
+				_ = readCurrentStat(descriptor, new(unix.Statx_t)) // After a failure the attributes stay invalid.
+			})
+		}
+	})
 }
