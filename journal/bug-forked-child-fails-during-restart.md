@@ -7,7 +7,8 @@
 **Cause.** A forked child opens its own connection, and tried that once.
 
 **Fix.** It repeats the connection for 10 s, or until the call's deadline. So does any Python process under `run`.
+A model-made test of the first version found that a missing daemon then raised `Timeout`, like a held lock. A failed connection now keeps its error, and `EACCES` is not repeated.
 
 **Cost.** Without a daemon, the error of such a process comes 10 s later.
 
-**Tests.** `test_forked_child_waits_for_restart`, which failed without the fix.
+**Tests.** `test_forked_child_waits_for_restart` and `test_missing_daemon_is_no_conflict_for_forked_child`, which failed without their fixes.

@@ -6,8 +6,10 @@
 
 **Cause.** mountinfo omits the mount that contains such a chroot, and the clients took it for a local disk. They followed the text of a link in `/proc`, which is `/`. A path of which only `/` exists got no names of its volume.
 
-**Fix.** The Go and Python clients refuse the first two with an error. They compare the mount and inode of a link in `/proc` with those of its text. Only a local root directory omits the names of the volume.
+**Fix.** The Go and Python clients refuse the first two with an error. They compare the mount and inode of a link in `/proc` with those of its text.
+A model-made test of the first version found four more cases: a missing file below a local root, a working directory in another namespace or covered by a mount, and procfs under another name.
+So every path has the names of its volume, the working directory is compared too, and such a link is recognized by its size and mode.
 
-**Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. Every path lock reads mountinfo.
+**Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. A path of which only `/` exists takes a second round trip, and its value block is invalid after another machine's writer, as on any local disk.
 
-**Tests.** `testChroot` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.
+**Tests.** `testChroot`, `testBindMountOfRoot`, `testCoveredWorkingDirectory` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.

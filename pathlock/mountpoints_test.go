@@ -101,6 +101,18 @@ func testRootOfOtherNamespace(f *fixture) {
 	f.expectConflict("/proc/self/root"+f.root+"/a/comp", true)
 	f.expectConflictInShell(`mount -t tmpfs tmpfs a && "$0" run -n "/proc/$PPID/root$PWD/a/comp" true 2>&1 |
 		grep -q "another mount namespace" && exit 9`)
+	f.expectConflictInShell(`mount -t tmpfs tmpfs a && mount --bind /proc b && "$0" run -n "b/$PPID/root$PWD/a/comp" true 2>&1 |
+		grep -q "another mount namespace" && exit 9`)
+}
+
+func testBindMountOfRoot(f *fixture) {
+	f.holdPath("/missing/comp", loftlock.EX)
+	f.expectConflictInShell(`mount --bind / b && exec "$0" run -n -E9 b/missing/comp true`)
+}
+
+func testCoveredWorkingDirectory(f *fixture) {
+	f.holdPath("a/comp", loftlock.EX)
+	f.expectConflictInShell(`cd a && mount -t tmpfs tmpfs "$PWD" && "$0" run -n comp true 2>&1 | grep -q "covered" && exit 9`)
 }
 
 // expectConflictInShell runs script, in which $0 is the program, as root in a mount namespace of its own.

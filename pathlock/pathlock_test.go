@@ -46,6 +46,8 @@ func TestPathLocks(t *testing.T) {
 		"OtherBootID":                 testOtherBootID,
 		"Chroot":                      testChroot,
 		"RootOfOtherNamespace":        testRootOfOtherNamespace,
+		"BindMountOfRoot":             testBindMountOfRoot,
+		"CoveredWorkingDirectory":     testCoveredWorkingDirectory,
 		"Unresolved":                  testUnresolved,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })

@@ -3,19 +3,18 @@ package pathlock
 import (
 	"fmt"
 	"os"
-	"path"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// checkProcLink returns an error if link is one of /proc that does not lead to target, its text.
-func checkProcLink(link, target string) error {
-	if !strings.Contains(link, "/proc/") || !path.IsAbs(target) {
-		return nil
-	}
+// mayBeProcLink is true of the links of procfs that lead to an open file, whatever their text.
+func mayBeProcLink(link *unix.Stat_t) bool { return link.Size == 0 || link.Mode&0o777 != 0o777 }
+
+// checkSamePath returns an error if link does not lead to target, the path that the kernel reports for it.
+func checkSamePath(link, target string) error {
 	if identity := readPathIdentity(link); identity != "" && identity != readPathIdentity(target) {
-		return fmt.Errorf("%q leads to a removed file or into another mount namespace, and not to %q", link, target)
+		return fmt.Errorf("%q is not reachable as %q: it may be removed, covered by a mount, or in another mount namespace",
+			link, target)
 	}
 	return nil
 }

@@ -182,9 +182,6 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
 	}
-	if len(inodes) == 0 && !r.volume.isCached && r.volume.mount.FSType != mountType {
-		return r, nil // Only a local root directory exists, and the path says everything.
-	}
 	if r.volume.proxyName != "" {
 		r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.proxyName})
 	}
@@ -273,6 +270,9 @@ func joinComponents(components []string) string { return "/" + strings.Join(comp
 func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (components []string, inodes []inode, err error) {
 	if !path.IsAbs(filePath) {
 		workingDirectory, err := unix.Getwd()
+		if err == nil {
+			err = checkSamePath(".", workingDirectory)
+		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("working directory: %w", err)
 		}
@@ -314,8 +314,10 @@ func walkPath(filePath string, bypassedMounts []*mountinfo.Info) (components []s
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("readlink %q: %w", prefix, errors.Unwrap(err))
 		}
-		if err := checkProcLink(prefix, target); err != nil {
-			return nil, nil, err
+		if path.IsAbs(target) && mayBeProcLink(&stat) {
+			if err := checkSamePath(prefix, target); err != nil {
+				return nil, nil, err
+			}
 		}
 		components, filePath = components[:len(components)-1], target+"/"+filePath
 		if path.IsAbs(target) {

@@ -129,8 +129,8 @@ def _connect_through_restart(socket_path: str, timeout: float | None) -> Connect
     while True:
         try:
             return Connection(socket_path, _limit_timeout(None, deadline))
-        except ConnectionClosedError:
-            if time.monotonic() >= retry_deadline:
+        except ConnectionClosedError as error:
+            if time.monotonic() >= retry_deadline or isinstance(error.__cause__, PermissionError):
                 raise
         time.sleep(_RETRY_INTERVAL)
 
@@ -210,7 +210,9 @@ def connect_client(client: Client | None, name: str, deadline: float) -> Connect
     try:
         return (client or _connect_default_client(deadline))._get_connection(deadline)
     except ConnectionClosedError as error:
-        if time.monotonic() >= deadline:
+        cause = error.__cause__
+        has_failed = cause and not isinstance(cause, (TimeoutError, BlockingIOError))
+        if time.monotonic() >= deadline and not has_failed:
             raise Timeout(name) from error
         raise
 

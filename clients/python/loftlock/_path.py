@@ -141,11 +141,8 @@ def _resolve_names(
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
     resolution.common_names = [resolved]
     deepest = stats[-1] if stats else os.stat(b"/")
-    volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
-    if not stats and not volume.is_cached and volume.mount.type != b"fuse.loftlock":
-        return resolution  # Only a local root directory exists, and the path says everything.
+    volume = resolution.volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
     directory_depth = min(len(stats), parent_depth)
-    resolution.volume = volume
     resolution.directory = prefixes[directory_depth - 1] if directory_depth > 0 else b"/"
     if volume.proxy_name:
         names.append(ResourceName(volume.lockspace, encode_name(volume.proxy_name)))
@@ -175,8 +172,10 @@ def _walk_path(
     path: bytes, excluded_mountpoints: frozenset[bytes]
 ) -> tuple[list[bytes], list[os.stat_result]]:
     """Follow every link, even a dangling one. Return each prefix, and the existing ones' status."""
+    reported_paths = {}  # what the kernel says of "." and of the links of procfs
     if not path.startswith(b"/"):
-        path = os.getcwdb() + b"/" + path
+        reported_paths[b"."] = os.getcwdb()
+        path = reported_paths[b"."] + b"/" + path
     pending = path.split(b"/")[::-1]
     prefixes: list[bytes] = []
     stats: list[os.stat_result] = []
@@ -210,20 +209,23 @@ def _walk_path(
         symlink_count += 1
         if symlink_count > _MAX_SYMLINK_COUNT:
             raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), prefix)
-        if b"/proc/" in prefix and target.startswith(b"/"):
-            _check_proc_link(prefix, target)
+        may_be_proc_link = status.st_size == 0 or stat.S_IMODE(status.st_mode) != 0o777
+        if may_be_proc_link and target.startswith(b"/"):
+            reported_paths[prefix] = target
         prefixes.pop()
         pending += target.split(b"/")[::-1]
         if target.startswith(b"/"):
             prefixes, stats = [], []
+    for link, target in reported_paths.items():
+        _check_same_path(link, target)
     return prefixes, stats
 
 
-def _check_proc_link(link: bytes, target: bytes) -> None:
-    """Raise OSError if `link` does not lead to `target`, its text."""
+def _check_same_path(link: bytes, target: bytes) -> None:
+    """Raise OSError if `link` does not lead to `target`."""
     if _read_path_identity(link) not in (b"", _read_path_identity(target)):
-        message = "it leads to a removed file or into another mount namespace"
-        raise OSError(errno.EXDEV, f"{message}, and not to {os.fsdecode(target)!r}", link)
+        causes = "it may be removed, covered by a mount, or in another mount namespace"
+        raise OSError(errno.EXDEV, f"not reachable as {os.fsdecode(target)!r}: {causes}", link)
 
 
 def _read_path_identity(path: bytes) -> bytes:

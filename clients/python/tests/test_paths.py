@@ -314,9 +314,15 @@ class PathTest(ClusterTestCase):
             (chroot.format(""), "/scene", "not a mount point"),
             (chroot.format("mount -B mount-2/root mount-2/root; "), "/scene", "would block"),
             ("os.system('umount mount-2')", f"{other_root}/mount-2/root/scene", "namespace"),
+            ("os.system('mount -B /proc b')", f"b/{os.getpid()}/cwd/a/comp", "namespace"),
+            (f"os.chdir({other_root!r})", "a/comp", "namespace"),
+            ("os.chdir('a'); os.system('mount -t tmpfs tmpfs ../a')", "comp", "covered"),
         ):
-            with self.subTest(expected), FileLock("mount-1/root/scene", client=self.first):
+            with self.subTest(setup), FileLock("mount-1/root/scene", client=self.first):
                 self.assertIn(expected, self.try_lock_in_namespace(setup, path))
+        with FileLock("/missing/comp", client=self.first):
+            error = self.try_lock_in_namespace("os.system('mount -B / b')", "b/missing/comp")
+            self.assertIn("would block", error)
 
     @contextlib.contextmanager
     def pause_process(self, process):

@@ -9,7 +9,16 @@ import tempfile
 import threading
 import time
 
-from loftlock import AsyncLock, FileLock, Kind, Lock, Mode, RangeOwner, Timeout
+from loftlock import (
+    AsyncLock,
+    ConnectionClosedError,
+    FileLock,
+    Kind,
+    Lock,
+    Mode,
+    RangeOwner,
+    Timeout,
+)
 
 from .cluster import Cluster
 from .support import TIMEOUT, ClusterTestCase, wait_until
@@ -50,6 +59,19 @@ class RestartTest(ClusterTestCase):
         child.join(0.3)
         self.cluster.start_node(1)
         child.join(TIMEOUT)
+        self.assertEqual(child.exitcode, 0)
+
+    def test_missing_daemon_is_no_conflict_for_forked_child(self):
+        def try_lock():
+            with self.assertRaises(ConnectionClosedError):
+                Lock("child", 0, client=self.first).acquire()
+
+        self.stop_daemon()
+        child = multiprocessing.get_context("fork").Process(target=try_lock)
+        child.start()
+        self.addCleanup(child.kill)
+        child.join(TIMEOUT)
+        self.cluster.start_node(1)
         self.assertEqual(child.exitcode, 0)
 
     def test_held_locks_survive_while_program_makes_no_call(self):

@@ -196,7 +196,7 @@ func startScript(t *testing.T, script string) (*job, *fakedaemon.Session) {
 	t.Helper()
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "/name", "-c", script).start()
+	j := newRunJob(t, daemon.SocketPath, "--exact", "/name", "-c", script).start()
 	session, _ := grantLock(daemon)
 	return j, session
 }
