@@ -41,6 +41,6 @@ func TestMatrixRegressionSeeds(t *testing.T) {
 // Any change of the protocol changes their schedules.
 func TestMatrixSeedsWithSlowRecovery(t *testing.T) {
 	allowFailure := func(t *testing.T) { knownissue.AllowFailure(t, "a healthy node waited|keeps its locks") }
-	runMatrixSeeds(t, [2]string{"alone", "death"}, []uint64{928930, 931943, 966973, 1072095}, allowFailure)
-	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{413416, 566567, 569571, 570571}, allowFailure)
+	runMatrixSeeds(t, [2]string{"alone", "death"}, []uint64{928930, 931943, 961964, 966973, 993015, 1072095}, allowFailure)
+	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{141143, 388392, 413416, 566567, 569571, 570571}, allowFailure)
 }

@@ -252,6 +252,7 @@ func TestSuccessionNeedsNoWitness(t *testing.T) {
 		oldDisk := s.hosts[0].disk.state.Load()
 		for range 2 {
 			s.requireAdoption(s.restartWithClients(s.getLastHost()), time.Second)
+			s.waitUntilServing(time.Second, s.hosts[0], s.getLastHost())
 			s.requireUnbrokenLeases(2 * DefaultFailureTimeout)
 		}
 		s.restartOnRestoredDisk(s.hosts[0], oldDisk)
