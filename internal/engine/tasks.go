@@ -78,6 +78,9 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.CanResumeRecalls()) {
 		m.ResumeRecalls()
 	}
+	if turns.takeTurn(m.CanSendClaims()) {
+		m.SendClaims()
+	}
 	if turns.takeTurn(m.CanResumeParked()) {
 		m.ResumeParked()
 	}

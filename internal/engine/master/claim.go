@@ -48,7 +48,9 @@ type claim struct {
 	requestsValues                 bool
 	// wasWidened is set if a request has waited for the claim since it was narrowed.
 	wasWidened bool
-	parked     []parkedKey
+	// isUnsent is set while the claim is in claimTable.unsent.
+	isUnsent bool
+	parked   []parkedKey
 }
 
 func (c *claim) isAwaited() bool { return len(c.parked) > 0 || c.requestsValues }
@@ -62,7 +64,9 @@ type readCounter struct {
 type claimTable struct {
 	byCopy map[arena.Cell]*claim
 	// awaited holds the copies whose claims may be awaited.
-	awaited  container.Queue[arena.Cell]
+	awaited container.Queue[arena.Cell]
+	// unsent holds the copies whose claims may wait for credit.
+	unsent   network.WaitQueue[arena.Cell]
 	counters [readCounterCount]readCounter
 	// budgetTime is ahead of the clock by the share of narrowingInterval that recent scans have used.
 	budgetTime time.Duration
@@ -226,7 +230,7 @@ func (m *Master) requestClaim(cell arena.Cell, current *claim, timing network.Ti
 	m.sendClaim(cell, current, timing)
 }
 
-// sendClaim may send nothing. A claim that is too wide at the directory is safe, and repeatClaims follows up the others.
+// sendClaim may send nothing. A claim that is too wide at the directory is safe, and an awaited one waits for credit.
 func (m *Master) sendClaim(cell arena.Cell, current *claim, timing network.Timing) {
 	message := peer.Claim{
 		Reference: m.GetReference(m.GetCopy(cell)), Token: current.token, Slots: current.requested,
@@ -234,7 +238,24 @@ func (m *Master) sendClaim(cell arena.Cell, current *claim, timing network.Timin
 	}
 	if directory := m.GetDirectory(message.Hash); m.Network.HasCredit(directory, network.Notice) {
 		network.SendAs(m.Network, directory, network.Notice, timing, message)
+	} else if timing == network.Immediate && !current.isUnsent {
+		current.isUnsent = true
+		m.claims.unsent.Add(directory, network.Notice, cell)
 	}
+}
+
+// CanSendClaims reports whether SendClaims has work.
+func (m *Master) CanSendClaims() bool { return m.claims.unsent.CanResume() }
+
+// SendClaims sends the claims that have waited for credit, while the work budget lasts.
+func (m *Master) SendClaims() {
+	m.claims.unsent.Resume(func(cell arena.Cell) {
+		if current := m.claims.byCopy[cell]; current != nil && current.isUnsent {
+			if current.isUnsent = false; current.isAwaited() && current.token != 0 {
+				m.sendClaim(cell, current, network.Immediate)
+			}
+		}
+	})
 }
 
 // repeatClaims sends the claims again that are awaited. A directory ignores one during a recovery.

@@ -104,6 +104,7 @@ func New(host *node.Node) (*Master, error) {
 		transfers:    network.NewWaitQueue[*transition](host.Network),
 		discards:     network.NewWaitQueue[*discard](host.Network),
 	}
+	m.claims.unsent = network.NewWaitQueue[arena.Cell](host.Network)
 	m.claims.byCopy, m.claims.awaited = make(map[arena.Cell]*claim), container.NewQueue[arena.Cell](host.Memory.HeapBytes)
 	m.superseded = supersededState{doubtfulEpochs: make(map[int]uint32), abandoned: make(map[int]peer.GroupFilter)}
 	table, err := locktable.New(host.Cells, (*tableListener)(m))

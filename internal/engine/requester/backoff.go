@@ -41,6 +41,10 @@ func (r *Requester) backOff(groupCell arena.Cell, minLevel uint8) {
 	}
 	level := max(location.backoffLevel, minLevel)
 	location.state, location.backoffLevel = locationBackoff, min(location.backoffLevel+1, maxBackoffLevel)
+	r.startBackoff(groupCell, level)
+}
+
+func (r *Requester) startBackoff(groupCell arena.Cell, level uint8) {
 	r.backoffs.levels[level].Push(backoff{groupCell, uint32((r.Now + backoffDelays[level]).Microseconds())})
 	r.backoffs.count++
 }
@@ -50,6 +54,7 @@ func (r *Requester) endBackoff(groupCell arena.Cell) {
 		location.state = locationUnknown
 		r.flushGroup(groupCell)
 	}
+	r.endProtectionBackoff(groupCell)
 }
 
 // getRemainingDelay returns the time until the first timer of a level expires, or zero.

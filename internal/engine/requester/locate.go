@@ -163,8 +163,8 @@ func (r *Requester) handleNotMaster(_ view.MemberID, message peer.NotMaster) {
 func (r *Requester) handleRetry(_ view.MemberID, message peer.Retry) {
 	groupCell, location := r.findLookup(message.Hash, message.Token)
 	switch {
-	case message.Token == protectionToken && message.Reason == peer.RetryNoMemory:
-		r.refuseProtection(message.Hash)
+	case message.Token == protectionToken:
+		r.retryProtection(&message)
 	case location == nil:
 	case message.Reason == peer.RetryNoMemory:
 		r.startRefusal(groupCell, 0)

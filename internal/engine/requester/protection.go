@@ -28,6 +28,9 @@ type protection struct {
 	generation uint64
 	hasEnded   bool
 	lockCount  int
+	// isBackingOff is set from the directory's Retry until a timer of backoffLevel has expired.
+	isBackingOff bool
+	backoffLevel uint8
 }
 
 type protectionState struct {
@@ -71,7 +74,7 @@ func (r *Requester) requestProtection(groupCell arena.Cell, location *locationRe
 		r.endProtection(groupCell)
 		return false
 	}
-	if directory := r.GetDirectory(hash); current.generation != location.generation.Load() && r.Network.HasCredit(directory, network.Urgent) {
+	if directory := r.GetDirectory(hash); current.generation != location.generation.Load() && !r.blockWithoutCredit(groupCell, directory, network.Urgent) {
 		current.generation = location.generation.Load()
 		network.SendAs(r.Network, directory, network.Urgent, network.Immediate, peer.Lookup{
 			LookupID: peer.LookupID{Hash: hash, Token: protectionToken, Requester: r.Self},
@@ -96,14 +99,27 @@ func (r *Requester) acceptProtection(message *peer.Located) {
 	r.flushGroup(groupCell)
 }
 
-// refuseProtection follows a directory's lack of memory, for which no release may wait.
-func (r *Requester) refuseProtection(hash uint32) {
-	for cell := r.Groups.GetFirst(hash); cell != 0; cell = r.Groups.GetNext(cell) {
-		if r.Groups.Get(cell).Hash == hash && r.protections.byGroup[cell] != nil {
-			r.endProtection(cell)
-			r.flushGroup(cell)
-			return
-		}
+// retryProtection applies a Retry with protectionToken. No release may wait for a directory's memory.
+func (r *Requester) retryProtection(message *peer.Retry) {
+	groupCell := r.Groups.GetFirst(message.Hash)
+	for groupCell != 0 && (r.Groups.Get(groupCell).Hash != message.Hash || r.protections.byGroup[groupCell] == nil) {
+		groupCell = r.Groups.GetNext(groupCell)
+	}
+	switch current := r.protections.byGroup[groupCell]; {
+	case current == nil:
+	case message.Reason == peer.RetryNoMemory:
+		r.endProtection(groupCell)
+		r.flushGroup(groupCell)
+	case !current.isBackingOff:
+		r.startBackoff(groupCell, current.backoffLevel)
+		current.isBackingOff = true
+	}
+}
+
+func (r *Requester) endProtectionBackoff(groupCell arena.Cell) {
+	if current := r.protections.byGroup[groupCell]; current != nil && current.isBackingOff {
+		current.generation, current.isBackingOff, current.backoffLevel = 0, false, min(current.backoffLevel+1, maxBackoffLevel)
+		r.flushGroup(groupCell)
 	}
 }
 

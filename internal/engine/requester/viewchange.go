@@ -25,13 +25,14 @@ func (r *Requester) IsRelocating() bool { return r.relocation.isRunning }
 func (r *Requester) ContinueRelocation() {
 	r.relocation.cursor = r.Cells.Scan(r.relocation.cursor, store.TagGroup, func(groupCell arena.Cell) {
 		location := r.findLocationByCell(groupCell)
-		if location == nil || r.isFollowing(location) && (!r.hasDemotedMaster(location) || !r.isAwaited(location)) {
+		needsProtection := r.protections.byGroup[groupCell] != nil
+		if location == nil || r.isFollowing(location) && !needsProtection && (!r.hasDemotedMaster(location) || !r.isAwaited(location)) {
 			return
 		}
 		if token := location.getLookupToken(); token != 0 && int32(token-r.relocation.firstToken) < 0 {
 			location.state = locationUnknown
 		}
-		if location.state != locationKnown {
+		if location.state != locationKnown || needsProtection {
 			location.flags &^= isBlocked // it may wait for the credit of a former directory
 		}
 		r.flushGroup(groupCell)
