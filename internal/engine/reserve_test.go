@@ -11,7 +11,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -368,7 +367,6 @@ func TestStallOfOtherNodeKeepsStandby(t *testing.T) {
 }
 
 func TestLargeGroupSurvivesDeathsOfStandbyAndMaster(t *testing.T) {
-	knownissue.ExpectFailure(t, "groups without a master")
 	c := newShardedTestCluster(t, 16, 1, 8<<20, placement.Options{Disabled: true})
 	standby := c.growLargeGroup(3)
 	for _, e := range c.engines {

@@ -22,6 +22,8 @@ type Watermarks struct {
 	// Records is the usage up to which any record can be allocated. The rest of
 	// the cap is for messages that cannot be refused.
 	Records int64
+	// FailureCount is the number of deaths that the memory reserve covers.
+	FailureCount int
 }
 
 // ComputeRecordLimit returns the largest Watermarks.Records of a node with capBytes.
@@ -55,6 +57,8 @@ func ComputeWatermarks(capBytes int64, members []view.Member) Watermarks {
 		Admission: admission,
 		Rebuild:   scale(records, 0.98),
 		Records:   records,
+
+		FailureCount: failureCount,
 	}
 }
 

@@ -1,10 +1,11 @@
 // Package standby keeps room for the rebuild of large groups.
 //
 // A group is rebuilt on one node. Each node's memory reserve holds a group of up to placement.Watermarks.Group.
-// The master of a larger one has another node, the standby, reserve the group's size.
+// The master of a larger one has other nodes, the standbys, reserve the group's size: one for each death that the reserve covers.
 package standby
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 	answerTimeout = time.Second
 )
 
-// group is the master's record of one large group.
+// group is the master's record of one standby of a large group.
 type group struct {
 	cell        arena.Cell
 	hash, token uint32
@@ -61,18 +62,23 @@ func (s *Groups) findIndex(cell arena.Cell) int {
 
 // SetSize records the size of the large group with the given hash, whose copy is in cell.
 func (s *Groups) SetSize(cell arena.Cell, hash uint32, cellCount int) {
-	index := s.findIndex(cell)
-	if index < 0 {
-		index, s.groups = len(s.groups), append(s.groups, &group{cell: cell, hash: hash, token: s.AllocateToken()})
+	recordCount := 0
+	for _, current := range s.groups {
+		if current.cell == cell {
+			recordCount++
+			current.cellCount = cellCount
+			s.continueSearch(current)
+		}
 	}
-	current := s.groups[index]
-	current.cellCount = cellCount
-	s.continueSearch(current)
+	for ; recordCount < max(s.Memory.FailureCount, 1); recordCount++ {
+		s.groups = append(s.groups, &group{cell: cell, hash: hash, token: s.AllocateToken(), cellCount: cellCount})
+		s.continueSearch(s.groups[len(s.groups)-1])
+	}
 }
 
-// Remove ends the reservation of a group that is no longer large or no longer on this node.
+// Remove ends the reservations of a group that is no longer large or no longer on this node.
 func (s *Groups) Remove(cell arena.Cell) {
-	if index := s.findIndex(cell); index >= 0 {
+	for index := s.findIndex(cell); index >= 0; index = s.findIndex(cell) {
 		removed := s.groups[index]
 		s.cancelReservation(removed, removed.standby)
 		s.cancelReservation(removed, removed.candidate)
@@ -80,13 +86,36 @@ func (s *Groups) Remove(cell arena.Cell) {
 	}
 }
 
-// GetLimit reports whether no node has room for a larger reservation for a group, and returns the present one.
+// GetLimit reports whether too few nodes have room for a larger reservation for a group, and returns the size that
+// enough have reserved. A cluster that has shrunk may have more records of a group than it needs.
 func (s *Groups) GetLimit(cell arena.Cell) (reservedCells int, isLimited bool) {
-	index := s.findIndex(cell)
-	if index < 0 || len(s.View.Members) == 1 {
+	limits := make([]int, 0, 2)
+	for _, current := range s.groups {
+		if current.cell == cell && current.declineCount >= placement.MaxCreateAttempts {
+			limits = append(limits, current.reservedCells)
+		} else if current.cell == cell {
+			limits = append(limits, math.MaxInt)
+		}
+	}
+	if len(limits) == 0 || len(s.View.Members) == 1 {
 		return 0, false
 	}
-	return s.groups[index].reservedCells, s.groups[index].declineCount >= placement.MaxCreateAttempts
+	slices.Sort(limits)
+	reservedCells = limits[max(len(limits)-max(s.Memory.FailureCount, 1), 0)]
+	return reservedCells, reservedCells != math.MaxInt
+}
+
+// chooseCandidate returns a node that has no other reservation for the group, or zero.
+func (s *Groups) chooseCandidate(current *group, cellCount int) view.MemberID {
+	for range placement.MaxCreateAttempts {
+		id := s.Loads.ChooseTarget(placement.GoalFreeMemory, store.ToBytes(cellCount), s.Self, s.Now)
+		if id == 0 || !slices.ContainsFunc(s.groups, func(other *group) bool {
+			return other != current && other.cell == current.cell && (other.standby == id || other.candidate == id)
+		}) {
+			return id
+		}
+	}
+	return 0
 }
 
 func (s *Groups) cancelReservation(current *group, member view.MemberID) {
@@ -107,7 +136,7 @@ func (s *Groups) requestReservation(current *group) {
 	}
 	current.candidate, current.askedAt = current.standby, s.Now
 	if current.standby == 0 || current.declineCount > 0 {
-		current.candidate = s.Loads.ChooseTarget(placement.GoalFreeMemory, store.ToBytes(cellCount), s.Self, s.Now)
+		current.candidate = s.chooseCandidate(current, cellCount)
 	}
 	if current.candidate == 0 {
 		current.declineCount = placement.MaxCreateAttempts
@@ -160,5 +189,6 @@ func (s *Groups) RunHousekeeping() {
 		if current.candidate == 0 && (current.isTooSmall() || current.reservedCells > 2*current.cellCount) {
 			s.requestReservation(current)
 		}
+		s.SetSize(current.cell, current.hash, current.cellCount) // A cluster that has grown needs another standby.
 	}
 }
