@@ -172,7 +172,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		_ = fs.synchronizeSize(from, target) // A repetition of the call needs that, and reports a failure of the source.
 		return 0, err
 	}
-	flags := getSyncFlags(in.Flags)
+	flags := fs.source.getWriteFlags(in.Flags)
 	if request.isAppend {
 		offset, flags = previousSize, flags|unix.RWF_APPEND
 	}
@@ -293,6 +293,7 @@ func (fs *fileSystem) changeData(
 		if err := fs.waitUntilActive(from); err != nil {
 			return err
 		}
+		defer fs.flushChange(target)
 		return apply()
 	})
 	if change.size, err = readSize(target.descriptor); err != nil {
