@@ -15,7 +15,7 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 | `ExchangeKeepsMounts` | `getcwd` and `..` are old during another node's rename, and mounts below can be detached | `getcwd` sends no request. `d_splice_alias` moves one directory and never exchanges two |
 | `NoReplaceError` | `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT`. Through io_uring, two renames of a file with several links can both succeed | `do_renameat2` and `vfs_rename` decide after two lookups, without a request |
 | `EarlyCachedWrite` | Before Linux 6.6, a read sees a write of its own node before that has the lock | A shared mapping needs the page cache there, and `fuse_perform_write` fills it first. The test has **never run**, since it skips on 7.3 |
-| `ChmodOfFIFO` | A false `EPERM` after another node's `chown`; likewise a false denial by an NFS 4 ACL | It is an error before any harm. `setattr_prepare` sends no request, and the mount does not know that the file is open |
+| `ChmodThroughPathDescriptor` | A false `EPERM` through `O_PATH` after another node's `chown`; likewise a false denial by an NFS 4 ACL | It is an error before any harm. `setattr_prepare` sends no request, and the mount does not know that the file is open |
 | `Inotify`, `DescriptorPath` | They miss other nodes' changes | No notification creates such an event or moves a file's entry, and neither call sends a request that could fail |
 
 `PagesAfterManyDirtyOnes` and the subtests of `TestUntraceableCallerLimit` show those two renames, and what remains after the other fixes. The NFS 4 ACL has no such test, since it needs a server.
@@ -24,4 +24,14 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1. It was [replaced by nice -20](bug-refresh-stalls-processor.md).
 
 **One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
-`TestFileData/MappingAndSystemCalls` stays strict.
+`TestFileData/MappingAndSystemCalls` stays strict. `LoadBesideUnmapping` widens the suspected window with a mapping of 32 MiB. It has **never shown** the old load.
+
+**Further options.** None of these was built, and none is a proof that no fix exists.
+
+| Bug | Option | Why not |
+|---|---|---|
+| `OffsetAfterAppend` | `lseek` through `pidfd_getfd` | `ksys_write` stores the offset after the reply, so the correction would race with the program's next call |
+| `LocalDirectReadIntoMapping`, `EarlyCachedWrite` | Refuse shared mappings of writable files | It is the only error before any harm, and ends SQLite's WAL mode and LMDB |
+| `NoReplaceError` | Hide the new name from each `RENAME_NOREPLACE` | Each lookup would read `/proc`, and a cached entry sends none |
+| `ExchangeKeepsMounts` | Refuse `RENAME_EXCHANGE` of directories | A mount cannot see the mounts of all namespaces, so it would have to refuse each exchange that another node watches |
+| `TestLookupOfMovedDirectoryBelowOtherMount` | Answer the repeated lookup with an alias | The mount cannot tell it from a lookup after a successful move, whose entry the alias would detach |

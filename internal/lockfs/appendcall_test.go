@@ -76,7 +76,7 @@ func (f *fixture) newAsynchronousWriter(method string, offset, flags int) func(*
 
 func (f *fixture) skipWithoutReadableRings() {
 	f.skipWithoutIOUring()
-	f.skipBeforeLinux(6, 10)
+	f.skipBeforeLinux(linuxVersion{6, 10})
 }
 
 // writeWithoutAppend requires that a write with RWF_NOAPPEND is at its offset, or is refused.

@@ -197,7 +197,8 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 	}
 	var previous unix.Statx_t
 	userID, hasUserID := in.GetUID()
-	hasNewOwner := hasUserID && target.isDirectory() && readStat(target.descriptor, "", &previous) == nil && previous.Uid != userID
+	hasNewOwner := hasUserID && (target.isDirectory() || target.isFIFO()) &&
+		readStat(target.descriptor, "", &previous) == nil && previous.Uid != userID
 	defer func() {
 		if pins.unpinAll(); hasNewOwner && err == nil {
 			fs.moves.publishOwner(from, target)

@@ -39,7 +39,7 @@ func TestKernelLimit(t *testing.T) {
 		"ExchangeKeepsMounts":         {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
 		"NoReplaceError":              {knownissue.ExpectFailure, "returned file exists", testNoReplaceError},
 		"EarlyCachedWrite":            {knownissue.ExpectFailure, "before its lock", testEarlyCachedWrite},
-		"ChmodOfFIFO":                 {knownissue.ExpectFailure, "operation not permitted", testChmodOfFIFO},
+		"ChmodThroughPathDescriptor":  {knownissue.ExpectFailure, "operation not permitted", testChmodThroughPathDescriptor},
 		"Inotify":                     {knownissue.ExpectFailure, "has no event", testInotify},
 		"DescriptorPath":              {knownissue.ExpectFailure, "the descriptor's path", testDescriptorPath},
 	} {
@@ -156,23 +156,25 @@ func (f *fixture) renameBesideRename(rename func(oldPath, newPath string) error)
 	return f.waitForResult(result)
 }
 
-func (f *fixture) isLinuxBefore(major, minor int) bool {
+type linuxVersion struct{ major, minor int }
+
+func (f *fixture) isLinuxBefore(version linuxVersion) bool {
 	var system unix.Utsname
-	var actualMajor, actualMinor int
+	var major, minor int
 	f.check(unix.Uname(&system))
-	_, err := fmt.Sscanf(string(system.Release[:]), "%d.%d", &actualMajor, &actualMinor)
+	_, err := fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor)
 	f.check(err)
-	return actualMajor*100+actualMinor < major*100+minor
+	return major*100+minor < version.major*100+version.minor
 }
 
-func (f *fixture) skipBeforeLinux(major, minor int) {
-	if f.isLinuxBefore(major, minor) {
-		f.Skipf("the test needs Linux %d.%d", major, minor)
+func (f *fixture) skipBeforeLinux(version linuxVersion) {
+	if f.isLinuxBefore(version) {
+		f.Skipf("the test needs Linux %d.%d", version.major, version.minor)
 	}
 }
 
 func testEarlyCachedWrite(f *fixture) {
-	if !f.isLinuxBefore(6, 6) {
+	if !f.isLinuxBefore(linuxVersion{6, 6}) {
 		f.Skip("the test needs Linux before 6.6")
 	}
 	f.check(os.WriteFile(f.mounts[0].getPath("file"), make([]byte, pageBytes), 0o644))
@@ -189,11 +191,12 @@ func testEarlyCachedWrite(f *fixture) {
 	f.check(errors.Join(f.waitForResult(result), unix.Munmap(page)))
 }
 
-func testChmodOfFIFO(f *fixture) {
-	f.check(unix.Mkfifo(f.mounts[0].getPath("fifo"), 0o644))
-	fifo := f.openFile(f.mounts[0].getPath("fifo"), os.O_RDWR)
-	f.check(os.Chown(f.mounts[1].getPath("fifo"), int(otherUser.Uid), -1))
-	f.check(otherUser.run(func() error { return fifo.Chmod(0o600) }))
+func testChmodThroughPathDescriptor(f *fixture) {
+	f.writeFile(f.source+"/file", "")
+	file := f.openFile(f.mounts[0].getPath("file"), unix.O_PATH)
+	f.check(os.Chown(f.mounts[1].getPath("file"), int(otherUser.Uid), -1))
+	f.skipBeforeLinux(linuxVersion{6, 6}) // for fchmodat2
+	f.check(otherUser.run(func() error { return unix.Fchmodat(int(file.Fd()), "", 0o600, unix.AT_EMPTY_PATH) }))
 }
 
 func testInotify(f *fixture) {

@@ -52,9 +52,9 @@ func (t *moveTracker) getBarrier(directory *node) barrier {
 }
 
 // watchDirectory returns a channel that is closed once later changes of the location of target will be noticed.
-// It returns nil for a file.
+// It returns nil for a file, except a FIFO, whose owner is watched because it is opened without a request.
 func (t *moveTracker) watchDirectory(target *node, user fuse.Caller) (isWatched <-chan struct{}) {
-	if !target.isDirectory() {
+	if !target.isDirectory() && !target.isFIFO() {
 		return nil
 	}
 	t.fs.mutex.Lock()
@@ -97,6 +97,10 @@ func (t *moveTracker) stopWatch(directory *node) {
 
 // followDirectory updates the kernel's tree after a rename, a removal or a change of the owner of directory.
 func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
+	if directory.isFIFO() {
+		t.fs.receiveOwner(directory)
+		return
+	}
 	if directory.id == fuse.FUSE_ROOT_ID {
 		// After a failure the kernel keeps the old owner until the next access.
 		t.fs.runBlockingCall(func() { _ = readStat(unix.AT_FDCWD, t.mountpoint, new(unix.Statx_t)) })
@@ -115,6 +119,20 @@ func (t *moveTracker) followDirectory(ctx context.Context, directory *node) {
 		return
 	}
 	t.fs.entries.runWithDirectoryLocks(func() { t.settleDirectory(directory, entryName{ancestor, pathBelow}) })
+}
+
+// receiveOwner gives the kernel the owner that another node has given fifo.
+func (fs *fileSystem) receiveOwner(fifo *node) {
+	if fs.lifetime.Err() != nil || fs.referenceWithDescriptor(fifo, 0) != nil {
+		return
+	}
+	defer fs.dropReference(fifo)
+	fifo.size.mutex.Lock()
+	defer fifo.size.mutex.Unlock()
+	var stat unix.Statx_t
+	if readCurrentStat(fifo.descriptor, &stat) == nil {
+		_ = fs.setKernelSize(caller{}, fifo, &stat) // After a failure the kernel keeps the old owner until the next access.
+	}
 }
 
 func (t *moveTracker) getMailbox(directory *node) mailbox {
@@ -146,8 +164,10 @@ func (t *moveTracker) publishOwner(from caller, directory *node) {
 	t.fs.mutex.Lock()
 	parent := directory.parent
 	t.fs.mutex.Unlock()
-	t.publishLocation(directory, parent, true)
-	t.waitForWatchers(from, directory)
+	if directory.isDirectory() {
+		t.publishLocation(directory, parent, true)
+	}
+	t.passBarriers(from, directory)
 }
 
 // waitForWatchers returns once all nodes have followed the rename or removal of the directories among children, unless
@@ -155,9 +175,12 @@ func (t *moveTracker) publishOwner(from caller, directory *node) {
 func (t *moveTracker) waitForWatchers(from caller, children ...*node) {
 	children = slices.DeleteFunc(slices.Compact(children),
 		func(child *node) bool { return child == nil || !child.isDirectory() })
-	if len(children) == 0 {
-		return
+	if len(children) > 0 {
+		t.passBarriers(from, children...)
 	}
+}
+
+func (t *moveTracker) passBarriers(from caller, children ...*node) {
 	passed := make(chan struct{})
 	go func() {
 		defer close(passed)

@@ -154,7 +154,7 @@ func TestWorkingDirectoryFollowsRenameAfterReclaim(t *testing.T) {
 func TestRemoteChownKeepsMountOnFile(t *testing.T) {
 	t.Parallel()
 	f := newPublicFixture(t)
-	f.skipBeforeLinux(6, 2)
+	f.skipBeforeLinux(linuxVersion{6, 2})
 	path, privatePath := f.mounts[0].getPath("file"), t.TempDir()+"/private"
 	f.writeFile(f.source+"/file", "shared")
 	f.writeFile(privatePath, "private")
@@ -166,4 +166,13 @@ func TestRemoteChownKeepsMountOnFile(t *testing.T) {
 	}
 	f.check(os.Chown(f.mounts[1].getPath("file"), -1, int(otherUser.Gid)))
 	f.expectContent(path, "private")
+}
+
+func TestChmodOfFIFOAfterRemoteChown(t *testing.T) {
+	t.Parallel()
+	f := newPublicFixture(t)
+	f.check(unix.Mkfifo(f.mounts[0].getPath("fifo"), 0o644))
+	fifo := f.openFile(f.mounts[0].getPath("fifo"), os.O_RDWR)
+	f.check(os.Chown(f.mounts[1].getPath("fifo"), int(otherUser.Uid), -1))
+	f.check(otherUser.run(func() error { return fifo.Chmod(0o600) }))
 }

@@ -92,6 +92,7 @@ type node struct {
 
 func (n *node) isRegular() bool   { return n.fileType == unix.S_IFREG }
 func (n *node) isDirectory() bool { return n.fileType == unix.S_IFDIR }
+func (n *node) isFIFO() bool      { return n.fileType == unix.S_IFIFO }
 
 // getPath returns a path for the system calls that reject an O_PATH descriptor.
 func (n *node) getPath() string { return "/proc/self/fd/" + strconv.Itoa(n.descriptor) }

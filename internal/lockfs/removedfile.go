@@ -84,5 +84,5 @@ func (fs *fileSystem) checkRemoval(target *node) {
 // A working directory must survive a rename on another node. The kernel opens a FIFO without a request, and it has no
 // space to free.
 func (n *node) keepsDescriptor() bool {
-	return n.isPruned || n.isDirectory() || n.fileType == unix.S_IFIFO
+	return n.isPruned || n.isDirectory() || n.isFIFO()
 }

@@ -56,7 +56,7 @@ func TestRemovedFile(t *testing.T) {
 func (f *fixture) replacePathOnlyFile(before, after func()) {
 	f.writeFile(f.mounts[2].getPath("file"), "old")
 	f.writeFile(f.mounts[0].getPath("next"), "new")
-	f.skipBeforeLinux(6, 18)
+	f.skipBeforeLinux(linuxVersion{6, 18})
 	held := f.openFile(f.mounts[2].getPath("file"), unix.O_PATH)
 	before()
 	f.check(os.Rename(f.mounts[0].getPath("next"), f.mounts[0].getPath("file")))
