@@ -107,7 +107,8 @@ func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
 	if m.now-max(m.replica.leaderTime, m.shutdown.leadTime) > m.timing.quorum {
 		return false // The quorum has ended already.
 	}
-	if !latest.IsSuspended() {
+	// A member whose removal was proposed in an earlier term learns of it only by asking the new coordinator.
+	if c := m.coordinator; !latest.IsSuspended() || c != nil && len(latest.Voters) > 1 && m.now < c.startTime+m.timing.quorum {
 		return true
 	}
 	mayHoldLocks := func(member *replicated.Record) bool {

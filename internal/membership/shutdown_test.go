@@ -190,3 +190,35 @@ func TestConfiguredVoterTakesItsVoteBack(t *testing.T) {
 		s.requireVoters(1, 3, 4) // An incarnation that has failed as a voter does not get the vote again.
 	})
 }
+
+// The coordinator proposes the removal of the other members just before its exit, so the next one commits it.
+func TestLastMembersLearnOfARemovalFromThePreviousTerm(t *testing.T) {
+	for seed := range uint64(100) {
+		s := startSimulator(t, simOptions{seed: seed, nodeCount: 3, voterCount: 3})
+		for _, host := range s.hosts {
+			s.step(host.process, (*Machine).Drain)
+		}
+		s.runFor(5 * time.Second)
+		first, leave := s.findCoordinator().process, func(m *Machine) { m.Stop(); m.Leave() }
+		s.step(first, leave)
+		for deadline := s.now + time.Second; s.now < deadline && !first.machine.coordinator.isProposing; {
+			s.runFor(20 * time.Microsecond)
+		}
+		others := slices.DeleteFunc(slices.Clone(s.hosts), func(host *simHost) bool { return host == first.host })
+		delay := s.drawDuration(time.Millisecond)
+		for _, host := range others {
+			p := host.process
+			s.schedule(delay, func() { s.step(p, leave) })
+		}
+		isCoordinator := func(host *simHost) bool { return host.process != nil && host.process.machine.coordinator != nil }
+		for deadline := s.now + time.Second; s.now < deadline; s.runFor(20 * time.Microsecond) {
+			if index := slices.IndexFunc(others, isCoordinator); index >= 0 {
+				s.pauseProcess(others[1-index], 100*time.Millisecond)
+				break
+			}
+		}
+		s.waitUntil(10*time.Second, "the exit of all daemons", func() bool {
+			return !slices.ContainsFunc(s.hosts, func(host *simHost) bool { return host.process != nil })
+		})
+	}
+}
