@@ -15,7 +15,7 @@
 | A `lease` fence | | Always 8.25 s |
 
 The fence does not depend on the refusal, because a daemon can also exit behind a partition. The voters keep the detector's deadline: the simulator showed
-that a returning voter can cause an election, after which the new coordinator declared it dead.
+that a returning voter can cause an election, after which the new coordinator declared it dead. The rule for repeated outages now also spares a single restart.
 
 **Cost.** A daemon that does not return is declared dead 0.75 to 1.75 s later. Under `lease` fencing, every dead node's locks are released 2.25 s later.
 Under a coordinator of the previous release, a client can report its loss after the next grant, although its lock is invalid in time.

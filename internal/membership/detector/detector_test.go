@@ -153,6 +153,11 @@ var ruleTests = []struct {
 		c.isolateNodes(9)
 		c.isRefusing = true
 	}, []uint32{9}, 0, 1.5, 0},
+	{"a recovery does not shorten the time for a restart", 5, func(c *testCluster) {
+		c.isolateNodes(9)
+		c.isRefusing, c.isRecovering = true, true
+		c.detector.SetReplaceable(9, true)
+	}, []uint32{9}, 6.75, 7, 0},
 	{"many members refuse", 5, func(c *testCluster) {
 		c.isolateNodes(7, 8, 9)
 		c.isRefusing = true
