@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
@@ -472,6 +474,69 @@ func TestServeCheckComparesWithTheRunningDaemon(t *testing.T) {
 	requireCommand(t, "serve", "--check", "--config", c.GetConfigPath(1))
 	c.require(os.WriteFile(c.GetKeyPath(), []byte(strings.Repeat("0123456789abcdef", 4)), 0o600))
 	requireFailure(t, "could not join the cluster of the running daemon", "serve", "--check", "--config", c.GetConfigPath(1))
+}
+
+func TestServeCheckRefusesACapThatCannotHoldTheReplay(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	original, err := os.ReadFile(c.GetConfigPath(1))
+	c.require(err)
+	setCap := func(size string) {
+		changed := regexp.MustCompile("memory_cap = .*").ReplaceAllLiteral(original, fmt.Appendf(nil, "memory_cap = %q", size))
+		c.require(os.WriteFile(c.GetConfigPath(1), changed, 0o600))
+	}
+	arguments := []string{"serve", "--check", "--config", c.GetConfigPath(1)}
+	c.waitUntilMembers(1, 2, 3, 4)
+	setCap("256KiB")
+	requireFailure(t, "for 4 members", arguments...)
+	setCap("512KiB")
+	requireCommand(t, arguments...)
+	client := c.dial(1)
+	for index := range 200 {
+		_, err := client.Lock(c.newContext(), newResource(fmt.Sprintf("%x%s/file", index, strings.Repeat("n", 4000))), loftlock.EX)
+		c.require(err)
+	}
+	requireFailure(t, "drain the node", arguments...)
+	setCap("8MiB")
+	requireCommand(t, arguments...)
+}
+
+// restartBesidePendingFence returns while the replay of node 4 waits for a master whose fence hangs.
+func restartBesidePendingFence(t *testing.T) *testCluster {
+	c := startCluster(t, localcluster.Options{
+		NodeCount: 5, FailureTimeout: shortFailureTimeout, Settings: map[string]any{"demotion": false},
+	})
+	target := newResource("/shared")
+	c.lock(4, target, loftlock.PR)
+	c.lock(5, target, loftlock.PR)
+	c.pin(target, 5)
+	c.require(c.SetFenceFault(5, localcluster.FenceHangs))
+	c.require(c.PauseNode(5))
+	c.waitUntil("node 5 is dead", func() bool { return len(c.getStatus(1).Fences) > 0 })
+	c.require(c.KillNode(4))
+	c.require(c.StartNode(4))
+	c.waitUntilReplaying(4, os.Getpid())
+	return c
+}
+
+func TestOperatorLearnsThatAReplayCanWaitForAFence(t *testing.T) {
+	c := restartBesidePendingFence(t)
+	requireContains(t, requireCommand(t, "status", "--socket", c.GetSocketPath(1)), "may wait for the fence of node 5")
+	requireFailure(t, "the fence of node 5", "serve", "--check", "--config", c.GetConfigPath(4))
+	requireCommand(t, "serve", "--check", "--config", c.GetConfigPath(1))
+}
+
+func TestRestartBesidePendingFenceServesOtherNames(t *testing.T) {
+	knownissue.ExpectFailure(t, "no free name was granted")
+	c := restartBesidePendingFence(t)
+	client := c.dial(4)
+	for index := range 5 {
+		ctx, cancel := context.WithTimeout(t.Context(), shortFailureTimeout/2)
+		_, err := client.Lock(ctx, newResource(fmt.Sprintf("/free%c/name", 'a'+index)), loftlock.EX)
+		if cancel(); err == nil {
+			return
+		}
+	}
+	t.Fatal("no free name was granted")
 }
 
 // TestReplayOfAFullNode logs how long the calls of a client wait that has as many locks as a studio's node.

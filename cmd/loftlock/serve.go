@@ -37,7 +37,7 @@ SIGHUP reads the configuration again, applies a new memory_cap, and logs the
 other changed keys, which need a restart.
 
 SIGTERM prepares a restart. If clients hold or await locks, and all of those
-can replay them, the daemon exits at once and they keep their locks. The node is
+can replay them, the daemon exits and they keep their locks. The node is
 then fenced unless the daemon is started again within failure_timeout.
 
 SIGINT, or SIGTERM in any other case, drains the node: it refuses new locks,
@@ -53,7 +53,8 @@ client held a lock.`,
 			}
 			logger := daemon.NewLogger(command.ErrOrStderr(), settings.Log)
 			if isCheck {
-				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(command.Context(), settings, logger))
+				return cmp.Or(daemon.CheckConfig(settings), daemon.CheckHost(command.Context(), settings, logger),
+					checkReplay(command.Context(), settings))
 			}
 			if err = serveDaemon(configPath, settings, logger); err != nil {
 				// The supervisor must see the exit even if a blocked standard error never takes the message.

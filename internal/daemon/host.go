@@ -12,7 +12,10 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -106,6 +109,23 @@ func checkFreeSpace(directory string) error {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("the daemon could not write its files in %s: %w", directory, err)
+	}
+	return nil
+}
+
+// CheckReplayMemory returns an error unless a daemon with capBytes could join members with memberCaps, itself included,
+// and adopt locks that take requesterBytes.
+func CheckReplayMemory(capBytes int64, memberCaps []int64, requesterBytes int64) error {
+	if minBytes := placement.ComputeMinCap(len(memberCaps)); capBytes < minBytes {
+		return fmt.Errorf("memory_cap is %v: expected at least %v for %d members", bytesize.Size(capBytes), bytesize.Size(minBytes), len(memberCaps))
+	}
+	var members []view.Member
+	for _, memberCap := range memberCaps {
+		members = append(members, view.Member{CapBytes: memberCap})
+	}
+	if limitBytes := placement.ComputeWatermarks(capBytes, members).Requester; requesterBytes > limitBytes {
+		return fmt.Errorf("memory_cap %v holds %d bytes of the clients' locks, which take %d: drain the node before the restart",
+			bytesize.Size(capBytes), limitBytes, requesterBytes)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func (d *Daemon) Reload(loadSettings func() (*config.Config, error)) {
 		return
 	}
 	if err := d.changeMemoryCap(int64(settings.MemoryCap)); err != nil {
-		d.logger.Warn("the new memory_cap needs a restart", "memory_cap", settings.MemoryCap.String(), "error", err)
+		d.logger.Warn("the new memory_cap needs a restart, and first a drain if serve --check says so", "memory_cap", settings.MemoryCap.String(), "error", err)
 	}
 	settings.MemoryCap = d.config.MemoryCap
 	if keys := listChangedKeys("", reflect.ValueOf(*d.config), reflect.ValueOf(*settings)); len(keys) > 0 {

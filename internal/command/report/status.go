@@ -164,6 +164,9 @@ func formatProblems(status *loftlock.ClusterStatus) (lines []string) {
 		if node := &status.Nodes[index]; node.Process != nil && len(node.Process.ReplayPIDs) > 0 {
 			lines = append(lines, fmt.Sprintf("Node %-7d has restarted, and waits for processes %v to replay their locks or exit",
 				node.Node, node.Process.ReplayPIDs))
+			if len(status.Fences) > 0 {
+				lines[len(lines)-1] += fmt.Sprintf("; their replay may wait for the fence of node %d", status.Fences[0].Node)
+			}
 		}
 		lines = append(lines, formatHungMounts(&status.Nodes[index])...)
 	}

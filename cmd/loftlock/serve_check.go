@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon"
+)
+
+const replayCheckTimeout = 10 * time.Second
+
+// checkReplay returns an error if a daemon with settings could not take over the running one's locks, or not promptly.
+func checkReplay(ctx context.Context, settings *config.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, replayCheckTimeout)
+	defer cancel()
+	client, err := loftlock.Dial(ctx, settings.Socket.Path)
+	if err != nil {
+		return nil //nolint:nilerr // No daemon runs.
+	}
+	defer client.Close()
+	status, err := client.GetStatus(ctx)
+	index := slices.IndexFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return node.Node == status.Node })
+	if err != nil || index < 0 || status.Nodes[index].Engine == nil {
+		return nil //nolint:nilerr // A daemon that hangs or has not joined must not prevent its restart.
+	}
+	running, capBytes := &status.Nodes[index], int64(settings.MemoryCap)
+	if len(status.Fences) > 0 && (running.Load.HeldLocks+running.Engine.PendingRequests > 0 || running.State == loftlock.NodeReplaying) {
+		return fmt.Errorf("after a restart, all of this node's clients might wait for the fence of node %d", status.Fences[0].Node)
+	}
+	if capBytes >= running.CapBytes {
+		return nil
+	}
+	running.CapBytes = capBytes
+	var memberCaps []int64
+	for index := range status.Nodes {
+		memberCaps = append(memberCaps, status.Nodes[index].CapBytes)
+	}
+	return daemon.CheckReplayMemory(capBytes, memberCaps, running.Engine.RequesterBytes)
+}
