@@ -28,6 +28,7 @@ a check that all members understand it, and a second replay in the daemon, both 
 | A list of predecessors | A daemon of the previous release would drop the second one from its view, and grant its locks. It needs a new stored format and an upgrade of all nodes at once. The rules for partial copies and seals also assume one predecessor for each node |
 | Return the adopted locks to the first daemon | Each master would keep a second ID for each lock, for which a full cluster has no memory. A partial copy never had the first ID |
 | Replace a successor that has adopted nothing | It covers only the 20 ms before the first client arrives |
+| Let the third daemon continue under the second one's member ID, with [saved locks](bug-stopped-client-is-evicted.md) | The second daemon also owned shards and mastered groups, whose loss only a new ID announces. A saved file would also lack the adoptions in transit |
 | Let a client try its new token if `Resumed` is missing | It covers only the time after the predecessor's removal, usually one round trip |
 
 The limit on quick crashes keeps the other nodes from waiting without end; see [succession.md](succession.md).

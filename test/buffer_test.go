@@ -8,10 +8,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
@@ -35,6 +39,48 @@ func openStalledConnection(t *testing.T, address string, input []byte) net.Conn 
 	requireNoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
 	_, _ = connection.Write(input) // The daemon may have refused the connection.
 	return connection
+}
+
+func TestSocketQueuesStayWithinTheCap(t *testing.T) {
+	knownissue.ExpectFailure(t, "the kernel queues")
+	const capBytes, connectionCount = 2 << 20, 140
+	c := startCluster(t, localcluster.Options{NodeCount: 1, MemoryCap: capBytes})
+	input := bytes.Clone(helloFrame)
+	for id := range uint32(300) {
+		input = (&wire.Request{Type: wire.RequestAdmin, ID: id, Payload: []byte(`{"command":"node"}`)}).Append(input)
+	}
+	var sockets []syscall.RawConn
+	for range connectionCount {
+		socket, err := openStalledConnection(t, c.GetSocketPath(1), input).(syscall.Conn).SyscallConn()
+		requireNoError(t, err)
+		sockets = append(sockets, socket)
+	}
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(observationTime) {
+		queuedBytes := 0
+		for _, socket := range sockets {
+			requireNoError(t, socket.Control(func(descriptor uintptr) {
+				length, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
+				queuedBytes += length
+			}))
+		}
+		if queuedBytes > capBytes {
+			t.Fatalf("the kernel queues %d bytes of the daemon's events, expected at most %d", queuedBytes, capBytes)
+		}
+	}
+}
+
+func TestRestartBesideStalledHandshakesKeepsLocks(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	target := newResource("/held")
+	lock := c.lock(3, target, loftlock.EX)
+	c.pin(target, 2)
+	for range 500 {
+		openStalledConnection(t, c.GetListenAddress(2), []byte{22, 3, 1})
+	}
+	c.restartDaemon(3, true)
+	c.requireRetained(lock, target, 1)
+	c.waitUntilMembers(1, 2, 3)
+	c.requireNoFence()
 }
 
 func TestStalledConnectionsTakeASmallPartOfTheCap(t *testing.T) {

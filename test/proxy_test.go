@@ -105,14 +105,29 @@ func TestLocksOfAStoppedClientEndWithItsProcess(t *testing.T) {
 	c.requireNoFence()
 }
 
-func TestGrantAfterSavingIsNotReleasedUnderItsHolder(t *testing.T) {
+func TestLocksThatChangedAfterSavingAreNotReplayed(t *testing.T) {
+	t.Parallel()
 	clustertest.RequireSocketDiagnostics(t)
+	t.Run("grant", func(t *testing.T) { checkChangeAfterSaving(t, false) })
+	t.Run("release", func(t *testing.T) { checkChangeAfterSaving(t, true) })
+}
+
+func checkChangeAfterSaving(t *testing.T, isRelease bool) {
 	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: createMemoryDirectory(t)})
 	client := c.dialRaw(helloFrame, encodeLockRequest(1, "/first", resource.EX))
+	client.requireEvent(wire.EventGranted)
+	change, expectedCount := encodeLockRequest(2, "/second", resource.EX), 1
+	if isRelease {
+		_, err := client.Write(change)
+		c.require(err)
+		handle := client.requireEvent(wire.EventGranted).Grants[0].Handle
+		change, expectedCount = (&wire.Request{Type: wire.RequestUnlock, Handle: handle}).Append(nil), 0
+		c.pin(newResource("/second"), 1) // No other node can then contradict a replay.
+	}
 	c.waitUntilLocksAreSaved(1, nil)
-	_, err := client.Write(encodeLockRequest(2, "/second", resource.EX))
+	_, err := client.Write(change)
 	c.require(err)
-	c.waitUntilEntryCounts(2, newResource("/second"), 1, 0)
+	c.waitUntilEntryCounts(2, newResource("/second"), expectedCount, 0)
 	c.require(c.KillNode(1))
 	c.require(c.StartNode(1))
 	isFenced := false // The daemon cannot evict its parent.
@@ -121,8 +136,8 @@ func TestGrantAfterSavingIsNotReleasedUnderItsHolder(t *testing.T) {
 		_, isFenced = c.GetFenceTime(1)
 		return isFenced || err == nil && status.State == loftlock.NodeActive
 	})
-	if !isFenced {
-		c.requireBlocked(2, newResource("/second"))
+	if !isFenced && len(c.getLocks(2, newResource("/second")).Granted) != expectedCount {
+		t.Fatalf("the replay has undone the change: expected %d holders", expectedCount)
 	}
 }
 

@@ -108,7 +108,10 @@ func testHolderOfLostLock(t *testing.T, isMountKilled bool) {
 	}
 	f.check(f.cluster.KillNode(3))
 	f.waitForExit(f.mounts[2])
-	record := listLostLockRecords(f.mounts[2].mountpoint)[0]
+	records := listLostLockRecords(f.mounts[2].mountpoint)
+	if len(records) == 0 {
+		t.Fatal("the mount has left no record")
+	}
 	f.check(f.cluster.RestartNode(clustertest.NewContext(t), 3))
 	f.commandPrefix = []string{"sh", "-c", `exec "$@" 2> /dev/null`, "sh"} // The mount warns.
 	f.mounts[2] = f.startMount(3, f.mounts[2].mountpoint)
@@ -117,8 +120,8 @@ func testHolderOfLostLock(t *testing.T, isMountKilled bool) {
 	f.runScript(`cat "$3/lock"; ! touch "$3/output"`)
 	f.expectError("close", lockFile.Close(), unix.ENOTCONN)
 	f.writeFile(f.mounts[2].getPath("output"), "")
-	clustertest.WaitUntil(t, "the record is removed", func() bool {
-		return !slices.Contains(listLostLockRecords(f.mounts[2].mountpoint), record)
+	clustertest.WaitUntil(t, "the previous mount's records are removed", func() bool {
+		return !slices.ContainsFunc(listLostLockRecords(f.mounts[2].mountpoint), func(path string) bool { return slices.Contains(records, path) })
 	})
 }
 
