@@ -146,6 +146,9 @@ func (m *Machine) startCoordinator() {
 	current := c.getState()
 	c.policyPaused, c.startMemberCount = current.PolicyPaused, len(current.Members)
 	c.createSessions(current.Members, current.Version)
+	if known := m.member.state; known != nil && known.Version < current.Version {
+		m.shutdown.minExitTime = m.now + m.timing.quorum
+	}
 	c.hadLeaseAtStart = m.member.leaseDeadline > m.now
 	if len(current.Members) > 0 && c.hasLostQuorum() {
 		m.member.outageDeadline, m.peerServiceDeadline = m.now+m.config.RestartTimeout, 0

@@ -32,6 +32,8 @@ type shutdownState struct {
 	reportedVersion uint64
 	// leadTime is the last time at which the lingering node was the Raft leader.
 	leadTime time.Duration
+	// minExitTime is set by a coordinator whose term began with a change that its predecessor had not published.
+	minExitTime time.Duration
 }
 
 // Stop is Drain for a node that will start again: if it is a voter, it stays one.
@@ -108,7 +110,7 @@ func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
 		return false // The quorum has ended already.
 	}
 	// A member whose removal was proposed in an earlier term learns of it only by asking the new coordinator.
-	if c := m.coordinator; !latest.IsSuspended() || c != nil && len(latest.Voters) > 1 && m.now < c.startTime+m.timing.quorum {
+	if !latest.IsSuspended() || m.now < m.shutdown.minExitTime {
 		return true
 	}
 	mayHoldLocks := func(member *replicated.Record) bool {
