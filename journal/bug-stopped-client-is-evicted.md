@@ -18,7 +18,8 @@ Waiting for a stopped client, in either daemon, was rejected: one Ctrl-Z would b
 A temporary test made 240 restarts under contention, with conversions, cancellations, value blocks and requests for three kinds, while two of each node's three clients were late.
 Its 280,000 operations had no overlap, outdated value or loss.
 
-**Cost.** Each renewal takes one `ioctl` for each client with locks. Saving takes up to 4 MiB and its encoded copies outside the cap, and SIGTERM waits up to 0.3 s for the file.
+**Cost.** Each renewal takes one `ioctl` for each client with locks. The file is limited to 0.25% of the cap, from 128 KiB to 4 MiB: a model-made test showed that
+a fixed 4 MiB exceeded the bound on resident memory under a cap of 1 MiB. SIGTERM waits up to 0.3 s for the file.
 The node's other clients still wait `failure_timeout`, but only in the first restart.
 
 **Open.** A client is still evicted if the daemon crashes within 2 s of its stop or of a grant to it, if it is stopped in the middle of its replay, or if its locks exceed the file.

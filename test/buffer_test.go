@@ -51,7 +51,8 @@ func TestSocketQueuesStayWithinTheCap(t *testing.T) {
 	}
 	var sockets []syscall.RawConn
 	for range connectionCount {
-		socket, err := openStalledConnection(t, c.GetSocketPath(1), input).(syscall.Conn).SyscallConn()
+		connection, _ := openStalledConnection(t, c.GetSocketPath(1), input).(syscall.Conn)
+		socket, err := connection.SyscallConn()
 		requireNoError(t, err)
 		sockets = append(sockets, socket)
 	}

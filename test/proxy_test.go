@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -229,6 +230,21 @@ func TestLateReplayUndoesWhatThePreviousDaemonMissed(t *testing.T) {
 	}
 	c.unlock(blocker)
 	c.lock(2, canceled, loftlock.EX, loftlock.NoWait())
+}
+
+func TestSavedLocksAreBoundedByTheCap(t *testing.T) {
+	const capBytes = 1 << 20
+	c := startCluster(t, localcluster.Options{NodeCount: 1, MemoryCap: capBytes})
+	c.lock(1, newResource("/short"), loftlock.EX)
+	client := c.dial(1)
+	for index := range 800 { // The engine stores their directory once.
+		_, err := client.Lock(c.newContext(), newResource(fmt.Sprintf("/%s/frame.%04d", strings.Repeat("n", 4000), index)), loftlock.EX)
+		c.require(err)
+	}
+	c.require(c.TerminateNode(1))
+	if length := len(c.waitUntilLocksAreSaved(1, nil)); length > capBytes/2 {
+		t.Fatalf("the daemon has encoded %d bytes under a cap of %d", length, capBytes)
+	}
 }
 
 func TestLateClientThatGivesUpIsEvicted(t *testing.T) {

@@ -13,7 +13,10 @@ import (
 // and for the case of a crash those of each stalled client, which has stopped reading its socket.
 
 const (
-	// maxSavedBytes bounds the memory and the time for saving. A lock takes minReplayLength and its name.
+	// The file takes 1/capPerSavedByte of the cap, within two bounds, and its encoding up to four times as much heap.
+	// A lock takes minReplayLength and its name.
+	capPerSavedByte = 400
+	minSavedBytes   = 128 << 10
 	maxSavedBytes   = 4 << 20
 	minReplayLength = 65
 	// A client is stalled once stalledLeaseCount renewals have found unread events, without a change of its locks.
@@ -65,7 +68,7 @@ func (d *Daemon) startSave(isFinal bool) <-chan struct{} {
 		return cmp.Or(cmp.Compare(b.unreadLeaseCount, a.unreadLeaseCount), countReplays(a)-countReplays(b))
 	})
 	var sessions []registry.SavedSession
-	remainingBytes := maxSavedBytes
+	remainingBytes := int(min(max(d.capBytes.Load()/capPerSavedByte, minSavedBytes), maxSavedBytes))
 	for _, c := range clients {
 		if c.heldCount*minReplayLength > remainingBytes {
 			continue
