@@ -18,12 +18,18 @@ Waiting for a stopped client, in either daemon, was rejected: one Ctrl-Z would b
 A temporary test made 240 restarts under contention, with conversions, cancellations, value blocks and requests for three kinds, while two of each node's three clients were late.
 Its 280,000 operations had no overlap, outdated value or loss.
 
+A model-made review then found that a grant from the proxy lacked its value block, and that a crash just after the replay still evicted the client.
+The proxy now keeps the value, and is saved at once. It also no longer invalidates a value block when it releases a grant whose request the client has canceled.
+That still happens if an earlier daemon got the grant, since the client may have seen it.
+
 **Cost.** Each renewal takes one `ioctl` for each client with locks. The file is limited to 0.25% of the cap, from 128 KiB to 4 MiB: a model-made test showed that
 a fixed 4 MiB exceeded the bound on resident memory under a cap of 1 MiB. SIGTERM waits up to 0.3 s for the file.
 The node's other clients still wait `failure_timeout`, but only in the first restart.
 
 **Open.** A client is still evicted if the daemon crashes within 2 s of its stop or of a grant to it, if it is stopped in the middle of its replay, or if its locks exceed the file.
 That needs a copy of every lock, with a cost for each operation. A request for several kinds that was between two of its queues begins anew.
+A client that continues during a later restart, while no daemon runs, makes one attempt and loses its locks (`TestStoppedClientThatContinuesBetweenTwoDaemonsKeepsItsLock`).
+A longer wait was not tried: it would also delay the report of a loss after a hung daemon is killed.
 
 **Tests.** `TestClientThatIsStoppedDuringARestartKeepsItsLock`, `TestClientThatWaitsForTheMountKeepsItsLocks`, and the others in `test/proxy_test.go`.
 `TestClientThatIsStoppedJustBeforeACrashKeepsItsLock` is expected to fail.

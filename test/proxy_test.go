@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
@@ -230,6 +231,82 @@ func TestLateReplayUndoesWhatThePreviousDaemonMissed(t *testing.T) {
 	}
 	c.unlock(blocker)
 	c.lock(2, canceled, loftlock.EX, loftlock.NoWait())
+}
+
+// restartUnderProxy returns once the new daemon of node 3 keeps the lock of a stopped holder.
+func restartUnderProxy(t *testing.T) (*testCluster, *holderProcess) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout, Directory: createMemoryDirectory(t)})
+	holder := c.startHolder(3, newResource("/held"))
+	holder.waitForGrant()
+	holder.pause()
+	c.restartDaemon(3, false)
+	return c, holder
+}
+
+func TestCrashJustAfterAReplayKeepsTheLockOfAStoppedClient(t *testing.T) {
+	c, _ := restartUnderProxy(t)
+	c.unlock(c.lock(3, newResource("/other"), loftlock.EX)) // This client's record is written after the saved locks.
+	c.restartDaemon(3, true)
+	c.requireBlocked(1, newResource("/held"))
+}
+
+func TestStoppedClientThatContinuesBetweenTwoDaemonsKeepsItsLock(t *testing.T) {
+	knownissue.AllowFailure(t, "unlock ended with|broken pipe")
+	c, holder := restartUnderProxy(t)
+	time.Sleep(shortFailureTimeout / 2)
+	c.require(c.TerminateNode(3))
+	holder.sendSignal(syscall.SIGCONT)
+	time.Sleep(shortFailureTimeout / 6)
+	c.require(c.RestartNode(c.newContext(), 3))
+	holder.runOperation("unlock")
+}
+
+func TestLateClientGetsTheValueOfItsGrant(t *testing.T) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
+	target := newResource("/value")
+	writer := c.lock(1, target, loftlock.EX, loftlock.WithValue())
+	c.pin(target, 1)
+	client, resume := c.dialDelayed(3)
+	reader := c.startWaiter(func(callback func(loftlock.Result), onQueued loftlock.Option) (loftlock.Request, error) {
+		return client.LockAsync(target, loftlock.EX, callback, onQueued, loftlock.WithValue())
+	})
+	c.restartDaemon(3, false)
+	c.require(writer.SetValue(loftlock.Value{42}))
+	c.unlock(writer)
+	c.waitUntil("the proxy has the grant", func() bool { return c.getNodeStatus(3).Engine.HeldLocks == 1 })
+	c.restartDaemon(3, false)
+	resume()
+	if value, isValid := reader.waitForGrant().Value(); !isValid || value[0] != 42 {
+		t.Fatalf("value = %d with validity %t, expected 42", value[0], isValid)
+	}
+}
+
+func TestGrantThatALateClientNeverSawKeepsTheValue(t *testing.T) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})
+	target := newResource("/value")
+	writer := c.lock(2, target, loftlock.EX, loftlock.WithValue())
+	c.pin(target, 2)
+	first := c.dialRaw(helloFrame)
+	first.sendRequest(wire.Request{
+		Type: wire.RequestLock, Flags: wire.FlagReportQueued, Name: []byte(target.Name),
+		Modes: [...]resource.Mode{resource.NoMode, resource.EX, resource.NoMode},
+	})
+	first.requireEvent(wire.EventQueued)
+	c.restartDaemon(1, false)
+	c.require(writer.SetValue(loftlock.Value{42}))
+	c.require(writer.Convert(c.newContext(), loftlock.NL))
+	c.waitUntil("the proxy has the grant", func() bool { return c.getNodeStatus(1).Engine.HeldLocks == 1 })
+
+	second := c.dialRaw(helloFrame, (&wire.Request{Type: wire.RequestResume, Token: first.token}).Append(nil))
+	second.requireEvent(wire.EventResuming)
+	second.sendRequest(wire.Request{Type: wire.RequestEndReplay})
+	second.requireEvent(wire.EventResumed)
+	if value, isValid := c.lock(2, target, loftlock.PR, loftlock.WithValue()).Value(); !isValid || value[0] != 42 {
+		t.Fatalf("value = %d with validity %t, expected 42", value[0], isValid)
+	}
 }
 
 func TestSavedLocksAreBoundedByTheCap(t *testing.T) {

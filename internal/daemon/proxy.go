@@ -65,6 +65,8 @@ type proxyLock struct {
 	grant      wire.Grant
 	targetHash uint64
 	mode       resource.Mode
+	// isUnseen says that the owner has never had the lock in a mode that can store a value block.
+	isUnseen bool
 }
 
 // proxyRequest is a request with a ticket.
@@ -224,7 +226,7 @@ func (p *proxy) DeliverEvent(event *wire.Event) {
 		if p.hasAdoptedLocks {
 			p.recordEvent(p.requests[event.ID], event)
 		} else if lock := p.locks[event.ID]; event.Type == wire.EventGranted {
-			lock.replay, lock.grant = nil, wire.Grant{Handle: event.Grants[0].Handle, Sequence: event.Grants[0].Sequence}
+			lock.replay, lock.grant = nil, copyEvent(event).Grants[0]
 		} else { // A lasting failure ends with the owner's eviction.
 			p.refused = append(p.refused, event.ID)
 		}
@@ -238,10 +240,16 @@ func (p *proxy) DeliverEvent(event *wire.Event) {
 	p.markReady()
 }
 
+// copyEvent also copies the values and the payload.
+func copyEvent(event *wire.Event) *wire.Event {
+	copied := new(wire.Event)
+	_ = copied.Decode(event.Append(nil)[wire.FrameHeaderLength:]) // The frame is well-formed.
+	return copied
+}
+
 // recordEvent keeps the ticket or the answer of request for the owner.
 func (p *proxy) recordEvent(request *proxyRequest, event *wire.Event) {
-	kept := new(wire.Event)
-	_ = kept.Decode(event.Append(nil)[wire.FrameHeaderLength:]) // That copies the values and the payload.
+	kept := copyEvent(event)
 	if event.Type == wire.EventQueued {
 		request.queued = kept
 		return
@@ -249,9 +257,10 @@ func (p *proxy) recordEvent(request *proxyRequest, event *wire.Event) {
 	if request.answer = kept; event.Type == wire.EventFailed {
 		return
 	}
-	replay, grants := request.replay, event.Grants[:]
+	replay, grants := request.replay, kept.Grants[:]
 	if lock := p.findConvertedLock(request); lock != nil {
-		if lock.mode, lock.grant.Sequence = lock.mode.Join(replay.Mode), grants[0].Sequence; replay.Flags&wire.FlagAcknowledge == 0 {
+		lock.isUnseen = !lock.mode.CanWriteValue()
+		if lock.mode, lock.grant = lock.mode.Join(replay.Mode), grants[0]; replay.Flags&wire.FlagAcknowledge == 0 {
 			lock.mode = replay.Mode
 		}
 		return
@@ -259,7 +268,7 @@ func (p *proxy) recordEvent(request *proxyRequest, event *wire.Event) {
 	for kind, mode := range replay.Modes {
 		if mode != resource.NoMode {
 			p.locks[request.ownerHandles[kind]] = &proxyLock{
-				grant: wire.Grant{Handle: grants[0].Handle, Sequence: grants[0].Sequence}, targetHash: hashTarget(replay, kind), mode: mode,
+				grant: grants[0], targetHash: hashTarget(replay, kind), mode: mode, isUnseen: true,
 			}
 			grants = grants[1:]
 		}

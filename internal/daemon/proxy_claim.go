@@ -146,7 +146,7 @@ func (p *proxy) weakenLocks() (frames []byte) {
 	for handle, lock := range p.locks {
 		request := wire.Request{Type: wire.RequestUnlock, Handle: lock.grant.Handle, Flags: wire.FlagAcknowledge}
 		claimed, isClaimed := p.claim.locks[handle]
-		if (!isClaimed || claimed.mayHaveLostStore) && lock.mode.CanWriteValue() {
+		if (!isClaimed || claimed.mayHaveLostStore) && lock.mode.CanWriteValue() && !lock.isUnseen {
 			request.Flags |= wire.FlagInvalidate
 		}
 		switch {

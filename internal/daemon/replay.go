@@ -356,6 +356,7 @@ func (d *Daemon) finishReplay() {
 		}
 		client.openSession()
 	}
+	d.saveProxies()
 	d.logger.Info("the replay is complete", "lock_count", heldCount, "duration", d.now-finished.startTime)
 }
 

@@ -55,6 +55,17 @@ func (d *Daemon) saveStalledClients() {
 	}
 }
 
+// saveProxies follows the replay, since their owners are known to be stalled.
+func (d *Daemon) saveProxies() {
+	for _, p := range d.proxies {
+		p.client.unreadLeaseCount = stalledLeaseCount
+	}
+	if len(d.proxies) > 0 {
+		d.needsSave = false
+		d.startSave(false)
+	}
+}
+
 // startSave saves the stalled clients, or all if isFinal says that the loop has ended. It closes the result when done.
 func (d *Daemon) startSave(isFinal bool) <-chan struct{} {
 	var clients []*client
