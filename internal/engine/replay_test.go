@@ -226,3 +226,17 @@ func TestSealAmidReplayedWaitersKeepsTheirTickets(t *testing.T) {
 		t.Errorf("%d of %d waiters have kept their tickets", keptCount, len(recorded.queued))
 	}
 }
+
+func TestRedirectionsDoNotReadTheKey(t *testing.T) {
+	const requestCount, maxWorkPerRequest = 2000, 100
+	c := newTestCluster(t, 2, 64<<20, firstNodeMasters)
+	c.engines[0].node.FragmentFileLimit = 2
+	directory := slices.Repeat([]byte("/directory"), 300)
+	for id := range requestCount {
+		c.lock(1, id, slices.Concat(directory, formatTextureName(min(id, 2))), resource.PR, wire.FlagValue)
+	}
+	c.expectEvents(wire.EventGranted, requestCount)
+	if work := c.engines[0].CountWork() / requestCount; work > maxWorkPerRequest {
+		t.Errorf("the master accessed %d records for each request, expected at most %d", work, maxWorkPerRequest)
+	}
+}

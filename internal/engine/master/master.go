@@ -85,6 +85,7 @@ type Master struct {
 
 	entryWriter peer.EntryWriter
 	entry       peer.Entry
+	cachedDepth cachedDepth
 }
 
 // New returns the master of host, and registers its message handlers there.

@@ -35,8 +35,21 @@ func (m *Master) isFull(cell arena.Cell, groupCopy *Copy) bool {
 		limit = min(limit, minFragmentFiles)
 	}
 	return int(groupCopy.CellCount) >= limit && m.Table.CountNamedFiles(cell) >= limit &&
-		resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group))) < resource.MaxFragmentDepth &&
-		!m.hasOnlyDemotedDelegates(cell, groupCopy)
+		m.getDepth(groupCopy) < resource.MaxFragmentDepth && !m.hasOnlyDemotedDelegates(cell, groupCopy)
+}
+
+// cachedDepth saves each redirected request of a burst the reading of its fragment's key, which may have 4 KB.
+type cachedDepth struct {
+	reference peer.Reference
+	depth     int
+}
+
+// getDepth returns the number of a fragment's ancestors.
+func (m *Master) getDepth(groupCopy *Copy) int {
+	if reference := m.GetReference(groupCopy); reference != m.cachedDepth.reference {
+		m.cachedDepth = cachedDepth{reference, resource.GetDepth(m.Groups.LoadKey(m.Groups.Get(groupCopy.Group)))}
+	}
+	return m.cachedDepth.depth
 }
 
 // hasOnlyDemotedDelegates reports whether a seal would have to wait for a fence. The fragment then grows instead.
