@@ -10,7 +10,7 @@
 
 | Request | Error |
 |---|---|
-| An append at an outdated size; a write at a recently replaced size, unless an entry names its offset and it fills zeros | `EAGAIN` |
+| An append at an outdated size; a write at a recently replaced size, unless it fills zeros and no entry appends | `EAGAIN` |
 | `RWF_NOAPPEND` at an offset other than the end | `EOPNOTSUPP` |
 | An uncached read into a writable shared mapping of a file on a mount | `EFAULT` |
 
@@ -18,6 +18,7 @@
 The mount reads the caller's list of mappings for a write that is not at the end under a new grant, and for each uncached read while a file may be mapped or the machine has another mount.
 
 **What remains.** An entry is missing once its slot is reused, with `IORING_SETUP_NO_MMAP`, if the mount may not trace the caller, and presumably before Linux 6.10, whose queues are
-mapped by page frame; that was not run. `RWF_NOAPPEND` and the read then behave as before, and so does an append that stalls for 1 s before its request.
+mapped by page frame; that was not run. `RWF_NOAPPEND` and the read then behave as before, and so does an append over zeros, or one that stalls for 1 s before its request.
+At first a missing entry counted as an append. A model-made review showed that 1 to 5% of plain writes of two nodes to their own blocks then failed, so that was undone.
 
-**Tests.** `TestWriteBesideAppend/IOUring*` and `TestIOUringReadIntoMapping`; `TestKernelLimit/IOUringNoAppendWithoutEntry` and `IOUringReadWithoutEntry` for what remains.
+**Tests.** `TestWriteBesideAppend/IOUring*` and `TestIOUringReadIntoMapping`; `TestKernelLimit/IOUringNoAppendWithoutEntry`, `IOUringAppendWithoutEntry` and `IOUringReadWithoutEntry` for what remains.

@@ -125,8 +125,7 @@ func (fs *fileSystem) isAppendCall(target *node, in *fuse.WriteIn) (isAppend, is
 // those of the open file.
 func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, request *writeRequest, size uint64) error {
 	var writes []transfer
-	isRing := isRingCaller(in.Pid)
-	if isRing {
+	if isRingCaller(in.Pid) {
 		writes = fs.listRingTransfers(in.Pid, listWritableMappings(in.Pid), opened.node, true, int64(in.Offset))
 	}
 	hasAppend := slices.ContainsFunc(writes, func(write transfer) bool { return write.isAppend(in) })
@@ -136,7 +135,7 @@ func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, reques
 		return unix.EOPNOTSUPP // as for RWF_NOAPPEND before Linux 6.9
 	case request.isAppend:
 		return nil
-	case hasAppend && !hasPositionalWrite, request.mayBeAtSize && (hasAppend || isRing && !hasPositionalWrite):
+	case hasAppend && (request.mayBeAtSize || !hasPositionalWrite):
 		return errPossibleAppend
 	case request.mayBeAtSize:
 		return fs.checkPossibleAppend(opened, in, size)

@@ -111,12 +111,17 @@ func TestWriteBesideAppend(t *testing.T) {
 			expectResult(f, "other", "oldothernew", f.newAsynchronousWriter("aio", 0, unix.RWF_APPEND))
 		},
 		"AIOOverwrite": func(f *fixture) { expectResult(f, "other", "oldnewer", f.newAsynchronousWriter("aio", 3, 0)) },
+		"IOUringFillsHoleWithoutEntry": func(f *fixture) {
+			expectResult(f, "\x00\x00\x00other", "oldnewother", f.newAsynchronousWriter("io_uring_erased", 3, 0))
+		},
 		"IOUringFillsHole": func(f *fixture) {
-			f.skipWithoutReadableRings()
 			expectResult(f, "\x00\x00\x00other", "oldnewother", f.newAsynchronousWriter("io_uring", 3, 0))
 		},
-		"IOUringAppend":                   func(f *fixture) { expectAppendOrError(f, "other") },
-		"IOUringAppendOverZeros":          func(f *fixture) { expectAppendOrError(f, "\x00\x00\x00\x00") },
+		"IOUringAppend": func(f *fixture) { expectAppendOrError(f, "other") },
+		"IOUringAppendOverZeros": func(f *fixture) {
+			f.skipWithoutReadableRings()
+			expectAppendOrError(f, "\x00\x00\x00\x00")
+		},
 		"IOUringNoAppend":                 func(f *fixture) { f.writeWithoutAppend("io_uring") },
 		"IOUringNoAppendToRegisteredFile": func(f *fixture) { f.writeWithoutAppend("io_uring_fixed") },
 		"32BitAppend": func(f *fixture) {

@@ -172,7 +172,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		_ = fs.synchronizeSize(from, target) // A repetition of the call needs that, and reports a failure of the source.
 		return 0, err
 	}
-	flags := fs.source.getWriteFlags(in.Flags)
+	flags := getSyncFlags(in.Flags)
 	if request.isAppend {
 		offset, flags = previousSize, flags|unix.RWF_APPEND
 	}
@@ -195,6 +195,7 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		}
 		if err == nil {
 			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
+			fs.flushChange(target)
 		}
 		return err
 	})

@@ -164,8 +164,9 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	if err != nil {
 		return toStatus(err)
 	}
+	flush := unix.Fsync
 	if in.FsyncFlags&syncDataOnly != 0 {
-		return toStatus(unix.Fdatasync(opened.descriptor))
+		flush = unix.Fdatasync
 	}
-	return toStatus(unix.Fsync(opened.descriptor))
+	return cmp.Or(toStatus(flush(opened.descriptor)), fuse.Status(opened.node.flushStatus.Swap(0)))
 }

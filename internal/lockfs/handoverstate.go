@@ -83,8 +83,9 @@ type savedNode struct {
 	Entries           []savedName
 	EntryTimeout      time.Duration
 
-	Size      savedSize
-	LastWrite *savedWrite
+	Size        savedSize
+	LastWrite   *savedWrite
+	FlushStatus int32
 }
 
 type savedSize struct {

@@ -31,6 +31,7 @@ func TestKernelLimit(t *testing.T) {
 		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased") }},
 		"LoadBesideUnmapping":         {knownissue.AllowFailure, "the load after the write", func(f *fixture) { f.runMappedIOCheck("load_beside_unmapping") }},
 		"StatBesideUpdateOfFile":      {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
+		"IOUringAppendWithoutEntry":   {knownissue.ExpectFailure, "the content is", testIOUringAppendWithoutEntry},
 		"OffsetAfterAppend":           {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
 		"FaultBesideTruncation":       {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
 		"PagesOfFrozenNode":           {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},
@@ -65,6 +66,14 @@ func testIOUringReadWithoutEntry(f *fixture) {
 
 func testSyncfsAfterStore(f *fixture) {
 	f.expectCleanAfterSyncfs(`import mmap; os.ftruncate(file, 1); mmap.mmap(file, 1)[0] = 1`)
+}
+
+func testIOUringAppendWithoutEntry(f *fixture) {
+	const zeros = "\x00\x00\x00\x00"
+	content, err := f.writeBesideAppend(zeros, 0, f.newAsynchronousWriter("io_uring_erased", 0, unix.RWF_APPEND))
+	if err == nil && content != "old"+zeros+"new" {
+		f.Errorf("the content is %q", content)
+	}
 }
 
 func testOffsetAfterAppend(f *fixture) {

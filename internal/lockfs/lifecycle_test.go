@@ -132,7 +132,7 @@ func TestStalledMountIsKilled(t *testing.T) {
 	f.startHolder(f.mounts[1].getPath("lock"))
 	reader := f.openFile(f.mounts[1].getPath("file"), os.O_RDONLY|unix.O_PATH)
 	f.expectContent(f.mounts[1].getPath("file"), "old")
-	f.check(f.mounts[1].command.Process.Signal(syscall.SIGSTOP))
+	f.check(localcluster.PauseProcess(f.mounts[1].command.Process.Pid))
 	t.Cleanup(func() { _ = f.mounts[1].command.Process.Signal(syscall.SIGCONT) }) // It fails unless the test has failed.
 	f.check(f.waitForResult(startOperation(func() error {
 		return os.WriteFile(f.mounts[0].getPath("file"), nil,
