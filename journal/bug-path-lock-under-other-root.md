@@ -9,6 +9,7 @@
 **Fix.** The Go and Python clients refuse the first two with an error. They compare the mount and inode of a link in `/proc` with those of its text.
 A model-made test of the first version found four more cases: a missing file below a local root, a working directory in another namespace or covered by a mount, and procfs under another name.
 So every path has the names of its volume, the working directory is compared too, and such a link is recognized by its size and mode.
+A third test found that a simultaneous rename failed the comparison, so the walk is tried ten times.
 
 **Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. A path of which only `/` exists takes a second round trip, and its value block is invalid after another machine's writer, as on any local disk.
 

@@ -48,6 +48,7 @@ func TestPathLocks(t *testing.T) {
 		"RootOfOtherNamespace":        testRootOfOtherNamespace,
 		"BindMountOfRoot":             testBindMountOfRoot,
 		"CoveredWorkingDirectory":     testCoveredWorkingDirectory,
+		"RenamedWorkingDirectory":     testRenamedWorkingDirectory,
 		"Unresolved":                  testUnresolved,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster)) })
@@ -246,6 +247,19 @@ func testBindMount(f *fixture) {
 		f.expectConflict("b/"+name, true)
 	}
 	f.expectConflict("b/other", false)
+}
+
+func testRenamedWorkingDirectory(f *fixture) {
+	f.Chdir("a/v2")
+	paths, results := [2]string{f.root + "/a", f.root + "/renamed"}, make(chan error, 1)
+	for index := range 200 {
+		time.AfterFunc(time.Millisecond, func() { results <- os.Rename(paths[index%2], paths[1-index%2]) })
+		for len(results) == 0 {
+			_, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "comp"})
+			f.requireSuccess(err)
+		}
+		f.requireSuccess(<-results)
+	}
 }
 
 func testUnresolved(f *fixture) {

@@ -1,11 +1,21 @@
 package pathlock
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// A simultaneous rename also causes errOtherPath, so the walk is repeated.
+const (
+	maxWalkCount = 10
+	walkInterval = 10 * time.Millisecond
+)
+
+var errOtherPath = errors.New("it may be removed, covered by a mount, or in another mount namespace")
 
 // mayBeProcLink is true of the links of procfs that lead to an open file, whatever their text.
 func mayBeProcLink(link *unix.Stat_t) bool { return link.Size == 0 || link.Mode&0o777 != 0o777 }
@@ -13,8 +23,7 @@ func mayBeProcLink(link *unix.Stat_t) bool { return link.Size == 0 || link.Mode&
 // checkSamePath returns an error if link does not lead to target, the path that the kernel reports for it.
 func checkSamePath(link, target string) error {
 	if identity := readPathIdentity(link); identity != "" && identity != readPathIdentity(target) {
-		return fmt.Errorf("%q is not reachable as %q: it may be removed, covered by a mount, or in another mount namespace",
-			link, target)
+		return fmt.Errorf("%q is not reachable as %q: %w", link, target, errOtherPath)
 	}
 	return nil
 }

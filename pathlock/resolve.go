@@ -165,6 +165,10 @@ func callStorage(ctx context.Context, call func() error) error {
 
 func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts []*mountinfo.Info) (*Resolution, error) {
 	components, inodes, err := walkPath(file.Path, bypassedMounts)
+	for walkCount := 1; walkCount < maxWalkCount && errors.Is(err, errOtherPath); walkCount++ {
+		time.Sleep(walkInterval)
+		components, inodes, err = walkPath(file.Path, bypassedMounts)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ from ._resource import Mode, clean_path, encode_name
 from ._volume import Volume, find_volume, list_blocking_mountpoints, read_file
 
 _MAX_SYMLINK_COUNT = 40  # the kernel's limit
+_MAX_WALK_COUNT = 10
+_WALK_INTERVAL = 0.01
 _INTENTION_MODES = {Mode.PR: Mode.CR, Mode.PW: Mode.CW, Mode.EX: Mode.CW}
 _NO_VOLUME = Volume(b"", b"")
 
@@ -102,6 +104,10 @@ def _read_descriptor_identity(descriptor: int) -> bytes:
     return read_file(f"/proc/thread-self/fdinfo/{descriptor}")
 
 
+class _OtherPathError(OSError):
+    pass
+
+
 class _LookupWouldBlockError(Exception):
     pass
 
@@ -127,9 +133,17 @@ def resolve_path(
 def _resolve_names(
     path: bytes, lockspace: bytes, boot_id: bytes, is_locked: bool, may_block: bool
 ) -> Resolution:
-    prefixes, stats = _walk_path(
-        path, frozenset() if may_block else list_blocking_mountpoints(int(time.monotonic()))
-    )
+    excluded = frozenset() if may_block else list_blocking_mountpoints(int(time.monotonic()))
+    for walk_count in range(1, _MAX_WALK_COUNT + 1):
+        try:
+            prefixes, stats = _walk_path(path, excluded)
+            break
+        except _OtherPathError:  # A simultaneous rename also causes it.
+            if not may_block:
+                raise _LookupWouldBlockError from None
+            if walk_count == _MAX_WALK_COUNT:
+                raise
+        time.sleep(_WALK_INTERVAL)
     exists, parent_depth = len(stats) == len(prefixes), len(prefixes) - 1
     resolved = ResourceName(lockspace, encode_name(prefixes[-1]) if prefixes else b"/")
     resolution = Resolution([resolved], resolved.name)
@@ -225,7 +239,9 @@ def _check_same_path(link: bytes, target: bytes) -> None:
     """Raise OSError if `link` does not lead to `target`."""
     if _read_path_identity(link) not in (b"", _read_path_identity(target)):
         causes = "it may be removed, covered by a mount, or in another mount namespace"
-        raise OSError(errno.EXDEV, f"not reachable as {os.fsdecode(target)!r}: {causes}", link)
+        raise _OtherPathError(
+            errno.EXDEV, f"not reachable as {os.fsdecode(target)!r}: {causes}", link
+        )
 
 
 def _read_path_identity(path: bytes) -> bytes:

@@ -231,6 +231,19 @@ class PathTest(ClusterTestCase):
                 with FileLock(link, client=self.second, read_value=True) as reader:
                     self.assertEqual(reader.grant.value, expected)
 
+    def test_working_directory_is_renamed_during_resolution(self):
+        os.chdir("a/v2")
+        get_directory = os.getcwdb
+
+        def rename_after_call():
+            directory = get_directory()
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(f"{self.root}/a", f"{self.root}/renamed")
+            return directory
+
+        with mock.patch("os.getcwdb", rename_after_call), FileLock("comp", client=self.first):
+            self.assert_conflict(f"{self.root}/renamed/v2/comp", True)
+
     def test_release_closes_descriptor(self):
         descriptor_count = len(os.listdir("/proc/self/fd"))
         with FileLock("b/comp", client=self.first) as lock:

@@ -28,8 +28,6 @@ func TestCommandGetsInputDescriptorsAndSequence(t *testing.T) {
 	if string(request.Lockspace)+string(request.Name) != "show/a/b" || request.Modes != [3]resource.Mode{resource.NoMode, resource.NoMode, resource.PR} {
 		t.Fatalf("request is %+v", request)
 	}
-	session.SendEvents(fakedaemon.NewGrant(session.ExpectRequest(wire.RequestLock), wire.Grant{Handle: 2, Sequence: 76}))
-	confirmUnlock(session)
 	confirmUnlock(session)
 	j.expectExit(7, "")
 	if actual := j.readFile("stdout") + j.readFile("extra"); actual != "input 77 -n\nextra\n" {
@@ -41,7 +39,7 @@ func TestCommandGetsCallersGOMAXPROCS(t *testing.T) {
 	t.Parallel()
 	for expected, assignments := range map[string][]string{"unset": nil, "": {"GOMAXPROCS="}, "7": {"GOMAXPROCS=7"}} {
 		daemon := fakedaemon.Listen(t)
-		j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "--", "sh", "-c", `printf %s "${GOMAXPROCS-unset}$LOFTLOCK_SUPERVISOR_GOMAXPROCS"`)
+		j := newRunJob(t, daemon.SocketPath, "/a", "--", "sh", "-c", `printf %s "${GOMAXPROCS-unset}$LOFTLOCK_SUPERVISOR_GOMAXPROCS"`)
 		j.Env = append(slices.DeleteFunc(j.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "GOMAXPROCS=") }), assignments...)
 		j.start()
 		session, _ := grantLock(daemon)
@@ -77,7 +75,7 @@ func TestBadInputIsRefusedWithFlockExitCodes(t *testing.T) {
 func TestProgramIsFoundAsByExecvp(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "--", "no-such-program").start()
+	j := newRunJob(t, daemon.SocketPath, "/a", "--", "no-such-program").start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(lockrun.ExitExecFailure, `cannot execute "no-such-program"`)
@@ -106,7 +104,7 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 		{"-w0", wire.StatusMemoryLimit, lockrun.ExitMemoryLimit, "memory limit"},
 		{"-n", wire.StatusUnavailable, lockrun.ExitLockError, "unavailable"},
 	} {
-		j := newRunJob(t, daemon.SocketPath, testCase.flag, "--exact", "/a", "--", "false").start()
+		j := newRunJob(t, daemon.SocketPath, testCase.flag, "/a", "--", "false").start()
 		session := daemon.AcceptWithLease(time.Hour)
 		request := session.ExpectRequest(wire.RequestLock)
 		if request.Flags != wire.FlagTry {
@@ -115,7 +113,7 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 		session.SendEvents(fakedaemon.NewFailure(request, testCase.status))
 		j.expectExit(testCase.expectedCode, testCase.expectedMessage)
 	}
-	j := newRunJob(t, daemon.SocketPath, "-n", "--exact", "/a", "--", "true").start()
+	j := newRunJob(t, daemon.SocketPath, "-n", "/a", "--", "true").start()
 	daemon.AcceptWithLease(-time.Second)
 	j.expectExit(1, "suspended")
 }
@@ -123,13 +121,13 @@ func TestRefusalsWithoutWaiting(t *testing.T) {
 func TestMemoryRefusalIsRetriedAfterHint(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "--", "true").start()
+	j := newRunJob(t, daemon.SocketPath, "/a", "--", "true").start()
 	session := daemon.AcceptWithLease(time.Hour)
 	refusal := fakedaemon.NewFailure(session.ExpectRequest(wire.RequestLock), wire.StatusMemoryLimit)
 	refusal.RetryMilliseconds = 200
 	startTime := time.Now()
 	session.SendEvents(refusal)
-	session.SendEvents(fakedaemon.NewGrant(session.ExpectRequest(wire.RequestLock), wire.Grant{}))
+	grantNames(session, session.ExpectRequest(wire.RequestLock))
 	if delay := time.Since(startTime); delay < 200*time.Millisecond {
 		t.Fatalf("the retry came after %v", delay)
 	}
@@ -140,7 +138,7 @@ func TestMemoryRefusalIsRetriedAfterHint(t *testing.T) {
 func TestTimeoutEndsWaitAlthoughDaemonIsFrozen(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "-w", "0.5", "-E", "9", "--exact", "/a", "--", "true").start()
+	j := newRunJob(t, daemon.SocketPath, "-w", "0.5", "-E", "9", "/a", "--", "true").start()
 	session := daemon.AcceptWithLease(time.Hour)
 	j.expectExit(9, "")
 	session.ExpectClose()
@@ -150,7 +148,7 @@ func TestSignalEndsWaitForLock(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	for _, number := range []unix.Signal{unix.SIGTERM, unix.SIGKILL} {
-		j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "--", "true").start()
+		j := newRunJob(t, daemon.SocketPath, "/a", "--", "true").start()
 		session := daemon.AcceptWithLease(time.Hour)
 		session.ExpectRequest(wire.RequestLock)
 		_ = j.Process.Signal(number)
@@ -171,7 +169,7 @@ func TestSignalsReachCommand(t *testing.T) {
 func TestIgnoredHangupStaysIgnored(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newJob(t, daemon.SocketPath, "sh", "-c", `trap '' HUP; exec "$LOFTLOCK" run --exact /a -c 'kill -HUP $$; exit 5'`).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `trap '' HUP; exec "$LOFTLOCK" run /a -c 'kill -HUP $$; exit 5'`).start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(5, "")
@@ -181,7 +179,7 @@ func TestCommandReadsTerminalAndGetsOneInterrupt(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	keyboard, terminal := ptytest.Open(t)
-	j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "-c", `trap 'echo interrupt' INT; read -r line; echo "$line"; until read -r line; do :; done`)
+	j := newRunJob(t, daemon.SocketPath, "/a", "-c", `trap 'echo interrupt' INT; read -r line; echo "$line"; until read -r line; do :; done`)
 	j.Stdin, j.SysProcAttr.Setctty = terminal, true
 	j.start()
 	session, _ := grantLock(daemon)

@@ -18,10 +18,10 @@ func TestArgumentsOfFlockAreAccepted(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	for _, arguments := range []string{
-		"--exact -s -e --nb /a echo -n -s",
-		"--exact -Fen /a echo -n -s",
-		"--exact --nonblocking -o -- /a echo -n -s",
-		"--exact /a -n -- echo -n -s",
+		"-s -e --nb /a echo -n -s",
+		"-Fen /a echo -n -s",
+		"--nonblocking -o -- /a echo -n -s",
+		"/a -n -- echo -n -s",
 	} {
 		j := newRunJob(t, daemon.SocketPath, strings.Fields(arguments)...).start()
 		session, request := grantLock(daemon)
@@ -48,7 +48,7 @@ func TestExactNameIsSentUnchanged(t *testing.T) {
 func TestCloseReleasesLockAndSparesDescendants(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "-o", "--exact", "/a", "-c", "("+writerScript+") & exit 3").start()
+	j := newRunJob(t, daemon.SocketPath, "-o", "/a", "-c", "("+writerScript+") & exit 3").start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(3, "")
@@ -64,7 +64,7 @@ func TestCloseReleasesLockAndSparesDescendants(t *testing.T) {
 func TestUnsetPathHasDefaultAndStaysUnset(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newJob(t, daemon.SocketPath, "sh", "-c", `exec env -u PATH "$LOFTLOCK" run --exact /a printenv PATH`).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `exec env -u PATH "$LOFTLOCK" run /a printenv PATH`).start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(1, "") // printenv's status for an unset variable
@@ -84,13 +84,13 @@ func TestSignalInvalidatesValueBlockOfWriter(t *testing.T) {
 		{"EX", "exit 1", 1, false},
 		{"PR", "kill -KILL $$", 137, false},
 	} {
-		j := newRunJob(t, daemon.SocketPath, "--mode", testCase.mode, "--exact", "/a", "-c", testCase.script).start()
+		j := newRunJob(t, daemon.SocketPath, "--mode", testCase.mode, "/a", "-c", testCase.script).start()
 		session, _ := grantLock(daemon)
-		unlock := session.ExpectRequest(wire.RequestUnlock)
-		if isInvalidated := unlock.Flags&wire.FlagInvalidate != 0; isInvalidated != testCase.expected {
-			t.Errorf("%+v: unlock flags are %#x", testCase, unlock.Flags)
+		for _, unlock := range confirmUnlock(session) {
+			if isInvalidated := unlock.Flags&wire.FlagInvalidate != 0; isInvalidated != testCase.expected {
+				t.Errorf("%+v: unlock flags are %#x", testCase, unlock.Flags)
+			}
 		}
-		session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: unlock.Handle})
 		j.expectExit(testCase.exitCode, "")
 	}
 }
@@ -99,12 +99,13 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	for sequence, expected := range map[int]wire.Flags{77: wire.FlagTry | wire.FlagIgnoreWaiters, 7: 0} {
-		j := newRunJob(t, daemon.SocketPath, "-s", "--exact", "/a", "true")
+		j := newRunJob(t, daemon.SocketPath, "-s", "/a", "true")
 		j.Env = append(j.Env, linksearch.EnclosingVariable+"="+linksearch.FormatGrant("/b", 7)+" "+linksearch.FormatGrant("/a", 77))
 		j.start()
 		session := daemon.AcceptWithLease(time.Hour)
 		session.SendEvents(wire.Event{Type: wire.EventFailed, ID: session.ExpectRequest(wire.RequestLock).ID, Status: wire.StatusWouldBlock})
 		for _, dump := range [][]byte{
+			[]byte(`{"granted": []}`), // of the name within the volume
 			[]byte(`{"granted": [], "demoted_node": 2, "omitted_count": 1}`),
 			fmt.Appendf(nil, `{"granted": [{"node": %d, "pid": %d, "sequence": %d, "mode": "PR"}]}`, fakedaemon.Node, os.Getpid(), sequence),
 		} {
@@ -114,7 +115,7 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 		if request.Flags != expected {
 			t.Errorf("holder with sequence %d: request flags are %#x, expected %#x", sequence, request.Flags, expected)
 		}
-		session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{}))
+		grantNames(session, request)
 		confirmUnlock(session)
 		j.expectExit(0, "")
 	}

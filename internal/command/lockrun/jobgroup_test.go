@@ -19,7 +19,7 @@ import (
 func TestCommandExitSparesStoppedProcessInOrphanedGroup(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > sibling; "$LOFTLOCK" run --exact /a -- true`).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > sibling; "$LOFTLOCK" run /a -- true`).start()
 	j.waitForText("sibling", "\n")
 	siblingPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("sibling")))
 	if err != nil {
@@ -45,7 +45,7 @@ func TestCommandExitSparesStoppedProcessInOrphanedGroup(t *testing.T) {
 func TestFrontendDeathLeavesSuspendedCommandStopped(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "-c", writerScript)
+	j := newRunJob(t, daemon.SocketPath, "/a", "-c", writerScript)
 	j.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	j.start()
 	session, _ := grantLock(daemon)
@@ -69,7 +69,7 @@ func TestCommandExitSparesStoppedProcessAfterShellExit(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	j := newJob(t, daemon.SocketPath, "bash", "-c", `set -m
-sh -c 'echo $$ > sibling; exec sleep 100' | "$LOFTLOCK" run --exact /a -c "$0" &
+sh -c 'echo $$ > sibling; exec sleep 100' | "$LOFTLOCK" run /a -c "$0" &
 until [ -e pids ]; do sleep 0.01; done`, writerScript).start()
 	session, _ := grantLock(daemon)
 	j.expectExit(0, "")

@@ -63,7 +63,7 @@ func TestNestedRunStartsDuringRestart(t *testing.T) {
 func TestNestedRunRepeatsGreeting(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newJob(t, daemon.SocketPath, "sh", "-c", linksearch.EnclosingVariable+`=1:1 "$LOFTLOCK" run --exact /name true`).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", linksearch.EnclosingVariable+`=1:1 "$LOFTLOCK" run /name true`).start()
 	requireSuccess(t, daemon.Accept().Connection.Close())
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)

@@ -12,7 +12,7 @@ func TestIgnoredSignalsStayIgnored(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	j := newJob(t, daemon.SocketPath, "sh", "-c", `trap '' QUIT USR1 PIPE TERM ALRM XFSZ
-grep SigIgn /proc/self/status > expected; exec "$LOFTLOCK" run --exact /a grep SigIgn /proc/self/status`).start()
+grep SigIgn /proc/self/status > expected; exec "$LOFTLOCK" run /a grep SigIgn /proc/self/status`).start()
 	session, _ := grantLock(daemon)
 	confirmUnlock(session)
 	j.expectExit(0, "")

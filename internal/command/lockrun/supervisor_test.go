@@ -44,11 +44,11 @@ func TestDescendantsStopBeforeDeadlineAndContinueOnRenewal(t *testing.T) {
 func TestCommandDoesNotStartOnExpiringLease(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "-c", "echo x >> writes").start()
+	j := newRunJob(t, daemon.SocketPath, "/a", "-c", "echo x >> writes").start()
 	session := daemon.AcceptWithLease(time.Hour)
 	request := session.ExpectRequest(wire.RequestLock)
 	session.SetLease(40 * time.Millisecond)
-	session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{}))
+	grantNames(session, request)
 	j.expectNoWrites()
 	session.SetLease(time.Hour)
 	confirmUnlock(session)
@@ -103,7 +103,7 @@ func TestFrontendKeepsLockUntilItHasKilledDescendantsOfKilledSupervisor(t *testi
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
 	// The first sleep becomes the frontend's child, but is no descendant of the command.
-	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > unrelated; exec "$LOFTLOCK" run --exact /a -c "$0"`, writerScript).start()
+	j := newJob(t, daemon.SocketPath, "sh", "-c", `sleep 100 & echo $! > unrelated; exec "$LOFTLOCK" run /a -c "$0"`, writerScript).start()
 	session, _ := grantLock(daemon)
 	pids := j.waitForWriters()
 	unrelatedPID, err := strconv.Atoi(strings.TrimSpace(j.readFile("unrelated")))
@@ -138,7 +138,7 @@ func TestInheritedSocketKeepsLockIfFrontendAndSupervisorAreKilled(t *testing.T) 
 func TestBackgroundDescendantKeepsLockButNotOutput(t *testing.T) {
 	t.Parallel()
 	daemon := fakedaemon.Listen(t)
-	j := newRunJob(t, daemon.SocketPath, "--exact", "/a", "-c", "("+writerScript+") >/dev/null 2>&1 & echo started; exit 3")
+	j := newRunJob(t, daemon.SocketPath, "/a", "-c", "("+writerScript+") >/dev/null 2>&1 & echo started; exit 3")
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)

@@ -113,7 +113,7 @@ func TestHiddenCommandStops(t *testing.T) {
 	daemon := fakedaemon.Listen(t)
 	// A process that has executed a file without read permission is hidden even from its own user.
 	const script = `mount -t proc -o hidepid=2,gid=1 proc /proc && install -m 111 /bin/sh hidden-sh &&
-exec setpriv --bounding-set=-all "$LOFTLOCK" run --exact /a ./hidden-sh -c "$0"`
+exec setpriv --bounding-set=-all "$LOFTLOCK" run /a ./hidden-sh -c "$0"`
 	j := newJob(t, daemon.SocketPath, "unshare", "--mount", "sh", "-c", script,
 		`loop='while [ ! -e finish ] && echo x >> writes; do sleep 0.01; done'; sh -c "$loop" & eval "$loop"`).start()
 	defer j.createFile("finish")
