@@ -219,7 +219,7 @@ func (fs *fileSystem) tryTwice(ctx context.Context, request advisoryRequest, att
 	if err := attempt(); !errors.Is(err, loftlock.ErrWouldBlock) {
 		return err
 	}
-	if err := fs.waitForClosedFiles(ctx, request.node, request.resource); err != nil {
+	if err := fs.waitForClosedFiles(ctx, request); err != nil {
 		return err
 	}
 	return attempt()
@@ -300,9 +300,13 @@ func waitForHolders(
 
 // passCloseBarrier is waitForClosedFiles for another client whose try-lock has failed, and takes at most tryTimeout.
 func (fs *fileSystem) passCloseBarrier(from caller, target *node) error {
-	ctx, cancel := fs.newAdvisoryContext(advisoryRequest{from: from, mode: loftlock.EX})
+	request := advisoryRequest{
+		from: from, node: target, owner: advisoryOwner{isFlock: true}, mode: loftlock.EX,
+		resource: fs.getResource(flockFamily, target, loftlock.Write),
+	}
+	ctx, cancel := fs.newAdvisoryContext(request)
 	defer cancel()
-	if err := fs.waitForClosedFiles(ctx, target, fs.getResource(flockFamily, target, loftlock.Write)); !isTryTimeout(ctx, err) {
+	if err := fs.waitForClosedFiles(ctx, request); !isTryTimeout(ctx, err) {
 		return err
 	}
 	return nil

@@ -3,6 +3,7 @@ package lockfs
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -80,31 +81,54 @@ func (fs *fileSystem) getCloseBarrier(target *node) barrier {
 // waitFamily is separate from closeFamily, since a close must not wait for the waiter's node as the master.
 const waitFamily = "wait"
 
+// waiterQueryTimeout bounds the delay of a failed try-lock by a silent master or holder of the wait barrier.
+const waiterQueryTimeout = 100 * time.Millisecond
+
 func (fs *fileSystem) getWaitBarrier(target *node) barrier {
 	return barrier{fs.client, fs.getResource(waitFamily, target, loftlock.Write), &fs.gate}
 }
 
-// waitForClosedFiles returns once each close of target and each interrupted wait that has returned on any node has released its locks.
-// locked is the file's flock or fcntl resource.
-func (fs *fileSystem) waitForClosedFiles(ctx context.Context, target *node, locked loftlock.Resource) error {
-	getLocks := fs.client.GetLocks
-	if locked.Name == fs.getResource(fcntlFamily, target, loftlock.Write).Name {
-		getLocks = fs.client.GetRangeLocks
-	}
-	var dump loftlock.LockDump
-	err := fs.runQuery(ctx, func() (err error) {
-		dump, err = getLocks(ctx, locked)
+// waitForClosedFiles returns once each close of request.node and each interrupted wait that has returned on any node has
+// released its locks.
+func (fs *fileSystem) waitForClosedFiles(ctx context.Context, request advisoryRequest) error {
+	if err := fs.getCloseBarrier(request.node).pass(ctx); err != nil || !fs.mayHaveSilentWaiter(ctx, request.node) {
 		return err
-	})
+	}
 	// Only the grant to a silent daemon needs the wait barrier, whose pass would get a frozen mount killed.
-	isSilent := func(holder loftlock.LockEntry) bool { return holder.Sequence == 0 }
-	if err == nil && (dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, isSilent)) {
-		err = fs.getWaitBarrier(target).pass(ctx)
-	}
-	if err != nil {
+	if isSilent, err := fs.mayHaveSilentConflict(ctx, request); err != nil || !isSilent {
 		return err
 	}
-	return fs.getCloseBarrier(target).pass(ctx)
+	return fs.getWaitBarrier(request.node).pass(ctx)
+}
+
+// mayHaveSilentWaiter returns false if the daemon of each mount with a waiter for target answers. Its cost does not depend
+// on the number of the file's locks.
+func (fs *fileSystem) mayHaveSilentWaiter(ctx context.Context, target *node) bool {
+	isPossible := true
+	_ = fs.runQuery(ctx, func() error { // It fails only if ctx has ended.
+		ctx, cancel := context.WithTimeout(ctx, waiterQueryTimeout)
+		defer cancel()
+		dump, err := fs.client.GetLocks(ctx, fs.getWaitBarrier(target).resource)
+		isPossible = err != nil || mayHaveSilentHolder(dump)
+		return nil
+	})
+	return isPossible
+}
+
+// mayHaveSilentConflict returns false if request has no conflict, or one whose daemon answers.
+func (fs *fileSystem) mayHaveSilentConflict(ctx context.Context, request advisoryRequest) (bool, error) {
+	if request.owner.isFlock {
+		dump, err := fs.queryLocks(ctx, request.resource)
+		return mayHaveSilentHolder(dump), err
+	}
+	holder, err := fs.findRecordConflict(ctx, request)
+	return holder != nil && isSilentHolder(*holder), err
+}
+
+func isSilentHolder(holder loftlock.LockEntry) bool { return holder.Sequence == 0 }
+
+func mayHaveSilentHolder(dump loftlock.LockDump) bool {
+	return dump.OmittedCount > 0 || slices.ContainsFunc(dump.Granted, isSilentHolder)
 }
 
 // waitForReleases is waitForClosedFiles for this mount.

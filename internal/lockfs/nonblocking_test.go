@@ -145,3 +145,28 @@ func TestTryLockIgnoresFrozenMountOfWaiter(t *testing.T) {
 	f.check(f.waitForResult(waiter))
 	f.expectError("the try-lock", tryErr, unix.EAGAIN)
 }
+
+// The attempts alternate and only the shortest of each file counts, so the machine's load affects both alike.
+func TestFailedTryLockIgnoresOtherRanges(t *testing.T) {
+	t.Parallel()
+	const rangeCount, attemptCount, maxRatio = 2000, 50, 5
+	f := newFixture(t, localcluster.Options{})
+	single, many := f.openOnEachMount("single"), f.openOnEachMount("many")
+	f.check(setRange(single[0], unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1))
+	for index := range int64(rangeCount) {
+		f.check(setRange(many[0], unix.F_OFD_SETLK, unix.F_WRLCK, 2*index, 1))
+	}
+	measureTryLock := func(file *os.File) time.Duration {
+		start := time.Now()
+		f.expectError("the try-lock", setRange(file, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
+		return time.Since(start)
+	}
+	singleTime, manyTime := time.Hour, time.Hour
+	for range attemptCount {
+		singleTime, manyTime = min(singleTime, measureTryLock(single[1])), min(manyTime, measureTryLock(many[1]))
+	}
+	if manyTime > maxRatio*singleTime {
+		t.Errorf("a failed try-lock takes %v beside %d ranges and %v beside one: expected a ratio of at most %d",
+			manyTime, rangeCount, singleTime, maxRatio)
+	}
+}

@@ -169,19 +169,12 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 	// The query waits for a recovery. Programs do not repeat it, and SQLite reports its failure as an I/O error.
 	ctx, stop := request.from.newContext(fs.lifetime, false)
 	defer stop()
-	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
-	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {
-		defer fs.dropAdvisoryLock(state)
-		owner = state.ranges
-	}
 	var holder *loftlock.LockEntry
-	err := fs.tryTwice(ctx, request, func() error {
-		return fs.runQuery(ctx, func() (err error) {
-			if holder, err = owner.FindConflict(ctx, request.bytes, request.mode); holder != nil {
-				return loftlock.ErrWouldBlock
-			}
-			return err
-		})
+	err := fs.tryTwice(ctx, request, func() (err error) {
+		if holder, err = fs.findRecordConflict(ctx, request); holder != nil {
+			return loftlock.ErrWouldBlock
+		}
+		return err
 	})
 	out.Lk = fuse.FileLock{Typ: unix.F_UNLCK}
 	if !errors.Is(err, loftlock.ErrWouldBlock) {
@@ -195,6 +188,20 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 		out.Lk.Pid = uint32(holder.PID)
 	}
 	return fuse.OK
+}
+
+// findRecordConflict returns the lowest range of another owner that conflicts with request, or nil.
+func (fs *fileSystem) findRecordConflict(ctx context.Context, request advisoryRequest) (holder *loftlock.LockEntry, err error) {
+	owner := fs.client.NewRangeOwner(request.resource, loftlock.RangeOwnerConfig{ID: 1}) // It holds no range.
+	for _, state := range fs.referenceHolders(request.node, request.owner.owns) {
+		defer fs.dropAdvisoryLock(state)
+		owner = state.ranges
+	}
+	err = fs.runQuery(ctx, func() (err error) {
+		holder, err = owner.FindConflict(ctx, request.bytes, request.mode)
+		return err
+	})
+	return holder, err
 }
 
 // isDowngrade reports whether request is for a shared record lock on bytes that its owner holds.
