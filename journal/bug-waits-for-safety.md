@@ -4,7 +4,7 @@
 
 | Symptom | Why it is not fixed |
 |---|---|
-| A dead node's locks stay while all of its fence devices fail or hang | A dead node and a partitioned writer look alike, so only the fence makes a release safe |
+| A dead node's locks stay while its fence devices fail, or [one hangs](bug-hung-device-delays-next.md) | A dead node and a partitioned writer look alike, so only the fence makes a release safe |
 | Nothing is granted while the only voter is down | The other node of two cannot tell that from a partition, in which the voter goes on |
 | After a power loss, a majority of the voters does not serve | A power loss looks like a restored snapshot, and the absent voter may have the only copy of a removal |
 | All leases expire if most voters' disks fail after a demotion | The promotion is a commit, which needs a majority of the disks. Raft holds its answers behind that write |

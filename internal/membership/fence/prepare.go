@@ -60,7 +60,7 @@ func (c Config) checkAgentRoles() error {
 		for _, device := range group {
 			names := device.listAgentNames()
 			isProof = isProof || !slices.ContainsFunc(names, auxiliaryAgentPattern.MatchString)
-			needsCrash = needsCrash || device.awaitsCrashDump()
+			needsCrash = needsCrash || slices.Contains(names, crashAgent)
 		}
 		if !isProof {
 			return fmt.Errorf("device %q does not stop a node: put it in a group with a device that does", group[0])

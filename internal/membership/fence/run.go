@@ -3,6 +3,7 @@ package fence
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -50,6 +51,26 @@ func (t Target) ExpandDevice(device Device) Device {
 	return device
 }
 
+// RunAgents makes one attempt to fence target. It returns nil once one device,
+// or every device of one group, has confirmed the fence.
+func RunAgents(ctx context.Context, config Config, target Target) error {
+	var failures []string
+	for _, group := range config.listGroups() {
+		if ctx.Err() != nil {
+			break
+		}
+		err := runGroup(ctx, group, target)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err.Error())
+	}
+	if len(failures) == 0 {
+		return cmp.Or(ctx.Err(), errors.New("no fence device is configured"))
+	}
+	return errors.New(strings.Join(failures, "; "))
+}
+
 // RunPostFenceCommand runs config.PostFenceCommand once for target. It expands
 // the placeholders only now, because config may be the coordinator's own.
 func RunPostFenceCommand(ctx context.Context, config Config, target Target) error {
@@ -63,6 +84,20 @@ func RunPostFenceCommand(ctx context.Context, config Config, target Target) erro
 	}
 	if output, err := runProgram(ctx, arguments, "", target, timeout); err != nil {
 		return fmt.Errorf("post_fence_command %q: %w%s", config.PostFenceCommand[0], err, quoteOutput(output))
+	}
+	return nil
+}
+
+func runGroup(ctx context.Context, devices []Device, target Target) error {
+	for _, device := range devices {
+		mayBeSuspended, err := device.fenceTarget(ctx, target)
+		if err != nil {
+			return fmt.Errorf("device %q: %w", device, err)
+		}
+		if device.needsPowerOn() && !mayBeSuspended {
+			// The node was off, so it is fenced. Reporting a failure would power-cycle it at each retry.
+			_, _ = device.runAction(ctx, actionOn, target)
+		}
 	}
 	return nil
 }
