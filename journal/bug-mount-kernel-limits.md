@@ -23,6 +23,11 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 **Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh did:
 in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1. It was [replaced by nice -20](bug-refresh-stalls-processor.md).
 
+**An attempt at `PagesOfFrozenNode`.** A prototype gave a third process the FUSE device, the node table and each renewal of the lease, and that process invalidated the pages when the lease ended.
+It **worked** when only the mount and the daemon were stopped: the load waited. With the third process stopped too, as in a frozen cgroup, the load returned the old byte. It exits with the mount, so it
+does not cover the death of both. Trials with a dirty page, a pending fault and a direct read into a mapping showed no harm. It was not kept, because it is partial, and adds to each mount a process
+that keeps the connection open while it waits uninterruptibly. That was tested neither with a handover nor before Linux 6.9. It remains a fix to try.
+
 **One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
 `TestFileData/MappingAndSystemCalls` stays strict. `LoadBesideUnmapping` widens the suspected window with a mapping of 32 MiB. It has **never shown** the old load.
 

@@ -1,7 +1,7 @@
 # Open bugs of the mount's locks and restarts
 
 **Found by** model-made reviews of the journal, and a model-made test of restarts. Each named test is marked as expected to fail. Each paragraph says
-why the bug is open. A fix was built only for the order of waiters.
+why the bug is open. Prototypes were built for `flock` on a directory, the order of waiters and the late `EDEADLK`.
 
 **A client that waits for the mount cannot replay.** A page fault in Python keeps the interpreter's lock. If the page needs a new I/O lock, it waits for
 the end of the replay, which waits for that client. The client is evicted after `failure_timeout`, and the others keep their locks. The lock
@@ -9,12 +9,12 @@ cannot be granted earlier in general: if the old daemon mastered it, only the re
 `SIGBUS`. Pages under a cached lock are served. `TestClientThatWaitsForTheMountKeepsItsLocks`.
 
 **`flock` on a directory is local.** `fuse_dir_operations` (fs/fuse/dir.c) has no `flock`. The system call (fs/locks.c) checks the descriptor's mode, calls `security_file_lock`, and
-then `locks_lock_file_wait`. None sends a request, so only a security module or a conflicting local lock can stop the grant. Neither was built:
+then `locks_lock_file_wait`. None sends a request, so only a security module or a conflicting local lock can stop the grant.
 
 | Option | Why not |
 |---|---|
 | A BPF program on `security_file_lock` that returns `ENOLCK` | It is the only exact refusal. But it runs in every `flock` of the machine, needs root and `lsm=bpf`, and must declare a GPL-compatible license |
-| The mount holds a local lock on each open directory, except on one node | A try-lock leaves no trace, so that node must be chosen at each `opendir`. Listings of one directory would pass an exclusive lock between all nodes, and wait for dead ones. A try-lock would still fail without a holder whenever another node has opened the directory later |
+| The mount holds a local lock on each open directory, except on one node | **A prototype** passed an exclusive lock to the node of each `opendir`, once the previous node had taken its local lock. That excluded the second holder. But a try-lock leaves no trace, so it failed without a holder whenever another node had opened the directory later: 19 of 300 runs of `flock -n` beside a loop of `ls`, against none before. Two shared locks also excluded each other |
 
 `TestFlockOnDirectoryExcludesOtherNodes`.
 
@@ -42,9 +42,13 @@ That wrong answer is worse than the order, which Linux does not promise. A compl
 handover, and withhold the requests from an older successor, which would end the session at their answers. `TestHandoverKeepsOrderOfWaiters`.
 
 **A try-lock fails with `ENOLCK` after 2 s without an answer.** A grant could give two holders, `EAGAIN` could name a holder that does not exist, and a longer
-wait would block a call that must not block. `TestTryLockOfFreeFileOutlastsStalledDaemon`.
+wait would block a call that must not block. Another node's restart is such a stall if it takes that long and the node has locked the file, or one with a nearby inode number.
+`TestTryLockOfFreeFileOutlastsStalledDaemon`.
 
 **`EDEADLK` comes only after `deadlock_timeout`.** A cycle can span masters, so an immediate answer needs a search of the cluster for each request that waits.
+A prototype listed the file's ranges before a holder waited, and searched them for a cycle. It passed the marked test, but gave a false `EDEADLK` in both POSIX cases of
+`TestCycleOfOFDLocksIsNoDeadlock`, since a listing does not tell an OFD waiter from a POSIX one. It cannot see a cycle through two files, and such a listing
+[is slow](bug-mount-try-lock-lists-all-ranges.md).
 `TestDeadlockIsReportedBeforeDeadlockTimeout`.
 
 **`F_GETLK` gives PID 0 for a holder on another node.** `convert_fuse_file_lock` (fs/fuse/file.c) looks the number up with `find_pid_ns`, so a PID of another machine becomes 0 or names an

@@ -12,7 +12,8 @@ would have kept old and new mounts from excluding each other.
 A replacement inherits these descriptors. Their bound, beyond which the false conflict returns, has risen from 256 to a quarter of `RLIMIT_NOFILE`, at most 32,768. A model-made review showed that
 without one the whole mount fails with `EMFILE`. Their queries share a rate of 250 a second.
 
-The false conflict remains on NFS, where a descriptor keeps no inode, and after that mount has crashed or stopped. The daemon could keep the descriptors, but the source could then not be unmounted after its mount.
+The false conflict remains on NFS, where a descriptor keeps no inode, and after that mount has crashed or stopped. A prototype gave the descriptor to a process that lasted
+until the unlock. It outlived the mount's crash, but `umount` of the source then failed with `EBUSY` after all mounts had ended. That trial showed the false conflict neither with nor without the prototype.
 
 **Cost.** [One query](bug-mount-removal-frees-space-late.md) for each removed file.
 
