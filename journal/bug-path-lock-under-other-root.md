@@ -8,9 +8,12 @@
 
 **Fix.** The Go and Python clients refuse the first two with an error. They compare the mount and inode of a link in `/proc` with those of its text.
 A model-made test of the first version found four more cases: a missing file below a local root, a working directory in another namespace or covered by a mount, and procfs under another name.
-So every path has the names of its volume, the working directory is compared too, and such a link is recognized by its size and mode.
+So only the root of a whole local file system omits the names of its volume, the working directory is compared too, and such a link is recognized by its size and mode.
 A third test found that a simultaneous rename failed the comparison, so the walk is tried ten times.
 
-**Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. A path of which only `/` exists takes a second round trip, and its value block is invalid after another machine's writer, as on any local disk.
+**Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. Every path lock reads mountinfo.
 
-**Tests.** `testChroot`, `testBindMountOfRoot`, `testCoveredWorkingDirectory` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.
+**Open.** A path of which only such a root exists does not conflict with its spelling through another mount point of that root. Giving it the names of its volume fixed that, and was undone:
+it then no longer shares its value block and sequence numbers with the opaque name, and `TestPromises` had about 110 violations in each scenario, many without a fault. `TestMissingPathBelowBindMountOfRoot` is expected to fail.
+
+**Tests.** `testChroot`, `testRenamedWorkingDirectory`, `testCoveredWorkingDirectory` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.

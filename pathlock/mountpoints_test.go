@@ -86,11 +86,11 @@ func testOtherBootID(f *fixture) {
 }
 
 func testChroot(f *fixture) {
-	f.holdPath("a/new/deep", loftlock.EX)
+	f.holdPath("new/deep", loftlock.EX)
 	const prepare = `for path in /proc /usr /lib /lib64 "${0%/*}" "${LOFTLOCK_SOCKET%/*}"; do
 		[ ! -e "$path" ] || { mkdir -p ".$path" && mount --rbind "$path" ".$path"; } || exit
 	done; `
-	const run = `chroot . "$0" run -n -E9 /a/new/deep /usr/bin/true`
+	const run = `chroot . "$0" run -n -E9 /new/deep /usr/bin/true`
 	f.expectConflictInShell(prepare + run + ` 2>&1 | grep -q "not a mount point" && exit 9`)
 	f.expectConflictInShell(`mount --bind . . && cd "$PWD" || exit; ` + prepare + run)
 }
@@ -105,7 +105,12 @@ func testRootOfOtherNamespace(f *fixture) {
 		grep -q "another mount namespace" && exit 9`)
 }
 
-func testBindMountOfRoot(f *fixture) {
+func TestMissingPathBelowBindMountOfRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	knownissue.ExpectFailure(t, "exit status 0 .*expected a conflict")
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
 	f.holdPath("/missing/comp", loftlock.EX)
 	f.expectConflictInShell(`mount --bind / b && exec "$0" run -n -E9 b/missing/comp true`)
 }

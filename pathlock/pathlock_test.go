@@ -46,7 +46,6 @@ func TestPathLocks(t *testing.T) {
 		"OtherBootID":                 testOtherBootID,
 		"Chroot":                      testChroot,
 		"RootOfOtherNamespace":        testRootOfOtherNamespace,
-		"BindMountOfRoot":             testBindMountOfRoot,
 		"CoveredWorkingDirectory":     testCoveredWorkingDirectory,
 		"RenamedWorkingDirectory":     testRenamedWorkingDirectory,
 		"Unresolved":                  testUnresolved,

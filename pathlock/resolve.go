@@ -186,6 +186,9 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
 	}
+	if len(inodes) == 0 && r.volume.isPrivateRoot(deepest, bootID) {
+		return r, nil // The path says everything, and shares its sequence numbers and value block with the opaque name.
+	}
 	if r.volume.proxyName != "" {
 		r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.proxyName})
 	}

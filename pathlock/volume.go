@@ -80,6 +80,15 @@ func getDevice(mount *mountinfo.Info) uint64 {
 	return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
 }
 
+// subvolumeInode is the inode number of the root of each btrfs subvolume.
+const subvolumeInode = 256
+
+// isPrivateRoot reports whether the root directory is that of a whole file system of this machine.
+func (v *volume) isPrivateRoot(root inode, bootID string) bool {
+	isWhole := v.mount.Root == "/" || v.mount.FSType == "btrfs" && root.number == subvolumeInode
+	return isWhole && strings.HasPrefix(v.prefix, "//"+bootID)
+}
+
 // getPathName returns the name of the resolved filePath in one of the volume's trees.
 func (v *volume) getPathName(names tree, filePath string) string {
 	name := names.getRootName(v.mount) + strings.TrimSuffix(path.Join("/", filePath[len(v.mount.Mountpoint):]), "/")

@@ -155,7 +155,10 @@ def _resolve_names(
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
     resolution.common_names = [resolved]
     deepest = stats[-1] if stats else os.stat(b"/")
-    volume = resolution.volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
+    volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
+    if not stats and volume.is_private_root(deepest, boot_id):
+        return resolution  # It shares its sequence numbers and value block with the opaque name.
+    resolution.volume = volume
     directory_depth = min(len(stats), parent_depth)
     resolution.directory = prefixes[directory_depth - 1] if directory_depth > 0 else b"/"
     if volume.proxy_name:

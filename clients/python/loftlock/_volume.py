@@ -22,6 +22,7 @@ _DISK_FILE_SYSTEMS = (b"btrfs", b"ext4", b"overlay", b"tmpfs", b"xfs", b"zfs")
 # The NFS file systems that were mounted in this network namespace, and in that of init.
 _NFS_VOLUME_FILES = ("/proc/self/net/nfsfs/volumes", "/proc/1/net/nfsfs/volumes")
 _MOUNT_PATTERN = rb"(?m)^\d+ \d+ (\d+):(\d+) ([^ ]+) ([^ ]+) .*? - ([^ ]+) ([^ ]*) "
+_SUBVOLUME_INODE = 256  # of the root of each btrfs subvolume
 _FLOCK_ATTRIBUTE = "system.loftlock.flock"
 _SOURCE_ATTRIBUTE = "system.loftlock.source"
 _BOOT_ID_FILE = "/proc/sys/kernel/random/boot_id"
@@ -61,6 +62,11 @@ class Volume(NamedTuple):
     is_cached: bool = False  # this machine's caches can be stale after another's write
     loftlock_mountpoint: bytes = b""  # set if the names are shared with flock(2) on that mount
     is_nfs3: bool = False
+
+    def is_private_root(self, root: os.stat_result, boot_id: bytes) -> bool:
+        """Return whether the root directory is that of a whole file system of this machine."""
+        is_subvolume = self.mount.type == b"btrfs" and root.st_ino == _SUBVOLUME_INODE
+        return (self.mount.root == b"/" or is_subvolume) and self.prefix.startswith(b"//" + boot_id)
 
     def get_path_name(self, tree: Tree, path: bytes) -> bytes:
         """Return the name of the resolved `path` in one of `trees`."""

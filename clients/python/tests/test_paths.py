@@ -333,8 +333,10 @@ class PathTest(ClusterTestCase):
         ):
             with self.subTest(setup), FileLock("mount-1/root/scene", client=self.first):
                 self.assertIn(expected, self.try_lock_in_namespace(setup, path))
-        with FileLock("/missing/comp", client=self.first):
-            error = self.try_lock_in_namespace("os.system('mount -B / b')", "b/missing/comp")
+        os.mkdir("a/proc")
+        with FileLock("a/new/deep", client=self.first):
+            setup = "os.system('mount -B a a; mount -R /proc a/proc'); os.chroot('a')"
+            error = self.try_lock_in_namespace(setup, "/new/deep")
             self.assertIn("would block", error)
 
     @contextlib.contextmanager

@@ -127,7 +127,7 @@ func TestMemoryRefusalIsRetriedAfterHint(t *testing.T) {
 	refusal.RetryMilliseconds = 200
 	startTime := time.Now()
 	session.SendEvents(refusal)
-	grantNames(session, session.ExpectRequest(wire.RequestLock))
+	session.SendEvents(fakedaemon.NewGrant(session.ExpectRequest(wire.RequestLock), wire.Grant{}))
 	if delay := time.Since(startTime); delay < 200*time.Millisecond {
 		t.Fatalf("the retry came after %v", delay)
 	}
