@@ -309,7 +309,8 @@ class PathTest(ClusterTestCase):
             "with loftlock.FileLock('mount-2/unrelated', 0, client=client): pass\n"
             f"{setup}\n"
             "try: loftlock.FileLock(sys.argv[1], 0, client=client).acquire()\n"
-            "except loftlock.LoftlockError as error: print(error)"
+            "except loftlock.LoftlockError as error: print(error, flush=True)\n"
+            "os._exit(0)"  # A chroot lacks libgcc_s, without which pthread_exit aborts.
         )
         command = ["unshare", "-m", sys.executable, "-c", program]
         command += [path, self.cluster.get_socket_path(2)]
