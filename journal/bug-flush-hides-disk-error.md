@@ -6,8 +6,10 @@
 
 **Cause.** Linux reports a writeback error to a descriptor that is opened later only if none has seen it. The mount's private descriptor had.
 
-**Fix.** The node keeps the error for the next `fsync`, also across a handover. Writes use the same flush, since `RWF_SYNC` would consume the error too.
+**First attempt.** The node kept the error for the next `fsync`. The review showed that an `fsync` on another node, after the kernel had forgotten the file, or after a new start of the mount still missed it.
 
-**Cost.** One `open` for each write.
+**Fix.** The flush was removed. Failing the flushing call was not built: it has taken effect by then, and could still consume the error of another program's stores through a mapping.
 
-**Test.** `TestFsyncReportsFailedFlush`.
+**Cost.** `syncfs` flushes nothing again.
+
+**Test.** `TestFsyncReportsDiskError`.

@@ -5,7 +5,7 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 
 | Subtest | Result | Why there is neither the right result nor a better error |
 |---|---|---|
-| `SyncfsAfterStore` | `syncfs` does not flush stores through a mapping | See [the fix for other changes](bug-syncfs-flushes-nothing.md) |
+| `Syncfs` | `syncfs` succeeds without flushing a source other than NFS | `fuse_sync_fs` sends no request. [Two fixes were tried](bug-syncfs-flushes-nothing.md) |
 | `LocalDirectReadIntoMapping` | An `O_DIRECT` read from another file system into a shared mapping is lost if the pages are invalidated meanwhile | `invalidate_inode_pages2_range` removes pinned pages. Neither the pin nor the transfer causes a request. A search of `/proc` for such reads would miss one that starts after it, and the kernel also invalidates by itself, as for each `mmap` |
 | `IOUringReadWithoutEntry`, `IOUringNoAppendWithoutEntry` | The same for a direct read from the mount through io_uring whose [entry is gone](bug-io-uring-loses-data.md), or by a caller that may not be traced. `RWF_NOAPPEND` is ignored | The request does not name its buffer or flags. Failing every such read of a process with a writable mapping would break SQLite's WAL mode |
 | `OffsetAfterAppend` | The file offset is wrong after an append beside another node's resize. The data is right | `fuse_direct_io` adds the reply's length to the old size, and no reply restarts a call. An error **is** possible, but each simultaneous append to a shared log would fail, and most programs would lose that record |

@@ -9,13 +9,9 @@
 | Attempt | Result | Chosen |
 |---|---|---|
 | `fuseblk` on a loop device, with a minimal server | Linux 7.3 sends `FUSE_SYNCFS`. But the mount table then has the type `fuseblk.loftlock` and the source `/dev/loop0`. Released clients recognize a mount only by `fuse.loftlock`, so their path locks would no longer exclude other nodes. It also needs root | No |
-| Flush each change before its reply | 20 of 20 files | Yes |
+| Flush each change before its reply (d9a043f, a79384e) | 20 of 20 files, but stores through a mapping were not covered, and it [hid disk errors from `fsync`](bug-flush-hides-disk-error.md) | Undone |
 
-**Fix.** On a source other than NFS, which already waits for its server, each change ends with an `fsync` of its file or directories, under its locks.
+The flush also raised the median write of 4 KiB from 121 and 144 µs to 506 and 512 µs, and a creation from 0.7 and 0.8 ms to 1.2 and 2.1 ms, in two runs on a virtual disk.
+On a loaded disk, a model-made review measured 15 times as long for such writes, and 12 times for `cp -a` of symbolic links.
 
-**Cost.** A prototype on a virtual disk, in two runs on a loaded machine: the median write of 4 KiB took 506 and 512 µs instead of 121 and 144 µs, and a creation 1.2 and 2.1 ms instead of 0.7 and 0.8 ms. A slower disk costs more.
-
-**What remains.** Stores through a mapping need `msync` or `fsync`. An invalidation writes one page at a time, so a flush of each would multiply the time for a mount's dirty pages,
-which must be written within the lease if its daemon exits. Only `fsync` [reports a failed flush](bug-flush-hides-disk-error.md).
-
-**Tests.** `TestSyncfs`, which cannot see the flush of a directory; `TestKernelLimit/SyncfsAfterStore` for what remains.
+**Open.** Use `fsync`. **Test.** `TestKernelLimit/Syncfs`.

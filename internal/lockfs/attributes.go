@@ -246,10 +246,7 @@ func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, s
 // truncateOnOpen implements O_TRUNC for a creation that has found an existing file.
 func (fs *fileSystem) truncateOnOpen(from caller, target *node) error {
 	return fs.truncateFile(from, target, newThreadCall(from, fusedev.OpcodeCreate, target), 0,
-		func() error {
-			defer fs.flushChange(target)
-			return emptyFile(target)
-		})
+		func() error { return emptyFile(target) })
 }
 
 // isOpenOfEmptyFile tells O_TRUNC from truncate(2), whose request is the same, where their results can differ.
@@ -271,7 +268,6 @@ func emptyFile(target *node) error {
 }
 
 func (fs *fileSystem) changeAttributes(target *node, in *fuse.SetAttrIn) (err error) {
-	defer fs.flushChange(target)
 	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
 		userID, _ := in.GetUID()
 		groupID, _ := in.GetGID()

@@ -97,7 +97,6 @@ func (c *creation) findOrCreateFile() error {
 		return err
 	})
 	if c.isNew = err == nil; c.isNew {
-		fs.flushChange(c.parent)
 		fs.discardOvertakenAttributes(c.parent)
 		err = fs.publishDirectoryChange(c.parent)
 	}

@@ -195,7 +195,6 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		}
 		if err == nil {
 			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
-			fs.flushChange(target)
 		}
 		return err
 	})
@@ -294,7 +293,6 @@ func (fs *fileSystem) changeData(
 		if err := fs.waitUntilActive(from); err != nil {
 			return err
 		}
-		defer fs.flushChange(target)
 		return apply()
 	})
 	if change.size, err = readSize(target.descriptor); err != nil {

@@ -34,7 +34,6 @@ func isCheckOfRemovedDirectory(threadID uint32, target *node, err error) bool {
 // reportNewEntry is reportEntry for name, which has just been created in parent. header.NodeId may be an alias.
 func (fs *fileSystem) reportNewEntry(header *fuse.InHeader, parent *node, name string, out *fuse.EntryOut) error {
 	fs.calls.getCall(header.Pid).finish()
-	fs.flushChange(parent)
 	fs.discardOvertakenAttributes(parent)
 	if err := fs.publishDirectoryChange(parent); err != nil {
 		return err

@@ -316,9 +316,6 @@ func (c *entryChange) apply() error {
 	if err != nil {
 		return err
 	}
-	for _, parent := range slices.Compact([]*node{first.parent, last.parent}) {
-		fs.flushChange(parent)
-	}
 	fs.retainLockedInode(c.getVictim())
 	c.recordOwnChange()
 	if c.isRename() {

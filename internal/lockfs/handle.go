@@ -164,9 +164,8 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	if err != nil {
 		return toStatus(err)
 	}
-	flush := unix.Fsync
 	if in.FsyncFlags&syncDataOnly != 0 {
-		flush = unix.Fdatasync
+		return toStatus(unix.Fdatasync(opened.descriptor))
 	}
-	return cmp.Or(toStatus(flush(opened.descriptor)), fuse.Status(opened.node.flushStatus.Swap(0)))
+	return toStatus(unix.Fsync(opened.descriptor))
 }

@@ -83,9 +83,8 @@ type savedNode struct {
 	Entries           []savedName
 	EntryTimeout      time.Duration
 
-	Size        savedSize
-	LastWrite   *savedWrite
-	FlushStatus int32
+	Size      savedSize
+	LastWrite *savedWrite
 }
 
 type savedSize struct {

@@ -27,7 +27,7 @@ func TestKernelLimit(t *testing.T) {
 	}{
 		"LocalDirectReadIntoMapping":  {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
 		"IOUringReadWithoutEntry":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadWithoutEntry},
-		"SyncfsAfterStore":            {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfsAfterStore},
+		"Syncfs":                      {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
 		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased") }},
 		"LoadBesideUnmapping":         {knownissue.AllowFailure, "the load after the write", func(f *fixture) { f.runMappedIOCheck("load_beside_unmapping") }},
 		"StatBesideUpdateOfFile":      {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
@@ -64,8 +64,17 @@ func testIOUringReadWithoutEntry(f *fixture) {
 	f.runMappedIOCheck("io_uring_erased_read")
 }
 
-func testSyncfsAfterStore(f *fixture) {
-	f.expectCleanAfterSyncfs(`import mmap; os.ftruncate(file, 1); mmap.mmap(file, 1)[0] = 1`)
+func testSyncfs(f *fixture) {
+	f.writeFile(f.mounts[0].getPath("file"), "content")
+	sourceFile := f.openFile(f.source+"/file", os.O_RDONLY)
+	var before, after unix.Cachestat_t
+	if err := unix.Cachestat(uint(sourceFile.Fd()), &unix.CachestatRange{}, &before, 0); err != nil || before.Dirty == 0 {
+		f.Skipf("the source reports no dirty page: %v", err)
+	}
+	f.check(unix.Syncfs(int(f.openFile(f.mounts[0].mountpoint, os.O_RDONLY).Fd())))
+	if f.check(unix.Cachestat(uint(sourceFile.Fd()), &unix.CachestatRange{}, &after, 0)); after.Dirty > 0 {
+		f.Errorf("the source has %d dirty pages after syncfs", after.Dirty)
+	}
 }
 
 func testIOUringAppendWithoutEntry(f *fixture) {

@@ -86,8 +86,6 @@ type node struct {
 	lastWrite *writeRequest
 	// abandonedWrite was lastWrite when a revocation stopped waiting for its call.
 	abandonedWrite *writeRequest
-	// flushStatus is the fuse.Status of a failed flushChange, which the source reports to no later descriptor.
-	flushStatus atomic.Int32
 	// failedWrite is set if the last write has failed.
 	failedWrite atomic.Pointer[threadCall]
 }

@@ -165,7 +165,6 @@ func clearsOnlySetIDBits(target *node, mode uint32) bool {
 // changeExtendedAttribute runs change, which sets or removes name, with the rules for from and not for this process.
 func (fs *fileSystem) changeExtendedAttribute(from fuse.Caller, target *node, name string, change func() error) error {
 	defer fs.discardOvertakenAttributes(target)
-	defer fs.flushChange(target)
 	if !strings.HasPrefix(name, aclNamePrefix) || fs.isCheckedBySource() {
 		return change()
 	}

@@ -96,7 +96,6 @@ func (r *tableRestorer) restoreNode(saved *savedNode) {
 	target.location.entry, target.location.isUncertain = cachedEntry{saved.Entry.ParentID, saved.Entry.Name}, saved.IsUncertain
 	cache := &target.cache
 	cache.conflictDeadlines, cache.hasAttributes, cache.hasPages = saved.ConflictDeadlines, saved.HasAttributes, saved.HasPages
-	target.flushStatus.Store(saved.FlushStatus)
 	cache.holeBytes.Store(saved.HoleBytes)
 	for _, read := range saved.RecentReads {
 		cache.recentReads = append(cache.recentReads, byteRange{read[0], read[1]})

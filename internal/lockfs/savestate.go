@@ -108,7 +108,6 @@ func (s *tableSaver) saveNode(target *node) savedNode {
 		Entry:             savedName{target.location.entry.parentID, target.location.entry.name},
 		ConflictDeadlines: target.cache.conflictDeadlines, HasAttributes: target.cache.hasAttributes,
 		HasPages: target.cache.hasPages, HoleBytes: target.cache.holeBytes.Load(), Size: saveSize(target),
-		FlushStatus: target.flushStatus.Load(),
 	}
 	for index := range target.locks {
 		if entry := target.locks[index].Load(); entry != nil {
