@@ -33,17 +33,24 @@ func (c *cluster) removeLastNode(t *testing.T) {
 		if err := n.engine.SetCapBytes(next.Members[index].CapBytes); err != nil {
 			t.Fatal(err)
 		}
+		if index < holderCount && slices.Contains(shapesWithFullHolders, c.Names) {
+			n.engine.SetExternalBytes(next.Members[index].CapBytes*91/100 - report.UsedBytes)
+		}
 	}
 	next.Shards = view.AssignShards(next.Shards, c.view.Members[:c.NodeCount], nil, next.Epoch)
 	c.applyView(&next)
 }
 
-// With these shapes, the dead master's groups add less than a third to its holders' memory.
-var shapesWithoutOverflow = []workload.Shape{workload.Flat, workload.OCFS2, workload.OneDirectory, workload.SharedDirectories}
+// With all these shapes, the dead master's groups add less than a third to its holders' memory.
+var (
+	// Buffers fill the holders of these to 91%, so that the memory-blind policy exceeds their caps.
+	shapesWithFullHolders = []workload.Shape{workload.Flat, workload.OCFS2, workload.Binary}
+	shapesWithoutOverflow = []workload.Shape{workload.OneDirectory, workload.SharedDirectories}
+)
 
 func TestHeavyMasterDiesUnderTightCaps(t *testing.T) {
 	skipUnderRaceDetector(t)
-	for _, names := range selectShapes(workload.Mixed) {
+	for _, names := range selectShapes(workload.Mixed, workload.Binary) {
 		for _, baseline := range []experiment.Baseline{"", experiment.MemoryBlind} {
 			if baseline != "" && slices.Contains(shapesWithoutOverflow, names) {
 				continue
