@@ -12,4 +12,5 @@
 
 **Tests.** `TestFlatNamesCauseNoMigrationStorm`.
 
-**Open.** With binary names and stale reports, one seed ends at 7 migrations a second on six nodes, where the test allows 6. No fix was tried. `TestBinaryNamesSettleWithStaleReports` is expected to fail.
+**Open.** With binary names and stale reports, one seed ends at 7 migrations a second on six nodes, where the test allows 6. All are moves for affinity, among 60,000 groups, and the rate falls to 3.8 to 5 from 100 s on, as with frames.
+Raising the least cost of a move from three visits to four passed that test, but failed `TestLargeShotIsLocalFromItsSecondPass` for five shapes, so it was undone. `TestBinaryNamesSettleWithStaleReports` is expected to fail.

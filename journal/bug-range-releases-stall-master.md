@@ -8,4 +8,7 @@
 
 **Fix.** A queue that is already scheduled makes no step without budget.
 
-**Tests.** `TestReleasesOfOverlappingRangesTakeBoundedSteps`.
+**The rest.** The wait was still 290 to 400 ms, although no step took over 12 ms. A link's credit counts bytes, so thousands of range messages were in front of the unrelated request. Shorter searches for
+queued ranges did not help the releases, and made the queueing slower. A range message now uses 1/512 of the credit, and the wait is 70 to 80 ms. The ranges are free about as soon as before.
+
+**Tests.** `TestRequestWaitsBehindFewRangeMessages`, `TestReleasesOfOverlappingRangesTakeBoundedSteps`.

@@ -78,3 +78,35 @@ func TestStoresDoNotWaitForTheCreditOfAFormerDirectory(t *testing.T) {
 		t.Errorf("%d of %d locks are released", len(events), lockCount)
 	}
 }
+
+// A range costs its master up to a thousand times the work of another lock.
+func TestRequestWaitsBehindFewRangeMessages(t *testing.T) {
+	const rangeCount, maxInFlightCount = 5000, 600
+	c := newTestCluster(t, 2, 256<<20, firstNodeMasters)
+	lockByte := func(id int) {
+		byteRange := &resource.Range{Start: uint64(id), Last: uint64(id)}
+		c.send(1, wire.Request{Type: wire.RequestLock, ID: uint32(id), Name: []byte("name"), Modes: selectWrite(resource.EX), Range: byteRange})
+	}
+	lockByte(rangeCount)
+	c.expectEvent(wire.EventGranted)
+	master := c.engines[0]
+	countInFlight := func(kind string) {
+		c.stalled = master
+		c.exchange()
+		startCount := master.node.Activity.Master.Count
+		for c.resume(); master.node.Network.CanResumeInput(); {
+			master.Run()
+		}
+		if count := master.node.Activity.Master.Count - startCount; count == 0 || count > maxInFlightCount {
+			t.Errorf("%d %s were in flight, expected 1 to %d", count, kind, maxInFlightCount)
+		}
+	}
+	for id := range rangeCount {
+		lockByte(id)
+	}
+	countInFlight("requests")
+	c.expectEvents(wire.EventGranted, rangeCount)
+	c.engines[1].CloseSession(1)
+	countInFlight("releases")
+	c.expectNoRecords()
+}

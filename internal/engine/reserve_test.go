@@ -388,3 +388,22 @@ func TestDrainingNodeOfHalfFullClusterAdmitsLocks(t *testing.T) {
 	c.lock(2, 1, []byte("name"), resource.PR, 0)
 	c.expectEvent(wire.EventGranted)
 }
+
+func TestGroupsReturnPromptlyAfterARestart(t *testing.T) {
+	c := newShardedTestCluster(t, 3, 2, 4<<20, placement.Options{})
+	for shot := 0; c.sumLoad().UsedBytes < 3*c.engines[0].node.Memory.Admission*8/10; shot++ {
+		c.lockFiles(shot%2, 1, wire.Request{Modes: selectWrite(resource.EX)}, 100, func(index int) []byte {
+			return fmt.Appendf(nil, "/shot/%d/a.%02d", shot, index)
+		})
+		c.runFor(time.Millisecond)
+	}
+	c.replaceNode(2)
+	c.advanceTime(time.Second)
+	c.removeNode(2)
+	c.advanceTime(time.Second / 2)
+	for _, e := range c.engines[:2] {
+		if memory := &e.node.Memory; memory.GetUsedBytes() > memory.Admission {
+			t.Errorf("node %d uses %d bytes, above its admission watermark %d", e.node.Self, memory.GetUsedBytes(), memory.Admission)
+		}
+	}
+}

@@ -88,6 +88,18 @@ func (n *Network) HasCredit(id view.MemberID, class Class) bool {
 	return receiver == nil || receiver.used[class] < receiver.limits[class] || receiver.isReplaced
 }
 
+// ChargeSlowMessage precedes a message that takes its receiver long to process. It uses credit beyond the message's
+// length, so that at most maxSlowCount of them are in front of a request.
+func (n *Network) ChargeSlowMessage(id view.MemberID, class Class) {
+	const maxSlowCount = 512
+	if receiver := n.findMember(id); receiver != nil && !receiver.isReplaced {
+		bytes := receiver.limits[class] / maxSlowCount
+		if receiver.used[class] += bytes; receiver.link != nil {
+			receiver.open.bytes[class] += bytes
+		}
+	}
+}
+
 // extendCharge counts a message of length bytes that has just been added to the link.
 // It reports false if finishCharge must follow.
 func (m *member) extendCharge(class Class, length int) bool {

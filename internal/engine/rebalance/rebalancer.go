@@ -18,7 +18,7 @@ import (
 
 const (
 	// viewDelay is how long after a view change the node starts no automatic
-	// migration: shards may be incomplete, and the cluster's totals are changing.
+	// migration: shards may be incomplete, and the cluster's totals are changing. A node that refuses locks does not wait.
 	viewDelay = time.Second
 	// These bound a node's concurrent outgoing migrations.
 	maxOutgoingCount    = 512
@@ -78,7 +78,8 @@ func (r *Rebalancer) RunHousekeeping() {
 }
 
 func (r *Rebalancer) isRemastering() bool {
-	return !r.Policy.Disabled && r.Placement.IsRemastering() && !r.IsPaused && r.Now-r.viewChangedAt >= viewDelay
+	return !r.Policy.Disabled && r.Placement.IsRemastering() && !r.IsPaused &&
+		(r.Now-r.viewChangedAt >= viewDelay || r.isCloseToRefusal(backpressurePercent))
 }
 
 // canMigrate reports whether the policy may start a migration of the group now.

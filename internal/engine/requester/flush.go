@@ -50,6 +50,9 @@ func (r *Requester) sendRequest(chain *requestChain) bool {
 	if message.File.Index == resource.DelegationFileIndex {
 		timing = network.Lazy // it goes out with the release of the lock that earned the offer
 	}
+	if message.Range != nil {
+		r.Network.ChargeSlowMessage(location.master, class)
+	}
 	if r.replay.requests == nil || !r.sendReplay(location.master, class, chain.request, &message) {
 		message.Put(r.Network.Allocate(location.master, class, timing, message.Len()))
 	}

@@ -64,6 +64,9 @@ func (r *Requester) sendUpdate(group *store.Group, location *locationRecord, cel
 		} else if r.releasesLazily && lock.getFileIndex() == resource.DelegationFileIndex {
 			timing = network.Lazy
 		}
+		if lock.hasRange() {
+			r.Network.ChargeSlowMessage(location.master, network.Urgent)
+		}
 		release.Put(r.Network.Allocate(location.master, network.Urgent, timing, release.Len()))
 	case lock.has(lockRegistering):
 		var carrier arena.Cell

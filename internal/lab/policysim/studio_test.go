@@ -77,6 +77,7 @@ func TestHotShotsFollowTheirUsers(t *testing.T) {
 	skipUnderRaceDetector(t)
 	seedCounts := map[workload.Shape]uint64{
 		workload.Frames: 1, workload.Inodes: 1, workload.Versions: 1, workload.UUIDs: 1, workload.Opaque: 4,
+		workload.Tiles: 1, workload.Temporary: 1, workload.ColorSpaces: 1, workload.SharedDirectories: 1,
 	}
 	for names, seedCount := range seedCounts {
 		for offset := range seedCount {
@@ -153,6 +154,8 @@ func TestHeavyMasterLevelsQuickly(t *testing.T) {
 			}
 			if names != workload.Flat { // whose 70,000 groups cannot move within both bounds
 				c.requireMigrationBound(t)
+			} else if highest, _ := c.getMigrationRates(); highest > 7500 || c.countRefusals() > 0 {
+				t.Errorf("up to %.0f migrations a second and %d refusals, expected at most 7,500 and none", highest, c.countRefusals())
 			}
 		})
 	}
