@@ -10,5 +10,6 @@
 
 **Open.** Beyond that the connection still waits. An unlock cannot be refused and the cap cannot be exceeded, so the only alternative is to reserve a value block for every PW or EX
 lock, which would about quadruple its memory on its node. `WithValue` does that for one lock.
+That was tried. It ends the stall, but one client of four nodes then got 20,601 EX locks instead of 55,685, so a cluster of the documented size would refuse its jobs. It was undone.
 
 **Tests.** `TestFullNodeTakesValuesWhileTheirMasterIsSilent`. `TestFullNodeTakesValuesBeyondItsReserve` is expected to fail.

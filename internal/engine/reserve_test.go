@@ -276,17 +276,32 @@ func TestConversionsLeaveTheExcessOfOthersFree(t *testing.T) {
 	}
 }
 
+func TestEmptyNodeAdmitsOnlyWhatTheOthersLeave(t *testing.T) {
+	c := newShardedTestCluster(t, 4, 1, 4<<20, placement.Options{})
+	for _, e := range c.engines[1:] {
+		e.SetExternalBytes(e.node.Memory.Admission * 4 / 3)
+	}
+	c.runFor(time.Second)
+	c.fill(0, "/shot/a.%06d")
+	if bytes, limit := c.engines[0].CountRecordBytes(), 3*c.engines[0].node.CapBytes/100; bytes > limit {
+		t.Errorf("the node has admitted %d bytes, expected at most the others' margins of %d", bytes, limit)
+	}
+}
+
 func TestStaleSummaryRefusesNothingAfterARelease(t *testing.T) {
 	c := newShardedTestCluster(t, 3, 1, 4<<20, placement.Options{})
 	for _, e := range c.engines {
-		e.SetExternalBytes(e.node.Memory.Admission)
+		e.SetExternalBytes(e.node.Memory.Rebuild)
 	}
 	c.runFor(time.Second)
 	staleLoad := c.sumLoad()
-	c.engines[0].SetExternalBytes(0)
-	if c.engines[0].SetClusterLoad(staleLoad); c.engines[0].node.Memory.ClusterExcessBytes != 0 {
-		t.Errorf("the node leaves %d bytes free, expected 0", c.engines[0].node.Memory.ClusterExcessBytes)
+	for _, e := range c.engines {
+		e.SetExternalBytes(0)
 	}
+	c.exchange() // No time passes, so only an announcement can end the excesses.
+	c.engines[0].SetClusterLoad(staleLoad)
+	c.lock(0, 1, []byte("name"), resource.PR, 0)
+	c.expectEvent(wire.EventGranted)
 }
 
 // The node's clients lock before any summary shows where its groups have gone.

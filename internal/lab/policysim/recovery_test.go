@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,8 @@ import (
 
 // removeLastNode commits a view without the last node. Its two holders get caps with
 // almost no room, and the other nodes caps that are 70% full once they have shared out its groups.
-func (c *cluster) removeLastNode(t *testing.T) {
+// Buffers take bufferPercent more of the holders' caps.
+func (c *cluster) removeLastNode(t *testing.T, bufferPercent int64) {
 	t.Helper()
 	const holderCount = 2
 	c.NodeCount--
@@ -33,43 +35,42 @@ func (c *cluster) removeLastNode(t *testing.T) {
 		if err := n.engine.SetCapBytes(next.Members[index].CapBytes); err != nil {
 			t.Fatal(err)
 		}
-		if index < holderCount && slices.Contains(shapesWithFullHolders, c.Names) {
-			n.engine.SetExternalBytes(next.Members[index].CapBytes*91/100 - report.UsedBytes)
+		if index < holderCount {
+			n.engine.SetExternalBytes(next.Members[index].CapBytes * bufferPercent / 100)
 		}
 	}
 	next.Shards = view.AssignShards(next.Shards, c.view.Members[:c.NodeCount], nil, next.Epoch)
 	c.applyView(&next)
 }
 
-// With all these shapes, the dead master's groups add less than a third to its holders' memory.
-var (
-	// Buffers fill the holders of these to 91%, so that the memory-blind policy exceeds their caps.
-	shapesWithFullHolders = []workload.Shape{workload.Flat, workload.OCFS2, workload.Binary}
-	shapesWithoutOverflow = []workload.Shape{workload.OneDirectory, workload.SharedDirectories}
-)
+// With these shapes, holders that are 91% full lack room for their directory entries, or get too few groups to exceed their caps.
+var shapesWithoutOverflow = []workload.Shape{workload.OneDirectory, workload.SharedDirectories}
 
 func TestHeavyMasterDiesUnderTightCaps(t *testing.T) {
 	skipUnderRaceDetector(t)
 	for _, names := range selectShapes(workload.Mixed, workload.Binary) {
-		for _, baseline := range []experiment.Baseline{"", experiment.MemoryBlind} {
-			if baseline != "" && slices.Contains(shapesWithoutOverflow, names) {
+		for _, test := range []struct {
+			baseline      experiment.Baseline
+			bufferPercent int64
+		}{{"", 0}, {"", 16}, {experiment.MemoryBlind, 16}} {
+			if test.bufferPercent != 0 && slices.Contains(shapesWithoutOverflow, names) {
 				continue
 			}
-			t.Run(string(names)+"/"+string(baseline), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s/%s/buffers=%d", names, test.baseline, test.bufferPercent), func(t *testing.T) {
 				t.Parallel()
 				s := newSetup(workload.HeavyMaster, names, 16, 30_000)
-				s.variant.Baseline = baseline
-				checkTightRecovery(t, startTestCluster(t, s))
+				s.variant.Baseline = test.baseline
+				checkTightRecovery(t, startTestCluster(t, s), test.bufferPercent)
 			})
 		}
 	}
 }
 
-func checkTightRecovery(t *testing.T, c *cluster) {
+func checkTightRecovery(t *testing.T, c *cluster, bufferPercent int64) {
 	t.Helper()
 	c.preloadLocks()
 	c.applyPlacements()
-	c.removeLastNode(t)
+	c.removeLastNode(t, bufferPercent)
 	c.runFor(5 * time.Second)
 	var peakFill float64
 	var resourceCount int64
