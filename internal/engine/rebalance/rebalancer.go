@@ -18,7 +18,8 @@ import (
 
 const (
 	// viewDelay is how long after a view change the node starts no automatic
-	// migration: shards may be incomplete, and the cluster's totals are changing. A node that refuses locks does not wait.
+	// migration: shards may be incomplete, and the cluster's totals are changing.
+	// A node that is above its admission watermark or already sheds for memory does not wait.
 	viewDelay = time.Second
 	// These bound a node's concurrent outgoing migrations.
 	maxOutgoingCount    = 512
@@ -79,7 +80,7 @@ func (r *Rebalancer) RunHousekeeping() {
 
 func (r *Rebalancer) isRemastering() bool {
 	return !r.Policy.Disabled && r.Placement.IsRemastering() && !r.IsPaused &&
-		(r.Now-r.viewChangedAt >= viewDelay || r.isCloseToRefusal(backpressurePercent))
+		(r.Now-r.viewChangedAt >= viewDelay || r.Memory.GetUsedBytes() > r.Memory.Admission || r.shedding.Trigger == placement.TriggerMemory)
 }
 
 // canMigrate reports whether the policy may start a migration of the group now.
