@@ -182,8 +182,9 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 	default:
 		entry.cellCount, entry.attemptCount = message.CellCount, 0
 	}
-	d.orphans.Schedule(groupCell)
 	if d.hasAssignmentCapacity(2) {
 		d.assignGroup(groupCell)
+	} else {
+		d.orphans.Schedule(groupCell)
 	}
 }

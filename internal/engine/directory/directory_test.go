@@ -43,3 +43,23 @@ func TestDirectoryCreatesForwardsAndCommitsOnce(t *testing.T) {
 		t.Errorf("%d cells remain after the removal: %v", host.Cells.Len(), err)
 	}
 }
+
+func TestRepeatedAssignmentsQueueNoDuplicates(t *testing.T) {
+	host := nodetest.NewNode(t)
+	assignments := nodetest.NewRecorder[peer.Assign](host)
+	tested := New(host)
+	tested.ApplyView(&view.View{Shards: make([]view.Shard, 1)})
+	tested.CompleteShards()
+	key, _ := resource.AppendGroupKey(nil, nil, []byte("name"), resource.DefaultGroupDigits)
+	groupCell, entry := tested.createEntry(resource.HashKey(key), key, entryOrphaned)
+	entry.users[0] = host.Self
+	tested.assignGroup(groupCell)
+	const declineCount = 20
+	for range declineCount {
+		reference := peer.Reference{Hash: resource.HashKey(key), Generation: entry.generation.Load()}
+		nodetest.SendMessage(host, peer.AssignResult{Reference: reference, Outcome: peer.AssignUnbalanced})
+	}
+	if assignments.TakeMessages(t, declineCount+1); tested.orphans.Len() != 0 {
+		t.Errorf("an assigned group has %d entries in the queue of orphans, expected 0", tested.orphans.Len())
+	}
+}
