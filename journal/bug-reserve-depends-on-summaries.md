@@ -19,4 +19,4 @@ Whoever admits a lock can thus hold all that the others must shed, whatever the 
 | [The first summary decides](bug-returning-node-uses-reserve.md) | 9 of 25 |
 | [Each summary, with a forecast](bug-restarted-node-uses-reserve.md) | 10 of 50 |
 
-Two mutations keep it sensitive. Also `TestConversionsLeaveTheExcessOfOthersFree` and `TestSuccessorLeavesRoomForGroupsThatAwaitTheirRebuild`.
+A mutation keeps it sensitive. Its traffic carries enough `Load` messages without the announcements, so only the engine's tests check those. Also `TestConversionsLeaveTheExcessOfOthersFree` and `TestSuccessorLeavesRoomForGroupsThatAwaitTheirRebuild`.

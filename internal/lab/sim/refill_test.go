@@ -4,7 +4,6 @@ import "testing"
 
 var reserveMutations = []mutation{
 	{"new locks leave the excess free", "requester/admission.go", "case memory.ClusterExcessBytes > 0 &&", "case false &&"},
-	{"excess is announced", "node/reserve.go", "id != n.Self && n.Network.HasCredit(id, network.Reply)", "false"},
 }
 
 func TestDeathAfterRefillLeavesEveryGroupMastered(t *testing.T) {
