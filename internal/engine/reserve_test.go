@@ -11,6 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -421,4 +422,38 @@ func TestGroupsReturnPromptlyAfterARestart(t *testing.T) {
 			t.Errorf("node %d uses %d bytes, above its admission watermark %d", e.node.Self, memory.GetUsedBytes(), memory.Admission)
 		}
 	}
+}
+
+func TestLargeGroupKeepsAStandbyAfterRestartOfMaster(t *testing.T) {
+	restartAndRemoveLargeMaster(t, 16)
+}
+
+// journal/bug-restart-leaves-no-standby.md
+func TestLargeGroupOfSmallClusterKeepsAStandbyAfterRestart(t *testing.T) {
+	knownissue.ExpectFailure(t, "groups without a master")
+	restartAndRemoveLargeMaster(t, 7)
+}
+
+// restartAndRemoveLargeMaster keeps the cluster full from before the restart of a large group's master until the death of its next one.
+func restartAndRemoveLargeMaster(t *testing.T, nodeCount int) {
+	t.Helper()
+	c := newShardedTestCluster(t, nodeCount, 1, 8<<20, placement.Options{Disabled: true})
+	fillNodes := func() {
+		for _, e := range c.engines {
+			memory := &e.node.Memory
+			e.SetExternalBytes(memory.ExternalBytes + max(memory.Admission-memory.GetUsedBytes(), 0))
+		}
+	}
+	c.growLargeGroup(3)
+	fillNodes()
+	c.replaceNode(3)
+	fillNodes()
+	c.advanceTime(time.Second)
+	c.removeNode(3)
+	for range 160 {
+		c.runFor(node.HousekeepingInterval)
+		fillNodes()
+	}
+	c.engines[3].node.Memory.MasteredCells = 0 // The predecessor must not count as the largest master.
+	c.expectRecoveryFromLargestMaster()
 }

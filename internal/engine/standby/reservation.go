@@ -35,7 +35,10 @@ func NewReservations(host *node.Node) *Reservations {
 
 // handleReserve stays below the shed watermark, so that a reservation gets none of the node's own clients refused.
 func (r *Reservations) handleReserve(sender view.MemberID, message peer.Reserve) {
-	isReplaced := func(held reservation) bool { return held.master == sender && held.Token == message.Token }
+	isReplaced := func(held reservation) bool {
+		isInherited := message.CellCount != 0 && held.Hash == message.Hash && !r.MayBeRunning(held.master)
+		return held.master == sender && held.Token == message.Token || isInherited
+	}
 	growth := int(message.CellCount)
 	if index := slices.IndexFunc(r.held, isReplaced); index >= 0 {
 		growth -= int(r.held[index].CellCount)
