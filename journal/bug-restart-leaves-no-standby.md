@@ -11,3 +11,5 @@
 **Open.** That keeps one of two standbys, and none below eight nodes, until some node has the room below its shed watermark. A node would have to shed groups to become a standby, which was not tried.
 
 **Tests.** `TestLargeGroupKeepsAStandbyAfterRestartOfMaster`. `TestLargeGroupOfSmallClusterKeepsAStandbyAfterRestart` is expected to fail.
+
+A model-made test of this fix found that, on eight nodes, restarting two of the group's masters in turn still left it without a standby in 3 of 7 runs. That case has no test.
