@@ -26,4 +26,11 @@ with which one long queue got its neighbors refused (`TestFullQueueLeavesItsNeig
 
 **Open.** A successor that is at its record limit still fails the replay of a waiter, with a retry hint. Held locks stay. That happened in one of two runs in which
 all 7 nodes of a cluster that already refused locks restarted at once: 1,409 waiters failed, on a node that ended at 81% of its cap, probably with more groups than before.
-No fix was tried. Waiting for memory would stall the replay, and so risk the held locks. `TestWaiterOutlastsItsReplayOnAFullSuccessor` is expected to fail.
+`TestWaiterOutlastsItsReplayOnAFullSuccessor` is expected to fail.
+
+**Attempts.** Two were built and dropped. In an engine test, a successor of 2 MiB was kept at its rebuild limit by external bytes, and failed 1,261 of 1,425 waiters.
+
+| Change | Result |
+|---|---|
+| A replay may exceed the record limit by 1/32 | The expected failure passes, but 991 waiters still fail |
+| A waiter's replay is not read until it fits | The replay stalled after 163 waiters for the whole simulated minute. Deferred waiters free their memory only after the last replay. A stall risks the held locks |

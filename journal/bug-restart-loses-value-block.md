@@ -20,6 +20,10 @@ The simulator's model used to excuse every value block at any exit; it now excus
 - A request for PW or EX was unanswered and had no ticket, an owner or several kinds. Its record cannot be told from that of a lost unlock.
 - The client is of an earlier release, or is a mount that has inherited its session.
 
+**Attempt.** A prototype in the simulator's client replayed the lock of an unanswered unlock, and then repeated the unlock with its value. That kept the block if its master survived.
+If the restarted node was the master, the partial copy accepted the replay of an unlock that had been applied, and the old value overwrote a later one as valid. It was dropped.
+A safe version needs a replay that only a master with the predecessor's record adopts, which is a change of both protocols.
+
 **Cost.** SIGTERM waits for those migrations, at most `drain_timeout`.
 
 **Tests.** `TestPlannedRestartKeepsValueBlocks`, `TestLostDownConversionInvalidatesTheValueBlock`, `test_value_block_outlasts_restart_of_its_writer`, the script `restart_keeps_value_of_writer`

@@ -11,4 +11,8 @@ or its replay. And a writer that a silent node blocks has no ticket, so readers 
 widely](bug-certificate-of-other-shard.md) did that. A ticket for the writer would make every later reader wait for the fence, which the promise about silent nodes excludes. The script `silent_holder` requires
 the opposite of `TestWriterBehindSilentHolderKeepsItsTurn`, so no engine passes both. Both waits end with the fence.
 
+**Attempt.** A prototype issued certificates beside a demoted member, with the shard's hidden groups, and left all demoted members out of the barrier. It passed
+`TestShardOfSecondSilentNodeIsServed` and 300 seeds each of `TestSeedsWithDemotion` and `TestSeedsWithTakeovers`, but granted EX twice once that script began with `move f 5` and `lock 5a f EX`:
+nobody reports a group that the first silent node masters in the second one's shard. A certificate would have to list those too, and a shard would need several absent nodes. It was dropped.
+
 **Tests.** `TestShardOfSecondSilentNodeIsServed` and `TestWriterBehindSilentHolderKeepsItsTurn` are expected to fail.
