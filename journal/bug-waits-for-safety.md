@@ -13,3 +13,14 @@
 | Four links that carry probes but no lock traffic take 26.5 s and a fence (`TestFourLinksWithoutLockTrafficAreJudgedInTime`) | Congestion looks the same, and a shorter timeout would fence healthy nodes. The known cause, an MTU black hole, no longer breaks a link |
 
 A node that is stopped for 4 s of every 4.2 s keeps its locks, and each wait for it stays within the 30 s. Removing it would trade its locks for speed.
+
+## Attempts that were built and dropped
+
+| Case | Change | Result |
+|---|---|---|
+| Recurring stalls | Declare a member dead once its outages add up to 12 s | The waits end, but a node that keeps its lease is dead after 18.5 s, which fails `TestRules` |
+| Recurring stalls | Keep an unstable member demoted until its outages have decayed | Simulated requests to it still wait 4 s |
+| Overload | Double the timeout while the member's connection is open | No effect on real daemons, which close an unanswered connection earlier |
+| Overload | Double it while the member's kernel accepts connections | A real daemon survives a stop of 8 s, but one that stays frozen is fenced after 11.9 s instead of the documented 6 s. That only moves the threshold, as `failure_timeout` does |
+| Only a majority returns | Trust a disk 13 s after a start that follows a power loss | The majority serves, but with one restored snapshot a fenced member receives a lease |
+| The only voter fails | The other node of two appoints itself after 12 s | It serves, but a partition under `lease` fencing commits two states with one version |
