@@ -10,3 +10,5 @@ Under load the same program then stalled for 5 s, and once missed its own record
 processor. That reply's old size then undid a newer one. The mount now waits until the reply is sent and the thread has run. Only that load showed it, so it has no test of its own.
 
 **Test.** `TestMappingBesideOtherIO/load_beside_chmod`.
+
+A [remainder](bug-sigbus-beside-appends.md) is open.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet. To try: send `Resumed` after the removal, as the end of a replay does, and set the proxy's idle flag.
 
-**Tests.** That test is not marked. A certain failure needs a stalled registry.
+**Tests.** That test failed again on two cores, and is marked with `AllowFailure`. A certain failure needs a stalled registry.

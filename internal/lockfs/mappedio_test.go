@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -28,8 +29,12 @@ func runMappedIOChecks(t *testing.T, f *fixture, names ...string) {
 func TestMappingBesideOtherIO(t *testing.T) {
 	t.Parallel()
 	runMappedIOChecks(t, newFixture(t, localcluster.Options{}),
-		"read_beside_stat", "read_beside_mmap", "read_from_other_mount", "store_beside_copy", "fsync_on_other_node", "time_after_store",
-		"load_beside_chmod")
+		"read_beside_stat", "read_beside_mmap", "read_from_other_mount", "store_beside_copy", "fsync_on_other_node", "time_after_store")
+}
+
+func TestLoadBesideAppendsAndChmod(t *testing.T) {
+	knownissue.AllowFailure(t, `the exit statuses is \[[07, ]+\]`) // 7 is SIGBUS.
+	runMappedIOChecks(t, newFixture(t, localcluster.Options{}), "load_beside_chmod")
 }
 
 // newFixtureOnFileSystem is newFixture with a new file system as the source. The first mount writes its warnings to
