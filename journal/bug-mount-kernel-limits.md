@@ -40,3 +40,6 @@ that keeps the connection open while it waits uninterruptibly. That was tested n
 | `NoReplaceError` | Hide the new name from each `RENAME_NOREPLACE` | Each lookup would read `/proc`, and a cached entry sends none |
 | `ExchangeKeepsMounts` | Refuse `RENAME_EXCHANGE` of directories | A mount cannot see the mounts of all namespaces, so it would have to refuse each exchange that another node watches |
 | `TestLookupOfMovedDirectoryBelowOtherMount` | Answer the repeated lookup with an alias | The mount cannot tell it from a lookup after a successful move, whose entry the alias would detach |
+
+Without `markFailedPageReads`, `TestSurvivedFault` of test/mountmodel failed in one of eight full runs: a read got `EIO` 115 ms after it had met another node's truncation. That is
+`FaultBesideTruncation`, which is open, so the model again reports it as a known issue, in at most one round of a workload. The allowance must go when that bug is fixed.
