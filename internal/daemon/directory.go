@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 )
 
 const repairInterval = 500 * time.Millisecond
@@ -23,7 +25,8 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock data_directory: %w", err)
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	err = forkwait.Retry(unix.EWOULDBLOCK, func() error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
+	if err != nil {
 		_ = file.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, fmt.Errorf("data_directory %s is in use by another daemon", directory)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (d *Daemon) listenForMetrics() (serve func(), err error) {
 	if d.config.Metrics.Listen == "" {
 		return func() {}, nil
 	}
-	listener, err := new(net.ListenConfig).Listen(d.ctx, "tcp", d.config.Metrics.Listen)
+	listener, err := forkwait.ListenTCP(d.ctx, net.ListenConfig{}, d.config.Metrics.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("metrics.listen: %w", err)
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 )
 
 const (
@@ -42,7 +44,7 @@ func listenTCP(address *net.TCPAddr) (*net.TCPListener, error) {
 	}}
 	// Go's default listener is Multipath TCP, which lacks TCP_USER_TIMEOUT.
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address.String())
+	listener, err := forkwait.ListenTCP(context.Background(), config, address.String())
 	tcpListener, _ := listener.(*net.TCPListener)
 	return tcpListener, err
 }

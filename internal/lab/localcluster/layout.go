@@ -13,6 +13,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 )
 
 // layout names the files of a cluster. Its value is the cluster's directory.
@@ -94,7 +95,7 @@ func (l layout) lockDirectory() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	err = forkwait.Retry(unix.EWOULDBLOCK, func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		err = errors.New("its cluster is already running")
 	}
