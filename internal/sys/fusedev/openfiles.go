@@ -10,10 +10,9 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-)
 
-// maxScanPassCount bounds a search on a machine that creates processes faster than it reads them.
-const maxScanPassCount = 100
+	"github.com/lofthouse-pictures/loftlock/internal/sys/procfs"
+)
 
 // openFileScan is one search of /proc for the files of a device.
 type openFileScan struct {
@@ -40,11 +39,12 @@ func ListUsers(device uint64) (pids []int32, isComplete bool) {
 	return scan.userPIDs, !scan.isIncomplete
 }
 
-// ListUsersOfAbortedDevice is ListUsers for a FUSE connection that has ended. It fails if the list may be incomplete, or
-// another file system may have the device number.
+// ListUsersOfAbortedDevice is ListUsers for a FUSE connection that has ended. Only an empty list is known to be
+// complete. It fails if another file system may have the device number.
 func ListUsersOfAbortedDevice(device uint64) ([]int32, error) {
 	scan := scanProcesses(device, nil)
-	if scan.isIncomplete || scan.matchCount > 0 && !errors.Is(unix.Statfs(scan.matchPath, new(unix.Statfs_t)), unix.ENOTCONN) {
+	if scan.matchCount == 0 && scan.isIncomplete ||
+		scan.matchCount > 0 && !errors.Is(unix.Statfs(scan.matchPath, new(unix.Statfs_t)), unix.ENOTCONN) {
 		return nil, fmt.Errorf("cannot identify the processes that use device %d", device)
 	}
 	return scan.userPIDs, nil
@@ -52,34 +52,23 @@ func ListUsersOfAbortedDevice(device uint64) ([]int32, error) {
 
 func scanProcesses(device uint64, suspectedPIDs []int32) *openFileScan {
 	scan := &openFileScan{device: device, inodes: map[uint64]struct{}{}}
-	scanned := map[int64]bool{}
-	// A process may pass a descriptor to a new child and exit, so the search ends only when it finds no new process.
-	for passCount, previousCount := 0, -1; len(scanned) > previousCount && !scan.isIncomplete; passCount++ {
-		previousCount = len(scanned)
-		entries, err := os.ReadDir("/proc")
-		scan.isIncomplete = err != nil || passCount == maxScanPassCount
-		for _, entry := range entries {
-			pid, err := strconv.ParseInt(entry.Name(), 10, 32)
-			if err != nil || scanned[pid] {
-				continue
-			}
-			scanned[pid] = true
-			previousMatchCount := scan.matchCount
-			if errors.Is(scan.addProcess(pid), fs.ErrPermission) && slices.Contains(suspectedPIDs, int32(pid)) {
-				scan.isIncomplete = true
-			}
-			if scan.matchCount > previousMatchCount {
-				scan.userPIDs = append(scan.userPIDs, int32(pid))
-			}
+	isComplete := procfs.VisitProcesses(func(pid int) {
+		previousMatchCount := scan.matchCount
+		if errors.Is(scan.addProcess(pid), fs.ErrPermission) && slices.Contains(suspectedPIDs, int32(pid)) {
+			scan.isIncomplete = true
 		}
-	}
+		if scan.matchCount > previousMatchCount && !slices.Contains(scan.userPIDs, int32(pid)) {
+			scan.userPIDs = append(scan.userPIDs, int32(pid))
+		}
+	})
+	scan.isIncomplete = scan.isIncomplete || !isComplete
 	return scan
 }
 
 // FindProcessFiles is FindOpenFiles for one process. One that may not be inspected has no files.
 func FindProcessFiles(device uint64, pid int) (isOpen func(inode uint64) bool) {
 	scan := openFileScan{device: device, inodes: map[uint64]struct{}{}}
-	_ = scan.addProcess(int64(pid))
+	_ = scan.addProcess(pid)
 	return scan.isOpen
 }
 
@@ -95,7 +84,7 @@ func (s *openFileScan) isOpen(inode uint64) bool {
 
 // addProcess reads each descriptor table of the process once. A thread can have its own, and a main thread that has
 // exited has neither descriptors nor mappings.
-func (s *openFileScan) addProcess(pid int64) error {
+func (s *openFileScan) addProcess(pid int) error {
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	var scannedIDs []int
 	for _, thread := range threads {
@@ -115,23 +104,36 @@ func isDescriptorTableShared(firstThreadID, secondThreadID int) bool {
 	return errno == 0 && order == 0
 }
 
-func (s *openFileScan) addThread(directory string) error {
-	descriptors, err := os.ReadDir(directory + "fd")
+func (s *openFileScan) addDescriptors(path string) error {
+	directory, err := os.OpenFile(path, unix.O_DIRECTORY, 0)
 	if err != nil {
 		return err
 	}
-	for _, descriptor := range descriptors {
+	defer directory.Close()
+	names, err := directory.Readdirnames(0)
+	descriptor := int(directory.Fd())
+	for _, name := range names {
 		var stat unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, directory+"fd/"+descriptor.Name(), unix.AT_STATX_DONT_SYNC, 0, &stat)
+		err := unix.Statx(descriptor, name, unix.AT_STATX_DONT_SYNC, 0, &stat)
 		if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == s.device {
-			s.addInode(stat.Ino, directory+"fd/"+descriptor.Name())
+			s.addInode(stat.Ino, path+name)
 			// FUSE shows other users only the device.
 			s.isIncomplete = s.isIncomplete || stat.Mask&unix.STATX_INO == 0
 		}
 	}
+	return err
+}
+
+func (s *openFileScan) addThread(directory string) error {
+	if err := s.addDescriptors(directory + "fd/"); err != nil {
+		return err
+	}
 	mappings, err := os.ReadFile(directory + "maps")
 	deviceField := fmt.Sprintf("%02x:%02x", unix.Major(s.device), unix.Minor(s.device))
 	for line := range strings.Lines(string(mappings)) {
+		if !strings.Contains(line, deviceField) {
+			continue
+		}
 		if fields := strings.Fields(line); len(fields) > 4 && fields[3] == deviceField {
 			inode, _ := strconv.ParseUint(fields[4], 10, 64) // The kernel has written it.
 			start, end, _ := strings.Cut(fields[0], "-")

@@ -81,13 +81,11 @@ func ReadChildren(pid int) (pids []int) {
 
 // ScanChildren reads the parent of every process, and returns the children by parent.
 func ScanChildren() (map[int][]int, error) {
-	entries, err := os.ReadDir("/proc")
+	pids, err := ListPIDs()
 	children := map[int][]int{}
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if stat, err := ReadStat(pid); err == nil {
-				children[stat.ParentPID] = append(children[stat.ParentPID], pid)
-			}
+	for _, pid := range pids {
+		if stat, err := ReadStat(pid); err == nil {
+			children[stat.ParentPID] = append(children[stat.ParentPID], pid)
 		}
 	}
 	return children, err
