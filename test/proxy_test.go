@@ -144,7 +144,6 @@ func checkChangeAfterSaving(t *testing.T, isRelease bool) {
 }
 
 func TestLateClientKeepsItsLocksTicketsAndNotifications(t *testing.T) {
-	knownissue.AllowFailure(t, "(?s)a client has resumed the locks that were kept for it.*have not replayed their locks")
 	clustertest.RequireSocketDiagnostics(t)
 	for _, grantTime := range []string{"between the restarts", "before the resumption", "after the resumption"} {
 		t.Run(grantTime, func(t *testing.T) { checkLateClient(t, grantTime) })

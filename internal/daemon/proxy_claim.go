@@ -167,12 +167,13 @@ func (p *proxy) weakenLocks() (frames []byte) {
 // transferSession gives the owner the proxy's engine session, and the events that it has missed.
 func (p *proxy) transferSession() {
 	d, claim, previous, c := p.daemon, p.claim, p.client, p.claim.client
-	p.claim, c.resumption, c.hasClaimedProxy = nil, resumption{}, true
+	p.claim, c.resumption, c.hasClaimedProxy = nil, resumption{phase: resumptionEnded}, true
 	c.hasSession, c.session, d.sessions[previous.session] = true, previous.session, c
 	c.heldCount, c.pending, c.inFlight, c.notifications = previous.heldCount, previous.pending, previous.inFlight, previous.notifications
-	previous.hasSession, previous.heldCount = false, 0
+	previous.hasSession, previous.heldCount, previous.registration = false, 0, unregistered
 	previous.close()
-	d.logger.Info("a client has resumed the locks that were kept for it", "pid", c.pid, "lock_count", c.heldCount)
+	// A successor that found the proxy's record would wait for its replay in vain, and then evict the owner.
+	d.removeRecord(previous.registrySlot, func() { d.post(claim.confirmResumption) })
 
 	for id := range claim.isRequestClaimed {
 		for _, event := range []*wire.Event{p.requests[id].queued, p.requests[id].answer} {
@@ -184,6 +185,15 @@ func (p *proxy) transferSession() {
 	for index := range claim.grants {
 		c.sendEvent(&claim.grants[index])
 	}
+}
+
+// confirmResumption follows transferSession, once the registry has only the owner's new session.
+func (claim *proxyClaim) confirmResumption() {
+	c, d := claim.client, claim.client.daemon
+	if c.resumption = (resumption{}); c.isDisconnected {
+		return
+	}
+	d.logger.Info("a client has resumed the locks that were kept for it", "pid", c.pid, "lock_count", c.heldCount)
 	c.sendEvent(&wire.Event{Type: wire.EventResumed})
 	c.beginTurn()
 	for frames := claim.unknownRequests; len(frames) > 0 && !c.isDisconnected; frames = frames[d.requestLengths[0]:] {
