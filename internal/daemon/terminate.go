@@ -47,7 +47,9 @@ func (d *Daemon) runTermination() {
 	mayLeaveLocks := false
 	d.pollUntil(d.config.DrainTimeout, func() (isDone bool) {
 		_ = d.runInline(func() { // A stopped daemon ends the poll.
-			mayLeaveLocks = d.mayLeaveLocks()
+			if mayLeaveLocks = d.mayLeaveLocks(); !mayLeaveLocks {
+				d.terminate() // In a later iteration it could find a new request, and exit without a handover.
+			}
 			isDone = !mayLeaveLocks || !d.hasClient(func(c *client) bool {
 				return c.wouldLoseLocks() || c.resumption.phase > resumptionRequested // It is claiming a proxy.
 			})
@@ -55,7 +57,6 @@ func (d *Daemon) runTermination() {
 		return isDone
 	})
 	if !mayLeaveLocks {
-		d.post(d.terminate)
 		return
 	}
 	d.prepareRestart()
