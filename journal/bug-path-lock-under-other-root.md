@@ -13,7 +13,12 @@ A third test found that a simultaneous rename failed the comparison, so the walk
 
 **Cost.** A chroot must be a mount point, also on a local disk, since its path in the file system is hidden otherwise. `/proc/self/fd/N` of a removed file is refused. Every path lock reads mountinfo.
 
-**Open.** A path of which only such a root exists does not conflict with its spelling through another mount point of that root. Giving it the names of its volume fixed that, and was undone:
-it then no longer shares its value block and sequence numbers with the opaque name, and `TestPromises` had about 110 violations in each scenario, many without a fault. `TestMissingPathBelowBindMountOfRoot` is expected to fail.
+**Another mount of a local root.** A path of which only such a root exists did not conflict with its spelling through another mount point of that root. Giving it the names of its volume fixed that, and was undone:
+it then no longer shares its value block and sequence numbers with the opaque name, and `TestPromises` had about 110 violations in each scenario, many without a fault.
+Now the other caller adds the holder's name instead. It recognizes a root as the caller's own, or by a procfs on its `proc`, which a container's recursive bind mount has.
+`TestMissingPathBelowBindMountOfRoot` and two cases of the Python test failed without that. The cost is a round trip below such a mount, and that `/host/a` conflicts with the container's own `/a`.
+
+**Open.** A bind mount of a directory that was created under the lock is not recognized, nor is another root without its procfs. Adding the path from the root of every local file system
+would make `/scratch/shots/a` conflict with `/shots/a`, and deadlock a program that locks both. `TestMissingPathBelowBindMountOfNewDirectory` is expected to fail.
 
 **Tests.** `testChroot`, `testRenamedWorkingDirectory`, `testCoveredWorkingDirectory` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.

@@ -92,7 +92,7 @@ func (r *Resolution) withLinks(links lockedLinks) *Resolution {
 	for link := range links {
 		pathNames = append(pathNames, Name{Lockspace: r.volume.lockspace, Name: link})
 	}
-	slices.SortFunc(pathNames, func(first, second Name) int { return cmp.Compare(first.Name, second.Name) })
+	sortNames(pathNames)
 	start, extended := slices.Index(r.Names, r.pathNames[0]), *r
 	extended.Names = slices.Concat(r.Names[:start], slices.Compact(pathNames), r.Names[start+len(r.pathNames):])
 	return &extended

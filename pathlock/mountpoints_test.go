@@ -2,9 +2,11 @@ package pathlock_test
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -106,13 +108,42 @@ func testRootOfOtherNamespace(f *fixture) {
 }
 
 func TestMissingPathBelowBindMountOfRoot(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("needs root")
-	}
-	knownissue.ExpectFailure(t, "exit status 0 .*expected a conflict")
 	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
 	f.holdPath("/missing/comp", loftlock.EX)
 	f.expectConflictInShell(`mount --bind / b && exec "$0" run -n -E9 b/missing/comp true`)
+	// The directory b stands for the root of a container's host. The holder has created its directory since.
+	f.expectConflictInShell(`mount -t tmpfs tmpfs b && mkdir b/proc b/missing && "$0" run -n b/missing/comp true &&
+		mount --rbind /proc b/proc && exec "$0" run -n -E9 b/missing/comp true`)
+}
+
+func TestMissingPathBelowBindMountOfNewDirectory(t *testing.T) {
+	knownissue.ExpectFailure(t, `try-lock of "b/comp": error <nil>, expected a conflict`)
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	directory := "/loftlock-test-" + rand.Text()
+	if len(f.holdPath(directory+"/comp", loftlock.EX).Sequences()) > 1 {
+		t.Skip("needs a root that is a whole local file system")
+	}
+	if err := os.Mkdir(directory, 0o755); err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { f.requireSuccess(os.Remove(directory)) })
+	f.bindMount(directory, "b")
+	f.expectConflict("b/comp", true)
+}
+
+func TestNewHardLinkConflictsWithPreviousRelease(t *testing.T) {
+	knownissue.ExpectFailure(t, `try-lock of "b/link": error <nil>, expected a conflict`)
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	resolution, err := pathlock.Resolve(f.ctx, loftlock.File{Path: "a/missing"})
+	f.requireSuccess(err)
+	for _, name := range resolution.Names {
+		if !strings.Contains(name.Name, "/path/") { // A client of 23c630f lacks this name on a local disk.
+			_, err := f.first.Lock(f.ctx, name.Resource(loftlock.Write), loftlock.EX)
+			f.requireSuccess(err)
+		}
+	}
+	f.requireSuccess(createFile("a/missing"), os.Link("a/missing", "b/link"))
+	f.expectConflict("b/link", true)
 }
 
 func testCoveredWorkingDirectory(f *fixture) {

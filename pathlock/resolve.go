@@ -178,7 +178,6 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 		exists:    len(inodes) == len(components),
 		directory: joinComponents(components[:min(len(inodes), parentDepth)]),
 	}
-	r.addPathNames(file.Lockspace, typedName)
 	deepest, err := getDeepestInode(inodes)
 	if err != nil {
 		return nil, err
@@ -186,7 +185,8 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 	if r.volume, err = findVolume(deepest.device, r.Path, file.Lockspace, bootID); err != nil {
 		return nil, err
 	}
-	if len(inodes) == 0 && r.volume.isPrivateRoot(deepest, bootID) {
+	r.addPathNames(file.Lockspace, typedName, r.volume.getPathFromOtherRoot(r.Path, bootID))
+	if len(inodes) == 0 && r.volume.isPrivateRoot(deepest.number, bootID) {
 		return r, nil // The path says everything, and shares its sequence numbers and value block with the opaque name.
 	}
 	if r.volume.proxyName != "" {
@@ -213,20 +213,29 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 	return r, nil
 }
 
-// addPathNames adds Path and typedName: a relative name first, and absolute ones in byte order.
-func (r *Resolution) addPathNames(lockspace, typedName string) {
+// addPathNames adds Path, typedName and otherPath, unless that is empty: a relative name first, and absolute ones in byte order.
+func (r *Resolution) addPathNames(lockspace, typedName, otherPath string) {
 	isRelative := !path.IsAbs(typedName)
 	resolved := Name{Lockspace: lockspace, Name: r.Path}
 	typed := Name{Lockspace: lockspace, Name: typedName, IsIntention: isRelative && r.exists}
-	r.resolvedName, r.Names = resolved, []Name{resolved, typed}
-	if isRelative || typedName < r.Path {
-		slices.Reverse(r.Names)
+	r.resolvedName, r.Names = resolved, []Name{typed, resolved}
+	if otherPath != "" {
+		r.Names = append(r.Names, Name{Lockspace: lockspace, Name: otherPath})
 	}
+	absoluteNames := r.Names
+	if isRelative {
+		absoluteNames = r.Names[1:]
+	}
+	sortNames(absoluteNames)
 	r.Names = slices.Compact(r.Names)
 	r.PrimaryIndex = slices.Index(r.Names, typed)
 	if typed.IsIntention {
 		r.PrimaryIndex = slices.Index(r.Names, resolved)
 	}
+}
+
+func sortNames(names []Name) {
+	slices.SortFunc(names, func(first, second Name) int { return cmp.Compare(first.Name, second.Name) })
 }
 
 func (r *Resolution) addVolumeName(suffix string) {

@@ -84,9 +84,22 @@ func getDevice(mount *mountinfo.Info) uint64 {
 const subvolumeInode = 256
 
 // isPrivateRoot reports whether the root directory is that of a whole file system of this machine.
-func (v *volume) isPrivateRoot(root inode, bootID string) bool {
-	isWhole := v.mount.Root == "/" || v.mount.FSType == "btrfs" && root.number == subvolumeInode
+func (v *volume) isPrivateRoot(rootInode uint64, bootID string) bool {
+	isWhole := v.mount.Root == "/" || v.mount.FSType == "btrfs" && rootInode == subvolumeInode
 	return isWhole && strings.HasPrefix(v.prefix, "//"+bootID)
+}
+
+// getPathFromOtherRoot returns the spelling of the resolved filePath for a process whose private root is v.mount. It is
+// empty unless such a process is evident: the caller's root is the same directory, or procfs is mounted in it.
+func (v *volume) getPathFromOtherRoot(filePath, bootID string) string {
+	isRoot := slices.ContainsFunc(v.mounts, func(other *mountinfo.Info) bool {
+		return other.Mountpoint == "/" && getDevice(other) == getDevice(v.mount) && other.Root == v.mount.Root ||
+			other.FSType == "proc" && other.Mountpoint == v.mount.Mountpoint+"/proc"
+	})
+	if v.mount.Mountpoint == "/" || !isRoot || !v.isPrivateRoot(subvolumeInode, bootID) {
+		return ""
+	}
+	return filePath[len(v.mount.Mountpoint):]
 }
 
 // getPathName returns the name of the resolved filePath in one of the volume's trees.

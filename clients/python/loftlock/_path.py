@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import errno
 import os
 import resource
@@ -148,15 +149,18 @@ def _resolve_names(
     resolved = ResourceName(lockspace, encode_name(prefixes[-1]) if prefixes else b"/")
     resolution = Resolution([resolved], resolved.name)
     names = resolution.names
+    deepest = stats[-1] if stats else os.stat(b"/")
+    volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
+    if other_path := volume.get_path_from_other_root(resolved.name, boot_id):
+        bisect.insort(names, ResourceName(lockspace, other_path))
     if path != resolved.name and (typed_name := clean_path(path)) != resolved.name:
         is_relative = not typed_name.startswith(b"/")
         typed = ResourceName(lockspace, typed_name, is_relative and exists)
-        names.insert(0 if is_relative or typed_name < resolved.name else 1, typed)
+        if typed not in names:
+            names.insert(0 if is_relative else bisect.bisect(names, typed), typed)
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
     resolution.common_names = [resolved]
-    deepest = stats[-1] if stats else os.stat(b"/")
-    volume = find_volume(deepest.st_dev, resolved.name, lockspace, boot_id)
-    if not stats and volume.is_private_root(deepest, boot_id):
+    if not stats and volume.is_private_root(deepest.st_ino, boot_id):
         return resolution  # It shares its sequence numbers and value block with the opaque name.
     resolution.volume = volume
     directory_depth = min(len(stats), parent_depth)

@@ -63,10 +63,25 @@ class Volume(NamedTuple):
     loftlock_mountpoint: bytes = b""  # set if the names are shared with flock(2) on that mount
     is_nfs3: bool = False
 
-    def is_private_root(self, root: os.stat_result, boot_id: bytes) -> bool:
+    def is_private_root(self, root_inode: int, boot_id: bytes) -> bool:
         """Return whether the root directory is that of a whole file system of this machine."""
-        is_subvolume = self.mount.type == b"btrfs" and root.st_ino == _SUBVOLUME_INODE
+        is_subvolume = self.mount.type == b"btrfs" and root_inode == _SUBVOLUME_INODE
         return (self.mount.root == b"/" or is_subvolume) and self.prefix.startswith(b"//" + boot_id)
+
+    def get_path_from_other_root(self, path: bytes, boot_id: bytes) -> bytes:
+        """Return the resolved `path` as a process with the private root `mount` spells it.
+
+        It is empty unless the caller's root is the same directory, or procfs is mounted in it.
+        """
+        mount = self.mount
+        if mount.mountpoint == b"/" or not self.is_private_root(_SUBVOLUME_INODE, boot_id):
+            return b""
+        is_root = any(
+            (other.mountpoint, other.device, other.root) == (b"/", mount.device, mount.root)
+            or (other.type == b"proc" and other.mountpoint == mount.mountpoint + b"/proc")
+            for other in self.mounts
+        )
+        return path[len(mount.mountpoint) :] if is_root else b""
 
     def get_path_name(self, tree: Tree, path: bytes) -> bytes:
         """Return the name of the resolved `path` in one of `trees`."""

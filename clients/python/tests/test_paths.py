@@ -339,6 +339,11 @@ class PathTest(ClusterTestCase):
             setup = "os.system('mount -B a a; mount -R /proc a/proc'); os.chroot('a')"
             error = self.try_lock_in_namespace(setup, "/new/deep")
             self.assertIn("would block", error)
+        host_root = "mount -t tmpfs tmpfs b; mkdir b/proc b/missing; mount -R /proc b/proc"
+        for command in ("mount -B / b", host_root):
+            with self.subTest(command), FileLock("/missing/comp", client=self.first):
+                error = self.try_lock_in_namespace(f"os.system({command!r})", "b/missing/comp")
+                self.assertIn("would block", error)
 
     @contextlib.contextmanager
     def pause_process(self, process):
