@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -186,6 +187,8 @@ func TestCommandReadsTerminalAndGetsOneInterrupt(t *testing.T) {
 	_, _ = keyboard.WriteString("typed\n")
 	j.waitForText("stdout", "typed")
 	_, _ = keyboard.WriteString("\x03")
+	j.waitForText("stdout", "interrupt")
+	_ = syscall.Kill(getPeerPID(t, session), syscall.SIGINT) // The terminal does so until the supervisor has left the group.
 	session.ExpectSilence(silenceDuration)
 	_, _ = keyboard.WriteString("done\n")
 	confirmUnlock(session)

@@ -43,16 +43,20 @@ func catchSignals() <-chan os.Signal {
 
 func relaySignals(control controlSocket, wasInterrupted *atomic.Bool) {
 	for received := range catchSignals() {
-		packet := controlPacket{Type: packetSignal}
-		packet.Signal, _ = received.(syscall.Signal)
-		if packet.Signal == syscall.SIGINT {
+		if received == syscall.SIGINT {
 			wasInterrupted.Store(true)
 		}
-		if (packet.Signal == syscall.SIGINT || packet.Signal == syscall.SIGQUIT) && isForegroundJob() {
-			packet.Type = packetTerminalSignal
-		}
-		control.sendPacket(packet)
+		control.sendPacket(newSignalPacket(received, isForegroundJob()))
 	}
+}
+
+func newSignalPacket(received os.Signal, isForeground bool) controlPacket {
+	packet := controlPacket{Type: packetSignal}
+	packet.Signal, _ = received.(syscall.Signal)
+	if (packet.Signal == syscall.SIGINT || packet.Signal == syscall.SIGQUIT) && isForeground {
+		packet.Type = packetTerminalSignal
+	}
+	return packet
 }
 
 // isForegroundJob reports whether the controlling terminal sends its keyboard signals to this process group.

@@ -32,9 +32,6 @@ const (
 	terminationTimeout = 2 * time.Second
 	// unlockTimeout bounds the wait for the confirmation of the release.
 	unlockTimeout = 10 * time.Second
-	// signalHandlerDelay keeps the threads that signal handling starts out of a
-	// short run. Until then a signal ends the supervisor, and the frontend kills the command.
-	signalHandlerDelay = 20 * time.Millisecond
 )
 
 // supervisor is the process that owns the lock and the descendants.
@@ -68,7 +65,7 @@ func runSupervisor(options Options, shared sharedConnection, control controlSock
 	}
 	// `loftlock locks` shows this name. Killing "loftlock" by name also misses it.
 	_ = os.WriteFile("/proc/self/comm", []byte("run:"+filepath.Base(options.Command[0])), 0)
-	time.AfterFunc(signalHandlerDelay, s.receiveOwnSignals)
+	go s.receiveOwnSignals(catchSignals(), isForegroundJob())
 	go s.receiveRelayedSignals()
 
 	outcome := s.waitForLock(options)
@@ -84,10 +81,10 @@ func runSupervisor(options Options, shared sharedConnection, control controlSock
 	s.control.sendPacket(*outcome)
 }
 
-func (s *supervisor) receiveOwnSignals() {
-	for received := range catchSignals() {
-		number, _ := received.(syscall.Signal)
-		s.signals <- controlPacket{Type: packetSignal, Signal: number}
+// receiveOwnSignals can get the terminal's signals too, since the supervisor leaves an orphaned group only after the command's start.
+func (s *supervisor) receiveOwnSignals(signals <-chan os.Signal, isForeground bool) {
+	for received := range signals {
+		s.signals <- newSignalPacket(received, isForeground)
 	}
 }
 
