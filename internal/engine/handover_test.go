@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,10 +14,14 @@ import (
 // storeValues has the first node keep PR on names with value blocks, most of which it masters.
 func (c *testCluster) storeValues(firstIndex, count int) {
 	for index := firstIndex; index < firstIndex+count; index++ {
-		c.lock(0, index, fmt.Appendf(nil, "/%d/name", index), resource.EX, wire.FlagValue)
-		for _, event := range c.exchange() {
-			c.send(0, wire.Request{Type: wire.RequestDowngrade, Handle: event.Grants[0].Handle, Mode: resource.PR, Value: &resource.Value{1}})
-		}
+		c.storeValue(index, fmt.Appendf(nil, "/%d/name", index))
+	}
+}
+
+func (c *testCluster) storeValue(id int, name []byte) {
+	c.lock(0, id, name, resource.EX, wire.FlagValue)
+	for _, event := range c.exchange() {
+		c.send(0, wire.Request{Type: wire.RequestDowngrade, Handle: event.Grants[0].Handle, Mode: resource.PR, Value: &resource.Value{1}})
 	}
 }
 
@@ -80,6 +85,24 @@ func TestHandoverCoversLaterValues(t *testing.T) {
 	c.finishHandover(time.Second)
 	c.send(0, wire.Request{Type: wire.RequestDowngrade, Handle: handle, Mode: resource.NL, Value: &resource.Value{1}})
 	c.storeValues(0, 20)
+	if keptCount := c.finishHandover(time.Second); keptCount != 0 {
+		t.Errorf("the node has kept %d groups with value blocks", keptCount)
+	}
+}
+
+// The link's credit covers only a few offers of such groups in each pass.
+func TestHandoverMovesManyGroupsWithLongNames(t *testing.T) {
+	c := newShardedTestCluster(t, 2, 2, 256<<20, placement.Options{})
+	for index := range 3000 {
+		c.storeValue(index, fmt.Appendf(nil, "/%d/%s/name", index, strings.Repeat("n", 4000)))
+	}
+	for pollCount := 0; !c.engines[0].PollHandover() && pollCount < 1000; pollCount++ {
+		c.now += 5 * time.Millisecond
+		c.stalled = c.engines[1] // The peer answers after the pass.
+		c.exchange()
+		c.resume()
+		c.exchange()
+	}
 	if keptCount := c.finishHandover(time.Second); keptCount != 0 {
 		t.Errorf("the node has kept %d groups with value blocks", keptCount)
 	}

@@ -11,6 +11,7 @@ import (
 
 const (
 	// maxHandoverPassCount ends a handover whose groups no node takes, or whose node keeps getting new ones.
+	// It omits the passes that leave work but show progress, since a link's credit limits the offers of each.
 	maxHandoverPassCount = 8
 	// A handover waits for a silent member for FailureTimeout / silenceTimeoutDivisor from the start of that silence.
 	silenceTimeoutDivisor = 3
@@ -23,8 +24,10 @@ type handoverState struct {
 	isScanning bool
 	passCount  int
 	scannedAt  time.Duration
-	// hasFound is set if the last pass has found such a group, and hasSkipped if it could not offer one.
-	hasFound, hasSkipped bool
+	// foundCount and previousFoundCount are the numbers of such groups in the last pass and in the one before it.
+	foundCount, previousFoundCount int
+	// hasSkipped is set if the last pass could not offer one.
+	hasSkipped bool
 }
 
 // PollHandover starts the next pass of the handover if that is due, and reports whether the handover has ended.
@@ -32,7 +35,7 @@ type handoverState struct {
 func (r *Rebalancer) PollHandover() bool {
 	state := &r.handover
 	switch r.master.IsHandingOver = true; {
-	case state.isScanning, state.hasFound && r.master.Counters.OutgoingCount > 0:
+	case state.isScanning, state.foundCount > 0 && r.master.Counters.OutgoingCount > 0:
 		if r.Now-state.scannedAt < stallTimeout {
 			return false
 		}
@@ -41,12 +44,14 @@ func (r *Rebalancer) PollHandover() bool {
 		}
 		return r.Network.HasSilentMembers() && !r.canAwaitSilentMembers()
 	case state.hasSkipped && r.canAwaitSilentMembers():
-	case state.passCount == 0, (state.hasFound || r.master.HasNewValues) && state.passCount < maxHandoverPassCount:
+	case state.hasSkipped && state.foundCount < state.previousFoundCount && !r.Network.HasSilentMembers():
+	case state.passCount == 0, (state.foundCount > 0 || r.master.HasNewValues) && state.passCount < maxHandoverPassCount:
 		state.passCount++
 	default:
 		return true
 	}
-	*state, r.master.HasNewValues = handoverState{isScanning: true, passCount: state.passCount, scannedAt: r.Now}, false
+	*state = handoverState{isScanning: true, passCount: state.passCount, scannedAt: r.Now, previousFoundCount: state.foundCount}
+	r.master.HasNewValues = false
 	return false
 }
 
@@ -73,7 +78,8 @@ func (r *Rebalancer) HandOver() {
 			bytes := r.master.CountBytes(r.master.GetCopy(cell))
 			isOffered := r.master.IsStable(cell) &&
 				r.offerGroup(cell, r.Placement.ChooseShedTarget(placement.GoalFreeMemory, bytes, r.Self, r.Now), placement.TriggerDrain, 0)
-			state.hasFound, state.hasSkipped = true, state.hasSkipped || !isOffered
+			state.foundCount++
+			state.hasSkipped = state.hasSkipped || !isOffered
 		}
 		state.isScanning, state.scannedAt = !isLast, r.Now
 	}
