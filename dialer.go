@@ -22,7 +22,8 @@ func Dial(ctx context.Context, socketPath string) (*Client, error) {
 		absolutePath = socketPath
 	}
 	client, err := NewResumingClient(ctx, connection, Resumption{
-		Reconnect: func(ctx context.Context) (net.Conn, error) { return connectToPath(ctx, absolutePath) },
+		Reconnect:  func(ctx context.Context) (net.Conn, error) { return connectToPath(ctx, absolutePath) },
+		SocketPath: absolutePath,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("socket %q: %w", socketPath, err)
@@ -45,6 +46,9 @@ type Resumption struct {
 	// OnResumed, unless it is nil, is called once the locks have their new handles, and before the
 	// calls that have waited continue. It must not wait for a call of the Client.
 	OnResumed func()
+	// SocketPath, unless it is empty, is the path to which Reconnect connects. A process that was stopped
+	// through one restart, and continues during another, needs it to wait for the next daemon.
+	SocketPath string
 }
 
 // NewResumingClient is [NewClient] for a *net.UnixConn, and returns a Client

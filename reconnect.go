@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -94,9 +95,31 @@ func (p *replayer) reconnectSession(session *sessionState) error {
 		case p.token != previousToken: // A daemon has answered, and has exited in its turn.
 			startTime = boottime.Now()
 		case isLastAttempt:
-			return fmt.Errorf("the daemon has exited or closed it, and did not return in time: %w", err)
+			deadline := p.client.readProxyLease()
+			if deadline <= session.lastLeaseDeadline {
+				return fmt.Errorf("the daemon has exited or closed it, and did not return in time: %w", err)
+			}
+			session.lastLeaseDeadline, startTime = deadline, boottime.Now()
+			timeout = session.computeRestartTimeout()
 		}
 	}
+}
+
+// readProxyLease returns the last lease deadline of a daemon that has kept the locks for this process, or zero.
+// It extends only the wait for the next daemon: the locks stay suspended.
+func (c *Client) readProxyLease() time.Duration {
+	c.mutex.Lock()
+	socket, isSocket := c.connection.(*unixsocket.DirectConn)
+	socketPath, clockOffset := c.session.SocketPath, c.clockOffset
+	c.mutex.Unlock()
+	if !isSocket || socketPath == "" {
+		return 0
+	}
+	content, _ := os.ReadFile(socketPath + wire.ProxyLeaseSuffix) // The file exists only beside such a client.
+	if deadline := wire.DecodeProxyLease(content, socket.GetInode()); deadline != 0 {
+		return deadline + clockOffset
+	}
+	return 0
 }
 
 // computeRestartTimeout returns the time for which the client waits for the next daemon.

@@ -28,8 +28,6 @@ The node's other clients still wait `failure_timeout`, but only in the first res
 
 **Open.** A client is still evicted if the daemon crashes within 2 s of its stop or of a grant to it, if it is stopped in the middle of its replay, or if its locks exceed the file.
 That needs a copy of every lock, with a cost for each operation. A request for several kinds that was between two of its queues begins anew.
-A client that continues during a later restart, while no daemon runs, makes one attempt and loses its locks (`TestStoppedClientThatContinuesBetweenTwoDaemonsKeepsItsLock`).
-A longer wait was not tried: it would also delay the report of a loss after a hung daemon is killed.
 
 **Tests.** `TestClientThatIsStoppedDuringARestartKeepsItsLock`, `TestClientThatWaitsForTheMountKeepsItsLocks`, and the others in `test/proxy_test.go`.
 `TestClientThatIsStoppedJustBeforeACrashKeepsItsLock` is expected to fail.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -251,7 +253,6 @@ func TestCrashJustAfterAReplayKeepsTheLockOfAStoppedClient(t *testing.T) {
 }
 
 func TestStoppedClientThatContinuesBetweenTwoDaemonsKeepsItsLock(t *testing.T) {
-	knownissue.AllowFailure(t, "unlock ended with|broken pipe")
 	c, holder := restartUnderProxy(t)
 	time.Sleep(shortFailureTimeout / 2)
 	c.require(c.TerminateNode(3))
@@ -259,6 +260,24 @@ func TestStoppedClientThatContinuesBetweenTwoDaemonsKeepsItsLock(t *testing.T) {
 	time.Sleep(shortFailureTimeout / 6)
 	c.require(c.RestartNode(c.newContext(), 3))
 	holder.runOperation("unlock")
+}
+
+func TestStoppedClientThatContinuesWithoutADaemonLearnsOfItsLossInTime(t *testing.T) {
+	c, holder := restartUnderProxy(t)
+	c.require(c.SetFenceFault(3, localcluster.FenceHangs)) // The holder must give up by itself.
+	c.require(c.TerminateNode(3))
+	content, err := os.ReadFile(c.GetSocketPath(3) + wire.ProxyLeaseSuffix)
+	c.require(err)
+	deadline := time.Duration(binary.LittleEndian.Uint64(content))
+	time.Sleep(deadline + shortFailureTimeout/2 - boottime.Now())
+	holder.sendSignal(syscall.SIGCONT)
+	startTime := time.Now()
+	_, err = fmt.Fprintln(holder.input, "unlock")
+	c.require(err)
+	requireContains(t, holder.readLine(), "error")
+	if delay := time.Since(startTime); delay >= shortFailureTimeout {
+		t.Fatalf("the client reported the loss after %v, although the published lease had ended", delay)
+	}
 }
 
 func TestLateClientGetsTheValueOfItsGrant(t *testing.T) {

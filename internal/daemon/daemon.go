@@ -83,6 +83,7 @@ type Daemon struct {
 	pendingLeaseCount atomic.Int32
 	// pendingSaveCount is the number of calls of startSave whose file is not written yet.
 	pendingSaveCount atomic.Int32
+	leaseFile        publicFile
 
 	mutex sync.Mutex
 	loopState

@@ -187,6 +187,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 		return
 	}
 	d.saveStalledClients()
+	d.publishProxyLease()
 	for client := range d.clients {
 		client.sendLease()
 		client.compactRequests()

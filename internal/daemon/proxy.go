@@ -31,6 +31,7 @@ type proxyState struct {
 	readyProxies       []*proxy
 	hasProxySupervisor bool
 	needsSave          bool
+	mayHaveLeaseFile   bool
 }
 
 type proxy struct {

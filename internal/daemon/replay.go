@@ -339,7 +339,8 @@ func (d *Daemon) finishReplay() {
 	d.updateRegistryQueue(func(queue *registryQueue) {
 		queue.removals = append(queue.removals, func() error { return d.registry.RemoveInherited(finished.predecessor) })
 	})
-	d.needsSave = true                // That removes the predecessor's file.
+	d.needsSave, d.mayHaveLeaseFile = true, true // That removes the predecessor's files.
+
 	if d.drain.releaseDeadline != 0 { // No client could release a lock during the replay.
 		d.drain.releaseDeadline, d.drain.progressTime = d.now+d.config.DrainTimeout, d.now
 	}
@@ -357,6 +358,7 @@ func (d *Daemon) finishReplay() {
 		client.openSession()
 	}
 	d.saveProxies()
+	d.publishProxyLease()
 	d.logger.Info("the replay is complete", "lock_count", heldCount, "duration", d.now-finished.startTime)
 }
 

@@ -420,7 +420,7 @@ class Connection:
             snapshot = self._take_snapshot()
             resumption = self._resumption = Resumption(self, self._session, snapshot)
         try:
-            events = resumption.replay_snapshot()
+            events = resumption.replay_snapshot(self._socket.inode)
             with mutex, defer_finalizers():
                 self._resumption, self._is_paused = None, False
                 if not self.close_reason:

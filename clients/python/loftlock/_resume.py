@@ -53,9 +53,21 @@ class Session:
         """Convert `daemon_deadline` to this process's clock."""
         self.lease_deadline = daemon_deadline and daemon_deadline + self._clock_offset
 
-    def compute_restart_timeout(self) -> float:
+    def read_proxy_lease(self, socket_inode: int) -> int:
+        """Return the last lease deadline of a daemon that has kept this session's locks, or 0."""
+        try:
+            with open(f"{self.socket_path}.lease", "rb") as file:
+                content = file.read()
+        except OSError:  # The file exists only beside a client that has missed a restart.
+            return 0
+        inodes = (content[offset : offset + 4] for offset in range(8, len(content), 4))
+        if _wire.UINT32.pack(socket_inode & 0xFFFFFFFF) not in inodes:
+            return 0
+        return int.from_bytes(content[:8], "little") + self._clock_offset
+
+    def compute_restart_timeout(self, lease_deadline: int) -> float:
         """Return the nanoseconds for which the client waits for the next daemon."""
-        remaining_lease, timeout = self.lease_deadline - read_boot_time(), self._failure_timeout
+        remaining_lease, timeout = lease_deadline - read_boot_time(), self._failure_timeout
         if not timeout:  # The lease fence of such a daemon ends at 1.11 times a whole lease.
             return remaining_lease * _RESTART_TIMEOUT_FACTOR
         return min(timeout * _RESTART_TIMEOUT_FACTOR, remaining_lease + timeout * _OVERDUE_FACTOR)
@@ -79,9 +91,9 @@ class Resumption:
         self._unanswered_ids: set[int] = set()
         self._retry_time = 0.0
 
-    def replay_snapshot(self) -> bytearray:
+    def replay_snapshot(self, old_socket_inode: int) -> bytearray:
         """Return the events that arrived meanwhile, or raise ConnectionClosedError."""
-        socket = self._reconnect_socket()
+        socket = self._reconnect_socket(old_socket_inode)
         if self._needs_resume:
             try:
                 self._replay_locks(socket)
@@ -100,10 +112,11 @@ class Resumption:
             if self._socket:
                 self._socket.close()
 
-    def _reconnect_socket(self) -> BufferedSocket:
+    def _reconnect_socket(self, old_socket_inode: int) -> BufferedSocket:
         # The first attempt is made even without a lease, since this thread may have had to wait
         # for the global interpreter lock. The locks are suspended until the daemon accepts it.
-        timeout = self._session.compute_restart_timeout()
+        lease_deadline = self._session.lease_deadline
+        timeout = self._session.compute_restart_timeout(lease_deadline)
         start_time = read_boot_time()
         while self._needs_resume or not self._connection.close_reason:
             is_last_attempt = read_boot_time() - start_time >= timeout
@@ -121,7 +134,11 @@ class Resumption:
                 if self._welcome:  # A daemon has answered, and has exited in its turn.
                     start_time = read_boot_time()
                 elif is_last_attempt:
-                    raise _create_error("did not return in time", error) from error
+                    deadline = self._session.read_proxy_lease(old_socket_inode)
+                    if deadline <= lease_deadline:
+                        raise _create_error("did not return in time", error) from error
+                    lease_deadline, start_time = deadline, read_boot_time()
+                    timeout = self._session.compute_restart_timeout(lease_deadline)
                 time.sleep(_compute_reconnect_delay(read_boot_time() - start_time, timeout))
         raise ConnectionClosedError(self._connection.close_reason)
 

@@ -27,6 +27,7 @@ class BufferedSocket:
         self._socket.setblocking(False)
         self.descriptor = self._socket.fileno()
         self._identity = os.fstat(self.descriptor)
+        self.inode = self._identity.st_ino
         self.epoll = select.epoll()  # for the reader thread
         self._epoll_mask = select.EPOLLIN
 

@@ -49,6 +49,39 @@ class RestartTest(ClusterTestCase):
         reader = self.acquire_grant(self.second, mode=Mode.PR, read_value=True)
         self.assertEqual(reader.value, b"kept".ljust(64, b"\0"))
 
+    def test_stopped_holder_continues_between_two_daemons(self) -> None:
+        context = multiprocessing.get_context("fork")
+        parent_end, child_end = context.Pipe()
+
+        def hold_lock() -> None:
+            with Lock("child", client=self.first):
+                child_end.send(None)
+                child_end.recv()
+
+        def terminate_daemon() -> None:
+            os.kill(self.cluster.get_pid(1), signal.SIGTERM)
+            wait_until(lambda: not self.cluster.is_running(1), "the daemon has exited")
+
+        child = context.Process(target=hold_lock)
+        child.start()
+        self.addCleanup(child.kill)
+        self.assertTrue(parent_end.poll(TIMEOUT))
+        os.kill(child.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, child.pid, os.WSTOPPED)
+        terminate_daemon()
+        self.cluster.start_node(1)
+        if not child.is_alive():
+            self.skipTest("without unix_diag, the daemon evicts a stopped client")
+        time.sleep(2)  # The child's last lease is then overdue by 40% of failure_timeout.
+        terminate_daemon()
+        os.kill(child.pid, signal.SIGCONT)
+        time.sleep(1)
+        self.cluster.start_node(1)
+        self.assertFalse(self.is_available("child"))
+        parent_end.send(None)
+        child.join(TIMEOUT)
+        self.assertEqual(child.exitcode, 0)
+
     def test_forked_child_waits_for_restart(self):
         self.acquire_grant(self.first)
         self.stop_daemon()

@@ -106,10 +106,11 @@ func isSharedWithEnclosingRun(
 // of the daemon.
 func connectThroughRestart(ctx context.Context, later *reconnector, socketPath string) (client *loftlock.Client, err error) {
 	const restartTimeout = 10 * time.Second
+	resumption := loftlock.Resumption{Reconnect: later.reconnect, SocketPath: later.socketPath}
 	connection, err := connectDuplicate(ctx, later.socket, socketPath)
 	for deadline := time.Now().Add(restartTimeout); ; connection, err = later.reconnect(ctx) {
 		if err == nil {
-			if client, err = loftlock.NewResumingClient(ctx, connection, loftlock.Resumption{Reconnect: later.reconnect}); err == nil {
+			if client, err = loftlock.NewResumingClient(ctx, connection, resumption); err == nil {
 				return client, nil
 			}
 			err = fmt.Errorf("socket %q: %w", socketPath, err)

@@ -197,6 +197,13 @@ func (c *DirectConn) Duplicate() (*net.UnixConn, error) {
 	return duplicate, err
 }
 
+// GetInode returns the socket's inode number, or zero after Close.
+func (c *DirectConn) GetInode() uint32 {
+	var stat unix.Stat_t
+	_ = c.output.epoll.Control(func(uintptr) { _ = unix.Fstat(c.socket, &stat) }) // A failure leaves zero.
+	return uint32(stat.Ino)
+}
+
 // SetDeadline makes Read and Write fail from deadline on.
 func (c *DirectConn) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.input.epollFile.SetDeadline(deadline), c.output.epollFile.SetDeadline(deadline))

@@ -1,0 +1,21 @@
+package daemon
+
+import "github.com/lofthouse-pictures/loftlock/internal/wire"
+
+// publishProxyLease tells an owner that continues while no daemon runs for how long it may wait for the next one.
+func (d *Daemon) publishProxyLease() {
+	var socketInodes []uint32
+	for _, p := range d.proxies {
+		if p.isEstablished() {
+			socketInodes = append(socketInodes, p.session.Socket.Inode)
+		}
+	}
+	if len(socketInodes) == 0 && !d.mayHaveLeaseFile {
+		return
+	}
+	var content []byte
+	if d.mayHaveLeaseFile = len(socketInodes) > 0; d.mayHaveLeaseFile {
+		content = wire.EncodeProxyLease(d.leaseDeadline, socketInodes)
+	}
+	d.publishFile(&d.leaseFile, wire.ProxyLeaseSuffix, content)
+}
