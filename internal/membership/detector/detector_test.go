@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
@@ -250,12 +249,34 @@ func TestRules(t *testing.T) {
 }
 
 func TestFourLinksWithoutLockTrafficAreJudgedInTime(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected four deaths")
 	// Of the promised 30 s, the reports take 7 s and a fence by lease takes 6 s.
 	const verdictLimit = 17 * time.Second
 	c := newTestCluster(12, 3)
 	c.unreachable = map[uint32][]view.MemberID{5: {6}, 7: {8}, 9: {10}, 11: {12}}
 	if c.runFor(verdictLimit); len(c.deathTimes) != 4 {
 		t.Errorf("deaths %v after %v, expected four deaths", c.deathTimes, verdictLimit)
+	}
+}
+
+func TestOneSignOfCongestionKeepsTheLongTimeoutOfFourLinks(t *testing.T) {
+	for name, inject := range map[string]func(*testCluster){
+		"lost probes":    func(c *testCluster) { c.isCut = func(first, second uint32) bool { return min(first, second) > 4 } },
+		"stalled member": func(c *testCluster) { c.stalledNode = 4 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(12, 3)
+			c.unreachable = map[uint32][]view.MemberID{5: {6}, 7: {8}, 9: {10}, 11: {12}}
+			c.runFor(5 * time.Second)
+			inject(c)
+			c.runFor(5*time.Second + testRound)
+			c.isolateNodes()
+			c.stalledNode = 0
+			if c.runFor(19500 * time.Millisecond); len(c.deathTimes) != 0 {
+				t.Errorf("deaths %v, expected none before 19.5 s", c.deathTimes)
+			}
+			if c.runFor(21 * time.Second); len(c.deathTimes) != 4 {
+				t.Errorf("deaths %v after 21 s, expected four deaths", c.deathTimes)
+			}
+		})
 	}
 }

@@ -88,7 +88,7 @@ func (d *Detector) isBroken(link *linkState, first, second linkEnd) bool {
 	if link.ProbeAge >= d.timing.timeout/2 && isConclusive || link.ProbeAge >= d.timing.timeout*3/4 && isOverdue {
 		return true
 	}
-	return link.ReportAge >= d.getReportTimeout() ||
+	return link.ReportAge >= d.getReportTimeout() || link.fastReportAge >= d.timing.fastLinkReport ||
 		!d.isCongested() && (isOnlyLossyEnd(first, second) || isOnlyLossyEnd(second, first))
 }
 

@@ -38,6 +38,8 @@ type linkState struct {
 	LinkSuspicion
 	// isSelected is set while the link is being examined.
 	isReported, isSelected bool
+	// fastReportAge is the part of ReportAge since the last sign of congestion. A new term counts it from zero.
+	fastReportAge time.Duration
 }
 
 func (l *linkState) isFailing() bool { return l.isReported || l.ProbeAge > 0 }
@@ -64,8 +66,13 @@ func (d *Detector) updateLinks(elapsed time.Duration) {
 			}
 		}
 	}
+	isAnyMemberLate := slices.ContainsFunc(d.members, func(m *memberState) bool { return !d.isSteady(m.ID) })
 	for ends, link := range d.links {
 		d.updateAges(link, elapsed)
+		link.fastReportAge = min(link.fastReportAge+elapsed, link.ReportAge)
+		if isAnyMemberLate || !d.hasOnlyFastProbes(ends[0], ends[1]) || !d.hasOnlyFastProbes(ends[1], ends[0]) {
+			link.fastReportAge = 0
+		}
 		// A link that has recovered stays until its ends have a full history, which shows whether one is lossy.
 		if link.IdleAge > d.timing.linkReport {
 			delete(d.links, ends)
@@ -105,6 +112,17 @@ func (d *Detector) updateAges(link *linkState, elapsed time.Duration) {
 	if link.isFailing() {
 		link.IdleAge = 0
 	}
+}
+
+// hasOnlyFastProbes reports whether the member id probes otherID, and none of its recent probes of any peer was slow.
+func (d *Detector) hasOnlyFastProbes(id, otherID view.MemberID) bool {
+	results := d.reports[d.byID[id].Node].results
+	for _, result := range results {
+		if result.SlowRounds != 0 {
+			return false
+		}
+	}
+	return results[otherID] != nil
 }
 
 // hasSteadyPeer reports whether another member has answered each of the recent probes of m.
@@ -190,6 +208,7 @@ func (d *Detector) getReportTimeout() time.Duration {
 // needsFurtherPeers reports whether the ends of link, one of linkCount, must probe more than each other.
 // With many links that adds to a congestion, and so waits until a verdict is near.
 func (d *Detector) needsFurtherPeers(link *linkState, linkCount int) bool {
+	lead := d.timing.timeout * 2 / 3
 	return !d.isMassFailure(linkCount) || link.ProbeAge > d.timing.round ||
-		link.ReportAge >= d.getReportTimeout()-d.timing.timeout*2/3
+		link.ReportAge >= d.getReportTimeout()-lead || link.fastReportAge >= d.timing.fastLinkReport-lead
 }

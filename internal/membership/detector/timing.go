@@ -30,6 +30,8 @@ type timing struct {
 	maxSuspicion time.Duration
 	// linkReport (7.5 s) and congestedLinkReport (19.5 s) are how long a link that carries probes may stay reported.
 	linkReport, congestedLinkReport time.Duration
+	// fastLinkReport (15 s) is how long it may stay reported, among any number of links, without a sign of congestion.
+	fastLinkReport time.Duration
 }
 
 func newTiming(timeout time.Duration) timing {
@@ -43,6 +45,7 @@ func newTiming(timeout time.Duration) timing {
 		maxSuspicion:        4 * timeout,
 		linkReport:          timeout * 5 / 4,
 		congestedLinkReport: timeout * 13 / 4,
+		fastLinkReport:      timeout * 5 / 2,
 	}
 }
 
