@@ -130,6 +130,10 @@ type quorumCheck struct {
 	serial    uint64
 	startTime time.Duration
 	renewals  []waitingRenewal
+	// blockedVoterIDs have confirmed the check outside Raft. See blockedwrites.go.
+	blockedVoterIDs []uint64
+	// hasQuery is set once the voters have been asked for that.
+	hasQuery bool
 }
 
 func (m *Machine) startCoordinator() {
@@ -285,6 +289,7 @@ func (c *coordinator) planSoon(deadline time.Duration) { c.planTime = min(c.plan
 
 func (c *coordinator) runTimers() {
 	if c.replica.ready != nil {
+		c.runBlockedTimers()
 		return // Raft takes further work once the disk write has finished.
 	}
 	if c.now >= c.checkTime || c.needsCheck && len(c.checks) == 0 {
@@ -311,6 +316,11 @@ func (c *coordinator) runTimers() {
 // startQuorumCheck sends heartbeats. A quorum's responses prove that no later
 // term had a leader when the waiting renewals arrived.
 func (c *coordinator) startQuorumCheck() {
+	c.addQuorumCheck()
+	c.replica.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.term), c.checkSerial))
+}
+
+func (c *coordinator) addQuorumCheck() {
 	if c.now >= c.checkTime {
 		c.checkTime = c.now + c.timing.heartbeat
 		c.planSoon(c.now)
@@ -318,7 +328,6 @@ func (c *coordinator) startQuorumCheck() {
 	c.checkSerial++
 	c.checks = append(c.checks, quorumCheck{serial: c.checkSerial, startTime: c.now, renewals: c.waiting})
 	c.waiting, c.needsCheck = nil, false
-	c.replica.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.term), c.checkSerial))
 }
 
 func (c *coordinator) finishQuorumCheck(token []byte) {

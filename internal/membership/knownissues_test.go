@@ -90,12 +90,6 @@ var knownIssues = map[string]struct {
 		s.startProcess(s.hosts[1])
 		s.requireLeaseInTime(s.hosts[0])
 	}},
-	"most disks fail after a demotion": {simOptions{nodeCount: 4, voterCount: 3}, "a lease expired", func(s *simulator) {
-		s.pauseProcess(s.getLastHost(), 3*time.Second)
-		s.waitUntil(3*time.Second, "a demotion", func() bool { return s.checks.latest.FindNode(4).IsDemoted() })
-		s.hosts[0].isDiskFull, s.hosts[1].isDiskFull = true, true
-		s.requireUnbrokenLeases(time.Minute)
-	}},
 	"silent voter delays a fenced node": {simOptions{nodeCount: 4, voterCount: 3}, ": a lease", func(s *simulator) {
 		s.rejoinBesideSilentCoordinator(true)
 	}},

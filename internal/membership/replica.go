@@ -104,7 +104,7 @@ func decodeRaftMessage(data []byte) (*raftpb.Message, error) {
 		if _, err := codec.DecodeJSON[replicated.State](message.GetSnapshot().GetData()); err != nil {
 			return nil, err
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return nil, fmt.Errorf("type %v is not used", message.GetType())
@@ -115,6 +115,9 @@ func decodeRaftMessage(data []byte) (*raftpb.Message, error) {
 func (r *replica) getTerm() uint64 { return r.node.BasicStatus().GetTerm() }
 
 func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64) {
+	if r.handleBlockedCheckMessage(message) {
+		return
+	}
 	if r.ready != nil && r.now-r.readyTime > r.timing.quorum {
 		return // Responses would accumulate behind the stalled disk.
 	}

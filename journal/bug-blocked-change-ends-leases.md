@@ -1,0 +1,11 @@
+# A change that most voters could not store ended all leases
+
+**Found by** an earlier model-made test. **Symptom.** If most voters' disks failed after a demotion, every node was suspended.
+
+**Cause.** Raft holds the quorum checks behind the write of the promotion.
+
+**Fix.** A voter whose write has been blocked for 0.5 s confirms its term outside Raft. A quorum of such voters renews the leases.
+
+**Cost.** Promotions and removals still wait for the disks. An earlier release logs the new messages as malformed, and ignores them.
+
+**Tests.** `TestLeasesOutlastAChangeThatMostVotersCannotStore`, `TestBlockedCoordinatorGrantsNoLeaseWithoutAQuorum`.
