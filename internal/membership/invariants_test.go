@@ -212,7 +212,9 @@ func (c *invariantChecker) checkAdmission(applied *replicated.State, member *rep
 		c.failf("node %d has two members", member.Node)
 	}
 	for _, departed := range applied.Departures {
-		if departed.Cause != "" && departed.Epoch == member.JoinEpoch {
+		// The failure of an only voter stops a recovery even if it is no member.
+		isRestartOfOnlyVoter := departed.Node == member.Node && isOnlyVoter(&applied.Header, member.Node)
+		if departed.Cause != "" && departed.Epoch == member.JoinEpoch && !isRestartOfOnlyVoter {
 			c.failf("node %d joined in the view that removed the fenced node %d", member.Node, departed.Node)
 		}
 	}

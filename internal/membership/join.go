@@ -86,6 +86,8 @@ func (c *coordinator) findJoinWaitCondition(s *replicated.State, node uint32) st
 		return fmt.Sprintf("the cluster has reached its limit of %d members", MaxMemberCount)
 	case c.isJobReported(node) || c.mayHaveUnreportedAgent(s, node):
 		return fmt.Sprintf("an earlier coordinator may still run a fence agent against node %d", node)
+	case node == c.config.Node && c.mayJoinWithOwnRemoval(s):
+		return cmp.Or(c.findCapWaitCondition(s, node), c.findWitnessWaitCondition(node))
 	case c.isRecovering && !s.IsSuspended():
 		return "the members are rebuilding the locks of a failed node"
 	}
@@ -150,9 +152,10 @@ func (c *coordinator) planJoins(d *draft) {
 		c.joinTime = c.now + c.timing.heartbeat/2
 	}
 	isRecovering := c.isRecovering && !d.IsSuspended() // Only a voter's admission ends a suspension.
-	if isRecovering || slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool {
+	needsRecovery := isRecovering || slices.ContainsFunc(d.departed, func(departed replicated.Departure) bool {
 		return departed.Cause != ""
-	}) {
+	})
+	if needsRecovery && !c.mayJoinWithOwnRemoval(&d.State) {
 		return // A joiner that fails would stop the recovery. The next quorum check plans again.
 	}
 	if c.now < c.joinTime {
@@ -164,11 +167,28 @@ func (c *coordinator) planJoins(d *draft) {
 	for _, node := range slices.Sorted(maps.Keys(c.joins)) {
 		join := c.joins[node]
 		if len(d.Members) < maxMemberCount && d.FindDeparture(node, join.Incarnation) == nil &&
-			c.findJoinWaitCondition(&d.State, node) == "" {
+			(!needsRecovery || node == c.config.Node) && c.findJoinWaitCondition(&d.State, node) == "" {
 			c.admitNode(d, join)
 			delete(c.joins, node)
 		}
 	}
+}
+
+// mayJoinWithOwnRemoval reports whether this only voter may join in the view of next, which removes its predecessor
+// and no other dead member, because a second view would have to wait for the epoch limit. Its failure would stop the
+// recovery whether or not it has joined, and no agent can have run against it.
+func (c *coordinator) mayJoinWithOwnRemoval(next *replicated.State) bool {
+	current := c.getState()
+	predecessor := current.FindNode(c.config.Node)
+	if !c.isOnlyVoter() || predecessor == nil || next.FindNode(c.config.Node) != nil || !c.sessions[predecessor.ID].hasRestartProof {
+		return false
+	}
+	isOtherDeadMember := func(member *replicated.Record) bool {
+		return member.ID != predecessor.ID && c.sessions[member.ID].deathCause != ""
+	}
+	epoch := max(current.Epoch, c.member.savedEpoch)
+	limit, isUsable := getEpochLimit(c.config.GetWallTime(), c.epochOffset, epoch)
+	return isUsable && epoch+1 >= limit && replicated.FindFirst(current.Members, isOtherDeadMember) == nil
 }
 
 func (c *coordinator) admitNode(d *draft, join *pendingJoin) {

@@ -114,7 +114,7 @@ func TestRestartOfOnlyVoterKeepsMembers(t *testing.T) {
 			s.powerOff(s.hosts[0])
 			s.runFor(downtime)
 			s.startStoppedHosts()
-			if s.waitUntilResumed(s.hosts[0]); !s.isMember(member) {
+			if s.waitUntilHealthy(3 * time.Second); !s.isMember(member) {
 				s.failf("node 2 was removed")
 			}
 		})
@@ -205,7 +205,7 @@ func TestOnlyVoterSkipsLostEpochsAndLateChanges(t *testing.T) {
 			s.failf("node 2 applied a lost change")
 		}
 		s.holdMessage = nil
-		if s.waitUntilResumed(only); member.view.Epoch <= lostEpoch || !s.isMember(member) {
+		if s.waitUntilHealthy(3 * time.Second); member.view.Epoch <= lostEpoch || !s.isMember(member) {
 			s.failf("node 2 has epoch %d after the lost epoch %d, or was removed", member.view.Epoch, lostEpoch)
 		}
 	})
