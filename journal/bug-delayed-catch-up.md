@@ -6,6 +6,8 @@
 
 **Cause.** A catch-up causes an election, so the other voters delay a repeated one for up to 30 s. The first disk therefore stays empty, and two are stale at once.
 
-**Still open.** Let 35 s pass after a voter's start before the next voter's disk is replaced.
+**Fix.** A repeated restart no longer delays the catch-up of a disk that may be stale. Another node's due fence agent still does.
 
-**Tests.** `TestVoterCatchesUpAfterASecondRestart` is expected to fail.
+**Cost.** A voter that loses power repeatedly causes an election at each start.
+
+**Tests.** `TestVoterCatchesUpAfterASecondRestart`.

@@ -524,7 +524,9 @@ func (r *replica) raiseTermForCatchUp(message *Message) {
 	if minTerm == 0 {
 		return
 	}
-	isRepeated := exists && r.now-last.time < earlyFailureFactor*r.config.FailureTimeout
+	// A disk with a new ID may be stale until the catch-up ends, and a second stale one would stop the cluster.
+	hasNewDiskID := message.LogQuery.DiskID == message.Incarnation
+	isRepeated := exists && !hasNewDiskID && r.now-last.time < earlyFailureFactor*r.config.FailureTimeout
 	needsAgent := func(member replicated.Record) bool {
 		return member.Node != node && member.Stage == replicated.StageDead && member.AgentTimeout != 0
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
@@ -20,7 +19,6 @@ func (s *simulator) rebootOnEmptyDisk(host *simHost, downtime time.Duration) {
 
 // The first voter has 3 s beside a healthy quorum for its catch-up before the second loses its disk.
 func TestVoterCatchesUpAfterASecondRestart(t *testing.T) {
-	knownissue.ExpectFailure(t, ": a lease")
 	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
 		first := s.hosts[s.findCoordinator().node%3]
 		for range 2 {
