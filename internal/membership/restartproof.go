@@ -79,6 +79,8 @@ func (c *coordinator) hasLostQuorum() bool {
 		incarnation := c.replica.senders[v.ID].incarnation
 		if v.ID == c.replica.id {
 			incarnation = c.config.Incarnation
+		} else if claim := findClaim(c.claims, v.ID); claim != nil && claim.Term > c.replica.senders[v.ID].term {
+			incarnation = claim.Incarnation // It has caught up since its last Raft message.
 		}
 		if member := current.FindNode(v.Node); member != nil && (incarnation == 0 || incarnation == member.Incarnation) {
 			remainingCount++

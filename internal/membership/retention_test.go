@@ -287,3 +287,20 @@ func TestStoppedVoterDoesNotPostponeTheVerdictOnALink(t *testing.T) {
 		s.requireFenceAfterInboundFilter(s.hosts[s.seed%2])
 	})
 }
+
+// The coordinator is elected before it has had a Raft message from the second rebooted voter.
+func TestQuickRebootOfNeededVotersWithOneLateVoteFencesNobody(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 5, voterCount: 3}, func(s *simulator) {
+		first, second := s.hosts[s.seed%3], s.hosts[(s.seed+1)%3]
+		s.powerOff(first)
+		s.powerOff(second)
+		s.runFor(time.Second)
+		s.holdMessage = func(message *Message) bool {
+			return message.Raft != nil && message.From.Node == second.node && s.findCoordinator() == nil
+		}
+		s.startStoppedHosts()
+		if s.runFor(20 * time.Second); first.isOff || second.isOff || !s.isHealthy() {
+			s.failf("a rebooted voter was powered off, or the cluster is not healthy")
+		}
+	})
+}
