@@ -49,7 +49,7 @@ func (c *coordinator) queryBlockedVoters() {
 }
 
 // handleBlockedCheckMessage reports whether message has one of this file's types.
-func (r *replica) handleBlockedCheckMessage(message *raftpb.Message) bool {
+func (r *replica) handleBlockedCheckMessage(message *raftpb.Message, senderIncarnation uint64) bool {
 	messageType := message.GetType()
 	isQuery, isResponse := messageType == raftpb.MsgReadIndex, messageType == raftpb.MsgReadIndexResp
 	switch {
@@ -62,6 +62,7 @@ func (r *replica) handleBlockedCheckMessage(message *raftpb.Message) bool {
 	case message.GetIndex() == 0:
 		r.coordinator.queryBlockedVoters()
 	default:
+		r.senders[message.GetFrom()] = raftSender{incarnation: senderIncarnation, term: r.getTerm()} // See handleClaim.
 		r.coordinator.countBlockedVoter(message.GetFrom(), message.GetIndex())
 	}
 	return isQuery || isResponse

@@ -115,7 +115,7 @@ func decodeRaftMessage(data []byte) (*raftpb.Message, error) {
 func (r *replica) getTerm() uint64 { return r.node.BasicStatus().GetTerm() }
 
 func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64) {
-	if r.handleBlockedCheckMessage(message) {
+	if r.handleBlockedCheckMessage(message, senderIncarnation) {
 		return
 	}
 	if r.ready != nil && r.now-r.readyTime > r.timing.quorum {
