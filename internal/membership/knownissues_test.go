@@ -90,6 +90,10 @@ var knownIssues = map[string]struct {
 		s.startProcess(s.hosts[1])
 		s.requireLeaseInTime(s.hosts[0])
 	}},
+	"two epoch periods after a power loss": {simOptions{nodeCount: 4, voterCount: 3}, "within 3s", func(s *simulator) {
+		s.restartTwoVotersAfterPowerLoss()
+		s.waitUntilHealthy(3 * time.Second)
+	}},
 	"silent voter delays a fenced node": {simOptions{nodeCount: 4, voterCount: 3}, ": a lease", func(s *simulator) {
 		s.rejoinBesideSilentCoordinator(true)
 	}},

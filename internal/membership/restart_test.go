@@ -128,13 +128,17 @@ func TestFullRestartWithNewAddresses(t *testing.T) {
 	})
 }
 
+func (s *simulator) restartTwoVotersAfterPowerLoss() {
+	s.powerOff(s.hosts[0])
+	s.powerOff(s.hosts[1])
+	s.runFor(time.Minute)
+	s.startStoppedHosts()
+}
+
 func TestTwoOfThreeVotersRestart(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
 		survivor := s.hosts[2].process
-		s.powerOff(s.hosts[0])
-		s.powerOff(s.hosts[1])
-		s.runFor(time.Minute)
-		s.startStoppedHosts()
+		s.restartTwoVotersAfterPowerLoss()
 		s.waitUntilResumed(s.hosts[0])
 		if !s.isMember(survivor) {
 			s.failf("the surviving voter was removed")
