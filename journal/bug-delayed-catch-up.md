@@ -6,8 +6,8 @@
 
 **Cause.** A catch-up causes an election, so the other voters delay a repeated one for up to 30 s. The first disk therefore stays empty, and two are stale at once.
 
-**Fix.** A repeated restart no longer delays the catch-up of a disk that may be stale. Another node's due fence agent still does.
+**Fix.** Neither a repeated restart nor another node's due fence agent delays the catch-up of a disk that may be stale. Only its fourth start in a row waits, each within 30 s of the last, because endless elections would cancel every post-fence command.
 
-**Cost.** A voter that loses power repeatedly causes an election at each start.
+**Cost.** A voter that loses power repeatedly causes up to three elections in 30 s instead of one.
 
-**Tests.** `TestVoterCatchesUpAfterASecondRestart`.
+**Tests.** `TestVoterCatchesUpAfterASecondRestart`, `TestVoterCatchesUpBesideAFailingFence`, `TestRestartLoopOnStaleDiskDelaysNoFence`.

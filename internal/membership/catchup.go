@@ -58,6 +58,8 @@ type catchUp struct {
 
 	// memberVersions has, by node, the version that each running member has reported.
 	memberVersions map[uint32]uint64
+	// earlierMemberTimes has, by node, when each member of an earlier generation was last heard.
+	earlierMemberTimes map[uint32]time.Duration
 	// diskCheck is set while the best log says that this node was the only voter.
 	diskCheck *diskCheck
 	// pendingAddresses have not answered pollEpochs, which waits for them until pollDeadline.
@@ -130,7 +132,7 @@ func (m *Machine) startCatchUp(self replicated.Voter, contacts []replicated.Vote
 	m.catchUp = &catchUp{
 		Machine: m, self: self, contacts: contacts, terms: map[uint64]uint64{}, currentTerms: map[uint64]uint64{},
 		claimedTerms: map[uint64]uint64{}, refusals: map[uint32]refusal{}, memberVersions: map[uint32]uint64{},
-		originalTerms: map[uint64]uint64{}, trustTime: m.now + m.timing.renewal,
+		originalTerms: map[uint64]uint64{}, earlierMemberTimes: map[uint32]time.Duration{}, trustTime: m.now + m.timing.renewal,
 	}
 	if m.idleLog != nil {
 		m.catchUp.considerLog(m.idleLog)
@@ -256,7 +258,7 @@ func (c *catchUp) advance() {
 		c.startReplica(&store.Log{VoterID: c.self.ID})
 		return
 	}
-	if c.findEpochWaitCondition() != "" || c.findConflictWaitCondition() != "" {
+	if c.findEpochWaitCondition() != "" || c.findConflictWaitCondition() != "" || c.findGenerationWaitCondition() != "" {
 		return
 	}
 	countsSelf := c.canTrustOwnDisk()
@@ -432,7 +434,8 @@ func (c *catchUp) sendWitnessQueries() {
 }
 
 func (c *catchUp) describeWait() string {
-	if waitCondition := cmp.Or(c.findConflictWaitCondition(), c.findEpochWaitCondition()); waitCondition != "" {
+	if waitCondition := cmp.Or(c.findGenerationWaitCondition(), c.findConflictWaitCondition(),
+		c.findEpochWaitCondition()); waitCondition != "" {
 		return waitCondition
 	}
 	if c.diskCheck != nil && !c.hasOwnLog() {
@@ -513,29 +516,37 @@ func (m *Machine) raiseIdleTerm(term uint64) bool {
 type catchUpElection struct {
 	time        time.Duration
 	incarnation uint64
+	// repeatCount is the number of such elections in a row that came soon after the one before.
+	repeatCount int
 }
 
-// raiseTermForCatchUp raises the term as the logQuery in message asks, which causes an election. An election cancels
-// the running fence agents. So a voter that the quorum does not need waits, and is replaced like any silent
+// maxStaleRepeatCount is the repeatCount from which even a disk that may be stale waits for its catch-up.
+const maxStaleRepeatCount = 3
+
+// raiseTermForCatchUp raises the term as the logQuery in message asks, which causes an election. An election delays
+// fences and cancels post-fence commands. So a voter that the quorum does not need waits, and is replaced like any silent
 // voter, if it has restarted twice within earlyFailureFactor failure timeouts or if another node's agent is due.
+// A disk with a new ID waits only in a restart loop: it may be stale, and a second stale one would stop the cluster.
 func (r *replica) raiseTermForCatchUp(message *Message) {
 	node, minTerm := message.From.Node, message.LogQuery.MinTerm
 	last, exists := r.catchUpElections[node]
 	if minTerm == 0 {
 		return
 	}
-	// A disk with a new ID may be stale until the catch-up ends, and a second stale one would stop the cluster.
-	hasNewDiskID := message.LogQuery.DiskID == message.Incarnation
-	isRepeated := exists && !hasNewDiskID && r.now-last.time < earlyFailureFactor*r.config.FailureTimeout
+	next := catchUpElection{time: r.now, incarnation: message.Incarnation}
+	if exists && r.now-last.time < earlyFailureFactor*r.config.FailureTimeout {
+		next.repeatCount = last.repeatCount + 1
+	}
+	isUrgent := message.LogQuery.DiskID == message.Incarnation && next.repeatCount < maxStaleRepeatCount
 	needsAgent := func(member replicated.Record) bool {
 		return member.Node != node && member.Stage == replicated.StageDead && member.AgentTimeout != 0
 	}
 	if last.incarnation != message.Incarnation && r.storage.State != nil && len(r.storage.State.Members) > 0 {
-		if r.hasLeaderBesides(message.LogQuery.VoterID) &&
-			(isRepeated || slices.ContainsFunc(r.storage.State.Members, needsAgent)) {
+		if !isUrgent && r.hasLeaderBesides(message.LogQuery.VoterID) &&
+			(next.repeatCount > 0 || slices.ContainsFunc(r.storage.State.Members, needsAgent)) {
 			return
 		}
-		r.catchUpElections[node] = catchUpElection{time: r.now, incarnation: message.Incarnation}
+		r.catchUpElections[node] = next
 	}
 	r.raiseTerm(minTerm)
 }

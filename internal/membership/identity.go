@@ -42,6 +42,11 @@ func (m *Machine) hasClusterState() bool {
 // provesCluster reports whether m comes from a voter or names a coordinator.
 // Any other message may come from a node whose data directory is left over.
 func (m *Message) provesCluster() bool {
-	return m.isBetweenVoters() || m.WitnessQuery != nil || m.Update != nil || m.JoinReply != nil ||
+	return m.isBetweenVoters() || m.WitnessQuery != nil || m.provesService()
+}
+
+// provesService reports whether m comes from a voter that has caught up, or names a coordinator.
+func (m *Message) provesService() bool {
+	return m.Raft != nil || m.Update != nil || m.JoinReply != nil ||
 		m.Redirect != nil && (m.Redirect.Coordinator.Address != "" || m.Redirect.IsQueued)
 }

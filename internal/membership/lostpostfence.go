@@ -64,7 +64,7 @@ func (m *Machine) finishLostPostFence(err error) {
 func (p *lostPostFence) describeWait() string {
 	description := "this node is the only voter, and runs post_fence_command for a daemon that its disk may lack"
 	if p.lastError != nil {
-		description += ": " + p.lastError.Error()
+		description += ": " + p.lastError.Error() + "; it is retried, so repair it, or change it and restart the daemon"
 	}
 	return description
 }

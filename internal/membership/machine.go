@@ -282,7 +282,7 @@ func (m *Machine) dispatch(message *Message) {
 			(message.Probe == nil || message.Probe.ID == addressProbeID || !m.member.isUnheardSuccessor(message.ToIncarnation)) {
 		return
 	}
-	if !m.acceptCluster(message) {
+	if m.refuseGeneration(message) || !m.acceptCluster(message) {
 		return
 	}
 	if message.Generation > m.generation && !m.repeatRecovery(message) {
@@ -292,6 +292,9 @@ func (m *Machine) dispatch(message *Message) {
 		m.addresses[message.From.Node] = message.From.Address
 		if message.Join != nil {
 			m.noteJoiner(message.From.Node)
+		}
+		if m.catchUp != nil {
+			m.catchUp.noteEarlierGeneration(message)
 		}
 		if m.catchUp != nil && message.Generation == m.generation {
 			m.catchUp.noteMemberMessage(message)
