@@ -91,6 +91,7 @@ var knownIssues = map[string]struct {
 		s.requireLeaseInTime(s.hosts[0])
 	}},
 	"two epoch periods after a power loss": {simOptions{nodeCount: 4, voterCount: 3}, "within 3s", func(s *simulator) {
+		s.runFor(epochPeriod - s.getWallTime().Sub(epochOrigin)%epochPeriod) // They start at the beginning of a period.
 		s.restartTwoVotersAfterPowerLoss()
 		s.waitUntilHealthy(3 * time.Second)
 	}},

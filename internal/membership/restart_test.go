@@ -139,7 +139,9 @@ func TestTwoOfThreeVotersRestart(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
 		survivor := s.hosts[2].process
 		s.restartTwoVotersAfterPowerLoss()
+		startTime := s.now
 		s.waitUntilResumed(s.hosts[0])
+		s.requireBetween("the time until service", s.now-startTime, 0, 3*time.Second)
 		if !s.isMember(survivor) {
 			s.failf("the surviving voter was removed")
 		}
