@@ -18,7 +18,8 @@ it then no longer shares its value block and sequence numbers with the opaque na
 Now the other caller adds the holder's name instead. It recognizes a root as the caller's own, or by a procfs on its `proc`, which a container's recursive bind mount has.
 `TestMissingPathBelowBindMountOfRoot` and two cases of the Python test failed without that. The cost is a round trip below such a mount, and that `/host/a` conflicts with the container's own `/a`.
 
-**Open.** A bind mount of a directory that was created under the lock is not recognized, nor is another root without its procfs. Adding the path from the root of every local file system
-would make `/scratch/shots/a` conflict with `/shots/a`, and deadlock a program that locks both. `TestMissingPathBelowBindMountOfNewDirectory` is expected to fail.
+**A directory that the holder creates.** A model-made test of the clients found two holders through a hard link in such a directory, and through a bind mount of it.
+So the holder locks its volume's name after all, for one more round trip, but reads no sequence number or value block from it. A caller that waits for such a spelling sees the directory, and reads both.
+`TestMissingPathBelowBindMountOfNewDirectory` and Python's `test_link_in_new_top_directory_conflicts` failed without that.
 
 **Tests.** `testChroot`, `testRenamedWorkingDirectory`, `testCoveredWorkingDirectory` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.

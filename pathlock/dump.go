@@ -32,7 +32,7 @@ func (r *Resolution) GetWholeFileLocks(
 	}
 	extended := r.withLinks(links)
 	for index, name := range extended.Names {
-		if name.IsIntention { // Its holders mostly mean other files.
+		if name.IsIntention || r.isExclusionOnly(name) { // The holders of an intention mostly mean other files.
 			continue
 		}
 		dump, err := client.GetLocks(ctx, name.Resource(kind))
@@ -51,7 +51,7 @@ func (r *Resolution) appendRangeLocks(
 	ctx context.Context, client *loftlock.Client, kind loftlock.Kind, merged *loftlock.LockDump,
 ) error {
 	for _, name := range append(slices.Clone(r.Names), r.fcntlName) {
-		if name.Name == "" {
+		if name.Name == "" || r.isExclusionOnly(name) {
 			continue
 		}
 		dump, err := client.GetRangeLocks(ctx, name.Resource(kind))

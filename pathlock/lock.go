@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ type Lock struct {
 	client     *loftlock.Client
 	resolution *Resolution
 	locks      []*loftlock.Lock // one for each of resolution.Names
-	// pin keeps the file's inode number from being reused for another file.
+	// pin keeps the inode number of the file, or of a missing file's directory, from being reused.
 	pin      *os.File
 	isWriter bool
 
@@ -42,11 +43,12 @@ func Acquire(
 		_ = lock.releaseLocks(ctx, lock.locks) // err is the one to report.
 		return nil, err
 	}
-	if lock.resolution.exists {
-		// Without the pin, the only effect is a needless conflict after the file's removal.
-		lock.pin, _ = os.OpenFile(lock.resolution.Path, unix.O_PATH, 0)
-	}
 	resolution := lock.resolution
+	if resolution.exists {
+		lock.pin = pinInode(resolution.Path)
+	} else if resolution.directory != "/" && resolution.directory == path.Dir(resolution.Path) {
+		lock.pin = pinInode(resolution.directory)
+	}
 	if resolution.volume.isCached {
 		lock.flushers = append(lock.flushers, func() error { return flushFile(resolution.Path) })
 	}
@@ -55,6 +57,17 @@ func Acquire(
 		lock.flushers = append(lock.flushers, func() error { return resolution.publishEntry(state) })
 	}
 	return lock, nil
+}
+
+// pinInode opens filePath, or returns nil. A missing pin can cause only a needless conflict, so it yields to the program's files.
+func pinInode(filePath string) *os.File {
+	var limit unix.Rlimit
+	pin, err := os.OpenFile(filePath, unix.O_PATH, 0)
+	if err == nil && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && uint64(pin.Fd()) > limit.Cur/2 {
+		_ = pin.Close()
+		return nil
+	}
+	return pin
 }
 
 // acquireNames resolves file again after the grants, since the previous holder
@@ -179,7 +192,9 @@ func (l *Lock) releaseLocks(ctx context.Context, locks []*loftlock.Lock) (err er
 func (l *Lock) Sequence() uint64 {
 	// A release carries its node's Lamport clock, which has passed all these
 	// numbers, to the master of each name. So the next grant of any name is higher.
-	return slices.Max(slices.Collect(maps.Values(l.Sequences())))
+	sequences := l.Sequences()
+	maps.DeleteFunc(sequences, func(name Name, _ uint64) bool { return l.resolution.isExclusionOnly(name) })
+	return slices.Max(slices.Collect(maps.Values(sequences)))
 }
 
 // Sequences returns the sequence number of each name's grant, as listings show them.
@@ -201,6 +216,9 @@ func (l *Lock) Value() (value loftlock.Value, isValid bool) {
 	value, isValid = l.locks[r.PrimaryIndex].Value()
 	// A writer with another spelling has changed only the names that both have.
 	for index, name := range r.Names {
+		if r.isExclusionOnly(name) {
+			continue
+		}
 		other, isOtherValid := l.locks[index].Value()
 		isRequired := name == r.resolvedName || r.hasOtherLinks() && name == r.inodeName || slices.Contains(r.pathNames, name)
 		isOutdated := isOtherValid && other != value && !name.IsIntention

@@ -117,18 +117,29 @@ func TestMissingPathBelowBindMountOfRoot(t *testing.T) {
 }
 
 func TestMissingPathBelowBindMountOfNewDirectory(t *testing.T) {
-	knownissue.ExpectFailure(t, `try-lock of "b/comp": error <nil>, expected a conflict`)
 	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
 	directory := "/loftlock-test-" + rand.Text()
-	if len(f.holdPath(directory+"/comp", loftlock.EX).Sequences()) > 1 {
-		t.Skip("needs a root that is a whole local file system")
-	}
+	f.holdPath(directory+"/comp", loftlock.EX)
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		t.Skip(err)
 	}
-	t.Cleanup(func() { f.requireSuccess(os.Remove(directory)) })
+	t.Cleanup(func() { f.requireSuccess(os.RemoveAll(directory)) })
+	f.requireSuccess(createFile(directory+"/comp"), os.Link(directory+"/comp", directory+"/link"))
+	f.expectConflict(directory+"/link", true)
+	f.requireSuccess(os.Remove(directory + "/link"))
 	f.bindMount(directory, "b")
 	f.expectConflict("b/comp", true)
+}
+
+// The file system must reuse inode numbers at once, as ext4 does, for this test to show the bug.
+func TestLockInRemovedDirectoryCoversNoNewDirectory(t *testing.T) {
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{NodeCount: 2}))
+	for _, name := range []string{"c", "d", "e", "f"} {
+		f.requireSuccess(os.Mkdir(name, 0o755))
+		f.holdPath(f.root+"/"+name+"/.lock", loftlock.PR)
+		f.requireSuccess(os.Remove(name), os.Mkdir(name+"-next", 0o755))
+		f.expectConflict(f.root+"/"+name+"-next/.lock", false)
+	}
 }
 
 func TestNewHardLinkConflictsWithPreviousRelease(t *testing.T) {

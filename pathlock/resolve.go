@@ -71,6 +71,9 @@ type Resolution struct {
 	PrimaryIndex int
 
 	exists bool
+	// isOpaque is true if only a private root exists of Path. The lock then has the sequence numbers and the value
+	// block of the opaque name, and its volume's names only exclude the spellings that the holder creates.
+	isOpaque bool
 	// file is zero unless exists.
 	file inode
 	// resolvedName has Path, and inodeName is zero unless exists.
@@ -82,6 +85,11 @@ type Resolution struct {
 	// directory is the nearest existing directory above Path.
 	directory string
 	volume    volume
+}
+
+// isExclusionOnly reports whether the sequence number, value block and listing of name are ignored; see isOpaque.
+func (r *Resolution) isExclusionOnly(name Name) bool {
+	return r.isOpaque && strings.HasPrefix(name.Name, "//")
 }
 
 // IsOnMount reports whether the path is on a Loftlock mount, and has names in the mount's lockspace.
@@ -186,9 +194,7 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 		return nil, err
 	}
 	r.addPathNames(file.Lockspace, typedName, r.volume.getPathFromOtherRoot(r.Path, bootID))
-	if len(inodes) == 0 && r.volume.isPrivateRoot(deepest.number, bootID) {
-		return r, nil // The path says everything, and shares its sequence numbers and value block with the opaque name.
-	}
+	r.isOpaque = len(inodes) == 0 && r.volume.isPrivateRoot(deepest.number, bootID)
 	if r.volume.proxyName != "" {
 		r.Names = append(r.Names, Name{Lockspace: r.volume.lockspace, Name: r.volume.proxyName})
 	}
@@ -199,7 +205,7 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 	if parentDepth > 0 && len(inodes) >= parentDepth && inodes[parentDepth-1].device == deepest.device {
 		r.addVolumeName(fmt.Sprintf("entry/%d/%s", inodes[parentDepth-1].number, components[parentDepth]))
 	}
-	if r.exists {
+	if r.exists && !r.isOpaque {
 		r.addVolumeName(fmt.Sprintf("flock/%d", deepest.number))
 		r.file, r.inodeName = deepest, r.Names[len(r.Names)-1]
 		r.fcntlName.Lockspace = r.volume.lockspace

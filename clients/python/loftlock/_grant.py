@@ -81,7 +81,11 @@ class Grant:
     def _update_sequence(self) -> None:
         # A release carries its node's Lamport clock, which has passed all these numbers, to the
         # master of each name. So the next grant of any name is higher.
-        self._sequence = max([handle.sequence for handle in self._handles])
+        self._sequence = max([handle.sequence for _, handle in self._list_relevant_handles()])
+
+    def _list_relevant_handles(self) -> list[tuple[ResourceName, Handle]]:
+        pairs = zip(self._resolution.names, self._handles)
+        return [pair for pair in pairs if not self._resolution.is_exclusion_only(pair[0])]
 
     def _forget(self) -> None:
         self._pin = None
@@ -161,7 +165,7 @@ class Grant:
         if not resolution.path:
             return value
         # A writer with another spelling has changed only the names that both have.
-        for name, handle in zip(resolution.names, self._handles):
+        for name, handle in self._list_relevant_handles():
             is_relevant = handle.value is not None or name in resolution.common_names
             if is_relevant and handle.value != value and not name.is_intention:
                 return None

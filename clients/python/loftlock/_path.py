@@ -45,6 +45,7 @@ class Resolution:
         "directory",
         "directory_change_time",
         "file",
+        "is_opaque",
         "names",
         "path",
         "path_names",
@@ -64,6 +65,13 @@ class Resolution:
         self.volume = _NO_VOLUME
         self.pin: _InodePin | None = None
         self.file: os.stat_result | None = None
+        # Only a private root exists of `path`. The lock has the sequence numbers and value block of
+        # the opaque name, and its volume's names only exclude spellings that the holder creates.
+        self.is_opaque = False
+
+    def is_exclusion_only(self, name: ResourceName) -> bool:
+        """Return whether the sequence number and value block of `name` are ignored."""
+        return self.is_opaque and name.name.startswith(b"//")
 
     def get_links(self) -> tuple[int, int, int] | None:
         """Return the inode number, link count and change time of a file with several hard links."""
@@ -160,8 +168,7 @@ def _resolve_names(
             names.insert(0 if is_relative else bisect.bisect(names, typed), typed)
         resolution.primary_index = names.index(resolved if typed.is_intention else typed)
     resolution.common_names = [resolved]
-    if not stats and volume.is_private_root(deepest.st_ino, boot_id):
-        return resolution  # It shares its sequence numbers and value block with the opaque name.
+    resolution.is_opaque = not stats and volume.is_private_root(deepest.st_ino, boot_id)
     resolution.volume = volume
     directory_depth = min(len(stats), parent_depth)
     resolution.directory = prefixes[directory_depth - 1] if directory_depth > 0 else b"/"
@@ -176,7 +183,9 @@ def _resolve_names(
     if 0 < parent_depth <= len(stats) and stats[parent_depth - 1].st_dev == deepest.st_dev:
         entry = b"entry/%d/%s" % (stats[parent_depth - 1].st_ino, resolved.name.rpartition(b"/")[2])
         names.append(ResourceName(volume.lockspace, volume.prefix + entry))
-    if exists:
+        if is_locked and not exists:
+            resolution.pin = _InodePin(resolution.directory)
+    if exists and not resolution.is_opaque:
         resolution.file = deepest
         names.append(
             ResourceName(volume.lockspace, b"%sflock/%d" % (volume.prefix, deepest.st_ino))

@@ -3,6 +3,7 @@ import contextlib
 import fcntl
 import os
 import queue
+import shutil
 import signal
 import subprocess
 import sys
@@ -344,6 +345,26 @@ class PathTest(ClusterTestCase):
             with self.subTest(command), FileLock("/missing/comp", client=self.first):
                 error = self.try_lock_in_namespace(f"os.system({command!r})", "b/missing/comp")
                 self.assertIn("would block", error)
+
+    @unittest.skipUnless(os.access("/", os.W_OK), "needs to create a directory in /")
+    def test_link_in_new_top_directory_conflicts(self):
+        directory = f"/loftlock-test-{os.urandom(8).hex()}"
+        with FileLock(f"{directory}/comp", client=self.first):
+            os.mkdir(directory)
+            self.addCleanup(shutil.rmtree, directory)
+            os.mknod(f"{directory}/comp")
+            os.link(f"{directory}/comp", f"{directory}/link")
+            self.assertRaises(Timeout, FileLock(f"{directory}/link", 0, client=self.second).acquire)
+
+    def test_lock_in_removed_directory_covers_no_new_directory(self):
+        for name in "cdef":
+            os.mkdir(name)
+            with FileLock(f"{self.root}/{name}/.lock", client=self.first):
+                os.rmdir(name)
+                os.mkdir(f"{name}-next")
+                lock = FileLock(f"{self.root}/{name}-next/.lock", 0, client=self.second)
+                with lock:
+                    self.assertTrue(lock.is_locked)
 
     @contextlib.contextmanager
     def pause_process(self, process):

@@ -128,7 +128,7 @@ func TestMemoryRefusalIsRetriedAfterHint(t *testing.T) {
 	refusal.RetryMilliseconds = 200
 	startTime := time.Now()
 	session.SendEvents(refusal)
-	session.SendEvents(fakedaemon.NewGrant(session.ExpectRequest(wire.RequestLock), wire.Grant{}))
+	grantNames(session, session.ExpectRequest(wire.RequestLock))
 	if delay := time.Since(startTime); delay < 200*time.Millisecond {
 		t.Fatalf("the retry came after %v", delay)
 	}

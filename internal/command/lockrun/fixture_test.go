@@ -166,12 +166,26 @@ func requireGone(t *testing.T, pids []int) {
 func grantLock(daemon *fakedaemon.Daemon) (*fakedaemon.Session, wire.Request) {
 	session := daemon.AcceptWithLease(time.Hour)
 	request := session.ExpectRequest(wire.RequestLock)
-	session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{Handle: 1, Sequence: 77}))
+	grantNames(session, request)
 	return session, request
 }
 
-func confirmUnlock(session *fakedaemon.Session) {
-	session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: session.ExpectRequest(wire.RequestUnlock).Handle})
+// grantNames grants request and, if that is for an absolute path, the following one for its name within the volume.
+func grantNames(session *fakedaemon.Session, request wire.Request) {
+	session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{Handle: 1, Sequence: 77}))
+	if request.Name[0] == '/' {
+		session.SendEvents(fakedaemon.NewGrant(session.ExpectRequest(wire.RequestLock), wire.Grant{Handle: 2, Sequence: 76}))
+	}
+}
+
+// confirmUnlock confirms and returns the releases of what grantNames has granted.
+func confirmUnlock(session *fakedaemon.Session) (unlocks []wire.Request) {
+	for unlock := (wire.Request{}); unlock.Handle != 1; {
+		unlock = session.ExpectRequest(wire.RequestUnlock)
+		session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: unlock.Handle})
+		unlocks = append(unlocks, unlock)
+	}
+	return unlocks
 }
 
 // getPeerPID returns the process that a fence would kill.

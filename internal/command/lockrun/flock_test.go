@@ -86,11 +86,11 @@ func TestSignalInvalidatesValueBlockOfWriter(t *testing.T) {
 	} {
 		j := newRunJob(t, daemon.SocketPath, "--mode", testCase.mode, "/a", "-c", testCase.script).start()
 		session, _ := grantLock(daemon)
-		unlock := session.ExpectRequest(wire.RequestUnlock)
-		if isInvalidated := unlock.Flags&wire.FlagInvalidate != 0; isInvalidated != testCase.expected {
-			t.Errorf("%+v: unlock flags are %#x", testCase, unlock.Flags)
+		for _, unlock := range confirmUnlock(session) {
+			if isInvalidated := unlock.Flags&wire.FlagInvalidate != 0; isInvalidated != testCase.expected {
+				t.Errorf("%+v: unlock flags are %#x", testCase, unlock.Flags)
+			}
 		}
-		session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: unlock.Handle})
 		j.expectExit(testCase.exitCode, "")
 	}
 }
@@ -105,6 +105,7 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 		session := daemon.AcceptWithLease(time.Hour)
 		session.SendEvents(wire.Event{Type: wire.EventFailed, ID: session.ExpectRequest(wire.RequestLock).ID, Status: wire.StatusWouldBlock})
 		for _, dump := range [][]byte{
+			[]byte(`{"granted": []}`), // of the name within the volume
 			[]byte(`{"granted": [], "demoted_node": 2, "omitted_count": 1}`),
 			fmt.Appendf(nil, `{"granted": [{"node": %d, "pid": %d, "sequence": %d, "mode": "PR"}]}`, fakedaemon.Node, os.Getpid(), sequence),
 		} {
@@ -114,7 +115,7 @@ func TestSharedLockPassesWaitersOnlyInsideItsHolder(t *testing.T) {
 		if request.Flags != expected {
 			t.Errorf("holder with sequence %d: request flags are %#x, expected %#x", sequence, request.Flags, expected)
 		}
-		session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{}))
+		grantNames(session, request)
 		confirmUnlock(session)
 		j.expectExit(0, "")
 	}

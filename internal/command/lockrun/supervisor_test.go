@@ -48,7 +48,7 @@ func TestCommandDoesNotStartOnExpiringLease(t *testing.T) {
 	session := daemon.AcceptWithLease(time.Hour)
 	request := session.ExpectRequest(wire.RequestLock)
 	session.SetLease(40 * time.Millisecond)
-	session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{}))
+	grantNames(session, request)
 	j.expectNoWrites()
 	session.SetLease(time.Hour)
 	confirmUnlock(session)
