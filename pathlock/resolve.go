@@ -211,7 +211,10 @@ func resolveNames(file loftlock.File, typedName, bootID string, bypassedMounts [
 		r.fcntlName.Lockspace = r.volume.lockspace
 		r.fcntlName.Name = fmt.Sprintf("%sfcntl/%d", r.volume.prefix, deepest.number)
 	}
-	for _, name := range r.Names {
+	for index, name := range r.Names {
+		if index > 0 && name.Name == r.Names[0].Name && name.Lockspace == cmp.Or(file.Lockspace, resource.DefaultLockspace) {
+			return nil, errors.New("the mount's lockspace reserves this name: use the absolute path")
+		}
 		if err := resource.CheckName(len(name.Lockspace), len(name.Name)); err != nil {
 			return nil, err
 		}

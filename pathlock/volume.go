@@ -219,7 +219,7 @@ func (v *volume) identifyLoftlockMount() error {
 	v.trees = []tree{{family: v.prefix + "path"}}
 	sourcePath, err := readMountAttribute(v.mount.Mountpoint, sourceAttribute)
 	if err == nil {
-		v.trees = append(v.trees, tree{family: v.prefix + "source", base: sourcePath})
+		v.trees = append(v.trees, tree{family: v.prefix + "source/.", base: sourcePath}) // No cleaned path starts so.
 	} else if !errors.Is(err, unix.ENODATA) { // A mount of 23c630f does not have the attribute.
 		return err
 	}

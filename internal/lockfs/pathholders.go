@@ -28,7 +28,7 @@ import (
 // The families of names that precede a path from the mount's root, and from the root of the source's file system.
 const (
 	pathFamily   = "path"
-	sourceFamily = "source"
+	sourceFamily = "source/." // No cleaned relative path starts so.
 )
 
 // entryFamily precedes the inode number of a directory and a name in it, and so outlasts the renames of the directory.
@@ -247,7 +247,7 @@ func (fs *fileSystem) listPathNames(ctx context.Context, target *node) (names []
 		}
 	}
 	if lastPath != "" {
-		names = append(names, pathFamily+lastPath, path.Join(sourceFamily, fs.source.pathInFileSystem, lastPath))
+		names = append(names, pathFamily+lastPath, sourceFamily+path.Join("/", fs.source.pathInFileSystem, lastPath))
 		unknownLinkCount--
 	}
 	if unknownLinkCount <= 0 {

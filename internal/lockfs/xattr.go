@@ -62,7 +62,7 @@ func (fs *fileSystem) getVirtualAttribute(from caller, nodeID uint64, key string
 		switch key {
 		case inodeFamily, flockFamily, fcntlFamily:
 			content = fs.lockspace + "\x00" + fs.getResource(key, target, loftlock.Write).Name
-		case sourceFamily:
+		case "source":
 			content = fs.source.pathInFileSystem
 		case "barrier":
 			return fs.passCloseBarrier(from, target)

@@ -195,6 +195,9 @@ def _resolve_names(
         # A waiter's pin would make NFS keep a file that the holder removes.
         if is_locked:
             resolution.pin = _InodePin(resolved.name)
+    if ResourceName(lockspace or b"default", names[0].name) in names[1:]:
+        message = "the mount's lockspace reserves this name: use the absolute path"
+        raise OSError(errno.EINVAL, message, path)
     return resolution
 
 

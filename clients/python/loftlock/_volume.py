@@ -204,7 +204,7 @@ def _identify_loftlock_mount(volume: Volume) -> Volume:
         prefix = b"//loftlock-%s/" % mount_lockspace
     trees = [Tree(prefix + b"path")]
     try:
-        trees.append(Tree(prefix + b"source", os.getxattr(mountpoint, _SOURCE_ATTRIBUTE)))
+        trees.append(Tree(prefix + b"source/.", os.getxattr(mountpoint, _SOURCE_ATTRIBUTE)))
     except OSError as error:
         if error.errno != errno.ENODATA:  # A mount of 23c630f does not have the attribute.
             raise

@@ -366,6 +366,26 @@ class PathTest(ClusterTestCase):
                 with lock:
                     self.assertTrue(lock.is_locked)
 
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.exists("/dev/fuse"), "needs root and FUSE")
+    def test_relative_path_is_no_name_of_a_mount(self):
+        self.start_mount(1)
+        mount_root = os.getxattr("mount-1", "system.loftlock.source").decode()
+        lockspace = os.getxattr("mount-1", "system.loftlock.flock").partition(b"\0")[0].decode()
+        for link, is_refused in (("source" + mount_root, False), ("path", True)):
+            os.makedirs(os.path.dirname(link) or ".", exist_ok=True)
+            os.symlink(f"{self.root}/mount-1", link)
+            lock = FileLock(f"{link}/scene", 0, lockspace=lockspace, client=self.first)
+            with self.subTest(link, client="Python"):
+                if is_refused:
+                    self.assertRaisesRegex(loftlock.StorageError, "absolute path", lock.acquire)
+                else:
+                    with lock:
+                        self.assertTrue(lock.is_locked)
+            with self.subTest(link, client="run"):
+                flags = (f"-nE{CONFLICT_STATUS}", f"--lockspace={lockspace}")
+                status = self.cluster.run_command("run", *flags, f"{link}/scene", "true")
+                self.assertEqual(status, os.EX_DATAERR if is_refused else 0)
+
     @contextlib.contextmanager
     def pause_process(self, process):
         process.send_signal(signal.SIGSTOP)
