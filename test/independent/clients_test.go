@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -142,13 +143,22 @@ func (c *cluster) startClientProcess(client *clientProcess, argument string) {
 	logPath := filepath.Join(settings.Directory, settings.Name+".log")
 	client.process, err = startProcess(command, logPath, func() {
 		settings.removeMount()
-		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !client.isKilled.Load()) {
+		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !client.isKilled.Load() && !c.isEvictedAfterLoss(client, command.Process.Pid)) {
 			log, _ := os.ReadFile(logPath)
 			c.t.Errorf("client %s, process %d: %v: %s", settings.Name, command.Process.Pid, command.ProcessState, log)
 		}
 	})
 	c.requireNoError(err)
 	go client.readReplies(output)
+}
+
+// isEvictedAfterLoss reports whether client had recorded the loss of its locks, and its daemon then evicted process pid.
+// That follows a restart which takes longer than the lease. The checker judges the loss itself.
+func (c *cluster) isEvictedAfterLoss(client *clientProcess, pid int) bool {
+	record, _ := os.ReadFile(filepath.Join(client.settings.Directory, client.settings.Name+".events"))
+	log, _ := os.ReadFile(filepath.Join(c.machines[client.settings.Node-1].directory, "log"))
+	return regexp.MustCompile(`"Type": ?"`+eventLost+`"`).Match(record) &&
+		regexp.MustCompile(fmt.Sprintf(`evicting clients .* pids="?\[[0-9 ]*\b%d\b`, pid)).Match(log)
 }
 
 func (client *clientProcess) readReplies(output io.Reader) {
