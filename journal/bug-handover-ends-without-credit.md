@@ -6,7 +6,7 @@
 
 **Cause.** An offer has its group's key, and needs credit on the link. A pass skips the groups for which there is none, and the handover ended after eight passes.
 
-**Fix.** A pass that has skipped a group does not count if it found fewer groups than the one before. Beside a silent member it still counts: that member may be started only after this node's exit.
+**Fix.** A pass that has skipped a group does not count if it found fewer groups than the one before. Beside a silent member [other bounds](bug-exit-beside-stall-loses-values.md) apply.
 
 **Cost.** Such an exit takes longer, up to `drain_timeout`.
 

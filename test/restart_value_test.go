@@ -1,7 +1,10 @@
 package test
 
 import (
+	"fmt"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
@@ -49,4 +52,36 @@ func (c *testCluster) storeKeptValue(target loftlock.Resource, master int, value
 	writer := c.lock(1, target, loftlock.EX)
 	c.require(writer.SetValue(value))
 	c.unlock(writer)
+}
+
+func TestExitBesideAStalledNodeKeepsValueBlocks(t *testing.T) {
+	t.Parallel()
+	t.Run("stop", func(t *testing.T) { checkExitBesideStall(t, false) })
+	t.Run("restart", func(t *testing.T) { checkExitBesideStall(t, true) })
+}
+
+func checkExitBesideStall(t *testing.T, hasLock bool) {
+	const failureTimeout = 12 * time.Second
+	c := startCluster(t, localcluster.Options{
+		NodeCount: 5, FailureTimeout: failureTimeout, Settings: map[string]any{"drain_timeout": "30s", "demotion": false},
+	})
+	var targets []loftlock.Resource
+	for index := range 40 {
+		targets = append(targets, newResource(fmt.Sprintf("/job%d/state", index)))
+		c.storeKeptValue(targets[index], 5, loftlock.Value{42})
+	}
+	if hasLock {
+		c.lock(5, newResource("/held"), loftlock.EX)
+	}
+	c.require(c.PauseNode(4))
+	c.require(syscall.Kill(c.GetPID(5), syscall.SIGTERM)) // TerminateNode would kill it during the stall.
+	time.Sleep(failureTimeout / 2)
+	c.require(c.ResumeNode(4))
+	c.waitUntil("the daemon has exited", func() bool { return !c.IsRunning(5) })
+	c.require(c.RestartNode(c.newContext(), 5))
+	for _, target := range targets {
+		if _, isValid := c.lock(1, target, loftlock.PR, loftlock.WithValue()).Value(); !isValid {
+			t.Fatalf("the value block of %s is invalid", target.Name)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +29,11 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 		return nil //nolint:nilerr // A daemon that hangs or has not joined must not prevent its restart.
 	}
 	running, capBytes := &status.Nodes[index], int64(settings.MemoryCap)
-	if len(status.Fences) > 0 && (running.Load.HeldLocks+running.Engine.PendingRequests > 0 || running.State == loftlock.NodeReplaying) {
+	hasLocks := running.Load.HeldLocks+running.Engine.PendingRequests > 0
+	if hasLocks && running.Engine.Suspended {
+		return errors.New("the node is suspended, so its clients might not wait for the next daemon: restart it once it has a lease")
+	}
+	if len(status.Fences) > 0 && (hasLocks || running.State == loftlock.NodeReplaying) {
 		return fmt.Errorf("after a restart, all of this node's clients might wait for the fence of node %d", status.Fences[0].Node)
 	}
 	if capBytes >= running.CapBytes {

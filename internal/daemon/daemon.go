@@ -83,7 +83,10 @@ type Daemon struct {
 	pendingLeaseCount atomic.Int32
 	// pendingSaveCount is the number of calls of startSave whose file is not written yet.
 	pendingSaveCount atomic.Int32
-	leaseFile        publicFile
+
+	leaseFile, memoryFile, drainFile publicFile
+	// drainedIncarnation is from the drain record of an earlier daemon, or zero.
+	drainedIncarnation uint64
 
 	mutex sync.Mutex
 	loopState
@@ -112,6 +115,7 @@ type loopState struct {
 	drain           drainState
 	viewBarriers    []*viewBarrier
 	jobs            jobCache
+	memoryRecord    memoryRecord
 	mountState
 	proxyState
 
@@ -166,7 +170,7 @@ func Start(settings *config.Config, options Options) (*Daemon, error) {
 		return nil, err
 	}
 	d.logger.Info("daemon started", "name", settings.Name, "incarnation", d.incarnation, "address", settings.Address,
-		"socket", settings.Socket.Path, "memory_cap", settings.MemoryCap.String())
+		"socket", settings.Socket.Path, "memory_cap", bytesize.Size(d.capBytes.Load()).String())
 	warnAboutDescriptorLimit(settings, d.logger)
 	d.startFencing()
 	if d.isRestartable {
@@ -252,6 +256,8 @@ func (d *Daemon) openResources() (err error) {
 		d.logger.Warn("the previous daemon's locks stay until it is fenced", "error", err)
 	}
 	d.loadInheritedSessions()
+	d.keepCapForReplay()
+	d.readDrainRecord()
 	serveMetrics, err := d.listenForMetrics()
 	if err != nil && d.expectsResumptions() {
 		d.logger.Error("starting without metrics, because clients wait to replay their locks", "error", err)

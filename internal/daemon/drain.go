@@ -28,7 +28,9 @@ const (
 	// handoverTimeout is how long Shutdown waits for the next group to be handed
 	// over. The other members rebuild the groups that remain.
 	handoverTimeout = 2 * time.Second
-	leaveTimeout    = 3 * time.Second
+	// After handoverProbeDelay without progress, Shutdown looks for a stalled member, for which it waits up to drain_timeout.
+	handoverProbeDelay = 200 * time.Millisecond
+	leaveTimeout       = 3 * time.Second
 	// leaveTimePerMember extends leaveTimeout, since the views of a large cluster are paced.
 	leaveTimePerMember = 10 * time.Millisecond
 )
@@ -95,7 +97,7 @@ func (d *Daemon) handleDrainRequest(call adminCall, action string) {
 	switch {
 	case action == "":
 		drain.calls = append(drain.calls, call)
-		d.startDrain()
+		d.startLastingDrain()
 	case action != wire.DrainCancel:
 		call.fail(wire.StatusInvalid, fmt.Errorf("unknown drain action %q", action))
 	case !drain.isDraining:
@@ -116,6 +118,9 @@ func (d *Daemon) finishCancellation() {
 	canceled := d.drain
 	d.drain = drainState{releaseDeadline: canceled.releaseDeadline, failure: canceled.failure}
 	d.directMounts()
+	if d.isRestartable {
+		d.publishFile(&d.drainFile, drainRecordSuffix, nil)
+	}
 	var err error
 	if canceled.releaseDeadline != 0 || canceled.failure != nil {
 		err = errStopping
@@ -238,6 +243,11 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 	hasSuccessor := slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
 		return !member.Draining && member.Node != d.config.Node
 	})
+	if isShutdown && !isOverdue && d.now-drain.progressTime >= handoverProbeDelay && d.arePeersConnected() {
+		if d.engine.ProbePeers(); d.hasSilentMember() { // A stall delays the migrations.
+			drain.progressTime = d.now - handoverProbeDelay
+		}
+	}
 	hasWaiters := statistics.PendingRequests > 0 && !isOverdue
 	isStuck := isShutdown && (statistics.Suspended || !hasWaiters && d.now-drain.progressTime >= handoverTimeout)
 	if d.engine.IsDrained() || isStuck || !hasSuccessor && !hasWaiters {
@@ -248,6 +258,10 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 	}
 	return nil
 }
+
+// arePeersConnected is false beside a daemon that has exited. That one may be started only after this one's exit,
+// so a handover must not wait for it.
+func (d *Daemon) arePeersConnected() bool { return d.mesh.CountLinks() >= len(d.listNodes())-1 }
 
 // listHolders returns the process IDs of the clients that hold locks.
 func (d *Daemon) listHolders() (pids []int32) {

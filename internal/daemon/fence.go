@@ -48,7 +48,7 @@ type fencingState struct {
 	// replaceable has the incarnations whose clients the registry knew at the start.
 	replaceable []uint64
 	monitor     fence.Monitor
-	// needsPowerCheck says that the start has skipped fence.CheckOwnPower.
+	// needsPowerCheck says that the start has skipped fence.CheckOwnPower and the password scripts.
 	needsPowerCheck bool
 	// refusal is the error for lock requests while a successor fails to unfence. Daemon.mutex guards it.
 	refusal error
@@ -64,7 +64,11 @@ func (s *fencingState) getBootHistory() fence.BootHistory {
 func (d *Daemon) prepareFencing() (err error) {
 	d.fencing.admitted = make(chan struct{})
 	d.fencing.needsPowerCheck = d.expectsResumptions() // A device may take longer than the clients can wait.
-	d.fencing.config, err = fence.Prepare(d.ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget())
+	ctx := d.ctx
+	if d.fencing.needsPowerCheck { // So may a password's store.
+		ctx = fence.WithoutPasswordCheck(ctx)
+	}
+	d.fencing.config, err = fence.Prepare(ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget())
 	if err == nil && !d.fencing.needsPowerCheck {
 		err = d.checkOwnPower()
 	}
@@ -98,6 +102,18 @@ func (d *Daemon) checkPowerAfterStart() {
 			d.drain.failure = err
 			d.startDrain()
 		})
+	}
+}
+
+// checkPasswordsAfterStart only logs a failure: it may be brief, and the script that fences this node runs on another.
+func (d *Daemon) checkPasswordsAfterStart() {
+	select {
+	case <-d.ctx.Done():
+		return
+	case <-d.ready:
+	}
+	if _, err := fence.Prepare(d.ctx, d.config.Fence.GetConfig(), d.config.GetFenceTarget()); err != nil && d.ctx.Err() == nil {
+		d.logger.Error("this machine may be unable to fence a node", "error", err)
 	}
 }
 
@@ -155,6 +171,7 @@ func (d *Daemon) startFencing() {
 	}
 	if d.fencing.needsPowerCheck {
 		d.goroutines.Go(d.checkPowerAfterStart)
+		d.goroutines.Go(d.checkPasswordsAfterStart)
 	}
 	if interval := d.config.Fence.StatusInterval; interval > 0 {
 		d.goroutines.Go(func() { d.fencing.monitor.Run(d.ctx, interval, d.runner.ListFenceMembers, d.logger) })

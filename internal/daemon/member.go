@@ -28,7 +28,7 @@ func (d *Daemon) startMembership(key config.Key) (err error) {
 			Name:                        d.config.Name,
 			Incarnation:                 d.incarnation,
 			Address:                     d.config.Address,
-			CapBytes:                    int64(d.config.MemoryCap),
+			CapBytes:                    d.capBytes.Load(),
 			Seeds:                       d.config.Seeds,
 			FailureTimeout:              d.config.FailureTimeout,
 			RestartTimeout:              d.config.RestartTimeout,
@@ -188,6 +188,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	}
 	d.saveStalledClients()
 	d.publishProxyLease()
+	d.recordMemoryUsage(false)
 	for client := range d.clients {
 		client.sendLease()
 		client.compactRequests()

@@ -66,6 +66,8 @@ type inheritedSession struct {
 	// saved is what the predecessor has saved, until proxy takes it. Both may be nil.
 	saved *registry.SavedSession
 	proxy *proxy
+	// extraTimeout is by how much the failure_timeout of the client's last lease exceeds this daemon's.
+	extraTimeout time.Duration
 	// hasExited says that no process can use the session's locks any more.
 	hasExited bool
 	isEvicted bool
@@ -110,8 +112,11 @@ func (d *Daemon) loadInheritedSessions() {
 		if session.Socket.Inode != 0 { // Only the socket's close shows that the client has given up.
 			inherited.saved = saved[session.Token]
 		}
-		if inherited.saved != nil && inherited.saved.ClientToken != session.Token {
-			d.addProxy(inherited)
+		if inherited.saved != nil {
+			inherited.extraTimeout = max(inherited.saved.FailureTimeout-d.config.FailureTimeout, 0)
+			if inherited.saved.ClientToken != session.Token {
+				d.addProxy(inherited)
+			}
 		}
 		d.replay.sessions = append(d.replay.sessions, inherited)
 	}
@@ -226,6 +231,11 @@ func (d *Daemon) checkAwaitedSessions(exited []*inheritedSession) (awaited []*in
 		if !d.isReady || session.progressTime == 0 || session.isWaitingForCluster() || d.isWaitingForMemory(session) {
 			session.progressTime = d.now
 		}
+		// A proxy lets the predecessor be removed, after which a fence would not wait for the client's longer lease.
+		if endTime := d.replay.startTime + session.extraTimeout; session.client == nil && session.progressTime < endTime {
+			session.progressTime = min(d.now, endTime)
+			d.replay.progressTime = max(d.replay.progressTime, session.progressTime)
+		}
 		if session.saved != nil && session.client == nil && d.now-session.progressTime >= d.config.FailureTimeout {
 			d.addProxy(session)
 		}
@@ -269,8 +279,7 @@ func (d *Daemon) getReplayStallTime() time.Duration {
 // fenced. A silent node need not be demoted, and may delay the replay by way of a third.
 func (d *Daemon) checkReplayProgress() {
 	state := &d.replay
-	isDemoted := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
-	if d.leaseDeadline <= d.now || len(d.engine.GetSuspects()) > 0 || slices.ContainsFunc(d.view.Members, isDemoted) {
+	if d.leaseDeadline <= d.now || d.hasSilentMember() {
 		state.progressTime = d.now
 	}
 	stallTime := d.getReplayStallTime()
@@ -279,6 +288,11 @@ func (d *Daemon) checkReplayProgress() {
 	} else if stallTime >= d.config.FailureTimeout {
 		d.engine.ProbePeers()
 	}
+}
+
+func (d *Daemon) hasSilentMember() bool {
+	isDemoted := func(member view.Member) bool { return member.IsDemoted() && member.Successor == 0 }
+	return len(d.engine.GetSuspects()) > 0 || slices.ContainsFunc(d.view.Members, isDemoted)
 }
 
 func (d *Daemon) failReplay(reason string) {
@@ -360,6 +374,7 @@ func (d *Daemon) finishReplay() {
 	d.saveProxies()
 	d.publishProxyLease()
 	d.logger.Info("the replay is complete", "lock_count", heldCount, "duration", d.now-finished.startTime)
+	d.continuePreviousDrain()
 }
 
 // waitForReplay runs outside the loop. A member cannot drain, leave or have a successor while it has a predecessor,

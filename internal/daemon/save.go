@@ -93,6 +93,8 @@ func (d *Daemon) startSave(isFinal bool) <-chan struct{} {
 		saved := registry.SavedSession{Token: c.token, ClientToken: c.token, Replays: replays}
 		if c.proxy != nil {
 			saved.ClientToken, saved.ClientHandles = c.proxy.token, c.proxy.mapClientHandles()
+		} else {
+			saved.FailureTimeout = d.config.FailureTimeout
 		}
 		if !isFinal {
 			saved.Stamp = rand.Uint64() | 1
@@ -121,6 +123,7 @@ func (d *Daemon) saveAllClients() {
 		return
 	}
 	d.mutex.Lock()
+	d.recordMemoryUsage(true)
 	done := d.startSave(true)
 	d.mutex.Unlock()
 	select {

@@ -72,7 +72,10 @@ func (d *Daemon) prepareRestart() {
 	case <-time.After(d.config.DrainTimeout): // The disk is stalled.
 	}
 	d.pollUntil(d.config.DrainTimeout, func() (isDone bool) {
-		_ = d.runInline(func() { isDone = d.engine.PollHandover() }) // A stopped daemon ends the poll.
+		_ = d.runInline(func() { // A stopped daemon ends the poll.
+			d.engine.SetPeersConnected(d.arePeersConnected())
+			isDone = d.engine.PollHandover()
+		})
 		return isDone
 	})
 	d.pollUntil(d.config.FailureTimeout/renewalTimeoutDivisor, d.runner.IsReplaceable)

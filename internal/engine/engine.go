@@ -182,6 +182,9 @@ func (e *Engine) SetPolicyPaused(isPaused bool) { e.rebalancer.IsPaused = isPaus
 // or seals to other nodes.
 func (e *Engine) PollHandover() bool { return e.rebalancer.PollHandover() }
 
+// SetPeersConnected tells PollHandover whether the silent members are only stalled, so that it can wait for them.
+func (e *Engine) SetPeersConnected(areConnected bool) { e.rebalancer.ArePeersConnected = areConnected }
+
 // IsDrained reports whether the node is draining, its clients have no lock and every release
 // is confirmed, and it has no group left to hand over.
 func (e *Engine) IsDrained() bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 )
 
 // A file beside the socket has the locks of the sessions whose clients may be unable to replay them.
@@ -22,6 +23,8 @@ type SavedSession struct {
 	Replays []byte
 	// Stamp is zero if the daemon had stopped. Otherwise the entry is current only while the session's IdleFlag has it.
 	Stamp uint64
+	// FailureTimeout bounds the client's last lease. It is zero if this daemon has sent it none.
+	FailureTimeout time.Duration
 }
 
 // SaveSessions replaces the file beside socketPath. It is not called concurrently.

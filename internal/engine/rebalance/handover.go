@@ -57,8 +57,11 @@ func (r *Rebalancer) PollHandover() bool {
 
 // canAwaitSilentMembers reports whether a group may wait for a member's return or demotion. That member may have exited
 // and be started only after this node's exit, so the wait ends well before its fence. If it was the coordinator, the
-// node's last lease shows for how long it has been silent.
+// node's last lease shows for how long it has been silent. A stalled member is awaited while that lease leaves time for a restart.
 func (r *Rebalancer) canAwaitSilentMembers() bool {
+	if r.ArePeersConnected {
+		return r.Network.HasSilentMembers() && r.Now-r.LeaseRenewedAt < r.FailureTimeout-r.FailureTimeout/silenceTimeoutDivisor
+	}
 	return r.Network.HasSilentMembers() && r.Network.GetLongestSilence() < r.FailureTimeout/silenceTimeoutDivisor &&
 		r.Now-r.LeaseRenewedAt < r.FailureTimeout/2
 }

@@ -33,6 +33,8 @@ type Rebalancer struct {
 	master *master.Master
 	// IsPaused stops automatic migrations. Draining and operators' moves continue.
 	IsPaused bool
+	// ArePeersConnected says that no silent member has exited.
+	ArePeersConnected bool
 
 	viewChangedAt  time.Duration
 	forecast       *placement.Forecast

@@ -59,11 +59,18 @@ func (s agentSettings) isProgramUsed(name string) bool {
 	return false
 }
 
+type skipsPasswordCheckKey struct{}
+
+// WithoutPasswordCheck makes Prepare run no password script under the result.
+func WithoutPasswordCheck(ctx context.Context) context.Context {
+	return context.WithValue(ctx, skipsPasswordCheckKey{}, true)
+}
+
 // checkPasswordScripts runs each script as the agent does, with the shell. The password stays in that shell.
 func (s agentSettings) checkPasswordScripts(ctx context.Context, target Target) error {
 	for _, name := range []string{"password_script", "snmp_priv_passwd_script"} {
 		script := s.getValue(name)
-		if script == "" {
+		if script == "" || ctx.Value(skipsPasswordCheckKey{}) != nil {
 			continue
 		}
 		arguments := []string{"/bin/sh", "-c", `read -r script; test -n "$(eval "$script")"`}

@@ -1,0 +1,13 @@
+# An exit beside a short stall lost value blocks
+
+**Found by** a model-made test of restarts.
+
+**Symptom.** A node without clients got SIGTERM while another was stalled for 3 s. About 40% of the value blocks that it mastered became invalid. A restart with locks could lose them too.
+
+**Cause.** No group moves while its directory is silent, and both handovers gave up after 2 s. That is right beside a daemon that has exited: it may be started only after this exit, and would be fenced meanwhile.
+
+**Fix.** While the node has a connection to every member, none has exited, and both handovers wait for a silent one. Before a restart, the wait also ends once the last renewal is two thirds of `failure_timeout` old, so that the clients still wait for the next daemon.
+
+**Cost.** Such an exit takes up to `drain_timeout`. Beside a member that has exited, or whose connection has timed out, value blocks can still become invalid.
+
+**Test.** `TestExitBesideAStalledNodeKeepsValueBlocks`.

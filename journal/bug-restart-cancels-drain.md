@@ -1,0 +1,13 @@
+# A restart canceled a drain
+
+**Found by** a model-made test of the operator's procedures.
+
+**Symptom.** The daemon of a draining node was restarted or crashed. Its successor admitted new jobs.
+
+**Cause.** The drain was only in memory.
+
+**Fix.** An operator's drain writes the incarnation to `<socket>.drain`, and a cancellation removes the file. The successor of that incarnation drains after its replay.
+
+**Cost.** None. The write is not awaited, so a crash just after the command or its cancellation can still undo it.
+
+**Test.** `TestSuccessorContinuesADrain`.

@@ -1,0 +1,134 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
+)
+
+// changeSetting replaces the value of a key that the configuration file of node has.
+func (c *testCluster) changeSetting(node int, key, value string) {
+	c.t.Helper()
+	content, err := os.ReadFile(c.GetConfigPath(node))
+	c.require(err)
+	requireContains(c.t, string(content), key+" = ")
+	content = regexp.MustCompile(key+" = .*").ReplaceAllLiteral(content, fmt.Appendf(nil, "%s = %q", key, value))
+	c.require(os.WriteFile(c.GetConfigPath(node), content, 0o600))
+}
+
+// The node's fence covers only the successor's leases once the predecessor is removed.
+func TestLowerFailureTimeoutAwaitsTheLeaseOfALateClient(t *testing.T) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{
+		NodeCount: 4, FailureTimeout: shortFailureTimeout, NodeSettings: map[int]map[string]any{4: {"failure_timeout": "12s"}},
+	})
+	client, resume := c.dialDelayed(4)
+	lock, err := client.Lock(c.newContext(), newResource("/held"), loftlock.EX)
+	c.require(err)
+	c.changeSetting(4, "failure_timeout", shortFailureTimeout.String())
+	c.restartDaemon(4, false)
+	if remaining, _ := client.Lease(); remaining > shortFailureTimeout {
+		t.Fatalf("the client's lease lasts for %v after the replay, expected at most %v", remaining, shortFailureTimeout)
+	}
+	resume()
+	c.unlock(lock)
+	c.requireNoFence()
+}
+
+func TestRestartWithTooLowACapKeepsThePreviousOne(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]string{"members": "256KiB", "locks": "512KiB", "crash": "512KiB"} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{NodeCount: 4})
+			client := c.dial(4)
+			var lock *loftlock.Lock
+			var target loftlock.Resource
+			for index := range 200 {
+				var err error
+				target = newResource(fmt.Sprintf("%x%s/file", index, strings.Repeat("n", 4000)))
+				lock, err = client.Lock(c.newContext(), target, loftlock.EX)
+				c.require(err)
+			}
+			c.waitUntil("the usage is recorded for a crash", func() bool {
+				var usage struct{ RequesterBytes int64 }
+				content, _ := os.ReadFile(c.GetSocketPath(4) + ".memory")
+				return name != "crash" || json.Unmarshal(content, &usage) == nil && usage.RequesterBytes > 512<<10
+			})
+			c.changeSetting(4, "memory_cap", size)
+			c.restartDaemon(4, name == "crash")
+			c.requireRetained(lock, target, 1)
+
+			c.changeSetting(4, "memory_cap", "8MiB")
+			c.restartDaemon(4, false)
+			c.requireRetained(lock, target, 1)
+			if capBytes := c.getNodeStatus(4).CapBytes; capBytes != 8<<20 {
+				t.Fatalf("the cap is %d bytes, although 8MiB holds the locks", capBytes)
+			}
+			c.requireNoFence()
+		})
+	}
+}
+
+func TestSlowPasswordScriptDoesNotDelayTheReplay(t *testing.T) {
+	parameters := `<parameters><parameter name="password_script"><content type="string"/></parameter></parameters>`
+	agent := writeScript(t, strings.Replace(powerAgentScript, "<actions>", parameters+"<actions>", 1))
+	script, target := writeScript(t, `[ ! -e "$0.slow" ] || sleep 60; echo password`), newResource("/held")
+	c := startCluster(t, localcluster.Options{NodeCount: 4, Settings: map[string]any{
+		"fence.device": []any{map[string]any{"agent": agent, "parameters": map[string]any{"password_script": script}}},
+	}})
+	lock := c.lock(4, target, loftlock.EX)
+	c.require(os.WriteFile(script+".slow", nil, 0o600))
+	c.restartDaemon(4, true)
+	c.requireRetained(lock, target, 1)
+}
+
+func TestServeCheckRefusesASuspendedNodeWithLocks(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4, FailureTimeout: shortFailureTimeout})
+	c.lock(4, newResource("/held"), loftlock.EX)
+	for _, voter := range []int{1, 2, 3} {
+		c.require(c.KillNode(voter))
+	}
+	c.waitUntil("the node is suspended", func() bool { return c.getNodeStatus(4).State == loftlock.NodeSuspended })
+	requireFailure(t, "suspended", "serve", "--check", "--config", c.GetConfigPath(4))
+	c.require(c.KillNode(4))
+}
+
+func TestSuccessorContinuesADrain(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4})
+	target := newResource("/held")
+	lock := c.lock(4, target, loftlock.EX)
+	hasRecord := func() bool { _, err := os.Stat(c.GetSocketPath(4) + ".drain"); return err == nil }
+	requireState := func(expected string) {
+		t.Helper()
+		if state := c.getNodeStatus(4).State; state != expected {
+			t.Fatalf("the successor is %v, expected %v", state, expected)
+		}
+		c.requireRetained(lock, target, 1)
+	}
+	restartDaemon := func(isKilled bool) {
+		c.stopDaemon(4, isKilled)
+		c.require(c.StartNode(4))
+		c.waitUntil("the replay is complete", func() bool {
+			status, err := c.GetNodeStatus(c.newContext(), 4)
+			return err == nil && status.State != loftlock.NodeJoining && status.State != loftlock.NodeReplaying
+		})
+	}
+	operator, ctx := c.dial(4), c.newContext()
+	startCall(func() error { return operator.Drain(ctx) })
+	c.waitUntil("the node drains", func() bool { return c.getNodeStatus(4).State == loftlock.NodeDraining })
+	for _, isKilled := range []bool{false, true} {
+		restartDaemon(isKilled)
+		requireState(loftlock.NodeDraining)
+	}
+	requireCommand(t, "drain", "--cancel", "--socket", c.GetSocketPath(4), "4")
+	c.waitUntil("the drain's record is removed", func() bool { return !hasRecord() })
+	restartDaemon(false)
+	requireState(loftlock.NodeActive)
+}
