@@ -8,16 +8,25 @@
 
 **Fix.** A planned restart first moves its sealed fragments to other nodes; see [bug-restart-loses-value-block.md](bug-restart-loses-value-block.md).
 
-**Open.** It still happens if those daemons crash together, or if all nodes restart at once. A new seal differs from the old one, so with two predecessors the first successor to finish could take a
-file in a child that the other has yet to replay. A design that held such requests back needed every child's master to refuse waiters that it has no record of, which a daemon of
-the previous release would not do. It would have put exclusion at risk, and was not built.
+That does not help if those daemons crash together, or if all nodes restart at once, which a model-made test showed with five nodes at 36% of their caps.
+So a daemon also saves its seals in `<socket>.seals`: at a planned exit, and at the first lease renewal after a change. A stamp in the mapped file of idle flags is cleared before
+any seal lock is released, so a successor reads only seals that its predecessor still held. Its replays say that it has one. A partial copy without a seal asks for it, and takes it
+if it contains all of the copy's files. Without that check, a file that another successor had replayed into the parent was granted twice.
 
-A model-made test then repeated it with a planned restart of all five nodes at 36% of their caps. Three more designs were examined on paper, and none was built:
+With five nodes of 32 MiB and 200,000 locks in one directory, a SIGTERM restart of all made two request their fence. With the saved seals none did, after SIGTERM or SIGKILL (one run each).
+
+**Cost.** A file with the size limit of the saved locks, and one postponement of the replay for each level of the directory. The new peer message `SavedSeal` goes only to a master that has asked for it.
+
+**Rejected on paper.**
 
 | Design | Obstacle |
 |---|---|
-| Seal only a copy that would not fit otherwise, so that smaller directories keep the present path | The filter has room for 1,024 files. Made later, it contains every name |
-| Seal if all nodes have restarted, since every child is then a partial copy | The view does not show whether a child was rebuilt before the last exit, and so awaits fewer predecessors |
-| Write the seals to the run directory before a planned exit | It needs a file format, and a check against the files that a successor without the seal has replayed. It is the most promising |
+| A new seal for several predecessors | The first successor to finish could take a file in a child that another has yet to replay |
+| Seal only a copy that would not fit otherwise | The filter has room for 1,024 files. Made later, it contains every name |
+| Seal if all nodes have restarted, since every child is then a partial copy | The view does not show whether a child was rebuilt before the last exit |
 
-**Tests.** `TestPlannedRestartsKeepDirectorySplit`. `TestTwoCrashesKeepDirectorySplit` is expected to fail.
+**Open.** It still happens if a successor without the saved seal replays a child's file first: after a crash between a change of the seals and the next save, after a crash with the socket's
+directory outside tmpfs, beyond the file's limit, or after a daemon of an earlier release. A master of an earlier release restores no seal.
+
+**Tests.** `TestPlannedRestartsKeepDirectorySplit`, `TestRestartOfAllNodesKeepsDirectorySplit`, `TestSavedSealsKeepDirectorySplit`, `TestSavedSealIsIgnoredAfterReplayOfChildFile`,
+`TestSealReleaseIsReportedBeforehand`, `TestSavedSealsNeedACurrentStamp`. `TestTwoCrashesKeepDirectorySplit`, whose daemons save nothing, is expected to fail.

@@ -87,6 +87,7 @@ type Daemon struct {
 	leaseFile, memoryFile, drainFile publicFile
 	// drainedIncarnation is from the drain record of an earlier daemon, or zero.
 	drainedIncarnation uint64
+	sealSave           sealSaveState
 
 	mutex sync.Mutex
 	loopState

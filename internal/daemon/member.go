@@ -110,6 +110,8 @@ func (d *Daemon) applyView(next *view.View) {
 		DeadlockTimeout: d.config.DeadlockTimeout,
 		Policy:          d.config.Remastering,
 		AllowsDemotion:  true, // Any coordinator may have the setting.
+
+		BeforeSealRelease: d.invalidateSavedSeals,
 	}, next, (*engineOutput)(d), d.now)
 	if err != nil {
 		d.stop(fmt.Errorf("start the lock engine: %w", err))
@@ -117,6 +119,7 @@ func (d *Daemon) applyView(next *view.View) {
 	}
 	d.engine, d.view = created, next
 	d.scheduler.pressure = created
+	d.restoreSeals(self)
 	d.engine.SetPolicyPaused(d.isPolicyPaused)
 	d.mesh.Start(d.engine, self, next)
 	d.applyViewToReplay()
@@ -189,6 +192,7 @@ func (d *Daemon) applyLease(deadline time.Duration) {
 	d.saveStalledClients()
 	d.publishProxyLease()
 	d.recordMemoryUsage(false)
+	d.saveNewSeals()
 	for client := range d.clients {
 		client.sendLease()
 		client.compactRequests()

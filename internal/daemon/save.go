@@ -25,6 +25,11 @@ const (
 	saveTimeoutDivisor = 20
 )
 
+// computeSaveLimit returns the most bytes of one file.
+func (d *Daemon) computeSaveLimit() int {
+	return int(min(max(d.capBytes.Load()/capPerSavedByte, minSavedBytes), maxSavedBytes))
+}
+
 func (c *client) canSaveLocks() bool {
 	return c.token != 0 && c.mount == nil && c.hasSession && c.hasLockState() && !c.isDisconnected && !c.isOutputClosed &&
 		c.resumption.phase == resumptionNone
@@ -79,7 +84,7 @@ func (d *Daemon) startSave(isFinal bool) <-chan struct{} {
 		return cmp.Or(cmp.Compare(b.unreadLeaseCount, a.unreadLeaseCount), countReplays(a)-countReplays(b))
 	})
 	var sessions []registry.SavedSession
-	remainingBytes := int(min(max(d.capBytes.Load()/capPerSavedByte, minSavedBytes), maxSavedBytes))
+	remainingBytes := d.computeSaveLimit()
 	for _, c := range clients {
 		if c.heldCount*minReplayLength > remainingBytes {
 			continue
@@ -124,6 +129,9 @@ func (d *Daemon) saveAllClients() {
 	}
 	d.mutex.Lock()
 	d.recordMemoryUsage(true)
+	if d.engine != nil && d.engine.CountSeals() > 0 {
+		d.startSealSave(0) // The queue writes the files in order.
+	}
 	done := d.startSave(true)
 	d.mutex.Unlock()
 	select {

@@ -82,3 +82,12 @@ func (e *Engine) IsReplayFinished() bool { return e.requester.IsReplayFinished()
 func (e *Engine) AppendReplays(frames []byte, id SessionID, maxLength int) (result []byte, isComplete bool) {
 	return e.requester.AppendReplays(frames, id, maxLength)
 }
+
+// CountSeals returns the number of seal locks that the node holds.
+func (e *Engine) CountSeals() int { return e.requester.CountSeals() }
+
+// ListSeals returns the filters of the seal locks that the node holds, by group key. The caller must not modify them.
+func (e *Engine) ListSeals() map[string]resource.Filter { return e.requester.ListSeals() }
+
+// RestoreSeals takes seals that the predecessor held at its exit. It is called at most once, before the first replay.
+func (e *Engine) RestoreSeals(filters map[string]resource.Filter) { e.requester.RestoreSeals(filters) }

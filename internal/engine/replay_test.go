@@ -240,3 +240,21 @@ func TestRedirectionsDoNotReadTheKey(t *testing.T) {
 		t.Errorf("the master accessed %d records for each request, expected at most %d", work, maxWorkPerRequest)
 	}
 }
+
+func TestSealReleaseIsReportedBeforehand(t *testing.T) {
+	c := newTestCluster(t, 2, 2<<20, firstNodeMasters)
+	c.engines[0].node.FragmentFileLimit = 2
+	user := c.engines[1]
+	var sealCounts []int
+	user.node.BeforeSealRelease = func() { sealCounts = append(sealCounts, user.CountSeals()) }
+	for _, name := range []string{"/t/a", "/t/b", "/t/c"} {
+		c.lockAndRecord(1, name, resource.EX, new(recordedRequests))
+	}
+	user.CloseSession(1)
+	for start := c.now; user.CountSeals() > 0 && c.now-start < time.Hour; {
+		c.advanceTime(time.Second)
+	}
+	if !slices.Equal(sealCounts, []int{1}) {
+		t.Errorf("BeforeSealRelease saw the seal counts %v, expected [1]", sealCounts)
+	}
+}

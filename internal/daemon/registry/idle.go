@@ -20,6 +20,8 @@ const (
 	idleFlagLength = 8
 	// maxIdleFlagCount is twice the highest socket.max_connections, for the inherited records.
 	maxIdleFlagCount = 1 << 17
+	// sealFlagSlot follows the slots of the sessions.
+	sealFlagSlot = maxIdleFlagCount
 )
 
 // IdleFlag tells the next daemon whether a session may have locks. The zero value always says that it may.
@@ -85,7 +87,7 @@ func createIdleFile(path string) *idleFile {
 	if err != nil {
 		return nil
 	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, maxIdleFlagCount*idleFlagLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, (sealFlagSlot+1)*idleFlagLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		_ = file.Close()
 		return nil
@@ -97,7 +99,14 @@ func (f *idleFile) close() error { return errors.Join(unix.Munmap(f.mapping), f.
 
 // CreateIdleFlag returns the cleared flag of the session in slot. It must not run concurrently with Add or Remove.
 func (r *Registry) CreateIdleFlag(slot int, token uint64) IdleFlag {
-	if r.idle == nil || slot >= maxIdleFlagCount {
+	if slot >= maxIdleFlagCount {
+		return IdleFlag{}
+	}
+	return r.createFlag(slot, token)
+}
+
+func (r *Registry) createFlag(slot int, token uint64) IdleFlag {
+	if r.idle == nil {
 		return IdleFlag{}
 	}
 	// The write allocates the page, so that no store gets SIGBUS on a full file system.

@@ -30,6 +30,7 @@ func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) err
 	inheritedCount := len(r.inherited)
 	flagValues := readFlagValues(socketPath + idleSuffix)
 	r.saved = readSavedSessions(socketPath+savedSuffix, flagValues)
+	r.savedSeals = readSavedSeals(socketPath+sealsSuffix, flagValues)
 	removeIdleSessions(flagValues, mirrored.predecessors, &r.history, &mirrored)
 	if hasRemoval := len(r.inherited) < inheritedCount; r.mergeHistory(mirrored) || hasRemoval {
 		if err := r.createFile(); err != nil {
@@ -41,6 +42,7 @@ func (r *Registry) OpenMirror(socketPath string, handleRestore func() error) err
 		return err
 	}
 	r.mirror, r.idle = mirror, createIdleFile(socketPath+idleSuffix)
+	r.sealFlag = r.createFlag(sealFlagSlot, 0)
 	return nil
 }
 

@@ -62,12 +62,14 @@ type Registry struct {
 	file         *os.File
 	headerLength int
 	// slots has the content of the file, and written its Inode and newest WriteTime.
-	slots     []Session
-	written   fileStamp
-	freeSlots []int
-	mirror    *Registry
-	idle      *idleFile
-	saved     map[uint64]*SavedSession
+	slots      []Session
+	written    fileStamp
+	freeSlots  []int
+	mirror     *Registry
+	idle       *idleFile
+	saved      map[uint64]*SavedSession
+	savedSeals SavedSeals
+	sealFlag   IdleFlag
 
 	path        string
 	host        host

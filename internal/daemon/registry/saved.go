@@ -29,15 +29,19 @@ type SavedSession struct {
 
 // SaveSessions replaces the file beside socketPath. It is not called concurrently.
 func SaveSessions(socketPath string, sessions []SavedSession) error {
-	path := socketPath + savedSuffix
+	return replaceSavedFile(socketPath+savedSuffix, sessions, len(sessions) == 0)
+}
+
+// replaceSavedFile only removes the file if isEmpty is set.
+func replaceSavedFile(path string, value any, isEmpty bool) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(sessions) == 0 {
+	if isEmpty {
 		return nil
 	}
 	var content bytes.Buffer
-	if err := gob.NewEncoder(&content).Encode(sessions); err != nil {
+	if err := gob.NewEncoder(&content).Encode(value); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -48,15 +52,19 @@ func SaveSessions(socketPath string, sessions []SavedSession) error {
 	return errors.Join(err, file.Close())
 }
 
-// readSavedSessions returns the current entries by Token. A missing or incomplete file has none.
-func readSavedSessions(path string, hasFlagValue map[uint64]bool) map[uint64]*SavedSession {
+func decodeSavedFile(path string, value any) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil
+		return err
 	}
 	defer file.Close()
+	return gob.NewDecoder(file).Decode(value)
+}
+
+// readSavedSessions returns the current entries by Token. A missing or incomplete file has none.
+func readSavedSessions(path string, hasFlagValue map[uint64]bool) map[uint64]*SavedSession {
 	var sessions []*SavedSession
-	if gob.NewDecoder(file).Decode(&sessions) != nil {
+	if decodeSavedFile(path, &sessions) != nil {
 		return nil
 	}
 	current := map[uint64]*SavedSession{}

@@ -132,6 +132,7 @@ func (m *Master) registerHandlers(router *peer.Router) {
 	peer.Handle(router, m.handleReject)
 	peer.Handle(router, m.handleEntries)
 	peer.Handle(router, m.handleSealCopy)
+	peer.Handle(router, m.handleSavedSeal)
 	peer.Handle(router, m.handleTransferEnd)
 	peer.Handle(router, m.handleCommitResult)
 	peer.Handle(router, m.handleMigrationEnd)

@@ -44,6 +44,8 @@ func (m *Master) handleReplay(sender view.MemberID, message peer.Replay) {
 	answer := peer.Answer{LockAddress: peer.LockAddress{Reference: message.Reference, LockID: message.Acquisition.Items[0].LockID}}
 	answer.SetMode(&message.Acquisition, message.Acquisition.Items[0].Mode)
 	switch {
+	case message.HasSavedSeal && m.canRestoreSeal(cell, groupCopy, sender):
+		answer.Outcome = peer.OutcomeWouldBlock
 	case m.IsInChild(cell, file), current.isRebuilt && partial.allowsReplaySeal() && m.isRedirected(cell, groupCopy, file):
 		answer.Outcome = peer.OutcomeRedirected
 	case current.isRebuilt && !m.hasAdoptionMemory(&current):

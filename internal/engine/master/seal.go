@@ -94,6 +94,30 @@ func (m *Master) prepareSeal(
 	return waitCondition{}
 }
 
+// canRestoreSeal reports whether a copy has no seal, and awaits only predecessors, among them that of successor.
+func (m *Master) canRestoreSeal(cell arena.Cell, groupCopy *Copy, successor view.MemberID) bool {
+	partial := m.findPartial(cell)
+	return groupCopy.flags&isSealed == 0 && partial != nil && m.findRound(cell, groupCopy) == nil &&
+		slices.Contains(partial.awaited, m.FindPredecessor(successor)) && !slices.ContainsFunc(partial.awaited, m.MayBeRunning)
+}
+
+// handleSavedSeal restores the seal that a predecessor's lock has kept in force. It ignores the
+// message if a successor without that seal has already replayed a file of a child into the copy.
+func (m *Master) handleSavedSeal(sender view.MemberID, message peer.SavedSeal) {
+	cell, groupCopy := m.findServedCopy(sender, message.Reference)
+	if groupCopy == nil || !m.canRestoreSeal(cell, groupCopy, sender) || !m.Memory.CanAllocate(sealCells, m.Memory.Rebuild) {
+		return
+	}
+	containsAllFiles := true
+	m.Table.EachLeaf(cell, func(leaf []byte) { containsAllFiles = containsAllFiles && message.Filter.Contains(leaf) })
+	if containsAllFiles {
+		previousLength := m.Cells.Len()
+		m.storeSeal(cell, groupCopy, message.Filter)
+		m.chargeCopy(cell, groupCopy, previousLength)
+		m.wakeParked(&m.findPartial(cell).parked)
+	}
+}
+
 func (m *Master) storeSeal(cell arena.Cell, groupCopy *Copy, filter resource.Filter) {
 	if groupCopy.flags&isSealed != 0 {
 		if !bytes.Equal(m.seals[cell], filter) {

@@ -38,6 +38,8 @@ type Config struct {
 	// FragmentFileLimit is the number of files at which a fragment is full. Zero
 	// selects the default. A simulation lowers it, so that a few names reach the children.
 	FragmentFileLimit int
+	// BeforeSealRelease, unless it is nil, is called before the node releases a seal lock. It must not change the engine.
+	BeforeSealRelease func()
 	// DelegatesEagerly lets a master delegate a group that is also being written. It gains nothing
 	// but recalls, which a simulation needs; see journal/delegation.md.
 	DelegatesEagerly bool

@@ -32,6 +32,8 @@ type replayState struct {
 	// hasNewSeal is set from the arrival of a seal until each submitted replay is adopted or, after a redirection, deferred again.
 	// No other is submitted meanwhile, since it would reach a child ahead of those.
 	hasNewSeal bool
+	// savedSeals holds the predecessor's seals by group key, until the replay is finished.
+	savedSeals map[string]*savedSeal
 	// hasEnded is set once the clients have sent their last replay.
 	hasEnded bool
 }
@@ -98,6 +100,7 @@ func (r *Requester) deleteReplay(cell arena.Cell) {
 	}
 	if r.IsReplayFinished() {
 		r.replay.requests = nil
+		r.deleteSavedSeals()
 		for kind := range r.replay.deferred {
 			r.replay.deferred[kind].Clear()
 		}
@@ -114,6 +117,8 @@ func (r *Requester) sendReplay(master view.MemberID, class network.Class, reques
 		Reference: message.Reference, Acquisition: message.Acquisition,
 		Ticket: replay.Ticket, WaitingKind: replay.Kind, IsConverting: replay.IsConverting, AreValuesConfirmed: replay.AreValuesConfirmed,
 	}
+	groupCell := r.getBinding(r.getDetail(request.detail).binding).group
+	sent.HasSavedSeal = r.findUnofferedSeal(groupCell, message.Reference) != nil
 	for index, item := range message.Items[:message.ItemCount] {
 		sent.PreviousIDs[index] = replay.Handles[item.Kind]
 	}
@@ -128,6 +133,9 @@ func (r *Requester) acceptReplayAnswer(groupCell, cell arena.Cell, answer *peer.
 	switch locks := r.getDetail(request.detail).getLocks(); {
 	case !isFound:
 		return false
+	case answer.Outcome == peer.OutcomeWouldBlock:
+		r.offerSavedSeal(groupCell, answer.Reference)
+		r.postponeRequest(groupCell, cell)
 	case answer.Outcome == peer.OutcomeRefused:
 		r.postponeRequest(groupCell, cell)
 	case answer.Outcome == peer.OutcomeAdopted:

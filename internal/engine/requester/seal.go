@@ -126,6 +126,9 @@ func (r *Requester) releaseUnusedSeal(groupCell arena.Cell) {
 	held := r.findGrantedSeal(groupCell)
 	if held != nil && held.childCount == 0 && r.getLocation(groupCell).requests == 0 &&
 		r.delegations[groupCell] == nil {
+		if r.BeforeSealRelease != nil {
+			r.BeforeSealRelease()
+		}
 		r.releaseInternalLock(groupCell, held.lock)
 	}
 }

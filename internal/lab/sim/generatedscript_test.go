@@ -56,6 +56,17 @@ func TestPlannedRestartsKeepDirectorySplit(t *testing.T) {
 	requireSplitAfterTwoRestarts(t, "hand-over 3\n"+strings.Repeat("hand-over 2\n", 8))
 }
 
+func TestSavedSealsKeepDirectorySplit(t *testing.T) {
+	requireSplitAfterTwoRestarts(t, "save-seals 2\nsave-seals 3\n")
+}
+
+// Node 3's successor has no seal, and replays /t/c into the first fragment. The saved seal would route that name to a child.
+func TestSavedSealIsIgnoredAfterReplayOfChildFile(t *testing.T) {
+	requireLastEvent(t, "start 4 demotion fragments\nmove /t/a 2\nlock 2a /t/a EX\nlock 2a /t/b EX\nlock 3a /t/c EX\nlock 2a /t/d EX\n"+
+		"save-seals 2\nbatch exit 2, exit 3, hold-replay 2a, replace 2, replace 3\nwait 1s\nfinish-replay 5a\nwait 1s\n"+
+		"lock 1a /t/c EX\nunlock 6a /t/c\n", "1a granted /t/c EX\n    6a released")
+}
+
 // requireSplitAfterTwoRestarts restarts the master of a sealed fragment together with the only other node that has the seal.
 // The fragment must then stay where it is when its child moves.
 func requireSplitAfterTwoRestarts(t *testing.T, preparation string) {

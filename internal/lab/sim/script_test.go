@@ -291,6 +291,8 @@ func (i *interpreter) executeNodeCommand(words []string, target *node) {
 		i.demote(target)
 	case "promote":
 		i.promote(target)
+	case "save-seals":
+		target.hasSavedSeals = true
 	case "hand-over":
 		target.engine.PollHandover()
 	case "exit":

@@ -13,6 +13,8 @@ type Replay struct {
 	IsConverting bool
 	// AreValuesConfirmed is that of wire.Replay.
 	AreValuesConfirmed bool
+	// HasSavedSeal lets the master ask for a SavedSeal, by OutcomeWouldBlock. Earlier releases ignore it.
+	HasSavedSeal bool
 	Reference
 	Acquisition Acquisition
 }
@@ -27,6 +29,20 @@ func (m Replay) Code(c *Coder) Replay {
 	}
 	code64(c, &m.Ticket)
 	codeEnum(c, &m.WaitingKind, resource.KindCount)
-	codeFlags(c, &m.IsConverting, &m.AreValuesConfirmed)
+	codeFlags(c, &m.IsConverting, &m.AreValuesConfirmed, &m.HasSavedSeal)
+	return m
+}
+
+// SavedSeal carries the filter of a seal lock that the sender's predecessor held at its exit.
+type SavedSeal struct {
+	Reference
+	Filter resource.Filter
+}
+
+// Code implements Message.
+func (m SavedSeal) Code(c *Coder) SavedSeal {
+	c.begin(TypeSavedSeal)
+	m.code(c)
+	codeFilter(c, &m.Filter)
 	return m
 }

@@ -85,6 +85,8 @@ const (
 	TypeRebalanceRequest
 	TypeFlush
 
+	TypeSavedSeal
+
 	TypeCount
 )
 

@@ -1,0 +1,76 @@
+package requester
+
+import (
+	"slices"
+
+	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
+	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
+)
+
+// No client can replay a seal. So a daemon saves its seals, and its successor offers each to a master that lacks it.
+
+type savedSeal struct {
+	filter resource.Filter
+	// offeredTo identifies the last copy whose master has been sent filter.
+	offeredTo peer.Reference
+}
+
+// CountSeals returns the number of seal locks that the node holds.
+func (r *Requester) CountSeals() (count int) {
+	for groupCell := range r.seals {
+		if r.findGrantedSeal(groupCell) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// ListSeals returns the filters of the seal locks that the node holds, by group key. The caller must not modify them.
+func (r *Requester) ListSeals() map[string]resource.Filter {
+	filters := make(map[string]resource.Filter, len(r.seals))
+	for groupCell := range r.seals {
+		if held := r.findGrantedSeal(groupCell); held != nil {
+			filters[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))] = held.filter
+		}
+	}
+	return filters
+}
+
+// RestoreSeals takes seals that the predecessor held at its exit. It is called at most once, before the first replay.
+func (r *Requester) RestoreSeals(filters map[string]resource.Filter) {
+	r.replay.savedSeals = make(map[string]*savedSeal, len(filters))
+	for key, filter := range filters {
+		if len(filter) > 0 && len(filter) <= peer.MaxSealLength {
+			r.replay.savedSeals[key] = &savedSeal{filter: slices.Clone(filter)}
+			*r.Memory.HeapBytes += len(key) + len(filter)
+		}
+	}
+}
+
+func (r *Requester) deleteSavedSeals() {
+	for key, saved := range r.replay.savedSeals {
+		*r.Memory.HeapBytes -= len(key) + len(saved.filter)
+	}
+	r.replay.savedSeals = nil
+}
+
+// findUnofferedSeal returns the saved seal of a group if the copy with the given reference may need it, or nil.
+func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Reference) *savedSeal {
+	if len(r.replay.savedSeals) == 0 || r.findGrantedSeal(groupCell) != nil {
+		return nil
+	}
+	saved := r.replay.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
+	if saved == nil || saved.offeredTo == reference {
+		return nil
+	}
+	return saved
+}
+
+func (r *Requester) offerSavedSeal(groupCell arena.Cell, reference peer.Reference) {
+	if saved := r.findUnofferedSeal(groupCell, reference); saved != nil {
+		saved.offeredTo = reference
+		network.Send(r.Network, r.getLocation(groupCell).master, peer.SavedSeal{Reference: reference, Filter: saved.filter})
+	}
+}
