@@ -432,6 +432,27 @@ func newReplay(name string, mode resource.Mode, grant wire.Grant) wire.Request {
 	}
 }
 
+func TestPlannedRestartRefusesInventedLock(t *testing.T) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{})
+	held, invented := newResource("/own/a"), newResource("/own/b")
+	first := c.dialRaw(helloFrame, encodeLockRequest(1, held.Name, resource.PR))
+	grant := first.requireEvent(wire.EventGranted).Grants[0]
+	c.pin(held, 1)
+	c.stopDaemon(1, false)
+	c.require(c.StartNode(1))
+	c.waitUntilReplaying(1, os.Getpid())
+
+	second := c.dialRaw(helloFrame, (&wire.Request{Type: wire.RequestResume, Token: first.token}).Append(nil))
+	second.requireEvent(wire.EventResuming)
+	second.sendRequest(newReplay(invented.Name, resource.PR, grant))
+	if status := second.requireEvent(wire.EventFailed).Status; status != wire.StatusLost {
+		t.Fatalf("the replay of %s has status %d, expected %d", invented.Name, status, wire.StatusLost)
+	}
+	second.sendRequest(newReplay(held.Name, resource.PR, grant))
+	second.requireEvent(wire.EventGranted)
+}
+
 func TestReplayGainsNoLock(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	shared, foreign := newResource("/shared/a"), newResource("/foreign/a")

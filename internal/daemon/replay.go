@@ -76,6 +76,8 @@ type inheritedSession struct {
 	heldCount    int
 	// refusalTime is when a replay was last refused for memory, or zero.
 	refusalTime time.Duration
+	// savedTargets caches the result of listSavedTargets.
+	savedTargets []uint64
 }
 
 // isActive reports whether the daemon has joined as a successor, and serves only replays.

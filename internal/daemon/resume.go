@@ -41,6 +41,8 @@ func (c *client) handleResumptionRequest(request *wire.Request) {
 		}
 	case state.phase == resumptionReplaying && request.Replay != nil && state.proxy != nil:
 		state.proxy.handleClaim(request)
+	case state.phase == resumptionReplaying && request.Replay != nil && state.session.isInventedLock(request):
+		c.failRequest(request.ID, wire.StatusLost, errNotHeld)
 	case state.phase == resumptionReplaying && request.Replay != nil:
 		if request.Replay.Ticket != 0 {
 			state.ticketCount++
