@@ -405,6 +405,17 @@ func TestDrainingNodeOfHalfFullClusterAdmitsLocks(t *testing.T) {
 	c.expectEvent(wire.EventGranted)
 }
 
+func TestSummaryWithoutOwnCapRefusesNothing(t *testing.T) {
+	const capBytes = 4 << 20
+	c := newTestCluster(t, 2, capBytes, placement.Options{})
+	successorIndex := c.replaceNode(1)
+	c.engines[successorIndex].SetClusterLoad(view.ClusterLoad{MemberCount: 1, CapBytes: capBytes + 4096, UsedBytes: capBytes / 100})
+	c.removeNode(1)
+	c.exchange()
+	c.lock(successorIndex, 1, []byte("name"), resource.PR, 0)
+	c.expectEvent(wire.EventGranted)
+}
+
 func TestGroupsReturnPromptlyAfterARestart(t *testing.T) {
 	c := newShardedTestCluster(t, 3, 2, 4<<20, placement.Options{})
 	for shot := 0; c.sumLoad().UsedBytes < 3*c.engines[0].node.Memory.Admission*8/10; shot++ {

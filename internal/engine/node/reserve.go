@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
@@ -73,7 +75,9 @@ func (n *Node) SetPeerUsage(id view.MemberID, usedBytes int64) {
 // SetClusterLoad records the coordinator's summary.
 func (n *Node) SetClusterLoad(load view.ClusterLoad) {
 	if start, otherCapBytes := &n.reserve.start, load.CapBytes-n.CapBytes; !start.hasSummary && otherCapBytes > 0 {
-		usedFraction := float64(load.UsedBytes-n.Memory.GetUsedBytes()) / float64(otherCapBytes)
+		// A summary may lack the node's own cap. otherCapBytes is then a difference of caps, which can be near zero.
+		smallest := slices.MinFunc(n.View.Members, func(a, b view.Member) int { return cmp.Compare(a.CapBytes, b.CapBytes) })
+		usedFraction := float64(load.UsedBytes-n.Memory.GetUsedBytes()) / float64(max(otherCapBytes, smallest.CapBytes))
 		start.expectedBytes, start.hasSummary = int64(usedFraction*float64(n.CapBytes)), true
 		n.updateClusterExcess()
 	}
