@@ -83,8 +83,8 @@ func (t *Transport) findConnectionFrom(address string, connections map[netip.Add
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, halfOpenScanInterval)
 	defer cancel()
-	host, _, _ := net.SplitHostPort(cmp.Or(t.options.AddressOverrides[address], address))
-	resolved, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // A failure gives no evidence.
+	host, _, _ := t.splitPeerAddress(address)
+	resolved, _ := t.resolver.resolveHost(ctx, host) // A failure gives no evidence.
 	for _, ip := range resolved {
 		found = cmp.Or(found, connections[ip.Unmap()])
 	}

@@ -128,6 +128,9 @@ func (m *Mesh) applyView(next *view.View, self view.MemberID) {
 		}
 		added := &peer{member: member}
 		m.peers[member.ID] = added
+		if m.isEager {
+			m.options.Transport.prefetchHost(member.Address)
+		}
 		if m.isEager && self > member.ID {
 			m.scheduleDial(added, delay)
 			delay += eagerDialSpacing

@@ -79,6 +79,7 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	resolver     hostResolver
 	dialHistory  dialHistory
 	halfOpenScan halfOpenScan
 
@@ -110,6 +111,7 @@ func Listen(options Options) (*Transport, error) {
 		transport.sourceIP = address.IP
 	}
 	transport.ctx, transport.cancel = context.WithCancel(context.Background())
+	transport.resolver = hostResolver{ctx: transport.ctx, system: net.DefaultResolver, lookups: map[string]*hostLookup{}}
 	return transport, nil
 }
 
@@ -159,7 +161,7 @@ func (t *Transport) connectSocket(
 		// Without it, bind would reserve a port for every destination at once.
 		return setSocketOption(conn, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", cmp.Or(t.options.AddressOverrides[address], address))
+	socket, err := t.dialHost(ctx, &dialer, address)
 	if err == nil {
 		t.dialHistory.recordSuccess(address, socket)
 	} else if !errors.Is(err, context.Canceled) {
