@@ -190,3 +190,23 @@ func TestFenceDummy(t *testing.T) {
 		}
 	}
 }
+
+func TestHungPowerOnDoesNotDelayTheFence(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	device := newScriptDevice(directory, "bmc", `grep -q action=off || { until [ -e fenced ]; do sleep 0.1; done; : >on; }`)
+	device.Action, device.Traits.HasPowerOn = actionReboot, true
+	ctx, cancel := context.WithTimeout(t.Context(), 24*time.Second)
+	err := errors.Join(runDevices(ctx, device), ctx.Err())
+	cancel()
+	if err = errors.Join(err, os.WriteFile(filepath.Join(directory, "fenced"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(directory, "on")); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf(`the action "on" has not outlived the fence: %v`, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The ClusterLabs library prints these after the action "reboot", and after an action "off" that has changed nothing.
@@ -95,11 +96,32 @@ func runGroup(ctx context.Context, devices []Device, target Target) error {
 			return fmt.Errorf("device %q: %w", device, err)
 		}
 		if device.needsPowerOn() && !mayBeSuspended {
-			// The node was off, so it is fenced. Reporting a failure would power-cycle it at each retry.
-			_, _ = device.runAction(ctx, actionOn, target)
+			device.powerOn(ctx, target)
 		}
 	}
 	return nil
+}
+
+// maxPowerOnWait is the time for which the action "on" can delay the result of a fence.
+const maxPowerOnWait = 5 * time.Second
+
+// powerOn runs the action "on". After maxPowerOnWait it returns, and only the timeout of d or the exit of this process
+// ends the agent. A late "on" cannot harm a node that has rejoined.
+func (d Device) powerOn(ctx context.Context, target Target) {
+	agentContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	detach := context.AfterFunc(ctx, cancel)
+	defer detach()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer cancel()
+		// The node was off, so it is fenced. Reporting a failure would power-cycle it at each retry.
+		_, _ = d.runAction(agentContext, actionOn, target)
+	}()
+	select {
+	case <-done:
+	case <-time.After(maxPowerOnWait):
+	}
 }
 
 func (d Device) fenceTarget(ctx context.Context, target Target) (mayBeSuspended bool, err error) {
