@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -47,17 +48,39 @@ func TestVotersStoreNoFencePassword(t *testing.T) {
 			t.Fatalf("loaded %s, expected %s", actual, expected)
 		}
 	}
+	if format := readStoredFormat(t, directory); format != "4" {
+		t.Errorf("format = %q, expected 4, which a release that would drop the password refuses", format)
+	}
+	err = fence.RunAgents(t.Context(), *sealed.Log.State.Members[0].Fence, fence.Target{})
+	if err == nil || !strings.Contains(err.Error(), "another cluster key") {
+		t.Errorf("a fence after a change of the key has the result %v, expected an error that names it", err)
+	}
+}
+
+func readStoredFormat(t *testing.T, directory string) (format string) {
 	database, err := bbolt.Open(filepath.Join(directory, store.FileName), 0, &bbolt.Options{ReadOnly: true})
 	requireNoError(t, err)
 	defer database.Close()
 	requireNoError(t, database.View(func(transaction *bbolt.Tx) error {
-		if format := transaction.Bucket([]byte("membership")).Get([]byte("format")); string(format) != "4" {
-			t.Errorf("format = %q, expected 4, which a release that would drop the password refuses", format)
-		}
+		format = string(transaction.Bucket([]byte("membership")).Get([]byte("format")))
 		return nil
 	}))
-	err = fence.RunAgents(t.Context(), *sealed.Log.State.Members[0].Fence, fence.Target{})
-	if err == nil || !strings.Contains(err.Error(), "another cluster key") {
-		t.Errorf("a fence after a change of the key has the result %v, expected an error that names it", err)
+	return format
+}
+
+func TestFormerVoterStoresTheFormatOfEarlierReleases(t *testing.T) {
+	s, directory := startSimulator(t, simOptions{nodeCount: 4, voterCount: 3}), t.TempDir()
+	s.powerOff(s.hosts[0])
+	s.waitUntil(time.Minute, "a substitute", func() bool { return s.getLastHost().process.machine.replica != nil })
+	s.runFor(time.Second)
+	s.startStoppedHosts()
+	s.runFor(time.Minute)
+	file, err := store.OpenFile(directory)
+	requireNoError(t, err)
+	file.SetClusterKey([]byte("key"))
+	requireNoError(t, file.Save(s.getLastHost().disk.state.Load()))
+	requireNoError(t, file.Close())
+	if format := readStoredFormat(t, directory); format != "3" {
+		t.Errorf("format = %q, expected 3", format)
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
 const (
@@ -202,8 +203,12 @@ func (s *File) Save(stored *State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.savedFormat = formatVersion
+	isRetired := stored.Log != nil && replicated.GetAppointmentVersion(stored.Log.VoterID) <= stored.RetiredVersion
 	stored = s.convertDevices(stored, func(device fence.Device, aead cipher.AEAD) (fence.Device, bool) {
 		sealed, hasChanged := device.SealCredentials(aead)
+		if isRetired { // The voters have later logs, and a node without a vote must be able to go back to format 3.
+			sealed.SealedParameters, hasChanged = nil, true
+		}
 		if sealed.SealedParameters != nil {
 			s.savedFormat = sealedFormatVersion
 		}
