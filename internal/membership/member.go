@@ -130,6 +130,8 @@ func (m *member) runTimers() {
 			m.sendToCoordinator(Message{Join: m.newJoinRequest(), NeedsAddressCheck: m.needsAddressCheck()})
 		} else if stallDuration := m.config.GetStallDuration(); stallDuration < m.config.FailureTimeout {
 			m.sendToCoordinator(Message{Renewal: m.newRenewal(stallDuration)})
+		} else { // Without an ID it renews nothing, but its answer shows a death whose update was lost.
+			m.sendToCoordinator(Message{Renewal: &renewal{Version: m.state.Version}})
 		}
 		for _, request := range m.requests {
 			m.send(&Message{To: m.target, Request: request})

@@ -430,3 +430,15 @@ func TestNewCapTakesOneView(t *testing.T) {
 		}
 	})
 }
+
+func TestStuckMemberLearnsOfADeathWhoseUpdateWasLost(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
+		stuck := s.getLastHost().process
+		stuck.stallTime = s.now
+		s.runFor(DefaultFailureTimeout)
+		s.isolateHosts(stuck.host)
+		s.measureRemoval(stuck)
+		clear(s.cuts)
+		s.waitUntil(DefaultFailureTimeout, "the end of the daemon", func() bool { return stuck.death != nil })
+	})
+}
