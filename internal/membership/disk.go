@@ -15,6 +15,8 @@ type diskState struct {
 	startTime time.Duration
 	retryTime time.Duration
 	lastError error
+	// usualDuration is the shorter of the last two writes, so that a single stall does not count.
+	lastDuration, usualDuration time.Duration
 }
 
 // requestWrite returns the value of durableSerial from which the present state is durable.
@@ -55,6 +57,7 @@ func (m *Machine) FinishWrite(err error) {
 		m.logger.Error("cannot store the membership state; retrying", "error", err)
 	}
 	d.isWriting, d.lastError = false, err
+	d.lastDuration, d.usualDuration = m.now-d.startTime, min(m.now-d.startTime, d.lastDuration)
 }
 
 // getDiskFault returns an error if the disk is failing or stalled.

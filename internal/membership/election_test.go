@@ -96,3 +96,13 @@ func TestLateSuccessorGrantsLeasesBeforeItDeclaresDeaths(t *testing.T) {
 		}
 	})
 }
+
+func TestVotersWithSlowDisksElectACoordinator(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		runSeeds(t, simOptions{nodeCount: voterCount, voterCount: voterCount}, func(s *simulator) {
+			s.minWriteDuration = 1200 * time.Millisecond
+			s.powerOff(s.findCoordinator())
+			s.waitUntil(20*time.Second, "a coordinator", func() bool { return s.findCoordinator() != nil })
+		})
+	}
+}

@@ -195,7 +195,11 @@ func (r *replica) forgetLeader() {
 }
 
 func (r *replica) scheduleElection() {
+	isRetry := r.electionBackoff.delay != 0
 	delay := r.electionBackoff.takeDelay(r.timing.retry, r.timing.election/2)
+	if isRetry {
+		delay = max(delay, r.estimateElectionWriteDuration())
+	}
 	r.electionTime = max(r.now, r.minElectionTime) + delay + r.drawDuration(2*delay)
 	// A member campaigns first: this node may be about to fail again, or to be fenced.
 	if r.member.id == 0 && r.storage.State != nil && len(r.storage.State.Members) > 0 {
@@ -227,7 +231,7 @@ func (r *replica) updateRole() {
 	if isLeader && r.leaderTerm == 0 {
 		r.leaderTerm, r.leaderID = status.GetTerm(), 0
 		r.heartbeatTime = r.now + r.timing.heartbeat
-		r.quorumDeadline = r.now + 2*r.getQuorumTimeout() // The first commit includes disk writes.
+		r.quorumDeadline = r.now + 2*max(r.getQuorumTimeout(), r.estimateElectionWriteDuration()) // The first commit includes disk writes.
 	}
 }
 

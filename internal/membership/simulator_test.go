@@ -65,6 +65,7 @@ type simulator struct {
 	cuts                              map[[2]uint32]bool
 	jobFailureRate                    float64
 	minJobDuration, agentTimeout      time.Duration
+	minWriteDuration                  time.Duration
 	failingAgents                     map[uint32]bool
 	// replayDuration is the time from a successor's join until it releases its predecessor.
 	replayDuration time.Duration

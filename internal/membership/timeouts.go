@@ -39,3 +39,10 @@ func (r *replica) getQuorumTimeout() time.Duration {
 	excess := r.getElectionTimeout() - r.timing.election
 	return r.timing.quorum + excess + ScaleBoundedInterval(r.timing.quorum, r.EstimateClusterSize())
 }
+
+// estimateElectionWriteDuration returns the time that the successive disk writes of an election take, if the other
+// voters' disks are as slow as this one. An earlier campaign would discard the votes of the last.
+func (r *replica) estimateElectionWriteDuration() time.Duration {
+	const writeCount = 3
+	return min(writeCount*r.disk.usualDuration, r.config.FailureTimeout)
+}
