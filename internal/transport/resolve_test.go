@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func (s *mockNameServers) answerQuery(conn net.Conn) {
 	copy(message[4:], []byte{0x81, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}) // A response with one question.
 	if isIPv4 {
 		message[9] = 1
-		message = append(message, 0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 0, 0, 4, 127, 0, 0, byte(s.lastByte.Load()))
+		message = slices.Concat(message, []byte{0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 0, 0, 4, 127, 0, 0, byte(s.lastByte.Load())})
 	}
 	message[0], message[1] = 0, byte(len(message)-2)
 	_, _ = conn.Write(message)
