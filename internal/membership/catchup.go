@@ -50,6 +50,8 @@ type catchUp struct {
 
 	// currentTerms is the part of terms from disks that cannot be old, and originalTerms from those that are no known copies.
 	currentTerms, originalTerms map[uint64]uint64
+	// originalDeadline ends the wait of awaitOriginalDisks. It is zero before that.
+	originalDeadline time.Duration
 
 	// trustTime is when this voter's own disk begins to count, if its provenance allows that.
 	trustTime time.Duration
@@ -292,7 +294,7 @@ func (c *catchUp) advance() {
 		}
 		c.raiseSavedEpoch(epoch)
 	}
-	if c.findRestoreWaitCondition() != "" {
+	if c.findRestoreWaitCondition() != "" || c.awaitOriginalDisks() {
 		return
 	}
 	adopted := *c.best

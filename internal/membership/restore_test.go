@@ -83,6 +83,20 @@ func TestCopiedDisksReviveNoRemovedMember(t *testing.T) {
 	}
 }
 
+func TestTwoCopiedDisksOfFiveRemoveNoMember(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 6, voterCount: 5, method: fence.MethodLease}, func(s *simulator) {
+		for _, host := range s.hosts[:2] {
+			s.stopDaemon(host)
+			host.maxProvenance = store.ProvenanceCopied
+		}
+		s.pauseProcess(s.hosts[4], 2*time.Second)
+		s.startStoppedHosts()
+		s.runFor(15 * time.Second)
+		s.requireDeadNodes()
+		s.waitUntilHealthy(time.Second)
+	})
+}
+
 func TestOneCopiedDiskRemovesNoOtherMember(t *testing.T) {
 	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3, method: fence.MethodLease}, func(s *simulator) {
 		member := s.getLastHost().process

@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
 )
 
@@ -43,6 +45,25 @@ func (c *catchUp) hasSeveralCopies() bool {
 	return c.diskCheck == nil && isCopy && !c.meetsEveryQuorum(c.originalTerms, 0, false)
 }
 
+// awaitOriginalDisks reports whether this voter still waits for a silent one, whose disk may show that
+// repeatLostRemovals need not end any member.
+func (c *catchUp) awaitOriginalDisks() (isWaiting bool) {
+	isSilent := func(v replicated.Voter) bool {
+		_, hasAnswered := c.terms[v.ID]
+		return v.Node != c.config.Node && !hasAnswered
+	}
+	if !c.hasSeveralCopies() || !slices.ContainsFunc(c.listVoters(), isSilent) ||
+		replicated.FindFirst(c.best.State.Members, mayHaveLostRemoval) == nil {
+		return false
+	}
+	c.originalDeadline = cmp.Or(c.originalDeadline, c.now+2*c.config.FailureTimeout)
+	return c.now < c.originalDeadline
+}
+
+func mayHaveLostRemoval(member *replicated.Record) bool {
+	return member.Fence.Method == fence.MethodLease && !member.IsIdle
+}
+
 // raiseRestoredEpoch stores epoch. Every message carries it, so that no leader is elected without it.
 func (m *Machine) raiseRestoredEpoch(epoch uint32) {
 	if epoch > m.restoredEpoch {
@@ -56,7 +77,7 @@ func (m *Machine) raiseRestoredEpoch(epoch uint32) {
 func (c *coordinator) repeatLostRemovals() {
 	for index := range c.getState().Members {
 		member := &c.getState().Members[index]
-		if c.restoredEpoch != 0 && member.JoinEpoch <= c.restoredEpoch && member.Fence.Method == fence.MethodLease && !member.IsIdle {
+		if c.restoredEpoch != 0 && member.JoinEpoch <= c.restoredEpoch && mayHaveLostRemoval(member) {
 			c.decideDeath(member, "several voters have started on copied disks, which may lack its removal")
 		}
 	}
