@@ -129,7 +129,10 @@ func (c *testCluster) startNode(n *testNode) {
 		OnView:         n.view.Store,
 		OnLease:        func(deadline time.Duration) { n.leaseDeadline.Store(int64(deadline)) },
 		OnPolicyPaused: n.isPaused.Store,
-		OnDead:         func(error) { n.isDead.Store(true) },
+		OnDead: func(err error) {
+			c.t.Logf("node %d: %v", n.node, err)
+			n.isDead.Store(true)
+		},
 	}
 	c.configure(&config)
 	n.runner = startRunner(c.t, config)
