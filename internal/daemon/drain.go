@@ -58,6 +58,8 @@ type drainState struct {
 	// groupCount is the lowest number of mastered groups so far, reached at progressTime.
 	groupCount   int64
 	progressTime time.Duration
+	// pollTime is when advanceDrain last looked at the handover.
+	pollTime time.Duration
 }
 
 // Shutdown starts a drain that ends in bounded time, and returns at once. Use Wait.
@@ -243,13 +245,14 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 	hasSuccessor := slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
 		return !member.Draining && member.Node != d.config.Node
 	})
-	if isShutdown && !isOverdue && d.now-drain.progressTime >= handoverProbeDelay && d.arePeersConnected() {
-		if d.engine.ProbePeers(); d.hasSilentMember() { // A stall delays the migrations.
-			drain.progressTime = d.now - handoverProbeDelay
-		}
+	awaitsStalls := isShutdown && !isOverdue && d.arePeersConnected()
+	if awaitsStalls {
+		d.discountStalls()
 	}
+	drain.pollTime = d.now
 	hasWaiters := statistics.PendingRequests > 0 && !isOverdue
-	isStuck := isShutdown && (statistics.Suspended || !hasWaiters && d.now-drain.progressTime >= handoverTimeout)
+	hasTimedOut := d.now-drain.progressTime >= handoverTimeout
+	isStuck := isShutdown && (statistics.Suspended && (hasTimedOut || !awaitsStalls) || !hasWaiters && hasTimedOut)
 	if d.engine.IsDrained() || isStuck || !hasSuccessor && !hasWaiters {
 		if drain.awaitsVote = !mayLeave; mayLeave {
 			drain.isLeaving, d.leaseDeadline = true, 0
@@ -257,6 +260,15 @@ func (d *Daemon) advanceDrain(mayLeave bool) error {
 		}
 	}
 	return nil
+}
+
+// discountStalls keeps a stall of this node or of another from counting toward handoverTimeout.
+func (d *Daemon) discountStalls() {
+	if drain := &d.drain; d.now-drain.progressTime >= handoverProbeDelay {
+		if d.engine.ProbePeers(); d.hasSilentMember() || d.now-drain.pollTime >= handoverProbeDelay {
+			drain.progressTime = d.now - handoverProbeDelay
+		}
+	}
 }
 
 // arePeersConnected is false beside a daemon that has exited. That one may be started only after this one's exit,
