@@ -2,10 +2,14 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/lofthouse-pictures/loftlock"
@@ -131,4 +135,30 @@ func TestSuccessorContinuesADrain(t *testing.T) {
 	c.waitUntil("the drain's record is removed", func() bool { return !hasRecord() })
 	restartDaemon(false)
 	requireState(loftlock.NodeActive)
+}
+
+func TestServeCheckRefusesAnotherNodeNumber(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	content, err := os.ReadFile(c.GetConfigPath(1))
+	c.require(err)
+	c.require(os.WriteFile(c.GetConfigPath(1), []byte(strings.Replace(string(content), "node = 1", "node = 9", 1)), 0o600))
+	requireFailure(t, "running daemon is node 1", "serve", "--check", "--config", c.GetConfigPath(1))
+}
+
+func TestServeCheckRefusesASocketThatExcludesAHolder(t *testing.T) {
+	requireRoot(t)
+	directory := t.TempDir()
+	requireNoError(t, errors.Join(os.Chmod(directory, 0o755), os.Chmod(filepath.Dir(directory), 0o755)))
+	c := startCluster(t, localcluster.Options{Directory: directory, NodeCount: 1, Settings: map[string]any{"socket.mode": "0666"}})
+	holder := exec.CommandContext(c.newContext(), c.GetBinary(), "run", "--socket", c.GetSocketPath(1), "held", "--", "cat")
+	holder.Dir, holder.SysProcAttr = directory, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 60001, Gid: 60002}}
+	input, err := holder.StdinPipe()
+	c.require(err)
+	c.require(holder.Start())
+	defer func() { _, _ = input.Close(), holder.Wait() }()
+	c.waitUntil("the process holds its lock", func() bool { return c.getNodeStatus(1).Engine.HeldLocks > 0 })
+	arguments := []string{"serve", "--check", "--config", c.GetConfigPath(1)}
+	requireCommand(t, arguments...)
+	c.changeSetting(1, "mode", "0660")
+	requireFailure(t, "exclude process", arguments...)
 }

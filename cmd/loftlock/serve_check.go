@@ -23,6 +23,9 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 		return nil //nolint:nilerr // No daemon runs.
 	}
 	defer client.Close()
+	if client.Node() != settings.Node {
+		return fmt.Errorf("node is %d, but the running daemon is node %d: drain it, and delete its membership.db", settings.Node, client.Node())
+	}
 	status, err := client.GetStatus(ctx)
 	index := slices.IndexFunc(status.Nodes, func(node loftlock.NodeStatus) bool { return node.Node == status.Node })
 	if err != nil || index < 0 || status.Nodes[index].Engine == nil {

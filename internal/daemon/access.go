@@ -2,15 +2,18 @@ package daemon
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"os/user"
 	"slices"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/config"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 )
 
@@ -37,6 +40,52 @@ func newAccessPolicy(socket config.Socket) (policy accessPolicy, err error) {
 	}
 	policy.operatorGroupID, err = resolveID("socket.operator_group", socket.OperatorGroup, lookUpGroup)
 	return policy, err
+}
+
+// checkClientAccess returns an error if a client that can connect to the running daemon could not connect to a socket with next.
+func checkClientAccess(settings *config.Config, next unixsocket.Permissions) error {
+	var stat unix.Stat_t
+	if unix.Stat(settings.Socket.Path, &stat) != nil {
+		return nil //nolint:nilerr // No daemon runs.
+	}
+	present := unixsocket.Permissions{Mode: fs.FileMode(stat.Mode).Perm(), UserID: int(stat.Uid), GroupID: int(stat.Gid)}
+	snapshot, _ := registry.Read(settings.DataDirectory) // The clients are then unknown.
+	if unix.Stat(fmt.Sprint("/proc/", snapshot.Daemon.PID), &stat) != nil {
+		return nil //nolint:nilerr // As above.
+	}
+	if next.UserID == noID {
+		next.UserID = int(stat.Uid)
+	}
+	if next.GroupID == noID {
+		next.GroupID = int(stat.Gid)
+	}
+	for _, process := range snapshot.Clients {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.PID))
+		if err == nil && mayConnect(string(status), present) && !mayConnect(string(status), next) {
+			return fmt.Errorf("socket.mode, socket.owner and socket.group exclude process %d, which could not replay its locks", process.PID)
+		}
+	}
+	return nil
+}
+
+// mayConnect reports whether the process with status, from /proc, may write to a socket with permissions.
+func mayConnect(status string, permissions unixsocket.Permissions) bool {
+	fields := map[string][]string{}
+	for line := range strings.Lines(status) {
+		name, values, _ := strings.Cut(line, ":")
+		fields[name] = strings.Fields(values)
+	}
+	hasFileSystemID := func(name string, id int) bool { return len(fields[name]) == 4 && fields[name][3] == strconv.Itoa(id) }
+	capabilities, _ := strconv.ParseUint(strings.Join(fields["CapEff"], ""), 16, 64) // A failure leaves none.
+	switch {
+	case capabilities&(1<<unix.CAP_DAC_OVERRIDE) != 0:
+		return true
+	case hasFileSystemID("Uid", permissions.UserID):
+		return permissions.Mode&unix.S_IWUSR != 0
+	case hasFileSystemID("Gid", permissions.GroupID) || slices.Contains(fields["Groups"], strconv.Itoa(permissions.GroupID)):
+		return permissions.Mode&unix.S_IWGRP != 0
+	}
+	return permissions.Mode&unix.S_IWOTH != 0
 }
 
 // resolveID returns the number of the user or group name, which may be a number itself.

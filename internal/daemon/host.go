@@ -38,7 +38,11 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err := errors.Join(checkFreeSpace(settings.DataDirectory), checkFreeSpace(filepath.Dir(settings.Socket.Path))); err != nil {
 		return err
 	}
-	if _, err := newAccessPolicy(settings.Socket); err != nil {
+	access, err := newAccessPolicy(settings.Socket)
+	if err != nil {
+		return err
+	}
+	if err := checkClientAccess(settings, access.permissions); err != nil {
 		return err
 	}
 	warnAboutDescriptorLimit(settings, logger)
