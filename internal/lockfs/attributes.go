@@ -53,11 +53,13 @@ func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *f
 	fs.mutex.Lock()
 	isOpen := target.isRegular() && target.handleCount > 0 && bounds.isReported
 	fs.mutex.Unlock()
-	if isOpen && isLocked {
-		_ = fs.synchronizeSizeLocked(caller{}, target) // readAttributes reports a failure of the source.
-	}
+	// readAttributes reports a failure of the source.
+	isSynchronized := isOpen && isLocked && fs.synchronizeSizeLocked(caller{}, target) == nil
 	if err := readAttributes(target, out); err != nil {
 		return err
+	}
+	if isSynchronized { // A local write may have extended the source since.
+		out.Size = min(out.Size, bounds.maximum)
 	}
 	if isOpen && !isLocked && (bounds.isExactly(bounds.minimum) || fs.hasPageRequest(target)) {
 		out.Size = bounds.getExpectedSize()

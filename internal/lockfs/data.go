@@ -107,8 +107,13 @@ func (fs *fileSystem) readIntoBuffer(from caller, opened *handle, buffer []byte,
 	if err != nil {
 		return 0, err
 	}
-	opened.node.size.history.observeRequest(from)
-	return length, fs.storeReadData(from, opened.node, buffer[:length], offset)
+	target := opened.node
+	target.size.history.observeRequest(from)
+	// The data may be that of an unfinished local write. A load of it would get SIGBUS past the kernel's size.
+	if length > 0 && target.size.mayBeBelow(uint64(offset)+uint64(length)) {
+		_ = fs.lockAndSynchronizeSize(from, claimData(target, loftlock.PR)) // The next access reports a failure.
+	}
+	return length, fs.storeReadData(from, target, buffer[:length], offset)
 }
 
 // Write implements fuse.RawFileSystem.

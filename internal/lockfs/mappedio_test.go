@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -33,8 +32,8 @@ func TestMappingBesideOtherIO(t *testing.T) {
 }
 
 func TestLoadBesideAppendsAndChmod(t *testing.T) {
-	knownissue.AllowFailure(t, `the exit statuses is \[[07, ]+\]`) // 7 is SIGBUS.
-	runMappedIOChecks(t, newFixture(t, localcluster.Options{}), "load_beside_chmod")
+	t.Parallel()
+	runMappedIOChecks(t, newFixture(t, localcluster.Options{}), "load_beside_chmod", "size_after_stat", "size_after_read")
 }
 
 // newFixtureOnFileSystem is newFixture with a new file system as the source. The first mount writes its warnings to

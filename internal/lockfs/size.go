@@ -85,6 +85,12 @@ func (k *kernelSize) mayExceed(size uint64) bool {
 	return k.maximum > size
 }
 
+func (k *kernelSize) mayBeBelow(size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.minimum < size
+}
+
 // hasPermissions needs the mutex.
 func (k *kernelSize) hasPermissions(stat *unix.Statx_t) bool {
 	return !k.mayHaveOldPermissions && k.permissions == getPermissions(stat)
@@ -164,7 +170,16 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 	if reply == nil {
 		return nil
 	}
-	if target.size.observeRequest(from); !reply.isApplied.Load() {
+	isApplied := func() bool {
+		// A thread does not wait for its readahead, so the request of from may be older than the reply.
+		if from.threadID == reply.request.ThreadID && !reply.isApplied.Load() && !fs.hasRequest(reply.request) {
+			if state, _ := readThreadActivity(from.threadID); state != "R" {
+				target.size.observeRequest(from)
+			}
+		}
+		return reply.isApplied.Load()
+	}
+	if !isApplied() {
 		if reply.size == size || reply.isExtension && reply.size < size {
 			return nil
 		}
@@ -174,7 +189,7 @@ func (fs *fileSystem) waitForLastReply(from caller, target *node, size uint64) e
 			}
 		}
 		// A write drops its pages before it sets the size, and so may wait for a read.
-		if !fs.waitForCall(reply.threadCall, blockedCallTimeout, reply.isApplied.Load) && reply.counter != "" &&
+		if !fs.waitForCall(reply.threadCall, blockedCallTimeout, isApplied) && reply.counter != "" &&
 			time.Since(reply.startTime) < nextRequestTimeout {
 			return errSizeChanging
 		}

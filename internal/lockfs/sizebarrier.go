@@ -153,7 +153,7 @@ func (fs *fileSystem) repeatSynchronization(target *node) {
 
 // lockAndSynchronizeSize is synchronizeSize under required, which is a claim on a write lock.
 func (fs *fileSystem) lockAndSynchronizeSize(from caller, required claim) error {
-	return fs.withLocks(from, func() error {
+	return fs.withSizeLocks(from, required.node, func() error {
 		fs.waitForRefreshes(required.node)
 		return fs.synchronizeSize(from, required.node)
 	}, required)

@@ -18,6 +18,7 @@ from pathlib import Path
 import asynchronous_io
 
 PAGE_BYTES = mmap.PAGESIZE
+AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC = 0x2000, 0x4000
 libc = ctypes.CDLL(None, use_errno=True)
 check_name = sys.argv[1]
 source_path, path, other_path, third_path = (
@@ -286,6 +287,36 @@ def check_load_beside_chmod() -> None:
             os.fchmod(log, 0o600 + time.monotonic_ns() % 8)
         os._exit(0)
     expect_equal("the exit statuses", [os.wait()[1] for _ in range(9)], [0] * 9)
+
+
+def read_size(descriptor: int, sync_flag: int) -> int:
+    empty_path_flag, size_mask, size_index = 0x1000, 0x200, 5
+    fields = (ctypes.c_uint64 * 32)()
+    libc.statx(descriptor, b"", empty_path_flag | sync_flag, size_mask, fields)
+    return int(fields[size_index])
+
+
+def expect_cached_end(find_end: Callable[[int], int]) -> None:
+    """A load past the cached size gets SIGBUS, so no call may show a later end."""
+    descriptor, deadline = create_file(0), time.monotonic() + 0.5
+    # A write to the source stands for a local one whose reply is not sent yet.
+    appender = os.open(source_path, os.O_WRONLY | os.O_APPEND)
+    with repeat_in_child(lambda: os.write(appender, b"x")):
+        while time.monotonic() < deadline:
+            excess = find_end(descriptor) - read_size(descriptor, AT_STATX_DONT_SYNC)
+            expect_equal("the length past the cached size", max(excess, 0), 0)
+
+
+def check_size_after_stat() -> None:
+    expect_cached_end(lambda descriptor: read_size(descriptor, AT_STATX_FORCE_SYNC))
+
+
+def check_size_after_read() -> None:
+    def read_to_end(descriptor: int) -> int:
+        start = read_size(descriptor, AT_STATX_DONT_SYNC)
+        return start + len(os.pread(descriptor, PAGE_BYTES, start))
+
+    expect_cached_end(read_to_end)
 
 
 def check_load_beside_unmapping() -> None:
