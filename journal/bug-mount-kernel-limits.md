@@ -22,6 +22,7 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 
 **Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh did:
 in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1. It was [replaced by nice -20](bug-refresh-stalls-processor.md).
+A [further lock](bug-read-fails-beside-truncation.md) then fixed all but the case that the test now shows.
 
 **An attempt at `PagesOfFrozenNode`.** A prototype gave a third process the FUSE device, the node table and each renewal of the lease, and that process invalidated the pages when the lease ended.
 It **worked** when only the mount and the daemon were stopped: the load waited. With the third process stopped too, as in a frozen cgroup, the load returned the old byte. It exits with the mount, so it

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // preferredIOBytes is st_blksize. Every write is a request, so programs should use large buffers.
@@ -226,7 +227,8 @@ func (fs *fileSystem) setMetadata(from caller, target *node, call threadCall, in
 // The kernel stops writeback during a truncation, and the revocation of the
 // write lock waits for writeback. So a truncation takes only that lock.
 func (fs *fileSystem) truncateFile(from caller, target *node, call threadCall, size uint64, truncate func() error) error {
-	pin, err := fs.pinForWriteback(from, target)
+	pin, err := fs.pinForGrowth(target, size, func() (lockcache.Pin, error) { return fs.pinForWriteback(from, target) },
+		lockcache.Pin.Unpin)
 	if err != nil {
 		return err
 	}

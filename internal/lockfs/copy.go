@@ -8,6 +8,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
+	"github.com/lofthouse-pictures/loftlock/lockcache"
 )
 
 // maxCopyBytes bounds how long one copy_file_range pins its locks.
@@ -67,12 +68,18 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 	if source.node != target {
 		claims = append(claims, claimData(source.node, loftlock.PR))
 	}
-	pins, err := fs.pinLocks(from, claims...)
+	var pins pinSet
+	length := int(min(in.Len, maxCopyBytes))
+	pin, err := fs.pinForGrowth(target, in.OffOut+uint64(length), func() (pin lockcache.Pin, err error) {
+		if pins, err = fs.pinLocks(from, claims...); err == nil {
+			pin = pins[slices.Index(claims, required)]
+		}
+		return pin, err
+	}, func(lockcache.Pin) { pins.unpinAll() })
 	if err != nil {
 		return 0, toStatus(err)
 	}
 	defer pins.unpinAll()
-	pin, length := pins[slices.Index(claims, required)], int(min(in.Len, maxCopyBytes))
 	changed := byteRange{int64(in.OffOut), int64(in.OffOut) + int64(length)}
 	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() (err error) {
 		if err := fs.clearSetIDBits(in.Caller, target); err != nil {

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -166,7 +167,6 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 	if err != nil {
 		return 0, err
 	}
-	request.isAppend = in.Flags&unix.O_APPEND != 0
 	if offset != previousSize && (request.isAppend || target.size.exactGrant.Load() != pin.Sequence()) {
 		var isKnown bool
 		if request.isAppend, isKnown = fs.isAppendCall(target, in); !isKnown {
@@ -238,7 +238,11 @@ func (fs *fileSystem) pinForWrite(from caller, target *node, request *writeReque
 	if request.isCached && !fs.hasLostLock(from.threadID) {
 		return fs.pinForPages(from, target, fs.addPageRequest(from, target, pageRequest{byteRange: allPages, write: request}))
 	}
-	pin, err := fs.pinLock(from, claimData(target, loftlock.EX))
+	end := request.endOffset
+	if request.isAppend {
+		end = math.MaxUint64
+	}
+	pin, err := fs.pinDataForGrowth(from, target, end)
 	if err == nil {
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
@@ -313,7 +317,7 @@ func (fs *fileSystem) changeData(
 func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	opened, from := fs.getHandle(in.Fh), newCaller(cancel, &in.InHeader)
 	opened.node.size.beginChange()
-	pin, err := fs.pinLock(from, claimData(opened.node, loftlock.EX))
+	pin, err := fs.pinDataForGrowth(from, opened.node, in.Offset+in.Length)
 	if err != nil {
 		return toStatus(err)
 	}

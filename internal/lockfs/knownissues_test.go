@@ -98,8 +98,9 @@ func testOffsetAfterAppend(f *fixture) {
 	}
 }
 
+// The node that extends the file again does so by a truncation, during which its dirty page keeps the write lock there.
 func testFaultBesideTruncation(f *fixture) {
-	f.runScript(fmt.Sprintf(`REJECT_SIGBUS=1 python3 testdata/delayed_zeroing.py remote_truncation %q "$@"`, f.source), "python3")
+	f.runScript(fmt.Sprintf(`python3 testdata/delayed_zeroing.py remote_truncation_and_store %q "$@"`, f.source), "python3")
 }
 
 func testPagesOfFrozenNode(f *fixture) {

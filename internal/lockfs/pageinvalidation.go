@@ -208,6 +208,7 @@ func (fs *fileSystem) releaseData(target *node) {
 		fs.mutex.Unlock()
 	}
 	fs.waitForShortRead(target)
+	fs.announceRefreshes(target)
 	fs.subscribeToSize(target)
 }
 

@@ -101,7 +101,9 @@ func checkPendingRead(f *fixture, name string, callNeedsWriteLock bool, call fun
 func TestDelayedZeroingKeepsLaterWrite(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*fixture){}
-	for _, change := range []string{"remote_truncation", "truncation", "hole", "two_truncations"} {
+	for _, change := range []string{
+		"remote_truncation", "remote_truncation_and_extension", "remote_truncation_and_allocation", "truncation", "hole", "two_truncations",
+	} {
 		tests[change] = func(f *fixture) {
 			f.runScript(fmt.Sprintf(`python3 testdata/delayed_zeroing.py %s %q "$@"`, change, f.source), "python3")
 		}

@@ -62,44 +62,52 @@ func (b *sizeBarrier) endSubscription() {
 	}
 }
 
-// publishSize returns once each other node that has target open has its size. pin has the write lock in EX.
-func (fs *fileSystem) publishSize(target *node, pin lockcache.Pin) (err error) {
-	state, subscribers := &target.sizeBarrier, fs.getSizeBarrier(target)
+// mayHaveSizeSubscriber reports whether another node may have target open. pin has the write lock in EX.
+func (fs *fileSystem) mayHaveSizeSubscriber(target *node, pin lockcache.Pin) bool {
+	state := &target.sizeBarrier
 	// During a revocation the subscription may already be the one for the time after the release.
 	extraPin, isLockRetained := fs.getLock(lockKey{target, writeSlot}).PinCached(loftlock.EX)
 	if isLockRetained {
 		defer extraPin.Unpin()
 	}
 	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
 	if state.unsubscribedGrant == pin.Sequence() {
-		fs.mutex.Unlock()
-		return nil
+		return false
 	}
 	if isLockRetained {
 		state.endSubscription()
 	}
-	mustTry := time.Since(state.failedTryTime) > subscriberCheckInterval
-	state.isPublishing = true
-	fs.mutex.Unlock()
-
-	var lock *loftlock.Lock
-	if mustTry {
-		lock, _ = fs.client.TryLock(fs.lifetime, subscribers.resource, loftlock.EX) // pass reports any error.
+	if time.Since(state.failedTryTime) <= subscriberCheckInterval {
+		return true
 	}
-	if lock != nil {
+	fs.mutex.Unlock()
+	lock, err := fs.client.TryLock(fs.lifetime, fs.getSizeBarrier(target).resource, loftlock.EX)
+	if err == nil {
 		err = lock.UnlockAsync()
-	} else {
-		err = subscribers.pass(fs.lifetime)
 	}
 	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	state.isPublishing = false
-	if lock != nil {
-		state.unsubscribedGrant = pin.Sequence()
-	} else if mustTry {
+	if err != nil { // publishSize reports any error other than a conflict.
 		state.failedTryTime = time.Now()
+		return true
 	}
-	return err
+	state.unsubscribedGrant = pin.Sequence()
+	return false
+}
+
+// publishSize returns once each other node that has target open has its size. pin has the write lock in EX.
+func (fs *fileSystem) publishSize(target *node, pin lockcache.Pin) error {
+	if !fs.mayHaveSizeSubscriber(target, pin) {
+		return nil
+	}
+	setPublishing := func(isPublishing bool) {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		target.sizeBarrier.isPublishing = isPublishing
+	}
+	setPublishing(true)
+	defer setPublishing(false)
+	return fs.getSizeBarrier(target).pass(fs.lifetime)
 }
 
 // withOpenFile runs operation with a reference to target, if that is open.
@@ -129,6 +137,7 @@ func (fs *fileSystem) receiveSize(from caller, target *node) {
 		if readCurrentStat(target.descriptor, new(unix.Statx_t)) == nil {
 			_ = fs.synchronizeSize(from, target) // The next access reports a failure of the source.
 		}
+		fs.announceRefreshes(target)
 	})
 }
 

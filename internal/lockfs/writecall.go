@@ -55,6 +55,7 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	request := &writeRequest{
 		threadCall: newThreadCall(from, fusedev.OpcodeWrite, target),
 		isCached:   in.WriteFlags&fuse.WRITE_LOCKOWNER == 0, isLarge: in.Size >= minLargeWriteBytes,
+		isAppend: in.Flags&unix.O_APPEND != 0,
 	}
 	request.mayContinue = request.isLarge || from.threadID != 0 && (request.isCached || in.Size >= minSplitBytes)
 	request.endOffset = in.Offset + uint64(in.Size)

@@ -3,8 +3,6 @@ package mountmodel
 import (
 	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxFollowDelay is how long an old path may outlast a move that has competed with another node's change of entries.
@@ -116,26 +114,4 @@ func (x *execution) chooseParent(directory uint8) outcome {
 		}
 	}
 	return outcome(node.parent)
-}
-
-// markFailedPageReads takes the calls that show TestKernelLimit/FaultBesideTruncation of lockfs as having no effect, and
-// reports whether history has any. The mount fails a read only after a wait, during which the file has grown.
-func markFailedPageReads(history []call) (isFound bool) {
-	const minWaitTime = 50 * time.Millisecond
-	for index := range history {
-		c := &history[index]
-		hasFailed := c.isOneOf(readKinds) && c.Result.Errno == unix.EIO ||
-			(c.Kind == callMappedLoad || c.Kind == callMappedStore) && c.Result.Errno == errBusError
-		if !hasFailed || c.isIndeterminate || c.getDuration() < minWaitTime {
-			continue
-		}
-		calls := selectCallsOnFile(history, c)
-		if slices.ContainsFunc(listEffects(calls, c.Result.Start, c.Result.End), (*call).canResize) &&
-			slices.ContainsFunc(listEffects(calls, 0, c.Result.End), func(other *call) bool {
-				return other.isTruncation() && other.getNode() != c.getNode()
-			}) {
-			c.isIndeterminate, c.hasNoEffect, isFound = true, true, true
-		}
-	}
-	return isFound
 }

@@ -77,7 +77,6 @@ type statistics struct {
 	callCount, successCount, overlapCount, indeterminateCount, undecidedCount int
 	slowestCall                                                               call
 	slowestSeed                                                               uint64
-	failedReadRoundCount                                                      int
 	violationCounts                                                           map[string]int
 }
 
@@ -119,11 +118,6 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 		history := r.runProgram(t, p)
 		totals.addHistory(history, seed)
 		failedCall, isDecided := checkHistory(history, &p)
-		if failedCall != nil && supported.isMount && markFailedPageReads(history) {
-			t.Logf("known issue in seed %d: a read beside another node's truncation has failed", seed)
-			totals.failedReadRoundCount++
-			failedCall, isDecided = checkHistory(history, &p)
-		}
 		if !isDecided {
 			totals.undecidedCount++
 		}
@@ -136,9 +130,6 @@ func runWorkload(t *testing.T, r *runner, w *workload, supported features, kind 
 			t.Errorf("seed %d, blocks of %d bytes: no local file system gives this result of %s:\n%s",
 				seed, p.blockSize, failedCall.Kind, formatHistory(smallest.history, smallest.failedCall))
 		}
-	}
-	if limit := 1 + int(seedCount)/200; totals.failedReadRoundCount > limit {
-		t.Errorf("reads beside a truncation failed in %d rounds: expected at most %d", totals.failedReadRoundCount, limit)
 	}
 	if limit := int(seedCount+8) / 10; totals.undecidedCount > limit {
 		t.Errorf("the search has not decided %d rounds: expected at most %d", totals.undecidedCount, limit)

@@ -22,6 +22,7 @@ STATX_SIZE, STATX_SIZE_INDEX = 0x200, 5
 
 libc = ctypes.CDLL(None, use_errno=True)
 change = sys.argv[1]
+is_remote_truncation = change.startswith("remote_truncation")
 paths = [Path(directory, change) for directory in sys.argv[2:]]
 paths[1].write_bytes(b"o" * FILE_BYTES)
 reader = os.open(paths[1], os.O_RDONLY)
@@ -51,11 +52,19 @@ def change_on_third_node() -> bool:
     if change == "two_truncations":
         os.ftruncate(third, 2)
         return True
+    if change == "remote_truncation_and_store":
+        third_page[1], has_stored[0] = ord("o"), 1
+    if change.endswith(("_and_extension", "_and_store")):
+        os.ftruncate(third, 6)
+    if change == "remote_truncation_and_allocation":
+        os.posix_fallocate(third, 0, 6)
     return os.pwrite(third, b"nn", 4) == 2
 
 
 def access_mapping() -> bool:
-    if change == "remote_truncation":
+    if change == "remote_truncation_and_store":
+        wait_until(lambda: has_stored[0] == 1)
+    elif is_remote_truncation:
         wait_until(lambda: read_cached_size() < FILE_BYTES)
     else:
         wait_until(lambda: os.pread(source, 1, 5) == b"n")
@@ -76,6 +85,7 @@ def read_file() -> bool:
 
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 page = mmap.mmap(first, mmap.PAGESIZE)
+third_page, has_stored = mmap.mmap(third, mmap.PAGESIZE), mmap.mmap(-1, 1)
 access = read_file if change == "two_truncations" else access_mapping
 process_ids = [start_process(change_on_third_node), start_process(access)]
 length, offset = ctypes.c_long(mmap.PAGESIZE), ctypes.c_long(4 * mmap.PAGESIZE)
@@ -86,11 +96,9 @@ if change == "hole":
     if libc.fallocate(first, PUNCH_HOLE_FLAGS, *hole) != 0:
         raise OSError(ctypes.get_errno(), "fallocate")
 else:
-    os.ftruncate(second if change == "remote_truncation" else first, 4)
+    os.ftruncate(second if is_remote_truncation else first, 4)
 statuses = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in process_ids]
 actual = (statuses, os.pread(second, 6, 0))
-expected = [([0, 0], b"oo" if change == "two_truncations" else b"sooonn")]
-if change == "remote_truncation" and "REJECT_SIGBUS" not in os.environ:
-    expected.append(([0, -signal.SIGBUS], b"oooonn"))
-if actual not in expected:
-    sys.exit(f"the exit statuses and content are {actual}: expected one of {expected}")
+expected = ([0, 0], b"oo" if change == "two_truncations" else b"sooonn")
+if actual != expected:
+    sys.exit(f"the exit statuses and content are {actual}: expected {expected}")
