@@ -20,5 +20,6 @@ The mount reads the caller's list of mappings for a write that is not at the end
 **What remains.** An entry is missing once its slot is reused, with `IORING_SETUP_NO_MMAP`, if the mount may not trace the caller, and presumably before Linux 6.10, whose queues are
 mapped by page frame; that was not run. `RWF_NOAPPEND` and the read then behave as before, and so does an append over zeros, or one that stalls for 1 s before its request.
 At first a missing entry counted as an append. A model-made review showed that 1 to 5% of plain writes of two nodes to their own blocks then failed, so that was undone.
+A [later fix](bug-io-uring-without-entry.md) narrowed the other two cases.
 
 **Tests.** `TestWriteBesideAppend/IOUring*` and `TestIOUringReadIntoMapping`; `TestKernelLimit/IOUringNoAppendWithoutEntry`, `IOUringAppendWithoutEntry` and `IOUringReadWithoutEntry` for what remains.

@@ -56,6 +56,3 @@ unrelated local process, which the caller may then signal. `TestGetLkReportsPIDO
 
 **A file handle fails with `ESTALE` after a remount.** It has only a node ID and a generation, which cannot hold the source's handle, and the table of IDs ends with the
 mount. `TestFileHandleSurvivesRemount`.
-
-**A lookup of a moved directory below another mount can fail with `ESTALE`.** The mount cannot reach the covered path, so a program's lookup must move the kernel's
-entry. The kernel refuses that during a rename between two directories, and the mount does not see the failure. `TestLookupOfMovedDirectoryBelowOtherMount`.

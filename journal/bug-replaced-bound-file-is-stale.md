@@ -10,7 +10,9 @@
 
 **Cost.** One `open` on the source for such a revocation, which waits at most 1 s for it.
 
-**What remains.** A node that has neither lock, as after another node's `chown`, does not learn of the removal. The kernel reports neither `O_PATH` nor a bind mount,
-so the mount would need a descriptor or a lock for each inode that the kernel caches. NFS keeps only files with a handle, and Linux before 6.18 cannot be asked to forget a file.
+**A second fix.** A node that had neither lock, as after another node's `chown`, did not learn of the removal. It now asks the kernel to forget a file whose locks it has lost.
+One that the kernel keeps is in use, so the mount keeps its descriptor and checks it once a second.
 
-**Tests.** `TestIdlePathOnlyFileSurvivesRemoval`, `TestRemovedPathOnlyFileSurvivesHandover`; `TestPathOnlyFileWithoutLocksSurvivesRemoval` for what remains.
+**What remains.** NFS keeps only files with a handle, Linux before 6.18 cannot be asked to forget a file, and `--max-cached-files` can evict the descriptor.
+
+**Tests.** `TestIdlePathOnlyFileSurvivesRemoval`, `TestRemovedPathOnlyFileSurvivesHandover` and `TestPathOnlyFileWithoutLocksSurvivesRemoval`.

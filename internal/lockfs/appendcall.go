@@ -33,6 +33,8 @@ type sizeRecord struct {
 	replacedTime time.Time
 	// hadRequest says that a change was unanswered at that time.
 	hadRequest bool
+	// lockHolder is set if a call without a request had the kernel's lock of the inode at that time.
+	lockHolder *backgroundCall
 	// laterThreadIDs have sent another request since then.
 	laterThreadIDs []uint32
 }
@@ -48,14 +50,22 @@ func (h *sizeHistory) addSize(size uint64) {
 }
 
 // confirmSize notes that the kernel has size.
-func (h *sizeHistory) confirmSize(size uint64, hasRequest func() bool) {
+func (h *sizeHistory) confirmSize(size uint64, hasRequest func() bool, probeLock func() *backgroundCall) {
 	isOutdated := func(record sizeRecord) bool { return record.size != size && !record.isReplaced() }
-	hadRequest := h.hasRecord(isOutdated) && hasRequest()
+	if !h.hasRecord(isOutdated) {
+		return
+	}
+	var lockHolder *backgroundCall
+	hadRequest := hasRequest()
+	if !hadRequest {
+		lockHolder = probeLock()
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index, record := range h.records {
 		if isOutdated(record) {
 			h.records[index].replacedTime, h.records[index].hadRequest = time.Now(), hadRequest
+			h.records[index].lockHolder = lockHolder
 		}
 	}
 }
@@ -91,9 +101,30 @@ func (h *sizeHistory) hasRecord(isSelected func(sizeRecord) bool) bool {
 // mayBeAtSize reports whether a write of from, whose request has just arrived, may have taken offset from the kernel's size.
 func (h *sizeHistory) mayBeAtSize(from caller, offset uint64) bool {
 	return h.hasRecord(func(record sizeRecord) bool {
-		return record.size == offset && record.mayBeUsedBy(from) &&
-			(!record.isReplaced() || record.hadRequest || isRingWorker(from.threadID))
+		return record.size == offset && (record.lockHolder.isBlocked() ||
+			record.mayBeUsedBy(from) && (!record.isReplaced() || record.hadRequest || isRingWorker(from.threadID)))
 	})
+}
+
+// probeInodeLock returns a call that is blocked while the present holder keeps the kernel's lock of target, or nil. A write
+// takes that lock before it reads the size, and the invalidation of an entry before it checks that its parent is a directory.
+// It needs the size's mutex.
+func (fs *fileSystem) probeInodeLock(target *node) *backgroundCall {
+	fs.mutex.Lock()
+	isNeeded := target.writableCount > 0 && fs.owner.Uid != 0 // Root reads the flags of the call instead.
+	fs.mutex.Unlock()
+	probe := target.size.lastProbe
+	if !isNeeded || probe.isBlocked() {
+		return probe
+	}
+	probe = startBackgroundCall(func() {
+		fs.runBlockingCall(func() { _ = fs.kernel.InvalidateEntry(target.id, barrierName) }) // It always fails.
+	})
+	for !probe.pollEnd() && !probe.isBlocked() && fs.lifetime.Err() == nil {
+		continue
+	}
+	target.size.lastProbe = probe
+	return probe
 }
 
 // forgetReplacedSizes follows an open or the grant of an advisory lock, after which a program may knowingly overwrite
@@ -101,8 +132,25 @@ func (h *sizeHistory) mayBeAtSize(from caller, offset uint64) bool {
 func (fs *fileSystem) forgetReplacedSizes(target *node) {
 	history := &target.size.history
 	if history.hasRecord(sizeRecord.isReplaced) && !fs.hasChangeRequest(target) && target.failedWrite.Load() == nil {
-		history.deleteRecords(sizeRecord.isReplaced)
+		history.deleteRecords(func(record sizeRecord) bool { return record.isReplaced() && !record.lockHolder.isBlocked() })
 	}
+}
+
+// resetAppendOffset follows an open. If that has the only handle of target, no write has started.
+func (fs *fileSystem) resetAppendOffset(target *node) {
+	target.size.mutex.Lock()
+	defer target.size.mutex.Unlock()
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if target.handleCount == 1 {
+		target.size.minAppendOffset = target.size.minimum
+	}
+}
+
+func (k *kernelSize) mayAppendAt(offset uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return offset >= k.minAppendOffset
 }
 
 // isAppendCall reports whether the call that has sent in appends. Unless isKnown, it reports O_APPEND.
@@ -131,7 +179,7 @@ func (fs *fileSystem) checkUnknownWrite(opened *handle, in *fuse.WriteIn, reques
 	hasAppend := slices.ContainsFunc(writes, func(write transfer) bool { return write.isAppend(in) })
 	hasPositionalWrite := slices.ContainsFunc(writes, func(write transfer) bool { return !write.isAppend(in) && write.includesOffset(in) })
 	switch {
-	case request.isAppend && hasPositionalWrite:
+	case request.isAppend && (hasPositionalWrite || !opened.node.size.mayAppendAt(in.Offset)):
 		return unix.EOPNOTSUPP // as for RWF_NOAPPEND before Linux 6.9
 	case request.isAppend:
 		return nil

@@ -80,11 +80,12 @@ func (f *fixture) skipWithoutReadableRings() {
 }
 
 // writeWithoutAppend requires that a write with RWF_NOAPPEND is at its offset, or is refused.
-func (f *fixture) writeWithoutAppend(method string) {
+func (f *fixture) writeWithoutAppend(method string, firstWriter *mountProcess) {
 	f.skipWithoutReadableRings()
 	path, expected := f.mounts[0].getPath(method), "new"
-	f.writeFile(path, "old")
-	err := f.newAsynchronousWriter(method, 0, unix.RWF_NOAPPEND)(f.openFile(path, os.O_WRONLY|os.O_APPEND))
+	file := f.openFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	f.writeFile(firstWriter.getPath(method), "old")
+	err := f.newAsynchronousWriter(method, 0, unix.RWF_NOAPPEND)(file)
 	if err != nil && strings.Contains(err.Error(), "Operation not supported") {
 		expected, err = "old", nil
 	}
@@ -122,8 +123,9 @@ func TestWriteBesideAppend(t *testing.T) {
 			f.skipWithoutReadableRings()
 			expectAppendOrError(f, "\x00\x00\x00\x00")
 		},
-		"IOUringNoAppend":                 func(f *fixture) { f.writeWithoutAppend("io_uring") },
-		"IOUringNoAppendToRegisteredFile": func(f *fixture) { f.writeWithoutAppend("io_uring_fixed") },
+		"IOUringNoAppend":                 func(f *fixture) { f.writeWithoutAppend("io_uring", f.mounts[1]) },
+		"IOUringNoAppendAfterOwnWrite":    func(f *fixture) { f.writeWithoutAppend("io_uring_erased", f.mounts[0]) },
+		"IOUringNoAppendToRegisteredFile": func(f *fixture) { f.writeWithoutAppend("io_uring_fixed", f.mounts[1]) },
 		"32BitAppend": func(f *fixture) {
 			if runtime.GOARCH != "amd64" {
 				f.Skip("the test needs x86-64")

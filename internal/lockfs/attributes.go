@@ -66,7 +66,8 @@ func (fs *fileSystem) readReportedAttributes(target *node, isLocked bool, out *f
 		out.Size = bounds.getExpectedSize()
 	}
 	if reported := (permissions{out.Mode, out.Owner}); reported != bounds.permissions {
-		bounds.permissions, bounds.mayHaveOldPermissions = reported, bounds.isReported
+		// The first reply creates the inode, except that of the root, which starts with mode 0.
+		bounds.permissions, bounds.mayHaveOldPermissions = reported, bounds.isReported || target.id == fuse.FUSE_ROOT_ID
 	}
 	bounds.addCandidate(out.Size)
 	return nil

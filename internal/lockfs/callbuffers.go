@@ -73,14 +73,19 @@ type transfer struct {
 // listTransfers returns the reads or the writes of target in the thread's call, or nothing if that is unknown.
 func (fs *fileSystem) listTransfers(threadID uint32, target *node, isWrite bool) []transfer {
 	number, arguments, isKnown := readCallArguments(threadID)
+	return slices.DeleteFunc(decodeTransfers(threadID, number, arguments, isKnown), func(next transfer) bool {
+		return next.isWrite != isWrite || next.isBatch && !fs.isTargetDescriptor(threadID, next.descriptor, target)
+	})
+}
+
+// decodeTransfers returns the reads and the writes of a result of parseCallArguments.
+func decodeTransfers(threadID uint32, number int, arguments [6]uint64, isKnown bool) []transfer {
 	call, isFound := findTransferCall(number)
-	if isKnown && call.isBatch {
-		return slices.DeleteFunc(call.readControlBlocks(threadID, arguments[2], arguments[1]), func(next transfer) bool {
-			return next.isWrite != isWrite || !fs.isTargetDescriptor(threadID, next.descriptor, target)
-		})
-	}
-	if !isKnown || !isFound || call.isWrite != isWrite {
+	if !isKnown || !isFound {
 		return nil
+	}
+	if call.isBatch {
+		return call.readControlBlocks(threadID, arguments[2], arguments[1])
 	}
 	only := transfer{call, int32(arguments[0]), arguments[1], arguments[2], currentOffset, 0}
 	if call.hasOffset {

@@ -96,34 +96,6 @@ func TestFileHandleSurvivesRemount(t *testing.T) {
 	f.expectError("open_by_handle_at after the remount", openByHandleAfterRemount(f), nil)
 }
 
-// The kernel cannot move the directory's entry during a rename between any two directories of that mount.
-func TestLookupOfMovedDirectoryBelowOtherMount(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "stat returned "+unix.ESTALE.Error())
-	if os.Geteuid() != 0 {
-		t.Skip("a mount of tmpfs needs root")
-	}
-	f, links := newLinkedFixture(t, "")
-	f.runScript(`cd "$3"; mkdir -p top/a/old top/b first second; touch first/file`)
-	top := f.mounts[2].getPath("top")
-	f.openFile(top+"/a/old", unix.O_DIRECTORY)
-	parent := f.openFile(top+"/b", unix.O_DIRECTORY)
-	f.check(unix.Mount("tmpfs", top, "tmpfs", 0, ""))
-	t.Cleanup(func() { f.check(unix.Unmount(top, unix.MNT_DETACH)) })
-	f.runScript(`mv "$1/top/a/old" "$1/top/b/new"`)
-	openGate := f.closeGate(&links[2].renameGate)
-	rename := startOperation(f.newScript(`mv "$3/first/file" "$3/second/file"`).Run)
-	f.waitForStatusText(`"change_count": 1`, "--json")
-	defer time.AfterFunc(5*time.Second, openGate).Stop() // A correct lookup may wait for the rename.
-	var err error
-	for start := time.Now(); err == nil && time.Since(start) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
-		err = unix.Fstatat(int(parent.Fd()), "new", new(unix.Stat_t), 0)
-	}
-	openGate()
-	f.check(f.waitForResult(rename))
-	f.expectError("stat", err, nil)
-}
-
 func TestUntraceableOFDCycleIsNoDeadlock(t *testing.T) {
 	t.Parallel()
 	knownissue.AllowFailure(t, "Resource deadlock avoided")

@@ -81,13 +81,15 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 	}
 	defer pins.unpinAll()
 	changed := byteRange{int64(in.OffOut), int64(in.OffOut) + int64(length)}
-	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() (err error) {
+	err = fs.changeData(from, fusedev.Opcode(in.Opcode), target, pin, changed, func() error {
 		if err := fs.clearSetIDBits(in.Caller, target); err != nil {
 			return err
 		}
-		length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
-			new(int64(in.OffOut)), length, 0)
-		return err
+		return fs.allocateSpace(func() (err error) {
+			length, err = unix.CopyFileRange(source.descriptor, new(int64(in.OffIn)), destination.descriptor,
+				new(changed.start), int(changed.end-changed.start), 0)
+			return err
+		})
 	})
 	started.hasCopied = err == nil && length > 0
 	return uint32(max(length, 0)), toStatus(err)

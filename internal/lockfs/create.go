@@ -91,11 +91,12 @@ func (c *creation) findOrCreateFile() error {
 	if err := fs.checkCreation(in.Caller, c.entryName); err != nil {
 		return err
 	}
-	err := fs.runAsCreator(in.Caller, in.Umask, func() (err error) {
+	create := func() (err error) {
 		flags := int(in.Flags&forwardedOpenFlags) | unix.O_CREAT | unix.O_EXCL | fs.source.getOpenFlags()
 		c.descriptor, err = unix.Openat(c.parent.descriptor, c.name, flags, in.Mode)
 		return err
-	})
+	}
+	err := fs.allocateSpace(func() error { return fs.runAsCreator(in.Caller, in.Umask, create) })
 	if c.isNew = err == nil; c.isNew {
 		fs.discardOvertakenAttributes(c.parent)
 		err = fs.publishDirectoryChange(c.parent)

@@ -42,6 +42,7 @@ func (fs *fileSystem) openData(from caller, opened *handle, flags uint32) (openF
 		openFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	defer fs.forgetReplacedSizes(target)
+	defer fs.resetAppendOffset(target)
 	if err := fs.lockAndSynchronizeSize(from, required); !isSizeDeferred(err) {
 		return openFlags, err
 	}
@@ -104,6 +105,7 @@ func (fs *fileSystem) readDirectly(from caller, opened *handle, buffer []byte, o
 
 // readIntoBuffer is readDirectly for a program's buffer.
 func (fs *fileSystem) readIntoBuffer(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+	call := newThreadCall(from, fusedev.OpcodeRead, opened.node)
 	length, err := fs.readDirectly(from, opened, buffer, offset)
 	if err != nil {
 		return 0, err
@@ -114,7 +116,7 @@ func (fs *fileSystem) readIntoBuffer(from caller, opened *handle, buffer []byte,
 	if length > 0 && target.size.mayBeBelow(uint64(offset)+uint64(length)) {
 		_ = fs.lockAndSynchronizeSize(from, claimData(target, loftlock.PR)) // The next access reports a failure.
 	}
-	return length, fs.storeReadData(from, target, buffer[:length], offset)
+	return length, fs.storeReadData(from, call, target, buffer[:length], offset)
 }
 
 // Write implements fuse.RawFileSystem.
@@ -198,10 +200,17 @@ func (fs *fileSystem) writeData(from caller, opened *handle, in *fuse.WriteIn, d
 		if err = fs.waitUntilActive(from); err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			err = fs.clearSetIDBits(in.Caller, target)
 		}
-		if err == nil {
-			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
+		if err != nil {
+			return err
 		}
-		return err
+		write := func() (err error) {
+			length, err = unix.Pwritev2(opened.descriptor, [][]byte{data}, int64(offset), flags)
+			return err
+		}
+		if request.isAppend && flags != unix.RWF_APPEND { // It may have failed only in its flush.
+			return write()
+		}
+		return fs.allocateSpace(write)
 	})
 	if err != nil {
 		return 0, err
@@ -330,7 +339,9 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 		if err := fs.clearSetIDBits(in.Caller, opened.node); err != nil {
 			return err
 		}
-		return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
+		return fs.allocateSpace(func() error {
+			return unix.Fallocate(opened.descriptor, in.Mode, int64(in.Offset), int64(in.Length))
+		})
 	}))
 }
 

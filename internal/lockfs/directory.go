@@ -59,7 +59,9 @@ func (fs *fileSystem) createEntry(
 			if err := fs.checkCreation(header.Caller, entryName{parent, name}); err != nil {
 				return err
 			}
-			if err := fs.runAsCreator(header.Caller, umask, func() error { return create(parent) }); err != nil {
+			if err := fs.allocateSpace(func() error {
+				return fs.runAsCreator(header.Caller, umask, func() error { return create(parent) })
+			}); err != nil {
 				return err
 			}
 			return fs.reportNewEntry(header, parent, name, out)

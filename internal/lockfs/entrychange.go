@@ -380,6 +380,8 @@ func (c *entryChange) isUpdatedByKernel(changed entry) bool {
 }
 
 func (c *entryChange) changeSource() error {
+	c.fs.sourceChangeMutex.RLock()
+	defer c.fs.sourceChangeMutex.RUnlock()
 	first, last := c.entries[0], c.getLast()
 	if c.isRename() {
 		return unix.Renameat2(first.parent.descriptor, first.name, last.parent.descriptor, last.name, uint(c.flags))

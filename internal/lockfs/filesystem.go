@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -65,6 +66,8 @@ type fileSystem struct {
 	blockingCallCount atomic.Int64
 	// ownThreads has the IDs of the threads that are in runOwnRequests.
 	ownThreads sync.Map
+	// sourceChangeMutex is held shared during the system call that renames or removes an entry of the source.
+	sourceChangeMutex sync.RWMutex
 
 	source             source
 	owner              fuse.Owner
@@ -88,6 +91,8 @@ type fileSystem struct {
 	lastID        uint64 // of a node or a handle
 	// retainedInodes maps each descriptor of retainLockedInode to the flock resource of its file.
 	retainedInodes map[int]loftlock.Resource
+	// lastRemovalTime is that of the last watchRemoval, and fullSourceTime the start of the last wait for space that failed.
+	lastRemovalTime, fullSourceTime time.Time
 }
 
 func (fs *fileSystem) String() string { return "loftlock" }

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -31,6 +32,7 @@ type handle struct {
 	copiedTime *unix.StatxTimestamp
 	// writebackStatus is the first failure to write pages of the file. fileSystem.mutex guards it.
 	writebackStatus fuse.Status
+	hasReadPages    atomic.Bool
 }
 
 func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }

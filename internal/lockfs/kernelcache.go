@@ -34,6 +34,9 @@ type kernelCache struct {
 	hasPages      bool
 	lastPageRead  time.Time
 	pageReadCount uint64
+	// dropCount is the number of running calls of dropPages. lastDirtyDrop is the last writeback during one.
+	dropCount     int
+	lastDirtyDrop time.Time
 	// activeReadCount is the number of reads into the page cache that have a pin.
 	activeReadCount atomic.Int32
 	// recentReads are the last reads into the page cache since the last write.

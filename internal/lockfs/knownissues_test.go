@@ -28,7 +28,7 @@ func TestKernelLimit(t *testing.T) {
 		"LocalDirectReadIntoMapping":  {knownissue.AllowFailure, "the equality of copy", testLocalDirectReadIntoMapping},
 		"IOUringReadWithoutEntry":     {knownissue.AllowFailure, "the equality of copy", testIOUringReadWithoutEntry},
 		"Syncfs":                      {knownissue.AllowFailure, "dirty pages after syncfs", testSyncfs},
-		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased") }},
+		"IOUringNoAppendWithoutEntry": {knownissue.ExpectFailure, "oldnew", func(f *fixture) { f.writeWithoutAppend("io_uring_erased", f.mounts[1]) }},
 		"LoadBesideUnmapping":         {knownissue.AllowFailure, "the load after the write", func(f *fixture) { f.runMappedIOCheck("load_beside_unmapping") }},
 		"StatBesideUpdateOfFile":      {knownissue.AllowFailure, "the change time is", testStatBesideUpdateOfFile},
 		"IOUringAppendWithoutEntry":   {knownissue.ExpectFailure, "the content is", testIOUringAppendWithoutEntry},
@@ -51,17 +51,21 @@ func TestKernelLimit(t *testing.T) {
 	}
 }
 
-func testLocalDirectReadIntoMapping(f *fixture) {
+func (f *fixture) skipWithoutDirectIO() {
 	f.writeFile(f.source+"/probe", "")
 	if err := openAndClose(f.source+"/probe", unix.O_DIRECT); err != nil {
 		f.Skipf("the source has no direct I/O: %v", err)
 	}
-	f.runMappedIOCheck("local_direct_read")
+}
+
+func testLocalDirectReadIntoMapping(f *fixture) {
+	f.skipWithoutDirectIO()
+	f.runMappedIOCheck("local_direct_read_after_load")
 }
 
 func testIOUringReadWithoutEntry(f *fixture) {
 	f.skipWithoutIOUring()
-	f.runMappedIOCheck("io_uring_erased_read")
+	f.runMappedIOCheck("io_uring_erased_read_beside_mmap")
 }
 
 func testSyncfs(f *fixture) {

@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -68,7 +69,7 @@ func (fs *fileSystem) Lookup(
 // call may have ended.
 func (l *lookup) isRestartedCreation() bool {
 	return l.restart.isCreation && l.restart.isLastName(l.entryName) &&
-		(l.restart.lookupCount == 0 || readCallType(l.from.threadID) == callCreate)
+		(l.restart.lookupCount == 0 || slices.Contains([]callType{callCreate, callUnknown}, readCallType(l.from.threadID)))
 }
 
 // reportChild needs the meta lock of the parent.
@@ -163,7 +164,19 @@ func (l *lookup) needsAlias(child *node, linkCount uint32) (bool, error) {
 	case child.isDirectory():
 		return kind == callRemove || !moves.delegateMove(child), nil
 	}
-	return l.kind == callUnknown && linkCount == 1, nil
+	return l.kind == callUnknown && (linkCount == 1 || l.hasLostPreviousName(child)), nil
+}
+
+// hasLostPreviousName reports whether the thread's previous lookup has found child under a name that it no longer has.
+func (l *lookup) hasLostPreviousName(child *node) bool {
+	previous := l.lastLookup
+	if previous.child != child || l.fs.referenceWithDescriptor(previous.parent, 0) != nil {
+		return false
+	}
+	defer l.fs.dropReference(previous.parent)
+	var stat unix.Statx_t
+	err := readStat(previous.parent.descriptor, previous.name, &stat)
+	return errors.Is(err, unix.ENOENT) || err == nil && stat.Ino != child.inode
 }
 
 // reportEntry fills out and counts the kernel's new reference to child.

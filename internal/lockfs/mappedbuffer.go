@@ -6,15 +6,20 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // A direct read pins the pages of its buffer before its request, and fills them with the reply. If they belong to a
 // shared mapping on this mount, any invalidation in between detaches them from their file, and the data is lost. The
 // kernel also invalidates by itself, as for each mmap. So the mount writes the data to the mapped file before the reply.
+
+// bufferPinTimeout is assumed to bound the time from the pin of a buffer to the arrival of its request.
+const bufferPinTimeout = time.Second
 
 // fileMapping is a writable shared mapping of a file.
 type fileMapping struct {
@@ -38,7 +43,7 @@ func (fs *fileSystem) markMappable(target *node) {
 
 // storeReadData writes data, which from has read at offset in input, to the files whose mappings are its buffers. The
 // caller has no pin.
-func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offset int64) error {
+func (fs *fileSystem) storeReadData(from caller, call threadCall, input *node, data []byte, offset int64) error {
 	fs.mutex.Lock()
 	mayBeMapped := len(fs.mappableNodes) > 0
 	fs.mutex.Unlock()
@@ -48,7 +53,7 @@ func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offse
 	}
 	reads, requested := fs.listTransfers(from.threadID, input, false), byteRange{offset, offset + int64(len(data))}
 	if len(reads) == 0 && isRingCaller(from.threadID) {
-		return fs.checkRingRead(from.threadID, input, requested, append(slices.Clip(otherDevices), fs.mountDevice))
+		return fs.checkRingRead(call, input, requested, append(slices.Clip(otherDevices), fs.mountDevice))
 	}
 	var parts []bufferPart
 	for _, read := range reads {
@@ -80,7 +85,8 @@ func (fs *fileSystem) storeReadData(from caller, input *node, data []byte, offse
 
 // checkRingRead fails a read of requested through io_uring if its buffer may be a mapping of a file on devices. The entry may
 // be a finished one, so a store to its buffer could overwrite newer data.
-func (fs *fileSystem) checkRingRead(threadID uint32, input *node, requested byteRange, devices []uint64) error {
+func (fs *fileSystem) checkRingRead(call threadCall, input *node, requested byteRange, devices []uint64) error {
+	threadID := call.request.ThreadID
 	mappings := listWritableMappings(threadID)
 	isMapped := func(part bufferPart) bool {
 		return slices.ContainsFunc(mappings, func(mapping fileMapping) bool {
@@ -90,12 +96,96 @@ func (fs *fileSystem) checkRingRead(threadID uint32, input *node, requested byte
 	if !isMapped(bufferPart{addresses: allPages}) {
 		return nil
 	}
+	var parts []bufferPart
 	for _, read := range fs.listRingTransfers(threadID, mappings, input, false, requested.start) {
-		if slices.ContainsFunc(read.findBuffers(threadID, requested), isMapped) {
+		parts = append(parts, read.findBuffers(threadID, requested)...)
+	}
+	if slices.ContainsFunc(parts, isMapped) || len(parts) == 0 && !fs.retainMappedPages(call, mappings) {
+		return unix.EFAULT
+	}
+	return nil
+}
+
+// retainMappedPages is for a direct read whose buffer is unknown. It pins the write locks of the mapped files until the
+// reply, and reports false if an invalidation may have detached the buffer already. The kernel makes each page of a buffer
+// dirty, so that would have written pages back.
+func (fs *fileSystem) retainMappedPages(read threadCall, mappings []fileMapping) (areRetained bool) {
+	var pins pinSet
+	defer func() {
+		replies := fs.server.ListUnanswered(func(request fusedev.Summary) bool { return request == read.request })
+		go fs.gate.runCounted(true, func() {
+			for _, answered := range replies {
+				select {
+				case <-answered:
+				case <-time.After(blockedReadTimeout): // A readahead of the thread may wait for the pins.
+				}
+			}
+			pins.unpinAll()
+		})
+	}()
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, mapping := range mappings {
+		target := fs.mappableNodes[mapping.inode]
+		if target == nil || mapping.device != fs.mountDevice || target.isWALIndex() {
+			continue
+		}
+		if read.startTime.Sub(target.cache.lastDirtyDrop) < bufferPinTimeout {
+			return false
+		}
+		if target.cache.hasPages {
+			pin, isPinned := fs.getLock(lockKey{target, writeSlot}).PinCached(loftlock.PR)
+			if !isPinned {
+				return false
+			}
+			pins = append(pins, pin)
+		}
+	}
+	return true
+}
+
+// checkPageRead fails a read into the page cache of opened if its thread is pinning a mapping of that file as the buffer
+// of a direct read from another file system. The mount would not learn when that has filled the pages.
+func (fs *fileSystem) checkPageRead(from caller, opened *handle) error {
+	if opened.accessMode != unix.O_RDWR {
+		return nil
+	}
+	threadID, target, content := from.threadID, opened.node, ""
+	isSleeping := func() bool {
+		content = readThreadFile(threadID, "syscall")
+		return content != "running\n"
+	}
+	// A later read may be a readahead, for which its thread does not wait.
+	if isFirst := !opened.hasReadPages.Load(); !isSleeping() && isFirst {
+		fs.waitForCall(newThreadCall(from, fusedev.OpcodeRead, target), 0, isSleeping)
+		isSleeping()
+	}
+	number, arguments, isKnown := parseCallArguments(content)
+	for _, read := range decodeTransfers(threadID, number, arguments, isKnown) {
+		if read.isWrite || !fs.isForeignDirectFile(threadID, read.descriptor) {
+			continue
+		}
+		buffers := read.listBuffers(threadID)
+		if slices.ContainsFunc(listWritableMappings(threadID), func(mapping fileMapping) bool {
+			return mapping.device == fs.mountDevice && mapping.inode == target.inode && slices.ContainsFunc(buffers, mapping.addresses.overlaps)
+		}) {
 			return unix.EFAULT
 		}
 	}
+	opened.hasReadPages.Store(true)
 	return nil
+}
+
+// isForeignDirectFile reports whether the thread's descriptor has O_DIRECT, and is not on a Loftlock mount.
+func (fs *fileSystem) isForeignDirectFile(threadID uint32, descriptor int32) bool {
+	flags, _ := readThreadNumber(threadID, fmt.Sprint("fdinfo/", descriptor), "flags", 8)
+	var stat unix.Statx_t
+	if flags&unix.O_DIRECT == 0 ||
+		unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", threadID, descriptor), unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
+		return false
+	}
+	device := unix.Mkdev(stat.Dev_major, stat.Dev_minor)
+	return device != fs.mountDevice && !slices.Contains(fs.otherMounts.listDevices(fs.mountDevice), device)
 }
 
 // isAnonymousMemory spares most reads the list of all mappings. It reports false if it cannot tell.

@@ -86,5 +86,18 @@ func TestIOUringReadIntoMapping(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	f.skipWithoutReadableRings()
-	runMappedIOChecks(t, f, "io_uring_read", "io_uring_fixed_read")
+	runMappedIOChecks(t, f, "io_uring_read", "io_uring_fixed_read", "io_uring_erased_read", "io_uring_erased_read_beside_store")
+}
+
+func TestLocalDirectReadIntoNewMapping(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.skipWithoutDirectIO()
+	f.runMappedIOCheck("local_direct_read")
+}
+
+func TestAllocationAfterRemoval(t *testing.T) {
+	t.Parallel()
+	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
+	f.runMappedIOCheck("allocation_after_removal")
 }

@@ -176,3 +176,47 @@ func TestChmodOfFIFOAfterRemoteChown(t *testing.T) {
 	f.check(os.Chown(f.mounts[1].getPath("fifo"), int(otherUser.Uid), -1))
 	f.check(otherUser.run(func() error { return fifo.Chmod(0o600) }))
 }
+
+// The kernel cannot move the directory's entry during a rename between any two directories of that mount.
+func TestLookupOfMovedDirectoryBelowOtherMount(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("a mount of tmpfs needs root")
+	}
+	t.Run("RenameInSource", func(t *testing.T) {
+		f, links := newLinkedFixture(t, "")
+		f.lookUpCoveredDirectory(func() func() { return f.closeGate(&links[2].renameGate) },
+			func() { f.waitForStatusText(`"change_count": 1`, "--json") })
+	})
+	t.Run("RenameWaitsForLock", func(t *testing.T) {
+		f := newFixture(t, localcluster.Options{})
+		ctx, client := clustertest.NewContext(f), clustertest.Dial(f, f.cluster, 1)
+		getTarget := func() loftlock.Resource { return f.getResource(inodeFamily, "first/file", loftlock.Meta) }
+		f.lookUpCoveredDirectory(func() func() {
+			lock, err := client.Lock(ctx, getTarget(), loftlock.PR)
+			f.check(err)
+			return func() { _ = lock.UnlockAsync() } // A second call fails.
+		}, func() { f.waitForWaiters(client, getTarget(), 1) })
+	})
+}
+
+func (f *fixture) lookUpCoveredDirectory(blockRename func() (unblock func()), waitForRename func()) {
+	f.runScript(`cd "$3"; mkdir -p top/a/old top/b first second; touch first/file`)
+	top := f.mounts[2].getPath("top")
+	f.openFile(top+"/a/old", unix.O_DIRECTORY)
+	parent := f.openFile(top+"/b", unix.O_DIRECTORY)
+	f.check(unix.Mount("tmpfs", top, "tmpfs", 0, ""))
+	f.Cleanup(func() { f.check(unix.Unmount(top, unix.MNT_DETACH)) })
+	f.runScript(`mv "$1/top/a/old" "$1/top/b/new"`)
+	unblock := blockRename()
+	rename := startOperation(f.newScript(`mv "$3/first/file" "$3/second/file"`).Run)
+	waitForRename()
+	defer time.AfterFunc(5*time.Second, unblock).Stop() // A correct lookup may wait for the rename.
+	var err error
+	for start := time.Now(); err == nil && time.Since(start) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
+		err = unix.Fstatat(int(parent.Fd()), "new", new(unix.Stat_t), 0)
+	}
+	unblock()
+	f.check(f.waitForResult(rename))
+	f.expectError("stat", err, nil)
+}

@@ -68,8 +68,8 @@ type node struct {
 	wasOpened                      bool
 	// wasUnlinked makes the last reference close descriptor.
 	wasUnlinked bool
-	// removalTimer runs checkRemoval after an event at removalTime. isPruned says that it has found the file removed, and
-	// has asked the kernel to forget it.
+	// removalTimer runs checkRemoval after an event at removalTime. isPruned says that it has found the file removed or
+	// without locks, and has asked the kernel to forget it.
 	removalTimer *time.Timer
 	removalTime  time.Time
 	isPruned     bool
@@ -107,6 +107,12 @@ func readStat(directory int, name string, stat *unix.Statx_t) error {
 // numbers identify locks, so a file on another device is refused.
 func (fs *fileSystem) openPath(parent *node, name string, stat *unix.Statx_t) (int, error) {
 	descriptor, err := unix.Openat(parent.descriptor, name, pathFlags, 0)
+	if errors.Is(err, unix.ESTALE) {
+		// During a rename, the kernel cannot move the source's entry of a directory that another node has moved.
+		fs.sourceChangeMutex.Lock()
+		descriptor, err = unix.Openat(parent.descriptor, name, pathFlags, 0)
+		fs.sourceChangeMutex.Unlock()
+	}
 	if err != nil {
 		return noDescriptor, err
 	}

@@ -11,8 +11,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
 
 // repeatRace runs round for raceDuration.
@@ -144,4 +146,33 @@ func TestPermissionCheckBesideChanges(t *testing.T) {
 		}
 	}
 	runSubtests(t, newPublicFixture(t), tests)
+}
+
+// The kernel's root has mode 0 until it accepts a reply. The second waiter makes an invalidation follow that reply at once.
+func TestFirstPermissionCheckOfRoot(t *testing.T) {
+	t.Parallel()
+	f := newPublicFixture(t)
+	client, target := clustertest.Dial(t, f.cluster, 1), f.getResource(inodeFamily, "", loftlock.Meta)
+	for range 20 {
+		ctx, mount := clustertest.NewContext(t), f.startMount(1, t.TempDir(), "--allow-other")
+		first, err := client.Lock(ctx, target, loftlock.EX)
+		f.check(err)
+		access := startOperation(func() error {
+			runtime.LockOSThread() // The thread ends with this goroutine.
+			return errors.Join(unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 10), otherUser.run(func() error {
+				return unix.Faccessat2(unix.AT_FDCWD, mount.mountpoint, unix.X_OK, unix.AT_EACCESS)
+			}))
+		})
+		f.waitForWaiters(client, target, 1)
+		second := startOperation(func() error {
+			lock, err := client.Lock(ctx, target, loftlock.EX)
+			if err != nil {
+				return err
+			}
+			return lock.Unlock(ctx)
+		})
+		f.waitForWaiters(client, target, 2)
+		f.check(errors.Join(first.Unlock(ctx), f.waitForResult(access), f.waitForResult(second), mount.command.Process.Signal(unix.SIGTERM)))
+		f.waitForExit(mount)
+	}
 }

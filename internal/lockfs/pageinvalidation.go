@@ -121,6 +121,8 @@ func (fs *fileSystem) dropPages(target *node, dropped byteRange, exclusion *page
 	cache, interval := &target.cache, minForceInterval
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	cache.dropCount++
+	defer func() { cache.dropCount-- }()
 	for isComplete := false; !isComplete; {
 		skipped := slices.DeleteFunc(slices.Clone(cache.pageRequests), func(request *pageRequest) bool {
 			return request.forcedPin != nil || request.write != nil || !request.overlaps(dropped)

@@ -44,6 +44,9 @@ type pageRequest struct {
 
 // readPages fills buffer, which becomes the page cache of opened at offset.
 func (fs *fileSystem) readPages(from caller, opened *handle, buffer []byte, offset int64) (int, error) {
+	if err := fs.checkPageRead(from, opened); err != nil {
+		return 0, err
+	}
 	target, pages := opened.node, byteRange{offset, offset + int64(len(buffer))}
 	read := fs.addPageRequest(from, target, pageRequest{byteRange: pages})
 	for deadline := time.Now().Add(blockedReadTimeout); ; {
@@ -108,6 +111,24 @@ func (fs *fileSystem) hasPageRequest(target *node) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return len(target.cache.pageRequests) > 0
+}
+
+// isReadingPages reports whether the thread has caused a read into the page cache that waits for a write lock.
+func (fs *fileSystem) isReadingPages(threadID uint32) bool {
+	var nodeIDs []uint64
+	fs.server.ListUnanswered(func(request fusedev.Summary) bool {
+		if request.Opcode == fusedev.OpcodeRead && request.ThreadID == threadID && threadID != 0 {
+			nodeIDs = append(nodeIDs, request.NodeID)
+		}
+		return false
+	})
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return slices.ContainsFunc(nodeIDs, func(id uint64) bool {
+		target := fs.nodesByID[id]
+		return target != nil &&
+			slices.ContainsFunc(target.cache.pageRequests, func(request *pageRequest) bool { return request.threadID == threadID })
+	})
 }
 
 // failPageReads fails the reads of pages that wait for the write lock, and reports whether there were any.

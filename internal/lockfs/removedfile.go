@@ -1,9 +1,12 @@
 package lockfs
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lofthouse-pictures/loftlock"
 )
 
 // The descriptor of a removed file keeps its space allocated. But a program may still use the file without a handle,
@@ -15,6 +18,9 @@ const (
 	removedDescriptorTimeout = 250 * time.Millisecond
 	// reopenTimeout bounds the delay of a revocation by a source that hangs.
 	reopenTimeout = time.Second
+	// spaceReleaseTimeout bounds the wait for the space of a removed file. After a wait in vain, only a removal that the
+	// mount has noticed causes another within fullSourceTimeout.
+	spaceReleaseTimeout, fullSourceTimeout = 2 * time.Second, 10 * time.Second
 )
 
 // prepareRemoteRemoval precedes the release of a lock under which another node may remove target. It reopens the
@@ -48,13 +54,14 @@ func (fs *fileSystem) watchRemoval(target *node) {
 	if fs.source.isNFS || target.isDirectory() || target.descriptor == noDescriptor {
 		return // NFS has hiddenFiles.
 	}
-	if target.removalTime = time.Now(); target.removalTimer == nil {
+	fs.lastRemovalTime = time.Now()
+	if target.removalTime = fs.lastRemovalTime; target.removalTimer == nil {
 		target.removalTimer = time.AfterFunc(minRemovalCheckInterval, func() { fs.gate.runTask(func() { fs.checkRemoval(target) }) })
 	}
 	target.removalTimer.Reset(minRemovalCheckInterval)
 }
 
-// checkRemoval repeats itself at growing intervals for descriptorTimeout, or until a removed file is forgotten.
+// checkRemoval repeats itself at growing intervals for descriptorTimeout, or until a pruned file is forgotten.
 func (fs *fileSystem) checkRemoval(target *node) {
 	fs.mutex.Lock()
 	descriptor, err := unix.FcntlInt(uintptr(target.descriptor), unix.F_DUPFD_CLOEXEC, 0) // A reference would count as a use.
@@ -65,18 +72,28 @@ func (fs *fileSystem) checkRemoval(target *node) {
 	defer closeDescriptor(descriptor)
 	var stat unix.Statx_t
 	isRemoved := readStat(descriptor, "", &stat) == nil && stat.Nlink == 0
-	if isRemoved {
+	fs.mutex.Lock()
+	// Without either lock the mount would not learn of a later removal.
+	isUnwatched := target.handleCount == 0 && time.Since(target.removalTime) > removedDescriptorTimeout &&
+		!target.holdsLock(metaSlot) && !target.holdsLock(nameSlot) && !target.isFIFO()
+	fs.mutex.Unlock()
+	if isRemoved || isUnwatched {
 		fs.runBlockingCall(func() { err = fs.kernel.PruneInode(target.id) })
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	target.isPruned = isRemoved && err == nil
+	target.isPruned = (isRemoved || isUnwatched) && err == nil
 	if isRemoved && target.referenceCount == 0 && !target.keepsDescriptor() && time.Since(target.idleSince) > removedDescriptorTimeout {
 		closeDescriptor(fs.takeDescriptor(target)) // It does not block, since the duplicate is open.
 	}
-	if elapsed := time.Since(target.removalTime); (isRemoved || elapsed < descriptorTimeout) && fs.lifetime.Err() == nil {
+	if elapsed := time.Since(target.removalTime); (isRemoved || target.isPruned || elapsed < descriptorTimeout) && fs.lifetime.Err() == nil {
 		target.removalTimer.Reset(min(elapsed, maxRemovalCheckInterval))
 	}
+}
+
+func (n *node) holdsLock(index slot) bool {
+	entry := n.locks[index].Load()
+	return entry != nil && entry.Mode() != loftlock.NoMode
 }
 
 // keepsDescriptor reports whether descriptorTimeout does not apply. It needs fileSystem.mutex.
@@ -85,4 +102,26 @@ func (fs *fileSystem) checkRemoval(target *node) {
 // space to free.
 func (n *node) keepsDescriptor() bool {
 	return n.isPruned || n.isDirectory() || n.isFIFO()
+}
+
+// allocateSpace runs allocate, and repeats it while it may lack only the space of a removed file. The kernel releases a
+// file after its close has returned, and each mount that knows it has a descriptor.
+func (fs *fileSystem) allocateSpace(allocate func() error) error {
+	for start := time.Now(); ; {
+		err := allocate()
+		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) || fs.source.isNFS {
+			return err
+		}
+		fs.mutex.Lock()
+		// The mount does not learn of each removal by another node, but must not delay each of a series of failures.
+		mayBeFreed := time.Since(start) < spaceReleaseTimeout &&
+			(fs.lastRemovalTime.After(fs.fullSourceTime) || start.Sub(fs.fullSourceTime) > fullSourceTimeout)
+		if time.Since(start) >= spaceReleaseTimeout {
+			fs.fullSourceTime = start
+		}
+		fs.mutex.Unlock()
+		if !mayBeFreed || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {
+			return err
+		}
+	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 )
@@ -79,7 +78,6 @@ func TestRemovedPathOnlyFileSurvivesHandover(t *testing.T) {
 // The change of the owner revokes all locks of the file, so node 3 does not learn of the removal.
 func TestPathOnlyFileWithoutLocksSurvivesRemoval(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, unix.ESTALE.Error())
 	f := newFixture(t, localcluster.Options{})
 	f.replacePathOnlyFile(func() {
 		f.check(os.Chown(f.mounts[0].getPath("file"), os.Geteuid(), -1))

@@ -1,6 +1,7 @@
 package lockfs
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -264,25 +265,46 @@ const (
 // The numbers of x86-64. Other architectures lack these calls, and use the numbers for calls that look up no name.
 const legacyRename, legacyRmdir, legacyUnlink = 82, 84, 87
 
+// The opens of x86-64, and of its 32-bit programs. The 64-bit calls with the latter numbers have no path.
+const legacyOpen, legacyCreat, i386Open, i386Creat, i386Openat = 2, 85, 5, 8, 295
+
 // i386Renames are the calls of 32-bit programs. No 64-bit call with one of these numbers has a path, except a rename.
 var i386Renames = []int{38, 302, 353}
 
 // readCallType examines a thread that waits for a reply.
 func readCallType(threadID uint32) callType {
-	const openFlagsIndex, renameFlagsIndex = 2, 4
+	const openFlagsIndex, legacyOpenFlagsIndex, renameFlagsIndex = 2, 1, 4
 	number, arguments, isKnown := readCallArguments(threadID)
 	if !isKnown {
 		return callUnknown
 	}
 	hasFlag := func(index int, flag uint64) bool { return arguments[index]&flag != 0 }
+	getOpenType := func(flags uint64) callType {
+		if flags&unix.O_CREAT != 0 {
+			return callCreate
+		}
+		return callOpen
+	}
+	if runtime.GOARCH == "amd64" {
+		switch number {
+		case legacyOpen, i386Open:
+			return getOpenType(arguments[legacyOpenFlagsIndex])
+		case legacyCreat, i386Creat:
+			return callCreate
+		case i386Openat:
+			number = unix.SYS_OPENAT
+		}
+	}
 	switch number {
 	case unix.SYS_CHDIR:
 		return callChdir
 	case unix.SYS_OPENAT:
-		if hasFlag(openFlagsIndex, unix.O_CREAT) {
-			return callCreate
+		return getOpenType(arguments[openFlagsIndex])
+	case unix.SYS_OPENAT2:
+		if flags := (transferCall{}).readWords(threadID, arguments[openFlagsIndex], 1); len(flags) == 1 {
+			return getOpenType(flags[0])
 		}
-		return callOpen
+		return callUnknown
 	case unix.SYS_RENAMEAT2:
 		if hasFlag(renameFlagsIndex, unix.RENAME_NOREPLACE) {
 			return callRenameNoReplace

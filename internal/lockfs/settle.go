@@ -204,23 +204,43 @@ func (t *moveTracker) lookUpPath(directory *node, newPath string, version uint64
 
 // walkPath makes the system calls of lookUpPath. The last component has its own, whose success shows the move.
 func (t *moveTracker) walkPath(own *ownLookup, directory *node, newPath string) error {
-	parent, err := unix.Open(path.Dir(newPath), pathFlags|unix.O_DIRECTORY, 0)
+	parent, err := t.openParent(directory, newPath)
 	if err != nil {
 		return err
 	}
 	defer closeDescriptor(parent)
 	var stat unix.Statx_t
-	isOnMount := func() bool { return unix.Mkdev(stat.Dev_major, stat.Dev_minor) == t.fs.mountDevice }
-	if readCachedStat(parent, "", &stat) != nil || !isOnMount() {
-		return unix.ENOENT
-	}
 	t.fs.mutex.Lock()
 	own.directory = directory
 	t.fs.mutex.Unlock()
 	err = readCachedStat(parent, path.Base(newPath), &stat)
 	// Another device means that the directory is a mountpoint.
-	if err == nil && isOnMount() && stat.Ino != directory.inode {
+	if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == t.fs.mountDevice && stat.Ino != directory.inode {
 		return unix.ENOENT
 	}
 	return err
+}
+
+// openParent opens the parent of newPath on this mount. If another mount covers it, root still reaches the parent in which
+// a program has found directory.
+func (t *moveTracker) openParent(directory *node, newPath string) (int, error) {
+	descriptor, err := unix.Open(path.Dir(newPath), pathFlags|unix.O_DIRECTORY, 0)
+	if err == nil {
+		var stat unix.Statx_t
+		if readCachedStat(descriptor, "", &stat) == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == t.fs.mountDevice {
+			return descriptor, nil
+		}
+		closeDescriptor(descriptor)
+		err = unix.ENOENT
+	}
+	t.fs.mutex.Lock()
+	parent, hasFailed := directory.parent, directory.location.settleFailureCount > 0
+	t.fs.mutex.Unlock()
+	foundPath, _ := t.getPath(nil, directory)
+	if errors.Is(err, unix.ENOENT) && t.fs.owner.Uid == 0 && hasFailed && parent != nil && newPath == path.Join(t.mountpoint, foundPath) {
+		if descriptor = t.fs.openKernelFileAsRoot(parent); descriptor != noDescriptor {
+			return descriptor, nil
+		}
+	}
+	return noDescriptor, err
 }

@@ -35,6 +35,9 @@ type kernelSize struct {
 	mutex            sync.Mutex
 	minimum, maximum uint64
 	isReported       bool
+	// minAppendOffset bounds the offset in the next request of an append, whose call may have started at any time since the
+	// last write.
+	minAppendOffset uint64
 	// permissions are those of the last reply. mayHaveOldPermissions says that the kernel may have discarded each reply
 	// with them.
 	permissions           permissions
@@ -53,6 +56,7 @@ type kernelSize struct {
 	// descriptorHint is the path in /proc under which openProcessFile last found the file.
 	descriptorHint string
 	history        sizeHistory
+	lastProbe      *backgroundCall
 }
 
 // permissions are the attributes that the kernel's permission check uses.
@@ -110,6 +114,7 @@ func (k *kernelSize) addCandidate(size uint64) {
 	if !k.isReported {
 		k.minimum, k.isReported = size, true
 	}
+	k.minAppendOffset = min(k.minAppendOffset, size)
 	k.minimum, k.maximum = min(k.minimum, size), max(k.maximum, size)
 	if reply := k.lastReply.Load(); reply != nil && reply.size != size {
 		reply.isLatest = false
@@ -148,7 +153,7 @@ func (k *kernelSize) recordExtension(call threadCall, end, size uint64) (isExact
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.applyLastReply()
-	k.maximum = max(k.maximum, end)
+	k.maximum, k.minAppendOffset = max(k.maximum, end), end
 	if k.history.hasRecord(func(record sizeRecord) bool { return record.size < end && !record.isReplaced() }) {
 		k.history.addSize(end)
 	}
@@ -276,7 +281,8 @@ func (fs *fileSystem) synchronizeSizeLocked(from caller, target *node) (err erro
 		if isSizeDeferred(err) {
 			fs.repeatSynchronization(target)
 		} else if bounds.isExactly(bounds.minimum) {
-			bounds.history.confirmSize(bounds.minimum, func() bool { return fs.hasChangeRequest(target) })
+			bounds.history.confirmSize(bounds.minimum, func() bool { return fs.hasChangeRequest(target) },
+				func() *backgroundCall { return fs.probeInodeLock(target) })
 		}
 	}()
 	var stat unix.Statx_t

@@ -39,25 +39,17 @@ type sizeRefresh struct {
 func (fs *fileSystem) raiseKernelSize(from caller, target *node, size uint64) {
 	defer func() { target.size.minimum = size }()
 	// The notification sets the size and then locks the last page, which a pending read may have locked.
-	finished := make(chan struct{})
-	var threadID atomic.Uint32
-	go func() {
-		defer close(finished)
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		threadID.Store(uint32(unix.Gettid()))
+	notification := startBackgroundCall(func() {
 		fs.notifyKernel(target, func() error { return fs.kernel.RaiseSize(target.id, size) })
-	}()
+	})
 	descriptor := noDescriptor
 	defer func() { closeDescriptor(descriptor) }()
 	for start, isOpened := time.Now(), false; fs.lifetime.Err() == nil; {
-		select {
-		case <-finished:
+		if notification.pollEnd() {
 			return
-		case <-time.After(refreshPollInterval):
 		}
 		// A write's reply also raises the size. A notification that has not reached the kernel would undo a later truncation.
-		if state, _ := readThreadActivity(threadID.Load()); state != "D" || fs.countDataRequests(target) == 0 {
+		if !notification.isBlocked() || fs.countDataRequests(target) == 0 {
 			continue
 		}
 		if !isOpened {

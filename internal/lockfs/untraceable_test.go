@@ -22,20 +22,28 @@ func TestUntraceableCallerLimit(t *testing.T) {
 		pattern string
 		run     func(f *fixture, runLine func(string) error)
 	}{
-		"StalledWrite":  {knownissue.ExpectFailure, "write has become", checkStalledWrite},
-		"StalledAppend": {knownissue.ExpectFailure, "has content", checkStalledAppend},
-		"LockFromEnd":   {knownissue.ExpectFailure, "BlockingIOError", checkLockFromEnd},
-		"TwoRenames":    {knownissue.AllowFailure, "both renames", checkTwoRenames},
-		"OldMode":       {knownissue.AllowFailure, "AssertionError", checkModeOfUnopenedFile},
+		"LockFromEnd": {knownissue.ExpectFailure, "BlockingIOError", checkLockFromEnd},
+		"OldMode":     {knownissue.AllowFailure, "AssertionError", checkModeOfUnopenedFile},
 	} {
 		t.Run(name, func(t *testing.T) {
 			issue.mark(t, issue.pattern)
-			f := newUnprivilegedFixture(t)
-			runLine := f.startInterpreter(f.mounts[0].mountpoint)
-			f.check(runLine(fmt.Sprintf(`import ctypes; ctypes.CDLL(None).prctl(%d, 0, 0, 0, 0)`, unix.PR_SET_DUMPABLE)))
-			f.runAsMountUser(func() { issue.run(f, runLine) })
+			runUntraceableCheck(t, issue.run)
 		})
 	}
+}
+
+func TestUntraceableCaller(t *testing.T) {
+	t.Parallel()
+	t.Run("StalledWrite", func(t *testing.T) { runUntraceableCheck(t, checkStalledWrite) })
+	t.Run("StalledAppend", func(t *testing.T) { runUntraceableCheck(t, checkStalledAppend) })
+	t.Run("TwoRenames", func(t *testing.T) { runUntraceableCheck(t, checkTwoRenames) })
+}
+
+func runUntraceableCheck(t *testing.T, check func(f *fixture, runLine func(string) error)) {
+	f := newUnprivilegedFixture(t)
+	runLine := f.startInterpreter(f.mounts[0].mountpoint)
+	f.check(runLine(fmt.Sprintf(`import ctypes; ctypes.CDLL(None).prctl(%d, 0, 0, 0, 0)`, unix.PR_SET_DUMPABLE)))
+	f.runAsMountUser(func() { check(f, runLine) })
 }
 
 // The append has taken the kernel's size, and waits for its buffer.

@@ -28,8 +28,11 @@ func (fs *fileSystem) isWALIndexRequest(request advisoryRequest) bool {
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	return strings.HasSuffix(request.node.name, "-shm")
+	return request.node.isWALIndex()
 }
+
+// isWALIndex needs fileSystem.mutex.
+func (n *node) isWALIndex() bool { return strings.HasSuffix(n.name, "-shm") }
 
 // hasWALIndexUser reports whether an owner on this mount uses the file of state. The caller holds the mutex.
 func (t *advisoryTable) hasWALIndexUser(state *advisoryLock) bool {

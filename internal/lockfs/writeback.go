@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -28,6 +29,11 @@ func (fs *fileSystem) writePages(from caller, opened *handle, in *fuse.WriteIn, 
 			fs.recordWritebackError(opened.node, err)
 		}
 	}()
+	fs.mutex.Lock()
+	if cache := &opened.node.cache; cache.dropCount > 0 {
+		cache.lastDirtyDrop = time.Now()
+	}
+	fs.mutex.Unlock()
 	fs.dropLaterPages(opened.node, int64(in.Offset)+int64(len(data)))
 	pin, err := fs.pinForWriteback(caller{}, opened.node) // The stores need not be those of from.
 	if err != nil {

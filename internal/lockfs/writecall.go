@@ -2,6 +2,7 @@ package lockfs
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -46,6 +47,8 @@ type writeRequest struct {
 	// isCached says that the kernel has copied the data into its page cache.
 	isCached          bool
 	isAppend, isLarge bool
+	// isStalled says that the thread has stayed blocked for nextRequestTimeout after the reply.
+	isStalled atomic.Bool
 	// hasEnded is guarded by fileSystem.mutex. The other fields are constant once it is set.
 	hasEnded bool
 }
@@ -68,7 +71,8 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	request.accountedBytes = counters.getCount("write_bytes")
 	mayBeSameCall := isSameThread && request.count == previous.count &&
 		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
-	isSameCall := mayBeSameCall && in.Offset == previous.endOffset && counters != "" && fs.isCallCounted(from.threadID)
+	isSameCall := mayBeSameCall && in.Offset == previous.endOffset &&
+		(counters != "" && fs.isCallCounted(from.threadID) || counters == "" && previous.isStalled.Load())
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	request.isContinuation = mayBeSameCall && target.lastWrite == previous
@@ -111,15 +115,24 @@ func mayBeWriting(threadID uint32) bool {
 	return call.isWrite && !call.isCopy || call.isBatch || number == unix.SYS_IO_URING_ENTER
 }
 
-// waitForNextRequest returns once call has ended, isReplaced reports true, or nextRequestTimeout has passed.
-func (fs *fileSystem) waitForNextRequest(call threadCall, isReplaced func() bool) {
+// waitForNextRequest returns once the call of last has ended, isReplaced reports true, or nextRequestTimeout has passed.
+func (fs *fileSystem) waitForNextRequest(last *writeRequest, isReplaced func() bool) {
+	call := last.threadCall
 	threadID, deadline := call.request.ThreadID, time.Now().Add(nextRequestTimeout)
 	if !fs.waitForCall(call, blockedCallTimeout, isReplaced) && mayBeWriting(threadID) {
-		fs.waitForCall(call, nextRequestTimeout, isReplaced)
+		last.isStalled.Store(!fs.waitForCall(call, nextRequestTimeout, isReplaced))
 	}
 	// A thread also sleeps interruptibly in a fault on its buffer, if that is a mapping on a FUSE file system.
-	for !isReplaced() && time.Now().Before(deadline) && readIOCounters(threadID).getCount(call.counter) == call.count &&
-		isSynchronousWrite(parseCallArguments(readThreadFile(threadID, "syscall"))) {
+	mayBeInCall := func() bool {
+		content := readThreadFile(threadID, "syscall")
+		return readIOCounters(threadID).getCount(call.counter) == call.count &&
+			(isSynchronousWrite(parseCallArguments(content)) || content == "" && fs.isReadingPages(threadID))
+	}
+	for !isReplaced() && mayBeInCall() {
+		if time.Now().After(deadline) {
+			last.isStalled.Store(true)
+			return
+		}
 		time.Sleep(callPollInterval)
 		fs.waitForCall(call, time.Until(deadline), isReplaced)
 	}
@@ -156,7 +169,7 @@ func (fs *fileSystem) waitForWriteCall(target *node) {
 				current, _ := getLastWrite()
 				return current != request
 			}
-			fs.waitForNextRequest(request.threadCall, isReplaced)
+			fs.waitForNextRequest(request, isReplaced)
 		}
 		fs.mutex.Lock()
 		if target.lastWrite == request {

@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import asynchronous_io
@@ -88,16 +88,24 @@ def get_array(view: memoryview) -> object:
     return (ctypes.c_char * len(view)).from_buffer(view)
 
 
+def repeat_remote_stat() -> AbstractContextManager[None]:
+    def read_attributes() -> None:
+        other_path.stat()
+        time.sleep(0.002)
+
+    os.close(create_file(0))
+    return repeat_in_child(read_attributes)
+
+
 def check_read_beside_stat() -> None:
     content = os.urandom(4 << 20)
-    os.close(create_file(0))
-    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
+    with repeat_remote_stat():
         read_into_mapping(open_input(content), content)
 
 
-def check_read_beside_mmap() -> None:
+def repeat_mmap() -> AbstractContextManager[None]:
     """The kernel drops all pages of the file for each mmap, and does not tell the mount."""
-    content, descriptor = os.urandom(4 << 20), create_file(0)
+    descriptor = create_file(0)
 
     def map_file() -> None:
         address = libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0)
@@ -105,35 +113,52 @@ def check_read_beside_mmap() -> None:
         time.sleep(0.002)
 
     libc.mmap.restype = ctypes.c_void_p
-    with repeat_in_child(map_file):
+    return repeat_in_child(map_file)
+
+
+def check_read_beside_mmap() -> None:
+    content = os.urandom(4 << 20)
+    with repeat_mmap():
         read_into_mapping(open_input(content), content)
 
 
 def check_read_from_other_mount() -> None:
     content, input_path = os.urandom(1 << 20), third_path.with_suffix(".input")
     input_path.write_bytes(content)
-    os.close(create_file(0))
-    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
+    with repeat_remote_stat():
         read_into_mapping(os.open(input_path, os.O_RDWR), content)
 
 
-def read_through_ring(run_call: Callable[..., int]) -> None:
-    content = os.urandom(4 << 20)
-    descriptor = open_input(content)
+def add_fallback(
+    descriptor: int, read: Callable[[memoryview], int]
+) -> Callable[[memoryview], int]:
+    """The result copies the part of descriptor that read has not reported."""
 
     def read_input(view: memoryview) -> int:
         try:
-            return run_call(False, descriptor, view, 0, 0)
+            start = read(view)
         except OSError as error:
             expect_equal("the error", error.errno, errno.EFAULT)
-        buffer = memoryview(bytearray(len(view)))
-        length = run_call(False, descriptor, buffer, 0, 0)
-        view[:] = buffer
+            start = 0
+        buffer = memoryview(mmap.mmap(-1, len(view)))
+        length = os.preadv(descriptor, [buffer], 0)
+        view[start:] = buffer[start:]
         return length
 
-    os.close(create_file(0))
-    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
-        read_into_mapping(descriptor, content, read_input, read_input)
+    return read_input
+
+
+def read_through_ring(
+    run_call: Callable[..., int],
+    repeat: Callable[[], AbstractContextManager[None]] = repeat_remote_stat,
+) -> None:
+    content = os.urandom(4 << 20)
+    descriptor = open_input(content)
+    read = add_fallback(
+        descriptor, lambda view: run_call(False, descriptor, view, 0, 0)
+    )
+    with repeat():
+        read_into_mapping(descriptor, content, read, read)
 
 
 def check_io_uring_read() -> None:
@@ -146,6 +171,19 @@ def check_io_uring_fixed_read() -> None:
 
 def check_io_uring_erased_read() -> None:
     read_through_ring(asynchronous_io.run_io_uring_erased)
+
+
+def check_io_uring_erased_read_beside_mmap() -> None:
+    read_through_ring(asynchronous_io.run_io_uring_erased, repeat_mmap)
+
+
+def check_io_uring_erased_read_beside_store() -> None:
+    """No invalidation has occurred, so the read must not be refused."""
+    page, buffer = mmap.mmap(create_file(1), 1), memoryview(bytearray(1))
+    page[0] = 1
+    page.flush()
+    asynchronous_io.run_io_uring_erased(False, open_input(b"x"), buffer, 0, 0)
+    expect_equal("the buffer", bytes(buffer), b"x")
 
 
 def check_io_uring_appends() -> None:
@@ -165,12 +203,31 @@ def check_io_uring_appends() -> None:
     expect_equal("the size", source_path.stat().st_size, 2 * record_count * len(record))
 
 
-def check_local_direct_read() -> None:
-    content, input_path = os.urandom(4 << 20), source_path.with_suffix(".input")
+def read_from_source(is_resident: bool) -> None:
+    content = os.urandom(64 << 10 if is_resident else 4 << 20)
+    input_path = source_path.with_suffix(".input")
     input_path.write_bytes(content)
-    os.close(create_file(0))
-    with repeat_in_child(lambda: (other_path.stat(), time.sleep(0.002))):
-        read_into_mapping(os.open(input_path, os.O_RDONLY | os.O_DIRECT), content)
+    descriptor = os.open(input_path, os.O_RDONLY | os.O_DIRECT)
+
+    def read_directly(view: memoryview) -> int:
+        if is_resident:
+            bytes(view)
+        return os.preadv(descriptor, [view], 0)
+
+    def submit_read(view: memoryview) -> int:
+        return asynchronous_io.run_aio(False, descriptor, view, 0, 0)
+
+    calls = [add_fallback(descriptor, read) for read in (read_directly, submit_read)]
+    with repeat_remote_stat():
+        read_into_mapping(descriptor, content, *calls * (40 if is_resident else 2))
+
+
+def check_local_direct_read() -> None:
+    read_from_source(is_resident=False)
+
+
+def check_local_direct_read_after_load() -> None:
+    read_from_source(is_resident=True)
 
 
 def check_store_beside_copy() -> None:
@@ -348,6 +405,17 @@ def check_load_beside_unmapping() -> None:
 def get_free_bytes() -> int:
     usage = os.statvfs(source_path.parent)
     return usage.f_bavail * usage.f_frsize
+
+
+def check_allocation_after_removal() -> None:
+    paths, size = (path, other_path, third_path), get_free_bytes()
+    for index in range(30):
+        with paths[index % 3].open("wb") as file:
+            if index % 2 == 0:
+                os.posix_fallocate(file.fileno(), 0, size)
+            file.write(bytes(size))
+        paths[(index + 1) % 3].stat()
+        paths[index % 3].unlink()
 
 
 def check_store_to_full_source() -> None:
