@@ -16,9 +16,12 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lockfs"
 )
 
-const interimFlag = "interim"
+const (
+	interimFlag          = "interim"
+	pageGuardCommandName = "page-guard"
+)
 
-func init() { commandConstructors = append(commandConstructors, newMountCommand) }
+func init() { commandConstructors = append(commandConstructors, newMountCommand, newPageGuardCommand) }
 
 func newMountCommand() *cobra.Command {
 	var options lockfs.Options
@@ -47,6 +50,9 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 			} else {
 				options.TerminationSignals = notifyOfSignal(syscall.SIGTERM)
 			}
+			options.NewGuardCommand = func(mountpoint string) *exec.Cmd {
+				return &exec.Cmd{Path: "/proc/self/exe", Args: []string{"loftlock", pageGuardCommandName, mountpoint}}
+			}
 			options.Source, options.Mountpoint = arguments[0], arguments[1]
 			options.OnReady = func() {
 				fmt.Fprintf(command.OutOrStdout(), "ready: %q is mounted on %q\n", arguments[0], arguments[1])
@@ -69,6 +75,20 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 	set.DurationVar(&interimTimeout, interimFlag, 0, "serve another process's mount for `DURATION`, or with 0 without limit")
 	set.Lookup(interimFlag).Hidden = true
 	return command
+}
+
+func newPageGuardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    pageGuardCommandName + " MOUNTPOINT",
+		Short:  "Drop the cached pages of the parent, a mount, if it is frozen when its lease ends",
+		Hidden: true,
+		Args:   requireArguments("MOUNTPOINT"),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			_ = os.WriteFile("/proc/self/comm", []byte(pageGuardCommandName), 0) // ps would show "exe".
+			signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)       // It ends with the mount.
+			return lockfs.GuardPages(arguments[0])
+		},
+	}
 }
 
 func notifyOfSignal(number syscall.Signal) <-chan os.Signal {

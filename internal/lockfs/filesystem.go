@@ -54,6 +54,8 @@ type fileSystem struct {
 	armWatchdog armFunction
 	// exitPipe ends when this process is killed.
 	exitPipe *os.File
+	// guardRecord is nil if the page guard has not started.
+	guardRecord *os.File
 	// canMapDirectFiles is set on Linux 6.6 and later.
 	canMapDirectFiles atomic.Bool
 	// accountsWriteCalls is set on Linux 6.9 and later, where each write adds its length to write_bytes of its thread.

@@ -34,7 +34,7 @@ func TestKernelLimit(t *testing.T) {
 		"IOUringAppendWithoutEntry":   {knownissue.ExpectFailure, "the content is", testIOUringAppendWithoutEntry},
 		"OffsetAfterAppend":           {knownissue.ExpectFailure, "the offset is 6", testOffsetAfterAppend},
 		"FaultBesideTruncation":       {knownissue.AllowFailure, `content are \(\[0, -7\]`, testFaultBesideTruncation},
-		"PagesOfFrozenNode":           {knownissue.ExpectFailure, "loaded the old byte", testPagesOfFrozenNode},
+		"PagesOfKilledNode":           {knownissue.ExpectFailure, "loaded the old byte", testPagesOfKilledNode},
 		"PagesAfterManyDirtyOnes":     {knownissue.AllowFailure, "is still readable", testPagesAfterManyDirtyOnes},
 		"Futex":                       {knownissue.AllowFailure, "was not woken", testFutex},
 		"ExchangeKeepsMounts":         {knownissue.ExpectFailure, "is detached", testExchangeKeepsMounts},
@@ -107,15 +107,10 @@ func testFaultBesideTruncation(f *fixture) {
 	f.runScript(fmt.Sprintf(`python3 testdata/delayed_zeroing.py remote_truncation_and_store %q "$@"`, f.source), "python3")
 }
 
-func testPagesOfFrozenNode(f *fixture) {
-	f.writeFile(f.mounts[0].getPath("file"), "old")
-	runLine, mount := f.startInterpreter("/"), f.mounts[2]
-	f.check(runLine(fmt.Sprintf(`import mmap; page = mmap.mmap(os.open(%q, os.O_RDONLY), 0, prot=mmap.PROT_READ); page[0]`, mount.getPath("file"))))
-	f.check(errors.Join(localcluster.PauseProcess(mount.command.Process.Pid), f.cluster.PauseNode(3)))
-	defer func() {
-		_ = unix.Unmount(mount.mountpoint, unix.MNT_FORCE) // It aborts the connection, although the mount is busy.
-		f.killMount(mount)
-	}()
+func testPagesOfKilledNode(f *fixture) {
+	runLine := f.startMapper("file")
+	f.check(errors.Join(localcluster.PauseProcess(f.mounts[2].command.Process.Pid), f.cluster.PauseNode(3), f.cluster.KillNode(3)))
+	f.killMount(f.mounts[2])
 	f.writeFile(f.mounts[0].getPath("file"), "new")
 	if runLine(`assert page[0] == ord("o")`) == nil {
 		f.Error("the mapping has loaded the old byte")

@@ -70,6 +70,8 @@ type Options struct {
 	RestartSignals, TerminationSignals <-chan os.Signal
 	// NewInterimCommand returns a command that serves with these options and IsInterim, for timeout unless that is zero.
 	NewInterimCommand func(timeout time.Duration) *exec.Cmd
+	// NewGuardCommand returns a command that calls GuardPages with mountpoint.
+	NewGuardCommand func(mountpoint string) *exec.Cmd
 	// IsInterim makes Serve fail unless it can take the mount over.
 	IsInterim bool
 	// OnReady is called once the mount serves.
@@ -102,6 +104,7 @@ func Serve(ctx context.Context, options Options) error {
 	go fs.expireLostLocks()
 	go fs.recordIncarnations()
 	go fs.reportDirectoryLocks()
+	go fs.renewGuardDeadline()
 	if fs.handover.listener != nil {
 		go fs.handover.acceptSuccessors()
 	}
@@ -191,6 +194,9 @@ func startFileSystem(ctx, lifetime context.Context, options *Options) (fs *fileS
 	fs.armWatchdog, err = startWatchdog(fs.mountpoint, fs.openNodes.File)
 	if err := errors.Join(err, exitPipeWriter.Close()); err != nil {
 		return nil, fmt.Errorf("start the watchdog: %w", err)
+	}
+	if err := fs.startPageGuard(options.NewGuardCommand(fs.mountpoint)); err != nil {
+		fs.warn(fmt.Sprintf("cannot start the page guard, so mappings can show old data if this process is frozen: %v", err))
 	}
 	unix.Umask(0)
 	if previous == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"sync"
 	"time"
@@ -61,6 +62,34 @@ func (t *NodeTable) Remove(nodeID uint64) {
 	}
 }
 
+// iterateNodeIDs reads table, which is the file of a NodeTable.
+func iterateNodeIDs(table *os.File) iter.Seq[uint64] {
+	return func(yield func(nodeID uint64) bool) {
+		var nodeID uint64
+		slots := bufio.NewReader(io.NewSectionReader(table, 0, maxNodeTableBytes))
+		for binary.Read(slots, binary.NativeEndian, &nodeID) == nil {
+			if !yield(nodeID) {
+				return
+			}
+		}
+	}
+}
+
+// InvalidateNodes drops the pages of the nodes in table, which is the file of a NodeTable whose server may continue. Each
+// node with a dirty page or a pending read waits for that server, in one of maxThreadCount threads.
+func (d Device) InvalidateNodes(table *os.File, maxThreadCount int) {
+	var invalidations sync.WaitGroup
+	threadSlots := make(chan struct{}, maxThreadCount)
+	for nodeID := range iterateNodeIDs(table) {
+		threadSlots <- struct{}{}
+		invalidations.Go(func() {
+			_ = d.InvalidateInode(nodeID, 0, 0) // It fails if the kernel has forgotten the node.
+			<-threadSlots
+		})
+	}
+	invalidations.Wait()
+}
+
 // DropPages drops the pages of the nodes in table, which is the file of a NodeTable whose server has ended, and then
 // empties table. It waits for requests, so RejectRequests must run meanwhile.
 func DropPages(device, table *os.File) error {
@@ -74,9 +103,7 @@ func DropPages(device, table *os.File) error {
 		resender.Go(func() { Device(descriptor).resendRequests(dropped) })
 		defer resender.Wait()
 		defer close(dropped)
-		var nodeID uint64
-		slots := bufio.NewReader(io.NewSectionReader(table, 0, maxNodeTableBytes))
-		for binary.Read(slots, binary.NativeEndian, &nodeID) == nil {
+		for nodeID := range iterateNodeIDs(table) {
 			// They fail if the kernel has forgotten the node. With its old size, sendfile would report an end of file.
 			_ = Device(descriptor).InvalidateInode(nodeID, 0, 0)
 			_ = Device(descriptor).RaiseSize(nodeID, unreachableSize)
