@@ -2,8 +2,11 @@ package lockfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
@@ -39,11 +42,45 @@ func (fs *fileSystem) startCloseAnnouncement(target *node, isNeeded func(*adviso
 			_ = fs.waitForRequests(ctx, func(request fusedev.Summary) bool {
 				return request.Opcode == fusedev.OpcodeRead && request.NodeID == target.id
 			})
+			fs.waitForWritebacks(ctx, target, file)
 			_ = fs.waitForReleases(ctx, target)
 			fs.withdrawIdleReservations(ctx, target)
 		}, nil)
 	}
 	return file.closeAnnounced
+}
+
+const (
+	// writebackGapTimeout is the time without a request after which a pass of the kernel's writeback is assumed to have ended.
+	writebackGapTimeout = 10 * time.Millisecond
+	// writebackPassTimeout bounds the wait for further requests, which never end if a program keeps calling msync.
+	writebackPassTimeout = 250 * time.Millisecond
+)
+
+// waitForWritebacks returns once no writeback of target delays the RELEASE of a handle with a lock in file. The kernel
+// keeps the read-write handle that was mapped last until the end of a pass, whichever process has made the stores.
+func (fs *fileSystem) waitForWritebacks(ctx context.Context, target *node, file *advisoryFile) {
+	for start := time.Now(); time.Since(start) < writebackPassTimeout && ctx.Err() == nil; {
+		if !fs.hasMappableHolder(target, file) || len(fs.server.ListUnanswered(target.isWriteback)) == 0 {
+			return
+		}
+		_ = errors.Join(fs.waitForRequests(ctx, target.isWriteback), sleepContext(ctx, writebackGapTimeout))
+	}
+}
+
+// hasMappableHolder reports whether target has pages, and a read-write handle has a lock in file.
+func (fs *fileSystem) hasMappableHolder(target *node, file *advisoryFile) bool {
+	var handleIDs []uint64
+	fs.advisory.mutex.Lock()
+	for _, state := range file.locks {
+		handleIDs = append(handleIDs, state.handleID)
+	}
+	fs.advisory.mutex.Unlock()
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return target.cache.hasPages && slices.ContainsFunc(handleIDs, func(id uint64) bool {
+		return fs.handles[id] != nil && fs.handles[id].accessMode == unix.O_RDWR
+	})
 }
 
 // announceWait holds the wait barrier of target, which has a request, until endWait. A request that is canceled while no daemon
