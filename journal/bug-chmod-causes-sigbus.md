@@ -7,8 +7,8 @@
 **Fix.** Only a refresh that changes the size counts.
 
 Under load the same program then stalled for 5 s, and once missed its own record. A trace showed that a revocation took the reply to a `chmod` as applied while its thread still waited for a
-processor. That reply's old size then undid a newer one. The mount now waits until the reply is sent and the thread has run. Only that load showed it, so it has no test of its own.
+processor. That reply's old size then undid a newer one. The mount now waits until the reply is sent and the thread has run.
 
-**Test.** `TestLoadBesideAppendsAndChmod/load_beside_chmod`.
+**Tests.** `TestLoadBesideAppendsAndChmod/load_beside_chmod`, `TestNewSizeWaitsForUnsentChmodReply` and `TestRevocationWaitsForRunnableCallerOfChmod`.
 
 The same test later showed [another cause](bug-sigbus-beside-appends.md).

@@ -17,5 +17,5 @@ until the unlock. It outlived the mount's crash, but `umount` of the source then
 
 **Cost.** [One query](bug-mount-removal-frees-space-late.md) for each removed file.
 
-**Tests.** `TestPathLockKeepsRemovedInodeAllocated`, `TestHandoverKeepsRemovedInodeAllocated` and `TestManyRemovedInodesStayAllocated`.
+**Tests.** `TestPathLockKeepsRemovedInodeAllocated`, `TestHandoverKeepsRemovedInodeAllocated`, `TestManyRemovedInodesStayAllocated` and `TestRetainedInodesLeaveDescriptorsFree`.
 `TestCrashOfMountKeepsRemovedInodeAllocated` and `TestRemovedInodesBeyondDescriptorShareStayAllocated` are expected to fail.

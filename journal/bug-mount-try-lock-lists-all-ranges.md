@@ -10,4 +10,5 @@
 
 **Cost.** A try-lock against a holder whose daemon is silent still waits, and gives `ENOLCK` after 2 s, if a silent node also holds or masters the barrier or is its directory node.
 
-**Tests.** `TestFailedTryLockIgnoresOtherRanges`.
+**Tests.** `TestFailedTryLockIgnoresOtherRanges` and `TestTryLockDoesNotWaitForSilentHolder`. If the query for waiters is slow too, as with a silent directory node, most
+of 48 simultaneous try-locks still give `ENOLCK`.

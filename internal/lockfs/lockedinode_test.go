@@ -51,10 +51,27 @@ func TestManyRemovedInodesStayAllocated(t *testing.T) {
 func TestRemovedInodesBeyondDescriptorShareStayAllocated(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, `the inode number of the locked file "last" is free`)
+	removeManyLockedFiles(newFixtureWithFewDescriptors(t))
+}
+
+// newFixtureWithFewDescriptors gives the mount of node 3 an RLIMIT_NOFILE of 1024.
+func newFixtureWithFewDescriptors(t *testing.T) *fixture {
+	t.Helper()
 	f := newFixture(t, localcluster.Options{})
 	f.commandPrefix = []string{"sh", "-c", `ulimit -n 1024; exec "$@"`, "sh"}
 	f.mounts[2] = f.startMount(3, t.TempDir())
-	removeManyLockedFiles(f)
+	return f
+}
+
+func TestRetainedInodesLeaveDescriptorsFree(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithFewDescriptors(t)
+	client := clustertest.Dial(t, f.cluster, 1)
+	f.runScript(fmt.Sprintf(`cd %q; touch $(seq 0 1023)`, f.source)) // A later file could get a locked inode number.
+	for index := range 1024 {
+		f.removeLockedFile(client, fmt.Sprint(index))
+	}
+	f.runScript(`cd "$3"; echo content >other; ls; cat other`)
 }
 
 func removeManyLockedFiles(f *fixture) {

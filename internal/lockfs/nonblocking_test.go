@@ -170,3 +170,50 @@ func TestFailedTryLockIgnoresOtherRanges(t *testing.T) {
 			manyTime, rangeCount, singleTime, maxRatio)
 	}
 }
+
+// A query for the holder takes 1 s, so simultaneous try-locks that needed one would fail with ENOLCK.
+func TestTryLockDoesNotWaitForSilentHolder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{FailureTimeout: 5 * time.Minute, Settings: map[string]any{"remastering.disabled": true}})
+	// The silent node must be neither a master nor the directory node of the query for waiters.
+	contender, client := f.openFile(f.mounts[1].getPath("lock"), os.O_CREATE|os.O_RDWR), clustertest.Dial(t, f.cluster, 2)
+	for _, family := range []string{closeFamily, waitFamily} {
+		_, err := client.Lock(t.Context(), f.getResource(family, "lock", loftlock.Write), loftlock.NL)
+		f.check(err)
+	}
+	location, err := client.GetLocation(t.Context(), f.getResource(waitFamily, "lock", loftlock.Write))
+	silentNode := 3
+	if location.DirectoryNode == 3 {
+		silentNode = 1
+	}
+	f.check(errors.Join(err, setRange(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 9, 1),
+		f.startInterpreter(f.mounts[silentNode-1].mountpoint)(`fcntl.lockf(open_file("lock"), fcntl.LOCK_EX, 1)`), f.cluster.PauseNode(silentNode)))
+	defer func() { f.check(f.cluster.ResumeNode(silentNode)) }()
+	clustertest.WaitUntil(t, "a try-lock fails with EAGAIN within 0.5 s", func() bool {
+		start := time.Now()
+		return errors.Is(setRange(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN) && time.Since(start) < time.Second/2
+	})
+}
+
+// The kernel writes pages back through the open file that was mapped last. A socket has the last reference to that one.
+func TestTryLockAfterCloseDuringWriteback(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "")
+	f.writeFile(f.source+"/cache", "old")
+	runInWriter, runInHolder := f.startInterpreter(f.mounts[0].mountpoint), f.startInterpreter(f.mounts[0].mountpoint)
+	contender := f.openFile(f.mounts[1].getPath("cache"), os.O_RDONLY)
+	const mapFile = `import mmap, socket; page = mmap.mmap(open_file("cache"), 0); `
+	f.check(errors.Join(runInWriter(mapFile), runInHolder(mapFile+`page.close(); fcntl.flock(files["cache"], fcntl.LOCK_EX); `+
+		`ends = socket.socketpair(); socket.send_fds(ends[0], [b"x"], [files["cache"]]); os.close(files["cache"])`)))
+	openGate := f.closeGate(&links[0].writeGate)
+	flushed := startOperation(func() error { return runInWriter(`page[:] = b"new"; page.flush()`) })
+	clustertest.WaitUntil(t, "the writeback awaits its reply", func() bool {
+		content, err := os.ReadFile(f.source + "/cache")
+		return err == nil && string(content) == "new"
+	})
+	f.check(runInHolder(`ends[1].close()`))
+	f.expectError("the try-lock", tryLockFunctions["flock"](contender), unix.ENOLCK)
+	openGate()
+	f.check(f.waitForResult(flushed))
+	f.waitForTryLock("flock", contender)
+}
