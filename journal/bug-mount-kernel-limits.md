@@ -10,7 +10,7 @@ Model-made tests and readings found these. Each has a subtest of `TestKernelLimi
 | `IOUringReadWithoutEntry`, `IOUringNoAppendWithoutEntry` | The same for a direct read from the mount through io_uring whose [entry is gone](bug-io-uring-without-entry.md), or by a caller that may not be traced. `RWF_NOAPPEND` is ignored | The request does not name its buffer or flags. Failing every such read of a process with a writable mapping would break SQLite's WAL mode |
 | `OffsetAfterAppend` | The file offset is wrong after an append beside another node's resize. The data is right | `fuse_direct_io` adds the reply's length to the old size, and no reply restarts a call. An error **is** possible, but each simultaneous append to a shared log would fail, and most programs would lose that record |
 | `FaultBesideTruncation` | `SIGBUS` or `EIO` within the file | It is the error before any harm: `truncate_inode_partial_folio` would zero the new data |
-| `PagesOfFrozenNode` | A mapping shows old data while the mount and its daemon are both frozen or dead | A load needs no kernel, and neither process can send the notification. A fence that powers the node off ends it |
+| `PagesOfKilledNode` | A mapping shows old data after the mount and its daemon are killed together, or [in a frozen cgroup](bug-mount-pages-of-frozen-node.md) | A load needs no kernel, and neither process can send the notification. A fence that powers the node off ends it |
 | `Futex` | A waiter on another node is not woken | The kernel tells the file system of neither the wait nor the wake-up |
 | `ExchangeKeepsMounts` | `getcwd` and `..` are old during another node's rename, and mounts below can be detached | `getcwd` sends no request. `d_splice_alias` moves one directory and never exchanges two |
 | `NoReplaceError` | `RENAME_NOREPLACE` fails with `EEXIST` instead of `ENOENT` | `do_renameat2` and `vfs_rename` decide after two lookups, without a request |
@@ -27,11 +27,6 @@ An error would have to fail each lock of such a caller during any resize.
 **Attempts at `FaultBesideTruncation`.** Sparing reads once the kernel's stack shows the refresh past its zeroing changed nothing. Real-time priority for the refresh did:
 in 1,000 rounds of the random test's `copies` on overloaded cores, the failed reads fell from 19 to 4, and the rounds with `EIO` from 6 to 1. It was [replaced by nice -20](bug-refresh-stalls-processor.md).
 A [further lock](bug-read-fails-beside-truncation.md) then fixed all but the case that the test now shows.
-
-**An attempt at `PagesOfFrozenNode`.** A prototype gave a third process the FUSE device, the node table and each renewal of the lease, and that process invalidated the pages when the lease ended.
-It **worked** when only the mount and the daemon were stopped: the load waited. With the third process stopped too, as in a frozen cgroup, the load returned the old byte. It exits with the mount, so it
-does not cover the death of both. Trials with a dirty page, a pending fault and a direct read into a mapping showed no harm. It was not kept, because it is partial, and adds to each mount a process
-that keeps the connection open while it waits uninterruptibly. That was tested neither with a handover nor before Linux 6.9. It remains a fix to try.
 
 **One old load after `fallocate`** (mount-data.md, "Mappings") has still no known cause. `fuse_file_fallocate` truncates the range in the page cache before it returns, and
 `TestFileData/MappingAndSystemCalls` stays strict. `LoadBesideUnmapping` widens the suspected window with a mapping of 32 MiB. It has **never shown** the old load.
