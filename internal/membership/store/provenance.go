@@ -119,10 +119,14 @@ func announceWrite(path, bootRecordPath string, previous, next stateVersion) err
 	}
 	announcement.Pending = &pendingWrite{Marker: announcement.File, Provenance: next.provenance}
 	announcement.File, announcement.Provenance = fileIdentity{StateChecksum: previous.checksum}, previous.provenance
+	replaced, _ := readStamp(path)
 	if err := announcement.write(path); err != nil {
 		return err
 	}
 	writeBootRecord(bootRecordPath, announcement.Pending.Marker)
+	if replaced.IsClosed { // If a power loss restored that stamp, the new database would count as a copy.
+		return syncPath(path + stampSuffix)
+	}
 	return nil
 }
 
@@ -170,7 +174,7 @@ func isInThisBoot(changeTime int64) bool {
 }
 
 // write stores the stamp of the database at path, with one system call so that a kill cannot leave half of it.
-// Only a closed one needs to outlive the page cache.
+// Only a closed one, and the one that replaces it, need to outlive the page cache. The caller syncs the latter.
 func (s stamp) write(path string) error {
 	file, err := os.OpenFile(path+stampSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -186,5 +190,9 @@ func (s stamp) write(path string) error {
 // MarkAsCopy records that the database in dataDirectory is older than one that has been used in its place.
 // No File may be open there.
 func MarkAsCopy(dataDirectory string) error {
-	return stamp{Provenance: ProvenanceCopied}.write(filepath.Join(dataDirectory, FileName))
+	path := filepath.Join(dataDirectory, FileName)
+	if err := (stamp{Provenance: ProvenanceCopied}).write(path); err != nil {
+		return err
+	}
+	return syncPath(path + stampSuffix)
 }

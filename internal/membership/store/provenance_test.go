@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
 )
 
@@ -200,5 +202,31 @@ func TestOldDirectoryWithInterruptedWriteIsNotCurrent(t *testing.T) {
 	stored, err := c.storage.Load()
 	if c.requireNoError(err); stored.Provenance > ProvenanceUnknown {
 		t.Errorf("provenance = %d, expected at most %d", stored.Provenance, ProvenanceUnknown)
+	}
+}
+
+func TestClosedStampIsReplacedDurably(t *testing.T) {
+	for name, replaceStamp := range map[string]func(provenanceCase){
+		"write":      func(c provenanceCase) { c.interruptWrite(false) },
+		"MarkAsCopy": func(c provenanceCase) { c.requireNoError(MarkAsCopy(filepath.Dir(c.storage.path))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			storage, err := OpenFile(t.TempDir())
+			c := provenanceCase{t, storage}
+			c.requireNoError(err)
+			c.saveState(1, ProvenanceCurrent)
+			c.requireNoError(storage.Close())
+			file, err := os.Open(storage.path + stampSuffix)
+			c.requireNoError(err)
+			defer file.Close()
+			var pages unix.Cachestat_t
+			if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil || pages.Dirty != 0 {
+				t.Skipf("cachestat does not show that a synced file is clean: %+v, %v", pages, err)
+			}
+			replaceStamp(c)
+			if c.requireNoError(unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0)); pages.Dirty != 0 {
+				t.Error("the stamp has a dirty page, so a power loss would restore the closed stamp")
+			}
+		})
 	}
 }
