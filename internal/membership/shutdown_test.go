@@ -222,3 +222,21 @@ func TestLastMembersLearnOfARemovalFromThePreviousTerm(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterThatIsFencedDuringItsStopLosesItsVote(t *testing.T) {
+	for _, method := range []fence.Method{fence.MethodAgent, fence.MethodLease} {
+		runSeeds(t, simOptions{nodeCount: 5, voterCount: 3, method: method}, func(s *simulator) {
+			s.step(s.hosts[1].process, (*Machine).Stop)
+			s.waitUntil(3*time.Second, "a stopped voter", func() bool { return len(s.checks.latest.ListStoppedVoters()) == 1 })
+			s.powerOff(s.hosts[1])
+			s.runFor(30 * time.Second)
+			s.requireVoters(1, 3, 4)
+			s.startStoppedHosts()
+			s.runFor(time.Minute)
+			s.requireVoters(1, 2, 3)
+			s.stopDaemon(s.hosts[1])
+			s.runFor(30 * time.Second)
+			s.requireVoters(1, 2, 3) // The earlier death does not count against an orderly stop.
+		})
+	}
+}

@@ -46,11 +46,19 @@ func (c *coordinator) hasQuorumWithout(node uint32) bool {
 	return len(c.listVotersBesides(node)) >= replicated.GetQuorumSize(len(c.getState().Voters))
 }
 
+// hasDied reports whether the latest member on node was declared dead.
+func (c *coordinator) hasDied(node uint32) bool {
+	if member := c.getState().FindNode(node); member != nil {
+		return c.sessions[member.ID].deathCause != ""
+	}
+	return c.getState().FindLastDeparture(node).Cause != ""
+}
+
 // hasFailed reports whether v has been silent for the failure timeout, as it is
 // with a stalled or full disk, or belongs to a dead member without a successor.
 func (c *coordinator) hasFailed(v replicated.Voter) bool {
 	member := c.getState().FindNode(v.Node)
-	if v.IsStopped || member != nil && member.IsIdle {
+	if v.IsStopped && !c.hasDied(v.Node) || member != nil && member.IsIdle {
 		return false
 	}
 	contact := c.getVoterContact(v)
