@@ -14,7 +14,7 @@ The simulator's model used to excuse every value block at any exit; it now excus
 
 **Open.** The block still reads as invalid, never as outdated, in these cases:
 
-- Its master, or that of its directory's first fragment, crashes, or finds no node to take the group. Only a second copy of each store would help, which is another design.
+- Its master, or that of its directory's first fragment, crashes or finds no node to take the group, and the block has no [backup](bug-crash-of-master-loses-value-block.md).
   That includes an unlock that the crashed master [may have received](bug-unsent-store-is-dropped.md), since it may have applied that and a later store.
 - An unlock or down-conversion from PW or EX was unanswered. The client cannot repeat the store, since the first may have been applied and overwritten.
 - A request for PW or EX was unanswered and had no ticket, an owner or several kinds. Its record cannot be told from that of a lost unlock.
@@ -27,4 +27,4 @@ A safe version needs a replay that only a master with the predecessor's record a
 **Cost.** SIGTERM waits for those migrations, at most `drain_timeout`.
 
 **Tests.** `TestPlannedRestartKeepsValueBlocks`, `TestLostDownConversionInvalidatesTheValueBlock`, `test_value_block_outlasts_restart_of_its_writer`, the script `restart_keeps_value_of_writer`
-and `TestSeedsWithValuesAndRestarts`. `TestCrashOfMasterKeepsValue` and `TestRestartKeepsValueOfUnansweredUnlock` are expected to fail.
+and `TestSeedsWithValuesAndRestarts`. `TestRestartKeepsValueOfUnansweredUnlock` is expected to fail.

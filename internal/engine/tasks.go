@@ -81,6 +81,9 @@ func (e *Engine) listForegroundTasks(turns *turnOrder) {
 	if turns.takeTurn(m.CanSendClaims()) {
 		m.SendClaims()
 	}
+	if turns.takeTurn(m.CanResumeRevocations()) {
+		m.ResumeRevocations()
+	}
 	if turns.takeTurn(m.CanResumeParked()) {
 		m.ResumeParked()
 	}
@@ -124,6 +127,9 @@ func (e *Engine) listBackgroundTasks(turns *turnOrder) {
 	}
 	if turns.takeTurn(m.CanResumeTransfers()) {
 		m.ResumeTransfers()
+	}
+	if turns.takeTurn(m.IsScanningBackups()) {
+		m.ContinueBackupScan()
 	}
 	if turns.takeTurn(m.CanFinishCompact()) {
 		m.FinishCompact()

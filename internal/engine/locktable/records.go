@@ -19,7 +19,9 @@ const (
 	tagQueue
 	tagQueueDetail
 	tagWaiter
-	tagValue
+	// TagValue marks the cells that GetValueResource accepts.
+	TagValue
+	tagBackup
 	tagRange
 	tagExtent
 	tagRangeWait
@@ -184,7 +186,7 @@ const (
 
 	// This constant overflows, and compilation fails, if a record exceeds a cell.
 	_ = arena.CellSize - max(unsafe.Sizeof(fileRecord{}), unsafe.Sizeof(Lock{}), unsafe.Sizeof(namesRecord{}),
-		unsafe.Sizeof(queueRecord{}), unsafe.Sizeof(queueDetail{}), unsafe.Sizeof(waiterRecord{}))
+		unsafe.Sizeof(queueRecord{}), unsafe.Sizeof(queueDetail{}), unsafe.Sizeof(waiterRecord{}), unsafe.Sizeof(Backup{}))
 )
 
 // GetLock returns the record of a lock.

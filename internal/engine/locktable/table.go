@@ -59,6 +59,7 @@ type Table struct {
 	attachments   arena.Attachments
 	listener      Listener
 	resourceCount int
+	valueCount    int
 	// Cursors holds the callers' positions among the locks of a resource, in the order of GetNextLock.
 	Cursors arena.Cursors
 

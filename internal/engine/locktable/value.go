@@ -12,7 +12,7 @@ func (t *Table) GetValue(lock *Lock) *resource.Value {
 	if !t.getFile(lock.file).has(hasValue, lock.Kind) {
 		return nil
 	}
-	t.attachments.LoadBlob(&t.value, lock.file, tagValue, uint8(lock.Kind))
+	t.attachments.LoadBlob(&t.value, lock.file, TagValue, uint8(lock.Kind))
 	return &t.value
 }
 
@@ -43,12 +43,15 @@ func (t *Table) ReplaceByPlaceholder(cell arena.Cell) bool {
 func (t *Table) storeValue(fileCell arena.Cell, kind resource.Kind, value *resource.Value) {
 	file := t.getFile(fileCell)
 	if file.has(hasValue, kind) {
-		t.attachments.DeleteBlob(fileCell, tagValue, uint8(kind))
+		t.attachments.DeleteBlob(fileCell, TagValue, uint8(kind))
+		t.DeleteBackup(Resource{fileCell, kind})
 		file.flags &^= hasValue << kind
+		t.valueCount--
 	}
 	if value != nil {
-		t.attachments.StoreBlob(fileCell, tagValue, uint8(kind), value)
+		t.attachments.StoreBlob(fileCell, TagValue, uint8(kind), value)
 		file.flags |= hasValue << kind
+		t.valueCount++
 	}
 }
 
@@ -56,12 +59,14 @@ func (t *Table) storeValue(fileCell arena.Cell, kind resource.Kind, value *resou
 // waiter may come to store one. A downgrade or a release, which cannot be refused, therefore never needs memory.
 func (t *Table) updateValueReservation(fileCell arena.Cell, kind resource.Kind) {
 	file := t.getFile(fileCell)
-	hasWriter := t.findStrongestMode(file, kind, 0).CanWriteValue()
-	if !hasWriter && file.has(hasQueue, kind) {
-		modes := t.getQueue(fileCell, kind).getWaiterModes()
-		hasWriter = modes.Contains(resource.PW) || modes.Contains(resource.EX)
-	}
+	hasWriter := t.findStrongestMode(file, kind, 0).CanWriteValue() || file.has(hasQueue, kind) && t.hasWaitingWriter(fileCell, kind)
 	t.setValueReservation(file, kind, hasWriter && !file.has(hasValue, kind) && !file.hasRanges())
+}
+
+// hasWaitingWriter takes a resource that has a queue.
+func (t *Table) hasWaitingWriter(fileCell arena.Cell, kind resource.Kind) bool {
+	modes := t.getQueue(fileCell, kind).getWaiterModes()
+	return modes.Contains(resource.PW) || modes.Contains(resource.EX)
 }
 
 func (t *Table) setValueReservation(file *fileRecord, kind resource.Kind, isNeeded bool) {

@@ -127,6 +127,9 @@ func (m *Master) prepareGroup(
 	if !cause.isPresent && m.Network.HasSilentMembers() && m.isBlockedBySilentHolder(cell, owner, acquisition) {
 		return waitCondition{isPresent: true, isSilent: true, list: &m.parked.forSilentHolders}
 	}
+	if m.Table.HasValues() && !cause.isPresent && answer.Outcome == peer.OutcomeGranted {
+		return m.revokeBackups(cell, owner, acquisition)
+	}
 	return cause
 }
 
@@ -179,7 +182,9 @@ func (m *Master) takeLocks(
 	m.sendAnswer(owner, answer)
 	for _, lockCell := range locks[:acquisition.ItemCount] {
 		if lockCell != 0 {
-			m.Table.Announce(lockCell)
+			if m.Table.Announce(lockCell); m.Table.HasValues() {
+				m.sendMissingBackup(m.Table.GetLock(lockCell).GetResource())
+			}
 		}
 	}
 	if answer.Outcome == peer.OutcomeWouldBlock {

@@ -26,6 +26,7 @@ type unusedCopy struct {
 func (m *Master) RunHousekeeping() {
 	m.checkMigrations()
 	m.repeatClaims()
+	m.startBackupScanIfDue()
 	m.largeGroups.RunHousekeeping()
 	m.reservations.RunHousekeeping()
 	for m.unused.Len() > 0 && m.GetElapsed(m.unused.GetFirst().createdAt) > firstUseTimeout {

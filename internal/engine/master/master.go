@@ -3,6 +3,7 @@
 // A request enters through acquire.go, or through lookup.go if it came by way of the directory. Package
 // locktable decides it. source.go, target.go and rebuild.go move copies of groups between nodes.
 // claim.go, partial.go and superseded.go let a group be taken from a master that is only demoted.
+// backup.go and revocation.go let a value block outlast its master.
 //
 // Invariants:
 //   - Only a copy in the state Active grants anything, and the directory activates one copy for each generation.
@@ -76,6 +77,10 @@ type Master struct {
 	compact      compactState
 	largeGroups  *standby.Groups
 	reservations *standby.Reservations
+
+	backupScan      backupScan
+	revocationWaits []*revocationWait
+	exported        []*transition // the migrations that wait for canEndTransfer
 
 	// These hold the work that waits for credit or for a later step.
 	queues    network.WaitQueue[arena.Cell]

@@ -48,7 +48,10 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 }
 
 // RetrySilentWaits follows each change of the suspects or of the view.
-func (m *Master) RetrySilentWaits() { m.wakeParked(&m.parked.forSilentHolders) }
+func (m *Master) RetrySilentWaits() {
+	m.wakeParked(&m.parked.forSilentHolders)
+	m.backupScan.isDue = true
+}
 
 // retrySilentWaitsOf follows a silent holder's release in a copy, and the end of the copy's service.
 func (m *Master) retrySilentWaitsOf(reference peer.Reference) {

@@ -63,6 +63,8 @@ type outgoing struct {
 	mayBeActivated bool
 	// isUnreported is set while the copy has outlasted its directory, and the new one does not know of it.
 	isUnreported bool
+	// revocations must be effective before the end of the transfer.
+	revocations []revocation
 }
 
 // countAnnouncementCells bounds the buffers in which a group's next master sends its key to every node with a lock.
@@ -183,13 +185,22 @@ func (m *Master) continueExport(current *transition) {
 		m.sendCommit(current)
 		return
 	}
-	end := peer.TransferEnd{Reference: reference, KeepsValues: groupCopy.flags&keepsValues != 0}
+	if m.canEndTransfer(current) {
+		m.sendTransferEnd(current)
+	} else {
+		m.exported = append(m.exported, current)
+	}
+}
+
+func (m *Master) sendTransferEnd(current *transition) {
+	migration, groupCopy := current.outgoing, m.GetCopy(current.cell)
+	end := peer.TransferEnd{Reference: m.GetReference(groupCopy), KeepsValues: groupCopy.flags&keepsValues != 0}
 	end.IsPinned = migration.PinsGroup || groupCopy.IsPinned() && migration.Trigger == placement.TriggerOperator
 	if m.Policy != nil {
 		end.PolicyState = m.Policy.EncodeMigrationState(groupCopy)
 	}
 	migration.mayBeActivated = true
-	network.Send(m.Network, receiver, end)
+	network.Send(m.Network, current.peer, end)
 }
 
 // exportEntries returns the next payload of a frozen copy.
@@ -203,7 +214,9 @@ func (m *Master) exportEntries(current *transition) []byte {
 		current.addQueue(queue)
 		current.noteValues(&m.entry)
 		current.addOwner(m.entry.Owner)
-		m.entryWriter.Append(&m.entry)
+		if m.entryWriter.Append(&m.entry); m.entry.Value != nil {
+			m.revokeExportedBackup(current, &m.entry)
+		}
 	}
 	return m.entryWriter.TakePayload()
 }

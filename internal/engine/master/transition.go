@@ -207,6 +207,7 @@ func (m *Master) chargeImport(current *transition, groupCopy *Copy, previousLeng
 func (m *Master) finishImport(current *transition) {
 	if current.hasValues {
 		m.protectValues(current.cell)
+		m.backupScan.isDue = true
 	}
 	if slices.ContainsFunc(current.owners, func(id view.MemberID) bool { return !m.IsAlive(id) }) {
 		m.requirePurge()

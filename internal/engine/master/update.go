@@ -20,7 +20,9 @@ func (m *Master) handleUpdate(sender view.MemberID, message peer.Update) {
 	m.dropParked(sender, message.LockAddress)
 	previousLength := m.Cells.Len()
 	if lockCell := m.prepareDowngradeOrRelease(cell, sender, message.LockAddress, message.ValueChange); lockCell != 0 {
-		m.Table.Downgrade(lockCell, message.Mode)
+		if m.Table.Downgrade(lockCell, message.Mode); m.Table.HasValues() {
+			m.sendMissingBackup(m.Table.GetLock(lockCell).GetResource())
+		}
 	}
 	m.chargeCopy(cell, groupCopy, previousLength)
 }
@@ -64,15 +66,18 @@ func (m *Master) prepareDowngradeOrRelease(
 }
 
 func (m *Master) releaseLock(cell arena.Cell, groupCopy *Copy, lockCell arena.Cell) {
-	fileIndex := m.Table.GetFileIndex(m.Table.GetLock(lockCell))
+	lock := m.Table.GetLock(lockCell)
+	fileIndex, target := m.Table.GetFileIndex(lock), lock.GetResource()
 	if fileIndex == resource.DelegationFileIndex {
-		m.removeDelegate(cell, groupCopy, m.Table.GetLock(lockCell))
+		m.removeDelegate(cell, groupCopy, lock)
 	}
 	if m.IsPartial(cell) && m.Table.ReplaceByPlaceholder(lockCell) { // a lock that the copy lacks may keep the value block
 		m.findPartial(cell).hasPlaceholders = true
 		return
 	}
-	m.Table.Release(lockCell)
+	if m.Table.Release(lockCell); m.Table.HasValues() {
+		m.sendMissingBackup(target)
+	}
 	m.deleteSealIfUnused(cell, groupCopy, fileIndex)
 }
 

@@ -27,6 +27,8 @@ type collection struct {
 	group  arena.Cell
 	cursor arena.Cursor
 	isDone bool
+	// supersededGeneration is the latest that the node knew before the collection.
+	supersededGeneration uint64
 }
 
 // handleCollect leaves the work to a background task, which serves one master at a time and so fills large writes.
@@ -112,6 +114,7 @@ func (r *Requester) startCollection(started *collection) arena.Cell {
 	if location == nil {
 		return r.sendRecords(started, 0)
 	}
+	started.supersededGeneration = location.generation.Load()
 	if !r.supersede(started.group, started.Generation) {
 		return 0 // this rebuild has been replaced, and its copy must not be activated
 	}
@@ -187,6 +190,9 @@ func (r *Requester) addRecord(job *collection, cell arena.Cell, lock *lockRecord
 	// Only a mode that excludes writers proves its copy of the value block current.
 	if entry.Mode.ConflictsWith(resource.PW) {
 		entry.Value = r.loadValueCopy(cell, lock, 0)
+	}
+	if r.backupCount > 0 && entry.Value == nil {
+		entry.Value = r.takeBackup(job, cell)
 	}
 	if entry.File.Index == resource.SealFileIndex {
 		network.SendAs(r.Network, job.master, job.class, job.timing, peer.SealCopy{

@@ -32,6 +32,8 @@ func (r *Requester) CheckAccounting() error {
 			if lock.isHeld() && r.getLockBinding(lock).session != internalSession {
 				heldCount++
 			}
+		case store.TagBackup:
+			cellCount += backupCells
 		case store.TagLeaf:
 			cellCount += arena.CountNameCells(len(r.Cells.AppendName(r.leafBuffer[:0], cell, store.TagLeaf)))
 		case store.TagRequest:

@@ -156,6 +156,9 @@ func (r *Requester) deleteLock(cell arena.Cell) {
 	if lock.has(lockDelegated|lockHasFailure|lockHasValue) || lock.hasRange() {
 		r.deleteAttachments(cell, lock)
 	}
+	if r.backupCount > 0 {
+		r.deleteBackup(cell)
+	}
 	bindingCell := lock.parent
 	r.countLock(binding.session, lock, -1)
 	links, isLast := lock.links, lock.links.Next == binding.locks
@@ -200,7 +203,7 @@ func (r *Requester) getLockBinding(lock *lockRecord) *bindingRecord {
 }
 
 func (l *lockRecord) getOptions(binding *bindingRecord) peer.LockOptions {
-	return selectFlags(l.has(lockNotify), peer.OptionNotify) |
+	return peer.OptionBackup | selectFlags(l.has(lockNotify), peer.OptionNotify) |
 		selectFlags(l.has(lockNotifyTry), peer.OptionNotifyTry) |
 		selectFlags(l.has(lockReadsValue), peer.OptionValue) |
 		selectFlags(l.isCarrier(binding), peer.OptionCombined) |

@@ -93,6 +93,7 @@ type Requester struct {
 	// unreservedValueCount counts the copies of value blocks that are in flight for locks without lockReadsValue.
 	unreservedValueCount int
 	reclaimableCount     int
+	backupCount          int
 	// memberCount counts the locks with lockCombined.
 	memberCount int
 	// releasesLazily is set during a release for which nobody can be waiting.
@@ -156,6 +157,7 @@ func (r *Requester) registerHandlers(router *peer.Router) {
 	peer.Handle(router, r.handleTicket)
 	peer.Handle(router, r.handleBlocking)
 	peer.Handle(router, r.handleValue)
+	peer.Handle(router, r.handleValueBackup)
 	peer.Handle(router, r.handleSeal)
 	peer.Handle(router, r.handleDelegation)
 	peer.Handle(router, r.handleRedelegation)

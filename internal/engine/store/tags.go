@@ -15,6 +15,8 @@ const (
 	TagLock
 	TagLeaf
 	TagValueCopy
+	TagBackup
+	TagBackupValue
 	TagRange
 	TagRequest
 	TagRequestDetail

@@ -95,3 +95,8 @@ func TestLateRecordsOfPredecessorAreIgnored(t *testing.T) {
 		"pause 2\nfence 3\nwait 1s\nbatch stall 2 1, continue 2\nwait 1s\nexit 2\nbatch replace 2, stall 5 4\nwait 1s\n"+
 		"resume 2 1\nresume 5 4\nwait 1s\nunlock 5a f\n", "1a granted f EX\n    5a released")
 }
+
+func TestCrashOfMasterKeepsValue(t *testing.T) {
+	requireLastEvent(t, "start 3 demotion\nmove f 2\nlock 1a f NL\nlock 3a f EX value\nunlock 3a f value=new\n"+
+		"exit 2\nreplace 2\nwait 1s\nlock 3a f PR value\n", "3a granted f PR value=new")
+}

@@ -7,10 +7,10 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 )
 
-// journal/bug-restart-loses-value-block.md
-func TestCrashOfMasterKeepsValue(t *testing.T) {
+// journal/bug-crash-of-master-loses-value-block.md
+func TestCrashOfMasterKeepsValueWithoutBackup(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
-	requireLastEvent(t, "start 3 demotion\nmove f 2\nlock 1a f NL\nlock 3a f EX value\nunlock 3a f value=new\n"+
+	requireLastEvent(t, "start 3 demotion\nmove f 2\nlock 2a f NL\nlock 3a f EX value\nunlock 3a f value=new\n"+
 		"exit 2\nreplace 2\nwait 1s\nlock 3a f PR value\n", "3a granted f PR value=new")
 }
 

@@ -152,6 +152,16 @@ var valueMutations = []mutation{
 	{"store is unsent only in its generation", "requester/unsentstore.go", " || location.generation.Load() != position.generation", ""},
 }
 
+// backupMutations are caught by a script or by TestSeedsWithValuesAndRestarts.
+var backupMutations = []mutation{
+	{"writer waits for the revocation", "master/revocation.go", " && m.Network.HasProcessed(awaited.member, awaited.offset)", ""},
+	{"revocation deletes the backup", "requester/backup.go", "r.deleteBackup(cell)\n\t\treturn", "return"},
+	{"migration waits for the revocation", "master/source.go", "if m.canEndTransfer(current) {", "if true {"},
+	{"backup is of the last generation", "requester/backup.go", "backup.generation.Load() == job.supersededGeneration", "true"},
+	{"demotion ends a backup", "requester/backup.go", " && backup.demotedEpoch == r.View.FindMember(r.Self).DemotedEpoch", ""},
+	{"no backup beside a writer", "master/backup.go", " || m.Table.HasWriter(target)", ""},
+}
+
 // sizeDetector stands for isCaughtAtSize.
 const sizeDetector = "size"
 
@@ -167,7 +177,7 @@ func TestMutations(t *testing.T) {
 	if mode == "" {
 		t.Skip("this test takes minutes: set LOFTLOCK_MUTATION_TESTS to 1, or to all to try every detector")
 	}
-	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, reserveMutations, valueMutations) {
+	for _, tested := range slices.Concat(mutations, replayMutations, overlapMutations, reserveMutations, valueMutations, backupMutations) {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
 			binary, isCaught := buildMutant(t, tested, "."), false
@@ -181,6 +191,8 @@ func TestMutations(t *testing.T) {
 				candidates = []string{"TestDeathAfterRefillLeavesEveryGroupMastered"}
 			case slices.Contains(valueMutations, tested):
 				candidates = []string{"TestScripts", "TestSeedsWithValues"}
+			case slices.Contains(backupMutations, tested):
+				candidates = []string{"TestScripts", "TestSeedsWithValuesAndRestarts"}
 			}
 			for _, detector := range candidates {
 				if isCaught && mode != "all" {

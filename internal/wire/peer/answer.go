@@ -202,6 +202,23 @@ func (m Value) Code(c *Coder) Value {
 	return m
 }
 
+// ValueBackup gives a lock's node a copy of the resource's value block. A nil Value revokes that copy.
+type ValueBackup struct {
+	LockAddress
+	// DemotedEpoch is that of the receiver in the sender's view.
+	DemotedEpoch uint32
+	Value        *resource.Value
+}
+
+// Code implements Message.
+func (m ValueBackup) Code(c *Coder) ValueBackup {
+	c.begin(TypeValueBackup)
+	m.code(c)
+	code32(c, &m.DemotedEpoch)
+	codeValue(c, &m.Value)
+	return m
+}
+
 // MaxSealLength is the largest filter of a sealed fragment in bytes.
 const MaxSealLength = 4096
 

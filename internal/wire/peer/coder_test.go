@@ -25,7 +25,7 @@ var messageCases = []interface {
 	messageCase[Decline]{}, messageCase[Bounce]{}, messageCase[Located]{}, messageCase[Retry]{},
 	messageCase[Unmastered]{}, messageCase[NotMaster]{}, messageCase[Remove]{}, messageCase[Forget]{},
 	messageCase[Offer]{}, messageCase[Accept]{}, messageCase[Reject]{}, messageCase[Entries]{},
-	messageCase[SavedSeal]{},
+	messageCase[SavedSeal]{}, messageCase[ValueBackup]{},
 	messageCase[SealCopy]{}, messageCase[TransferEnd]{}, messageCase[Commit]{}, messageCase[CommitResult]{},
 	messageCase[MigrationEnd]{}, messageCase[Abort]{}, messageCase[Mastered]{}, messageCase[Assign]{},
 	messageCase[AssignResult]{}, messageCase[Collect]{}, messageCase[ExpediteRebuild]{}, messageCase[ExpediteCollection]{},

@@ -17,6 +17,7 @@ const (
 	OptionValue                             // the holder reads the value block
 	OptionOwner                             // the lock takes part in deadlock searches
 	OptionCombined                          // the lock stands for several of its node, and each grant takes MaxCombinedCount sequence numbers
+	OptionBackup                            // the lock's node accepts a ValueBackup, which earlier releases do not
 )
 
 // MaxCombinedCount is the most locks that one with OptionCombined stands for.

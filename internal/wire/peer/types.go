@@ -86,6 +86,7 @@ const (
 	TypeFlush
 
 	TypeSavedSeal
+	TypeValueBackup
 
 	TypeCount
 )
