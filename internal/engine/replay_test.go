@@ -16,11 +16,13 @@ import (
 
 // replaceNode gives the engine at nodeIndex, which must own no shard, a successor, and returns the index of that.
 func (c *testCluster) replaceNode(nodeIndex int) int {
-	successor := c.view.Members[nodeIndex]
+	predecessorID := c.engines[nodeIndex].node.Self
+	successor := *c.view.FindMember(predecessorID)
 	successor.ID = view.MemberID(len(c.engines) + 1)
 	c.view.Epoch++
 	c.view.Members = append(slices.Clone(c.view.Members), successor)
-	c.view.Members[nodeIndex].Successor, c.view.Members[nodeIndex].DemotedEpoch = successor.ID, c.view.Epoch
+	predecessor := c.view.FindMember(predecessorID)
+	predecessor.Successor, predecessor.DemotedEpoch = successor.ID, c.view.Epoch
 	c.removed = append(c.removed, c.engines[nodeIndex])
 	for _, e := range c.engines {
 		if next := c.view; !slices.Contains(c.removed, e) {

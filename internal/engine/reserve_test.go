@@ -11,7 +11,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/node"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
@@ -63,13 +62,16 @@ func (c *testCluster) openSession(nodeIndex int) SessionID {
 	return session
 }
 
+func (c *testCluster) findLargestMaster() (nodeIndex int) {
+	return slices.Index(c.engines, slices.MaxFunc(c.engines, func(first, second *Engine) int {
+		return first.node.Memory.MasteredCells - second.node.Memory.MasteredCells
+	}))
+}
+
 // expectRecoveryFromLargestMaster removes the node that masters most, and requires all groups to be rebuilt.
 func (c *testCluster) expectRecoveryFromLargestMaster() {
 	c.t.Helper()
-	largest := slices.MaxFunc(c.engines, func(first, second *Engine) int {
-		return first.node.Memory.MasteredCells - second.node.Memory.MasteredCells
-	})
-	c.removeNode(int(largest.node.Self) - 1)
+	c.removeNode(c.findLargestMaster())
 	c.runFor(2 * time.Second)
 	for _, member := range c.view.Members {
 		if report := c.engines[member.ID-1].GetLoadReport(); report.RecoveringCount != 0 {
@@ -436,35 +438,62 @@ func TestGroupsReturnPromptlyAfterARestart(t *testing.T) {
 }
 
 func TestLargeGroupKeepsAStandbyAfterRestartOfMaster(t *testing.T) {
-	restartAndRemoveLargeMaster(t, 16)
-}
-
-// journal/bug-restart-leaves-no-standby.md
-func TestLargeGroupOfSmallClusterKeepsAStandbyAfterRestart(t *testing.T) {
-	knownissue.ExpectFailure(t, "groups without a master")
-	restartAndRemoveLargeMaster(t, 7)
-}
-
-// restartAndRemoveLargeMaster keeps the cluster full from before the restart of a large group's master until the death of its next one.
-func restartAndRemoveLargeMaster(t *testing.T, nodeCount int) {
-	t.Helper()
-	c := newShardedTestCluster(t, nodeCount, 1, 8<<20, placement.Options{Disabled: true})
-	fillNodes := func() {
-		for _, e := range c.engines {
-			memory := &e.node.Memory
-			e.SetExternalBytes(memory.ExternalBytes + max(memory.Admission-memory.GetUsedBytes(), 0))
-		}
-	}
-	c.growLargeGroup(3)
-	fillNodes()
+	c, _ := newFullClusterWithLargeGroup(t, 16)
 	c.replaceNode(3)
-	fillNodes()
-	c.advanceTime(time.Second)
-	c.removeNode(3)
-	for range 160 {
-		c.runFor(node.HousekeepingInterval)
-		fillNodes()
-	}
-	c.engines[3].node.Memory.MasteredCells = 0 // The predecessor must not count as the largest master.
+	c.fillNodes()
+	c.finishReplay(3)
 	c.expectRecoveryFromLargestMaster()
+}
+
+func TestLargeGroupOfSmallClusterKeepsAStandbyAfterRestart(t *testing.T) {
+	c, _ := newFullClusterWithLargeGroup(t, 7)
+	c.replaceNode(3)
+	c.finishReplay(3)
+	c.expectRecoveryFromLargestMaster()
+}
+
+func TestLargeGroupKeepsAStandbyAfterManyRestarts(t *testing.T) {
+	c, _ := newFullClusterWithLargeGroup(t, 16)
+	for range 3 {
+		masterIndex := c.findLargestMaster()
+		c.replaceNode(masterIndex)
+		c.finishReplay(masterIndex)
+	}
+	c.expectRecoveryFromLargestMaster()
+}
+
+func TestLargeGroupKeepsARestartedStandby(t *testing.T) {
+	c, standbyIndex := newFullClusterWithLargeGroup(t, 7)
+	c.replaceNode(standbyIndex)
+	c.finishReplay(standbyIndex)
+	c.expectRecoveryFromLargestMaster()
+}
+
+// newFullClusterWithLargeGroup has the node with index 3 master the group.
+func newFullClusterWithLargeGroup(t *testing.T, nodeCount int) (c *testCluster, standbyIndex int) {
+	t.Helper()
+	c = newShardedTestCluster(t, nodeCount, 1, 8<<20, placement.Options{Disabled: true})
+	standbyIndex = slices.Index(c.engines, c.growLargeGroup(3))
+	c.fillNodes()
+	return c, standbyIndex
+}
+
+// fillNodes takes each node to its admission watermark.
+func (c *testCluster) fillNodes() {
+	for _, e := range c.engines {
+		memory := &e.node.Memory
+		e.SetExternalBytes(memory.ExternalBytes + max(memory.Admission-memory.GetUsedBytes(), 0))
+	}
+}
+
+// finishReplay removes a predecessor, and keeps the cluster full from that moment for 40 s.
+func (c *testCluster) finishReplay(predecessorIndex int) {
+	c.advanceTime(time.Second)
+	c.removeNode(predecessorIndex)
+	for range 160 {
+		c.fillNodes()
+		c.runFor(node.HousekeepingInterval)
+	}
+	c.fillNodes()
+	c.engines[predecessorIndex].node.Memory.MasteredCells = 0 // It must not count as the largest master.
 }

@@ -108,6 +108,8 @@ func (m *Master) ApplyView(previousEpoch uint32, hasRemoved bool) {
 		m.purge = purgeState{passCount: 1}
 		m.Table.DropTicketCursors()
 	}
+	m.reservations.ApplyView()
+	m.largeGroups.ApplyView()
 	m.RetrySilentWaits()
 	m.wakeAllRounds()
 	m.updateCompactSets()

@@ -24,6 +24,8 @@ type reservation struct {
 type Reservations struct {
 	*node.Node
 	held []reservation
+	// provisional holds the requests with provisionalToken that wait for the end of the replay.
+	provisional []peer.Reserve
 }
 
 // NewReservations returns an empty set, and registers its message handler at host.
@@ -35,24 +37,37 @@ func NewReservations(host *node.Node) *Reservations {
 
 // handleReserve stays below the shed watermark, so that a reservation gets none of the node's own clients refused.
 func (r *Reservations) handleReserve(sender view.MemberID, message peer.Reserve) {
+	if message.Token == provisionalToken {
+		r.provisional = append(r.provisional, message)
+		r.reserveProvisionally()
+		return
+	}
 	isReplaced := func(held reservation) bool {
 		isInherited := message.CellCount != 0 && held.Hash == message.Hash && !r.MayBeRunning(held.master)
 		return held.master == sender && held.Token == message.Token || isInherited
 	}
-	growth := int(message.CellCount)
+	previous := reservation{master: sender}
 	if index := slices.IndexFunc(r.held, isReplaced); index >= 0 {
-		growth -= int(r.held[index].CellCount)
+		previous = r.held[index]
 	}
-	if growth > 0 && (r.IsDraining || !r.Memory.CanAllocate(growth, r.Memory.Shed)) {
+	growth := int(message.CellCount) - int(previous.CellCount)
+	switch isDeclined := growth > 0 && (r.IsDraining || !r.Memory.CanAllocate(growth, r.Memory.Shed)); {
+	case previous.master != sender && (isDeclined || growth < 0): // a replay may yet add to the group
+		message.CellCount = previous.CellCount
+	case isDeclined:
 		network.Send(r.Network, sender, peer.Reserved{Token: message.Token})
 		return
 	}
 	r.releaseWhere(isReplaced)
 	if message.CellCount != 0 {
-		r.held = append(r.held, reservation{message, sender, r.Now})
-		r.Cells.Reserve(int(message.CellCount))
+		r.addReservation(message, sender)
 		network.Send(r.Network, sender, peer.Reserved{Token: message.Token, CellCount: message.CellCount})
 	}
+}
+
+func (r *Reservations) addReservation(request peer.Reserve, master view.MemberID) {
+	r.held = append(r.held, reservation{request, master, r.Now})
+	r.Cells.Reserve(int(request.CellCount))
 }
 
 func (r *Reservations) releaseWhere(matches func(reservation) bool) (hasReleased bool) {

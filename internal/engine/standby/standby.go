@@ -37,6 +37,8 @@ type group struct {
 	candidate    view.MemberID
 	askedAt      time.Duration
 	declineCount int
+	// pollBound, unless it is zero, is the last member of a poll of all members, which runs from the newest down.
+	pollBound view.MemberID
 }
 
 func (g *group) isTooSmall() bool {
@@ -109,33 +111,51 @@ func (s *Groups) GetLimit(cell arena.Cell) (reservedCells int, isLimited bool) {
 func (s *Groups) chooseCandidate(current *group, cellCount int) view.MemberID {
 	for range placement.MaxCreateAttempts {
 		id := s.Loads.ChooseTarget(placement.GoalFreeMemory, store.ToBytes(cellCount), s.Self, s.Now)
-		if id == 0 || !slices.ContainsFunc(s.groups, func(other *group) bool {
-			return other != current && other.cell == current.cell && (other.standby == id || other.candidate == id)
-		}) {
+		if id == 0 || !s.isOtherStandby(current, id) {
 			return id
 		}
 	}
 	return 0
 }
 
+// choosePolledMember returns the next member of a poll, or zero at its end. Load reports cannot show a reservation that is
+// free to inherit.
+func (s *Groups) choosePolledMember(current *group) view.MemberID {
+	for index := len(s.View.Members) - 1; index >= 0; index-- {
+		id := s.View.Members[index].ID
+		if (current.pollBound == 0 || id < current.pollBound) && id != s.Self && !s.View.Members[index].Draining &&
+			!s.Network.IsSilent(id) && s.FindPredecessor(id) == 0 && !s.isOtherStandby(current, id) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (s *Groups) isOtherStandby(current *group, id view.MemberID) bool {
+	return slices.ContainsFunc(s.groups, func(other *group) bool {
+		return other != current && other.cell == current.cell && (other.standby == id || other.candidate == id)
+	})
+}
+
 func (s *Groups) cancelReservation(current *group, member view.MemberID) {
 	network.Send(s.Network, member, peer.Reserve{Token: current.token})
 }
 
-// continueSearch asks the next node at once. After several have declined, only RunHousekeeping asks another.
+// continueSearch asks the next node at once. After several have declined, only RunHousekeeping asks another, or
+// starts a poll for a group without a standby.
 func (s *Groups) continueSearch(current *group) {
-	if current.candidate == 0 && current.declineCount < placement.MaxCreateAttempts && current.isTooSmall() {
+	if current.candidate == 0 && (current.declineCount < placement.MaxCreateAttempts || current.pollBound != 0) && current.isTooSmall() {
 		s.requestReservation(current)
 	}
 }
 
 func (s *Groups) requestReservation(current *group) {
 	cellCount := current.cellCount + current.cellCount/cellsPerGrowthCell
-	if current.declineCount >= placement.MaxCreateAttempts && current.standby == 0 {
-		cellCount = current.cellCount
-	}
 	current.candidate, current.askedAt = current.standby, s.Now
-	if current.standby == 0 || current.declineCount > 0 {
+	if current.declineCount >= placement.MaxCreateAttempts && current.standby == 0 {
+		current.pollBound = s.choosePolledMember(current)
+		cellCount, current.candidate = current.cellCount, current.pollBound
+	} else if current.standby == 0 || current.declineCount > 0 {
 		current.candidate = s.chooseCandidate(current, cellCount)
 	}
 	if current.candidate == 0 {
@@ -146,13 +166,19 @@ func (s *Groups) requestReservation(current *group) {
 }
 
 func (s *Groups) handleReserved(sender view.MemberID, message peer.Reserved) {
+	if message.Token == provisionalToken { // Only an earlier release answers, and it would keep the reservation for ever.
+		network.Send(s.Network, sender, peer.Reserve{Token: provisionalToken})
+	}
 	index := slices.IndexFunc(s.groups, func(asking *group) bool { return asking.token == message.Token })
 	if index < 0 {
 		return // Remove has canceled the reservation
 	}
 	switch current := s.groups[index]; {
 	case current.candidate != sender: // RunHousekeeping has canceled the reservation
-	case message.CellCount == 0:
+	case message.CellCount == 0, sender != current.standby && int(message.CellCount) < min(current.reservedCells, current.cellCount):
+		if message.CellCount != 0 { // an inherited reservation is smaller than the present one
+			s.cancelReservation(current, sender)
+		}
 		current.candidate = 0
 		current.declineCount++
 		s.Loads.MarkFull(sender, store.ToBytes(current.cellCount), s.Now)
@@ -162,9 +188,16 @@ func (s *Groups) handleReserved(sender view.MemberID, message peer.Reserved) {
 			s.cancelReservation(current, current.standby)
 		}
 		current.standby, current.reservedCells = sender, int(message.CellCount)
-		current.candidate, current.declineCount = 0, 0
+		current.candidate, current.declineCount, current.pollBound = 0, 0, 0
 		s.continueSearch(current)
 	}
+}
+
+func (s *Groups) restartSearch(current *group) {
+	s.cancelReservation(current, current.standby)
+	s.cancelReservation(current, current.candidate)
+	// A new token makes a late answer void.
+	*current = group{cell: current.cell, hash: current.hash, token: s.AllocateToken(), cellCount: current.cellCount}
 }
 
 // RunHousekeeping replaces the nodes that are dead, draining or silent, and shrinks oversized reservations.
@@ -181,10 +214,7 @@ func (s *Groups) RunHousekeeping() {
 			current.candidate = 0
 			current.declineCount++
 		} else if isLost || isSilent {
-			s.cancelReservation(current, current.standby)
-			s.cancelReservation(current, current.candidate)
-			// A new token makes a late answer void.
-			*current = group{cell: current.cell, hash: current.hash, token: s.AllocateToken(), cellCount: current.cellCount}
+			s.restartSearch(current)
 		}
 		if current.candidate == 0 && (current.isTooSmall() || current.reservedCells > 2*current.cellCount) {
 			s.requestReservation(current)

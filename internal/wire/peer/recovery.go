@@ -215,6 +215,7 @@ func (m Report) Code(c *Coder) Report {
 
 // Reserve asks a node to keep CellCount cells free for the rebuild of a large group, in place of the
 // sender's earlier reservation with the same Token. Reserved answers it, unless CellCount is zero.
+// Token zero asks a successor to keep the cells for any master of the group, and has no answer.
 type Reserve struct{ Hash, Token, CellCount uint32 }
 
 // Code implements Message.
