@@ -13,6 +13,8 @@ from an idle resource unless the grant has waited for one of them. So the master
 A demotion replaces that answer: the backup carries its node's last demotion epoch, and counts only while that is unchanged. A migration ends the generation on each node with a backup before its
 transfer ends, so that its target, which may be of an earlier release, need not know of backups. The new peer message goes only to nodes whose locks have `OptionBackup`.
 
+With four daemons and 60 value blocks, each kept by NL locks on two nodes, all stayed valid through 11 kills. With daemons of 23c630f among them, as few as 35 did, and none was outdated.
+
 | Rejected on paper | Obstacle |
 |---|---|
 | Each writer's node keeps its last store, and the highest sequence number wins | It misses the writers on the master's node, and no copy can ever be evicted |
@@ -20,7 +22,7 @@ transfer ends, so that its target, which may be of an earlier release, need not 
 | A backup on a fixed node without a lock | The confirmation of each release would wait for a third node, and a rebuild would have to ask nodes that do not use the group |
 
 **Cost.** A request for PW or EX on a resource with a backup takes one more round trip, as does the migration of its group. If the backup's node is silent they wait for its demotion, about a second,
-or else for its fence. A backup takes 128 bytes on its node and 32 at the master. Resources without a value block are not affected.
+or else for its fence. A backup takes 128 bytes on its node and 32 at the master. A remote lock and unlock without a value block went from 19,393 to 19,535 instructions.
 
 **Open.** A block without a backup still reads as invalid after the crash, never as outdated:
 

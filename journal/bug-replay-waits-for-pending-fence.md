@@ -8,7 +8,14 @@
 
 **What is fixed.** `serve --check` fails on a node with locks while a fence is pending, and `status` names the fence.
 
-**Open.** Serving the other clients was not tried. The predecessor keeps the locks that they have released, and each group that it mastered stays a partial copy until it leaves the view.
+**Attempts.** Two prototypes served the connections that had nothing to replay, and both were dropped.
+
+| New requests are taken | Result |
+|---|---|
+| Once all clients have sent their last replay | The test still fails: a client ends its replay only after its held locks are adopted |
+| From the successor's start | The test passes, as do 1,000 seeds each with restarts and overlapping faults. But a script granted EX twice: a seal made for the replay sent a new request to a child, while the holder of that file had yet to replay it |
+
+**Open.** The masters also let every request of a successor use the memory reserve. And the clients that replay, such as a mount, would still wait: the predecessor keeps the locks that they have released, and each group that it mastered stays a partial copy until it leaves the view.
 Releasing it for some groups only would need a new rule in the masters.
 
 **Tests.** `TestOperatorLearnsThatAReplayCanWaitForAFence`. `TestRestartBesidePendingFenceServesOtherNames` is expected to fail.

@@ -107,3 +107,14 @@ func TestHandoverMovesManyGroupsWithLongNames(t *testing.T) {
 		t.Errorf("the node has kept %d groups with value blocks", keptCount)
 	}
 }
+
+func TestHandoverFindsTheOnlyNodeThatStays(t *testing.T) {
+	c := newShardedTestCluster(t, 8, 4, 16<<20, placement.Options{})
+	c.storeValues(0, 100)
+	for _, e := range c.engines[2:] {
+		e.master.IsHandingOver = true
+	}
+	if keptCount := c.finishHandover(time.Second); keptCount != 0 {
+		t.Errorf("the node has kept %d groups with value blocks", keptCount)
+	}
+}

@@ -38,6 +38,10 @@ func (m *Master) handleTransferEnd(_ view.MemberID, message peer.TransferEnd) {
 	if current == nil {
 		return // the source times out
 	}
+	if m.IsHandingOver { // the handover may have ended, since the copy was empty
+		m.deleteCopy(current.cell)
+		return
+	}
 	groupCopy := m.GetCopy(current.cell)
 	groupCopy.State = committing
 	if message.KeepsValues {

@@ -1,10 +1,12 @@
 package rebalance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // Before a planned restart, the node moves the groups away of which a rebuild would not restore everything.
@@ -28,6 +30,8 @@ type handoverState struct {
 	foundCount, previousFoundCount int
 	// hasSkipped is set if the last pass could not offer one.
 	hasSkipped bool
+	// hasNewRejecter is set if a member has rejected its first offer since the start of the last pass.
+	hasNewRejecter bool
 }
 
 // PollHandover starts the next pass of the handover if that is due, and reports whether the handover has ended.
@@ -44,6 +48,7 @@ func (r *Rebalancer) PollHandover() bool {
 		}
 		return r.Network.HasSilentMembers() && !r.canAwaitSilentMembers()
 	case state.hasSkipped && r.canAwaitSilentMembers():
+	case state.foundCount > 0 && state.hasNewRejecter:
 	case state.hasSkipped && state.foundCount < state.previousFoundCount && !r.Network.HasSilentMembers():
 	case state.passCount == 0, (state.foundCount > 0 || r.master.HasNewValues) && state.passCount < maxHandoverPassCount:
 		state.passCount++
@@ -80,10 +85,35 @@ func (r *Rebalancer) HandOver() {
 			}
 			bytes := r.master.CountBytes(r.master.GetCopy(cell))
 			isOffered := r.master.IsStable(cell) &&
-				r.offerGroup(cell, r.Placement.ChooseShedTarget(placement.GoalFreeMemory, bytes, r.Self, r.Now), placement.TriggerDrain, 0)
+				r.offerGroup(cell, r.chooseHandoverTarget(bytes), placement.TriggerDrain, 0)
 			state.foundCount++
 			state.hasSkipped = state.hasSkipped || !isOffered
 		}
 		state.isScanning, state.scannedAt = !isLast, r.Now
 	}
+}
+
+// recordHandoverRejection notes a target that has not taken a group, probably because it is about to restart too.
+func (r *Rebalancer) recordHandoverRejection(target view.MemberID) {
+	if !slices.Contains(r.handoverRejecters, target) {
+		r.handoverRejecters, r.handover.hasNewRejecter = append(r.handoverRejecters, target), true
+	}
+}
+
+// chooseHandoverTarget returns a member that has rejected an offer only if no other can be asked.
+func (r *Rebalancer) chooseHandoverTarget(bytes int64) view.MemberID {
+	target := r.Placement.ChooseShedTarget(placement.GoalFreeMemory, bytes, r.Self, r.Now)
+	if !slices.Contains(r.handoverRejecters, target) {
+		return target
+	}
+	candidateCount := 0
+	for member := range r.Loads.EachCandidate(bytes, r.Self, r.Now) {
+		if slices.Contains(r.handoverRejecters, member.ID) || r.Network.IsSilent(member.ID) || r.FindPredecessor(member.ID) != 0 {
+			continue
+		}
+		if candidateCount++; r.Random.IntN(candidateCount) == 0 {
+			target = member.ID
+		}
+	}
+	return target
 }

@@ -44,6 +44,8 @@ type Rebalancer struct {
 	shedding       sheddingState
 	sweep          sweepState
 	handover       handoverState
+	// handoverRejecters lists the members that have not taken a group of the handover.
+	handoverRejecters []view.MemberID
 }
 
 // New returns the policy of the master of host, and registers it there.
@@ -114,6 +116,8 @@ func (r *Rebalancer) finishOffer(
 ) {
 	if result == master.MigrationCommitted {
 		r.hotGroups.findOrReplace(cell).requestCount = 0 // the cell is about to be reused
+	} else if r.master.IsHandingOver {
+		r.recordHandoverRejection(migration.Target)
 	}
 	if migration.Trigger == r.shedding.Trigger {
 		r.finishShedding(migration.Target, bytes, result)
