@@ -71,7 +71,12 @@ func (c *testCluster) findLargestMaster() (nodeIndex int) {
 // expectRecoveryFromLargestMaster removes the node that masters most, and requires all groups to be rebuilt.
 func (c *testCluster) expectRecoveryFromLargestMaster() {
 	c.t.Helper()
-	c.removeNode(c.findLargestMaster())
+	c.expectRecoveryFrom(c.findLargestMaster())
+}
+
+func (c *testCluster) expectRecoveryFrom(nodeIndex int) {
+	c.t.Helper()
+	c.removeNode(nodeIndex)
 	c.runFor(2 * time.Second)
 	for _, member := range c.view.Members {
 		if report := c.engines[member.ID-1].GetLoadReport(); report.RecoveringCount != 0 {

@@ -83,17 +83,31 @@ func TestHotShotsFollowTheirUsers(t *testing.T) {
 		for offset := range seedCount {
 			t.Run(fmt.Sprintf("%s/seed=%d", names, *firstSeed+offset), func(t *testing.T) {
 				t.Parallel()
-				s := newSetup(workload.Studio, names, 5, 120_000)
-				s.Seed += offset
-				c := startLoadedCluster(t, s)
-				c.runFor(20 * time.Second)
-				if actual, expected := c.counts.shotGrants.getLocality(), 0.9*c.computeUnsharedFraction(); actual < expected {
-					t.Errorf("%.2f of the grants are local from %v after a move, expected %.2f", actual, shotSettleTime, expected)
-				}
-				c.requireMigrationBound(t)
+				checkHotShots(t, names, offset)
 			})
 		}
 	}
+}
+
+// journal/bug-hot-shots-of-small-groups-stay-remote.md
+func TestHotShotsOfSmallGroupsFollowTheirUsers(t *testing.T) {
+	skipUnderRaceDetector(t)
+	knownissue.ExpectFailure(t, "of the grants are local")
+	for _, names := range selectShapes(workload.Flat) {
+		t.Run(string(names), func(t *testing.T) { checkHotShots(t, names, 0) })
+	}
+}
+
+func checkHotShots(t *testing.T, names workload.Shape, seedOffset uint64) {
+	t.Helper()
+	s := newSetup(workload.Studio, names, 5, 120_000)
+	s.Seed += seedOffset
+	c := startLoadedCluster(t, s)
+	c.runFor(20 * time.Second)
+	if actual, expected := c.counts.shotGrants.getLocality(), 0.9*c.computeUnsharedFraction(); actual < expected {
+		t.Errorf("%.2f of the grants are local from %v after a move, expected %.2f", actual, shotSettleTime, expected)
+	}
+	c.requireMigrationBound(t)
 }
 
 var smallGroupShapes = []workload.Shape{workload.Mixed, workload.Tiles, workload.SourceTrees, workload.SmallDirectories, workload.GFS2}
