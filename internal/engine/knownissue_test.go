@@ -10,6 +10,7 @@ import (
 
 // journal/bug-limits-of-the-memory-reserve.md
 func TestFullClusterOutlastsMoreDeathsThanItsReserve(t *testing.T) {
+	skipUnderRaceDetector(t)
 	knownissue.ExpectFailure(t, "groups without a master")
 	c := newShardedTestCluster(t, 5, 2, 4<<20, placement.Options{})
 	c.fillEvenly(3)
@@ -20,6 +21,7 @@ func TestFullClusterOutlastsMoreDeathsThanItsReserve(t *testing.T) {
 
 // journal/bug-limits-of-the-memory-reserve.md
 func TestOneNodeMayUseHalfOfTheCluster(t *testing.T) {
+	skipUnderRaceDetector(t)
 	knownissue.ExpectFailure(t, "the node is refused")
 	const nodeCount = 16
 	c := newTestCluster(t, nodeCount, 2<<20, placement.Options{})

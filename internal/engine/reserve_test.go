@@ -458,6 +458,7 @@ func TestLargeGroupOfSmallClusterKeepsAStandbyAfterRestart(t *testing.T) {
 }
 
 func TestLargeGroupKeepsAStandbyAfterManyRestarts(t *testing.T) {
+	skipUnderRaceDetector(t)
 	c, _ := newFullClusterWithLargeGroup(t, 16)
 	for range 3 {
 		masterIndex := c.findLargestMaster()
