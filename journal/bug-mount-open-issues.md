@@ -1,7 +1,7 @@
 # Open bugs of the mount's locks and restarts
 
 **Found by** model-made reviews of the journal, and a model-made test of restarts. Each named test is marked as expected to fail. Each paragraph says
-why the bug is open. Prototypes were built for `flock` on a directory, the order of waiters and the late `EDEADLK`.
+why the bug is open. Prototypes were built where a paragraph says so.
 
 **A client that waits for the mount cannot replay.** A page fault in Python keeps the interpreter's lock. If the page needs a new I/O lock, it waits for
 the end of the replay, which waits for that client. The client is evicted after `failure_timeout`, and the others keep their locks. The lock
@@ -23,9 +23,25 @@ then `locks_lock_file_wait`. None sends a request, so only a security module or 
 a running mount. Refusing the remount would only move the unmount to the user, with a longer gap, and would fail test/guest/nfs-faults.sh, which requires it.
 `TestUnprivilegedRemountBesideWriter`, which runs only without root.
 
+**A prototype** mounted on a sibling directory and swapped the two with `RENAME_EXCHANGE`. The kernel refuses that for mountpoints with `EBUSY`. It **worked** without privileges from a
+user namespace that had dropped all mounts with `pivot_root`. It was not kept: it needs user namespaces and a writable parent, it replaces the directory below the mount, which may be the source,
+and it could not be run with `fusermount3`, since only root may open the test machine's `/dev/fuse`.
+
 **Open files do not survive a crash of the mount.** They fail with `ENOTCONN`. The tables that lead from the kernel's nodes to the source, and the descriptors of
-removed files, end with the process. A fix is possible and **not built**: the state of a handover is consistent only in a frozen mount, so each request would have to log its changes.
-Saving only the mapped stores would need the daemon to keep a descriptor of each mapped file, across its own restarts, and to write to the source. `TestOpenFileSurvivesCrashOfMount`.
+removed files, end with the process. Unsynced stores to a mapping are lost, and `msync` reports that. `TestOpenFileSurvivesCrashOfMount`.
+
+**A prototype** sent the FUSE device and each open file's descriptor to a further process, the keeper. After a crash the keeper wrote the dirty pages, then let the daemon see the
+exit, and passed everything to the next mount, which continued the connection without a remount.
+
+| Trial | Result |
+|---|---|
+| The mount is killed | The store was saved. After the next start, `fsync`, `pread` and the mapping worked |
+| The mount and the daemon are killed | The store was saved |
+| The same while the keeper is stopped, until another node has written the file | The keeper's page **replaced the confirmed write** |
+| The mount is killed while a program holds an `flock` | 156 of 200 reads on the new mount failed, and the lock stayed. The daemon reads the same connection to follow the holder |
+
+It was not kept, since it turns a reported loss of unsynced data into a silent loss of confirmed data. A lease check would narrow that, but the keeper would also have to be known to each fence,
+eviction and proof that a mount has stopped. The daemon would have to return the advisory locks to the new mount, and directories and lookup counts would need a log as well.
 
 **A single hung call blocks other nodes without a bound.** Its lock cannot be released while the call may take effect. Fencing by the call's age was
 [rejected](mount-hung-source.md), since a server's grace period would power off each holder in turn. `TestSingleHungCallBlocksNoOtherNode`. For the same
@@ -55,4 +71,5 @@ A prototype listed the file's ranges before a holder waited, and searched them f
 unrelated local process, which the caller may then signal. `TestGetLkReportsPIDOfRemoteHolder`.
 
 **A file handle fails with `ESTALE` after a remount.** It has only a node ID and a generation, which cannot hold the source's handle, and the table of IDs ends with the
-mount. `TestFileHandleSurvivesRemount`.
+mount. A prototype with the inode number as the node ID still gave `ESTALE`: the new mount would have to open a file by that number, for which Linux has no general call.
+`TestFileHandleSurvivesRemount`.
