@@ -11,7 +11,10 @@ file handles, a starting mount passes a barrier. At it, each mount declares its 
 counts for each directory that has not changed meanwhile. A marker file would tell a snapshot from its origin, but cannot be written on a read-only or squashed export.
 
 **Cost.** Five more locks for each mount, and twelve for each compared directory. In such a mixed cluster, a start waits for a frozen mount or a dead node, and fails after 30 s. A snapshot
-that is mounted beside its origin is refused until one of the two directories has changed; the error says so. A mount of 23c630f, or one whose source hangs at that moment, is not compared: a refusal would let the outage of one server prevent the mounts of all others.
+that is mounted beside its origin is refused until one of the two directories has changed; the error says so. A mount of 23c630f is not compared.
+
+A mount whose source hangs was at first not compared either. It now declares the inode numbers from its start, with a time that matches every other. So an outage prevents
+only the start of a mount of another type and lockspace that has a directory with the same inode number, such as the root of another XFS.
 
 **Tests.** `TestServerAndClientNeedOneLockspace`, `TestReplacedMountRefusesOtherLockspace` and `TestHungSourceDoesNotBlockMountOfAnother`. A FUSE loopback stands for the NFS client, and now reports its root's inode
-number, as NFS does. No NFS server was run. `TestMountWithHungSourceRefusesOtherLockspace` is expected to fail.
+number, as NFS does. No NFS server was run. `TestMountWithHungSourceRefusesOtherLockspace` covers the hang.

@@ -58,19 +58,6 @@ func TestHandoverKeepsOrderOfWaiters(t *testing.T) {
 	}
 }
 
-func TestMountWithHungSourceRefusesOtherLockspace(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the second lockspace was accepted")
-	f, links := newLinkedFixture(t, "")
-	for _, link := range links {
-		defer f.closeGate(&link.queryGate)()
-	}
-	f.runScript(fmt.Sprintf(`cd %q; mkdir mount; mkfifo output; %q mount --socket %q --lockspace other %q mount >output 2>&1 &
-		read -r line <output; kill $! || :; wait
-		case $line in ready*) echo "the second lockspace was accepted"; exit 1; esac`,
-		t.TempDir(), f.cluster.GetBinary(), f.cluster.GetSocketPath(1), f.source))
-}
-
 func TestSingleHungCallBlocksNoOtherNode(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "another node still waits")

@@ -120,6 +120,21 @@ func TestServerAndClientNeedOneLockspace(t *testing.T) {
 	f.startMount(1, t.TempDir())
 }
 
+func TestMountWithHungSourceRefusesOtherLockspace(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "")
+	child := filepath.Join(f.source, "shot")
+	f.check(os.Mkdir(child, 0o755))
+	for _, link := range links {
+		defer f.closeGate(&link.queryGate)()
+	}
+	for _, source := range []string{f.source, child} {
+		f.runScript(fmt.Sprintf(`cd %q; mkdir mount; mkfifo output; %q mount --socket %q --lockspace other %q mount >output 2>&1 &
+			read -r line <output; kill $! || :; wait; echo "$line"; echo "$line" | grep -q "source does not answer"`,
+			t.TempDir(), f.cluster.GetBinary(), f.cluster.GetSocketPath(1), source))
+	}
+}
+
 func TestHungSourceDoesNotBlockMountOfAnother(t *testing.T) {
 	t.Parallel()
 	f, links := newLinkedFixture(t, "")

@@ -33,6 +33,8 @@ var errDirectoryChanged = errors.New("a mount in another lockspace has a directo
 type sourceComparison struct {
 	fs           *fileSystem
 	handleFormat string
+	// unknownStates are those of the directories at the start of the mount, without their change times.
+	unknownStates []directoryState
 
 	// mutex guards published, and orders the publications.
 	mutex sync.Mutex
@@ -51,7 +53,12 @@ func (fs *fileSystem) newSourceComparison() *sourceComparison {
 	case !slices.Contains(coherentTypes, format):
 		format = fmt.Sprint(fs.client.Node(), ":", fs.source.device)
 	}
-	return &sourceComparison{fs: fs, handleFormat: format, published: map[declaration][]*loftlock.Lock{}}
+	c := &sourceComparison{fs: fs, handleFormat: format, published: map[declaration][]*loftlock.Lock{}}
+	for _, directory := range fs.source.iterateDirectories {
+		inode := fmt.Sprint(directory.inode)
+		c.unknownStates = append(c.unknownStates, directoryState{inode, inode + unknownTimeSuffix, inode + unknownTimeSuffix})
+	}
+	return c
 }
 
 // readNFSVersion returns the mount option with the version, or an empty string.
@@ -104,26 +111,31 @@ func (c *sourceComparison) registerMount(ctx context.Context) error {
 	return caller{}.waitForChannel(ctx, c.getBarrier().hold(c.fs.lifetime, c.publishStates, nil))
 }
 
-// publishStates replaces the published declarations, unless the source does not answer within publicationTimeout.
-func (c *sourceComparison) publishStates() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// readStates returns unknownStates if the source does not answer within publicationTimeout. It needs the mutex.
+func (c *sourceComparison) readStates() []directoryState {
 	if health := c.fs.monitor.health.Load(); health != nil && health.HangTime >= publicationTimeout {
-		return
+		return c.unknownStates
 	}
 	result := make(chan []directoryState, 1)
 	go func() { result <- c.fs.source.listDirectoryStates() }()
-	var current []declaration
 	select {
 	case states := <-result:
-		for depth, state := range states {
-			for _, key := range state {
-				name, _ := getDeclarationNames(depth, key)
-				current = append(current, c.listDeclarations(name)...)
-			}
-		}
+		return states
 	case <-time.After(publicationTimeout):
-		return
+		return c.unknownStates
+	}
+}
+
+// publishStates replaces the published declarations.
+func (c *sourceComparison) publishStates() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var current []declaration
+	for depth, state := range c.readStates() {
+		for _, key := range state {
+			name, _ := getDeclarationNames(depth, key)
+			current = append(current, c.listDeclarations(name)...)
+		}
 	}
 	for declared, locks := range c.published {
 		if !slices.Contains(current, declared) {
@@ -143,6 +155,9 @@ func (c *sourceComparison) publishStates() {
 // directoryState has a directory's inode number: alone, with the second of its change time, and with its whole change time. A
 // difference in any of them tells two directories apart, and the first ones last while the directory is busy.
 type directoryState [3]string
+
+// unknownTimeSuffix replaces the change time in the state of a directory whose source hangs. It matches every time.
+const unknownTimeSuffix = "-unknown"
 
 // listDirectoryStates returns the state of the source, and then of each of its ancestors.
 func (s *source) listDirectoryStates() (states []directoryState) {
@@ -203,6 +218,16 @@ func (c *sourceComparison) compareStates(ctx context.Context, results []error) e
 	for depth, state := range c.fs.source.listDirectoryStates() {
 		if depth < min(len(states), len(results)) && state[keyIndexes[depth]] == states[depth][keyIndexes[depth]] {
 			results[depth] = mismatches[depth]
+		}
+	}
+	for depth, state := range states[:min(len(states), len(results))] {
+		if keyIndexes[depth] == 0 { // No other source has the inode number.
+			continue
+		}
+		if err := c.checkKey(ctx, depth, state[0]+unknownTimeSuffix); isMismatch(err) {
+			results[depth] = fmt.Errorf("by the inode numbers, since that mount's source does not answer, %w", err)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil
