@@ -226,6 +226,7 @@ func (d *Daemon) openResources() (err error) {
 		ClusterKey:       key[:],
 		ListenAddress:    d.config.GetListenAddress(),
 		AddressOverrides: d.config.AddressOverrides,
+		HostCachePath:    d.config.Socket.Path + ".hosts",
 		// Early enough to replace the connection before its peer is reported unreachable.
 		AcknowledgeTimeout: max(d.config.FailureTimeout/3, time.Second),
 		Logger:             d.logger,

@@ -25,7 +25,11 @@ func (d *Daemon) listenForMetrics() (serve func(), err error) {
 	if d.config.Metrics.Listen == "" {
 		return func() {}, nil
 	}
-	listener, err := forkwait.ListenTCP(d.ctx, net.ListenConfig{}, d.config.Metrics.Listen)
+	address, err := d.transport.ResolveListenAddress(d.config.Metrics.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("metrics.listen: %w", err)
+	}
+	listener, err := forkwait.ListenTCP(d.ctx, net.ListenConfig{}, address)
 	if err != nil {
 		return nil, fmt.Errorf("metrics.listen: %w", err)
 	}

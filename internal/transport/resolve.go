@@ -18,6 +18,8 @@ const (
 	slowLookupAge = 100 * time.Millisecond
 	// fastServerTimeout is the time for which the repeated lookup waits for each name server.
 	fastServerTimeout = 250 * time.Millisecond
+	// listenLookupAge replaces slowLookupAge for an address to bind, since no later lookup corrects that.
+	listenLookupAge = time.Second
 	// fallbackDelay separates the connection attempts to the IP addresses of one host.
 	fallbackDelay = 300 * time.Millisecond
 	// maxHostCount bounds the results that are kept, since replaced machines may each have a new name.
@@ -29,6 +31,7 @@ type hostResolver struct {
 	ctx context.Context
 	// system is the resolver with the machine's own timeouts.
 	system *net.Resolver
+	cache  hostCache
 
 	mutex sync.Mutex
 	// lookups has the latest lookup of each host.
@@ -49,23 +52,25 @@ type hostLookup struct {
 func (r *hostResolver) startLookup(host string) *hostLookup {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	lookup := &hostLookup{startTime: time.Now(), done: make(chan struct{})}
 	if last := r.lookups[host]; last != nil {
 		select {
 		case <-last.done:
-			lookup.previous = last.ips
 		default:
 			return last
 		}
 	} else if len(r.lookups) >= maxHostCount {
 		clear(r.lookups)
 	}
+	lookup := &hostLookup{startTime: time.Now(), previous: r.cache.getResult(host), done: make(chan struct{})}
 	r.lookups[host] = lookup
 	go func() { // It ends with r.ctx.
-		defer close(lookup.done)
 		if lookup.ips, lookup.err = r.queryServers(host); lookup.err != nil {
 			lookup.ips = lookup.previous
+		} else {
+			r.cache.setResult(host, lookup.ips)
 		}
+		close(lookup.done)
+		r.cache.saveFile()
 	}()
 	return lookup
 }
@@ -127,6 +132,38 @@ func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]netip.Ad
 	return lookup.ips, nil
 }
 
+// ResolveListenAddress replaces the host name in address, if it has one, with an IP address. It prefers IPv4.
+func (t *Transport) ResolveListenAddress(address string) (string, error) {
+	host, port, _ := net.SplitHostPort(address) // The caller's bind reports a malformed address.
+	if !isHostName(host) {
+		return address, nil
+	}
+	formatAddress := func(ips []netip.Addr, port string) string {
+		index := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
+		return net.JoinHostPort(ips[max(0, index)].Unmap().String(), port)
+	}
+	lookup := t.resolver.startLookup(host)
+	if lookup.previous != nil {
+		select {
+		case <-lookup.done:
+		case <-time.After(listenLookupAge):
+			// The bind fails if the IP address no longer belongs to this machine.
+			if socket, err := new(net.ListenConfig).ListenPacket(t.ctx, "udp", formatAddress(lookup.previous, "0")); err == nil {
+				return formatAddress(lookup.previous, port), socket.Close()
+			}
+		}
+	}
+	if <-lookup.done; lookup.ips == nil {
+		return "", lookup.err
+	}
+	return formatAddress(lookup.ips, port), nil
+}
+
+func isHostName(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != ""
+}
+
 func (t *Transport) splitPeerAddress(address string) (host, port string, err error) {
 	return net.SplitHostPort(cmp.Or(t.options.AddressOverrides[address], address))
 }
@@ -134,7 +171,7 @@ func (t *Transport) splitPeerAddress(address string) (host, port string, err err
 // prefetchHost resolves the host name in address, so that a later dial has a result to fall back on. It does not block.
 func (t *Transport) prefetchHost(address string) {
 	host, _, _ := t.splitPeerAddress(address) // A dial reports a malformed address.
-	if _, err := netip.ParseAddr(host); err != nil && host != "" {
+	if isHostName(host) {
 		t.resolver.startLookup(host)
 	}
 }

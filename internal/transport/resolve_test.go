@@ -5,6 +5,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -91,5 +93,29 @@ func TestDialTriesEachIPAddress(t *testing.T) {
 			t.Fatalf("dial of %v: %v", ips, err)
 		}
 		_ = conn.Close()
+	}
+}
+
+func TestLookupResultsOutliveARestart(t *testing.T) {
+	options, server := Options{HostCachePath: filepath.Join(t.TempDir(), "hosts")}, startAddressServer(t)
+	first := listenForTest(t, options)
+	(&mockNameServers{isSilent: func(bool) bool { return false }}).attachTo(first)
+	<-first.resolver.startLookup("peer.test.").done
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(options.HostCachePath); err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+	first.Close()
+
+	second := listenForTest(t, options)
+	(&mockNameServers{isSilent: func(bool) bool { return true }}).attachTo(second)
+	if err := connectByName(t, second, server); err != nil {
+		t.Fatal(err)
+	}
+	if address, err := second.ResolveListenAddress("peer.test.:7420"); address != "127.0.0.1:7420" {
+		t.Errorf("listen address = %q, %v: expected 127.0.0.1:7420", address, err)
 	}
 }

@@ -54,6 +54,8 @@ type Options struct {
 	ListenAddress string
 	// AddressOverrides maps a node's address to the one that is dialed instead.
 	AddressOverrides map[string]string
+	// HostCachePath is the file that keeps the IP addresses of host names for the next process. It may be empty.
+	HostCachePath string
 	// AcknowledgeTimeout breaks a connection whose data stays unacknowledged for
 	// this long. A membership connection gets 1.5 times as long, so that congestion
 	// does not make every member redial the coordinator.
@@ -93,26 +95,37 @@ func Listen(options Options) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("derive the TLS identity: %w", err)
 	}
-	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("listen for peers: %w", err)
-	}
 	transport := &Transport{
 		options: options, tlsConfig: tlsConfig, dialHistory: dialHistory{blockTimes: map[string]time.Time{}},
 		membershipHandshakes:   newHandshakeScheduler(membershipLimits),
 		lockAndAdminHandshakes: newHandshakeScheduler(lockAndAdminLimits),
 	}
 	transport.SetHandshakeLimit(0)
-	transport.listener, err = listenTCP(address)
-	if err != nil {
-		return nil, fmt.Errorf("listen for peers: %w", err)
-	}
-	if !address.IP.IsUnspecified() {
-		transport.sourceIP = address.IP
-	}
 	transport.ctx, transport.cancel = context.WithCancel(context.Background())
 	transport.resolver = hostResolver{ctx: transport.ctx, system: net.DefaultResolver, lookups: map[string]*hostLookup{}}
+	transport.resolver.cache.loadFile(options.HostCachePath)
+	if err := transport.bindPort(); err != nil {
+		transport.cancel()
+		transport.resolver.cache.stopSaving()
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
 	return transport, nil
+}
+
+func (t *Transport) bindPort() error {
+	resolved, err := t.ResolveListenAddress(t.options.ListenAddress)
+	if err != nil {
+		return err
+	}
+	address, err := net.ResolveTCPAddr("tcp", resolved)
+	if err != nil {
+		return err
+	}
+	if !address.IP.IsUnspecified() {
+		t.sourceIP = address.IP
+	}
+	t.listener, err = listenTCP(address)
+	return err
 }
 
 func (t *Transport) selectScheduler(isMembership bool) *handshakeScheduler {
@@ -131,6 +144,7 @@ func (t *Transport) Close() {
 	t.cancel()
 	_ = t.listener.Close() // fails only if it is already closed
 	t.goroutines.Wait()
+	t.resolver.cache.stopSaving()
 }
 
 // Dial connects to channel of the node at address. The error wraps
