@@ -280,6 +280,23 @@ func TestStoppedClientThatContinuesWithoutADaemonLearnsOfItsLossInTime(t *testin
 	}
 }
 
+func TestLeaseIsPublishedForAClientWithAFullSocket(t *testing.T) {
+	clustertest.RequireSocketDiagnostics(t)
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	client := c.dialRaw(helloFrame, encodeLockRequest(1, "/held", resource.EX))
+	client.requireEvent(wire.EventGranted)
+	var input []byte
+	for id := range uint32(2000) {
+		input = (&wire.Request{Type: wire.RequestAdmin, ID: id, Payload: []byte(`{"command":"node"}`)}).Append(input)
+	}
+	_, err := client.Write(input)
+	c.require(err)
+	hasFile := func() bool { _, err := os.Stat(c.GetSocketPath(1) + wire.ProxyLeaseSuffix); return err == nil }
+	c.waitUntil("the lease is published", hasFile)
+	c.require(client.Close())
+	c.waitUntil("the file is removed", func() bool { return !hasFile() })
+}
+
 func TestLateClientGetsTheValueOfItsGrant(t *testing.T) {
 	clustertest.RequireSocketDiagnostics(t)
 	c := startCluster(t, localcluster.Options{FailureTimeout: shortFailureTimeout})

@@ -7,6 +7,7 @@ import (
 
 // ProxyLeaseSuffix turns the path of the client socket into that of a file with the node's lease. It is for the clients
 // that have missed a restart, and whose locks the daemon keeps: they have no connection on which to get EventLease.
+// It also lists those whose socket is full.
 const ProxyLeaseSuffix = ".lease"
 
 // EncodeProxyLease returns the content of that file. socketInodes are those of the clients' ends of their old connections.
