@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
-	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster/clustertest"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
@@ -42,7 +41,6 @@ func openStalledConnection(t *testing.T, address string, input []byte) net.Conn 
 }
 
 func TestSocketQueuesStayWithinTheCap(t *testing.T) {
-	knownissue.ExpectFailure(t, "the kernel queues")
 	const capBytes, connectionCount = 2 << 20, 140
 	c := startCluster(t, localcluster.Options{NodeCount: 1, MemoryCap: capBytes})
 	input := bytes.Clone(helloFrame)

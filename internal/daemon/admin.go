@@ -10,7 +10,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/eventloop"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -83,7 +82,7 @@ func (a adminCall) releaseCharge() {
 // A client that has yet to read earlier output gets only half of the buffers, so that it cannot block the others.
 func (c *client) checkAnswerLength(length int) error {
 	d := c.daemon
-	if length <= maxSmallAnswerLength || c.connection == nil || length <= eventloop.SendCapacity && c.connection.HasSendCapacity() {
+	if length <= maxSmallAnswerLength || c.connection == nil || c.connection.HasSendCapacity(length) {
 		return nil
 	}
 	usedBytes, limitBytes := d.loop.GetBufferBytes(), d.buffers.limits.socketBytes

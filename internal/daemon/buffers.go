@@ -15,6 +15,11 @@ const (
 	// clientBytes is the Go heap that one client takes, apart from its buffers.
 	clientBytes = 1280
 
+	// The kernel's queue of the nth connection may take the cap divided by n times capPerQueueByte, except for the
+	// first fullQueueCount. So the sum grows with the logarithm of n, until each has the kernel's minimum.
+	capPerQueueByte = 24
+	fullQueueCount  = 4
+
 	// Above overflowUsagePercent of the cap, the client with the most unread events loses its output.
 	overflowUsagePercent = 97
 	// That is checked each time the charge has grown by the cap divided by overflowCheckDivisor.
@@ -71,6 +76,13 @@ func (d *Daemon) setMemoryCap(capBytes int64) {
 	// Reading stops adding to the buffers at half of their limit. The rest is for admin answers.
 	d.loop.SetBufferLimit(d.buffers.limits.socketBytes / 2)
 	d.transport.SetHandshakeLimit(d.buffers.limits.handshakeBytes)
+}
+
+// limitSocketQueue keeps the kernel's queues of all clients together below the cap.
+func (d *Daemon) limitSocketQueue(newest *client) {
+	if count := len(d.clients); count > fullQueueCount {
+		newest.connection.LimitSendBuffer(d.capBytes.Load() / capPerQueueByte / int64(count))
+	}
 }
 
 func (c *client) updateCharges() {

@@ -70,6 +70,7 @@ func (d *Daemon) attachClient(descriptor int) *client {
 		accepted.closeWithError(err)
 		return nil
 	}
+	d.limitSocketQueue(accepted)
 	return accepted
 }
 

@@ -54,6 +54,8 @@ type Connection struct {
 	options    Options
 	descriptor int
 	events     uint32
+	// sendCapacity is SendCapacity until LimitSendBuffer.
+	sendCapacity int32
 
 	input, output byteQueue
 
@@ -71,7 +73,7 @@ type Connection struct {
 
 // Attach takes ownership of the stream socket descriptor, also on failure.
 func (l *Loop) Attach(descriptor int, handler Handler, options Options) (*Connection, error) {
-	connection := &Connection{loop: l, handler: handler, options: options, descriptor: descriptor, events: inputEvents}
+	connection := &Connection{loop: l, handler: handler, options: options, descriptor: descriptor, events: inputEvents, sendCapacity: SendCapacity}
 	if err := l.addSource(descriptor, connection.events, connection.handleEvents); err != nil {
 		CloseDescriptor(descriptor)
 		return nil, err
@@ -102,10 +104,23 @@ func (c *Connection) SendAndFlush(data []byte) {
 // IsBlocked reports whether the socket is full, or accepts no more output at all.
 func (c *Connection) IsBlocked() bool { return c.isBlocked || c.isOutputBroken }
 
-// HasSendCapacity reports whether Flush would leave nothing behind after a Send of SendCapacity bytes.
-func (c *Connection) HasSendCapacity() bool {
+// HasSendCapacity reports whether Flush would leave nothing behind after a Send of length bytes.
+func (c *Connection) HasSendCapacity(length int) bool {
+	if length > int(c.sendCapacity) {
+		return false
+	}
 	c.Flush()
 	return !c.IsBlocked() && isWritable(c.descriptor)
+}
+
+// LimitSendBuffer lowers the kernel's memory for the unread output of a Unix socket to limitBytes, or to its minimum.
+func (c *Connection) LimitSendBuffer(limitBytes int64) {
+	const minBytes, defaultBytes = 4608, 208 << 10
+	limitBytes = max(limitBytes, minBytes)
+	// Linux doubles the value.
+	if limitBytes < defaultBytes && unix.SetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, int(limitBytes/2)) == nil {
+		c.sendCapacity = int32(limitBytes * SendCapacity / defaultBytes)
+	}
 }
 
 // HasUnreadOutput reports whether the other side of a Unix socket has yet to read some of what was sent.
@@ -246,7 +261,7 @@ func (c *Connection) ReadInput() {
 		return
 	}
 	isPeeking := c.isAboveLimit()
-	if isPeeking && !c.isOutputBroken && !c.HasSendCapacity() {
+	if isPeeking && !c.isOutputBroken && !c.HasSendCapacity(0) {
 		c.isBlocked = true
 		c.markDirty()
 	}
