@@ -17,6 +17,9 @@ import (
 // does to one client what the node's fence would do to all: under lease fencing its lease expires, and otherwise its
 // processes are killed. The node is fenced only if that fails.
 
+// The search for a client's processes may take searchTimeoutFactor times failure_timeout, since it reads all of /proc.
+const searchTimeoutFactor = 5
+
 var errEvicted = errors.New("the client did not replay its locks within failure_timeout, so they are lost")
 
 // startEviction ends the lease renewals of sessions and refuses their resumption. They stay awaited until it succeeds.
@@ -47,7 +50,7 @@ func (d *Daemon) startEviction(sessions []*inheritedSession) {
 		case needsKill && records[0].IsMount:
 			err = d.killMountUsers(records[0].Process)
 		case needsKill:
-			err = d.killClients(records)
+			err = d.killClients(records, registry.ListSocketUsers)
 		default:
 			err = d.waitForLeaseExpiry(renewalTime)
 		}
@@ -74,18 +77,19 @@ func (d *Daemon) waitForLeaseExpiry(renewalTime time.Duration) error {
 }
 
 // killClients kills the processes of sessions, those that share their connections, and the descendants of both.
-func (d *Daemon) killClients(sessions []registry.Session) error {
-	ctx, cancel := context.WithTimeout(d.ctx, d.config.FailureTimeout)
+func (d *Daemon) killClients(sessions []registry.Session, listSocketUsers func(...registry.Session) []registry.Process) error {
+	ctx, cancel := context.WithTimeout(d.ctx, searchTimeoutFactor*d.config.FailureTimeout)
 	defer cancel()
 	isProtected := map[int]bool{1: true}
 	for pid := os.Getpid(); pid > 0; pid = registry.GetParentPID(pid) {
 		isProtected[pid] = true
 	}
-	processes := registry.ListSocketUsers(sessions...)
+	processes := listSocketUsers(sessions...)
 	for _, session := range sessions {
 		processes = append(processes, session.Process)
 	}
 	victims := registry.NewProcessSet(isProtected)
+	victims.WaitTimeout = d.config.FailureTimeout
 	var err error
 	for _, process := range processes {
 		if isProtected[int(process.PID)] {

@@ -86,7 +86,7 @@ func (d *Daemon) killMountUsers(mount registry.Process) error {
 					users = append(users, registry.Session{Process: process})
 				}
 			}
-			if err := d.killClients(users); err != nil || len(pids) == 0 {
+			if err := d.killClients(users, registry.ListSocketUsers); err != nil || len(pids) == 0 {
 				finished <- err
 				return
 			}

@@ -43,6 +43,9 @@ func hasOnlyZombieThreads(pid int) bool {
 // ProcessSet collects frozen processes. Each is held by a pidfd, so a signal
 // cannot reach a later process with the same PID.
 type ProcessSet struct {
+	// WaitTimeout, unless it is zero, bounds each wait for the members to stop or exit. The scans of /proc do not count.
+	WaitTimeout time.Duration
+
 	isProtected map[int]bool
 	descriptors map[int]int
 	// pids lists the members in the order of their addition.
@@ -88,9 +91,18 @@ func (s *ProcessSet) sendSignal(pid int, signal unix.Signal) error {
 	return nil
 }
 
+func (s *ProcessSet) startWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.WaitTimeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, s.WaitTimeout)
+}
+
 // WaitUntilFrozen waits until no member runs. It repeats SIGSTOP, because a
 // process that was not yet frozen may have sent SIGCONT.
 func (s *ProcessSet) WaitUntilFrozen(ctx context.Context) error {
+	ctx, cancel := s.startWait(ctx)
+	defer cancel()
 	deadline := time.Now().Add(uninterruptibleTimeout)
 	for _, pid := range s.pids {
 		for hasRunningThread(pid, time.Now().Before(deadline)) {
@@ -130,6 +142,8 @@ func (s *ProcessSet) AddDescendants(ctx context.Context) error {
 
 // KillAll kills the members, waits until each has exited and closes the set.
 func (s *ProcessSet) KillAll(ctx context.Context) error {
+	ctx, cancel := s.startWait(ctx)
+	defer cancel()
 	var errs []error
 	// Children go first: the kernel sends SIGCONT to a process group whose parent exits.
 	for _, pid := range slices.Backward(s.pids) {
