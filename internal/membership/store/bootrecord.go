@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -27,12 +28,27 @@ func writeBootRecord(recordPath string, written fileIdentity) {
 	_ = os.Symlink(fmt.Sprint(written), recordPath)
 }
 
+func readBootRecord(recordPath string) (content string, exists bool) {
+	var stat unix.Stat_t
+	content, err := os.Readlink(recordPath)
+	return content, err == nil && unix.Lstat(recordPath, &stat) == nil && int(stat.Uid) == os.Geteuid()
+}
+
+// confirmLastWrite returns the stamp's provenance if only the change time of the database at path differs from that
+// stamp, as after chown, and the record at recordPath shows that no write has followed in this boot.
+func confirmLastWrite(recordPath, path string, stateChecksum uint32, origin []byte) (_ Provenance, isConfirmed bool) {
+	recorded, isValid := readStamp(path)
+	actual, err := newStamp(path, stateChecksum)
+	actual.File.ChangeTime = recorded.File.ChangeTime
+	content, hasRecord := readBootRecord(recordPath)
+	return recorded.Provenance, isValid && err == nil && hasRecord && content == fmt.Sprint(recorded.File) &&
+		recorded.File == actual.File && recorded.BootID == actual.BootID && bytes.Equal(origin, describeOrigin(path))
+}
+
 // checkBootRecord lowers provenance to what the record at recordPath permits for the database at path.
 func checkBootRecord(recordPath, path string, provenance Provenance) Provenance {
 	recorded, _ := readStamp(path)
-	var stat unix.Stat_t
-	content, err := os.Readlink(recordPath)
-	hasRecord := err == nil && unix.Lstat(recordPath, &stat) == nil && int(stat.Uid) == os.Geteuid()
+	content, hasRecord := readBootRecord(recordPath)
 	switch {
 	case recorded.Pending != nil && (!hasRecord || content != fmt.Sprint(recorded.Pending.Marker)):
 		return min(provenance, ProvenanceUnknown) // A kill between the stamp and the record leaves the same.

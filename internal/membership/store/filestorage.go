@@ -176,10 +176,12 @@ func (s *File) readDatabase() (stored *State, err error) {
 			return errors.New("its checksum does not match")
 		}
 		if stored, err = codec.DecodeJSON[State](data); err == nil {
-			checksum := computeChecksum(data)
-			stored.Provenance = readProvenance(s.path, checksum, bucket.Get(originKey))
-			stored.Provenance = checkBootRecord(getBootRecordPath(s.path, stored), s.path, stored.Provenance)
-			s.version = stateVersion{checksum, stored.Provenance}
+			checksum, origin, recordPath := computeChecksum(data), bucket.Get(originKey), getBootRecordPath(s.path, stored)
+			provenance, isConfirmed := confirmLastWrite(recordPath, s.path, checksum, origin)
+			if !isConfirmed {
+				provenance = checkBootRecord(recordPath, s.path, readProvenance(s.path, checksum, origin))
+			}
+			stored.Provenance, s.version = provenance, stateVersion{checksum, provenance}
 		}
 		return err
 	})

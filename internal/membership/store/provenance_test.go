@@ -82,7 +82,9 @@ func TestEveryCopyIsDetected(t *testing.T) {
 				stop.apply(c)
 				c.requireNoError(storage.database.Close())
 				expected := stop.expected
-				if c.runShell(restore); restore != "" {
+				_, hasRecord := readBootRecord(storage.bootRecordPath)
+				isLastWrite := stopName == "kill" && restoreName == "in place" && hasRecord // It leaves the same as chown.
+				if c.runShell(restore); restore != "" && !isLastWrite {
 					expected = ProvenanceCopied
 				}
 				stored, err := storage.Load()
