@@ -12,4 +12,4 @@ A stop also gave up at once if the node was suspended.
 
 **Cost.** Such an exit takes up to `drain_timeout`. Beside a member that has exited, or whose connection has timed out, value blocks can still become invalid.
 
-**Tests.** `TestExitBesideAStalledNodeKeepsValueBlocks`, `TestShutdownAfterAnOwnStallContinuesTheHandover`.
+**Tests.** `TestExitBesideAStalledNodeKeepsValueBlocks`, `TestShutdownAfterAnOwnStallContinuesTheHandover`. `TestHandoverBesideAnExitedPeerKeepsValues` is expected to fail.

@@ -28,6 +28,7 @@ The node's other clients still wait `failure_timeout`, but only in the first res
 
 **Open.** A client is still evicted if the daemon crashes within 2 s of its stop or of a grant to it, if it is stopped in the middle of its replay, or if its locks exceed the file.
 That needs a copy of every lock, with a cost for each operation. A request for several kinds that was between two of its queues begins anew.
+Saving each client whose locks have not changed for 2 s would narrow the first case. That was not tried: it would encode the file at most renewals, and not end the case.
 
 **Tests.** `TestClientThatIsStoppedDuringARestartKeepsItsLock`, `TestClientThatWaitsForTheMountKeepsItsLocks`, and the others in `test/proxy_test.go`.
 `TestClientThatIsStoppedJustBeforeACrashKeepsItsLock` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -115,6 +116,16 @@ func TestHandoverFindsTheOnlyNodeThatStays(t *testing.T) {
 		e.master.IsHandingOver = true
 	}
 	if keptCount := c.finishHandover(time.Second); keptCount != 0 {
+		t.Errorf("the node has kept %d groups with value blocks", keptCount)
+	}
+}
+
+func TestHandoverBesideAnExitedPeerKeepsValues(t *testing.T) {
+	knownissue.ExpectFailure(t, "groups with value blocks")
+	c := newShardedTestCluster(t, 4, 4, 16<<20, placement.Options{})
+	c.storeValues(0, 20)
+	c.removed = c.engines[1:2]
+	if keptCount := c.finishHandover(10 * time.Second); keptCount != 0 {
 		t.Errorf("the node has kept %d groups with value blocks", keptCount)
 	}
 }
