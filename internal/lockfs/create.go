@@ -54,9 +54,10 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		}
 		if err = fs.reportEntry(c.entryName, c.child, false, &out.EntryOut); err != nil {
 			fs.releaseHandle(out.Fh)
+			return err
 		}
-		fs.waitForUnlink(c.from, c.child)
-		return err
+		fs.delayEntryReply(c.from, c.child, &out.EntryOut)
+		return nil
 	})
 }
 

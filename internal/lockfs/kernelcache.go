@@ -100,7 +100,7 @@ func (fs *fileSystem) notifyKernel(target *node, notify func() error) {
 	fs.runBlockingCall(func() {
 		for errors.Is(notify(), unix.ENOENT) && fs.lifetime.Err() == nil {
 			fs.mutex.Lock()
-			isForgotten := target.lookupCount == 0
+			isForgotten := target.lookupCount == target.delayedLookupCount
 			fs.mutex.Unlock()
 			if isForgotten {
 				return

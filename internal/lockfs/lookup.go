@@ -115,12 +115,14 @@ func (l *lookup) reportChild(out *fuse.EntryOut) (err error) {
 	child.cache.readers.observeRequest(l.from)
 	pins, isLocked := fs.tryPinLocks(claimAttributes(child)...)
 	defer pins.unpinAll()
-	err = fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out)
-	fs.waitForUnlink(l.from, child)
-	if err == nil && isCacheable {
+	if err := fs.reportEntry(l.entryName, child, isLocked && !fs.needsSizeUpgrade(child), out); err != nil {
+		return err
+	}
+	fs.delayEntryReply(l.from, child, out)
+	if isCacheable {
 		out.SetEntryTimeout(fs.entries.cacheEntry(l.from, l.entryName, child))
 	}
-	return err
+	return nil
 }
 
 // needsAlias reports whether the kernel must get child as a separate inode, of which it caches nothing.

@@ -59,6 +59,8 @@ type node struct {
 	lookupCount    uint64 // the kernel's references
 	aliasCount     int    // the kernel's references under other IDs
 	referenceCount int    // operations and open handles
+	// delayedLookupCount is the part of lookupCount whose replies are in delayEntryReply.
+	delayedLookupCount uint64
 	// idleElement and descriptorElement are in fileSystem.idleNodes and fileSystem.idleDescriptors.
 	idleElement, descriptorElement *list.Element
 	idleSince                      time.Time

@@ -176,3 +176,27 @@ func TestFirstPermissionCheckOfRoot(t *testing.T) {
 		f.waitForExit(mount)
 	}
 }
+
+// The restarted rename gets an alias of the file that it replaces, so the kernel lacks that inode until the lookup's reply.
+func TestLookupBesideRenameOverLinkedFile(t *testing.T) {
+	t.Parallel()
+	f, links := newLinkedFixture(t, "")
+	directory, otherLink := f.makeDirectory("a", "new", "current")[2], f.makeDirectory("b")[2]+"/version"
+	ctx, client, target := clustertest.NewContext(t), clustertest.Dial(t, f.cluster, 1), f.getResource(inodeFamily, "a/new", loftlock.Meta)
+	lock, err := client.Lock(ctx, target, loftlock.PR)
+	f.check(err)
+	rename := startOperation(func() error { return unix.Rename(directory+"/new", directory+"/current") })
+	f.waitForWaiters(client, target, 1)
+	f.writeFile(f.source+"/b/version", "")
+	f.check(errors.Join(os.Remove(f.source+"/a/current"), os.Link(f.source+"/b/version", f.source+"/a/current")))
+	openGate := f.closeGate(&links[2].renameGate)
+	f.check(lock.Unlock(ctx))
+	time.Sleep(time.Second) // A rename that has not reached the gate yet only makes the test weaker.
+	lookup := startOperation(func() error { return unix.Stat(otherLink, new(unix.Stat_t)) })
+	time.Sleep(200 * time.Millisecond)
+	openGate()
+	f.check(errors.Join(f.waitForResult(rename), f.waitForResult(lookup)))
+	if linkCount := f.getStat(otherLink).Nlink; linkCount != 1 {
+		t.Errorf("the link count is %d: expected 1", linkCount)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
@@ -92,6 +93,22 @@ func (fs *fileSystem) waitForUnlink(from caller, target *node) {
 		fs.waitForCall(last.threadCall, blockedCallTimeout, func() bool { return target.lastUnlink.Load() != last })
 	}
 	target.lastUnlink.CompareAndSwap(last, nil)
+}
+
+// delayEntryReply is waitForUnlink for a reply of reportEntry. The unlink's notification must not wait for that reply, so
+// the kernel may not cache its attributes.
+func (fs *fileSystem) delayEntryReply(from caller, target *node, out *fuse.EntryOut) {
+	if target.lastUnlink.Load() == nil {
+		return
+	}
+	out.SetAttrTimeout(0)
+	fs.mutex.Lock()
+	target.delayedLookupCount++
+	fs.mutex.Unlock()
+	fs.waitForUnlink(from, target)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	target.delayedLookupCount--
 }
 
 // discardOvertakenAttributes precedes the reply to a change of target. For most changes the kernel only marks its
