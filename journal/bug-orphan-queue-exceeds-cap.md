@@ -8,4 +8,6 @@
 
 **Fix.** It queues the group only if it cannot assign it at once.
 
+Seed 3,006,956 then exceeded a cap by 10 KB in the same way, through lookups that had a group assigned out of turn during a stalled replay. A flag now keeps a queued group from being queued again.
+
 **Tests.** `TestRepeatedAssignmentsQueueNoDuplicates`.

@@ -48,6 +48,14 @@ func (d *Directory) computePace() int {
 	return max(minPace/len(d.View.Members), d.maxOrphanCount/pacedIntervalCount)
 }
 
+// queueOrphan has Place visit a group once blocker, which may be zero, has credit. A group that was assigned out of turn is still queued.
+func (d *Directory) queueOrphan(groupCell arena.Cell, blocker view.MemberID) {
+	if entry := d.getEntry(groupCell); entry.flags&isQueued == 0 {
+		entry.flags |= isQueued
+		d.orphans.Add(blocker, network.Bulk, groupCell)
+	}
+}
+
 // CanPlace reports whether Place has work.
 func (d *Directory) CanPlace() bool {
 	return d.orphans.Len() > 0 && d.placedCount < d.computePace() && d.hasAssignmentCapacity(1) && d.orphans.CanResume()
@@ -58,11 +66,14 @@ func (d *Directory) Place() {
 	for d.CanPlace() && d.Cells.HasWorkBudget() {
 		d.orphans.ResumeOne(func(groupCell arena.Cell) {
 			entry := d.findEntryByCell(groupCell)
-			if entry == nil || entry.state != entryOrphaned || !d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
+			if entry == nil {
+				return
+			}
+			if entry.flags &^= isQueued; entry.state != entryOrphaned || !d.getShard(d.Groups.Get(groupCell).Hash).isComplete {
 				return
 			}
 			if blocker := d.findUserWithoutCredit(groupCell); blocker != 0 {
-				d.orphans.Add(blocker, network.Bulk, groupCell)
+				d.queueOrphan(groupCell, blocker)
 			} else {
 				d.placedCount++
 				d.assignGroup(groupCell)
@@ -185,6 +196,6 @@ func (d *Directory) handleAssignResult(sender view.MemberID, message peer.Assign
 	if d.hasAssignmentCapacity(2) {
 		d.assignGroup(groupCell)
 	} else {
-		d.orphans.Schedule(groupCell)
+		d.queueOrphan(groupCell, 0)
 	}
 }

@@ -62,4 +62,12 @@ func TestRepeatedAssignmentsQueueNoDuplicates(t *testing.T) {
 	if assignments.TakeMessages(t, declineCount+1); tested.orphans.Len() != 0 {
 		t.Errorf("an assigned group has %d entries in the queue of orphans, expected 0", tested.orphans.Len())
 	}
+	for range declineCount { // A lookup takes the group out of turn, while the queue stands still.
+		entry.master = 0
+		tested.setState(groupCell, entryPending)
+		tested.prioritizePlacement(groupCell)
+	}
+	if tested.orphans.Len() > 1 {
+		t.Errorf("one group has %d entries in the queue of orphans, expected at most 1", tested.orphans.Len())
+	}
 }

@@ -48,6 +48,8 @@ const (
 	wasServed
 	// keepsValues is set if the master may have a value block, which a takeover would lose.
 	keepsValues
+	// isQueued is set while the group is in Directory.orphans, in any state.
+	isQueued
 )
 
 type usersRecord struct {

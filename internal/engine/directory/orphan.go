@@ -59,7 +59,7 @@ func (d *Directory) queueIfOrphaned(groupCell arena.Cell) {
 	if shard := d.getShard(d.Groups.Get(groupCell).Hash); shard.isComplete && shard.absentNode == 0 {
 		d.deleteClaim(groupCell) // only a takeover may rely on it
 		d.setState(groupCell, entryOrphaned)
-		d.orphans.Schedule(groupCell)
+		d.queueOrphan(groupCell, 0)
 	}
 }
 

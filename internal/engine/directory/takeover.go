@@ -75,7 +75,7 @@ func (d *Directory) takeOver(groupCell arena.Cell) {
 	network.Send(d.Network, entry.master, peer.Superseded{Reference: reference})
 	entry.master = 0
 	d.setState(groupCell, entryOrphaned)
-	d.orphans.Schedule(groupCell)
+	d.queueOrphan(groupCell, 0)
 }
 
 // handleInquiry needs no answer in doubt, since the requester repeats it.
