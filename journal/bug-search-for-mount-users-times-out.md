@@ -11,6 +11,7 @@ milliseconds, in which a busy machine always starts one. An incomplete search al
 **Fix.** After two listings, `procfs.VisitProcesses` follows the kernel's allocation of PIDs through `ns_last_pid`. It ends when no process has started during the
 inspection of the last one, which does not depend on the number of processes. Without that file it lists as before. The daemon kills the users of an incomplete
 search, and needs a complete one only to release the locks. The same cluster now releases the lock after 3.4 s, without a fence.
+On an overloaded machine the search may take five times `failure_timeout`, unless ten attempts have failed.
 
 | Beside 1,500 idle processes | Complete searches before | After |
 |---|---|---|
@@ -20,4 +21,4 @@ search, and needs a complete one only to release the locks. The same cluster now
 **Not taken.** An end after a fixed number of passes would miss a holder that keeps forking. The parent of a new process proves nothing, since an orphan gets
 another one and `/proc` does not show which processes adopt orphans. So a node is still fenced if its processes start faster than one thread can read their descriptors.
 
-**Tests.** `TestVisitEndsAlthoughEachListingHasNewProcess` failed without the fix. `TestVisitFollowsDescriptorThroughForks` failed with an end after two passes.
+**Tests.** `TestVisitEndsAlthoughEachListingHasNewProcess` and `TestSlowSearchDoesNotFailEvictionOfMount` failed without the fix. `TestVisitFollowsDescriptorThroughForks` failed with an end after two passes.

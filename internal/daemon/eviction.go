@@ -11,6 +11,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // The replay can end without the locks of a client that has no proxy only once that client cannot use them. An eviction
@@ -48,7 +49,7 @@ func (d *Daemon) startEviction(sessions []*inheritedSession) {
 		var err error
 		switch {
 		case needsKill && records[0].IsMount:
-			err = d.killMountUsers(records[0].Process)
+			err = d.killMountUsers(records[0].Process, fusedev.ListUsersOfAbortedDevice)
 		case needsKill:
 			err = d.killClients(records, registry.ListSocketUsers)
 		default:

@@ -29,3 +29,13 @@ func TestSlowSearchDoesNotFailAnEviction(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowSearchDoesNotFailEvictionOfMount(t *testing.T) {
+	t.Parallel()
+	d := &Daemon{config: config.Default(), ctx: t.Context()}
+	d.inheritedDevices.devices = []recordedDevice{{}}
+	checkError(t, d.killMountUsers(registry.Process{}, func(uint64) ([]int32, error) {
+		time.Sleep(d.config.FailureTimeout)
+		return nil, nil
+	}))
+}

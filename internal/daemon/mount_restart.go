@@ -12,7 +12,6 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/mountlink"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
-	"github.com/lofthouse-pictures/loftlock/internal/sys/fusedev"
 )
 
 // The exit of a mount does not show that its locks are unused: their holders, the kernel's caches and its changes
@@ -68,16 +67,23 @@ func (d *Daemon) handleExitedMount(process registry.Process) {
 	d.failReplay(fmt.Sprintf("process %d, a mount, has exited before it replayed its locks", process.PID))
 }
 
+// maxSearchFailureCount failed searches end an eviction once failure_timeout has passed.
+const maxSearchFailureCount = 10
+
 // killMountUsers kills the processes that have a file of the exited mount open or mapped, and their descendants.
-func (d *Daemon) killMountUsers(mount registry.Process) error {
+func (d *Daemon) killMountUsers(mount registry.Process, listUsers func(device uint64) ([]int32, error)) error {
 	finished := make(chan error, 1)
-	ctx, cancel := context.WithTimeout(d.ctx, d.config.FailureTimeout+mountlink.MaxCacheTimeout)
+	ctx, cancel := context.WithTimeout(d.ctx, searchTimeoutFactor*d.config.FailureTimeout+mountlink.MaxCacheTimeout)
 	defer cancel()
 	go func() { // Not in d.goroutines: a search of /proc can block on an unrelated file system.
 		time.Sleep(mountlink.MaxCacheTimeout + mountlink.CacheTimeoutMargin) // Until then the kernel answers from its caches.
-		for ; ctx.Err() == nil; time.Sleep(replayPollInterval) {
-			pids, err := fusedev.ListUsersOfAbortedDevice(d.listInheritedDevices(mount.PID)[0].Number)
+		for startTime, failureCount := time.Now(), 0; ctx.Err() == nil; time.Sleep(replayPollInterval) {
+			pids, err := listUsers(d.listInheritedDevices(mount.PID)[0].Number)
 			if err != nil || ctx.Err() != nil { // A process may have exited during the search.
+				if failureCount++; err != nil && failureCount >= maxSearchFailureCount && time.Since(startTime) > d.config.FailureTimeout {
+					finished <- err
+					return
+				}
 				continue
 			}
 			var users []registry.Session
