@@ -143,7 +143,7 @@ func (c *cluster) startClientProcess(client *clientProcess, argument string) {
 	logPath := filepath.Join(settings.Directory, settings.Name+".log")
 	client.process, err = startProcess(command, logPath, func() {
 		settings.removeMount()
-		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !client.isKilled.Load() && !c.isEvictedAfterLoss(client, command.Process.Pid)) {
+		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 || (exitCode < 0 && !client.isKilled.Load() && !c.isEvictedAfterLoss(client, command.ProcessState)) {
 			log, _ := os.ReadFile(logPath)
 			c.t.Errorf("client %s, process %d: %v: %s", settings.Name, command.Process.Pid, command.ProcessState, log)
 		}
@@ -152,13 +152,20 @@ func (c *cluster) startClientProcess(client *clientProcess, argument string) {
 	go client.readReplies(output)
 }
 
-// isEvictedAfterLoss reports whether client had recorded the loss of its locks, and its daemon then evicted process pid.
+// isEvictedAfterLoss reports whether client had recorded the loss of its locks before its daemon evicted and killed it.
 // That follows a restart which takes longer than the lease. The checker judges the loss itself.
-func (c *cluster) isEvictedAfterLoss(client *clientProcess, pid int) bool {
-	record, _ := os.ReadFile(filepath.Join(client.settings.Directory, client.settings.Name+".events"))
+func (c *cluster) isEvictedAfterLoss(client *clientProcess, state *os.ProcessState) (isEvicted bool) {
 	log, _ := os.ReadFile(filepath.Join(c.machines[client.settings.Node-1].directory, "log"))
-	return regexp.MustCompile(`"Type": ?"`+eventLost+`"`).Match(record) &&
-		regexp.MustCompile(fmt.Sprintf(`evicting clients .* pids="?\[[0-9 ]*\b%d\b`, pid)).Match(log)
+	match := regexp.MustCompile(fmt.Sprintf(`time=(\S+) .*evicting clients .* pids="?\[[0-9 ]*\b%d\b`, state.Pid())).FindSubmatch(log)
+	if status, _ := state.Sys().(syscall.WaitStatus); match == nil || status.Signal() != syscall.SIGKILL {
+		return false
+	}
+	wallTime, parseErr := time.Parse(time.RFC3339, string(match[1]))
+	evictionTime := readClock() - int64(time.Since(wallTime))
+	err := readEvents(client.settings.Directory, func(entry event) {
+		isEvicted = isEvicted || entry.Type == eventLost && entry.Client == client.settings.Name && entry.Time < evictionTime
+	})
+	return isEvicted && err == nil && parseErr == nil
 }
 
 func (client *clientProcess) readReplies(output io.Reader) {

@@ -1,11 +1,13 @@
 package lockrun_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -170,18 +172,34 @@ func grantLock(daemon *fakedaemon.Daemon) (*fakedaemon.Session, wire.Request) {
 	return session, request
 }
 
+// grantCounts maps each session of grantNames to its number of grants.
+var grantCounts sync.Map
+
 // grantNames grants request and, if that is for an absolute path, the following one for its name within the volume.
+// The second grant has the higher sequence number, which the command must not get.
 func grantNames(session *fakedaemon.Session, request wire.Request) {
 	session.SendEvents(fakedaemon.NewGrant(request, wire.Grant{Handle: 1, Sequence: 77}))
-	if request.Name[0] == '/' {
-		session.SendEvents(fakedaemon.NewGrant(session.ExpectRequest(wire.RequestLock), wire.Grant{Handle: 2, Sequence: 76}))
+	if request.Name[0] != '/' {
+		return
 	}
+	expectedSuffix := "/path" + string(request.Name)
+	next := session.ExpectRequest(wire.RequestLock)
+	if !strings.HasSuffix(string(next.Name), expectedSuffix) || next.Modes != request.Modes || next.Flags != request.Flags {
+		panic(fmt.Sprintf("request %+v follows %+v", next, request))
+	}
+	session.SendEvents(fakedaemon.NewGrant(next, wire.Grant{Handle: 2, Sequence: 78}))
+	grantCounts.Store(session, 2)
 }
 
-// confirmUnlock confirms and returns the releases of what grantNames has granted.
+// confirmUnlock confirms and returns the releases of all grants, which must come in reverse order.
 func confirmUnlock(session *fakedaemon.Session) (unlocks []wire.Request) {
-	for unlock := (wire.Request{}); unlock.Handle != 1; {
-		unlock = session.ExpectRequest(wire.RequestUnlock)
+	stored, _ := grantCounts.LoadAndDelete(session)
+	grantCount, _ := stored.(int)
+	for handle := max(grantCount, 1); handle > 0; handle-- {
+		unlock := session.ExpectRequest(wire.RequestUnlock)
+		if int(unlock.Handle) != handle {
+			panic(fmt.Sprintf("handle %d is released; expected %d", unlock.Handle, handle))
+		}
 		session.SendEvents(wire.Event{Type: wire.EventReleased, Handle: unlock.Handle})
 		unlocks = append(unlocks, unlock)
 	}
