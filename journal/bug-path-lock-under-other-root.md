@@ -21,5 +21,6 @@ Now the other caller adds the holder's name instead. It recognizes a root as the
 **A directory that the holder creates.** A model-made test of the clients found two holders through a hard link in such a directory, and through a bind mount of it.
 So the holder locks its volume's name after all, for one more round trip, but reads no sequence number or value block from it. A caller that waits for such a spelling sees the directory, and reads both.
 `TestMissingPathBelowBindMountOfNewDirectory` and Python's `test_link_in_new_top_directory_conflicts` failed without that.
+A model-made review showed a further cost: such locks now count toward the link search's limit of 4,096. That refusal is milder than two holders, and has an upgrade step.
 
 **Tests.** `testChroot`, `testRenamedWorkingDirectory`, `testCoveredWorkingDirectory` and `testRootOfOtherNamespace` in pathlock, and Python's `test_caller_with_other_root_conflicts_or_is_refused`. All failed without the fix.
