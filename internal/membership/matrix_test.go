@@ -106,7 +106,7 @@ func listNetworkFaults() (faults []matrixFault) {
 				fault := matrixFault{name: fmt.Sprint(actionName, "-", direction, "-", subset), limit: linkResumptionLimit}
 				fault.inject = func(c *matrixCell) {
 					c.setFilter(filterAction(action), direction, c.selectPeers(subset), faultDuration, faultDuration)
-					if direction == "in" && filterAction(action) != filterReset && c.secondFault != "lossy" {
+					if direction == "in" && filterAction(action) != filterReset {
 						c.otherEnd = nil // A half-open connection shows the faulty end.
 					}
 				}

@@ -37,6 +37,10 @@ func TestMatrixRegressionSeeds(t *testing.T) {
 	}, func(*testing.T) {})
 }
 
+func TestFirewallSignOutweighsALossyThirdNode(t *testing.T) {
+	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{55056, 59063, 63066, 328330, 332333, 336338}, func(*testing.T) {})
+}
+
 // In each of these seeds, a recovery waits for a second node that loses 25 to 50% of its packets, or whose links flap.
 // Any change of the protocol changes their schedules.
 func TestMatrixSeedsWithSlowRecovery(t *testing.T) {

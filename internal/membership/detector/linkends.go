@@ -116,12 +116,25 @@ func (d *Detector) judgeLinks(links []*linkState, decision *Decision) (needsHand
 // computeFailureScore sums the failures of end toward the members besides other, up to maxPeerScore for each.
 // It counts only rounds in which both ends have probed a peer, so that a faulty peer adds about as much to either.
 // A peer that is not steady counts if one end reaches it, since the coordinator may be the cause of its suspicion.
+// Against the sign of a firewall, a peer that both ends miss does not count: the difference would be random.
 func (d *Detector) computeFailureScore(end, other linkEnd) (total int) {
-	scores, link := map[view.MemberID]int{}, d.links[sortEnds(end.ID, other.ID)]
+	link, otherScores := d.links[sortEnds(end.ID, other.ID)], d.scorePeers(other, end)
 	total = min(link.MissCounts[slices.Index(link.Ends[:], end.ID)], 1) * maxPeerScore / 2
 	if result := d.reports[end.Node].results[other.ID]; result != nil && result.IsBlockedLocally {
 		total += maxPeerScore
 	}
+	hasFirewallSign := d.countFirewallSigns(end, other) != d.countFirewallSigns(other, end)
+	for id, score := range d.scorePeers(end, other) {
+		if id != end.ID && id != other.ID && (!hasFirewallSign || otherScores[id] == 0) &&
+			!isCommonOutage(d.reports[end.Node].results[id], d.reports[other.Node].results[id]) {
+			total += score
+		}
+	}
+	return total
+}
+
+func (d *Detector) scorePeers(end, other linkEnd) map[view.MemberID]int {
+	scores := map[view.MemberID]int{}
 	for id, result := range d.reports[end.Node].results {
 		control := d.reports[other.Node].results[id]
 		if control == nil || d.byID[id] == nil || !d.isSteady(id) && !result.isReached() && !control.isReached() {
@@ -136,13 +149,7 @@ func (d *Detector) computeFailureScore(end, other linkEnd) (total int) {
 	for _, id := range d.listFailedPeers(end.memberState) {
 		scores[id] = maxPeerScore
 	}
-	for id, score := range scores {
-		if id != end.ID && id != other.ID &&
-			!isCommonOutage(d.reports[end.Node].results[id], d.reports[other.Node].results[id]) {
-			total += score
-		}
-	}
-	return total
+	return scores
 }
 
 // isCommonOutage reports whether two probers have lost their target within one round of each other.
