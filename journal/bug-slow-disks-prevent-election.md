@@ -10,4 +10,4 @@
 
 **Cost.** On slow disks, a split vote takes longer.
 
-**Tests.** `TestVotersWithSlowDisksElectACoordinator`.
+**Tests.** `TestVotersWithSlowDisksElectACoordinator`, `TestOldSlowWritesDelayNoElection`.

@@ -106,3 +106,17 @@ func TestVotersWithSlowDisksElectACoordinator(t *testing.T) {
 		})
 	}
 }
+
+func TestOldSlowWritesDelayNoElection(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 3, voterCount: 3}, func(s *simulator) {
+		s.minWriteDuration = 2 * time.Second
+		s.submitRequest(s.hosts[0].process, Request{Kind: RequestPausePolicy})
+		s.runFor(time.Minute)
+		s.minWriteDuration = 0
+		s.powerOff(s.findCoordinator())
+		s.lossRate = 1 // The first campaigns fail.
+		s.runFor(3 * time.Second)
+		s.lossRate = 0
+		s.waitUntil(3*time.Second, "a coordinator", func() bool { return s.findCoordinator() != nil })
+	})
+}

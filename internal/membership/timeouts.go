@@ -44,5 +44,8 @@ func (r *replica) getQuorumTimeout() time.Duration {
 // voters' disks are as slow as this one. An earlier campaign would discard the votes of the last.
 func (r *replica) estimateElectionWriteDuration() time.Duration {
 	const writeCount = 3
+	if r.now-r.disk.startTime > 3*r.config.FailureTimeout {
+		return 0
+	}
 	return min(writeCount*r.disk.usualDuration, r.config.FailureTimeout)
 }
