@@ -213,7 +213,9 @@ func (c *invariantChecker) checkAdmission(applied *replicated.State, member *rep
 	}
 	for _, departed := range applied.Departures {
 		// The failure of an only voter stops a recovery even if it is no member.
-		isRestartOfOnlyVoter := departed.Node == member.Node && isOnlyVoter(&applied.Header, member.Node)
+		limit, _ := getEpochLimit(c.getWallTime(), c.processes[member.Incarnation].machine.epochOffset, applied.Epoch)
+		isRestartOfOnlyVoter := departed.Node == member.Node && isOnlyVoter(&applied.Header, member.Node) &&
+			!c.processes[departed.Incarnation].hasClients && applied.Epoch+maxEpochLead/2 > limit // The commit can be late.
 		if departed.Cause != "" && departed.Epoch == member.JoinEpoch && !isRestartOfOnlyVoter {
 			c.failf("node %d joined in the view that removed the fenced node %d", member.Node, departed.Node)
 		}
