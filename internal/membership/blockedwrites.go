@@ -9,11 +9,12 @@ import (
 )
 
 // Raft holds a voter's messages behind its disk write, so its quorum checks stop if most voters cannot store a change.
-// A lease needs no disk, only a quorum that has not voted in a later term. This file asks the blocked voters for
+// A lease needs no disk, only a quorum that has not voted in a later term. This file asks the voters for
 // that directly, with MsgReadIndex and MsgReadIndexResp, which are never passed to Raft. Index is the check's serial.
 // A blocked voter requests such a query by answering a heartbeat with Index 0.
 //
-// Only blocked voters answer. So a coordinator whose own disk has failed is still replaced if a quorum can elect another.
+// Only a blocked voter takes a query for a heartbeat. So a coordinator whose own disk has failed is still replaced
+// if a quorum can elect another.
 
 func (r *replica) isWriteBlocked() bool {
 	return r.ready != nil && r.now-r.readyTime >= r.timing.heartbeat
@@ -23,22 +24,21 @@ func (r *replica) isWriteBlocked() bool {
 func (c *coordinator) runBlockedTimers() {
 	if c.replica.isWriteBlocked() && c.now >= c.checkTime {
 		c.addQuorumCheck()
-		c.queryBlockedVoters()
+		c.checks[len(c.checks)-1].isOutsideRaft = true
+		c.queryVoterTerms()
 	}
 	c.wakeAt(max(c.checkTime, c.replica.readyTime+c.timing.heartbeat))
 }
 
-// queryBlockedVoters asks all voters, this one too, to confirm the latest quorum check.
-func (c *coordinator) queryBlockedVoters() {
+// queryVoterTerms asks all voters, this one too, to confirm the latest quorum check.
+func (c *coordinator) queryVoterTerms() {
 	if len(c.checks) == 0 || c.checks[len(c.checks)-1].hasQuery {
 		return
 	}
 	c.checks[len(c.checks)-1].hasQuery = true
 	for _, v := range c.getState().Voters {
 		if v.ID == c.replica.id {
-			if c.replica.isWriteBlocked() {
-				c.countBlockedVoter(v.ID, c.checkSerial)
-			}
+			c.countConfirmation(v.ID, c.checkSerial)
 			continue
 		}
 		c.replica.sendRaftMessage(&raftpb.Message{
@@ -54,16 +54,20 @@ func (r *replica) handleBlockedCheckMessage(message *raftpb.Message, senderIncar
 	isQuery, isResponse := messageType == raftpb.MsgReadIndex, messageType == raftpb.MsgReadIndexResp
 	switch {
 	case message.GetTerm() != r.getTerm():
-	case isQuery && r.isWriteBlocked():
+	case isQuery:
+		if r.isWriteBlocked() {
+			r.noteLeaderMessage(message)
+		}
 		r.confirmTerm(message.GetFrom(), message.GetIndex())
 	case messageType == raftpb.MsgHeartbeat && r.isWriteBlocked():
+		r.noteLeaderMessage(message)
 		r.confirmTerm(message.GetFrom(), 0)
 	case !isResponse || r.coordinator == nil:
 	case message.GetIndex() == 0:
-		r.coordinator.queryBlockedVoters()
+		r.coordinator.queryVoterTerms()
 	default:
 		r.senders[message.GetFrom()] = raftSender{incarnation: senderIncarnation, term: r.getTerm()} // See handleClaim.
-		r.coordinator.countBlockedVoter(message.GetFrom(), message.GetIndex())
+		r.coordinator.countConfirmation(message.GetFrom(), message.GetIndex())
 	}
 	return isQuery || isResponse
 }
@@ -74,17 +78,17 @@ func (r *replica) confirmTerm(leaderID, serial uint64) {
 	})
 }
 
-// countBlockedVoter grants the leases of the checks up to serial once a quorum has confirmed that one.
+// countConfirmation grants the leases of the checks up to serial once a quorum has confirmed that one.
 // The detector is not told: it sends no probes during a proposal, so that time must count against no member.
-func (c *coordinator) countBlockedVoter(voterID, serial uint64) {
+func (c *coordinator) countConfirmation(voterID, serial uint64) {
 	voters := c.getState().Voters
 	index := slices.IndexFunc(c.checks, func(check quorumCheck) bool { return check.serial == serial })
-	if index < 0 || replicated.FindVoter(voters, voterID) == nil || slices.Contains(c.checks[index].blockedVoterIDs, voterID) {
+	if index < 0 || replicated.FindVoter(voters, voterID) == nil || slices.Contains(c.checks[index].confirmedVoterIDs, voterID) {
 		return
 	}
 	confirmed := &c.checks[index]
-	confirmed.blockedVoterIDs = append(confirmed.blockedVoterIDs, voterID)
-	if len(confirmed.blockedVoterIDs) < replicated.GetQuorumSize(len(voters)) {
+	confirmed.confirmedVoterIDs = append(confirmed.confirmedVoterIDs, voterID)
+	if len(confirmed.confirmedVoterIDs) < replicated.GetQuorumSize(len(voters)) {
 		return
 	}
 	c.replica.quorumDeadline = confirmed.startTime + c.replica.getQuorumTimeout()

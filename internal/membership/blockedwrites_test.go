@@ -57,3 +57,27 @@ func TestBlockedCoordinatorGrantsNoLeaseWithoutAQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestHealthyAndBlockedVotersRenewLeasesTogether(t *testing.T) {
+	runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+		s.stopDaemon(s.hosts[2])
+		s.runFor(2 * time.Second)
+		s.hosts[s.seed%2].isDiskFull = true
+		s.step(s.getLastHost().process, func(m *Machine) { m.Submit(Request{Kind: RequestPausePolicy}) })
+		s.requireUnbrokenLeases(time.Minute)
+		s.freeDisks()
+		if s.requireUnbrokenLeases(10 * time.Second); !s.getLastHost().process.policyPaused {
+			s.failf("the change was not committed")
+		}
+	})
+}
+
+func TestSlowWritesOfAllVotersEndNoLease(t *testing.T) {
+	for _, duration := range []time.Duration{1500 * time.Millisecond, 2200 * time.Millisecond, 3 * time.Second} {
+		runSeeds(t, simOptions{nodeCount: 4, voterCount: 3}, func(s *simulator) {
+			s.minWriteDuration = duration
+			s.step(s.getLastHost().process, func(m *Machine) { m.Submit(Request{Kind: RequestPausePolicy}) })
+			s.requireUnbrokenLeases(time.Minute)
+		})
+	}
+}

@@ -130,10 +130,12 @@ type quorumCheck struct {
 	serial    uint64
 	startTime time.Duration
 	renewals  []waitingRenewal
-	// blockedVoterIDs have confirmed the check outside Raft. See blockedwrites.go.
-	blockedVoterIDs []uint64
+	// confirmedVoterIDs have confirmed the check outside Raft. See blockedwrites.go.
+	confirmedVoterIDs []uint64
 	// hasQuery is set once the voters have been asked for that.
 	hasQuery bool
+	// isOutsideRaft marks a check that began during a blocked write. That time must count against no member.
+	isOutsideRaft bool
 }
 
 func (m *Machine) startCoordinator() {
@@ -337,6 +339,10 @@ func (c *coordinator) finishQuorumCheck(token []byte) {
 	for serial := binary.BigEndian.Uint64(token[8:]); len(c.checks) > 0 && c.checks[0].serial <= serial; {
 		check := c.checks[0]
 		c.checks = c.checks[1:]
+		if check.isOutsideRaft {
+			c.grantLeases(check.renewals)
+			continue
+		}
 		if !c.hasRecentQuorum() {
 			c.planSoon(c.now) // The last plan could decide nothing.
 		}

@@ -124,13 +124,8 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	isCurrent := message.GetTerm() >= r.getTerm()
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if isCurrent && !r.hasRemovedItself(message) {
-			if message.GetFrom() == r.lastLeaderID && message.GetTerm() == r.getTerm() {
-				r.noteDelay(r.now - r.leaderTime)
-			}
-			r.leaderID, r.lastLeaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), message.GetFrom(), r.now,
-				backoff{}
-			r.electionTime = r.now + r.getElectionTimeout() + r.drawDuration(r.timing.heartbeat)
+		if isCurrent {
+			r.noteLeaderMessage(message)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.coordinator != nil {
@@ -157,6 +152,18 @@ func (r *replica) stepMessage(message *raftpb.Message, senderIncarnation uint64)
 	_ = r.node.Step(message)
 	r.senders[message.GetFrom()] = raftSender{incarnation: senderIncarnation, term: r.getTerm()}
 	r.updateRole()
+}
+
+// noteLeaderMessage postpones the next election.
+func (r *replica) noteLeaderMessage(message *raftpb.Message) {
+	if r.hasRemovedItself(message) {
+		return
+	}
+	if message.GetFrom() == r.lastLeaderID && message.GetTerm() == r.getTerm() {
+		r.noteDelay(r.now - r.leaderTime)
+	}
+	r.leaderID, r.lastLeaderID, r.leaderTime, r.electionBackoff = message.GetFrom(), message.GetFrom(), r.now, backoff{}
+	r.electionTime = r.now + r.getElectionTimeout() + r.drawDuration(r.timing.heartbeat)
 }
 
 func (r *replica) isCountingVotes() bool {
