@@ -1,14 +1,13 @@
-# The last voter of a drained cluster never exited
+# A voter that missed one update never finished its drain
 
 **Found by** `TestDrainOfAllNodesServesTheLastJob`, once, under the race detector.
 
-**Symptom.** Two of three voters left. The third logged "cannot leave the cluster" without end.
+**Symptom.** The coordinator removed the last three voters in one view, and exited 9 ms later. One of the others logged "cannot leave the cluster" without end.
 
-**Cause.** The first coordinator proposed the removal of the other two just before its exit. The next one committed that entry before it served anybody, found no member, and exited within a millisecond.
-The third voter had not learned of its removal, and had nobody left to ask.
+**Cause.** The removal is sent once, and again only in the answer to a renewal. Delivery is best-effort, and nobody was left to answer. The log does not show how the update was lost: a failed write to the closed connection would discard it unread.
 
-**Fix.** A coordinator whose exit ends the quorum stays for the first 2 s of its term, if that began with an unpublished change.
+**Fix.** A coordinator whose exit ends the quorum stays until the addresses of the members that it has just let leave refuse connections, or for 2 s after their removal.
 
-**Cost.** Such a stop takes up to 2 s longer.
+**Cost.** Such a stop takes up to 2 s longer. A member that is cut off for all that time still waits for a quorum or SIGINT.
 
-**Test.** `TestLastMembersLearnOfARemovalFromThePreviousTerm`.
+**Test.** `TestLastVoterLearnsOfARemovalWhoseUpdateWasLost`.

@@ -57,10 +57,14 @@ func (m *Machine) sendProbes() {
 	for _, target := range targets {
 		m.probing.prober.SetBlockedLocally(target.ID, m.config.IsBlockedLocally(target.Address))
 		m.probing.prober.ExamineSilence(target.ID, m.config.ExamineHandshakes)
-		peer := replicated.Peer{Address: target.Address}
-		m.send(&Message{To: peer, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
+		m.sendProbe(target)
 	}
 	m.wakeAt(deadline)
+}
+
+func (m *Machine) sendProbe(target detector.Target) {
+	peer := replicated.Peer{Address: target.Address}
+	m.send(&Message{To: peer, ToIncarnation: target.Incarnation, Probe: &probe{ID: target.ID}})
 }
 
 // answerProbe answers only while the event loop makes progress.

@@ -227,6 +227,7 @@ func (m *Machine) HandleDisconnect(address string) {
 // HandleRefusal reports that address refused a connection attempt that began at dialTime.
 func (m *Machine) HandleRefusal(address string, dialTime time.Duration) {
 	m.member.skipSearchTarget(address)
+	m.removePendingExits(address)
 	if m.replica != nil {
 		m.replica.handleRefusal(address)
 	}

@@ -67,6 +67,7 @@ func (c *coordinator) publishChange(previous *replicated.State, applied *replica
 		}
 		if member := previous.FindMember(departed.ID); member.Stage == replicated.StageAlive && departed.Cause == "" {
 			c.sendUpdate(member, nil)
+			c.addPendingExit(member)
 		}
 		if c.isFromBeforeRestart(previous.FindMember(departed.ID)) { // Its locks ended with the cluster.
 			c.recoveredEpoch = applied.Epoch

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 )
 
@@ -34,6 +35,41 @@ type shutdownState struct {
 	leadTime time.Duration
 	// minExitTime is set by a coordinator whose term began with a change that its predecessor had not published.
 	minExitTime time.Duration
+	// pendingExits has the members that this node has recently let leave. They are next probed at exitProbeTime.
+	pendingExits  []pendingExit
+	exitProbeTime time.Duration
+}
+
+// pendingExit is a member that may have missed the update with its removal. Its next renewal repeats that update,
+// so the last coordinator stays until the member's address refuses connections, or until deadline.
+type pendingExit struct {
+	target   detector.Target
+	deadline time.Duration
+}
+
+func (m *Machine) addPendingExit(member *replicated.Record) {
+	if m.removePendingExits(""); member.Node != m.config.Node {
+		added := pendingExit{target: newProbeTarget(member), deadline: m.now + m.timing.quorum}
+		m.shutdown.pendingExits = append(m.shutdown.pendingExits, added)
+	}
+}
+
+// removePendingExits removes those that have expired, and the one at refusedAddress.
+func (m *Machine) removePendingExits(refusedAddress string) {
+	m.shutdown.pendingExits = slices.DeleteFunc(m.shutdown.pendingExits, func(pending pendingExit) bool {
+		return m.now >= pending.deadline || pending.target.Address == refusedAddress
+	})
+}
+
+func (m *Machine) probePendingExits() {
+	if m.now < m.shutdown.exitProbeTime {
+		return
+	}
+	m.shutdown.exitProbeTime = m.now + m.timing.retry
+	m.removePendingExits("")
+	for _, pending := range m.shutdown.pendingExits {
+		m.sendProbe(pending.target)
+	}
 }
 
 // Stop is Drain for a node that will start again: if it is a voter, it stays one.
@@ -67,6 +103,7 @@ func (m *Machine) runShutdownTimers() {
 	isMember := m.member.id != 0 && !m.member.hasEnded
 	switch {
 	case m.shutdown.isLingering && m.isNeededAsVoter(latest):
+		m.probePendingExits()
 		m.wakeAt(m.now + m.timing.retry)
 	case m.shutdown.isLingering:
 		m.shutdown.isLingering, m.output.HasLeft = false, true
@@ -110,7 +147,7 @@ func (m *Machine) isNeededAsVoter(latest *replicated.State) bool {
 		return false // The quorum has ended already.
 	}
 	// A member whose removal was proposed in an earlier term learns of it only by asking the new coordinator.
-	if !latest.IsSuspended() || m.now < m.shutdown.minExitTime {
+	if !latest.IsSuspended() || m.now < m.shutdown.minExitTime || len(m.shutdown.pendingExits) > 0 {
 		return true
 	}
 	mayHoldLocks := func(member *replicated.Record) bool {

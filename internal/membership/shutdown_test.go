@@ -240,3 +240,25 @@ func TestVoterThatIsFencedDuringItsStopLosesItsVote(t *testing.T) {
 		})
 	}
 }
+
+func TestLastVoterLearnsOfARemovalWhoseUpdateWasLost(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		runSeeds(t, simOptions{nodeCount: voterCount, voterCount: voterCount}, func(s *simulator) {
+			coordinator := s.findCoordinator().process
+			last := s.hosts[int(coordinator.host.node)%voterCount].process
+			var removalTime time.Duration
+			s.holdMessage = func(message *Message) bool {
+				if removalTime == 0 && len(coordinator.machine.replica.storage.State.Members) == 0 {
+					removalTime = s.now
+				}
+				return message.To.Address == last.host.address && removalTime != 0 && s.now < removalTime+100*time.Millisecond
+			}
+			for _, host := range s.hosts {
+				s.step(host.process, (*Machine).Leave)
+			}
+			s.waitUntil(simLeaveTimeout, "the exit of all daemons", func() bool {
+				return last.hasLeft && !slices.ContainsFunc(s.hosts, func(host *simHost) bool { return host.process != nil })
+			})
+		})
+	}
+}
