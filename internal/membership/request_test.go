@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
 
@@ -37,7 +36,7 @@ func (c *matrixCell) requestFence(isOwnRequest bool) {
 	})
 	fenceDuration := c.getFenceDuration()
 	if c.method == fence.MethodLease {
-		fenceDuration = detector.GetMaxRestartAge(fenceDuration)
+		fenceDuration = 8250 * time.Millisecond
 	}
 	c.waitUntil(time.Second+fenceDuration, "the release of the locks", func() bool { return target.isReleased })
 	if !strings.Contains(fmt.Sprint(target.death), "its storage hangs") {
