@@ -2,12 +2,12 @@
 
 **Found by** a model-made test of the operator's procedures.
 
-**Symptom.** The check passed a `socket.mode` that excluded running holders, and another `node` than that of the running daemon.
+**Symptom.** The check passed a `socket.mode` that excluded running holders, and another `node`, `socket.path` or `data_directory` than that of the running daemon.
 
-**Cause.** It compared neither with the running daemon.
+**Cause.** It compared none of them with the running daemon.
 
-**Fix.** It refuses another `node`, and permissions that exclude a registered client which the present ones admit. It does not read access control lists.
+**Fix.** It refuses another `node`, one changed path beside a holder, and permissions that exclude a registered client which the present ones admit. It does not read access control lists, and finds no daemon if both paths have changed.
 
 **Cost.** None.
 
-**Tests.** `TestServeCheckRefusesAnotherNodeNumber`, `TestServeCheckRefusesASocketThatExcludesAHolder`, `TestSocketPermissionsAreComparedWithAClientsCredentials`.
+**Tests.** `TestServeCheckRefusesOtherPathsBesideAHolder`, `TestServeCheckRefusesAnotherNodeNumber`, `TestServeCheckRefusesASocketThatExcludesAHolder`, `TestSocketPermissionsAreComparedWithAClientsCredentials`.

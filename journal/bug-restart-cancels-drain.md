@@ -7,7 +7,8 @@
 **Cause.** The drain was only in memory.
 
 **Fix.** An operator's drain writes the incarnation to `<socket>.drain`, and a cancellation removes the file. The successor of that incarnation drains after its replay.
+A model-made review found that it refused a cancellation during that replay, and then drained. It now accepts one.
 
 **Cost.** None. The write is not awaited, so a crash just after the command or its cancellation can still undo it.
 
-**Test.** `TestSuccessorContinuesADrain`.
+**Tests.** `TestSuccessorContinuesADrain`, `TestDrainIsCanceledDuringAReplay`.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
@@ -161,4 +162,35 @@ func TestServeCheckRefusesASocketThatExcludesAHolder(t *testing.T) {
 	requireCommand(t, arguments...)
 	c.changeSetting(1, "mode", "0660")
 	requireFailure(t, "exclude process", arguments...)
+}
+
+func TestServeCheckRefusesOtherPathsBesideAHolder(t *testing.T) {
+	t.Parallel()
+	for _, key := range []string{"path", "data_directory"} {
+		t.Run(key, func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{NodeCount: 1})
+			c.changeSetting(1, key, "other")
+			arguments := []string{"serve", "--check", "--config", c.GetConfigPath(1)}
+			requireCommand(t, arguments...)
+			c.lock(1, newResource("/held"), loftlock.EX)
+			requireFailure(t, "drain the node", arguments...)
+		})
+	}
+}
+
+func TestDrainIsCanceledDuringAReplay(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4, FailureTimeout: 30 * time.Second})
+	client, resume := c.dialDelayed(4)
+	lock, err := client.Lock(c.newContext(), newResource("/held"), loftlock.EX)
+	c.require(err)
+	operator, ctx := c.dial(4), c.newContext()
+	startCall(func() error { return operator.Drain(ctx) })
+	c.waitUntil("the node drains", func() bool { return c.getNodeStatus(4).State == loftlock.NodeDraining })
+	c.stopDaemon(4, false)
+	c.require(c.StartNode(4))
+	c.waitUntilReplaying(4, os.Getpid())
+	requireCommand(t, "drain", "--cancel", "--socket", c.GetSocketPath(4), "4")
+	resume()
+	c.unlock(lock)
+	c.lock(4, newResource("/next"), loftlock.EX)
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
+	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
 )
 
 const replayCheckTimeout = 10 * time.Second
@@ -18,6 +21,10 @@ const replayCheckTimeout = 10 * time.Second
 func checkReplay(ctx context.Context, settings *config.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, replayCheckTimeout)
 	defer cancel()
+	snapshot, registryError := registry.Read(settings.DataDirectory)
+	if _, err := os.Stat(settings.Socket.Path); errors.Is(err, fs.ErrNotExist) && len(snapshot.Clients) > 0 && snapshot.Daemon.IsRunning() {
+		return fmt.Errorf("the running daemon has clients, but no socket at %s: drain the node before you change socket.path", settings.Socket.Path)
+	}
 	client, err := loftlock.Dial(ctx, settings.Socket.Path)
 	if err != nil {
 		return nil //nolint:nilerr // No daemon runs.
@@ -33,6 +40,9 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	}
 	running, capBytes := &status.Nodes[index], int64(settings.MemoryCap)
 	hasLocks := running.Load.HeldLocks+running.Engine.PendingRequests > 0
+	if hasLocks && registryError == nil && snapshot.Incarnation != running.Incarnation {
+		return fmt.Errorf("%s lacks the running daemon's clients: drain the node before you change data_directory", settings.DataDirectory)
+	}
 	if hasLocks && running.Engine.Suspended {
 		return errors.New("the node is suspended, so its clients might not wait for the next daemon: restart it once it has a lease")
 	}

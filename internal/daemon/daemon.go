@@ -85,9 +85,7 @@ type Daemon struct {
 	pendingSaveCount atomic.Int32
 
 	leaseFile, memoryFile, drainFile publicFile
-	// drainedIncarnation is from the drain record of an earlier daemon, or zero.
-	drainedIncarnation uint64
-	sealSave           sealSaveState
+	sealSave                         sealSaveState
 
 	mutex sync.Mutex
 	loopState
@@ -117,6 +115,8 @@ type loopState struct {
 	viewBarriers    []*viewBarrier
 	jobs            jobCache
 	memoryRecord    memoryRecord
+	// drainedIncarnation is from the drain record of an earlier daemon, or zero.
+	drainedIncarnation uint64
 	mountState
 	proxyState
 
@@ -260,7 +260,7 @@ func (d *Daemon) openResources() (err error) {
 	d.loadInheritedSessions()
 	d.keepCapForReplay()
 	d.readDrainRecord()
-	serveMetrics, err := d.listenForMetrics()
+	serveMetrics, err := d.listenForMetrics(d.expectsResumptions())
 	if err != nil && d.expectsResumptions() {
 		d.logger.Error("starting without metrics, because clients wait to replay their locks", "error", err)
 		serveMetrics = func() {}

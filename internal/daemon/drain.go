@@ -96,12 +96,15 @@ func (d *Daemon) startDrain() {
 
 func (d *Daemon) handleDrainRequest(call adminCall, action string) {
 	drain := &d.drain
+	hadPreviousDrain := action == wire.DrainCancel && d.cancelPreviousDrain()
 	switch {
 	case action == "":
 		drain.calls = append(drain.calls, call)
 		d.startLastingDrain()
 	case action != wire.DrainCancel:
 		call.fail(wire.StatusInvalid, fmt.Errorf("unknown drain action %q", action))
+	case !drain.isDraining && hadPreviousDrain:
+		call.finishEmpty(nil)
 	case !drain.isDraining:
 		call.fail(wire.StatusInvalid, errors.New("the node is not draining"))
 	case drain.releaseDeadline != 0:

@@ -23,6 +23,17 @@ func (d *Daemon) continuePreviousDrain() {
 	}
 }
 
+// cancelPreviousDrain reports whether continuePreviousDrain might still have started a drain.
+func (d *Daemon) cancelPreviousDrain() bool {
+	isPending := d.replay.phase == replayUndecided || d.replay.isActive() && d.replay.predecessor == d.drainedIncarnation
+	if d.drainedIncarnation == 0 || !isPending {
+		return false
+	}
+	d.drainedIncarnation = 0
+	d.publishFile(&d.drainFile, drainRecordSuffix, nil)
+	return true
+}
+
 // readDrainRecord precedes the start of the loop.
 func (d *Daemon) readDrainRecord() {
 	content, _ := os.ReadFile(d.config.Socket.Path + drainRecordSuffix)

@@ -21,7 +21,7 @@ import (
 const metricsTimeout = 30 * time.Second
 
 // listenForMetrics binds the metrics address and returns a function that starts serving it.
-func (d *Daemon) listenForMetrics() (serve func(), err error) {
+func (d *Daemon) listenForMetrics(isUrgent bool) (serve func(), err error) {
 	if d.config.Metrics.Listen == "" {
 		return func() {}, nil
 	}
@@ -29,7 +29,12 @@ func (d *Daemon) listenForMetrics() (serve func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("metrics.listen: %w", err)
 	}
-	listener, err := forkwait.ListenTCP(d.ctx, net.ListenConfig{}, address)
+	var listener net.Listener
+	if isUrgent { // A wait for the port would use up the clients' time.
+		listener, err = new(net.ListenConfig).Listen(d.ctx, "tcp", address)
+	} else {
+		listener, err = forkwait.ListenTCP(d.ctx, net.ListenConfig{}, address)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("metrics.listen: %w", err)
 	}

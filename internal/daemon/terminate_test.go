@@ -2,7 +2,10 @@ package daemon
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/lofthouse-pictures/loftlock/internal/config"
 )
 
 // A lock request between the decision to skip the handover and the start of the drain would cause an exit without either.
@@ -31,4 +34,16 @@ func TestShutdownAfterAnOwnStallContinuesTheHandover(t *testing.T) {
 	if isLeaving {
 		t.Error("the node leaves without a handover, although its next renewal may succeed")
 	}
+}
+
+func TestSuccessorDoesNotWaitForTheMetricsPort(t *testing.T) {
+	node := startDaemon(t, createConfigs(t, 1)[0])
+	successor := &Daemon{config: config.Default(), ctx: t.Context(), transport: node.transport}
+	successor.config.Metrics.Listen = node.config.Listen
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		if _, err := successor.listenForMetrics(true); err == nil || time.Since(startTime) > 0 {
+			t.Errorf("the occupied port gave %v after %v, expected an error at once", err, time.Since(startTime))
+		}
+	})
 }
