@@ -131,7 +131,7 @@ func (fs *fileSystem) checkNameHolders(ctx context.Context, request advisoryRequ
 		holders := slices.DeleteFunc(dump.Granted, func(holder loftlock.LockEntry) bool { return !holder.Mode.ConflictsWith(request.mode) })
 		switch {
 		case len(holders) > 0:
-		case dump.DemotedNode != 0:
+		case dump.DemotedNode != 0 || dump.OmittedCount > 0:
 			return errIncompleteDump
 		default:
 			return nil

@@ -64,6 +64,41 @@ func TestFlockBesidePathLocks(t *testing.T) {
 	})
 }
 
+// Before the demotion of a silent delegate, a dump only counts it.
+func TestFlockBesidePathLockOfSilentDelegate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{FailureTimeout: 5 * time.Minute, Settings: map[string]any{"remastering.disabled": true}})
+	observer, ctx := clustertest.Dial(t, f.cluster, 1), clustertest.NewContext(t)
+	file := f.openFile(f.mounts[0].getPath("file"), os.O_CREATE)
+	target := loftlock.Resource{Lockspace: DefaultLockspace, Name: "path/file"}
+	_, lockErr := observer.Lock(ctx, target, loftlock.NL)
+	location, err := observer.GetLocation(ctx, target)
+	f.check(errors.Join(lockErr, err, observer.MoveGroup(ctx, target, 1)))
+	silentNode := 3
+	if location.DirectoryNode == 3 {
+		silentNode = 2
+	}
+	client := clustertest.Dial(t, f.cluster, silentNode)
+	var lock *loftlock.Lock
+	clustertest.WaitUntil(t, "a delegate repeats a sequence number", func() bool {
+		var previous uint64
+		for range 100 {
+			if lock != nil {
+				previous = lock.Sequence()
+				f.check(lock.Unlock(ctx))
+			}
+			lock, err = client.Lock(ctx, target, loftlock.PR, loftlock.AllowDelegation())
+			f.check(err)
+		}
+		return lock.Sequence() == previous
+	})
+	f.check(f.cluster.PauseNode(silentNode))
+	defer func() { f.check(f.cluster.ResumeNode(silentNode)) }()
+	if setFlock(file, unix.LOCK_EX|unix.LOCK_NB) == nil {
+		t.Error("flock was granted beside the path lock")
+	}
+}
+
 func testMoveDuringFlockWait(f *fixture) {
 	files := f.openOnEachMount("draft")
 	f.check(setFlock(files[2], unix.LOCK_EX))
