@@ -37,6 +37,25 @@ func TestOpenFileSurvivesCrashOfMount(t *testing.T) {
 	f.check(file.Sync())
 }
 
+func TestCloseWithWritebackErrorEndsRecordLock(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the try-lock returned "+unix.EAGAIN.Error())
+	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
+	runLine := f.startInterpreter(f.mounts[2].mountpoint)
+	f.check(runLine(`import mmap; file = open_file("file"); os.ftruncate(file, 1); page = mmap.mmap(file, 1); ` +
+		`fcntl.lockf(file, fcntl.LOCK_EX); page[0]`))
+	f.expectError("filling the source", os.WriteFile(f.source+"/filler", make([]byte, 2<<20), 0o644), unix.ENOSPC)
+	if runLine(`page[0] = 1; os.close(file)`) == nil {
+		t.Fatal("close succeeded: expected ENOSPC")
+	}
+	contender, err := f.openFile(f.mounts[1].getPath("file"), os.O_RDWR), error(unix.ENOLCK)
+	clustertest.WaitUntil(t, "a try-lock is answered", func() bool {
+		err = tryLockFunctions["posix"](contender)
+		return !errors.Is(err, unix.ENOLCK)
+	})
+	f.expectError("the try-lock", err, nil)
+}
+
 func TestHandoverKeepsOrderOfWaiters(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the first waiter is on node 2")
