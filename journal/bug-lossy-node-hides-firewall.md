@@ -8,6 +8,8 @@
 
 **Fix.** Against such a sign, a peer that both ends miss does not count. In the simulator, 11 of 12 such cells fenced the wrong end within 6 seeds, and now none does. Its matrix no longer excuses that.
 
-**Cost.** None. A lossy node that only one end has missed still counts against that end, since it looks like a second faulty link.
+**Still open** in 7 of those cells within 40 seeds, and seen once with real daemons. A lossy node that only one end has missed still counts against that end. It looks like a second faulty link, whose own losses can leave the same half-open connection.
 
-**Tests.** `TestFirewallSignOutweighsALossyThirdNode`.
+**Cost.** None.
+
+**Tests.** `TestFirewallSignOutweighsALossyThirdNode`. `TestFirewallSignOutweighsAnyLossOfAThirdNode` is expected to fail.

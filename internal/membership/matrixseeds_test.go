@@ -41,6 +41,11 @@ func TestFirewallSignOutweighsALossyThirdNode(t *testing.T) {
 	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{55056, 59063, 63066, 328330, 332333, 336338}, func(*testing.T) {})
 }
 
+// A change of the protocol can change this seed's schedule. TestFaultPairs/-in-one.*lossy with 40 seeds finds another.
+func TestFirewallSignOutweighsAnyLossOfAThirdNode(t *testing.T) {
+	runMatrixSeeds(t, [2]string{"lossy", "restarts"}, []uint64{59066}, func(t *testing.T) { knownissue.ExpectFailure(t, "were fenced") })
+}
+
 // In each of these seeds, a recovery waits for a second node that loses 25 to 50% of its packets, or whose links flap.
 // Any change of the protocol changes their schedules.
 func TestMatrixSeedsWithSlowRecovery(t *testing.T) {
