@@ -29,6 +29,7 @@ or else for its fence. A backup takes 128 bytes on its node and 32 at the master
 - All of its locks are on the master's node, or on nodes that are silent, full or of an earlier release.
 - A lock held or awaited PW or EX, and no surviving holder had read the block.
 - The backup was on its way, or the group had just moved or been rebuilt. The scan that follows starts within about a second, plus 0.1 s for each 32 MB in use.
+- Its node's share is used up, also by backups from before a move, which stay until their lock ends or they are replaced.
 - The first attempt at the rebuild was given up, for lack of memory or at another change of view.
 
 **Tests.** `TestCrashOfMasterKeepsValue`, `TestCrashOfMasterKeepsValueBlocks`, `TestBackupsStayWithinTheirShare`, the scripts `backup*`, and six mutations. `TestSeedsWithValuesAndRestarts` alone finds an

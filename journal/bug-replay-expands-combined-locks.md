@@ -11,3 +11,6 @@
 **Cost.** On 96 nodes with caps of 1.5 GB, a node stops combining while it has about 11,000 combined locks.
 
 **Tests.** `TestReplayOfCombinedLocksKeepsGroupNearItsSize`.
+
+**Open.** The limit does not apply to the locks that a daemon of 23c630f has combined. In a model-made review, a rolling upgrade of a full cluster with 200,000 such locks on one resource fenced a node,
+as did restarts within 23c630f. Those locks must be released before the upgrade.

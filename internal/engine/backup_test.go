@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
+	"github.com/lofthouse-pictures/loftlock/internal/lab/knownissue"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -46,4 +47,46 @@ func TestBackupsStayWithinTheirShare(t *testing.T) {
 	c.runFor(time.Second)
 	c.resume()
 	c.expectEvent(wire.EventGranted)
+}
+
+func TestWritersThatAwaitRevocationsAreNotRefused(t *testing.T) { convertBesideStalledBackups(t, 2) }
+
+// journal/bug-revocation-delays-and-refuses-requests.md
+func TestMastersOwnWritersThatAwaitRevocationsAreNotRefused(t *testing.T) {
+	knownissue.ExpectFailure(t, "node 1 is at the admission watermark")
+	convertBesideStalledBackups(t, 0)
+}
+
+// convertBesideStalledBackups requires a burst of conversions to be granted by a master with 128 KiB of room.
+func convertBesideStalledBackups(t *testing.T, writerIndex int) {
+	t.Helper()
+	c := newTestCluster(t, 3, 16<<20, firstNodeMasters)
+	handles := make([]uint32, 3000)
+	for index := range handles {
+		name := fmt.Appendf(nil, "%07d", index)
+		c.lock(1, 1, name, resource.NL, 0)
+		c.expectEvent(wire.EventGranted)
+		c.lock(writerIndex, 1, name, resource.EX, 0)
+		handles[index] = c.expectEvent(wire.EventGranted).Grants[0].Handle
+		c.send(writerIndex, wire.Request{Type: wire.RequestDowngrade, Handle: handles[index], Value: &resource.Value{1}})
+		c.exchange()
+	}
+	memory := &c.engines[0].node.Memory
+	c.engines[0].SetExternalBytes(memory.Admission - memory.GetUsedBytes() - 128<<10)
+	c.stalled = c.engines[1]
+	var events []wire.Event
+	for index, handle := range handles {
+		c.send(writerIndex, wire.Request{Type: wire.RequestConvert, ID: uint32(index), Handle: handle, Mode: resource.EX})
+		events = append(events, c.exchange()...)
+	}
+	c.resume()
+	grantedCount := 0
+	for _, event := range append(events, c.advanceTime(time.Minute)...) {
+		if grantedCount++; event.Type != wire.EventGranted {
+			t.Fatalf("a conversion has failed: %s", event.Payload)
+		}
+	}
+	if grantedCount != len(handles) {
+		t.Errorf("%d of %d conversions are granted", grantedCount, len(handles))
+	}
 }

@@ -71,6 +71,10 @@ func (m *Master) acquire(
 	switch cause := m.prepareGroup(cell, groupCopy, owner, &message.Acquisition, &answer); {
 	case cause.lacksMemory:
 		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking
+	case cause.isRevocation && !wasParked && m.mustPostponeWriter(&message.Acquisition):
+		answer.Outcome, answer.Limit = peer.OutcomeRefused, peer.LimitParking // without a retry hint
+		answer.Put(m.Network.Allocate(owner, network.Reply, network.Immediate, answer.Len()))
+		return waitCondition{}
 	case cause.isPresent:
 		return cause
 	}

@@ -27,6 +27,8 @@ type waitCondition struct {
 	isSilent bool
 	// lacksMemory is set if the wait cannot end before the node has more memory.
 	lacksMemory bool
+	// isRevocation is set if the request waits for the revocation of a backup.
+	isRevocation bool
 	// The request waits until list is woken or, if that is nil, for member to have credit.
 	member view.MemberID
 	list   *[]parkedKey

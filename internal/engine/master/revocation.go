@@ -72,7 +72,15 @@ func (m *Master) revokeBackup(cell arena.Cell, backup *locktable.Backup) waitCon
 		}
 		index, m.revocationWaits = len(m.revocationWaits), append(m.revocationWaits, wait)
 	}
-	return waitCondition{isPresent: true, list: &m.revocationWaits[index].parked}
+	return waitCondition{isPresent: true, isSilent: m.Network.IsSilent(owner), isRevocation: true, list: &m.revocationWaits[index].parked}
+}
+
+// mustPostponeWriter reports whether a request that waits for a revocation is to be repeated by its node instead of being parked.
+// Parked requests get half of the free memory below the admission watermark, so that they do not cause their own refusal.
+func (m *Master) mustPostponeWriter(request *peer.Acquisition) bool {
+	parkedCount := len(m.parked.byLock)
+	return request.Options&peer.OptionBackup != 0 && parkedCount > 0 &&
+		!m.Memory.CanAllocate(parkedCount*(parkedCells+parkedListCells), m.Memory.Admission)
 }
 
 // revokeExportedBackup takes the entry with which a frozen copy has exported a value block.

@@ -50,6 +50,9 @@ func (m *Master) isBlockedBySilentHolder(cell arena.Cell, owner view.MemberID, r
 // RetrySilentWaits follows each change of the suspects or of the view.
 func (m *Master) RetrySilentWaits() {
 	m.wakeParked(&m.parked.forSilentHolders)
+	for _, wait := range m.revocationWaits {
+		m.wakeParked(&wait.parked)
+	}
 	m.backupScan.isDue = true
 }
 

@@ -108,7 +108,7 @@ func (r *Requester) handleAnswer(sender view.MemberID, message *peer.Answer) {
 	}
 	if message.Limit != peer.LimitParking {
 		request.flags &^= requestWasSent // the master has kept only the granted locks
-	} else if request.ticket.Load() != 0 {
+	} else if request.ticket.Load() != 0 || message.RetryMilliseconds == 0 { // a refusal without a hint asks for a repetition
 		r.postponeRequest(groupCell, cell)
 		return
 	}

@@ -47,3 +47,9 @@ func TestWriterBehindSilentHolderKeepsItsTurn(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 4 demotion\nmove f 2\nlock 4a f PR\npause 4\ndemote 4\nlock 1a f EX\nlock 3a f PR\n", "3a queued")
 }
+
+// journal/bug-revocation-delays-and-refuses-requests.md
+func TestWriterDoesNotWaitForSilentBackup(t *testing.T) {
+	knownissue.ExpectFailure(t, "the last event is not")
+	requireLastEvent(t, "start 3\nmove f 2\nlock 3a f NL\nlock 1a f EX value\nunlock 1a f value=old\nstall 2 3\nlock 1a f EX try\nwait 2s\n", "1a granted f EX")
+}
