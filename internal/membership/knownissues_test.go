@@ -95,6 +95,17 @@ var knownIssues = map[string]struct {
 		s.restartTwoVotersAfterPowerLoss()
 		s.waitUntilHealthy(3 * time.Second)
 	}},
+	"leaving member is cut off at the last removal": {simOptions{nodeCount: 3, voterCount: 3}, "the exit", func(s *simulator) {
+		coordinator := s.findCoordinator().process
+		last := s.hosts[coordinator.host.node%3].process
+		s.holdMessage = func(message *Message) bool {
+			return message.To.Address == last.host.address && len(coordinator.machine.replica.storage.State.Members) == 0
+		}
+		for _, host := range s.hosts {
+			s.step(host.process, (*Machine).Leave)
+		}
+		s.waitUntil(time.Minute, "the exit of the last daemon", func() bool { return last.hasLeft })
+	}},
 	"silent voter delays a fenced node": {simOptions{nodeCount: 4, voterCount: 3}, ": a lease", func(s *simulator) {
 		s.rejoinBesideSilentCoordinator(true)
 	}},
