@@ -6,8 +6,8 @@
 
 **Cause.** An election needs several writes in a row, but a candidate campaigned again after at most 2.25 s, which discarded the votes.
 
-**Fix.** A repeated campaign waits for three of the voter's recent write durations, up to `failure_timeout`. The first commit gets twice that. The same elections now take about 11 s.
+**Fix.** A repeated campaign waits for three of the voter's recent write durations, up to `failure_timeout`. The first commit gets twice that. The same elections now take about 11 s. A model-made review showed that a voter with a fast disk still interrupted a slow one. So after about ten failed campaigns, a candidate that has won its pre-vote waits 4 s longer.
 
-**Cost.** On slow disks, a split vote takes longer.
+**Cost.** On slow disks, or after a long time without a quorum, a split vote takes longer.
 
-**Tests.** `TestVotersWithSlowDisksElectACoordinator`, `TestOldSlowWritesDelayNoElection`.
+**Tests.** `TestVotersWithSlowDisksElectACoordinator`, `TestOldSlowWritesDelayNoElection`, `TestCandidateWaitsForTheVoteOfASlowDisk`.

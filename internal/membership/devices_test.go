@@ -25,7 +25,7 @@ func (s *simulator) writeDisk(host *simHost, stored *store.State) {
 
 func (s *simulator) startWrite(p *simProcess, stored *store.State) {
 	p.pendingWrite = stored
-	s.schedule(max(0, p.host.diskResumeTime-s.now)+s.minWriteDuration+s.drawDuration(5*time.Millisecond), func() {
+	s.schedule(max(0, p.host.diskResumeTime-s.now)+max(s.minWriteDuration, p.host.writeDelay)+s.drawDuration(5*time.Millisecond), func() {
 		if p.host.process != p {
 			return
 		}

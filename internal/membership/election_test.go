@@ -120,3 +120,14 @@ func TestOldSlowWritesDelayNoElection(t *testing.T) {
 		s.waitUntil(3*time.Second, "a coordinator", func() bool { return s.findCoordinator() != nil })
 	})
 }
+
+func TestCandidateWaitsForTheVoteOfASlowDisk(t *testing.T) {
+	for _, delay := range []time.Duration{1400 * time.Millisecond, 3 * time.Second} {
+		runSeeds(t, simOptions{nodeCount: 3, voterCount: 3}, func(s *simulator) {
+			coordinator := s.findCoordinator()
+			s.hosts[coordinator.node%3].writeDelay = delay
+			s.powerOff(coordinator)
+			s.waitUntil(promisedResumptionLimit, "a coordinator", func() bool { return s.findCoordinator() != nil })
+		})
+	}
+}

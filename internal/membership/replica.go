@@ -52,6 +52,9 @@ type replica struct {
 	lastLeaderID    uint64
 	// minElectionTime keeps a leader that has handed over from winning the next election.
 	minElectionTime time.Duration
+	// The last candidacy began at candidacyTime in candidacyTerm. It lasts at least until candidacyDeadline.
+	candidacyTerm                    uint64
+	candidacyTime, candidacyDeadline time.Duration
 	// maxDelay is the longest recent gap in a live leader's exchanges. It was seen at maxDelayTime.
 	maxDelay, maxDelayTime time.Duration
 
@@ -235,10 +238,19 @@ func (r *replica) updateRole() {
 			r.forgetLeader()
 		}
 	}
+	if status.RaftState == raft.StateCandidate && r.candidacyTerm != status.GetTerm() {
+		r.candidacyTerm, r.candidacyTime, r.candidacyDeadline = status.GetTerm(), r.now, r.now
+		if r.electionBackoff.delay >= r.timing.election/2 { // Many campaigns have failed, perhaps for another voter's slow disk.
+			r.candidacyDeadline += 2*r.timing.quorum + r.electionTime - min(r.now, r.electionTime)
+		}
+	}
 	if isLeader && r.leaderTerm == 0 {
 		r.leaderTerm, r.leaderID = status.GetTerm(), 0
 		r.heartbeatTime = r.now + r.timing.heartbeat
 		r.quorumDeadline = r.now + 2*max(r.getQuorumTimeout(), r.estimateElectionWriteDuration()) // The first commit includes disk writes.
+		if r.candidacyTerm == r.leaderTerm {
+			r.quorumDeadline = max(r.quorumDeadline, r.now+3*(r.now-r.candidacyTime))
+		}
 	}
 }
 
@@ -262,6 +274,8 @@ func (r *replica) runTimers() {
 			r.node.Tick()
 		}
 		r.wakeAt(r.heartbeatTime)
+	case r.now < r.candidacyDeadline && r.isCountingVotes():
+		r.wakeAt(r.candidacyDeadline)
 	case r.ready == nil && r.canCampaign():
 		if r.now >= r.electionTime {
 			r.leaderID = 0

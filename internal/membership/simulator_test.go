@@ -94,6 +94,7 @@ type simHost struct {
 	disk           memoryStorage
 	diskHistory    []*store.State
 	diskResumeTime time.Duration
+	writeDelay     time.Duration
 	isDiskFull     bool
 	// maxProvenance models the stamp. isDiskClosed is set from an orderly exit until the next write.
 	maxProvenance store.Provenance
