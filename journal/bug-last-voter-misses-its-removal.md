@@ -10,4 +10,4 @@
 
 **Cost.** Such a stop takes up to 2 s longer. A member that is cut off for all that time still waits for a quorum or SIGINT.
 
-**Test.** `TestLastVoterLearnsOfARemovalWhoseUpdateWasLost`.
+**Test.** `TestLastVoterLearnsOfARemovalWhoseUpdateWasLost`. `TestKnownIssues/leaving` is expected to fail.

@@ -39,7 +39,7 @@ func (f *faultInjector) injectStop(first *simHost) {
 
 func TestRandomFaultsWithStops(t *testing.T) {
 	stop := (*faultInjector).injectStop
-	runEachSeed(t, []uint64{604}, *seedCount/2, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, seed%4 == 0, stop, stop, stop) })
+	runEachSeed(t, []uint64{604, 937}, *seedCount/2, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, seed%4 == 0, stop, stop, stop) })
 }
 
 func (s *simulator) waitUntilServing(timeout time.Duration, hosts ...*simHost) {

@@ -227,7 +227,10 @@ func (c *coordinator) isDeathWitnessed(dead *replicated.Record) bool {
 			latest != nil && latest.Version >= s.deathVersion && !latest.HasUnsavedState
 	}
 	// An incarnation that has lost its address cannot resume.
-	s.hasDeathWitness = s.hasDeathWitness || s.addressOwner != 0 || replicated.FindFirst(current.Members, isWitness) != nil
+	join := c.joins[dead.Node]
+	hasLostAddress := s.addressOwner != 0 ||
+		join != nil && join.Incarnation != dead.Incarnation && join.From.Address == dead.Address && c.hasTakenAddress(dead, join)
+	s.hasDeathWitness = s.hasDeathWitness || hasLostAddress || replicated.FindFirst(current.Members, isWitness) != nil
 	if s.hasDeathWitness {
 		s.lastError = ""
 	} else if s.lastError == "" && c.now > s.grantTime+dead.FailureTimeout*3/2 {
