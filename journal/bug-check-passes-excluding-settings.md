@@ -6,8 +6,9 @@
 
 **Cause.** It compared none of them with the running daemon.
 
-**Fix.** It refuses another `node`, one changed path beside a holder, and permissions that exclude a registered client which the present ones admit. It does not read access control lists, and finds no daemon if both paths have changed.
+**Fix.** It refuses another `node`, one changed path beside a holder, and permissions that exclude a registered client which the present ones admit. It does not read access control lists.
+A model-made review found two more cases. A copy of the data directory is recognized by its free lock file, and a daemon of which both paths have changed by its port.
 
 **Cost.** None.
 
-**Tests.** `TestServeCheckRefusesOtherPathsBesideAHolder`, `TestServeCheckRefusesAnotherNodeNumber`, `TestServeCheckRefusesASocketThatExcludesAHolder`, `TestSocketPermissionsAreComparedWithAClientsCredentials`.
+**Tests.** `TestServeCheckRefusesACopiedDataDirectoryBesideAHolder`, `TestServeCheckRefusesTwoOtherPathsBesideAHolder`, `TestServeCheckRefusesOtherPathsBesideAHolder`, `TestServeCheckRefusesAnotherNodeNumber`, `TestServeCheckRefusesASocketThatExcludesAHolder`, `TestSocketPermissionsAreComparedWithAClientsCredentials`.

@@ -178,6 +178,29 @@ func TestServeCheckRefusesOtherPathsBesideAHolder(t *testing.T) {
 	}
 }
 
+func TestServeCheckRefusesACopiedDataDirectoryBesideAHolder(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	c.lock(1, newResource("/held"), loftlock.EX)
+	directory := filepath.Dir(c.GetConfigPath(1))
+	c.waitUntil("the copy meets no temporary file", func() bool {
+		c.require(os.RemoveAll(directory + "/other"))
+		return os.CopyFS(directory+"/other", os.DirFS(directory+"/data")) == nil
+	})
+	c.changeSetting(1, "data_directory", "other")
+	requireFailure(t, "drain the node", "serve", "--check", "--config", c.GetConfigPath(1))
+}
+
+func TestServeCheckRefusesTwoOtherPathsBesideAHolder(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	c.lock(1, newResource("/held"), loftlock.EX)
+	c.changeSetting(1, "data_directory", "other")
+	c.changeSetting(1, "path", "other.sock")
+	arguments := []string{"serve", "--check", "--config", c.GetConfigPath(1)}
+	requireFailure(t, "drain the node", arguments...)
+	c.stopDaemon(1, true)
+	requireCommand(t, arguments...)
+}
+
 func TestDrainIsCanceledDuringAReplay(t *testing.T) {
 	c := startCluster(t, localcluster.Options{NodeCount: 4, FailureTimeout: 30 * time.Second})
 	client, resume := c.dialDelayed(4)

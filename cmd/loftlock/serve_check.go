@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/lofthouse-pictures/loftlock"
 	"github.com/lofthouse-pictures/loftlock/internal/config"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon"
 	"github.com/lofthouse-pictures/loftlock/internal/daemon/registry"
+	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 )
 
 const replayCheckTimeout = 10 * time.Second
@@ -22,8 +25,13 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, replayCheckTimeout)
 	defer cancel()
 	snapshot, registryError := registry.Read(settings.DataDirectory)
-	if _, err := os.Stat(settings.Socket.Path); errors.Is(err, fs.ErrNotExist) && len(snapshot.Clients) > 0 && snapshot.Daemon.IsRunning() {
-		return fmt.Errorf("the running daemon has clients, but no socket at %s: drain the node before you change socket.path", settings.Socket.Path)
+	if _, err := os.Stat(settings.Socket.Path); errors.Is(err, fs.ErrNotExist) {
+		switch isRunning := snapshot.Incarnation != 0 && snapshot.Daemon.IsRunning(); {
+		case isRunning && len(snapshot.Clients) > 0:
+			return fmt.Errorf("the running daemon has clients, but no socket at %s: drain the node before you change socket.path", settings.Socket.Path)
+		case !isRunning && registryError == nil && isAddressInUse(ctx, settings.GetListenAddress()):
+			return fmt.Errorf("another process listens on %s: if that is the daemon, drain the node before you change its paths", settings.GetListenAddress())
+		}
 	}
 	client, err := loftlock.Dial(ctx, settings.Socket.Path)
 	if err != nil {
@@ -40,7 +48,8 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	}
 	running, capBytes := &status.Nodes[index], int64(settings.MemoryCap)
 	hasLocks := running.Load.HeldLocks+running.Engine.PendingRequests > 0
-	if hasLocks && registryError == nil && snapshot.Incarnation != running.Incarnation {
+	isOtherDirectory := registryError == nil && snapshot.Incarnation != running.Incarnation || daemon.IsDataDirectoryUnused(settings.DataDirectory)
+	if hasLocks && isOtherDirectory {
 		return fmt.Errorf("%s lacks the running daemon's clients: drain the node before you change data_directory", settings.DataDirectory)
 	}
 	if hasLocks && running.Engine.Suspended {
@@ -58,4 +67,12 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 		memberCaps = append(memberCaps, status.Nodes[index].CapBytes)
 	}
 	return daemon.CheckReplayMemory(capBytes, memberCaps, running.Engine.RequesterBytes)
+}
+
+func isAddressInUse(ctx context.Context, address string) bool {
+	listener, err := forkwait.ListenTCP(ctx, net.ListenConfig{}, address)
+	if err == nil {
+		_ = listener.Close()
+	}
+	return errors.Is(err, syscall.EADDRINUSE)
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/forkwait"
 )
 
-const repairInterval = 500 * time.Millisecond
+const (
+	lockFileName   = "lock"
+	repairInterval = 500 * time.Millisecond
+)
 
 // LockDataDirectory creates directory if necessary, and excludes every other
 // daemon from it until the result is closed or the process exits.
@@ -21,7 +24,7 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create data_directory: %w", err)
 	}
-	file, err := os.OpenFile(filepath.Join(directory, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock data_directory: %w", err)
 	}
@@ -34,6 +37,16 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock data_directory %s: %w", directory, err)
 	}
 	return file, nil
+}
+
+// IsDataDirectoryUnused reports whether directory has a lock file that no daemon holds, as a copy does.
+func IsDataDirectoryUnused(directory string) bool {
+	file, err := os.Open(filepath.Join(directory, lockFileName))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil
 }
 
 // repairFiles runs outside the loop until the daemon stops. The next daemon would take a file with a foreign change time,
