@@ -195,10 +195,17 @@ func lockWithRetry(
 	return lock, err
 }
 
-// listHolders has no effect on target.
+// listHolders has no effect on target. It waits while a demoted node may have further holders.
 func (fs *fileSystem) listHolders(ctx context.Context, target loftlock.Resource) ([]loftlock.LockEntry, error) {
-	dump, err := fs.queryLocks(ctx, target)
-	return dump.Granted, err
+	for {
+		dump, err := fs.queryLocks(ctx, target)
+		if err != nil || dump.DemotedNode == 0 {
+			return dump.Granted, err
+		}
+		if err := sleepContext(ctx, queryRetryInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (fs *fileSystem) queryLocks(ctx context.Context, target loftlock.Resource) (dump loftlock.LockDump, err error) {
