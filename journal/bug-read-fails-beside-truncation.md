@@ -23,5 +23,6 @@ A call that extends the file tries that lock, and gives up the write lock until 
 
 **What remains.** The read still fails if the extension cannot wait: in the second request of one call, in a cached write before Linux 6.6, and after 2 s. A truncation to a larger size
 reaches that timeout if its node has dirty pages, since the kernel stops writeback during the call and the lock cannot be released.
+A model-made review also got `SIGBUS` in 3 of 3 runs on overloaded cores, where three nodes repeated a truncation and a `pwrite` or `fallocate` beside stores. The truncations took over 3 s; the cause is not confirmed.
 
 **Tests.** `TestDelayedZeroingKeepsLaterWrite/remote_truncation*`, which no longer accept `SIGBUS`, failed in 5 of 12 runs without the fix. `TestKernelLimit/FaultBesideTruncation` shows what remains.

@@ -93,7 +93,7 @@ type fileSystem struct {
 	lastID        uint64 // of a node or a handle
 	// retainedInodes maps each descriptor of retainLockedInode to the flock resource of its file.
 	retainedInodes map[int]loftlock.Resource
-	// lastRemovalTime is that of the last watchRemoval, and fullSourceTime the start of the last wait for space that failed.
+	// lastRemovalTime is that of the last watchRemoval, and fullSourceTime the end of the last wait for space that failed.
 	lastRemovalTime, fullSourceTime time.Time
 }
 

@@ -33,6 +33,8 @@ type handle struct {
 	// writebackStatus is the first failure to write pages of the file. fileSystem.mutex guards it.
 	writebackStatus fuse.Status
 	hasReadPages    atomic.Bool
+	// refusedThreadID has had its last read of pages refused by checkPageRead.
+	refusedThreadID atomic.Uint32
 }
 
 func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }

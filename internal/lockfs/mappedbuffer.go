@@ -161,19 +161,42 @@ func (fs *fileSystem) checkPageRead(from caller, opened *handle) error {
 		isSleeping()
 	}
 	number, arguments, isKnown := parseCallArguments(content)
-	for _, read := range decodeTransfers(threadID, number, arguments, isKnown) {
-		if read.isWrite || !fs.isForeignDirectFile(threadID, read.descriptor) {
-			continue
-		}
-		buffers := read.listBuffers(threadID)
-		if slices.ContainsFunc(listWritableMappings(threadID), func(mapping fileMapping) bool {
-			return mapping.device == fs.mountDevice && mapping.inode == target.inode && slices.ContainsFunc(buffers, mapping.addresses.overlaps)
-		}) {
-			return unix.EFAULT
-		}
+	call, isTransfer := findTransferCall(number)
+	hasMappedBuffer := func() bool {
+		return slices.ContainsFunc(decodeTransfers(threadID, number, arguments, isKnown), func(read transfer) bool {
+			if read.isWrite || !fs.isForeignDirectFile(threadID, read.descriptor) {
+				return false
+			}
+			buffers := read.listBuffers(threadID)
+			return slices.ContainsFunc(listWritableMappings(threadID), func(mapping fileMapping) bool {
+				return mapping.device == fs.mountDevice && mapping.inode == target.inode && slices.ContainsFunc(buffers, mapping.addresses.overlaps)
+			})
+		})
 	}
+	// A refused fault is repeated, and its memory may then be unreadable.
+	if isKnown && isTransfer && !call.isWrite && (call.isBatch || fs.isForeignDirectFile(threadID, int32(arguments[0]))) &&
+		inspectFaultingProcess(hasMappedBuffer, !call.isBatch || opened.refusedThreadID.Load() == threadID) {
+		opened.refusedThreadID.Store(threadID)
+		return unix.EFAULT
+	}
+	opened.refusedThreadID.CompareAndSwap(threadID, 0)
 	opened.hasReadPages.Store(true)
 	return nil
+}
+
+// inspectFaultingProcess returns the result of inspect, which reads the memory or the mappings of a process, or fallback if
+// that stays blocked. A fault can hold the lock of the address space until the caller's reply.
+func inspectFaultingProcess(inspect func() bool, fallback bool) bool {
+	var result bool
+	inspection := startBackgroundCall(func() { result = inspect() })
+	for runningTime := time.Now(); !inspection.pollEnd(); {
+		if !inspection.isBlocked() {
+			runningTime = time.Now()
+		} else if time.Since(runningTime) > blockedCallTimeout {
+			return fallback
+		}
+	}
+	return result
 }
 
 // isForeignDirectFile reports whether the thread's descriptor has O_DIRECT, and is not on a Loftlock mount.

@@ -93,11 +93,15 @@ func TestLocalDirectReadIntoNewMapping(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	f.skipWithoutDirectIO()
-	f.runMappedIOCheck("local_direct_read")
+	runMappedIOChecks(t, f, "local_direct_read", "local_direct_io_beside_thread")
 }
 
 func TestAllocationAfterRemoval(t *testing.T) {
 	t.Parallel()
-	f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
-	f.runMappedIOCheck("allocation_after_removal")
+	for _, name := range []string{"allocation_after_removal", "failed_writes_beside_removals"} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newFixtureOnFileSystem(t, "tmpfs", "size=1m")
+			f.runMappedIOCheck(name)
+		})
+	}
 }

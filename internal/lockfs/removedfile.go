@@ -18,9 +18,9 @@ const (
 	removedDescriptorTimeout = 250 * time.Millisecond
 	// reopenTimeout bounds the delay of a revocation by a source that hangs.
 	reopenTimeout = time.Second
-	// spaceReleaseTimeout bounds the wait for the space of a removed file. After a wait in vain, only a removal that the
-	// mount has noticed causes another within fullSourceTimeout.
-	spaceReleaseTimeout, fullSourceTimeout = 2 * time.Second, 10 * time.Second
+	// The wait for the space of a removed file lasts until maxSpaceTimeout after the last removal. For fullSourceTimeout after a
+	// wait has failed, minSpaceTimeout replaces that.
+	minSpaceTimeout, maxSpaceTimeout, fullSourceTimeout = 100 * time.Millisecond, 2 * time.Second, 30 * time.Second
 )
 
 // prepareRemoteRemoval precedes the release of a lock under which another node may remove target. It reopens the
@@ -112,16 +112,25 @@ func (fs *fileSystem) allocateSpace(allocate func() error) error {
 		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) || fs.source.isNFS {
 			return err
 		}
-		fs.mutex.Lock()
-		// The mount does not learn of each removal by another node, but must not delay each of a series of failures.
-		mayBeFreed := time.Since(start) < spaceReleaseTimeout &&
-			(fs.lastRemovalTime.After(fs.fullSourceTime) || start.Sub(fs.fullSourceTime) > fullSourceTimeout)
-		if time.Since(start) >= spaceReleaseTimeout {
-			fs.fullSourceTime = start
-		}
-		fs.mutex.Unlock()
-		if !mayBeFreed || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {
+		if !fs.mayWaitForSpace(start) || sleepContext(fs.lifetime, max(minRemovalCheckInterval, time.Since(start)/4)) != nil || fs.client.Suspended() {
 			return err
 		}
 	}
+}
+
+// mayWaitForSpace reports whether an allocation that has failed since start is repeated.
+func (fs *fileSystem) mayWaitForSpace(start time.Time) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	elapsed := time.Since(start)
+	removalAge := max(elapsed, time.Since(fs.lastRemovalTime)) // A removal during the wait does not extend it.
+	if time.Since(fs.fullSourceTime) < fullSourceTimeout {     // The waits of a series of failures add up, under their locks.
+		return removalAge < minSpaceTimeout
+	}
+	// The mount does not learn of each removal by another node.
+	if elapsed < minSpaceTimeout || removalAge < maxSpaceTimeout {
+		return true
+	}
+	fs.fullSourceTime = time.Now()
+	return false
 }

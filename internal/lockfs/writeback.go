@@ -102,7 +102,8 @@ func (fs *fileSystem) checkSpaceForStores(from caller, opened *handle, pages []b
 	}
 	freeBytes, holeBytes := int64(usage.Bavail)*usage.Frsize, target.cache.holeBytes.Add(addedBytes)
 	switch read := (byteRange{offset, offset + int64(len(pages))}); {
-	case holeBytes <= freeBytes || opened.accessMode != unix.O_RDWR || !fs.mayStore(from, target, read):
+	case holeBytes <= freeBytes || opened.accessMode != unix.O_RDWR ||
+		!inspectFaultingProcess(func() bool { return fs.mayStore(from, target, read) }, true):
 		return nil
 	case holeBytes > addedBytes && !isRepeated:
 		// The revocation allocates the pages that have had a store, and drops those that have only been read.

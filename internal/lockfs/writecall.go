@@ -72,7 +72,7 @@ func (fs *fileSystem) beginWrite(from caller, target *node, in *fuse.WriteIn) *w
 	mayBeSameCall := isSameThread && request.count == previous.count &&
 		request.accountedBytes-previous.accountedBytes < uint64(in.Size)
 	isSameCall := mayBeSameCall && in.Offset == previous.endOffset &&
-		(counters != "" && fs.isCallCounted(from.threadID) || counters == "" && previous.isStalled.Load())
+		(counters != "" && fs.isCallCounted(from.threadID) || counters == "" && previous.isLarge && previous.isStalled.Load())
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	request.isContinuation = mayBeSameCall && target.lastWrite == previous
@@ -126,7 +126,7 @@ func (fs *fileSystem) waitForNextRequest(last *writeRequest, isReplaced func() b
 	mayBeInCall := func() bool {
 		content := readThreadFile(threadID, "syscall")
 		return readIOCounters(threadID).getCount(call.counter) == call.count &&
-			(isSynchronousWrite(parseCallArguments(content)) || content == "" && fs.isReadingPages(threadID))
+			(isSynchronousWrite(parseCallArguments(content)) || content == "" && last.isLarge && fs.isReadingPages(threadID))
 	}
 	for !isReplaced() && mayBeInCall() {
 		if time.Now().After(deadline) {

@@ -10,6 +10,7 @@ import os
 import resource
 import signal
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -18,6 +19,7 @@ from pathlib import Path
 import asynchronous_io
 
 PAGE_BYTES = mmap.PAGESIZE
+MIN_FULL_REQUEST_BYTES = (1 << 20) - PAGE_BYTES
 AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC = 0x2000, 0x4000
 libc = ctypes.CDLL(None, use_errno=True)
 check_name = sys.argv[1]
@@ -137,6 +139,9 @@ def add_fallback(
     def read_input(view: memoryview) -> int:
         try:
             start = read(view)
+            # A refusal of a later request shortens the call to its earlier ones.
+            is_too_short = start < min(len(view), MIN_FULL_REQUEST_BYTES)
+            expect_equal(f"the shortness of {start} bytes", is_too_short, False)
         except OSError as error:
             expect_equal("the error", error.errno, errno.EFAULT)
             start = 0
@@ -228,6 +233,26 @@ def check_local_direct_read() -> None:
 
 def check_local_direct_read_after_load() -> None:
     read_from_source(is_resident=True)
+
+
+def check_local_direct_io_beside_thread() -> None:
+    """A repeated fault holds the lock of the address space, for which mmap then waits."""
+    content, input_path = os.urandom(PAGE_BYTES), source_path.with_suffix(".input")
+    input_path.write_bytes(content)
+    descriptor = os.open(input_path, os.O_RDONLY | os.O_DIRECT)
+    reads: list[Callable[[memoryview], int]] = [
+        lambda view: os.preadv(descriptor, [view], 0),
+        lambda view: asynchronous_io.run_aio(False, descriptor, view, 0, 0),
+    ]
+
+    def map_memory() -> None:
+        while True:
+            mmap.mmap(-1, 1).close()
+
+    threading.Thread(target=map_memory, daemon=True).start()
+    for read in reads * 30:
+        with suppress(OSError):
+            read(memoryview(mmap.mmap(create_file(PAGE_BYTES), 0)))
 
 
 def check_store_beside_copy() -> None:
@@ -416,6 +441,18 @@ def check_allocation_after_removal() -> None:
             file.write(bytes(size))
         paths[(index + 1) % 3].stat()
         paths[index % 3].unlink()
+
+
+def check_failed_writes_beside_removals() -> None:
+    descriptor, write_count = create_file(0), 10
+    source_path.with_suffix(".filler").write_bytes(bytes(get_free_bytes()))
+    start_time = time.monotonic()
+    for _ in range(1 + write_count):
+        expect_equal("the result of write", libc.write(descriptor, b"x", 1), -1)
+        path.with_suffix(".empty").touch()
+        path.with_suffix(".empty").unlink()
+    if time.monotonic() - start_time > 2 * write_count:
+        sys.exit("each write has waited 2 s for space")
 
 
 def check_store_to_full_source() -> None:
