@@ -12,6 +12,8 @@ That does not help if those daemons crash together, or if all nodes restart at o
 So a daemon also saves its seals in `<socket>.seals`: at a planned exit, and at the first lease renewal after a change. A stamp in the mapped file of idle flags is cleared before
 any seal lock is released, so a successor reads only seals that its predecessor still held. Its replays say that it has one. A partial copy without a seal asks for it, and takes it
 if it contains all of the copy's files. Without that check, a file that another successor had replayed into the parent was granted twice.
+The simulator's seed 5,004,042 then did the same after that successor had finished and exited, and the copy had been rebuilt without its files. So the file also lists the members
+that had finished their replay, and a seal is offered only while every predecessor in the view is among them (`TestSavedSealIsNotOfferedAfterExitOfOtherSuccessor`).
 
 With five nodes of 32 MiB and 200,000 locks in one directory, a SIGTERM restart of all made two request their fence. With the saved seals none did, after SIGTERM or SIGKILL (one run each).
 

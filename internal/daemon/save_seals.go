@@ -20,6 +20,8 @@ type sealSaveState struct {
 	stamp uint64
 	// sealCount is the number of seals that the engine had at the last save with stamp.
 	sealCount int
+	// epoch is that of the view at the last save.
+	epoch     uint32
 	isWriting atomic.Bool
 }
 
@@ -30,7 +32,7 @@ func (d *Daemon) restoreSeals(self view.MemberID) {
 	if slices.ContainsFunc(d.view.Members, func(member view.Member) bool {
 		return member.Successor == self && member.Incarnation == saved.Incarnation
 	}) {
-		d.engine.RestoreSeals(saved.Filters)
+		d.engine.RestoreSeals(saved.Filters, saved.ReplayedMembers)
 	}
 }
 
@@ -43,7 +45,7 @@ func (d *Daemon) invalidateSavedSeals() {
 // saveNewSeals writes the file for the case of a crash, if it is outdated or lacks a seal.
 func (d *Daemon) saveNewSeals() {
 	state := &d.sealSave
-	if count := d.engine.CountSeals(); count != state.sealCount && !state.isWriting.Load() {
+	if count := d.engine.CountSeals(); (count != state.sealCount || count > 0 && state.epoch != d.view.Epoch) && !state.isWriting.Load() {
 		if state.sealCount = count; state.stamp == 0 {
 			state.stamp = rand.Uint64() | 1
 			d.registry.GetSealFlag().SetStamp(state.stamp)
@@ -55,6 +57,7 @@ func (d *Daemon) saveNewSeals() {
 // startSealSave prefers the fragments of lowest depth, which have the most descendants.
 func (d *Daemon) startSealSave(stamp uint64) {
 	saved := registry.SavedSeals{Incarnation: d.sealSave.incarnation, Stamp: stamp, Filters: d.engine.ListSeals()}
+	saved.ReplayedMembers, d.sealSave.epoch = d.engine.ListReplayedMembers(), d.view.Epoch
 	compareDepths := func(a, b string) int { return resource.GetDepth([]byte(a)) - resource.GetDepth([]byte(b)) }
 	remainingBytes := d.computeSaveLimit()
 	for _, key := range slices.SortedFunc(maps.Keys(saved.Filters), compareDepths) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/requester"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
@@ -90,4 +91,9 @@ func (e *Engine) CountSeals() int { return e.requester.CountSeals() }
 func (e *Engine) ListSeals() map[string]resource.Filter { return e.requester.ListSeals() }
 
 // RestoreSeals takes seals that the predecessor held at its exit. It is called at most once, before the first replay.
-func (e *Engine) RestoreSeals(filters map[string]resource.Filter) { e.requester.RestoreSeals(filters) }
+func (e *Engine) RestoreSeals(filters map[string]resource.Filter, replayedMembers []view.MemberID) {
+	e.requester.RestoreSeals(filters, replayedMembers)
+}
+
+// ListReplayedMembers returns the second argument of the successor's RestoreSeals.
+func (e *Engine) ListReplayedMembers() []view.MemberID { return e.requester.ListReplayedMembers() }

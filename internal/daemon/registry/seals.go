@@ -1,6 +1,9 @@
 package registry
 
-import "github.com/lofthouse-pictures/loftlock/internal/resource"
+import (
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/resource"
+)
 
 const sealsSuffix = ".seals"
 
@@ -11,6 +14,8 @@ type SavedSeals struct {
 	Stamp uint64
 	// Filters is indexed by group key.
 	Filters map[string]resource.Filter
+	// ReplayedMembers lists the members that had no predecessor.
+	ReplayedMembers []view.MemberID
 }
 
 // SaveSeals replaces the file beside socketPath. It is not called concurrently.

@@ -34,6 +34,8 @@ type replayState struct {
 	hasNewSeal bool
 	// savedSeals holds the predecessor's seals by group key, until the replay is finished.
 	savedSeals map[string]*savedSeal
+	// replayedMembers is the argument of RestoreSeals.
+	replayedMembers []view.MemberID
 	// hasEnded is set once the clients have sent their last replay.
 	hasEnded bool
 }

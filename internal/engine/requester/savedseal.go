@@ -5,6 +5,7 @@ import (
 
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
+	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
@@ -38,8 +39,20 @@ func (r *Requester) ListSeals() map[string]resource.Filter {
 	return filters
 }
 
-// RestoreSeals takes seals that the predecessor held at its exit. It is called at most once, before the first replay.
-func (r *Requester) RestoreSeals(filters map[string]resource.Filter) {
+// ListReplayedMembers returns the members that will send no further replay.
+func (r *Requester) ListReplayedMembers() (members []view.MemberID) {
+	for index := range r.View.Members {
+		if id := r.View.Members[index].ID; r.FindPredecessor(id) == 0 {
+			members = append(members, id)
+		}
+	}
+	return members
+}
+
+// RestoreSeals takes seals that the predecessor held at its exit, and any result of its ListReplayedMembers.
+// It is called at most once, before the first replay.
+func (r *Requester) RestoreSeals(filters map[string]resource.Filter, replayedMembers []view.MemberID) {
+	r.replay.replayedMembers = replayedMembers
 	r.replay.savedSeals = make(map[string]*savedSeal, len(filters))
 	for key, filter := range filters {
 		if len(filter) > 0 && len(filter) <= peer.MaxSealLength {
@@ -62,7 +75,9 @@ func (r *Requester) findUnofferedSeal(groupCell arena.Cell, reference peer.Refer
 		return nil
 	}
 	saved := r.replay.savedSeals[string(r.Groups.LoadKey(r.Groups.Get(groupCell)))]
-	if saved == nil || saved.offeredTo == reference {
+	// Any other member may have replayed a child's file into a copy without the seal. After its exit, no copy shows that.
+	mayHaveIgnoredSeal := func(id view.MemberID) bool { return !slices.Contains(r.replay.replayedMembers, id) }
+	if saved == nil || saved.offeredTo == reference || slices.ContainsFunc(r.Network.Replaced, mayHaveIgnoredSeal) {
 		return nil
 	}
 	return saved

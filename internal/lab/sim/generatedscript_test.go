@@ -100,3 +100,10 @@ func TestCrashOfMasterKeepsValue(t *testing.T) {
 	requireLastEvent(t, "start 3 demotion\nmove f 2\nlock 1a f NL\nlock 3a f EX value\nunlock 3a f value=new\n"+
 		"exit 2\nreplace 2\nwait 1s\nlock 3a f PR value\n", "3a granted f PR value=new")
 }
+
+// A successor replays a child's file into the first fragment, and exits after that fragment's master. The child does not await it.
+func TestSavedSealIsNotOfferedAfterExitOfOtherSuccessor(t *testing.T) {
+	if _, err := RunWithValuesAndRestarts(5_004_042, nil); err != nil {
+		t.Error(err)
+	}
+}
