@@ -53,3 +53,11 @@ func TestWriterDoesNotWaitForSilentBackup(t *testing.T) {
 	knownissue.ExpectFailure(t, "the last event is not")
 	requireLastEvent(t, "start 3\nmove f 2\nlock 3a f NL\nlock 1a f EX value\nunlock 1a f value=old\nstall 2 3\nlock 1a f EX try\nwait 2s\n", "1a granted f EX")
 }
+
+// journal/bug-simulator-leases-demoted-node.md
+func TestSimulatorEndsLeaseOfDemotedNode(t *testing.T) {
+	knownissue.ExpectFailure(t, "sequence")
+	if _, err := RunWithValuesAndRestarts(5_015_363, nil); err != nil {
+		t.Error(err)
+	}
+}
