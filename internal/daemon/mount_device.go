@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,8 @@ const maxDeferredUnlockCount = 4096
 // daemon fails the requests and drops the cached pages, which mappings would otherwise show after other nodes write.
 type mountDevice struct {
 	// takeOver is called when the process has exited. The end of the pipe shows earlier that it is killed.
-	takeOver func()
+	takeOver  func()
+	hasExited atomic.Bool
 	// pagesDropped and aborted are closed after DropPages, and after the connection or the use of the device has ended.
 	pagesDropped, aborted chan struct{}
 	// release closes the device once the pages are dropped.
@@ -67,11 +69,10 @@ func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice
 	}
 	nodeTable, exitPipe := os.NewFile(uintptr(descriptors[1]), "node table"), os.NewFile(uintptr(descriptors[2]), "pipe")
 	exited, signalExit := context.WithCancel(context.Background())
-	device := &mountDevice{
-		takeOver: func() { signalExit(); _ = exitPipe.Close() }, release: release,
-		pagesDropped: make(chan struct{}), aborted: make(chan struct{}),
-	}
-	context.AfterFunc(ctx, device.takeOver)
+	endWait := func() { signalExit(); _ = exitPipe.Close() }
+	device := &mountDevice{release: release, pagesDropped: make(chan struct{}), aborted: make(chan struct{})}
+	device.takeOver = func() { device.hasExited.Store(true); endWait() }
+	context.AfterFunc(ctx, endWait)
 	// Not in Daemon.goroutines: the descriptors come from another process, and calls on them may block.
 	go func() {
 		defer close(device.aborted)
@@ -84,7 +85,7 @@ func receiveMountDevice(ctx context.Context, link *mountlink.Conn) (*mountDevice
 }
 
 func (d *mountDevice) serve(ctx, exited context.Context, device, nodeTable *os.File) {
-	if ctx.Err() != nil { // The daemon has stopped, and the mount may be running.
+	if ctx.Err() != nil && !d.hasExited.Load() { // The mount, or its successor, may be running.
 		_ = device.Close()
 		close(d.pagesDropped)
 		return
