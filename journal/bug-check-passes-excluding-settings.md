@@ -8,7 +8,8 @@
 
 **Fix.** It refuses another `node`, one changed path beside a holder, and permissions that exclude a registered client which the present ones admit. It does not read access control lists.
 A model-made review found two more cases. A copy of the data directory is recognized by its free lock file, and a daemon of which both paths have changed by its port.
+A second review found the combination: another socket, and a copy from before the first client.
 
 **Cost.** None.
 
-**Tests.** `TestServeCheckRefusesACopiedDataDirectoryBesideAHolder`, `TestServeCheckRefusesTwoOtherPathsBesideAHolder`, `TestServeCheckRefusesOtherPathsBesideAHolder`, `TestServeCheckRefusesAnotherNodeNumber`, `TestServeCheckRefusesASocketThatExcludesAHolder`, `TestSocketPermissionsAreComparedWithAClientsCredentials`.
+**Tests.** `TestServeCheckRefusesAnEarlierCopyWithAnotherSocket`, `TestServeCheckRefusesACopiedDataDirectoryBesideAHolder`, `TestServeCheckRefusesTwoOtherPathsBesideAHolder`, `TestServeCheckRefusesOtherPathsBesideAHolder`, `TestServeCheckRefusesAnotherNodeNumber`, `TestServeCheckRefusesASocketThatExcludesAHolder`, `TestSocketPermissionsAreComparedWithAClientsCredentials`.

@@ -178,15 +178,28 @@ func TestServeCheckRefusesOtherPathsBesideAHolder(t *testing.T) {
 	}
 }
 
-func TestServeCheckRefusesACopiedDataDirectoryBesideAHolder(t *testing.T) {
-	c := startCluster(t, localcluster.Options{NodeCount: 1})
-	c.lock(1, newResource("/held"), loftlock.EX)
+// configureCopiedDataDirectory gives the next daemon of node 1 a copy of its data directory.
+func configureCopiedDataDirectory(c *testCluster) {
 	directory := filepath.Dir(c.GetConfigPath(1))
 	c.waitUntil("the copy meets no temporary file", func() bool {
 		c.require(os.RemoveAll(directory + "/other"))
 		return os.CopyFS(directory+"/other", os.DirFS(directory+"/data")) == nil
 	})
 	c.changeSetting(1, "data_directory", "other")
+}
+
+func TestServeCheckRefusesACopiedDataDirectoryBesideAHolder(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	c.lock(1, newResource("/held"), loftlock.EX)
+	configureCopiedDataDirectory(c)
+	requireFailure(t, "drain the node", "serve", "--check", "--config", c.GetConfigPath(1))
+}
+
+func TestServeCheckRefusesAnEarlierCopyWithAnotherSocket(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 1})
+	configureCopiedDataDirectory(c)
+	c.lock(1, newResource("/held"), loftlock.EX)
+	c.changeSetting(1, "path", "other.sock")
 	requireFailure(t, "drain the node", "serve", "--check", "--config", c.GetConfigPath(1))
 }
 

@@ -26,7 +26,8 @@ func checkReplay(ctx context.Context, settings *config.Config) error {
 	defer cancel()
 	snapshot, registryError := registry.Read(settings.DataDirectory)
 	if _, err := os.Stat(settings.Socket.Path); errors.Is(err, fs.ErrNotExist) {
-		switch isRunning := snapshot.Incarnation != 0 && snapshot.Daemon.IsRunning(); {
+		isRunning := snapshot.Incarnation != 0 && snapshot.Daemon.IsRunning() && !daemon.IsDataDirectoryUnused(settings.DataDirectory)
+		switch {
 		case isRunning && len(snapshot.Clients) > 0:
 			return fmt.Errorf("the running daemon has clients, but no socket at %s: drain the node before you change socket.path", settings.Socket.Path)
 		case !isRunning && registryError == nil && isAddressInUse(ctx, settings.GetListenAddress()):
