@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lofthouse-pictures/loftlock"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/faultydisk"
 	"github.com/lofthouse-pictures/loftlock/internal/lab/localcluster"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 var diskFaults = map[string]func(*localcluster.Cluster, context.Context, int) error{

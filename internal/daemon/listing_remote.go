@@ -9,7 +9,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/transport"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )

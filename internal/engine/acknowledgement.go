@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/lofthouse-pictures/loftlock/internal/membership/view"
+import "github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 
 // Acknowledgements are the answers that a node awaits from its peers.
 type Acknowledgements struct {

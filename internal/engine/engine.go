@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/deadlock"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/directory"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
@@ -21,7 +22,6 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/engine/recovery"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/requester"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 

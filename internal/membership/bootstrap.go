@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // recoveryEpochMargin is the number of lost views that Recover allows for if the known epoch is ahead of the wall

@@ -8,9 +8,9 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 const (

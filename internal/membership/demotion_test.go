@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 var demotionOptions = simOptions{nodeCount: 8, voterCount: 3}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // The epoch is the high part of every sequence number, so it must never repeat.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/detector"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // joinDelayPerMember spaces views that admit nodes, since every member must apply each one.

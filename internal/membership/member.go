@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // maxUnreachableCount bounds the peers in one report. Those that cannot reach its sender report that too.

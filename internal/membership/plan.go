@@ -3,8 +3,8 @@ package membership
 import (
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // draft is the state that the coordinator's next change will produce. One

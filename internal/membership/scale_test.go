@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 var largeNodeCount = flag.Int("membership.nodes", defaultLargeNodeCount, "number of nodes in the tests of a large cluster")

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // This file models what surrounds membership: the lock engine, and the systemd unit that restarts the daemon.

@@ -3,8 +3,8 @@ package membership
 import (
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // membersPerShardless limits the members without shards to a third, so that the others' directories grow by at most half.

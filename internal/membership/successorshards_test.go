@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/replicated"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 func TestSuccessorOfMemberWithoutShardsGetsNoneDuringItsReplay(t *testing.T) {

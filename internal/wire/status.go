@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // The values of NodeStatus.State.

@@ -1,9 +1,9 @@
 package locktable
 
 import (
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // blockerSearch finds the holders that keep origin from being granted, directly or through earlier waiters.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // A peer answers or acknowledges each Awaited message and each Flush at once. One that does not becomes a suspect, which costs no

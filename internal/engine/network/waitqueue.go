@@ -3,8 +3,8 @@ package network
 import (
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/container"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // listsPerWork is the number of lists whose check costs as much as a record access.

@@ -3,7 +3,7 @@ package network
 import (
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // This file holds the flow control of requests. A write costs the receiver far more than the messages in it, so the

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire/peer"
 )
 

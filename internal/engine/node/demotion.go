@@ -3,7 +3,7 @@ package node
 import (
 	"math"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // HasServiceLease reports whether the node may make a shared grant of which no other node hears, under a mastership

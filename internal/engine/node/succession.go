@@ -3,7 +3,7 @@ package node
 import (
 	"slices"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // IsReplaced reports whether a member has exited and has a successor. It answers nothing, but its locks are in force.

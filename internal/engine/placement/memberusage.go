@@ -1,6 +1,6 @@
 package placement
 
-import "github.com/lofthouse-pictures/loftlock/internal/membership/view"
+import "github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 
 // GetUsage returns a member's used bytes, with those sent to it since its report, as a fraction of its cap.
 func (l *Loads) GetUsage(id view.MemberID) float64 {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // findMoveVisit makes a run of visitCount visits on a new group, and returns the first that repays a move, or zero.

@@ -3,10 +3,10 @@ package rebalance
 import (
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 const (

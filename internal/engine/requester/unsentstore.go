@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/arena"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/network"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/store"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // A downgrade or release that no master has received leaves its lock in PW or EX there, so no other writer can have

@@ -3,8 +3,8 @@ package experiment
 import (
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // Baseline names a policy against which the shipped one is compared.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // delayedReports delays and reorders load reports. A delayed report carries no

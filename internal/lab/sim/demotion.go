@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/master"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 // This file stands in for membership's demotions. Most are wrong: the node runs on, and learns of its demotion late.

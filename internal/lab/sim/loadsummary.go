@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/lofthouse-pictures/loftlock/internal/membership/view"
+import "github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 
 // renewalInterval is the time between two load reports of a node, each of which a summary answers.
 const renewalInterval = failureTimeout / 6

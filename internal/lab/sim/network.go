@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // connection is the transport between two nodes. Direction d carries bytes from ends[d] to ends[1-d].

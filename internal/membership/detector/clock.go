@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // This file has rule 1: the clock of all suspicions, and their transfer to the next coordinator.

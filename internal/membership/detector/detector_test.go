@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // testCluster runs one Detector and a Prober for each node, in steps of one round. Member IDs equal node numbers.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // This file has rules 2 and 4: the verdict on members that show no lease.

@@ -3,7 +3,7 @@ package replicated
 import (
 	"testing"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 

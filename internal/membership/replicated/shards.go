@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 )
 
 // ShardTable is encoded as hexadecimal text with six bytes for each shard.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/codec"
-	"github.com/lofthouse-pictures/loftlock/internal/membership/view"
 )
 
 func newTestState() *State {

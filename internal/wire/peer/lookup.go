@@ -1,6 +1,6 @@
 package peer
 
-import "github.com/lofthouse-pictures/loftlock/internal/membership/view"
+import "github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 
 // This file holds the messages that locate a master.
 

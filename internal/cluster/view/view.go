@@ -30,9 +30,14 @@ type Member struct {
 	Incarnation uint64   `json:"incarnation"`
 	Address     string   `json:"address"`
 	CapBytes    int64    `json:"cap_bytes"`
+	Role        Role     `json:"role,omitempty"`
+	// Rack and Site are the member's failure domains. Without a rack it is a rack of its own, and without a site it is in the primary site.
+	Rack string `json:"rack,omitempty"`
+	Site string `json:"site,omitempty"`
 	// Draining is set on a member that gives up its shards and groups in order to leave.
 	Draining bool `json:"draining,omitempty"`
 	// DemotedEpoch and PromotedEpoch are the epochs of the member's last demotion and promotion, or zero.
+	// For a worker they are versions of the worker table.
 	DemotedEpoch  uint32 `json:"demoted_epoch,omitempty"`
 	PromotedEpoch uint32 `json:"promoted_epoch,omitempty"`
 	// Successor, unless it is zero, is the next daemon of the same node. This member, its predecessor,
@@ -44,6 +49,9 @@ type Member struct {
 // have passed to the others, and they may take over the groups that it masters.
 func (m *Member) IsDemoted() bool { return m.DemotedEpoch > m.PromotedEpoch }
 
+// IsWorker reports whether the member only requests locks.
+func (m *Member) IsWorker() bool { return m.Role == RoleWorker }
+
 // Shard is the assignment of one directory shard.
 type Shard struct {
 	Owner MemberID
@@ -51,34 +59,44 @@ type Shard struct {
 	Epoch uint32
 }
 
-// View is one committed membership. A published View is immutable. Every
-// change has a higher Epoch, and a node may skip views.
+// View is one committed membership. A published View is immutable. Every change of the servers or shards has a higher
+// Epoch, and every change of the workers a higher Workers.Version. Both come from one prefix of the membership log,
+// and a node may skip views.
 type View struct {
 	Epoch       uint32
 	GroupDigits int
-	// Members is sorted by ID. A member that is declared dead stays in it until it is fenced.
+	// Members holds the servers, sorted by ID. A member that is declared dead stays in it until it is fenced.
 	Members []Member
 	// Shards has a power-of-two length that is fixed when the cluster is created.
 	Shards []Shard
+	// Workers is complete on a server. A worker needs only the result of WorkerTable.Select.
+	Workers WorkerTable `json:",omitzero"`
 }
 
-// FindMember returns the member with the given id, or nil.
+// WithWorkers returns a view of the same epoch with another worker table. It shares the slices of v.
+func (v *View) WithWorkers(workers WorkerTable) *View {
+	next := *v
+	next.Workers = workers
+	return &next
+}
+
+// FindMember returns the server or worker with the given id, or nil.
 func (v *View) FindMember(id MemberID) *Member {
 	index, found := slices.BinarySearchFunc(v.Members, id, func(member Member, id MemberID) int {
 		return cmp.Compare(member.ID, id)
 	})
 	if !found {
-		return nil
+		return v.Workers.Find(id)
 	}
 	return &v.Members[index]
 }
 
-// FindNode returns the member that is the current incarnation of node, or nil.
+// FindNode returns the server or worker that is the current incarnation of node, or nil.
 func (v *View) FindNode(node uint32) *Member {
 	for index := range v.Members {
 		if v.Members[index].Node == node && v.Members[index].Successor == 0 {
 			return &v.Members[index]
 		}
 	}
-	return nil
+	return v.Workers.FindNode(node)
 }
