@@ -13,6 +13,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/config/bytesize"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
@@ -42,6 +43,10 @@ type Config struct {
 	Listen string `toml:"listen,omitempty"`
 	// Seeds holds addresses of members through which to find the cluster.
 	Seeds []string `toml:"seeds"`
+	// Role, Rack and Site are those of view.Member.
+	Role view.Role `toml:"role,omitzero"`
+	Rack string    `toml:"rack,omitempty"`
+	Site string    `toml:"site,omitempty"`
 
 	KeyFile       string        `toml:"key_file"`
 	DataDirectory string        `toml:"data_directory"`

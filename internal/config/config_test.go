@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lofthouse-pictures/loftlock/internal/cluster/view"
 	"github.com/lofthouse-pictures/loftlock/internal/engine/placement"
 	"github.com/lofthouse-pictures/loftlock/internal/membership/fence"
 )
@@ -44,6 +45,21 @@ func TestLoadAcceptsFilesAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestRoleAndFailureDomainsSurviveWrite(t *testing.T) {
+	directory := t.TempDir()
+	loaded, err := loadText(t, directory, nodeKeys+"role = \"Worker\"\nrack = \" R1\"\nsite = \"Cloud\"\n"+fenceTable)
+	if err != nil || loaded.Role != view.RoleWorker || loaded.Rack != "r1" || loaded.Site != "cloud" {
+		t.Fatalf("Load = %+v, %v; expected a worker in rack r1 of site cloud", loaded, err)
+	}
+	path := filepath.Join(directory, "copy.toml")
+	if err := loaded.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := Load(path); err != nil || !reflect.DeepEqual(actual, loaded) {
+		t.Fatalf("Load = %+v, %v; expected %+v", actual, err, loaded)
+	}
+}
+
 func TestLoadNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ text, expected string }{
 		{nodeKeys + "memory_limit = 5\n" + fenceTable, `unknown key "memory_limit"`},
@@ -63,6 +79,9 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"node = 1\n" + fenceTable, "address: "},
 		{nodeKeys + "seeds = [\"0.0.0.0:1\"]\n" + fenceTable, `seeds: "0.0.0.0:1"`},
 		{nodeKeys + "name = \"a\\nb\"\n" + fenceTable, `name "a\nb"`},
+		{nodeKeys + "role = \"client\"\n" + fenceTable, `expected "server" or "worker"`},
+		{nodeKeys + "rack = \"row 1\"\n" + fenceTable, `rack "row 1"`},
+		{nodeKeys + "site = \"" + strings.Repeat("a", 64) + "\"\n" + fenceTable, "at most 63 bytes"},
 		{nodeKeys + "memory_cap = \"lots\"\n" + fenceTable, "memory_cap"},
 		{nodeKeys + "failure_timeout = 6\n" + fenceTable, "failure_timeout is 6ns"},
 		{nodeKeys + "listen = \"7420\"\n" + fenceTable, `listen is "7420"`},

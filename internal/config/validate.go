@@ -28,6 +28,8 @@ const (
 	// maxDuration keeps sums of durations and clock readings from overflowing.
 	maxDuration   = 100_000 * time.Hour
 	maxNameLength = 253
+	// maxDomainLength bounds rack and site, which every view repeats for each member.
+	maxDomainLength = 63
 	// A socket address has 107 bytes, of which the mounts' socket needs 6 for its suffix. A longer
 	// path is reached through its directory's descriptor, which leaves maxSocketNameLength.
 	maxSocketPathLength = 101
@@ -55,6 +57,8 @@ func (c *Config) Normalize() error {
 		c.checkSocketPath(),
 		c.normalizeAddresses(),
 		c.normalizeName(),
+		normalizeDomain("rack", &c.Rack),
+		normalizeDomain("site", &c.Site),
 		checkDuration("failure_timeout", c.FailureTimeout, minFailureTimeout, maxFailureTimeout),
 		checkOptionalDuration("deadlock_timeout", c.DeadlockTimeout),
 		checkDuration("drain_timeout", c.DrainTimeout, time.Millisecond, maxDuration),
@@ -92,10 +96,20 @@ func (c *Config) normalizeName() error {
 	if c.Name == "" {
 		c.Name, _, _ = net.SplitHostPort(c.Address)
 	}
+	return checkLabel("name", c.Name, maxNameLength)
+}
+
+// normalizeDomain ignores letter case, because two spellings of one rack would count as independent failure domains.
+func normalizeDomain(key string, value *string) error {
+	*value = strings.ToLower(strings.TrimSpace(*value))
+	return checkLabel(key, *value, maxDomainLength)
+}
+
+func checkLabel(key, value string, maxLength int) error {
 	isInvalid := func(character rune) bool { return !unicode.IsGraphic(character) || unicode.IsSpace(character) }
-	if len(c.Name) > maxNameLength || strings.ContainsFunc(c.Name, isInvalid) {
-		return fmt.Errorf("name %q is invalid: expected at most %d bytes without spaces or control characters",
-			c.Name, maxNameLength)
+	if len(value) > maxLength || strings.ContainsFunc(value, isInvalid) {
+		return fmt.Errorf("%s %.300q is invalid: expected at most %d bytes without spaces or control characters",
+			key, value, maxLength)
 	}
 	return nil
 }

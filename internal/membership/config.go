@@ -33,6 +33,9 @@ type Config struct {
 	ClusterID string
 	Node      uint32
 	Name      string
+	// Role, Rack and Site are those of view.Member.
+	Role       view.Role
+	Rack, Site string
 	// Incarnation is not zero and differs at every start. Its order does not matter.
 	Incarnation uint64
 	// Address is the advertised address. The node must listen on it from before
@@ -148,7 +151,9 @@ func (c *Config) Validate() error {
 }
 
 func (c *Config) newJoinRequest() *joinRequest {
-	return &joinRequest{Name: c.Name, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence}
+	return &joinRequest{
+		Name: c.Name, Role: c.Role, Rack: c.Rack, Site: c.Site, CapBytes: c.CapBytes, FailureTimeout: c.FailureTimeout, Fence: c.Fence,
+	}
 }
 
 func checkLabel(field, value string) error {

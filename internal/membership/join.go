@@ -217,7 +217,7 @@ func (c *coordinator) admitNode(d *draft, join *pendingJoin) {
 	d.Members = slices.Insert(d.Members, index, replicated.Record{
 		Member: view.Member{
 			ID: d.LastMemberID, Node: join.From.Node, Name: join.Join.Name, Incarnation: join.Incarnation,
-			Address: join.From.Address, CapBytes: join.Join.CapBytes,
+			Address: join.From.Address, CapBytes: join.Join.CapBytes, Role: join.Join.Role, Rack: join.Join.Rack, Site: join.Join.Site,
 		},
 		FailureTimeout: join.Join.FailureTimeout, JoinVersion: d.Version, Fence: &join.Join.Fence,
 		IsReplaceable: join.Join.IsReplaceable, QuickRestartCount: c.countQuickRestarts(join.From.Node),

@@ -142,6 +142,9 @@ type probe struct {
 
 type joinRequest struct {
 	Name           string        `json:"name"`
+	Role           view.Role     `json:"role,omitempty"`
+	Rack           string        `json:"rack,omitempty"`
+	Site           string        `json:"site,omitempty"`
 	CapBytes       int64         `json:"cap_bytes"`
 	FailureTimeout time.Duration `json:"failure_timeout"`
 	Fence          fence.Config  `json:"fence"`
@@ -311,7 +314,7 @@ func (j *joinRequest) Validate() error {
 	case j.SavedEpoch >= view.MaxEpoch:
 		return fmt.Errorf("saved epoch %d is not below %d", j.SavedEpoch, view.MaxEpoch)
 	}
-	return errors.Join(checkLabel("name", j.Name), j.Fence.Validate())
+	return errors.Join(checkLabel("name", j.Name), checkLabel("rack", j.Rack), checkLabel("site", j.Site), j.Fence.Validate())
 }
 
 func (u *update) Validate() error {

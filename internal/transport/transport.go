@@ -34,8 +34,8 @@ const (
 const (
 	// minVersion and maxVersion bound the peer protocol versions that this
 	// release speaks. TLS negotiates the highest common one through ALPN.
-	minVersion = 5
-	maxVersion = 5
+	minVersion = 6
+	maxVersion = 6
 
 	// connectTimeout ends an attempt before the kernel's SYN backoff grows, so
 	// that a healed network is noticed soon.
