@@ -3,10 +3,9 @@ package loftlock
 import (
 	"context"
 	"fmt"
-	"slices"
 	"unsafe"
 
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -29,8 +28,8 @@ func (c *Client) TryLock(ctx context.Context, target Resource, mode Mode, option
 // LockFile takes any of a file's three locks in one request, always in the order
 // Meta, Write, Open. After an error it keeps none. Otherwise it is like Lock.
 func (c *Client) LockFile(ctx context.Context, file File, modes FileModes, options ...Option) (FileLocks, error) {
-	result := c.waitForLocks(ctx, file.Lockspace, cleanPath(file.Path), modes, 0, options)
-	return result.Locks, result.Err
+	result := c.getSession().WaitForLocks(ctx, file.Lockspace, cleanPath(file.Path), modes.toSession(), 0, options)
+	return wrapFileLocks(result.Locks), result.Err
 }
 
 // LockAsync sends a lock request without waiting. Unless it returns an error,
@@ -41,13 +40,13 @@ func (c *Client) LockAsync(target Resource, mode Mode, callback func(Result), op
 	if err != nil {
 		return Request{}, err
 	}
-	return c.sendLock(target.Lockspace, target.Name, modes, 0, options, completion{callback: callback})
+	return c.sendLock(target.Lockspace, target.Name, modes, callback, options)
 }
 
 // LockFileAsync is the asynchronous form of LockFile; see [Client.LockAsync].
 // Unlocking either field of the [Result], Lock or Locks, releases all its locks.
 func (c *Client) LockFileAsync(file File, modes FileModes, callback func(Result), options ...Option) (Request, error) {
-	return c.sendLock(file.Lockspace, cleanPath(file.Path), modes, 0, options, completion{callback: callback})
+	return c.sendLock(file.Lockspace, cleanPath(file.Path), modes, callback, options)
 }
 
 func (c *Client) lockResource(
@@ -57,58 +56,13 @@ func (c *Client) lockResource(
 	if err != nil {
 		return nil, err
 	}
-	result := c.waitForLocks(ctx, target.Lockspace, target.Name, modes, flags, options)
-	return result.Lock, result.Err
+	result := c.getSession().WaitForLocks(ctx, target.Lockspace, target.Name, modes.toSession(), flags, options)
+	return (*Lock)(result.Lock), result.Err
 }
 
-func (c *Client) waitForLocks(
-	ctx context.Context, lockspace, name string, modes FileModes, flags wire.Flags, options []Option,
-) Result {
-	if err := ctx.Err(); err != nil {
-		return Result{Err: err}
-	}
-	target := newWaiter()
-	pending, err := c.sendLock(lockspace, name, modes, flags, options, target)
-	if err != nil {
-		return Result{Err: err}
-	}
-	return c.waitForResult(ctx, pending, target)
-}
-
-func (c *Client) sendLock(
-	lockspace, name string, modes FileModes, flags wire.Flags, options []Option, target completion,
-) (Request, error) {
-	if err := checkLockRequest(lockspace, name, modes, target); err != nil {
-		return Request{}, err
-	}
-	c.mutex.Lock()
-	if err := c.err; err != nil {
-		c.mutex.Unlock()
-		return Request{}, err
-	}
-	if !c.supportsRanges && slices.ContainsFunc(options, func(option Option) bool { return option.byteRange != nil }) {
-		c.mutex.Unlock()
-		return Request{}, errRangesUnsupported
-	}
-	entry := c.requests.allocateEntry(wire.RequestLock, target)
-	entry.modes, entry.options.flags = modes, flags
-	entry.options.merge(options)
-	frameOffset := len(c.output.pending)
-	c.output.append(&wire.Request{
-		Type: wire.RequestLock, ID: entry.id, Flags: entry.options.flags&^c.unsupportedFlags | c.requiredFlags,
-		Owner: entry.options.owner,
-		Modes: modes.toProtocol(), Lockspace: aliasBytes(lockspace), Name: aliasBytes(name),
-		Range: entry.options.byteRange,
-	})
-	if c.session.token != 0 {
-		entry.recordIndex, c.session.mayBeRegistered = c.records.addRecord(c.output.pending[frameOffset:]), true
-	}
-	return c.submitEntryAndUnlock(entry), nil
-}
-
-// aliasBytes returns the bytes of text without a copy. They must not be modified.
-func aliasBytes(text string) []byte {
-	return unsafe.Slice(unsafe.StringData(text), len(text)) //nolint:gosec // Request.Append only reads them.
+func (c *Client) sendLock(lockspace, name string, modes FileModes, callback func(Result), options []Option) (Request, error) {
+	pending, err := c.getSession().SendLock(lockspace, name, modes.toSession(), castCallback[func(session.Result)](callback), options)
+	return Request(pending), err
 }
 
 // selectKind returns the FileModes that ask for only kind, in mode.
@@ -118,59 +72,39 @@ func selectKind(kind Kind, mode Mode) (FileModes, error) {
 	case !kind.IsValid():
 		return modes, fmt.Errorf("%w: kind %d is not Meta, Write or Open", ErrInvalid, uint8(kind))
 	case !mode.IsValid():
-		return modes, newModeError(mode)
+		return modes, session.NewModeError(session.Mode(mode))
 	}
 	modes[kind] = mode
 	return modes, nil
 }
 
-func checkName(lockspace, name string) error {
-	if err := resource.CheckName(len(lockspace), len(name)); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	return nil
+// Result is the outcome of an asynchronous request.
+type Result struct {
+	// Lock is the granted lock, or nil after an error. For a conversion or a
+	// release it is always the lock concerned.
+	//
+	// If LockFileAsync granted several locks, Lock represents them together: its
+	// unlock methods release all of them, and its other methods apply to the
+	// first in the order Meta, Write, Open.
+	Lock *Lock
+	// Locks holds the newly granted locks by kind. Each can be released by itself.
+	Locks FileLocks
+	// Tag is the [WithTag] value of the request or of the lock.
+	Tag uint64
+	// Err is context.Canceled after a successful [Request.Cancel].
+	Err error
 }
 
-func checkLockRequest(lockspace, name string, modes FileModes, target completion) error {
-	if !target.isSet() {
-		return fmt.Errorf("%w: callback is nil", ErrInvalid)
-	}
-	if modes == (FileModes{}) {
-		return fmt.Errorf("%w: FileModes is empty: expected a mode for Meta, Write or Open", ErrInvalid)
-	}
-	for _, mode := range modes {
-		if mode != NoMode && !mode.IsValid() {
-			return newModeError(mode)
-		}
-	}
-	return checkName(lockspace, name)
-}
+// Request identifies an asynchronous request. The zero value identifies none.
+type Request session.Request
 
-// acceptLocks creates the locks that event grants to entry.
-func (c *Client) acceptLocks(entry *request, event *wire.Event) (Result, error) {
-	var result Result
-	grants := event.Grants[:event.GrantCount]
-	for _, kind := range protocolKinds {
-		mode := entry.modes[kind]
-		if mode == NoMode {
-			continue
-		}
-		if len(grants) == 0 {
-			return result, fmt.Errorf("%w: request %d got only %d grants",
-				wire.ErrMalformed, event.ID, event.GrantCount)
-		}
-		lock := c.newLock(kind, entry, grants[0].Handle)
-		lock.applyGrant(mode, event.Path, &grants[0])
-		grants = grants[1:]
-		if entry.isAbandoned {
-			// The caller never wrote, so an explicit unlock keeps the value block valid.
-			lock.appendUnlock(completion{})
-		}
-		result.Locks[kind] = lock
-	}
-	result.Lock = result.Locks.getFirst()
-	if event.GrantCount > 1 && entry.target.callback != nil {
-		result.Lock = newCompositeLock(result.Locks)
-	}
-	return result, nil
+// Cancel withdraws a lock request or a conversion that waits. The request's
+// callback is still called exactly once: with context.Canceled, or with the
+// outcome that came first. Cancel has no effect on a finished request.
+func (r Request) Cancel() { session.Request(r).Cancel() }
+
+// castCallback returns callback as the type To, whose parameters are the session's counterparts of those of From.
+// A wrapping closure would cost one allocation per request. The two must have the same memory layout, which a test checks.
+func castCallback[To, From any](callback From) To {
+	return *(*To)(unsafe.Pointer(&callback)) //nolint:gosec // See above.
 }

@@ -2,10 +2,8 @@ package loftlock
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
 
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -77,6 +75,34 @@ func (c *Client) Drain(ctx context.Context) error {
 	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminDrain}, nil)
 }
 
+// CancelDrain ends the drain of the connected node, which then accepts locks again. It fails if the node is not
+// draining, is already leaving, or was told to stop by a signal. It is an operator command.
+func (c *Client) CancelDrain(ctx context.Context) error {
+	return c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminDrain, Action: wire.DrainCancel}, nil)
+}
+
+// MembershipEvent reports one change of membership.
+//
+// Its field Type is "joined", "fenced" or "left", or "replaced" for a daemon whose successor has joined and adopted its
+// locks. Node and Name identify the member, and Incarnation one run of its daemon. Epoch is that of the first view with the change.
+type MembershipEvent = session.MembershipEvent
+
+// WatchMembership returns a channel that receives every later change of
+// membership, in order, also across a restart of the daemon. It is closed when ctx or the connection ends.
+// A restart also closes it if the node had not joined at the call, and no event has arrived since.
+// It is closed in place of a gap, which needs a node that has fallen behind by over 200 removals.
+func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, error) {
+	return c.getSession().WatchMembership(ctx)
+}
+
+// FenceNode has node declared dead and fenced, which may power its machine off. reason may be empty, and its
+// first 200 bytes appear in the status and the logs. FenceNode returns once the node's locks are released. The fence
+// continues if ctx ends first. For the connected node it returns once the death is committed, since that daemon
+// then exits. It is an operator command.
+func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) error {
+	return c.getSession().FenceNode(ctx, node, reason)
+}
+
 // AcknowledgeFence confirms that the dead node and all its applications have
 // stopped, which releases its locks. It is an operator command.
 func (c *Client) AcknowledgeFence(ctx context.Context, node uint32) error {
@@ -125,49 +151,12 @@ func (c *Client) callAdminForResource(
 	if _, err := selectKind(target.Kind, NL); err != nil {
 		return err
 	}
-	if err := checkName(target.Lockspace, target.Name); err != nil {
+	if err := session.CheckName(target.Lockspace, target.Name); err != nil {
 		return err
 	}
 	command.Lockspace, command.Name, command.Kind = []byte(target.Lockspace), []byte(target.Name),
 		target.Kind.toProtocol()
 	return c.callAdmin(ctx, command, answer)
-}
-
-// callAdmin sends command and decodes the daemon's JSON into answer, unless that is nil.
-func (c *Client) callAdmin(ctx context.Context, command wire.AdminRequest, answer any) error {
-	for {
-		err := c.callAdminOnce(ctx, command, answer)
-		if !errors.Is(err, errDaemonRestarted) || command.IsOperatorCommand() {
-			return err
-		}
-	}
-}
-
-func (c *Client) callAdminOnce(ctx context.Context, command wire.AdminRequest, answer any) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	payload, err := json.Marshal(command)
-	if err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	if err := c.err; err != nil {
-		c.mutex.Unlock()
-		return err
-	}
-	var reply []byte
-	target := newWaiter()
-	entry := c.requests.allocateEntry(wire.RequestAdmin, target)
-	entry.answer = &reply
-	c.output.append(&wire.Request{Type: wire.RequestAdmin, ID: entry.id, Payload: payload})
-	if err := c.waitForResult(ctx, c.submitEntryAndUnlock(entry), target).Err; err != nil || answer == nil {
-		return err
-	}
-	if err := json.Unmarshal(reply, answer); err != nil {
-		return fmt.Errorf("decode the answer to %q: %w", command.Command, err)
-	}
-	return nil
 }
 
 // DrainNode is [Client.Drain] for any member of the cluster.
@@ -184,4 +173,8 @@ func (c *Client) CancelNodeDrain(ctx context.Context, node uint32) error {
 func (c *Client) GetMemberStatus(ctx context.Context, node uint32) (status NodeStatus, err error) {
 	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminMember, Node: node}, &status)
 	return status, err
+}
+
+func (c *Client) callAdmin(ctx context.Context, command wire.AdminRequest, answer any) error {
+	return c.getSession().CallAdmin(ctx, command, answer)
 }

@@ -3,18 +3,13 @@ package loftlock
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"os"
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/sys/boottime"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
 const (
@@ -22,57 +17,27 @@ const (
 	SocketVariable = "LOFTLOCK_SOCKET"
 	// DefaultSocketPath is the daemon's socket if SocketVariable is not set.
 	DefaultSocketPath = unixsocket.DefaultPath
-
-	// closeTimeout bounds the wait of Close for a daemon that does not read.
-	closeTimeout = time.Second
 )
 
 // Client is a connection to a daemon. It is safe for concurrent use.
 //
 // When the daemon exits, the locks stay valid until the node's lease expires. If the node's next daemon starts by
 // then, the client keeps its locks and queue positions, and its calls only wait. Otherwise the connection has ended.
-type Client struct {
-	connection io.ReadWriteCloser
-	socket     *unixsocket.DirectConn // the connection, if callers may read it
-	node       uint32                 // set before welcomed is closed
-	welcomed   chan struct{}          // closed on EventWelcome
-	done       chan struct{}          // closed when err is set
-	closeOnce  sync.Once
-	// leaseDeadline is a boot time in nanoseconds; zero once err is set.
-	leaseDeadline atomic.Int64
-	helloClock    boottime.Sample // taken before RequestHello is sent
-	clockOffset   time.Duration   // this process's boot time minus the daemon's
-	// supportsRanges is set before welcomed is closed.
-	supportsRanges bool
+type Client session.Client
 
-	// mutex guards the fields below and the mutable fields of every Lock. It is
-	// never held across a callback or, except by an inlineConnection, a system call.
-	mutex        sync.Mutex
-	err          error
-	output       outputQueue
-	reader       eventReader
-	requests     requestTable
-	notifiable   map[uint32]*Lock    // the held locks that have a notification callback, by handle
-	releases     map[uint32]*request // the requests that wait for EventReleased, by handle
-	downgrades   map[uint32]*request // the requests that wait for EventDowngraded, by handle
-	records      recordTable
-	session      sessionState
-	paused       *pausedState  // nil unless the daemon is restarting
-	leaseChanged chan struct{} // nil until Lease is called
-	watchers     map[*membershipWatcher]struct{}
-	watchCursor  watchCursor
-	// callerReadBackoff is the number of calls until a caller reads the socket again.
-	callerReadBackoff int
-	// unsupportedFlags holds the optional request flags that the daemon does not know.
-	unsupportedFlags wire.Flags
-	// requiredFlags holds the flags that each lock request and conversion needs for a replay.
-	requiredFlags wire.Flags
-}
+func (c *Client) getSession() *session.Client { return (*session.Client)(c) }
 
 // ResolveSocketPath returns socketPath, or if that is empty the value of
 // [SocketVariable], or if that is empty [DefaultSocketPath].
 func ResolveSocketPath(socketPath string) string {
 	return cmp.Or(socketPath, os.Getenv(SocketVariable), DefaultSocketPath)
+}
+
+// Dial connects to the daemon at [ResolveSocketPath](socketPath). ctx bounds
+// only the connection setup. A node that has not joined yet counts as suspended.
+func Dial(ctx context.Context, socketPath string) (*Client, error) {
+	client, err := session.Dial(ctx, ResolveSocketPath(socketPath))
+	return (*Client)(client), err
 }
 
 // NewClient returns a Client that speaks the client protocol over connection and
@@ -81,115 +46,82 @@ func ResolveSocketPath(socketPath string) string {
 // See [NonblockingWriter] for how a connection avoids a goroutine switch per write.
 // The client's locks end with connection; see [NewResumingClient].
 func NewClient(ctx context.Context, connection io.ReadWriteCloser) (*Client, error) {
-	if socket, isSocket := connection.(*net.UnixConn); isSocket {
-		direct, err := unixsocket.NewDirectConn(socket)
-		if err != nil {
-			return nil, err
-		}
-		connection = direct
-	}
-	return newClient(ctx, connection, Resumption{})
+	client, err := session.NewClient(ctx, connection)
+	return (*Client)(client), err
 }
 
-func allocateClient(resumption Resumption) *Client {
-	c := &Client{
-		session:    sessionState{Resumption: resumption},
-		helloClock: boottime.TakeSample(),
-		welcomed:   make(chan struct{}),
-		done:       make(chan struct{}),
-		notifiable: map[uint32]*Lock{},
-		releases:   map[uint32]*request{},
-		downgrades: map[uint32]*request{},
-		watchers:   map[*membershipWatcher]struct{}{},
-	}
-	c.reader = eventReader{client: c, buffer: make([]byte, readBufferBytes)}
-	return c
+// NonblockingWriter is an optional interface of the connection given to
+// [NewClient]. With it, the requesting goroutine writes its own request.
+type NonblockingWriter interface {
+	// TryWrite writes a prefix of data without blocking and returns its length.
+	// The client passes the rest to Write on another goroutine.
+	TryWrite(data []byte) int
 }
 
-func newClient(ctx context.Context, connection io.ReadWriteCloser, resumption Resumption) (*Client, error) {
-	c := allocateClient(resumption)
-	c.setConnection(connection)
-	hello := wire.Request{Type: wire.RequestHello, MinVersion: wire.MinClientVersion, MaxVersion: wire.MaxClientVersion}
-	if resumption.Reconnect == nil {
-		hello.MaxVersion = wire.ReplayVersion - 1
-	}
-	c.output.append(&hello)
-	go c.readEvents()
-	c.mutex.Lock()
-	c.flushAndUnlock()
-	select {
-	case <-c.welcomed:
-		return c, nil
-	case <-c.done:
-		return nil, c.Err()
-	case <-ctx.Done():
-		c.terminate(ErrClosed)
-		return nil, fmt.Errorf("the daemon did not answer: %w", ctx.Err())
-	}
+// Resumption tells a [Client] how to reach the node's next daemon.
+type Resumption struct {
+	// Reconnect returns a new *net.UnixConn. After an error it is called again, until the lease expires.
+	Reconnect func(ctx context.Context) (net.Conn, error)
+	// OnResumed, unless it is nil, is called once the locks have their new handles, and before the
+	// calls that have waited continue. It must not wait for a call of the Client.
+	OnResumed func()
+	// SocketPath, unless it is empty, is the path to which Reconnect connects. A process that was stopped
+	// through one restart, and continues during another, needs it to wait for the next daemon.
+	SocketPath string
 }
 
-func (c *Client) setConnection(connection io.ReadWriteCloser) {
-	c.connection = connection
-	if runtime.GOMAXPROCS(0) > 1 || c.socket != nil { // A single processor has no second thread to wake, and must not be blocked.
-		c.socket, _ = connection.(*unixsocket.DirectConn)
-	}
-	c.output.nonblocking, _ = connection.(NonblockingWriter)
-	c.output.inline, _ = connection.(inlineConnection)
+// NewResumingClient is [NewClient] for a *net.UnixConn, and returns a Client
+// that keeps its locks across a restart of the daemon, like that of [Dial].
+func NewResumingClient(ctx context.Context, connection net.Conn, resumption Resumption) (*Client, error) {
+	client, err := session.NewResumingClient(ctx, connection, session.Resumption(resumption))
+	return (*Client)(client), err
 }
 
 // Node returns the number of the connected node.
-func (c *Client) Node() uint32 { return c.node }
+func (c *Client) Node() uint32 { return c.getSession().Node() }
 
 // Done returns a channel that is closed when the connection has ended.
-func (c *Client) Done() <-chan struct{} { return c.done }
+func (c *Client) Done() <-chan struct{} { return c.getSession().Done() }
 
 // Err returns nil until Done is closed, and then an error that wraps
 // [ErrClosed] and names the cause.
-func (c *Client) Err() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.err
-}
+func (c *Client) Err() error { return c.getSession().Err() }
 
 // Close sends the buffered requests and ends the connection, which releases
 // every lock and fails every unanswered request with [ErrClosed]. It does not
 // wait for the releases. The value block of a lock that is still held in PW or
 // EX becomes invalid. Close always returns nil and may be repeated.
-func (c *Client) Close() error {
-	c.drainOutput(closeTimeout)
-	c.mutex.Lock()
-	connection, retained, leaseDeadline := c.connection, c.retainSocket(), c.session.lastLeaseDeadline
-	c.invalidateLocks(ErrClosed)
-	c.mutex.Unlock()
-	c.closeConnection(connection)
-	if retained != nil {
-		_ = retained.CloseWrite() // It fails only if the daemon has closed the socket.
-		go c.confirmClose(retained, leaseDeadline)
-	}
-	return nil
+func (c *Client) Close() error { return c.getSession().Close() }
+
+// Suspended reports whether the node's lease has expired or the connection has
+// ended. No lock may be used meanwhile. It needs no answer from the daemon.
+func (c *Client) Suspended() bool { return c.getSession().Suspended() }
+
+// Lease returns the time for which the locks stay valid without a renewal, and a
+// channel that is closed on the next renewal or when the connection ends.
+func (c *Client) Lease() (remaining time.Duration, changed <-chan struct{}) {
+	return c.getSession().Lease()
 }
 
-// terminate invalidates every lock and only then closes the connection. The
-// reading goroutine then fails the unanswered requests. The first cause wins.
-func (c *Client) terminate(cause error) {
-	c.mutex.Lock()
-	isFirst, connection := c.err == nil, c.connection
-	c.invalidateLocks(cause)
-	c.mutex.Unlock()
-	if isFirst {
-		c.closeConnection(connection)
-	}
+// WaitUntilActive returns nil once the node is not suspended, at once and
+// without locking if it is not. It returns an error if ctx or the connection ends.
+func (c *Client) WaitUntilActive(ctx context.Context) error {
+	return c.getSession().WaitUntilActive(ctx)
 }
 
-// invalidateLocks ends the session for the application, unless it has ended. The caller holds the mutex.
-func (c *Client) invalidateLocks(cause error) {
-	if c.err == nil {
-		c.err = cause
-		c.setLeaseDeadline(0)
-		close(c.done)
-	}
+// WatchSuspension returns a channel that receives true when the node is
+// suspended, also if it is already, and false when it has resumed. A slow
+// receiver may miss a whole suspension. The channel is closed when ctx or the
+// connection ends.
+func (c *Client) WatchSuspension(ctx context.Context) (<-chan bool, error) {
+	return c.getSession().WatchSuspension(ctx)
 }
 
-func (c *Client) closeConnection(connection io.Closer) {
-	c.closeOnce.Do(func() { _ = connection.Close() }) // Client.err is the error to report.
-}
+// BeginBatch buffers the asynchronous requests of all goroutines until the
+// matching EndBatch, so that one system call carries them. A synchronous call
+// or 32 KiB of requests writes the buffer early. Batches may nest and overlap.
+// Requests made by completion callbacks are batched without it.
+func (c *Client) BeginBatch() { c.getSession().BeginBatch() }
+
+// EndBatch ends one BeginBatch and writes the buffered requests.
+func (c *Client) EndBatch() { c.getSession().EndBatch() }

@@ -1,106 +1,40 @@
 package loftlock
 
 import (
-	"cmp"
-	"errors"
 	"net"
-	"slices"
-	"time"
 
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 )
-
-var errSessionBusy = errors.New("the daemon has not answered a request")
 
 // FrozenSession is the state of a [Client], which another process can continue with [InheritSession]. Its fields are
 // exported only for encoding/gob. The daemon permits this only for a mount, which names its successor.
-type FrozenSession struct {
-	Node, TimeoutMilliseconds  uint32
-	Token                      uint64
-	LeaseDeadline, ClockOffset time.Duration
-	// Input is the start of an event.
-	Input []byte
-	// Locks is in ascending order of Handle.
-	Locks []frozenLock
-}
-
-type frozenLock struct {
-	Key      lockIdentity
-	Handle   uint32
-	Sequence uint64
-	// WasBlocking and WasReclaimed say which notifications the lock has had.
-	WasBlocking, WasReclaimed bool
-}
-
-// lockIdentity is equal for the locks of one session that can replace each other.
-type lockIdentity struct {
-	Lockspace, Name   string
-	Kind              Kind
-	Mode              Mode
-	Range             Range
-	RangeOwner, Owner uint32
-}
-
-func getLockIdentity(message *wire.Request, kind Kind, mode Mode) lockIdentity {
-	key := lockIdentity{
-		Lockspace: string(message.Lockspace), Name: string(message.Name), Kind: kind, Mode: mode, Owner: message.Owner,
-	}
-	if bytes := message.Range; bytes != nil {
-		key.Range, key.RangeOwner = Range{bytes.Start, bytes.Last}, bytes.Owner
-	}
-	return key
-}
+type FrozenSession = session.FrozenSession
 
 // Freeze stops all use of the connection until [Client.Thaw], and returns the session with a duplicate of its socket.
 // It fails, without effect, while a request is unanswered. It needs a client that can resume, and GOMAXPROCS above 1.
 // Value blocks are not included.
-func (c *Client) Freeze() (*FrozenSession, *net.UnixConn, error) {
-	if !c.reader.mutex.TryLock() {
-		return nil, nil, errSessionBusy
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var socket *net.UnixConn
-	err := cmp.Or(c.err, errSessionBusy)
-	if c.err == nil && c.socket != nil && c.session.token != 0 && c.requests.activeCount == 0 &&
-		!c.output.isWriting && len(c.output.pending)+len(c.reader.deferred) == 0 {
-		socket, err = c.socket.Duplicate()
-	}
-	if err != nil {
-		c.reader.mutex.Unlock()
-		return nil, nil, err
-	}
-	c.output.isWriting = true
-	return &FrozenSession{
-		Node: c.node, Token: c.session.token, LeaseDeadline: time.Duration(c.leaseDeadline.Load()),
-		TimeoutMilliseconds: c.session.timeoutMilliseconds,
-		ClockOffset:         c.clockOffset, Input: slices.Clone(c.reader.buffer[:c.reader.bufferLength]), Locks: c.listFrozenLocks(),
-	}, socket, nil
-}
+func (c *Client) Freeze() (*FrozenSession, *net.UnixConn, error) { return c.getSession().Freeze() }
 
 // Thaw undoes a successful [Client.Freeze], after which no other process has called [Inheritance.Commit].
-func (c *Client) Thaw() {
-	c.reader.mutex.Unlock()
-	c.mutex.Lock()
-	c.output.isWriting = false
-	c.flushAndUnlock()
+func (c *Client) Thaw() { c.getSession().Thaw() }
+
+// Inheritance continues a [FrozenSession]. Until Commit, Client does not use its socket: a request for one of the
+// session's locks is granted with that lock, the lowest [Lock.Handle] first, and any other fails with [ErrWouldBlock].
+// So a program rebuilds its state with its ordinary calls.
+type Inheritance struct {
+	Client    *Client
+	inherited *session.Inheritance
 }
 
-func (c *Client) listFrozenLocks() (locks []frozenLock) {
-	for index := range c.records.length {
-		record := c.records.getRecord(index)
-		for kind, lock := range record.locks {
-			if lock == nil {
-				continue
-			}
-			var message wire.Request
-			decodeOwnRequest(record.frame, &message)
-			locks = append(locks, frozenLock{
-				Key: getLockIdentity(&message, lock.Kind(), lock.Mode()), Handle: record.handles[kind], Sequence: lock.Sequence(),
-				WasBlocking: lock.hasState(stateWasBlocking), WasReclaimed: lock.hasState(stateWasReclaimed),
-			})
-		}
+// InheritSession returns the continuation of frozen, and owns socket.
+func InheritSession(frozen *FrozenSession, socket net.Conn, resumption Resumption) (*Inheritance, error) {
+	inherited, err := session.InheritSession(frozen, socket, session.Resumption(resumption))
+	if inherited == nil {
+		return nil, err
 	}
-	slices.SortFunc(locks, func(a, b frozenLock) int { return cmp.Compare(a.Handle, b.Handle) })
-	return locks
+	return &Inheritance{Client: (*Client)(inherited.Client), inherited: inherited}, err
 }
+
+// Commit begins to use the socket, and releases the locks that were not requested again. All requests must have been
+// answered, and the frozen Client must never be thawed.
+func (i *Inheritance) Commit() { i.inherited.Commit() }

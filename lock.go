@@ -1,234 +1,120 @@
 package loftlock
 
 import (
-	"fmt"
-	"sync/atomic"
+	"context"
 
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 )
 
 // Lock is a granted lock. It is safe for concurrent use. It takes 48 bytes and has no
 // goroutine. For a restart of the daemon, its client also keeps 64 bytes and the encoded request.
-type Lock struct {
-	client     *Client
-	sequence   atomic.Uint64
-	tag        uint64
-	onBlocking func(*Lock, Mode)
-	extension  *lockExtension // nil until a field is needed
-	// reference is the daemon's handle or, with stateRecorded, the index of the lockRecord that has it.
-	reference uint32
-	// state is a lockState. It is written under the client's mutex and read without it.
-	state atomic.Uint32
-}
+type Lock session.Lock
 
-// lockExtension holds the fields that most locks do not need.
-type lockExtension struct {
-	onContended func(*Lock, Mode)
-	onReclaim   func(*Lock)
-	value       *Value     // nil if the value block is invalid
-	members     *FileLocks // nil unless the lock has stateComposite
-}
-
-// lockState packs a lock's mode, path, kind and flags.
-type lockState uint32
-
-const (
-	stateModeMask  lockState = 0xFF
-	statePathShift           = 8
-	statePathMask  lockState = 0xFF << statePathShift
-	stateKindShift           = 16
-	stateKindMask  lockState = 0xF << stateKindShift
-)
-
-const (
-	stateReleased         lockState = 1 << (20 + iota)
-	stateConverting                 // a RequestConvert is unanswered
-	stateDemoted                    // the last conversion passed through NL
-	stateValueModified              // the next unlock or down-conversion stores or invalidates the value block
-	stateInline                     // notifications run on the reading goroutine
-	stateNotifiable                 // the lock is in Client.notifiable while it is held
-	stateComposite                  // the lock has no grant of its own and represents lockExtension.members
-	stateRange                      // the lock covers a byte range
-	stateRecorded                   // the lock is in Client.records
-	stateWasBlocking                // the lock has had EventBlocking or EventContended
-	stateWasReclaimed               // the lock has had EventReclaim
-	stateValueUnconfirmed           // a down-conversion has changed the value block without asking for a confirmation
-)
-
-// newCompositeLock returns the Result.Lock of a request that was granted several locks.
-func newCompositeLock(members FileLocks) *Lock {
-	composite := &struct { // one allocation
-		lock      Lock
-		extension lockExtension
-		members   FileLocks
-	}{members: members}
-	composite.extension.members = &composite.members
-	first, lock := members.getFirst(), &composite.lock
-	lock.client, lock.tag, lock.extension = first.client, first.tag, &composite.extension
-	lock.state.Store(uint32(stateComposite))
-	return lock
-}
-
-func (l *Lock) isComposite() bool { return lockState(l.state.Load())&stateComposite != 0 }
-
-// getPrimary returns the first member of a composite lock, and otherwise l.
-func (l *Lock) getPrimary() *Lock {
-	if l.isComposite() {
-		return l.extension.members.getFirst()
-	}
-	return l
-}
-
-func (l *Lock) getState() lockState { return lockState(l.getPrimary().state.Load()) }
-
-func (l *Lock) hasState(flag lockState) bool { return l.getState()&flag != 0 }
-
-func (l *Lock) updateState(cleared, set lockState) {
-	l.state.Store(uint32(l.getState()&^cleared | set))
-}
-
-func (c *Client) newLock(kind Kind, entry *request, handle uint32) *Lock {
-	options := &entry.options
-	lock := &Lock{client: c, tag: options.tag, onBlocking: options.onBlocking, reference: handle}
-	state := lockState(kind) << stateKindShift
-	if c.session.token != 0 {
-		state |= stateRecorded
-		c.records.addLock(entry.recordIndex, lock, kind)
-	}
-	if options.onContended != nil || options.onReclaim != nil {
-		lock.extension = &lockExtension{onContended: options.onContended, onReclaim: options.onReclaim}
-	}
-	if options.byteRange != nil {
-		state |= stateRange
-	}
-	if options.isInline {
-		state |= stateInline
-	}
-	if options.flags&(wire.FlagNotify|wire.FlagNotifyTry|wire.FlagReclaimable) != 0 {
-		state |= stateNotifiable
-		c.notifiable[handle] = lock
-	}
-	lock.state.Store(uint32(state))
-	return lock
-}
-
-func (l *Lock) applyGrant(mode Mode, path wire.Path, grant *wire.Grant) {
-	if !l.hasState(stateValueModified) {
-		l.storeValue(grant.Value)
-	}
-	l.sequence.Store(grant.Sequence)
-	l.updateState(stateModeMask|statePathMask, lockState(mode)|lockState(path)<<statePathShift)
-}
-
-// storeValue keeps a copy of value. nil marks the value block invalid.
-func (l *Lock) storeValue(value *Value) {
-	switch {
-	case value == nil && l.extension == nil:
-	case value == nil:
-		l.extension.value = nil
-	case l.extension == nil:
-		l.extension = &lockExtension{value: new(*value)}
-	case l.extension.value == nil:
-		l.extension.value = new(*value)
-	default:
-		*l.extension.value = *value
-	}
-}
-
-// attachValue adds a modified value block to an unlock or a down-conversion.
-func (l *Lock) attachValue(message *wire.Request) {
-	if !l.hasState(stateValueModified) {
-		return
-	}
-	l.updateState(stateValueModified, 0)
-	if l.extension != nil && l.extension.value != nil {
-		message.Value = l.extension.value
-	} else {
-		message.Flags |= wire.FlagInvalidate
-	}
-}
-
-// checkHeld returns an error if the lock is released or lost. The caller holds the mutex.
-func (l *Lock) checkHeld() error {
-	switch {
-	case l.hasState(stateReleased):
-		return ErrReleased
-	case l.client.err != nil:
-		return newLossError(l.client.err)
-	}
-	return nil
-}
-
-func newLossError(cause error) error { return fmt.Errorf("%w: %w", ErrLockLost, cause) }
+func (l *Lock) toSession() *session.Lock { return (*session.Lock)(l) }
 
 // Sequence returns the fencing token of the last grant. It is higher than that
 // of every earlier grant on the resource, except as [AllowDelegation] describes.
 // A down-conversion keeps it.
-func (l *Lock) Sequence() uint64 { return l.getPrimary().sequence.Load() }
+func (l *Lock) Sequence() uint64 { return l.toSession().Sequence() }
 
 // Mode returns the held mode, or after a release the last held one.
-func (l *Lock) Mode() Mode { return Mode(l.getState() & stateModeMask) }
+func (l *Lock) Mode() Mode { return Mode(l.toSession().Mode()) }
 
 // Kind returns the kind of the locked resource.
-func (l *Lock) Kind() Kind { return Kind(l.getState() & stateKindMask >> stateKindShift) }
+func (l *Lock) Kind() Kind { return Kind(l.toSession().Kind()) }
 
 // Path says how the last grant was served. It is a diagnostic.
-func (l *Lock) Path() Path { return Path(l.getState() & statePathMask >> statePathShift) }
+func (l *Lock) Path() Path { return Path(l.toSession().Path()) }
 
 // Tag returns the number given to [WithTag].
-func (l *Lock) Tag() uint64 { return l.tag }
+func (l *Lock) Tag() uint64 { return l.toSession().Tag() }
 
 // WasDemoted reports whether the last up-conversion passed through NL because of
 // [DemoteOnDeadlock], so that what the old mode protected may have changed.
-func (l *Lock) WasDemoted() bool { return l.hasState(stateDemoted) }
+func (l *Lock) WasDemoted() bool { return l.toSession().WasDemoted() }
 
 // Valid reports whether the lock protects its resource now: it is not released
 // or lost, and the node's lease has not expired. After a suspension it can
 // become true again. It needs no answer from the daemon.
-func (l *Lock) Valid() bool { return !l.hasState(stateReleased) && !l.client.Suspended() }
+func (l *Lock) Valid() bool { return l.toSession().Valid() }
 
 // Lost returns a channel that is closed when the connection ends for good, which is the
 // only way to lose a held lock. All locks of a Client share it, and Unlock does
 // not close it.
-func (l *Lock) Lost() <-chan struct{} { return l.client.done }
+func (l *Lock) Lost() <-chan struct{} { return l.toSession().Lost() }
+
+// Handle returns the number by which the daemon knows the lock on this connection, as in docs/protocol.md. A later
+// lock may reuse it, and it changes when the daemon restarts. It is a diagnostic.
+func (l *Lock) Handle() uint32 { return l.toSession().Handle() }
 
 // Value returns the value block as of the last grant or SetValue. It needs the
 // [WithValue] option. isValid is false if no PW or EX holder has stored a value
 // since the resource last had no locks, or if the value was invalidated or lost
 // in a failure.
-func (l *Lock) Value() (value Value, isValid bool) {
-	l = l.getPrimary()
-	l.client.mutex.Lock()
-	defer l.client.mutex.Unlock()
-	if l.extension == nil || l.extension.value == nil {
-		return value, false
-	}
-	return *l.extension.value, true
-}
-
-// SetValue sets the value block that the next unlock or down-conversion stores.
-// The lock must be held in PW or EX.
-func (l *Lock) SetValue(value Value) error { return l.modifyValue(&value) }
+func (l *Lock) Value() (value Value, isValid bool) { return l.toSession().Value() }
 
 // InvalidateValue makes the next unlock or down-conversion mark the value block
 // invalid. The lock must be held in PW or EX.
-func (l *Lock) InvalidateValue() error { return l.modifyValue(nil) }
+func (l *Lock) InvalidateValue() error { return l.toSession().InvalidateValue() }
 
-func (l *Lock) modifyValue(value *Value) error {
-	l = l.getPrimary()
-	l.client.mutex.Lock()
-	defer l.client.mutex.Unlock()
-	if err := l.checkHeld(); err != nil {
-		return err
-	}
-	if l.hasState(stateRange) {
-		return fmt.Errorf("%w: a range lock has no value block", ErrInvalid)
-	}
-	if mode := l.Mode(); !mode.CanWriteValue() {
-		return fmt.Errorf("%w: modifying the value block needs mode PW or EX, and the lock is held in %v",
-			ErrInvalid, mode)
-	}
-	l.storeValue(value)
-	l.updateState(0, stateValueModified)
-	return nil
+// SetValue sets the value block that the next unlock or down-conversion stores.
+// The lock must be held in PW or EX.
+func (l *Lock) SetValue(value Value) error { return l.toSession().SetValue(value) }
+
+// Convert changes the lock's mode. It accepts the options NoWait, OnQueued and
+// DemoteOnDeadlock.
+//
+// A down-conversion, to a mode that the held mode covers, takes effect at once
+// and stores a modified value block. Convert returns once a TryLock on any node
+// would see it; if ctx ends first, it still takes place, unless the error wraps [ErrConversionPending].
+//
+// Any other conversion may wait, and is granted with a new sequence number. After
+// an error the lock keeps its mode, unless [DemoteOnDeadlock] has made that NL.
+//
+// Neither of PR and CW covers the other, and a conversion between them ends the old mode before Convert returns.
+// Another client may then be granted a lock that conflicts with the old mode, so stop relying on it before the call.
+//
+// Cancellation works as in [Client.Lock].
+func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error {
+	return l.toSession().Convert(ctx, session.Mode(mode), options...)
 }
+
+// ConvertAsync is the asynchronous form of Convert; see [Client.LockAsync].
+// callback may be nil, which for a down-conversion saves the confirmation.
+func (l *Lock) ConvertAsync(mode Mode, callback func(Result), options ...Option) (Request, error) {
+	pending, err := l.toSession().ConvertAsync(session.Mode(mode), castCallback[func(session.Result)](callback), options...)
+	return Request(pending), err
+}
+
+// Unlock releases the lock and returns once a TryLock on any node would see the
+// release. An unanswered conversion fails with [ErrReleased]. If ctx ends first,
+// Unlock returns its error and the release still takes place.
+func (l *Lock) Unlock(ctx context.Context) error { return l.toSession().Unlock(ctx) }
+
+// UnlockAsync releases the lock without waiting.
+func (l *Lock) UnlockAsync() error { return l.toSession().UnlockAsync() }
+
+// UnlockWithCallback releases the lock without waiting. Unless it returns an
+// error, a non-nil callback is called once, when Unlock would have returned.
+func (l *Lock) UnlockWithCallback(callback func(Result)) error {
+	return l.toSession().UnlockWithCallback(castCallback[func(session.Result)](callback))
+}
+
+// FileLocks holds a file's locks by kind, all of one Client. A kind that was not
+// requested is nil. Each lock may also be converted or released by itself.
+type FileLocks [KindCount]*Lock
+
+func wrapFileLocks(locks session.FileLocks) FileLocks {
+	return FileLocks{(*Lock)(locks[0]), (*Lock)(locks[1]), (*Lock)(locks[2])}
+}
+
+func (f FileLocks) toSession() session.FileLocks {
+	return session.FileLocks{f[0].toSession(), f[1].toSession(), f[2].toSession()}
+}
+
+// Unlock releases the locks in one write, like [Lock.Unlock]. It skips those
+// that are released already, and returns [ErrReleased] only if all are.
+func (f FileLocks) Unlock(ctx context.Context) error { return f.toSession().Unlock(ctx) }
+
+// UnlockAsync is Unlock without the wait.
+func (f FileLocks) UnlockAsync() error { return f.toSession().UnlockAsync() }

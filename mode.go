@@ -1,8 +1,7 @@
 package loftlock
 
 import (
-	"fmt"
-
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 )
 
@@ -13,18 +12,14 @@ type Mode uint8
 // NoMode is the absence of a mode. It omits a kind from [FileModes].
 const NoMode Mode = 0
 
-// firstMode is above every mode number of the protocol, so that such a number,
-// converted to Mode by mistake, is invalid instead of a weaker mode.
-const firstMode = 8
-
 // The lock modes. They are consecutive from NL to EX.
 const (
-	NL Mode = firstMode + iota // null: conflicts with nothing, and keeps the value block
-	CR                         // concurrent read: conflicts with EX
-	CW                         // concurrent write: conflicts with PR, PW and EX
-	PR                         // protected read (shared): conflicts with CW, PW and EX
-	PW                         // protected write: compatible with NL and CR
-	EX                         // exclusive: compatible with NL
+	NL Mode = Mode(session.NL) + iota // null: conflicts with nothing, and keeps the value block
+	CR                                // concurrent read: conflicts with EX
+	CW                                // concurrent write: conflicts with PR, PW and EX
+	PR                                // protected read (shared): conflicts with CW, PW and EX
+	PW                                // protected write: compatible with NL and CR
+	EX                                // exclusive: compatible with NL
 )
 
 // ParseMode returns the mode that text names, in any letter case.
@@ -34,14 +29,14 @@ func ParseMode(text string) (Mode, error) {
 }
 
 // IsValid reports whether m is one of the six modes.
-func (m Mode) IsValid() bool { return NL <= m && m <= EX }
+func (m Mode) IsValid() bool { return session.Mode(m).IsValid() }
 
 // ConflictsWith reports whether m and other cannot be held at the same time.
 func (m Mode) ConflictsWith(other Mode) bool { return m.toProtocol().ConflictsWith(other.toProtocol()) }
 
 // Covers reports whether m excludes every mode that other excludes, so that a
 // conversion from m to other is a down-conversion or changes nothing.
-func (m Mode) Covers(other Mode) bool { return m.toProtocol().Covers(other.toProtocol()) }
+func (m Mode) Covers(other Mode) bool { return session.Mode(m).Covers(session.Mode(other)) }
 
 // Join returns the weakest mode that covers both m and other. The join of
 // NoMode and a mode is that mode.
@@ -53,15 +48,10 @@ func (m Mode) Join(other Mode) Mode {
 }
 
 // CanWriteValue reports whether a holder of m may set the value block.
-func (m Mode) CanWriteValue() bool { return m.toProtocol().CanWriteValue() }
+func (m Mode) CanWriteValue() bool { return session.Mode(m).CanWriteValue() }
 
 // String returns the mode's two-letter name.
-func (m Mode) String() string {
-	if !m.IsValid() {
-		return fmt.Sprintf("Mode(%d)", uint8(m))
-	}
-	return m.toProtocol().String()
-}
+func (m Mode) String() string { return session.Mode(m).String() }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (m Mode) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
@@ -72,16 +62,6 @@ func (m *Mode) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-func (m Mode) toProtocol() resource.Mode {
-	if !m.IsValid() {
-		return resource.NoMode
-	}
-	return resource.Mode(m - NL)
-}
+func (m Mode) toProtocol() resource.Mode { return session.Mode(m).ToProtocol() }
 
-func decodeMode(mode resource.Mode) Mode {
-	if !mode.IsValid() {
-		return NoMode
-	}
-	return NL + Mode(mode)
-}
+func decodeMode(mode resource.Mode) Mode { return Mode(session.DecodeMode(mode)) }

@@ -1,24 +1,12 @@
 package loftlock
 
 import (
-	"github.com/lofthouse-pictures/loftlock/internal/resource"
-	"github.com/lofthouse-pictures/loftlock/internal/wire"
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 )
 
 // Option modifies a lock or conversion request. Creating one does not allocate.
 // A conversion ignores the options that last as long as the lock.
-type Option struct {
-	flags              wire.Flags
-	isInline           bool
-	isDemotedOnFailure bool
-	owner              uint32
-	tag                uint64
-	byteRange          *resource.Range
-	onBlocking         func(*Lock, Mode)
-	onContended        func(*Lock, Mode)
-	onReclaim          func(*Lock)
-	onQueued           func(QueuePosition)
-}
+type Option = session.Option
 
 // QueuePosition reports that a request waits, at a position that survives faults.
 type QueuePosition struct {
@@ -33,84 +21,61 @@ type QueuePosition struct {
 }
 
 // NoWait fails the request with [ErrWouldBlock] instead of queueing it.
-func NoWait() Option { return Option{flags: wire.FlagTry} }
+func NoWait() Option { return session.NoWait() }
 
 // IgnoreWaiters makes a request with [NoWait] succeed if it is compatible with every granted lock, whatever waits.
 // That is the rule of flock(2). Such requests can delay a waiter without limit.
-func IgnoreWaiters() Option { return Option{flags: wire.FlagIgnoreWaiters} }
+func IgnoreWaiters() Option { return session.IgnoreWaiters() }
 
 // WithValue returns the value block with each grant; see [Lock.Value]. It lasts
 // as long as the lock.
-func WithValue() Option { return Option{flags: wire.FlagValue} }
+func WithValue() Option { return session.WithValue() }
 
 // AllowDelegation lets the connected node grant an NL, CR or PR lock without
 // asking the master, if many nodes read the resource. In exchange, the grant may
 // have the same [Lock.Sequence] as other compatible grants. The number still
 // never goes down, and it rises between any two grants that conflict. The option
 // has no effect on other modes, on conversions, or with WithOwner or WithValue.
-func AllowDelegation() Option { return Option{flags: wire.FlagAllowDelegation} }
+func AllowDelegation() Option { return session.AllowDelegation() }
 
 // WithOwner names the thread of control that waits for the request and holds the
 // lock, for deadlock detection. Owners are local to the Client, and zero opts
 // out. It lasts as long as the lock.
-func WithOwner(owner uint32) Option { return Option{owner: owner} }
+func WithOwner(owner uint32) Option { return session.WithOwner(owner) }
 
 // WithTag attaches a number of the caller's choice to the request's [Result] and
 // its locks, so that many requests can share one callback. It lasts as long as the lock.
-func WithTag(tag uint64) Option { return Option{tag: tag} }
+func WithTag(tag uint64) Option { return session.WithTag(tag) }
 
 // OnBlocking calls callback when the lock blocks a waiter for mode. The call may
 // be repeated, and may start before [Client.Lock] returns. It lasts as long as the lock.
-func OnBlocking(callback func(lock *Lock, mode Mode)) Option { return Option{onBlocking: callback} }
+func OnBlocking(callback func(lock *Lock, mode Mode)) Option {
+	return session.OnBlocking(castCallback[func(*session.Lock, session.Mode)](callback))
+}
 
 // OnContended calls callback when the lock has made a try-lock for mode fail. A
 // cache then releases an idle lock, so that the next attempt succeeds. The call
 // may be repeated. It lasts as long as the lock.
-func OnContended(callback func(lock *Lock, mode Mode)) Option { return Option{onContended: callback} }
+func OnContended(callback func(lock *Lock, mode Mode)) Option {
+	return session.OnContended(castCallback[func(*session.Lock, session.Mode)](callback))
+}
 
 // OnReclaim marks the lock as reclaimable: under memory pressure or during a drain, callback is
 // asked to release it if it is idle. It lasts as long as the lock.
-func OnReclaim(callback func(lock *Lock)) Option { return Option{onReclaim: callback} }
+func OnReclaim(callback func(lock *Lock)) Option {
+	return session.OnReclaim(castCallback[func(*session.Lock)](callback))
+}
 
 // InlineNotifications runs the lock's OnBlocking, OnContended and OnReclaim callbacks
 // like completion callbacks, which must not block. This saves a goroutine per
 // notification and batches the releases. It lasts as long as the lock.
-func InlineNotifications() Option { return Option{isInline: true} }
+func InlineNotifications() Option { return session.InlineNotifications() }
 
 // OnQueued calls callback, which must not block, when the request has a ticket.
-func OnQueued(callback func(QueuePosition)) Option { return Option{onQueued: callback} }
+func OnQueued(callback func(QueuePosition)) Option {
+	return session.OnQueued(castCallback[func(session.QueuePosition)](callback))
+}
 
 // DemoteOnDeadlock makes a conversion that would deadlock drop to NL and ask
 // again. The old mode protects nothing from the call on; see [Lock.WasDemoted].
-func DemoteOnDeadlock() Option { return Option{isDemotedOnFailure: true} }
-
-// merge adds options to o. A later value replaces an earlier one.
-func (o *Option) merge(options []Option) {
-	for index := range options {
-		option := &options[index]
-		o.flags |= option.flags
-		o.isInline = o.isInline || option.isInline
-		o.isDemotedOnFailure = o.isDemotedOnFailure || option.isDemotedOnFailure
-		if option.owner != 0 {
-			o.owner = option.owner
-		}
-		if option.tag != 0 {
-			o.tag = option.tag
-		}
-		if option.byteRange != nil {
-			o.byteRange = option.byteRange
-		}
-		if option.onBlocking != nil {
-			o.onBlocking, o.flags = option.onBlocking, o.flags|wire.FlagNotify
-		}
-		if option.onContended != nil {
-			o.onContended, o.flags = option.onContended, o.flags|wire.FlagNotifyTry
-		}
-		if option.onReclaim != nil {
-			o.onReclaim, o.flags = option.onReclaim, o.flags|wire.FlagReclaimable
-		}
-		if option.onQueued != nil {
-			o.onQueued, o.flags = option.onQueued, o.flags|wire.FlagReportQueued
-		}
-	}
-}
+func DemoteOnDeadlock() Option { return session.DemoteOnDeadlock() }

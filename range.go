@@ -2,16 +2,13 @@ package loftlock
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/resource"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
-
-var errRangesUnsupported = fmt.Errorf("%w: byte ranges need client protocol version 2, and the daemon has version 1: "+
-	"upgrade the daemon", errors.ErrUnsupported)
 
 // Range is the bytes from offset Start to offset Last, both included.
 type Range struct {
@@ -58,7 +55,7 @@ func (r *EntryRange) Bytes() Range { return Range{r.Start, r.Last} }
 // The lock has no value block, and its only conversion is from EX to PR.
 // [RangeOwner] also splits, merges and upgrades. This option allocates.
 func WithRange(bytes Range, ownerID uint32) Option {
-	return Option{byteRange: bytes.toProtocol(ownerID)}
+	return session.WithRange(bytes.toProtocol(ownerID))
 }
 
 // GetRangeLocks is [Client.GetLocks] for the range locks of target.
@@ -70,8 +67,8 @@ func (c *Client) GetRangeLocks(ctx context.Context, target Resource) (LockDump, 
 func (c *Client) getRangeConflicts(
 	ctx context.Context, target Resource, queried *resource.Range, mode Mode,
 ) (dump LockDump, err error) {
-	if !c.supportsRanges {
-		return dump, errRangesUnsupported
+	if err := c.getSession().CheckRangeSupport(); err != nil {
+		return dump, err
 	}
 	command := wire.AdminRequest{Command: wire.AdminRanges, Range: queried, Mode: mode.toProtocol()}
 	err = c.callAdminForResource(ctx, command, target, &dump)

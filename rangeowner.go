@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/lofthouse-pictures/loftlock/internal/client/session"
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (c *Client) NewRangeOwner(target Resource, config RangeOwnerConfig) *RangeO
 	owner := &RangeOwner{
 		client: c, target: target, id: config.ID, onChange: config.OnChange, semaphore: make(chan struct{}, 1),
 	}
-	owner.options.merge(config.Options)
+	owner.options = session.MergeOptions(Option{}, config.Options...)
 	return owner
 }
 
@@ -74,11 +75,9 @@ func (o *RangeOwner) Lock(ctx context.Context, bytes Range, mode Mode, options .
 			return err
 		}
 	}
-	var merged Option
-	merged.merge(options)
 	change := HeldRange{Range: bytes, Mode: mode}
 	err := o.acquireSemaphore(ctx)
-	if err == nil && merged.flags&wire.FlagTry == 0 && !o.covers(change) {
+	if err == nil && !session.HasNoWait(options) && !o.covers(change) {
 		o.releaseSemaphore()
 		if change.Lock, err = o.requestLock(ctx, change, 0, options); err != nil {
 			return err
@@ -224,10 +223,8 @@ func planChange(neighbors []HeldRange, change HeldRange) []HeldRange {
 func (o *RangeOwner) requestLock(
 	ctx context.Context, part HeldRange, flags wire.Flags, options []Option,
 ) (*Lock, error) {
-	merged := o.options
-	merged.merge(options)
-	merged.byteRange = part.toProtocol(o.id)
-	return o.client.lockResource(ctx, o.target, part.Mode, flags, []Option{merged})
+	merged := session.MergeOptions(o.options, options...)
+	return o.client.lockResource(ctx, o.target, part.Mode, flags, []Option{merged, WithRange(part.Range, o.id)})
 }
 
 // applyChange gives the bytes of change its mode, and owns its lock if it has one. The caller holds the semaphore.
@@ -261,7 +258,7 @@ func (o *RangeOwner) applyChange(ctx context.Context, change HeldRange, options 
 		o.held.Set(held.Last, held)
 	}
 	if err := o.client.Err(); err != nil {
-		return newLossError(err)
+		return session.NewLossError(err)
 	}
 	return nil
 }

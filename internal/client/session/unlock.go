@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"cmp"
@@ -8,9 +8,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Unlock releases the lock and returns once a TryLock on any node would see the
-// release. An unanswered conversion fails with [ErrReleased]. If ctx ends first,
-// Unlock returns its error and the release still takes place.
+// Unlock releases the lock and returns once a TryLock on any node would see the release.
 func (l *Lock) Unlock(ctx context.Context) error {
 	if l == nil {
 		return ErrReleased
@@ -29,8 +27,7 @@ func (l *Lock) Unlock(ctx context.Context) error {
 // UnlockAsync releases the lock without waiting.
 func (l *Lock) UnlockAsync() error { return l.UnlockWithCallback(nil) }
 
-// UnlockWithCallback releases the lock without waiting. Unless it returns an
-// error, a non-nil callback is called once, when Unlock would have returned.
+// UnlockWithCallback releases the lock without waiting.
 func (l *Lock) UnlockWithCallback(callback func(Result)) error {
 	if l.isComposite() {
 		return l.unlockMembers(callback)
@@ -110,7 +107,7 @@ func (l *Lock) requestConfirmation(
 	}
 	message.Flags |= wire.FlagAcknowledge
 	entry := l.client.requests.allocateEntry(message.Type, target)
-	entry.lock, entry.mode, entry.options.tag = l, decodeMode(message.Mode), l.tag
+	entry.lock, entry.mode, entry.options.tag = l, DecodeMode(message.Mode), l.tag
 	appendConfirmation(confirmations, message.Handle, entry)
 	return Request{client: l.client, id: entry.id, generation: entry.generation}
 }
@@ -127,15 +124,13 @@ func appendConfirmation(confirmations map[uint32]*request, handle uint32, entry 
 	}
 }
 
-// FileLocks holds a file's locks by kind, all of one Client. A kind that was not
-// requested is nil. Each lock may also be converted or released by itself.
+// FileLocks holds a file's locks by kind, all of one Client.
 type FileLocks [KindCount]*Lock
 
 // getFirst returns the lock that was taken first, or nil if f is empty.
 func (f FileLocks) getFirst() *Lock { return cmp.Or(f[Meta], f[Write], f[Open]) }
 
-// Unlock releases the locks in one write, like [Lock.Unlock]. It skips those
-// that are released already, and returns [ErrReleased] only if all are.
+// Unlock releases the locks in one write, like [Lock.Unlock].
 func (f FileLocks) Unlock(ctx context.Context) error {
 	var targets [resource.KindCount]completion
 	requests, err := f.sendUnlocks(func(kind Kind) completion {

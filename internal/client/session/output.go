@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"fmt"
@@ -23,8 +23,7 @@ const (
 	writeErrorTimeout = 100 * time.Millisecond
 )
 
-// NonblockingWriter is an optional interface of the connection given to
-// [NewClient]. With it, the requesting goroutine writes its own request.
+// NonblockingWriter is an optional interface of the connection given to [NewClient].
 type NonblockingWriter interface {
 	// TryWrite writes a prefix of data without blocking and returns its length.
 	// The client passes the rest to Write on another goroutine.
@@ -67,10 +66,8 @@ func (q *outputQueue) finishWriting() {
 	}
 }
 
-// BeginBatch buffers the asynchronous requests of all goroutines until the
-// matching EndBatch, so that one system call carries them. A synchronous call
-// or 32 KiB of requests writes the buffer early. Batches may nest and overlap.
-// Requests made by completion callbacks are batched without it.
+// BeginBatch buffers the asynchronous requests of all goroutines until the matching EndBatch, so that one system call
+// carries them.
 func (c *Client) BeginBatch() {
 	c.mutex.Lock()
 	c.output.batchDepth++

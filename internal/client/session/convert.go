@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"context"
@@ -8,17 +8,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Convert changes the lock's mode. It accepts the options NoWait, OnQueued and
-// DemoteOnDeadlock.
-//
-// A down-conversion, to a mode that the held mode covers, takes effect at once
-// and stores a modified value block. Convert returns once a TryLock on any node
-// would see it; if ctx ends first, it still takes place, unless the error wraps [ErrConversionPending].
-//
-// Any other conversion may wait, and is granted with a new sequence number. After
-// an error the lock keeps its mode, unless [DemoteOnDeadlock] has made that NL.
-//
-// Cancellation works as in [Client.Lock].
+// Convert changes the lock's mode.
 func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error {
 	if err := ctx.Err(); err != nil && !l.Mode().Covers(mode) {
 		return err
@@ -38,15 +28,14 @@ func (l *Lock) Convert(ctx context.Context, mode Mode, options ...Option) error 
 	}
 }
 
-// ConvertAsync is the asynchronous form of Convert; see [Client.LockAsync].
-// callback may be nil, which for a down-conversion saves the confirmation.
+// ConvertAsync is the asynchronous form of Convert.
 func (l *Lock) ConvertAsync(mode Mode, callback func(Result), options ...Option) (Request, error) {
 	return l.sendConversion(mode, options, completion{callback: callback})
 }
 
 func (l *Lock) sendConversion(mode Mode, options []Option, target completion) (Request, error) {
 	if !mode.IsValid() {
-		return Request{}, newModeError(mode)
+		return Request{}, NewModeError(mode)
 	}
 	l = l.getPrimary()
 	if l.hasState(stateRange) && mode != PR {
@@ -123,7 +112,7 @@ func (c *Client) appendConversion(entry *request) {
 
 func (c *Client) newConversion(entry *request, handle uint32) wire.Request {
 	return wire.Request{
-		Type: wire.RequestConvert, ID: entry.id, Handle: handle, Mode: entry.mode.toProtocol(),
+		Type: wire.RequestConvert, ID: entry.id, Handle: handle, Mode: entry.mode.ToProtocol(),
 		Flags: entry.options.flags&(wire.FlagTry|wire.FlagIgnoreWaiters|wire.FlagReportQueued) | c.requiredFlags |
 			wire.FlagAcknowledge,
 	}
@@ -139,7 +128,7 @@ func (l *Lock) weakenMode(mode Mode) {
 // appendDowngrade weakens the lock and encodes the request, whose confirmation
 // goes to target. The caller holds the mutex.
 func (l *Lock) appendDowngrade(mode Mode, target completion) Request {
-	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.toProtocol()}
+	message := wire.Request{Type: wire.RequestDowngrade, Handle: l.getHandle(), Mode: mode.ToProtocol()}
 	if l.hasState(stateValueModified) && !target.isSet() {
 		l.updateState(0, stateValueUnconfirmed)
 	}
@@ -172,7 +161,7 @@ func (c *Client) requestDeferredConfirmations(handle uint32) {
 	}
 	if first != nil {
 		c.output.append(&wire.Request{
-			Type: wire.RequestDowngrade, Handle: handle, Mode: first.mode.toProtocol(), Flags: wire.FlagAcknowledge,
+			Type: wire.RequestDowngrade, Handle: handle, Mode: first.mode.ToProtocol(), Flags: wire.FlagAcknowledge,
 		})
 	}
 }
@@ -188,7 +177,7 @@ func (c *Client) acceptConversion(entry *request, event *wire.Event) (result Res
 		result.Err = ErrReleased
 	case event.Type == wire.EventGranted && entry.isAbandoned:
 		// A modified value block stays with the holder: this is not its down-conversion.
-		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: lock.Mode().toProtocol()})
+		c.output.append(&wire.Request{Type: wire.RequestDowngrade, Handle: lock.getHandle(), Mode: lock.Mode().ToProtocol()})
 	case event.Type == wire.EventGranted:
 		hasBothModes := !entry.mode.Covers(lock.Mode())
 		lock.applyGrant(entry.mode, event.Path, &event.Grants[0])
@@ -230,6 +219,6 @@ func (c *Client) endPreviousMode(entry *request) {
 	entry.requestType, entry.isGranted, entry.isCanceled = wire.RequestDowngrade, true, false
 	appendConfirmation(c.downgrades, handle, entry)
 	c.output.append(&wire.Request{
-		Type: wire.RequestDowngrade, Handle: handle, Mode: entry.mode.toProtocol(), Flags: wire.FlagAcknowledge,
+		Type: wire.RequestDowngrade, Handle: handle, Mode: entry.mode.ToProtocol(), Flags: wire.FlagAcknowledge,
 	})
 }

@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"context"
@@ -9,10 +9,8 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/sys/unixsocket"
 )
 
-// Dial connects to the daemon at [ResolveSocketPath](socketPath). ctx bounds
-// only the connection setup. A node that has not joined yet counts as suspended.
+// Dial connects to the daemon at socketPath.
 func Dial(ctx context.Context, socketPath string) (*Client, error) {
-	socketPath = ResolveSocketPath(socketPath)
 	connection, err := connectToPath(ctx, socketPath)
 	if err != nil {
 		return nil, err
@@ -51,8 +49,8 @@ type Resumption struct {
 	SocketPath string
 }
 
-// NewResumingClient is [NewClient] for a *net.UnixConn, and returns a Client
-// that keeps its locks across a restart of the daemon, like that of [Dial].
+// NewResumingClient is [NewClient] for a *net.UnixConn, and returns a Client that keeps its locks across a restart of the
+// daemon, like that of [Dial].
 func NewResumingClient(ctx context.Context, connection net.Conn, resumption Resumption) (*Client, error) {
 	direct, err := newDirectConn(connection)
 	if err != nil {

@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"bytes"
@@ -66,7 +66,7 @@ func (c *Client) readEvents() {
 	for _, entry := range c.requests.entries {
 		switch {
 		case entry.lock != nil:
-			r.finishRequest(entry, Result{Err: newLossError(c.err)})
+			r.finishRequest(entry, Result{Err: NewLossError(c.err)})
 		case entry.requestType != 0:
 			r.finishRequest(entry, Result{Err: c.err})
 		}
@@ -171,7 +171,7 @@ func (r *eventReader) handleFrame(frame []byte) error {
 	case wire.EventReleased:
 		r.handleConfirmation(c.releases, event.Handle, NL)
 	case wire.EventDowngraded:
-		r.handleConfirmation(c.downgrades, event.Handle, decodeMode(event.Mode))
+		r.handleConfirmation(c.downgrades, event.Handle, DecodeMode(event.Mode))
 		c.requestDeferredConfirmations(event.Handle)
 	case wire.EventBlocking, wire.EventContended, wire.EventReclaim:
 		r.handleNotification(event)
@@ -277,7 +277,7 @@ func (r *eventReader) handleConfirmation(confirmations map[uint32]*request, hand
 
 func (r *eventReader) handleNotification(event *wire.Event) {
 	lock := r.client.notifiable[event.Handle]
-	mode := decodeMode(event.Mode)
+	mode := DecodeMode(event.Mode)
 	// A notification can cross the release, or the downgrade that ends a conversion between PR and CW.
 	if lock == nil || mode == lock.Mode() && (mode == PR || mode == CW) {
 		return

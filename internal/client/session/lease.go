@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"context"
@@ -32,12 +32,11 @@ func (c *Client) getRemainingLease() time.Duration {
 	return max(time.Duration(c.leaseDeadline.Load())-boottime.Now(), 0)
 }
 
-// Suspended reports whether the node's lease has expired or the connection has
-// ended. No lock may be used meanwhile. It needs no answer from the daemon.
+// Suspended reports whether the node's lease has expired or the connection has ended.
 func (c *Client) Suspended() bool { return c.getRemainingLease() == 0 }
 
-// Lease returns the time for which the locks stay valid without a renewal, and a
-// channel that is closed on the next renewal or when the connection ends.
+// Lease returns the time for which the locks stay valid without a renewal, and a channel that is closed on the next
+// renewal or when the connection ends.
 func (c *Client) Lease() (remaining time.Duration, changed <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -50,8 +49,7 @@ func (c *Client) Lease() (remaining time.Duration, changed <-chan struct{}) {
 	return c.getRemainingLease(), c.leaseChanged
 }
 
-// WaitUntilActive returns nil once the node is not suspended, at once and
-// without locking if it is not. It returns an error if ctx or the connection ends.
+// WaitUntilActive returns nil once the node is not suspended, at once and without locking if it is not.
 func (c *Client) WaitUntilActive(ctx context.Context) error {
 	for c.Suspended() {
 		remaining, changed := c.Lease()
@@ -70,10 +68,8 @@ func (c *Client) WaitUntilActive(ctx context.Context) error {
 	return nil
 }
 
-// WatchSuspension returns a channel that receives true when the node is
-// suspended, also if it is already, and false when it has resumed. A slow
-// receiver may miss a whole suspension. The channel is closed when ctx or the
-// connection ends.
+// WatchSuspension returns a channel that receives true when the node is suspended, also if it is already, and false when
+// it has resumed.
 func (c *Client) WatchSuspension(ctx context.Context) (<-chan bool, error) {
 	alarm, err := boottime.NewAlarm()
 	if err != nil {

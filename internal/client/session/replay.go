@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"cmp"
@@ -131,7 +131,7 @@ func (p *replayer) encodeHeldLocks(held *heldReplay, key uint32) {
 	for index, kind := range protocolKinds {
 		message.Modes[index] = resource.NoMode
 		if lock := record.locks[kind]; key&(1<<kind) != 0 {
-			message.Modes[index] = cmp.Or(p.paused.modes[lock], lock.Mode()).toProtocol()
+			message.Modes[index] = cmp.Or(p.paused.modes[lock], lock.Mode()).ToProtocol()
 			replay.Handles[index], replay.Sequences[index] = record.handles[kind], lock.Sequence()
 			replay.IsConverting = p.paused.converting[lock]
 			if p.paused.downgrading[lock] || lock.hasState(stateValueUnconfirmed) {
@@ -197,7 +197,7 @@ func (p *replayer) encodeQueuedRequests() (frames []byte) {
 			decodeOwnRequest(c.records.getRecord(entry.recordIndex).frame, &message)
 		} else {
 			message = c.newConversion(entry, p.handles[lock.reference][lock.Kind()])
-			replay.Sequences[lock.Kind().toProtocol()] = lock.Sequence()
+			replay.Sequences[lock.Kind().ToProtocol()] = lock.Sequence()
 		}
 		message.Replay = &replay
 		frames = message.Append(frames)

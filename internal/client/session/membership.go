@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"cmp"
@@ -49,17 +49,15 @@ func (w *watchCursor) advance(event MembershipEvent) bool {
 	return true
 }
 
-// WatchMembership returns a channel that receives every later change of
-// membership, in order, also across a restart of the daemon. It is closed when ctx or the connection ends.
-// A restart also closes it if the node had not joined at the call, and no event has arrived since.
-// It is closed in place of a gap, which needs a node that has fallen behind by over 200 removals.
+// WatchMembership returns a channel that receives every later change of membership, in order, also across a restart of the
+// daemon.
 func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, error) {
 	watcher := &membershipWatcher{wakeup: make(chan struct{}, 1)}
 	c.mutex.Lock()
 	c.watchers[watcher] = struct{}{}
 	c.mutex.Unlock()
 	var start wire.WatchStart
-	if err := c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminWatch}, &start); err != nil {
+	if err := c.CallAdmin(ctx, wire.AdminRequest{Command: wire.AdminWatch}, &start); err != nil {
 		c.removeWatcher(watcher)
 		return nil, err
 	}
@@ -77,10 +75,7 @@ func (c *Client) WatchMembership(ctx context.Context) (<-chan MembershipEvent, e
 	return events, nil
 }
 
-// FenceNode has node declared dead and fenced, which may power its machine off. reason may be empty, and its
-// first 200 bytes appear in the status and the logs. FenceNode returns once the node's locks are released. The fence
-// continues if ctx ends first. For the connected node it returns once the death is committed, since that daemon
-// then exits. It is an operator command.
+// FenceNode has node declared dead and fenced, which may power its machine off.
 func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -89,7 +84,7 @@ func (c *Client) FenceNode(ctx context.Context, node uint32, reason string) erro
 		return err
 	}
 	var target wire.FenceTarget
-	err = c.callAdmin(ctx, wire.AdminRequest{Command: wire.AdminFenceNode, Node: node, Reason: reason}, &target)
+	err = c.CallAdmin(ctx, wire.AdminRequest{Command: wire.AdminFenceNode, Node: node, Reason: reason}, &target)
 	if err != nil || node == c.Node() {
 		return err
 	}

@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"cmp"

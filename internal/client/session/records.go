@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 const (
 	// recordsPerPage keeps the table from copying its records when it grows.

@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"fmt"
@@ -12,9 +12,7 @@ import (
 	"github.com/lofthouse-pictures/loftlock/internal/wire"
 )
 
-// Inheritance continues a [FrozenSession]. Until Commit, Client does not use its socket: a request for one of the
-// session's locks is granted with that lock, the lowest [Lock.Handle] first, and any other fails with [ErrWouldBlock].
-// So a program rebuilds its state with its ordinary calls.
+// Inheritance continues a [FrozenSession].
 type Inheritance struct {
 	Client  *Client
 	session *FrozenSession
@@ -47,8 +45,7 @@ func InheritSession(session *FrozenSession, socket net.Conn, resumption Resumpti
 	return inheritance, err
 }
 
-// Commit begins to use the socket, and releases the locks that were not requested again. All requests must have been
-// answered, and the frozen Client must never be thawed.
+// Commit begins to use the socket, and releases the locks that were not requested again.
 func (i *Inheritance) Commit() {
 	c, r := i.Client, &i.Client.reader
 	r.mutex.Lock()
@@ -104,7 +101,7 @@ func (w *inheritanceWriter) TryWrite(frames []byte) int {
 // claimLock returns the answer to message, which is for one kind.
 func (w *inheritanceWriter) claimLock(message *wire.Request) *wire.Event {
 	index := slices.IndexFunc(message.Modes[:], func(mode resource.Mode) bool { return mode != resource.NoMode })
-	key := getLockIdentity(message, protocolKinds[index], decodeMode(message.Modes[index]))
+	key := getLockIdentity(message, protocolKinds[index], DecodeMode(message.Modes[index]))
 	if len(w.unclaimed[key]) == 0 {
 		return &wire.Event{Type: wire.EventFailed, ID: message.ID, Status: wire.StatusWouldBlock}
 	}

@@ -1,4 +1,4 @@
-package loftlock
+package session
 
 import (
 	"context"
@@ -31,16 +31,14 @@ type Result struct {
 	Err error
 }
 
-// Request identifies an asynchronous request. The zero value identifies none.
+// Request identifies an asynchronous request.
 type Request struct {
 	client     *Client
 	id         uint32
 	generation uint32
 }
 
-// Cancel withdraws a lock request or a conversion that waits. The request's
-// callback is still called exactly once: with context.Canceled, or with the
-// outcome that came first. Cancel has no effect on a finished request.
+// Cancel withdraws a lock request or a conversion that waits.
 func (r Request) Cancel() {
 	c := r.client
 	if c == nil {
