@@ -3,6 +3,7 @@ package view
 import (
 	"encoding/json"
 	"iter"
+	"slices"
 )
 
 const memberIDBits, nodeNumberBits = 16, 32
@@ -12,7 +13,9 @@ const memberIDBits, nodeNumberBits = 16, 32
 type WorkerTable struct {
 	version uint32
 	count   int
-	byID    *trie
+	// exitCount is the number of deltas that have removed or replaced a worker; see clock.go.
+	exitCount uint32
+	byID      *trie
 	// byNode has the workers without a successor, and bySuccessor the others.
 	byNode, bySuccessor *trie
 }
@@ -24,6 +27,12 @@ type WorkerDelta struct {
 	// Updated holds the new and the changed workers.
 	Updated []Member   `json:"updated,omitempty"`
 	Removed []MemberID `json:"removed,omitempty"`
+	// ExitCount is set by Diff, whose result may stand for several deltas. If it is zero, Apply counts the delta itself.
+	ExitCount uint32 `json:"exit_count,omitempty"`
+}
+
+func (d *WorkerDelta) hasExit() bool {
+	return len(d.Removed) > 0 || slices.ContainsFunc(d.Updated, func(worker Member) bool { return worker.Successor != 0 })
 }
 
 // Version returns the version of the last applied delta.
@@ -53,6 +62,11 @@ func (t WorkerTable) All() iter.Seq[*Member] {
 // Apply returns the table that results from delta. It removes first, and sets the Role of each updated worker.
 func (t WorkerTable) Apply(delta WorkerDelta) WorkerTable {
 	t.version = delta.Version
+	if delta.ExitCount != 0 {
+		t.exitCount = delta.ExitCount
+	} else if delta.hasExit() {
+		t.exitCount++
+	}
 	for _, id := range delta.Removed {
 		t.remove(id)
 	}
@@ -96,7 +110,7 @@ func (t WorkerTable) ListChanges(previous WorkerTable) iter.Seq2[*Member, *Membe
 
 // Diff returns the delta that turns previous into t. With the zero table as previous, that is a snapshot.
 func (t WorkerTable) Diff(previous WorkerTable) WorkerDelta {
-	delta := WorkerDelta{Version: t.version}
+	delta := WorkerDelta{Version: t.version, ExitCount: t.exitCount}
 	for before, after := range t.ListChanges(previous) {
 		if after == nil {
 			delta.Removed = append(delta.Removed, before.ID)
@@ -109,7 +123,7 @@ func (t WorkerTable) Diff(previous WorkerTable) WorkerDelta {
 
 // Select returns the part of the table that worker id needs: that worker and its predecessor, with the same version.
 func (t WorkerTable) Select(id MemberID) WorkerTable {
-	delta := WorkerDelta{Version: t.version}
+	delta := WorkerDelta{Version: t.version, ExitCount: t.exitCount}
 	for _, worker := range []*Member{t.Find(id), t.FindPredecessor(id)} {
 		if worker != nil {
 			delta.Updated = append(delta.Updated, *worker)
