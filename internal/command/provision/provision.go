@@ -107,6 +107,14 @@ func Create(directory string, nodeSpecifiers []string, options Options) ([]Node,
 
 // Add writes the files of further nodes into the directory that Create filled.
 func Add(directory string, nodeSpecifiers []string) ([]Node, error) {
+	if _, err := os.Stat(filepath.Join(directory, TemplateFileName)); err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
 	template, err := config.ReadTemplate(filepath.Join(directory, TemplateFileName))
 	if err != nil {
 		return nil, err
