@@ -133,7 +133,8 @@ func (m Mount) startService(ctx context.Context, program string, arguments []str
 		"--setenv=MOUNTPOINT=" + m.Mountpoint,
 		`--property=ExecStopPost=sh -c '! findmnt -C --types=fuse.loftlock --mountpoint "$$MOUNTPOINT" >/dev/null'`,
 		// The mount's watchdog must outlive it, and so must the interim process of a restart.
-		"--property=KillMode=process", "--property=KillSignal=SIGINT", "--property=RestartKillSignal=SIGHUP",
+		"--property=KillMode=process", "--property=KillSignal=SIGHUP",
+		"--setenv=PROGRAM=" + program, "--setenv=UNIT=" + unit, `--property=ExecStop=-sh -c 'exec "$$PROGRAM" stop-helper "$$UNIT"'`,
 		// After a failed handover, the process serves until the next one has taken the mount over.
 		"--property=SendSIGKILL=no",
 		// Other nodes wait for the locks that the mount caches.
