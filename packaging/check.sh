@@ -14,6 +14,8 @@ check_installation() {
 	local command commands warnings
 	grep -q '^loftlock:' "$root/etc/group"
 	grep -q 'alert:' "$root"/usr/share/loftlock/prometheus/*.yml
+	# Each page that the manual links to is installed.
+	(cd "$root/usr/share/doc/loftlock/docs" && grep -ohE '\]\((\.\./)?[A-Za-z-]+\.md' ./*.md | cut -c3- | sort -u | xargs ls >/dev/null)
 	# Only a static binary runs in a root directory without libraries.
 	chroot "$root" /usr/bin/loftlock --version | grep -F "$1"
 	"$root/usr/bin/loftlock" cluster up --help | grep -F -- --nodes

@@ -34,6 +34,7 @@ contents:
   - {dst: /etc/loftlock, type: dir}
   - {src: packaging/prometheus/alerts.yml, dst: /usr/share/loftlock/prometheus/}
   - {src: README.md, dst: /usr/share/doc/loftlock/}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/loftlock/}
   - {src: docs/*, dst: /usr/share/doc/loftlock/docs/}
   - {src: "${STAGE}/man/*", dst: /usr/share/man/man1/, expand: true}
   - {src: "${STAGE}/completion.bash", dst: /usr/share/bash-completion/completions/loftlock, expand: true}

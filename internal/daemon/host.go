@@ -35,6 +35,9 @@ func CheckHost(ctx context.Context, settings *config.Config, logger *slog.Logger
 	if err := settings.CheckPaths(); err != nil {
 		return err
 	}
+	if err := checkListenAddress(ctx, settings, net.DefaultResolver.LookupNetIP); err != nil {
+		return err
+	}
 	if err := errors.Join(checkFreeSpace(settings.DataDirectory), checkFreeSpace(filepath.Dir(settings.Socket.Path))); err != nil {
 		return err
 	}
