@@ -114,44 +114,54 @@ func (fs *fileSystem) writeDirtyPages(target *node, pages byteRange) {
 // dropPages writes back and drops the pages of target that overlap dropped. The caller holds the write lock, and owns
 // exclusion unless it is nil. It returns pageReadCount as of the start of its last pass.
 //
-// A pass skips the pages of the pending reads: they have no content yet, and waiting for them would deadlock. A request
-// that arrives later can still block the pass. It is then served, and another pass follows if it is a read. Skipped
-// reads keep waiting, so a program that faults continuously cannot prevent the end.
+// A pass skips the pages of the pending reads: they have no content yet, and waiting for them would deadlock. A read that
+// arrives later can still block the pass, and causes another one. The first pass serves such a read, so that its thread
+// does not stay blocked. A later pass is abandoned instead, and ends when the read has been answered. Skipped reads keep
+// waiting, so each faulting thread adds a bounded number of passes, however often it faults.
 func (fs *fileSystem) dropPages(target *node, dropped byteRange, exclusion *pageExclusion) (readCount uint64) {
-	cache, interval := &target.cache, minForceInterval
+	cache := &target.cache
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	cache.dropCount++
 	defer func() { cache.dropCount-- }()
-	for isComplete := false; !isComplete; {
-		skipped := slices.DeleteFunc(slices.Clone(cache.pageRequests), func(request *pageRequest) bool {
-			return request.forcedPin != nil || request.write != nil || !request.overlaps(dropped)
-		})
-		slices.SortFunc(skipped, func(a, b *pageRequest) int { return cmp.Compare(a.start, b.start) })
-		passEnded := make(chan struct{})
-		go func() {
-			defer close(passEnded)
-			fs.dropOtherPages(target, dropped, skipped)
-		}()
-		isComplete, readCount = true, cache.pageReadCount
-	pass:
-		for ; !fs.waitForPass(passEnded, interval); interval = min(2*interval, maxForceInterval) {
-			for _, request := range cache.pageRequests {
-				switch {
-				case request.forcedPin != nil || !request.overlaps(dropped) || slices.Contains(skipped, request):
-				case request.isRepeated: // It cannot be served, so the pass may end only after the next grant.
-					isComplete = false
-					break pass
-				case cache.findExclusion(request) != exclusion:
-				case request.write != nil:
-					fs.forcePageRequest(target, request, loftlock.EX)
-				case fs.forcePageRequest(target, request, loftlock.PR):
-					isComplete = false
-				}
+	for mayServeReads := true; ; mayServeReads = false {
+		readCount = cache.pageReadCount
+		if fs.runDropPass(target, dropped, exclusion, mayServeReads) {
+			return readCount
+		}
+	}
+}
+
+// runDropPass is one pass of dropPages, and reports whether it has left no page with content in dropped. It needs the mutex.
+func (fs *fileSystem) runDropPass(target *node, dropped byteRange, exclusion *pageExclusion, mayServeReads bool) (isComplete bool) {
+	cache := &target.cache
+	skipped := slices.DeleteFunc(slices.Clone(cache.pageRequests), func(request *pageRequest) bool {
+		return request.forcedPin != nil || request.write != nil || !request.overlaps(dropped)
+	})
+	slices.SortFunc(skipped, func(a, b *pageRequest) int { return cmp.Compare(a.start, b.start) })
+	passEnded := make(chan struct{})
+	go func() {
+		defer close(passEnded)
+		fs.dropOtherPages(target, dropped, skipped)
+	}()
+	isComplete = true
+	for interval := minForceInterval; !fs.waitForPass(passEnded, interval); interval = min(2*interval, maxForceInterval) {
+		for _, request := range cache.pageRequests {
+			switch {
+			case request.forcedPin != nil || !request.overlaps(dropped) || slices.Contains(skipped, request):
+			case request.isRepeated: // It cannot be served, so the pass may end only after the next grant.
+				return false
+			case cache.findExclusion(request) != exclusion:
+			case request.write != nil:
+				fs.forcePageRequest(target, request, loftlock.EX)
+			case !mayServeReads:
+				return false
+			case fs.forcePageRequest(target, request, loftlock.PR):
+				isComplete = false
 			}
 		}
 	}
-	return readCount
+	return isComplete
 }
 
 // waitForPass releases the mutex, which the caller holds, for at most timeout.
