@@ -44,6 +44,7 @@ locks stay valid. On SIGHUP it exits, and a background process serves until then
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT)
 			defer stop()
 			options.RestartSignals, options.NewInterimCommand = notifyOfSignal(syscall.SIGHUP), newInterimCommand
+			options.DumpSignals = notifyOfSignal(syscall.SIGUSR1)
 			if options.IsInterim = command.Flags().Changed(interimFlag); options.IsInterim {
 				ctx, stop = prepareInterimProcess(ctx, interimTimeout)
 				defer stop()

@@ -2,7 +2,6 @@ package lockfs
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -39,7 +38,7 @@ type fixture struct {
 type mountProcess struct {
 	mountpoint string
 	command    *exec.Cmd
-	stderr     bytes.Buffer // readable once exited is closed
+	stderr     outputBuffer
 	exited     chan struct{}
 }
 
@@ -118,7 +117,7 @@ func (f *fixture) startMount(number int, mountpoint string, flags ...string) *mo
 	f.Cleanup(func() {
 		if !isClosed(mount.exited) {
 			f.check(mount.command.Process.Signal(syscall.SIGTERM))
-			if code := f.waitForExit(mount); code != 0 || mount.stderr.Len() > 0 {
+			if code := f.waitForExit(mount); code != 0 || mount.stderr.String() != "" {
 				f.Errorf("the mount on node %d exited with status %d:\n%s", number, code, &mount.stderr)
 			}
 		}
@@ -256,9 +255,14 @@ func (f *fixture) runScript(script string, programs ...string) {
 	command, outputPath := f.newScript(script, programs...), filepath.Join(f.TempDir(), "output")
 	outputFile := f.openFile(outputPath, os.O_CREATE|os.O_WRONLY)
 	command.Stdout, command.Stderr = outputFile, outputFile
+	var hangDescription string
+	command.Cancel = func() error {
+		hangDescription = f.describeHang()
+		return command.Process.Kill()
+	}
 	if err := command.Run(); err != nil {
 		output, _ := os.ReadFile(outputPath) // It only adds detail.
-		f.Fatalf("script failed: %v\n%s", err, output)
+		f.Fatalf("script failed: %v\n%s%s", err, output, hangDescription)
 	}
 }
 
@@ -288,7 +292,7 @@ func (f *fixture) waitForResult(result <-chan error) error {
 	case err := <-result:
 		return err
 	case <-time.After(clustertest.Timeout):
-		f.Fatal("timeout while waiting for an operation")
+		f.Fatalf("timeout while waiting for an operation\n%s", f.describeHang())
 		return nil
 	}
 }

@@ -68,6 +68,8 @@ type Options struct {
 	// RestartSignals makes Serve pass the mount to an interim process, which serves it until the next one starts.
 	// TerminationSignals does so for bindMountTimeout if there are bind mounts, and otherwise unmounts.
 	RestartSignals, TerminationSignals <-chan os.Signal
+	// DumpSignals makes Serve pass its unanswered requests and goroutines to OnWarning.
+	DumpSignals <-chan os.Signal
 	// NewInterimCommand returns a command that serves with these options and IsInterim, for timeout unless that is zero.
 	NewInterimCommand func(timeout time.Duration) *exec.Cmd
 	// NewGuardCommand returns a command that calls GuardPages with mountpoint.
@@ -105,6 +107,7 @@ func Serve(ctx context.Context, options Options) error {
 	go fs.recordIncarnations()
 	go fs.reportDirectoryLocks()
 	go fs.renewGuardDeadline()
+	go fs.dumpStateOnSignals(options.DumpSignals)
 	if fs.handover.listener != nil {
 		go fs.handover.acceptSuccessors()
 	}

@@ -91,7 +91,9 @@ func (r *runner) logStacks(t *testing.T) {
 	}
 	for node, mount := range r.mounts.processes {
 		logKernelStacks(fmt.Sprintf("the mount of node %d", node+1), mount.command.Process.Pid)
+		_ = mount.command.Process.Signal(syscall.SIGUSR1) // It fails for a mount that was killed.
 	}
+	time.Sleep(time.Second) // The mounts print their unanswered requests.
 	for _, mount := range r.mounts.processes {
 		_ = mount.command.Process.Signal(syscall.SIGQUIT) // It fails for a mount that was killed.
 		select {
